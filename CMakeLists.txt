@@ -1,0 +1,32 @@
+cmake_minimum_required(VERSION 3.25)
+project(sojourn VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+# No NDEBUG: assertions stay on in production.
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+set(SOJOURN_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
+option(SOJOURN_FUZZ "Build the libFuzzer targets (needs clang)" OFF)
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fstack-protector-strong)
+add_link_options(-fuse-ld=mold -Wl,--as-needed)
+if(SOJOURN_SANITIZE)
+  add_compile_options(-O1 -fsanitize=${SOJOURN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${SOJOURN_SANITIZE})
+endif()
+if(SOJOURN_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
+
+include(cmake/libraries.cmake)
+include(cmake/modules.cmake)
+enable_testing()
+
+file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
+foreach(list_file ${folders})
+  cmake_path(GET list_file PARENT_PATH folder)
+  add_subdirectory(${folder})
+endforeach()

@@ -1,0 +1,51 @@
+# sojourn_module(NAME [USES libraries...] [TESTS_USE libraries...])
+#
+# Builds the current folder and its subfolders. A file's ending gives its role:
+#   *_test.cpp   goes into the test program NAME_test
+#   *_bench.cpp  is a benchmark program of its own
+#   *_fuzz.cpp   is a libFuzzer program of its own
+#   *_main.cpp   is left for the caller
+#   other *.cpp  goes into the library NAME
+function(sojourn_module name)
+  cmake_parse_arguments(arg "" "" "USES;TESTS_USE" ${ARGN})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  foreach(role test bench fuzz)
+    set(${role}_sources ${sources})
+    list(FILTER ${role}_sources INCLUDE REGEX "_${role}\\.cpp$")
+  endforeach()
+  list(FILTER sources EXCLUDE REGEX "_(test|bench|fuzz|main)\\.cpp$")
+
+  if(sources)
+    add_library(${name} STATIC ${sources})
+    target_link_libraries(${name} PUBLIC ${arg_USES})
+  else()
+    add_library(${name} INTERFACE)
+    target_link_libraries(${name} INTERFACE ${arg_USES})
+  endif()
+
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE ${name} ${arg_TESTS_USE} GTest::gmock_main rapidcheck)
+    target_compile_options(${name}_test PRIVATE -O1)
+    set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+    # Tests run from the repository's root, so that they find fixtures by relative path.
+    add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_tests_properties(${name} PROPERTIES LABELS unit ENVIRONMENT "RC_PARAMS=seed=1")
+  endif()
+
+  foreach(source ${bench_sources})
+    cmake_path(GET source STEM program)
+    add_executable(${program} ${source})
+    target_link_libraries(${program} PRIVATE ${name} ${arg_TESTS_USE} benchmark::benchmark)
+  endforeach()
+
+  if(SOJOURN_FUZZ)
+    foreach(source ${fuzz_sources})
+      cmake_path(GET source STEM program)
+      add_executable(${program} ${source})
+      target_link_libraries(${program} PRIVATE ${name} ${arg_TESTS_USE} -fsanitize=fuzzer)
+    endforeach()
+  endif()
+endfunction()
+
+include_directories(${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)

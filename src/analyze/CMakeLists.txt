@@ -1,0 +1,1 @@
+sojourn_module(analyze USES probe results)

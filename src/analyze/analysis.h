@@ -1,0 +1,28 @@
+// Captures through the probe's and the matcher's code, with no cluster.
+#pragma once
+
+#include <functional>
+
+#include "match/verdict.h"
+#include "packet/capture.h"
+
+namespace sojourn::analyze {
+
+struct Capture {
+  config::ProbeId probe = 0;
+  std::string label;  ///< For messages.
+  /// Starts the capture from its beginning. It is called more than once.
+  std::function<Result<std::unique_ptr<packet::CaptureSource>>()> open;
+};
+
+struct Listener {
+  std::function<void(const match::Verdict&)> on_verdict;  ///< Settled, and in order of time.
+  std::function<void(const std::string&)> on_warning;
+  std::function<void(uint64_t frames_read)> on_progress;  ///< May be left empty.
+};
+
+/// Holds only a window of the captures in memory.
+[[nodiscard]] Result<> run(const config::NetworkPtr& network, const packet::HashSecret& secret,
+                           const std::vector<Capture>& captures, const Listener& listener);
+
+}  // namespace sojourn::analyze

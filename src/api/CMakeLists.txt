@@ -1,0 +1,1 @@
+sojourn_module(api USES cluster io)

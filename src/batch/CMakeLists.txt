@@ -1,0 +1,1 @@
+sojourn_module(batch USES packet TESTS_USE fakes)

@@ -1,0 +1,111 @@
+// What a probe reports: one immutable batch for each slot, or a gap (docs/formats/batch.md).
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "batch/slice.h"
+
+namespace sojourn::batch {
+
+/// What a bound rests on, strongest first.
+enum class Basis : uint8_t { anchor, declared, holdover, traffic };
+
+/// True time is the probe's clock plus an offset, give or take `error`. The offset runs linearly over the batch.
+struct Anchor {
+  Nanos offset_at_start{};
+  Nanos offset_at_end{};
+  Nanos error{};
+  Basis basis = Basis::anchor;
+
+  bool operator==(const Anchor&) const = default;
+};
+
+/// Batches tile the probe's own clock. The probe steers that clock onto the axis by making batches a little longer or
+/// shorter than a slot, so a record's second is simply its batch's, and its stamp stays unbent for measuring delay.
+struct ClockEvidence {
+  uint64_t epoch = 0;  ///< Changes when the clock steps or restarts. Stamps of different epochs cannot be compared.
+  Nanos start{};       ///< The probe's clock where the batch begins.
+  Nanos length = slot_length;
+  /// A record truly passed within this of the slot's start plus its offset.
+  Nanos axis_error{};
+  /// Nothing vouches for axis_error: the stamps come from a file, and the probe has no clock source.
+  bool axis_assumed = false;
+  Nanos stamp_lateness{};  ///< An ordinary stamp is late by no more than this. An anchor's error already covers it.
+  bool timed = true;       ///< False if the clock ran unevenly: the records then count for loss, but give no delay.
+  std::optional<Anchor> anchor;
+
+  bool operator==(const ClockEvidence&) const = default;
+};
+
+/// Offsets from `begin_us` up to `end_us` for which the probe does not vouch.
+struct Unhealthy {
+  uint32_t begin_us = 0;
+  uint32_t end_us = 0;
+  Reason reason = Reason::capture_drops;
+
+  bool operator==(const Unhealthy&) const = default;
+};
+
+/// One of the few unrepeated records with the smallest digests across all lanes. A site's probes pick the same ones,
+/// which bounds the hops between them even where a lane is quiet.
+struct HopSample {
+  uint64_t digest = 0;
+  uint32_t offset_us = 0;
+  Direction direction = Direction::outbound;
+
+  bool operator==(const HopSample&) const = default;
+};
+
+struct Header {
+  config::ProbeId probe = 0;
+  config::SiteId site = 0;
+  Slot slot = 0;
+  uint64_t incarnation = 0;  ///< Differs for each run of the probe.
+  uint64_t fingerprint = 0;  ///< The sampler's.
+  uint8_t one_in_log2 = 0;
+  ClockEvidence clock;
+  std::vector<Unhealthy> unhealthy;
+  std::vector<HopSample> hop_samples;
+  uint64_t frames = 0;           ///< All that the tap saw.
+  uint32_t records = 0;          ///< In all slices.
+  uint32_t doubled_records = 0;  ///< Those with copies folded in: most of them, on a tap that doubles everything.
+
+  bool operator==(const Header&) const = default;
+};
+
+struct EncodedSlice {
+  config::SiteId peer = 0;
+  Direction direction = Direction::outbound;
+  SharedBytes bytes;
+
+  bool operator==(const EncodedSlice&) const = default;
+};
+
+/// A whole batch, or the part of one that some shards hold. A direction with no slice had no records.
+struct Batch {
+  Header header;
+  std::vector<EncodedSlice> slices;  ///< In order of peer, then direction.
+
+  bool operator==(const Batch&) const = default;
+};
+
+/// The probe has nothing for these slots. A batch for one of them beats the gap. A gap that runs to latest_slot lasts
+/// until the probe next runs.
+struct Gap {
+  config::ProbeId probe = 0;
+  SlotRange slots;
+  uint64_t incarnation = 0;
+  Reason reason = Reason::not_capturing;
+
+  bool operator==(const Gap&) const = default;
+};
+
+using Report = std::variant<Batch, Gap>;
+
+/// The self-contained form, for the spool and for collectors' disks.
+[[nodiscard]] Bytes encode_report(const Report& report);
+/// Checks the header against its limits, but leaves the slices encoded; they share `bytes`.
+[[nodiscard]] Result<Report> decode_report(const SharedBytes& bytes);
+
+}  // namespace sojourn::batch

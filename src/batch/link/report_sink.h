@@ -1,0 +1,63 @@
+// The collector's end of a probe's connection (docs/formats/report-link.md). Use only on the loop's thread.
+#pragma once
+
+#include "base/loop.h"
+#include "base/transport.h"
+#include "batch/batch.h"
+
+namespace sojourn::batch {
+
+/// What a probe says of itself about once a second. It is shown to operators and never reaches a verdict.
+struct ProbeStatus {
+  uint64_t network_version = 0;
+  packet::FrameCounts frames;
+  std::optional<Reason> unhealthy;
+  std::optional<Nanos> clock_error;  ///< Its anchor's, if it has one.
+  Nanos axis_error{};
+  std::string clock_problem;  ///< Why its clock source is not trusted, if so.
+  uint64_t spool_bytes = 0;
+  uint64_t spool_cap_bytes = 0;
+  uint64_t unacknowledged_batches = 0;
+  std::optional<Slot> oldest_unacknowledged;
+  uint64_t records_sent = 0;
+  uint64_t wire_bytes_sent = 0;
+  uint64_t budget_bits_per_second = 0;
+  uint64_t report_bits_per_second = 0;
+  uint8_t shed_bits = 0;
+};
+
+/// What the cluster tells its probes.
+struct Directory {
+  std::vector<config::Revision> revisions;  ///< The one in force, and any still to come.
+  std::vector<Member> collectors;
+};
+
+/// Implemented by the collector. The probe named in a call is the one that the connection's certificate proved.
+class ReportSink {
+ public:
+  virtual ~ReportSink() = default;
+
+  /// Success means that the report is on two disks, or that no open verdict reads it. After an error the probe keeps
+  /// the report and tries again.
+  virtual void save(Report report, std::function<void(Result<>)> done) = 0;
+  /// A run of the probe has connected, or sent its status.
+  virtual void hear(config::ProbeId probe, uint64_t incarnation, const ProbeStatus& status) = 0;
+  /// Points to a new object whenever the content changes.
+  [[nodiscard]] virtual std::shared_ptr<const Directory> directory() const = 0;
+};
+
+/// Serves probes' connections until they close or fall silent.
+class ReportServer {
+ public:
+  ReportServer(Loop& loop, ReportSink& sink);
+  ~ReportServer();
+
+  /// `connection` has not been started, and its peer is a probe.
+  void serve(std::unique_ptr<Connection> connection);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sojourn::batch

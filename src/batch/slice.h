@@ -1,0 +1,65 @@
+// The records that one probe kept in one slot, in one direction of one lane (docs/formats/batch.md).
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "packet/sampler.h"
+
+namespace sojourn::batch {
+
+using packet::Direction;
+
+inline constexpr int least_digest_bits = 40;
+/// Copies with equal digest and check, this soon after the first, are folded into its record.
+inline constexpr Micros fold_window = 1ms;
+
+/// Two records are sightings of the same bytes if their flows are equal but for DSCP, and their digests agree in the
+/// leading bits that both carry. The flow is thus part of the identity, which lets a quiet flow use a short digest.
+struct Record {
+  uint64_t digest = 0;     ///< The bits that the run does not carry are zero.
+  uint32_t offset_us = 0;  ///< The stamp less the batch's clock start, rounded down.
+  uint16_t check = 0;      ///< Meaningful if the run has checks.
+  uint8_t copies = 0;      ///< Extra copies folded in.
+  bool watch_only = false;
+
+  bool operator==(const Record&) const = default;
+};
+
+/// One flow's records: `count` of them from index `first`, in order of time.
+struct FlowRun {
+  FlowKey flow;
+  uint32_t first = 0;
+  uint32_t count = 0;
+  uint8_t digest_bits = 64;
+  uint8_t one_in_log2 = 0;
+  bool has_checks = false;  ///< The probe has lately seen this flow repeat a digest with different checks.
+
+  bool operator==(const FlowRun&) const = default;
+};
+
+/// Sightings of one digest beyond the cap on repeats, which are counted but have no records.
+struct Flood {
+  uint32_t record = 0;  ///< Index of the last record kept of it.
+  uint32_t unrecorded = 0;
+
+  bool operator==(const Flood&) const = default;
+};
+
+struct Slice {
+  /// To fit the budget the probe kept only digests that start with this many zero bits. Both sides can compare at the
+  /// larger of their two numbers.
+  uint8_t shed_bits = 0;
+  uint8_t watch_shed_bits = 0;  ///< The same for watch-only records; never less than shed_bits.
+  std::vector<FlowRun> runs;
+  std::vector<Record> records;
+  std::vector<Flood> floods;
+
+  bool operator==(const Slice&) const = default;
+};
+
+[[nodiscard]] Bytes encode_slice(const Slice& slice);
+/// Reuses the memory of `out`, whose content is unspecified after a failure.
+[[nodiscard]] Result<> decode_slice(ByteView bytes, Slice& out);
+
+}  // namespace sojourn::batch

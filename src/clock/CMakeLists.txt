@@ -1,0 +1,1 @@
+sojourn_module(clock USES batch)

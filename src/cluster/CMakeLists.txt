@@ -1,0 +1,1 @@
+sojourn_module(cluster USES store TESTS_USE fakes)

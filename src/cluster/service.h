@@ -1,0 +1,81 @@
+// What a collector offers its readers.
+#pragma once
+
+#include <functional>
+
+#include "batch/link/report_sink.h"
+#include "results/query.h"
+
+namespace sojourn::cluster {
+
+struct ProbeView {
+  std::string name;
+  std::string site;
+  bool retired = false;
+  std::string collector;                 ///< The one that last heard from it.
+  std::optional<Nanos> silent_for;       ///< Unset if it was never heard.
+  std::optional<Slot> reported_through;  ///< The end of its newest batch.
+  batch::ProbeStatus status;
+};
+
+struct CollectorView {
+  std::string name;
+  Endpoint address;
+  bool reachable = false;
+  bool ready = false;
+  bool reaches_etcd = false;
+  uint32_t shards_held = 0;
+  uint32_t shards_led = 0;
+  uint32_t shards_catching_up = 0;
+  uint64_t input_bytes = 0;  ///< On disk.
+  uint64_t result_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t batches_saved = 0;  ///< This and what follows count from the process's start.
+  uint64_t batches_refused = 0;
+  uint64_t records_received = 0;
+  uint64_t blocks_committed = 0;
+  uint64_t swaps_lost = 0;
+};
+
+/// Why a lane has seconds that are overdue.
+struct Holdup {
+  std::string site;
+  std::string other_site;
+  Second since = 0;
+  std::vector<std::string> waiting_for;
+  std::string why;
+};
+
+struct DegradedPath {
+  std::string src_site;
+  std::string dst_site;
+  std::string blame;
+};
+
+struct Status {
+  std::string answered_by;
+  Nanos now{};
+  uint64_t network_version = 0;
+  std::optional<Second> newest_final;       ///< On any path.
+  std::optional<Second> oldest_unfinished;  ///< On any path.
+  std::vector<ProbeView> probes;
+  std::vector<CollectorView> collectors;
+  std::vector<Holdup> holdups;
+  std::vector<DegradedPath> degraded;
+  std::vector<std::string> problems;
+};
+
+/// Use only on the loop's thread. Every call is answered once, within a few seconds.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  /// Covers the whole cluster, and names what it could not reach.
+  virtual void query(results::Query query, std::function<void(results::Answer)> done) = 0;
+  virtual void status(std::function<void(Status)> done) = 0;
+  [[nodiscard]] virtual CollectorView self() const = 0;
+  /// The newest version.
+  [[nodiscard]] virtual config::NetworkPtr network() const = 0;
+};
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,1 @@
+sojourn_module(config USES base tomlplusplus::tomlplusplus)

@@ -1,0 +1,138 @@
+// The network file as values (docs/network-file.md). A Network is immutable once loaded, and any thread may read it.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/flow.h"
+#include "base/time.h"
+#include "base/transport.h"
+
+namespace sojourn::config {
+
+/// Hashes of names, so they mean the same in every version of the file. A file in which two collide is refused.
+using SiteId = uint32_t;
+using ProbeId = uint32_t;
+[[nodiscard]] uint32_t id_of(std::string_view name);
+
+inline constexpr size_t most_probes_per_site = 16;
+
+/// An unordered pair of sites.
+struct Lane {
+  SiteId low = 0;
+  SiteId high = 0;
+
+  static Lane between(SiteId a, SiteId b) { return {std::min(a, b), std::max(a, b)}; }
+  auto operator<=>(const Lane&) const = default;
+};
+
+enum class Position : uint8_t { edge, handoff };
+enum class ClockSource : uint8_t { none, declared, chrony, file };
+
+struct ClockSettings {
+  ClockSource source = ClockSource::none;
+  /// declared: the whole error of a stamp. chrony and file: what the source's own bound leaves out.
+  Nanos max_error{};
+  std::string path;  ///< file: the file to read. chrony: its socket or address, if not the usual one.
+  double max_drift_ppm = 150;
+  double holdover_drift_ppm = 5;
+};
+
+struct Probe {
+  std::string name;
+  ProbeId id = 0;
+  SiteId site = 0;
+  Position position = Position::edge;
+  ClockSettings clock;
+  std::string carrier;  ///< A label for reports; may be empty.
+};
+
+struct Site {
+  std::string name;
+  SiteId id = 0;
+  std::vector<Prefix> prefixes;
+  double link_mbps = 2000;
+  std::vector<ProbeId> probes;  ///< In order of name.
+};
+
+/// Matches the flows that meet every condition given.
+struct FlowFilter {
+  std::optional<Prefix> src;
+  std::optional<Prefix> dst;
+  std::optional<uint8_t> proto;
+  std::optional<uint16_t> src_port;
+  std::optional<uint16_t> dst_port;
+
+  [[nodiscard]] bool matches(const FlowKey& flow) const;
+};
+
+struct Watch {
+  std::string name;
+  FlowFilter flows;
+  uint32_t one_in = 1;
+};
+
+/// The operator's word that no packet gets from one probe to the other faster than this.
+struct MinDelay {
+  ProbeId from = 0;
+  ProbeId to = 0;
+  Nanos delay{};
+};
+
+struct Collector {
+  Member member;
+  std::optional<SiteId> site;  ///< Set if it sits behind that site's measured link.
+};
+
+struct Retention {
+  Nanos flow_seconds = 24h;
+  Nanos flow_minutes = 30 * 24h;
+  Nanos path_hours = 396 * 24h;
+  std::optional<uint64_t> disk_cap_bytes;  ///< For each collector's results. Unset: most of its disk.
+};
+
+/// Thresholds for the paths that it matches. The last one that matches a path applies.
+struct Sla {
+  std::optional<SiteId> src_site;
+  std::optional<SiteId> dst_site;
+  std::optional<std::string> carrier;
+  std::optional<double> max_loss_percent;
+  std::optional<Nanos> max_p99_delay;
+  std::optional<double> min_coverage_percent;
+};
+
+struct Network {
+  std::string text;  ///< The file as written, which is the form in which it is stored and passed on.
+  uint32_t one_in = 16;
+  uint32_t key_epoch = 0;  ///< Changing it rotates both hash keys.
+  Nanos loss_wait = 2s;
+  std::vector<Site> sites;    ///< In order of id.
+  std::vector<Probe> probes;  ///< In order of id.
+  std::vector<Watch> watches;
+  std::vector<MinDelay> min_delays;
+  std::vector<Collector> collectors;
+  std::vector<Sla> slas;
+  Retention retention;
+
+  /// Null if there is none. Look a name up through id_of().
+  [[nodiscard]] const Site* site(SiteId id) const;
+  [[nodiscard]] const Probe* probe(ProbeId id) const;
+};
+
+using NetworkPtr = std::shared_ptr<const Network>;
+
+/// A mistake is reported with `file_name`, its line and the remedy.
+[[nodiscard]] Result<NetworkPtr> parse_network(std::string text, const std::string& file_name);
+[[nodiscard]] Result<NetworkPtr> load_network(const std::filesystem::path& file);
+
+/// One version of the network file, as the cluster keeps it and hands it to probes.
+struct Revision {
+  uint64_t version = 0;
+  Second in_force_from = 0;
+  std::string text;
+};
+
+}  // namespace sojourn::config

@@ -1,0 +1,1 @@
+sojourn_module(demo USES emulator launch)

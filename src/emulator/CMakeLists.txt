@@ -1,0 +1,1 @@
+sojourn_module(emulator USES packet results)

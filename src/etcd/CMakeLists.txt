@@ -1,0 +1,1 @@
+sojourn_module(etcd USES io Boost::json)

@@ -1,0 +1,1 @@
+sojourn_module(io USES base OpenSSL::SSL)

@@ -1,0 +1,37 @@
+// The real loop, on Boost.Asio.
+#pragma once
+
+#include "base/loop.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace sojourn::io {
+
+class EventLoop final : public Loop {
+ public:
+  /// Each pool starts its threads when first used.
+  explicit EventLoop(unsigned threads_per_pool);
+  ~EventLoop() override;
+
+  /// Runs on the calling thread until stop(), then waits for the pools' running work.
+  void run();
+  /// Any thread may call this.
+  void stop();
+  /// Runs `task` on the loop at SIGINT or SIGTERM.
+  void on_shutdown_signal(Task task);
+  [[nodiscard]] boost::asio::io_context& context();
+
+  [[nodiscard]] Nanos steady_now() const override;
+  [[nodiscard]] Nanos wall_now() const override;
+  [[nodiscard]] uint64_t random() override;
+  void schedule(Nanos delay, Task task) override;
+  void offload(Pool pool, Task work, Task done) override;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sojourn::io

@@ -1,0 +1,1 @@
+sojourn_module(launch USES config etcd)

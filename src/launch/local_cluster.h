@@ -1,0 +1,46 @@
+// A whole cluster as separate processes on this machine, for `up`, `demo` and the benchmark.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "config/network.h"
+
+namespace sojourn::launch {
+
+struct Process {
+  std::string name;
+  std::optional<pid_t> pid;
+  std::string api;  ///< A collector's URL.
+  std::filesystem::path data_dir;
+  std::vector<std::string> command;
+};
+
+/// Restarts nothing. Destroying it stops what it started.
+class LocalCluster {
+ public:
+  /// Returns once every collector is ready and cluster.json is written. Resumes a folder that was used before.
+  [[nodiscard]] static Result<std::unique_ptr<LocalCluster>> start(const std::filesystem::path& network_file,
+                                                                   const std::filesystem::path& folder, int collectors);
+  ~LocalCluster();
+
+  /// Starts a probe with `--read -`, and returns the writing end of its input, which the caller closes.
+  [[nodiscard]] Result<int> start_probe(const std::string& name);
+  /// Writes cluster.json again, with the probes started since.
+  [[nodiscard]] Result<> publish() const;
+
+  [[nodiscard]] const std::vector<Process>& collectors() const;
+  [[nodiscard]] const std::vector<Process>& etcd() const;
+  [[nodiscard]] const std::vector<Process>& probes() const;
+  [[nodiscard]] std::filesystem::path secrets() const;
+
+ private:
+  struct State;
+  explicit LocalCluster(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sojourn::launch

@@ -1,0 +1,1 @@
+sojourn_module(match USES clock)

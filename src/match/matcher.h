@@ -1,0 +1,58 @@
+// Joins probes' records into verdicts (docs/matching.md). The cluster and `analyze` both run this.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "match/verdict.h"
+
+namespace sojourn::match {
+
+/// A set of a lane's eight verdicts. Direction 0 runs from the lane's low site to its high site.
+using SegmentSet = uint8_t;
+inline constexpr SegmentSet all_segments = 0xff;
+constexpr SegmentSet segment_bit(int direction, Segment segment) {
+  return static_cast<SegmentSet>(1U << (direction * segment_count + static_cast<int>(segment)));
+}
+
+struct Judgement {
+  /// By direction. Each holds the segments that were asked for and that exist.
+  std::array<Verdict, 2> verdicts;
+  /// Of those asked for. A segment that does not exist is settled at once.
+  SegmentSet settled = 0;
+  /// Judging again is pointless until one of these has been added, as a batch or as a gap. For each probe, the first
+  /// slot that is lacking.
+  std::vector<std::pair<config::ProbeId, Slot>> awaited;
+  /// By direction: for a degraded path, the probe or hop at fault and what would mend it.
+  std::array<std::string, 2> clock_blame;
+};
+
+/// Every slot that a verdict on `second` can read, given the largest axis error of its probes around that second.
+[[nodiscard]] SlotRange reach(const config::Network& network, Second second, Nanos axis_error);
+
+/// A settled verdict is a pure function of the input in its reach and of the network: the order in which input came,
+/// earlier calls and whatever else is held make no difference. What a matcher keeps between calls is only a cache.
+/// One thread at a time may use it.
+class Matcher {
+ public:
+  explicit Matcher(config::NetworkPtr network);
+  Matcher(Matcher&&) noexcept;
+  Matcher& operator=(Matcher&&) noexcept;
+  ~Matcher();
+
+  /// `part` holds all of its batch's slices for every lane that will be judged. A second one for its slot is ignored.
+  void add(const batch::Batch& part);
+  /// Closes as unknown those of its slots that have no batch. Replaces the probe's earlier gap with the same start.
+  void add(const batch::Gap& gap);
+  /// Frees the batches of these slots. They may be added again.
+  void forget(SlotRange slots);
+
+  /// A slot that has been added neither way is waited for.
+  [[nodiscard]] Judgement judge(config::Lane lane, Second second, SegmentSet wanted = all_segments);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sojourn::match

@@ -1,0 +1,89 @@
+// What the matcher says about one direction of a lane in one second. `results` turns it into rows and blocks.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "batch/batch.h"
+
+namespace sojourn::match {
+
+enum class Segment : uint8_t { egress, wan, ingress, end_to_end };
+inline constexpr int segment_count = 4;
+
+struct Counts {
+  uint32_t delivered = 0;
+  uint32_t lost = 0;
+  uint32_t unknown = 0;
+  uint32_t pending = 0;
+  uint32_t duplicates = 0;
+
+  [[nodiscard]] uint32_t sent() const { return delivered + lost + unknown + pending; }
+  bool operator==(const Counts&) const = default;
+};
+
+struct Cause {
+  Reason reason = Reason::capture_drops;
+  std::string probe;
+
+  auto operator<=>(const Cause&) const = default;
+};
+
+/// What rows have in common, kept once because most rows are alike in it.
+struct Circumstances {
+  std::vector<std::string> to;
+  uint32_t one_in = 1;
+  std::optional<Nanos> delay_error;  ///< Unset if no bound is finite: the delays then serve for variation only.
+  Nanos variation_error{};
+  batch::Basis basis = batch::Basis::traffic;
+  std::vector<Cause> unknown_because;
+
+  bool operator==(const Circumstances&) const = default;
+};
+
+/// One row. Its timed packets' delays are `timed` values of its entry's delays_us from `first_delay`, in any order.
+struct Tally {
+  uint32_t flow = 0;           ///< Index into the verdict's flows. Unused in a path's tally.
+  uint32_t circumstances = 0;  ///< Index into its entry's circumstances.
+  Counts counts;
+  uint32_t first_delay = 0;
+  uint32_t timed = 0;
+
+  bool operator==(const Tally&) const = default;
+};
+
+/// The packets that entered a segment at one probe.
+struct Entry {
+  std::string from;
+  Tally path;
+  std::vector<Tally> flows;  ///< In order of flow index.
+  std::vector<Circumstances> circumstances;
+  std::vector<int32_t> delays_us;
+
+  bool operator==(const Entry&) const = default;
+};
+
+/// The rows that turn final together.
+struct SegmentVerdict {
+  Segment segment = Segment::wan;
+  /// No further input can change it. It is final once it is committed.
+  bool settled = false;
+  std::vector<std::string> waiting_for;
+  std::vector<Entry> entries;  ///< In order of name. Empty if there was no traffic.
+
+  bool operator==(const SegmentVerdict&) const = default;
+};
+
+struct Verdict {
+  Second time = 0;
+  std::string src_site;
+  std::string dst_site;
+  uint32_t loss_wait_ms = 0;
+  std::vector<FlowKey> flows;  ///< May hold flows that no tally names.
+  std::vector<SegmentVerdict> segments;
+
+  bool operator==(const Verdict&) const = default;
+};
+
+}  // namespace sojourn::match

@@ -1,0 +1,1 @@
+sojourn_module(packet USES config OpenSSL::Crypto ZLIB::ZLIB)

@@ -1,0 +1,57 @@
+// Where frames come from. A live interface, a capture file and a live stream all deliver the same blocks.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/reason.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace sojourn::packet {
+
+struct Frame {
+  Nanos stamp{};  ///< On the capture's own clock.
+  ByteView bytes;
+  uint32_t wire_length = 0;
+  uint16_t link_type = 1;  ///< A LINKTYPE_ number; 1 is Ethernet.
+};
+
+/// Stamps from `begin` to `end`, both included, during which the tap may have missed packets.
+struct Impairment {
+  Nanos begin{};
+  Nanos end{};
+  Reason reason = Reason::capture_drops;
+};
+
+/// The spans are valid until the source's next read().
+struct CaptureBlock {
+  std::span<const Frame> frames;  ///< In order of stamp, or slightly out of it.
+  std::span<const Impairment> impairments;
+  /// Every frame and impairment before this stamp has been delivered. Only a live interface knows this; for files and
+  /// streams the frames' own stamps are the evidence.
+  std::optional<Nanos> read_through;
+  bool caught_up = false;  ///< Nothing more was waiting to be read.
+  bool ended = false;
+};
+
+enum class CaptureKind : uint8_t { interface, stream, file };
+
+/// One thread at a time may use a source.
+class CaptureSource {
+ public:
+  virtual ~CaptureSource() = default;
+
+  /// Waits at most `patience` for frames, and may return none.
+  [[nodiscard]] virtual Result<CaptureBlock> read(Nanos patience) = 0;
+  [[nodiscard]] virtual CaptureKind kind() const = 0;
+};
+
+/// pcap or pcapng, plain or gzip, of any size. "-" is standard input. A pipe is a live stream.
+[[nodiscard]] Result<std::unique_ptr<CaptureSource>> open_capture(const std::filesystem::path& path);
+[[nodiscard]] Result<std::unique_ptr<CaptureSource>> open_interface(const std::string& name);
+
+}  // namespace sojourn::packet

@@ -1,0 +1,78 @@
+// From frames to the few packets that every probe keeps (docs/selection.md).
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "config/network.h"
+#include "packet/capture.h"
+
+namespace sojourn::packet {
+
+/// The deployment's secret. Both hash keys derive from it and the network file's key epoch.
+using HashSecret = std::array<uint8_t, 32>;
+
+/// Seen from the probe's site.
+enum class Direction : uint8_t { outbound, inbound };
+
+struct Sample {
+  Nanos stamp{};
+  uint64_t digest = 0;
+  FlowKey flow;
+  uint16_t check = 0;  ///< The transport checksum, which can tell apart packets that differ beyond the hashed bytes.
+  config::SiteId peer = 0;
+  Direction direction = Direction::outbound;
+  uint8_t one_in_log2 = 0;  ///< This flow's rate: a watch's, or the base rate.
+  bool watch_only = false;  ///< The base rate alone would not have kept it.
+};
+
+/// Frames since the sampler was made, by fate.
+struct FrameCounts {
+  uint64_t seen = 0;
+  uint64_t kept = 0;
+  uint64_t not_ip = 0;
+  uint64_t malformed = 0;
+  uint64_t cut_short = 0;
+  uint64_t merged = 0;
+  uint64_t later_fragments = 0;
+  uint64_t off_lane = 0;  ///< Local, in transit, bound outside, multicast or Sojourn's own.
+};
+
+struct SamplerSettings {
+  config::NetworkPtr network;
+  config::SiteId site = 0;
+  HashSecret secret{};
+  std::vector<Endpoint> collectors;  ///< Traffic to and from these is Sojourn's own.
+  /// Hash no more than this many bytes from the start of the transport header. Lower it only for captures cut short.
+  uint16_t hashed_transport_bytes = UINT16_MAX;
+};
+
+struct Sampled {
+  std::vector<Sample> samples;
+  std::vector<Impairment> impairments;  ///< From frames that were merged or cut short.
+};
+
+/// One thread at a time may use a sampler.
+class Sampler {
+ public:
+  explicit Sampler(const SamplerSettings& settings);
+  Sampler(Sampler&&) noexcept;
+  Sampler& operator=(Sampler&&) noexcept;
+  ~Sampler();
+
+  /// Appends to `out`.
+  void sample(std::span<const Frame> frames, Sampled& out);
+
+  /// Equal for two samplers exactly when they keep the same packets under the same digests.
+  [[nodiscard]] uint64_t fingerprint() const;
+  [[nodiscard]] const FrameCounts& counts() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+/// The largest `hashed_transport_bytes` that every one of these frames can supply.
+[[nodiscard]] uint16_t transport_bytes_held(std::span<const Frame> frames);
+
+}  // namespace sojourn::packet

@@ -1,0 +1,1 @@
+sojourn_module(probe USES batch TESTS_USE fakes)

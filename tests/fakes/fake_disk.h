@@ -1,0 +1,41 @@
+// A disk in memory that loses what was not synced.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <random>
+
+#include "base/disk.h"
+
+namespace sojourn::fakes {
+
+class FakeDisk final : public Disk {
+ public:
+  FakeDisk();
+
+  /// As after a power loss: each file keeps a random part of its unsynced tail, perhaps garbled, and some removals are
+  /// undone. Files opened before the crash no longer reach the disk.
+  void crash(std::mt19937_64& random);
+  /// Appends fail once the files total this many bytes.
+  void set_capacity(uint64_t bytes);
+  /// While set, every sync fails.
+  void set_failing(bool failing);
+  /// Flips one byte of a random file.
+  void damage(std::mt19937_64& random);
+  /// A separate disk with the same content, as a backup would be.
+  [[nodiscard]] std::unique_ptr<FakeDisk> clone() const;
+
+  Result<std::shared_ptr<File>> create(const std::string& name) override;
+  Result<std::shared_ptr<File>> open(const std::string& name) override;
+  Result<std::vector<FileInfo>> list(const std::string& prefix) const override;
+  Result<> remove(const std::string& name) override;
+  Result<> rename(const std::string& from, const std::string& to) override;
+  uint64_t free_bytes() const override;
+
+ private:
+  struct State;
+  class FakeFile;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace sojourn::fakes

@@ -1,0 +1,74 @@
+// Whole processes, their network and etcd, on one thread and in simulated time. A seed replays a run exactly.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "base/loop.h"
+#include "base/registry.h"
+#include "base/transport.h"
+
+namespace sojourn::fakes {
+
+struct Link {
+  Nanos delay = 1ms;
+  Nanos jitter{};
+  bool cut = false;  ///< Messages are held until it heals, as TCP holds them.
+};
+
+/// The name under which etcd appears in links.
+inline const std::string etcd_name = "etcd";
+
+/// One run of a process. It listens under its identity's name, whatever address it gives.
+class Host : public Loop, public Transport, public Registry {
+ public:
+  /// From now on nothing runs on this host, so its objects may be destroyed. A power loss tells peers nothing until
+  /// they next send; a kill closes its connections.
+  virtual void crash(bool power_loss) = 0;
+  virtual void pause(Nanos duration) = 0;
+  virtual void set_clock_offset(Nanos offset) = 0;
+  /// Offloaded work takes a random time up to this.
+  virtual void set_pool_delay(Pool pool, Nanos longest) = 0;
+};
+
+struct EtcdState {
+  Registry::Entries entries;
+  bool available = true;
+  /// The chance that a swap times out. It then lands at once, seconds later or never.
+  double timeout_chance = 0;
+};
+
+class World {
+ public:
+  static constexpr Nanos start = 1'767'225'600s;
+
+  explicit World(uint64_t seed);
+  ~World();
+
+  /// The host lives as long as the world. Boot the same identity again to restart it.
+  Host& boot(const Identity& identity);
+
+  /// One direction of the link between two names.
+  Link& link(const std::string& from, const std::string& to);
+  /// Cuts or heals both directions.
+  void set_cut(const std::string& a, const std::string& b, bool cut);
+  void heal_all();
+  EtcdState& etcd();
+  /// Called as each message, or each bare handshake, goes on the wire.
+  void watch_wire(std::function<void(const std::string& from, const std::string& to, size_t wire_bytes)> watcher);
+
+  [[nodiscard]] Nanos now() const;
+  std::mt19937_64& random();
+  /// For the test's own steps, which belong to no host.
+  void schedule(Nanos delay, Task task);
+  void run_for(Nanos duration);
+  /// Returns false if `limit` passed first.
+  bool run_until(const std::function<bool()>& condition, Nanos limit);
+
+  struct State;
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sojourn::fakes
