@@ -8,6 +8,12 @@
 
 namespace sojourn::batch {
 
+/// A report past one of these limits is refused.
+inline constexpr Nanos longest_batch = 4 * slot_length;
+inline constexpr size_t most_unhealthy_ranges = 4096;
+inline constexpr size_t most_hop_samples = 64;
+inline constexpr uint8_t most_one_in_log2 = 31;
+
 /// What a bound rests on, strongest first.
 enum class Basis : uint8_t { anchor, declared, holdover, traffic };
 
@@ -105,7 +111,9 @@ using Report = std::variant<Batch, Gap>;
 
 /// The self-contained form, for the spool and for collectors' disks.
 [[nodiscard]] Bytes encode_report(const Report& report);
-/// Checks the header against its limits, but leaves the slices encoded; they share `bytes`.
+/// Checks the header against its limits, and the order of the slices. Times must lie within the axis's ends.
+[[nodiscard]] Result<> check_report(const Report& report);
+/// Applies check_report(), but leaves the slices encoded; they share `bytes`.
 [[nodiscard]] Result<Report> decode_report(const SharedBytes& bytes);
 
 }  // namespace sojourn::batch

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 
 #include "base/bytes.h"
 #include "base/reason.h"
@@ -31,6 +32,7 @@ struct Impairment {
 struct CaptureBlock {
   std::span<const Frame> frames;  ///< In order of stamp, or slightly out of it.
   std::span<const Impairment> impairments;
+  std::span<const std::string> warnings;  ///< For the operator, such as a file that was cut off. Each comes once.
   /// Every frame and impairment before this stamp has been delivered. Only a live interface knows this; for files and
   /// streams the frames' own stamps are the evidence.
   std::optional<Nanos> read_through;

@@ -1,0 +1,80 @@
+#include "batch/batch.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace sojourn::batch {
+namespace {
+
+constexpr Format report_format{"a report", 1};
+
+bool is_named(Reason reason) { return boost::describe::enum_to_string(reason, nullptr) != nullptr; }
+bool is_named(Direction direction) { return direction <= Direction::inbound; }
+
+bool on_axis(Slot slot) { return earliest_slot <= slot && slot <= latest_slot; }
+/// Small enough for two to be added or subtracted without overflow.
+bool on_axis(Nanos time) { return start_of(earliest_slot) <= time && time <= start_of(latest_slot); }
+bool is_span(Nanos duration) { return duration >= 0ns && on_axis(duration); }
+
+Result<> check_clock(const ClockEvidence& clock) {
+  if (!on_axis(clock.start) || !is_span(clock.axis_error) || !is_span(clock.stamp_lateness)) {
+    return fail("a batch's clock is out of range");
+  }
+  if (clock.length < 0ns || clock.length > longest_batch) {
+    return fail("a batch lasts {} ns, but the limit is {} ns", clock.length.count(), longest_batch.count());
+  }
+  if (const auto& anchor = clock.anchor;
+      anchor && !(on_axis(anchor->offset_at_start) && on_axis(anchor->offset_at_end) && is_span(anchor->error) &&
+                  anchor->basis <= Basis::traffic)) {
+    return fail("a batch's clock anchor is out of range");
+  }
+  return {};
+}
+
+Result<> check(const Batch& batch) {
+  const Header& header = batch.header;
+  if (!on_axis(header.slot)) return fail("a batch's slot {} is off the time axis", header.slot);
+  if (header.one_in_log2 > most_one_in_log2) return fail("a batch's sampling rate is out of range");
+  SOJOURN_TRY(check_clock(header.clock));
+  if (header.unhealthy.size() > most_unhealthy_ranges || header.hop_samples.size() > most_hop_samples) {
+    return fail("a batch has too many unhealthy ranges or hop samples");
+  }
+  for (const Unhealthy& range : header.unhealthy) {
+    if (range.begin_us > range.end_us || !is_named(range.reason)) return fail("a batch has a bad unhealthy range");
+  }
+  const auto has_direction = [](const auto& item) { return is_named(item.direction); };
+  if (!std::ranges::all_of(header.hop_samples, has_direction) || !std::ranges::all_of(batch.slices, has_direction)) {
+    return fail("a batch names an unknown direction");
+  }
+  const auto place = [](const EncodedSlice& slice) { return std::pair(slice.peer, slice.direction); };
+  if (std::ranges::adjacent_find(batch.slices, std::greater_equal(), place) != batch.slices.end()) {
+    return fail("a batch's slices are repeated or out of order");
+  }
+  return {};
+}
+
+Result<> check(const Gap& gap) {
+  if (!on_axis(gap.slots.begin) || !on_axis(gap.slots.end) || gap.slots.end < gap.slots.begin) {
+    return fail("a gap's slots are off the time axis");
+  }
+  if (!is_named(gap.reason)) return fail("a gap has an unknown reason");
+  return {};
+}
+
+}  // namespace
+
+Bytes encode_report(const Report& report) { return pack(report_format, report); }
+
+Result<> check_report(const Report& report) {
+  return std::visit([](const auto& content) { return check(content); }, report);
+}
+
+Result<Report> decode_report(const SharedBytes& bytes) {
+  auto report = unpack<Report>(report_format, bytes);
+  SOJOURN_TRY(report);
+  SOJOURN_TRY(check_report(*report));
+  return report;
+}
+
+}  // namespace sojourn::batch
