@@ -1,0 +1,169 @@
+#include "fakes/fake_disk.h"
+
+namespace sojourn::fakes {
+namespace {
+
+struct Content {
+  Bytes bytes;
+  size_t synced = 0;
+};
+using Files = std::map<std::string, std::shared_ptr<Content>>;
+
+void lose_unsynced(Content& content, std::mt19937_64& random) {
+  const size_t unsynced = content.bytes.size() - content.synced;
+  const size_t kept = random() % 3 == 0 ? 0 : random() % (unsynced + 1);
+  content.bytes.resize(content.synced + kept);
+  if (kept > 0 && random() % 2 == 0) content.bytes[content.synced + random() % kept] ^= 0x55;
+  content.synced = content.bytes.size();
+}
+
+Files copy_of(const Files& files) {
+  Files copy;
+  for (const auto& [name, content] : files) copy[name] = std::make_shared<Content>(*content);
+  return copy;
+}
+
+}  // namespace
+
+struct FakeDisk::State {
+  std::mutex mutex;
+  Files files;
+  Files removed;  // Since the last durable change of a name.
+  uint64_t capacity = uint64_t{1} << 40;
+  bool failing = false;
+
+  [[nodiscard]] uint64_t free_bytes() const {
+    uint64_t used = 0;
+    for (const auto& [name, content] : files) used += content->bytes.size();
+    return capacity - std::min(used, capacity);
+  }
+};
+
+class FakeDisk::FakeFile final : public File {
+ public:
+  FakeFile(std::shared_ptr<State> disk, std::shared_ptr<Content> content)
+      : disk_(std::move(disk)), content_(std::move(content)) {}
+
+  Result<> append(ByteView bytes) override {
+    const std::scoped_lock lock(disk_->mutex);
+    if (bytes.size() > disk_->free_bytes()) return fail("No space left on device");
+    content_->bytes.insert(content_->bytes.end(), bytes.begin(), bytes.end());
+    return {};
+  }
+
+  Result<> sync() override {
+    const std::scoped_lock lock(disk_->mutex);
+    if (disk_->failing) return fail("Input/output error");
+    content_->synced = content_->bytes.size();
+    return {};
+  }
+
+  Result<> truncate(uint64_t size) override {
+    const std::scoped_lock lock(disk_->mutex);
+    content_->bytes.resize(size);
+    content_->synced = std::min<size_t>(content_->synced, size);
+    return {};
+  }
+
+  [[nodiscard]] Result<Bytes> read(uint64_t offset, size_t size) const override {
+    const std::scoped_lock lock(disk_->mutex);
+    if (offset + size > content_->bytes.size()) return fail("the file ends before byte {}", offset + size);
+    const ByteView part = ByteView(content_->bytes).subspan(offset, size);
+    return Bytes(part.begin(), part.end());
+  }
+
+  [[nodiscard]] uint64_t size() const override {
+    const std::scoped_lock lock(disk_->mutex);
+    return content_->bytes.size();
+  }
+
+ private:
+  std::shared_ptr<State> disk_;
+  std::shared_ptr<Content> content_;
+};
+
+FakeDisk::FakeDisk() : state_(std::make_shared<State>()) {}
+
+void FakeDisk::crash(std::mt19937_64& random) {
+  const std::scoped_lock lock(state_->mutex);
+  for (const auto& entry : state_->removed) {
+    if (random() % 4 == 0) state_->files.insert(entry);
+  }
+  state_->removed.clear();
+  state_->files = copy_of(state_->files);
+  for (const auto& [name, content] : state_->files) lose_unsynced(*content, random);
+}
+
+void FakeDisk::set_capacity(uint64_t bytes) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->capacity = bytes;
+}
+
+void FakeDisk::set_failing(bool failing) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->failing = failing;
+}
+
+void FakeDisk::damage(std::mt19937_64& random) {
+  const std::scoped_lock lock(state_->mutex);
+  std::vector<Bytes*> candidates;
+  for (const auto& [name, content] : state_->files) {
+    if (!content->bytes.empty()) candidates.push_back(&content->bytes);
+  }
+  if (candidates.empty()) return;
+  Bytes& bytes = *candidates[random() % candidates.size()];
+  bytes[random() % bytes.size()] ^= 0xff;
+}
+
+std::unique_ptr<FakeDisk> FakeDisk::clone() const {
+  const std::scoped_lock lock(state_->mutex);
+  auto copy = std::make_unique<FakeDisk>();
+  copy->state_->files = copy_of(state_->files);
+  return copy;
+}
+
+Result<std::shared_ptr<File>> FakeDisk::create(const std::string& name) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->removed.erase(name);
+  return std::make_shared<FakeFile>(state_, state_->files[name] = std::make_shared<Content>());
+}
+
+Result<std::shared_ptr<File>> FakeDisk::open(const std::string& name) {
+  const std::scoped_lock lock(state_->mutex);
+  const auto found = state_->files.find(name);
+  if (found == state_->files.end()) return fail("{}: No such file or directory", name);
+  return std::make_shared<FakeFile>(state_, found->second);
+}
+
+Result<std::vector<FileInfo>> FakeDisk::list(const std::string& prefix) const {
+  const std::scoped_lock lock(state_->mutex);
+  std::vector<FileInfo> listed;
+  for (const auto& [name, content] : state_->files) {
+    if (name.starts_with(prefix)) listed.push_back({name, content->bytes.size()});
+  }
+  return listed;
+}
+
+Result<> FakeDisk::remove(const std::string& name) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->removed.insert(state_->files.extract(name));
+  constexpr size_t most_undoable = 16;
+  if (state_->removed.size() > most_undoable) state_->removed.erase(state_->removed.begin());
+  return {};
+}
+
+Result<> FakeDisk::rename(const std::string& from, const std::string& to) {
+  const std::scoped_lock lock(state_->mutex);
+  const auto moved = state_->files.extract(from);
+  if (!moved) return fail("{}: No such file or directory", from);
+  state_->files[to] = moved.mapped();
+  state_->removed.erase(to);
+  return {};
+}
+
+uint64_t FakeDisk::free_bytes() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->free_bytes();
+}
+
+}  // namespace sojourn::fakes

@@ -1,0 +1,181 @@
+// Connections that behave like TLS over TCP: ordered, paced, and held up rather than lost while a link is cut.
+#include <deque>
+
+#include "fakes/world_state.h"
+
+namespace sojourn::fakes {
+namespace {
+
+constexpr Nanos retransmit_after = 200ms;
+constexpr size_t handshake_bytes = 2000;
+
+enum class Kind : uint8_t { dial, accept, message, close };
+
+struct Item {
+  Kind kind = Kind::message;
+  SharedBytes bytes;
+
+  [[nodiscard]] size_t wire_bytes() const {
+    constexpr size_t framing = 26;
+    constexpr size_t segment = 1448;
+    constexpr size_t segment_headers = 52;
+    const size_t stream = kind == Kind::dial || kind == Kind::accept ? handshake_bytes : bytes.size() + framing;
+    return stream + (stream + segment - 1) / segment * segment_headers;
+  }
+};
+
+class End : public std::enable_shared_from_this<End> {
+ public:
+  End(World::State& world, FakeHost* host, Identity self, Identity peer)
+      : world(world), host(host), self(std::move(self)), peer(std::move(peer)) {}
+
+  void send(Item item) {
+    queued_bytes += item.bytes.size();
+    outbox_.push_back(std::move(item));
+    if (!std::exchange(sending_, true)) later(0ns, &End::depart);
+  }
+
+  void close() {
+    events = {};
+    if (std::exchange(closed, true) || host == nullptr || host->lost_power) return;
+    outbox_.clear();
+    send({Kind::close, {}});
+  }
+
+  void wake() {
+    host->post([end = shared_from_this()] { end->dispatch(); });
+  }
+
+  World::State& world;
+  FakeHost* host;  // Null until a dial arrives.
+  Identity self;
+  Identity peer;
+  std::weak_ptr<End> far;
+  ConnectionEvents events;
+  bool closed = false;
+  uint64_t bytes_per_second = 0;
+  uint64_t wire_bytes = 0;
+  size_t queued_bytes = 0;
+
+ private:
+  [[nodiscard]] bool cut() const { return world.links[{self.name, peer.name}].cut; }
+
+  void later(Nanos delay, void (End::*action)()) {
+    world.schedule(nullptr, delay, [end = shared_from_this(), action] { ((*end).*action)(); });
+  }
+
+  void depart() {
+    if (outbox_.empty() || (host != nullptr && host->lost_power)) {
+      sending_ = false;
+      return;
+    }
+    if (cut()) return later(retransmit_after, &End::depart);
+    const size_t size = outbox_.front().wire_bytes();
+    queued_bytes -= outbox_.front().bytes.size();
+    wire_bytes += size;
+    if (world.wire_watcher) world.wire_watcher(self.name, peer.name, size);
+    in_flight_.push_back(std::move(outbox_.front()));
+    outbox_.pop_front();
+    later(world.transit_time(self.name, peer.name), &End::arrive);
+    later(bytes_per_second == 0 ? 0ns : Nanos(size * 1'000'000'000 / bytes_per_second), &End::depart);
+  }
+
+  /// Delivers the oldest item in flight, so that jitter cannot reorder them.
+  void arrive() {
+    if (cut()) return later(retransmit_after, &End::arrive);
+    Item item = std::move(in_flight_.front());
+    in_flight_.pop_front();
+    if (const auto end = far.lock()) end->receive(std::move(item));
+  }
+
+  void receive(Item item) {
+    const auto latest = world.latest_hosts.find(self.name);
+    FakeHost* machine = latest == world.latest_hosts.end() ? nullptr : latest->second;
+    if (machine != nullptr && machine->lost_power) return;
+    if (item.kind == Kind::dial && machine != nullptr && machine->on_accept) host = machine;
+    if (host == nullptr || !host->alive) {
+      host = nullptr;
+      if (item.kind != Kind::close) send({Kind::close, {}});
+      return;
+    }
+    if (closed) return;
+    inbox_.push_back(std::move(item));
+    wake();
+  }
+
+  void accept();
+
+  void dispatch() {
+    if (!inbox_.empty() && inbox_.front().kind == Kind::dial) {
+      inbox_.pop_front();
+      accept();
+    }
+    while (!closed && events.on_close && !inbox_.empty()) {
+      const Item item = std::move(inbox_.front());
+      inbox_.pop_front();
+      // The handler may destroy the connection, and its own function with it.
+      const ConnectionEvents handlers = events;
+      if (item.kind == Kind::accept) {
+        if (handlers.on_open) handlers.on_open();
+      } else if (item.kind == Kind::message && item.bytes.size() <= handlers.largest_message) {
+        handlers.on_message(item.bytes);
+      } else {
+        close();
+        handlers.on_close(Error{item.kind == Kind::close ? "the connection was closed" : "a message is too long"});
+      }
+    }
+  }
+
+  std::deque<Item> outbox_;
+  std::deque<Item> in_flight_;
+  std::deque<Item> inbox_;
+  bool sending_ = false;
+};
+
+class FakeConnection final : public Connection {
+ public:
+  explicit FakeConnection(std::shared_ptr<End> end) : end_(std::move(end)), far_(end_->far.lock()) {}
+  ~FakeConnection() override { end_->close(); }
+
+  void start(ConnectionEvents events) override {
+    end_->events = std::move(events);
+    end_->wake();
+  }
+  void send(SharedBytes message) override {
+    if (!end_->closed) end_->send({Kind::message, std::move(message)});
+  }
+  [[nodiscard]] size_t queued_bytes() const override { return end_->queued_bytes; }
+  void limit_rate(uint64_t bytes_per_second) override { end_->bytes_per_second = bytes_per_second; }
+  [[nodiscard]] uint64_t wire_bytes_sent() const override { return end_->wire_bytes; }
+  [[nodiscard]] const Identity& peer() const override { return end_->peer; }
+
+ private:
+  std::shared_ptr<End> end_;
+  std::shared_ptr<End> far_;  // Stays to answer with a reset after its own user has gone.
+};
+
+void End::accept() {
+  inbox_.push_front({Kind::accept, {}});
+  send({Kind::accept, {}});
+  if (far.expired()) inbox_.push_back({Kind::close, {}});
+  host->on_accept(std::make_unique<FakeConnection>(shared_from_this()));
+}
+
+}  // namespace
+
+std::unique_ptr<Connection> FakeHost::connect(const Member& collector) {
+  const Identity peer{Role::collector, collector.name};
+  const auto dialler = std::make_shared<End>(world, this, identity, peer);
+  const auto listener = std::make_shared<End>(world, nullptr, peer, identity);
+  dialler->far = listener;
+  listener->far = dialler;
+  dialler->send({Kind::dial, {}});
+  return std::make_unique<FakeConnection>(dialler);
+}
+
+Result<> FakeHost::listen(const Endpoint& /*address*/, std::function<void(std::unique_ptr<Connection>)> accept) {
+  on_accept = std::move(accept);
+  return {};
+}
+
+}  // namespace sojourn::fakes
