@@ -19,6 +19,13 @@ using ProbeId = uint32_t;
 [[nodiscard]] uint32_t id_of(std::string_view name);
 
 inline constexpr size_t most_probes_per_site = 16;
+inline constexpr size_t most_sites = 1024;
+inline constexpr size_t most_watches = 256;
+inline constexpr size_t largest_file_bytes = size_t{4} << 20;
+inline constexpr uint32_t largest_one_in = uint32_t{1} << 16;
+
+/// The IP protocol number for a name such as "udp", in any case.
+[[nodiscard]] std::optional<uint8_t> protocol_number(std::string_view name);
 
 /// An unordered pair of sites.
 struct Lane {
@@ -69,10 +76,11 @@ struct FlowFilter {
   [[nodiscard]] bool matches(const FlowKey& flow) const;
 };
 
+/// A [[watch]] that lists several prefixes becomes one of these for each pair, all under its name.
 struct Watch {
   std::string name;
   FlowFilter flows;
-  uint32_t one_in = 1;
+  uint32_t one_in = 1;  ///< Never more than the network's.
 };
 
 /// The operator's word that no packet gets from one probe to the other faster than this.

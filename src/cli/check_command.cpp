@@ -1,0 +1,33 @@
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+#include "config/network.h"
+
+namespace sojourn::cli {
+namespace {
+
+void check(const std::string& file) {
+  const config::NetworkPtr network = or_throw(config::load_network(file));
+  fmt::print("{} is valid: {} sites, {} probes, {} watches, 1 in {} sampled, loss wait {} ms\n", file,
+             network->sites.size(), network->probes.size(), network->watches.size(), network->one_in,
+             network->loss_wait / 1ms);
+  for (const config::Site& site : network->sites) {
+    if (site.probes.empty())
+      fmt::print("note: site \"{}\" has no probe, so no path to or from it is measured\n", site.name);
+  }
+  const auto is_anchored = [](const config::Probe& probe) { return probe.clock.source != config::ClockSource::none; };
+  if (std::ranges::none_of(network->probes, is_anchored)) {
+    fmt::print("note: no probe has a clock source, so delays between sites will be degraded; loss is not affected\n");
+  }
+}
+
+}  // namespace
+
+void add_check_command(CLI::App& app) {
+  auto file = std::make_shared<std::string>();
+  CLI::App* command = app.add_subcommand("check", "Check a network file");
+  command->add_option("file,--config", *file, "The network file")->required();
+  command->callback([file] { check(*file); });
+}
+
+}  // namespace sojourn::cli

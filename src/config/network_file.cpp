@@ -1,0 +1,349 @@
+// Turns the network file's text into a Network, or into its first mistake.
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <fstream>
+#include <map>
+
+#include "config/network.h"
+#include "config/section.h"
+
+namespace sojourn::config {
+namespace {
+
+constexpr size_t longest_name = 63;
+constexpr size_t most_probes = 4096;
+constexpr size_t most_collectors = 64;
+constexpr size_t most_rules = 65'536;
+
+bool is_control(unsigned char c) { return c < 0x20 || c == 0x7f; }
+
+Nanos scaled(double count, Nanos unit) { return Nanos(std::llround(count * static_cast<double>(unit.count()))); }
+
+/// A label is only ever shown, so nearly any text will do.
+std::optional<std::string> read_label(const Section& section, std::string_view key) {
+  auto label = section.text(key);
+  if (label && (label->empty() || label->size() > longest_name || std::ranges::any_of(*label, is_control))) {
+    section.refuse(key, "{} must have 1 to {} bytes and no control characters", key, longest_name);
+  }
+  return label;
+}
+
+/// The names given so far to one kind of thing.
+class Names {
+ public:
+  explicit Names(std::string_view kind) : kind_(kind) {}
+
+  std::string declare(const Section& section) {
+    section.require("name", fmt::format("\"my-{}\"", kind_));
+    std::string name = *read_label(section, "name");
+    const auto [earlier, fresh] = by_id_.try_emplace(id_of(name), Declared{name, section.line("name")});
+    if (fresh) return name;
+    if (earlier->second.name == name) {
+      section.refuse("name", "{} \"{}\" is already defined on line {}; rename or remove one", kind_, name,
+                     earlier->second.line);
+    }
+    section.refuse("name", "the names \"{}\" and \"{}\" (line {}) happen to have the same hash; change either", name,
+                   earlier->second.name, earlier->second.line);
+  }
+
+  /// A process's name also goes into file names, certificates and NAME=VALUE arguments.
+  std::string declare_process(const Section& section) {
+    std::string name = declare(section);
+    const auto is_letter = [](unsigned char c) { return std::isalnum(c) != 0 || c >= 0x80; };
+    const auto is_safe = [&](char c) { return is_letter(c) || c == '-' || c == '_' || c == '.'; };
+    if (!is_letter(name.front()) || !std::ranges::all_of(name, is_safe)) {
+      section.refuse("name",
+                     "the {} name \"{}\" must start with a letter or digit, and hold only those, '-', '_' and '.'",
+                     kind_, name);
+    }
+    return name;
+  }
+
+  [[nodiscard]] std::optional<uint32_t> refer(const Section& section, std::string_view key) const {
+    const auto name = section.text(key);
+    if (!name) return std::nullopt;
+    if (const auto found = by_id_.find(id_of(*name)); found != by_id_.end() && found->second.name == *name) {
+      return found->first;
+    }
+    std::vector<std::string_view> known;
+    known.reserve(by_id_.size());
+    for (const auto& [id, declared] : by_id_) known.emplace_back(declared.name);
+    std::ranges::sort(known);
+    section.refuse(key, "no [[{}]] is named \"{}\"{}", kind_, *name, suggest(*name, known));
+  }
+
+ private:
+  struct Declared {
+    std::string name;
+    size_t line = 0;
+  };
+  std::string_view kind_;
+  std::map<uint32_t, Declared> by_id_;
+};
+
+std::optional<uint32_t> read_one_in(const Section& section) {
+  const auto one_in = section.integer<uint32_t>("one_in", 1, largest_one_in);
+  if (one_in && !std::has_single_bit(*one_in)) {
+    section.refuse("one_in", "one_in must be a power of two, not {}; use {} or {}", *one_in, std::bit_floor(*one_in),
+                   std::bit_ceil(*one_in));
+  }
+  return one_in;
+}
+
+ClockSettings read_clock(const Section& probe) {
+  const Section section =
+      probe.table("clock", {"source", "max_error_us", "path", "max_drift_ppm", "holdover_drift_ppm"});
+  ClockSettings clock;
+  clock.source = static_cast<ClockSource>(section.choice("source", {"none", "declared", "chrony", "file"}).value_or(0));
+  if (clock.source == ClockSource::declared) section.require("max_error_us", "25");
+  if (clock.source == ClockSource::file) section.require("path", "\"/run/clock-bound\"");
+  if (clock.source == ClockSource::none && section.has("max_error_us")) {
+    section.refuse("max_error_us", "max_error_us needs a clock source; add source = \"declared\", or remove it");
+  }
+  if (clock.source != ClockSource::file && clock.source != ClockSource::chrony && section.has("path")) {
+    section.refuse("path", R"(only the sources "chrony" and "file" have a path; remove it)");
+  }
+  if (const auto error = section.number("max_error_us", 0, 60e6)) clock.max_error = scaled(*error, 1us);
+  clock.path = section.text("path").value_or("");
+  clock.max_drift_ppm = section.number("max_drift_ppm", 0, 1000).value_or(clock.max_drift_ppm);
+  clock.holdover_drift_ppm = section.number("holdover_drift_ppm", 0, 1000).value_or(clock.holdover_drift_ppm);
+  return clock;
+}
+
+std::optional<uint8_t> read_protocol(const Section& section) {
+  if (!section.has_text("proto")) return section.integer<uint8_t>("proto");
+  const std::string name = *section.text("proto");
+  const auto number = protocol_number(name);
+  if (!number)
+    section.refuse("proto", R"(unknown protocol "{}"; write "tcp", "udp" or its number with no quotes)", name);
+  return number;
+}
+
+/// One unset prefix if the key is absent, so that "any" is a choice like the others.
+std::vector<std::optional<Prefix>> read_watched_prefixes(const Section& section, std::string_view key) {
+  std::vector<std::optional<Prefix>> prefixes;
+  for (const auto& found : section.prefixes(key)) prefixes.emplace_back(found.prefix);
+  if (prefixes.empty()) prefixes.emplace_back();
+  return prefixes;
+}
+
+class NetworkReader {
+ public:
+  explicit NetworkReader(const toml::table& document)
+      : top_(document, "the file's top level",
+             {"sampling", "matching", "site", "probe", "watch", "min_delay", "collector", "sla", "retention"}) {}
+
+  Network read() && {
+    read_settings();
+    read_sites();
+    read_probes();
+    read_watches();
+    read_min_delays();
+    read_collectors();
+    read_slas();
+    read_retention();
+    return std::move(network_);
+  }
+
+ private:
+  void read_settings() {
+    const Section sampling = top_.table("sampling", {"one_in", "key_epoch"});
+    network_.one_in = read_one_in(sampling).value_or(network_.one_in);
+    network_.key_epoch = sampling.integer<uint32_t>("key_epoch").value_or(network_.key_epoch);
+    if (const auto wait = top_.table("matching", {"loss_wait_ms"}).integer<uint32_t>("loss_wait_ms", 1, 60'000)) {
+      network_.loss_wait = *wait * 1ms;
+    }
+  }
+
+  void read_sites() {
+    std::map<Prefix, std::pair<std::string, size_t>> owners;
+    for (const Section& section : top_.tables("site", most_sites, {"name", "prefixes", "link_mbps"})) {
+      Site& site = network_.sites.emplace_back();
+      site.name = sites_.declare(section);
+      site.id = id_of(site.name);
+      section.require("prefixes", "[\"10.2.0.0/16\"]");
+      for (const auto& [prefix, line] : section.prefixes("prefixes")) {
+        if (const auto [owner, fresh] = owners.try_emplace(prefix, site.name, line); !fresh) {
+          throw Mistake{line, fmt::format("prefix {} already belongs to site \"{}\" (line {}); list it only once",
+                                          format_prefix(prefix), owner->second.first, owner->second.second)};
+        }
+        site.prefixes.push_back(prefix);
+      }
+      site.link_mbps = section.number("link_mbps", 0.1, 10e6).value_or(site.link_mbps);
+    }
+    if (network_.sites.empty()) top_.refuse("site", "the file has no site; add a [[site]] with a name and prefixes");
+    std::ranges::sort(network_.sites, {}, &Site::id);
+  }
+
+  void read_probes() {
+    for (const Section& section : top_.tables("probe", most_probes, {"name", "site", "position", "clock", "carrier"})) {
+      Probe& probe = network_.probes.emplace_back();
+      probe.name = probes_.declare_process(section);
+      probe.id = id_of(probe.name);
+      section.require("site", fmt::format("\"{}\"", network_.sites.front().name));
+      probe.site = *sites_.refer(section, "site");
+      section.require("position", R"("edge" (LAN side) or "handoff" (WAN side))");
+      probe.position = static_cast<Position>(*section.choice("position", {"edge", "handoff"}));
+      probe.clock = read_clock(section);
+      probe.carrier = read_label(section, "carrier").value_or("");
+
+      Site& site = *std::ranges::lower_bound(network_.sites, probe.site, {}, &Site::id);
+      if (site.probes.size() == most_probes_per_site) {
+        section.refuse("site", "site \"{}\" already has the limit of {} probes; split it into two sites", site.name,
+                       most_probes_per_site);
+      }
+      site.probes.push_back(probe.id);
+    }
+    if (network_.probes.empty()) {
+      top_.refuse("probe", "the file has no probe; add a [[probe]] with a name, site and position");
+    }
+    std::ranges::sort(network_.probes, {}, &Probe::id);
+    for (Site& site : network_.sites) {
+      std::ranges::sort(site.probes, {}, [&](ProbeId id) -> const std::string& { return network_.probe(id)->name; });
+    }
+  }
+
+  void read_watches() {
+    Names names("watch");
+    for (const Section& section :
+         top_.tables("watch", most_watches, {"name", "src", "dst", "proto", "src_port", "dst_port", "one_in"})) {
+      Watch watch{.name = names.declare(section),
+                  .flows = {.proto = read_protocol(section),
+                            .src_port = section.integer<uint16_t>("src_port"),
+                            .dst_port = section.integer<uint16_t>("dst_port")},
+                  .one_in = std::min(read_one_in(section).value_or(1), network_.one_in)};
+      if (std::ranges::none_of(Section::Keys{"src", "dst", "proto", "src_port", "dst_port"},
+                               [&](auto key) { return section.has(key); })) {
+        section.refuse("name", "watch \"{}\" matches all traffic; add src, dst, proto, src_port or dst_port",
+                       watch.name);
+      }
+      const auto destinations = read_watched_prefixes(section, "dst");
+      const size_t before = network_.watches.size();
+      for (const auto& src : read_watched_prefixes(section, "src")) {
+        for (const auto& dst : destinations) {
+          if (src && dst && is_ipv4(src->address) != is_ipv4(dst->address)) continue;
+          if (network_.watches.size() == most_watches) {
+            section.refuse("name", "the limit is {} watched pairs of prefixes; use shorter prefixes", most_watches);
+          }
+          watch.flows.src = src;
+          watch.flows.dst = dst;
+          network_.watches.push_back(watch);
+        }
+      }
+      if (network_.watches.size() == before) section.refuse("dst", "src and dst must be both IPv4 or both IPv6");
+    }
+  }
+
+  void read_min_delays() {
+    std::map<std::pair<ProbeId, ProbeId>, size_t> lines;
+    for (const Section& section : top_.tables("min_delay", most_rules, {"from", "to", "delay_us"})) {
+      section.require("from", "\"north-h1\"");
+      section.require("to", "\"ops-h1\"");
+      section.require("delay_us", "19000");
+      const MinDelay floor{*probes_.refer(section, "from"), *probes_.refer(section, "to"),
+                           scaled(*section.number("delay_us", 0, 60e6), 1us)};
+      if (floor.from == floor.to) section.refuse("to", "from and to are the same probe; name two different ones");
+      if (const auto [earlier, fresh] = lines.try_emplace({floor.from, floor.to}, section.line("from")); !fresh) {
+        section.refuse("from", "these probes already have a min_delay on line {}; keep one", earlier->second);
+      }
+      if (floor.delay >= network_.loss_wait) {
+        section.refuse("delay_us", "with this delay every packet would be lost; lower it, or raise loss_wait_ms");
+      }
+      network_.min_delays.push_back(floor);
+    }
+  }
+
+  void read_collectors() {
+    Names names("collector");
+    for (const Section& section : top_.tables("collector", most_collectors, {"name", "address", "site"})) {
+      std::string name = names.declare_process(section);
+      section.require("address", "\"c1.example.net:7441\"");
+      const auto address = parse_endpoint(*section.text("address"));
+      if (!address) section.refuse("address", "address: {}", address.error().message);
+      if (address->port == 0) section.refuse("address", "address: give the port that the collector listens on, not 0");
+      for (const Collector& other : network_.collectors) {
+        if (other.member.address != *address) continue;
+        section.refuse("address", "collector \"{}\" already has this address; give each its own", other.member.name);
+      }
+      network_.collectors.push_back({{std::move(name), *address}, sites_.refer(section, "site")});
+    }
+  }
+
+  void read_slas() {
+    for (const Section& section : top_.tables(
+             "sla", most_rules,
+             {"src_site", "dst_site", "carrier", "max_loss_percent", "max_p99_delay_ms", "min_coverage_percent"})) {
+      Sla sla{.src_site = sites_.refer(section, "src_site"),
+              .dst_site = sites_.refer(section, "dst_site"),
+              .carrier = read_label(section, "carrier"),
+              .max_loss_percent = section.number("max_loss_percent", 0, 100),
+              .min_coverage_percent = section.number("min_coverage_percent", 0, 100)};
+      if (const auto delay = section.number("max_p99_delay_ms", 0, 60'000)) sla.max_p99_delay = scaled(*delay, 1ms);
+      if (sla.carrier && std::ranges::find(network_.probes, *sla.carrier, &Probe::carrier) == network_.probes.end()) {
+        section.refuse("carrier", "no probe has carrier = \"{}\"; add that to its hand-off probes", *sla.carrier);
+      }
+      network_.slas.push_back(std::move(sla));
+    }
+  }
+
+  void read_retention() {
+    const Section section =
+        top_.table("retention", {"flow_seconds_days", "flow_minutes_days", "path_hours_days", "disk_cap_gib"});
+    const auto read_age = [&](std::string_view key, Nanos& age) {
+      if (const auto days = section.number(key, 0.0001, 36'500)) age = scaled(*days, 24h);
+    };
+    Retention& retention = network_.retention;
+    read_age("flow_seconds_days", retention.flow_seconds);
+    read_age("flow_minutes_days", retention.flow_minutes);
+    read_age("path_hours_days", retention.path_hours);
+    if (const auto gib = section.number("disk_cap_gib", 0.001, 1e6)) {
+      retention.disk_cap_bytes = static_cast<uint64_t>(std::ldexp(*gib, 30));
+    }
+  }
+
+  Section top_;
+  Names sites_{"site"};
+  Names probes_{"probe"};
+  Network network_;
+};
+
+/// Messages quote the file, which must not be able to send commands to a terminal or forge a line of a log.
+Error describe(const std::string& file_name, Mistake mistake) {
+  std::ranges::replace_if(mistake.message, is_control, '?');
+  return {fmt::format("{}:{}: {}", file_name, mistake.line, mistake.message)};
+}
+
+}  // namespace
+
+Result<NetworkPtr> parse_network(std::string text, const std::string& file_name) {
+  if (text.size() > largest_file_bytes) {
+    return fail("{}: a network file may have at most {} MiB; is this the right file?", file_name,
+                largest_file_bytes >> 20);
+  }
+  try {
+    const toml::table document = toml::parse(text);
+    auto network = std::make_shared<Network>(NetworkReader(document).read());
+    network->text = std::move(text);
+    return network;
+  } catch (const toml::parse_error& error) {
+    return fail(describe(
+        file_name,
+        {error.source().begin.line, fmt::format("{}; correct it to valid TOML, saved as UTF-8", error.description())}));
+  } catch (const Mistake& mistake) {
+    return fail(describe(file_name, mistake));
+  }
+}
+
+Result<NetworkPtr> load_network(const std::filesystem::path& file) {
+  std::ifstream in(file, std::ios::binary);
+  std::string text(largest_file_bytes + 1, '\0');
+  in.read(text.data(), static_cast<std::streamsize>(text.size()));
+  if (!in.is_open() || in.bad())
+    return fail("cannot read the network file {}: {}", file.string(), std::strerror(errno));
+  return parse_network(text.substr(0, in.gcount()), file.string());
+}
+
+}  // namespace sojourn::config
