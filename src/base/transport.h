@@ -66,6 +66,8 @@ class Connection {
   /// Sent so far, with the handshake, TLS, TCP and IP headers, bare acknowledgements and retransmissions.
   [[nodiscard]] virtual uint64_t wire_bytes_sent() const = 0;
   [[nodiscard]] virtual const Identity& peer() const = 0;
+  /// After on_close: one end refused the certificate of the other, so trying again will not help.
+  [[nodiscard]] virtual bool distrusted() const { return false; }
 };
 
 class Transport {

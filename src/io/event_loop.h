@@ -15,7 +15,7 @@ class EventLoop final : public Loop {
   explicit EventLoop(unsigned threads_per_pool);
   ~EventLoop() override;
 
-  /// Runs on the calling thread until stop(), then waits for the pools' running work.
+  /// Runs on the calling thread until stop(), then waits for the work given to the pools. May be called again.
   void run();
   /// Any thread may call this.
   void stop();

@@ -1,0 +1,195 @@
+#include "io/folder_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+
+namespace sojourn::io {
+namespace {
+
+namespace fs = std::filesystem;
+
+auto fail_to(std::string_view verb, const fs::path& path, std::error_code error = {errno, std::generic_category()}) {
+  return fail("cannot {} {}: {}", verb, path.string(), error.message());
+}
+
+class Descriptor {
+ public:
+  Descriptor(const fs::path& path, int flags) : number_(::open(path.c_str(), flags | O_CLOEXEC, 0640)) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  ~Descriptor() {
+    if (number_ >= 0) ::close(number_);
+  }
+  [[nodiscard]] bool valid() const { return number_ >= 0; }
+  [[nodiscard]] int number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+Result<> sync_folder(const fs::path& folder) {
+  const Descriptor descriptor(folder, O_RDONLY | O_DIRECTORY);
+  if (!descriptor.valid() || ::fsync(descriptor.number()) != 0) return fail_to("sync", folder);
+  return {};
+}
+
+Result<> create_folders_durably(const fs::path& folder) {
+  std::error_code error;
+  if (fs::is_directory(folder, error)) return {};
+  SOJOURN_TRY(create_folders_durably(folder.parent_path()));
+  fs::create_directory(folder, error);
+  if (error) return fail_to("create the folder", folder, error);
+  return sync_folder(folder.parent_path());
+}
+
+class FolderFile final : public File {
+ public:
+  FolderFile(fs::path path, Descriptor descriptor)
+      : path_(std::move(path)),
+        descriptor_(std::move(descriptor)),
+        size_(std::max<off_t>(::lseek(descriptor_.number(), 0, SEEK_END), 0)) {}
+
+  Result<> append(ByteView bytes) override {
+    uint64_t end = size_;
+    while (!bytes.empty()) {
+      const ssize_t written = ::pwrite(descriptor_.number(), bytes.data(), bytes.size(), static_cast<off_t>(end));
+      if (written < 0 && errno == EINTR) continue;
+      if (written < 0) {
+        auto failure = fail_to("write", path_);
+        std::ignore = truncate(size_);  // Should this fail too, the next append overwrites the stray bytes.
+        return failure;
+      }
+      bytes = bytes.subspan(written);
+      end += written;
+    }
+    size_ = end;
+    return {};
+  }
+
+  Result<> sync() override {
+    if (::fdatasync(descriptor_.number()) != 0) return fail_to("sync", path_);
+    return {};
+  }
+
+  Result<> truncate(uint64_t size) override {
+    if (::ftruncate(descriptor_.number(), static_cast<off_t>(size)) != 0) return fail_to("truncate", path_);
+    size_ = size;
+    return {};
+  }
+
+  [[nodiscard]] Result<Bytes> read(uint64_t offset, size_t size) const override {
+    const auto cut_short = [&] { return fail("{} ends before byte {}", path_.string(), offset + size); };
+    if (const uint64_t end = size_; offset > end || size > end - offset) return cut_short();
+    Bytes bytes(size);
+    for (size_t done = 0; done < size;) {
+      const ssize_t got = ::pread(descriptor_.number(), &bytes[done], size - done, static_cast<off_t>(offset + done));
+      if (got < 0 && errno == EINTR) continue;
+      if (got < 0) return fail_to("read", path_);
+      if (got == 0) return cut_short();
+      done += got;
+    }
+    return bytes;
+  }
+
+  [[nodiscard]] uint64_t size() const override { return size_; }
+
+ private:
+  fs::path path_;
+  Descriptor descriptor_;
+  std::atomic<uint64_t> size_;
+};
+
+class FolderDisk final : public Disk {
+ public:
+  FolderDisk(fs::path folder, Descriptor lock) : folder_(std::move(folder)), lock_(std::move(lock)) {}
+
+  Result<std::shared_ptr<File>> create(const std::string& name) override {
+    const fs::path path = folder_ / name;
+    SOJOURN_TRY(create_folders_durably(path.parent_path()));
+    SOJOURN_TRY(remove(name));  // Not truncated, so that readers of the old file keep its content.
+    Descriptor descriptor(path, O_RDWR | O_CREAT | O_EXCL);
+    if (!descriptor.valid()) return fail_to("create", path);
+    SOJOURN_TRY(sync_folder(path.parent_path()));
+    return std::make_shared<FolderFile>(path, std::move(descriptor));
+  }
+
+  Result<std::shared_ptr<File>> open(const std::string& name) override {
+    const fs::path path = folder_ / name;
+    Descriptor descriptor(path, O_RDWR);
+    if (!descriptor.valid()) return fail_to("open", path);
+    return std::make_shared<FolderFile>(path, std::move(descriptor));
+  }
+
+  [[nodiscard]] Result<std::vector<FileInfo>> list(const std::string& prefix) const override {
+    std::vector<FileInfo> files;
+    const size_t slash = prefix.rfind('/');
+    SOJOURN_TRY(collect(slash == std::string::npos ? "" : prefix.substr(0, slash + 1), prefix, files));
+    std::ranges::sort(files, {}, &FileInfo::name);
+    return files;
+  }
+
+  Result<> remove(const std::string& name) override {
+    const fs::path path = folder_ / name;
+    if (::unlink(path.c_str()) != 0 && errno != ENOENT) return fail_to("remove", path);
+    return {};
+  }
+
+  Result<> rename(const std::string& from, const std::string& to) override {
+    const fs::path source = folder_ / from;
+    const fs::path target = folder_ / to;
+    SOJOURN_TRY(create_folders_durably(target.parent_path()));
+    if (::rename(source.c_str(), target.c_str()) != 0) return fail_to("rename", source);
+    if (source.parent_path() != target.parent_path()) SOJOURN_TRY(sync_folder(source.parent_path()));
+    return sync_folder(target.parent_path());
+  }
+
+  [[nodiscard]] uint64_t free_bytes() const override {
+    std::error_code error;
+    const fs::space_info space = fs::space(folder_, error);
+    return error ? 0 : space.available;
+  }
+
+ private:
+  /// `subfolder` is empty or ends in '/'.
+  Result<> collect(const std::string& subfolder, const std::string& prefix, std::vector<FileInfo>& files) const {
+    std::error_code error;
+    for (fs::directory_iterator entry(folder_ / subfolder, error), end; !error && entry != end;
+         entry.increment(error)) {
+      const std::string name = subfolder + entry->path().filename().string();
+      if (!name.starts_with(prefix) || name == "lost+found") continue;
+      std::error_code vanished;
+      if (entry->is_directory(vanished)) {
+        SOJOURN_TRY(collect(name + '/', prefix, files));
+      } else if (const uint64_t size = entry->file_size(vanished); !vanished) {
+        files.push_back({name, size});
+      }
+    }
+    if (error && error != std::errc::no_such_file_or_directory) return fail_to("list", folder_ / subfolder, error);
+    return {};
+  }
+
+  fs::path folder_;
+  Descriptor lock_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_folder(const fs::path& folder) {
+  if (folder.empty()) return fail("the data folder has no name");
+  const fs::path absolute = fs::absolute(folder);
+  SOJOURN_TRY(create_folders_durably(absolute));
+  // The folder itself is locked, so that emptying it cannot remove the lock.
+  Descriptor lock(absolute, O_RDONLY | O_DIRECTORY);
+  if (!lock.valid()) return fail_to("open", absolute);
+  if (::access(absolute.c_str(), W_OK) != 0) return fail_to("write to", absolute);
+  if (::flock(lock.number(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno == EWOULDBLOCK) return fail("{} is in use by another process", absolute.string());
+    return fail_to("lock", absolute);
+  }
+  return std::make_unique<FolderDisk>(absolute, std::move(lock));
+}
+
+}  // namespace sojourn::io

@@ -1,0 +1,75 @@
+#include "io/folder_disk.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "io/scratch_folder_test.h"
+
+namespace sojourn::io {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class FolderDiskTest : public testing::Test {
+ protected:
+  std::shared_ptr<File> write(const std::string& name, std::string_view text) {
+    auto file = or_throw(disk->create(name));
+    or_throw(file->append(bytes_of(text)));
+    return file;
+  }
+  std::vector<std::string> list(const std::string& prefix) {
+    std::vector<std::string> names;
+    for (const FileInfo& file : or_throw(disk->list(prefix)))
+      names.push_back(fmt::format("{}:{}", file.name, file.size));
+    return names;
+  }
+
+  ScratchFolder scratch;
+  std::unique_ptr<Disk> disk = or_throw(open_folder(scratch.path / "a/data/"));
+};
+
+TEST_F(FolderDiskTest, ListsByPrefixAcrossFolders) {
+  write("spool/2", "ab");
+  write("spool/1", "a");
+  write("spare", "abc");
+  or_throw(disk->rename("spare", "x/y/z"));
+  EXPECT_THAT(list(""), ElementsAre("spool/1:1", "spool/2:2", "x/y/z:3"));
+  EXPECT_THAT(list("sp"), ElementsAre("spool/1:1", "spool/2:2"));
+  EXPECT_THAT(list("spool/2"), ElementsAre("spool/2:2"));
+  EXPECT_THAT(list("absent/"), ElementsAre());
+}
+
+TEST_F(FolderDiskTest, AnOpenFileOutlivesItsName) {
+  const auto old = write("file", "old");
+  write("file", "newer");
+  EXPECT_EQ(or_throw(disk->open("file"))->size(), 5);
+  or_throw(disk->remove("file"));
+  or_throw(disk->remove("file"));
+  EXPECT_EQ(text_of(or_throw(old->read(1, 2))), "ld");
+  EXPECT_FALSE(old->read(1, 3));
+}
+
+TEST_F(FolderDiskTest, AFailedAppendLeavesTheOldSize) {
+  const auto file = write("file", "abc");
+  rlimit usual{};
+  ::getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit tight{5, usual.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &tight);
+  const auto outcome = file->append(bytes_of("defgh"));
+  ::setrlimit(RLIMIT_FSIZE, &usual);
+  EXPECT_FALSE(outcome);
+  EXPECT_THAT(list(""), ElementsAre("file:3"));
+}
+
+TEST_F(FolderDiskTest, RefusesASecondUser) {
+  EXPECT_THAT(open_folder(scratch.path / "a/data").error().message, HasSubstr("in use by another process"));
+  disk.reset();
+  EXPECT_TRUE(open_folder(scratch.path / "a/data"));
+}
+
+}  // namespace
+}  // namespace sojourn::io

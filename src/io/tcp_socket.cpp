@@ -1,0 +1,43 @@
+// A file of its own, since the kernel's full tcp_info clashes with the C library's, which Asio includes.
+#include "io/tcp_socket.h"
+
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+namespace sojourn::io {
+namespace {
+
+template <typename T>
+void set_option(int socket, int level, int name, const T& value) {
+  ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+}  // namespace
+
+void prepare_for_pacing(int socket) {
+  constexpr int ethernet_segment_bytes = 1460;
+  set_option(socket, IPPROTO_TCP, TCP_MAXSEG, ethernet_segment_bytes);
+  set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+}
+
+void set_pacing_rate(int socket, uint64_t bytes_per_second) {
+  set_option(socket, SOL_SOCKET, SO_MAX_PACING_RATE, bytes_per_second);
+}
+
+size_t unsent_bytes(int socket) {
+  int bytes = 0;
+  return ::ioctl(socket, SIOCOUTQNSD, &bytes) == 0 ? bytes : 0;
+}
+
+uint64_t wire_bytes_sent(int socket, bool ipv6) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0;
+  const uint64_t header_bytes = (ipv6 ? 40 : 20) + ((info.tcpi_options & TCPI_OPT_TIMESTAMPS) != 0 ? 32 : 20);
+  return info.tcpi_bytes_sent + header_bytes * info.tcpi_segs_out;
+}
+
+}  // namespace sojourn::io

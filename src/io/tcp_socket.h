@@ -1,0 +1,18 @@
+// What Linux offers on a TCP socket beyond Asio's options. Private to this module.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace sojourn::io {
+
+/// Call before connecting. Keeps segments to Ethernet's size, so that pacing is as fine on any link, and makes closing
+/// drop what is still queued, which would otherwise be sent outside the budget.
+void prepare_for_pacing(int socket);
+/// `bytes_per_second` counts payload only.
+void set_pacing_rate(int socket, uint64_t bytes_per_second);
+[[nodiscard]] size_t unsent_bytes(int socket);
+/// With TCP and IP headers and retransmissions.
+[[nodiscard]] uint64_t wire_bytes_sent(int socket, bool ipv6);
+
+}  // namespace sojourn::io

@@ -1,0 +1,72 @@
+#include "io/tls_context.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/certificate.h"
+
+namespace sojourn::io {
+
+namespace ssl = boost::asio::ssl;
+
+Result<TlsContext> make_tls_context(const Credentials& credentials) {
+  const auto certificate = read_certificate(credentials.certificate);
+  if (!certificate) return fail("{}; `sojourn certs` issues it", certificate.error().message);
+  const auto key = read_key(credentials.key);
+  SOJOURN_TRY(key);
+  SOJOURN_TRY(read_certificate(credentials.authority));
+  if (const auto verified = verify_certificate(*certificate, credentials.authority); !verified) {
+    return fail("the certificate {} is not valid under {}: {}; `sojourn certs` issues a new one",
+                credentials.certificate.string(), credentials.authority.string(), verified.error().message);
+  }
+
+  auto context = std::make_shared<ssl::context>(ssl::context::tls);
+  SSL_CTX* native = context->native_handle();
+  if (SSL_CTX_use_cert_and_key(native, certificate->get(), key->get(), nullptr, 1) != 1 ||
+      SSL_CTX_load_verify_file(native, credentials.authority.c_str()) != 1) {
+    ERR_clear_error();
+    return fail("the key {} does not belong to the certificate {}", credentials.key.string(),
+                credentials.certificate.string());
+  }
+  context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);
+  SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // Peers already hold the authority's certificate, and no session is resumed past a check of the peer's own.
+  SSL_CTX_set_mode(native, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_options(native, SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(native, 0);
+  SSL_CTX_set_session_cache_mode(native, SSL_SESS_CACHE_OFF);
+  constexpr long largest_certificate_chain = 16 << 10;
+  SSL_CTX_set_max_cert_list(native, largest_certificate_chain);
+  return context;
+}
+
+Result<TlsContextSource> TlsContextSource::open(const Credentials& credentials) {
+  TlsContextSource source;
+  source.credentials_ = credentials;
+  source.versions_ = source.versions_on_disk();
+  auto context = make_tls_context(credentials);
+  SOJOURN_TRY(context);
+  source.context_ = std::move(*context);
+  return source;
+}
+
+TlsContext TlsContextSource::current() {
+  if (const Versions versions = versions_on_disk(); versions != versions_) {
+    versions_ = versions;
+    if (auto renewed = make_tls_context(credentials_)) {
+      context_ = std::move(*renewed);
+      spdlog::info("now using the renewed certificate {}", credentials_.certificate.string());
+    } else {
+      spdlog::warn("keeping the old certificate: {}", renewed.error().message);
+    }
+  }
+  return context_;
+}
+
+TlsContextSource::Versions TlsContextSource::versions_on_disk() const {
+  std::error_code missing;
+  return {last_write_time(credentials_.authority, missing), last_write_time(credentials_.certificate, missing),
+          last_write_time(credentials_.key, missing)};
+}
+
+}  // namespace sojourn::io

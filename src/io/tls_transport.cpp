@@ -1,0 +1,149 @@
+#include "io/tls_transport.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <boost/asio/io_context.hpp>
+#include <map>
+
+#include "io/certificate.h"
+#include "io/tls_stream.h"
+
+namespace sojourn::io {
+namespace {
+
+using boost::system::error_code;
+using Tcp = TlsStream::Tcp;
+
+/// At the limit the oldest handshake is dropped, so strangers who connect and stay silent lock nobody out.
+constexpr size_t most_handshakes = 1024;
+constexpr Nanos pause_after_failed_accept = 100ms;
+constexpr Nanos least_time_between_warnings = 10s;
+
+class TlsConnection final : public Connection {
+ public:
+  explicit TlsConnection(std::shared_ptr<TlsStream> stream) : stream_(std::move(stream)) {}
+  ~TlsConnection() override { stream_->close(); }
+
+  void start(ConnectionEvents events) override { stream_->start(std::move(events)); }
+  void send(SharedBytes message) override { stream_->send(std::move(message)); }
+  void limit_rate(uint64_t bytes_per_second) override { stream_->limit_rate(bytes_per_second); }
+  [[nodiscard]] size_t queued_bytes() const override { return stream_->queued_bytes(); }
+  [[nodiscard]] uint64_t wire_bytes_sent() const override { return stream_->wire_bytes_sent(); }
+  [[nodiscard]] const Identity& peer() const override { return stream_->peer(); }
+  [[nodiscard]] bool distrusted() const override { return stream_->distrusted(); }
+
+ private:
+  std::shared_ptr<TlsStream> stream_;
+};
+
+class Listener : public std::enable_shared_from_this<Listener> {
+ public:
+  Listener(EventLoop& loop, TlsContextSource& contexts, std::function<void(std::unique_ptr<Connection>)> on_accept)
+      : loop_(loop), contexts_(contexts), on_accept_(std::move(on_accept)), acceptor_(loop.context()) {}
+  ~Listener() {
+    for (const auto& [number, stream] : handshakes_) stream->close();
+  }
+
+  Result<> open(const Endpoint& address) {
+    try {
+      const auto found = Tcp::resolver(loop_.context()).resolve(address.host, std::to_string(address.port));
+      acceptor_ = Tcp::acceptor(loop_.context(), found.begin()->endpoint());
+    } catch (const boost::system::system_error& error) {
+      return fail("cannot listen on {}: {}", format_endpoint(address), error.code().message());
+    }
+    accept_next();
+    return {};
+  }
+
+ private:
+  void accept_next() {
+    acceptor_.async_accept([weak = weak_from_this()](const error_code& error, Tcp::socket socket) {
+      const auto self = weak.lock();
+      if (!self) return;
+      if (error) {
+        self->warn(fmt::format("cannot accept a connection: {}", error.message()));
+        self->retry_ =
+            self->loop_.after(pause_after_failed_accept, [listener = self.get()] { listener->accept_next(); });
+        return;
+      }
+      self->greet(std::move(socket));
+      self->accept_next();
+    });
+  }
+
+  void greet(Tcp::socket socket) {
+    if (handshakes_.size() == most_handshakes) handshakes_.extract(handshakes_.begin()).mapped()->close();
+    error_code already_gone;
+    const auto from = socket.remote_endpoint(already_gone).address();
+    const auto stream = std::make_shared<TlsStream>(std::move(socket), contexts_.current());
+    handshakes_[++accepted_] = stream;
+    stream->accept([this, number = accepted_, from](Result<> outcome) {
+      auto finished = std::move(handshakes_.extract(number).mapped());
+      if (outcome) return on_accept_(std::make_unique<TlsConnection>(std::move(finished)));
+      if (finished->distrusted()) warn(fmt::format("turned away {}: {}", from.to_string(), outcome.error().message));
+    });
+  }
+
+  void warn(const std::string& message) {
+    if (loop_.steady_now() < quiet_until_) return;
+    quiet_until_ = loop_.steady_now() + least_time_between_warnings;
+    spdlog::warn(message);
+  }
+
+  EventLoop& loop_;
+  TlsContextSource& contexts_;
+  std::function<void(std::unique_ptr<Connection>)> on_accept_;
+  Tcp::acceptor acceptor_;
+  std::map<uint64_t, std::shared_ptr<TlsStream>> handshakes_;  // By order of arrival.
+  uint64_t accepted_ = 0;
+  Timer retry_;
+  Nanos quiet_until_{};
+};
+
+/// The usual limit of 1,024 is fewer than a large network's probes.
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class TlsTransport final : public Transport {
+ public:
+  TlsTransport(EventLoop& loop, TlsContextSource contexts, Role role)
+      : loop_(loop), contexts_(std::move(contexts)), role_(role) {}
+
+  std::unique_ptr<Connection> connect(const Member& collector) override {
+    auto stream = std::make_shared<TlsStream>(Tcp::socket(loop_.context()), contexts_.current());
+    stream->aim_at(collector, role_ == Role::probe);
+    return std::make_unique<TlsConnection>(std::move(stream));
+  }
+
+  Result<> listen(const Endpoint& address, std::function<void(std::unique_ptr<Connection>)> on_accept) override {
+    raise_open_file_limit();
+    return listeners_.emplace_back(std::make_shared<Listener>(loop_, contexts_, std::move(on_accept)))->open(address);
+  }
+
+ private:
+  EventLoop& loop_;
+  TlsContextSource contexts_;
+  Role role_;
+  std::vector<std::shared_ptr<Listener>> listeners_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Transport>> open_tls_transport(EventLoop& loop, const std::filesystem::path& secrets,
+                                                      const Identity& self) {
+  const Credentials credentials = credentials_of(secrets, self);
+  auto contexts = TlsContextSource::open(credentials);
+  SOJOURN_TRY(contexts);
+  if (identity_in(*SSL_CTX_get0_certificate(contexts->current()->native_handle())).value_or(Identity{}) != self) {
+    return fail("the certificate {} was not issued to {} {}", credentials.certificate.string(), name_of(self.role),
+                self.name);
+  }
+  return std::make_unique<TlsTransport>(loop, std::move(*contexts), self.role);
+}
+
+}  // namespace sojourn::io

@@ -1,0 +1,194 @@
+#include "io/tls_transport.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+#include <fstream>
+
+#include "io/scratch_folder_test.h"
+#include "io/tls_context.h"
+
+namespace sojourn::io {
+namespace {
+
+namespace fs = std::filesystem;
+using boost::asio::ip::tcp;
+using testing::HasSubstr;
+
+const Identity collector{Role::collector, "c1"};
+const Identity probe{Role::probe, "north-h1"};
+
+struct Client {
+  std::unique_ptr<Connection> connection;
+  std::vector<SharedBytes> received;
+  std::optional<std::string> closed;
+};
+
+/// Runs a collector that echoes every message.
+class TlsTransportTest : public testing::Test {
+ protected:
+  static constexpr size_t largest_message = 3 << 20;
+
+  void SetUp() override {
+    or_throw(create_secrets(secrets));
+    for (const Identity& identity : {collector, probe}) or_throw(issue_certificate(secrets, identity, {"127.0.0.1"}));
+    address = {"127.0.0.1", tcp::acceptor(loop.context(), loopback(0)).local_endpoint().port()};
+    server = or_throw(open_tls_transport(loop, secrets, collector));
+    or_throw(server->listen(address, [this](std::unique_ptr<Connection> connection) {
+      Connection& echo = *accepted.emplace_back(std::move(connection));
+      echo.start({.on_message = [&echo](SharedBytes message) { echo.send(std::move(message)); },
+                  .on_close = [this](const Error& error) { server_closed = error.message; },
+                  .largest_message = largest_message});
+    }));
+  }
+
+  static tcp::endpoint loopback(uint16_t port) { return {boost::asio::ip::address_v4::loopback(), port}; }
+
+  void connect(Client& client, Transport& transport, const std::string& name = collector.name) {
+    client.connection = transport.connect({name, address});
+    client.connection->start({.on_message = [&client](SharedBytes message) { client.received.push_back(message); },
+                              .on_close = [&client](const Error& error) { client.closed = error.message; },
+                              .largest_message = largest_message});
+  }
+
+  bool run_until(const std::function<bool()>& done) {
+    const Nanos deadline = loop.steady_now() + 20s;
+    while (!done() && loop.steady_now() < deadline) loop.context().run_one_for(10ms);
+    return done();
+  }
+
+  /// Why the connection failed, or nothing if an echo came back.
+  std::optional<std::string> try_echo(Transport& transport, const std::string& name = collector.name) {
+    Client client;
+    connect(client, transport, name);
+    client.connection->send(Bytes{1});
+    EXPECT_TRUE(run_until([&] { return client.closed || !client.received.empty(); }));
+    distrusted = client.connection->distrusted();
+    return client.closed;
+  }
+
+  std::unique_ptr<Transport> open_probe() { return or_throw(open_tls_transport(loop, secrets, probe)); }
+
+  ScratchFolder scratch;
+  fs::path secrets = scratch.path / "secrets";
+  EventLoop loop{1};
+  Endpoint address;
+  std::unique_ptr<Transport> server;
+  std::vector<std::unique_ptr<Connection>> accepted;
+  std::optional<std::string> server_closed;
+  bool distrusted = false;
+};
+
+TEST_F(TlsTransportTest, CarriesMessagesOfEverySizeInOrder) {
+  Client client;
+  connect(client, *open_probe());
+  std::vector<SharedBytes> sent;
+  for (const size_t size : {0, 1, 0, 3, 8188, 8192, 16380, 16384, 16385, 100, 3 << 20, 7}) {
+    for (int copy = 0; copy < (size < 1000 ? 40 : 2); ++copy) {
+      Bytes message(size);
+      std::ranges::generate(message, [&] { return loop.random(); });
+      client.connection->send(sent.emplace_back(std::move(message)));
+    }
+  }
+  ASSERT_TRUE(run_until([&] { return client.received.size() == sent.size(); }));
+  EXPECT_TRUE(client.received == sent);
+  EXPECT_EQ(accepted.at(0)->peer(), probe);
+  EXPECT_EQ(client.connection->peer(), collector);
+  EXPECT_EQ(client.connection->queued_bytes(), 0);
+  EXPECT_GT(client.connection->wire_bytes_sent(), (6 << 20) * 1.03);
+}
+
+TEST_F(TlsTransportTest, ClosesOnAnOversizedMessage) {
+  Client client;
+  connect(client, *open_probe());
+  client.connection->send(Bytes(largest_message + 1));
+  ASSERT_TRUE(run_until([&] { return client.closed.has_value(); }));
+  EXPECT_THAT(server_closed.value_or(""), HasSubstr("over the limit"));
+  EXPECT_FALSE(client.connection->distrusted());
+}
+
+TEST_F(TlsTransportTest, RefusesTheWrongCollector) {
+  EXPECT_THAT(try_echo(*open_probe(), "c2").value_or(""), HasSubstr("that of collector c1, not of collector c2"));
+  EXPECT_TRUE(distrusted);
+}
+
+TEST_F(TlsTransportTest, TurnsAwayAStrangerWhoTrustsUs) {
+  const fs::path other = scratch.path / "other";
+  or_throw(create_secrets(other));
+  or_throw(issue_certificate(other, probe, {}));
+  EXPECT_THAT(try_echo(*or_throw(open_tls_transport(loop, other, probe))).value_or(""), HasSubstr("not valid under"));
+  EXPECT_TRUE(distrusted);
+
+  std::ofstream(other / "ca.pem", std::ios::app) << std::ifstream(secrets / "ca.pem").rdbuf();
+  EXPECT_THAT(try_echo(*or_throw(open_tls_transport(loop, other, probe))).value_or(""), HasSubstr("it refused"));
+  EXPECT_TRUE(distrusted);
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(TlsTransportTest, TurnsAwayAnExpiredCertificateUntilItIsRenewed) {
+  or_throw(issue_certificate(secrets, probe, {}, 2s));
+  const auto transport = open_probe();
+  const Nanos expired = loop.steady_now() + 2100ms;
+  run_until([&] { return loop.steady_now() > expired; });
+  EXPECT_THAT(try_echo(*transport).value_or(""), HasSubstr("certificate expired"));
+  EXPECT_THAT(open_tls_transport(loop, secrets, probe).error().message, HasSubstr("has expired"));
+
+  or_throw(issue_certificate(secrets, probe, {}));
+  EXPECT_EQ(try_echo(*transport), std::nullopt);
+}
+
+TEST_F(TlsTransportTest, KeepsTheOldCertificateWhenTheNewIsDamaged) {
+  std::ofstream(credentials_of(secrets, collector).certificate) << "not a certificate";
+  EXPECT_EQ(try_echo(*open_probe()), std::nullopt);
+}
+
+TEST_F(TlsTransportTest, RefusesToStartUnderAnotherProbesCertificate) {
+  const Identity other{Role::probe, "south-h1"};
+  fs::copy(credentials_of(secrets, probe).certificate, credentials_of(secrets, other).certificate);
+  fs::copy(credentials_of(secrets, probe).key, credentials_of(secrets, other).key);
+  EXPECT_THAT(open_tls_transport(loop, secrets, other).error().message, HasSubstr("not issued to probe south-h1"));
+}
+
+TEST_F(TlsTransportTest, SilentAndBabblingStrangersLockNobodyOut) {
+  std::vector<tcp::socket> strangers;
+  for (int count = 0; count < 1100; ++count) {
+    strangers.emplace_back(loop.context()).connect(loopback(address.port));
+    if (count % 50 == 0) boost::asio::write(strangers.back(), boost::asio::buffer("GET / HTTP/1.1\r\n\r\n"));
+    loop.context().poll();
+  }
+  EXPECT_EQ(try_echo(*open_probe()), std::nullopt);
+  EXPECT_EQ(accepted.size(), 1);
+}
+
+TEST_F(TlsTransportTest, NamesAPortInUseAndAnAbsentCollector) {
+  const auto transport = open_probe();
+  EXPECT_THAT(transport->listen(address, nullptr).error().message, HasSubstr("Address already in use"));
+  server.reset();
+  EXPECT_THAT(try_echo(*transport).value_or(""), HasSubstr("Connection refused"));
+  EXPECT_FALSE(distrusted);
+}
+
+TEST_F(TlsTransportTest, OnlyCollectorsAndMembersCanOpenEtcd) {
+  Credentials credentials = etcd_client_credentials(secrets, collector.name);
+  EXPECT_TRUE(make_tls_context(credentials));
+  credentials.certificate = credentials_of(secrets, probe).certificate;
+  credentials.key = credentials_of(secrets, probe).key;
+  EXPECT_THAT(make_tls_context(credentials).error().message, HasSubstr("is not valid under"));
+}
+
+TEST_F(TlsTransportTest, SecretsArePrivateAndSurviveASecondRun) {
+  const auto secret = or_throw(load_hash_secret(secrets));
+  or_throw(create_secrets(secrets));
+  EXPECT_EQ(or_throw(load_hash_secret(secrets)), secret);
+  for (const auto& entry : fs::recursive_directory_iterator(secrets)) {
+    if (entry.is_directory() || entry.path().extension() == ".pem") continue;
+    EXPECT_EQ(entry.status().permissions(), fs::perms::owner_read | fs::perms::owner_write) << entry.path();
+  }
+  EXPECT_FALSE(issue_certificate(secrets, {Role::probe, "../ca"}, {}));
+  EXPECT_FALSE(issue_certificate(secrets, probe, {"a,IP:10.0.0.1"}));
+}
+
+}  // namespace
+}  // namespace sojourn::io
