@@ -65,6 +65,14 @@ struct Status {
   std::vector<std::string> problems;
 };
 
+/// Called on the loop.
+struct CommitEvents {
+  /// Some shard, held here or not, has a new head.
+  std::function<void()> on_final;
+  /// The verdicts of a block that this collector proposed and saw commit. Their settled segments are the newly final.
+  std::function<void(std::vector<std::shared_ptr<const match::Verdict>>)> on_own_commit;
+};
+
 /// Use only on the loop's thread. Every call is answered once, within a few seconds.
 class Service {
  public:
@@ -76,6 +84,8 @@ class Service {
   [[nodiscard]] virtual CollectorView self() const = 0;
   /// The newest version.
   [[nodiscard]] virtual config::NetworkPtr network() const = 0;
+  /// Replaces the one listener.
+  virtual void watch_commits(CommitEvents events) = 0;
 };
 
 }  // namespace sojourn::cluster

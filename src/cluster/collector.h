@@ -1,0 +1,25 @@
+// One collector (docs/cluster.md). It touches the world only through what it is handed, so a seed can replay it.
+#pragma once
+
+#include "base/disk.h"
+#include "base/registry.h"
+#include "cluster/service.h"
+
+namespace sojourn::cluster {
+
+struct CollectorSettings {
+  Member self;  ///< Its address is the one to listen on.
+  /// These two found the cluster if the registry has none. After that the registry's members and network count.
+  std::vector<Member> founders;
+  config::NetworkPtr network;
+};
+
+/// Use only on the loop's thread. Stop the loop before destroying it.
+class Collector : public Service, public batch::ReportSink {
+ public:
+  /// Reads the disk, which blocks, then listens for probes, peers and administrators.
+  [[nodiscard]] static Result<std::unique_ptr<Collector>> start(Loop& loop, Disk& disk, Transport& transport,
+                                                                Registry& registry, const CollectorSettings& settings);
+};
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,45 @@
+#include "store/final_ranges.h"
+
+namespace sojourn::store {
+namespace {
+constexpr Format format{"a block's final ranges", 1};
+}
+
+void FinalRanges::add(config::Lane lane, Second second, match::SegmentSet segments) {
+  const match::SegmentSet before = at(lane, second);
+  if ((segments & ~before) == 0) return;
+  auto& sets = lanes_[lane];
+  if (before != 0 && (sets[before] -= SlotRange{second, second + 1}).empty()) sets.erase(before);
+  sets[before | segments].add(second);
+}
+
+match::SegmentSet FinalRanges::at(config::Lane lane, Second second) const {
+  const auto found = lanes_.find(lane);
+  if (found == lanes_.end()) return 0;
+  for (const auto& [segments, seconds] : found->second) {
+    if (seconds.contains(second)) return segments;
+  }
+  return 0;
+}
+
+RangeSet FinalRanges::seconds(config::Lane lane, match::SegmentSet segments) const {
+  RangeSet result;
+  const auto found = lanes_.find(lane);
+  if (found == lanes_.end()) return result;
+  for (const auto& [finished, seconds] : found->second) {
+    if ((segments & ~finished) == 0) result |= seconds;
+  }
+  return result;
+}
+
+Bytes FinalRanges::encode() const { return pack(format, lanes_); }
+
+Result<FinalRanges> FinalRanges::decode(ByteView bytes) {
+  auto lanes = unpack<decltype(lanes_)>(format, bytes);
+  SOJOURN_TRY(lanes);
+  FinalRanges ranges;
+  ranges.lanes_ = std::move(*lanes);
+  return ranges;
+}
+
+}  // namespace sojourn::store
