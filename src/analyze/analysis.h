@@ -4,21 +4,21 @@
 #include <functional>
 
 #include "match/verdict.h"
-#include "packet/capture.h"
+#include "packet/sampler.h"
 
 namespace sojourn::analyze {
 
 struct Capture {
   config::ProbeId probe = 0;
   std::string label;  ///< For messages.
-  /// Starts the capture from its beginning. It is called more than once.
+  /// Starts the capture from its beginning. It is called more than once, and from any thread.
   std::function<Result<std::unique_ptr<packet::CaptureSource>>()> open;
 };
 
 struct Listener {
   std::function<void(const match::Verdict&)> on_verdict;  ///< Settled, and in order of time.
   std::function<void(const std::string&)> on_warning;
-  std::function<void(uint64_t frames_read)> on_progress;  ///< May be left empty.
+  std::function<void(std::string_view phase, uint64_t frames)> on_progress;  ///< May be left empty.
 };
 
 /// Holds only a window of the captures in memory.

@@ -1,1 +1,1 @@
-sojourn_module(etcd USES io Boost::json)
+sojourn_module(etcd USES io Boost::json OpenSSL::Crypto)

@@ -1,1 +1,1 @@
-sojourn_module(launch USES config etcd)
+sojourn_module(launch USES api etcd)

@@ -14,12 +14,13 @@ namespace sojourn::launch {
 struct Process {
   std::string name;
   std::optional<pid_t> pid;
-  std::string api;  ///< A collector's URL.
+  std::string api;      ///< A collector's URL.
+  std::string address;  ///< Where a collector or an etcd member takes connections, as HOST:PORT.
   std::filesystem::path data_dir;
   std::vector<std::string> command;
 };
 
-/// Restarts nothing. Destroying it stops what it started.
+/// Restarts nothing unasked. Destroying it stops what it started. Logs go to the folder's logs/.
 class LocalCluster {
  public:
   /// Returns once every collector is ready and cluster.json is written. Resumes a folder that was used before.
@@ -27,8 +28,11 @@ class LocalCluster {
                                                                    const std::filesystem::path& folder, int collectors);
   ~LocalCluster();
 
-  /// Starts a probe with `--read -`, and returns the writing end of its input, which the caller closes.
-  [[nodiscard]] Result<int> start_probe(const std::string& name);
+  /// Starts a probe with `--read -`, and returns the writing end of its input, which the caller closes. It
+  /// dials `via` in place of the collectors, if given. The probe ends with the calling thread.
+  [[nodiscard]] Result<int> start_probe(const std::string& name, const std::vector<Member>& via = {});
+  /// Starts a collector or an etcd member again. It ends with the calling thread.
+  [[nodiscard]] Result<> restart(const std::string& name);
   /// Writes cluster.json again, with the probes started since.
   [[nodiscard]] Result<> publish() const;
 

@@ -1,0 +1,137 @@
+#include "analyze/alignment.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+
+namespace sojourn::analyze {
+namespace {
+
+/// Queues move a delay by less than this. Drift and steps within it are left to the solver.
+constexpr Nanos most_wander = 400ms;
+/// Fewer strays in a row than this are late packets, not a step.
+constexpr size_t strays_that_make_a_step = 8;
+
+/// A landmark of the capture being aligned that an aligned capture also holds.
+struct Meeting {
+  uint64_t frame = 0;
+  Nanos lead{};             ///< This capture's stamp less the other's aligned stamp.
+  bool downstream = false;  ///< If so the clock is ahead by at most `lead`, and otherwise by at least that.
+};
+
+/// What one stretch's meetings allow the clock's lead to be.
+class Limits {
+ public:
+  [[nodiscard]] bool admits(const Meeting& meeting) const {
+    const auto& own = meeting.downstream ? at_most_ : at_least_;
+    if (own) return abs(meeting.lead - own->tightest) <= most_wander && abs(meeting.lead - own->first) <= most_wander;
+    const auto& other = meeting.downstream ? at_least_ : at_most_;
+    if (!other) return true;
+    const Nanos round_trip = meeting.downstream ? meeting.lead - other->tightest : other->tightest - meeting.lead;
+    return round_trip >= -most_wander && round_trip <= 4 * most_wander;
+  }
+
+  void add(const Meeting& meeting) {
+    auto& own = meeting.downstream ? at_most_ : at_least_;
+    if (!own) own = Side{meeting.lead, meeting.lead};
+    own->tightest = meeting.downstream ? std::min(own->tightest, meeting.lead) : std::max(own->tightest, meeting.lead);
+  }
+
+  /// Stamps that could be right as they are stay as they are.
+  [[nodiscard]] Nanos shift() const {
+    const Nanos high = at_most_ ? at_most_->tightest : at_least_->tightest + most_wander;
+    const Nanos low = at_least_ ? at_least_->tightest : high - most_wander;
+    if (low <= 0ns && high >= 0ns) return 0ns;
+    return -(low + (high - low) / 2);
+  }
+
+ private:
+  struct Side {
+    Nanos first{};
+    Nanos tightest{};
+  };
+  std::optional<Side> at_most_;
+  std::optional<Side> at_least_;
+};
+
+Alignment cut_into_stretches(std::span<const Meeting> meetings) {
+  Alignment stretches;
+  Stretch stretch;
+  Limits limits;
+  uint64_t last_admitted = 0;
+  for (size_t i = 0; i < meetings.size(); ++i) {
+    if (!limits.admits(meetings[i])) {
+      const auto next = meetings.subspan(i, std::min(strays_that_make_a_step, meetings.size() - i));
+      if (std::ranges::any_of(next, [&](const Meeting& meeting) { return limits.admits(meeting); })) continue;
+      stretches.push_back({stretch.first_frame, last_admitted + 1, limits.shift()});
+      stretch.first_frame = meetings[i].frame;
+      limits = {};
+    }
+    limits.add(meetings[i]);
+    last_admitted = meetings[i].frame;
+  }
+  stretch.shift = limits.shift();
+  stretches.push_back(stretch);
+  return stretches;
+}
+
+/// The landmarks of the captures aligned so far, with their stamps moved.
+class Chart {
+ public:
+  void add(std::span<const Landmark> landmarks, const Alignment& alignment) {
+    auto stretch = alignment.begin();
+    for (Landmark mark : landmarks) {
+      while (mark.frame >= stretch->end_frame) ++stretch;
+      if (mark.frame < stretch->first_frame) continue;
+      mark.stamp += stretch->shift;
+      marks_.try_emplace(mark.digest, mark);
+    }
+  }
+
+  [[nodiscard]] std::vector<Meeting> meet(std::span<const Landmark> landmarks) const {
+    std::vector<Meeting> meetings;
+    for (const Landmark& mark : landmarks) {
+      const auto other = marks_.find(mark.digest);
+      if (other == marks_.end() || other->second.stage == mark.stage) continue;
+      meetings.push_back({mark.frame, mark.stamp - other->second.stamp, mark.stage > other->second.stage});
+    }
+    return meetings;
+  }
+
+ private:
+  boost::unordered_flat_map<uint64_t, Landmark> marks_;
+};
+
+}  // namespace
+
+std::vector<Alignment> align(std::span<const Timeline> timelines) {
+  std::vector<Alignment> alignments(timelines.size());
+  std::vector<size_t> waiting;
+  Chart chart;
+  const auto settle = [&](size_t index, Alignment alignment) {
+    chart.add(timelines[index].landmarks, alignment);
+    alignments[index] = std::move(alignment);
+  };
+
+  for (size_t index = 0; index < timelines.size(); ++index) {
+    if (timelines[index].declared) {
+      settle(index, {Stretch{}});
+    } else {
+      waiting.push_back(index);
+    }
+  }
+  while (!waiting.empty()) {
+    const size_t settled = std::erase_if(waiting, [&](size_t index) {
+      const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
+      if (!meetings.empty()) settle(index, cut_into_stretches(meetings));
+      return !meetings.empty();
+    });
+    if (settled == 0) {
+      settle(waiting.front(), {Stretch{}});
+      waiting.erase(waiting.begin());
+    }
+  }
+  return alignments;
+}
+
+}  // namespace sojourn::analyze

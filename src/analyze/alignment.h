@@ -1,0 +1,31 @@
+// Captures made on clocks that are seconds or hours apart never meet in the matcher's window, and no collector was
+// there to ask for the time. But a packet that two captures hold once each gives their offset to within its delay.
+// So each capture is cut into stretches over which one constant shift brings it near the others. Only the place on
+// the axis comes from this: delays and their bounds are still the solver's.
+#pragma once
+
+#include "analyze/survey.h"
+
+namespace sojourn::analyze {
+
+/// The frames from `first_frame` up to `end_frame`, whose stamps are to be moved by `shift`.
+struct Stretch {
+  uint64_t first_frame = 0;
+  uint64_t end_frame = UINT64_MAX;
+  Nanos shift{};
+
+  bool operator==(const Stretch&) const = default;
+};
+
+/// In order. A step of the clock lies somewhere in the frames between two stretches, so those are not used.
+using Alignment = std::vector<Stretch>;
+
+struct Timeline {
+  bool declared = false;  ///< Its stamps are never moved.
+  std::span<const Landmark> landmarks;
+};
+
+/// With no declared clock in reach, the first timeline stands for true time.
+[[nodiscard]] std::vector<Alignment> align(std::span<const Timeline> timelines);
+
+}  // namespace sojourn::analyze

@@ -1,0 +1,53 @@
+#include "analyze/alignment.h"
+
+#include <gtest/gtest.h>
+
+namespace sojourn::analyze {
+namespace {
+
+/// A packet every 10 ms, each taking 30 ms. `offset_at` gives the second capture's clock error for each packet.
+std::vector<Alignment> align_pair(bool two_way, const std::function<Nanos(uint64_t)>& offset_at,
+                                  uint64_t packets = 1000) {
+  std::vector<Landmark> first;
+  std::vector<Landmark> second;
+  for (uint64_t packet = 0; packet < packets; ++packet) {
+    const bool back = two_way && packet % 3 == 0;
+    const Nanos sent = 1000s + packet * 10ms;
+    first.push_back({packet, packet, sent + (back ? 30ms : 0ms), static_cast<uint8_t>(back ? 3 : 0)});
+    second.push_back(
+        {packet, packet, sent + (back ? 0ms : 30ms) + offset_at(packet), static_cast<uint8_t>(back ? 0 : 3)});
+  }
+  return align(std::vector<Timeline>{{false, first}, {false, second}});
+}
+
+TEST(Alignment, LeavesPlausibleStampsAlone) {
+  for (const bool two_way : {false, true}) {
+    EXPECT_EQ(align_pair(two_way, [](auto) { return 5ms; }), (std::vector<Alignment>{{{}}, {{}}}));
+  }
+}
+
+TEST(Alignment, FindsAnOffsetOfHours) {
+  EXPECT_EQ(align_pair(true, [](auto) { return -5h; })[1], (Alignment{{0, UINT64_MAX, 5h}}));
+  EXPECT_LE(abs(align_pair(false, [](auto) { return 3h; })[1].at(0).shift + 3h), 400ms);
+}
+
+TEST(Alignment, CutsAtAStep) {
+  EXPECT_EQ(align_pair(true, [](uint64_t packet) { return packet < 400 ? 7s : -2s; })[1],
+            (Alignment{{0, 400, -7s}, {400, UINT64_MAX, 2s}}));
+}
+
+TEST(Alignment, AFewLatePacketsAreNoStep) {
+  EXPECT_EQ(align_pair(false, [](uint64_t packet) { return packet / 4 == 100 ? 3s : 0s; })[1], Alignment{{}});
+}
+
+TEST(Alignment, FollowsHoursOfDrift) {
+  const auto drift = [](uint64_t packet) { return packet * Nanos(1500); };
+  const Alignment alignment = align_pair(true, drift, 1'000'000)[1];
+  for (const Stretch& stretch : alignment) {
+    EXPECT_LE(abs(drift(stretch.first_frame) + stretch.shift), 250ms);
+    EXPECT_LE(abs(drift(std::min<uint64_t>(stretch.end_frame, 1'000'000)) + stretch.shift), 250ms);
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::analyze

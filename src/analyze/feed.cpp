@@ -1,0 +1,76 @@
+#include "analyze/feed.h"
+
+#include <algorithm>
+
+namespace sojourn::analyze {
+
+Feed::Feed(std::unique_ptr<packet::CaptureSource> source, probe::SealerSettings settings, Alignment alignment)
+    : source_(std::move(source)),
+      settings_(std::move(settings)),
+      alignment_(std::move(alignment)),
+      sealer_(settings_),
+      ahead_(std::async(std::launch::async, &Feed::seal_some, this)) {}
+
+Result<const batch::Report*> Feed::peek() {
+  while (ready_.empty() && ahead_.valid()) {
+    auto reports = ahead_.get();
+    SOJOURN_TRY(reports);
+    ready_ = std::move(*reports);
+    if (!ended_) ahead_ = std::async(std::launch::async, &Feed::seal_some, this);
+  }
+  return ready_.empty() ? nullptr : &ready_.front();
+}
+
+Result<Feed::Reports> Feed::seal_some() {
+  constexpr uint64_t frames_at_a_time = 100'000;
+  constexpr size_t reports_at_a_time = 4096;
+  Reports reports;
+  const uint64_t enough = frames_read_ + frames_at_a_time;
+  while (!ended_ && frames_read_ < enough && reports.size() < reports_at_a_time) {
+    const auto block = source_->read(1s);
+    SOJOURN_TRY(block);
+    consume(*block, reports);
+    frames_read_ += block->frames.size();
+    ended_ = block->ended;
+  }
+  return reports;
+}
+
+/// Each stretch is sealed as a run of its own, so that no delay is taken across a step.
+void Feed::consume(const packet::CaptureBlock& block, Reports& out) {
+  const auto index_of = [&](uint64_t frame) {
+    return std::clamp(frame, frames_read_, frames_read_ + block.frames.size()) - frames_read_;
+  };
+  for (;; ++stretch_) {
+    const Stretch& stretch = alignment_[stretch_];
+    const bool stretch_ends = stretch.end_frame <= frames_read_ + block.frames.size();
+    std::vector<packet::Frame> frames(block.frames.begin() + index_of(stretch.first_frame),
+                                      block.frames.begin() + index_of(stretch.end_frame));
+    std::vector<packet::Impairment> impairments(block.impairments.begin(), block.impairments.end());
+    for (packet::Frame& frame : frames) frame.stamp += stretch.shift;
+    for (packet::Impairment& impairment : impairments) {
+      impairment.begin += stretch.shift;
+      impairment.end += stretch.shift;
+    }
+    sealer_.consume({.frames = frames, .impairments = impairments, .ended = block.ended || stretch_ends}, {});
+    collect(out);
+    if (!stretch_ends) return;
+
+    if (const auto* gap = std::get_if<batch::Gap>(&out.back()); gap != nullptr && gap->slots.end == latest_slot) {
+      settings_.resume_at = gap->slots.begin;
+      out.pop_back();
+    }
+    ++settings_.incarnation;
+    sealer_ = probe::Sealer(settings_);
+  }
+}
+
+void Feed::collect(Reports& out) {
+  for (probe::Sealed& sealed : sealer_.take()) {
+    auto* gap = std::get_if<batch::Gap>(&sealed.report);
+    if (gap != nullptr && stretch_ > 0 && gap->slots.begin == settings_.resume_at) gap->reason = Reason::clock_step;
+    out.push_back(std::move(sealed.report));
+  }
+}
+
+}  // namespace sojourn::analyze

@@ -1,0 +1,40 @@
+// One capture as the reports that a probe would have made of it, sealed a little ahead on another thread.
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "analyze/alignment.h"
+#include "probe/seal/sealer.h"
+
+namespace sojourn::analyze {
+
+class Feed {
+ public:
+  Feed(std::unique_ptr<packet::CaptureSource> source, probe::SealerSettings settings, Alignment alignment);
+
+  /// The next report, in order of time, or null after the last. Valid until pop().
+  [[nodiscard]] Result<const batch::Report*> peek();
+  void pop() { ready_.pop_front(); }
+
+ private:
+  using Reports = std::deque<batch::Report>;
+
+  Result<Reports> seal_some();
+  void consume(const packet::CaptureBlock& block, Reports& out);
+  void collect(Reports& out);
+
+  // The sealing thread's, while `ahead_` is running.
+  std::unique_ptr<packet::CaptureSource> source_;
+  probe::SealerSettings settings_;
+  Alignment alignment_;
+  size_t stretch_ = 0;
+  probe::Sealer sealer_;
+  uint64_t frames_read_ = 0;
+  bool ended_ = false;
+
+  Reports ready_;
+  std::future<Result<Reports>> ahead_;  // Last, so that its thread ends before the rest is destroyed.
+};
+
+}  // namespace sojourn::analyze

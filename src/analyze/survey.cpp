@@ -1,0 +1,77 @@
+#include "analyze/survey.h"
+
+#include <algorithm>
+
+#include "batch/slice.h"
+
+namespace sojourn::analyze {
+namespace {
+
+uint8_t stage_of(config::Position position, packet::Direction direction) {
+  const bool edge = position == config::Position::edge;
+  if (direction == packet::Direction::outbound) return edge ? 0 : 1;
+  return edge ? 3 : 2;
+}
+
+/// Leaves one landmark for a packet and its close copies, and none for bytes that recur.
+void drop_repeats(std::vector<Landmark>& landmarks) {
+  std::ranges::sort(landmarks, {}, [](const Landmark& mark) { return std::pair(mark.digest, mark.stamp); });
+  std::vector<Landmark> unique;
+  for (auto first = landmarks.begin(); first != landmarks.end();) {
+    const auto end =
+        std::find_if(first, landmarks.end(), [&](const Landmark& mark) { return mark.digest != first->digest; });
+    if (std::prev(end)->stamp - first->stamp <= batch::fold_window) unique.push_back(*first);
+    first = end;
+  }
+  std::ranges::sort(unique, {}, &Landmark::frame);
+  landmarks = std::move(unique);
+}
+
+}  // namespace
+
+Result<> read_through(const Capture& capture, const std::function<void(const packet::CaptureBlock&)>& visit) {
+  const auto source = capture.open();
+  SOJOURN_TRY(source);
+  for (;;) {
+    const auto block = (*source)->read(1s);
+    SOJOURN_TRY(block);
+    visit(*block);
+    if (block->ended) return {};
+  }
+}
+
+Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& settings, size_t most_landmarks,
+                      std::atomic<uint64_t>& frames_read) {
+  const config::Position position = settings.network->probe(capture.probe)->position;
+  packet::Sampler sampler(settings);
+  packet::Sampled sampled;
+  Survey found;
+  uint64_t largest_digest = UINT64_MAX;
+  uint64_t frames_before = 0;
+
+  SOJOURN_TRY(read_through(capture, [&](const packet::CaptureBlock& block) {
+    found.warnings.insert(found.warnings.end(), block.warnings.begin(), block.warnings.end());
+    found.transport_bytes = std::min(found.transport_bytes, packet::transport_bytes_held(block.frames));
+    sampled.samples.clear();
+    sampled.impairments.clear();
+    sampler.sample(block.frames, sampled);
+    size_t frame = 0;
+    for (const packet::Sample& sample : sampled.samples) {
+      while (frame + 1 < block.frames.size() && block.frames[frame].stamp != sample.stamp) ++frame;
+      if (sample.digest > largest_digest) continue;
+      found.landmarks.push_back(
+          {sample.digest, frames_before + frame, sample.stamp, stage_of(position, sample.direction)});
+    }
+    frames_before += block.frames.size();
+    frames_read += block.frames.size();
+    while (found.landmarks.size() > most_landmarks && largest_digest > 0) {
+      largest_digest /= 2;
+      std::erase_if(found.landmarks, [&](const Landmark& mark) { return mark.digest > largest_digest; });
+    }
+  }));
+  drop_repeats(found.landmarks);
+  found.counts = sampler.counts();
+  return found;
+}
+
+}  // namespace sojourn::analyze

@@ -1,0 +1,116 @@
+#include "analyze/sweep.h"
+
+#include <map>
+#include <set>
+
+#include "match/matcher.h"
+
+namespace sojourn::analyze {
+namespace {
+
+Slot first_slot(const batch::Report& report) {
+  const auto* gap = std::get_if<batch::Gap>(&report);
+  return gap != nullptr ? gap->slots.begin : std::get<batch::Batch>(report).header.slot;
+}
+
+class Sweep {
+ public:
+  Sweep(const config::NetworkPtr& network, std::deque<Feed>& feeds, const Listener& listener)
+      : network_(*network), feeds_(feeds), listener_(listener), matcher_(network) {}
+
+  Result<> run(std::span<const config::ProbeId> absent) {
+    for (const config::ProbeId probe : absent) matcher_.add(batch::Gap{probe, {earliest_slot, latest_slot}});
+    for (Second second = second_of(earliest_slot);; ++second) {
+      const auto next = next_second_with_a_batch(second);
+      SOJOURN_TRY(next);
+      if (!*next) return {};
+      second = **next;
+      // Feeding may raise the axis error, and the reach with it.
+      for (Slot fed = earliest_slot; fed < reach(second).end;) SOJOURN_TRY(feed_before(fed = reach(second).end));
+      SOJOURN_TRY(judge(second));
+      matcher_.forget({earliest_slot, reach(second).begin});
+      lanes_by_second_.erase(lanes_by_second_.begin(), lanes_by_second_.lower_bound(second_of(reach(second).begin)));
+      if (listener_.on_progress) listener_.on_progress("matching", frames_);
+    }
+  }
+
+ private:
+  [[nodiscard]] SlotRange reach(Second second) const { return match::reach(network_, second, axis_error_); }
+
+  Result<> feed_before(Slot end) {
+    for (Feed& feed : feeds_) {
+      for (;; feed.pop()) {
+        const auto report = feed.peek();
+        SOJOURN_TRY(report);
+        if (*report == nullptr || first_slot(**report) >= end) break;
+        std::visit([this](const auto& content) { matcher_.add(content); }, **report);
+        if (const auto* batch = std::get_if<batch::Batch>(*report)) note(*batch);
+      }
+    }
+    return {};
+  }
+
+  void note(const batch::Batch& batch) {
+    frames_ += batch.header.frames;
+    axis_error_ = std::max(axis_error_, batch.header.clock.axis_error);
+    std::set<config::Lane>& lanes = lanes_by_second_[second_of(batch.header.slot)];
+    for (const batch::EncodedSlice& slice : batch.slices)
+      lanes.insert(config::Lane::between(batch.header.site, slice.peer));
+  }
+
+  /// Leaps over gaps, which may be years long.
+  Result<std::optional<Second>> next_second_with_a_batch(Second from) {
+    for (;;) {
+      if (const auto held = lanes_by_second_.lower_bound(from); held != lanes_by_second_.end()) return held->first;
+      Slot next = latest_slot;
+      for (Feed& feed : feeds_) {
+        const auto report = feed.peek();
+        SOJOURN_TRY(report);
+        if (*report != nullptr) next = std::min(next, first_slot(**report));
+      }
+      if (next == latest_slot) return std::nullopt;
+      SOJOURN_TRY(feed_before(next + 1));
+    }
+  }
+
+  Result<> judge(Second second) {
+    const SlotRange slots = reach(second);
+    std::set<config::Lane> lanes;
+    for (auto held = lanes_by_second_.lower_bound(second_of(slots.begin));
+         held != lanes_by_second_.end() && first_slot_of(held->first) < slots.end; ++held) {
+      lanes.insert(held->second.begin(), held->second.end());
+    }
+    for (const config::Lane lane : lanes) {
+      const match::Judgement judgement = matcher_.judge(lane, second);
+      if (judgement.settled != match::all_segments) return fail("second {} stayed open with all input given", second);
+      for (size_t direction = 0; direction < 2; ++direction) {
+        const match::Verdict& verdict = judgement.verdicts.at(direction);
+        listener_.on_verdict(verdict);
+        const std::string& blame = judgement.clock_blame.at(direction);
+        if (!blame.empty() && degraded_.emplace(lane, direction).second) {
+          listener_.on_warning(
+              fmt::format("delay from {} to {} is degraded: {}", verdict.src_site, verdict.dst_site, blame));
+        }
+      }
+    }
+    return {};
+  }
+
+  const config::Network& network_;
+  std::deque<Feed>& feeds_;
+  const Listener& listener_;
+  match::Matcher matcher_;
+  std::map<Second, std::set<config::Lane>> lanes_by_second_;  // Has an entry for each held second with a batch.
+  std::set<std::pair<config::Lane, size_t>> degraded_;
+  Nanos axis_error_{};
+  uint64_t frames_ = 0;
+};
+
+}  // namespace
+
+Result<> sweep(const config::NetworkPtr& network, std::deque<Feed>& feeds, std::span<const config::ProbeId> absent,
+               const Listener& listener) {
+  return Sweep(network, feeds, listener).run(absent);
+}
+
+}  // namespace sojourn::analyze

@@ -1,0 +1,12 @@
+// Moves a window along the time axis, feeding the matcher ahead of each second and freeing what lies behind it.
+#pragma once
+
+#include "analyze/feed.h"
+
+namespace sojourn::analyze {
+
+/// `absent` are the network's probes that have no feed.
+[[nodiscard]] Result<> sweep(const config::NetworkPtr& network, std::deque<Feed>& feeds,
+                             std::span<const config::ProbeId> absent, const Listener& listener);
+
+}  // namespace sojourn::analyze

@@ -1,0 +1,50 @@
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "etcd/membership.h"
+#include "launch/child.h"
+
+namespace sojourn::cli {
+namespace {
+
+struct Options {
+  etcd::MemberSettings settings;
+  std::vector<std::string> members;
+  bool remove = false;
+};
+
+/// This process becomes etcd, so that its pid can be signalled as etcd's. A short-lived child sees to the promotion.
+void run(Options& options) {
+  for (const std::string& member : options.members) options.settings.members.push_back(or_throw(parse_member(member)));
+  if (options.remove) return or_throw(etcd::remove_member(options.settings));
+  const std::vector<std::string> command = or_throw(etcd::prepare_member(options.settings));
+  if (fork() == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    const Result<> voting = etcd::await_vote(options.settings);
+    if (!voting) spdlog::warn("cannot tell whether {} has a vote: {}", options.settings.name, voting.error().message);
+    _exit(0);
+  }
+  throw std::runtime_error(launch::exec(command).message + "; install the etcd-server package");
+}
+
+}  // namespace
+
+void add_etcd_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("etcd", "Run one etcd member; with an empty disk it rejoins as a learner");
+  command->add_option("--name", options->settings.name, "This member's name")->required();
+  command->add_option("--data-dir", options->settings.data_dir, "Its data folder")->required();
+  command->add_option("--secrets", options->settings.secrets, "The folder of certificates")->required();
+  command
+      ->add_option("--member", options->members,
+                   "NAME=HOST:PORT of every member, this one too; PORT + 1 is used as well")
+      ->required();
+  command->add_flag("--remove", options->remove, "Take this member out of the cluster for good, and exit");
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace sojourn::cli

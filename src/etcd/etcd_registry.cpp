@@ -1,0 +1,102 @@
+#include "etcd/etcd_registry.h"
+
+#include <openssl/evp.h>
+
+#include <boost/json/value.hpp>
+
+#include "etcd/gateway.h"
+
+namespace sojourn::etcd {
+namespace {
+
+namespace json = boost::json;
+
+/// Keeps Sojourn's keys apart from those of anything else that uses the same etcd.
+constexpr std::string_view key_space = "sojourn/";
+
+std::string to_base64(std::string_view plain) {
+  std::string encoded((plain.size() + 2) / 3 * 4 + 1, '\0');
+  encoded.resize(EVP_EncodeBlock(reinterpret_cast<uint8_t*>(encoded.data()), bytes_of(plain).data(),
+                                 static_cast<int>(plain.size())));
+  return encoded;
+}
+
+std::string from_base64(std::string_view encoded) {
+  std::string plain(encoded.size(), '\0');
+  const int size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(plain.data()), bytes_of(encoded).data(),
+                                   static_cast<int>(encoded.size()));
+  const int padding = encoded.ends_with("==") ? 2 : encoded.ends_with('=') ? 1 : 0;
+  plain.resize(std::max(size - padding, 0));
+  return plain;
+}
+
+std::string wire_key(const std::string& key) { return to_base64(std::string(key_space) + key); }
+
+json::object transaction_of(const Swap& swap) {
+  json::array compare;
+  for (const auto& [key, value] : swap.expected) {
+    if (value) {
+      compare.push_back({{"key", wire_key(key)}, {"target", "VALUE"}, {"value", to_base64(*value)}});
+    } else {
+      compare.push_back({{"key", wire_key(key)}, {"target", "CREATE"}, {"create_revision", "0"}});
+    }
+  }
+  json::array success;
+  for (const auto& [key, value] : swap.writes) {
+    json::object request{{"key", wire_key(key)}};
+    if (value) request["value"] = to_base64(*value);
+    success.push_back(json::object{{value ? "request_put" : "request_delete_range", std::move(request)}});
+  }
+  return {{"compare", std::move(compare)}, {"success", std::move(success)}};
+}
+
+class EtcdRegistry final : public Registry {
+ public:
+  explicit EtcdRegistry(std::unique_ptr<Gateway> gateway) : gateway_(std::move(gateway)) {}
+
+  void read(const std::string& prefix, std::function<void(Result<Entries>)> done) override {
+    // Keys are text, so none that has the prefix sorts after this.
+    const json::object request{{"key", wire_key(prefix)}, {"range_end", wire_key(prefix + '\xff')}};
+    gateway_->post("/v3/kv/range", request, true, [done = std::move(done)](Gateway::Reply reply) {
+      if (!reply) return done(fail(reply.error()));
+      const json::value range = std::move(*reply);
+      Entries entries;
+      for (const json::value& entry : list_field(range, "kvs")) {
+        entries[from_base64(text_field(entry, "key")).erase(0, key_space.size())] =
+            from_base64(text_field(entry, "value"));
+      }
+      done(std::move(entries));
+    });
+  }
+
+  void swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) override {
+    json::array nested;
+    for (const Swap& swap : swaps) nested.push_back(json::object{{"request_txn", transaction_of(swap)}});
+    const json::object request{{"success", std::move(nested)}};
+    gateway_->post("/v3/kv/txn", request, true, [asked = swaps.size(), done = std::move(done)](Gateway::Reply reply) {
+      if (!reply) return done(fail(reply.error()));
+      const json::value outcome = std::move(*reply);
+      std::vector<bool> took_effect;
+      for (const json::value& response : list_field(outcome, "responses")) {
+        const json::value* inner = response.is_object() ? response.get_object().if_contains("response_txn") : nullptr;
+        if (inner != nullptr) took_effect.push_back(flag_field(*inner, "succeeded"));
+      }
+      if (took_effect.size() != asked) return done(fail("etcd answered {} of {} swaps", took_effect.size(), asked));
+      done(std::move(took_effect));
+    });
+  }
+
+ private:
+  std::unique_ptr<Gateway> gateway_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Registry>> open_registry(io::EventLoop& loop, const std::vector<Endpoint>& members,
+                                                const std::filesystem::path& secrets, const std::string& collector) {
+  auto gateway = Gateway::open(loop, members, io::etcd_client_credentials(secrets, collector));
+  SOJOURN_TRY(gateway);
+  return std::make_unique<EtcdRegistry>(std::move(*gateway));
+}
+
+}  // namespace sojourn::etcd

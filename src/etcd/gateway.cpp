@@ -1,0 +1,146 @@
+#include "etcd/gateway.h"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/ssl/host_name_verification.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+#include <boost/json.hpp>
+
+#include "io/tls_context.h"
+
+namespace sojourn::etcd {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+namespace json = boost::json;
+
+using Stream = beast::ssl_stream<beast::tcp_stream>;
+using Request = http::request<http::string_body>;
+
+/// Just above an election with 50/500 ms timers. A request caught in one would otherwise hang for etcd's own 7 s.
+constexpr Nanos reply_timeout = 1s;
+constexpr Nanos connect_timeout = 700ms;
+constexpr size_t most_idle_streams = 8;
+constexpr uint64_t largest_reply = 64 << 20;
+
+const json::value* field(const json::value& object, std::string_view name) {
+  return object.is_object() ? object.get_object().if_contains(name) : nullptr;
+}
+
+}  // namespace
+
+struct Gateway::State {
+  State(asio::io_context& context, std::vector<Endpoint> members, io::TlsContextSource tls)
+      : context(context), members(std::move(members)), tls(std::move(tls)) {}
+
+  asio::awaitable<std::unique_ptr<Stream>> connect(Endpoint member) {
+    auto stream = std::make_unique<Stream>(context, *tls.current());
+    stream->set_verify_callback(asio::ssl::host_name_verification(member.host));
+    asio::ip::tcp::resolver resolver(context);
+    const auto addresses =
+        co_await resolver.async_resolve(member.host, std::to_string(member.port), asio::use_awaitable);
+    stream->next_layer().expires_after(connect_timeout);
+    co_await stream->next_layer().async_connect(addresses, asio::use_awaitable);
+    stream->next_layer().socket().set_option(asio::ip::tcp::no_delay(true));
+    co_await stream->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
+    co_return stream;
+  }
+
+  static asio::awaitable<json::object> exchange(Stream& stream, const Request& request) {
+    stream.next_layer().expires_after(reply_timeout);
+    co_await http::async_write(stream, request, asio::use_awaitable);
+    beast::flat_buffer buffer;
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(largest_reply);
+    co_await http::async_read(stream, buffer, parser, asio::use_awaitable);
+    boost::system::error_code not_json;
+    json::value reply = json::parse(parser.get().body(), not_json);
+    if (parser.get().result() != http::status::ok || field(reply, "header") == nullptr) {
+      throw std::runtime_error(not_json ? parser.get().body() : std::string(text_field(reply, "error")));
+    }
+    co_return std::move(reply.get_object());
+  }
+
+  void move_on_from(size_t member) {
+    if (member != current) return;
+    current = (current + 1) % members.size();
+    idle.clear();
+  }
+
+  static asio::awaitable<void> carry(std::shared_ptr<State> self, Request request, std::function<void(Reply)> done) {
+    Reply reply;
+    bool sent = false;
+    for (size_t tried = 0; tried < self->members.size() && !sent; ++tried) {
+      const size_t member = self->current;
+      try {
+        std::unique_ptr<Stream> stream;
+        if (self->idle.empty()) {
+          stream = co_await self->connect(self->members[member]);
+        } else {
+          stream = std::move(self->idle.back());
+          self->idle.pop_back();
+        }
+        sent = true;
+        reply = co_await exchange(*stream, request);
+        if (member == self->current && self->idle.size() < most_idle_streams) self->idle.push_back(std::move(stream));
+      } catch (const boost::system::system_error& error) {
+        reply = fail("etcd at {}: {}", format_endpoint(self->members[member]), error.code().message());
+      } catch (const std::runtime_error& error) {
+        reply = fail("etcd at {}: {}", format_endpoint(self->members[member]), error.what());
+      }
+      if (!reply) self->move_on_from(member);
+    }
+    if (self->open) done(std::move(reply));
+  }
+
+  asio::io_context& context;
+  std::vector<Endpoint> members;
+  io::TlsContextSource tls;
+  size_t current = 0;
+  std::vector<std::unique_ptr<Stream>> idle;  // All to the current member.
+  bool open = true;
+};
+
+Result<std::unique_ptr<Gateway>> Gateway::open(io::EventLoop& loop, const std::vector<Endpoint>& members,
+                                               const io::Credentials& credentials) {
+  if (members.empty()) return fail("no etcd member is given");
+  auto tls = io::TlsContextSource::open(credentials);
+  SOJOURN_TRY(tls);
+  return std::unique_ptr<Gateway>(new Gateway(std::make_shared<State>(loop.context(), members, std::move(*tls))));
+}
+
+Gateway::Gateway(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+Gateway::~Gateway() { state_->open = false; }
+
+void Gateway::post(const std::string& path, const json::object& body, bool needs_leader,
+                   std::function<void(Reply)> done) {
+  Request request(http::verb::post, path, 11, json::serialize(body));
+  request.set(http::field::host, "etcd");
+  if (needs_leader) request.set("Grpc-Metadata-Hasleader", "true");
+  request.prepare_payload();
+  asio::co_spawn(state_->context, State::carry(state_, std::move(request), std::move(done)), asio::detached);
+}
+
+std::string_view text_field(const json::value& object, std::string_view name) {
+  const json::value* found = field(object, name);
+  return found != nullptr && found->is_string() ? std::string_view(found->get_string()) : std::string_view();
+}
+
+bool flag_field(const json::value& object, std::string_view name) {
+  const json::value* found = field(object, name);
+  return found != nullptr && found->is_bool() && found->get_bool();
+}
+
+std::span<const json::value> list_field(const json::value& object, std::string_view name) {
+  const json::value* found = field(object, name);
+  if (found == nullptr || !found->is_array()) return {};
+  return {found->get_array().data(), found->get_array().size()};
+}
+
+}  // namespace sojourn::etcd

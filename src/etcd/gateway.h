@@ -1,0 +1,35 @@
+// JSON requests to whichever etcd member answers, over kept-alive mutual TLS. Use only on the loop's thread.
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "io/event_loop.h"
+#include "io/secrets.h"
+
+namespace sojourn::etcd {
+
+class Gateway {
+ public:
+  using Reply = Result<boost::json::object>;
+
+  [[nodiscard]] static Result<std::unique_ptr<Gateway>> open(io::EventLoop& loop, const std::vector<Endpoint>& members,
+                                                             const io::Credentials& credentials);
+  ~Gateway();
+
+  /// Tries the members in turn until one takes the request, and never sends it twice: after an error it may have been
+  /// carried out. `needs_leader` makes a member that is cut off refuse at once.
+  void post(const std::string& path, const boost::json::object& body, bool needs_leader,
+            std::function<void(Reply)> done);
+
+ private:
+  struct State;
+  explicit Gateway(std::shared_ptr<State> state);
+  std::shared_ptr<State> state_;
+};
+
+/// The gateway leaves out every field that has its default value, so absence is no error.
+[[nodiscard]] std::string_view text_field(const boost::json::value& object, std::string_view name);
+[[nodiscard]] bool flag_field(const boost::json::value& object, std::string_view name);
+[[nodiscard]] std::span<const boost::json::value> list_field(const boost::json::value& object, std::string_view name);
+
+}  // namespace sojourn::etcd

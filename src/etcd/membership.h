@@ -1,0 +1,31 @@
+// Starting, replacing and removing etcd members. Calls block.
+//
+// A member that lost its disk must not come back under its old identity: it has forgotten its votes and the writes
+// that it acknowledged. So it leaves the cluster, joins again as a learner, and votes only once it has caught up.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/transport.h"
+
+namespace sojourn::etcd {
+
+struct MemberSettings {
+  std::string name;
+  /// Every member, this one included, by its address for clients. Its peers use the next port up.
+  std::vector<Member> members;
+  std::filesystem::path data_dir;
+  std::filesystem::path secrets;
+};
+
+/// The command that runs this member. With an empty data folder it first joins the cluster, if the others have one.
+[[nodiscard]] Result<std::vector<std::string>> prepare_member(const MemberSettings& settings);
+
+/// Returns once the running member has a vote, promoting it if it is a learner.
+[[nodiscard]] Result<> await_vote(const MemberSettings& settings);
+
+/// Succeeds if there is no such member.
+[[nodiscard]] Result<> remove_member(const MemberSettings& settings);
+
+}  // namespace sojourn::etcd

@@ -1,0 +1,108 @@
+#include "launch/layout.h"
+
+#include <boost/json.hpp>
+#include <fstream>
+
+#include "io/secrets.h"
+
+namespace sojourn::launch {
+namespace {
+
+namespace json = boost::json;
+
+const std::string loopback = "127.0.0.1";
+
+std::string local(uint16_t port) { return format_endpoint({loopback, port}); }
+
+void add_option(Process& process, const std::string& option, const std::string& value) {
+  process.command.insert(process.command.end(), {option, value});
+}
+
+Process process_of(const Layout& layout, const std::string& role, const std::string& name) {
+  Process process{.name = name, .data_dir = layout.folder / "data" / (role + "-" + name), .command = {program(), role}};
+  add_option(process, "--name", name);
+  add_option(process, "--data-dir", process.data_dir);
+  add_option(process, "--secrets", layout.secrets());
+  if (role != "etcd") add_option(process, "--config", layout.network_file());
+  return process;
+}
+
+void add_members(Process& process, const std::string& option, const std::vector<Process>& members) {
+  for (const Process& member : members) add_option(process, option, member.name + "=" + member.address);
+}
+
+void add_servers(Layout& layout, const std::vector<Ports>& ports) {
+  for (size_t i = 0; i < ports.size(); ++i) {
+    layout.etcd.emplace_back(process_of(layout, "etcd", fmt::format("e{}", i + 1))).address = local(ports[i].etcd);
+    Process& collector = layout.collectors.emplace_back(process_of(layout, "collector", fmt::format("c{}", i + 1)));
+    collector.address = local(ports[i].collector);
+    collector.api = "http://" + local(ports[i].api);
+    add_option(collector, "--listen", collector.address);
+    add_option(collector, "--api", local(ports[i].api));
+  }
+  // More members than three only slow etcd down.
+  layout.etcd.resize(std::min<size_t>(layout.etcd.size(), 3));
+  for (Process& member : layout.etcd) add_members(member, "--member", layout.etcd);
+  for (size_t i = 0; i < ports.size(); ++i) {
+    add_members(layout.collectors[i], "--collector", layout.collectors);
+    for (size_t next = i; next < i + layout.etcd.size(); ++next) {
+      add_option(layout.collectors[i], "--etcd", layout.etcd[next % layout.etcd.size()].address);
+    }
+  }
+}
+
+Result<> write_file(const std::filesystem::path& file, std::string_view text) {
+  const std::filesystem::path draft = file.string() + ".new";
+  if (!(std::ofstream(draft) << text << std::flush)) return fail("cannot write {}", draft.string());
+  std::filesystem::rename(draft, file);
+  return {};
+}
+
+json::array describe(const std::vector<Process>& processes) {
+  json::array described;
+  for (const Process& process : processes) {
+    json::object entry{{"name", process.name}, {"pid", process.pid ? json::value(*process.pid) : json::value()}};
+    if (!process.api.empty()) entry["api"] = process.api;
+    if (!process.address.empty()) entry["address"] = process.address;
+    entry["data_dir"] = process.data_dir.string();
+    entry["command"] = json::value_from(process.command);
+    described.push_back(std::move(entry));
+  }
+  return described;
+}
+
+}  // namespace
+
+std::string program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+Result<Layout> lay_out(const config::Network& network, const std::filesystem::path& folder,
+                       const std::vector<Ports>& ports) {
+  Layout layout{folder};
+  add_servers(layout, ports);
+  for (const config::Probe& probe : network.probes) {
+    add_members(layout.probes.emplace_back(process_of(layout, "probe", probe.name)), "--collector", layout.collectors);
+  }
+  std::ranges::sort(layout.probes, {}, &Process::name);
+
+  std::filesystem::create_directories(layout.log_of("").parent_path());
+  SOJOURN_TRY(write_file(layout.network_file(), network.text));
+  SOJOURN_TRY(io::create_secrets(layout.secrets()));
+  SOJOURN_TRY(io::issue_certificate(layout.secrets(), {Role::admin, "admin"}, {}));
+  for (const auto& [role, processes] : {std::pair(Role::collector, &layout.collectors),
+                                        std::pair(Role::etcd, &layout.etcd), std::pair(Role::probe, &layout.probes)}) {
+    for (const Process& process : *processes) {
+      std::filesystem::create_directories(process.data_dir);
+      SOJOURN_TRY(io::issue_certificate(layout.secrets(), {role, process.name}, {loopback, "localhost"}));
+    }
+  }
+  return layout;
+}
+
+Result<> write_cluster_file(const Layout& layout) {
+  const json::object cluster{{"collectors", describe(layout.collectors)},
+                             {"etcd", describe(layout.etcd)},
+                             {"probes", describe(layout.probes)}};
+  return write_file(layout.cluster_file(), json::serialize(cluster) + "\n");
+}
+
+}  // namespace sojourn::launch

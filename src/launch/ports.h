@@ -1,0 +1,21 @@
+// Loopback ports for a local cluster, which stay the same when its folder is resumed.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/result.h"
+
+namespace sojourn::launch {
+
+/// One collector's, and its etcd member's.
+struct Ports {
+  uint16_t collector = 0;
+  uint16_t api = 0;
+  uint16_t etcd = 0;  ///< etcd also takes the next one.
+};
+
+/// Reads `file`, or else chooses ports and writes it. Fails if one of them is in use.
+[[nodiscard]] Result<std::vector<Ports>> claim_ports(const std::filesystem::path& file, size_t collectors);
+
+}  // namespace sojourn::launch
