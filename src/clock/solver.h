@@ -1,43 +1,22 @@
-// How far apart a lane's clocks can be during one second, from anchors, declared minimum delays and traffic
-// (docs/clocks.md). A pure function of its input.
+// How far apart a lane's clocks can be during one second (docs/clocks.md). A pure function of its input.
+//
+// Halving the round trip would assume that a path is symmetric, and no traffic can show that it is. So each clock is an
+// interval. An anchor limits it from both sides, and a packet from one side only, since it cannot arrive before it
+// left. The limits are chained through the lane's probes, and claims that contradict them are dropped and named.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 
-#include "batch/batch.h"
+#include "clock/stopwatch.h"
 
 namespace sojourn::clock {
 
-using batch::Basis;
-
 inline constexpr Nanos degraded_above = 200us;
 
-/// A position in the list of probes given to the solver.
-using Node = uint8_t;
-
-/// Where a record lies in its probe's batches.
-struct Stamp {
-  Slot slot = 0;
-  uint32_t offset_us = 0;
-};
-
-/// A packet, with no identical twin, that passed `from` and then `to`.
-struct Crossing {
-  Node from = 0;
-  Node to = 0;
-  Stamp sent;
-  Stamp received;
-};
-
-struct ProbeClock {
-  const config::Probe* probe = nullptr;
-  /// The headers of the window that the verdict reads, in order of slot. Gaps leave holes.
-  std::vector<const batch::Header*> headers;
-};
-
-/// Holds for every packet that left one probe in the second and reached the other. Rounding is included.
+/// Holds for every delay that the pair's stopwatch gives. Rounding is included.
 struct PairBound {
   std::optional<Nanos> delay_error;  ///< Unset if no bound is finite.
   Nanos variation_error{};
@@ -45,17 +24,29 @@ struct PairBound {
   std::string blame;  ///< If degraded: the probe or hop at fault, and what would mend it.
 };
 
+/// Whether other probes and traffic can add nothing to this probe's own anchors. A pair of such probes can be solved
+/// alone, and crossings then serve only to expose a clock that lies.
+[[nodiscard]] bool stands_alone(const ProbeClock& probe);
+
+/// Pairs are worked out when first asked for, so one thread at a time may use a solution.
 class Solution {
  public:
-  /// `probes` must outlive the solution. Crossings within a site are also drawn from the headers' hop samples.
+  /// `network`, `probes` and their headers must outlive the solution. The order of `crossings` makes no difference, and
+  /// any subset is sound: what matters is each pair's fastest few in every slot, in both directions, and its slowest
+  /// of the second. Crossings within a site are also drawn from the headers' hop samples.
   Solution(const config::Network& network, Second second, std::span<const ProbeClock> probes,
            std::span<const Crossing> crossings);
+  Solution(Solution&&) noexcept;
+  Solution& operator=(Solution&&) noexcept;
   ~Solution();
 
   [[nodiscard]] const PairBound& bound(Node from, Node to) const;
-  /// The middle of the possible delays. With no finite bound it is off by an unknown constant. Unset if a stamp is
-  /// untimed, or lies across a step from those that the bound rests on.
-  [[nodiscard]] std::optional<int32_t> delay_us(const Crossing& crossing) const;
+  /// For packets that left `from` in the second. Keep it outside a loop over packets.
+  [[nodiscard]] const Stopwatch& stopwatch(Node from, Node to) const;
+
+  [[nodiscard]] std::optional<int32_t> delay_us(const Crossing& crossing) const {
+    return stopwatch(crossing.from, crossing.to).delay_us(crossing.sent, crossing.received);
+  }
 
  private:
   struct State;

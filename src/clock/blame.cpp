@@ -1,0 +1,88 @@
+#include "clock/blame.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "clock/solver.h"
+
+namespace sojourn::clock {
+namespace {
+
+std::string names_of(std::span<const Timeline> timelines, const NodeSet& nodes) {
+  std::vector<std::string_view> names;
+  for (size_t node = 0; node < timelines.size(); ++node) {
+    if (nodes[node]) names.push_back(timelines[node].probe().name);
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::string blame_contradiction(std::span<const Timeline> timelines, const Consistent& solved) {
+  const Doubts& doubts = solved.graph.doubts();
+  std::vector<std::string> suspects;
+  if (doubts.anchors.any())
+    suspects.push_back("the clock source or max_error_us of " + names_of(timelines, doubts.anchors));
+  if (doubts.min_delays) suspects.emplace_back("the minimum delays declared for this path");
+  if (doubts.rates.any()) {
+    suspects.push_back("for a step, or drift beyond max_drift_ppm, at " + names_of(timelines, doubts.rates));
+  }
+  return fmt::format("packets seem to arrive {:.0f} µs sooner than they can: check {}", solved.contradiction,
+                     fmt::join(suspects, ", and "));
+}
+
+std::string blame_unanchored(const config::Network& network, std::span<const Timeline> timelines, const End& end) {
+  const config::Probe& probe = timelines[end.node].probe();
+  const bool has_source = probe.clock.source != config::ClockSource::none;
+  const std::string fault = probe.name + (has_source ? " gets no time from its clock source" : " has no clock source");
+  const char* remedy = has_source ? "repair the source" : "give it one";
+  const auto neighbour = std::ranges::find_if(
+      timelines, [&](const Timeline& other) { return other.probe().site == probe.site && other.has_anchors(); });
+  if (neighbour == timelines.end()) {
+    const config::Site* site = network.site(probe.site);
+    return fmt::format("{}, and no probe at {} lends it one: {} (GNSS or PTP, through chrony)", fault,
+                       site != nullptr ? site->name : "its site", remedy);
+  }
+  if (end.error == unbounded) {
+    return fmt::format("{}, and too little traffic runs both ways between it and {}: {}", fault,
+                       neighbour->probe().name, remedy);
+  }
+  return fmt::format("{}, and its hops to {} leave {:.0f} µs of error: {}, or declare the hops' minimum delays", fault,
+                     neighbour->probe().name, end.error, remedy);
+}
+
+std::string blame_end(const config::Network& network, std::span<const Timeline> timelines, const Graph& graph,
+                      const End& end) {
+  const Timeline& timeline = timelines[end.node];
+  const std::string& name = timeline.probe().name;
+  if (graph.hidden_step(end.node) > 0) {
+    return fmt::format("a clock at or next to {} stepped by about {:.0f} µs: use a source that slews", name,
+                       graph.hidden_step(end.node));
+  }
+  if (!timeline.has_anchors()) return blame_unanchored(network, timelines, end);
+  if (timeline.probe().clock.source == config::ClockSource::declared) {
+    return fmt::format("{} declares an error of {:.0f} µs: give it a better source and lower its max_error_us", name,
+                       in_us(timeline.probe().clock.max_error));
+  }
+  if (timeline.by_anchors(timeline.slots()).basis == Basis::holdover) {
+    return fmt::format("{} has lost its clock source and may have drifted {:.0f} µs: restore the source", name,
+                       end.error);
+  }
+  return fmt::format("the clock source of {} is good to only {:.0f} µs: use GNSS or PTP at its site", name, end.error);
+}
+
+}  // namespace
+
+std::string blame(const config::Network& network, std::span<const Timeline> timelines, const Consistent& solved,
+                  End from, End to) {
+  const Doubts& doubts = solved.graph.doubts();
+  if (doubts.anchors.any() || doubts.min_delays || doubts.rates.any()) return blame_contradiction(timelines, solved);
+  // An end within its half of the limit is not at fault.
+  const Us share = std::min(in_us(degraded_above) / 2, std::max(from.error, to.error));
+  std::vector<std::string> faults;
+  for (const End& end : {from, to}) {
+    if (end.error >= share) faults.push_back(blame_end(network, timelines, solved.graph, end));
+  }
+  return fmt::format("{}", fmt::join(faults, "; "));
+}
+
+}  // namespace sojourn::clock

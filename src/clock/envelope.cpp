@@ -1,0 +1,60 @@
+#include "clock/envelope.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace sojourn::clock {
+namespace {
+
+constexpr Us vote_length = 125'000;
+constexpr size_t least_voters = 3;
+
+void sort_by_time(std::vector<Limit>& limits) {
+  const auto earlier = [](const Limit& a, const Limit& b) {
+    return std::tie(a.sent, a.received) < std::tie(b.sent, b.received);
+  };
+  if (!std::ranges::is_sorted(limits, earlier)) std::ranges::sort(limits, earlier);
+}
+
+bool below_chord(const Limit& before, const Limit& limit, const Limit& after) {
+  return (limit.lead() - before.lead()) * (after.sent - before.sent) <
+         (after.lead() - before.lead()) * (limit.sent - before.sent);
+}
+
+Limit vote(std::span<Limit> voters, double drift) {
+  std::ranges::sort(voters, {}, [](const Limit& limit) { return std::pair(limit.lead(), limit.sent); });
+  const auto fastest = voters.first(std::min(voters.size(), std::max(least_voters, (voters.size() + 1) / 2)));
+  Span times;
+  for (const Limit& limit : fastest) times.include(limit.sent);
+  Us lead = -unbounded;
+  for (const Limit& limit : fastest)
+    lead = std::max(lead, limit.lead() + drift * std::abs(limit.sent - times.middle()));
+  return {times.middle(), times.middle() + lead};
+}
+
+}  // namespace
+
+Envelope::Envelope(std::vector<Limit> limits, Freedom freedom) : hull_(std::move(limits)), freedom_(freedom) {
+  sort_by_time(hull_);
+  size_t kept = 0;
+  for (const Limit limit : hull_) {
+    while (kept >= 2 && !below_chord(hull_[kept - 2], hull_[kept - 1], limit)) --kept;
+    hull_[kept++] = limit;
+  }
+  hull_.resize(kept);
+}
+
+std::vector<Limit> outvote_late_stamps(std::vector<Limit> limits, double drift) {
+  sort_by_time(limits);
+  std::vector<Limit> votes;
+  for (std::span<Limit> rest(limits); !rest.empty();) {
+    size_t count = std::min(least_voters, rest.size());
+    while (count < rest.size() && rest[count].sent - rest.front().sent < vote_length) ++count;
+    if (rest.size() - count < least_voters) count = rest.size();
+    votes.push_back(vote(rest.first(count), drift));
+    rest = rest.subspan(count);
+  }
+  return votes;
+}
+
+}  // namespace sojourn::clock

@@ -1,0 +1,58 @@
+// What packets from one clock to another say about the two at any instant.
+#pragma once
+
+#include <cmath>
+
+#include "clock/timeline.h"
+
+namespace sojourn::clock {
+
+/// When the first clock read `sent`, the second read no more than `received`.
+struct Limit {
+  Us sent = 0;
+  Us received = 0;
+
+  [[nodiscard]] Us lead() const { return received - sent; }
+};
+
+/// How two clocks can move against each other, as fractions.
+struct Freedom {
+  double drift = 0;   ///< Their rates differ by no more than this.
+  double wander = 0;  ///< Within a window, that difference stays this close to some constant.
+};
+
+/// Away from a limit, the second clock's lead grows no faster than the drift. Between two limits it stays under their
+/// chord, give or take the wander, which cancels a constant skew without estimating it.
+class Envelope {
+ public:
+  Envelope(std::vector<Limit> limits, Freedom freedom);
+
+  /// The most that the second clock can read while the first reads `sent`.
+  [[nodiscard]] Us latest_received(Us sent) const { return sent + most_lead<&Limit::sent>(sent); }
+  /// The least that the first clock can read while the second reads `received`.
+  [[nodiscard]] Us earliest_sent(Us received) const { return received - most_lead<&Limit::received>(received); }
+
+ private:
+  template <Us Limit::*Clock>
+  [[nodiscard]] Us most_lead(Us reading) const {
+    Us lead = unbounded;
+    for (size_t i = 0; i < hull_.size(); ++i) {
+      const Us since = reading - hull_[i].*Clock;
+      lead = std::min(lead, hull_[i].lead() + freedom_.drift * std::abs(since));
+      if (since <= 0 || i + 1 == hull_.size()) continue;
+      const Us until = hull_[i + 1].*Clock - reading;
+      if (until <= 0) continue;
+      const Us chord = hull_[i].lead() * until + hull_[i + 1].lead() * since + 2 * freedom_.wander * since * until;
+      lead = std::min(lead, chord / (since + until));
+    }
+    return lead;
+  }
+
+  std::vector<Limit> hull_;  ///< The lower convex hull of lead over time.
+  Freedom freedom_;
+};
+
+/// For stamps that may now and then be very late: limits that each hold if any one of several does.
+[[nodiscard]] std::vector<Limit> outvote_late_stamps(std::vector<Limit> limits, double drift);
+
+}  // namespace sojourn::clock

@@ -1,0 +1,172 @@
+#include "clock/graph.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "clock/steps.h"
+
+namespace sojourn::clock {
+namespace {
+
+/// Within a window, a crystal's rate stays this close to some constant.
+constexpr double wander = 1e-6;
+/// Far above rounding in doubles, and far below what a stamp resolves.
+constexpr Us negligible = 0.01;
+
+/// What the probe's clock read while the second's packets left it or reached it.
+Span span_in_use(Node node, std::span<const Timeline> timelines, const Traffic& traffic) {
+  Span used = timelines[node].second();
+  for (const auto& [pair, crossed] : traffic) {
+    const Span departures = timelines[pair.first].second();
+    if (pair.second != node || crossed.leads.empty() || departures.empty()) continue;
+    used.include(departures.low + crossed.leads.low);
+    used.include(departures.high + crossed.leads.high);
+  }
+  return used;
+}
+
+}  // namespace
+
+Us min_delay_between(const config::Network& network, const Timeline& from, const Timeline& to) {
+  const auto declared = std::ranges::find_if(network.min_delays, [&](const config::MinDelay& floor) {
+    return floor.from == from.probe().id && floor.to == to.probe().id;
+  });
+  return declared == network.min_delays.end() ? 0 : in_us(declared->delay);
+}
+
+Graph::Graph(const config::Network& network, std::span<const Timeline> timelines, const Traffic& traffic,
+             const Doubts& doubts)
+    : timelines_(timelines), doubts_(doubts), hidden_steps_(timelines.size()) {
+  const auto min_delay_of = [&](Pair pair) {
+    return doubts.min_delays ? 0 : min_delay_between(network, timelines[pair.first], timelines[pair.second]);
+  };
+  std::map<Pair, std::vector<Limit>> limits;
+  for (const auto& [pair, crossed] : traffic) {
+    if (doubts.rates[pair.first] || doubts.rates[pair.second]) continue;
+    limits[pair] = limits_of(pair, crossed, min_delay_of(pair));
+  }
+  clear_of_steps(traffic, limits);
+  for (auto& [pair, found] : limits) {
+    const size_t from = vertex_of(pair.first);
+    const size_t to = vertex_of(pair.second);
+    if (from != to) {
+      edges_.push_back({from, to, Envelope(std::move(found), freedom_between(from, to)),
+                        min_delay_of(pair) > 0 ? Basis::declared : Basis::traffic});
+      continue;
+    }
+    for (const Limit& limit : found) pinned_contradiction_ = std::max(pinned_contradiction_, -limit.lead());
+  }
+  for (size_t node = 0; node < timelines.size(); ++node) {
+    if (timelines[node].has_anchors() && !pinned(node) && !doubts.anchors[node] && !doubts.rates[node])
+      add_anchor_edges(node);
+  }
+}
+
+Freedom Graph::freedom_between(size_t a, size_t b) const {
+  Freedom freedom;
+  for (const size_t vertex : {a, b}) {
+    if (vertex == true_time()) continue;
+    // Measured against another crystal, and not against true time, a rate error is a hair larger.
+    freedom.drift += timelines_[vertex].drift() * 1.002;
+    freedom.wander += wander;
+  }
+  return freedom;
+}
+
+std::optional<Span> Graph::time_of(Node node, Stamp stamp) const {
+  const Timeline& timeline = timelines_[node];
+  if (pinned(node)) return timeline.true_time(stamp);
+  if (!timeline.on_own_clock(stamp)) return std::nullopt;
+  return Span{timeline.reading(stamp) - timeline.lateness(), timeline.reading(stamp) + 1};
+}
+
+std::vector<Limit> Graph::limits_of(Pair pair, const PairTraffic& traffic, Us min_delay) const {
+  const Us least_transit = min_delay * (1 - timelines_[pair.second].drift());
+  std::vector<Limit> limits;
+  limits.reserve(traffic.fastest.size());
+  for (const Crossing& crossing : traffic.fastest) {
+    const auto sent = time_of(crossing.from, crossing.sent);
+    const auto received = time_of(crossing.to, crossing.received);
+    if (sent && received) limits.push_back({sent->low, received->high - least_transit});
+  }
+  if (timelines_[pair.first].lateness() == 0 && !doubts_.stamps) return limits;
+  return outvote_late_stamps(std::move(limits), freedom_between(vertex_of(pair.first), vertex_of(pair.second)).drift);
+}
+
+void Graph::clear_of_steps(const Traffic& traffic, std::map<Pair, std::vector<Limit>>& limits) {
+  for (auto& [pair, outward] : limits) {
+    const auto [node, other] = pair;
+    const auto inward = limits.find({other, node});
+    if (pinned(node) || inward == limits.end()) continue;
+    const Us step = keep_limits_clear_of_step(outward, inward->second, span_in_use(node, timelines_, traffic),
+                                              freedom_between(node, vertex_of(other)).drift);
+    hidden_steps_[node] = std::max(hidden_steps_[node], step);
+    hidden_steps_[other] = std::max(hidden_steps_[other], pinned(other) ? 0 : step);
+  }
+}
+
+void Graph::add_anchor_edges(Node node) {
+  const Timeline& timeline = timelines_[node];
+  std::vector<Limit> to_true;
+  std::vector<Limit> from_true;
+  Basis basis = Basis::anchor;
+  for (Slot slot = timeline.slots().begin; slot < timeline.slots().end; ++slot) {
+    const batch::Header* header = timeline.header(slot);
+    if (header == nullptr || !header->clock.anchor || !timeline.on_own_clock({slot})) continue;
+    basis = std::max(basis, header->clock.anchor->basis);
+    for (const Stamp stamp : {Stamp{slot, 0}, Stamp{slot, static_cast<uint32_t>(header->clock.length / 1us)}}) {
+      const std::optional<Span> truth = timeline.true_time(stamp);
+      if (!truth) continue;
+      to_true.push_back({timeline.reading(stamp), truth->high});
+      from_true.push_back({truth->low, timeline.reading(stamp)});
+    }
+  }
+  const Freedom freedom = freedom_between(node, true_time());
+  edges_.push_back({node, true_time(), Envelope(std::move(to_true), freedom), basis});
+  edges_.push_back({true_time(), node, Envelope(std::move(from_true), freedom), basis});
+}
+
+std::vector<Reading> Graph::readings_when(size_t vertex, Us reading) const {
+  std::vector<Reading> readings(timelines_.size() + 1);
+  readings[vertex].span = {reading, reading};
+  // Bellman-Ford, for both ends at once. An edge is read at the time that the path to it gives, so the result does not
+  // depend on how well the probes placed themselves on the axis.
+  NodeSet high_moved = NodeSet().set(vertex);
+  NodeSet low_moved = high_moved;
+  for (size_t round = 0; round < readings.size() && (high_moved.any() || low_moved.any()); ++round) {
+    const NodeSet highs = std::exchange(high_moved, {});
+    const NodeSet lows = std::exchange(low_moved, {});
+    for (const Edge& edge : edges_) {
+      Reading& from = readings[edge.from];
+      Reading& to = readings[edge.to];
+      const Us high = highs[edge.from] ? edge.envelope.latest_received(from.span.high) : unbounded;
+      if (high < to.span.high - negligible) {
+        to.span.high = high;
+        to.high_basis = std::max(from.high_basis, edge.basis);
+        high_moved.set(edge.to);
+      }
+      const Us low = lows[edge.to] ? edge.envelope.earliest_sent(to.span.low) : -unbounded;
+      if (low > from.span.low + negligible) {
+        from.span.low = low;
+        from.low_basis = std::max(to.low_basis, edge.basis);
+        low_moved.set(edge.from);
+      }
+    }
+    if (readings[vertex].span.empty()) break;
+  }
+  return readings;
+}
+
+Us Graph::contradiction() const {
+  Us size = pinned_contradiction_;
+  for (size_t node = 0; node < timelines_.size(); ++node) {
+    const Span second = timelines_[node].second();
+    if (pinned(node) || second.empty()) continue;
+    for (const Us instant : {second.low, second.high}) {
+      size = std::max(size, -readings_when(node, instant)[node].span.width() / 2);
+    }
+  }
+  return size > negligible ? size : 0;
+}
+
+}  // namespace sojourn::clock

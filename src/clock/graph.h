@@ -1,0 +1,71 @@
+// The lane's clocks as a graph, whose edges are envelopes and whose shortest paths are the tightest bounds.
+#pragma once
+
+#include <bitset>
+
+#include "clock/envelope.h"
+#include "clock/traffic.h"
+
+namespace sojourn::clock {
+
+using NodeSet = std::bitset<256>;
+
+/// Claims that are left out after a contradiction.
+struct Doubts {
+  NodeSet anchors;
+  bool min_delays = false;
+  NodeSet rates;        ///< These clocks did not run steadily, so their traffic is left out.
+  bool stamps = false;  ///< Any probe's stamps may now and then be very late.
+};
+
+/// What a clock can have read at some instant.
+struct Reading {
+  Span span{-unbounded, unbounded};
+  Basis low_basis = Basis::anchor;
+  Basis high_basis = Basis::anchor;
+};
+
+/// Has a vertex for each probe's own clock, and one for true time. A probe that stands alone, and is not doubted, is
+/// *pinned*: its stamps are intervals of true time, and its own vertex is unused.
+class Graph {
+ public:
+  Graph(const config::Network& network, std::span<const Timeline> timelines, const Traffic& traffic,
+        const Doubts& doubts);
+
+  [[nodiscard]] size_t true_time() const { return timelines_.size(); }
+  [[nodiscard]] bool pinned(Node node) const { return timelines_[node].stands_alone() && !doubts_.anchors[node]; }
+  [[nodiscard]] const Doubts& doubts() const { return doubts_; }
+  [[nodiscard]] Freedom freedom_between(size_t a, size_t b) const;
+  /// The size of a step that the probe's clock may have made unnoticed while the second's packets passed.
+  [[nodiscard]] Us hidden_step(Node node) const { return hidden_steps_[node]; }
+
+  /// What every vertex can have read at the instant when `vertex` read `reading`.
+  [[nodiscard]] std::vector<Reading> readings_when(size_t vertex, Us reading) const;
+  /// By how much the claims contradict each other, or 0.
+  [[nodiscard]] Us contradiction() const;
+
+ private:
+  struct Edge {
+    size_t from = 0;
+    size_t to = 0;
+    Envelope envelope;
+    Basis basis = Basis::traffic;
+  };
+
+  [[nodiscard]] size_t vertex_of(Node node) const { return pinned(node) ? true_time() : node; }
+  [[nodiscard]] std::optional<Span> time_of(Node node, Stamp stamp) const;
+  [[nodiscard]] std::vector<Limit> limits_of(Pair pair, const PairTraffic& traffic, Us min_delay) const;
+  void clear_of_steps(const Traffic& traffic, std::map<Pair, std::vector<Limit>>& limits);
+  void add_anchor_edges(Node node);
+
+  std::span<const Timeline> timelines_;
+  Doubts doubts_;
+  std::vector<Edge> edges_;
+  std::vector<Us> hidden_steps_;
+  Us pinned_contradiction_ = 0;
+};
+
+/// The operator's word on the least delay between two probes, or 0.
+[[nodiscard]] Us min_delay_between(const config::Network& network, const Timeline& from, const Timeline& to);
+
+}  // namespace sojourn::clock

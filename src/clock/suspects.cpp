@@ -1,0 +1,62 @@
+#include "clock/suspects.h"
+
+#include <functional>
+
+namespace sojourn::clock {
+namespace {
+
+using Test = std::function<bool(const Doubts&)>;
+
+/// `doubts`, and those of the candidates whose doubting would be enough, each on its own.
+Doubts with_lone_suspects(Doubts doubts, NodeSet Doubts::*claims, const NodeSet& candidates, const Test& consistent) {
+  NodeSet suspects;
+  for (size_t node = 0; node < candidates.size(); ++node) {
+    if (!candidates[node]) continue;
+    Doubts trial = doubts;
+    (trial.*claims).set(node);
+    suspects[node] = consistent(trial);
+  }
+  doubts.*claims |= suspects;
+  return doubts;
+}
+
+Doubts choose_doubts(std::span<const Timeline> timelines, bool has_min_delays, const Test& consistent) {
+  NodeSet everyone;
+  NodeSet anchored;
+  for (size_t node = 0; node < timelines.size(); ++node) {
+    everyone.set(node);
+    anchored[node] = timelines[node].has_anchors();
+  }
+  Doubts lone = with_lone_suspects({}, &Doubts::anchors, anchored, consistent);
+  lone.min_delays = has_min_delays && consistent({.min_delays = true});
+  if (consistent(lone)) return lone;
+
+  const Doubts traffic_alone{.anchors = anchored, .min_delays = has_min_delays};
+  if (consistent(traffic_alone)) return traffic_alone;
+
+  // The traffic contradicts itself, so the fault is in some stamps, and the anchors may be sound.
+  const Doubts unsteady = with_lone_suspects({}, &Doubts::rates, everyone & ~anchored, consistent);
+  for (const Doubts& doubts : {Doubts{.stamps = true}, unsteady, Doubts{.rates = everyone & ~anchored},
+                               Doubts{.anchors = anchored, .min_delays = has_min_delays, .stamps = true}}) {
+    if (consistent(doubts)) return doubts;
+  }
+  return {.anchors = anchored, .rates = everyone};
+}
+
+}  // namespace
+
+Consistent consistent_graph(const config::Network& network, std::span<const Timeline> timelines,
+                            const Traffic& traffic) {
+  Graph trusting(network, timelines, traffic, {});
+  const Us contradiction = trusting.contradiction();
+  if (contradiction == 0) return {std::move(trusting)};
+  const bool has_min_delays = std::ranges::any_of(traffic, [&](const auto& entry) {
+    return min_delay_between(network, timelines[entry.first.first], timelines[entry.first.second]) > 0;
+  });
+  const Doubts doubts = choose_doubts(timelines, has_min_delays, [&](const Doubts& trial) {
+    return Graph(network, timelines, traffic, trial).contradiction() == 0;
+  });
+  return {Graph(network, timelines, traffic, doubts), contradiction};
+}
+
+}  // namespace sojourn::clock

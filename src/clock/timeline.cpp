@@ -1,0 +1,111 @@
+#include "clock/timeline.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "clock/solver.h"
+
+namespace sojourn::clock {
+namespace {
+
+/// Headers further than this from the second are ignored, which keeps a ruler's fixed-point numbers in range.
+constexpr Slot most_slots_away = 4096;
+constexpr Us furthest_reading = 2e9;
+/// Two sources this good make a pair that is not degraded, so traffic need not be consulted.
+constexpr Nanos tight_anchor = 90us;
+
+/// In floating point, because a header's numbers come from outside and may be anything.
+Us difference(Nanos later, Nanos earlier) { return static_cast<Us>(__int128{later.count()} - earlier.count()) / 1000; }
+
+Ruler::Line line_from(Us start, double rate) {
+  if (std::abs(start) > furthest_reading || std::abs(rate - 1) > 0.25) return {};
+  constexpr double one = int64_t{1} << Ruler::fraction_bits;
+  return {static_cast<int64_t>(start * one), static_cast<int64_t>(rate * one)};
+}
+
+/// The timed header nearest to the middle of the second.
+const batch::Header* pivot_of(std::span<const batch::Header* const> headers, Second second) {
+  const auto distance = [&](const batch::Header* header) {
+    return header->clock.timed ? std::abs(header->slot - first_slot_of(second) - 2) : latest_slot;
+  };
+  return *std::ranges::min_element(headers, {}, distance);
+}
+
+}  // namespace
+
+bool stands_alone(const ProbeClock& probe) {
+  // A declared clock promises no steady rate, so traffic at one instant says nothing about it at the next.
+  const bool declared = probe.probe->clock.source == config::ClockSource::declared;
+  return std::ranges::all_of(probe.headers, [&](const batch::Header* header) {
+    const auto& anchor = header->clock.anchor;
+    return !header->clock.timed || (anchor && (declared || anchor->error <= tight_anchor));
+  });
+}
+
+Timeline::Timeline(const ProbeClock& clock, Second second)
+    : probe_(clock.probe), stands_alone_(clock::stands_alone(clock)) {
+  const auto slot_of = [](const batch::Header* header) { return header->slot; };
+  const std::span headers(
+      std::ranges::lower_bound(clock.headers, first_slot_of(second) - most_slots_away, {}, slot_of),
+      std::ranges::lower_bound(clock.headers, first_slot_of(second) + most_slots_away, {}, slot_of));
+  if (headers.empty()) return;
+  first_slot_ = headers.front()->slot;
+  slots_.resize(headers.back()->slot - first_slot_ + 1);
+  const batch::Header* pivot = pivot_of(headers, second);
+  for (const batch::Header* header : headers) {
+    if (header->clock.timed) add(*header, *pivot, second);
+  }
+}
+
+void Timeline::add(const batch::Header& header, const batch::Header& pivot, Second second) {
+  const Nanos origin = start_of(first_slot_of(second));
+  const batch::ClockEvidence& clock = header.clock;
+  SlotTimes& times = slots_[header.slot - first_slot_];
+  times.header = &header;
+  times.own_epoch = clock.epoch == pivot.clock.epoch;
+  times.start = times.own_epoch ? in_us(start_of(pivot.slot) - origin) + difference(clock.start, pivot.clock.start)
+                                : in_us(start_of(header.slot) - origin);
+  if (times.own_epoch && second_of(header.slot) == second) {
+    second_.include(times.start);
+    second_.include(times.start + in_us(clock.length));
+  }
+  lateness_ = std::max(lateness_, in_us(clock.stamp_lateness));
+  if (!clock.anchor || clock.length <= 0ns) return;
+  ++anchored_slots_;
+  times.true_start =
+      static_cast<Us>(__int128{clock.start.count()} + clock.anchor->offset_at_start.count() - origin.count()) / 1000;
+  times.true_rate = 1 + difference(clock.anchor->offset_at_end, clock.anchor->offset_at_start) / in_us(clock.length);
+}
+
+std::optional<Span> Timeline::true_time(Stamp stamp) const {
+  const SlotTimes& times = at(stamp);
+  if (times.true_rate == 0) return std::nullopt;
+  const Us middle = times.true_start + times.true_rate * stamp.offset_us;
+  const Us error = in_us(times.header->clock.anchor->error);
+  return Span{middle - error, middle + error + 1};  // Offsets were rounded down.
+}
+
+Placement Timeline::by_anchors(SlotRange used) const {
+  Placement placement{
+      .ruler = {first_slot_, std::vector<Ruler::Line>(slots_.size())}, .error = 0, .basis = Basis::anchor};
+  for (Slot slot = std::max(used.begin, first_slot_); slot < std::min(used.end, slots().end); ++slot) {
+    const SlotTimes& times = at({slot});
+    if (times.header == nullptr) continue;
+    if (times.true_rate == 0) return {};
+    placement.ruler.lines[slot - first_slot_] = line_from(times.true_start + 0.5, times.true_rate);
+    placement.error = std::max(placement.error, in_us(times.header->clock.anchor->error) + 0.5);
+    placement.basis = std::max(placement.basis, times.header->clock.anchor->basis);
+  }
+  placement.wobble = 2 * placement.error;
+  return placement;
+}
+
+Ruler Timeline::by_line(Us offset, double slope) const {
+  Ruler ruler{first_slot_, std::vector<Ruler::Line>(slots_.size())};
+  for (size_t i = 0; i < slots_.size(); ++i) {
+    if (slots_[i].own_epoch) ruler.lines[i] = line_from(slots_[i].start * (1 + slope) + offset, 1 + slope);
+  }
+  return ruler;
+}
+
+}  // namespace sojourn::clock

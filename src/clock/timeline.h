@@ -1,0 +1,92 @@
+// One probe's window of headers, as times that the solver can compute with.
+#pragma once
+
+#include <limits>
+
+#include "clock/stopwatch.h"
+
+namespace sojourn::clock {
+
+/// Microseconds from the start of the second being solved. A double holds a day of them to 15 picoseconds.
+using Us = double;
+inline constexpr Us unbounded = std::numeric_limits<Us>::infinity();
+
+inline Us in_us(Nanos time) { return static_cast<Us>(time.count()) / 1000; }
+
+struct Span {
+  Us low = unbounded;
+  Us high = -unbounded;
+
+  [[nodiscard]] bool empty() const { return high < low; }
+  [[nodiscard]] Us width() const { return high - low; }
+  [[nodiscard]] Us middle() const { return (low + high) / 2; }
+  void include(Us value) {
+    low = std::min(low, value);
+    high = std::max(high, value);
+  }
+};
+
+/// How a stamp is placed on some other clock, and how well.
+struct Placement {
+  Ruler ruler;
+  Us error = unbounded;
+  Us wobble = 0;  ///< The most by which two stamps' errors can differ.
+  Basis basis = Basis::traffic;
+};
+
+/// A probe's *own clock* is that of the epoch which fills most of the second, shifted to read about 0 at its start.
+/// Stamps of other epochs are of use only through their anchors.
+class Timeline {
+ public:
+  Timeline(const ProbeClock& clock, Second second);
+
+  [[nodiscard]] const config::Probe& probe() const { return *probe_; }
+  [[nodiscard]] SlotRange slots() const { return {first_slot_, first_slot_ + static_cast<Slot>(slots_.size())}; }
+  /// Null unless the slot has a batch that is timed.
+  [[nodiscard]] const batch::Header* header(Slot slot) const {
+    const auto index = static_cast<size_t>(slot - first_slot_);
+    return index < slots_.size() ? slots_[index].header : nullptr;
+  }
+
+  // These three need header(stamp.slot).
+  [[nodiscard]] bool on_own_clock(Stamp stamp) const { return at(stamp).own_epoch; }
+  /// On the probe's own clock, or for another epoch on the axis.
+  [[nodiscard]] Us reading(Stamp stamp) const { return at(stamp).start + stamp.offset_us; }
+  /// When the packet truly passed, by its slot's anchor.
+  [[nodiscard]] std::optional<Span> true_time(Stamp stamp) const;
+
+  /// What the probe's own clock read during the second. Empty if it has no timed batch there.
+  [[nodiscard]] Span second() const { return second_; }
+  /// The limit on its clock's rate error, as a fraction.
+  [[nodiscard]] double drift() const { return probe_->clock.max_drift_ppm * 1e-6; }
+  [[nodiscard]] Us lateness() const { return lateness_; }
+  [[nodiscard]] bool has_anchors() const { return anchored_slots_ > 0; }
+  [[nodiscard]] bool stands_alone() const { return stands_alone_; }
+
+  /// Onto true time, by the anchors of these slots.
+  [[nodiscard]] Placement by_anchors(SlotRange used) const;
+  /// Adds `offset + slope * reading` to each reading of the probe's own clock.
+  [[nodiscard]] Ruler by_line(Us offset, double slope) const;
+
+ private:
+  struct SlotTimes {
+    const batch::Header* header = nullptr;
+    bool own_epoch = false;
+    Us start = 0;
+    Us true_start = 0;
+    double true_rate = 0;  ///< 0 with no anchor.
+  };
+
+  [[nodiscard]] const SlotTimes& at(Stamp stamp) const { return slots_[stamp.slot - first_slot_]; }
+  void add(const batch::Header& header, const batch::Header& pivot, Second second);
+
+  const config::Probe* probe_;
+  Slot first_slot_ = 0;
+  std::vector<SlotTimes> slots_;
+  Span second_;
+  Us lateness_ = 0;
+  size_t anchored_slots_ = 0;
+  bool stands_alone_;
+};
+
+}  // namespace sojourn::clock

@@ -1,0 +1,134 @@
+#include "clock/traffic.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <tuple>
+
+namespace sojourn::clock {
+namespace {
+
+constexpr int bin_shift = 13;
+constexpr uint32_t bins_per_slot = 32;
+/// A hop sample this far ahead of its pair's median is taken for two different packets with the same bytes.
+constexpr Us implausible_head_start = 5000;
+constexpr size_t least_hop_samples = 3;
+
+struct Bin {
+  Us lead = unbounded;
+  const Crossing* crossing = nullptr;
+};
+
+struct PairBins {
+  std::vector<Bin> bins;
+  Span leads;
+};
+
+Us lead_of(std::span<const Timeline> timelines, const Crossing& crossing) {
+  return timelines[crossing.to].reading(crossing.received) - timelines[crossing.from].reading(crossing.sent);
+}
+
+struct Sighting {
+  Node node = 0;
+  Stamp stamp;
+  bool repeated = false;
+};
+
+using Sightings = boost::unordered_flat_map<uint64_t, Sighting>;
+
+/// One site's hop samples at one stage, by digest. Two directions never share a digest, as their addresses differ.
+Sightings sightings_at(std::span<const Timeline> timelines, config::SiteId site, config::Position position,
+                       SlotRange slots) {
+  Sightings sightings;
+  for (size_t node = 0; node < timelines.size(); ++node) {
+    const Timeline& timeline = timelines[node];
+    if (timeline.probe().site != site || timeline.probe().position != position) continue;
+    for (Slot slot = std::max(slots.begin, timeline.slots().begin); slot < std::min(slots.end, timeline.slots().end);
+         ++slot) {
+      const batch::Header* header = timeline.header(slot);
+      if (header == nullptr) continue;
+      for (const batch::HopSample& sample : header->hop_samples) {
+        const auto [known, fresh] =
+            sightings.try_emplace(sample.digest, Sighting{static_cast<Node>(node), {slot, sample.offset_us}});
+        known->second.repeated = !fresh;
+      }
+    }
+  }
+  return sightings;
+}
+
+bool is_outbound(const Timeline& timeline, Stamp stamp, uint64_t digest) {
+  const auto& samples = timeline.header(stamp.slot)->hop_samples;
+  return std::ranges::find(samples, digest, &batch::HopSample::digest)->direction == batch::Direction::outbound;
+}
+
+void join_site(std::span<const Timeline> timelines, config::SiteId site, SlotRange slots, std::vector<Crossing>& out) {
+  const Sightings edges = sightings_at(timelines, site, config::Position::edge, slots);
+  if (edges.empty()) return;
+  for (const auto& [digest, handoff] : sightings_at(timelines, site, config::Position::handoff, slots)) {
+    const auto found = edges.find(digest);
+    if (found == edges.end() || found->second.repeated || handoff.repeated) continue;
+    const Sighting& edge = found->second;
+    out.push_back(is_outbound(timelines[edge.node], edge.stamp, digest)
+                      ? Crossing{edge.node, handoff.node, edge.stamp, handoff.stamp}
+                      : Crossing{handoff.node, edge.node, handoff.stamp, edge.stamp});
+  }
+}
+
+}  // namespace
+
+void add_traffic(std::span<const Timeline> timelines, Second second, std::span<const Crossing> crossings,
+                 Traffic& traffic) {
+  std::vector<PairBins> pairs(timelines.size() * timelines.size());
+  for (const Crossing& crossing : crossings) {
+    const Timeline& from = timelines[crossing.from];
+    const Timeline& to = timelines[crossing.to];
+    if (from.header(crossing.sent.slot) == nullptr || to.header(crossing.received.slot) == nullptr) continue;
+    PairBins& pair = pairs[crossing.from * timelines.size() + crossing.to];
+    if (pair.bins.empty()) pair.bins.resize((from.slots().end - from.slots().begin) * bins_per_slot);
+    const Us lead = lead_of(timelines, crossing);
+    if (second_of(crossing.sent.slot) == second) pair.leads.include(lead);
+    Bin& bin = pair.bins[(crossing.sent.slot - from.slots().begin) * bins_per_slot +
+                         std::min(crossing.sent.offset_us >> bin_shift, bins_per_slot - 1)];
+    if (lead < bin.lead || (lead == bin.lead && crossing.sent.offset_us < bin.crossing->sent.offset_us)) {
+      bin = {lead, &crossing};
+    }
+  }
+  for (size_t i = 0; i < pairs.size(); ++i) {
+    if (pairs[i].bins.empty()) continue;
+    PairTraffic& kept = traffic[Pair(i / timelines.size(), i % timelines.size())];
+    kept.leads = {std::min(kept.leads.low, pairs[i].leads.low), std::max(kept.leads.high, pairs[i].leads.high)};
+    for (const Bin& bin : pairs[i].bins) {
+      if (bin.crossing != nullptr) kept.fastest.push_back(*bin.crossing);
+    }
+  }
+}
+
+std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines, SlotRange slots) {
+  std::vector<Crossing> joined;
+  for (auto timeline = timelines.begin(); timeline != timelines.end(); ++timeline) {
+    const auto same_site = [&](const Timeline& other) { return other.probe().site == timeline->probe().site; };
+    if (std::none_of(timelines.begin(), timeline, same_site))
+      join_site(timelines, timeline->probe().site, slots, joined);
+  }
+  std::ranges::sort(joined, {}, [&](const Crossing& crossing) {
+    return std::tuple(crossing.from, crossing.to, lead_of(timelines, crossing), crossing.sent.slot,
+                      crossing.sent.offset_us);
+  });
+  std::vector<Crossing> plausible;
+  for (auto first = joined.begin(); first != joined.end();) {
+    const auto last = std::find_if(first, joined.end(), [&](const Crossing& crossing) {
+      return crossing.from != first->from || crossing.to != first->to;
+    });
+    const auto count = static_cast<size_t>(last - first);
+    if (count >= least_hop_samples) {
+      const Us median = lead_of(timelines, *(first + (last - first) / 2));
+      std::copy_if(first, last, std::back_inserter(plausible), [&](const Crossing& crossing) {
+        return lead_of(timelines, crossing) > median - implausible_head_start;
+      });
+    }
+    first = last;
+  }
+  return plausible;
+}
+
+}  // namespace sojourn::clock

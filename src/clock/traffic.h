@@ -1,0 +1,28 @@
+// The few crossings that say most about the clocks.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "clock/timeline.h"
+
+namespace sojourn::clock {
+
+using Pair = std::pair<Node, Node>;
+
+struct PairTraffic {
+  std::vector<Crossing> fastest;  ///< One for every 8 ms that had any.
+  Span leads;                     ///< Arrival's reading less departure's, over the crossings that left in the second.
+};
+
+using Traffic = std::map<Pair, PairTraffic>;
+
+/// Adds the crossings whose stamps are both timed.
+void add_traffic(std::span<const Timeline> timelines, Second second, std::span<const Crossing> crossings,
+                 Traffic& traffic);
+
+/// The packets that an edge and a hand-off of one site both sampled in these slots, for whatever lane. Each pair's are
+/// adjacent, and in order of lead.
+[[nodiscard]] std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines, SlotRange slots);
+
+}  // namespace sojourn::clock
