@@ -1,5 +1,6 @@
 #include "clock/suspects.h"
 
+#include <algorithm>
 #include <functional>
 
 namespace sojourn::clock {
