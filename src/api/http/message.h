@@ -1,0 +1,55 @@
+// Requests and answers, free of sockets.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/flow.h"
+
+namespace sojourn::api {
+
+/// A GET or HEAD request.
+struct Request {
+  std::string path;
+  std::vector<std::pair<std::string, std::string>> parameters;  ///< Unescaped, and in the order given.
+  Address peer{};
+  std::string host;
+  std::string authorization;
+  std::string proxy_user;
+};
+
+struct Response {
+  unsigned status = 200;
+  std::string_view content_type;  ///< A literal.
+  std::shared_ptr<const std::string> body;
+  std::vector<std::pair<std::string, std::string>> headers;  ///< These replace the usual ones of the same name.
+};
+
+inline constexpr std::string_view json_type = "application/json";
+
+[[nodiscard]] Response make_response(std::string_view content_type, std::string body);
+/// {"error": message}. The message may quote a request, and need not be valid UTF-8.
+[[nodiscard]] Response error_response(unsigned status, std::string_view message);
+
+/// The way back to one reader. A copy may be kept or dropped anywhere, and is called once, on the listener's loop.
+class Reply {
+ public:
+  using Sink = std::function<void(Response)>;
+
+  explicit Reply(const std::shared_ptr<Sink>& sink) : sink_(sink) {}
+
+  void operator()(Response response) const {
+    if (const auto sink = sink_.lock()) (*sink)(std::move(response));
+  }
+  /// Nobody waits any longer, so the work may be skipped.
+  [[nodiscard]] bool abandoned() const { return sink_.expired(); }
+
+ private:
+  std::weak_ptr<Sink> sink_;
+};
+
+using Handler = std::function<void(const Request&, Reply)>;
+
+}  // namespace sojourn::api
