@@ -53,6 +53,7 @@ FlowRun get_run(ByteReader& in) {
 Bytes encode_slice(const Slice& slice) {
   ByteWriter out;
   out.fixed(std::array{slice_version, slice.shed_bits, slice.watch_shed_bits});
+  out.fixed(slice.largest_segment);
   out.varint(slice.runs.size());
   for (const FlowRun& run : slice.runs) {
     put_run(out, run);
@@ -76,6 +77,7 @@ Result<> decode_slice(ByteView bytes, Slice& out) {
   }
   out.shed_bits = in.fixed<uint8_t>();
   out.watch_shed_bits = in.fixed<uint8_t>();
+  out.largest_segment = in.fixed<uint16_t>();
   out.runs.clear();
   out.records.clear();
   for (size_t runs = in.count(); runs > 0 && !in.failed(); --runs) {
@@ -93,8 +95,8 @@ Result<> decode_slice(ByteView bytes, Slice& out) {
   }
   get(in, out.floods);
   const auto dangles = [&](const Flood& flood) { return flood.record >= out.records.size(); };
-  if (in.failed() || !in.rest().empty() || out.shed_bits > out.watch_shed_bits || out.watch_shed_bits > 64 ||
-      std::ranges::any_of(out.floods, dangles)) {
+  if (in.failed() || !in.rest().empty() || out.shed_bits > out.watch_shed_bits ||
+      out.watch_shed_bits > most_shed_bits || std::ranges::any_of(out.floods, dangles)) {
     return fail("a slice is damaged or cut short");
   }
   return {};

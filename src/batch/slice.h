@@ -11,6 +11,7 @@ namespace sojourn::batch {
 using packet::Direction;
 
 inline constexpr int least_digest_bits = 40;
+inline constexpr int most_shed_bits = 16;
 /// Copies with equal digest and check, this soon after the first, are folded into its record.
 inline constexpr Micros fold_window = 1ms;
 
@@ -51,6 +52,9 @@ struct Slice {
   /// larger of their two numbers.
   uint8_t shed_bits = 0;
   uint8_t watch_shed_bits = 0;  ///< The same for watch-only records; never less than shed_bits.
+  /// The most data in any TCP segment of this lane, direction and slot, kept or not; zero if none had over 1,460 bytes.
+  /// If it is larger at a later stage than at an earlier one, offload merged segments, and missing ones are not lost.
+  uint16_t largest_segment = 0;
   std::vector<FlowRun> runs;
   std::vector<Record> records;
   std::vector<Flood> floods;

@@ -13,8 +13,12 @@ class Slicer {
   Slicer& operator=(Slicer&&) noexcept;
   ~Slicer();
 
+  /// Each goes into the first batch filled that ends after it.
+  void note(std::span<const packet::LargeSegment> segments);
+
   /// `samples` lie within `batch.header.clock`, in any order. Fills in the slices, and the header's hop samples and
-  /// record counts, so that the batch takes no more than `wire_budget_bytes` to send.
+  /// record counts, so that the batch takes no more than `wire_budget_bytes` to send. If no rate is low enough, it
+  /// keeps no record and appends an unhealthy range that covers the batch.
   void fill(Batch& batch, std::span<const packet::Sample> samples, size_t wire_budget_bytes);
 
  private:

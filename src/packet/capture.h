@@ -19,6 +19,7 @@ struct Frame {
   ByteView bytes;
   uint32_t wire_length = 0;
   uint16_t link_type = 1;  ///< A LINKTYPE_ number; 1 is Ethernet.
+  bool over_mtu = false;   ///< Longer than its interface can carry, so offload merged it.
 };
 
 /// Stamps from `begin` to `end`, both included, during which the tap may have missed packets.
@@ -31,8 +32,9 @@ struct Impairment {
 /// The spans are valid until the source's next read().
 struct CaptureBlock {
   std::span<const Frame> frames;  ///< In order of stamp, or slightly out of it.
+  /// One may end after these frames, and one from a stream or an interface may begin before them.
   std::span<const Impairment> impairments;
-  std::span<const std::string> warnings;  ///< For the operator, such as a file that was cut off. Each comes once.
+  std::span<const std::string> warnings;  ///< For the operator, such as a file that was cut off.
   /// Every frame and impairment before this stamp has been delivered. Only a live interface knows this; for files and
   /// streams the frames' own stamps are the evidence.
   std::optional<Nanos> read_through;

@@ -42,14 +42,24 @@ struct SamplerSettings {
   config::NetworkPtr network;
   config::SiteId site = 0;
   HashSecret secret{};
-  std::vector<Endpoint> collectors;  ///< Traffic to and from these is Sojourn's own.
+  std::vector<Endpoint> collectors;  ///< Traffic to and from these is Sojourn's own. Hosts must be addresses.
   /// Hash no more than this many bytes from the start of the transport header. Lower it only for captures cut short.
   uint16_t hashed_transport_bytes = UINT16_MAX;
 };
 
+/// A TCP segment, kept or not, with more data than a link of the usual MTU can carry. One tap cannot tell a jumbo frame
+/// from segments that offload merged, but two taps can.
+struct LargeSegment {
+  Nanos stamp{};
+  config::SiteId peer = 0;
+  Direction direction = Direction::outbound;
+  uint16_t data_bytes = 0;
+};
+
 struct Sampled {
   std::vector<Sample> samples;
-  std::vector<Impairment> impairments;  ///< From frames that were merged or cut short.
+  std::vector<Impairment> impairments;  ///< From frames that were merged, encrypted or cut short.
+  std::vector<LargeSegment> large_segments;
 };
 
 /// One thread at a time may use a sampler.
@@ -72,7 +82,7 @@ class Sampler {
   std::unique_ptr<State> state_;
 };
 
-/// The largest `hashed_transport_bytes` that every one of these frames can supply.
+/// The largest `hashed_transport_bytes` that these frames can supply, leaving out any that hold next to nothing.
 [[nodiscard]] uint16_t transport_bytes_held(std::span<const Frame> frames);
 
 }  // namespace sojourn::packet

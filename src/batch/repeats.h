@@ -1,0 +1,51 @@
+// Finds the samples that repeat a digest: copies from a doubled tap, floods, and flows that need checks.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
+#include <vector>
+
+#include "batch/batch.h"
+
+namespace sojourn::batch {
+
+/// A slot keeps at most this many records with one digest and check.
+inline constexpr uint32_t most_repeats = 64;
+
+/// A sample that becomes a record.
+struct Kept {
+  const packet::Sample* sample = nullptr;
+  uint32_t unrecorded = 0;
+  uint8_t copies = 0;
+  bool repeated = false;  ///< Its digest has another record in this slot, or had one lately.
+};
+
+/// Serves one probe, slot after slot.
+class RepeatFinder {
+ public:
+  /// The slot's records in order of time. They point into `samples`, and are valid until the next call.
+  [[nodiscard]] std::span<const Kept> fold(std::span<const packet::Sample> samples);
+
+  /// Whether the flow has lately repeated a digest with different checks.
+  [[nodiscard]] bool needs_checks(const FlowKey& flow) const;
+
+ private:
+  /// The records of this slot that have one digest and check.
+  struct Group {
+    uint32_t last = 0;
+    uint32_t records = 0;
+  };
+
+  void add(const packet::Sample& sample);
+  bool seen_lately(const packet::Sample& sample);
+
+  std::vector<const packet::Sample*> by_time_;
+  std::vector<Kept> kept_;
+  boost::unordered_flat_map<std::pair<uint64_t, uint16_t>, Group> groups_;
+  /// Each digest's leading bits and its check, placed by its last bits. A newcomer evicts what was there.
+  std::vector<uint64_t> recent_ = std::vector<uint64_t>(1 << 17);
+  boost::unordered_flat_map<FlowKey, uint64_t> checked_until_;  ///< Without DSCP, and in slots since the start.
+  uint64_t slots_ = 0;
+};
+
+}  // namespace sojourn::batch

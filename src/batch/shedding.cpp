@@ -1,0 +1,108 @@
+#include "batch/shedding.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace sojourn::batch {
+namespace {
+
+/// However short the budget is, watch-only records may keep this share of it, so a scan does not hide a quiet watch.
+constexpr size_t watch_share = 16;
+
+constexpr size_t slice_bytes = 20;
+constexpr size_t flood_bytes = 8;
+size_t run_bytes(const FlowRun& run) { return is_ipv4(run.flow.src) ? 19 : 43; }
+size_t record_bytes(const FlowRun& run, const Record& record) {
+  return 11 + (run.has_checks ? 2 : 0) + (record.copies > 0 ? 1 : 0);
+}
+
+/// The most shed bits that the record survives.
+int endurance(const Record& record) { return std::min(std::countl_zero(record.digest), most_shed_bits); }
+
+/// What one slice's base or watch-only records cost at each number of shed bits.
+struct Load {
+  std::array<size_t, most_shed_bits + 1> cost_at{};
+  uint8_t shed_bits = 0;
+
+  [[nodiscard]] size_t cost() const { return cost_at[shed_bits]; }
+};
+
+void weigh(const Slice& slice, Load& base, Load& watch) {
+  for (const FlowRun& run : slice.runs) {
+    int base_endurance = -1;
+    int watch_endurance = -1;
+    for (const Record& record : std::span(slice.records).subspan(run.first, run.count)) {
+      (record.watch_only ? watch : base).cost_at[endurance(record)] += record_bytes(run, record);
+      int& longest = record.watch_only ? watch_endurance : base_endurance;
+      longest = std::max(longest, endurance(record));
+    }
+    if (base_endurance >= 0) base.cost_at[base_endurance] += run_bytes(run);
+    if (watch_endurance > base_endurance) watch.cost_at[watch_endurance] += run_bytes(run);
+  }
+  for (const Flood& flood : slice.floods) {
+    const Record& record = slice.records[flood.record];
+    (record.watch_only ? watch : base).cost_at[endurance(record)] += flood_bytes;
+  }
+  for (Load* load : {&base, &watch})
+    std::partial_sum(load->cost_at.rbegin(), load->cost_at.rend(), load->cost_at.rbegin());
+}
+
+size_t total_cost(const std::vector<Load>& loads) {
+  return std::transform_reduce(loads.begin(), loads.end(), size_t{0}, std::plus(), std::mem_fn(&Load::cost));
+}
+
+/// Halves the heaviest load again and again, so a lane that is flooded pays before a quiet one does.
+bool lighten(std::vector<Load>& loads, size_t budget) {
+  while (total_cost(loads) > budget) {
+    Load& heaviest = *std::ranges::max_element(loads, {}, &Load::cost);
+    if (heaviest.shed_bits == most_shed_bits) return false;
+    ++heaviest.shed_bits;
+  }
+  return true;
+}
+
+void remove_shed_records(Slice& slice) {
+  uint32_t records = 0;
+  size_t floods = 0;
+  auto flood = slice.floods.begin();
+  for (FlowRun& run : slice.runs) {
+    const uint32_t first = records;
+    for (uint32_t index = run.first; index < run.first + run.count; ++index) {
+      const Record& record = slice.records[index];
+      const bool kept = endurance(record) >= (record.watch_only ? slice.watch_shed_bits : slice.shed_bits);
+      if (flood != slice.floods.end() && flood->record == index) {
+        if (kept) slice.floods[floods++] = {records, flood->unrecorded};
+        ++flood;
+      }
+      if (kept) slice.records[records++] = record;
+    }
+    run.first = first;
+    run.count = records - first;
+  }
+  slice.records.resize(records);
+  slice.floods.resize(floods);
+  std::erase_if(slice.runs, [](const FlowRun& run) { return run.count == 0; });
+}
+
+}  // namespace
+
+bool shed_to_fit(std::span<Slice* const> slices, size_t budget_bytes) {
+  if (budget_bytes < slices.size() * slice_bytes) return false;
+  const size_t budget = budget_bytes - slices.size() * slice_bytes;
+  std::vector<Load> base(slices.size());
+  std::vector<Load> watch(slices.size());
+  for (size_t i = 0; i < slices.size(); ++i) weigh(*slices[i], base[i], watch[i]);
+
+  const size_t spare = budget - std::min(budget, total_cost(base));
+  if (!lighten(watch, std::max(spare, budget / watch_share))) return false;
+  if (!lighten(base, budget - total_cost(watch))) return false;
+  for (size_t i = 0; i < slices.size(); ++i) {
+    slices[i]->shed_bits = base[i].shed_bits;
+    slices[i]->watch_shed_bits = std::max(base[i].shed_bits, watch[i].shed_bits);
+    if (slices[i]->watch_shed_bits > 0) remove_shed_records(*slices[i]);
+  }
+  return true;
+}
+
+}  // namespace sojourn::batch

@@ -1,0 +1,74 @@
+// Finds the IP packets in a frame, under tags, labels and tunnels (docs/selection.md). Reads only captured bytes.
+#pragma once
+
+#include <cstring>
+
+#include "base/flow.h"
+#include "packet/capture.h"
+
+namespace sojourn::packet {
+
+namespace protocol {
+inline constexpr uint8_t icmp = 1;
+inline constexpr uint8_t tcp = 6;
+inline constexpr uint8_t udp = 17;
+inline constexpr uint8_t dccp = 33;
+inline constexpr uint8_t icmp6 = 58;
+inline constexpr uint8_t sctp = 132;
+inline constexpr uint8_t udp_lite = 136;
+}  // namespace protocol
+
+/// As the bytes lie in memory.
+template <typename T>
+T load(const uint8_t* at) {
+  T value;
+  std::memcpy(&value, at, sizeof value);
+  return value;
+}
+inline uint16_t load_be16(const uint8_t* at) { return __builtin_bswap16(load<uint16_t>(at)); }
+
+enum class Fragment : uint8_t { whole, first, later };
+
+/// Points into its frame.
+struct IpPacket {
+  const uint8_t* src = nullptr;
+  const uint8_t* dst = nullptr;        ///< The final destination, where a routing header names one.
+  const uint8_t* transport = nullptr;  ///< Past options, extension headers and AH.
+  uint32_t length = 0;                 ///< From `transport` on, by the IP header. Padding and trailers lie beyond it.
+  uint32_t held = 0;                   ///< How much of `length` the capture holds.
+  uint16_t id = 0;                     ///< Zero for IPv6.
+  uint8_t proto = 0;
+  uint8_t dscp = 0;
+  bool ipv6 = false;
+  bool unsized = false;  ///< Its length field is zero, which only segmentation offload produces.
+  Fragment fragment = Fragment::whole;
+
+  [[nodiscard]] bool has_ports() const {
+    return held >= 4 && fragment != Fragment::later &&
+           (proto == protocol::tcp || proto == protocol::udp || proto == protocol::sctp || proto == protocol::dccp ||
+            proto == protocol::udp_lite);
+  }
+  [[nodiscard]] uint16_t src_port() const { return has_ports() ? load_be16(transport) : 0; }
+  [[nodiscard]] uint16_t dst_port() const { return has_ports() ? load_be16(transport + 2) : 0; }
+  [[nodiscard]] FlowKey flow() const;
+};
+
+enum class Found : uint8_t {
+  ip,
+  not_ip,
+  malformed,
+  cut_short,  ///< The capture ends before any addresses.
+  encrypted,  ///< MACsec.
+};
+
+/// Tunnels nested deeper than this are taken as payload.
+inline constexpr int deepest_tunnel = 4;
+
+/// The outermost packet. `out` is unspecified unless the answer is Found::ip.
+[[nodiscard]] Found find_packet(const Frame& frame, IpPacket& out);
+/// The packet that `outer` carries, if it is a tunnel.
+[[nodiscard]] Found find_tunnelled(const IpPacket& outer, IpPacket& out);
+
+[[nodiscard]] bool is_known_link_type(uint16_t link_type);
+
+}  // namespace sojourn::packet

@@ -1,0 +1,47 @@
+#include "packet/invariant.h"
+
+#include <optional>
+
+namespace sojourn::packet {
+namespace {
+
+/// A ones' complement sum gives the same result in either byte order, so words are added as they lie in memory.
+uint64_t sum_of(const uint8_t* bytes, uint32_t size) {
+  unsigned __int128 sum = 0;
+  for (; size >= 8; bytes += 8, size -= 8) sum += load<uint64_t>(bytes);
+  uint64_t tail = 0;
+  std::memcpy(&tail, bytes, size);
+  sum += tail;
+  return (static_cast<uint64_t>(sum) & UINT32_MAX) + (static_cast<uint64_t>(sum) >> 32) +
+         static_cast<uint64_t>(sum >> 64);
+}
+
+std::optional<uint32_t> checksum_position(uint8_t proto) {
+  if (proto == protocol::tcp) return 16;
+  if (proto == protocol::udp) return 6;
+  if (proto == protocol::icmp || proto == protocol::icmp6) return 2;
+  return std::nullopt;
+}
+
+uint64_t pseudo_header_sum(const IpPacket& packet) {
+  if (packet.proto == protocol::icmp) return 0;
+  const uint32_t address_bytes = packet.ipv6 ? 16 : 4;
+  return sum_of(packet.src, address_bytes) + sum_of(packet.dst, address_bytes) + __builtin_bswap16(packet.proto) +
+         __builtin_bswap16(packet.length);
+}
+
+}  // namespace
+
+uint16_t check_of(const IpPacket& packet) {
+  constexpr uint32_t modulus = 0xffff;
+  const auto position = checksum_position(packet.proto);
+  const bool has_field = position && packet.held >= *position + 2;
+  // MSS clamping rewrites the checksum of a SYN.
+  if (has_field && packet.proto == protocol::tcp && (packet.transport[13] & 0x02) != 0) return 0;
+  const uint16_t field = has_field ? load<uint16_t>(packet.transport + *position) : 0;
+  if (packet.held < packet.length || packet.fragment != Fragment::whole) return __builtin_bswap16(field % modulus);
+  const uint64_t sum = sum_of(packet.transport, packet.length) + (has_field ? pseudo_header_sum(packet) : 0);
+  return __builtin_bswap16((modulus + field - sum % modulus) % modulus);
+}
+
+}  // namespace sojourn::packet

@@ -1,0 +1,95 @@
+// The parts of a packet that no router changes, as the input of both hashes (docs/selection.md).
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "packet/dissect.h"
+
+namespace sojourn::packet {
+
+/// Part of the fingerprint. Raise it whenever the hashed bytes or the hashes change.
+inline constexpr uint8_t profile_version = 1;
+
+/// From the start of the transport header: for UDP, 64 bytes of payload.
+inline constexpr uint32_t most_hashed_bytes = 72;
+/// Captures are never cut to less than the ports and TCP's sequence number.
+inline constexpr uint32_t fewest_hashed_bytes = 8;
+
+/// Two packets have equal words exactly when their invariant fields and hashed lengths are equal.
+using Invariant = std::array<uint64_t, 16>;
+/// Left zero, for the caller to use.
+inline constexpr size_t spare_word = 3;
+
+namespace invariant_detail {
+
+inline constexpr uint32_t tcp_header_bytes = 20;
+inline constexpr uint64_t tcp_fin = 0x01ULL << 40;
+inline constexpr uint64_t tcp_syn = 0x02ULL << 40;
+inline constexpr uint64_t tcp_rst_ack = 0x14ULL << 40;
+inline constexpr std::array<uint8_t, 8> zeros{};
+
+/// A transport header's fixed part, and which bits of its first two words are hashed.
+struct Shape {
+  uint64_t first_mask = ~0ULL;
+  uint64_t second_mask = 0;
+  uint32_t bytes = 8;
+};
+
+inline constexpr std::array<Shape, 256> shapes = [] {
+  std::array<Shape, 256> table{};
+  table[protocol::tcp] = {.second_mask = 0xffffffff | tcp_fin | tcp_syn | tcp_rst_ack, .bytes = tcp_header_bytes};
+  table[protocol::udp] = table[protocol::udp_lite] = table[protocol::dccp] = {.first_mask = 0x0000ffffffffffff};
+  table[protocol::icmp] = table[protocol::icmp6] = {.first_mask = 0xffffffff0000ffff};
+  table[protocol::sctp] = {.bytes = 12};
+  return table;
+}();
+
+}  // namespace invariant_detail
+
+/// `hashed` is no more than `packet.held` or most_hashed_bytes.
+inline Invariant invariant_of(const IpPacket& packet, uint32_t hashed) {
+  using namespace invariant_detail;
+  const Shape& shape = shapes[packet.proto];
+  const uint8_t* header = packet.transport;
+  std::array<uint8_t, tcp_header_bytes> padded;
+  if (hashed < shape.bytes) [[unlikely]] {
+    padded = {};
+    std::copy_n(header, hashed, padded.begin());
+    header = padded.data();
+  }
+
+  Invariant words;
+  words[0] = load<uint64_t>(header) & shape.first_mask;
+  words[1] = load<uint64_t>(shape.second_mask != 0 ? header + 8 : zeros.data()) & shape.second_mask;
+  // Middleboxes edit and strip the options of a SYN.
+  const uint32_t body_bytes = (words[1] & tcp_syn) != 0 || hashed < shape.bytes ? 0 : hashed - shape.bytes;
+  // Segmentation moves FIN to the last piece. On a segment with no data it is all that sets it apart from an ACK.
+  if (hashed == most_hashed_bytes) words[1] &= ~tcp_fin;
+  words[2] = body_bytes | std::min(hashed, shape.bytes) << 8 | packet.proto << 16 | uint64_t{packet.ipv6} << 24 |
+             uint64_t{packet.id} << 32;
+  words[spare_word] = 0;
+  if (packet.ipv6) {
+    std::memcpy(&words[4], packet.src, sizeof(Address));
+    std::memcpy(&words[6], packet.dst, sizeof(Address));
+  } else {
+    words[4] = load<uint32_t>(packet.src);
+    words[6] = load<uint32_t>(packet.dst);
+    words[5] = words[7] = 0;
+  }
+
+  // Whole words, then the last eight bytes, which may overlap them. No branch depends on the length.
+  const uint8_t* body = header + shape.bytes;
+  for (uint32_t word = 0; word < 7; ++word) {
+    words[8 + word] = load<uint64_t>(8 * word + 8 <= body_bytes ? body + 8 * word : zeros.data());
+  }
+  const uint32_t header_bits = 8 * (8 - std::min(body_bytes, 8U));
+  words[15] = load<uint64_t>(body + body_bytes - 8) >> header_bits / 2 >> header_bits / 2;
+  return words;
+}
+
+/// Sixteen bits that depend on the whole datagram, to tell apart packets that differ only beyond the hashed bytes. It
+/// is the transport checksum: computed if the capture holds it all, since the field may be unfinished or unused.
+[[nodiscard]] uint16_t check_of(const IpPacket& packet);
+
+}  // namespace sojourn::packet

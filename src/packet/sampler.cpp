@@ -1,0 +1,242 @@
+#include "packet/sampler.h"
+
+#include "packet/flow_rates.h"
+#include "packet/keyed_hash.h"
+
+namespace sojourn::packet {
+namespace {
+
+/// Frames hashed together: enough to spread the cost of a call to the cipher, few enough to stay in the L1 cache.
+constexpr size_t chunk_frames = 128;
+/// No link carries more than this after the IP header, not even with jumbo frames.
+constexpr uint32_t longest_unmerged = 16 * 1024;
+/// The most data that a TCP segment can hold on a link with the usual MTU.
+constexpr uint32_t usual_segment = 1460;
+/// Bad frames closer together than this share one impairment.
+constexpr Nanos impairment_gap = 10ms;
+
+/// Follows tunnels inwards from `packet`, calling `visit` on each packet inside. True if one is cut off unseen.
+template <typename Visit>
+bool open_tunnels(IpPacket& packet, Visit visit) {
+  IpPacket inner;
+  for (int depth = 0; depth < deepest_tunnel && packet.proto != protocol::tcp; ++depth) {
+    if (const Found found = find_tunnelled(packet, inner); found != Found::ip) return found == Found::cut_short;
+    packet = inner;
+    visit(packet);
+  }
+  return false;
+}
+
+void impair(std::vector<Impairment>& impairments, Nanos stamp, Reason reason) {
+  if (!impairments.empty()) {
+    Impairment& last = impairments.back();
+    if (last.reason == reason && last.begin <= stamp && stamp <= last.end + impairment_gap) {
+      last.end = std::max(last.end, stamp);
+      return;
+    }
+  }
+  impairments.push_back({stamp, stamp, reason});
+}
+
+/// A frame on one of this site's lanes.
+struct Sighting {
+  const Frame* frame = nullptr;
+  IpPacket packet;  ///< The innermost, which is what gets hashed.
+  /// Set if the innermost packet is not between two sites but a tunnel around it is. That tunnel is then the flow.
+  std::optional<IpPacket> carrier;
+  SiteTable::Index peer = 0;
+  uint32_t hashed = 0;
+  Direction direction = Direction::outbound;
+  uint8_t one_in_log2 = 0;
+
+  [[nodiscard]] const IpPacket& flow_packet() const { return carrier ? *carrier : packet; }
+};
+
+}  // namespace
+
+struct Sampler::State {
+  explicit State(const SamplerSettings& settings)
+      : network(settings.network),
+        sites(*network),
+        rates(*network, settings.collectors, sites),
+        home(std::ranges::find(network->sites, settings.site, &config::Site::id) - network->sites.begin()),
+        hashed_limit(std::clamp<uint32_t>(settings.hashed_transport_bytes, fewest_hashed_bytes, most_hashed_bytes)),
+        selection(settings.secret, "selection", network->key_epoch),
+        digest(settings.secret, "digest", network->key_epoch) {
+    ByteWriter rules;
+    put(rules, std::array<uint32_t, 3>{profile_version, network->key_epoch, hashed_limit});
+    rates.describe(rules);
+    for (const config::Site& site : network->sites) {
+      std::vector<Prefix> prefixes = site.prefixes;
+      std::ranges::sort(prefixes);
+      put(rules, std::pair(site.id, prefixes));
+    }
+    derive(settings.secret, "fingerprint", rules.view(),
+           {reinterpret_cast<uint8_t*>(&fingerprint), sizeof fingerprint});
+  }
+
+  void sample_chunk(std::span<const Frame> frames, Sampled& out) {
+    size_t count = 0;
+    for (const Frame& frame : frames) {
+      Sighting& sighting = sightings[count];
+      if (!admit(frame, sighting, out)) continue;
+      blocks[count++] = selection.compress(invariant_of(sighting.packet, sighting.hashed));
+    }
+    selection.finish(std::span(blocks).first(count));
+
+    const size_t first_sample = out.samples.size();
+    size_t kept = 0;
+    for (size_t i = 0; i < count; ++i) {
+      // Counting zero bits makes the rates nest: what 1 in 32 keeps, 1 in 16 keeps too.
+      const int rarity = std::countr_zero(static_cast<uint64_t>(blocks[i]));
+      if (rarity >= sightings[i].one_in_log2) blocks[kept++] = keep(sightings[i], rarity, out);
+    }
+    digest.finish(std::span(blocks).first(kept));
+    for (size_t i = 0; i < kept; ++i) out.samples[first_sample + i].digest = static_cast<uint64_t>(blocks[i]);
+    counts.seen += frames.size();
+    counts.kept += kept;
+  }
+
+  /// Appends a sample that still lacks its digest, and returns the block to make that from.
+  HashBlock keep(const Sighting& sighting, int rarity, Sampled& out) const {
+    out.samples.push_back({.stamp = sighting.frame->stamp,
+                           .flow = sighting.flow_packet().flow(),
+                           .check = check_of(sighting.packet),
+                           .peer = network->sites[sighting.peer].id,
+                           .direction = sighting.direction,
+                           .one_in_log2 = sighting.one_in_log2,
+                           .watch_only = rarity < rates.base_log2()});
+    Invariant words = invariant_of(sighting.packet, sighting.hashed);
+    if (sighting.carrier) {
+      // An overlay may send one packet down several tunnels.
+      FlowKey tunnel = out.samples.back().flow;
+      tunnel.dscp = 0;
+      words[spare_word] = hash_value(tunnel);
+    }
+    return digest.compress(words);
+  }
+
+  /// Fills in `sighting` if the frame is to be hashed, and otherwise records why it is not.
+  bool admit(const Frame& frame, Sighting& sighting, Sampled& out) {
+    IpPacket& packet = sighting.packet;
+    if (const Found found = find_packet(frame, packet); found != Found::ip) return refuse(frame, found, out);
+
+    sighting.frame = &frame;
+    sighting.carrier.reset();
+    Route route = route_of(packet);
+    bool tunnelled = false;
+    IpPacket around = packet;
+    const bool hidden = open_tunnels(packet, [&](const IpPacket& inner) {
+      tunnelled = true;
+      if (const Route inner_route = route_of(inner); inner_route.crosses()) {
+        route = inner_route;
+        sighting.carrier.reset();
+      } else if (!sighting.carrier) {
+        sighting.carrier = around;
+      }
+      around = inner;
+    });
+    if (hidden) return refuse(frame, Found::cut_short, out);
+
+    const bool outbound = route.src == home;
+    const auto rate =
+        route.crosses() && (outbound || route.dst == home) ? rates.one_in_log2(sighting.flow_packet()) : std::nullopt;
+    if (!rate) return skip(counts.off_lane);
+    if (packet.fragment == Fragment::later) return skip(counts.later_fragments);
+    if (frame.over_mtu || packet.unsized || packet.length > longest_unmerged) {
+      impair(out.impairments, frame.stamp, Reason::offload);
+      return skip(counts.merged);
+    }
+    sighting.hashed = std::min(packet.length, hashed_limit);
+    if (packet.held < sighting.hashed) {
+      // A mirror may cut what it wraps. Otherwise a frame that the capture holds whole was damaged on the wire.
+      const bool cut = tunnelled || frame.bytes.size() < frame.wire_length;
+      return refuse(frame, cut ? Found::cut_short : Found::malformed, out);
+    }
+    sighting.peer = outbound ? route.dst : route.src;
+    sighting.direction = outbound ? Direction::outbound : Direction::inbound;
+    sighting.one_in_log2 = *rate;
+    if (packet.length > usual_segment + 20) [[unlikely]]
+      note_if_large(sighting, out);
+    return true;
+  }
+
+  void note_if_large(const Sighting& sighting, Sampled& out) const {
+    const IpPacket& packet = sighting.packet;
+    if (packet.proto != protocol::tcp || packet.held <= 12) return;
+    const uint32_t data_bytes = packet.length - (packet.transport[12] >> 4) * 4;
+    if (data_bytes <= usual_segment) return;
+    out.large_segments.push_back({.stamp = sighting.frame->stamp,
+                                  .peer = network->sites[sighting.peer].id,
+                                  .direction = sighting.direction,
+                                  .data_bytes = static_cast<uint16_t>(data_bytes)});
+  }
+
+  static bool skip(uint64_t& count) {
+    ++count;
+    return false;
+  }
+
+  bool refuse(const Frame& frame, Found found, Sampled& out) {
+    if (found == Found::malformed) return skip(counts.malformed);
+    if (found == Found::cut_short) {
+      impair(out.impairments, frame.stamp, Reason::frames_cut_short);
+      return skip(counts.cut_short);
+    }
+    if (found == Found::encrypted) impair(out.impairments, frame.stamp, Reason::packets_rewritten);
+    return skip(counts.not_ip);
+  }
+
+  struct Route {
+    SiteTable::Index src;
+    SiteTable::Index dst;
+
+    [[nodiscard]] bool crosses() const { return src != dst && src != SiteTable::no_site && dst != SiteTable::no_site; }
+  };
+  [[nodiscard]] Route route_of(const IpPacket& packet) const {
+    return {sites.find(packet.src, packet.ipv6), sites.find(packet.dst, packet.ipv6)};
+  }
+
+  config::NetworkPtr network;
+  SiteTable sites;
+  FlowRates rates;
+  SiteTable::Index home;
+  uint32_t hashed_limit;
+  KeyedHash selection;
+  KeyedHash digest;
+  uint64_t fingerprint = 0;
+  FrameCounts counts;
+  std::array<Sighting, chunk_frames> sightings;
+  std::array<HashBlock, chunk_frames> blocks{};
+};
+
+Sampler::Sampler(const SamplerSettings& settings) : state_(std::make_unique<State>(settings)) {}
+Sampler::Sampler(Sampler&&) noexcept = default;
+Sampler& Sampler::operator=(Sampler&&) noexcept = default;
+Sampler::~Sampler() = default;
+
+void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
+  for (size_t done = 0; done < frames.size(); done += chunk_frames) {
+    state_->sample_chunk(frames.subspan(done, std::min(chunk_frames, frames.size() - done)), out);
+  }
+}
+
+uint64_t Sampler::fingerprint() const { return state_->fingerprint; }
+const FrameCounts& Sampler::counts() const { return state_->counts; }
+
+uint16_t transport_bytes_held(std::span<const Frame> frames) {
+  uint16_t least = UINT16_MAX;
+  for (const Frame& frame : frames) {
+    IpPacket packet;
+    if (find_packet(frame, packet) != Found::ip) continue;
+    bool cut = frame.bytes.size() < frame.wire_length;
+    if (open_tunnels(packet, [&](const IpPacket&) { cut = true; }) || !cut) continue;
+    if (packet.fragment != Fragment::later && packet.held >= fewest_hashed_bytes &&
+        packet.held < std::min(packet.length, most_hashed_bytes)) {
+      least = std::min<uint16_t>(least, packet.held);
+    }
+  }
+  return least;
+}
+
+}  // namespace sojourn::packet
