@@ -1,0 +1,81 @@
+// Compares final rows with the truth (docs/emulator.md). It shares no logic with the matcher.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "emulator/check/expectation.h"
+
+namespace sojourn::emulator {
+
+/// Checks one route, a second at a time. Routes can be checked on different threads.
+class RouteChecker {
+ public:
+  /// `emulation` must outlive this. Flow rows are expected only from the second `flows_from` on.
+  RouteChecker(const Emulation& emulation, const Route& route, Second flows_from = 0);
+
+  /// `rows` are all of the route's path and flow rows for `second`. Give seconds in order. One that is skipped had no
+  /// rows.
+  void check(Second second, std::span<const results::Row> rows);
+  /// Checks the seconds that are left, then the totals, which must be exact even where the seconds' edges are not.
+  [[nodiscard]] Score finish();
+
+ private:
+  struct Cell {
+    Expectation truth;
+    const results::Row* row = nullptr;
+  };
+  /// The rows of one `from` probe.
+  struct Cells {
+    Cell path;
+    boost::unordered_flat_map<FlowKey, Cell> flows;
+  };
+  struct Total {
+    Expectation truth;
+    Claim claim;
+  };
+  struct Totals {
+    Total path;
+    boost::unordered_flat_map<FlowKey, Total> flows;
+    bool may_fall_short = false;
+  };
+
+  void check_next(std::span<const results::Row> rows);
+  void expect(const Passage& passage, std::vector<Cells>& cells, Totals& totals);
+  void place(const results::Row& row, const SegmentEnds& ends, std::vector<Cells>& cells, Totals& totals);
+  void judge(Cells& cells, const SegmentEnds& ends, const Tap& from, Totals& totals);
+  [[nodiscard]] bool has_good_clocks(const Tap& from, const SegmentEnds& ends) const;
+  [[nodiscard]] std::string name_row(Segment segment, const FlowKey* flow) const;
+
+  const Emulation& emulation_;
+  const Route& route_;
+  RouteTruth truth_;
+  Second second_;
+  Second flows_from_;
+  bool total_flows_;
+  std::array<Totals, match::segment_count> totals_;
+  Score score_;
+};
+
+/// Checks a whole run whose verdicts come in order of time, as they do from analyze::run.
+class VerdictChecker {
+ public:
+  explicit VerdictChecker(EmulationPtr emulation);
+
+  /// The segments of one direction and second may come in one verdict or in several.
+  void add(const match::Verdict& verdict);
+  [[nodiscard]] Score finish();
+
+ private:
+  struct Pending {
+    RouteChecker checker;
+    std::vector<results::Row> rows;
+
+    void flush();
+  };
+
+  EmulationPtr emulation_;
+  std::map<std::pair<std::string, std::string>, Pending> routes_;
+  Score score_;
+};
+
+}  // namespace sojourn::emulator

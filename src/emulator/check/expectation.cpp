@@ -1,0 +1,121 @@
+#include "emulator/check/expectation.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace sojourn::emulator {
+namespace {
+
+/// Covers only the arithmetic here. A row's own rounding has to fit inside its bound.
+constexpr double slack_us = 0.002;
+
+struct Interval {
+  double low;
+  double high;
+
+  [[nodiscard]] bool is_near(double figure, double bound) const {
+    return low - bound - slack_us <= figure && figure <= high + bound + slack_us;
+  }
+};
+
+/// The figures that some `count` of the true delays could give. If they are all of them, each interval is a point.
+class Subsets {
+ public:
+  Subsets(std::span<const double> sorted, size_t count) : sorted_(sorted), count_(count) {}
+
+  /// From 1.
+  [[nodiscard]] Interval at_rank(size_t rank) const {
+    return {sorted_[rank - 1], sorted_[rank - 1 + sorted_.size() - count_]};
+  }
+  [[nodiscard]] Interval percentile(size_t percent) const { return at_rank((count_ * percent + 99) / 100); }
+  [[nodiscard]] Interval mean() const { return {mean_of(sorted_.first(count_)), mean_of(sorted_.last(count_))}; }
+  [[nodiscard]] Interval variation(size_t percent) const {
+    return {std::max(0.0, percentile(percent).low - at_rank(1).high), percentile(percent).high - at_rank(1).low};
+  }
+
+ private:
+  [[nodiscard]] double mean_of(std::span<const double> part) const {
+    return std::reduce(part.begin(), part.end()) / static_cast<double>(count_);
+  }
+
+  std::span<const double> sorted_;
+  size_t count_;
+};
+
+uint64_t excess(uint64_t count, uint64_t over) { return count - std::min(count, over); }
+
+}  // namespace
+
+void Claim::add(const results::Row& row) {
+  delivered += row.delivered;
+  lost += row.lost;
+  undecided += row.unknown + row.pending;
+  duplicates += row.duplicates;
+}
+
+void Expectation::count(const Passage& passage, bool sure) {
+  ++(passage.delivered ? possible_delivered_ : possible_lost_);
+  if (sure) ++(passage.delivered ? sure_delivered_ : sure_lost_);
+  identical_ += passage.identical ? 1 : 0;
+  near_copies_ += passage.near_copies;
+  far_copies_ += passage.far_copies;
+}
+
+void Expectation::add(const Passage& passage, bool sure) {
+  count(passage, sure);
+  if (passage.delay) delays_us_.push_back(in_seconds(*passage.delay) * 1e6);
+}
+
+std::optional<Fault> Expectation::judge_counts(const Claim& claim, bool may_fall_short) const {
+  const uint64_t possible = possible_delivered_ + possible_lost_;
+  if (claim.sent() > 0 && possible == 0) return Fault::extra_row;
+  if (claim.lost > possible_lost_) return Fault::false_loss;
+  // A copy that cannot be told from a second packet may be called unknown, but never delivered or lost.
+  if (claim.delivered + claim.lost > possible || claim.sent() > possible + near_copies_) return Fault::double_count;
+  if (claim.delivered > possible_delivered_) return Fault::missed_loss;
+  if (claim.duplicates > near_copies_ + far_copies_) return Fault::false_duplicates;
+  if (may_fall_short) return {};
+  if (claim.sent() < sure_delivered_ + sure_lost_) return claim.sent() == 0 ? Fault::missing_row : Fault::short_count;
+  if (claim.lost + claim.undecided < sure_lost_) return Fault::missed_loss;
+  if (claim.delivered + claim.undecided < sure_delivered_) return Fault::false_loss;
+  return {};
+}
+
+std::optional<Fault> Expectation::judge_delays(const results::Row& row) {
+  if (!row.delay) return {};
+  const results::Delay& delay = *row.delay;
+  if (delay.count == 0 || delay.count > std::min<uint64_t>(delays_us_.size(), row.delivered))
+    return Fault::delay_outside_bound;
+  std::ranges::sort(delays_us_);
+  const Subsets truth({delays_us_.data(), delays_us_.size()}, delay.count);
+  if (const auto bound = delay.error_bound) {
+    const bool inside = truth.at_rank(1).is_near(delay.min, *bound) && truth.mean().is_near(delay.mean, *bound) &&
+                        truth.percentile(50).is_near(delay.p50, *bound) &&
+                        truth.percentile(99).is_near(delay.p99, *bound) &&
+                        truth.at_rank(delay.count).is_near(delay.max, *bound);
+    if (!inside) return Fault::delay_outside_bound;
+  }
+  const auto& variation = row.variation;
+  const bool inside = variation && truth.variation(50).is_near(variation->p50, variation->error_bound) &&
+                      truth.variation(99).is_near(variation->p99, variation->error_bound);
+  return inside ? std::nullopt : std::optional(Fault::variation_outside_bound);
+}
+
+uint64_t Expectation::distinct_undecided(const Claim& claim) const {
+  const uint64_t left_out = excess(sure_delivered_ + sure_lost_, claim.sent());
+  return excess(claim.undecided + left_out, identical_ + near_copies_);
+}
+
+std::string Expectation::describe() const {
+  const auto range = [](uint64_t least, uint64_t most) {
+    return least == most ? fmt::format("{}", least) : fmt::format("{} to {}", least, most);
+  };
+  std::string text = fmt::format("truly {} delivered, {} lost, {} identical, {}+{} copies",
+                                 range(sure_delivered_, possible_delivered_), range(sure_lost_, possible_lost_),
+                                 identical_, near_copies_, far_copies_);
+  if (delays_us_.empty()) return text;
+  const auto [least, most] = std::ranges::minmax(delays_us_);
+  return text + fmt::format(", {} delays of {:.1f} to {:.1f} us", delays_us_.size(), least, most);
+}
+
+}  // namespace sojourn::emulator

@@ -1,0 +1,62 @@
+#include "emulator/check/history.h"
+
+#include <algorithm>
+
+#include "emulator/chance.h"
+#include "results/row_text.h"
+
+namespace sojourn::emulator {
+namespace {
+
+uint64_t key_of_row(const results::Row& row) {
+  const std::hash<std::string> hash;
+  return key_of(row.time, hash(row.src_site), hash(row.dst_site), row.segment, hash(row.from),
+                row.flow ? hash_value(*row.flow) : 0);
+}
+
+}  // namespace
+
+void History::observe(const results::Row& row) {
+  const bool is_final = row.state == results::State::final;
+  if (!is_final && row.lost == 0) return;
+  std::string text;
+  results::append_json(text, row);
+  const uint64_t key = key_of_row(row);
+  const auto [entry, is_new] = rows_.try_emplace(key);
+  Seen& seen = entry->second;
+  // Flow rows need not be read again.
+  if (is_new) seen.confirmed = row.flow.has_value();
+
+  const bool was_final = seen.final_hash != 0;
+  // Readers race, so a provisional row with less loss may simply be an older one. The final row settles it.
+  if (is_final ? row.lost < seen.most_lost : was_final && row.lost > seen.most_lost) {
+    score_.report(Fault::loss_taken_back, fmt::format("another reading had {} lost: {}", seen.most_lost, text));
+  }
+  seen.most_lost =
+      is_final ? static_cast<uint32_t>(row.lost) : std::max(seen.most_lost, static_cast<uint32_t>(row.lost));
+  if (!is_final) return;
+  const uint64_t hash = std::hash<std::string>{}(text) | 1;
+  if (was_final && seen.final_hash != hash) score_.report(Fault::final_changed, "it became " + text);
+  seen.final_hash = hash;
+}
+
+void History::confirm(const results::Row& row) {
+  observe(row);
+  const auto found = rows_.find(key_of_row(row));
+  if (found == rows_.end()) return;
+  found->second.confirmed = true;
+  if (found->second.final_hash != 0 && row.state != results::State::final) {
+    score_.report(Fault::final_changed, fmt::format("a row of {} at {} is provisional again", row.from, row.time));
+  }
+}
+
+Score History::finish() {
+  for (const auto& [key, seen] : rows_) {
+    if (seen.confirmed) continue;
+    score_.report(seen.final_hash != 0 ? Fault::final_changed : Fault::loss_taken_back,
+                  "a row that was read once is gone");
+  }
+  return std::move(score_);
+}
+
+}  // namespace sojourn::emulator

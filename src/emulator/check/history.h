@@ -1,0 +1,33 @@
+// Checks what readers were told over time: a final row never changes, and a loss is never taken back.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "emulator/check/score.h"
+#include "results/row.h"
+
+namespace sojourn::emulator {
+
+/// One thread at a time may use it.
+class History {
+ public:
+  /// Takes any row of one second that any reader got, in any order.
+  void observe(const results::Row& row);
+  /// Takes a row of the last reading, which holds every row that is due and comes after all others.
+  void confirm(const results::Row& row);
+  /// Also reports the path rows that were once final, or showed loss, and are not in the last reading.
+  [[nodiscard]] Score finish();
+
+ private:
+  struct Seen {
+    uint64_t final_hash = 0;
+    uint32_t most_lost = 0;
+    bool confirmed = false;
+  };
+
+  /// By a hash of the row's key.
+  boost::unordered_flat_map<uint64_t, Seen> rows_;
+  Score score_;
+};
+
+}  // namespace sojourn::emulator

@@ -1,0 +1,60 @@
+// The two measures of a run: wrong answers, and the share of packets decided.
+#pragma once
+
+#include <boost/describe/enum.hpp>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace sojourn::emulator {
+
+// clang-format off
+BOOST_DEFINE_FIXED_ENUM_CLASS(Fault, uint8_t,
+    false_loss,
+    missed_loss,
+    double_count,
+    short_count,
+    false_duplicates,
+    missing_row,
+    extra_row,
+    delay_outside_bound,
+    variation_outside_bound,
+    good_clocks_degraded,
+    unknown_without_cause,
+    not_final,
+    final_changed,
+    loss_taken_back)
+// clang-format on
+
+/// A packet counts once for each segment that it enters.
+struct Score {
+  uint64_t path_rows = 0;
+  uint64_t flow_rows = 0;
+  uint64_t degraded_path_rows = 0;
+  /// From path rows, and from the truth about them.
+  uint64_t packets = 0;
+  uint64_t delivered = 0;
+  uint64_t lost = 0;
+  uint64_t timed = 0;
+  uint64_t truly_lost = 0;
+  /// From flow rows: packets with no identical twin, and those of them that ended neither delivered nor lost.
+  uint64_t distinct = 0;
+  uint64_t distinct_undecided = 0;
+
+  std::map<Fault, uint64_t> faults;
+  std::vector<std::string> examples;  ///< The first few of each fault.
+
+  void report(Fault fault, const std::string& detail);
+  Score& operator+=(const Score& other);
+
+  [[nodiscard]] uint64_t wrong() const;
+  [[nodiscard]] double decided_share() const;
+  [[nodiscard]] double distinct_decided_share() const;
+  /// Such as "2 false_loss, 1 missing_row", or "none".
+  [[nodiscard]] std::string fault_list() const;
+  /// A few lines for a person, examples first.
+  [[nodiscard]] std::string summary() const;
+};
+
+}  // namespace sojourn::emulator

@@ -1,0 +1,104 @@
+#include "emulator/check/truth.h"
+
+#include <algorithm>
+
+namespace sojourn::emulator {
+namespace {
+
+Second second_at(Nanos unix_time) { return std::chrono::floor<std::chrono::seconds>(unix_time).count(); }
+
+/// How far from true time a packet's place on the axis can be, whatever its tap's clock.
+Nanos widest_shift(const Emulation& emulation) {
+  double millis = emulation.scenario().axis_tolerance_ms;
+  for (const ClockRule& rule : emulation.scenario().clock) {
+    const double drifted_ms = rule.drift_ppm * emulation.scenario().seconds / 1e3;
+    if (rule.source == Source::declared) {
+      millis = std::max(millis, rule.max_error_us / 1e3 + rule.offset_ms + std::abs(rule.step_ms) + drifted_ms);
+    }
+  }
+  return from_millis(millis);
+}
+
+std::pair<Second, Second> possible_seconds(const Emulation& emulation, const Tap& tap, Nanos time) {
+  const Source source = tap.clock.rule.source;
+  if (source == Source::declared) {
+    const Second second = second_at(emulation.stamp(tap, time));
+    return {second, second};
+  }
+  const Nanos tolerance = from_millis(emulation.scenario().axis_tolerance_ms);
+  return {emulation.start() + second_at(time - tolerance), emulation.start() + second_at(time + tolerance)};
+}
+
+int frames_of(const Sighting& sighting, const Packet& packet, int stage) {
+  if (!sighting.seen) return 0;
+  return (sighting.doubled_after > 0ns ? 2 : 1) * (stage >= packet.duplicated_from ? 2 : 1);
+}
+
+}  // namespace
+
+std::vector<SegmentEnds> segments_of(const Route& route) {
+  const bool edges = !route.stages[0].empty();
+  const bool handoffs = !route.stages[1].empty();
+  std::vector<SegmentEnds> segments{{Segment::wan, handoffs ? 1 : 0, handoffs ? 2 : 3},
+                                    {Segment::end_to_end, edges ? 0 : 1, edges ? 3 : 2}};
+  if (edges && handoffs) segments.insert(segments.end(), {{Segment::egress, 0, 1}, {Segment::ingress, 2, 3}});
+  return segments;
+}
+
+RouteTruth::RouteTruth(const Emulation& emulation, const Route& route)
+    : emulation_(emulation), route_(route), segments_(segments_of(route)) {}
+
+Passages RouteTruth::take(Second second) {
+  const Nanos horizon = std::chrono::seconds(second + 1 - emulation_.start()) + widest_shift(emulation_);
+  for (; next_tick_ * tick_length < horizon; ++next_tick_) {
+    packets_.clear();
+    make_packets(emulation_, route_, next_tick_, packets_);
+    for (const Packet& packet : packets_) {
+      for (const SegmentEnds& ends : segments_) file(packet, ends);
+    }
+  }
+  Passages passages = std::move(seconds_[second]);
+  seconds_.erase(seconds_.begin(), seconds_.upper_bound(second));
+  return passages;
+}
+
+void RouteTruth::file(const Packet& packet, const SegmentEnds& ends) {
+  const Nanos entered = packet.at[ends.near_stage];
+  Passage passage{.first = std::numeric_limits<Second>::max(), .last = std::numeric_limits<Second>::min()};
+  int near_frames = 0;
+  for (size_t index : route_.stages[ends.near_stage]) {
+    const Tap& tap = emulation_.taps()[index];
+    const Sighting sighting = sight(tap, packet, ends.near_stage);
+    if (!sighting.seen) continue;
+    near_frames += frames_of(sighting, packet, ends.near_stage);
+    const auto [first, last] = possible_seconds(emulation_, tap, entered);
+    passage.first = std::min(passage.first, first);
+    passage.last = std::max(passage.last, last);
+    passage.from |= 1U << tap.ordinal;
+    passage.may_be_absent = passage.may_be_absent || sighting.merged;
+  }
+  if (near_frames == 0) return;
+
+  int far_frames = 0;
+  for (size_t index : route_.stages[ends.far_stage]) {
+    far_frames += frames_of(sight(emulation_.taps()[index], packet, ends.far_stage), packet, ends.far_stage);
+  }
+  const Nanos left = packet.at[ends.far_stage];
+  passage.flow = datagram_at(route_, packet, ends.near_stage).flow;
+  passage.near_copies = static_cast<uint8_t>(near_frames - 1);
+  passage.far_copies = static_cast<uint8_t>(std::max(0, far_frames - 1));
+  passage.delivered = left != never && left - entered <= std::chrono::milliseconds(emulation_.scenario().loss_wait_ms);
+  passage.identical = packet.identical;
+  passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;
+  if (passage.delivered && far_frames > 0) passage.delay = left - entered;
+  for (Second second = passage.first; second <= passage.last; ++second) {
+    seconds_[second][static_cast<size_t>(ends.segment)].push_back(passage);
+  }
+}
+
+SecondRange seconds_of(const Emulation& emulation) {
+  const Nanos shift = widest_shift(emulation);
+  return {emulation.start() + second_at(-shift), emulation.start() + second_at(emulation.last_arrival() + shift) + 1};
+}
+
+}  // namespace sojourn::emulator

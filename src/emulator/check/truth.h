@@ -1,0 +1,68 @@
+// What really happened on a route, in the terms of rows. It follows from the emulated packets alone.
+#pragma once
+
+#include <map>
+
+#include "emulator/traffic.h"
+#include "results/row.h"
+
+namespace sojourn::emulator {
+
+using results::Segment;
+
+struct SegmentEnds {
+  Segment segment;
+  int near_stage;
+  int far_stage;
+};
+
+/// The segments that exist on the route.
+[[nodiscard]] std::vector<SegmentEnds> segments_of(const Route& route);
+
+/// One packet's way across one segment. A packet that no tap of the near stage saw has none.
+struct Passage {
+  FlowKey flow;
+  uint8_t from = 0;         ///< A bit for the ordinal of each near tap that saw it.
+  uint8_t near_copies = 0;  ///< Sightings at the near stage beyond the first.
+  uint8_t far_copies = 0;
+  bool delivered = false;  ///< It reached the far stage within the loss wait, seen or not.
+  bool identical = false;
+  bool watch_only = false;
+  bool may_be_absent = false;  ///< It was seen only inside a merged frame.
+  /// A right answer may put it in any one of these seconds. There are several only where the clock is not declared.
+  Second first = 0;
+  Second last = 0;
+  std::optional<Nanos> delay;  ///< Set if it was delivered and a far tap saw it.
+};
+
+/// By segment.
+using Passages = std::array<std::vector<Passage>, match::segment_count>;
+
+class RouteTruth {
+ public:
+  /// `emulation` must outlive this.
+  RouteTruth(const Emulation& emulation, const Route& route);
+
+  /// Every passage that may belong to `second`. Ask for seconds in order.
+  [[nodiscard]] Passages take(Second second);
+
+ private:
+  void file(const Packet& packet, const SegmentEnds& ends);
+
+  const Emulation& emulation_;
+  const Route& route_;
+  std::vector<SegmentEnds> segments_;
+  Tick next_tick_ = 0;
+  std::vector<Packet> packets_;
+  std::map<Second, Passages> seconds_;
+};
+
+struct SecondRange {
+  Second begin = 0;
+  Second end = 0;
+};
+
+/// The seconds in which a right answer may put any packet of the run.
+[[nodiscard]] SecondRange seconds_of(const Emulation& emulation);
+
+}  // namespace sojourn::emulator

@@ -1,0 +1,244 @@
+#include "emulator/emulation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+
+#include "emulator/chance.h"
+
+namespace sojourn::emulator {
+namespace {
+
+using config::Position;
+
+constexpr uint32_t most_sites = 255;  // One /16 each, out of 10.0.0.0/8.
+constexpr uint32_t most_taps_per_stage = 8;
+constexpr uint32_t sparsest_sampling = 1024;  // Sparser, and some packet would have no nonce that gets it kept.
+
+enum Draw : uint8_t { clock_draw, link_draw, weight_draw, lane_draw, route_draw };
+
+Result<> check_limits(const Scenario& scenario) {
+  const Sites& sites = scenario.sites;
+  const Traffic& traffic = scenario.traffic;
+  if (sites.count < 2 || sites.count > most_sites) return fail("there must be 2 to {} sites", most_sites);
+  if (sites.edges + sites.handoffs == 0 || std::max(sites.edges, sites.handoffs) > most_taps_per_stage) {
+    return fail("a site needs a probe, and has at most {} of each position", most_taps_per_stage);
+  }
+  if (sites.peers < 2) return fail("`peers` must be at least 2");
+  if (std::min({sites.least_delay_ms, sites.least_report_round_trip_ms, traffic.least_repeat_ms}) <= 0) {
+    return fail("the least delay, round trip and repeat must be above 0");
+  }
+  if (scenario.one_in == 0 || scenario.one_in > sparsest_sampling) {
+    return fail("`one_in` must be from 1 to {}", sparsest_sampling);
+  }
+  if (traffic.hot_lane_share >= 1) return fail("`hot_lane_share` must be below 1");
+  for (const PathRule& rule : scenario.path) {
+    if (rule.queue_ms > 0 && !std::isfinite(rule.until_s - rule.from_s))
+      return fail("a queue needs `from_s` and `until_s`");
+  }
+  for (const StreamRule& rule : scenario.stream) {
+    if (rule.per_second <= 0 || rule.watch_one_in > scenario.one_in || rule.dst_port > UINT16_MAX) {
+      return fail("a stream needs a rate above 0, a valid port, and no watch sparser than `one_in`");
+    }
+  }
+  return {};
+}
+
+std::string site_name(size_t site) {
+  constexpr std::array names{"north", "ops", "south", "east", "west", "polar", "island", "desert"};
+  return site < names.size() ? names[site] : fmt::format("site{:03}", site + 1);
+}
+
+template <typename Rule>
+Rule last_rule_for(const std::vector<Rule>& rules, const std::string& probe) {
+  const auto found =
+      std::find_if(rules.rbegin(), rules.rend(), [&](auto& rule) { return name_matches(rule.probe, probe); });
+  return found == rules.rend() ? Rule{} : *found;
+}
+
+Clock draw_clock(const ClockRule& rule, Chance chance) {
+  const double offset_ms = rule.offset_ms > 0 ? rule.offset_ms : rule.max_error_us / 1e3 * 0.95;
+  const auto part_of = [&](double most) {
+    const double sign = chance.sign();
+    return sign * chance.between(most / 2, most);
+  };
+  return {.rule = rule, .offset = from_millis(part_of(offset_ms)), .drift = part_of(rule.drift_ppm / 1e6)};
+}
+
+Tap make_tap(const Scenario& scenario, uint64_t seed, size_t site, Position position, uint8_t ordinal) {
+  Tap tap{.name = fmt::format("{}-{}{}", site_name(site), position == Position::edge ? 'e' : 'h', ordinal + 1),
+          .site = site,
+          .position = position,
+          .ordinal = ordinal};
+  tap.clock =
+      draw_clock(last_rule_for(scenario.clock, tap.name), Chance(key_of(seed, clock_draw, site, position, ordinal)));
+  tap.framing = last_rule_for(scenario.framing, tap.name);
+  std::ranges::copy_if(scenario.tap, std::back_inserter(tap.rules),
+                       [&](auto& rule) { return name_matches(rule.probe, tap.name); });
+  return tap;
+}
+
+using Weights = std::vector<std::vector<double>>;
+
+/// Each site's traffic by destination. Lanes get heavy-tailed weights, which are then balanced until every site sends
+/// and receives about the same, as if all filled their taps.
+Weights lane_weights(const Scenario& scenario, uint64_t seed) {
+  const size_t count = scenario.sites.count;
+  Weights weights(count, std::vector<double>(count));
+  for (size_t a = 0; a < count; ++a) {
+    for (size_t b = 0; b < a; ++b) {
+      if (count - 1 > scenario.sites.peers && std::min(a - b, count - a + b) > scenario.sites.peers / 2) continue;
+      weights[a][b] = weights[b][a] = std::pow(Chance(key_of(seed, weight_draw, a, b)).between(0.002, 1), -1.0);
+    }
+  }
+  for (int round = 0; round < 30; ++round) {
+    std::vector<double> sums;
+    for (const auto& row : weights) sums.push_back(std::reduce(row.begin(), row.end()));
+    for (size_t a = 0; a < count; ++a) {
+      for (size_t b = 0; b < count; ++b) weights[a][b] /= std::sqrt(sums[a] * sums[b]);
+    }
+  }
+  if (const double hot = scenario.traffic.hot_lane_share; hot > 0) {
+    const double others = static_cast<double>(count) - 2 * weights[0][1];
+    for (auto& row : weights) {
+      for (double& weight : row) weight *= (1 - hot) * static_cast<double>(count) / std::max(others, 1e-9);
+    }
+    weights[0][1] = weights[1][0] = hot * static_cast<double>(count) / 2;
+  }
+  return weights;
+}
+
+Route make_route(const Scenario& scenario, uint64_t seed, size_t src, size_t dst, double weight) {
+  const Sites& sites = scenario.sites;
+  Route route{.src = src,
+              .dst = dst,
+              .key = key_of(seed, route_draw, src, dst),
+              .packets_per_second = weight * scenario.traffic.packets_per_second,
+              .flows = std::max(4U, static_cast<uint32_t>(weight * scenario.traffic.flows / sites.count))};
+
+  const double lane_ms = Chance(key_of(seed, lane_draw, std::min(src, dst), std::max(src, dst)))
+                             .log_between(sites.least_delay_ms, sites.most_delay_ms);
+  Chance asymmetry(route.key);
+  for (uint32_t carrier = 0; carrier < std::max(1U, sites.handoffs); ++carrier) {
+    const double delay_ms = std::min(lane_ms * asymmetry.between(0.8, 1.25), sites.most_delay_ms);
+    route.carrier_delays.push_back(from_millis(std::max(delay_ms, sites.least_delay_ms)));
+  }
+
+  const auto on_route = [&](const auto& rule) {
+    return name_matches(rule.src, site_name(src)) && name_matches(rule.dst, site_name(dst));
+  };
+  std::ranges::copy_if(scenario.path, std::back_inserter(route.rules), on_route);
+  std::ranges::copy_if(scenario.stream, std::back_inserter(route.streams), on_route);
+  return route;
+}
+
+Nanos longest_journey(const Scenario& scenario) {
+  const Traffic& traffic = scenario.traffic;
+  double millis = scenario.sites.most_delay_ms + 50;
+  if (traffic.identical_share + traffic.retransmitted_share > 0) millis += traffic.most_repeat_ms;
+  for (const PathRule& rule : scenario.path)
+    millis += rule.delay_ms + rule.jitter_ms + rule.queue_ms + rule.duplicate_after_ms;
+  for (const StreamRule& rule : scenario.stream) millis += (rule.run - 1) * rule.run_gap_ms;
+  return from_millis(millis);
+}
+
+std::string clock_setting(const Tap& tap, const std::filesystem::path& folder) {
+  const ClockRule& rule = tap.clock.rule;
+  if (rule.source == Source::none) return "";
+  if (rule.source == Source::declared) {
+    return fmt::format("clock = {{ source = \"declared\", max_error_us = {} }}\n", rule.max_error_us);
+  }
+  return fmt::format("clock = {{ source = \"file\", path = {:?} }}\n", (folder / (tap.name + ".clock")).string());
+}
+
+}  // namespace
+
+Nanos Clock::error_at(Nanos time) const {
+  const double seconds = in_seconds(time);
+  const double drifting = rule.source == Source::none ? seconds : std::max(0.0, seconds - rule.lost_at_s);
+  return offset + from_seconds(drift * drifting) + (seconds >= rule.step_at_s ? from_millis(rule.step_ms) : 0ns);
+}
+
+Result<std::shared_ptr<Emulation>> Emulation::create(Scenario scenario, uint64_t seed, Second start) {
+  if (const Result<> limits = check_limits(scenario); !limits)
+    return fail("{}: {}", scenario.name, limits.error().message);
+  return std::shared_ptr<Emulation>(new Emulation(std::move(scenario), seed, start));
+}
+
+Emulation::Emulation(Scenario scenario, uint64_t seed, Second start)
+    : scenario_(std::move(scenario)),
+      start_(start),
+      longest_journey_(longest_journey(scenario_)),
+      traffic_end_(from_seconds(scenario_.seconds)) {
+  const Sites& shape = scenario_.sites;
+  for (size_t index = 0; index < shape.count; ++index) {
+    const double round_trip_ms = Chance(key_of(seed, link_draw, index))
+                                     .log_between(shape.least_report_round_trip_ms, shape.most_report_round_trip_ms);
+    Site& site = sites_.emplace_back(Site{.name = site_name(index), .report_round_trip = from_millis(round_trip_ms)});
+    for (const auto& [position, count] :
+         {std::pair(Position::edge, shape.edges), {Position::handoff, shape.handoffs}}) {
+      for (uint32_t ordinal = 0; ordinal < count; ++ordinal) {
+        site.taps.push_back(taps_.size());
+        taps_.push_back(make_tap(scenario_, seed, index, position, static_cast<uint8_t>(ordinal)));
+      }
+    }
+  }
+
+  const Weights weights = lane_weights(scenario_, seed);
+  for (size_t src = 0; src < shape.count; ++src) {
+    for (size_t dst = scenario_.traffic.one_way ? src : 0; dst < shape.count; ++dst) {
+      if (weights[src][dst] == 0) continue;
+      sites_[src].routes.push_back(routes_.size());
+      sites_[dst].routes.push_back(routes_.size());
+      Route& route = routes_.emplace_back(make_route(scenario_, seed, src, dst, weights[src][dst]));
+      for (size_t tap : sites_[src].taps) route.stages[taps_[tap].position == Position::edge ? 0 : 1].push_back(tap);
+      for (size_t tap : sites_[dst].taps) route.stages[taps_[tap].position == Position::edge ? 3 : 2].push_back(tap);
+    }
+  }
+}
+
+Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock_folder) const {
+  std::string text = fmt::format("[sampling]\none_in = {}\n\n[matching]\nloss_wait_ms = {}\n", scenario_.one_in,
+                                 scenario_.loss_wait_ms);
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    text += fmt::format(
+        "\n[[site]]\nname = \"{0}\"\nprefixes = [\"10.{1}.0.0/16\", \"2001:db8:{1:x}::/48\"]\nlink_mbps = {2}\n",
+        sites_[site].name, site + 1, scenario_.sites.link_mbps);
+  }
+  for (const Tap& tap : taps_) {
+    const bool edge = tap.position == Position::edge;
+    text += fmt::format("\n[[probe]]\nname = \"{}\"\nsite = \"{}\"\nposition = \"{}\"\n{}", tap.name,
+                        sites_[tap.site].name, edge ? "edge" : "handoff", clock_setting(tap, clock_folder));
+    if (!edge) text += fmt::format("carrier = \"carrier-{:c}\"\n", 'a' + tap.ordinal);
+  }
+  for (const StreamRule& stream : scenario_.stream) {
+    if (stream.watch_one_in == 0) continue;
+    text += fmt::format("\n[[watch]]\nname = \"port-{0}\"\ndst_port = {0}\none_in = {1}\n", stream.dst_port,
+                        stream.watch_one_in);
+  }
+  return config::parse_network(std::move(text), "the network of " + scenario_.name);
+}
+
+Nanos Emulation::stamp(const Tap& tap, Nanos time) const {
+  return std::chrono::seconds(start_) + time + tap.clock.error_at(time);
+}
+
+void Emulation::end_traffic_by(Nanos time) { traffic_end_ = std::min(traffic_end(), std::max(time, 0ns)); }
+
+Nanos Emulation::capture_end() const { return last_arrival() + std::chrono::milliseconds(scenario_.loss_wait_ms) + 2s; }
+
+Address host_address(size_t site, uint16_t host, bool ipv6) {
+  const auto number = static_cast<uint8_t>(site + 1);
+  const auto high = static_cast<uint8_t>(host >> 8);
+  const auto low = static_cast<uint8_t>(host);
+  if (!ipv6) return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, number, high, low};
+  // Like real hosts, these sit on a few subnets and have interface identifiers that look random.
+  Address address{0x20, 0x01, 0x0d, 0xb8, 0, number, 0, static_cast<uint8_t>(high & 0x0f)};
+  const uint64_t identifier = key_of(site, host);
+  std::memcpy(&address[8], &identifier, sizeof identifier);
+  return address;
+}
+
+}  // namespace sojourn::emulator

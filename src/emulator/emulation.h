@@ -1,0 +1,110 @@
+// A scenario and a seed, laid out as sites, taps, clocks and routes. Times here are true times, counted from the
+// start of the traffic, unless they are called stamps.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+
+#include "config/network.h"
+#include "emulator/scenario.h"
+
+namespace sojourn::emulator {
+
+/// Packets are made a tick at a time.
+using Tick = int64_t;
+inline constexpr Nanos tick_length = 20ms;
+
+/// Source edges, source hand-offs, destination hand-offs, destination edges.
+inline constexpr int stage_count = 4;
+
+/// 2026-01-01 00:00:00 UTC, for runs that are not in real time.
+inline constexpr Second default_start = 1767225600;
+
+struct Clock {
+  ClockRule rule;
+  Nanos offset{};  ///< The stamp less true Unix time, before any drift or step.
+  double drift = 0;
+
+  /// The stamp less true Unix time.
+  [[nodiscard]] Nanos error_at(Nanos time) const;
+};
+
+struct Tap {
+  std::string name;
+  size_t site = 0;
+  config::Position position = config::Position::edge;
+  uint8_t ordinal = 0;  ///< Among its site's taps of that position.
+  Clock clock;
+  FramingRule framing;
+  std::vector<TapRule> rules;
+};
+
+struct Site {
+  std::string name;
+  std::vector<size_t> taps;
+  std::vector<size_t> routes;  ///< To it and from it.
+  Nanos report_round_trip{};
+};
+
+/// One direction between two sites.
+struct Route {
+  size_t src = 0;
+  size_t dst = 0;
+  uint64_t key = 0;
+  double packets_per_second = 0;  ///< Before sampling.
+  uint32_t flows = 1;
+  std::vector<Nanos> carrier_delays;
+  std::array<std::vector<size_t>, stage_count> stages;  ///< Taps, by ordinal. A stage may have none.
+  std::vector<PathRule> rules;
+  std::vector<StreamRule> streams;
+};
+
+/// Any thread may use an emulation.
+class Emulation {
+ public:
+  /// The same arguments give the same run, in any process.
+  [[nodiscard]] static Result<std::shared_ptr<Emulation>> create(Scenario scenario, uint64_t seed,
+                                                                 Second start = default_start);
+
+  [[nodiscard]] const Scenario& scenario() const { return scenario_; }
+  [[nodiscard]] const std::vector<Site>& sites() const { return sites_; }
+  [[nodiscard]] const std::vector<Tap>& taps() const { return taps_; }
+  [[nodiscard]] const std::vector<Route>& routes() const { return routes_; }
+  /// Its `text` is the network file. A `file` clock source is named NAME.clock, in `clock_folder`.
+  [[nodiscard]] Result<config::NetworkPtr> network(const std::filesystem::path& clock_folder = ".") const;
+
+  /// The Unix second in which the traffic starts.
+  [[nodiscard]] Second start() const { return start_; }
+  /// Moves a run whose start was not known when it was laid out. Call it before anything else uses the run.
+  void start_at(Second start) { start_ = start; }
+  [[nodiscard]] Nanos stamp(const Tap& tap, Nanos time) const;
+
+  /// No packet is made from here on.
+  [[nodiscard]] Nanos traffic_end() const { return traffic_end_; }
+  /// Shortens the run. No feed may have been taken past `time`.
+  void end_traffic_by(Nanos time);
+  /// The last packet has passed its last tap.
+  [[nodiscard]] Nanos last_arrival() const { return traffic_end() + longest_journey_; }
+  /// Captures start before the traffic and outlast it, so that taps can vouch for all of it.
+  static constexpr Nanos capture_begin = -2s;
+  [[nodiscard]] Nanos capture_end() const;
+
+ private:
+  Emulation(Scenario scenario, uint64_t seed, Second start);
+
+  Scenario scenario_;
+  Second start_;
+  std::vector<Site> sites_;
+  std::vector<Tap> taps_;
+  std::vector<Route> routes_;
+  Nanos longest_journey_{};
+  std::atomic<Nanos> traffic_end_;
+};
+
+using EmulationPtr = std::shared_ptr<const Emulation>;
+
+/// An address in one of the site's two prefixes.
+[[nodiscard]] Address host_address(size_t site, uint16_t host, bool ipv6);
+
+}  // namespace sojourn::emulator

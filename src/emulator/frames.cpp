@@ -1,0 +1,239 @@
+#include "emulator/frames.h"
+
+#include <boost/endian/conversion.hpp>
+#include <cstring>
+
+namespace sojourn::emulator {
+namespace {
+
+using U8 = uint8_t;
+using U16 = uint16_t;
+using U32 = uint32_t;
+
+constexpr size_t captured_payload = 64;
+constexpr size_t first_fragment_length = 552;
+constexpr size_t merged_payload_length = 20'000;
+constexpr size_t least_ethernet_length = 60;
+constexpr U16 type_ipv4 = 0x0800;
+constexpr U16 type_ipv6 = 0x86dd;
+constexpr U8 proto_gre = 47;
+constexpr U8 congestion_mark = 3;
+
+template <typename Field>
+uint8_t* store(uint8_t* at, Field field) {
+  boost::endian::native_to_big_inplace(field);
+  std::memcpy(at, &field, sizeof field);
+  return at + sizeof field;
+}
+
+/// `bytes` must be a multiple of 4 long.
+uint64_t sum_of(ByteView bytes) {
+  uint64_t sum = 0;
+  for (size_t at = 0; at < bytes.size(); at += 4) sum += boost::endian::load_big_u32(&bytes[at]);
+  return sum;
+}
+
+ByteView address_bytes(const Address& address) { return ByteView(address).subspan(is_ipv4(address) ? 12 : 0); }
+
+}  // namespace
+
+template <typename... Fields>
+void FrameBytes::prepend(Fields... fields) {
+  begin_ -= (sizeof(Fields) + ...);
+  uint8_t* at = &bytes_[begin_];
+  ((at = store(at, fields)), ...);
+}
+
+void FrameBytes::prepend_bytes(ByteView bytes) {
+  begin_ -= bytes.size();
+  std::memcpy(&bytes_[begin_], bytes.data(), bytes.size());
+}
+
+void FrameBytes::finish_checksum(size_t offset, size_t length, uint64_t other_words) {
+  const uint64_t sum = (other_words + sum_of({&bytes_[begin_], length})) % 0xffff;
+  store(&bytes_[begin_ + offset], static_cast<U16>(~sum));
+}
+
+void FrameBytes::set_nonce(uint16_t nonce) {
+  // A word and its complement add up to the same sum whatever the word is.
+  store(store(&bytes_[nonce_at_], nonce), static_cast<U16>(~nonce));
+}
+
+FrameBytes::FrameBytes(const Datagram& datagram, const FramingRule& framing, Piece piece) {
+  add_transport(datagram, !framing.unfinished_checksums);
+  const bool ipv6 = !is_ipv4(datagram.flow.src);
+  U16 fragment_field = 0;
+  if (datagram.fragmented && piece == Piece::first) {
+    uncaptured_ = first_fragment_length - (end_ - begin_);
+    fragment_field = ipv6 ? 1 : 0x2000;
+  } else if (datagram.fragmented) {
+    uncaptured_ = wire_length() - first_fragment_length - captured_payload;
+    begin_ = payload_at;
+    fragment_field = ipv6 ? first_fragment_length : first_fragment_length / 8;
+  }
+  if (ipv6) {
+    add_ipv6_header(datagram, fragment_field);
+  } else {
+    add_ipv4_header(datagram, fragment_field);
+  }
+  wrap(framing.wrap, ipv6);
+  if (framing.trailer) add_trailer();
+  if (const size_t held = end_ - begin_; held > framing.snap_length) {
+    uncaptured_ += held - framing.snap_length;
+    end_ = begin_ + framing.snap_length;
+  }
+}
+
+/// The payload is a counter and then zeros, which is as hard on a hash as real telemetry is.
+void FrameBytes::add_transport(const Datagram& datagram, bool finish) {
+  const FlowKey& flow = datagram.flow;
+  const size_t length = datagram.merged ? merged_payload_length : datagram.payload_length;
+  std::memset(&bytes_[payload_at], 0, captured_payload);
+  store(&bytes_[payload_at], datagram.identity);
+  end_ = payload_at + std::min(length, captured_payload);
+  uncaptured_ = length - (end_ - begin_);
+  nonce_at_ = payload_at + sizeof datagram.identity;
+
+  size_t checksum_at = 2;
+  bool covers_addresses = true;
+  if (flow.proto == proto_tcp) {
+    add_tcp_header(datagram);
+    checksum_at = 16;
+  } else if (flow.proto == proto_udp) {
+    prepend(flow.src_port, flow.dst_port, static_cast<U16>(length + 8), U16{0});
+    checksum_at = 6;
+  } else if (flow.proto == proto_esp) {
+    prepend(U32{0x1001}, static_cast<U32>(datagram.identity));
+  } else {
+    covers_addresses = !is_ipv4(flow.src);
+    prepend(covers_addresses ? U8{128} : U8{8}, U8{0}, U16{0}, static_cast<U32>(datagram.identity));
+  }
+  set_nonce(datagram.nonce);
+  if (flow.proto == proto_esp) return;
+
+  const uint64_t pseudo_header =
+      covers_addresses ? sum_of(address_bytes(flow.src)) + sum_of(address_bytes(flow.dst)) + flow.proto + wire_length()
+                       : 0;
+  finish_checksum(checksum_at, finish ? end_ - begin_ : 0,
+                  pseudo_header + (finish && uncaptured_ > 0 ? datagram.tail : 0));
+}
+
+void FrameBytes::add_tcp_header(const Datagram& datagram) {
+  if (datagram.syn) {
+    prepend(U16{0x0204}, datagram.remarked ? U16{1360} : U16{1460});
+  } else {
+    prepend(U32{0x0101080a}, static_cast<U32>(datagram.identity >> 32), U32{1});
+  }
+  const auto header_words = static_cast<U8>(datagram.syn ? 6 : 8);
+  const U8 flags = (datagram.syn ? 0x12 : 0x10) | (datagram.remarked ? 0x40 : 0);
+  prepend(datagram.flow.src_port, datagram.flow.dst_port, U32{0}, static_cast<U32>(datagram.identity),
+          static_cast<U8>(header_words << 4), flags, datagram.remarked ? U16{512} : U16{2048}, U32{0});
+  nonce_at_ = begin_ + 4;
+}
+
+void FrameBytes::add_ipv4_header(const Datagram& datagram, uint16_t fragment_field) {
+  const FlowKey& flow = datagram.flow;
+  const size_t payload_begin = begin_;
+  if (datagram.remarked) prepend(U32{0x94040000});  // Router alert.
+  prepend_bytes(ByteView(flow.dst).last(4));
+  prepend_bytes(ByteView(flow.src).last(4));
+  const size_t header_length = payload_begin - begin_ + 12;
+  // Half of all hosts send an ID of 0.
+  const auto id = static_cast<U16>((flow.dst[15] & 1) != 0 ? datagram.identity >> 8 : 0);
+  prepend(static_cast<U8>(0x40 | header_length / 4),
+          static_cast<U8>(flow.dscp << 2 | (datagram.remarked ? congestion_mark : 0)),
+          static_cast<U16>(wire_length() + 12), id, fragment_field, static_cast<U8>(64 - datagram.hops), flow.proto,
+          U16{0});
+  finish_checksum(10, header_length, 0);
+}
+
+void FrameBytes::add_ipv6_header(const Datagram& datagram, uint16_t fragment_field) {
+  const FlowKey& flow = datagram.flow;
+  U8 next_header = flow.proto;
+  if (fragment_field != 0) {
+    prepend(next_header, U8{0}, fragment_field, static_cast<U32>(datagram.identity));
+    next_header = 44;
+  }
+  if (datagram.remarked) {
+    prepend(next_header, U8{0}, U16{0x0104}, U32{0});  // Hop-by-hop options, holding only padding.
+    next_header = 0;
+  }
+  const auto payload_length = static_cast<U16>(wire_length());
+  prepend_bytes(flow.dst);
+  prepend_bytes(flow.src);
+  const U32 marks = datagram.remarked ? U32{congestion_mark} << 20 | 0xbeef : flow.src_port;
+  prepend(U32{6} << 28 | U32{flow.dscp} << 22 | marks, payload_length, next_header,
+          static_cast<U8>(64 - datagram.hops));
+}
+
+void FrameBytes::add_ethernet_header(uint16_t type) { prepend(U16{0x0200}, U32{2}, U16{0x0200}, U32{1}, type); }
+
+void FrameBytes::add_tunnel(uint8_t proto) {
+  constexpr Address near_end{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 192, 0, 2, 1};
+  constexpr Address far_end{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 192, 0, 2, 2};
+  add_ipv4_header({.flow = {.src = near_end, .dst = far_end, .proto = proto}}, 0);
+  add_ethernet_header(type_ipv4);
+}
+
+void FrameBytes::add_udp_tunnel(uint16_t port) {
+  prepend(U16{50000}, port, static_cast<U16>(wire_length() + 8), U16{0});
+  add_tunnel(proto_udp);
+}
+
+void FrameBytes::wrap(Wrap wrap, bool ipv6) {
+  const U16 type = ipv6 ? type_ipv6 : type_ipv4;
+  switch (wrap) {
+    case Wrap::ethernet:
+      return add_ethernet_header(type);
+    case Wrap::raw_ip:
+      return;
+    case Wrap::linux_cooked:
+      return prepend(U16{3}, U16{1}, U16{6}, uint64_t{0x0200'0000'0001'0000}, type);
+    case Wrap::vlan:
+      prepend(U16{0xa064}, type);
+      return add_ethernet_header(0x8100);
+    case Wrap::qinq:
+      prepend(U16{200}, U16{0x8100}, U16{100}, type);
+      return add_ethernet_header(0x88a8);
+    case Wrap::mpls:
+      prepend(U32{16001} << 12 | 0x03f, U32{24} << 12 | 0x13f);
+      return add_ethernet_header(0x8847);
+    case Wrap::pppoe:
+      prepend(U16{0x1100}, U16{7}, static_cast<U16>(wire_length() + 2), ipv6 ? U16{0x57} : U16{0x21});
+      return add_ethernet_header(0x8864);
+    case Wrap::ip_in_ip:
+      return add_tunnel(ipv6 ? 41 : 4);
+    case Wrap::gre:
+      prepend(U16{0x2000}, type, U32{42});
+      return add_tunnel(proto_gre);
+    case Wrap::vxlan:
+      add_ethernet_header(type);
+      prepend(U32{0x08000000}, U32{42 << 8});
+      return add_udp_tunnel(4789);
+    case Wrap::geneve:
+      add_ethernet_header(type);
+      prepend(U16{0x0100}, U16{0x6558}, U32{42 << 8}, U32{0xffff0100});
+      return add_udp_tunnel(6081);
+    case Wrap::erspan:
+      add_ethernet_header(type);
+      prepend(U16{0x1000}, U16{0x88be}, U32{1}, U32{0x10000001}, U32{0});
+      return add_tunnel(proto_gre);
+  }
+}
+
+void FrameBytes::add_trailer() {
+  const size_t length = 4 + least_ethernet_length - std::min<size_t>(wire_length(), least_ethernet_length);
+  if (uncaptured_ > 0) {
+    uncaptured_ += length;
+    return;
+  }
+  std::memset(&bytes_[end_], 0xa5, length);
+  end_ += length;
+}
+
+uint16_t link_type_of(const FramingRule& framing) {
+  if (framing.wrap == Wrap::raw_ip) return 101;
+  return framing.wrap == Wrap::linux_cooked ? 113 : 1;
+}
+
+}  // namespace sojourn::emulator

@@ -1,0 +1,173 @@
+// A scenario file as values (docs/emulator.md). Each member is the key of the same name.
+#pragma once
+
+#include <boost/describe/enum.hpp>
+#include <limits>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace sojourn::emulator {
+
+inline constexpr double forever = std::numeric_limits<double>::infinity();
+
+constexpr Nanos from_seconds(double seconds) { return Nanos(static_cast<int64_t>(seconds * 1e9)); }
+constexpr Nanos from_millis(double millis) { return from_seconds(millis / 1e3); }
+constexpr double in_seconds(Nanos time) { return static_cast<double>(time.count()) / 1e9; }
+
+/// Hop n leads from stage n to stage n + 1.
+BOOST_DEFINE_FIXED_ENUM_CLASS(Hop, uint8_t, egress, wan, ingress)
+BOOST_DEFINE_FIXED_ENUM_CLASS(Rewrite, uint8_t, none, nat, sequence, ipsec)
+BOOST_DEFINE_FIXED_ENUM_CLASS(Source, uint8_t, declared, file, none)
+// clang-format off
+BOOST_DEFINE_FIXED_ENUM_CLASS(Wrap, uint8_t,
+    ethernet, raw_ip, linux_cooked, vlan, qinq, mpls, pppoe, ip_in_ip, gre, vxlan, geneve, erspan)
+// clang-format on
+
+/// In seconds from the start of the traffic.
+struct Window {
+  double from_s = -forever;
+  double until_s = forever;
+
+  [[nodiscard]] bool covers(Nanos time) const { return from_s <= in_seconds(time) && in_seconds(time) < until_s; }
+};
+
+struct Sites {
+  uint32_t count = 3;
+  uint32_t edges = 2;
+  uint32_t handoffs = 2;
+  uint32_t peers = 40;  ///< A site talks to no more than this many others.
+  double link_mbps = 2000;
+  double least_delay_ms = 5;
+  double most_delay_ms = 300;
+  double least_report_round_trip_ms = 5;
+  double most_report_round_trip_ms = 300;
+};
+
+struct Traffic {
+  double packets_per_second = 4000;  ///< From each site, before sampling.
+  uint32_t flows = 300;
+  double ipv6_share = 0.2;
+  double replaced_share = 0.01;  ///< Of flows, each second.
+  double hot_lane_share = 0;     ///< If not 0, the first two sites exchange this much of all traffic.
+  double loss_share = 0.001;
+  double identical_share = 0;      ///< Packets that are one of a pair with the same bytes.
+  double retransmitted_share = 0;  ///< Lost TCP packets that are sent again with the same bytes.
+  double least_repeat_ms = 10;
+  double most_repeat_ms = 400;
+  bool one_way = false;      ///< Sites send only to later sites.
+  bool every_frame = false;  ///< Taps also see the packets that sampling does not keep.
+};
+
+/// Names in rules are shell patterns.
+struct PathRule : Window {
+  std::string src = "*";
+  std::string dst = "*";
+  Hop hop = Hop::wan;
+  uint32_t carrier = 0;  ///< From 1. 0 is all of them.
+  double share = 1;      ///< Of packets, each picked on its own.
+  double loss_share = 0;
+  double burst_ms = 0;  ///< If not 0, loss takes whole spells of this length.
+  double delay_ms = 0;
+  double jitter_ms = 0;
+  double queue_ms = 0;  ///< Builds to this by the middle of the window, and drains by its end.
+  double duplicate_after_ms = 0;
+  bool fail_over = false;  ///< Packets take the next carrier.
+  bool remark = false;     ///< DSCP, ECN, flow label, MSS, window, and IP options or extension headers change.
+  bool fragment = false;
+  Rewrite rewrite = Rewrite::none;
+};
+
+struct TapRule : Window {
+  std::string probe = "*";
+  double missed_share = 0;  ///< At 1 the tap is wholly silent.
+  bool declared = false;    ///< The capture reports drops.
+  bool doubled = false;
+  bool sees_siblings = false;  ///< Also sees what the stage's other probes see.
+  bool offload = false;        ///< TCP packets are merged.
+};
+
+/// How a tap's frames look. The last rule that names a probe applies.
+struct FramingRule {
+  std::string probe = "*";
+  Wrap wrap = Wrap::ethernet;
+  bool trailer = false;  ///< Padding that is not zero, and a frame check sequence.
+  bool unfinished_checksums = false;
+  uint32_t snap_length = 65535;
+};
+
+/// The last rule that names a probe applies. Each probe draws half to all of the offset and drift, with either sign.
+struct ClockRule {
+  std::string probe = "*";
+  Source source = Source::declared;
+  double max_error_us = 25;
+  double offset_ms = 0;
+  double drift_ppm = 0;
+  double step_at_s = forever;
+  double step_ms = 0;
+  double lost_at_s = 0;  ///< The drift starts here, and a `file` source is no longer refreshed.
+};
+
+/// One more flow in each direction that matches, sent at even intervals.
+struct StreamRule : Window {
+  std::string src = "north";
+  std::string dst = "ops";
+  double per_second = 1;
+  uint32_t dst_port = 7001;
+  uint32_t cycle = 0;  ///< If not 0, the bytes repeat after this many packets, and sampling keeps them all.
+  uint32_t run = 1;    ///< Each packet is sent this many times, as a bare TCP acknowledgement if more than once.
+  double run_gap_ms = 0.1;
+  bool tail_differs = false;  ///< Packets differ beyond the hashed bytes, and so in their checksums.
+  bool scan = false;          ///< Each packet opens a new flow.
+  uint32_t watch_one_in = 0;  ///< If not 0, the network file watches the port.
+};
+
+/// Cuts probes off from the collectors.
+struct CutRule : Window {
+  std::string probe = "*";
+};
+
+/// Kills a collector and its etcd member, and starts both again at the window's end.
+struct KillRule : Window {
+  uint32_t collector = 1;
+};
+
+struct Scenario {
+  std::string name;
+  std::string about;
+  double seconds = 8;
+  uint32_t one_in = 16;
+  uint32_t loss_wait_ms = 2000;
+  double least_decided_share = 0.999;  ///< Of distinct packets.
+  /// How far from true time a probe with no clock source may place a packet.
+  double axis_tolerance_ms = 250;
+  Sites sites;
+  Traffic traffic;
+  std::vector<PathRule> path;
+  std::vector<TapRule> tap;
+  std::vector<FramingRule> framing;
+  std::vector<ClockRule> clock;
+  std::vector<StreamRule> stream;
+  std::vector<CutRule> cut;
+  std::vector<KillRule> kill;
+};
+
+struct BuiltInScenario {
+  std::string_view group;  ///< Its folder under scenarios/.
+  std::string_view name;
+  std::string_view text;
+};
+
+[[nodiscard]] std::span<const BuiltInScenario> built_in_scenarios();
+
+/// A mistake, or an unknown key, is reported with `name` and its line.
+[[nodiscard]] Result<Scenario> parse_scenario(std::string_view text, const std::string& name);
+/// Takes a built-in scenario's name, or a file's.
+[[nodiscard]] Result<Scenario> load_scenario(const std::string& name);
+
+[[nodiscard]] bool name_matches(const std::string& pattern, const std::string& name);
+
+}  // namespace sojourn::emulator

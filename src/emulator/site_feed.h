@@ -1,0 +1,60 @@
+// The frames that a site's taps capture, stepped through true time by the caller.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "emulator/selection.h"
+
+namespace sojourn::emulator {
+
+/// Needs nothing from the feeds of other sites, which may run in other processes. One thread at a time may use it.
+class SiteFeed {
+ public:
+  /// `taps` must all be of one site. `network` is the emulation's, and `secret` the one that its probes use.
+  SiteFeed(EmulationPtr emulation, const config::NetworkPtr& network, const packet::HashSecret& secret,
+           const std::vector<size_t>& taps);
+
+  /// What `tap` captured since the last call, up to the true time `until`. The block is valid until the next call, and
+  /// is `ended` once `until` reaches the emulation's capture_end(). Frames wait in memory for every one of the taps.
+  [[nodiscard]] Result<packet::CaptureBlock> take(size_t tap, Nanos until);
+
+ private:
+  struct Passing {
+    Nanos time;
+    Datagram datagram;
+    bool with_unkept = false;  ///< Every smaller nonce gives a packet that is not kept.
+  };
+  struct Queue {
+    std::deque<std::vector<Passing>> ticks;
+    Tick first_tick = 0;
+    Nanos taken_until = Emulation::capture_begin;
+    Nanos last_frame = Emulation::capture_begin;
+
+    void add(const Passing& passing);
+  };
+
+  [[nodiscard]] Result<> make_tick();
+  void enqueue(const Route& route, const Packet& packet, int stage, const Tap& tap, Queue& queue);
+  void collect_due(const Tap& tap, Queue& queue, Nanos until);
+  void capture(const Tap& tap, Queue& queue, const Passing& passing);
+  void add_frame(const Tap& tap, Nanos time, const FrameBytes& frame);
+
+  EmulationPtr emulation_;
+  size_t site_;
+  NonceSearch nonces_;
+  std::map<size_t, Queue> queues_;
+  Tick next_tick_ = 0;
+
+  std::vector<Packet> packets_;
+  std::vector<Passing> due_;
+  Bytes bytes_;
+  std::vector<packet::Frame> frames_;
+  std::vector<packet::Impairment> impairments_;
+};
+
+/// One tap's whole capture, as if from a file, made as it is read.
+[[nodiscard]] std::unique_ptr<packet::CaptureSource> open_tap(EmulationPtr emulation, const config::NetworkPtr& network,
+                                                              const packet::HashSecret& secret, size_t tap);
+
+}  // namespace sojourn::emulator

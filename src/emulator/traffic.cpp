@@ -1,0 +1,296 @@
+#include "emulator/traffic.h"
+
+#include <algorithm>
+#include <numbers>
+
+#include "emulator/chance.h"
+
+namespace sojourn::emulator {
+namespace {
+
+enum Draw : uint8_t { tick_draw, flow_draw, stream_draw, repeat_draw, burst_draw, tap_draw };
+
+constexpr uint16_t gateway_host = 1;
+constexpr uint16_t telemetry_length = 1115;  // A CCSDS transfer frame.
+
+/// A flow's fields all follow from its key. Hosts talk to a few servers, from ports that look random.
+FlowKey flow_of(const Route& route, uint64_t key, double ipv6_share) {
+  constexpr std::array<uint16_t, 8> services{443, 443, 443, 22, 4991, 5004, 8080, 2049};
+  constexpr std::array<uint8_t, 8> classes{0, 0, 0, 0, 10, 18, 34, 46};
+  Chance chance(key);
+  const bool ipv6 = chance.happens(ipv6_share);
+  const uint64_t bits = chance.bits();
+  const uint64_t service = bits & 7;
+  FlowKey flow{.src = host_address(route.src, 256 + ((bits >> 8) & 0xfff), ipv6),
+               .dst = host_address(route.dst, 256 + ((bits >> 20) & 0xff), ipv6),
+               .src_port = static_cast<uint16_t>(32768 + ((bits >> 28) & 0x7fff)),
+               .dst_port = services[service],
+               .proto = service == 4 || service == 5 ? proto_udp : proto_tcp,
+               .dscp = classes[(bits >> 44) & 7]};
+  if ((bits >> 57) == 0) {
+    flow.proto = ipv6 ? 58 : 1;
+    flow.src_port = flow.dst_port = 0;
+  }
+  return flow;
+}
+
+/// Gives a packet its way through the network.
+class Journey {
+ public:
+  Journey(const Scenario& scenario, const Route& route, Packet& packet)
+      : scenario_(scenario), route_(route), packet_(packet), chance_(packet.key) {}
+
+  void travel(Nanos departure, uint64_t flow_key) {
+    choose_taps(departure, flow_key);
+    packet_.at = {departure, never, never, never};
+    for (int hop = 0; hop < stage_count - 1; ++hop) {
+      const Nanos entered = packet_.at[hop];
+      constexpr std::array loss_by_hop{0.1, 0.8, 0.1};
+      bool lost = chance_.happens(scenario_.traffic.loss_share * loss_by_hop[hop]);
+      Nanos delay = usual_delay(static_cast<Hop>(hop), entered);
+      for (const PathRule& rule : route_.rules) {
+        if (static_cast<int>(rule.hop) != hop || !applies(rule, entered)) continue;
+        lost = lost || drops(rule, entered);
+        delay += extra_delay(rule, entered);
+        alter(rule, static_cast<uint8_t>(hop + 1));
+      }
+      if (lost) return;
+      packet_.at[hop + 1] = entered + delay;
+    }
+  }
+
+ private:
+  void choose_taps(Nanos departure, uint64_t flow_key) {
+    const uint64_t bits = scramble(flow_key);
+    const auto pick = [&](int shift, size_t count) {
+      return static_cast<uint8_t>((((bits >> shift) & 0xffff) * count) >> 16);
+    };
+    const size_t carriers = route_.carrier_delays.size();
+    carrier_ = pick(0, carriers);
+    const auto fails_over = [&](const PathRule& rule) { return rule.fail_over && applies(rule, departure); };
+    if (std::ranges::any_of(route_.rules, fails_over)) carrier_ = (carrier_ + 1) % carriers;
+    packet_.via = {pick(16, route_.stages[0].size()), carrier_, carrier_, pick(32, route_.stages[3].size())};
+  }
+
+  bool applies(const PathRule& rule, Nanos time) {
+    return rule.covers(time) && (rule.carrier == 0 || rule.carrier == carrier_ + 1U) && chance_.happens(rule.share);
+  }
+
+  /// A floor, a queue that swells and ebbs, and jitter that reorders close neighbours.
+  Nanos usual_delay(Hop hop, Nanos time) {
+    if (hop != Hop::wan) return 25us + from_millis(0.012 * chance_.skewed());
+    const double phase = in_seconds(time) / 7 + static_cast<double>((route_.key >> carrier_) & 0xff) / 256;
+    const double swell = std::abs(2 * (phase - std::floor(phase)) - 1);
+    return route_.carrier_delays[carrier_] + from_millis((0.1 + 0.9 * swell * swell) * chance_.skewed());
+  }
+
+  bool drops(const PathRule& rule, Nanos time) {
+    if (rule.burst_ms == 0) return chance_.happens(rule.loss_share);
+    const auto spell = static_cast<uint64_t>(in_seconds(time) * 1e3 / rule.burst_ms);
+    return Chance(key_of(route_.key, burst_draw, carrier_, spell)).happens(rule.loss_share);
+  }
+
+  Nanos extra_delay(const PathRule& rule, Nanos time) {
+    double millis = rule.delay_ms + rule.jitter_ms * chance_.unit();
+    if (rule.queue_ms > 0) {
+      const double progress = (in_seconds(time) - rule.from_s) / (rule.until_s - rule.from_s);
+      millis += rule.queue_ms * (1 - std::abs(2 * progress - 1));
+    }
+    return from_millis(millis);
+  }
+
+  void alter(const PathRule& rule, uint8_t stage) {
+    const Datagram& sent = packet_.sent;
+    if (rule.remark) packet_.remarked_from = std::min(packet_.remarked_from, stage);
+    if (rule.fragment && sent.payload_length > 1000) packet_.fragmented_from = std::min(packet_.fragmented_from, stage);
+    if (rule.duplicate_after_ms > 0 && packet_.duplicated_from == stage_count) {
+      packet_.duplicated_from = stage;
+      packet_.duplicate_after = from_millis(rule.duplicate_after_ms * chance_.between(0.1, 1));
+    }
+    const bool rewrites =
+        rule.rewrite == Rewrite::sequence ? sent.flow.proto == proto_tcp : rule.rewrite != Rewrite::none;
+    if (rewrites && packet_.rewrite == Rewrite::none) {
+      packet_.rewrite = rule.rewrite;
+      packet_.rewritten_from = stage;
+    }
+  }
+
+  const Scenario& scenario_;
+  const Route& route_;
+  Packet& packet_;
+  Chance chance_;
+  uint8_t carrier_ = 0;
+};
+
+class TickMaker {
+ public:
+  TickMaker(const Scenario& scenario, const Route& route, Tick tick, std::vector<Packet>& out)
+      : scenario_(scenario),
+        route_(route),
+        begin_(tick * tick_length),
+        chance_(key_of(route.key, tick_draw, tick)),
+        out_(out) {}
+
+  void make_flows() {
+    const double phase = in_seconds(begin_) / 11 + static_cast<double>(route_.key & 0xff) / 256;
+    const double swing = 1 + 0.25 * std::sin(2 * std::numbers::pi * phase);
+    const double repeated = scenario_.traffic.identical_share / 2;
+    const double kept = route_.packets_per_second * in_seconds(tick_length) / scenario_.one_in * (1 - repeated);
+    // Behind a rewrite as many packets are kept as before it, but mostly other ones.
+    const bool rewrites = std::ranges::any_of(route_.rules, [](auto& rule) { return rule.rewrite != Rewrite::none; });
+    const double both = 1.0 / scenario_.one_in;
+    const double either = rewrites ? 2 - both : 1;
+    const double log_flows = std::log(route_.flows + 1.0);
+
+    for (uint64_t left = chance_.rounded(kept * either * swing * chance_.between(0.6, 1.4)); left > 0; --left) {
+      Packet packet{.key = chance_.bits()};
+      if (rewrites) {
+        const double luck = chance_.unit() * either;
+        if (luck >= 1) packet.keep = Keep::no;
+        if (luck >= both && luck < 1) packet.keep_rewritten = Keep::no;
+      }
+      const uint64_t flow_key = flow_key_of(static_cast<uint64_t>(std::exp(chance_.unit() * log_flows)));
+      packet.sent = usual_datagram(flow_key, packet.key);
+      const Nanos departure = begin_ + from_seconds(in_seconds(tick_length) * chance_.unit());
+      send(packet, departure, flow_key);
+      const bool resent = out_.back().at.back() == never && packet.sent.flow.proto == proto_tcp &&
+                          chance_.happens(scenario_.traffic.retransmitted_share);
+      if (resent || chance_.happens(repeated / (1 - repeated))) {
+        out_.back().identical = packet.identical = true;
+        packet.key = key_of(packet.key, repeat_draw);
+        const double gap_ms = chance_.log_between(scenario_.traffic.least_repeat_ms, scenario_.traffic.most_repeat_ms);
+        send(packet, departure + from_millis(gap_ms), flow_key);
+      }
+    }
+  }
+
+  void make_stream(const StreamRule& rule, size_t index) {
+    const uint64_t stream_key = key_of(route_.key, stream_draw, index);
+    const double phase = Chance(stream_key).unit();
+    const auto first_at = [&](Nanos time) {
+      return static_cast<int64_t>(std::ceil(in_seconds(time) * rule.per_second - phase));
+    };
+    const uint32_t one_in = rule.watch_one_in > 0 ? rule.watch_one_in : scenario_.one_in;
+    for (int64_t number = first_at(begin_); number < first_at(begin_ + tick_length); ++number) {
+      const Nanos departure = std::max(begin_, from_seconds((static_cast<double>(number) + phase) / rule.per_second));
+      const double luck = rule.cycle > 0 ? 0 : Chance(key_of(stream_key, number)).unit();
+      if (!rule.covers(departure) || luck * one_in >= 1) continue;
+
+      const uint64_t flow_key = rule.scan ? key_of(stream_key, flow_draw, number) : stream_key;
+      Packet packet{.sent = stream_datagram(rule, flow_key, number),
+                    .keep = luck * scenario_.one_in < 1 ? Keep::at_base_rate : Keep::for_watch,
+                    .watched = rule.watch_one_in > 0,
+                    .identical = rule.run > 1 || (rule.cycle > 0 && !rule.tail_differs)};
+      for (uint32_t copy = 0; copy < rule.run; ++copy) {
+        packet.key = key_of(stream_key, repeat_draw, number, copy);
+        send(packet, departure + from_millis(copy * rule.run_gap_ms), flow_key);
+      }
+    }
+  }
+
+ private:
+  /// Each rank is taken over by a new flow from time to time, at a moment of its own.
+  [[nodiscard]] uint64_t flow_key_of(uint64_t rank) const {
+    const uint64_t key = key_of(route_.key, flow_draw, rank);
+    const double age = in_seconds(begin_) * scenario_.traffic.replaced_share + static_cast<double>(key >> 48) / 65536;
+    return key_of(key, static_cast<uint64_t>(age));
+  }
+
+  [[nodiscard]] Datagram usual_datagram(uint64_t flow_key, uint64_t identity) const {
+    constexpr std::array<uint16_t, 8> lengths{0, 0, 16, 160, 512, 1200, 1388, 1388};
+    Datagram datagram{.flow = flow_of(route_, flow_key, scenario_.traffic.ipv6_share),
+                      .payload_length = lengths[identity & 7],
+                      .identity = identity,
+                      .tail = static_cast<uint16_t>(identity >> 40)};
+    if (datagram.flow.proto != proto_tcp) datagram.payload_length = std::max<uint16_t>(datagram.payload_length, 12);
+    datagram.syn = datagram.payload_length == 0 && (identity >> 58) == 0;
+    return datagram;
+  }
+
+  [[nodiscard]] Datagram stream_datagram(const StreamRule& rule, uint64_t flow_key, int64_t number) const {
+    const bool bare_tcp = rule.scan || rule.run > 1;
+    Datagram datagram{.flow = flow_of(route_, flow_key, scenario_.traffic.ipv6_share),
+                      .payload_length = bare_tcp ? uint16_t{0} : telemetry_length,
+                      .identity = static_cast<uint64_t>(rule.cycle > 0 ? number % rule.cycle : number),
+                      .tail = static_cast<uint16_t>(rule.tail_differs ? 1 + number % 0xfffe : 0),
+                      .syn = rule.scan};
+    FlowKey& flow = datagram.flow;
+    flow.proto = bare_tcp ? proto_tcp : proto_udp;
+    flow.src_port = std::max<uint16_t>(flow.src_port, 1024);
+    flow.dst_port = static_cast<uint16_t>(rule.dst_port);
+    if (rule.scan) flow.dst = host_address(route_.dst, static_cast<uint16_t>(flow_key), !is_ipv4(flow.src));
+    return datagram;
+  }
+
+  void send(const Packet& packet, Nanos departure, uint64_t flow_key) {
+    Journey(scenario_, route_, out_.emplace_back(packet)).travel(departure, flow_key);
+  }
+
+  const Scenario& scenario_;
+  const Route& route_;
+  Nanos begin_;
+  Chance chance_;
+  std::vector<Packet>& out_;
+};
+
+void rewrite(const Route& route, Rewrite kind, Datagram& datagram) {
+  FlowKey& flow = datagram.flow;
+  const bool ipv6 = !is_ipv4(flow.src);
+  const uint64_t mapping = key_of(route.key, flow.src[15], flow.src_port);
+  if (kind == Rewrite::nat) {
+    flow.src = host_address(route.src, gateway_host, ipv6);
+    if (flow.src_port != 0) flow.src_port = static_cast<uint16_t>(32768 + mapping % 32768);
+  } else if (kind == Rewrite::sequence) {
+    datagram.identity += mapping | 1;
+  } else {
+    flow = {.src = host_address(route.src, gateway_host, false),
+            .dst = host_address(route.dst, gateway_host, false),
+            .proto = proto_esp,
+            .dscp = flow.dscp};
+    datagram.identity = key_of(mapping, datagram.identity);
+    datagram.payload_length = static_cast<uint16_t>(std::min(datagram.payload_length + 80, 1400));
+    datagram.syn = false;
+  }
+}
+
+}  // namespace
+
+void make_packets(const Emulation& emulation, const Route& route, Tick tick, std::vector<Packet>& out) {
+  if (tick < 0 || tick * tick_length >= emulation.traffic_end()) return;
+  TickMaker maker(emulation.scenario(), route, tick, out);
+  maker.make_flows();
+  for (size_t index = 0; index < route.streams.size(); ++index) maker.make_stream(route.streams[index], index);
+}
+
+Datagram datagram_at(const Route& route, const Packet& packet, int stage) {
+  Datagram datagram = packet.sent;
+  datagram.hops = static_cast<uint8_t>(stage < 2 ? stage : stage + 6);
+  datagram.fragmented = stage >= packet.fragmented_from;
+  if (stage >= packet.rewritten_from) rewrite(route, packet.rewrite, datagram);
+  if (stage >= packet.remarked_from) {
+    datagram.remarked = true;
+    datagram.flow.dscp = 8;
+  }
+  return datagram;
+}
+
+Sighting sight(const Tap& tap, const Packet& packet, int stage) {
+  const Nanos time = packet.at[stage];
+  Sighting sighting{.seen = packet.via[stage] == tap.ordinal};
+  bool missed = time == never || packet.keep_at(stage) == Keep::no;
+  for (size_t index = 0; index < tap.rules.size() && !missed; ++index) {
+    const TapRule& rule = tap.rules[index];
+    if (!rule.covers(time)) continue;
+    Chance chance(key_of(packet.key, tap_draw, stage, tap.ordinal, index));
+    sighting.seen = sighting.seen || rule.sees_siblings;
+    missed = chance.happens(rule.missed_share);
+    if (rule.doubled) sighting.doubled_after = from_millis(chance.between(0.002, 0.02));
+    if (rule.offload && packet.sent.flow.proto == proto_tcp && packet.sent.payload_length > 1000) {
+      sighting.merged = true;
+      missed = missed || chance.happens(0.75);
+    }
+  }
+  return sighting.seen && !missed ? sighting : Sighting{};
+}
+
+}  // namespace sojourn::emulator

@@ -1,0 +1,67 @@
+// The packets of a route, and what becomes of each. Only packets that sampling keeps are made: their bytes are bent
+// afterwards until the hash agrees (selection.h). So the truth follows from the seed alone, whatever the secret is.
+#pragma once
+
+#include "emulator/emulation.h"
+
+namespace sojourn::emulator {
+
+inline constexpr Nanos never = Nanos::max();
+
+inline constexpr uint8_t proto_tcp = 6;
+inline constexpr uint8_t proto_udp = 17;
+inline constexpr uint8_t proto_esp = 50;
+
+/// All that decides the bytes of an IP packet.
+struct Datagram {
+  FlowKey flow;
+  uint16_t payload_length = 0;
+  uint64_t identity = 0;  ///< Within a flow, equal identities give equal hashed bytes.
+  uint16_t nonce = 0;
+  uint16_t tail = 0;  ///< The sum of the payload beyond what taps capture.
+  uint8_t hops = 0;
+  bool syn = false;
+  bool remarked = false;
+  bool fragmented = false;
+  bool merged = false;
+};
+
+enum class Keep : uint8_t { no, for_watch, at_base_rate };
+
+struct Packet {
+  Datagram sent;
+  uint64_t key = 0;                        ///< Differs even between identical packets.
+  std::array<Nanos, stage_count> at{};     ///< When it passes each stage, or `never`.
+  std::array<uint8_t, stage_count> via{};  ///< The ordinal of the tap that it passes there.
+  /// The first stage with a change in force, or stage_count.
+  uint8_t remarked_from = stage_count;
+  uint8_t fragmented_from = stage_count;
+  uint8_t rewritten_from = stage_count;
+  uint8_t duplicated_from = stage_count;
+  Nanos duplicate_after{};
+  Rewrite rewrite = Rewrite::none;
+  /// A rewrite changes the hash, so sampling decides anew behind it.
+  Keep keep = Keep::at_base_rate;
+  Keep keep_rewritten = Keep::at_base_rate;
+  bool watched = false;
+  bool identical = false;  ///< Another packet has the same bytes.
+
+  [[nodiscard]] Keep keep_at(int stage) const { return stage >= rewritten_from ? keep_rewritten : keep; }
+};
+
+/// Appends the packets that the route's source starts in `tick`. None passes a tap before the tick begins.
+void make_packets(const Emulation& emulation, const Route& route, Tick tick, std::vector<Packet>& out);
+
+/// The packet as it looks at a stage.
+[[nodiscard]] Datagram datagram_at(const Route& route, const Packet& packet, int stage);
+
+/// What one tap makes of one packet.
+struct Sighting {
+  bool seen = false;
+  bool merged = false;    ///< Seen only as the head of a merged frame.
+  Nanos doubled_after{};  ///< If not 0, the tap repeats the frame this much later.
+};
+
+[[nodiscard]] Sighting sight(const Tap& tap, const Packet& packet, int stage);
+
+}  // namespace sojourn::emulator
