@@ -1,0 +1,65 @@
+// What a probe and a collector say to each other (docs/formats/report-link.md).
+#pragma once
+
+#include "base/codec.h"
+#include "batch/link/report_sink.h"
+
+namespace sojourn::batch {
+
+inline constexpr Format link_format{"the report link's message", 1};
+
+inline constexpr size_t largest_chunk_bytes = 64 << 10;
+inline constexpr size_t largest_report_bytes = 64 << 20;
+inline constexpr size_t largest_directory_bytes = 8 * config::largest_file_bytes;
+/// A probe starts no report while this much is unanswered.
+inline constexpr size_t window_reports = 256;
+inline constexpr size_t window_bytes = 8 << 20;
+/// How far past the collector's clock a report may reach.
+inline constexpr Nanos future_tolerance = 5s;
+
+/// Each channel carries one report after another. Their chunks interleave, so a live batch overtakes the backlog.
+enum class Channel : uint8_t { live, backlog };
+inline constexpr size_t channel_count = 2;
+
+struct Hello {
+  uint64_t incarnation = 0;
+  uint64_t bytes_per_second = 0;  ///< The probe's share of its link, which binds the collector's replies too.
+};
+
+struct Ping {
+  std::optional<ProbeStatus> status;
+};
+
+struct Chunk {
+  Channel channel = Channel::live;
+  bool last = false;
+  SharedBytes bytes;
+};
+
+struct DirectoryRequest {};
+
+using ProbeMessage = std::variant<Hello, Ping, Chunk, DirectoryRequest>;
+
+/// Answers the oldest unanswered ping.
+struct Pong {
+  Nanos wall{};
+  uint64_t directory_digest = 0;  ///< 0 while the collector has no directory.
+  uint64_t directory_bytes = 0;
+};
+
+/// Answers one report.
+struct Receipt {
+  SlotRange slots;
+  std::optional<std::string> refusal;
+};
+
+using CollectorMessage = std::variant<Pong, Receipt, Directory>;
+
+[[nodiscard]] SlotRange slots_of(const Report& report);
+/// The last slot that must have begun before a collector takes a report for `slots`.
+[[nodiscard]] Slot due_slot(SlotRange slots);
+/// Roughly what the report takes in memory.
+[[nodiscard]] size_t bytes_held_by(const Report& report);
+[[nodiscard]] uint64_t digest_of(const Directory& directory);
+
+}  // namespace sojourn::batch

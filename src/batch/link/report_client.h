@@ -1,0 +1,83 @@
+// The probe's end of one connection to a collector. It decides nothing: its user paces it and judges its health.
+#pragma once
+
+#include <deque>
+
+#include "batch/link/messages.h"
+#include "batch/wire.h"
+
+namespace sojourn::batch {
+
+/// Use only on the loop's thread. Any event may destroy the client.
+class ReportClient {
+ public:
+  struct Events {
+    std::function<void(Nanos ping_sent, const Pong&)> on_pong;
+    std::function<void(const Receipt&)> on_receipt;
+    std::function<void(Directory)> on_directory;
+    std::function<void(Error, bool distrusted)> on_close;
+  };
+
+  /// Says hello and pings as soon as the connection opens.
+  ReportClient(Loop& loop, std::unique_ptr<Connection> connection, Hello hello, ProbeStatus status, Events events);
+
+  void ping(std::optional<ProbeStatus> status);
+  void request_directory();
+
+  /// Whether the channel is free, and the window has room for another report.
+  [[nodiscard]] bool can_begin(Channel channel) const;
+  /// Fails, changing nothing, if the report is damaged or too long.
+  [[nodiscard]] Result<> begin(Channel channel, const Report& report);
+  [[nodiscard]] bool has_chunk(Channel channel) const;
+  void send_chunk(Channel channel, size_t most_bytes);
+
+  /// The reports that were begun and have no receipt.
+  [[nodiscard]] std::vector<SlotRange> unanswered() const;
+  /// Since when the collector has surely held the oldest of them.
+  [[nodiscard]] std::optional<Nanos> holding_since() const;
+
+  /// What has been, or is about to be, put on the wire since the last call: an estimate when a message is queued, and
+  /// the rest, such as retransmissions, once it is known.
+  [[nodiscard]] uint64_t take_cost();
+  void count_actual_cost();
+
+  [[nodiscard]] bool open() const { return open_; }
+  [[nodiscard]] Connection& connection() { return *connection_; }
+
+ private:
+  struct Outflow {
+    std::optional<WireEncoder> encoder;
+    SlotRange slots;
+    SharedBytes unsent;
+  };
+  struct Unanswered {
+    size_t bytes = 0;
+    std::optional<uint64_t> next_ping;  // The number of the first ping behind its last chunk.
+    std::optional<Nanos> arrived;
+  };
+
+  void send(const ProbeMessage& message);
+  void receive(const SharedBytes& bytes);
+  void receive_pong(const Pong& pong);
+  void receive_receipt(const Receipt& receipt);
+  void close(Error why, bool distrusted);
+
+  Loop& loop_;
+  std::unique_ptr<Connection> connection_;
+  std::shared_ptr<const Events> events_;  // Shared, so that an event may destroy the client.
+  bool open_ = false;
+  std::array<Outflow, channel_count> outflows_;
+  std::map<SlotRange, Unanswered> unanswered_;
+  size_t unanswered_bytes_ = 0;
+  std::deque<Nanos> pings_;  // When each unanswered one was sent.
+  uint64_t pongs_ = 0;
+  uint64_t cost_ = 0;
+  uint64_t cost_taken_ = 0;
+};
+
+/// What a message takes on the wire, with its framing and its TLS, TCP, IP and Ethernet headers.
+[[nodiscard]] size_t wire_cost(size_t message_bytes);
+/// The largest chunk that costs no more than `wire_bytes`, and that fills its last segment if it has several.
+[[nodiscard]] size_t chunk_bytes_within(size_t wire_bytes);
+
+}  // namespace sojourn::batch
