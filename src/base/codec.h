@@ -45,6 +45,7 @@ class ByteWriter {
   }
 
   void reserve(size_t size) { bytes_.reserve(size); }
+  void clear() { bytes_.clear(); }
   [[nodiscard]] ByteView view() const { return bytes_; }
   [[nodiscard]] Bytes take() { return std::move(bytes_); }
 

@@ -1,1 +1,1 @@
-sojourn_module(results USES match Boost::json OpenSSL::Crypto PkgConfig::zstd)
+sojourn_module(results USES match Boost::json OpenSSL::Crypto)

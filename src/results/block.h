@@ -4,7 +4,7 @@
 #include <array>
 #include <span>
 
-#include "match/verdict.h"
+#include "results/sheet.h"
 
 namespace sojourn::results {
 
@@ -25,10 +25,27 @@ struct Block {
 };
 
 [[nodiscard]] Hash hash_of(const BlockHeader& header);
+/// The hash of its sheets' hashes, so that one path's rows can be proved without showing the others.
 [[nodiscard]] Hash hash_of_body(ByteView body);
+[[nodiscard]] std::string to_hex(const Hash& hash);
 
 /// Keeps the settled segments and leaves out the others.
+[[nodiscard]] Bytes encode_body(std::span<const match::Verdict* const> verdicts);
 [[nodiscard]] Bytes encode_body(std::span<const match::Verdict> verdicts);
-[[nodiscard]] Result<std::vector<match::Verdict>> decode_body(ByteView body);
+/// The sheets share `body`.
+[[nodiscard]] Result<std::vector<Sheet>> sheets_of(const SharedBytes& body);
+/// Visits what for_each_row() visits in the settled verdicts that the body was made from, in another order.
+[[nodiscard]] Result<> for_each_row(const SharedBytes& body, RowKind kind, const RowVisitor& visit);
+
+/// A block with only some of its sheets shown.
+struct Evidence {
+  BlockHeader header;
+  /// Each sheet or its hash. Empty if none is shown: the header then only links the chain.
+  std::vector<std::variant<Hash, Sheet>> sheets;
+};
+
+[[nodiscard]] Result<Evidence> evidence_of(const Block& block, const std::function<bool(const SheetName&)>& shown);
+/// Whether the sheets are those that the header names.
+[[nodiscard]] bool is_genuine(const Evidence& evidence);
 
 }  // namespace sojourn::results

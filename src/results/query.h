@@ -8,7 +8,8 @@
 
 namespace sojourn::results {
 
-/// Any order but `time` gives the worst rows first, and has no further pages.
+/// `time` sorts by time, sites, flow, segment and `from`. Any other order gives the worst rows first, and has no
+/// further pages: those that lost the most packets, or have the highest maximum of delay or of variation.
 enum class Order : uint8_t { time, loss, delay, variation };
 
 /// For each shard, the height of the last block that a reader has had.
@@ -18,7 +19,8 @@ struct Query {
   RowKind kind = RowKind::path;
   Second start = 0;
   Second end = 0;
-  /// Seconds a row. Rows start at multiples of it, or cover all of start to end if it is 0.
+  /// Seconds a row. Rows start at multiples of it, and are whole even where they reach past `start` or `end`. If it is
+  /// 0, one row covers all of start to end.
   uint32_t step = 1;
   std::optional<std::string> src_site;
   std::optional<std::string> dst_site;
@@ -30,17 +32,43 @@ struct Query {
   Order order = Order::time;
   uint32_t limit = 10'000;
   Bytes cursor;  ///< Empty, or an earlier answer's `next`.
-  /// If set, the answer is the final rows of the whole blocks after these heights, until `limit` is passed. A shard
-  /// that is not listed starts at its first block with a row at or after `start`.
+  /// If set, the answer is the final seconds of the whole blocks after these heights, until `limit` is passed. A shard
+  /// that is not listed starts at its first block with a row at or after `start`. Step, order and cursor are ignored.
   std::optional<Heights> after;
+  std::optional<Heights> through;  ///< With `after`: the last heights to read, for the shards listed.
+  bool evidence = false;           ///< With `after`: give evidence in place of rows. `limit` then counts blocks.
 };
 
 struct Answer {
   std::vector<Row> rows;
-  Bytes next;       ///< Empty on the last page.
+  /// Empty on the last page. A page that cost too much to fill may be short, or empty, and still have a next.
+  Bytes next;
   Heights heights;  ///< If the query had `after`: what to send as `after` next.
   std::vector<std::string> unavailable;
+  std::vector<Evidence> evidence;  ///< Each shard's in order of height.
 };
+
+/// A place in the order by time. A row's key has every field; a place between rows may leave the last ones empty.
+struct Position {
+  Second time = 0;
+  std::string src_site;
+  std::string dst_site;
+  FlowKey flow;
+  Segment segment = Segment::egress;
+  std::string from;
+
+  auto operator<=>(const Position&) const = default;
+};
+
+[[nodiscard]] Position position_of(const Row& row);
+/// A page holds the rows at or after its cursor, and before its `next`.
+[[nodiscard]] Bytes cursor_at(const Position& position);
+/// Where the query's page begins.
+[[nodiscard]] Result<Position> resume_position(const Query& query);
+[[nodiscard]] Result<> check_cursor(const Query& query);
+
+/// Whether `a` is listed before `b`.
+[[nodiscard]] bool comes_first(Order order, const Row& a, const Row& b);
 
 /// `parts` answer `query` for disjoint sets of shards.
 [[nodiscard]] Answer merge(const Query& query, std::vector<Answer> parts);

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "clock/solver.h"
 #include "match/verdict.h"
 
 namespace sojourn::results {
@@ -11,6 +12,8 @@ using match::Segment;
 
 enum class State : uint8_t { provisional, final };
 enum class RowKind : uint8_t { path, flow };
+
+inline constexpr double degraded_above_us = std::chrono::duration<double, std::micro>(clock::degraded_above).count();
 
 /// In microseconds.
 struct Delay {
@@ -23,6 +26,10 @@ struct Delay {
   std::optional<double> error_bound;  ///< Unset if no bound is finite; the figures then mean nothing.
   batch::Basis basis = batch::Basis::traffic;
   std::optional<double> percentile_error;  ///< Set in rolled-up rows.
+  uint64_t unbounded = 0;  ///< In a rolled-up row: timed packets left out because they had no finite bound.
+
+  [[nodiscard]] bool degraded() const { return !error_bound || *error_bound > degraded_above_us; }
+  bool operator==(const Delay&) const = default;
 };
 
 /// In microseconds.
@@ -30,6 +37,10 @@ struct Variation {
   double p50 = 0;
   double p99 = 0;
   double error_bound = 0;
+  double max = 0;
+  std::optional<double> percentile_error;  ///< Set in rolled-up rows.
+
+  bool operator==(const Variation&) const = default;
 };
 
 /// The second of a rolled-up row that lost the most.
@@ -37,6 +48,8 @@ struct WorstSecond {
   Second time = 0;
   uint64_t sent = 0;
   uint64_t lost = 0;
+
+  bool operator==(const WorstSecond&) const = default;
 };
 
 struct Row {
@@ -60,15 +73,33 @@ struct Row {
   std::optional<Variation> variation;
   std::vector<match::Cause> unknown_because;
   std::vector<std::string> waiting_for;
-  std::optional<WorstSecond> worst_second;
+  std::optional<WorstSecond> worst_second;  ///< Set in a rolled-up row that has loss.
+  /// In a rolled-up path row: the seconds that had a row, and those in which `from` may have missed packets.
+  uint32_t active_seconds = 0;
+  uint32_t blind_seconds = 0;
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
+  bool operator==(const Row&) const = default;
 };
 
+/// Where the share of all packets that was lost probably lies, given the sample.
+struct LossInterval {
+  double low = 0;
+  double high = 0;
+};
+
+/// Wilson's 95% interval. Nothing if no packet was decided.
+[[nodiscard]] std::optional<LossInterval> loss_interval(uint64_t lost, uint64_t delivered);
+
 [[nodiscard]] const char* name_of(Segment segment);
+[[nodiscard]] const char* name_of(State state);
+[[nodiscard]] const char* name_of(batch::Basis basis);
+[[nodiscard]] std::optional<Segment> segment_named(std::string_view name);
+[[nodiscard]] std::optional<State> state_named(std::string_view name);
+
+using RowVisitor = std::function<void(const Row&)>;
 
 /// Visits a verdict's rows of one kind. A row is valid during its visit.
-void for_each_row(const match::Verdict& verdict, RowKind kind, State state,
-                  const std::function<void(const Row&)>& visit);
+void for_each_row(const match::Verdict& verdict, RowKind kind, State state, const RowVisitor& visit);
 
 }  // namespace sojourn::results

@@ -13,7 +13,10 @@ void append_json(std::string& out, const Row& row);
 
 enum class TextFormat : uint8_t { table, csv, jsonl };
 
-/// The line that comes before the rows, if the format has one.
+/// Quotes a user's text, and puts an apostrophe before any that a spreadsheet would run as a formula.
+[[nodiscard]] std::string csv_cell(std::string_view text);
+
+/// The line that comes before the rows, with its newline, or nothing if the format has none.
 [[nodiscard]] std::string heading(TextFormat format);
 void append_line(std::string& out, const Row& row, TextFormat format);
 

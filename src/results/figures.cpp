@@ -1,0 +1,171 @@
+#include "results/figures.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace sojourn::results {
+namespace {
+
+constexpr size_t most_buckets(RowKind kind) { return kind == RowKind::path ? 64 : 32; }
+
+/// The mean is printed to a tenth of a microsecond.
+constexpr uint64_t mean_rounding_ns = 50;
+
+double rounded_up_us(uint64_t nanoseconds) {
+  const uint64_t tenths = (nanoseconds + 99) / 100;
+  return static_cast<double>(tenths) / 10;
+}
+
+/// Most lost, then the highest share lost, then the earliest.
+bool is_worse(const WorstSecond& a, const WorstSecond& b) {
+  return std::tie(b.lost, a.sent, a.time) < std::tie(a.lost, b.sent, b.time);
+}
+
+Delay delay_of(const Figures& figures) {
+  const Sketch& sketch = figures.delay;
+  Delay delay{.count = sketch.count(), .basis = figures.terms.basis};
+  if (figures.terms.unbounded) {
+    if (figures.rolled_up) delay.count = figures.variation.count();
+    return delay;
+  }
+  delay.min = static_cast<double>(sketch.min());
+  delay.mean = static_cast<double>(sketch.mean_tenths()) / 10;
+  delay.p50 = static_cast<double>(figures.rolled_up ? sketch.percentile(50) : figures.p50);
+  delay.p99 = static_cast<double>(figures.rolled_up ? sketch.percentile(99) : figures.p99);
+  delay.max = static_cast<double>(sketch.max());
+  delay.error_bound = rounded_up_us(figures.terms.delay_error_ns + mean_rounding_ns);
+  if (figures.rolled_up) {
+    delay.percentile_error = static_cast<double>(sketch.error());
+    delay.unbounded = figures.variation.count() - sketch.count();
+  }
+  return delay;
+}
+
+Variation variation_of(const Figures& figures) {
+  Variation variation{.error_bound = rounded_up_us(figures.terms.variation_error_ns),
+                      .max = static_cast<double>(figures.highest_variation())};
+  if (figures.rolled_up) {
+    variation.p50 = static_cast<double>(figures.variation.percentile(50));
+    variation.p99 = static_cast<double>(figures.variation.percentile(99));
+    variation.percentile_error = static_cast<double>(figures.variation.error() + figures.variation_blur);
+  } else {
+    variation.p50 = static_cast<double>(figures.p50 - figures.delay.min());
+    variation.p99 = static_cast<double>(figures.p99 - figures.delay.min());
+  }
+  return variation;
+}
+
+}  // namespace
+
+void Figures::start_roll_up(LabelId label) {
+  terms = {.label = label};
+  delivered = lost = unknown = pending = duplicates = 0;
+  delay.clear();
+  rolled_up = true;
+  variation.clear();
+  variation_blur = variation_max = 0;
+  worst_second = {};
+  active_seconds = blind_seconds = 0;
+}
+
+void Figures::add(const Figures& part, Second time, Labels& labels) {
+  terms.label = labels.join(terms.label, part.terms.label);
+  terms.one_in = std::max(terms.one_in, part.terms.one_in);
+  terms.loss_wait_ms = std::max(terms.loss_wait_ms, part.terms.loss_wait_ms);
+  terms.variation_error_ns = std::max(terms.variation_error_ns, part.terms.variation_error_ns);
+  if (!part.terms.unbounded) {
+    terms.basis = std::max(terms.basis, part.terms.basis);
+    terms.delay_error_ns = std::max(terms.delay_error_ns, part.terms.delay_error_ns);
+    delay.add(part.delay);
+  }
+
+  if (part.rolled_up) {
+    variation.add(part.variation);
+  } else {
+    variation.add_above_minimum(part.delay);
+  }
+  variation_blur = std::max(variation_blur, part.rolled_up ? part.variation_blur : part.delay.error());
+  variation_max = std::max(variation_max, part.highest_variation());
+
+  if (part.lost > 0) {
+    const WorstSecond candidate = part.rolled_up ? part.worst_second : WorstSecond{time, part.sent(), part.lost};
+    if (is_worse(candidate, worst_second)) worst_second = candidate;
+  }
+  active_seconds += part.rolled_up ? part.active_seconds : 1;
+  blind_seconds += part.rolled_up ? part.blind_seconds : static_cast<uint32_t>(labels.is_blind(part.terms.label));
+  delivered += part.delivered;
+  lost += part.lost;
+  unknown += part.unknown;
+  pending += part.pending;
+  duplicates += part.duplicates;
+}
+
+void Figures::settle(RowKind kind) {
+  delay.settle(most_buckets(kind));
+  variation.settle(most_buckets(kind));
+  terms.unbounded = delay.count() == 0 && variation.count() > 0;
+  if (terms.unbounded) terms.basis = batch::Basis::traffic;
+  if (kind == RowKind::flow) active_seconds = blind_seconds = 0;
+}
+
+std::vector<Terms> Summariser::terms_of(const match::Verdict& verdict, Segment segment, const match::Entry& entry) {
+  std::vector<Terms> terms;
+  terms.reserve(entry.circumstances.size());
+  for (const match::Circumstances& given : entry.circumstances) {
+    terms.push_back({.label = labels_.intern({segment, entry.from, given.to, given.unknown_because}),
+                     .one_in = given.one_in,
+                     .loss_wait_ms = verdict.loss_wait_ms,
+                     .basis = given.delay_error ? given.basis : batch::Basis::traffic,
+                     .unbounded = !given.delay_error,
+                     .delay_error_ns = static_cast<uint64_t>(given.delay_error.value_or(0ns).count()),
+                     .variation_error_ns = static_cast<uint64_t>(given.variation_error.count())});
+  }
+  return terms;
+}
+
+const Figures& Summariser::summarise(const match::Entry& entry, const match::Tally& tally, const Terms& terms,
+                                     RowKind kind) {
+  figures_.delivered = tally.counts.delivered;
+  figures_.lost = tally.counts.lost;
+  figures_.unknown = tally.counts.unknown;
+  figures_.pending = tally.counts.pending;
+  figures_.duplicates = tally.counts.duplicates;
+  if (tally.timed == 0) {
+    // A bound on no packets must not widen the bound of a roll-up.
+    figures_.terms = {.label = terms.label, .one_in = terms.one_in, .loss_wait_ms = terms.loss_wait_ms};
+    figures_.delay.clear();
+    return figures_;
+  }
+  figures_.terms = terms;
+  const auto first = entry.delays_us.begin() + tally.first_delay;
+  delays_.assign(first, first + tally.timed);
+  std::ranges::sort(delays_);
+  figures_.delay.assign(delays_, most_buckets(kind));
+  figures_.p50 = delays_[rank_of(50, tally.timed)];
+  figures_.p99 = delays_[rank_of(99, tally.timed)];
+  return figures_;
+}
+
+void fill_row(Row& row, const Figures& figures, const Labels& labels) {
+  const Label& label = labels[figures.terms.label];
+  row.segment = label.segment;
+  row.from = label.from;
+  row.to = label.to;
+  row.unknown_because = label.unknown_because;
+  row.one_in = figures.terms.one_in;
+  row.loss_wait_ms = figures.terms.loss_wait_ms;
+  row.delivered = figures.delivered;
+  row.lost = figures.lost;
+  row.unknown = figures.unknown;
+  row.pending = figures.pending;
+  row.duplicates = figures.duplicates;
+  row.active_seconds = figures.rolled_up ? figures.active_seconds : 0;
+  row.blind_seconds = figures.rolled_up ? figures.blind_seconds : 0;
+
+  const bool timed = (figures.rolled_up ? figures.variation : figures.delay).count() > 0;
+  row.delay = timed ? std::optional(delay_of(figures)) : std::nullopt;
+  row.variation = timed ? std::optional(variation_of(figures)) : std::nullopt;
+  row.worst_second = figures.rolled_up && figures.lost > 0 ? std::optional(figures.worst_second) : std::nullopt;
+}
+
+}  // namespace sojourn::results

@@ -1,0 +1,77 @@
+// The numbers behind one row, in the form that is stored and merged. Every row, live or stored, is made from these,
+// which is why `analyze` and each replica print the same bytes.
+#pragma once
+
+#include "results/labels.h"
+#include "results/row.h"
+#include "results/sketch.h"
+
+namespace sojourn::results {
+
+/// What many rows of one second share. A merged row takes the worst of each.
+struct Terms {
+  LabelId label = 0;
+  uint32_t one_in = 0;
+  uint32_t loss_wait_ms = 0;
+  batch::Basis basis = batch::Basis::anchor;
+  bool unbounded = false;  ///< It has timed packets, and none of them has a finite bound.
+  uint64_t delay_error_ns = 0;
+  uint64_t variation_error_ns = 0;
+
+  bool operator==(const Terms&) const = default;
+};
+
+struct Figures {
+  Terms terms;
+  uint64_t delivered = 0;
+  uint64_t lost = 0;
+  uint64_t unknown = 0;
+  uint64_t pending = 0;
+  uint64_t duplicates = 0;
+  Sketch delay;
+
+  // Of a single second only, whose percentiles are exact.
+  int64_t p50 = 0;
+  int64_t p99 = 0;
+
+  // Of a roll-up only. Its `delay` leaves out packets with no finite bound, and its `variation` has them all.
+  bool rolled_up = false;
+  Sketch variation;
+  int64_t variation_blur = 0;  ///< How far the values put into `variation` can be off.
+  int64_t variation_max = 0;
+  WorstSecond worst_second;     ///< Meaningful if `lost` is not 0.
+  uint32_t active_seconds = 0;  ///< This and the next are kept for paths only.
+  uint32_t blind_seconds = 0;
+
+  [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
+  [[nodiscard]] int64_t highest_variation() const { return rolled_up ? variation_max : delay.max() - delay.min(); }
+
+  /// Becomes an empty roll-up, keeping its memory.
+  void start_roll_up(LabelId label);
+  /// `part` has the same entrance, and starts at `time`. The order of parts makes no difference.
+  void add(const Figures& part, Second time, Labels& labels);
+  /// Call after the last add().
+  void settle(RowKind kind);
+};
+
+/// Turns one verdict's tallies into figures.
+class Summariser {
+ public:
+  explicit Summariser(Labels& labels) : labels_(labels) {}
+
+  /// The terms of each of the entry's circumstances, for summarise().
+  [[nodiscard]] std::vector<Terms> terms_of(const match::Verdict& verdict, Segment segment, const match::Entry& entry);
+  /// Valid until the next call.
+  [[nodiscard]] const Figures& summarise(const match::Entry& entry, const match::Tally& tally, const Terms& terms,
+                                         RowKind kind);
+
+ private:
+  Labels& labels_;
+  Figures figures_;
+  std::vector<int32_t> delays_;
+};
+
+/// Sets all of `row` but its time, seconds, state, sites, flow and waiting_for.
+void fill_row(Row& row, const Figures& figures, const Labels& labels);
+
+}  // namespace sojourn::results

@@ -1,0 +1,103 @@
+#include "results/query.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/codec.h"
+
+namespace sojourn::results {
+namespace {
+
+constexpr Format cursor_format{"the cursor", 1};
+
+auto key_of(const Row& row) { return std::tie(row.time, row.src_site, row.dst_site, row.flow, row.segment, row.from); }
+
+double badness(Order order, const Row& row) {
+  constexpr double none = -std::numeric_limits<double>::infinity();
+  switch (order) {
+    case Order::loss:
+      return static_cast<double>(row.lost);
+    case Order::delay:
+      return row.delay && row.delay->error_bound ? row.delay->max : none;
+    case Order::variation:
+      return row.variation ? row.variation->max : none;
+    case Order::time:
+      break;
+  }
+  return none;
+}
+
+template <typename T>
+void move_onto(std::vector<T>& all, std::vector<T>& more) {
+  all.insert(all.end(), std::make_move_iterator(more.begin()), std::make_move_iterator(more.end()));
+}
+
+/// Moves each row once, since rows are large. A part vouches only for what lies before its `next`.
+void merge_sorted(const Query& query, std::vector<Answer>& parts, Answer& merged) {
+  std::optional<Position> horizon;
+  std::vector<Row*> rows;
+  for (Answer& part : parts) {
+    if (const auto next = unpack<Position>(cursor_format, part.next); next && (!horizon || *next < *horizon)) {
+      horizon = *next;
+    }
+    const auto old_size = std::ssize(rows);
+    for (Row& row : part.rows) rows.push_back(&row);
+    std::inplace_merge(rows.begin(), rows.begin() + old_size, rows.end(),
+                       [&](const Row* a, const Row* b) { return comes_first(query.order, *a, *b); });
+  }
+  if (horizon) {
+    rows.erase(std::ranges::partition_point(rows, [&](const Row* row) { return position_of(*row) < *horizon; }),
+               rows.end());
+  }
+  if (rows.size() > query.limit) {
+    if (query.order == Order::time) horizon = position_of(*rows[query.limit]);
+    rows.resize(query.limit);
+  }
+  merged.rows.reserve(rows.size());
+  for (Row* row : rows) merged.rows.push_back(std::move(*row));
+  if (horizon) merged.next = cursor_at(*horizon);
+}
+
+}  // namespace
+
+Position position_of(const Row& row) {
+  return {row.time, row.src_site, row.dst_site, row.flow.value_or(FlowKey{}), row.segment, row.from};
+}
+
+Bytes cursor_at(const Position& position) { return pack(cursor_format, position); }
+
+Result<Position> resume_position(const Query& query) {
+  if (query.cursor.empty()) return Position{.time = std::numeric_limits<Second>::min()};
+  return unpack<Position>(cursor_format, query.cursor);
+}
+
+Result<> check_cursor(const Query& query) {
+  SOJOURN_TRY(resume_position(query));
+  return {};
+}
+
+bool comes_first(Order order, const Row& a, const Row& b) {
+  const double badness_of_a = badness(order, a);
+  const double badness_of_b = badness(order, b);
+  return badness_of_a != badness_of_b ? badness_of_a > badness_of_b : key_of(a) < key_of(b);
+}
+
+Answer merge(const Query& query, std::vector<Answer> parts) {
+  Answer merged;
+  if (query.after) {
+    merged.heights = *query.after;
+    for (Answer& part : parts) {
+      move_onto(merged.rows, part.rows);
+      move_onto(merged.evidence, part.evidence);
+      for (const auto& [shard, height] : part.heights) merged.heights[shard] = std::max(merged.heights[shard], height);
+    }
+  } else {
+    merge_sorted(query, parts, merged);
+  }
+  for (Answer& part : parts) move_onto(merged.unavailable, part.unavailable);
+  std::ranges::sort(merged.unavailable);
+  merged.unavailable.erase(std::ranges::unique(merged.unavailable).begin(), merged.unavailable.end());
+  return merged;
+}
+
+}  // namespace sojourn::results

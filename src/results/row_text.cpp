@@ -1,0 +1,137 @@
+#include "results/row_text.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+namespace sojourn::results {
+namespace {
+
+constexpr std::string_view csv_heading =
+    "time,seconds,state,src_site,dst_site,segment,from,to,src,dst,proto,src_port,dst_port,dscp,one_in,loss_wait_ms,"
+    "sent,delivered,lost,unknown,pending,duplicates,delay_count,delay_min_us,delay_mean_us,delay_p50_us,delay_p99_us,"
+    "delay_max_us,delay_error_bound_us,degraded,basis,percentile_error_us,variation_p50_us,variation_p99_us,"
+    "variation_max_us,variation_error_bound_us,worst_second_time,worst_second_lost,unknown_because,waiting_for\n";
+
+constexpr std::string_view table_line =
+    "{:<19}  {:<11}  {:<24}  {:<10}  {:<12} {:>8} {:>6} {:>8} {:>7} {:>9} {:>9} {:>8} {:>8}  {}";
+
+std::string causes_of(const Row& row) {
+  std::vector<std::string> causes;
+  causes.reserve(row.unknown_because.size());
+  for (const match::Cause& cause : row.unknown_because) {
+    causes.push_back(fmt::format("{}:{}", name_of(cause.reason), cause.probe));
+  }
+  return fmt::to_string(fmt::join(causes, " "));
+}
+
+void append_csv(std::string& out, const Row& row) {
+  const auto to_out = std::back_inserter(out);
+  fmt::format_to(to_out, "{},{},{},{},{},{},{},{},", row.time, row.seconds, name_of(row.state), csv_cell(row.src_site),
+                 csv_cell(row.dst_site), name_of(row.segment), csv_cell(row.from),
+                 csv_cell(fmt::to_string(fmt::join(row.to, " "))));
+  if (const auto& flow = row.flow) {
+    fmt::format_to(to_out, "{},{},{},{},{},{},", format_address(flow->src), format_address(flow->dst), flow->proto,
+                   flow->src_port, flow->dst_port, flow->dscp);
+  } else {
+    out += ",,,,,,";
+  }
+  fmt::format_to(to_out, "{},{},{},{},{},{},{},{},", row.one_in, row.loss_wait_ms, row.sent(), row.delivered, row.lost,
+                 row.unknown, row.pending, row.duplicates);
+  if (const auto& delay = row.delay; delay && delay->error_bound) {
+    fmt::format_to(to_out, "{},{:.1f},{:.1f},{:.1f},{:.1f},{:.1f},{:.1f},{},{},{},", delay->count, delay->min,
+                   delay->mean, delay->p50, delay->p99, delay->max, *delay->error_bound, delay->degraded(),
+                   name_of(delay->basis),
+                   delay->percentile_error ? fmt::format("{:.1f}", *delay->percentile_error) : "");
+  } else if (delay) {
+    fmt::format_to(to_out, "{},,,,,,,true,{},,", delay->count, name_of(delay->basis));
+  } else {
+    out += "0,,,,,,,,,,";
+  }
+  if (const auto& variation = row.variation) {
+    fmt::format_to(to_out, "{:.1f},{:.1f},{:.1f},{:.1f},", variation->p50, variation->p99, variation->max,
+                   variation->error_bound);
+  } else {
+    out += ",,,,";
+  }
+  out += row.worst_second ? fmt::format("{},{},", row.worst_second->time, row.worst_second->lost) : ",,";
+  fmt::format_to(to_out, "{},{}", csv_cell(causes_of(row)), csv_cell(fmt::to_string(fmt::join(row.waiting_for, " "))));
+}
+
+/// Never rounds real loss to none, nor some delivery to none.
+std::string loss_percent_of(const Row& row) {
+  if (row.lost + row.delivered == 0) return "-";
+  const double percent = 100 * static_cast<double>(row.lost) / static_cast<double>(row.lost + row.delivered);
+  if (row.lost > 0 && percent < 0.001) return "<0.001%";
+  if (row.delivered > 0 && percent > 99.999) return ">99.999%";
+  return fmt::format("{:.3f}%", percent);
+}
+
+std::string endpoint_text(const Address& address, uint16_t port) {
+  return port == 0 ? format_address(address) : format_endpoint({format_address(address), port});
+}
+
+std::string notes_of(const Row& row) {
+  std::vector<std::string> notes;
+  if (const auto& flow = row.flow) {
+    const std::string proto = flow->proto == 6    ? "tcp"
+                              : flow->proto == 17 ? "udp"
+                                                  : fmt::format("proto {}", flow->proto);
+    notes.push_back(fmt::format("{} {} > {}{}", proto, endpoint_text(flow->src, flow->src_port),
+                                endpoint_text(flow->dst, flow->dst_port),
+                                flow->dscp == 0 ? "" : fmt::format(" dscp {}", flow->dscp)));
+  }
+  if (row.seconds > 1) notes.push_back(fmt::format("over {} s", row.seconds));
+  if (row.delay && row.delay->degraded()) notes.emplace_back(row.delay->error_bound ? "degraded" : "no clock bound");
+  if (row.pending > 0) notes.push_back(fmt::format("{} pending", row.pending));
+  if (!row.unknown_because.empty()) notes.push_back(causes_of(row));
+  if (!row.waiting_for.empty()) notes.push_back(fmt::format("waiting for {}", fmt::join(row.waiting_for, " ")));
+  return fmt::to_string(fmt::join(notes, "; "));
+}
+
+void append_table(std::string& out, const Row& row) {
+  const auto milliseconds = [](double micros) { return fmt::format("{:.3f}", micros / 1000); };
+  const bool bounded = row.delay && row.delay->error_bound;
+  // The bound is rounded up, so that it still holds.
+  const std::string bound = bounded ? milliseconds(std::ceil(*row.delay->error_bound)) : "-";
+  fmt::format_to(std::back_inserter(out), table_line, fmt::format("{:%F %T}", fmt::gmtime(row.time)),
+                 name_of(row.state), fmt::format("{} > {}", row.src_site, row.dst_site), name_of(row.segment), row.from,
+                 row.sent(), row.lost, loss_percent_of(row), row.unknown, bounded ? milliseconds(row.delay->p50) : "-",
+                 bounded ? milliseconds(row.delay->p99) : "-", bound,
+                 row.variation ? milliseconds(row.variation->p99) : "-", notes_of(row));
+  out.erase(out.find_last_not_of(' ') + 1);
+}
+
+}  // namespace
+
+std::string csv_cell(std::string_view text) {
+  const bool looks_like_formula =
+      !text.empty() && std::string_view("=+-@\t\r").find(text.front()) != std::string_view::npos;
+  if (!looks_like_formula && text.find_first_of(",;\"\r\n") == std::string_view::npos) return std::string(text);
+  std::string cell = looks_like_formula ? "\"'" : "\"";
+  for (const char c : text) cell.append(c == '"' ? 2 : 1, c);
+  return cell + '"';
+}
+
+std::string heading(TextFormat format) {
+  if (format == TextFormat::csv) return std::string(csv_heading);
+  if (format == TextFormat::jsonl) return "";
+  return fmt::format(table_line, "TIME (UTC)", "STATE", "PATH", "SEGMENT", "FROM", "SENT", "LOST", "LOSS", "UNKNOWN",
+                     "P50 ms", "P99 ms", "+/- ms", "VAR99 ms", "NOTES\n");
+}
+
+void append_line(std::string& out, const Row& row, TextFormat format) {
+  switch (format) {
+    case TextFormat::table:
+      append_table(out, row);
+      break;
+    case TextFormat::csv:
+      append_csv(out, row);
+      break;
+    case TextFormat::jsonl:
+      append_json(out, row);
+      break;
+  }
+  out += '\n';
+}
+
+}  // namespace sojourn::results

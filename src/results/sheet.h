@@ -1,0 +1,96 @@
+// The stored form of rows: those of one direction and interval, in order of flow, cut into sheets small enough to read
+// one flow from a busy path (docs/formats/block.md).
+#pragma once
+
+#include "results/figures.h"
+
+namespace sojourn::results {
+
+/// `losses` repeats the flow rows that lost packets, with that count alone, so that ranking them reads little.
+enum class Table : uint8_t { paths, flows, losses };
+inline constexpr size_t table_count = 3;
+
+constexpr Table table_of(RowKind kind) { return kind == RowKind::path ? Table::paths : Table::flows; }
+
+inline constexpr int32_t no_peak = std::numeric_limits<int32_t>::min();
+
+/// What a reader needs to know to skip a sheet of flows.
+struct Outline {
+  FlowKey first;
+  FlowKey last;
+  /// By segment, the highest maximum of any row, cut off at the ends of the type.
+  std::array<int32_t, match::segment_count> delay_peaks{no_peak, no_peak, no_peak, no_peak};
+  std::array<int32_t, match::segment_count> variation_peaks{no_peak, no_peak, no_peak, no_peak};
+};
+
+/// A row's maximum as a peak. No bounded delay, or no timed packet, gives no_peak.
+[[nodiscard]] int32_t delay_peak(const Figures& figures);
+[[nodiscard]] int32_t variation_peak(const Figures& figures);
+
+struct SheetName {
+  Second time = 0;
+  std::string src_site;
+  std::string dst_site;
+  Table table = Table::paths;
+};
+
+struct Sheet {
+  SheetName name;
+  std::optional<Outline> outline;  ///< Set in the table of flows.
+  SharedBytes bytes;
+};
+
+/// Writes the rows of one kind, for one direction and interval. A path's rows have a flow of zeros.
+class SheetWriter {
+ public:
+  /// Adds its sheets to `out`, for flows those of `losses` too. `name.table` is ignored.
+  SheetWriter(const SheetName& name, RowKind kind, const Labels& labels, std::vector<Sheet>& out);
+  ~SheetWriter();
+
+  /// Flows must come in order, and either all or none of the figures must be rolled up.
+  void add(const FlowKey& flow, const Figures& figures);
+  void finish();
+
+ private:
+  class TableWriter;
+  std::unique_ptr<TableWriter> rows_;
+  std::unique_ptr<TableWriter> losses_;
+  Figures lost_only_;
+};
+
+/// Reads a sheet flow by flow. Damage ends it early and sets failed().
+class SheetReader {
+ public:
+  SheetReader(SharedBytes bytes, Second time, Labels& labels);
+
+  /// Moves to the next flow, past any rows of this one that were not read. False at the end.
+  [[nodiscard]] bool next_flow();
+  [[nodiscard]] const FlowKey& flow() const { return flow_; }
+  /// Reads the flow's next row. False if it has no more.
+  [[nodiscard]] bool next_row(Figures& figures);
+  [[nodiscard]] bool failed() const { return in_.failed(); }
+
+ private:
+  struct Kind {
+    Terms terms;
+    int64_t base = 0;
+  };
+
+  SharedBytes bytes_;
+  ByteReader in_;
+  ByteReader rows_{ByteView()};
+  Second time_;
+  bool rolled_up_ = false;
+  std::vector<Kind> kinds_;
+  FlowKey flow_;
+};
+
+/// The sheets of one kind of row, for those of the verdict's segments that `wanted` accepts.
+void write_sheets(const match::Verdict& verdict, RowKind kind,
+                  const std::function<bool(const match::SegmentVerdict&)>& wanted, Labels& labels,
+                  std::vector<Sheet>& out);
+
+/// Visits the rows of a block's sheet, as final. A sheet of `losses` has none.
+[[nodiscard]] Result<> for_each_row(const Sheet& sheet, Labels& labels, const RowVisitor& visit);
+
+}  // namespace sojourn::results

@@ -1,0 +1,68 @@
+// A verdict lists tallies entry by entry, and a sheet lists them flow by flow.
+#include <algorithm>
+#include <numeric>
+
+#include "results/sheet.h"
+
+namespace sojourn::results {
+namespace {
+
+struct Column {
+  const match::Entry* entry = nullptr;
+  std::vector<Terms> terms;
+};
+
+constexpr uint32_t no_tally = UINT32_MAX;
+
+void write_flows(const match::Verdict& verdict, std::span<const Column> columns, Summariser& summariser,
+                 SheetWriter& writer) {
+  std::vector<uint32_t> tallies(verdict.flows.size() * columns.size(), no_tally);
+  for (size_t column = 0; column < columns.size(); ++column) {
+    for (uint32_t index = 0; const match::Tally& tally : columns[column].entry->flows) {
+      tallies[tally.flow * columns.size() + column] = index++;
+    }
+  }
+  std::vector<uint32_t> order(verdict.flows.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](uint32_t flow) -> const FlowKey& { return verdict.flows[flow]; });
+
+  for (const uint32_t flow : order) {
+    for (const uint32_t* index = &tallies[flow * columns.size()]; const Column& column : columns) {
+      if (*index != no_tally) {
+        const match::Tally& tally = column.entry->flows[*index];
+        writer.add(verdict.flows[flow],
+                   summariser.summarise(*column.entry, tally, column.terms[tally.circumstances], RowKind::flow));
+      }
+      ++index;
+    }
+  }
+}
+
+}  // namespace
+
+void write_sheets(const match::Verdict& verdict, RowKind kind,
+                  const std::function<bool(const match::SegmentVerdict&)>& wanted, Labels& labels,
+                  std::vector<Sheet>& out) {
+  Summariser summariser(labels);
+  std::vector<Column> columns;
+  for (const match::SegmentVerdict& segment : verdict.segments) {
+    if (!wanted(segment)) continue;
+    for (const match::Entry& entry : segment.entries) {
+      columns.push_back({&entry, summariser.terms_of(verdict, segment.segment, entry)});
+    }
+  }
+  if (columns.empty()) return;
+
+  SheetWriter writer({verdict.time, verdict.src_site, verdict.dst_site}, kind, labels, out);
+  if (kind == RowKind::flow) {
+    write_flows(verdict, columns, summariser, writer);
+  } else {
+    for (const Column& column : columns) {
+      const match::Tally& path = column.entry->path;
+      writer.add({}, summariser.summarise(*column.entry, path, column.terms[path.circumstances], kind));
+    }
+  }
+  writer.finish();
+}
+
+}  // namespace sojourn::results
