@@ -1,0 +1,71 @@
+// The batches that a collector has saved and that open verdicts still read (docs/formats/input.md).
+#pragma once
+
+#include "base/disk.h"
+#include "batch/batch.h"
+#include "store/inventory.h"
+
+namespace sojourn::store {
+
+struct BatchId {
+  config::ProbeId probe = 0;
+  Slot slot = 0;
+  uint64_t incarnation = 0;
+
+  auto operator<=>(const BatchId&) const = default;
+};
+
+/// A batch's header, with all of its slices that belong to `shards`. This is what is sent, saved and pulled.
+struct Part {
+  BatchId id;
+  ShardSet shards = 0;
+  SharedBytes encoded;
+
+  [[nodiscard]] Holding holding() const { return {id.probe, id.incarnation, shards, SlotRange{id.slot, id.slot + 1}}; }
+};
+
+[[nodiscard]] Part cut_part(const batch::Batch& batch, ShardSet shards);
+
+struct LoadedPart {
+  ShardSet shards = 0;  ///< Those of the shards asked for that were found.
+  batch::Batch batch;
+};
+
+/// The slots that verdicts which are not yet final can read.
+struct Needs {
+  std::map<config::Lane, RangeSet> lanes;  ///< Only lanes that need something.
+  RangeSet any;                            ///< The union over all lanes.
+  /// How many calls of append() had returned when this was worked out. Later ones are not swept.
+  uint64_t appends = 0;
+
+  /// The shards with a lane of `site` that needs `slot`.
+  [[nodiscard]] ShardSet shards_needing(config::SiteId site, Slot slot) const;
+  /// Drops the slices that no lane needs, and cuts what is left. Its shards are 0 if nothing is.
+  [[nodiscard]] Part thin(batch::Batch batch, ShardSet shards) const;
+};
+
+/// Calls block. One append(), one sweep() and any number of other calls may run at once. Its files' names start with
+/// "input/".
+class InputStore {
+ public:
+  struct Opened {
+    std::unique_ptr<InputStore> store;
+    Inventory inventory;
+    bool damaged = false;  ///< Something was unreadable, so parts that were once saved may be missing.
+  };
+
+  /// Everything in the inventory is durable.
+  [[nodiscard]] static Result<Opened> open(Disk& disk);
+  virtual ~InputStore() = default;
+
+  /// Durable on return. Refuses before the disk is quite full, since input is deleted only after results are written.
+  [[nodiscard]] virtual Result<> append(std::span<const Part> parts) = 0;
+  /// An error means damage. What sweep() has dropped is merely not found.
+  [[nodiscard]] virtual Result<LoadedPart> load(const BatchId& id, ShardSet shards) = 0;
+  /// Deletes what is not needed, sooner or later. Call about once a second.
+  [[nodiscard]] virtual Result<> sweep(const Needs& needs) = 0;
+  /// Does not block.
+  [[nodiscard]] virtual uint64_t stored_bytes() const = 0;
+};
+
+}  // namespace sojourn::store
