@@ -30,3 +30,5 @@ foreach(list_file ${folders})
   cmake_path(GET list_file PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+include(cmake/package.cmake)

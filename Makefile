@@ -3,13 +3,16 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 PYTEST = /usr/bin/python3 -m pytest -q -ra -p no:cacheprovider
 
-.PHONY: build demo test everything lint clean
+.PHONY: build deb demo test everything lint clean
 
 build: $(BUILD)/build.ninja
 	ninja -C $(BUILD) -j $(JOBS) sojourn
 
 demo: build
 	$(BUILD)/bin/sojourn demo $(DEMO_FLAGS)
+
+deb: build
+	cd $(BUILD) && cpack
 
 everything: $(BUILD)/build.ninja
 	ninja -C $(BUILD) -j $(JOBS)

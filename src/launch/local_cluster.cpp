@@ -10,6 +10,7 @@
 #include <map>
 #include <thread>
 
+#include "api/client.h"
 #include "io/folder_disk.h"
 #include "launch/child.h"
 #include "launch/layout.h"
@@ -26,7 +27,10 @@ std::string last_line_of(const std::filesystem::path& file) {
   return last;
 }
 
-bool is_ready(const Process& collector) { return collector.pid.has_value(); }
+bool is_ready(const Process& collector) {
+  auto client = api::Client::open({.url = collector.api, .timeout = 2s});
+  return client && client->get("/healthz");
+}
 
 }  // namespace
 

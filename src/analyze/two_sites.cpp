@@ -1,0 +1,132 @@
+#include "analyze/two_sites.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/container_hash/hash.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "analyze/survey.h"
+#include "batch/slice.h"
+#include "packet/invariant.h"
+
+namespace sojourn::analyze {
+namespace {
+
+constexpr size_t most_sightings = 500'000;
+constexpr size_t most_hosts = 50'000;
+/// Few enough for the shortest snap length in use, and enough to reach sequence numbers.
+constexpr uint32_t compared_bytes = 20;
+
+using Hosts = std::pair<Address, Address>;
+
+struct Sighting {
+  Hosts hosts;
+  Nanos stamp{};
+  bool repeated = false;
+};
+using Sightings = boost::unordered_flat_map<uint64_t, Sighting>;
+
+std::optional<packet::IpPacket> innermost_packet(const packet::Frame& frame) {
+  packet::IpPacket found;
+  if (find_packet(frame, found) != packet::Found::ip) return std::nullopt;
+  packet::IpPacket inner;
+  for (int depth = 0; depth < packet::deepest_tunnel && find_tunnelled(found, inner) == packet::Found::ip; ++depth)
+    found = inner;
+  return found;
+}
+
+Result<Sightings> sight(const Capture& capture) {
+  Sightings sightings;
+  uint64_t largest_hash = UINT64_MAX;
+  SOJOURN_TRY(read_through(capture, [&](const packet::CaptureBlock& block) {
+    for (const packet::Frame& frame : block.frames) {
+      const auto found = innermost_packet(frame);
+      if (!found) continue;
+      const uint64_t hash = boost::hash_value(packet::invariant_of(*found, std::min(found->held, compared_bytes)));
+      if (hash > largest_hash) continue;
+      const FlowKey flow = found->flow();
+      const auto [first, is_new] = sightings.try_emplace(hash, Sighting{{flow.src, flow.dst}, frame.stamp});
+      first->second.repeated |= abs(frame.stamp - first->second.stamp) > batch::fold_window;
+    }
+    while (sightings.size() > most_sightings) {
+      largest_hash /= 2;
+      erase_if(sightings, [&](const auto& entry) { return entry.first > largest_hash; });
+    }
+  }));
+  return sightings;
+}
+
+/// For each sender and receiver, by how much b's stamps are later than a's, in rising order.
+using Leads = std::map<Hosts, std::vector<Nanos>>;
+
+Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
+  Leads leads;
+  for (const auto& [hash, sighting] : at_a) {
+    const auto other = at_b.find(hash);
+    if (other == at_b.end() || sighting.repeated || other->second.repeated) continue;
+    leads[sighting.hosts].push_back(other->second.stamp - sighting.stamp);
+  }
+  for (auto& [hosts, values] : leads) std::ranges::sort(values);
+  return leads;
+}
+
+Nanos median(const std::vector<Nanos>& sorted) { return sorted[sorted.size() / 2]; }
+
+/// Packets from a to b have leads above this, and those from b to a have leads below it.
+Nanos dividing_lead(const Leads& leads) {
+  // With traffic one way only, clocks far apart say nothing of its direction: take it to run from a to b.
+  const Nanos any_lead = median(leads.begin()->second);
+  Nanos divide = abs(any_lead) < 1s ? 0ns : any_lead - 1s;
+  size_t most_evidence = 0;
+  for (const auto& [hosts, forth] : leads) {
+    const auto back = leads.find({hosts.second, hosts.first});
+    if (back == leads.end() || median(forth) <= median(back->second)) continue;
+    if (const size_t evidence = std::min(forth.size(), back->second.size()); evidence > most_evidence) {
+      most_evidence = evidence;
+      // The fast end of each direction, since queues would pull the middle towards the slower one.
+      const Nanos below = back->second[back->second.size() * 9 / 10];
+      divide = below + (forth[forth.size() / 10] - below) / 2;
+    }
+  }
+  return divide;
+}
+
+}  // namespace
+
+Result<config::NetworkPtr> infer_two_sites(const Capture& a, const Capture& b, std::optional<double> clock_error_us) {
+  const auto at_a = sight(a);
+  SOJOURN_TRY(at_a);
+  const auto at_b = sight(b);
+  SOJOURN_TRY(at_b);
+  const Leads leads = leads_of(*at_a, *at_b);
+  if (leads.empty()) {
+    return fail(
+        "{} and {} have no packet in common: they cover different traffic, or something between them rewrites it",
+        a.label, b.label);
+  }
+
+  const Nanos divide = dividing_lead(leads);
+  std::map<Address, int64_t> votes_for_a;
+  for (const auto& [hosts, values] : leads) {
+    const int64_t votes = median(values) >= divide ? std::ssize(values) : -std::ssize(values);
+    votes_for_a[hosts.first] += votes;
+    votes_for_a[hosts.second] -= votes;
+  }
+  if (votes_for_a.size() > most_hosts)
+    return fail("the captures have over {} hosts; give their prefixes in a network file, with --config", most_hosts);
+  std::map<char, std::vector<std::string>> sides;
+  for (const auto& [host, votes] : votes_for_a) sides[votes > 0 ? 'a' : 'b'].push_back(format_address(host));
+
+  std::string text = "[sampling]\none_in = 1\n";
+  for (const auto& [name, hosts] : sides) {
+    text += fmt::format(
+        "[[site]]\nname = '{0}'\nprefixes = ['{1}']\n[[probe]]\nname = '{0}'\nsite = '{0}'\nposition = 'edge'\n", name,
+        fmt::join(hosts, "', '"));
+    if (clock_error_us) text += fmt::format("clock = {{ source = 'declared', max_error_us = {} }}\n", *clock_error_us);
+  }
+  if (sides.size() < 2) return fail("cannot tell which hosts are on which side; give a network file, with --config");
+  return config::parse_network(text, "the inferred network");
+}
+
+}  // namespace sojourn::analyze

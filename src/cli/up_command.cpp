@@ -1,0 +1,45 @@
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "launch/local_cluster.h"
+
+namespace sojourn::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path config;
+  std::filesystem::path dir;
+  int collectors = 3;
+};
+
+void run(const Options& options) {
+  // Blocked from the start, so that a signal during start-up still ends in an orderly stop.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  for (const int number : {SIGINT, SIGTERM}) sigaddset(&stop_signals, number);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  const auto cluster = or_throw(launch::LocalCluster::start(options.config, options.dir, options.collectors));
+  for (const launch::Process& collector : cluster->collectors())
+    fmt::print("{} serves {}\n", collector.name, collector.api);
+  fmt::print("Ready. {} has the command for each probe. Ctrl-C stops the cluster.\n",
+             (options.dir / "cluster.json").string());
+  std::fflush(stdout);
+  int received = 0;
+  sigwait(&stop_signals, &received);
+}
+
+}  // namespace
+
+void add_up_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("up", "Run etcd and the collectors on this machine, until stopped");
+  command->add_option("--config", options->config, "The network file")->required();
+  command->add_option("--dir", options->dir, "The folder for keys, data and logs; a used one is resumed")->required();
+  command->add_option("--collectors", options->collectors, "How many collectors")
+      ->check(CLI::Range(1, 48))
+      ->capture_default_str();
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace sojourn::cli
