@@ -38,6 +38,9 @@ struct Lane {
 
 enum class Position : uint8_t { edge, handoff };
 enum class ClockSource : uint8_t { none, declared, chrony, file };
+/// As the file spells them, by value.
+inline constexpr std::array<std::string_view, 2> position_names{"edge", "handoff"};
+inline constexpr std::array<std::string_view, 4> clock_source_names{"none", "declared", "chrony", "file"};
 
 struct ClockSettings {
   ClockSource source = ClockSource::none;
@@ -128,6 +131,8 @@ struct Network {
   /// Null if there is none. Look a name up through id_of().
   [[nodiscard]] const Site* site(SiteId id) const;
   [[nodiscard]] const Probe* probe(ProbeId id) const;
+  /// The thresholds for one direction over one carrier, which may be "". Null if there are none.
+  [[nodiscard]] const Sla* sla(SiteId src_site, SiteId dst_site, std::string_view carrier) const;
 };
 
 using NetworkPtr = std::shared_ptr<const Network>;

@@ -97,7 +97,7 @@ ClockSettings read_clock(const Section& probe) {
   const Section section =
       probe.table("clock", {"source", "max_error_us", "path", "max_drift_ppm", "holdover_drift_ppm"});
   ClockSettings clock;
-  clock.source = static_cast<ClockSource>(section.choice("source", {"none", "declared", "chrony", "file"}).value_or(0));
+  clock.source = static_cast<ClockSource>(section.choice("source", clock_source_names).value_or(0));
   if (clock.source == ClockSource::declared) section.require("max_error_us", "25");
   if (clock.source == ClockSource::file) section.require("path", "\"/run/clock-bound\"");
   if (clock.source == ClockSource::none && section.has("max_error_us")) {
@@ -186,7 +186,7 @@ class NetworkReader {
       section.require("site", fmt::format("\"{}\"", network_.sites.front().name));
       probe.site = *sites_.refer(section, "site");
       section.require("position", R"("edge" (LAN side) or "handoff" (WAN side))");
-      probe.position = static_cast<Position>(*section.choice("position", {"edge", "handoff"}));
+      probe.position = static_cast<Position>(*section.choice("position", position_names));
       probe.clock = read_clock(section);
       probe.carrier = read_label(section, "carrier").value_or("");
 

@@ -97,10 +97,10 @@ std::optional<int64_t> Section::wide_integer(std::string_view key, int64_t least
   return value;
 }
 
-std::optional<size_t> Section::choice(std::string_view key, Keys choices) const {
+std::optional<size_t> Section::choice(std::string_view key, std::span<const std::string_view> choices) const {
   const auto value = text(key);
   if (!value) return std::nullopt;
-  const auto* found = std::ranges::find(choices, *value);
+  const auto found = std::ranges::find(choices, *value);
   if (found == choices.end()) refuse(key, "{} cannot be \"{}\"{}", key, *value, suggest(*value, choices));
   return found - choices.begin();
 }

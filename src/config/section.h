@@ -47,7 +47,7 @@ class Section {
     return value ? std::optional(static_cast<T>(*value)) : std::nullopt;
   }
   /// The index of the value among `choices`.
-  [[nodiscard]] std::optional<size_t> choice(std::string_view key, Keys choices) const;
+  [[nodiscard]] std::optional<size_t> choice(std::string_view key, std::span<const std::string_view> choices) const;
 
   struct PrefixAt {
     Prefix prefix;

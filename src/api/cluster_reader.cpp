@@ -1,0 +1,88 @@
+#include "api/cluster_reader.h"
+
+#include <algorithm>
+
+namespace sojourn::api {
+namespace {
+
+constexpr size_t most_running_of_a_kind = 8;
+
+}  // namespace
+
+Second Overview::newest() const {
+  const Second usual_lag = std::chrono::ceil<std::chrono::seconds>(network->loss_wait).count() + 1;
+  std::optional<Second> newest;
+  if (status.newest_final) newest = *status.newest_final + 1;
+  for (const cluster::ProbeView& probe : status.probes) {
+    if (probe.reported_through)
+      newest = std::max(newest, std::optional(second_of(*probe.reported_through) - usual_lag));
+  }
+  return std::min(newest.value_or(INT64_MAX), status.now / 1s + 1);
+}
+
+template <typename T>
+std::function<void(T)> ClusterReader::back_here(std::function<void(T)> done) {
+  return [this, done = std::move(done)](T value) mutable {
+    loop_.post([done = std::move(done), value = std::move(value)]() mutable { done(std::move(value)); });
+  };
+}
+
+ClusterReader::ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& service)
+    : loop_(loop),
+      service_loop_(service_loop),
+      service_(service),
+      network_(loop, 250ms, 1s,
+               [this](auto done) {
+                 service_loop_.post([this, done = back_here(std::move(done))] { done(service_.network()); });
+               }),
+      overview_(loop, 250ms, 250ms, [this](auto done) {
+        service_loop_.post([this, done = back_here(std::move(done))] {
+          service_.status([this, done](cluster::Status status) {
+            done(std::make_shared<const Overview>(Overview{std::move(status), service_.self(), service_.network()}));
+          });
+        });
+      }) {}
+
+void ClusterReader::query(results::Query query, Answered done) {
+  service_loop_.post([this, query = std::move(query), done = back_here(std::move(done))]() mutable {
+    service_.query(std::move(query), std::move(done));
+  });
+}
+
+void ClusterReader::queue_query(results::Query query, const Reply& reader, Answered done) {
+  Queue& queue = queues_.at(static_cast<size_t>(query.kind));
+  std::erase_if(queue.waiting, [](const Waiting& waiting) { return waiting.reader.abandoned(); });
+  queue.waiting.push_back({std::move(query), reader, std::move(done)});
+  start_queued(queue);
+}
+
+void ClusterReader::start_queued(Queue& queue) {
+  for (; queue.running < most_running_of_a_kind && !queue.waiting.empty(); queue.waiting.pop_front()) {
+    Waiting& next = queue.waiting.front();
+    if (next.reader.abandoned()) continue;
+    ++queue.running;
+    query(std::move(next.query), [this, &queue, done = std::move(next.done)](results::Answer answer) {
+      --queue.running;
+      done(std::move(answer));
+      start_queued(queue);
+    });
+  }
+}
+
+void ClusterReader::query_all_pages(results::Query query, Answered done, results::Answer so_far) {
+  this->query(query, [this, query, done = std::move(done), all = std::move(so_far)](results::Answer page) mutable {
+    std::ranges::move(page.rows, std::back_inserter(all.rows));
+    for (std::string& gap : page.unavailable) {
+      if (std::ranges::find(all.unavailable, gap) == all.unavailable.end()) all.unavailable.push_back(std::move(gap));
+    }
+    if (page.next.empty()) return done(std::move(all));
+    query.cursor = std::move(page.next);
+    query_all_pages(std::move(query), std::move(done), std::move(all));
+  });
+}
+
+void ClusterReader::self(std::function<void(cluster::CollectorView)> done) {
+  service_loop_.post([this, done = back_here(std::move(done))] { done(service_.self()); });
+}
+
+}  // namespace sojourn::api

@@ -1,0 +1,64 @@
+// The collector as seen from the API's thread. It bounds what readers, however many, can ask of the collector's own.
+#pragma once
+
+#include <deque>
+
+#include "api/http/message.h"
+#include "api/shared_answer.h"
+#include "cluster/service.h"
+
+namespace sojourn::api {
+
+struct Overview {
+  cluster::Status status;
+  cluster::CollectorView self;
+  config::NetworkPtr network;
+
+  /// The end of the newest second that has, or should by now have, results. It follows the probes' time, not this
+  /// machine's, so it also suits captures that are played back.
+  [[nodiscard]] Second newest() const;
+};
+
+/// Use only on `loop`'s thread, where every callback runs. It calls `service` on `service_loop`.
+class ClusterReader {
+ public:
+  using Answered = std::function<void(results::Answer)>;
+
+  ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& service);
+
+  /// Starts at once, so it is for queries that readers share.
+  void query(results::Query query, Answered done);
+  /// For one reader: waits its turn among queries of its kind, and is dropped if `reader` has gone by then.
+  void queue_query(results::Query query, const Reply& reader, Answered done);
+  /// Follows `next` to the last page, and hands over all rows at once.
+  void query_all_pages(results::Query query, Answered done, results::Answer so_far = {});
+
+  void self(std::function<void(cluster::CollectorView)> done);
+  void network(SharedAnswer<config::NetworkPtr>::Done done) { network_.get(std::move(done)); }
+  void overview(SharedAnswer<std::shared_ptr<const Overview>>::Done done) { overview_.get(std::move(done)); }
+
+ private:
+  struct Waiting {
+    results::Query query;
+    Reply reader;
+    Answered done;
+  };
+  struct Queue {
+    std::deque<Waiting> waiting;
+    size_t running = 0;
+  };
+
+  void start_queued(Queue& queue);
+  /// Wraps `done` so that the service may call it on its own thread.
+  template <typename T>
+  std::function<void(T)> back_here(std::function<void(T)> done);
+
+  Loop& loop_;
+  Loop& service_loop_;
+  cluster::Service& service_;
+  std::array<Queue, 2> queues_;  ///< By kind of row, so that scans of flows do not hold up paths.
+  SharedAnswer<config::NetworkPtr> network_;
+  SharedAnswer<std::shared_ptr<const Overview>> overview_;
+};
+
+}  // namespace sojourn::api

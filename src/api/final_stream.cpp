@@ -1,0 +1,164 @@
+#include "api/final_stream.h"
+
+#include <algorithm>
+
+#include "api/page.h"
+#include "api/parameters.h"
+#include "results/row_text.h"
+
+namespace sojourn::api {
+namespace {
+
+constexpr Nanos kept_for = 10s;
+constexpr size_t most_json_bytes = size_t{48} << 20;
+constexpr uint32_t piece_rows = 20'000;
+/// Gathers the commits of a busy moment into one query.
+constexpr Nanos least_gap = 10ms;
+/// A wake-up can be lost with the collector that would have sent it.
+constexpr Nanos poll_interval = 250ms;
+
+Cursor cursor_of(const results::Query& query) { return {query.start, query.end, {}, query.after}; }
+
+std::optional<uint32_t> id_of(const std::optional<std::string>& name) {
+  return name ? std::optional(config::id_of(*name)) : std::nullopt;
+}
+
+}  // namespace
+
+void FinalStream::read(results::Query query, Nanos wait, Reply reply) {
+  const auto reader = std::make_shared<Reader>(Reader{std::move(query), std::move(reply)});
+  reader->deadline = loop_.after(wait, [this, weak = std::weak_ptr(reader)] {
+    const ReaderPtr late = weak.lock();
+    late->overdue = true;
+    if (parked_.remove(late) > 0) park(late);
+  });
+  wanted_until_ = std::max(wanted_until_, loop_.steady_now() + wait + kept_for);
+  if (!following_ && !poll_) follow();
+  advance(reader);
+}
+
+void FinalStream::wake() {
+  woken_ = true;
+  if (!following_ && poll_) follow();
+}
+
+void FinalStream::advance(const ReaderPtr& reader) {
+  if (reader->reply.abandoned()) return;
+  if (reader->query.after == place_) {
+    reader->unavailable = unavailable_;
+    return park(reader);
+  }
+  if (reader->query.kind == results::RowKind::flow || !serve_from_memory(reader)) ask_cluster(reader);
+}
+
+bool FinalStream::serve_from_memory(const ReaderPtr& reader) {
+  results::Query& query = reader->query;
+  const auto found =
+      std::find_if(pieces_.rbegin(), pieces_.rend(), [&](const Piece& piece) { return piece.before == *query.after; });
+  if (found == pieces_.rend()) return false;
+
+  const auto src_site = id_of(query.src_site);
+  const auto dst_site = id_of(query.dst_site);
+  const auto from = id_of(query.from);
+  PageWriter page;
+  auto piece = std::prev(found.base());
+  for (; piece != pieces_.end() && page.rows() < query.limit; ++piece) {
+    size_t json_begin = 0;
+    for (const Piece::Item& item : piece->items) {
+      if (item.time >= query.start && item.time < query.end && src_site.value_or(item.src_site) == item.src_site &&
+          dst_site.value_or(item.dst_site) == item.dst_site && from.value_or(item.from) == item.from &&
+          query.segment.value_or(item.segment) == item.segment) {
+        page.add_json(std::string_view(piece->json).substr(json_begin, item.json_end - json_begin));
+      }
+      json_begin = item.json_end;
+    }
+  }
+  query.after = piece == pieces_.end() ? *place_ : piece->before;
+  reader->unavailable = unavailable_;
+  if (page.rows() == 0) {
+    park(reader);
+  } else {
+    reader->reply(make_response(json_type, std::move(page).finish(cursor_of(query), unavailable_)));
+  }
+  return true;
+}
+
+void FinalStream::ask_cluster(const ReaderPtr& reader) {
+  results::Query query = reader->query;
+  query.through = place_;
+  cluster_.queue_query(std::move(query), reader->reply, [this, reader, advances = advances_](results::Answer answer) {
+    const bool moved = std::exchange(reader->query.after, answer.heights) != answer.heights;
+    reader->unavailable = answer.unavailable;
+    if (answer.rows.empty())
+      return !reader->overdue && (moved || advances != advances_) ? advance(reader) : park(reader);
+    loop_.compute(
+        Pool::read, [answer = std::move(answer), next = cursor_of(reader->query)] { return write_page(answer, next); },
+        [reply = reader->reply](std::string body) { reply(make_response(json_type, std::move(body))); });
+  });
+}
+
+void FinalStream::park(const ReaderPtr& reader) {
+  if (!reader->overdue) return parked_.push_back(reader);
+  reader->reply(make_response(json_type, PageWriter().finish(cursor_of(reader->query), reader->unavailable)));
+}
+
+void FinalStream::follow() {
+  poll_.reset();
+  if (loop_.steady_now() > wanted_until_) {
+    place_.reset();
+    pieces_.clear();
+    json_bytes_ = 0;
+    return;
+  }
+  following_ = true;
+  woken_ = false;
+  results::Query query;
+  // No block has rows so late, so without a place the answer is just each shard's tip.
+  query.start = place_ ? -last_second : last_second;
+  query.end = last_second;
+  query.limit = piece_rows;
+  query.after = place_.value_or(results::Heights());
+  cluster_.query(std::move(query), [this](results::Answer answer) {
+    auto render = [answer = std::move(answer)]() mutable {
+      Piece piece;
+      piece.items.reserve(answer.rows.size());
+      for (const results::Row& row : std::exchange(answer.rows, {})) {
+        results::append_json(piece.json, row);
+        piece.items.push_back({row.time, config::id_of(row.src_site), config::id_of(row.dst_site),
+                               config::id_of(row.from), row.segment, piece.json.size()});
+      }
+      return std::pair(std::move(piece), std::move(answer));
+    };
+    loop_.compute(Pool::compute, std::move(render),
+                  [this](auto rendered) { on_followed(std::move(rendered.first), std::move(rendered.second)); });
+  });
+}
+
+void FinalStream::on_followed(Piece piece, results::Answer answer) {
+  const Nanos now = loop_.steady_now();
+  const bool moved = place_ != answer.heights;
+  woken_ = woken_ || piece.items.size() >= piece_rows;
+  unavailable_ = std::move(answer.unavailable);
+  if (place_ && moved) {
+    piece.before = *place_;
+    piece.made = now;
+    json_bytes_ += piece.json.size();
+    pieces_.push_back(std::move(piece));
+  }
+  if (place_ || unavailable_.empty()) place_ = std::move(answer.heights);
+  while (pieces_.size() > 1 && (json_bytes_ > most_json_bytes || now - pieces_.front().made > kept_for)) {
+    json_bytes_ -= pieces_.front().json.size();
+    pieces_.pop_front();
+  }
+  if (moved) ++advances_;
+  // Even if nothing moved: a reader whose own query could not reach a shard must try again.
+  for (const ReaderPtr& reader : std::exchange(parked_, {})) advance(reader);
+
+  poll_ = loop_.after(least_gap, [this] {
+    following_ = false;
+    if (woken_) return follow();
+    poll_ = loop_.after(poll_interval, [this] { follow(); });
+  });
+}
+
+}  // namespace sojourn::api

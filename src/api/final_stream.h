@@ -1,0 +1,76 @@
+// The stream of final rows.
+//
+// A reader's place is the height that it has reached in each shard's chain, which means the same on every collector.
+// If each reader asked the cluster after each commit, the cost would be readers times commits. So the collector follows
+// the chains once, keeps the last few seconds of path rows as JSON, and serves from memory any reader whose place is
+// where one of those pieces begins. Other readers ask the cluster, but only as far as the newest piece, and so fall
+// into step. Flow rows are too many to keep: their readers always ask the cluster, and share only the waking.
+#pragma once
+
+#include <list>
+
+#include "api/cluster_reader.h"
+
+namespace sojourn::api {
+
+/// Use only on the loop's thread.
+class FinalStream {
+ public:
+  FinalStream(Loop& loop, ClusterReader& cluster) : loop_(loop), cluster_(cluster) {}
+
+  /// Replies once the query, which must have `after`, has a row, or with none after `wait`.
+  void read(results::Query query, Nanos wait, Reply reply);
+  /// Some shard may have a new block.
+  void wake();
+
+ private:
+  /// The path rows of the blocks between two places.
+  struct Piece {
+    struct Item {
+      Second time = 0;
+      config::SiteId src_site = 0;
+      config::SiteId dst_site = 0;
+      config::ProbeId from = 0;
+      results::Segment segment{};
+      size_t json_end = 0;
+    };
+
+    results::Heights before;
+    Nanos made{};
+    std::vector<Item> items;
+    std::string json;
+  };
+
+  struct Reader {
+    results::Query query;
+    Reply reply;
+    std::vector<std::string> unavailable;
+    Timer deadline;
+    bool overdue = false;
+  };
+  using ReaderPtr = std::shared_ptr<Reader>;
+
+  void advance(const ReaderPtr& reader);
+  [[nodiscard]] bool serve_from_memory(const ReaderPtr& reader);
+  void ask_cluster(const ReaderPtr& reader);
+  void park(const ReaderPtr& reader);
+
+  void follow();
+  void on_followed(Piece piece, results::Answer answer);
+
+  Loop& loop_;
+  ClusterReader& cluster_;
+  std::list<ReaderPtr> parked_;
+  Nanos wanted_until_{};
+
+  std::optional<results::Heights> place_;  ///< Where the newest piece ends. Unset until every shard has been reached.
+  std::deque<Piece> pieces_;
+  size_t json_bytes_ = 0;
+  std::vector<std::string> unavailable_;
+  uint64_t advances_ = 0;
+  bool following_ = false;
+  bool woken_ = false;
+  Timer poll_;
+};
+
+}  // namespace sojourn::api

@@ -1,0 +1,173 @@
+#include "api/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "api/json_values.h"
+#include "api/views.h"
+
+namespace sojourn::api {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+const config::Sla* sla_of(const PathCounters::Path& path, const config::Network& network) {
+  return network.sla(config::id_of(path.src_site), config::id_of(path.dst_site), path.carrier);
+}
+
+void add_delays(PathCounters::Totals& totals, const match::Entry& entry, const config::Sla* sla) {
+  const auto delays = std::span(entry.delays_us).subspan(entry.path.first_delay, entry.path.timed);
+  if (delays.empty()) return;
+  const auto sum = static_cast<double>(std::accumulate(delays.begin(), delays.end(), int64_t{0}));
+  const auto count = static_cast<double>(delays.size());
+  totals.timed += delays.size();
+  totals.variation_us += sum - count * std::ranges::min(delays);
+
+  const std::optional<Nanos> error = entry.circumstances.at(entry.path.circumstances).delay_error;
+  if (!error || *error > clock::degraded_above) totals.degraded += delays.size();
+  // Prometheus would take a sum that falls for a restart.
+  if (!error || sum < 0) return;
+  totals.bounded += delays.size();
+  totals.delay_us += sum;
+  totals.error_us += count * in_micros(*error);
+  if (sla == nullptr || !sla->max_p99_delay) return;
+  const int64_t limit_us = (*sla->max_p99_delay + *error) / 1us;
+  totals.slow += std::ranges::count_if(delays, [&](int32_t delay) { return delay > limit_us; });
+}
+
+/// Gathers samples under their families. A name that ends in _total is a counter's, and any other a gauge's.
+class Exposition {
+ public:
+  void add(std::string_view name, std::string_view help, Labels labels, double value) {
+    const auto [place, fresh] = places_.try_emplace(name, families_.size());
+    if (fresh) {
+      const auto type = name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+      families_.push_back({fmt::format("sojourn_{}", name), std::string(help), type});
+    }
+    prometheus::ClientMetric& sample = families_[place->second].metric.emplace_back();
+    sample.label = std::move(labels);
+    sample.counter.value = sample.gauge.value = value;
+  }
+
+  [[nodiscard]] std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::map<std::string_view, size_t> places_;
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_collector(Exposition& out, const cluster::CollectorView& self) {
+  const auto add = [&, labels = Labels{{"collector", self.name}}](auto name, auto help, double value) {
+    out.add(name, help, labels, value);
+  };
+  out.add("build_info", "The release that is running.", {{"version", SOJOURN_VERSION}}, 1);
+  add("collector_ready", "1 if this collector can answer for its shards.", self.ready);
+  add("collector_reaches_etcd", "1 if this collector reaches etcd.", self.reaches_etcd);
+  add("collector_shards_held", "Shards of which it holds a replica.", self.shards_held);
+  add("collector_shards_led", "Shards for which it is the preferred proposer.", self.shards_led);
+  add("collector_shards_catching_up", "Shards whose history it is still copying.", self.shards_catching_up);
+  add("collector_input_bytes", "Saved batches on its disk.", self.input_bytes);
+  add("collector_result_bytes", "Results on its disk.", self.result_bytes);
+  add("collector_free_bytes", "Free space on its disk.", self.free_bytes);
+  add("collector_batches_saved_total", "Batches acknowledged to probes.", self.batches_saved);
+  add("collector_batches_refused_total", "Batches that probes must send again.", self.batches_refused);
+  add("collector_records_received_total", "Records received from probes.", self.records_received);
+  add("collector_blocks_committed_total", "Result blocks that it made final.", self.blocks_committed);
+  add("collector_swaps_lost_total", "Proposals that another collector's beat.", self.swaps_lost);
+}
+
+void add_cluster(Exposition& out, const cluster::Status& status) {
+  out.add("cluster_network_version", "The newest version of the network file.", {}, status.network_version);
+  out.add("cluster_finality_lag_seconds", "Age of the oldest second that is not final.", {},
+          lag_seconds(status).value_or(0));
+  if (status.newest_final) {
+    out.add("cluster_newest_final_timestamp_seconds", "The newest final second on any path.", {}, *status.newest_final);
+  }
+  out.add("cluster_held_up_lanes", "Pairs of sites with overdue seconds.", {}, status.holdups.size());
+  out.add("cluster_degraded_paths", "Paths whose error bound exceeds 200 microseconds.", {}, status.degraded.size());
+  out.add("cluster_problems", "Problems that the status lists.", {}, status.problems.size());
+  for (const cluster::CollectorView& collector : status.collectors) {
+    out.add("cluster_collector_reachable", "1 if this collector reaches that one.", {{"collector", collector.name}},
+            collector.reachable);
+  }
+}
+
+void add_probe(Exposition& out, const cluster::ProbeView& probe) {
+  if (probe.retired) return;
+  const auto add = [&, labels = Labels{{"probe", probe.name}, {"site", probe.site}}](
+                       auto name, auto help, double value) { out.add(name, help, labels, value); };
+  const bool reporting = state_of(probe) == "ok" || state_of(probe) == "unhealthy";
+  add("cluster_probe_reporting", "1 if a collector hears from the probe. Absent for a retired probe.", reporting);
+  // What a dead probe last said must not raise further alerts.
+  if (!reporting) return;
+  const batch::ProbeStatus& status = probe.status;
+  add("cluster_probe_capture_healthy", "1 if the probe vouches for its capture.", !status.unhealthy);
+  add("cluster_probe_clock_trusted", "0 if the probe distrusts its clock source.", status.clock_problem.empty());
+  if (status.clock_error) {
+    add("cluster_probe_clock_error_seconds", "The bound on its clock's error.", in_seconds(*status.clock_error));
+  }
+  add("cluster_probe_spool_bytes", "The size of its spool.", status.spool_bytes);
+  add("cluster_probe_spool_cap_bytes", "The limit on its spool.", status.spool_cap_bytes);
+  add("cluster_probe_backlog_seconds", "The time that its unacknowledged batches cover.",
+      static_cast<double>(status.unacknowledged_batches) / slots_per_second);
+  add("cluster_probe_report_bytes_per_second", "The rate of its reports.", status.report_bits_per_second / 8.0);
+  add("cluster_probe_budget_bytes_per_second", "Its share of the link.", status.budget_bits_per_second / 8.0);
+  add("cluster_probe_sampling_halvings", "How often it has halved its sampling to fit its share.", status.shed_bits);
+}
+
+void add_path(Exposition& out, const PathCounters::Path& path, const PathCounters::Totals& totals,
+              const config::Network& network) {
+  const Labels labels{{"src_site", path.src_site},
+                      {"dst_site", path.dst_site},
+                      {"segment", results::name_of(path.segment)},
+                      {"carrier", path.carrier}};
+  const auto add = [&](auto name, auto help, double value) { out.add(name, help, labels, value); };
+  add("path_delivered_packets_total", "Sampled packets finally delivered.", totals.delivered);
+  add("path_lost_packets_total", "Sampled packets finally lost.", totals.lost);
+  add("path_unknown_packets_total", "Sampled packets whose fate is unknown.", totals.unknown);
+  if (path.segment != results::Segment::wan) return;
+  add("path_timed_packets_total", "Packets with a measured delay.", totals.timed);
+  add("path_variation_seconds_total", "Timed packets' delay above their second's minimum.", totals.variation_us / 1e6);
+  add("path_degraded_packets_total", "Timed packets whose error bound exceeds 200 microseconds.", totals.degraded);
+  add("path_bounded_packets_total", "Timed packets with a finite error bound.", totals.bounded);
+  add("path_delay_seconds_total", "The sum of bounded packets' delays.", totals.delay_us / 1e6);
+  add("path_delay_error_seconds_total", "The sum of bounded packets' error bounds.", totals.error_us / 1e6);
+  const config::Sla* sla = sla_of(path, network);
+  if (sla != nullptr && sla->max_p99_delay) {
+    add("path_slow_packets_total", "Packets certainly slower than the path's max_p99_delay_ms.", totals.slow);
+  }
+  if (sla != nullptr && sla->max_loss_percent) {
+    add("path_max_loss_ratio", "The path's max_loss_percent, as a ratio.", *sla->max_loss_percent / 100);
+  }
+}
+
+}  // namespace
+
+void PathCounters::add(const match::Verdict& verdict, const config::Network& network) {
+  for (const match::SegmentVerdict& segment : verdict.segments) {
+    if (!segment.settled) continue;
+    for (const match::Entry& entry : segment.entries) {
+      const config::Probe* from = network.probe(config::id_of(entry.from));
+      const Path path{verdict.src_site, verdict.dst_site, segment.segment, from != nullptr ? from->carrier : ""};
+      Totals& totals = totals_[path];
+      totals.delivered += entry.path.counts.delivered;
+      totals.lost += entry.path.counts.lost;
+      totals.unknown += entry.path.counts.unknown;
+      if (segment.segment == results::Segment::wan) add_delays(totals, entry, sla_of(path, network));
+    }
+  }
+}
+
+std::string metrics_text(const Overview& overview, const PathCounters& counters) {
+  Exposition out;
+  add_collector(out, overview.self);
+  add_cluster(out, overview.status);
+  for (const cluster::ProbeView& probe : overview.status.probes) add_probe(out, probe);
+  for (const auto& [path, totals] : counters.totals()) add_path(out, path, totals, *overview.network);
+  return out.text();
+}
+
+}  // namespace sojourn::api

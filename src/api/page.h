@@ -1,0 +1,36 @@
+// The body of an answer with rows, and the cursor that leads on from it.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "results/query.h"
+
+namespace sojourn::api {
+
+/// It holds the window, so that one which depends on the time of asking stays put from page to page.
+struct Cursor {
+  Second start = 0;
+  Second end = 0;
+  Bytes position;                           ///< In /paths and /flows: the cluster's own cursor.
+  std::optional<results::Heights> heights;  ///< In /stream.
+};
+
+[[nodiscard]] std::string format_cursor(const Cursor& cursor);
+[[nodiscard]] Result<Cursor> parse_cursor(std::string_view text);
+
+class PageWriter {
+ public:
+  void add(const results::Row& row);
+  void add_json(std::string_view row);
+  [[nodiscard]] size_t rows() const { return rows_; }
+  [[nodiscard]] std::string finish(const std::optional<Cursor>& next, const std::vector<std::string>& unavailable) &&;
+
+ private:
+  std::string body_ = R"({"rows":[)";
+  size_t rows_ = 0;
+};
+
+[[nodiscard]] std::string write_page(const results::Answer& answer, const std::optional<Cursor>& next);
+
+}  // namespace sojourn::api

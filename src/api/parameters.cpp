@@ -1,0 +1,182 @@
+#include "api/parameters.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace sojourn::api {
+namespace {
+
+using config::FlowFilter;
+
+/// A number too large for its type reads as the largest, since scripts write "for ever" as a row of nines.
+std::optional<int64_t> parse_integer(std::string_view text) {
+  int64_t value = 0;
+  const auto [end, problem] = std::from_chars(text.begin(), text.end(), value);
+  if (end != text.end() || problem == std::errc::invalid_argument) return std::nullopt;
+  if (problem == std::errc::result_out_of_range) return text.starts_with('-') ? INT64_MIN : INT64_MAX;
+  return value;
+}
+
+/// Each returns false if nothing can meet both conditions.
+template <typename T>
+bool narrow(std::optional<T>& condition, const std::optional<T>& further) {
+  if (!condition) condition = further;
+  return !further || condition == further;
+}
+
+bool narrow(std::optional<Prefix>& condition, const std::optional<Prefix>& further) {
+  if (!further) return true;
+  if (!condition || (further->length >= condition->length && condition->contains(further->address))) {
+    condition = further;
+  }
+  return further->contains(condition->address) && condition->length >= further->length;
+}
+
+/// The filters for flows that match one of `any` and also one of `further`.
+std::vector<FlowFilter> intersect(const std::vector<FlowFilter>& any, const std::vector<FlowFilter>& further) {
+  std::vector<FlowFilter> both;
+  for (const FlowFilter& first : any) {
+    for (const FlowFilter& second : further) {
+      FlowFilter filter = first;
+      if (narrow(filter.src, second.src) && narrow(filter.dst, second.dst) && narrow(filter.proto, second.proto) &&
+          narrow(filter.src_port, second.src_port) && narrow(filter.dst_port, second.dst_port)) {
+        both.push_back(filter);
+      }
+    }
+  }
+  return both;
+}
+
+std::optional<uint8_t> read_protocol(Parameters& parameters) {
+  const auto text = parameters.text("proto");
+  if (!text) return std::nullopt;
+  if (const auto number = parse_integer(*text); number && *number >= 0 && *number <= UINT8_MAX) return *number;
+  const auto named = config::protocol_number(*text);
+  if (!named)
+    parameters.refuse("proto must be a number from 0 to 255, or a name such as tcp or udp, not \"{}\"", *text);
+  return named;
+}
+
+std::vector<FlowFilter> read_flow_filters(Parameters& parameters, const config::Network& network) {
+  const auto read_port = [&](std::string_view name) -> std::optional<uint16_t> {
+    return parameters.integer(name, 0, UINT16_MAX);
+  };
+  std::vector<FlowFilter> filters{{parameters.prefix("src"), parameters.prefix("dst"), read_protocol(parameters),
+                                   read_port("src_port"), read_port("dst_port")}};
+  if (const auto host = parameters.prefix("host")) filters = intersect(filters, {{.src = host}, {.dst = host}});
+  if (const auto port = read_port("port")) filters = intersect(filters, {{.src_port = port}, {.dst_port = port}});
+  if (const auto name = parameters.text("watch")) {
+    std::vector<FlowFilter> watched;
+    for (const config::Watch& watch : network.watches) {
+      if (watch.name == *name) watched.push_back(watch.flows);
+    }
+    if (watched.empty()) parameters.refuse("watch: the network file has no watch named \"{}\"", *name);
+    filters = intersect(filters, watched);
+  }
+  if (filters.empty()) parameters.refuse("the filters on addresses, ports, proto and watch contradict each other");
+  std::erase_if(filters, [](const FlowFilter& filter) {
+    return !filter.src && !filter.dst && !filter.proto && !filter.src_port && !filter.dst_port;
+  });
+  return filters;
+}
+
+}  // namespace
+
+std::optional<std::string> Parameters::text(std::string_view name) {
+  taken_.insert(name);
+  std::optional<std::string> found;
+  for (const auto& [given, value] : request_.parameters) {
+    if (given != name) continue;
+    if (found && *found != value) refuse("{} is given twice, with different values", name);
+    found = value;
+  }
+  return found;
+}
+
+std::optional<int64_t> Parameters::integer(std::string_view name, int64_t least, int64_t most) {
+  const auto given = text(name);
+  if (!given) return std::nullopt;
+  if (const auto value = parse_integer(*given); value && *value >= least && *value <= most) return value;
+  refuse("{} must be a whole number from {} to {}, not \"{}\"", name, least, most, *given);
+  return std::nullopt;
+}
+
+std::optional<Second> Parameters::second(std::string_view name) {
+  const auto given = text(name);
+  if (!given) return std::nullopt;
+  if (const auto value = parse_integer(*given)) return std::clamp(*value, -last_second, last_second);
+  refuse("{} must be a whole number of Unix seconds, such as 1767225600, not \"{}\"", name, *given);
+  return std::nullopt;
+}
+
+std::optional<Prefix> Parameters::prefix(std::string_view name) {
+  const auto given = text(name);
+  if (!given) return std::nullopt;
+  const auto parsed = parse_prefix(*given);
+  if (parsed) return *parsed;
+  refuse("{}: {}", name, parsed.error().message);
+  return std::nullopt;
+}
+
+std::optional<size_t> Parameters::index_among(std::string_view name, std::initializer_list<std::string_view> names) {
+  const auto given = text(name);
+  if (!given) return std::nullopt;
+  if (const auto* found = std::ranges::find(names, *given); found != names.end()) return found - names.begin();
+  refuse("{} must be one of {}, not \"{}\"", name, fmt::join(names, ", "), *given);
+  return std::nullopt;
+}
+
+Result<> Parameters::check() const {
+  for (const auto& [name, value] : request_.parameters) {
+    if (taken_.contains(name)) continue;
+    if (taken_.empty()) return fail("unknown parameter \"{}\"; {} takes none", name, request_.path);
+    return fail("unknown parameter \"{}\"; {} takes {}", name, request_.path, fmt::join(taken_, ", "));
+  }
+  if (problem_) return fail(Error{*problem_});
+  return {};
+}
+
+Window read_window(Parameters& parameters, Second usual_seconds) {
+  const auto start = parameters.second("start");
+  const auto end = parameters.second("end");
+  const auto last = parameters.integer("last", 1, INT32_MAX);
+  if (!start && !end) return {.last = last.value_or(usual_seconds)};
+  if (last) parameters.refuse("give either last, or start and end");
+  const Window window{start.value_or(0), end.value_or(last_second)};
+  if (window.end < window.start) parameters.refuse("end ({}) is before start ({})", window.end, window.start);
+  return window;
+}
+
+std::optional<results::Segment> read_segment(Parameters& parameters) {
+  return parameters.choice<results::Segment>("segment", {"egress", "wan", "ingress", "end_to_end"});
+}
+
+results::Query read_filters(Parameters& parameters, results::RowKind kind, const config::Network& network) {
+  results::Query query;
+  query.kind = kind;
+  query.src_site = parameters.text("src_site");
+  query.dst_site = parameters.text("dst_site");
+  query.segment = read_segment(parameters);
+  query.from = parameters.text("from");
+  if (kind == results::RowKind::flow) {
+    query.flows = read_flow_filters(parameters, network);
+    query.dscp = parameters.integer("dscp", 0, 63);
+  }
+  return query;
+}
+
+Result<> check_names(const results::Query& query, const config::Network& network) {
+  for (const auto& [parameter, name] : {std::pair("src_site", query.src_site), std::pair("dst_site", query.dst_site)}) {
+    if (name && network.site(config::id_of(*name)) == nullptr) {
+      return fail("{}: the network file has no site named \"{}\"", parameter, *name);
+    }
+  }
+  if (query.from && network.probe(config::id_of(*query.from)) == nullptr) {
+    return fail("from: the network file has no probe named \"{}\"", *query.from);
+  }
+  return {};
+}
+
+}  // namespace sojourn::api

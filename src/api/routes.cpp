@@ -1,0 +1,215 @@
+#include "api/routes.h"
+
+#include "api/page.h"
+#include "api/views.h"
+#include "console/assets.h"
+#include "openapi.h"
+
+namespace sojourn::api {
+namespace {
+
+constexpr uint32_t most_rows = 50'000;
+constexpr Second usual_rows_window = 60;
+constexpr Second usual_matrix_window = 10;
+constexpr size_t most_matrices = 64;
+
+void read_limit(Parameters& parameters, results::Query& query) {
+  query.limit = parameters.integer("limit", 1, most_rows).value_or(query.limit);
+}
+
+/// Fixes `window` where an earlier page had it.
+std::optional<Cursor> read_cursor(Parameters& parameters, Window& window) {
+  const auto text = parameters.text("cursor");
+  if (!text || text->empty()) return std::nullopt;
+  const auto cursor = parse_cursor(*text);
+  if (!cursor) {
+    parameters.refuse("{}", cursor.error().message);
+    return std::nullopt;
+  }
+  if (window.last) window = {cursor->start, cursor->end};
+  return *cursor;
+}
+
+std::optional<Response> fixed_file(const std::string& path) {
+  if (path == "/api/v1/openapi.json") return make_response(json_type, std::string(openapi_description));
+  const auto asset = console::find_asset(path);
+  if (!asset) return std::nullopt;
+  return make_response(asset->content_type, std::string(asset->body));
+}
+
+}  // namespace
+
+template <typename Write>
+void Routes::render(std::string_view content_type, Write write, std::function<void(Response)> done) {
+  loop_.compute(
+      Pool::read, [content_type, write = std::move(write)] { return make_response(content_type, write()); },
+      std::move(done));
+}
+
+Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service)
+    : loop_(loop),
+      cluster_(loop, service_loop, service),
+      stream_(loop, cluster_),
+      status_(loop, 100ms, 100ms,
+              [this](auto done) {
+                cluster_.overview([this, done](const auto& overview) {
+                  render(
+                      json_type, [overview] { return status_json(overview->status); }, done);
+                });
+              }),
+      metrics_(loop, 250ms, 250ms, [this](auto done) {
+        cluster_.overview([this, done](const auto& overview) {
+          render(
+              metrics_type, [overview, counters = counters_] { return metrics_text(*overview, counters); }, done);
+        });
+      }) {
+  service.watch_commits({.on_final = [this] { loop_.post([this] { stream_.wake(); }); },
+                         .on_own_commit =
+                             [this, &service](auto verdicts) {
+                               loop_.post([this, verdicts = std::move(verdicts), network = service.network()] {
+                                 for (const auto& verdict : verdicts) counters_.add(*verdict, *network);
+                               });
+                             }});
+}
+
+void Routes::handle(const Request& request, const Reply& reply) {
+  static const std::map<std::string_view, Route> routes{
+      {"/api/v1/paths", &Routes::paths},   {"/api/v1/flows", &Routes::flows},     {"/api/v1/stream", &Routes::stream},
+      {"/api/v1/matrix", &Routes::matrix}, {"/api/v1/network", &Routes::network}, {"/api/v1/status", &Routes::status},
+      {"/metrics", &Routes::metrics},      {"/healthz", &Routes::health}};
+  const auto found = routes.find(request.path);
+  if (found == routes.end()) {
+    const auto file = fixed_file(request.path);
+    return reply(
+        file ? *file
+             : error_response(404, fmt::format("there is no {}; /api/v1/openapi.json lists the routes", request.path)));
+  }
+  cluster_.network([this, route = found->second, request, reply](const config::NetworkPtr& network) {
+    if (!network) return reply(error_response(503, "this collector is still starting"));
+    Parameters parameters(request);
+    const Result<> accepted = (this->*route)({parameters, network, reply});
+    if (!accepted) reply(error_response(400, accepted.error().message));
+  });
+}
+
+void Routes::with_window(Window window, results::Query query, std::function<void(results::Query)> next) {
+  if (!window.last) {
+    query.start = window.start;
+    query.end = window.end;
+    return next(std::move(query));
+  }
+  cluster_.overview(
+      [this, last = *window.last, query = std::move(query), next = std::move(next)](const auto& overview) {
+        with_window({overview->newest() - last, overview->newest()}, query, next);
+      });
+}
+
+Result<> Routes::rows(const Call& call, results::RowKind kind) {
+  Parameters& parameters = call.parameters;
+  results::Query query = read_filters(parameters, kind, *call.network);
+  Window window = read_window(parameters, usual_rows_window);
+  // With no window at all, a reader expects the seconds that are still provisional too.
+  const bool open_ended = window.last && !parameters.text("last");
+  query.state = parameters.choice<results::State>("state", {"provisional", "final"});
+  query.step = parameters.text("step") == "all" ? 0 : parameters.integer("step", 1, INT32_MAX).value_or(1);
+  query.order =
+      parameters.choice<results::Order>("order", {"time", "loss", "delay", "variation"}).value_or(query.order);
+  read_limit(parameters, query);
+  const auto cursor = read_cursor(parameters, window);
+  SOJOURN_TRY(parameters.check());
+  if (cursor) {
+    query.cursor = cursor->position;
+    if (query.cursor.empty() || !results::check_cursor(query)) return fail("cursor belongs to another kind of request");
+  }
+  if (query.step == 0 && window.end - window.start > last_second) return fail("step=all needs a start of 0 or later");
+
+  // A name that has left the network file still has its history, so it is a mistake only if nothing is found.
+  const Result<> names = cursor ? Result<>() : check_names(query, *call.network);
+  with_window(window, std::move(query), [this, open_ended, cursor, names, reply = call.reply](results::Query query) {
+    if (open_ended && !cursor && query.step != 0) query.end = last_second;
+    const Cursor place{query.start, query.end};
+    cluster_.queue_query(std::move(query), reply, [this, names, reply, place](results::Answer answer) {
+      if (!names && answer.rows.empty() && answer.next.empty())
+        return reply(error_response(400, names.error().message));
+      const auto next = answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
+      render(
+          json_type, [answer = std::move(answer), next] { return write_page(answer, next); }, reply);
+    });
+  });
+  return {};
+}
+
+Result<> Routes::stream(const Call& call) {
+  Parameters& parameters = call.parameters;
+  const auto kind = parameters.choice<results::RowKind>("kind", {"path", "flow"}).value_or(results::RowKind::path);
+  results::Query query = read_filters(parameters, kind, *call.network);
+  Window window = read_window(parameters, 0);
+  const Nanos wait = parameters.integer("wait", 0, 30).value_or(10) * 1s;
+  read_limit(parameters, query);
+  const auto cursor = read_cursor(parameters, window);
+  SOJOURN_TRY(parameters.check());
+  SOJOURN_TRY(check_names(query, *call.network));
+  if (cursor && !cursor->heights) return fail("cursor belongs to another kind of request");
+  query.after = cursor ? *cursor->heights : results::Heights();
+  with_window(window, std::move(query), [this, window, wait, reply = call.reply](results::Query query) {
+    if (window.last) query.end = last_second;
+    stream_.read(std::move(query), wait, reply);
+  });
+  return {};
+}
+
+Result<> Routes::matrix(const Call& call) {
+  const Window window = read_window(call.parameters, usual_matrix_window);
+  const auto segment = read_segment(call.parameters).value_or(results::Segment::wan);
+  SOJOURN_TRY(call.parameters.check());
+  if (window.end - window.start > last_second) return fail("start must be 0 or later");
+  std::erase_if(matrices_, [](const auto& entry) { return entry.second.is_spent(); });
+  const MatrixKey key{segment, window.start, window.end, window.last};
+  if (matrices_.size() == most_matrices && !matrices_.contains(key)) {
+    call.reply(error_response(429, "too many different matrices are being asked for; try again in a few seconds"));
+    return {};
+  }
+  const auto fetch = [this, window, segment](const auto& done) { fetch_matrix(window, segment, done); };
+  matrices_.try_emplace(key, loop_, 500ms, 2500ms, fetch).first->second.get(call.reply);
+  return {};
+}
+
+void Routes::fetch_matrix(Window window, results::Segment segment, const std::function<void(Response)>& done) {
+  with_window(window, {.step = 0, .segment = segment, .limit = UINT32_MAX / 2}, [this, done](results::Query query) {
+    cluster_.query_all_pages(query, [this, query, done](results::Answer answer) {
+      auto rows = std::make_shared<const results::Answer>(std::move(answer));
+      cluster_.network([this, query, rows, done](const config::NetworkPtr& network) {
+        render(
+            json_type, [query, rows, network] { return matrix_json(query, *rows, *network); }, done);
+      });
+    });
+  });
+}
+
+Result<> Routes::status(const Call& call) {
+  SOJOURN_TRY(call.parameters.check());
+  status_.get(call.reply);
+  return {};
+}
+
+Result<> Routes::network(const Call& call) {
+  SOJOURN_TRY(call.parameters.check());
+  render(
+      json_type, [network = call.network] { return network_json(*network); }, call.reply);
+  return {};
+}
+
+Result<> Routes::metrics(const Call& call) {
+  metrics_.get(call.reply);
+  return {};
+}
+
+Result<> Routes::health(const Call& call) {
+  cluster_.self([reply = call.reply](const cluster::CollectorView& self) {
+    reply(self.ready ? make_response(json_type, R"({"ready":true})")
+                     : error_response(503, "this collector is not ready; /api/v1/status says why"));
+  });
+  return {};
+}
+
+}  // namespace sojourn::api

@@ -1,0 +1,54 @@
+// What each URL means (docs/api.md, and openapi.json beside this file).
+#pragma once
+
+#include "api/final_stream.h"
+#include "api/metrics.h"
+#include "api/parameters.h"
+
+namespace sojourn::api {
+
+/// Use only on `loop`'s thread. Construct it on `service_loop`'s, and stop both loops before destroying it.
+class Routes {
+ public:
+  Routes(Loop& loop, Loop& service_loop, cluster::Service& service);
+
+  void handle(const Request& request, const Reply& reply);
+
+ private:
+  /// One request on its way through a route.
+  struct Call {
+    Parameters& parameters;
+    const config::NetworkPtr& network;
+    const Reply& reply;
+  };
+  /// A route that fails has not replied, and its error is the reader's mistake.
+  using Route = Result<> (Routes::*)(const Call&);
+  using MatrixKey = std::tuple<results::Segment, Second, Second, std::optional<Second>>;
+
+  Result<> paths(const Call& call) { return rows(call, results::RowKind::path); }
+  Result<> flows(const Call& call) { return rows(call, results::RowKind::flow); }
+  Result<> rows(const Call& call, results::RowKind kind);
+  Result<> stream(const Call& call);
+  Result<> matrix(const Call& call);
+  Result<> status(const Call& call);
+  Result<> network(const Call& call);
+  Result<> metrics(const Call& call);
+  Result<> health(const Call& call);
+
+  /// Calls `next` with the query's start and end set.
+  void with_window(Window window, results::Query query, std::function<void(results::Query)> next);
+  void fetch_matrix(Window window, results::Segment segment, const std::function<void(Response)>& done);
+  /// Makes the body on another thread, since it may be large.
+  template <typename Write>
+  void render(std::string_view content_type, Write write, std::function<void(Response)> done);
+
+  Loop& loop_;
+  ClusterReader cluster_;
+  FinalStream stream_;
+  PathCounters counters_;
+  SharedAnswer<Response> status_;
+  SharedAnswer<Response> metrics_;
+  std::map<MatrixKey, SharedAnswer<Response>> matrices_;
+};
+
+}  // namespace sojourn::api

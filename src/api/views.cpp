@@ -1,0 +1,228 @@
+#include "api/views.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "api/json_values.h"
+
+namespace sojourn::api {
+namespace {
+
+/// A probe sends its status every second.
+constexpr Nanos silent_after = 5s;
+
+double start_in_seconds(Slot slot) { return static_cast<double>(slot) / slots_per_second; }
+
+template <typename Items, typename Convert>
+json::array array_of(const Items& items, Convert convert) {
+  json::array array;
+  for (const auto& item : items) array.emplace_back(convert(item));
+  return array;
+}
+
+template <typename Item>
+std::vector<Item> by_name(std::vector<Item> items) {
+  std::ranges::sort(items, {}, &Item::name);
+  return items;
+}
+
+json::object probe_json(const cluster::ProbeView& probe) {
+  const batch::ProbeStatus& status = probe.status;
+  const packet::FrameCounts& frames = status.frames;
+  return {{"name", probe.name},
+          {"site", probe.site},
+          {"state", state_of(probe)},
+          {"collector", or_null(probe.collector)},
+          {"silent_seconds", or_null(probe.silent_for, in_seconds)},
+          {"reported_through", or_null(probe.reported_through, start_in_seconds)},
+          {"network_version", status.network_version},
+          {"unhealthy", or_null(status.unhealthy, [](Reason reason) { return name_of(reason); })},
+          {"frames",
+           {{"seen", frames.seen},
+            {"kept", frames.kept},
+            {"not_ip", frames.not_ip},
+            {"malformed", frames.malformed},
+            {"cut_short", frames.cut_short},
+            {"merged", frames.merged},
+            {"later_fragments", frames.later_fragments},
+            {"off_lane", frames.off_lane}}},
+          {"clock",
+           {{"error_us", or_null(status.clock_error, in_micros)},
+            {"axis_error_us", in_micros(status.axis_error)},
+            {"problem", or_null(status.clock_problem)}}},
+          {"spool",
+           {{"bytes", status.spool_bytes},
+            {"cap_bytes", status.spool_cap_bytes},
+            {"unacknowledged_batches", status.unacknowledged_batches},
+            {"oldest_unacknowledged", or_null(status.oldest_unacknowledged, start_in_seconds)}}},
+          {"reports",
+           {{"records", status.records_sent},
+            {"wire_bytes", status.wire_bytes_sent},
+            {"bits_per_second", status.report_bits_per_second},
+            {"budget_bits_per_second", status.budget_bits_per_second},
+            {"shed_bits", status.shed_bits}}}};
+}
+
+json::object collector_json(const cluster::CollectorView& collector) {
+  return {{"name", collector.name},
+          {"address", format_endpoint(collector.address)},
+          {"reachable", collector.reachable},
+          {"ready", collector.ready},
+          {"reaches_etcd", collector.reaches_etcd},
+          {"shards_held", collector.shards_held},
+          {"shards_led", collector.shards_led},
+          {"shards_catching_up", collector.shards_catching_up},
+          {"input_bytes", collector.input_bytes},
+          {"result_bytes", collector.result_bytes},
+          {"free_bytes", collector.free_bytes},
+          {"batches_saved", collector.batches_saved},
+          {"batches_refused", collector.batches_refused},
+          {"records_received", collector.records_received},
+          {"blocks_committed", collector.blocks_committed},
+          {"swaps_lost", collector.swaps_lost}};
+}
+
+/// One direction between two sites, over all the probes that packets entered at.
+struct Cell {
+  static constexpr unsigned provisional = 1;
+  static constexpr unsigned partly_unknown = 2;
+  static constexpr unsigned degraded = 4;
+
+  uint64_t sent = 0;
+  uint64_t lost = 0;
+  uint64_t unknown = 0;
+  uint64_t pending = 0;
+  std::optional<double> delay_p50;
+  std::optional<double> delay_p99;
+  std::optional<double> variation_p99;
+  std::optional<double> error_bound;
+  unsigned flags = 0;
+
+  /// Percentiles cannot be merged, so a cell shows its worst carrier's.
+  void add(const results::Row& row) {
+    const auto raise = [](std::optional<double>& worst, double value) {
+      worst = std::max(worst.value_or(value), value);
+    };
+    sent += row.sent();
+    lost += row.lost;
+    unknown += row.unknown;
+    pending += row.pending;
+    if (row.state == results::State::provisional) flags |= provisional;
+    if (!row.unknown_because.empty()) flags |= partly_unknown;
+    if (row.variation) raise(variation_p99, row.variation->p99);
+    if (!row.delay) return;
+    if (row.delay->degraded()) flags |= degraded;
+    if (!row.delay->error_bound) return;
+    raise(delay_p50, row.delay->p50);
+    raise(delay_p99, row.delay->p99);
+    raise(error_bound, *row.delay->error_bound);
+  }
+};
+
+}  // namespace
+
+std::string_view state_of(const cluster::ProbeView& probe) {
+  if (probe.retired) return "retired";
+  if (!probe.silent_for) return "never_heard";
+  if (*probe.silent_for > silent_after) return "silent";
+  return probe.status.unhealthy ? "unhealthy" : "ok";
+}
+
+std::optional<double> lag_seconds(const cluster::Status& status) {
+  if (!status.oldest_unfinished) return std::nullopt;
+  return std::max(0.0, in_seconds(status.now) - static_cast<double>(*status.oldest_unfinished + 1));
+}
+
+std::string status_json(const cluster::Status& status) {
+  const auto holdup_json = [](const cluster::Holdup& holdup) {
+    return json::object{{"site", holdup.site},
+                        {"other_site", holdup.other_site},
+                        {"since", holdup.since},
+                        {"waiting_for", json::value_from(holdup.waiting_for)},
+                        {"why", holdup.why}};
+  };
+  const auto degraded_json = [](const cluster::DegradedPath& path) {
+    return json::object{{"src_site", path.src_site}, {"dst_site", path.dst_site}, {"blame", path.blame}};
+  };
+  return write_json(json::object{{"answered_by", status.answered_by},
+                                 {"version", SOJOURN_VERSION},
+                                 {"time", in_seconds(status.now)},
+                                 {"network_version", status.network_version},
+                                 {"newest_final", or_null(status.newest_final)},
+                                 {"oldest_unfinished", or_null(status.oldest_unfinished)},
+                                 {"lag_seconds", or_null(lag_seconds(status))},
+                                 {"probes", array_of(by_name(status.probes), probe_json)},
+                                 {"collectors", array_of(by_name(status.collectors), collector_json)},
+                                 {"holdups", array_of(status.holdups, holdup_json)},
+                                 {"degraded", array_of(status.degraded, degraded_json)},
+                                 {"problems", json::value_from(status.problems)}});
+}
+
+std::string network_json(const config::Network& network) {
+  const auto site_name = [&](config::SiteId id) { return network.site(id)->name; };
+  const auto site_json = [](const config::Site& site) {
+    return json::object{
+        {"name", site.name}, {"prefixes", array_of(site.prefixes, format_prefix)}, {"link_mbps", site.link_mbps}};
+  };
+  const auto tap_json = [&](const config::Probe& probe) {
+    return json::object{{"name", probe.name},
+                        {"site", site_name(probe.site)},
+                        {"position", config::position_names.at(static_cast<size_t>(probe.position))},
+                        {"carrier", or_null(probe.carrier)},
+                        {"clock_source", config::clock_source_names.at(static_cast<size_t>(probe.clock.source))}};
+  };
+  const auto watch_json = [](const config::Watch& watch) {
+    return json::object{{"name", watch.name},
+                        {"one_in", watch.one_in},
+                        {"src", or_null(watch.flows.src, format_prefix)},
+                        {"dst", or_null(watch.flows.dst, format_prefix)},
+                        {"proto", or_null(watch.flows.proto)},
+                        {"src_port", or_null(watch.flows.src_port)},
+                        {"dst_port", or_null(watch.flows.dst_port)}};
+  };
+  const auto sla_json = [&](const config::Sla& sla) {
+    return json::object{{"src_site", or_null(sla.src_site, site_name)},
+                        {"dst_site", or_null(sla.dst_site, site_name)},
+                        {"carrier", or_null(sla.carrier)},
+                        {"max_loss_percent", or_null(sla.max_loss_percent)},
+                        {"max_p99_delay_ms", or_null(sla.max_p99_delay, in_millis)},
+                        {"min_coverage_percent", or_null(sla.min_coverage_percent)}};
+  };
+  return write_json(json::object{{"one_in", network.one_in},
+                                 {"loss_wait_ms", network.loss_wait / 1ms},
+                                 {"sites", array_of(by_name(network.sites), site_json)},
+                                 {"probes", array_of(by_name(network.probes), tap_json)},
+                                 {"watches", array_of(network.watches, watch_json)},
+                                 {"slas", array_of(network.slas, sla_json)}});
+}
+
+std::string matrix_json(const results::Query& query, const results::Answer& answer, const config::Network& network) {
+  json::array sites;
+  boost::unordered_flat_map<std::string, size_t> indexes;
+  // A site that has left the file may still have rows, and comes last.
+  const auto index_of = [&](const std::string& site) {
+    const auto [found, fresh] = indexes.try_emplace(site, sites.size());
+    if (fresh) sites.emplace_back(site);
+    return found->second;
+  };
+  for (const config::Site& site : by_name(network.sites)) index_of(site.name);
+  std::map<std::pair<size_t, size_t>, Cell> cells;
+  for (const results::Row& row : answer.rows) cells[{index_of(row.src_site), index_of(row.dst_site)}].add(row);
+
+  std::string body = fmt::format(
+      R"({{"start":{},"end":{},"segment":"{}","sites":{},"unavailable":{},"columns":["src","dst","sent","lost",)"
+      R"("unknown","pending","delay_p50_us","delay_p99_us","variation_p99_us","error_bound_us","flags"],"cells":[)",
+      query.start, query.end, results::name_of(*query.segment), json::serialize(sites),
+      json::serialize(json::value_from(answer.unavailable)));
+  const auto figure = [](std::optional<double> value) { return value ? fmt::format("{}", *value) : "null"; };
+  for (const auto& [path, cell] : cells) {
+    body += fmt::format("{}[{},{},{},{},{},{},{},{},{},{},{}]", body.back() == '[' ? "" : ",", path.first, path.second,
+                        cell.sent, cell.lost, cell.unknown, cell.pending, figure(cell.delay_p50),
+                        figure(cell.delay_p99), figure(cell.variation_p99), figure(cell.error_bound), cell.flags);
+  }
+  return body + "]}";
+}
+
+}  // namespace sojourn::api
