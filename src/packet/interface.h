@@ -1,0 +1,53 @@
+// What the kernel says about a network interface of this process's namespace.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "packet/descriptor.h"
+
+namespace sojourn::packet {
+
+struct LinkState {
+  static constexpr std::array drop_counters{"rx_dropped", "rx_missed_errors", "rx_fifo_errors", "rx_errors"};
+
+  int index = 0;
+  uint16_t hardware_type = 0;  ///< An ARPHRD_ number.
+  bool up = false;             ///< Switched on, and with a carrier.
+  uint32_t mtu = 0;
+  uint32_t carrier_changes = 0;
+  std::array<uint64_t, drop_counters.size()> drops{};
+};
+
+/// A setting that shows a capture other frames than those on the wire.
+struct Offload {
+  std::string name;  ///< As `ethtool -K` spells it.
+  bool on_receive = false;
+};
+
+class Interface {
+ public:
+  /// Fails if there is no such interface, naming those there are.
+  [[nodiscard]] static Result<Interface> find(const std::string& name);
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  /// Nothing if the interface has gone.
+  [[nodiscard]] std::optional<LinkState> link_state() const;
+  /// Those that are switched on.
+  [[nodiscard]] std::vector<Offload> offloads() const;
+  /// The device of the NIC's clock, if the NIC has been told to stamp every frame that it receives.
+  [[nodiscard]] std::optional<std::string> stamping_clock() const;
+
+ private:
+  Interface(std::string name, Descriptor netlink) : name_(std::move(name)), netlink_(std::move(netlink)) {}
+
+  [[nodiscard]] bool ask_driver(unsigned long request, void* answer) const;
+
+  std::string name_;
+  Descriptor netlink_;
+};
+
+}  // namespace sojourn::packet

@@ -1,0 +1,129 @@
+// Capture from an interface: frames from the ring, and the evidence of when it could have missed some.
+#include <map>
+
+#include "packet/ring.h"
+
+namespace sojourn::packet {
+namespace {
+
+/// A frame is stamped before it waits in the kernel's queues, so it may reach the ring this much later.
+constexpr Nanos settling_time = 50ms;
+/// No more than settling_time, so that asking never holds back read_through.
+constexpr Nanos link_check_period = 40ms;
+constexpr Nanos warning_period = 1min;
+
+Nanos system_now() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+class LiveCapture final : public CaptureSource {
+ public:
+  LiveCapture(Interface interface, const LinkState& link, Ring ring, std::vector<std::string> warnings)
+      : interface_(std::move(interface)), link_(link), ring_(std::move(ring)), fresh_warnings_(std::move(warnings)) {}
+
+  Result<CaptureBlock> read(Nanos patience) override {
+    frames_.clear();
+    impairments_.clear();
+    ring_.release();
+    // read_through starts in the past, before there was a ring.
+    if (!std::exchange(started_, true))
+      impairments_.push_back({ring_checked_ - 2 * settling_time, ring_checked_, Reason::not_capturing});
+    ring_.wait(patience);
+
+    // The time is read first: all that the checks below rule out is then ruled out up to `now`.
+    const Nanos now = system_now();
+    if (ring_.take_link_loss()) {
+      link_.up = false;
+      check_link(now);
+    } else if (std::chrono::abs(now - link_checked_) >= link_check_period) {
+      check_link(now);
+    }
+    ring_.take(link_.mtu, frames_);
+    CaptureBlock block{.frames = frames_, .caught_up = !ring_.has_ready_block()};
+    if (ring_.is_empty()) {
+      block.read_through = now - settling_time;
+    } else if (!frames_.empty()) {
+      block.read_through = std::min(frames_.back().stamp, now) - settling_time;
+    }
+    if (ring_.take_drops() > 0) {
+      impair(ring_checked_, Reason::capture_drops);
+      warn("the capture ring overflowed; give the probe more CPU time");
+    }
+    ring_checked_ = now;
+
+    warnings_ = std::exchange(fresh_warnings_, {});
+    block.impairments = impairments_;
+    block.warnings = warnings_;
+    return block;
+  }
+
+  [[nodiscard]] CaptureKind kind() const override { return CaptureKind::interface; }
+
+ private:
+  void check_link(Nanos now) {
+    const Nanos since = std::exchange(link_checked_, now);
+    const std::optional<LinkState> link = interface_.link_state();
+    const bool same_device = link && link->index == link_.index;
+    if (!same_device || !link->up || !link_.up || link->carrier_changes != link_.carrier_changes) {
+      impair(since, Reason::link_down);
+      warn(link ? "the link is or was down" : "the interface is gone; waiting for it to return");
+    }
+    for (size_t counter = 0; same_device && counter < link_.drops.size(); ++counter) {
+      if (link->drops[counter] == link_.drops[counter]) continue;
+      impair(since, Reason::capture_drops);
+      warn(fmt::format("the interface is dropping frames: {} has risen", LinkState::drop_counters[counter]));
+    }
+    if (same_device || (link && ring_.attach(link->index))) link_ = *link;
+    // A new device was attached only just now, so the time since `now` is in doubt as well.
+    link_.up &= same_device;
+  }
+
+  /// From `since`, when the evidence was last clean, to this moment.
+  void impair(Nanos since, Reason reason) {
+    const auto [begin, end] = std::minmax({since, system_now()});
+    impairments_.push_back({begin - settling_time, end, reason});
+  }
+
+  void warn(const std::string& problem) {
+    const auto now = std::chrono::steady_clock::now();
+    auto& quiet_until = quiet_until_[problem];
+    if (now < quiet_until) return;
+    quiet_until = now + warning_period;
+    fresh_warnings_.push_back(fmt::format("{}: {}", interface_.name(), problem));
+  }
+
+  Interface interface_;
+  LinkState link_;
+  Ring ring_;
+  Nanos link_checked_ = system_now();
+  Nanos ring_checked_ = link_checked_;
+  bool started_ = false;
+  std::vector<Frame> frames_;
+  std::vector<Impairment> impairments_;
+  std::vector<std::string> warnings_;
+  std::vector<std::string> fresh_warnings_;
+  std::map<std::string, std::chrono::steady_clock::time_point> quiet_until_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<CaptureSource>> open_interface(const std::string& name) {
+  auto interface = Interface::find(name);
+  SOJOURN_TRY(interface);
+  std::vector<std::string> warnings;
+  for (const Offload& offload : interface->offloads()) {
+    if (!offload.on_receive) continue;
+    warnings.push_back(
+        fmt::format("{0}: {1} merges frames before capture; run `ethtool -K {0} {1} off`", name, offload.name));
+  }
+  std::optional<NicClock> clock;
+  if (const auto device = interface->stamping_clock()) {
+    auto opened = NicClock::open(*device);
+    if (opened) clock = std::move(*opened);
+    if (!opened) warnings.push_back(fmt::format("{}: {}; using the kernel's stamps", name, opened.error().message));
+  }
+  const LinkState link = interface->link_state().value_or(LinkState{});
+  auto ring = Ring::open(name, link, std::move(clock));
+  SOJOURN_TRY(ring);
+  return std::make_unique<LiveCapture>(std::move(*interface), link, std::move(*ring), std::move(warnings));
+}
+
+}  // namespace sojourn::packet

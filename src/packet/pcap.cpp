@@ -1,0 +1,64 @@
+#include "packet/pcap.h"
+
+namespace sojourn::packet {
+namespace {
+
+constexpr size_t file_header_bytes = 24;
+constexpr size_t record_header_bytes = 16;
+/// Above the largest frame that BIG TCP makes. A tight limit catches damage that would pass for a cut-off file.
+constexpr uint32_t longest_frame = 1 << 20;
+
+class PcapParser final : public FormatParser {
+ public:
+  PcapParser(ByteOrder order, Nanos tick) : order_(order), tick_(tick) {}
+
+  Result<> parse(ByteView& bytes, Records& out) override {
+    if (!link_type_) {
+      if (bytes.size() < file_header_bytes) return {};
+      SOJOURN_TRY(read_header(bytes.data()));
+      bytes = bytes.subspan(file_header_bytes);
+    }
+    while (bytes.size() >= record_header_bytes) {
+      const Nanos fraction = order_.u32(&bytes[4]) * tick_;
+      const uint32_t held = order_.u32(&bytes[8]);
+      const uint32_t wire_length = std::max(held, order_.u32(&bytes[12]));
+      if (held > longest_frame || wire_length == 0) return fail("it is damaged: a frame claims {} bytes", held);
+      if (fraction > 1s) return fail("it is damaged: a stamp's fraction is more than a second");
+      if (bytes.size() < record_header_bytes + held) break;
+      out.frames.push_back({.stamp = order_.u32(bytes.data()) * 1s + fraction,
+                            .bytes = bytes.subspan(record_header_bytes, held),
+                            .wire_length = wire_length,
+                            .link_type = *link_type_});
+      bytes = bytes.subspan(record_header_bytes + held);
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool has_read_header() const override { return link_type_.has_value(); }
+  [[nodiscard]] bool records_drops_late() const override { return false; }
+
+ private:
+  Result<> read_header(const uint8_t* header) {
+    if (const uint16_t major = order_.u16(header + 4); major != 2)
+      return fail("pcap version {} is not supported", major);
+    // The upper bits say whether frames end in a check sequence, which the IP length leaves out anyway.
+    const auto link_type = static_cast<uint16_t>(order_.u32(header + 20));
+    if (!is_known_link_type(link_type)) {
+      return fail("its link type, {}, is not supported; capture {}", link_type, known_link_types);
+    }
+    link_type_ = link_type;
+    return {};
+  }
+
+  ByteOrder order_;
+  Nanos tick_;
+  std::optional<uint16_t> link_type_;
+};
+
+}  // namespace
+
+std::unique_ptr<FormatParser> make_pcap_parser(ByteOrder order, Nanos tick) {
+  return std::make_unique<PcapParser>(order, tick);
+}
+
+}  // namespace sojourn::packet

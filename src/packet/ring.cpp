@@ -1,0 +1,142 @@
+#include "packet/ring.h"
+
+#include <arpa/inet.h>
+#include <linux/filter.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <linux/net_tstamp.h>
+#include <net/if_arp.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <atomic>
+
+namespace sojourn::packet {
+namespace {
+
+/// The ring rides out a stall of 0.2 s at 2 Gb/s. On a quiet link each block closes by time, which makes it 4 s.
+constexpr uint32_t block_bytes = 128 << 10;
+constexpr uint32_t block_count = 512;
+constexpr uint32_t block_timeout_ms = 8;
+constexpr size_t ring_bytes = size_t{block_bytes} * block_count;
+constexpr uint32_t most_blocks_taken = 8;
+/// All of an ordinary frame, so that its check can be computed even where the checksum field is unfinished.
+constexpr uint32_t snap_bytes = 1600;
+/// The MTU leaves out the Ethernet header, tags and labels.
+constexpr uint32_t longest_link_header = 64;
+
+constexpr uint16_t ethernet_link = 1;
+constexpr uint16_t raw_ip_link = 101;
+
+template <typename T>
+bool set_option(const Descriptor& socket, int level, int name, const T& value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
+std::atomic_ref<uint32_t> status_of(tpacket_block_desc& block) { return std::atomic_ref(block.hdr.bh1.block_status); }
+
+}  // namespace
+
+Ring::Ring(Descriptor socket, std::shared_ptr<uint8_t> memory, uint16_t link_type, std::optional<NicClock> clock)
+    : socket_(std::move(socket)), memory_(std::move(memory)), link_type_(link_type), clock_(std::move(clock)) {}
+
+Result<Ring> Ring::open(const std::string& name, const LinkState& link, std::optional<NicClock> clock) {
+  // For any other kind of link the kernel strips the header, leaving bare IP.
+  const bool loopback = link.hardware_type == ARPHRD_LOOPBACK;
+  const bool ethernet = loopback || link.hardware_type == ARPHRD_ETHER;
+  Descriptor packets(socket(AF_PACKET, (ethernet ? SOCK_RAW : SOCK_DGRAM) | SOCK_CLOEXEC, 0));
+  if (!packets && errno == EPERM) {
+    return fail(
+        "no permission to capture on {}: it takes CAP_NET_RAW. Run as root, or give it with "
+        "`sudo setcap cap_net_raw+ep $(command -v sojourn)`",
+        name);
+  }
+  sock_filter snap = BPF_STMT(BPF_RET | BPF_K, snap_bytes);
+  const tpacket_req3 layout{.tp_block_size = block_bytes,
+                            .tp_block_nr = block_count,
+                            .tp_frame_size = block_bytes,
+                            .tp_frame_nr = block_count,
+                            .tp_retire_blk_tov = block_timeout_ms};
+  // Loopback shows each frame twice, once each way. Without SO_TIMESTAMP a frame is stamped later, as it enters the
+  // ring.
+  if (!packets || !set_option(packets, SOL_PACKET, PACKET_VERSION, int{TPACKET_V3}) ||
+      !set_option(packets, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &snap}) ||
+      !set_option(packets, SOL_SOCKET, SO_TIMESTAMP, 1) ||
+      !set_option(packets, SOL_PACKET, PACKET_IGNORE_OUTGOING, int{loopback}) ||
+      !set_option(packets, SOL_PACKET, PACKET_TIMESTAMP, clock ? int{SOF_TIMESTAMPING_RAW_HARDWARE} : 0) ||
+      !set_option(packets, SOL_PACKET, PACKET_RX_RING, layout)) {
+    return fail("cannot set up capture on {}: {}", name, errno_text());
+  }
+  void* mapped = mmap(nullptr, ring_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, packets.get(), 0);
+  if (mapped == MAP_FAILED) return fail("cannot map the capture ring of {}: {}", name, errno_text());
+  std::shared_ptr<uint8_t> memory(static_cast<uint8_t*>(mapped), [](uint8_t* start) { munmap(start, ring_bytes); });
+
+  Ring ring(std::move(packets), std::move(memory), ethernet ? ethernet_link : raw_ip_link, std::move(clock));
+  if (!ring.attach(link.index)) return fail("cannot capture on {}: {}", name, errno_text());
+  return ring;
+}
+
+bool Ring::attach(int interface_index) {
+  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = interface_index};
+  const packet_mreq everything{.mr_ifindex = interface_index, .mr_type = PACKET_MR_PROMISC};
+  return set_option(socket_, SOL_PACKET, PACKET_ADD_MEMBERSHIP, everything) &&
+         bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+tpacket_block_desc& Ring::block(uint64_t number) const {
+  return *reinterpret_cast<tpacket_block_desc*>(memory_.get() + number % block_count * block_bytes);
+}
+
+void Ring::release() {
+  for (; released_ < taken_; ++released_) {
+    block(released_).hdr.bh1.num_pkts = 0;
+    status_of(block(released_)).store(TP_STATUS_KERNEL, std::memory_order_release);
+  }
+}
+
+bool Ring::has_ready_block() const {
+  return (status_of(block(taken_)).load(std::memory_order_acquire) & TP_STATUS_USER) != 0;
+}
+
+bool Ring::is_empty() const {
+  return std::atomic_ref(block(taken_).hdr.bh1.num_pkts).load(std::memory_order_acquire) == 0 && !has_ready_block();
+}
+
+void Ring::wait(Nanos patience) const {
+  if (!has_ready_block()) std::ignore = socket_.wait_readable(patience);
+}
+
+void Ring::take(uint32_t mtu, std::vector<Frame>& frames) {
+  if (clock_) clock_->refresh(was_drained_);
+  for (; taken_ - released_ < most_blocks_taken && has_ready_block(); ++taken_) {
+    const tpacket_block_desc& ready = block(taken_);
+    const uint8_t* at = reinterpret_cast<const uint8_t*>(&ready) + ready.hdr.bh1.offset_to_first_pkt;
+    for (uint32_t left = ready.hdr.bh1.num_pkts; left > 0; --left) {
+      const auto& header = *reinterpret_cast<const tpacket3_hdr*>(at);
+      const Nanos stamp = header.tp_sec * 1s + header.tp_nsec * 1ns;
+      frames.push_back({.stamp = (header.tp_status & TP_STATUS_TS_RAW_HARDWARE) != 0 ? clock_->to_system(stamp) : stamp,
+                        .bytes = {at + header.tp_mac, header.tp_snaplen},
+                        .wire_length = header.tp_len,
+                        .link_type = link_type_,
+                        .over_mtu = header.tp_len > uint64_t{mtu} + longest_link_header});
+      at += header.tp_next_offset;
+    }
+  }
+  was_drained_ = !has_ready_block();
+}
+
+uint32_t Ring::take_drops() {
+  tpacket_stats_v3 counts{};
+  socklen_t size = sizeof counts;
+  getsockopt(socket_.get(), SOL_PACKET, PACKET_STATISTICS, &counts, &size);
+  return counts.tp_drops;
+}
+
+bool Ring::take_link_loss() {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  return error != 0;
+}
+
+}  // namespace sojourn::packet

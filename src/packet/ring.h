@@ -1,0 +1,52 @@
+// An AF_PACKET socket with a TPACKET_V3 ring, which the kernel fills a block at a time.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "packet/capture.h"
+#include "packet/interface.h"
+#include "packet/nic_clock.h"
+
+struct tpacket_block_desc;
+
+namespace sojourn::packet {
+
+class Ring {
+ public:
+  /// Sees both directions, and frames for other hosts too. With `clock`, it takes the NIC's stamps.
+  [[nodiscard]] static Result<Ring> open(const std::string& name, const LinkState& link, std::optional<NicClock> clock);
+
+  /// Moves to an interface that was made anew under the same name.
+  [[nodiscard]] bool attach(int interface_index);
+
+  /// Hands back the blocks of the last take(), whose frames become invalid.
+  void release();
+  /// Returns early if a block is ready, or if the interface went down.
+  void wait(Nanos patience) const;
+  /// Appends the frames of some ready blocks.
+  void take(uint32_t mtu, std::vector<Frame>& frames);
+
+  [[nodiscard]] bool has_ready_block() const;
+  /// No frame is waiting, not even in the block that the kernel is filling.
+  [[nodiscard]] bool is_empty() const;
+  /// Frames that found the ring full since the last call.
+  [[nodiscard]] uint32_t take_drops();
+  /// Whether the interface went down since the last call, however briefly.
+  [[nodiscard]] bool take_link_loss();
+
+ private:
+  Ring(Descriptor socket, std::shared_ptr<uint8_t> memory, uint16_t link_type, std::optional<NicClock> clock);
+
+  [[nodiscard]] tpacket_block_desc& block(uint64_t number) const;
+
+  Descriptor socket_;
+  std::shared_ptr<uint8_t> memory_;
+  uint16_t link_type_;
+  std::optional<NicClock> clock_;
+  uint64_t released_ = 0;
+  uint64_t taken_ = 0;
+  bool was_drained_ = true;
+};
+
+}  // namespace sojourn::packet
