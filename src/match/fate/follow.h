@@ -1,0 +1,19 @@
+// Follows each packet that entered a segment in the second as far as the window shows it.
+#pragma once
+
+#include "match/fate/packet.h"
+
+namespace sojourn::match {
+
+struct Followed {
+  std::vector<Packet> packets;  ///< Only those that shedding left to both stages.
+  Shedding shedding;
+  /// Later slots could still change a packet's fate.
+  bool open = false;
+};
+
+/// Leaves packets delivered, borderline, late, missing, unknown or pending. Every stage's blocks in the window must
+/// have been joined.
+[[nodiscard]] Followed follow_packets(Window& window);
+
+}  // namespace sojourn::match

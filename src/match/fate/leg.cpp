@@ -1,0 +1,185 @@
+#include "match/fate/leg.h"
+
+#include <algorithm>
+
+#include "match/fate/lone.h"
+
+namespace sojourn::match {
+namespace {
+
+/// Fewer lone packets than this say nothing about the delays of others.
+constexpr size_t fewest_witnesses = 8;
+/// With fewer than this in the second, the whole window is asked.
+constexpr size_t ample_witnesses = 64;
+constexpr size_t witnesses_per_block = 64;
+constexpr Time least_margin = 500;
+
+/// How much a pairing decides: deliveries count most, then delays and losses.
+std::pair<size_t, size_t> merit(const Pairing& pairing) {
+  std::pair<size_t, size_t> merit;
+  for (const Pairing::Sender& sender : pairing.senders) {
+    if (sender.fate == Fate::delivered) ++merit.first;
+    if (sender.fate == Fate::missing || (sender.fate == Fate::delivered && sender.arrival != Pairing::none)) {
+      ++merit.second;
+    }
+  }
+  return merit;
+}
+
+NodeSet nodes_of(std::span<const Passage> passages) {
+  NodeSet nodes = 0;
+  for (const Passage& passage : passages) nodes |= only(passage.sighting->node);
+  return nodes;
+}
+
+/// The passages whose check no other one shares, as (check, index), in order of check.
+std::vector<std::pair<uint16_t, uint32_t>> distinct_checks(std::span<const Passage> passages) {
+  std::vector<std::pair<uint16_t, uint32_t>> checks;
+  for (uint32_t index = 0; index < passages.size(); ++index) {
+    if (passages[index].sighting->has_check) checks.emplace_back(passages[index].sighting->check, index);
+  }
+  std::ranges::sort(checks);
+  std::vector<std::pair<uint16_t, uint32_t>> distinct;
+  for (size_t index = 0; index < checks.size(); ++index) {
+    const auto shares = [&](size_t other) {
+      return other < checks.size() && checks[other].first == checks[index].first;
+    };
+    if (!shares(index - 1) && !shares(index + 1)) distinct.push_back(checks[index]);
+  }
+  return distinct;
+}
+
+/// The passages that no check has tied, and where each came from.
+struct Remainder {
+  std::vector<Passage> passages;
+  std::vector<uint32_t> origins;
+
+  Remainder(std::span<const Passage> all, std::span<const uint32_t> partners) {
+    for (uint32_t index = 0; index < all.size(); ++index) {
+      if (partners[index] != Pairing::none) continue;
+      passages.push_back(all[index]);
+      origins.push_back(index);
+    }
+  }
+};
+
+}  // namespace
+
+void Leg::Spread::include(const Spread& other) {
+  range = {std::min(range.least, other.range.least), std::max(range.most, other.range.most)};
+  packets += other.packets;
+}
+
+Leg::Leg(const Window& window, Stage from, Stage to) : window_(window), from_(from), to_(to) {
+  const Time slack = window.axis_error(from).largest + window.axis_error(to).largest;
+  rules_ = {.delays = {-slack - 1, window.loss_wait + slack},
+            .longest_delay = window.loss_wait + slack,
+            .senders_known_until = window.end(),
+            .senders_blind = !window.blindness(from, window.slots).empty()};
+  measure(window.own_slots);
+  if (spread_between(~NodeSet{0}).packets < ample_witnesses) measure(window.slots);
+}
+
+void Leg::measure(SlotRange sent_in) {
+  hops_.clear();
+  const auto witness = [&](const Sighting& sent, const Sighting& arrival) {
+    const Time delay = arrival.at() - sent.at();
+    if (delay < rules_.delays.least - lie_tolerance || delay > rules_.longest_delay) return;
+    const NodeSet ends = only(sent.node) | only(arrival.node);
+    auto hop = std::ranges::find(hops_, ends, &Hop::ends);
+    if (hop == hops_.end()) hop = hops_.insert(hop, {ends});
+    hop->spread.include(delay);
+  };
+  for_each_lone_crossing(forward_stretch(window_, from_, to_), sent_in, witnesses_per_block, witness);
+}
+
+Leg::Spread Leg::spread_between(NodeSet nodes) const {
+  Spread spread;
+  for (const Hop& hop : hops_) {
+    if ((hop.ends & nodes) == hop.ends) spread.include(hop.spread);
+  }
+  return spread;
+}
+
+const Pairing& Leg::pair(std::span<const Passage> senders, std::span<const Passage> arrivals, SlotRange judged) {
+  const Spread spread = spread_between(nodes_of(senders) | nodes_of(arrivals));
+  PairingRules rules = rules_;
+  rules.judged = judged;
+  // Lone packets that arrive before they left show a clock that lies.
+  if (spread.range.least < rules.delays.least) rules.delays.least = spread.range.least - least_margin;
+  // Bytes that nobody saw early in the window are taken to have had no senders before it.
+  const auto seen_early = [&](std::span<const Passage> passages) {
+    return !passages.empty() && passages.front().at < window_.begin() + window_.loss_wait / 2;
+  };
+  rules.senders_known_from = seen_early(senders) || seen_early(arrivals) ? window_.begin() : INT64_MIN;
+
+  if (senders.size() < 2 || !pair_by_check(senders, arrivals, rules, spread)) {
+    pair_by_time(senders, arrivals, rules, spread, pairing_);
+  }
+  return pairing_;
+}
+
+void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
+                       const Spread& spread, Pairing& pairing) {
+  pair_up(senders, arrivals, rules, pairing);
+  if (spread.packets < fewest_witnesses) return;
+  const auto judged = [&](const Passage& sender) { return rules.judged.contains(sender.sighting->slot); };
+  const auto wanted = static_cast<size_t>(std::ranges::count_if(senders, judged));
+  const auto decided = merit(pairing);
+  if (decided == std::pair(wanted, wanted)) return;
+
+  // Delays have a sharp floor and a long tail, and the fewer the witnesses, the more of that tail they miss.
+  const Time width = spread.range.most - spread.range.least;
+  PairingRules narrow = rules;
+  narrow.delays.least = std::max(rules.delays.least, spread.range.least - width / 4 - least_margin);
+  narrow.delays.most = std::min(rules.delays.most,
+                                spread.range.most + width * (spread.packets < ample_witnesses ? 2 : 1) + least_margin);
+  pair_up(senders, arrivals, narrow, alternative_);
+  if (merit(alternative_) > decided) std::swap(pairing, alternative_);
+}
+
+bool Leg::pair_by_check(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
+                        Spread spread) {
+  const auto sent_checks = distinct_checks(senders);
+  if (sent_checks.empty()) return false;
+  const auto arrived_checks = distinct_checks(arrivals);
+  std::vector<uint32_t> arrival_of(senders.size(), Pairing::none);
+  std::vector<uint32_t> sender_of(arrivals.size(), Pairing::none);
+  Spread tied;
+  for (const auto& [check, arrival] : arrived_checks) {
+    const auto sent = std::ranges::lower_bound(sent_checks, std::pair(check, uint32_t{0}));
+    if (sent == sent_checks.end() || sent->first != check) continue;
+    const Time delay = arrivals[arrival].at - senders[sent->second].at;
+    if (delay < rules.delays.least || delay > rules.delays.most) continue;
+    arrival_of[sent->second] = arrival;
+    sender_of[arrival] = sent->second;
+    tied.include(delay);
+  }
+  // Checksums that change on the way still agree now and then by chance.
+  if (2 * tied.packets <= arrived_checks.size()) return false;
+
+  const Remainder other_senders(senders, arrival_of);
+  const Remainder other_arrivals(arrivals, sender_of);
+  Pairing others;
+  spread.include(tied);
+  pair_by_time(other_senders.passages, other_arrivals.passages, rules, spread, others);
+
+  pairing_.senders.assign(senders.size(), {});
+  pairing_.is_copy.assign(arrivals.size(), false);
+  for (size_t index = 0; index < others.senders.size(); ++index) {
+    Pairing::Sender& sender = pairing_.senders[other_senders.origins[index]] = others.senders[index];
+    if (sender.arrival != Pairing::none) sender.arrival = other_arrivals.origins[sender.arrival];
+  }
+  for (size_t index = 0; index < others.is_copy.size(); ++index) {
+    pairing_.is_copy[other_arrivals.origins[index]] = others.is_copy[index];
+  }
+  for (size_t sender = 0; sender < senders.size(); ++sender) {
+    if (arrival_of[sender] == Pairing::none) continue;
+    const Passage& arrival = arrivals[arrival_of[sender]];
+    pairing_.senders[sender] = {Fate::delivered, arrival_of[sender], false,
+                                arrival.seen_by, arrival.copies,     arrival.at};
+  }
+  return true;
+}
+
+}  // namespace sojourn::match

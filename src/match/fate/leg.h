@@ -1,0 +1,47 @@
+// Pairs identical packets between two stages on the best evidence that there is: first the loss wait alone, then
+// transport checksums, then the range of delays that lone packets took at the time.
+#pragma once
+
+#include "match/fate/pairing.h"
+
+namespace sojourn::match {
+
+/// Both stages' blocks in the window must have been joined.
+class Leg {
+ public:
+  Leg(const Window& window, Stage from, Stage to);
+
+  /// Judges the senders in `judged`. The answer lasts until the next call.
+  const Pairing& pair(std::span<const Passage> senders, std::span<const Passage> arrivals, SlotRange judged);
+
+ private:
+  /// The delays of some packets.
+  struct Spread {
+    DelayRange range{INT64_MAX, INT64_MIN};
+    size_t packets = 0;
+
+    void include(Time delay) { include({{delay, delay}, 1}); }
+    void include(const Spread& other);
+  };
+  struct Hop {
+    NodeSet ends = 0;
+    Spread spread;
+  };
+
+  void measure(SlotRange sent_in);
+  [[nodiscard]] Spread spread_between(NodeSet nodes) const;
+  void pair_by_time(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
+                    const Spread& spread, Pairing& pairing);
+  bool pair_by_check(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
+                     Spread spread);
+
+  const Window& window_;
+  Stage from_;
+  Stage to_;
+  PairingRules rules_;
+  std::vector<Hop> hops_;
+  Pairing pairing_;
+  Pairing alternative_;
+};
+
+}  // namespace sojourn::match

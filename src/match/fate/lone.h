@@ -1,0 +1,63 @@
+// Packets with no identical twin in the window: nearly all packets, and the evidence by which the rest are judged.
+#pragma once
+
+#include "match/input/window.h"
+
+namespace sojourn::match {
+
+/// An arrival this much earlier than the axis allows still matches a lone packet, so that a lying clock is exposed.
+inline constexpr Time lie_tolerance = 250'000;
+
+/// The earliest of `sightings` if they look like one packet: at most one for each probe, none more than `spread` after
+/// the first, and no flood. Null otherwise, or if there are none.
+inline const Sighting* lone_sighting(std::span<const Sighting> sightings, Time spread) {
+  if (sightings.empty()) return nullptr;
+  const Sighting* first = sightings.data();
+  Time last = first->at();
+  NodeSet seen = 0;
+  for (const Sighting& sighting : sightings) {
+    if ((seen & only(sighting.node)) != 0 || sighting.unrecorded > 0 || !same_bytes(sighting, *first)) return nullptr;
+    seen |= only(sighting.node);
+    if (sighting.at() < first->at()) first = &sighting;
+    last = std::max(last, sighting.at());
+  }
+  return last - first->at() <= spread ? first : nullptr;
+}
+
+/// Two stages of a track, seen through some slots.
+struct Stretch {
+  const Track& track;
+  NodeSet senders;
+  Stage from;
+  Stage to;
+  SlotRange slots;
+  Time slack;
+};
+
+inline Stretch forward_stretch(const Window& window, Stage from, Stage to) {
+  return {*window.route.track, window.route.stages[from], from, to, window.slots, window.slack};
+}
+
+/// The segment's probes, passed in the other direction.
+inline Stretch reverse_stretch(const Window& window, Stage from, Stage to) {
+  return {*window.route.reverse, window.route.stages[to], opposite(to), opposite(from), window.slots, window.slack};
+}
+
+/// Visits (sent, arrival) for each lone packet that left in `sent_in` and was seen at the far stage, however late or
+/// early. `most_per_block` thins out busy blocks.
+template <typename Visit>
+void for_each_lone_crossing(const Stretch& stretch, SlotRange sent_in, size_t most_per_block, Visit&& visit) {
+  const Time spread = copy_spacing + stretch.slack;
+  stretch.track.for_each_block(stretch.senders, sent_in, [&](const Block& block) {
+    const size_t step = block.groups.size() / most_per_block + 1;
+    for (size_t index = 0; index < block.groups.size(); index += step) {
+      const Group& group = stretch.track.group(block.groups[index]);
+      const Sighting* sent = lone_sighting(group.within(stretch.from, stretch.slots), spread);
+      if (sent == nullptr || sent->node != block.node) continue;
+      const Sighting* arrival = lone_sighting(group.within(stretch.to, stretch.slots), spread);
+      if (arrival != nullptr && same_bytes(*sent, *arrival)) visit(*sent, *arrival);
+    }
+  });
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,162 @@
+#include "match/fate/loss.h"
+
+#include <algorithm>
+
+#include "match/fate/lone.h"
+#include "match/fate/rewriting.h"
+
+namespace sojourn::match {
+namespace {
+
+/// A tap that missed one packet is taken to have been blind for this long on either side of it.
+constexpr Time caught_margin = 100'000;
+constexpr size_t witnesses_per_block = 8;
+
+bool undecided(const Packet& packet) { return packet.fate == Fate::missing || packet.fate == Fate::late; }
+
+/// What lone packets say about the two ends' clocks.
+struct Agreement {
+  bool holds = true;
+  /// On the far stage's axis, a packet that is delivered arrives within these times of leaving.
+  Time earliest = 0;
+  Time latest = 0;
+};
+
+struct Witnesses {
+  size_t timely = 0;
+  size_t impossible = 0;
+  Time fastest = INT64_MAX;
+  Time last_timely = INT64_MIN;
+  Time last_untimely = INT64_MIN;
+
+  Witnesses(const Window& window, const Stretch& stretch) {
+    for_each_lone_crossing(stretch, window.slots, witnesses_per_block, [&](const Sighting& sent, const Sighting& seen) {
+      const Time delay = seen.at() - sent.at();
+      const bool too_early = delay < -window.slack - lie_tolerance;
+      if (too_early || delay > window.loss_wait) {
+        impossible += too_early ? 1 : 0;
+        last_untimely = std::max(last_untimely, sent.at());
+        return;
+      }
+      ++timely;
+      fastest = std::min(fastest, delay);
+      last_timely = std::max(last_timely, sent.at());
+    });
+  }
+};
+
+Agreement agreement_of(const Window& window) {
+  const Witnesses forward(window, forward_stretch(window, window.from, window.to));
+  const Witnesses reverse(window, reverse_stretch(window, window.from, window.to));
+  // A far clock that runs ahead makes packets look late, but makes those coming back arrive before they left.
+  Agreement agreement{reverse.impossible <= reverse.timely + 1, -window.slack, window.loss_wait + window.slack};
+  if (!window.assumed) return agreement;
+
+  const Time last_timely = std::max(forward.last_timely, reverse.last_timely);
+  const bool stepped_since = last_timely < time_of(window.own_slots.end) &&
+                             std::max(forward.last_untimely, reverse.last_untimely) > last_timely;
+  agreement.holds &= forward.timely + reverse.timely > 0 && !stepped_since;
+  // The far clock leads by no more than the fastest packet seems to take, and lags by no more than the fastest back.
+  if (forward.timely > 0) {
+    agreement.latest = window.loss_wait + std::clamp<Time>(forward.fastest, 0, window.slack);
+    agreement.earliest = std::min<Time>(forward.fastest - copy_spacing, 0);
+  }
+  return agreement;
+}
+
+/// When the far stage missed packets that the near stage and a later one both saw.
+std::vector<Blindness> caught_missing(const Window& window) {
+  const Route& route = window.route;
+  std::vector<Blindness> spans;
+  if (std::all_of(route.stages.begin() + window.to + 1, route.stages.end(), std::logical_not())) return spans;
+  Shedding shedding;
+  shedding.include(*route.track, route.stages[window.to], window.slots);
+  const Time spread = copy_spacing + window.slack;
+  route.track->for_each_block(
+      route.stages[window.from], {window.own_slots.begin - 1, window.slots.end}, [&](const Block& block) {
+        for (const GroupId id : block.groups) {
+          const Group& group = route.track->group(id);
+          if (!group.within(window.to, window.slots).empty()) continue;
+          const Sighting* sent = lone_sighting(group.within(window.from, window.slots), spread);
+          if (sent == nullptr || !shedding.keeps(group, *sent)) continue;
+          for (Stage stage = window.to + 1; stage < stage_count; ++stage) {
+            const Sighting* later = lone_sighting(group.within(stage, {sent->slot - 1, window.slots.end}), spread);
+            if (later == nullptr || !same_bytes(*sent, *later) || later->at() + spread >= window.end()) continue;
+            spans.push_back({sent->at() - caught_margin, later->at() + caught_margin, Reason::tap_missed_packets,
+                             route.stages[window.to]});
+            break;
+          }
+        }
+      });
+  std::ranges::sort(spans, {}, &Blindness::begin);
+  std::vector<Blindness> merged;
+  for (const Blindness& span : spans) {
+    if (merged.empty() || merged.back().end < span.begin) merged.push_back(span);
+    merged.back().end = std::max(merged.back().end, span.end);
+  }
+  return merged;
+}
+
+/// When the far stage's probes ran settings other than `fingerprint`.
+std::vector<Blindness> other_settings(const Window& window, uint64_t fingerprint) {
+  std::vector<Blindness> spans;
+  for_each_node(window.route.stages[window.to], [&](Node node) {
+    window.route.taps[node].holdings->for_each_header(window.slots, [&](const batch::Header& header) {
+      if (header.fingerprint == fingerprint) return;
+      spans.push_back({time_of(header.slot), time_of(header.slot + 1), Reason::settings_differ, only(node)});
+    });
+  });
+  return spans;
+}
+
+/// Makes a packet unknown if one of `spans` touches its wait.
+void excuse(const Window& window, const Agreement& agreement, std::span<const Blindness> spans, Packet& packet) {
+  const Time first = packet.stands_in ? time_of(window.own_slots.begin) : packet.sent->at();
+  const Time last = packet.stands_in ? time_of(window.own_slots.end) : packet.sent->at();
+  for (const Blindness& span : spans) {
+    if (span.touches(first + agreement.earliest, last + agreement.latest))
+      return packet.give_up(span.reason, span.nodes);
+  }
+}
+
+void excuse_other_settings(const Window& window, const Agreement& agreement, std::span<Packet> packets) {
+  std::map<uint64_t, std::vector<Blindness>> by_fingerprint;
+  for (Packet& packet : packets) {
+    if (!undecided(packet)) continue;
+    const uint64_t fingerprint = window.route.taps[packet.sent->node].holdings->header(packet.sent->slot)->fingerprint;
+    const auto [spans, is_new] = by_fingerprint.try_emplace(fingerprint);
+    if (is_new) spans->second = other_settings(window, fingerprint);
+    excuse(window, agreement, spans->second, packet);
+  }
+}
+
+}  // namespace
+
+void decide_losses(Window& window, std::span<Packet> packets) {
+  const auto any_undecided = [&] { return std::ranges::any_of(packets, undecided); };
+  const auto for_each_undecided = [&](const auto& visit) {
+    for (Packet& packet : packets) {
+      if (undecided(packet)) visit(packet);
+    }
+  };
+  if (!any_undecided()) return;
+  const Agreement agreement = agreement_of(window);
+  const auto blind = window.blindness(window.to, window.slots);
+  for_each_undecided([&](Packet& packet) { excuse(window, agreement, blind, packet); });
+  excuse_other_settings(window, agreement, packets);
+  if (!any_undecided()) return;
+
+  excuse_rewritten(window, packets);
+  for (Stage stage = window.to + 1; stage < stage_count; ++stage) window.require(stage);
+  const auto caught = caught_missing(window);
+  for_each_undecided([&](Packet& packet) { excuse(window, agreement, caught, packet); });
+  for_each_undecided([&](Packet& packet) {
+    if (agreement.holds) {
+      packet.fate = Fate::lost;
+    } else {
+      packet.give_up(Reason::clock_uncertain, window.route.stages[window.to]);
+    }
+  });
+}
+
+}  // namespace sojourn::match

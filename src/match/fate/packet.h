@@ -1,0 +1,54 @@
+// What became of a packet that entered a segment in the second being judged.
+#pragma once
+
+#include "match/input/window.h"
+
+namespace sojourn::match {
+
+enum class Fate : uint8_t {
+  delivered,
+  borderline,  ///< Seen, but the axis cannot tell whether within the loss wait.
+  late,
+  missing,  ///< No stage saw it, which is not yet loss.
+  lost,
+  unknown,
+  pending,
+};
+
+struct Packet {
+  const Sighting* sent = nullptr;
+  const Sighting* arrival = nullptr;  ///< Set only if it surely is this packet's first copy at the far stage.
+  const Group* group = nullptr;
+  NodeSet to = 0;
+  uint32_t count = 1;  ///< More for the part of a flood that has no records.
+  uint32_t duplicates = 0;
+  Fate fate = Fate::missing;
+  bool stands_in = false;  ///< One of several identical packets is missing, and it may be another than this one.
+  Reason reason = Reason::identical_packets;  ///< If unknown.
+  NodeSet blamed = 0;                         ///< If unknown.
+  std::optional<int32_t> delay_us;
+
+  void give_up(Reason why, NodeSet whose) {
+    fate = Fate::unknown;
+    reason = why;
+    blamed = whose;
+  }
+};
+
+/// Digests with fewer leading zeros than this were shed by a probe, so the stages cannot be compared on them.
+struct Shedding {
+  uint8_t base_bits = 0;
+  uint8_t watch_bits = 0;
+
+  void include(const Track& track, NodeSet nodes, SlotRange slots) {
+    track.for_each_block(nodes, slots, [&](const Block& block) {
+      base_bits = std::max(base_bits, block.shed_bits);
+      watch_bits = std::max(watch_bits, block.watch_shed_bits);
+    });
+  }
+  [[nodiscard]] bool keeps(const Group& group, const Sighting& sighting) const {
+    return group.leading_zeros >= (sighting.watch_only ? watch_bits : base_bits);
+  }
+};
+
+}  // namespace sojourn::match

@@ -1,0 +1,205 @@
+#include "match/fate/pairing.h"
+
+#include <algorithm>
+
+namespace sojourn::match {
+namespace {
+
+constexpr uint32_t none = Pairing::none;
+
+template <typename T>
+using Few = boost::container::small_vector<T, 8>;
+
+class Pairer {
+ public:
+  Pairer(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
+         Pairing& pairing)
+      : senders_(senders), arrivals_(arrivals), rules_(rules), delays_(rules.delays), pairing_(pairing) {
+    const Time fold = in_micros(batch::fold_window);
+    if (std::ranges::any_of(senders, &Passage::folded)) delays_.most += fold;
+    if (std::ranges::any_of(arrivals, &Passage::folded)) delays_.least -= fold;
+    pairing.senders.assign(senders.size(), {});
+    pairing.is_copy.assign(arrivals.size(), false);
+  }
+
+  void run() {
+    describe_arrivals();
+    find_spare_arrivals();
+    find_forced_pairs();
+    NodeSet rows = 0;
+    for (const Passage& sender : senders_) rows |= judged(sender) ? only(sender.sighting->node) : 0;
+    for_each_node(rows, [&](Node node) { judge_row(node); });
+    hand_out_copies();
+  }
+
+ private:
+  struct Arrival {
+    uint32_t first_sender = 0;  // Those that can have sent it.
+    uint32_t end_sender = 0;
+    bool sender_known = false;  // No unseen packet can have been its sender.
+    bool proves = false;        // It is a packet of its own, from a known sender.
+    uint32_t owner = none;      // Its sender in one largest pairing.
+  };
+
+  [[nodiscard]] bool judged(const Passage& sender) const { return rules_.judged.contains(sender.sighting->slot); }
+  [[nodiscard]] bool presumed() const { return rules_.delays.most < rules_.longest_delay; }
+
+  /// The size of a largest pairing. Ranges of equal width let each sender in turn take the earliest arrival left.
+  template <typename Sends, typename Counts, typename Paired>
+  size_t pair_greedily(Sends&& sends, Counts&& counts, Paired&& paired) const {
+    size_t pairs = 0;
+    uint32_t next = 0;
+    for (uint32_t sender = 0; sender < senders_.size(); ++sender) {
+      if (!sends(senders_[sender])) continue;
+      while (next < facts_.size() && (facts_[next].end_sender <= sender || !counts(facts_[next]))) ++next;
+      if (next == facts_.size() || facts_[next].first_sender > sender) continue;
+      paired(sender, next++);
+      ++pairs;
+    }
+    return pairs;
+  }
+
+  template <typename Sends, typename Counts>
+  size_t pair_greedily(Sends&& sends, Counts&& counts) const {
+    return pair_greedily(sends, counts, [](uint32_t, uint32_t) {});
+  }
+
+  void describe_arrivals() {
+    uint32_t first = 0;
+    uint32_t end = 0;
+    uint32_t last_bunched = none;  // The latest sender so far that closely follows another.
+    for (const Passage& arrival : arrivals_) {
+      for (; end < senders_.size() && senders_[end].at + delays_.least <= arrival.at; ++end) {
+        const bool close = end > 0 && senders_[end].at - senders_[end - 1].at <= 2 * copy_spacing;
+        if (close || senders_[end].doubtful) last_bunched = end;
+      }
+      while (first < end && senders_[first].at + delays_.most < arrival.at) ++first;
+      const bool known = arrival.at - delays_.most >= rules_.senders_known_from &&
+                         arrival.at - delays_.least < rules_.senders_known_until;
+      const bool left_bunched = last_bunched != none && last_bunched >= first;
+      facts_.push_back({first, end, known, known && (!arrival.doubtful || left_bunched)});
+    }
+  }
+
+  void find_spare_arrivals() {
+    const auto own = [&](uint32_t sender, uint32_t arrival) { facts_[arrival].owner = sender; };
+    pair_greedily([](const Passage&) { return true; }, [](const Arrival&) { return true; }, own);
+    for (size_t index = 0; index < facts_.size(); ++index) {
+      const Arrival& facts = facts_[index];
+      if (facts.owner == none && facts.sender_known && !arrivals_[index].doubtful)
+        spare_.push_back(arrivals_[index].at);
+    }
+  }
+
+  [[nodiscard]] bool has_spare(Time sent, DelayRange delays) const {
+    const auto next = std::ranges::lower_bound(spare_, sent + delays.least);
+    return next != spare_.end() && *next <= sent + delays.most;
+  }
+
+  /// An arrival is a sender's first copy if nobody else is left to have sent it, and nothing earlier can be that copy.
+  void find_forced_pairs() {
+    uint32_t run_begin = 0;  // The latest run of senders that are all paired.
+    uint32_t run_end = 0;
+    uint32_t clouded_end = 0;  // Senders before this one may have sent an arrival that stayed unpaired.
+    for (uint32_t index = 0; index < facts_.size(); ++index) {
+      const Arrival& facts = facts_[index];
+      const bool by_elimination = spare_.empty() && !arrivals_[index].doubtful && run_begin <= facts.first_sender;
+      const uint32_t sender = by_elimination ? std::max(facts.first_sender, run_end) : facts.first_sender;
+      const bool forced = facts.proves && sender + 1 == facts.end_sender && sender >= std::max(run_end, clouded_end);
+      if (!forced || arrivals_[index].folded || senders_[sender].folded ||
+          ((presumed() || rules_.senders_blind) && has_spare(senders_[sender].at, delays_))) {
+        clouded_end = facts.end_sender;
+        continue;
+      }
+      pairing_.senders[sender].arrival = index;
+      if (sender != run_end) run_begin = sender;
+      run_end = sender + 1;
+    }
+  }
+
+  void judge_row(Node node) {
+    const auto in_row = [&](const Passage& sender) { return judged(sender) && sender.sighting->node == node; };
+    const auto any = [](const auto&) { return true; };
+    const auto proves = [](const Arrival& arrival) { return arrival.proves; };
+    const auto sure = [&](const Passage& sender) { return in_row(sender) && !sender.doubtful; };
+    auto delivered = static_cast<int64_t>(pair_greedily(any, proves) - pair_greedily(std::not_fn(in_row), proves));
+    auto missing = static_cast<int64_t>(std::ranges::count_if(senders_, sure) - pair_greedily(sure, any));
+
+    Few<std::pair<uint32_t, uint32_t>> undecided;  // Each with the first arrival that it can have sent.
+    uint32_t next = 0;
+    for (uint32_t sender = 0; sender < senders_.size(); ++sender) {
+      if (!in_row(senders_[sender])) continue;
+      while (next < facts_.size() && facts_[next].end_sender <= sender) ++next;
+      if (const uint32_t arrival = pairing_.senders[sender].arrival; arrival != none) {
+        deliver(sender, arrival);
+        --delivered;
+      } else if (next < facts_.size() && facts_[next].first_sender <= sender) {
+        undecided.emplace_back(sender, next);
+      } else if (!senders_[sender].doubtful) {
+        miss(sender);
+        --missing;
+      }
+    }
+    for (const auto& [sender, arrival] : undecided) {
+      pairing_.senders[sender].stands_in = undecided.size() > 1;
+      if (!senders_[sender].doubtful && missing-- > 0) {
+        miss(sender);
+      } else if (delivered-- > 0) {
+        deliver(sender, arrival);
+      }
+    }
+  }
+
+  void deliver(uint32_t sender, uint32_t arrival) {
+    Pairing::Sender& result = pairing_.senders[sender];
+    result.fate = Fate::delivered;
+    result.to = arrivals_[arrival].seen_by;
+    result.last_arrival = arrivals_[arrival].at;
+  }
+
+  /// An arrival outside a presumed range may be this packet after all.
+  void miss(uint32_t sender) {
+    const bool may_have_strayed = presumed() && has_spare(senders_[sender].at, {-copy_spacing, rules_.longest_delay});
+    pairing_.senders[sender].fate = may_have_strayed ? Fate::unknown : Fate::missing;
+  }
+
+  void hand_out_copies() {
+    // In an endless stream, arrivals of unseen senders take known ones, and leave real packets looking spare.
+    const bool counts_add_up = !rules_.senders_blind && (presumed() || facts_.empty() || facts_.front().sender_known);
+    uint32_t owner = none;
+    for (size_t index = 0; index < facts_.size(); ++index) {
+      const Arrival& facts = facts_[index];
+      const Passage& arrival = arrivals_[index];
+      if (facts.owner != none) {
+        owner = facts.owner;
+      } else if (owner != none && counts_add_up && facts.sender_known &&
+                 (arrival.doubtful || facts.first_sender < facts.end_sender)) {
+        pairing_.is_copy[index] = true;
+      } else {
+        continue;
+      }
+      Pairing::Sender& result = pairing_.senders[owner];
+      result.duplicates += arrival.copies + (pairing_.is_copy[index] ? 1 : 0);
+      if (result.fate != Fate::delivered) continue;
+      result.to |= arrival.seen_by;
+      if (!pairing_.is_copy[index]) result.last_arrival = std::max(result.last_arrival, arrival.at);
+    }
+  }
+
+  std::span<const Passage> senders_;
+  std::span<const Passage> arrivals_;
+  const PairingRules& rules_;
+  DelayRange delays_;
+  Pairing& pairing_;
+  Few<Arrival> facts_;
+  Few<Time> spare_;  // The arrivals that are packets of their own, and for which no sender is left.
+};
+
+}  // namespace
+
+void pair_up(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
+             Pairing& pairing) {
+  Pairer(senders, arrivals, rules, pairing).run();
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,52 @@
+// What the times of identical packets at two stages prove.
+//
+// Pairing each arrival with the nearest sender would time the wrong copy, and dropping repeats would hide the very
+// packets that were lost. So an arrival may belong to any sender within a range of delays, and only what holds for
+// every largest pairing is claimed. A row delivered at least as many packets as the largest pairing shrinks by without
+// the row's senders, and at most as many as those senders could get alone.
+#pragma once
+
+#include "match/fate/packet.h"
+#include "match/fate/passage.h"
+
+namespace sojourn::match {
+
+struct DelayRange {
+  Time least = 0;
+  Time most = 0;
+};
+
+struct PairingRules {
+  DelayRange delays;
+  /// No delivered packet took longer. If `delays` ends sooner, it is only what other packets took.
+  Time longest_delay = 0;
+  /// Every sender between these two instants is among those given.
+  Time senders_known_from = 0;
+  Time senders_known_until = 0;
+  /// The sending stage was blind at times, so a spare arrival may be a packet of its own.
+  bool senders_blind = false;
+  /// Senders in these slots are judged, in one row for each probe.
+  SlotRange judged;
+};
+
+struct Pairing {
+  static constexpr uint32_t none = UINT32_MAX;
+
+  struct Sender {
+    Fate fate = Fate::unknown;  ///< delivered, missing or unknown.
+    uint32_t arrival = none;    ///< Set if only this one can be its first copy.
+    bool stands_in = false;     ///< The fate is true of the row's count, but perhaps not of this sender.
+    NodeSet to = 0;
+    uint32_t duplicates = 0;  ///< At the far stage.
+    Time last_arrival = 0;    ///< If delivered.
+  };
+
+  std::vector<Sender> senders;
+  std::vector<bool> is_copy;  ///< For each arrival: it repeats an earlier one, and no sender is left for it.
+};
+
+/// Both lists are in order of time. Takes linear time for each row.
+void pair_up(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
+             Pairing& pairing);
+
+}  // namespace sojourn::match

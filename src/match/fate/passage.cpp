@@ -1,0 +1,121 @@
+#include "match/fate/passage.h"
+
+#include <algorithm>
+
+namespace sojourn::match {
+namespace {
+
+constexpr size_t votes_per_block = 16;
+/// So many packets show a tap's habit without help from its other lanes.
+constexpr uint32_t convincing_votes = 4;
+/// Identical packets sprayed over a stage's probes look mirrored too, but are far rarer than one packet in this many.
+constexpr uint32_t mirrored_share = 8;
+/// A copy's original is looked for among this many passages, which bounds the work on a flood.
+constexpr size_t most_passages_back = 32;
+
+struct Votes {
+  std::array<uint32_t, node_count> doubled{};
+  std::array<uint32_t, node_count> single{};
+  uint32_t mirrored = 0;
+  uint32_t all = 0;
+
+  void count(std::span<const Sighting> sightings, Node node, Time spread) {
+    if (sightings.size() > node_count) return;
+    uint32_t frames = 0;
+    NodeSet nodes = 0;
+    for (const Sighting& sighting : sightings) {
+      if (std::abs(sighting.at() - sightings.front().at()) > spread) return;
+      if (sighting.node == node) frames += 1 + sighting.copies;
+      nodes |= only(sighting.node);
+    }
+    ++(frames == 2 ? doubled : single)[node];
+    if (frames > 2) return;
+    ++all;
+    if (nodes != only(node)) ++mirrored;
+  }
+};
+
+bool doubles_other_lanes(const Window& window, Node node) {
+  uint64_t records = 0;
+  uint64_t doubled = 0;
+  window.route.taps[node].holdings->for_each_header(window.slots, [&](const batch::Header& header) {
+    records += header.records;
+    doubled += header.doubled_records;
+  });
+  // A tap that doubles one direction only has copies in about half of its records.
+  return 3 * doubled > records;
+}
+
+bool checks_differ(const Sighting& a, const Sighting& b) { return a.has_check && b.has_check && a.check != b.check; }
+
+class PassageFinder {
+ public:
+  PassageFinder(const Habits& habits, std::vector<Passage>& passages) : habits_(habits), passages_(passages) {}
+
+  void add(const Sighting& sighting, bool folded) {
+    const NodeSet node = only(sighting.node);
+    bool doubtful = false;
+    size_t original = passages_.size();
+    const size_t stop = passages_.size() - std::min(passages_.size(), most_passages_back);
+    for (size_t index = passages_.size(); index-- > stop;) {
+      const Passage& earlier = passages_[index];
+      const bool same_probe = (earlier.seen_by & node) != 0;
+      const Time apart = sighting.at() - earlier.at;
+      if (apart > habits_.spread) break;
+      if (checks_differ(sighting, *earlier.sighting) || (earlier.seen_by == node && apart > copy_spacing)) continue;
+      doubtful = true;
+      if (same_probe ? (awaiting_copy_[index] & node) != 0 : habits_.mirrored) original = index;
+      if (original == index && same_probe) break;
+    }
+    if (original == passages_.size()) {
+      passages_.push_back({sighting.at(), &sighting, node, 0, doubtful, folded});
+      awaiting_copy_.push_back(node & habits_.doubling);
+      return;
+    }
+    passages_[original].seen_by |= node;
+    ++passages_[original].copies;
+    awaiting_copy_[original] ^= node & habits_.doubling;
+  }
+
+ private:
+  const Habits& habits_;
+  std::vector<Passage>& passages_;
+  boost::container::small_vector<NodeSet, 16> awaiting_copy_;  // For each passage, the probes yet to double it.
+};
+
+}  // namespace
+
+Habits habits_of(const Window& window, Stage stage, SlotRange slots) {
+  const Track& track = *window.route.track;
+  Habits habits{.spread = copy_spacing + 2 * window.axis_error(stage).largest};
+  Votes votes;
+  track.for_each_block(window.route.stages[stage], slots, [&](const Block& block) {
+    const size_t step = block.groups.size() / votes_per_block + 1;
+    for (size_t index = 0; index < block.groups.size(); index += step) {
+      votes.count(track.group(block.groups[index]).within(stage, window.slots), block.node, habits.spread);
+    }
+  });
+  habits.mirrored = votes.mirrored > 0 && votes.mirrored * mirrored_share >= votes.all;
+  for_each_node(window.route.stages[stage], [&](Node node) {
+    if (votes.doubled[node] < votes.single[node]) return;
+    const bool convinced = votes.doubled[node] >= votes.single[node] + convincing_votes;
+    if (convinced || doubles_other_lanes(window, node)) habits.doubling |= only(node);
+  });
+  return habits;
+}
+
+void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits,
+                   std::vector<Passage>& passages) {
+  boost::container::small_vector<const Sighting*, 16> in_order;
+  for (const Sighting& sighting : sightings) {
+    if (same_bytes(sighting, like)) in_order.push_back(&sighting);
+  }
+  std::ranges::sort(in_order, {}, [](const Sighting* sighting) { return std::pair(sighting->at(), sighting); });
+  passages.clear();
+  PassageFinder finder(habits, passages);
+  for (const Sighting* sighting : in_order) {
+    for (int frame = 0; frame <= sighting->copies; ++frame) finder.add(*sighting, frame > 0);
+  }
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,32 @@
+// From a stage's sightings of the same bytes to the packets that passed it, with copies set aside.
+#pragma once
+
+#include "match/input/window.h"
+
+namespace sojourn::match {
+
+/// How a stage's taps treat ordinary packets, which tells copies from identical packets.
+struct Habits {
+  NodeSet doubling = 0;   ///< Probes that see every packet twice.
+  bool mirrored = false;  ///< Packets often pass more than one of its probes.
+  Time spread = 0;        ///< Two probes' sightings of one packet are no further apart.
+};
+
+/// Judged on the stage's blocks in `slots`, which must have been joined.
+[[nodiscard]] Habits habits_of(const Window& window, Stage stage, SlotRange slots);
+
+/// One packet at one stage.
+struct Passage {
+  Time at = 0;
+  const Sighting* sighting = nullptr;
+  NodeSet seen_by = 0;
+  uint32_t copies = 0;    ///< Sightings that are known to be copies of it.
+  bool doubtful = false;  ///< It may be a copy of the passage before it.
+  bool folded = false;    ///< It has no stamp of its own, and passed within the fold window after `at`.
+};
+
+/// In order of time. Leaves out the sightings whose bytes differ from `like`.
+void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits,
+                   std::vector<Passage>& passages);
+
+}  // namespace sojourn::match

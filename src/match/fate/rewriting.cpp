@@ -1,0 +1,192 @@
+#include "match/fate/rewriting.h"
+
+#include <algorithm>
+#include <set>
+
+#include "match/fate/lone.h"
+
+namespace sojourn::match {
+namespace {
+
+/// Rewritten packets are sampled afresh, so strangers need only be one to this many missing packets.
+constexpr size_t like_numbers = 4;
+/// A flow that was rewritten for this many packets in a row has surely left strangers of its own.
+constexpr size_t long_run = 12;
+/// Strangers are looked for from this many slots before the second.
+constexpr Slot lead_slots = 2;
+
+bool alike(size_t strangers, size_t missing) { return strangers > 0 && strangers * like_numbers >= missing; }
+
+bool explained(const Window& window, const Group& group, const Sighting& arrival, SlotRange sent_in) {
+  const auto sent = group.within(window.from, sent_in);
+  const Time latest = arrival.at() + window.slack + lie_tolerance;
+  const auto sent_it = [&](const Sighting& sighting) {
+    return sighting.at() <= latest && same_bytes(sighting, arrival);
+  };
+  return sent.size() > node_count ? sent.front().at() <= latest : std::ranges::any_of(sent, sent_it);
+}
+
+/// One end of a flow, which a NAT at the other end leaves alone.
+using End = std::tuple<Address, uint16_t, bool>;
+std::array<End, 2> ends_of(const FlowKey& flow) {
+  return {End{flow.src, flow.src_port, true}, {flow.dst, flow.dst_port, false}};
+}
+
+struct FlowEvidence {
+  std::vector<Time> matched;  // When its packets left, in order.
+  std::vector<Time> missing;
+  size_t strangers = 0;
+};
+
+/// Consecutive missing packets of one flow.
+struct Run {
+  size_t length = 0;
+  bool enclosed = false;  // Packets of the flow got through before it and after it.
+};
+
+class Evidence {
+ public:
+  Evidence(const Window& window, std::span<const Stranger> strangers, Slot since) : window_(window) {
+    gather_flows(since);
+    const auto blind = window.blindness(window.from, window.deep_slots());
+    for (const Stranger& stranger : strangers) {
+      FlowEvidence& flow = flows_[stranger.flow];
+      const Time at = stranger.sighting->at();
+      const auto hides_sender = [&](const Blindness& span) {
+        return span.touches(at - slowest_ - copy_spacing, at + window.slack);
+      };
+      if (!flow.matched.empty() && std::ranges::any_of(blind, hides_sender)) continue;
+      ++flow.strangers;
+      seen_by_ |= only(stranger.sighting->node);
+    }
+    relate_flows();
+  }
+
+  [[nodiscard]] NodeSet seen_by() const { return seen_by_; }
+
+  [[nodiscard]] bool may_be_rewritten(const Packet& packet) const {
+    const FlowEvidence& flow = flows_.at(packet.group->flow);
+    if (alike(flow.strangers, flow.missing.size()) || (flow.strangers > 0 && flow.matched.empty())) return true;
+    const Run run = run_holding(flow, packet.sent->at());
+    if (run.length < long_run) return !run.enclosed && alike(unmatched_strangers_, short_run_packets_);
+    size_t related = unrelated_strangers_;
+    for (const End& end : ends_of(window_.route.track->flow(packet.group->flow))) {
+      if (const auto found = strangers_by_end_.find(end); found != strangers_by_end_.end()) related += found->second;
+    }
+    return alike(related, run.length);
+  }
+
+ private:
+  void gather_flows(Slot since) {
+    const Track& track = *window_.route.track;
+    const SlotRange slots{window_.slots.begin, window_.slots.end};
+    Shedding shedding;
+    shedding.include(track, window_.route.stages[window_.to], slots);
+    track.for_each_block(window_.route.stages[window_.from], slots, [&](const Block& block) {
+      for (const GroupId id : block.groups) {
+        const Group& group = track.group(id);
+        const Sighting& sent = group.within(window_.from, {block.slot, block.slot + 1}).front();
+        const auto seen =
+            group.within(window_.to, {slot_holding(sent.at() - window_.slack - lie_tolerance), slots.end});
+        FlowEvidence& flow = flows_[group.flow];
+        if (!seen.empty()) {
+          flow.matched.push_back(sent.at());
+          slowest_ = std::max(slowest_, std::min(seen.front().at() - sent.at(), window_.loss_wait));
+        } else if (block.slot >= since && sent.node == block.node && shedding.keeps(group, sent)) {
+          flow.missing.push_back(sent.at());
+        }
+      }
+    });
+    // Packets of later seconds that are still on their way are not missing.
+    const Time in_flight = std::max(window_.end() - slowest_ - window_.slack, time_of(window_.own_slots.end));
+    for (auto& [id, flow] : flows_) {
+      std::erase_if(flow.missing, [&](Time sent) { return sent >= in_flight; });
+      std::ranges::sort(flow.matched);
+      std::ranges::sort(flow.missing);
+    }
+  }
+
+  static Run run_holding(const FlowEvidence& flow, Time sent) {
+    const auto after = std::ranges::upper_bound(flow.matched, sent);
+    const bool has_before = after != flow.matched.begin();
+    const bool has_after = after != flow.matched.end();
+    const auto begin = has_before ? std::ranges::lower_bound(flow.missing, after[-1]) : flow.missing.begin();
+    const auto end = has_after ? std::ranges::lower_bound(flow.missing, *after) : flow.missing.end();
+    return {static_cast<size_t>(end - begin), has_before && has_after};
+  }
+
+  void relate_flows() {
+    const Track& track = *window_.route.track;
+    std::set<End> broken_ends;
+    for (const auto& [id, flow] : flows_) {
+      for (const Time sent : flow.missing) {
+        const Run run = run_holding(flow, sent);
+        if (run.length < long_run && !run.enclosed) ++short_run_packets_;
+        if (run.length >= long_run || !run.enclosed)
+          std::ranges::copy(ends_of(track.flow(id)), std::inserter(broken_ends, broken_ends.end()));
+      }
+    }
+    for (const auto& [id, flow] : flows_) {
+      if (flow.strangers == 0 || !flow.matched.empty()) continue;
+      unmatched_strangers_ += flow.strangers;
+      if (!flow.missing.empty()) continue;
+      const auto ends = ends_of(track.flow(id));
+      for (const End& end : ends) strangers_by_end_[end] += flow.strangers;
+      if (!broken_ends.contains(ends[0]) && !broken_ends.contains(ends[1])) unrelated_strangers_ += flow.strangers;
+    }
+  }
+
+  const Window& window_;
+  boost::unordered_flat_map<FlowId, FlowEvidence> flows_;
+  Time slowest_ = 0;
+  NodeSet seen_by_ = 0;
+  size_t short_run_packets_ = 0;    // Missing, in runs that are short and not enclosed.
+  size_t unmatched_strangers_ = 0;  // In flows of which no packet matched.
+  size_t unrelated_strangers_ = 0;  // In new flows that share no end with a flow that broke off.
+  std::map<End, size_t> strangers_by_end_;
+};
+
+std::vector<Stranger> strangers_given(const Window& window, SlotRange seen_in, SlotRange sent_in) {
+  const Track& track = *window.route.track;
+  Shedding shedding;
+  shedding.include(track, window.route.stages[window.from], sent_in);
+  std::vector<Stranger> strangers;
+  track.for_each_block(window.route.stages[window.to], seen_in, [&](const Block& block) {
+    for (const GroupId id : block.groups) {
+      const Group& group = track.group(id);
+      const auto in_slot = group.within(window.to, {block.slot, block.slot + 1});
+      const Sighting& arrival = *std::ranges::find(in_slot, block.node, &Sighting::node);
+      if (arrival.at() + window.slack >= window.end() || !shedding.keeps(group, arrival)) continue;
+      if (!explained(window, group, arrival, sent_in)) strangers.push_back({group.flow, &arrival});
+    }
+  });
+  return strangers;
+}
+
+}  // namespace
+
+std::vector<Stranger> find_strangers(Window& window, SlotRange seen_in) {
+  if (strangers_given(window, seen_in, window.slots).empty()) return {};
+  window.require(window.route.stages[window.from], window.deep_slots());
+  return strangers_given(window, seen_in, window.deep_slots());
+}
+
+void excuse_rewritten(Window& window, std::span<Packet> packets) {
+  bool any_crossed = false;
+  for_each_lone_crossing(
+      forward_stretch(window, window.from, window.to), window.slots, 4,
+      [&](const Sighting& sent, const Sighting& arrival) { any_crossed |= arrival.at() >= sent.at() - window.slack; });
+  // A thin path on which nothing matches needs all the evidence that there is.
+  const Slot since =
+      any_crossed ? std::max(window.own_slots.begin - lead_slots, window.slots.begin) : window.slots.begin;
+  const auto strangers = find_strangers(window, {since, window.slots.end});
+  if (strangers.empty()) return;
+
+  const Evidence evidence(window, strangers, since);
+  const Reason reason = window.assumed && !any_crossed ? Reason::clock_uncertain : Reason::packets_rewritten;
+  for (Packet& packet : packets) {
+    if (packet.fate == Fate::missing && evidence.may_be_rewritten(packet)) packet.give_up(reason, evidence.seen_by());
+  }
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,24 @@
+// Tells loss from rewriting.
+//
+// Loss leaves unmatched records at the near stage only. A NAT, a tunnel or a firewall that changes hashed bytes leaves
+// about as many at the far stage, and so do clocks that are further apart than believed. A path can carry both kinds
+// at once, so the comparison is made flow by flow as far as the flows can be related.
+#pragma once
+
+#include "match/fate/packet.h"
+
+namespace sojourn::match {
+
+/// A record at the far stage that no packet at the near stage accounts for, however late.
+struct Stranger {
+  FlowId flow = 0;
+  const Sighting* sighting = nullptr;
+};
+
+/// Those in `seen_in`. If there seem to be any, the near stage's deep slots are required.
+[[nodiscard]] std::vector<Stranger> find_strangers(Window& window, SlotRange seen_in);
+
+/// Makes unknown the missing packets that may have arrived as strangers.
+void excuse_rewritten(Window& window, std::span<Packet> packets);
+
+}  // namespace sojourn::match

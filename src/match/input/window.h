@@ -1,0 +1,91 @@
+// The slots that one attempt at a verdict may read, and a note of those that it needed and did not find.
+//
+// A verdict stays pure because it asks for input before it reads it, and counts as settled only if nothing that it
+// asked for was lacking. It asks as late as it can, so a missing probe holds up only what could depend on it.
+#pragma once
+
+#include <array>
+
+#include "match/input/holdings.h"
+#include "match/input/track.h"
+
+namespace sojourn::match {
+
+/// Sightings of the same bytes this close together at one stage may be copies of one packet.
+inline constexpr Time copy_spacing = 20'000;
+/// An arrival is known for a late one if its packet left no more than this before the usual window.
+inline constexpr Time late_memory = 4'000'000;
+/// A probe whose axis error is larger vouches for nothing. Six hours of drift at 150 ppm fit.
+inline constexpr Time most_axis_error = 3'500'000;
+
+/// How far a record may lie from its place on the axis. An error that nothing vouches for is taken generously.
+[[nodiscard]] Time error_allowed(Nanos axis_error, bool assumed);
+/// What a verdict on `second` reads when it waits in full. `slack` is the sum of both ends' errors.
+[[nodiscard]] SlotRange full_window(Second second, Time loss_wait, Time slack);
+
+struct Tap {
+  const config::Probe* probe = nullptr;
+  const Holdings* holdings = nullptr;
+};
+
+/// One direction of a lane.
+struct Route {
+  const config::Network* network = nullptr;
+  std::array<Tap, node_count> taps;
+  std::array<NodeSet, stage_count> stages{};  ///< Empty for a stage that the site lacks.
+  Track* track = nullptr;
+  Track* reverse = nullptr;
+};
+
+/// The doubt about some probes' places on the axis.
+struct AxisError {
+  Time largest = 0;
+  bool assumed = false;
+};
+
+/// A stretch of time for which some probes do not vouch.
+struct Blindness {
+  Time begin = 0;
+  Time end = 0;
+  Reason reason = Reason::capture_drops;
+  NodeSet nodes = 0;
+
+  [[nodiscard]] bool touches(Time from, Time to) const { return begin <= to && from < end; }
+};
+
+class Window {
+ public:
+  /// Reads up to `horizon`, and back far enough to hold the sender of any arrival in the second.
+  Window(const Route& route, Stage from, Stage to, Second second, Slot horizon);
+
+  /// Whether these probes' slots are all held. Those that are not are noted as lacking.
+  bool require(NodeSet nodes, SlotRange wanted);
+  bool require(Stage stage) { return require(route.stages[stage], slots); }
+  [[nodiscard]] NodeSet lacking() const { return lacking_; }
+  [[nodiscard]] Slot first_lacking(Node node) const { return first_lacking_[node]; }
+
+  [[nodiscard]] AxisError axis_error(Stage stage) const;
+  /// Gaps, unhealthy ranges and unusable batches within `range`, whose blocks must have been joined.
+  [[nodiscard]] std::vector<Blindness> blindness(Stage stage, SlotRange range) const;
+
+  [[nodiscard]] Time begin() const { return time_of(slots.begin); }
+  [[nodiscard]] Time end() const { return time_of(slots.end); }
+  /// The window with late_memory added.
+  [[nodiscard]] SlotRange deep_slots() const { return {slots.begin - late_memory / slot_time, slots.end}; }
+
+  const Route& route;
+  const Stage from;
+  const Stage to;
+  const Second second;
+  const SlotRange own_slots;  ///< The second's.
+  const Time loss_wait;
+  SlotRange slots;
+  Time slack = 0;        ///< A delay read off the axis is true to within this.
+  bool assumed = false;  ///< Nothing vouches for the slack.
+
+ private:
+  NodeSet lacking_ = 0;
+  std::array<Slot, node_count> first_lacking_{};
+};
+
+}  // namespace sojourn::match
