@@ -2,32 +2,9 @@
 #pragma once
 
 #include "batch/batch.h"
+#include "probe/seal/clock_readings.h"
 
 namespace sojourn::probe {
-
-/// The machine's two clocks, read together.
-struct HostTime {
-  Nanos steady{};
-  Nanos wall{};
-};
-
-/// A collector read `collector_wall` at some moment between two readings of this machine's steady clock.
-struct RoundTrip {
-  Nanos sent_steady{};
-  Nanos collector_wall{};
-  Nanos received_steady{};
-};
-
-/// True time was the stamps' clock plus `offset`, give or take `error`, at the stamp `as_of`.
-struct SourceReading {
-  Nanos as_of{};
-  Nanos offset{};
-  Nanos error{};
-  Nanos expires{};  ///< After this stamp the reading is only a start for holdover.
-};
-
-/// Asks chrony, or reads the clock file. Blocks for up to a second.
-[[nodiscard]] Result<SourceReading> read_clock_source(const config::ClockSettings& settings);
 
 struct SealerSettings {
   packet::SamplerSettings sampler;
@@ -54,7 +31,8 @@ class Sealer {
   Sealer& operator=(Sealer&&) noexcept;
   ~Sealer();
 
-  /// Call for every block, empty ones too. `now` is ignored for a file. A block that ends the capture seals the rest.
+  /// Call for every block, empty ones too, and for a live capture at least every 100 ms. `now` is the time just after
+  /// the block was read, and is ignored for a file. A block that ends the capture seals the rest.
   void consume(const packet::CaptureBlock& block, HostTime now);
   /// The reports finished since the last call, in order of time.
   [[nodiscard]] std::vector<Sealed> take();
@@ -64,7 +42,8 @@ class Sealer {
   /// Takes effect from `from`, or from the next slot if that has passed.
   void reconfigure(const packet::SamplerSettings& sampler, size_t wire_budget_bytes, Slot from);
 
-  /// An unplaced report moved onto the axis, or nothing while no collector has been heard.
+  /// An unplaced report moved onto the axis, or nothing while no collector has been heard. One that would land before
+  /// `resume_at` becomes an empty gap.
   [[nodiscard]] std::optional<batch::Report> place(batch::Report report) const;
 
   [[nodiscard]] packet::FrameCounts counts() const;

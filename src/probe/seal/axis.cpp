@@ -1,0 +1,68 @@
+#include "probe/seal/axis.h"
+
+namespace sojourn::probe {
+namespace {
+
+/// For a file with no declared clock. The matcher needs evidence from traffic before it relies on this.
+constexpr Nanos assumed_error = 50ms;
+/// The kernel stamps a frame after the interrupt that announces it. A file's or a stream's stamps are taken as they
+/// are.
+constexpr Nanos software_stamp_lateness = 20us;
+/// Stamps that agree with the collectors this well are a better estimate than the comparison is.
+constexpr Nanos agreement = 5ms;
+
+}  // namespace
+
+Axis::Axis(const config::ClockSettings& settings, packet::CaptureKind capture)
+    : settings_(settings), capture_(capture), source_(settings), collectors_(settings.max_drift_ppm) {}
+
+void Axis::observe(const Result<SourceReading>& reading, const Progress& progress) {
+  if (fixed()) return;
+  if (!reading) return source_.note_failure(reading.error());
+  source_.add({reading->as_of + progress.shift, reading->offset - progress.shift, reading->error});
+}
+
+void Axis::reconfigure(const config::ClockSettings& settings) {
+  source_changed_ = settings.source != settings_.source;
+  if (!source_changed_) settings_.max_error = settings.max_error;
+}
+
+std::optional<Offset> Axis::offset_at(Nanos time, const Progress& progress) const {
+  if (fixed()) return Offset{0ns, declared() ? settings_.max_error : assumed_error};
+  std::optional<Offset> best;
+  if (const auto steady = collectors_.from_steady(time + progress.to_steady)) {
+    best = {progress.to_steady + steady->offset, progress.to_steady_error + steady->error};
+    const Nanos from_stamps = std::chrono::abs(best->offset + progress.shift);
+    if (from_stamps <= agreement) best = {-progress.shift, best->error + from_stamps};
+  }
+  if (const auto anchor = source_.anchor(time, time); anchor && (!best || anchor->error < best->error)) {
+    best = {anchor->offset_at_start, anchor->error + 1ms};
+  }
+  return best;
+}
+
+Offset Axis::offset_to_machine(const Progress& progress) const {
+  return {progress.to_steady + steady_to_wall_.value_or(0ns), progress.to_steady_error};
+}
+
+void Axis::describe(batch::ClockEvidence& clock) const {
+  if (declared()) {
+    clock.anchor = {.error = settings_.max_error};
+    return;
+  }
+  clock.axis_assumed = capture_ == packet::CaptureKind::file;
+  clock.stamp_lateness = capture_ == packet::CaptureKind::interface ? software_stamp_lateness : 0ns;
+  clock.anchor = source_.anchor(clock.start, clock.start + clock.length);
+  if (!clock.anchor) return;
+  // A stamp is late and never early, so the truth centres half of the lateness before it.
+  clock.anchor->offset_at_start -= clock.stamp_lateness / 2;
+  clock.anchor->offset_at_end -= clock.stamp_lateness / 2;
+  clock.anchor->error += clock.stamp_lateness / 2;
+}
+
+std::string Axis::problem() const {
+  if (source_changed_) return "the network file names another clock source: restart the probe to use it";
+  return source_.problem();
+}
+
+}  // namespace sojourn::probe

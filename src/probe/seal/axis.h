@@ -1,0 +1,43 @@
+// Where a probe's own clock lies on the shared time axis (docs/clocks.md).
+#pragma once
+
+#include "probe/seal/capture_clock.h"
+#include "probe/seal/collector_time.h"
+#include "probe/seal/holdover.h"
+
+namespace sojourn::probe {
+
+/// Takes the best that it has: a declaration, a clock source, the collectors' time, or failing those the machine's.
+class Axis {
+ public:
+  Axis(const config::ClockSettings& settings, packet::CaptureKind capture);
+
+  void observe(const RoundTrip& round_trip) { collectors_.add(round_trip); }
+  void observe(const Result<SourceReading>& reading, const Progress& progress);
+  void observe(HostTime now) { steady_to_wall_ = steady_to_wall_.value_or(now.wall - now.steady); }
+  void restart_source() { source_.forget(); }
+  /// A new declared error takes effect at once; any other change, when the probe restarts.
+  void reconfigure(const config::ClockSettings& settings);
+
+  /// The own clock is the axis.
+  [[nodiscard]] bool fixed() const { return declared() || capture_ == packet::CaptureKind::file; }
+  /// From the own clock, when it reads `time`. Unset while only the machine's clock is known.
+  [[nodiscard]] std::optional<Offset> offset_at(Nanos time, const Progress& progress) const;
+  /// From the own clock to the machine's time of day, as it ran when the probe started.
+  [[nodiscard]] Offset offset_to_machine(const Progress& progress) const;
+  /// Fills in the anchor, and what else follows from the kind of clock.
+  void describe(batch::ClockEvidence& clock) const;
+  [[nodiscard]] std::string problem() const;
+
+ private:
+  [[nodiscard]] bool declared() const { return settings_.source == config::ClockSource::declared; }
+
+  config::ClockSettings settings_;
+  packet::CaptureKind capture_;
+  bool source_changed_ = false;
+  Holdover source_;
+  CollectorTime collectors_;
+  std::optional<Nanos> steady_to_wall_;
+};
+
+}  // namespace sojourn::probe

@@ -1,0 +1,128 @@
+#include "probe/seal/clock_readings.h"
+
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <cmath>
+#include <cstdio>
+#include <cstring>
+#include <ctime>
+#include <fstream>
+
+namespace sojourn::probe {
+namespace {
+
+constexpr size_t longest_answer = 4096;
+constexpr std::string_view chrony_local_mode = "7F7F0101";
+constexpr double chrony_fastest_slew_ppm = 83'334;
+/// A source that missed this many updates is taken as lost. chrony itself never says so.
+constexpr int most_missed_updates = 4;
+
+Nanos read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Nanos(time.tv_nsec);
+}
+
+std::vector<std::string> fields_of(std::string_view text, const char* separators) {
+  std::vector<std::string> fields;
+  boost::split(fields, boost::trim_copy(std::string(text)), boost::is_any_of(separators), boost::token_compress_off);
+  return fields;
+}
+
+std::optional<Nanos> parse_seconds(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  long double seconds = 0;  // A double cannot hold a Unix time to the nanosecond.
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seconds);
+  if (error != std::errc() || end != text.end() || !(std::abs(seconds) < 4e9L)) return std::nullopt;
+  return Nanos(std::llround(seconds * 1e9L));
+}
+
+std::string shell_quoted(const std::string& text) { return "'" + boost::replace_all_copy(text, "'", "'\\''") + "'"; }
+
+Result<SourceReading> ask_chrony(const std::string& address) {
+  std::string command = "chronyc -c -n -m";
+  if (const auto endpoint = parse_endpoint(address); endpoint && !address.starts_with('/')) {
+    command += fmt::format(" -h {} -p {}", shell_quoted(endpoint->host), endpoint->port);
+  } else if (!address.empty()) {
+    command += " -h " + shell_quoted(address);
+  }
+  command += " 'timeout 300' 'retries 1' tracking 2>&1 </dev/null";
+  const Nanos asked = read_clock(CLOCK_REALTIME);
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "re"), pclose);
+  if (!output) return fail("cannot run chronyc: {}", std::strerror(errno));
+  std::string answer(longest_answer, '\0');
+  answer.resize(std::fread(answer.data(), 1, answer.size(), output.get()));
+  return parse_chrony_tracking(answer, asked, read_clock(CLOCK_REALTIME));
+}
+
+Result<SourceReading> read_clock_file(const config::ClockSettings& settings) {
+  std::ifstream file(settings.path, std::ios::binary);
+  if (!file) return fail("cannot read the clock file {}: {}", settings.path, std::strerror(errno));
+  std::string text(longest_answer, '\0');
+  text.resize(file.read(text.data(), static_cast<std::streamsize>(text.size())).gcount());
+  return parse_clock_file(text, read_clock(CLOCK_REALTIME), settings.holdover_drift_ppm)
+      .map_error([&](const Error& error) { return Error{fmt::format("{}: {}", settings.path, error.message)}; });
+}
+
+}  // namespace
+
+HostTime read_host_time() {
+  HostTime best;
+  Nanos least_spread = Nanos::max();
+  for (int attempt = 0; attempt < 4 && least_spread > 1us; ++attempt) {
+    const Nanos before = read_clock(CLOCK_MONOTONIC_RAW);
+    const Nanos wall = read_clock(CLOCK_REALTIME);
+    const Nanos steady = read_clock(CLOCK_MONOTONIC);
+    const Nanos spread = read_clock(CLOCK_MONOTONIC_RAW) - before;
+    if (spread >= least_spread) continue;
+    least_spread = spread;
+    best = {steady, wall, before + spread / 2};
+  }
+  return best;
+}
+
+Result<SourceReading> parse_chrony_tracking(std::string_view line, Nanos asked, Nanos answered) {
+  const std::vector<std::string> fields = fields_of(line, ",");
+  const auto unusable = [&] { return fail("chronyc answered \"{}\": is chronyd running?", fields.front()); };
+  if (fields.size() < 14) return unusable();
+  const auto updated = parse_seconds(fields[3]);
+  const auto correction = parse_seconds(fields[4]);
+  const auto root_delay = parse_seconds(fields[10]);
+  const auto root_dispersion = parse_seconds(fields[11]);
+  const auto interval = parse_seconds(fields[12]);
+  if (!updated || !correction || !root_delay || !root_dispersion || !interval) return unusable();
+  if (fields[13] == "Not synchronised") return fail("chrony is not synchronised to any source");
+  if (fields[0] == chrony_local_mode) return fail("chrony is in local mode, and follows no source");
+  const Nanos age = answered + *correction - *updated;
+  if (age / most_missed_updates > std::max<Nanos>(*interval, 2s)) {
+    return fail("chrony last heard from its source {} s ago", age / 1s);
+  }
+  // While chrony slews, the correction changes, and it is not known when exactly chrony read it.
+  const Nanos slewed = std::min(std::chrono::abs(*correction), drift_over(answered - asked, chrony_fastest_slew_ppm));
+  return SourceReading{answered, *correction,
+                       std::chrono::abs(*root_delay) / 2 + std::chrono::abs(*root_dispersion) + slewed};
+}
+
+Result<SourceReading> parse_clock_file(std::string_view text, Nanos now, double drift_ppm) {
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  std::vector<std::string> fields = fields_of(text, " \t\r\n");
+  std::erase(fields, "");
+  std::vector<Nanos> values;
+  for (const std::string& field : fields) {
+    if (const auto value = parse_seconds(field)) values.push_back(*value);
+  }
+  if (fields.size() != 5 || fields[0] != "sojourn-clock-1" || values.size() != 4 || values[1] < 0ns) {
+    return fail("expected \"sojourn-clock-1 OFFSET BOUND AS_OF EXPIRES\", with each in seconds");
+  }
+  const auto [offset, bound, as_of, expires] = std::tuple(values[0], values[1], values[2], values[3]);
+  if (now > expires) return fail("the reading expired {} s ago: is its writer running?", (now - expires) / 1s);
+  return SourceReading{now, offset, bound + drift_over(now - as_of, drift_ppm)};
+}
+
+Result<SourceReading> read_clock_source(const config::ClockSettings& settings) {
+  if (settings.source == config::ClockSource::chrony) return ask_chrony(settings.path);
+  if (settings.source == config::ClockSource::file) return read_clock_file(settings);
+  return fail("this probe has no clock source to ask");
+}
+
+}  // namespace sojourn::probe

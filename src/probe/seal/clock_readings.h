@@ -1,0 +1,47 @@
+// What a probe can learn about its clock from outside (docs/clocks.md).
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "config/network.h"
+
+namespace sojourn::probe {
+
+/// The machine's clocks, read together.
+struct HostTime {
+  Nanos steady{};
+  Nanos wall{};
+  std::optional<Nanos> raw;  ///< The crystal, which no daemon slews. If unset, `steady` stands in.
+};
+
+/// `steady` is std::chrono::steady_clock's. The three are read within about a microsecond.
+[[nodiscard]] HostTime read_host_time();
+
+/// A collector read `collector_wall` at some moment between two readings of this machine's steady clock.
+struct RoundTrip {
+  Nanos sent_steady{};
+  Nanos collector_wall{};
+  Nanos received_steady{};
+};
+
+/// True time was the stamps' clock plus `offset`, give or take `error`, at the stamp `as_of`.
+struct SourceReading {
+  Nanos as_of{};
+  Nanos offset{};
+  Nanos error{};
+};
+
+/// Asks chrony, or reads the clock file. Blocks for up to a second. Fails if the source has no current time to give.
+[[nodiscard]] Result<SourceReading> read_clock_source(const config::ClockSettings& settings);
+
+/// The output of `chronyc -c tracking`, which ran from `asked` until `answered` on the wall clock.
+[[nodiscard]] Result<SourceReading> parse_chrony_tracking(std::string_view line, Nanos asked, Nanos answered);
+[[nodiscard]] Result<SourceReading> parse_clock_file(std::string_view text, Nanos now, double drift_ppm);
+
+/// How far a clock moves in `time` if its rate is off by `ppm`, rounded up.
+[[nodiscard]] inline Nanos drift_over(Nanos time, double ppm) {
+  return std::chrono::ceil<Nanos>(std::chrono::abs(time) * (ppm * 1e-6));
+}
+
+}  // namespace sojourn::probe

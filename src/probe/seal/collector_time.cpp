@@ -1,0 +1,42 @@
+#include "probe/seal/collector_time.h"
+
+namespace sojourn::probe {
+namespace {
+
+/// An estimate that no round trip has supported for this long gives way, and a dissent this old is forgotten.
+constexpr Nanos memory = 5s;
+
+}  // namespace
+
+Offset CollectorTime::aged(const Measured& measured, Nanos steady) const {
+  return {measured.offset.offset, measured.offset.error + drift_over(steady - measured.at, drift_ppm_)};
+}
+
+void CollectorTime::add(const RoundTrip& round_trip) {
+  const Nanos half = (round_trip.received_steady - round_trip.sent_steady) / 2;
+  if (half < 0ns || round_trip.collector_wall < 0ns || round_trip.collector_wall > start_of(latest_slot) / 10 * 9)
+    return;
+  const Measured measured{{round_trip.collector_wall - round_trip.sent_steady - half, half + 1us},
+                          round_trip.received_steady};
+  if (dissent_ && measured.at - dissent_->at > memory) dissent_.reset();
+  const Offset known = best_ ? aged(*best_, measured.at) : measured.offset;
+  const bool agrees = std::chrono::abs(known.offset - measured.offset.offset) <= known.error + measured.offset.error;
+  if (!agrees && measured.at - last_agreed_ < memory) {
+    dissent_ = measured;
+    return;
+  }
+  last_agreed_ = measured.at;
+  if (!agrees || measured.offset.error <= known.error) best_ = measured;
+}
+
+std::optional<Offset> CollectorTime::from_steady(Nanos steady) const {
+  if (!best_) return std::nullopt;
+  Offset known = aged(*best_, steady);
+  if (dissent_) {
+    const Offset other = aged(*dissent_, steady);
+    known.error = std::max(known.error, std::chrono::abs(other.offset - known.offset) + other.error);
+  }
+  return known;
+}
+
+}  // namespace sojourn::probe

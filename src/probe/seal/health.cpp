@@ -1,0 +1,49 @@
+#include "probe/seal/health.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace sojourn::probe {
+namespace {
+
+/// Ranges with one reason that are closer than this become one.
+constexpr Nanos joined_within = 10ms;
+constexpr int recent_impairments = 4;
+
+}  // namespace
+
+void Health::add(const packet::Impairment& impairment) {
+  for (packet::Impairment& held : impairments_ | std::views::reverse | std::views::take(recent_impairments)) {
+    if (held.reason != impairment.reason) continue;
+    if (impairment.begin > held.end + joined_within || impairment.end < held.begin - joined_within) continue;
+    held = {std::min(held.begin, impairment.begin), std::max(held.end, impairment.end), held.reason};
+    return;
+  }
+  impairments_.push_back(impairment);
+}
+
+std::vector<batch::Unhealthy> Health::take(Nanos start, Nanos length) {
+  std::vector<batch::Unhealthy> clipped;
+  for (const packet::Impairment& impairment : impairments_) {
+    if (impairment.end < start || impairment.begin >= start + length) continue;
+    const auto offset = [&](Nanos time) {
+      return static_cast<uint32_t>(std::clamp(time - start, 0ns, length - 1ns) / 1us);
+    };
+    clipped.push_back({offset(impairment.begin), offset(impairment.end) + 1, impairment.reason});
+  }
+  std::erase_if(impairments_, [&](const packet::Impairment& impairment) { return impairment.end < start + length; });
+
+  std::ranges::sort(clipped, {}, [](const batch::Unhealthy& range) { return std::pair(range.reason, range.begin_us); });
+  std::vector<batch::Unhealthy> joined;
+  for (const batch::Unhealthy& range : clipped) {
+    if (joined.empty() || joined.back().reason != range.reason ||
+        range.begin_us > joined.back().end_us + joined_within / 1us) {
+      joined.push_back(range);
+    }
+    joined.back().end_us = std::max(joined.back().end_us, range.end_us);
+  }
+  std::ranges::stable_sort(joined, {}, &batch::Unhealthy::begin_us);
+  return joined;
+}
+
+}  // namespace sojourn::probe

@@ -1,0 +1,72 @@
+#include "probe/seal/holdover.h"
+
+#include <algorithm>
+
+namespace sojourn::probe {
+namespace {
+
+constexpr size_t most_readings = 128;
+constexpr Nanos probation = 60s;
+/// The source is asked every second, so an older reading means that it has stopped answering.
+constexpr Nanos fresh_for = 3s;
+
+}  // namespace
+
+void Holdover::add(SourceReading reading) {
+  failure_.clear();
+  reading.error += settings_.max_error;
+  if (!readings_.empty()) {
+    if (reading.as_of <= readings_.back().as_of) return;
+    const SourceReading expected = carried(readings_.back(), reading.as_of);
+    const Nanos miss = std::chrono::abs(reading.offset - expected.offset);
+    if (miss > reading.error + expected.error) {
+      forget();
+      distrusted_until_ = reading.as_of + probation;
+      distrust_ = fmt::format("the clock source jumped by {} µs, which its own bound rules out", miss / 1us);
+    }
+  }
+  if (reading.as_of >= distrusted_until_) distrust_.clear();
+  if (readings_.size() == most_readings) readings_.pop_front();
+  readings_.push_back(reading);
+  measure_rate();
+}
+
+void Holdover::forget() {
+  readings_.clear();
+  rate_ppm_ = 0;
+  rate_error_ppm_ = settings_.max_drift_ppm;
+}
+
+void Holdover::measure_rate() {
+  const SourceReading last = readings_.back();
+  rate_ppm_ = 0;
+  rate_error_ppm_ = settings_.max_drift_ppm;
+  for (const SourceReading& first : readings_) {
+    if (first.as_of == last.as_of) break;
+    const auto ppm = [&](Nanos change) {
+      return 1e6 * static_cast<double>(change.count()) / static_cast<double>((last.as_of - first.as_of).count());
+    };
+    const double error_ppm = ppm(first.error + last.error) + settings_.holdover_drift_ppm;
+    if (error_ppm >= rate_error_ppm_) continue;
+    rate_ppm_ = ppm(last.offset - first.offset);
+    rate_error_ppm_ = error_ppm;
+  }
+}
+
+SourceReading Holdover::carried(const SourceReading& reading, Nanos to) const {
+  const Nanos age = to - reading.as_of;
+  return {to, reading.offset + std::chrono::round<Nanos>(age * (rate_ppm_ * 1e-6)),
+          reading.error + drift_over(age, rate_error_ppm_)};
+}
+
+std::optional<batch::Anchor> Holdover::anchor(Nanos start, Nanos end) const {
+  if (readings_.empty() || start < distrusted_until_) return std::nullopt;
+  const auto distance = [&](const SourceReading& reading) { return std::chrono::abs(reading.as_of - start); };
+  const SourceReading& nearest = *std::ranges::min_element(readings_, {}, distance);
+  const SourceReading first = carried(nearest, start);
+  const SourceReading last = carried(nearest, end);
+  return batch::Anchor{first.offset, last.offset, std::max(first.error, last.error),
+                       distance(nearest) <= fresh_for ? batch::Basis::anchor : batch::Basis::holdover};
+}
+
+}  // namespace sojourn::probe

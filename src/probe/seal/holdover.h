@@ -1,0 +1,41 @@
+// A clock source's readings, carried to any instant.
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "batch/batch.h"
+#include "probe/seal/clock_readings.h"
+
+namespace sojourn::probe {
+
+/// Carries the nearest reading along at the measured rate, with an error that grows. A reading that misses where the
+/// earlier ones lead shows that they or it were wrong, so the source then gives no anchor until it has agreed with
+/// itself for a minute.
+class Holdover {
+ public:
+  explicit Holdover(config::ClockSettings settings) : settings_(std::move(settings)) {}
+
+  void add(SourceReading reading);
+  void note_failure(const Error& error) { failure_ = error.message; }
+  /// For when the clock that the readings describe has restarted.
+  void forget();
+
+  [[nodiscard]] std::optional<batch::Anchor> anchor(Nanos start, Nanos end) const;
+  /// Why the source is not trusted, or empty.
+  [[nodiscard]] const std::string& problem() const { return failure_.empty() ? distrust_ : failure_; }
+
+ private:
+  [[nodiscard]] SourceReading carried(const SourceReading& reading, Nanos to) const;
+  void measure_rate();
+
+  config::ClockSettings settings_;
+  std::deque<SourceReading> readings_;
+  double rate_ppm_ = 0;
+  double rate_error_ppm_ = settings_.max_drift_ppm;
+  Nanos distrusted_until_ = Nanos::min();
+  std::string distrust_;
+  std::string failure_;
+};
+
+}  // namespace sojourn::probe

@@ -1,0 +1,67 @@
+#include "probe/seal/samplers.h"
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+
+#include "probe/seal/capture_clock.h"
+
+namespace sojourn::probe {
+namespace {
+
+packet::FrameCounts sum(const packet::FrameCounts& a, const packet::FrameCounts& b) {
+  using Counters = std::array<uint64_t, sizeof(packet::FrameCounts) / sizeof(uint64_t)>;
+  auto total = std::bit_cast<Counters>(a);
+  std::ranges::transform(total, std::bit_cast<Counters>(b), total.begin(), std::plus());
+  return std::bit_cast<packet::FrameCounts>(total);
+}
+
+}  // namespace
+
+Samplers::Samplers(const packet::SamplerSettings& settings, size_t wire_budget_bytes) {
+  regimes_.push_back({settings, packet::Sampler(settings), wire_budget_bytes});
+}
+
+void Samplers::schedule(const packet::SamplerSettings& settings, size_t wire_budget_bytes, Slot from) {
+  while (regimes_.size() > 1 && regimes_.back().wanted_from >= from && regimes_.back().from > sampled_until_) {
+    regimes_.pop_back();
+  }
+  regimes_.push_back({settings, packet::Sampler(settings), wire_budget_bytes, from, Nanos::max()});
+}
+
+void Samplers::plan(Nanos to_axis, Nanos sealed_until) {
+  const Nanos decided = std::max(tamed(sampled_until_.value_or(Nanos::min())), tamed(sealed_until) - 1ns);
+  Slot earliest = slot_at(tamed(decided + to_axis)) + 1;
+  for (Regime& regime : regimes_) {
+    if (regime.from <= decided) continue;
+    earliest = std::max(earliest, regime.wanted_from);
+    regime.from = std::chrono::ceil<Micros>(tamed(start_of(earliest)) - to_axis);
+  }
+}
+
+void Samplers::sample(std::span<const packet::Frame> frames, Nanos shift, Nanos highest, packet::Sampled& out) {
+  sampled_until_ = std::max(sampled_until_.value_or(highest), highest);
+  if (highest < next_change()) return regimes_.front().sampler.sample(frames, out);
+  for (const packet::Frame& frame : frames) {
+    const auto begun = [&](const Regime& regime) { return regime.from <= tamed(frame.stamp) + shift; };
+    const auto latest = std::find_if(regimes_.rbegin(), std::prev(regimes_.rend()), begun);
+    latest->sampler.sample({&frame, 1}, out);
+  }
+}
+
+const Samplers::Regime& Samplers::in_force_at(Nanos time) {
+  while (next_change() <= time) {
+    retired_counts_ = sum(retired_counts_, regimes_.front().sampler.counts());
+    regimes_.pop_front();
+    regimes_.front().from = Nanos::min();
+  }
+  return regimes_.front();
+}
+
+packet::FrameCounts Samplers::counts() const {
+  packet::FrameCounts total = retired_counts_;
+  for (const Regime& regime : regimes_) total = sum(total, regime.sampler.counts());
+  return total;
+}
+
+}  // namespace sojourn::probe

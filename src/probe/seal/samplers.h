@@ -1,0 +1,42 @@
+// The sampler in force at each instant, so that settings change exactly where a batch begins.
+#pragma once
+
+#include <deque>
+
+#include "packet/sampler.h"
+
+namespace sojourn::probe {
+
+class Samplers {
+ public:
+  struct Regime {
+    packet::SamplerSettings settings;
+    packet::Sampler sampler;
+    size_t wire_budget_bytes = 0;
+    Slot wanted_from = earliest_slot;
+    Nanos from = Nanos::min();  ///< On the probe's own clock.
+  };
+
+  Samplers(const packet::SamplerSettings& settings, size_t wire_budget_bytes);
+
+  /// Replaces any change wanted from the same slot or later that has not begun.
+  void schedule(const packet::SamplerSettings& settings, size_t wire_budget_bytes, Slot from);
+  /// Call before sampling. Sets where the changes to come begin, given the offset from the own clock to the axis.
+  void plan(Nanos to_axis, Nanos sealed_until);
+  /// Appends to `out`, with times as the frames have them.
+  void sample(std::span<const packet::Frame> frames, Nanos shift, Nanos highest, packet::Sampled& out);
+
+  /// Forgets the regimes that ended before `time`.
+  const Regime& in_force_at(Nanos time);
+  /// Where the regime after the oldest one begins.
+  [[nodiscard]] Nanos next_change() const { return regimes_.size() > 1 ? regimes_[1].from : Nanos::max(); }
+  [[nodiscard]] const config::Network& network() const { return *regimes_.front().settings.network; }
+  [[nodiscard]] packet::FrameCounts counts() const;
+
+ private:
+  std::deque<Regime> regimes_;
+  std::optional<Nanos> sampled_until_;
+  packet::FrameCounts retired_counts_;
+};
+
+}  // namespace sojourn::probe

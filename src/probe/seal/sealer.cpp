@@ -1,0 +1,291 @@
+#include "probe/seal/sealer.h"
+
+#include <utility>
+
+#include "batch/slicer.h"
+#include "probe/seal/axis.h"
+#include "probe/seal/intake.h"
+
+namespace sojourn::probe {
+namespace {
+
+/// A batch is steered by up to this much. Further from the axis than `most_steered`, tiling starts afresh.
+constexpr Nanos steering = 25ms;
+constexpr Nanos most_steered = 300ms;
+/// How long batches wait for the first word from a collector, which places them better than place() can.
+constexpr Nanos collector_patience = 3s;
+/// Beyond these numbers of samples held, stragglers get less time, and then sealing waits for nothing.
+constexpr size_t crowded_samples = size_t{1} << 16;
+constexpr size_t most_samples_held = size_t{1} << 22;
+/// A silence that is already over costs a batch for each slot. The middle of a longer one becomes a gap, and so does
+/// that of any once the allowance is spent.
+constexpr Nanos longest_vouched_silence = 1h;
+constexpr Nanos silence_allowance = 12h;
+
+const config::ClockSettings& clock_of(const config::Network& network, config::ProbeId id) {
+  static const config::ClockSettings no_source;
+  const config::Probe* probe = network.probe(id);
+  return probe != nullptr ? probe->clock : no_source;
+}
+
+bool has_partner(const config::Network& network, config::ProbeId id) {
+  const config::Probe* probe = network.probe(id);
+  return probe != nullptr && std::ranges::any_of(network.probes, [&](const config::Probe& other) {
+           return other.id != id && other.site == probe->site && other.position == probe->position;
+         });
+}
+
+std::unique_ptr<CaptureClock> make_clock(packet::CaptureKind capture, const config::ClockSettings& settings) {
+  if (capture == packet::CaptureKind::file) return make_file_clock();
+  return capture == packet::CaptureKind::stream ? make_stream_clock(settings) : make_interface_clock(settings);
+}
+
+}  // namespace
+
+struct Sealer::State {
+  /// Where the next batch begins.
+  struct Cursor {
+    Slot slot = 0;
+    Nanos start{};
+  };
+
+  /// How the slots that were numbered by the machine's clock map onto the axis.
+  struct Renumbering {
+    Slot slots = 0;
+    Nanos error{};
+    Nanos measured_at{};
+  };
+
+  explicit State(const SealerSettings& settings)
+      : settings(settings),
+        drift_ppm(clock_of(*settings.sampler.network, settings.probe).max_drift_ppm),
+        clock(make_clock(settings.capture, clock_of(*settings.sampler.network, settings.probe))),
+        axis(clock_of(*settings.sampler.network, settings.probe), settings.capture),
+        intake(settings.sampler, settings.wire_budget_bytes, has_partner(*settings.sampler.network, settings.probe)),
+        epoch(settings.incarnation) {}
+
+  void consume(const packet::CaptureBlock& block, HostTime now) {
+    if (ended) return;
+    started = started.value_or(now.steady);
+    axis.observe(now);
+    BlockTimes times;
+    clock->read(block, now, intake.samples_held() > crowded_samples, times);
+    if (times.restarted) axis.restart_source();
+    const Progress& progress = clock->progress();
+    find_axis();
+    intake.samplers().plan(offset_at(progress.reached.value_or(0ns)).offset, intake.sealed_until());
+    intake.add(block, times, progress.shift);
+    if (block.ended) return finish();
+    if (!progress.read_through) return;
+    const Nanos through = intake.judge_silence(*progress.read_through);
+    const bool ready = progress.settled && (renumbering || now.steady - *started >= collector_patience);
+    if (ready || intake.samples_held() > most_samples_held) seal_until(through, through);
+  }
+
+  /// Notes the first moment at which the axis is known.
+  void find_axis() {
+    if (renumbering) return;
+    const Progress& progress = clock->progress();
+    const Nanos time = progress.reached.value_or(started.value_or(0ns) - progress.to_steady);
+    const std::optional<Offset> known = axis.offset_at(time, progress);
+    if (!known || !started) return;
+    const Nanos correction = known->offset - axis.offset_to_machine(progress).offset;
+    const Slot slots = axis.fixed() ? 0 : slot_at(correction + slot_length / 2);
+    renumbering = {slots, known->error + std::chrono::abs(correction - start_of(slots)), time};
+    if (!cursor) return;
+    cursor->slot += slots;
+    if (cursor->slot < settings.resume_at) skip_to(settings.resume_at);
+  }
+
+  [[nodiscard]] Offset offset_at(Nanos time) const {
+    if (const auto known = axis.offset_at(time, clock->progress()); known && renumbering) return last_offset = *known;
+    // A source that is lost before any collector has been heard leaves only its last word.
+    if (renumbering)
+      return {last_offset.offset, last_offset.error + drift_over(time - renumbering->measured_at, drift_ppm)};
+    return axis.offset_to_machine(clock->progress());
+  }
+
+  [[nodiscard]] Nanos own_start_of(Slot slot, Nanos near) const {
+    return std::chrono::floor<Micros>(start_of(slot) - offset_at(near).offset);
+  }
+
+  [[nodiscard]] Slot slot_of(Nanos time) const { return slot_at(tamed(time + offset_at(time).offset)); }
+
+  void emit_gap(SlotRange slots, Reason reason) {
+    if (!slots.empty())
+      finished.push_back({batch::Gap{settings.probe, slots, settings.incarnation, reason}, renumbering.has_value()});
+  }
+
+  /// Moves the cursor to the start of a slot, and does not vouch for the part of it before `from`.
+  void start_at(Slot slot, Nanos from, Reason reason) {
+    cursor = {slot, own_start_of(slot, from)};
+    if (cursor->start < from) intake.impair_unsealed({cursor->start, from - 1ns, reason});
+  }
+
+  /// The axis never runs backwards, so a clock that is found to be ahead waits for it.
+  void skip_to(Slot slot) {
+    start_at(slot, cursor->start, Reason::clock_step);
+    intake.impair_unsealed({cursor->start, cursor->start + slot_length - 1ns, Reason::clock_step});
+    ++epoch;
+  }
+
+  bool begin(Nanos through) {
+    std::optional<Nanos> first = intake.next_frame();
+    if (const auto since = clock->progress().watching_since) first = std::min(first.value_or(*since), *since);
+    if (!first || *first >= through) return false;
+    const Slot slot = renumbering ? std::max(slot_of(*first), settings.resume_at) : slot_of(*first);
+    emit_gap({renumbering ? settings.resume_at : earliest_slot, slot}, Reason::not_capturing);
+    start_at(slot, *first, Reason::not_capturing);
+    last_frame = cursor->start;
+    return true;
+  }
+
+  void rejoin_axis() {
+    const Nanos ahead = start_of(cursor->slot) - (cursor->start + offset_at(cursor->start).offset);
+    if (std::chrono::abs(ahead) <= most_steered) return;
+    if (ahead > 0ns) return skip_to(cursor->slot);
+    const Slot slot = slot_of(cursor->start);
+    emit_gap({cursor->slot, slot}, Reason::clock_step);
+    start_at(slot, cursor->start, Reason::clock_step);
+    ++epoch;
+  }
+
+  void skip_long_silence(Nanos through) {
+    const Nanos margin = intake.samplers().network().loss_wait + 1s;
+    const Nanos resume = std::min(intake.next_frame().value_or(through), through) - margin;
+    if (cursor->start < last_frame + margin || resume < cursor->start + 2 * slot_length) return;
+    if (resume - cursor->start <= longest_vouched_silence && silence_vouched < silence_allowance) {
+      silence_vouched += slot_length;
+      return;
+    }
+    const Slot slot = cursor->slot + (resume - cursor->start) / slot_length;
+    emit_gap({cursor->slot, slot}, Reason::tap_silent);
+    cursor = {slot, cursor->start + start_of(slot - cursor->slot)};
+  }
+
+  [[nodiscard]] Nanos next_length() const {
+    const auto allowed = [](Nanos length) {
+      return std::clamp(length, slot_length - steering, slot_length + steering);
+    };
+    if (const Nanos change = intake.samplers().next_change(); change < cursor->start + 2 * slot_length) {
+      if (change > cursor->start && allowed(change - cursor->start) == change - cursor->start)
+        return change - cursor->start;
+    }
+    return allowed(own_start_of(cursor->slot + 1, cursor->start) - cursor->start);
+  }
+
+  /// Seals the batches that begin before `read` and end by `limit`.
+  void seal_until(Nanos read, Nanos limit) {
+    if (!cursor && !begin(read)) return;
+    while (cursor->start < read) {
+      rejoin_axis();
+      skip_long_silence(read);
+      const Nanos length = next_length();
+      if (cursor->start >= read || cursor->start + length > limit) return;
+      seal(length);
+    }
+  }
+
+  void seal(Nanos length) {
+    const Offset known = offset_at(cursor->start);
+    const Nanos astray = std::chrono::abs(start_of(cursor->slot) - cursor->start - known.offset);
+    batch::Batch batch{.header = {.probe = settings.probe, .slot = cursor->slot, .incarnation = settings.incarnation}};
+    const bool stepped = intake.take_steps(cursor->start + length);
+    batch.header.clock = {.epoch = epoch,
+                          .start = cursor->start,
+                          .length = length,
+                          .axis_error = known.error + astray,
+                          .timed = !stepped};
+    if (stepped) ++epoch;
+    const std::span<const packet::Sample> samples = intake.take(batch.header);
+    const Samplers::Regime& regime = intake.samplers().in_force_at(cursor->start);
+    axis.reconfigure(clock_of(*regime.settings.network, settings.probe));
+    axis.describe(batch.header.clock);
+    slicer.fill(batch, samples, regime.wire_budget_bytes);
+    cursor = {cursor->slot + 1, cursor->start + length};
+    if (batch.header.frames > 0) last_frame = cursor->start;
+    finished.push_back({std::move(batch), renumbering.has_value()});
+  }
+
+  void finish() {
+    ended = true;
+    if (const std::optional<Nanos> reached = clock->progress().reached) {
+      static_cast<void>(intake.judge_silence(*reached + 1ns));
+      intake.impair({*reached + 1us, *reached + 2 * slot_length, Reason::not_capturing});
+      seal_until(*reached + 1ns, Nanos::max());
+    }
+    if (cursor) return emit_gap({cursor->slot, latest_slot}, Reason::not_capturing);
+    finished.push_back({batch::Gap{settings.probe, {settings.resume_at, latest_slot}, settings.incarnation}});
+  }
+
+  [[nodiscard]] batch::Report renumbered(batch::Report report) const {
+    const auto moved = [&](Slot slot) {
+      return slot == latest_slot ? slot
+                                 : std::clamp(slot == earliest_slot ? slot : slot + renumbering->slots,
+                                              settings.resume_at, latest_slot);
+    };
+    if (auto* gap = std::get_if<batch::Gap>(&report)) {
+      gap->slots = {moved(gap->slots.begin), moved(gap->slots.end)};
+      return report;
+    }
+    batch::Header& header = std::get<batch::Batch>(report).header;
+    if (header.slot + renumbering->slots < settings.resume_at) {
+      return batch::Gap{header.probe, {settings.resume_at, settings.resume_at}, header.incarnation, Reason::clock_step};
+    }
+    const Nanos age =
+        renumbering->measured_at + axis.offset_to_machine(clock->progress()).offset - start_of(header.slot);
+    header.slot += renumbering->slots;
+    header.clock.axis_error += renumbering->error + drift_over(age, drift_ppm);
+    // The machine's clock may have been set between that run and this one.
+    if (header.incarnation != settings.incarnation) header.clock.axis_assumed = true;
+    return report;
+  }
+
+  SealerSettings settings;
+  double drift_ppm;
+  std::unique_ptr<CaptureClock> clock;
+  Axis axis;
+  Intake intake;
+  batch::Slicer slicer;
+  uint64_t epoch;
+  std::optional<Nanos> started;
+  std::optional<Renumbering> renumbering;
+  mutable Offset last_offset;
+  std::optional<Cursor> cursor;
+  Nanos last_frame{};
+  Nanos silence_vouched{};
+  bool ended = false;
+  std::vector<Sealed> finished;
+};
+
+Sealer::Sealer(const SealerSettings& settings) : state_(std::make_unique<State>(settings)) {}
+Sealer::Sealer(Sealer&&) noexcept = default;
+Sealer& Sealer::operator=(Sealer&&) noexcept = default;
+Sealer::~Sealer() = default;
+
+void Sealer::consume(const packet::CaptureBlock& block, HostTime now) { state_->consume(block, now); }
+std::vector<Sealed> Sealer::take() { return std::exchange(state_->finished, {}); }
+
+void Sealer::observe(const RoundTrip& round_trip) {
+  state_->axis.observe(round_trip);
+  state_->find_axis();
+}
+
+void Sealer::observe(const Result<SourceReading>& reading) {
+  state_->axis.observe(reading, state_->clock->progress());
+  state_->find_axis();
+}
+
+void Sealer::reconfigure(const packet::SamplerSettings& sampler, size_t wire_budget_bytes, Slot from) {
+  state_->intake.samplers().schedule(sampler, wire_budget_bytes, from);
+}
+
+std::optional<batch::Report> Sealer::place(batch::Report report) const {
+  if (!state_->renumbering) return std::nullopt;
+  return state_->renumbered(std::move(report));
+}
+
+packet::FrameCounts Sealer::counts() const { return state_->intake.samplers().counts(); }
+std::string Sealer::clock_problem() const { return state_->axis.problem(); }
+
+}  // namespace sojourn::probe

@@ -1,0 +1,225 @@
+// A stream shows its clock only through its frames, and each of them is late by an unknown time.
+//
+// Lateness is one-sided, so the frame that was least late ties the stream's clock to the machine's. That tie may slip
+// back only as fast as a clock can drift: a writer that stalls or falls behind then costs time and moves nothing.
+#include <utility>
+
+#include "probe/seal/capture_clock.h"
+
+namespace sojourn::probe {
+namespace {
+
+/// What even the promptest frame may have spent in the writer and the pipe, and the collectors' own error.
+constexpr Nanos unseen_lateness = 50ms;
+/// The tie is settled once it has gained no more than `settling_gain` for `settling_time`.
+constexpr Nanos settling_gain = 10ms;
+constexpr Nanos settling_time = 600ms;
+constexpr Nanos longest_settling = 10s;
+
+constexpr Nanos least_reorder_wait = 10ms;
+/// Until the stream has run long enough to show how far out of order it is.
+constexpr Nanos early_reorder_wait = 250ms;
+constexpr Nanos early_time = 2s;
+constexpr Nanos most_reorder_wait = 2s;
+
+constexpr Nanos least_forward_step = 20ms;
+constexpr Nanos least_backward_step = 100ms;
+/// A declared clock's stamp this far ahead is believed only when the next frame bears it out.
+constexpr Nanos wild_leap = 60s;
+
+/// How long the pipe must be seen empty before silence is believed: at the start, and after regular frames.
+constexpr Nanos first_patience = 3s;
+constexpr Nanos stall_patience = 5s;
+/// Silence is vouched for only up to this long ago. tcpdump holds frames back for up to a second.
+constexpr Nanos idle_grace = 1100ms;
+/// A longer wait between two reads means that the probe itself was paused, and saw nothing of the pipe.
+constexpr Nanos longest_read = 500ms;
+constexpr Nanos lag_window = 5s;
+
+class StreamClock final : public CaptureClock {
+ public:
+  explicit StreamClock(const config::ClockSettings& settings)
+      : declared_(settings.source == config::ClockSource::declared), drift_ppm_(settings.max_drift_ppm) {}
+
+  void read(const packet::CaptureBlock& block, HostTime now, bool crowded, BlockTimes& times) override {
+    if (!started_) {
+      started_ = now_ = window_start_ = now.steady;
+      lead_ = now.wall - now.steady;
+    }
+    const Nanos elapsed = now.steady - std::exchange(now_, now.steady);
+    if (block.frames.empty()) {
+      empty_for_ = block.caught_up && elapsed <= longest_read ? empty_for_ + elapsed : 0ns;
+    } else {
+      read_frames(block.frames, times);
+      empty_for_ = 0ns;
+    }
+    report(crowded);
+  }
+
+ private:
+  void read_frames(std::span<const packet::Frame> frames, BlockTimes& times) {
+    if (!highest_) begin_at(tamed(frames.front().stamp), times);
+    Nanos highest = *highest_;
+    size_t run_start = 0;
+    for (size_t i = 0; i < frames.size(); ++i) {
+      const Nanos ahead = tamed(frames[i].stamp) + shift_ - highest;
+      if (ahead >= 0ns && ahead <= least_forward_step) {
+        highest += ahead;
+        continue;
+      }
+      highest_ = highest;
+      if (is_step(ahead)) {
+        times.runs.push_back({i - std::exchange(run_start, i), shift_});
+        take_up_step(tamed(frames[i].stamp), times);
+      } else {
+        note_jump(ahead, frames.subspan(i + 1));
+      }
+      highest = *highest_;
+    }
+    times.runs.push_back({frames.size() - run_start, shift_});
+    highest_ = highest;
+    tie(highest - now_);
+    regular_ = frames.size() > 1 || (last_arrival_ && now_ - *last_arrival_ < stall_patience / 2);
+    last_arrival_ = now_;
+  }
+
+  void begin_at(Nanos stamp, BlockTimes& times) {
+    first_arrival_ = now_;
+    const std::optional<Nanos> vouched = progress().read_through;
+    const bool as_assumed = vouched && stamp >= *vouched && stamp <= now_ + lead_ + least_forward_step;
+    if (vouched && !declared_ && !as_assumed) {
+      shift_ = now_ + lead_ - stamp;
+      times.steps.push_back({*vouched, *vouched});
+    }
+    highest_ = stamp + shift_;
+    retie(*highest_ - now_);
+  }
+
+  [[nodiscard]] bool is_step(Nanos ahead) const {
+    if (declared_) return false;
+    if (ahead < 0ns) return -ahead > std::max(least_backward_step, 2 * disorder_);
+    // No frame arrives before it is stamped. While the tie is settling, though, a backlog is still draining.
+    const Nanos early_by = *highest_ + ahead - (now_ + lead_);
+    return now_ - rose_at_ >= settling_time && early_by > least_forward_step + slack();
+  }
+
+  /// The tie may be too low by what it has slipped, and by as much as frames are usually late.
+  [[nodiscard]] Nanos slack() const { return 2 * drift_over(now_ - tied_at_, drift_ppm_) + least_lag_; }
+
+  void take_up_step(Nanos stamp, BlockTimes& times) {
+    const Nanos resumed =
+        std::max(*highest_ + std::exchange(empty_for_, 0ns), progress().read_through.value_or(*highest_));
+    const Nanos change = resumed - stamp - shift_;
+    // A jump back that is soon undone was a late run of frames from a second interface.
+    if (change > 0ns && change <= most_reorder_wait) last_setback_ = {change, now_};
+    if (change < 0ns && last_setback_ && now_ - last_setback_->second <= most_reorder_wait) {
+      disorder_ = std::max(disorder_, last_setback_->first);
+    }
+    times.steps.push_back({*highest_, resumed});
+    times.restarted = true;
+    shift_ += change;
+    highest_ = resumed;
+    retie(resumed - now_);
+  }
+
+  void note_jump(Nanos ahead, std::span<const packet::Frame> later) {
+    if (ahead < 0ns) {
+      if (-ahead <= most_reorder_wait) disorder_ = std::max(disorder_, -ahead);
+      leap_pending_ = false;
+      return;
+    }
+    const Nanos horizon = std::max(*highest_, now_ + lead_) + wild_leap;
+    const bool borne_out = later.empty() ? leap_pending_ : tamed(later.front().stamp) > horizon;
+    leap_pending_ = declared_ && *highest_ + ahead > horizon && !borne_out;
+    if (leap_pending_) return;
+    *highest_ += ahead;
+    longest_gap_ = std::max(longest_gap_, ahead);
+  }
+
+  void retie(Nanos lead) {
+    lead_ = risen_to_ = lead;
+    tied_at_ = rose_at_ = settling_since_ = window_start_ = now_;
+    least_lag_ = longest_gap_ = 0ns;
+    window_lag_.reset();
+  }
+
+  void tie(Nanos lead) {
+    lead_ = std::max(lead, lead_ - drift_over(now_ - std::exchange(tied_at_, now_), drift_ppm_));
+    risen_to_ = std::min(risen_to_, lead_);
+    if (lead_ > risen_to_ + settling_gain) {
+      if (now_ - rose_at_ >= settling_time) settling_since_ = now_;
+      risen_to_ = lead_;
+      rose_at_ = now_;
+    }
+    const Nanos lag = lead_ - lead;
+    if (lag <= settling_gain) longest_gap_ = 0ns;
+    least_lag_ = std::min(least_lag_, lag);
+    window_lag_ = std::min(window_lag_.value_or(lag), lag);
+    if (now_ - window_start_ < lag_window) return;
+    // Frames that stay late by no more than a silence before them may mean that the clock stepped back during it.
+    const bool lasting = least_lag_ > least_backward_step && *window_lag_ - least_lag_ < settling_gain;
+    least_lag_ = *std::exchange(window_lag_, std::nullopt);
+    window_start_ = now_;
+    if (lasting && least_lag_ <= longest_gap_) retie(lead_ - least_lag_);
+  }
+
+  [[nodiscard]] Nanos patience() const {
+    if (!highest_) return progress().read_through ? idle_grace : first_patience;
+    return regular_ ? stall_patience : idle_grace;
+  }
+
+  void report(bool crowded) {
+    Progress& progress = edit_progress();
+    const auto advance = [](std::optional<Nanos>& mark, Nanos to) { mark = std::max(mark.value_or(to), to); };
+    if (highest_) {
+      const Nanos least = now_ - first_arrival_ < early_time && !crowded ? early_reorder_wait : least_reorder_wait;
+      advance(progress.read_through, *highest_ - std::clamp(2 * disorder_, least, most_reorder_wait));
+      advance(progress.reached, *highest_);
+    }
+    if (empty_for_ >= patience()) {
+      if (!highest_ && !progress.watching_since) progress.watching_since = *started_ + lead_;
+      advance(progress.read_through, now_ + lead_ - idle_grace - least_lag_);
+      advance(progress.reached, *progress.read_through);
+    }
+    progress.shift = shift_;
+    progress.to_steady = -lead_;
+    progress.to_steady_error = unseen_lateness + std::min(least_lag_, longest_gap_ + 2 * disorder_) +
+                               (highest_ ? drift_over(now_ - tied_at_, drift_ppm_) : 0ns);
+    progress.settled =
+        declared_ || !highest_ || now_ - rose_at_ >= settling_time || now_ - settling_since_ >= longest_settling;
+  }
+
+  bool declared_;
+  double drift_ppm_;
+  // Times of the machine's steady clock.
+  std::optional<Nanos> started_;
+  Nanos now_{};
+  Nanos first_arrival_{};
+  std::optional<Nanos> last_arrival_;
+  Nanos empty_for_{};
+  bool regular_ = false;
+
+  Nanos shift_{};
+  std::optional<Nanos> highest_;
+  Nanos disorder_{};
+  std::optional<std::pair<Nanos, Nanos>> last_setback_;  ///< Its size, and when it came.
+  bool leap_pending_ = false;
+
+  Nanos lead_{};  ///< The tie: the own clock less the steady clock.
+  Nanos tied_at_{};
+  Nanos risen_to_{};
+  Nanos rose_at_{};
+  Nanos settling_since_{};
+  Nanos least_lag_{};  ///< Of the frames of the last full window, and since.
+  std::optional<Nanos> window_lag_;
+  Nanos window_start_{};
+  Nanos longest_gap_{};  ///< Between frames, since one was last prompt.
+};
+
+}  // namespace
+
+std::unique_ptr<CaptureClock> make_stream_clock(const config::ClockSettings& settings) {
+  return std::make_unique<StreamClock>(settings);
+}
+
+}  // namespace sojourn::probe
