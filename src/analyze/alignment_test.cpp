@@ -41,7 +41,7 @@ TEST(Alignment, AFewLatePacketsAreNoStep) {
 }
 
 TEST(Alignment, FollowsHoursOfDrift) {
-  const auto drift = [](uint64_t packet) { return packet * Nanos(1500); };
+  const auto drift = [](uint64_t packet) -> Nanos { return packet * Nanos(1500); };
   const Alignment alignment = align_pair(true, drift, 1'000'000)[1];
   for (const Stretch& stretch : alignment) {
     EXPECT_LE(abs(drift(stretch.first_frame) + stretch.shift), 250ms);
