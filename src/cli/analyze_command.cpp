@@ -1,0 +1,129 @@
+#include <CLI/CLI.hpp>
+
+#include "analyze/capture_file.h"
+#include "analyze/two_sites.h"
+#include "io/secrets.h"
+#include "results/row_text.h"
+
+namespace sojourn::cli {
+namespace {
+
+using results::RowKind;
+using results::TextFormat;
+
+const std::map<std::string, std::vector<RowKind>> row_choices{
+    {"path", {RowKind::path}}, {"flow", {RowKind::flow}}, {"all", {RowKind::path, RowKind::flow}}};
+const std::map<std::string, TextFormat> format_choices{
+    {"table", TextFormat::table}, {"csv", TextFormat::csv}, {"jsonl", TextFormat::jsonl}};
+
+struct Options {
+  std::filesystem::path config;
+  std::vector<std::string> named_captures;
+  std::vector<std::string> pair;
+  std::optional<double> clock_error_us;
+  std::filesystem::path secrets;
+  std::string rows = "path";
+  std::string format = "table";
+};
+
+struct Input {
+  config::NetworkPtr network;
+  std::vector<analyze::Capture> captures;
+};
+
+Result<Input> input_from_pair(const Options& options) {
+  const auto a = analyze::capture_from(options.pair[0], config::id_of("a"));
+  SOJOURN_TRY(a);
+  const auto b = analyze::capture_from(options.pair[1], config::id_of("b"));
+  SOJOURN_TRY(b);
+  const auto network = analyze::infer_two_sites(*a, *b, options.clock_error_us);
+  SOJOURN_TRY(network);
+  for (const auto& [name, capture] : {std::pair("a", &*a), std::pair("b", &*b)}) {
+    const std::vector<Prefix>& hosts = (*network)->site(config::id_of(name))->prefixes;
+    fmt::print(stderr, "site {} is {}, with {}{}\n", name, capture->label, format_address(hosts.front().address),
+               hosts.size() > 1 ? fmt::format(" and {} more hosts", hosts.size() - 1) : "");
+  }
+  return Input{*network, {*a, *b}};
+}
+
+Result<Input> input_from_config(const Options& options) {
+  if (options.named_captures.empty())
+    return fail("give two capture files, or --config and a --capture PROBE=FILE for each probe");
+  const auto network = config::load_network(options.config);
+  SOJOURN_TRY(network);
+  Input input{*network};
+  for (const std::string& named : options.named_captures) {
+    const size_t equals = named.find('=');
+    if (equals == std::string::npos) return fail("--capture {} must have the form PROBE=FILE", named);
+    const std::string name = named.substr(0, equals);
+    const config::Probe* probe = input.network->probe(config::id_of(name));
+    if (probe == nullptr || probe->name != name)
+      return fail("{} has no probe named \"{}\"", options.config.string(), name);
+    if (std::ranges::count(input.captures, probe->id, &analyze::Capture::probe) > 0) {
+      return fail("probe {} is given two captures; join them first, as with mergecap", name);
+    }
+    auto capture = analyze::capture_from(named.substr(equals + 1), probe->id);
+    SOJOURN_TRY(capture);
+    input.captures.push_back(std::move(*capture));
+  }
+  return input;
+}
+
+/// A line on standard error now and then, once a run has proved long.
+auto progress_printer() {
+  return [due = std::chrono::steady_clock::now() + 3s](std::string_view phase, uint64_t frames) mutable {
+    if (std::chrono::steady_clock::now() < due) return;
+    due = std::chrono::steady_clock::now() + 3s;
+    fmt::print(stderr, "{}: {:.1f} million frames so far\n", phase, static_cast<double>(frames) / 1e6);
+  };
+}
+
+void run(const Options& options) {
+  const Input input = or_throw(options.pair.empty() ? input_from_config(options) : input_from_pair(options));
+  // A fixed secret keeps the same packets on every run.
+  const packet::HashSecret secret =
+      options.secrets.empty() ? packet::HashSecret{} : or_throw(io::load_hash_secret(options.secrets));
+  const TextFormat format = format_choices.at(options.format);
+
+  std::string text = results::heading(format);
+  const auto print = [&] {
+    fmt::print("{}", text);
+    text.clear();
+  };
+  const auto on_verdict = [&](const match::Verdict& verdict) {
+    for (const RowKind kind : row_choices.at(options.rows)) {
+      results::for_each_row(verdict, kind, results::State::final,
+                            [&](const results::Row& row) { results::append_line(text, row, format); });
+    }
+    print();
+  };
+  const auto on_warning = [](const std::string& warning) { fmt::print(stderr, "warning: {}\n", warning); };
+  or_throw(analyze::run(input.network, secret, input.captures, {on_verdict, on_warning, progress_printer()}));
+  print();
+  if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "cannot write the rows");
+}
+
+}  // namespace
+
+void add_analyze_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("analyze", "Measure delay and loss between capture files, with no cluster");
+  CLI::Option* config = command->add_option("--config", options->config, "The network file");
+  command->add_option("--capture", options->named_captures, "PROBE=FILE: pcap or pcapng, plain or gzip")->needs(config);
+  CLI::Option* pair =
+      command->add_option("captures", options->pair, "Two captures of one path, in place of a network file")
+          ->expected(2)
+          ->excludes(config);
+  command->add_option("--clock-error-us", options->clock_error_us, "Declare both captures' stamps this near true time")
+      ->needs(pair);
+  command->add_option("--secrets", options->secrets, "A deployment's secrets, to keep the same packets as its probes");
+  command->add_option("--rows", options->rows, "Which rows to print")
+      ->check(CLI::IsMember(row_choices))
+      ->capture_default_str();
+  command->add_option("--format", options->format, "How to print them")
+      ->check(CLI::IsMember(format_choices))
+      ->capture_default_str();
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace sojourn::cli

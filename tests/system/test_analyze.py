@@ -1,0 +1,79 @@
+"""`sojourn analyze` on public captures of the same traffic at two points. The figures are those of their SOURCES.md."""
+
+import gzip
+import json
+import struct
+
+import pytest
+from harness import sojourn
+
+MPTCP = ("mptcp-client_1_tcp_only-snap160.pcapng", "mptcp-server_1_tcp_only-snap160.pcapng")
+SIMTCP = ("simtcp-trace_node_left.pcap", "simtcp-trace_node_right.pcap")
+
+
+def analyze(*arguments):
+    rows = map(json.loads, sojourn("analyze", "--format", "jsonl", *arguments).stdout.splitlines())
+    return [row for row in rows if row["segment"] == "wan"]
+
+
+def counts(rows, site):
+    own = [row for row in rows if row["src_site"] == site]
+    return tuple(sum(row[field] for row in own) for field in ("sent", "delivered", "lost", "unknown"))
+
+
+def delay_range(rows, site):
+    delays = [row["delay_us"] for row in rows if row["src_site"] == site and row["delay_us"]]
+    assert not any(delay["degraded"] for delay in delays)
+    return min(delay["min"] for delay in delays), max(delay["max"] for delay in delays)
+
+
+@pytest.fixture
+def pair(captures):
+    return lambda names: [captures / "two-point" / name for name in names]
+
+
+def test_mptcp_losses_and_delays(pair):
+    rows = analyze(*pair(MPTCP), "--clock-error-us", 1)
+    assert counts(rows, "a") == (1417, 1400, 17, 0)
+    assert counts(rows, "b") == (1375, 1364, 11, 0)
+    assert delay_range(rows, "a") == pytest.approx((50_009, 410_513), abs=2)
+    assert delay_range(rows, "b") == pytest.approx((50_008, 245_065), abs=2)
+
+
+def test_packets_in_flight_at_the_end_are_unknown(pair):
+    rows = analyze(*pair(SIMTCP), "--clock-error-us", 1)
+    assert counts(rows, "a") == (264, 263, 0, 1)
+    assert counts(rows, "b") == (7214, 7213, 0, 1)
+    assert delay_range(rows, "a") == pytest.approx((13_184, 366_700), abs=2)
+    assert delay_range(rows, "b") == pytest.approx((13_183, 18_067), abs=2)
+
+
+def shifted(pcap, seconds):
+    data = bytearray(pcap)
+    at = 24
+    while at < len(data):
+        stamp, _, size = struct.unpack_from("<III", data, at)
+        struct.pack_into("<I", data, at, stamp + seconds)
+        at += 16 + size
+    return bytes(data)
+
+
+def test_a_gzipped_capture_on_a_clock_hours_off_gives_the_same_counts(pair, tmp_path):
+    left, right = pair(SIMTCP)
+    moved = tmp_path / "right.pcap.gz"
+    moved.write_bytes(gzip.compress(shifted(right.read_bytes(), 5 * 3600 + 7)))
+    rows = analyze(left, moved)
+    assert counts(rows, "a") == (264, 263, 0, 1)
+    assert counts(rows, "b") == (7214, 7213, 0, 1)
+    assert all(row["delay_us"]["degraded"] for row in rows if row["delay_us"])
+
+
+@pytest.mark.parametrize("content", [None, b"", b"not a capture at all, but long enough for a header"])
+def test_an_unusable_capture_is_named(tmp_path, content):
+    bad = tmp_path / "bad.pcap"
+    if content is not None:
+        bad.write_bytes(content)
+    done = sojourn("analyze", bad, bad, check=False)
+    assert done.returncode != 0
+    assert "bad.pcap" in done.stderr
+    assert done.stdout == ""
