@@ -8,12 +8,14 @@ constexpr size_t chunk_field_bytes = 7;
 constexpr size_t segment_bytes = 1428;  // What fits under IPv6 too.
 constexpr size_t segment_header_bytes = 14 + 20 + 32;
 
-}  // namespace
-
 size_t wire_cost(size_t message_bytes) {
   const size_t stream_bytes = message_bytes + framing_bytes;
   return stream_bytes + (stream_bytes + segment_bytes - 1) / segment_bytes * segment_header_bytes;
 }
+
+}  // namespace
+
+size_t chunk_cost(size_t chunk_bytes) { return wire_cost(chunk_bytes + chunk_field_bytes); }
 
 size_t chunk_bytes_within(size_t wire_bytes) {
   const size_t segments = wire_bytes / (segment_bytes + segment_header_bytes);

@@ -75,8 +75,8 @@ class ReportClient {
   uint64_t cost_taken_ = 0;
 };
 
-/// What a message takes on the wire, with its framing and its TLS, TCP, IP and Ethernet headers.
-[[nodiscard]] size_t wire_cost(size_t message_bytes);
+/// What a chunk takes on the wire, with its framing and its TLS, TCP, IP and Ethernet headers.
+[[nodiscard]] size_t chunk_cost(size_t chunk_bytes);
 /// The largest chunk that costs no more than `wire_bytes`, and that fills its last segment if it has several.
 [[nodiscard]] size_t chunk_bytes_within(size_t wire_bytes);
 

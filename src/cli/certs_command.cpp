@@ -1,0 +1,86 @@
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <map>
+
+#include "config/network.h"
+#include "io/secrets.h"
+
+namespace sojourn::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  std::string config;
+  fs::path secrets;
+  fs::path bundles;
+  std::vector<std::string> collectors;
+  std::vector<std::string> etcd;
+  int days = io::usual_certificate_lifetime.count();
+};
+
+/// Everyone who needs a certificate, and the hosts that it must name.
+std::map<Identity, std::vector<std::string>> holders_in(const Options& options) {
+  const config::NetworkPtr network = or_throw(config::load_network(options.config));
+  std::map<Identity, std::vector<std::string>> holders{{{Role::admin, "admin"}, {}}};
+  const auto add_server = [&](Role role, const Member& member) {
+    std::vector<std::string>& hosts = holders[{role, member.name}];
+    for (const std::string& host : {member.address.host, std::string("localhost"), std::string("127.0.0.1")}) {
+      if (std::ranges::find(hosts, host) == hosts.end()) hosts.push_back(host);
+    }
+  };
+  for (const config::Probe& probe : network->probes) holders[{Role::probe, probe.name}];
+  for (const config::Collector& collector : network->collectors) add_server(Role::collector, collector.member);
+  for (const std::string& text : options.collectors) add_server(Role::collector, or_throw(parse_member(text)));
+  for (const std::string& text : options.etcd) add_server(Role::etcd, or_throw(parse_member(text)));
+  return holders;
+}
+
+void write_bundle(const Options& options, const Identity& holder) {
+  const fs::path bundle = options.bundles / fmt::format("{}-{}", io::name_of(holder.role), holder.name);
+  fs::create_directories(bundle);
+  fs::permissions(bundle, fs::perms::owner_all);
+  for (const fs::path& file : io::files_needed_by(options.secrets, holder)) {
+    const fs::path copy = bundle / fs::relative(file, options.secrets);
+    fs::create_directories(copy.parent_path());
+    fs::copy_file(file, copy, fs::copy_options::overwrite_existing);
+  }
+}
+
+void run(const Options& options) {
+  const auto holders = holders_in(options);
+  or_throw(io::create_secrets(options.secrets));
+  std::map<Role, int> issued;
+  for (const auto& [holder, hosts] : holders) {
+    or_throw(io::issue_certificate(options.secrets, holder, hosts, std::chrono::days(options.days)));
+    if (!options.bundles.empty()) write_bundle(options, holder);
+    ++issued[holder.role];
+  }
+  fmt::print(
+      "Issued certificates for {} days in {}: {} probes, {} collectors, {} etcd members and the administrator.\n",
+      options.days, options.secrets.string(), issued[Role::probe], issued[Role::collector], issued[Role::etcd]);
+  if (options.bundles.empty()) {
+    fmt::print("That folder can issue more, so keep it off the servers: --bundles writes what each one needs.\n");
+  } else {
+    fmt::print("Copy each folder in {} to its machine, as that machine's --secrets.\n", options.bundles.string());
+  }
+}
+
+}  // namespace
+
+void add_certs_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("certs", "Issue or renew the keys and certificates of a deployment");
+  command->add_option("--config", options->config, "The network file, for its probes and collectors")->required();
+  command->add_option("--secrets", options->secrets, "The folder of the authorities; made if absent")->required();
+  command->add_option("--collector", options->collectors, "NAME=HOST:PORT of a collector that the file lacks");
+  command->add_option("--etcd", options->etcd, "NAME=HOST:PORT, for each etcd member");
+  command->add_option("--bundles", options->bundles,
+                      "Also write here one folder for each machine, with only its files");
+  command->add_option("--days", options->days, "How long the certificates last")
+      ->check(CLI::Range(1, 3650))
+      ->capture_default_str();
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace sojourn::cli

@@ -1,0 +1,50 @@
+#include <CLI/CLI.hpp>
+
+#include "probe/daemon.h"
+
+namespace sojourn::cli {
+namespace {
+
+struct Options {
+  probe::DaemonSettings settings;
+  std::string config;
+  std::vector<std::string> collectors;
+  std::string metrics;
+  double spool_gib = probe::usual_spool_cap_bytes >> 30;
+};
+
+void run(Options& options) {
+  probe::ProbeSettings& probe = options.settings.probe;
+  probe.network = or_throw(config::load_network(options.config));
+  for (const std::string& collector : options.collectors) probe.collectors.push_back(or_throw(parse_member(collector)));
+  if (options.collectors.empty()) {
+    for (const config::Collector& collector : probe.network->collectors) probe.collectors.push_back(collector.member);
+  }
+  probe.spool_cap_bytes = static_cast<uint64_t>(options.spool_gib * (1 << 30));
+  if (!options.metrics.empty()) options.settings.metrics = or_throw(parse_endpoint(options.metrics));
+  or_throw(probe::run_daemon(options.settings));
+}
+
+}  // namespace
+
+void add_probe_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  probe::DaemonSettings& settings = options->settings;
+  CLI::App* command = app.add_subcommand("probe", "Run one probe");
+  command->add_option("--config", options->config, "The network file, in force until the cluster sends its own")
+      ->required();
+  command->add_option("--name", settings.probe.name, "This probe's name in the network file")->required();
+  command->add_option("--data-dir", settings.data_dir, "The folder of its spool")->required();
+  command->add_option("--secrets", settings.secrets, "The folder of certificates")->required();
+  command->add_option("--collector", options->collectors, "NAME=HOST:PORT, for each; default: the network file's");
+  command->add_option("--metrics", options->metrics, "HOST:PORT for /metrics and /healthz");
+  command->add_option("--spool-gib", options->spool_gib, "Beyond this size, reports older than 6 hours are dropped")
+      ->check(CLI::Range(0.0, 1e6))
+      ->capture_default_str();
+  CLI::App* input = command->add_option_group("Input")->require_option(1);
+  input->add_option("--interface", settings.interface, "Capture from this network interface");
+  input->add_option("--read", settings.file, "Read this pcap or pcapng file, or a live stream from -");
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace sojourn::cli

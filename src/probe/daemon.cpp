@@ -1,0 +1,93 @@
+#include "probe/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "io/folder_disk.h"
+#include "io/tls_transport.h"
+#include "probe/metrics.h"
+
+namespace sojourn::probe {
+namespace {
+
+constexpr Nanos read_patience = 50ms;
+constexpr Nanos wait_for_room = 2ms;
+constexpr Nanos publish_interval = 500ms;
+
+Result<> capture(const std::stop_token& stop, packet::CaptureSource& source, Probe& probe) {
+  while (!stop.stop_requested()) {
+    if (source.kind() == packet::CaptureKind::file && !probe.has_room()) {
+      std::this_thread::sleep_for(wait_for_room);
+      continue;
+    }
+    const auto block = source.read(read_patience);
+    const HostTime now = read_host_time();
+    SOJOURN_TRY(block);
+    for (const std::string& warning : block->warnings) spdlog::warn(warning);
+    probe.consume(*block, now);
+    if (block->ended) break;
+  }
+  return {};
+}
+
+void publish_for_ever(Loop& loop, const Probe& probe, MetricsServer& metrics) {
+  metrics.publish(probe.view());
+  loop.schedule(publish_interval, [&] { publish_for_ever(loop, probe, metrics); });
+}
+
+Result<> run(io::EventLoop& loop, Disk& disk, Transport& transport, packet::CaptureSource& source,
+             MetricsServer* metrics, ProbeSettings settings) {
+  Result<> outcome;
+  const auto started = Probe::start(loop, disk, transport, std::move(settings), [&](Result<> ending) {
+    outcome = std::move(ending);
+    loop.stop();
+  });
+  SOJOURN_TRY(started);
+  Probe& probe = **started;
+  if (metrics != nullptr) publish_for_ever(loop, probe, *metrics);
+
+  Result<> captured;
+  std::jthread capturer([&](const std::stop_token& stop) {
+    captured = capture(stop, source, probe);
+    if (captured) return;
+    spdlog::error("{}; sending what was read before that", captured.error().message);
+    if (source.kind() == packet::CaptureKind::interface) return loop.post([&] { probe.stop(); });
+    probe.consume({.ended = true}, read_host_time());
+  });
+  loop.on_shutdown_signal([&] {
+    capturer.request_stop();
+    probe.stop();
+  });
+  loop.run();
+  capturer.request_stop();
+  capturer.join();
+  return captured ? outcome : captured;
+}
+
+}  // namespace
+
+Result<> run_daemon(DaemonSettings settings) {
+  ProbeSettings& probe = settings.probe;
+  SOJOURN_TRY(check_settings(probe));
+  std::signal(SIGPIPE, SIG_IGN);  // A closed log must not end the measurement.
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on file size is a full disk.
+  io::EventLoop loop(1);
+  const auto transport = io::open_tls_transport(loop, settings.secrets, {Role::probe, probe.name});
+  SOJOURN_TRY(transport);
+  const auto secret = io::load_hash_secret(settings.secrets);
+  SOJOURN_TRY(secret);
+  const auto disk = io::open_folder(settings.data_dir);
+  SOJOURN_TRY(disk);
+  const auto metrics = settings.metrics ? MetricsServer::start(*settings.metrics) : nullptr;
+  SOJOURN_TRY(metrics);
+  const auto source =
+      settings.interface.empty() ? packet::open_capture(settings.file) : packet::open_interface(settings.interface);
+  SOJOURN_TRY(source);
+  probe.secret = *secret;
+  probe.capture = (*source)->kind();
+  return run(loop, **disk, **transport, **source, metrics->get(), std::move(probe));
+}
+
+}  // namespace sojourn::probe

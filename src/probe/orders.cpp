@@ -1,0 +1,98 @@
+#include "probe/orders.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/record_file.h"
+
+namespace sojourn::probe {
+namespace {
+
+constexpr Format directory_format{"the saved directory", 1};
+const std::string directory_file = "directory";
+
+}  // namespace
+
+Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given)
+    : loop_(loop), disk_(disk), probe_(std::move(probe)), given_(std::move(given)), current_{std::move(own_file)} {
+  const auto loaded = load_whole(disk_, directory_file).and_then([&](const std::optional<SharedBytes>& bytes) {
+    return bytes ? unpack<batch::Directory>(directory_format, *bytes).map([&](const auto& saved) { adopt(saved); })
+                 : Result<>();
+  });
+  if (!loaded) spdlog::warn("starting from the network file given: {}", loaded.error().message);
+  advance(earliest_slot);
+}
+
+void Orders::receive(const batch::Directory& directory) {
+  // A collector that lags must not undo what another has said.
+  if (directory.revisions.empty() || directory.revisions.back().version < newest_received_) return;
+  newest_received_ = directory.revisions.back().version;
+  adopt(directory);
+  unsaved_ = pack(directory_format, directory);
+  save();
+}
+
+void Orders::adopt(const batch::Directory& directory) {
+  listed_ = directory.collectors;
+  coming_.clear();
+  for (const config::Revision& revision : directory.revisions) {
+    const bool in_force = &revision == directory.revisions.data();
+    // The sealer is given an order ahead of its time, so the one in force may already be behind it.
+    if (revision.version < current_.version && directory.revisions.back().version >= current_.version) continue;
+    const auto network =
+        revision.text == current_.network->text
+            ? current_.network
+            : config::parse_network(revision.text, fmt::format("version {} of the network file", revision.version));
+    if (!network || (*network)->probe(config::id_of(probe_)) == nullptr) {
+      spdlog::error("passing over version {} of the network file: {}", revision.version,
+                    network ? fmt::format("it has no probe \"{}\"", probe_) : network.error().message);
+      continue;
+    }
+    const Second from = std::clamp(revision.in_force_from, second_of(earliest_slot), second_of(latest_slot));
+    const bool again = revision.version == current_.version;
+    coming_.push_back({*network, revision.version,
+                       again      ? current_.from
+                       : in_force ? earliest_slot
+                                  : first_slot_of(from)});
+  }
+}
+
+bool Orders::advance(Slot by) {
+  if (coming_.empty() || coming_.front().from > by) return false;
+  if (coming_.front().network != current_.network) {
+    spdlog::info("following version {} of the cluster's network file", coming_.front().version);
+  }
+  current_ = std::move(coming_.front());
+  coming_.pop_front();
+  return true;
+}
+
+void Orders::save() {
+  if (saving_ || !unsaved_) return;
+  saving_ = true;
+  loop_.compute(
+      Pool::disk, [this, bytes = *std::exchange(unsaved_, {})] { return save_whole(disk_, directory_file, bytes); },
+      [this](const Result<>& saved) {
+        if (!saved) spdlog::warn("cannot save the cluster's directory: {}", saved.error().message);
+        saving_ = false;
+        save();
+      });
+}
+
+std::vector<Member> Orders::collectors() const {
+  std::vector<Member> members = given_;
+  for (const Member& member : listed_) {
+    if (std::ranges::find(members, member.name, &Member::name) == members.end()) members.push_back(member);
+  }
+  return members;
+}
+
+std::vector<Endpoint> Orders::own_traffic() const {
+  std::vector<Endpoint> addresses;
+  for (const Member& member : listed_.empty() ? given_ : listed_) addresses.push_back(member.address);
+  std::ranges::sort(addresses);
+  return addresses;
+}
+
+}  // namespace sojourn::probe

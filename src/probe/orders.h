@@ -1,0 +1,54 @@
+// What a probe has been told: its own network file and command line, and then the cluster's directory.
+#pragma once
+
+#include <deque>
+
+#include "base/disk.h"
+#include "base/loop.h"
+#include "batch/link/report_sink.h"
+
+namespace sojourn::probe {
+
+/// A network file that names this probe, and when it applies.
+struct Order {
+  config::NetworkPtr network;
+  uint64_t version = 0;  ///< 0 for the probe's own file.
+  Slot from = earliest_slot;
+};
+
+/// Use only on the loop's thread, except that the constructor reads the disk.
+class Orders {
+ public:
+  /// The directory that an earlier run saved, if any, replaces `own_file`.
+  Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given);
+
+  /// Saves the directory. A revision that is faulty, or lacks this probe, is passed over.
+  void receive(const batch::Directory& directory);
+
+  /// The order last handed out. The first is there from the start.
+  [[nodiscard]] const Order& current() const { return current_; }
+  /// Hands out the next order, if there is one that applies from `by` or sooner.
+  bool advance(Slot by);
+
+  /// The directory's collectors and those given. A given address wins, since only the operator knows the way there.
+  [[nodiscard]] std::vector<Member> collectors() const;
+  /// The collectors' addresses as all probes know them.
+  [[nodiscard]] std::vector<Endpoint> own_traffic() const;
+
+ private:
+  void adopt(const batch::Directory& directory);
+  void save();
+
+  Loop& loop_;
+  Disk& disk_;
+  std::string probe_;
+  std::vector<Member> given_;
+  std::vector<Member> listed_;
+  Order current_;
+  std::deque<Order> coming_;
+  uint64_t newest_received_ = 0;
+  std::optional<Bytes> unsaved_;
+  bool saving_ = false;
+};
+
+}  // namespace sojourn::probe

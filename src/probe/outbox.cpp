@@ -1,0 +1,160 @@
+#include "probe/outbox.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace sojourn::probe {
+namespace {
+
+using batch::Report;
+using batch::slots_of;
+
+/// Enough to resend from memory what a failover leaves unanswered, and few enough to be current again soon after a cut.
+constexpr size_t live_reports = 6;
+constexpr size_t read_ahead_bytes = 512 << 10;
+constexpr Nanos deferral = 500ms;
+/// Longer than a slot, so that acknowledgements normally share the write of the next batch.
+constexpr Nanos flush_delay = 400ms;
+
+}  // namespace
+
+Outbox::Outbox(Loop& loop, std::unique_ptr<Spool> spool, bool live_first, Hooks hooks)
+    : loop_(loop),
+      spool_(std::move(spool)),
+      live_first_(live_first),
+      hooks_(std::move(hooks)),
+      usage_(spool_->usage()),
+      owed_(spool_->ledger().owed) {}
+
+void Outbox::wake() {
+  woken_ = true;
+  work();
+}
+
+void Outbox::allow_placing() {
+  if (!std::exchange(may_place_, true)) flush();
+}
+
+void Outbox::flush() {
+  flush_due_ = true;
+  work();
+}
+
+std::optional<Report> Outbox::take(batch::Channel channel, Slot horizon) {
+  std::optional<Report> next;
+  if (channel == batch::Channel::live) {
+    const auto found = std::ranges::find_if(newest_, [&](const Report& report) {
+      return owed_.contains(slots_of(report)) && !out_.overlaps(slots_of(report));
+    });
+    if (found != newest_.end() && batch::due_slot(slots_of(*found)) <= horizon) next = *found;
+  } else if (!read_ahead_.empty() && batch::due_slot(read_ahead_.begin()->first) <= horizon) {
+    next = std::move(read_ahead_.extract(read_ahead_.begin()).mapped());
+  }
+  if (next) out_.add(slots_of(*next));
+  if (channel == batch::Channel::backlog) work();
+  return next;
+}
+
+void Outbox::acknowledge(SlotRange slots) {
+  out_ -= slots;
+  owed_ -= slots;
+  owed_gaps_ -= slots;
+  unsaved_acknowledgements_.add(slots);
+  if (!flush_timer_) flush_timer_ = loop_.after(flush_delay, [this] { flush(); });
+}
+
+void Outbox::put_back(SlotRange slots) { out_ -= slots; }
+
+void Outbox::defer(SlotRange slots) {
+  deferred_.add(slots);
+  if (deferral_timer_) return;
+  deferral_timer_ = loop_.after(deferral, [this] {
+    deferral_timer_.reset();
+    out_ -= std::exchange(deferred_, {});
+    hooks_.on_change();
+  });
+}
+
+SlotRange Outbox::backlog_to_read() const {
+  RangeSet unread = owed_ - out_;
+  if (!newest_.empty()) unread -= SlotRange{slots_of(newest_.front()).begin, latest_slot};
+  size_t bytes = 0;
+  for (const auto& [slots, report] : read_ahead_) {
+    if (unread.empty()) break;
+    // Only what is older than the oldest unread slot counts, so that what was put back is read at once.
+    if (slots.begin <= unread.begin()->begin) bytes += batch::bytes_held_by(report);
+    if (bytes >= read_ahead_bytes / 2) return {};
+    unread -= slots;
+  }
+  return unread.empty() ? SlotRange{} : *unread.begin();
+}
+
+void Outbox::work() {
+  if (working_) return;
+  const bool write = woken_ || flush_due_;
+  const SlotRange wanted = backlog_to_read();
+  if (!write && wanted.empty()) return;
+
+  working_ = true;
+  writing_ = write;
+  woken_ = flush_due_ = false;
+  if (write) flush_timer_.reset();
+  out_.add(wanted);
+  loop_.compute(
+      Pool::disk,
+      [this, write, wanted, sealed = write ? hooks_.collect() : std::vector<Sealed>(),
+       acknowledged = write ? std::exchange(unsaved_acknowledgements_, {}) : RangeSet(),
+       place = may_place_ ? hooks_.place : Placer()]() mutable {
+        Outcome outcome;
+        if (write) outcome.fresh = spool_->append(std::move(sealed), acknowledged, place);
+        if (!wanted.empty()) {
+          auto backlog = spool_->read(wanted, read_ahead_bytes);
+          if (!backlog) spdlog::warn("cannot read the spool: {}", backlog.error().message);
+          outcome.backlog = std::move(backlog).value_or(std::vector<Report>());
+        }
+        outcome.usage = spool_->usage();
+        return outcome;
+      },
+      [this, wanted](Outcome outcome) { finish_work(std::move(outcome), wanted); });
+}
+
+void Outbox::finish_work(Outcome outcome, SlotRange wanted) {
+  working_ = writing_ = false;
+  usage_ = std::move(outcome.usage);
+  if (may_place_ && usage_.holds_unplaced) {
+    flush_timer_ = loop_.after(outcome.fresh.empty() ? slot_length : 0ns, [this] { flush(); });
+  }
+  for (Report& report : outcome.fresh) {
+    owed_.add(slots_of(report));
+    if (std::holds_alternative<batch::Gap>(report)) owed_gaps_.add(slots_of(report));
+    if (live_first_) newest_.push_back(std::move(report));
+    if (newest_.size() > live_reports) newest_.pop_front();
+  }
+  if (!wanted.empty()) outcome.backlog.empty() ? defer(wanted) : put_back(wanted);
+  for (Report& report : outcome.backlog) {
+    const SlotRange slots = slots_of(report);
+    if (std::holds_alternative<batch::Gap>(report)) owed_gaps_.add(slots);
+    read_ahead_.emplace(slots, std::move(report));
+  }
+  // Reports that were put back push the newer ones out, to be read again later.
+  size_t bytes = 0;
+  std::erase_if(read_ahead_, [&](const auto& entry) {
+    return std::exchange(bytes, bytes + batch::bytes_held_by(entry.second)) > 2 * read_ahead_bytes;
+  });
+  work();
+  hooks_.on_change();
+}
+
+uint64_t Outbox::unacknowledged_batches() const {
+  uint64_t slots = 0;
+  for (const SlotRange range : owed_ - owed_gaps_) slots += range.end - range.begin;
+  return slots;
+}
+
+std::optional<Slot> Outbox::oldest_unacknowledged() const {
+  const RangeSet batches = owed_ - owed_gaps_;
+  return batches.empty() ? std::nullopt : std::optional(batches.hull().begin);
+}
+
+}  // namespace sojourn::probe

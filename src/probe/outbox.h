@@ -1,0 +1,80 @@
+// Which report goes next: the spool as the loop sees it, with the newest reports and a little backlog in memory.
+#pragma once
+
+#include "base/loop.h"
+#include "batch/link/messages.h"
+#include "probe/spool/spool.h"
+
+namespace sojourn::probe {
+
+/// Use only on the loop's thread. It works the spool on the disk pool, one job at a time.
+class Outbox {
+ public:
+  struct Hooks {
+    std::function<std::vector<Sealed>()> collect;  ///< Hands over what has been sealed since the last call.
+    Placer place;                                  ///< Called on the disk pool.
+    Task on_change;                                ///< There may be something new to take.
+  };
+
+  /// Without `live_first`, as for a file, all reports go in order, as backlog.
+  Outbox(Loop& loop, std::unique_ptr<Spool> spool, bool live_first, Hooks hooks);
+
+  /// There is something to collect.
+  void wake();
+  /// A collector has been heard, so unplaced reports can be placed.
+  void allow_placing();
+
+  /// The next report of the channel that is due by `horizon`. It is then out, until one of the three calls below.
+  [[nodiscard]] std::optional<batch::Report> take(batch::Channel channel, Slot horizon);
+  void acknowledge(SlotRange slots);
+  void put_back(SlotRange slots);
+  /// Puts it back after a while, so that a report that is always refused holds up no other.
+  void defer(SlotRange slots);
+
+  /// Saves the acknowledgements now rather than with the next batch.
+  void flush();
+
+  [[nodiscard]] const RangeSet& owed() const { return owed_; }
+  [[nodiscard]] const SpoolUsage& usage() const { return usage_; }
+  [[nodiscard]] uint64_t unacknowledged_batches() const;
+  [[nodiscard]] std::optional<Slot> oldest_unacknowledged() const;
+  [[nodiscard]] bool has_unsaved_acknowledgements() const { return !unsaved_acknowledgements_.empty(); }
+  /// No write is running or asked for.
+  [[nodiscard]] bool idle() const { return !writing_ && !woken_ && !flush_due_; }
+  [[nodiscard]] bool all_acknowledged() const { return idle() && owed_.empty() && !usage_.holds_unplaced; }
+
+ private:
+  struct Outcome {
+    std::vector<batch::Report> fresh;
+    std::vector<batch::Report> backlog;
+    SpoolUsage usage;
+  };
+
+  void work();
+  void finish_work(Outcome outcome, SlotRange wanted);
+  [[nodiscard]] SlotRange backlog_to_read() const;
+
+  Loop& loop_;
+  std::unique_ptr<Spool> spool_;
+  bool live_first_;
+  Hooks hooks_;
+  SpoolUsage usage_;
+
+  RangeSet owed_;
+  RangeSet out_;  // Taken, or deferred.
+  RangeSet deferred_;
+  RangeSet owed_gaps_;  // As far as they are known: kept only to count batches.
+  RangeSet unsaved_acknowledgements_;
+  std::deque<batch::Report> newest_;
+  std::map<SlotRange, batch::Report> read_ahead_;
+
+  bool working_ = false;
+  bool writing_ = false;
+  bool woken_ = false;
+  bool flush_due_ = false;
+  bool may_place_ = false;
+  Timer flush_timer_;
+  Timer deferral_timer_;
+};
+
+}  // namespace sojourn::probe

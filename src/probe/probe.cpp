@@ -1,0 +1,237 @@
+#include "probe/probe.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+#include "probe/handover.h"
+#include "probe/orders.h"
+
+namespace sojourn::probe {
+namespace {
+
+using packet::CaptureKind;
+
+constexpr Nanos chore_interval = 1s;
+constexpr Nanos time_to_stop = 2s;
+/// The sealer is given a new order this long before it applies, and holds one at a time.
+constexpr Slot order_lead_slots = 2 * slots_per_second;
+/// A file is read no further while this much is spooled, or waits for a disk that takes no more.
+constexpr uint64_t file_spool_bytes = 256 << 20;
+constexpr size_t file_unsaved_bytes = 8 << 20;
+/// A file can wait for the link, so it sheds sampling only to keep a report within what a collector takes.
+constexpr size_t file_batch_bytes = batch::largest_report_bytes / 8;
+
+uint8_t most_shed_bits_in(const batch::Batch& whole) {
+  uint8_t most = 0;
+  batch::Slice slice;
+  for (const batch::EncodedSlice& encoded : whole.slices) {
+    if (batch::decode_slice(encoded.bytes.view(), slice)) most = std::max(most, slice.shed_bits);
+  }
+  return most;
+}
+
+}  // namespace
+
+class Probe::State {
+ public:
+  State(Loop& loop, Disk& disk, Transport& transport, ProbeSettings settings, std::unique_ptr<Spool> spool,
+        std::function<void(Result<>)> on_end)
+      : loop_(loop),
+        settings_(std::move(settings)),
+        on_end_(std::move(on_end)),
+        incarnation_(spool->ledger().incarnation),
+        orders_(loop, disk, settings_.name, settings_.network, settings_.collectors),
+        sampling_(sampler_settings()),
+        handover_({sampling_, self().id, settings_.capture, incarnation_, spool->ledger().resume_at, batch_bytes()}),
+        outbox_(loop, std::move(spool), settings_.capture != CaptureKind::file, outbox_hooks()),
+        uplink_(loop, transport, outbox_, settings_.name, incarnation_, uplink_hooks()) {
+    follow_orders();
+    do_chores();
+  }
+
+  void consume(const packet::CaptureBlock& block, HostTime now) {
+    if (handover_.consume(block, now)) loop_.post([this] { outbox_.wake(); });
+  }
+
+  [[nodiscard]] bool has_room() const { return spool_has_room_ && handover_.has_room(); }
+
+  void stop() {
+    if (stop_timer_) return;
+    handover_.interrupt();
+    stop_timer_ = loop_.after(time_to_stop, [this] {
+      out_of_time_ = true;
+      notice_progress();
+    });
+    outbox_.wake();
+  }
+
+  ProbeView view() {
+    const Member* collector = uplink_.collector();
+    const auto newest = handover_.newest_batch();
+    return {status(), uplink_.counts(), outbox_.usage(), collector != nullptr ? collector->name : "",
+            newest ? std::optional(newest->header.slot) : std::nullopt};
+  }
+
+ private:
+  [[nodiscard]] const config::Network& network() const { return *orders_.current().network; }
+  [[nodiscard]] const config::Probe& self() const { return *network().probe(config::id_of(settings_.name)); }
+  [[nodiscard]] Budget budget() const { return budget_of(network(), *network().site(self().site)); }
+  [[nodiscard]] size_t batch_bytes() const {
+    return settings_.capture == CaptureKind::file ? file_batch_bytes : budget().batch_bytes;
+  }
+  [[nodiscard]] packet::SamplerSettings sampler_settings() const {
+    return {orders_.current().network, self().site, settings_.secret, orders_.own_traffic()};
+  }
+
+  Outbox::Hooks outbox_hooks() {
+    return {.collect = [this] { return handover_.collect(); },
+            .place =
+                [this](const batch::Report& report) {
+                  return handover_.with_sealer([&](const Sealer& sealer) { return sealer.place(report); });
+                },
+            .on_change =
+                [this] {
+                  uplink_.pump();
+                  notice_progress();
+                }};
+  }
+
+  Uplink::Hooks uplink_hooks() {
+    return {.status = [this] { return status(); },
+            .on_round_trip =
+                [this](const RoundTrip& trip) {
+                  handover_.with_sealer([&](Sealer& sealer) { sealer.observe(trip); });
+                  outbox_.allow_placing();
+                },
+            .on_directory =
+                [this](const batch::Directory& directory) {
+                  orders_.receive(directory);
+                  follow_orders();
+                },
+            .on_acknowledged = [this] { notice_progress(); },
+            .on_distrust = [this](Error why) { end(fail(std::move(why))); }};
+  }
+
+  void follow_orders() {
+    const auto newest = handover_.newest_batch();
+    const Slot sealed = newest ? newest->header.slot : earliest_slot;
+    while (orders_.current().from <= sealed + 1 && orders_.advance(sealed + order_lead_slots)) {
+    }
+    if (auto sampling = sampler_settings();
+        sampling.network != sampling_.network || sampling.collectors != sampling_.collectors) {
+      sampling_ = std::move(sampling);
+      handover_.with_sealer(
+          [&](Sealer& sealer) { sealer.reconfigure(sampling_, batch_bytes(), orders_.current().from); });
+    }
+    uplink_.configure(orders_.collectors(), budget());
+  }
+
+  void do_chores() {
+    chore_timer_ = loop_.after(chore_interval, [this] {
+      const uint64_t sent = uplink_.counts().wire_bytes_sent;
+      report_bits_per_second_ = (sent - std::exchange(sent_at_last_chores_, sent)) * 8 * 1s / chore_interval;
+      follow_orders();
+      do_chores();
+    });
+    const config::ClockSettings& clock = self().clock;
+    const bool has_source = clock.source == config::ClockSource::chrony || clock.source == config::ClockSource::file;
+    if (!has_source || std::exchange(reading_clock_, true)) return;
+    loop_.compute(
+        Pool::compute, [clock] { return read_clock_source(clock); },
+        [this](const Result<SourceReading>& reading) {
+          reading_clock_ = false;
+          handover_.with_sealer([&](Sealer& sealer) { sealer.observe(reading); });
+        });
+  }
+
+  void notice_progress() {
+    const SpoolUsage& usage = outbox_.usage();
+    spool_has_room_ = usage.bytes < file_spool_bytes && usage.unsaved_bytes < file_unsaved_bytes;
+    const bool waiting_is_useless = stop_timer_ && (out_of_time_ || uplink_.collector() == nullptr);
+    if (!handover_.drained() || !(outbox_.all_acknowledged() || waiting_is_useless)) return;
+    if (outbox_.has_unsaved_acknowledgements()) outbox_.flush();
+    if (!outbox_.idle()) return;
+    if (settings_.capture == CaptureKind::file && stop_timer_) {
+      return end(fail("stopped before the whole file was acknowledged; the same command carries on from there"));
+    }
+    end({});
+  }
+
+  void end(Result<> outcome) {
+    if (on_end_) std::exchange(on_end_, nullptr)(std::move(outcome));
+  }
+
+  batch::ProbeStatus status() {
+    batch::ProbeStatus status{.network_version = orders_.current().version,
+                              .spool_bytes = outbox_.usage().bytes,
+                              .spool_cap_bytes = settings_.spool_cap_bytes,
+                              .unacknowledged_batches = outbox_.unacknowledged_batches(),
+                              .oldest_unacknowledged = outbox_.oldest_unacknowledged(),
+                              .records_sent = uplink_.counts().records_sent,
+                              .wire_bytes_sent = uplink_.counts().wire_bytes_sent,
+                              .budget_bits_per_second = static_cast<uint64_t>(budget().share * 8),
+                              .report_bits_per_second = report_bits_per_second_};
+    handover_.with_sealer([&](const Sealer& sealer) {
+      status.frames = sealer.counts();
+      status.clock_problem = sealer.clock_problem();
+    });
+    if (const auto newest = handover_.newest_batch()) {
+      const batch::Header& header = newest->header;
+      if (!header.unhealthy.empty()) status.unhealthy = header.unhealthy.back().reason;
+      if (header.clock.anchor) status.clock_error = header.clock.anchor->error;
+      status.axis_error = header.clock.axis_error;
+      status.shed_bits = most_shed_bits_in(*newest);
+    }
+    return status;
+  }
+
+  Loop& loop_;
+  ProbeSettings settings_;
+  std::function<void(Result<>)> on_end_;
+  uint64_t incarnation_;
+  Orders orders_;
+  packet::SamplerSettings sampling_;  // As last given to the sealer.
+  Handover handover_;
+  Outbox outbox_;
+  Uplink uplink_;
+
+  std::atomic<bool> spool_has_room_ = true;
+  bool reading_clock_ = false;
+  bool out_of_time_ = false;
+  uint64_t sent_at_last_chores_ = 0;
+  uint64_t report_bits_per_second_ = 0;
+  Timer chore_timer_;
+  Timer stop_timer_;
+};
+
+Result<> check_settings(const ProbeSettings& settings) {
+  const config::Probe* probe = settings.network->probe(config::id_of(settings.name));
+  if (probe == nullptr || probe->name != settings.name)
+    return fail("the network file has no probe \"{}\"", settings.name);
+  if (settings.collectors.empty()) return fail("no collector is known: give --collector, or add a [[collector]]");
+  return {};
+}
+
+Result<std::unique_ptr<Probe>> Probe::start(Loop& loop, Disk& disk, Transport& transport, ProbeSettings settings,
+                                            std::function<void(Result<>)> on_end) {
+  const config::ProbeId id = config::id_of(settings.name);
+  SOJOURN_TRY(check_settings(settings));
+  SpoolSettings spooling{.probe = id, .cap_bytes = settings.spool_cap_bytes};
+  if (settings.capture == CaptureKind::file)
+    spooling = {.probe = id, .cap_bytes = std::nullopt, .unsaved_bytes = SIZE_MAX};
+  // By the clock, so that incarnations keep increasing when the disk is replaced.
+  auto spool = Spool::open(disk, spooling, std::max(loop.wall_now() / 1ms, int64_t{1}));
+  if (!spool) return fail("cannot use the data folder: {}", spool.error().message);
+  return std::unique_ptr<Probe>(new Probe(
+      std::make_unique<State>(loop, disk, transport, std::move(settings), std::move(*spool), std::move(on_end))));
+}
+
+Probe::Probe(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Probe::~Probe() = default;
+void Probe::consume(const packet::CaptureBlock& block, HostTime now) { state_->consume(block, now); }
+bool Probe::has_room() const { return state_->has_room(); }
+void Probe::stop() { state_->stop(); }
+ProbeView Probe::view() const { return state_->view(); }
+
+}  // namespace sojourn::probe

@@ -1,0 +1,34 @@
+#include "probe/spool/records.h"
+
+#include "batch/link/messages.h"
+
+namespace sojourn::probe {
+
+void write_report(ByteWriter& out, const batch::Report& report, bool placed) {
+  const SpoolRecord record = StoredReport{batch::slots_of(report), placed, batch::encode_report(report)};
+  frame_record(out, pack(spool_format, record));
+}
+
+void write_ledger(ByteWriter& out, const Ledger& ledger) { frame_record(out, pack(spool_format, SpoolRecord(ledger))); }
+
+Result<> scan_spool_file(const File& file, const std::function<void(Extent, SpoolRecord)>& visit) {
+  Result<> understood;
+  SOJOURN_TRY(scan_records(file, [&](Extent extent, ByteView payload) {
+    auto record = unpack<SpoolRecord>(spool_format, payload);
+    if (record) return visit(extent, std::move(*record));
+    understood = fail(record.error());
+  }));
+  return understood;
+}
+
+Result<batch::Report> read_report(const File& file, Extent extent) {
+  const auto payload = read_record(file, extent);
+  SOJOURN_TRY(payload);
+  const auto record = unpack<SpoolRecord>(spool_format, *payload);
+  SOJOURN_TRY(record);
+  const auto* stored = std::get_if<StoredReport>(&*record);
+  if (stored == nullptr) return fail("the record at byte {} is not a report", extent.offset);
+  return batch::decode_report(stored->report);
+}
+
+}  // namespace sojourn::probe

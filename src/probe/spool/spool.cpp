@@ -1,0 +1,294 @@
+#include "probe/spool/spool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "batch/link/messages.h"
+
+namespace sojourn::probe {
+namespace {
+
+using batch::Report;
+using batch::slots_of;
+
+constexpr Slot least_spool_slots = least_spool_time / slot_length;
+constexpr uint64_t least_free_bytes = 256 << 20;
+constexpr size_t most_unsaved_unplaced = 240;
+/// A gap cannot be taken back, so a file that fails to open is tried this often before it counts as lost.
+constexpr size_t most_failed_reads = 10;
+
+bool is_open_ended(const Report& report) { return slots_of(report).end == latest_slot; }
+
+}  // namespace
+
+Spool::Spool(Disk& disk, SpoolSettings settings, Segments placed, Segments unplaced)
+    : disk_(disk), settings_(settings), placed_(std::move(placed)), unplaced_(std::move(unplaced)) {}
+
+Result<std::unique_ptr<Spool>> Spool::open(Disk& disk, SpoolSettings settings, uint64_t least_incarnation) {
+  auto placed = Segments::open(disk, "spool/");
+  SOJOURN_TRY(placed);
+  auto unplaced = Segments::open(disk, "unplaced/");
+  SOJOURN_TRY(unplaced);
+  std::unique_ptr<Spool> spool(new Spool(disk, settings, std::move(*placed), std::move(*unplaced)));
+  SOJOURN_TRY(spool->recover());
+  spool->ledger_.incarnation = std::max(spool->ledger_.incarnation + 1, least_incarnation);
+  spool->commit();
+  return spool;
+}
+
+Result<> Spool::recover() {
+  bool found = false;
+  for (const Segment& segment : placed_.all() | std::views::reverse) {
+    const auto file = placed_.file_of(segment);
+    SOJOURN_TRY(file);
+    if (!*file) continue;
+    // The last run may have been killed between its write and its sync.
+    if (const auto synced = (*file)->sync(); !synced) spdlog::warn(synced.error().message);
+    SOJOURN_TRY(scan_spool_file(**file, [&](Extent, SpoolRecord record) {
+      if (!std::holds_alternative<Ledger>(record)) return;
+      ledger_ = std::get<Ledger>(std::move(record));
+      found = true;
+    }));
+    if (found) break;
+  }
+  if (found && ledger_.probe != settings_.probe) return fail("it holds the spool of another probe");
+  ledger_.probe = settings_.probe;
+
+  // The gap that ended the last run gives way to the one with which this run begins.
+  ledger_.owed -= SlotRange{ledger_.resume_at, latest_slot};
+  if (!placed_.all().empty() && placed_.all().back().first > ledger_.resume_at) {
+    ledger_.owed.add({ledger_.resume_at, placed_.all().back().first});
+    ledger_.resume_at = placed_.all().back().first;
+  }
+  while (!unplaced_.all().empty() && unplaced_.all().front().number < ledger_.next_unplaced) unplaced_.remove(0);
+  unplaced_.number_from(ledger_.next_unplaced);
+  return {};
+}
+
+SpoolUsage Spool::usage() const {
+  SpoolUsage usage{.bytes = placed_.bytes() + unplaced_.bytes(),
+                   .holds_unplaced = !unplaced_.all().empty() || !unsaved_unplaced_.empty(),
+                   .slots_lost = slots_lost_,
+                   .problem = problem_};
+  for (const Report& report : unsaved_) usage.unsaved_bytes += batch::bytes_held_by(report);
+  return usage;
+}
+
+std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& acknowledged, const Placer& place) {
+  ledger_.owed -= acknowledged;
+  std::erase_if(unsaved_, [&](const Report& report) { return !ledger_.owed.overlaps(slots_of(report)); });
+  for (Sealed& one : sealed) {
+    sealer_has_placed_ |= one.placed;
+    unsaved_unplaced_.push_back(std::move(one));
+  }
+
+  std::vector<Report> admitted;
+  const bool placed_oldest = !unplaced_.all().empty() && place_oldest(place, admitted);
+  const bool none_ahead = unplaced_.all().size() == (placed_oldest ? 1 : 0);
+  for (; none_ahead && !unsaved_unplaced_.empty(); unsaved_unplaced_.pop_front()) {
+    Sealed& next = unsaved_unplaced_.front();
+    auto report = next.placed ? std::move(next.report) : place ? place(next.report) : std::optional<Report>();
+    if (!report) break;
+    admit(std::move(*report), admitted);
+  }
+
+  if (placed_oldest || !admitted.empty() || !acknowledged.empty() || !problem_.empty()) commit();
+  if (placed_oldest) unplaced_.remove(0);
+  save_unplaced();
+  trim_memory();
+  remove_acknowledged();
+  drop_oldest_if_short_of_room();
+  return admitted;
+}
+
+void Spool::admit(Report report, std::vector<Report>& admitted) {
+  const SlotRange slots = slots_of(report);
+  if (slots.empty() || slots.end <= ledger_.resume_at) return;
+  auto* gap = std::get_if<batch::Gap>(&report);
+  if (slots.begin > ledger_.resume_at && (gap == nullptr || is_open_ended(report))) {
+    admit(lose({ledger_.resume_at, slots.begin}), admitted);
+  }
+  if (gap != nullptr) gap->slots.begin = ledger_.resume_at;
+  ledger_.owed.add(slots_of(report));
+  if (!is_open_ended(report)) ledger_.resume_at = slots.end;
+  unsaved_.push_back(report);
+  admitted.push_back(std::move(report));
+}
+
+bool Spool::place_oldest(const Placer& place, std::vector<Report>& admitted) {
+  if (!place && !sealer_has_placed_) return false;
+  const Segment oldest = unplaced_.all().front();
+  std::vector<Report> reports;
+  bool placeable = true;
+  const auto collect = [&](Extent, SpoolRecord record) {
+    const auto* stored = std::get_if<StoredReport>(&record);
+    if (stored == nullptr) return;
+    const auto report = batch::decode_report(stored->report);
+    if (!report) return;
+    if (is_open_ended(*report) && std::get<batch::Gap>(*report).incarnation != ledger_.incarnation) return;
+    auto moved = stored->placed ? *report : place ? place(*report) : std::optional<Report>();
+    placeable &= moved.has_value();
+    if (moved) reports.push_back(std::move(*moved));
+  };
+  const auto scanned = unplaced_.file_of(oldest).and_then(
+      [&](const std::shared_ptr<File>& file) { return file ? scan_spool_file(*file, collect) : Result<>(); });
+  if (!scanned && ++failed_reads_ < most_failed_reads) return false;
+  // What a sealer that places its own reports cannot place, nobody ever will.
+  if (!placeable && !sealer_has_placed_) return false;
+
+  failed_reads_ = 0;
+  for (Report& report : reports) admit(std::move(report), admitted);
+  ledger_.next_unplaced = oldest.number + 1;
+  return true;
+}
+
+void Spool::commit() {
+  ByteWriter out;
+  Index added;
+  for (const Report& report : unsaved_) {
+    const size_t offset = out.view().size();
+    write_report(out, report, true);
+    added[slots_of(report)] = {offset, static_cast<uint32_t>(out.view().size() - offset)};
+  }
+  write_ledger(out, ledger_);
+  const auto offset = placed_.append(added.empty() ? ledger_.resume_at : added.begin()->first.begin, out.view());
+  note_outcome(offset);
+  if (!offset) return;
+  unsaved_.clear();
+  if (*offset == 0) indexes_.erase(indexes_.lower_bound(placed_.all().back().number - 1), indexes_.end());
+  Index& index = indexes_[placed_.all().back().number];
+  for (const auto& [slots, extent] : added) index[slots] = {*offset + extent.offset, extent.size};
+}
+
+void Spool::save_unplaced() {
+  if (unsaved_unplaced_.empty()) return;
+  ByteWriter out;
+  for (const Sealed& sealed : unsaved_unplaced_) write_report(out, sealed.report, sealed.placed);
+  newest_unplaced_ = batch::due_slot(slots_of(unsaved_unplaced_.back().report));
+  const auto offset = unplaced_.append(batch::due_slot(slots_of(unsaved_unplaced_.front().report)), out.view());
+  note_outcome(offset);
+  if (offset) unsaved_unplaced_.clear();
+}
+
+void Spool::note_outcome(const Result<uint64_t>& written) {
+  if (!written && problem_.empty())
+    spdlog::error("the spool takes no more, so reports wait in memory: {}", written.error().message);
+  if (written && !problem_.empty()) spdlog::info("the spool takes reports again");
+  problem_ = written ? "" : written.error().message;
+}
+
+void Spool::trim_memory() {
+  for (size_t bytes = usage().unsaved_bytes; bytes > settings_.unsaved_bytes; unsaved_.pop_front()) {
+    bytes -= batch::bytes_held_by(unsaved_.front());
+  }
+  while (unsaved_unplaced_.size() > most_unsaved_unplaced) unsaved_unplaced_.pop_front();
+}
+
+SlotRange Spool::slots_of_segment(size_t position) const {
+  const auto& all = placed_.all();
+  return {all[position].first, position + 1 < all.size() ? all[position + 1].first : latest_slot};
+}
+
+void Spool::remove_acknowledged() {
+  // The newest holds the ledger, and goes only to make room on a full disk.
+  const size_t kept = problem_.empty() ? 1 : 0;
+  RangeSet needed = ledger_.owed;
+  if (!unsaved_.empty()) needed -= SlotRange{slots_of(unsaved_.front()).begin, latest_slot};
+  for (size_t position = 0; position + kept < placed_.all().size();) {
+    if (needed.overlaps(slots_of_segment(position))) {
+      ++position;
+    } else {
+      indexes_.erase(placed_.all()[position].number);
+      placed_.remove(position);
+    }
+  }
+}
+
+void Spool::drop_oldest_if_short_of_room() {
+  const auto expendable = [&](const Segments& segments, Slot newest) {
+    return settings_.cap_bytes && segments.all().size() > 1 && newest - segments.all()[1].first > least_spool_slots &&
+           (placed_.bytes() + unplaced_.bytes() > *settings_.cap_bytes || disk_.free_bytes() < least_free_bytes);
+  };
+  for (const auto& [segments, newest] :
+       {std::pair(&placed_, ledger_.resume_at), std::pair(&unplaced_, newest_unplaced_)}) {
+    if (expendable(*segments, newest)) segments->measure();
+    while (expendable(*segments, newest)) segments->remove(0);
+  }
+}
+
+Result<std::vector<Report>> Spool::read(SlotRange slots, size_t enough_bytes) {
+  std::vector<Report> reports;
+  size_t bytes = 0;
+  Slot next = slots.begin;
+  const auto take = [&](Report report) {
+    const SlotRange found = slots_of(report);
+    if (found.end <= next) return true;
+    if (found.begin >= slots.end) return false;
+    if (found.begin > next) reports.emplace_back(lose({next, found.begin}));
+    if (auto* gap = std::get_if<batch::Gap>(&report)) {
+      gap->slots = {std::max(found.begin, next), std::min(found.end, slots.end)};
+    }
+    next = std::min(found.end, slots.end);
+    bytes += batch::bytes_held_by(report);
+    reports.push_back(std::move(report));
+    return bytes < enough_bytes;
+  };
+
+  const auto after = std::ranges::upper_bound(placed_.all(), slots.begin, {}, &Segment::first);
+  for (size_t position = std::max<ptrdiff_t>(after - placed_.all().begin() - 1, 0);
+       position < placed_.all().size() && placed_.all()[position].first < slots.end && bytes < enough_bytes;
+       ++position) {
+    const auto outcome = read_segment(position, {next, std::min(slots.end, slots_of_segment(position).end)}, take);
+    if (outcome) continue;
+    if (!reports.empty()) return reports;
+    if (++failed_reads_ < most_failed_reads) return fail(outcome.error());
+    failed_reads_ = 0;
+  }
+  for (const Report& report : unsaved_) {
+    if (bytes >= enough_bytes || !take(report)) break;
+  }
+  if (bytes < enough_bytes && next < slots.end) reports.emplace_back(lose({next, slots.end}));
+  failed_reads_ = 0;
+  return reports;
+}
+
+Result<> Spool::read_segment(size_t position, SlotRange slots, const std::function<bool(Report)>& take) {
+  const auto file = placed_.file_of(placed_.all()[position]);
+  SOJOURN_TRY(file);
+  if (!*file) return {};
+  const auto index = index_of(placed_.all()[position], **file);
+  SOJOURN_TRY(index);
+  const Slot segment_end = slots_of_segment(position).end;
+  for (const auto& [held, extent] : **index) {
+    // What reaches past the segment's end was superseded by a later run.
+    if (held.end <= slots.begin || held.begin >= slots.end || held.end > segment_end) continue;
+    auto report = read_report(**file, extent);
+    if (report && !take(std::move(*report))) break;
+  }
+  return {};
+}
+
+Result<const Spool::Index*> Spool::index_of(const Segment& segment, const File& file) {
+  if (!indexes_.contains(segment.number)) {
+    Index index;
+    SOJOURN_TRY(scan_spool_file(file, [&](Extent extent, const SpoolRecord& record) {
+      if (const auto* stored = std::get_if<StoredReport>(&record)) index[stored->slots] = extent;
+    }));
+    indexes_.erase(indexes_.begin(), indexes_.lower_bound(placed_.all().back().number));
+    indexes_[segment.number] = std::move(index);
+  }
+  return &indexes_.at(segment.number);
+}
+
+batch::Gap Spool::lose(SlotRange slots) {
+  if (slots.begin != earliest_slot) {
+    slots_lost_ += slots.end - slots.begin;
+    spdlog::warn("the spool lacks {} s from Unix time {}, which will be unknown",
+                 static_cast<double>(slots.end - slots.begin) / slots_per_second, second_of(slots.begin));
+  }
+  return {settings_.probe, slots, ledger_.incarnation, Reason::spool_lost};
+}
+
+}  // namespace sojourn::probe

@@ -1,0 +1,37 @@
+// How a link's 1% is divided among probes, and how a probe keeps within its share (docs/probe.md).
+#pragma once
+
+#include "config/network.h"
+
+namespace sojourn::probe {
+
+/// Reports stay under this part of a measured link in every window of this length.
+inline constexpr double link_fraction = 0.01;
+inline constexpr Nanos budget_window = 100ms;
+
+/// Rates are in bytes a second.
+struct Budget {
+  double share = 0;        ///< On the wire. The shares of the probes on a link sum to its 1%.
+  double paced_rate = 0;   ///< On the wire. Less than the share, by the bursts that a window may hold on top.
+  double report_rate = 0;  ///< What headers and pings leave of that for reports.
+  size_t chunk_bytes = 0;
+  size_t batch_bytes = 0;  ///< A larger live batch sheds sampling, so that there is always room to catch up.
+};
+
+/// The same for each probe of the site. It depends on the network file alone, so it holds with no collector in reach.
+[[nodiscard]] Budget budget_of(const config::Network& network, const config::Site& site);
+
+/// A token bucket that may run into debt by one chunk. Times are on the steady clock.
+class Pacer {
+ public:
+  void set_rate(double bytes_per_second) { rate_ = bytes_per_second; }
+  void spend(uint64_t wire_bytes, Nanos now);
+  /// Zero or less if a chunk may go now.
+  [[nodiscard]] Nanos wait(Nanos now) const { return free_at_ - now; }
+
+ private:
+  double rate_ = 1;
+  Nanos free_at_{};
+};
+
+}  // namespace sojourn::probe

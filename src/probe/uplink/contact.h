@@ -1,0 +1,47 @@
+// What a probe knows of one collector, and how it judges that collector's health. Times are on the steady clock.
+#pragma once
+
+#include "batch/link/report_client.h"
+
+namespace sojourn::probe {
+
+struct Contact {
+  Member member;
+  uint64_t rank = 0;  ///< The probe prefers the lowest. Ranks differ from probe to probe, which spreads the load.
+
+  std::unique_ptr<batch::ReportClient> client;  ///< Null between connections.
+  Nanos dialled_at{};
+  Nanos pinged_at{};
+  std::optional<Nanos> heard_at;  ///< On this connection.
+  Nanos round_trip{};             ///< The shortest on this connection.
+  Nanos wall_offset{};            ///< Its wall clock is at least the steady clock plus this.
+  uint64_t directory_digest = 0;
+  uint64_t directory_bytes = 0;
+  bool downloading = false;
+  Nanos excused_until{};  ///< Silence before this is not its fault.
+  Nanos acknowledged_at{};
+
+  unsigned failed_dials = 0;  ///< In a row.
+  Nanos next_dial{};
+  std::optional<std::string> distrust;  ///< Why the last connection ended, if that was a certificate.
+  unsigned disappointments = 0;         ///< Times in a row that it was left for failing.
+  Nanos shunned_until{};                ///< Until then it is used only if another fails.
+
+  [[nodiscard]] bool ready() const { return heard_at.has_value(); }
+  [[nodiscard]] Nanos silence(Nanos now) const { return now - std::max(*heard_at, excused_until); }
+
+  /// Whether pongs still come, given how often it is pinged. They come at that pace however long the way is, so the
+  /// round trip matters only for the time that TCP takes to repair a loss.
+  [[nodiscard]] bool responsive(Nanos now, Nanos ping_interval) const {
+    return ready() && silence(now) <= ping_interval + 500ms + round_trip;
+  }
+
+  /// Whether to dial afresh, rather than wait for TCP, whose retries grow ever rarer.
+  [[nodiscard]] bool hopeless(Nanos now) const {
+    if (ready()) return silence(now) > 3s + 3 * round_trip;
+    const bool patient = client->open() || failed_dials % 4 == 3;  // Now and then, for a very long way.
+    return now - dialled_at > (patient ? 8s : 2500ms);
+  }
+};
+
+}  // namespace sojourn::probe

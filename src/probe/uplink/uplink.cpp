@@ -1,0 +1,347 @@
+#include "probe/uplink/uplink.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace sojourn::probe {
+namespace {
+
+using batch::Channel;
+
+constexpr Nanos tick_interval = 125ms;
+constexpr Nanos active_ping_interval = 250ms;
+constexpr Nanos standby_ping_interval = 1s;
+constexpr Nanos status_interval = 1s;
+constexpr size_t most_dials_at_once = 3;
+constexpr Nanos longest_wait_to_dial = 1s;
+/// How long a collector that pongs may sit on a report. It doubles each time it runs out, since moving on is no help
+/// when all collectors are slow.
+constexpr Nanos least_receipt_patience = 1s;
+constexpr Nanos most_receipt_patience = 32s;
+constexpr Nanos patience_memory = 60s;
+constexpr Nanos first_shunning = 5s;
+constexpr Nanos pause_after_refusal = 500ms;
+/// The most that may wait in the socket, where a live batch cannot overtake it.
+constexpr double longest_queue_seconds = 0.05;
+constexpr Nanos wait_for_socket = 10ms;
+/// The kernel paces payload, and the budget counts headers too.
+constexpr double kernel_rate_part = 0.98;
+constexpr Nanos least_time_between_warnings = 10s;
+
+uint64_t rank_of(const std::string& probe, const std::string& collector) {
+  return config::id_of(probe + '\n' + collector);
+}
+
+}  // namespace
+
+Uplink::Uplink(Loop& loop, Transport& transport, Outbox& outbox, std::string probe, uint64_t incarnation, Hooks hooks)
+    : loop_(loop),
+      transport_(transport),
+      outbox_(outbox),
+      probe_(std::move(probe)),
+      incarnation_(incarnation),
+      hooks_(std::move(hooks)),
+      receipt_patience_(least_receipt_patience) {}
+
+void Uplink::configure(const std::vector<Member>& collectors, const Budget& budget) {
+  budget_ = budget;
+  pacer_.set_rate(budget.paced_rate);
+  contacts_.remove_if([&](Contact& contact) {
+    const bool gone = std::ranges::find(collectors, contact.member) == collectors.end();
+    if (gone) hang_up(contact);
+    return gone;
+  });
+  for (const Member& member : collectors) {
+    if (std::ranges::find(contacts_, member, &Contact::member) != contacts_.end()) continue;
+    contacts_.push_back({.member = member, .rank = rank_of(probe_, member.name)});
+  }
+  contacts_.sort([](const Contact& a, const Contact& b) { return a.rank < b.rank; });
+  for (Contact& contact : contacts_) {
+    if (contact.client) contact.client->connection().limit_rate(budget_.paced_rate * kernel_rate_part);
+  }
+  if (!tick_timer_) tick_timer_ = loop_.after(0ns, [this] { tick(); });
+}
+
+void Uplink::tick() {
+  const Nanos now = loop_.steady_now();
+  tick_timer_ = loop_.after(tick_interval, [this] { tick(); });
+  // If this process was itself held up, the silence is its own.
+  const bool was_paused = now - std::exchange(ticked_at_, now) > 3 * tick_interval;
+  for (Contact& contact : contacts_) {
+    if (!contact.client) continue;
+    if (was_paused) contact.excused_until = std::max(contact.excused_until, now);
+    if (contact.hopeless(now)) {
+      give_up(contact, "it does not answer");
+      continue;
+    }
+    const Nanos interval = &contact == active_ ? active_ping_interval : standby_ping_interval;
+    if (contact.ready() && now - contact.pinged_at > interval - tick_interval / 2) ping(contact);
+    contact.client->count_actual_cost();
+    pay(contact);
+  }
+  if (active_ != nullptr && !was_paused) judge_active();
+  choose_active();
+  keep_two_connected();
+  pump();
+}
+
+void Uplink::judge_active() {
+  const Nanos now = loop_.steady_now();
+  if (now - impatient_at_ > patience_memory) receipt_patience_ = least_receipt_patience;
+  const auto holding_since = active_->client->holding_since();
+  const Nanos held = holding_since ? now - *holding_since : 0ns;
+  // A collector that answers other reports is given longer for this one.
+  const bool stuck =
+      held > receipt_patience_ && (now - active_->acknowledged_at > receipt_patience_ || held > 5 * receipt_patience_);
+  const bool has_standby = standby() != nullptr;
+  if (has_standby && !active_->responsive(now, active_ping_interval)) return give_up(*active_, "it fell silent");
+  if ((has_standby && stuck) || held > 2 * most_receipt_patience) {
+    receipt_patience_ = std::min(2 * receipt_patience_, most_receipt_patience);
+    impatient_at_ = now;
+    give_up(*active_, "it does not acknowledge reports");
+  }
+}
+
+/// The best connection to move to: one that is not shunned, or else the one that will be forgiven first.
+Contact* Uplink::standby() {
+  const Nanos now = loop_.steady_now();
+  Contact* best = nullptr;
+  for (Contact& contact : contacts_) {
+    if (&contact == active_ || !contact.responsive(now, standby_ping_interval)) continue;
+    if (best == nullptr || std::max(contact.shunned_until, now) < best->shunned_until) best = &contact;
+  }
+  return best;
+}
+
+void Uplink::choose_active() {
+  const Nanos now = loop_.steady_now();
+  Contact* other = standby();
+  if (other == nullptr) return;
+  if (active_ != nullptr) {
+    // Going back to a preferred collector evens out the load. The old connection stays, for its receipts.
+    const batch::ReportClient& client = *active_->client;
+    if (other->rank > active_->rank || other->shunned_until > now || client.has_chunk(Channel::live) ||
+        client.has_chunk(Channel::backlog)) {
+      return;
+    }
+  }
+  active_ = other;
+  active_->excused_until = std::max(active_->excused_until, now + active_->round_trip);  // It was pinged less often.
+  paused_until_ = {};
+  spdlog::info("reporting to collector {} at {}", active_->member.name, format_endpoint(active_->member.address));
+  ping(*active_);
+  fetch_directory();
+}
+
+void Uplink::keep_two_connected() {
+  const Nanos now = loop_.steady_now();
+  auto dialling = static_cast<size_t>(
+      std::ranges::count_if(contacts_, [](const Contact& contact) { return contact.client && !contact.ready(); }));
+  size_t promising = 0;
+  for (Contact& contact : contacts_) {
+    if (promising >= 2) {
+      if (&contact != active_ && contact.client && contact.client->unanswered().empty()) hang_up(contact);
+      continue;
+    }
+    if (!contact.client && now >= contact.next_dial && dialling < most_dials_at_once) {
+      if (pacer_.wait(now) > budget_window) return;
+      dial(contact);
+      ++dialling;
+    }
+    const bool reachable = contact.ready() || (contact.client && contact.failed_dials == 0);
+    if (reachable && contact.shunned_until <= now) ++promising;
+  }
+}
+
+void Uplink::dial(Contact& contact) {
+  contact.dialled_at = loop_.steady_now();
+  contact.client = std::make_unique<batch::ReportClient>(
+      loop_, transport_.connect(contact.member), batch::Hello{incarnation_, static_cast<uint64_t>(budget_.report_rate)},
+      hooks_.status(),
+      batch::ReportClient::Events{
+          .on_pong = [this, &contact](Nanos sent, const batch::Pong& pong) { receive_pong(contact, sent, pong); },
+          .on_receipt = [this, &contact](const batch::Receipt& receipt) { receive_receipt(contact, receipt); },
+          .on_directory =
+              [this, &contact](const batch::Directory& directory) {
+                contact.downloading = false;
+                contact.excused_until = loop_.steady_now();
+                hooks_.on_directory(directory);
+              },
+          .on_close =
+              [this, &contact](const Error& why, bool distrusted) {
+                contact.distrust = distrusted ? std::optional(why.message) : std::nullopt;
+                give_up(contact, why.message);
+                choose_active();
+                pump();
+              }});
+  contact.client->connection().limit_rate(budget_.paced_rate * kernel_rate_part);
+}
+
+void Uplink::hang_up(Contact& contact) {
+  if (!contact.client) return;
+  contact.client->count_actual_cost();
+  pay(contact);
+  for (const SlotRange slots : contact.client->unanswered()) outbox_.put_back(slots);
+  if (std::exchange(contact.downloading, false)) directory_digest_ = 0;
+  contact.client.reset();
+  contact.heard_at.reset();
+  contact.excused_until = {};
+  if (active_ == &contact) active_ = nullptr;
+}
+
+void Uplink::give_up(Contact& contact, const std::string& why) {
+  const Nanos now = loop_.steady_now();
+  const std::string where =
+      fmt::format("collector {} at {}", contact.member.name, format_endpoint(contact.member.address));
+  if (&contact == active_) {
+    ++counts_.failovers;
+    contact.shunned_until = now + first_shunning * (1 << std::min(contact.disappointments++, 5U));
+    warn(fmt::format("leaving {}: {}", where, why));
+  } else if (!contact.ready() && contact.failed_dials++ == 0) {
+    warn(fmt::format("cannot reach {}: {}", where, why));
+  }
+  hang_up(contact);
+  // From the last dial, so that one which timed out is made again at once. Chance keeps a fleet from dialling together.
+  const Nanos wait = std::min<Nanos>(tick_interval * (1 << std::min(contact.failed_dials, 4U)), longest_wait_to_dial);
+  contact.next_dial = contact.dialled_at + wait / 2 + Nanos(loop_.random() % (wait.count() / 2));
+  check_trust();
+}
+
+void Uplink::check_trust() {
+  if (ever_ready_ || std::ranges::any_of(contacts_, [](const Contact& one) { return one.failed_dials == 0; })) return;
+  const auto blamed = std::ranges::find_if(contacts_, [](const Contact& one) { return one.distrust.has_value(); });
+  if (blamed == contacts_.end()) return;
+  hooks_.on_distrust({fmt::format("cannot report to collector {} at {}: {}; give both their secrets from one folder",
+                                  blamed->member.name, format_endpoint(blamed->member.address), *blamed->distrust)});
+}
+
+void Uplink::ping(Contact& contact) {
+  contact.pinged_at = loop_.steady_now();
+  const bool with_status = &contact == active_ && contact.pinged_at - status_sent_at_ >= status_interval;
+  if (with_status) status_sent_at_ = contact.pinged_at;
+  contact.client->ping(with_status ? std::optional(hooks_.status()) : std::nullopt);
+  pay(contact);
+}
+
+void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& pong) {
+  const Nanos now = loop_.steady_now();
+  const bool first = !contact.ready();
+  contact.round_trip = first ? now - ping_sent : std::min(contact.round_trip, now - ping_sent);
+  contact.heard_at = now;
+  contact.wall_offset = pong.wall - now;
+  contact.directory_digest = pong.directory_digest;
+  contact.directory_bytes = pong.directory_bytes;
+  hooks_.on_round_trip({ping_sent, pong.wall, now});
+  if (first) {
+    ever_ready_ = true;
+    contact.failed_dials = 0;
+    contact.pinged_at = now;
+    choose_active();
+    pump();
+  }
+  if (&contact == active_) fetch_directory();
+}
+
+void Uplink::fetch_directory() {
+  Contact& contact = *active_;
+  if (contact.downloading || contact.directory_digest == 0 || contact.directory_digest == directory_digest_) return;
+  directory_digest_ = contact.directory_digest;
+  contact.downloading = true;
+  // TCP's slow start takes some round trips more.
+  const std::chrono::duration<double> transfer(
+      static_cast<double>(std::min<uint64_t>(contact.directory_bytes, batch::largest_directory_bytes)) /
+      budget_.paced_rate);
+  contact.excused_until = loop_.steady_now() + 2 * std::chrono::ceil<Nanos>(transfer) + 4 * contact.round_trip;
+  contact.client->request_directory();
+  pay(contact);
+}
+
+void Uplink::receive_receipt(Contact& contact, const batch::Receipt& receipt) {
+  const Nanos now = loop_.steady_now();
+  contact.heard_at = now;
+  if (!receipt.refusal) {
+    ++counts_.reports_acknowledged;
+    contact.acknowledged_at = now;
+    if (now > contact.shunned_until + patience_memory) contact.disappointments = 0;
+    outbox_.acknowledge(receipt.slots);
+    pump();
+    return hooks_.on_acknowledged();
+  }
+
+  ++counts_.reports_refused;
+  const std::string why = fmt::format("it refused a report: {}", *receipt.refusal);
+  // While it takes other reports, the fault is this report's.
+  const bool failing = &contact == active_ && now - contact.acknowledged_at > 2 * slot_length;
+  if (const Contact* other = standby(); failing && other != nullptr && other->shunned_until <= now) {
+    outbox_.put_back(receipt.slots);
+    give_up(contact, why);
+    choose_active();
+    return pump();
+  }
+  warn(fmt::format("collector {}: {}", contact.member.name, why));
+  outbox_.defer(receipt.slots);
+  if (failing && now >= paused_until_ + pause_after_refusal) paused_until_ = now + pause_after_refusal;
+}
+
+std::optional<Channel> Uplink::next_channel() {
+  batch::ReportClient& client = *active_->client;
+  const Nanos now = loop_.steady_now();
+  const Slot horizon = slot_at(now + active_->wall_offset + batch::future_tolerance) - 1;
+  for (const Channel channel : {Channel::live, Channel::backlog}) {
+    while (now >= paused_until_ && client.can_begin(channel)) {
+      const auto report = outbox_.take(channel, horizon);
+      if (!report) break;
+      const auto* whole = std::get_if<batch::Batch>(&*report);
+      if (const auto begun = client.begin(channel, *report); !begun) {
+        spdlog::error("a batch cannot be sent, and will be unknown: {}", begun.error().message);
+        const batch::Gap gap{config::id_of(probe_), batch::slots_of(*report), incarnation_, Reason::spool_lost};
+        if (!client.begin(channel, gap)) outbox_.defer(gap.slots);
+      } else if (whole != nullptr) {
+        counts_.records_sent += whole->header.records;
+      }
+    }
+    if (client.has_chunk(channel)) return channel;
+  }
+  if (const auto oldest = outbox_.oldest_unacknowledged(); oldest && *oldest > horizon) {
+    warn(fmt::format("holding reports until they are due: they lie {} s in the collectors' future",
+                     (start_of(*oldest) - now - active_->wall_offset) / 1s));
+  }
+  return std::nullopt;
+}
+
+void Uplink::pump() {
+  if (pump_timer_) return;
+  const auto resume_after = [this](Nanos wait) {
+    pump_timer_ = loop_.after(wait, [this] {
+      pump_timer_.reset();
+      pump();
+    });
+  };
+  while (active_ != nullptr) {
+    if (const Nanos wait = pacer_.wait(loop_.steady_now()); wait > 0ns) return resume_after(wait);
+    if (const Contact* other = standby(); other != nullptr && other->rank < active_->rank) choose_active();
+    const auto channel = next_channel();
+    if (!channel) return;
+    if (static_cast<double>(active_->client->connection().queued_bytes()) >
+        budget_.paced_rate * longest_queue_seconds) {
+      return resume_after(wait_for_socket);
+    }
+    active_->client->send_chunk(*channel, budget_.chunk_bytes);
+    pay(*active_);
+  }
+}
+
+void Uplink::pay(Contact& contact) {
+  const uint64_t cost = contact.client->take_cost();
+  counts_.wire_bytes_sent += cost;
+  pacer_.spend(cost, loop_.steady_now());
+}
+
+void Uplink::warn(const std::string& message) {
+  if (loop_.steady_now() < quiet_until_) return spdlog::debug(message);
+  quiet_until_ = loop_.steady_now() + least_time_between_warnings;
+  spdlog::warn(message);
+}
+
+}  // namespace sojourn::probe

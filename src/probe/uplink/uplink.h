@@ -1,0 +1,89 @@
+// Gets the outbox's reports to any one collector, within the budget (docs/probe.md).
+//
+// One connection is active and a second is kept warm. Both share one pacer, and a connection that is given up is reset,
+// so a failover adds nothing to the rate.
+#pragma once
+
+#include <list>
+
+#include "probe/outbox.h"
+#include "probe/uplink/budget.h"
+#include "probe/uplink/contact.h"
+
+namespace sojourn::probe {
+
+struct UplinkCounts {
+  uint64_t records_sent = 0;
+  uint64_t wire_bytes_sent = 0;
+  uint64_t reports_acknowledged = 0;
+  uint64_t reports_refused = 0;
+  uint64_t failovers = 0;
+};
+
+/// Use only on the loop's thread.
+class Uplink {
+ public:
+  struct Hooks {
+    std::function<batch::ProbeStatus()> status;
+    std::function<void(const RoundTrip&)> on_round_trip;
+    std::function<void(const batch::Directory&)> on_directory;
+    Task on_acknowledged;
+    /// No collector has ever let this run in, each has been tried, and a certificate was to blame at least once.
+    std::function<void(Error)> on_distrust;
+  };
+
+  Uplink(Loop& loop, Transport& transport, Outbox& outbox, std::string probe, uint64_t incarnation, Hooks hooks);
+
+  /// Call once to begin, and again whenever either changes.
+  void configure(const std::vector<Member>& collectors, const Budget& budget);
+  /// Sends whatever may be sent now.
+  void pump();
+
+  [[nodiscard]] const UplinkCounts& counts() const { return counts_; }
+  /// The collector in use, or null.
+  [[nodiscard]] const Member* collector() const { return active_ != nullptr ? &active_->member : nullptr; }
+
+ private:
+  void tick();
+  void judge_active();
+  void keep_two_connected();
+  void choose_active();
+  void dial(Contact& contact);
+  void hang_up(Contact& contact);
+  void give_up(Contact& contact, const std::string& why);
+  void check_trust();
+  [[nodiscard]] Contact* standby();
+
+  void ping(Contact& contact);
+  void receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& pong);
+  void receive_receipt(Contact& contact, const batch::Receipt& receipt);
+  void fetch_directory();
+  [[nodiscard]] std::optional<batch::Channel> next_channel();
+  void pay(Contact& contact);
+  void warn(const std::string& message);
+
+  Loop& loop_;
+  Transport& transport_;
+  Outbox& outbox_;
+  std::string probe_;
+  uint64_t incarnation_;
+  Hooks hooks_;
+
+  std::list<Contact> contacts_;  // In order of rank.
+  Contact* active_ = nullptr;
+  Budget budget_;
+  Pacer pacer_;
+  UplinkCounts counts_;
+  uint64_t directory_digest_ = 0;  // Held, or asked for.
+  bool ever_ready_ = false;
+  Nanos receipt_patience_;
+  Nanos impatient_at_{};  // When patience last ran out.
+  Nanos paused_until_{};
+  Nanos ticked_at_{};
+  Nanos status_sent_at_{};
+  Nanos quiet_until_{};
+  Timer tick_timer_;
+  Timer pump_timer_;
+};
+
+}  // namespace sojourn::probe
