@@ -129,15 +129,20 @@ Result<Client::Reply> Client::request(const std::string& target) {
   }
 }
 
+Error Client::refusal(const Reply& reply) const {
+  beast::error_code ignored;
+  const json::value body = json::parse(reply.body, ignored);
+  const json::value* cause = body.find_pointer("/error", ignored);
+  return {
+      fmt::format("{} answered {}: {}", state_->settings.url, reply.status,
+                  cause != nullptr && cause->is_string() ? cause->as_string().c_str() : "this is not Sojourn's API")};
+}
+
 Result<std::string> Client::get(const std::string& target) {
   auto reply = request(target);
   SOJOURN_TRY(reply);
-  if (reply->status == 200) return std::move(reply->body);
-  beast::error_code ignored;
-  const json::value body = json::parse(reply->body, ignored);
-  const json::value* cause = body.find_pointer("/error", ignored);
-  return fail("{} answered {}: {}", state_->settings.url, reply->status,
-              cause != nullptr && cause->is_string() ? cause->as_string().c_str() : "this is not Sojourn's API");
+  if (reply->status != 200) return fail(refusal(*reply));
+  return std::move(reply->body);
 }
 
 Result<Page> Client::get_page(const std::string& target) { return get(target).and_then(parse_page); }

@@ -49,6 +49,8 @@ class Client {
   };
   /// Fails only if no answer came.
   [[nodiscard]] Result<Reply> request(const std::string& target);
+  /// The server's words for a reply whose status is not 200.
+  [[nodiscard]] Error refusal(const Reply& reply) const;
   /// The body. Any status but 200 is a failure, with the server's words.
   [[nodiscard]] Result<std::string> get(const std::string& target);
   /// For the routes that answer with rows.

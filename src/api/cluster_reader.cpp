@@ -69,16 +69,19 @@ void ClusterReader::start_queued(Queue& queue) {
   }
 }
 
-void ClusterReader::query_all_pages(results::Query query, Answered done, results::Answer so_far) {
-  this->query(query, [this, query, done = std::move(done), all = std::move(so_far)](results::Answer page) mutable {
+void ClusterReader::query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Answered done,
+                                    results::Answer so_far) {
+  Answered on_page = [this, query = query, reader, done = std::move(done),
+                      all = std::move(so_far)](results::Answer page) mutable {
     std::ranges::move(page.rows, std::back_inserter(all.rows));
     for (std::string& gap : page.unavailable) {
       if (std::ranges::find(all.unavailable, gap) == all.unavailable.end()) all.unavailable.push_back(std::move(gap));
     }
     if (page.next.empty()) return done(std::move(all));
     query.cursor = std::move(page.next);
-    query_all_pages(std::move(query), std::move(done), std::move(all));
-  });
+    query_all_pages(query, reader, std::move(done), std::move(all));
+  };
+  reader ? queue_query(query, *reader, std::move(on_page)) : this->query(query, std::move(on_page));
 }
 
 void ClusterReader::self(std::function<void(cluster::CollectorView)> done) {

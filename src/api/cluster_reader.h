@@ -30,8 +30,10 @@ class ClusterReader {
   void query(results::Query query, Answered done);
   /// For one reader: waits its turn among queries of its kind, and is dropped if `reader` has gone by then.
   void queue_query(results::Query query, const Reply& reader, Answered done);
-  /// Follows `next` to the last page, and hands over all rows at once.
-  void query_all_pages(results::Query query, Answered done, results::Answer so_far = {});
+  /// Follows `next` to the last page, and hands over all rows at once. Pages wait their turn if they are for one
+  /// reader.
+  void query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Answered done,
+                       results::Answer so_far = {});
 
   void self(std::function<void(cluster::CollectorView)> done);
   void network(SharedAnswer<config::NetworkPtr>::Done done) { network_.get(std::move(done)); }

@@ -150,8 +150,7 @@ void PathCounters::add(const match::Verdict& verdict, const config::Network& net
   for (const match::SegmentVerdict& segment : verdict.segments) {
     if (!segment.settled) continue;
     for (const match::Entry& entry : segment.entries) {
-      const config::Probe* from = network.probe(config::id_of(entry.from));
-      const Path path{verdict.src_site, verdict.dst_site, segment.segment, from != nullptr ? from->carrier : ""};
+      const Path path{verdict.src_site, verdict.dst_site, segment.segment, network.carrier_of(entry.from)};
       Totals& totals = totals_[path];
       totals.delivered += entry.path.counts.delivered;
       totals.lost += entry.path.counts.lost;

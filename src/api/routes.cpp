@@ -1,5 +1,6 @@
 #include "api/routes.h"
 
+#include "api/export/sla_report.h"
 #include "api/page.h"
 #include "api/views.h"
 #include "console/assets.h"
@@ -11,7 +12,22 @@ namespace {
 constexpr uint32_t most_rows = 50'000;
 constexpr Second usual_rows_window = 60;
 constexpr Second usual_matrix_window = 10;
+constexpr Second usual_report_window = 86'400;
+/// For answers with a row for each path and probe, which the size of the network bounds.
+constexpr uint32_t no_limit = INT32_MAX;
 constexpr size_t most_matrices = 64;
+
+struct ReportForm {
+  std::string_view content_type;
+  std::string (*write)(const SlaReport&);
+};
+constexpr std::array<ReportForm, 3> report_forms{
+    {{json_type, report_json}, {"text/csv; charset=utf-8", report_csv}, {"text/html; charset=utf-8", report_html}}};
+
+Result<> check_one_row(const Window& window) {
+  if (window.end - window.start > last_second) return fail("start must be 0 or later for a row over the whole time");
+  return {};
+}
 
 void read_limit(Parameters& parameters, results::Query& query) {
   query.limit = parameters.integer("limit", 1, most_rows).value_or(query.limit);
@@ -76,7 +92,7 @@ void Routes::handle(const Request& request, const Reply& reply) {
   static const std::map<std::string_view, Route> routes{
       {"/api/v1/paths", &Routes::paths},   {"/api/v1/flows", &Routes::flows},     {"/api/v1/stream", &Routes::stream},
       {"/api/v1/matrix", &Routes::matrix}, {"/api/v1/network", &Routes::network}, {"/api/v1/status", &Routes::status},
-      {"/metrics", &Routes::metrics},      {"/healthz", &Routes::health}};
+      {"/api/v1/report", &Routes::report}, {"/metrics", &Routes::metrics},        {"/healthz", &Routes::health}};
   const auto found = routes.find(request.path);
   if (found == routes.end()) {
     const auto file = fixed_file(request.path);
@@ -121,7 +137,7 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
     query.cursor = cursor->position;
     if (query.cursor.empty() || !results::check_cursor(query)) return fail("cursor belongs to another kind of request");
   }
-  if (query.step == 0 && window.end - window.start > last_second) return fail("step=all needs a start of 0 or later");
+  if (query.step == 0) SOJOURN_TRY(check_one_row(window));
 
   // A name that has left the network file still has its history, so it is a mistake only if nothing is found.
   const Result<> names = cursor ? Result<>() : check_names(query, *call.network);
@@ -162,7 +178,7 @@ Result<> Routes::matrix(const Call& call) {
   const Window window = read_window(call.parameters, usual_matrix_window);
   const auto segment = read_segment(call.parameters).value_or(results::Segment::wan);
   SOJOURN_TRY(call.parameters.check());
-  if (window.end - window.start > last_second) return fail("start must be 0 or later");
+  SOJOURN_TRY(check_one_row(window));
   std::erase_if(matrices_, [](const auto& entry) { return entry.second.is_spent(); });
   const MatrixKey key{segment, window.start, window.end, window.last};
   if (matrices_.size() == most_matrices && !matrices_.contains(key)) {
@@ -175,8 +191,8 @@ Result<> Routes::matrix(const Call& call) {
 }
 
 void Routes::fetch_matrix(Window window, results::Segment segment, const std::function<void(Response)>& done) {
-  with_window(window, {.step = 0, .segment = segment, .limit = UINT32_MAX / 2}, [this, done](results::Query query) {
-    cluster_.query_all_pages(query, [this, query, done](results::Answer answer) {
+  with_window(window, {.step = 0, .segment = segment, .limit = no_limit}, [this, done](results::Query query) {
+    cluster_.query_all_pages(query, std::nullopt, [this, query, done](results::Answer answer) {
       auto rows = std::make_shared<const results::Answer>(std::move(answer));
       cluster_.network([this, query, rows, done](const config::NetworkPtr& network) {
         render(
@@ -184,6 +200,34 @@ void Routes::fetch_matrix(Window window, results::Segment segment, const std::fu
       });
     });
   });
+}
+
+Result<> Routes::report(const Call& call) {
+  results::Query query = read_filters(call.parameters, results::RowKind::path, *call.network);
+  query.segment = query.segment.value_or(results::Segment::wan);
+  query.step = 0;
+  query.limit = no_limit;
+  const Window window = read_window(call.parameters, usual_report_window);
+  const ReportForm form =
+      report_forms.at(call.parameters.choice<size_t>("format", {"json", "csv", "html"}).value_or(0));
+  SOJOURN_TRY(call.parameters.check());
+  SOJOURN_TRY(check_names(query, *call.network));
+  SOJOURN_TRY(check_one_row(window));
+  const auto send = [reply = call.reply](Response response) {
+    // The page carries its own style, so that it can be saved as one file.
+    response.headers.emplace_back("Content-Security-Policy",
+                                  "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
+    reply(std::move(response));
+  };
+  with_window(window, query, [this, form, send, network = call.network, reply = call.reply](results::Query query) {
+    cluster_.query_all_pages(query, reply, [this, form, send, network, query](results::Answer answer) {
+      auto write = [form, query, network, answer = std::move(answer)] {
+        return form.write(make_report(query, answer, *network));
+      };
+      render(form.content_type, std::move(write), send);
+    });
+  });
+  return {};
 }
 
 Result<> Routes::status(const Call& call) {

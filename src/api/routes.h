@@ -30,6 +30,7 @@ class Routes {
   Result<> rows(const Call& call, results::RowKind kind);
   Result<> stream(const Call& call);
   Result<> matrix(const Call& call);
+  Result<> report(const Call& call);
   Result<> status(const Call& call);
   Result<> network(const Call& call);
   Result<> metrics(const Call& call);

@@ -35,6 +35,11 @@ bool FlowFilter::matches(const FlowKey& flow) const {
 const Site* Network::site(SiteId id) const { return find_by_id(sites, id); }
 const Probe* Network::probe(ProbeId id) const { return find_by_id(probes, id); }
 
+std::string Network::carrier_of(std::string_view probe_name) const {
+  const Probe* found = probe(id_of(probe_name));
+  return found != nullptr ? found->carrier : "";
+}
+
 const Sla* Network::sla(SiteId src_site, SiteId dst_site, std::string_view carrier) const {
   const auto found = std::find_if(slas.rbegin(), slas.rend(), [&](const Sla& sla) {
     return sla.src_site.value_or(src_site) == src_site && sla.dst_site.value_or(dst_site) == dst_site &&

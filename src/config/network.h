@@ -131,6 +131,8 @@ struct Network {
   /// Null if there is none. Look a name up through id_of().
   [[nodiscard]] const Site* site(SiteId id) const;
   [[nodiscard]] const Probe* probe(ProbeId id) const;
+  /// Empty if the probe has no carrier, or is not in the file.
+  [[nodiscard]] std::string carrier_of(std::string_view probe_name) const;
   /// The thresholds for one direction over one carrier, which may be "". Null if there are none.
   [[nodiscard]] const Sla* sla(SiteId src_site, SiteId dst_site, std::string_view carrier) const;
 };

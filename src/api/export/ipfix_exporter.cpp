@@ -1,0 +1,230 @@
+#include "api/export/ipfix_exporter.h"
+
+#include <fixbuf/public.h>
+
+#include <boost/endian/conversion.hpp>
+#include <cmath>
+#include <cstring>
+
+#include "base/codec.h"
+
+namespace sojourn::api {
+namespace {
+
+constexpr uint16_t first_template = 256;
+/// A collector that starts later can read nothing until it has them.
+constexpr auto udp_templates_every = 30s;
+
+struct Element {
+  const char* name;
+  uint16_t number;
+  uint16_t size;
+  fbInfoElementDataType_t type;
+};
+
+/// RFC 9951's, which are newer than libfixbuf.
+constexpr std::array<Element, 4> delay_elements{{{"pathDelayMeanDeltaMicroseconds", 530, 4, FB_UINT_32},
+                                                 {"pathDelayMinDeltaMicroseconds", 531, 4, FB_UINT_32},
+                                                 {"pathDelayMaxDeltaMicroseconds", 532, 4, FB_UINT_32},
+                                                 {"pathDelaySumDeltaMicroseconds", 533, 8, FB_UINT_64}}};
+
+constexpr std::array<Element, 13> own_elements{{{"sourceSite", 1, FB_IE_VARLEN, FB_STRING},
+                                                {"destinationSite", 2, FB_IE_VARLEN, FB_STRING},
+                                                {"segment", 3, FB_IE_VARLEN, FB_STRING},
+                                                {"fromProbe", 4, FB_IE_VARLEN, FB_STRING},
+                                                {"deliveredPackets", 5, 8, FB_UINT_64},
+                                                {"lostPackets", 6, 8, FB_UINT_64},
+                                                {"unknownPackets", 7, 8, FB_UINT_64},
+                                                {"partlyUnknown", 8, 1, FB_BOOL},
+                                                {"timedPackets", 9, 8, FB_UINT_64},
+                                                {"delayP50Microseconds", 10, 4, FB_UINT_32},
+                                                {"delayP99Microseconds", 11, 4, FB_UINT_32},
+                                                {"delayErrorMicroseconds", 12, 4, FB_UINT_32},
+                                                {"delayDegraded", 13, 1, FB_BOOL}}};
+
+/// Each shape of record has a template, so that a figure which a row lacks is absent and never zero.
+struct Shape {
+  enum Family : uint8_t { path, ipv4, ipv6 };
+  Family family = path;
+  bool has_delay = false;
+
+  [[nodiscard]] uint16_t template_id() const { return first_template + 2 * family + (has_delay ? 1 : 0); }
+};
+
+double error_of(const results::Delay& delay) {
+  constexpr double rounding_us = 0.5;
+  return std::ceil(delay.error_bound.value_or(0) + delay.percentile_error.value_or(0) + rounding_us);
+}
+
+Shape shape_of(const results::Row& row) {
+  // The elements are unsigned, and clamping a negative delay would hide a bad clock.
+  const auto& delay = row.delay;
+  return {!row.flow                ? Shape::path
+          : is_ipv4(row.flow->src) ? Shape::ipv4
+                                   : Shape::ipv6,
+          delay && delay->error_bound && delay->min >= 0 && error_of(*delay) <= UINT32_MAX};
+}
+
+/// Gives `field` each element's name and its value as libfixbuf takes it. Templates and records both come from here.
+template <typename Field>
+void describe(const results::Row& row, Shape shape, Field field) {
+  const auto text = [](std::string_view value) {
+    return fbVarfield_t{value.size(), const_cast<uint8_t*>(bytes_of(value).data())};
+  };
+  const auto truth = [](bool value) -> uint8_t { return value ? 1 : 2; };
+  const auto micros = [](double value) { return static_cast<uint32_t>(std::llround(value)); };
+  field("flowStartMilliseconds", row.time * 1000);
+  field("flowEndMilliseconds", (row.time + row.seconds) * 1000);
+  field("samplingProbability", 1.0 / row.one_in);
+  field("packetDeltaCount", row.sent());
+  field("deliveredPackets", row.delivered);
+  field("lostPackets", row.lost);
+  field("unknownPackets", row.unknown);
+  field("sourceSite", text(row.src_site));
+  field("destinationSite", text(row.dst_site));
+  field("segment", text(results::name_of(row.segment)));
+  field("fromProbe", text(row.from));
+  field("partlyUnknown", truth(!row.unknown_because.empty()));
+  if (const FlowKey flow = row.flow.value_or(FlowKey()); shape.family != Shape::path) {
+    if (shape.family == Shape::ipv4) {
+      field("sourceIPv4Address", boost::endian::load_big_u32(&flow.src[12]));
+      field("destinationIPv4Address", boost::endian::load_big_u32(&flow.dst[12]));
+    } else {
+      field("sourceIPv6Address", flow.src);
+      field("destinationIPv6Address", flow.dst);
+    }
+    field("sourceTransportPort", flow.src_port);
+    field("destinationTransportPort", flow.dst_port);
+    field("protocolIdentifier", flow.proto);
+    field("ipDiffServCodePoint", flow.dscp);
+  }
+  if (const results::Delay delay = row.delay.value_or(results::Delay()); shape.has_delay) {
+    field("pathDelayMeanDeltaMicroseconds", micros(delay.mean));
+    field("pathDelayMinDeltaMicroseconds", micros(delay.min));
+    field("pathDelayMaxDeltaMicroseconds", micros(delay.max));
+    field("pathDelaySumDeltaMicroseconds", std::llround(delay.mean * static_cast<double>(delay.count)));
+    field("timedPackets", delay.count);
+    field("delayP50Microseconds", micros(delay.p50));
+    field("delayP99Microseconds", micros(delay.p99));
+    field("delayErrorMicroseconds", micros(error_of(delay)));
+    field("delayDegraded", truth(delay.degraded()));
+  }
+}
+
+void add_elements(fbInfoModel_t* model, std::span<const Element> elements, uint32_t enterprise) {
+  for (const Element& element : elements) {
+    fbInfoElement_t added{.ref = {.name = element.name},
+                          .ent = enterprise,
+                          .num = element.number,
+                          .len = element.size,
+                          .flags = element.type == FB_STRING ? 0U : FB_IE_F_ENDIAN,
+                          .type = static_cast<uint8_t>(element.type)};
+    fbInfoModelAddElement(model, &added);
+  }
+}
+
+}  // namespace
+
+struct IpfixExporter::State {
+  /// Takes the error that a call into libfixbuf has just left.
+  tl::unexpected<Error> failure() {
+    const auto cause = fail("cannot export to {}: {}", destination, error->message);
+    g_clear_error(&error);
+    return cause;
+  }
+
+  Result<fbExporter_t*> connect(bool append) {
+    is_udp = destination.starts_with("udp://");
+    if (!is_udp && !destination.starts_with("tcp://")) {
+      file.reset(destination == "-" ? stdout : std::fopen(destination.c_str(), append ? "ab" : "wb"));
+      if (!file) return fail("cannot write {}: {}", destination, std::strerror(errno));
+      return fbExporterAllocFP(file.get());
+    }
+    auto address = parse_endpoint(std::string_view(destination).substr(std::strlen("udp://")));
+    SOJOURN_TRY(address);
+    std::string port = std::to_string(address->port);
+    fbConnSpec_t spec{.transport = is_udp ? FB_UDP : FB_TCP, .host = address->host.data(), .svc = port.data()};
+    return fbExporterAllocNet(&spec);
+  }
+
+  Result<> add_template(fbSession_t* session, Shape shape) {
+    fbTemplate_t* layout = fbTemplateAlloc(model.get());
+    describe({}, shape, [&](const char* name, auto value) {
+      const bool is_text = std::is_same_v<decltype(value), fbVarfield_t>;
+      fbInfoElementSpec_t spec{const_cast<char*>(name), is_text ? uint16_t{FB_IE_VARLEN} : uint16_t{sizeof value}, 0};
+      if (error == nullptr) fbTemplateAppendSpec(layout, &spec, 0, &error);
+    });
+    for (const bool internal : {true, false}) {
+      if (error == nullptr) fbSessionAddTemplate(session, internal, shape.template_id(), layout, &error);
+    }
+    if (error != nullptr) return failure();
+    return {};
+  }
+
+  Result<> send_templates() {
+    templates_sent = std::chrono::steady_clock::now();
+    if (!fbSessionExportTemplates(fBufGetSession(buffer.get()), &error)) return failure();
+    return {};
+  }
+
+  std::string destination;
+  bool is_udp = false;
+  std::unique_ptr<FILE, int (*)(FILE*)> file{nullptr, std::fclose};
+  std::unique_ptr<fbInfoModel_t, decltype(&fbInfoModelFree)> model{fbInfoModelAlloc(), fbInfoModelFree};
+  std::unique_ptr<fBuf_t, decltype(&fBufFree)> buffer{nullptr, fBufFree};  // Owns the session and the exporter.
+  std::chrono::steady_clock::time_point templates_sent;
+  GError* error = nullptr;
+};
+
+Result<std::unique_ptr<IpfixExporter>> IpfixExporter::open(const IpfixSettings& settings) {
+  auto state = std::make_unique<State>();
+  state->destination = settings.destination;
+  add_elements(state->model.get(), delay_elements, 0);
+  add_elements(state->model.get(), own_elements, settings.enterprise);
+  const auto exporter = state->connect(settings.append);
+  SOJOURN_TRY(exporter);
+
+  fbSession_t* session = fbSessionAlloc(state->model.get());
+  fbSessionSetDomain(session, settings.observation_domain);
+  Result<> added;
+  for (const Shape::Family family : {Shape::path, Shape::ipv4, Shape::ipv6}) {
+    for (const bool has_delay : {false, true}) {
+      if (added) added = state->add_template(session, {family, has_delay});
+    }
+  }
+  state->buffer.reset(fBufAllocForExport(session, *exporter));
+  SOJOURN_TRY(added);
+  SOJOURN_TRY(state->send_templates());
+  auto opened = std::unique_ptr<IpfixExporter>(new IpfixExporter(std::move(state)));
+  SOJOURN_TRY(opened->send({}));
+  return opened;
+}
+
+IpfixExporter::IpfixExporter(std::unique_ptr<State> state) : state_(std::move(state)) {}
+IpfixExporter::~IpfixExporter() = default;
+
+Result<> IpfixExporter::send(std::span<const results::Row> rows) {
+  State& state = *state_;
+  if (state.is_udp && std::chrono::steady_clock::now() - state.templates_sent > udp_templates_every) {
+    SOJOURN_TRY(state.send_templates());
+  }
+  fBuf_t* buffer = state.buffer.get();
+  for (const results::Row& row : rows) {
+    const Shape shape = shape_of(row);
+    ByteWriter writer;
+    describe(row, shape, [&](const char*, const auto& value) { writer.fixed(value); });
+    Bytes record = writer.take();
+    if (!fBufSetInternalTemplate(buffer, shape.template_id(), &state.error) ||
+        !fBufSetExportTemplate(buffer, shape.template_id(), &state.error) ||
+        !fBufAppend(buffer, record.data(), record.size(), &state.error)) {
+      return state.failure();
+    }
+  }
+  if (!fBufEmit(buffer, &state.error)) return state.failure();
+  if (state.file && std::fflush(state.file.get()) != 0) {
+    return fail("cannot write {}: {}", state.destination, std::strerror(errno));
+  }
+  return {};
+}
+
+}  // namespace sojourn::api

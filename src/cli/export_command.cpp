@@ -1,0 +1,47 @@
+#include <CLI/CLI.hpp>
+
+#include "api/export/ipfix_exporter.h"
+#include "cli/reading.h"
+
+namespace sojourn::cli {
+namespace {
+
+struct Options {
+  RowOptions rows;
+  std::string kind = "flow";
+  api::IpfixSettings ipfix;
+};
+
+void run(Options& options) {
+  if (!options.rows.follow) options.rows.parameters["state"] = "final";
+  // Opened at the first answer, so that a mistaken request does not empty the file.
+  std::unique_ptr<api::IpfixExporter> exporter;
+  read_rows(options.rows, options.kind == "flow" ? results::RowKind::flow : results::RowKind::path, [&](auto rows) {
+    if (!exporter) exporter = or_throw(api::IpfixExporter::open(options.ipfix));
+    or_throw(exporter->send(rows));
+  });
+}
+
+}  // namespace
+
+void add_export_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("export", "Send final rows as IPFIX");
+  command.add_option("--to", options->ipfix.destination, "tcp://HOST:PORT, udp://HOST:PORT, a file, or -")->required();
+  command.add_option("--rows", options->kind, "The kind of rows")
+      ->check(CLI::IsMember({"flow", "path"}))
+      ->capture_default_str();
+  command.add_option("--enterprise", options->ipfix.enterprise, "The enterprise number for Sojourn's own elements")
+      ->check(CLI::Range(1U, UINT32_MAX).description(""))
+      ->capture_default_str();
+  command.add_option("--observation-domain", options->ipfix.observation_domain, "The ID in each message")
+      ->capture_default_str();
+  add_row_options(command, options->rows);
+  add_flow_filters(command, options->rows.parameters);
+  command.callback([options] {
+    options->ipfix.append = !options->rows.cursor_file.empty();
+    run(*options);
+  });
+}
+
+}  // namespace sojourn::cli

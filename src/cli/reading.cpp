@@ -1,0 +1,248 @@
+#include "cli/reading.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/json.hpp>
+#include <fstream>
+#include <thread>
+
+#include "api/http/access.h"
+
+namespace sojourn::cli {
+namespace {
+
+constexpr size_t page_rows = 10'000;
+constexpr size_t usual_ranking_rows = 20;
+
+std::vector<std::string> urls_in(const std::filesystem::path& dir) {
+  const std::filesystem::path file = dir / "cluster.json";
+  std::ifstream in(file);
+  if (!in) throw std::runtime_error(fmt::format("cannot read {}; --dir takes the folder of `up`", file.string()));
+  try {
+    const boost::json::value cluster = boost::json::parse(in);
+    std::vector<std::string> urls;
+    for (const auto& collector : cluster.at("collectors").as_array())
+      urls.emplace_back(collector.at("api").as_string());
+    return urls;
+  } catch (const std::exception&) {
+    throw std::runtime_error(fmt::format("{} does not list the collectors; run `up` again", file.string()));
+  }
+}
+
+/// The instant at which `text`, in UTC, begins, if it has that form and names a real date.
+std::optional<std::tm> parse_date(const std::string& text, const char* form) {
+  std::tm date{.tm_mday = 1};
+  const char* rest = strptime(text.c_str(), form, &date);
+  if (rest == nullptr || !(*rest == '\0' || std::string_view(rest) == "Z")) return std::nullopt;
+  const int day = date.tm_mday;
+  timegm(&date);
+  return date.tm_mday == day ? std::optional(date) : std::nullopt;
+}
+
+std::string unix_seconds(const std::string& option, const std::string& text) {
+  if (!text.empty() && text.find_first_not_of("0123456789") == std::string::npos) return text;
+  for (const char* form : {"%FT%T", "%F %T", "%FT%R", "%F %R", "%F"}) {
+    if (auto date = parse_date(text, form)) return std::to_string(timegm(&*date));
+  }
+  throw CLI::ValidationError(option, fmt::format("\"{}\" must be Unix seconds, or a UTC time such as "
+                                                 "2026-01-31 or 2026-01-31T18:30:00",
+                                                 text));
+}
+
+void set_period(ApiParameters& parameters, const std::string& text) {
+  for (const auto& [form, unit] :
+       {std::pair("%F", &std::tm::tm_mday), std::pair("%Y-%m", &std::tm::tm_mon), std::pair("%Y", &std::tm::tm_year)}) {
+    auto date = parse_date(text, form);
+    if (!date) continue;
+    parameters["start"] = std::to_string(timegm(&*date));
+    ++(*date.*unit);
+    parameters["end"] = std::to_string(timegm(&*date));
+    return;
+  }
+  throw CLI::ValidationError("--period", fmt::format("\"{}\" must have the form 2026, 2026-01 or 2026-01-31", text));
+}
+
+CLI::Option* pass_on(CLI::App& command, ApiParameters& parameters, const std::string& name, const std::string& help) {
+  std::string flag = "--" + name;
+  std::ranges::replace(flag, '_', '-');
+  return command.add_option_function<std::string>(
+      flag, [&parameters, name](const std::string& value) { parameters[name] = value; }, help);
+}
+
+CLI::Validator as_seconds() {
+  return CLI::AsNumberWithUnit(std::map<std::string, uint64_t>{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}})
+      .description("");
+}
+
+/// The cursor is saved only after its rows were handed over, so a crash may repeat a page but never skips one.
+void save_cursor(const std::filesystem::path& file, const std::string& cursor) {
+  const std::filesystem::path draft = file.string() + ".new";
+  if (!(std::ofstream(draft) << cursor << std::endl)) throw std::runtime_error("cannot write " + draft.string());
+  std::filesystem::rename(draft, file);
+}
+
+}  // namespace
+
+void add_api_options(CLI::App& command, ApiOptions& options) {
+  const std::string group = "Cluster";
+  command.add_option("--dir", options.dir, "The folder of `up` or `demo`")->group(group);
+  command.add_option("--api", options.urls, "A collector's URL; repeat it for failover")
+      ->envname("SOJOURN_API")
+      ->delimiter(',')
+      ->group(group);
+  command.add_option("--token-file", options.token_file, "The API's token")
+      ->envname("SOJOURN_TOKEN_FILE")
+      ->group(group);
+  command.add_option("--authority", options.authority, "The certificate that signed the API's")
+      ->envname("SOJOURN_AUTHORITY")
+      ->group(group);
+}
+
+Collectors::Collectors(const ApiOptions& options, bool persist) : persist_(persist) {
+  const std::string token = options.token_file.empty() ? "" : or_throw(api::read_token(options.token_file));
+  for (const std::string& url : options.dir.empty() ? options.urls : urls_in(options.dir)) {
+    clients_.push_back(or_throw(api::Client::open({url, token, options.authority})));
+  }
+  if (clients_.empty()) throw std::runtime_error("name the cluster with --dir DIR or --api URL");
+}
+
+std::string Collectors::get(const api::Target& target) {
+  for (size_t tries = 1;; ++tries, current_ = (current_ + 1) % clients_.size()) {
+    auto reply = clients_[current_].request(target.text());
+    if (reply && reply->status == 200) return std::move(reply->body);
+    const Error error = reply ? clients_[current_].refusal(*reply) : reply.error();
+    const bool tried_all = tries % clients_.size() == 0;
+    if ((reply && reply->status < 500) || (tried_all && !persist_)) throw std::runtime_error(error.message);
+    if (tries <= clients_.size()) spdlog::warn("{}", error.message);
+    if (tried_all) std::this_thread::sleep_for(1s);
+  }
+}
+
+api::Target target_of(std::string path, const ApiParameters& parameters) {
+  api::Target target(std::move(path));
+  for (const auto& [name, value] : parameters) target.add(name, value);
+  return target;
+}
+
+void add_window_options(CLI::App& command, ApiParameters& parameters) {
+  const auto add_time = [&](const std::string& name, const std::string& help) {
+    return command.add_option_function<std::string>(
+        "--" + name,
+        [&parameters, name](const std::string& text) { parameters[name] = unix_seconds("--" + name, text); }, help);
+  };
+  CLI::Option* start = add_time("start", "Unix seconds, or a UTC time such as 2026-01-31T18:30");
+  CLI::Option* end = add_time("end", "The first second left out");
+  CLI::Option* last = pass_on(command, parameters, "last", "The time up to the newest results, such as 90s, 15m or 7d");
+  last->transform(as_seconds())->excludes(start, end);
+  command
+      .add_option_function<std::string>(
+          "--period", [&parameters](const std::string& text) { set_period(parameters, text); },
+          "A UTC year, month or day, such as 2026-01")
+      ->excludes(start, end, last);
+}
+
+void add_path_filters(CLI::App& command, ApiParameters& parameters) {
+  pass_on(command, parameters, "src_site", "Only packets from this site");
+  pass_on(command, parameters, "dst_site", "Only packets to this site");
+  pass_on(command, parameters, "segment", "egress, wan, ingress or end_to_end");
+  pass_on(command, parameters, "from", "Only packets that entered the segment at this probe");
+}
+
+void add_flow_filters(CLI::App& command, ApiParameters& parameters) {
+  for (const auto& [name, help] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"src", "Source address or prefix"},
+           {"dst", "Destination address or prefix"},
+           {"host", "Address or prefix at either end"},
+           {"src_port", "Source port"},
+           {"dst_port", "Destination port"},
+           {"port", "Port at either end"},
+           {"proto", "Protocol, by name or number"},
+           {"dscp", "Traffic class, 0 to 63"},
+           {"watch", "The name of a watch in the network file"}}) {
+    pass_on(command, parameters, name, help)->group("Flows");
+  }
+}
+
+void add_format_option(CLI::App& command, results::TextFormat& format) {
+  using enum results::TextFormat;
+  static const std::map<std::string, results::TextFormat> formats{{"table", table}, {"csv", csv}, {"jsonl", jsonl}};
+  command
+      .add_option_function<std::string>(
+          "--format", [&format](const std::string& name) { format = formats.at(name); }, "The default is table")
+      ->check(CLI::IsMember(formats));
+}
+
+void add_row_options(CLI::App& command, RowOptions& options) {
+  add_api_options(command, options.api);
+  add_window_options(command, options.parameters);
+  add_path_filters(command, options.parameters);
+  CLI::Option* follow = command.add_flag("-f,--follow", options.follow, "Take each row once, as it turns final");
+  command.add_option("--cursor-file", options.cursor_file, "Keeps the place, to carry on from after a restart")
+      ->needs(follow);
+  pass_on(command, options.parameters, "step", "The time that a row covers, such as 10s or 1h, or all")
+      ->transform(
+          CLI::Validator([](std::string& text) { return text == "all" ? std::string() : as_seconds()(text); }, ""))
+      ->excludes(follow);
+}
+
+void read_rows(const RowOptions& options, results::RowKind kind,
+               const std::function<void(std::span<const results::Row>)>& take) {
+  Collectors collectors(options.api, options.follow);
+  const std::string noun = kind == results::RowKind::path ? "path" : "flow";
+  const std::string route = options.follow ? "/api/v1/stream" : fmt::format("/api/v1/{}s", noun);
+  ApiParameters parameters = options.parameters;
+  if (options.follow) parameters.insert({{"kind", noun}, {"wait", "2"}});
+  if (!options.cursor_file.empty()) std::ifstream(options.cursor_file) >> parameters["cursor"];
+  const bool ranked = parameters.contains("order") && parameters["order"] != "time";
+  size_t wanted = ranked && options.limit == SIZE_MAX ? usual_ranking_rows : options.limit;
+
+  std::set<std::string> gaps;
+  while (wanted > 0) {
+    parameters["limit"] = std::to_string(ranked ? wanted : std::min(wanted, page_rows));
+    const api::Page page = or_throw(api::parse_page(collectors.get(target_of(route, parameters))));
+    const auto rows = std::span(page.rows).first(std::min(wanted, page.rows.size()));
+    take(rows);
+    wanted -= rows.size();
+    for (const std::string& gap : page.unavailable) {
+      if (gaps.insert(gap).second) spdlog::warn("unavailable: {}", gap);
+    }
+    if (!page.next) break;
+    parameters["cursor"] = *page.next;
+    if (!options.cursor_file.empty() && rows.size() == page.rows.size()) save_cursor(options.cursor_file, *page.next);
+  }
+  if (!gaps.empty() && !options.follow) throw std::runtime_error("the answer is incomplete: see the warnings");
+}
+
+void add_listing_command(CLI::App& app, results::RowKind kind) {
+  struct Options : RowOptions {
+    results::TextFormat format = results::TextFormat::table;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = kind == results::RowKind::path ? *app.add_subcommand("paths", "Show delay and loss between sites")
+                                                     : *app.add_subcommand("flows", "Show delay and loss of each flow");
+  add_row_options(command, *options);
+  if (kind == results::RowKind::flow) add_flow_filters(command, options->parameters);
+  pass_on(command, options->parameters, "state", "provisional or final")->excludes("--follow");
+  pass_on(command, options->parameters, "order", "time, or worst first by loss, delay or variation")
+      ->excludes("--follow");
+  command.add_option("--limit", options->limit, "Stop after this many rows")
+      ->check(CLI::Range(1, INT32_MAX).description(""));
+  add_format_option(command, options->format);
+  command.callback([options, kind] {
+    std::string text = results::heading(options->format);
+    read_rows(*options, kind, [&](std::span<const results::Row> rows) {
+      for (const results::Row& row : rows) results::append_line(text, row, options->format);
+      write_out(std::exchange(text, ""));
+    });
+  });
+}
+
+void write_out(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    throw std::runtime_error(fmt::format("cannot write the output: {}", std::strerror(errno)));
+  }
+}
+
+}  // namespace sojourn::cli

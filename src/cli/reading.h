@@ -1,0 +1,69 @@
+// What the commands that read from the HTTP API have in common (docs/commands.md).
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "api/client.h"
+#include "results/row_text.h"
+
+namespace CLI {
+class App;
+}
+
+namespace sojourn::cli {
+
+struct ApiOptions {
+  std::filesystem::path dir;
+  std::vector<std::string> urls;
+  std::filesystem::path token_file;
+  std::filesystem::path authority;
+};
+void add_api_options(CLI::App& command, ApiOptions& options);
+
+/// Asks one collector, and moves on to the next when it gets no answer.
+class Collectors {
+ public:
+  /// With `persist`, it waits for as long as no collector answers. Throws, as do the other members.
+  Collectors(const ApiOptions& options, bool persist);
+
+  [[nodiscard]] std::string get(const api::Target& target);
+
+ private:
+  std::vector<api::Client> clients_;
+  size_t current_ = 0;
+  bool persist_;
+};
+
+/// Options that go to the API as the parameters of the same name, so that it alone judges their values.
+using ApiParameters = std::map<std::string, std::string>;
+[[nodiscard]] api::Target target_of(std::string path, const ApiParameters& parameters);
+
+/// --start, --end, --last and --period.
+void add_window_options(CLI::App& command, ApiParameters& parameters);
+/// Sites, segment and probe.
+void add_path_filters(CLI::App& command, ApiParameters& parameters);
+void add_flow_filters(CLI::App& command, ApiParameters& parameters);
+void add_format_option(CLI::App& command, results::TextFormat& format);
+
+struct RowOptions {
+  ApiOptions api;
+  ApiParameters parameters;
+  bool follow = false;
+  std::filesystem::path cursor_file;
+  size_t limit = SIZE_MAX;
+};
+/// Everything in RowOptions but the limit and the filters on flows.
+void add_row_options(CLI::App& command, RowOptions& options);
+
+/// Hands over each page's rows. Throws at the end if some results were out of reach.
+void read_rows(const RowOptions& options, results::RowKind kind,
+               const std::function<void(std::span<const results::Row>)>& take);
+
+/// Adds `paths` or `flows`.
+void add_listing_command(CLI::App& app, results::RowKind kind);
+
+/// Throws if the text cannot be written.
+void write_out(std::string_view text);
+
+}  // namespace sojourn::cli

@@ -1,0 +1,24 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/reading.h"
+
+namespace sojourn::cli {
+
+void add_report_command(CLI::App& app) {
+  struct Options {
+    ApiOptions api;
+    ApiParameters parameters{{"format", "csv"}};
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("report", "Print each path's and carrier's results against its thresholds");
+  add_api_options(command, options->api);
+  add_window_options(command, options->parameters);
+  add_path_filters(command, options->parameters);
+  command.add_option("--format", options->parameters["format"], "The default is csv; html is a page to print")
+      ->check(CLI::IsMember({"csv", "html", "json"}));
+  command.callback([options] {
+    write_out(Collectors(options->api, /*persist=*/false).get(target_of("/api/v1/report", options->parameters)));
+  });
+}
+
+}  // namespace sojourn::cli
