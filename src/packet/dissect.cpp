@@ -155,7 +155,7 @@ class Walker {
 
   Found snap(Rest rest) {
     constexpr std::array<uint8_t, 6> start{0xaa, 0xaa, 0x03, 0, 0, 0};
-    if (rest.held < start.size() || !std::equal(start.begin(), start.end(), rest.at)) return Found::not_ip;
+    if (!std::equal(rest.at, rest.at + std::min<size_t>(rest.held, start.size()), start.begin())) return Found::not_ip;
     return typed(rest, start.size(), start.size() + 2);
   }
 
@@ -232,9 +232,14 @@ class Walker {
       linux_vxlan = 8472
     };
     constexpr uint32_t tunnel_bytes = 8;
-    if (rest.held < udp_bytes + tunnel_bytes) return Found::not_ip;
+    if (rest.held < 4) return Found::not_ip;
     const uint16_t port = load_be16(rest.at + 2);
+    if (port < gtp_user || port > linux_vxlan) return Found::not_ip;
     rest = rest.after(udp_bytes);
+    if (rest.held < tunnel_bytes) {
+      constexpr std::array ports{gtp_user, in_gre, vxlan, vxlan_gpe, geneve, in_mpls, linux_vxlan};
+      return std::ranges::count(ports, port) > 0 ? rest.lacking(tunnel_bytes) : Found::not_ip;
+    }
     // Any program may use these ports, so the fixed bits of each header are checked too.
     const uint8_t flags = rest.at[0];
     switch (port) {

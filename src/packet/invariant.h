@@ -37,7 +37,8 @@ struct Shape {
 };
 
 inline constexpr std::array<Shape, 256> shapes = [] {
-  std::array<Shape, 256> table{};
+  std::array<Shape, 256> table;
+  table.fill(Shape{});
   table[protocol::tcp] = {.second_mask = 0xffffffff | tcp_fin | tcp_syn | tcp_rst_ack, .bytes = tcp_header_bytes};
   table[protocol::udp] = table[protocol::udp_lite] = table[protocol::dccp] = {.first_mask = 0x0000ffffffffffff};
   table[protocol::icmp] = table[protocol::icmp6] = {.first_mask = 0xffffffff0000ffff};

@@ -143,7 +143,7 @@ struct Sampler::State {
         route.crosses() && (outbound || route.dst == home) ? rates.one_in_log2(sighting.flow_packet()) : std::nullopt;
     if (!rate) return skip(counts.off_lane);
     if (packet.fragment == Fragment::later) return skip(counts.later_fragments);
-    if (frame.over_mtu || packet.unsized || packet.length > longest_unmerged) {
+    if (frame.over_mtu || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged) {
       impair(out.impairments, frame.stamp, Reason::offload);
       return skip(counts.merged);
     }
