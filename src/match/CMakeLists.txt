@@ -1,1 +1,1 @@
-sojourn_module(match USES clock)
+sojourn_module(match USES clock TESTS_USE analyze emulator)

@@ -138,7 +138,8 @@ class Follower {
                                                 .fate = result.fate,
                                                 .stands_in = result.stands_in,
                                                 .blamed = only(sender.sighting->node)});
-      if (result.fate == Fate::delivered) {
+      if (sender.unclear) packet.fate = Fate::unknown;
+      if (packet.fate == Fate::delivered) {
         await_arrival(packet, timed ? packet.arrival->at() : result.last_arrival);
       } else {
         await_deadline(packet);
@@ -160,7 +161,8 @@ class Follower {
     const Pairing& pairing = upstream_leg_->pair(others_, senders_, window_.slots);
     size_t kept = 0;
     for (size_t index = 0; index < senders_.size(); ++index) {
-      if (pairing.is_copy[index]) {
+      senders_[index].unclear = pairing.arrivals[index] == Pairing::Arrival::unclear;
+      if (pairing.arrivals[index] == Pairing::Arrival::copy) {
         senders_[kept - 1].copies += 1 + senders_[index].copies;
       } else {
         senders_[kept++] = senders_[index];

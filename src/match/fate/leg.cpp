@@ -70,14 +70,25 @@ void Leg::Spread::include(const Spread& other) {
   packets += other.packets;
 }
 
-Leg::Leg(const Window& window, Stage from, Stage to) : window_(window), from_(from), to_(to) {
+Leg::Leg(const Window& window, Stage from, Stage to)
+    : window_(window), from_(from), to_(to), blind_(window.blindness(from, window.slots)) {
   const Time slack = window.axis_error(from).largest + window.axis_error(to).largest;
   rules_ = {.delays = {-slack - 1, window.loss_wait + slack},
             .longest_delay = window.loss_wait + slack,
             .senders_known_until = window.end(),
-            .senders_blind = !window.blindness(from, window.slots).empty()};
+            .blind = blind_};
   measure(window.own_slots);
-  if (spread_between(~NodeSet{0}).packets < ample_witnesses) measure(window.slots);
+  if (spread_between(~NodeSet{0}).packets < ample_witnesses) measure(window.witness_slots());
+  look_for_duplication();
+}
+
+void Leg::look_for_duplication() {
+  for_each_sample(forward_stretch(window_, from_, to_), window_.own_slots, witnesses_per_block,
+                  [&](const Group& group, const Block&) {
+                    const auto seen = group.within(to_, window_.slots);
+                    duplicates_ |= seen.size() > 1 && seen.back().at() - seen.front().at() > copy_spacing &&
+                                   group.within(from_, window_.slots).size() == 1;
+                  });
 }
 
 void Leg::measure(SlotRange sent_in) {
@@ -105,11 +116,12 @@ const Pairing& Leg::pair(std::span<const Passage> senders, std::span<const Passa
   const Spread spread = spread_between(nodes_of(senders) | nodes_of(arrivals));
   PairingRules rules = rules_;
   rules.judged = judged;
+  rules.likely_delay = spread.packets < fewest_witnesses ? rules.longest_delay : 2 * spread.range.most + copy_spacing;
   // Lone packets that arrive before they left show a clock that lies.
   if (spread.range.least < rules.delays.least) rules.delays.least = spread.range.least - least_margin;
   // Bytes that nobody saw early in the window are taken to have had no senders before it.
   const auto seen_early = [&](std::span<const Passage> passages) {
-    return !passages.empty() && passages.front().at < window_.begin() + window_.loss_wait / 2;
+    return !passages.empty() && passages.front().at < time_of(window_.witness_slots().begin);
   };
   rules.senders_known_from = seen_early(senders) || seen_early(arrivals) ? window_.begin() : INT64_MIN;
 
@@ -121,20 +133,21 @@ const Pairing& Leg::pair(std::span<const Passage> senders, std::span<const Passa
 
 void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
                        const Spread& spread, Pairing& pairing) {
-  pair_up(senders, arrivals, rules, pairing);
-  if (spread.packets < fewest_witnesses) return;
+  if (senders.size() < 2 || spread.packets < fewest_witnesses) return pair_up(senders, arrivals, rules, pairing);
+  // Delays have a sharp floor and a long tail, and the fewer the witnesses, the more of that tail they miss.
+  const Time width = spread.range.most - spread.range.least;
+  const Time tail = width * (spread.packets < ample_witnesses ? 2 : 1);
+  PairingRules narrow = rules;
+  narrow.delays = {std::max(rules.delays.least, spread.range.least - width / 4 - least_margin),
+                   std::min(rules.delays.most, spread.range.most + tail + least_margin)};
+  pair_up(senders, arrivals, narrow, pairing);
+
   const auto judged = [&](const Passage& sender) { return rules.judged.contains(sender.sighting->slot); };
   const auto wanted = static_cast<size_t>(std::ranges::count_if(senders, judged));
   const auto decided = merit(pairing);
-  if (decided == std::pair(wanted, wanted)) return;
-
-  // Delays have a sharp floor and a long tail, and the fewer the witnesses, the more of that tail they miss.
-  const Time width = spread.range.most - spread.range.least;
-  PairingRules narrow = rules;
-  narrow.delays.least = std::max(rules.delays.least, spread.range.least - width / 4 - least_margin);
-  narrow.delays.most = std::min(rules.delays.most,
-                                spread.range.most + width * (spread.packets < ample_witnesses ? 2 : 1) + least_margin);
-  pair_up(senders, arrivals, narrow, alternative_);
+  // Counting over the whole loss wait would take the network's copy of one packet for the arrival of another.
+  if (decided == std::pair(wanted, wanted) || duplicates_) return;
+  pair_up(senders, arrivals, rules, alternative_);
   if (merit(alternative_) > decided) std::swap(pairing, alternative_);
 }
 
@@ -165,13 +178,13 @@ bool Leg::pair_by_check(std::span<const Passage> senders, std::span<const Passag
   pair_by_time(other_senders.passages, other_arrivals.passages, rules, spread, others);
 
   pairing_.senders.assign(senders.size(), {});
-  pairing_.is_copy.assign(arrivals.size(), false);
+  pairing_.arrivals.assign(arrivals.size(), Pairing::Arrival::packet);
   for (size_t index = 0; index < others.senders.size(); ++index) {
     Pairing::Sender& sender = pairing_.senders[other_senders.origins[index]] = others.senders[index];
     if (sender.arrival != Pairing::none) sender.arrival = other_arrivals.origins[sender.arrival];
   }
-  for (size_t index = 0; index < others.is_copy.size(); ++index) {
-    pairing_.is_copy[other_arrivals.origins[index]] = others.is_copy[index];
+  for (size_t index = 0; index < others.arrivals.size(); ++index) {
+    pairing_.arrivals[other_arrivals.origins[index]] = others.arrivals[index];
   }
   for (size_t sender = 0; sender < senders.size(); ++sender) {
     if (arrival_of[sender] == Pairing::none) continue;

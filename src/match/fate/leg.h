@@ -1,5 +1,5 @@
-// Pairs identical packets between two stages on the best evidence that there is: first the loss wait alone, then
-// transport checksums, then the range of delays that lone packets took at the time.
+// Pairs identical packets between two stages on the best evidence that there is: transport checksums, then the range
+// of delays that lone packets took at the time, then the loss wait alone.
 #pragma once
 
 #include "match/fate/pairing.h"
@@ -29,6 +29,7 @@ class Leg {
   };
 
   void measure(SlotRange sent_in);
+  void look_for_duplication();
   [[nodiscard]] Spread spread_between(NodeSet nodes) const;
   void pair_by_time(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
                     const Spread& spread, Pairing& pairing);
@@ -39,7 +40,9 @@ class Leg {
   Stage from_;
   Stage to_;
   PairingRules rules_;
+  std::vector<Blindness> blind_;
   std::vector<Hop> hops_;
+  bool duplicates_ = false;  // The network between the stages repeats lone packets.
   Pairing pairing_;
   Pairing alternative_;
 };

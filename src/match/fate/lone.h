@@ -43,20 +43,26 @@ inline Stretch reverse_stretch(const Window& window, Stage from, Stage to) {
   return {*window.route.reverse, window.route.stages[to], opposite(to), opposite(from), window.slots, window.slack};
 }
 
-/// Visits (sent, arrival) for each lone packet that left in `sent_in` and was seen at the far stage, however late or
-/// early. `most_per_block` thins out busy blocks.
+/// Visits (group, block) for what the senders saw in `sent_in`. `most_per_block` thins out busy blocks.
 template <typename Visit>
-void for_each_lone_crossing(const Stretch& stretch, SlotRange sent_in, size_t most_per_block, Visit&& visit) {
-  const Time spread = copy_spacing + stretch.slack;
+void for_each_sample(const Stretch& stretch, SlotRange sent_in, size_t most_per_block, Visit&& visit) {
   stretch.track.for_each_block(stretch.senders, sent_in, [&](const Block& block) {
     const size_t step = block.groups.size() / most_per_block + 1;
     for (size_t index = 0; index < block.groups.size(); index += step) {
-      const Group& group = stretch.track.group(block.groups[index]);
-      const Sighting* sent = lone_sighting(group.within(stretch.from, stretch.slots), spread);
-      if (sent == nullptr || sent->node != block.node) continue;
-      const Sighting* arrival = lone_sighting(group.within(stretch.to, stretch.slots), spread);
-      if (arrival != nullptr && same_bytes(*sent, *arrival)) visit(*sent, *arrival);
+      visit(stretch.track.group(block.groups[index]), block);
     }
+  });
+}
+
+/// Visits (sent, arrival) for each lone packet among those that the far stage saw, however late or early.
+template <typename Visit>
+void for_each_lone_crossing(const Stretch& stretch, SlotRange sent_in, size_t most_per_block, Visit&& visit) {
+  const Time spread = copy_spacing + stretch.slack;
+  for_each_sample(stretch, sent_in, most_per_block, [&](const Group& group, const Block& block) {
+    const Sighting* sent = lone_sighting(group.within(stretch.from, stretch.slots), spread);
+    if (sent == nullptr || sent->node != block.node) return;
+    const Sighting* arrival = lone_sighting(group.within(stretch.to, stretch.slots), spread);
+    if (arrival != nullptr && same_bytes(*sent, *arrival)) visit(*sent, *arrival);
   });
 }
 

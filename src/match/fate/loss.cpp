@@ -11,6 +11,7 @@ namespace {
 /// A tap that missed one packet is taken to have been blind for this long on either side of it.
 constexpr Time caught_margin = 100'000;
 constexpr size_t witnesses_per_block = 8;
+constexpr uint8_t tcp = 6;
 
 bool undecided(const Packet& packet) { return packet.fate == Fate::missing || packet.fate == Fate::late; }
 
@@ -109,6 +110,22 @@ std::vector<Blindness> other_settings(const Window& window, uint64_t fingerprint
   return spans;
 }
 
+/// The far probes that merge TCP segments, by their own word or because they see larger ones than the near stage.
+/// Offload is a setting, so it is taken to last for the whole window.
+NodeSet merging_probes(const Window& window, std::span<const Blindness> blind) {
+  const Route& route = window.route;
+  NodeSet merging = 0;
+  for (const Blindness& span : blind) merging |= span.reason == Reason::offload ? span.nodes : 0;
+  uint16_t largest_sent = 0;
+  route.track->for_each_block(route.stages[window.from], window.slots, [&](const Block& block) {
+    largest_sent = std::max(largest_sent, block.largest_segment);
+  });
+  route.track->for_each_block(route.stages[window.to], window.witness_slots(), [&](const Block& block) {
+    merging |= block.largest_segment > largest_sent ? only(block.node) : 0;
+  });
+  return merging;
+}
+
 /// Makes a packet unknown if one of `spans` touches its wait.
 void excuse(const Window& window, const Agreement& agreement, std::span<const Blindness> spans, Packet& packet) {
   const Time first = packet.stands_in ? time_of(window.own_slots.begin) : packet.sent->at();
@@ -144,6 +161,11 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   const auto blind = window.blindness(window.to, window.slots);
   for_each_undecided([&](Packet& packet) { excuse(window, agreement, blind, packet); });
   excuse_other_settings(window, agreement, packets);
+  const NodeSet merging = merging_probes(window, blind);
+  for_each_undecided([&](Packet& packet) {
+    if (merging != 0 && window.route.track->flow(packet.group->flow).proto == tcp)
+      packet.give_up(Reason::offload, merging);
+  });
   if (!any_undecided()) return;
 
   excuse_rewritten(window, packets);

@@ -19,7 +19,7 @@ class Pairer {
     if (std::ranges::any_of(senders, &Passage::folded)) delays_.most += fold;
     if (std::ranges::any_of(arrivals, &Passage::folded)) delays_.least -= fold;
     pairing.senders.assign(senders.size(), {});
-    pairing.is_copy.assign(arrivals.size(), false);
+    pairing.arrivals.assign(arrivals.size(), Pairing::Arrival::packet);
   }
 
   void run() {
@@ -107,7 +107,7 @@ class Pairer {
       const uint32_t sender = by_elimination ? std::max(facts.first_sender, run_end) : facts.first_sender;
       const bool forced = facts.proves && sender + 1 == facts.end_sender && sender >= std::max(run_end, clouded_end);
       if (!forced || arrivals_[index].folded || senders_[sender].folded ||
-          ((presumed() || rules_.senders_blind) && has_spare(senders_[sender].at, delays_))) {
+          (has_spare(senders_[sender].at, delays_) && (presumed() || may_have_unseen_sender(arrivals_[index])))) {
         clouded_end = facts.end_sender;
         continue;
       }
@@ -163,27 +163,50 @@ class Pairer {
     pairing_.senders[sender].fate = may_have_strayed ? Fate::unknown : Fate::missing;
   }
 
+  [[nodiscard]] bool may_have_unseen_sender(const Passage& arrival) const {
+    return std::ranges::any_of(rules_.blind, [&](const Blindness& span) {
+      return span.touches(arrival.at - rules_.likely_delay, arrival.at);
+    });
+  }
+
   void hand_out_copies() {
-    // In an endless stream, arrivals of unseen senders take known ones, and leave real packets looking spare.
-    const bool counts_add_up = !rules_.senders_blind && (presumed() || facts_.empty() || facts_.front().sender_known);
+    Few<Time> unpaired;  // Senders.
+    uint32_t next = 0;
+    for (const Arrival& facts : facts_) {
+      for (; facts.owner != none && next <= facts.owner; ++next) {
+        if (next < facts.owner) unpaired.push_back(senders_[next].at);
+      }
+    }
+    for (; next < senders_.size(); ++next) unpaired.push_back(senders_[next].at);
+
     uint32_t owner = none;
     for (size_t index = 0; index < facts_.size(); ++index) {
-      const Arrival& facts = facts_[index];
       const Passage& arrival = arrivals_[index];
-      if (facts.owner != none) {
-        owner = facts.owner;
-      } else if (owner != none && counts_add_up && facts.sender_known &&
-                 (arrival.doubtful || facts.first_sender < facts.end_sender)) {
-        pairing_.is_copy[index] = true;
-      } else {
-        continue;
-      }
+      const bool is_spare = facts_[index].owner == none;
+      if (!is_spare) owner = facts_[index].owner;
+      if (owner == none) continue;
+      if (is_spare) pairing_.arrivals[index] = kind_of_spare(index, senders_[owner], unpaired);
       Pairing::Sender& result = pairing_.senders[owner];
-      result.duplicates += arrival.copies + (pairing_.is_copy[index] ? 1 : 0);
+      if (is_spare && pairing_.arrivals[index] != Pairing::Arrival::copy) continue;
+      result.duplicates += arrival.copies + (is_spare ? 1 : 0);
       if (result.fate != Fate::delivered) continue;
       result.to |= arrival.seen_by;
-      if (!pairing_.is_copy[index]) result.last_arrival = std::max(result.last_arrival, arrival.at);
+      if (!is_spare) result.last_arrival = std::max(result.last_arrival, arrival.at);
     }
+  }
+
+  [[nodiscard]] Pairing::Arrival kind_of_spare(size_t index, const Passage& last_paired,
+                                               const Few<Time>& unpaired) const {
+    const Passage& arrival = arrivals_[index];
+    const Time earliest_sender = arrival.at - rules_.longest_delay;
+    // In an endless stream, arrivals of unseen senders take known ones, and leave real packets looking spare.
+    const bool endless = rules_.senders_known_from > arrivals_.front().at - rules_.longest_delay;
+    if (last_paired.at < earliest_sender || (endless && !(presumed() && arrival.doubtful))) {
+      return Pairing::Arrival::packet;
+    }
+    const auto rival = std::ranges::lower_bound(unpaired, earliest_sender);
+    const bool has_rival = rival != unpaired.end() && *rival + delays_.least <= arrival.at;
+    return has_rival || may_have_unseen_sender(arrival) ? Pairing::Arrival::unclear : Pairing::Arrival::copy;
   }
 
   std::span<const Passage> senders_;

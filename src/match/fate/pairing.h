@@ -23,8 +23,9 @@ struct PairingRules {
   /// Every sender between these two instants is among those given.
   Time senders_known_from = 0;
   Time senders_known_until = 0;
-  /// The sending stage was blind at times, so a spare arrival may be a packet of its own.
-  bool senders_blind = false;
+  /// When the sending stage was blind. A spare arrival up to `likely_delay` later may be a packet of its own.
+  std::span<const Blindness> blind;
+  Time likely_delay = 0;
   /// Senders in these slots are judged, in one row for each probe.
   SlotRange judged;
 };
@@ -41,8 +42,14 @@ struct Pairing {
     Time last_arrival = 0;    ///< If delivered.
   };
 
+  enum class Arrival : uint8_t {
+    packet,
+    copy,     ///< It repeats an earlier one, and no sender is left for it.
+    unclear,  ///< No sender was found for it, but it may have had one.
+  };
+
   std::vector<Sender> senders;
-  std::vector<bool> is_copy;  ///< For each arrival: it repeats an earlier one, and no sender is left for it.
+  std::vector<Arrival> arrivals;
 };
 
 /// Both lists are in order of time. Takes linear time for each row.

@@ -68,7 +68,8 @@ class PassageFinder {
       if (original == index && same_probe) break;
     }
     if (original == passages_.size()) {
-      passages_.push_back({sighting.at(), &sighting, node, 0, doubtful, folded});
+      passages_.push_back(
+          {.at = sighting.at(), .sighting = &sighting, .seen_by = node, .doubtful = doubtful, .folded = folded});
       awaiting_copy_.push_back(node & habits_.doubling);
       return;
     }

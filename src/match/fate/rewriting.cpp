@@ -14,6 +14,8 @@ constexpr size_t like_numbers = 4;
 constexpr size_t long_run = 12;
 /// Strangers are looked for from this many slots before the second.
 constexpr Slot lead_slots = 2;
+/// Rewritten packets cannot be timed, and are taken to need no longer than this or the slowest matched packet.
+constexpr Time usual_longest_delay = 400'000;
 
 bool alike(size_t strangers, size_t missing) { return strangers > 0 && strangers * like_numbers >= missing; }
 
@@ -41,7 +43,7 @@ struct FlowEvidence {
 /// Consecutive missing packets of one flow.
 struct Run {
   size_t length = 0;
-  bool enclosed = false;  // Packets of the flow got through before it and after it.
+  bool spared = false;  // The flow got through before it and after it, and while other flows were being rewritten.
 };
 
 class Evidence {
@@ -57,6 +59,10 @@ class Evidence {
       };
       if (!flow.matched.empty() && std::ranges::any_of(blind, hides_sender)) continue;
       ++flow.strangers;
+      if (flow.matched.empty()) {
+        rewriting_from_ = std::min(rewriting_from_, at + window.slack);
+        rewriting_until_ = std::max(rewriting_until_, at - window.slack - std::max(slowest_, usual_longest_delay));
+      }
       seen_by_ |= only(stranger.sighting->node);
     }
     relate_flows();
@@ -68,7 +74,7 @@ class Evidence {
     const FlowEvidence& flow = flows_.at(packet.group->flow);
     if (alike(flow.strangers, flow.missing.size()) || (flow.strangers > 0 && flow.matched.empty())) return true;
     const Run run = run_holding(flow, packet.sent->at());
-    if (run.length < long_run) return !run.enclosed && alike(unmatched_strangers_, short_run_packets_);
+    if (run.length < long_run) return !run.spared && alike(unmatched_strangers_, short_run_packets_);
     size_t related = unrelated_strangers_;
     for (const End& end : ends_of(window_.route.track->flow(packet.group->flow))) {
       if (const auto found = strangers_by_end_.find(end); found != strangers_by_end_.end()) related += found->second;
@@ -106,13 +112,14 @@ class Evidence {
     }
   }
 
-  static Run run_holding(const FlowEvidence& flow, Time sent) {
+  [[nodiscard]] Run run_holding(const FlowEvidence& flow, Time sent) const {
     const auto after = std::ranges::upper_bound(flow.matched, sent);
     const bool has_before = after != flow.matched.begin();
     const bool has_after = after != flow.matched.end();
     const auto begin = has_before ? std::ranges::lower_bound(flow.missing, after[-1]) : flow.missing.begin();
     const auto end = has_after ? std::ranges::lower_bound(flow.missing, *after) : flow.missing.end();
-    return {static_cast<size_t>(end - begin), has_before && has_after};
+    const auto during = [&](Time matched) { return rewriting_from_ <= matched && matched <= rewriting_until_; };
+    return {static_cast<size_t>(end - begin), has_before && has_after && (during(after[-1]) || during(*after))};
   }
 
   void relate_flows() {
@@ -121,8 +128,8 @@ class Evidence {
     for (const auto& [id, flow] : flows_) {
       for (const Time sent : flow.missing) {
         const Run run = run_holding(flow, sent);
-        if (run.length < long_run && !run.enclosed) ++short_run_packets_;
-        if (run.length >= long_run || !run.enclosed)
+        if (run.length < long_run && !run.spared) ++short_run_packets_;
+        if (run.length >= long_run || !run.spared)
           std::ranges::copy(ends_of(track.flow(id)), std::inserter(broken_ends, broken_ends.end()));
       }
     }
@@ -139,8 +146,10 @@ class Evidence {
   const Window& window_;
   boost::unordered_flat_map<FlowId, FlowEvidence> flows_;
   Time slowest_ = 0;
+  Time rewriting_from_ = INT64_MAX;  // Packets that left between these times were being rewritten, it seems.
+  Time rewriting_until_ = INT64_MIN;
   NodeSet seen_by_ = 0;
-  size_t short_run_packets_ = 0;    // Missing, in runs that are short and not enclosed.
+  size_t short_run_packets_ = 0;    // Missing, in runs that are short and not spared.
   size_t unmatched_strangers_ = 0;  // In flows of which no packet matched.
   size_t unrelated_strangers_ = 0;  // In new flows that share no end with a flow that broke off.
   std::map<End, size_t> strangers_by_end_;

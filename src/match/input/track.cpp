@@ -59,6 +59,7 @@ void Track::join(Block& block) {
   if (block.damaged) return;
   block.shed_bits = slice.shed_bits;
   block.watch_shed_bits = slice.watch_shed_bits;
+  block.largest_segment = slice.largest_segment;
   std::vector<uint32_t> unrecorded(slice.floods.empty() ? 0 : slice.records.size());
   for (const batch::Flood& flood : slice.floods) unrecorded[flood.record] = std::min(flood.unrecorded, most_unrecorded);
 

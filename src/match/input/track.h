@@ -38,6 +38,7 @@ struct Block {
   bool damaged = false;
   uint8_t shed_bits = 0;
   uint8_t watch_shed_bits = 0;
+  uint16_t largest_segment = 0;
   std::vector<GroupId> groups;  ///< Each once.
 };
 

@@ -70,6 +70,8 @@ class Window {
 
   [[nodiscard]] Time begin() const { return time_of(slots.begin); }
   [[nodiscard]] Time end() const { return time_of(slots.end); }
+  /// The window less its first part, where a packet that seems alone may have had a twin just before.
+  [[nodiscard]] SlotRange witness_slots() const { return {(slots.begin + own_slots.begin + 1) >> 1, slots.end}; }
   /// The window with late_memory added.
   [[nodiscard]] SlotRange deep_slots() const { return {slots.begin - late_memory / slot_time, slots.end}; }
 

@@ -41,10 +41,10 @@ Timing::Timing(Window& window, std::span<Packet> packets) {
       stages.push_back(stage);
     }
     for (size_t next = 1; next < stages.size(); ++next) {
-      for_each_lone_crossing(forward_stretch(window, stages[next - 1], stages[next]), window.slots, witnesses_per_block,
-                             witness);
-      for_each_lone_crossing(reverse_stretch(window, stages[next - 1], stages[next]), window.slots, witnesses_per_block,
-                             witness);
+      for_each_lone_crossing(forward_stretch(window, stages[next - 1], stages[next]), window.witness_slots(),
+                             witnesses_per_block, witness);
+      for_each_lone_crossing(reverse_stretch(window, stages[next - 1], stages[next]), window.witness_slots(),
+                             witnesses_per_block, witness);
     }
   }
   for (const Packet& packet : packets) {
