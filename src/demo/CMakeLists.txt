@@ -1,1 +1,1 @@
-sojourn_module(demo USES emulator launch)
+sojourn_module(demo USES analyze emulator launch)

@@ -38,17 +38,15 @@ Result<> check_limits(const Scenario& scenario) {
     if (rule.queue_ms > 0 && !std::isfinite(rule.until_s - rule.from_s))
       return fail("a queue needs `from_s` and `until_s`");
   }
+  for (const TapRule& rule : scenario.tap) {
+    if (rule.declared && rule.every_s > 0) return fail("declared drops cannot take `every_s`");
+  }
   for (const StreamRule& rule : scenario.stream) {
     if (rule.per_second <= 0 || rule.watch_one_in > scenario.one_in || rule.dst_port > UINT16_MAX) {
       return fail("a stream needs a rate above 0, a valid port, and no watch sparser than `one_in`");
     }
   }
   return {};
-}
-
-std::string site_name(size_t site) {
-  constexpr std::array names{"north", "ops", "south", "east", "west", "polar", "island", "desert"};
-  return site < names.size() ? names[site] : fmt::format("site{:03}", site + 1);
 }
 
 template <typename Rule>
@@ -154,6 +152,11 @@ std::string clock_setting(const Tap& tap, const std::filesystem::path& folder) {
 }
 
 }  // namespace
+
+std::string site_name(size_t site) {
+  constexpr std::array names{"north", "ops", "south", "east", "west", "polar", "island", "desert"};
+  return site < names.size() ? names[site] : fmt::format("site{:03}", site + 1);
+}
 
 Nanos Clock::error_at(Nanos time) const {
   const double seconds = in_seconds(time);

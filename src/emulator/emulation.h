@@ -104,6 +104,8 @@ class Emulation {
 
 using EmulationPtr = std::shared_ptr<const Emulation>;
 
+[[nodiscard]] std::string site_name(size_t site);
+
 /// An address in one of the site's two prefixes.
 [[nodiscard]] Address host_address(size_t site, uint16_t host, bool ipv6);
 

@@ -13,7 +13,7 @@
 
 namespace sojourn::emulator {
 
-BOOST_DESCRIBE_STRUCT(Window, (), (from_s, until_s))
+BOOST_DESCRIBE_STRUCT(Window, (), (from_s, until_s, story, every_s))
 BOOST_DESCRIBE_STRUCT(Sites, (),
                       (count, edges, handoffs, peers, link_mbps, least_delay_ms, most_delay_ms,
                        least_report_round_trip_ms, most_report_round_trip_ms))
@@ -25,7 +25,8 @@ BOOST_DESCRIBE_STRUCT(PathRule, (Window),
                        duplicate_after_ms, fail_over, remark, fragment, rewrite))
 BOOST_DESCRIBE_STRUCT(TapRule, (Window), (probe, missed_share, declared, doubled, sees_siblings, offload))
 BOOST_DESCRIBE_STRUCT(FramingRule, (), (probe, wrap, trailer, unfinished_checksums, snap_length))
-BOOST_DESCRIBE_STRUCT(ClockRule, (), (probe, source, max_error_us, offset_ms, drift_ppm, step_at_s, step_ms, lost_at_s))
+BOOST_DESCRIBE_STRUCT(ClockRule, (),
+                      (probe, source, max_error_us, offset_ms, drift_ppm, step_at_s, step_ms, lost_at_s, story))
 BOOST_DESCRIBE_STRUCT(StreamRule, (Window),
                       (src, dst, per_second, dst_port, cycle, run, run_gap_ms, tail_differs, scan, watch_one_in))
 BOOST_DESCRIBE_STRUCT(CutRule, (Window), (probe))

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/describe/enum.hpp>
+#include <cmath>
 #include <limits>
 #include <span>
 #include <string>
@@ -31,8 +32,14 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Wrap, uint8_t,
 struct Window {
   double from_s = -forever;
   double until_s = forever;
+  std::string story;   ///< What the demo says while the window lasts.
+  double every_s = 0;  ///< If not 0, the window comes round again at this interval.
 
-  [[nodiscard]] bool covers(Nanos time) const { return from_s <= in_seconds(time) && in_seconds(time) < until_s; }
+  /// `time` in seconds, taken back to the window's first round.
+  [[nodiscard]] double wound_back(Nanos time) const {
+    return every_s > 0 ? std::fmod(in_seconds(time), every_s) : in_seconds(time);
+  }
+  [[nodiscard]] bool covers(Nanos time) const { return from_s <= wound_back(time) && wound_back(time) < until_s; }
 };
 
 struct Sites {
@@ -109,6 +116,7 @@ struct ClockRule {
   double step_at_s = forever;
   double step_ms = 0;
   double lost_at_s = 0;  ///< The drift starts here, and a `file` source is no longer refreshed.
+  std::string story;
 };
 
 /// One more flow in each direction that matches, sent at even intervals.

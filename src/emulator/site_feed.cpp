@@ -23,6 +23,20 @@ bool is_silent(const Tap& tap, Nanos time) {
                              [&](const TapRule& rule) { return rule.missed_share == 1 && rule.covers(time); });
 }
 
+/// What `analyze` will hash, which is no more than the shortest snap length leaves.
+uint16_t transport_bytes_held(const Emulation& emulation) {
+  Datagram longest = chatter(0, 0ns);
+  longest.payload_length = 1000;
+  longest.flow.src = longest.flow.dst = host_address(0, 2, emulation.scenario().traffic.ipv6_share > 0);
+  uint16_t held = UINT16_MAX;
+  for (const FramingRule& framing : emulation.scenario().framing) {
+    const FrameBytes bytes(longest, framing);
+    const packet::Frame frame{{}, bytes.captured(), bytes.wire_length(), link_type_of(framing)};
+    held = std::min(held, packet::transport_bytes_held({&frame, 1}));
+  }
+  return held;
+}
+
 class TapCapture final : public packet::CaptureSource {
  public:
   TapCapture(EmulationPtr emulation, const config::NetworkPtr& network, const packet::HashSecret& secret, size_t tap)
@@ -49,7 +63,10 @@ SiteFeed::SiteFeed(EmulationPtr emulation, const config::NetworkPtr& network, co
                    const std::vector<size_t>& taps)
     : emulation_(std::move(emulation)),
       site_(emulation_->taps()[taps.front()].site),
-      nonces_({.network = network, .site = config::id_of(emulation_->sites()[site_].name), .secret = secret}) {
+      nonces_({.network = network,
+               .site = config::id_of(emulation_->sites()[site_].name),
+               .secret = secret,
+               .hashed_transport_bytes = transport_bytes_held(*emulation_)}) {
   for (size_t tap : taps) queues_[tap];
 }
 
@@ -120,6 +137,7 @@ void SiteFeed::enqueue(const Route& route, const Packet& packet, int stage, cons
   passing.datagram.merged = sighting.merged;
   for (int copy = 0; copy < (stage >= packet.duplicated_from ? 2 : 1); ++copy) {
     queue.add(passing);
+    ++records_;
     if (sighting.doubled_after > 0ns)
       queue.add({passing.time + sighting.doubled_after, passing.datagram, passing.with_unkept});
     passing.time += packet.duplicate_after;

@@ -19,6 +19,9 @@ class SiteFeed {
   /// is `ended` once `until` reaches the emulation's capture_end(). Frames wait in memory for every one of the taps.
   [[nodiscard]] Result<packet::CaptureBlock> take(size_t tap, Nanos until);
 
+  /// The records that the probes will make of all frames made so far: kept packets, less a tap's own copies.
+  [[nodiscard]] uint64_t records() const { return records_; }
+
  private:
   struct Passing {
     Nanos time;
@@ -45,6 +48,7 @@ class SiteFeed {
   NonceSearch nonces_;
   std::map<size_t, Queue> queues_;
   Tick next_tick_ = 0;
+  uint64_t records_ = 0;
 
   std::vector<Packet> packets_;
   std::vector<Passing> due_;

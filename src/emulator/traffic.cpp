@@ -93,7 +93,7 @@ class Journey {
   Nanos extra_delay(const PathRule& rule, Nanos time) {
     double millis = rule.delay_ms + rule.jitter_ms * chance_.unit();
     if (rule.queue_ms > 0) {
-      const double progress = (in_seconds(time) - rule.from_s) / (rule.until_s - rule.from_s);
+      const double progress = (rule.wound_back(time) - rule.from_s) / (rule.until_s - rule.from_s);
       millis += rule.queue_ms * (1 - std::abs(2 * progress - 1));
     }
     return from_millis(millis);

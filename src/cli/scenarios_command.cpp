@@ -1,0 +1,45 @@
+#include <CLI/CLI.hpp>
+
+#include "demo/parallel.h"
+#include "demo/trial.h"
+
+namespace sojourn::cli {
+namespace {
+
+struct Options {
+  std::vector<std::string> names;
+  bool list = false;
+  demo::TrialTable table{.threads = demo::core_count()};
+};
+
+void run(Options& options) {
+  if (options.names.empty()) {
+    for (const emulator::BuiltInScenario& scenario : emulator::built_in_scenarios()) {
+      if (options.list || scenario.group == "cases") options.names.emplace_back(scenario.name);
+    }
+  }
+  for (const std::string& name : options.names)
+    options.table.scenarios.push_back(or_throw(emulator::load_scenario(name)));
+  if (!options.list) return or_throw(demo::run_trials(options.table));
+  for (const emulator::Scenario& scenario : options.table.scenarios)
+    fmt::print("{:<24} {}\n", scenario.name, scenario.about);
+}
+
+}  // namespace
+
+void add_scenarios_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  demo::TrialTable& table = options->table;
+  CLI::App* command = app.add_subcommand("scenarios", "Score the matcher on emulated hostile traffic and bad clocks");
+  command->add_option("scenario", options->names, "Built-in names or scenario files (default: every built-in case)");
+  command->add_flag("--list", options->list, "Only say what each scenario is");
+  command->add_option("--seeds", table.seeds, "How many seeds")->check(CLI::Range(1, 100'000))->capture_default_str();
+  command->add_option("--seed", table.first_seed, "The first seed")->capture_default_str();
+  command->add_option("--one-in", table.sampling, "A sampling rate (repeat for more)")
+      ->allow_extra_args(false)
+      ->capture_default_str();
+  command->add_option("--threads", table.threads, "How many runs at once")->check(CLI::Range(1, 1024));
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace sojourn::cli

@@ -1,0 +1,113 @@
+#include "demo/audit.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "demo/parallel.h"
+#include "demo/real_time.h"
+#include "emulator/check/checker.h"
+
+namespace sojourn::demo {
+namespace {
+
+using emulator::Emulation;
+using emulator::Fault;
+using emulator::Route;
+using emulator::Score;
+using results::Row;
+
+constexpr Nanos request_timeout = 30s;
+constexpr Nanos retry_pause = 500ms;
+constexpr int most_tries = 20;
+constexpr double packets_per_reading = 20'000;
+constexpr size_t most_threads = 24;
+
+/// Reads one route's rows, a few seconds at a time.
+class RouteAudit {
+ public:
+  RouteAudit(const Emulation& emulation, size_t route, const Apis& apis, Second flows_from)
+      : emulation_(emulation),
+        route_(emulation.routes()[route]),
+        client_(apis, route, request_timeout),
+        checker_(emulation, route_, flows_from),
+        flows_from_(flows_from) {}
+
+  /// `record`, if given, is told that this is the last reading.
+  Score run(Record* record, int tries) {
+    const emulator::SecondRange seconds = seconds_of(emulation_);
+    const double kept_per_second = route_.packets_per_second / emulation_.scenario().one_in;
+    const auto stride = static_cast<Second>(std::clamp(packets_per_reading / kept_per_second, 1.0, 600.0));
+    for (Second begin = seconds.begin; begin < seconds.end; begin += stride) {
+      const Second end = std::min(begin + stride, seconds.end);
+      std::vector<Row> rows = read("/api/v1/paths", begin, end, tries);
+      if (record != nullptr) record->confirm(rows);
+      if (flows_from_ < end)
+        std::ranges::move(read("/api/v1/flows", std::max(begin, flows_from_), end, tries), std::back_inserter(rows));
+      if (!unread_.faults.empty()) return unread_;
+      check(rows);
+    }
+    return checker_.finish();
+  }
+
+ private:
+  std::vector<Row> read(const char* path, Second begin, Second end, int tries) {
+    api::Target target(path);
+    target.add("start", begin).add("end", end);
+    target.add("src_site", emulation_.sites()[route_.src].name).add("dst_site", emulation_.sites()[route_.dst].name);
+    for (;; std::this_thread::sleep_for(retry_pause)) {
+      Result<std::vector<Row>> rows = client_.get_rows(target);
+      if (rows) return std::move(*rows);
+      if (--tries > 0) continue;
+      unread_.report(Fault::missing_row, fmt::format("{}: {}", target.text(), rows.error().message));
+      return {};
+    }
+  }
+
+  void check(std::vector<Row>& rows) {
+    std::map<Second, std::vector<Row>> by_second;
+    for (Row& row : rows) by_second[row.time].push_back(std::move(row));
+    for (const auto& [second, own] : by_second) checker_.check(second, own);
+  }
+
+  const Emulation& emulation_;
+  const Route& route_;
+  ClusterClient client_;
+  emulator::RouteChecker checker_;
+  Second flows_from_;
+  Score unread_;
+};
+
+/// The busiest come first, so that the threads finish together.
+void for_each_route(const Emulation& emulation, const std::function<void(size_t)>& work) {
+  std::vector<size_t> routes(emulation.routes().size());
+  std::iota(routes.begin(), routes.end(), 0);
+  std::ranges::sort(routes, std::greater(), [&](size_t route) { return emulation.routes()[route].packets_per_second; });
+  for_each_in_parallel(routes.size(), std::min(core_count(), most_threads), [&](size_t rank) { work(routes[rank]); });
+}
+
+}  // namespace
+
+void await_final_rows(const Emulation& emulation, const Apis& apis, Nanos patience) {
+  const Nanos deadline = wall_now() + patience;
+  for_each_route(emulation, [&](size_t route) {
+    for (; wall_now() < deadline; std::this_thread::sleep_for(retry_pause)) {
+      const Score score = RouteAudit(emulation, route, apis, seconds_of(emulation).end).run(nullptr, 1);
+      const auto found = [&](Fault fault) { return score.faults.contains(fault); };
+      if (std::ranges::none_of(std::array{Fault::not_final, Fault::missing_row, Fault::short_count}, found)) return;
+    }
+  });
+}
+
+Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_t flow_seconds) {
+  const int64_t skipped = emulation.traffic_end() / 1s - flow_seconds;
+  const Second flows_from = skipped > 0 ? emulation.start() + skipped : 0;
+  std::vector<Score> scores(emulation.routes().size());
+  for_each_route(emulation, [&](size_t route) {
+    scores[route] = RouteAudit(emulation, route, apis, flows_from).run(&record, most_tries);
+  });
+  Score total = record.finish();
+  for (const Score& score : scores) total += score;
+  return total;
+}
+
+}  // namespace sojourn::demo

@@ -1,0 +1,17 @@
+// Reads a finished run back from the cluster, and compares it with the truth.
+#pragma once
+
+#include "demo/cluster_client.h"
+#include "demo/record.h"
+#include "emulator/emulation.h"
+
+namespace sojourn::demo {
+
+/// Returns once every packet of the run is in a final path row, or else after `patience`.
+void await_final_rows(const emulator::Emulation& emulation, const Apis& apis, Nanos patience);
+
+/// Checks every path row, the flow rows of the last `flow_seconds` of traffic, and the record of earlier readings.
+[[nodiscard]] emulator::Score audit(const emulator::Emulation& emulation, const Apis& apis, Record& record,
+                                    int64_t flow_seconds);
+
+}  // namespace sojourn::demo

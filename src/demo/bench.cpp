@@ -1,0 +1,166 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json.hpp>
+
+#include "demo/audit.h"
+#include "demo/demo.h"
+#include "demo/latency.h"
+#include "demo/local_run.h"
+#include "demo/parallel.h"
+#include "demo/real_time.h"
+#include "demo/usage.h"
+
+namespace sojourn::demo {
+namespace {
+
+using emulator::Emulation;
+using emulator::in_seconds;
+
+constexpr Nanos final_patience = 180s;
+constexpr Nanos idle_enough = 2s;
+constexpr Nanos usage_interval = 500ms;
+constexpr size_t memory_points = 10;
+
+double mebibytes(uint64_t bytes) { return static_cast<double>(bytes) / (1 << 20); }
+double per(double amount, uint64_t count) { return amount / static_cast<double>(std::max<uint64_t>(count, 1)); }
+
+/// Costs from the start of the traffic on.
+class Costs {
+ public:
+  Costs(const Emulation& emulation, const LocalRun& run) : emulation_(emulation), run_(run) {}
+
+  void step() {
+    const Nanos time = time_into(emulation_);
+    if (time < next_sample_) return;
+    next_sample_ = time + usage_interval;
+    sample();
+    if (memory_.empty()) {
+      for (RoleUsage* role : {&collectors_, &etcd_, &probes_}) role->restart_cpu();
+      bytes_before_ = wire_bytes();
+    }
+    if (memory_.empty() || time < emulation_.traffic_end()) memory_.push_back(collectors_.resident_bytes());
+  }
+
+  void sample() {
+    collectors_.sample(run_.cluster().collectors());
+    etcd_.sample(run_.cluster().etcd());
+    probes_.sample(run_.cluster().probes());
+  }
+
+  [[nodiscard]] std::string describe_roles(const FeedFigures& feed, const ReadFigures& reads) const {
+    std::string text =
+        fmt::format("cores for emulation, not part of Sojourn: generators {:.2f}, relay {:.2f}, readers {:.2f}\n",
+                    cores(feed.cpu), cores(run_.relay().cpu()), cores(reads.cpu));
+    for (const auto& [name, role] : {std::pair("probes", &probes_), {"etcd", &etcd_}, {"collectors", &collectors_}}) {
+      text += fmt::format("{}: {:.2f} cores in all, largest process {:.0f} MiB\n", name, cores(role->cpu()),
+                          mebibytes(role->peak_bytes()));
+    }
+    std::vector<double> memory;
+    for (size_t point = 1; point <= memory_points && !memory_.empty(); ++point) {
+      memory.push_back(mebibytes(memory_[(memory_.size() - 1) * point / memory_points]));
+    }
+    text += fmt::format("largest collector after each tenth of the run: {:.0f} MiB\n", fmt::join(memory, " "));
+    return text + fmt::format("records per collector CPU second: {:.0f}\n",
+                              static_cast<double>(feed.records) / in_seconds(collectors_.cpu()));
+  }
+
+  [[nodiscard]] std::string describe_links(uint64_t records) const {
+    std::vector<double> peaks;
+    for (const LinkMeter& meter : run_.relay().meters()) peaks.push_back(meter.peak_bits_per_second() / 1e6);
+    std::string text = fmt::format("each link's peak Mb/s: {:.1f}\n", fmt::join(peaks, " "));
+    const double highest = std::ranges::max(peaks);
+    return text +
+           fmt::format(
+               "peak report rate in any 100 ms: {:.2f} Mb/s, {:.3f}% of its link\nwire bytes per record: {:.2f}\n",
+               highest, 100 * highest / emulation_.scenario().sites.link_mbps,
+               per(static_cast<double>(wire_bytes() - bytes_before_), records));
+  }
+
+ private:
+  [[nodiscard]] double cores(Nanos cpu) const { return in_seconds(cpu) / in_seconds(emulation_.traffic_end()); }
+
+  [[nodiscard]] uint64_t wire_bytes() const {
+    uint64_t total = 0;
+    for (const LinkMeter& meter : run_.relay().meters()) total += meter.wire_bytes();
+    return total;
+  }
+
+  const Emulation& emulation_;
+  const LocalRun& run_;
+  Nanos next_sample_ = -100ms;
+  RoleUsage collectors_;
+  RoleUsage etcd_;
+  RoleUsage probes_;
+  uint64_t bytes_before_ = 0;
+  std::vector<uint64_t> memory_;
+};
+
+std::string describe_storage(const Apis& apis, uint64_t records) {
+  ClusterClient client(apis, 0, 10s);
+  Result<std::string> status = client.get(api::Target("/api/v1/status"));
+  if (!status) status = client.get(api::Target("/api/v1/status"));
+  if (!status) return fmt::format("stored bytes per record: no answer: {}\n", status.error().message);
+  double bytes = 0;
+  size_t answering = 0;
+  const boost::json::value json = boost::json::parse(*status);
+  for (const boost::json::value& collector : json.at("collectors").as_array()) {
+    if (!collector.at("reachable").as_bool()) continue;
+    bytes += collector.at("result_bytes").to_number<double>();
+    ++answering;
+  }
+  const double copies = std::min(3.0, static_cast<double>(apis.size())) * static_cast<double>(answering) /
+                        static_cast<double>(apis.size());
+  return fmt::format("stored bytes per record, for one copy: {:.2f}\n", per(bytes / copies, records));
+}
+
+std::string describe_load(const RunSettings& settings, const Emulation& emulation, const FeedFigures& feed) {
+  const double seconds = in_seconds(emulation.traffic_end());
+  std::string text =
+      fmt::format("{}, seed {}, {:.0f} s on {} cores: {} sites, {} probes, {} collectors, {} readers, 1 in {}\n",
+                  settings.scenario.name, settings.seed, seconds, core_count(), emulation.sites().size(),
+                  emulation.taps().size(), settings.collectors, settings.readers, settings.scenario.one_in);
+  text += fmt::format("{:.0f} records/s; {:.0f} frames/s a probe ({}); frames reached probes up to {:.3f} s late\n",
+                      static_cast<double>(feed.records) / seconds,
+                      per(static_cast<double>(feed.frames), emulation.taps().size()) / seconds,
+                      settings.scenario.traffic.every_frame ? "every frame" : "generators skip what would not be kept",
+                      in_seconds(feed.worst_lag));
+  if (!feed.abandoned.empty())
+    text += fmt::format("{} probes were no longer fed, such as {}\n", feed.abandoned.size(), feed.abandoned.front());
+  return text;
+}
+
+}  // namespace
+
+Result<> run_bench(const RunSettings& settings) {
+  const auto created = Emulation::create(settings.scenario, settings.seed);
+  SOJOURN_TRY(created);
+  const Emulation& emulation = **created;
+  const auto started = LocalRun::start(*created, settings.folder, settings.collectors);
+  SOJOURN_TRY(started);
+  LocalRun& run = **started;
+  const Apis apis = run.apis();
+
+  Record record;
+  Readers readers(*created, apis, settings.readers, record);
+  Costs costs(emulation, run);
+  const Result<FeedFigures> feed = run.play([&] { costs.step(); });
+  SOJOURN_TRY(feed);
+  // Waiting for the final rows reads them all, which is no part of the load. Costs stop when the followers fall idle.
+  const Nanos deadline = wall_now() + final_patience;
+  for (; readers.idle_for() < idle_enough && wall_now() < deadline; std::this_thread::sleep_for(100ms)) costs.step();
+  costs.sample();
+  const std::string links = costs.describe_links(feed->records);
+  await_final_rows(emulation, apis, deadline - wall_now());
+  const ReadFigures reads = readers.stop();
+  const emulator::Score score = audit(emulation, apis, record, settings.flow_seconds);
+
+  fmt::print("{}{}{}{}{}{}{}", score.summary(), describe_load(settings, emulation, *feed),
+             describe_reads(emulation, reads), costs.describe_roles(*feed, reads),
+             describe_storage(apis, feed->records), links, describe_time_to_final(emulation, reads));
+  if (score.wrong() == 0) return {};
+  run.keep_folder();
+  return fail("wrong answers: {}; the logs are in {}", score.fault_list(), run.folder().string());
+}
+
+}  // namespace sojourn::demo

@@ -1,0 +1,41 @@
+// Plays an emulation's taps into probes' pipes in real time, as capture streams.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "emulator/emulation.h"
+#include "packet/sampler.h"
+
+namespace sojourn::demo {
+
+struct FeedFigures {
+  uint64_t frames = 0;
+  uint64_t records = 0;
+  Nanos worst_lag{};  ///< From a frame's true time until it was in the pipe, over the pipes that stayed open.
+  Nanos cpu{};
+  std::vector<std::string> abandoned;  ///< Probes that died or fell too far behind, each with the cause.
+};
+
+/// Runs a thread for each site. A stalled probe's frames wait in memory, up to a limit at which its pipe is closed.
+/// Neither delays any other probe.
+class Feeder {
+ public:
+  /// `pipes` has the writing end for each tap to feed, and is closed here. Feeding starts at capture_begin.
+  Feeder(const emulator::EmulationPtr& emulation, const config::NetworkPtr& network, const packet::HashSecret& secret,
+         const std::map<size_t, int>& pipes);
+
+  /// Every capture has ended and been written.
+  [[nodiscard]] bool done() const { return sites_playing_ == 0; }
+  /// Closes the pipes that are still open.
+  [[nodiscard]] FeedFigures stop();
+
+ private:
+  std::atomic<size_t> sites_playing_ = 0;
+  std::mutex mutex_;
+  FeedFigures figures_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace sojourn::demo

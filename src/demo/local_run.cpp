@@ -1,0 +1,133 @@
+#include "demo/local_run.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+#include "demo/clock_files.h"
+#include "demo/real_time.h"
+#include "io/secrets.h"
+
+namespace sojourn::demo {
+namespace {
+
+using emulator::Emulation;
+
+constexpr Nanos step = 100ms;
+/// How long a probe that is behind at the end gets to read the rest of its capture.
+constexpr Nanos slow_probe_patience = 30s;
+
+}  // namespace
+
+void raise_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Result<std::unique_ptr<LocalRun>> LocalRun::start(std::shared_ptr<Emulation> emulation,
+                                                  const std::filesystem::path& folder, int collectors) {
+  for (const emulator::KillRule& rule : emulation->scenario().kill) {
+    if (rule.collector < 1 || std::cmp_greater(rule.collector, collectors))
+      return fail("there is no collector {} to kill", rule.collector);
+  }
+  raise_file_limit();
+  catch_signals();
+  std::string home =
+      folder.empty() ? std::filesystem::temp_directory_path() / "sojourn-XXXXXX" : std::filesystem::absolute(folder);
+  if (folder.empty() && mkdtemp(home.data()) == nullptr) return fail("cannot make {}: {}", home, std::strerror(errno));
+
+  std::unique_ptr<LocalRun> run(new LocalRun());
+  run->emulation_ = std::move(emulation);
+  run->folder_ = home;
+  run->killed_.resize(collectors);
+  SOJOURN_TRY(run->launch(collectors));
+  run->temporary_ = folder.empty();
+  return run;
+}
+
+Result<> LocalRun::launch(int collectors) {
+  const auto network = emulation_->network(folder_);
+  SOJOURN_TRY(network);
+  std::filesystem::create_directories(folder_);
+  std::ofstream(folder_ / "emulated.toml") << (*network)->text;
+  auto cluster = launch::LocalCluster::start(folder_ / "emulated.toml", folder_, collectors);
+  SOJOURN_TRY(cluster);
+  cluster_ = std::move(*cluster);
+  const auto secret = io::load_hash_secret(cluster_->secrets());
+  SOJOURN_TRY(secret);
+
+  std::vector<Member> members;
+  for (const launch::Process& collector : cluster_->collectors())
+    members.push_back({collector.name, *parse_endpoint(collector.address)});
+  std::map<size_t, int> pipes;
+  relay_ = std::make_unique<Relay>(emulation_, members);
+  for (size_t tap = 0; tap < emulation_->taps().size(); ++tap) {
+    const Result<int> pipe = cluster_->start_probe(emulation_->taps()[tap].name, relay_->collectors_for(tap));
+    SOJOURN_TRY(pipe);
+    pipes[tap] = *pipe;
+  }
+  SOJOURN_TRY(cluster_->publish());
+  emulation_->start_at((wall_now() - Emulation::capture_begin + 1200ms) / 1s);
+  feeder_ = std::make_unique<Feeder>(emulation_, *network, *secret, pipes);
+  return {};
+}
+
+LocalRun::~LocalRun() {
+  feeder_.reset();
+  cluster_.reset();
+  std::error_code ignored;
+  if (temporary_) std::filesystem::remove_all(folder_, ignored);
+}
+
+Result<FeedFigures> LocalRun::play(const std::function<void()>& on_step) {
+  for (; !feeder_->done(); std::this_thread::sleep_for(step)) {
+    const Nanos time = time_into(*emulation_);
+    if (time > emulation_->capture_end() + slow_probe_patience) break;
+    if (interrupted() && time + 2 * step < emulation_->traffic_end()) {
+      spdlog::info("ending the traffic and waiting for its last rows; interrupt again to quit at once");
+      emulation_->end_traffic_by(time + 2 * step);
+    }
+    refresh_clock_files(*emulation_, folder_);
+    SOJOURN_TRY(apply_faults(time));
+    on_step();
+  }
+  return feeder_->stop();
+}
+
+Result<> LocalRun::apply_faults(Nanos time) {
+  const emulator::Scenario& scenario = emulation_->scenario();
+  for (size_t tap = 0; tap < emulation_->taps().size() && !scenario.cut.empty(); ++tap) {
+    const auto cuts = [&](const emulator::CutRule& rule) {
+      return rule.covers(time) && emulator::name_matches(rule.probe, emulation_->taps()[tap].name);
+    };
+    relay_->set_cut(tap, time < emulation_->traffic_end() && std::ranges::any_of(scenario.cut, cuts));
+  }
+  for (size_t index = 0; index < killed_.size(); ++index) {
+    const auto kills = [&](const emulator::KillRule& rule) { return rule.collector == index + 1 && rule.covers(time); };
+    const bool dead = std::ranges::any_of(scenario.kill, kills);
+    if (dead == killed_[index]) continue;
+    killed_[index] = dead;
+    std::vector<const launch::Process*> victims{&cluster_->collectors()[index]};
+    if (index < cluster_->etcd().size()) victims.push_back(&cluster_->etcd()[index]);
+    for (const launch::Process* victim : victims) {
+      spdlog::info("{} {}", dead ? "killing" : "restarting", victim->name);
+      if (dead) kill(*victim->pid, SIGKILL);
+      if (!dead) SOJOURN_TRY(cluster_->restart(victim->name));
+    }
+  }
+  return {};
+}
+
+Apis LocalRun::apis() const {
+  Apis apis;
+  for (const launch::Process& collector : cluster_->collectors()) apis.push_back({.url = collector.api});
+  return apis;
+}
+
+}  // namespace sojourn::demo

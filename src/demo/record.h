@@ -1,0 +1,34 @@
+// What readers were told, and when. Any thread may use it.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <mutex>
+#include <span>
+
+#include "base/result.h"
+#include "emulator/check/history.h"
+
+namespace sojourn::demo {
+
+class Record {
+ public:
+  /// Also writes every path row that is read from now on to `file`, as JSON Lines.
+  [[nodiscard]] Result<> keep_in(const std::filesystem::path& file);
+
+  /// `rows` were just read from the collector at `url`.
+  void observe(std::span<const results::Row> rows, const std::string& url);
+  /// `rows` are from the last reading.
+  void confirm(std::span<const results::Row> rows);
+  void report(emulator::Fault fault, const std::string& detail);
+
+  [[nodiscard]] emulator::Score finish();
+
+ private:
+  std::mutex mutex_;
+  emulator::History history_;
+  emulator::Score score_;
+  std::ofstream file_;
+};
+
+}  // namespace sojourn::demo

@@ -1,0 +1,95 @@
+#include "demo/remote.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "demo/audit.h"
+#include "demo/clock_files.h"
+#include "demo/feeder.h"
+#include "demo/latency.h"
+#include "demo/local_run.h"
+#include "demo/real_time.h"
+#include "io/secrets.h"
+#include "launch/child.h"
+#include "launch/layout.h"
+
+namespace sojourn::demo {
+namespace {
+
+std::vector<std::string> probe_command(const std::string& name, const FeedSettings& settings) {
+  std::vector<std::string> command{launch::program(), "probe",
+                                   "--config",        settings.folder / "network.toml",
+                                   "--name",          name,
+                                   "--data-dir",      settings.folder / name,
+                                   "--secrets",       settings.secrets,
+                                   "--read",          "-"};
+  for (const std::string& collector : settings.collectors) command.insert(command.end(), {"--collector", collector});
+  return command;
+}
+
+}  // namespace
+
+Result<> run_feed(const emulator::EmulationPtr& emulation, const FeedSettings& settings) {
+  if (time_into(*emulation) > emulator::Emulation::capture_begin)
+    return fail("the start must be at least 2 s from now");
+  const auto network = emulation->network(settings.folder);
+  SOJOURN_TRY(network);
+  const auto secret = io::load_hash_secret(settings.secrets);
+  SOJOURN_TRY(secret);
+  raise_file_limit();
+  catch_signals();
+  std::filesystem::create_directories(settings.folder);
+  std::ofstream(settings.folder / "network.toml") << (*network)->text;
+
+  std::map<std::string, launch::Child> probes;
+  std::map<size_t, int> pipes;
+  for (size_t index = 0; index < emulation->taps().size(); ++index) {
+    const emulator::Tap& tap = emulation->taps()[index];
+    if (tap.site % settings.parts != settings.part) continue;
+    std::array<int, 2> ends{};
+    if (pipe2(ends.data(), O_CLOEXEC) != 0)
+      return fail("cannot make a pipe for {}: {}", tap.name, std::strerror(errno));
+    probes.try_emplace(tap.name, probe_command(tap.name, settings), settings.folder / (tap.name + ".log"), ends[0]);
+    close(ends[0]);
+    pipes[index] = ends[1];
+    fmt::print("{} has pid {}\n", tap.name, probes.at(tap.name).pid());
+  }
+  std::fflush(stdout);
+
+  Feeder feeder(emulation, *network, *secret, pipes);
+  const auto any_running = [&] {
+    return std::ranges::any_of(probes, [](auto& probe) { return probe.second.running(); });
+  };
+  for (; any_running(); std::this_thread::sleep_for(100ms)) {
+    if (interrupted()) return fail("interrupted");
+    refresh_clock_files(*emulation, settings.folder);
+  }
+  const FeedFigures feed = feeder.stop();
+  fmt::print("{} frames, {} records; frames reached probes up to {:.3f} s late\n", feed.frames, feed.records,
+             emulator::in_seconds(feed.worst_lag));
+  if (!feed.abandoned.empty()) return fail("no longer fed: {}", fmt::join(feed.abandoned, ", "));
+  for (const auto& [name, probe] : probes) {
+    if (!probe.succeeds()) return fail("{} failed; its log is in {}", name, settings.folder.string());
+  }
+  return {};
+}
+
+Result<> run_check(const emulator::EmulationPtr& emulation, const CheckSettings& settings) {
+  for (const api::ClientSettings& api : settings.apis) SOJOURN_TRY(api::Client::open(api));
+  Record record;
+  if (!settings.history.empty()) SOJOURN_TRY(record.keep_in(settings.history));
+  Readers readers(emulation, settings.apis, settings.readers, record);
+  std::this_thread::sleep_for(emulation->capture_end() - time_into(*emulation));
+  await_final_rows(*emulation, settings.apis, settings.patience);
+  const ReadFigures reads = readers.stop();
+  const emulator::Score score = audit(*emulation, settings.apis, record, settings.flow_seconds);
+  fmt::print("{}{}{}", score.summary(), describe_reads(*emulation, reads), describe_time_to_final(*emulation, reads));
+  if (score.wrong() > 0) return fail("wrong answers: {}", score.fault_list());
+  return {};
+}
+
+}  // namespace sojourn::demo

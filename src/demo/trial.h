@@ -1,0 +1,24 @@
+// Scenarios run through `analyze`, with no cluster, and scored against their truth.
+#pragma once
+
+#include "emulator/check/score.h"
+#include "emulator/scenario.h"
+
+namespace sojourn::demo {
+
+/// The hash secret follows from the seed too, so a scenario and a seed repeat a run exactly.
+[[nodiscard]] Result<emulator::Score> run_trial(const emulator::Scenario& scenario, uint64_t seed);
+
+struct TrialTable {
+  std::vector<emulator::Scenario> scenarios;
+  std::vector<uint32_t> sampling{1, 16};
+  uint64_t first_seed = 1;
+  uint64_t seeds = 20;
+  size_t threads = 1;
+};
+
+/// Prints a line for each scenario and sampling rate, and examples of wrong answers. Fails if there was one, or if a
+/// scenario decided less than its file asks for.
+[[nodiscard]] Result<> run_trials(const TrialTable& table);
+
+}  // namespace sojourn::demo
