@@ -163,7 +163,8 @@ class Follower {
     for (size_t index = 0; index < senders_.size(); ++index) {
       senders_[index].unclear = pairing.arrivals[index] == Pairing::Arrival::unclear;
       if (pairing.arrivals[index] == Pairing::Arrival::copy) {
-        senders_[kept - 1].copies += 1 + senders_[index].copies;
+        if (tells_its_row(senders_[index], std::span(senders_).first(kept)))
+          senders_[kept - 1].copies += 1 + senders_[index].copies;
       } else {
         senders_[kept++] = senders_[index];
       }

@@ -11,7 +11,9 @@ namespace {
 constexpr size_t fewest_witnesses = 8;
 /// With fewer than this in the second, the whole window is asked.
 constexpr size_t ample_witnesses = 64;
-constexpr size_t witnesses_per_block = 64;
+constexpr size_t witnesses_per_block = 32;
+/// Twins of the second's packets may have left a little before or after it, and met other queues.
+constexpr Slot neighbouring_slots = 2;
 constexpr Time least_margin = 500;
 
 /// How much a pairing decides: deliveries count most, then delays and losses.
@@ -77,18 +79,23 @@ Leg::Leg(const Window& window, Stage from, Stage to)
             .longest_delay = window.loss_wait + slack,
             .senders_known_until = window.end(),
             .blind = blind_};
-  measure(window.own_slots);
+  measure({window.own_slots.begin - neighbouring_slots,
+           std::min(window.own_slots.end + neighbouring_slots, window.slots.end)});
   if (spread_between(~NodeSet{0}).packets < ample_witnesses) measure(window.witness_slots());
-  look_for_duplication();
+  listen_for_echoes();
 }
 
-void Leg::look_for_duplication() {
-  for_each_sample(forward_stretch(window_, from_, to_), window_.own_slots, witnesses_per_block,
-                  [&](const Group& group, const Block&) {
-                    const auto seen = group.within(to_, window_.slots);
-                    duplicates_ |= seen.size() > 1 && seen.back().at() - seen.front().at() > copy_spacing &&
-                                   group.within(from_, window_.slots).size() == 1;
-                  });
+void Leg::listen_for_echoes() {
+  const auto listen = [&](const Group& group, const Block&) {
+    const auto seen = group.within(to_, window_.slots);
+    if (seen.size() != 2 || seen[0].node != seen[1].node || !same_bytes(seen[0], seen[1])) return;
+    const auto sent = group.within(from_, window_.slots);
+    if (sent.size() != 1 || sent[0].copies > 0 || seen[0].at() < sent[0].at() + rules_.delays.least) return;
+    const Time apart = std::abs(seen[1].at() - seen[0].at());
+    // A few examples rarely include the longest, and closer copies are a tap's, split by a slot's edge.
+    if (apart > in_micros(batch::fold_window)) rules_.echo = std::max(rules_.echo, 2 * apart);
+  };
+  for_each_sample(forward_stretch(window_, from_, to_), window_.witness_slots(), witnesses_per_block, listen);
 }
 
 void Leg::measure(SlotRange sent_in) {
@@ -145,8 +152,7 @@ void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage
   const auto judged = [&](const Passage& sender) { return rules.judged.contains(sender.sighting->slot); };
   const auto wanted = static_cast<size_t>(std::ranges::count_if(senders, judged));
   const auto decided = merit(pairing);
-  // Counting over the whole loss wait would take the network's copy of one packet for the arrival of another.
-  if (decided == std::pair(wanted, wanted) || duplicates_) return;
+  if (decided == std::pair(wanted, wanted)) return;
   pair_up(senders, arrivals, rules, alternative_);
   if (merit(alternative_) > decided) std::swap(pairing, alternative_);
 }

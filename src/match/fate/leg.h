@@ -29,7 +29,7 @@ class Leg {
   };
 
   void measure(SlotRange sent_in);
-  void look_for_duplication();
+  void listen_for_echoes();
   [[nodiscard]] Spread spread_between(NodeSet nodes) const;
   void pair_by_time(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
                     const Spread& spread, Pairing& pairing);
@@ -42,7 +42,7 @@ class Leg {
   PairingRules rules_;
   std::vector<Blindness> blind_;
   std::vector<Hop> hops_;
-  bool duplicates_ = false;  // The network between the stages repeats lone packets.
+
   Pairing pairing_;
   Pairing alternative_;
 };

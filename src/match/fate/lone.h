@@ -46,12 +46,13 @@ inline Stretch reverse_stretch(const Window& window, Stage from, Stage to) {
 /// Visits (group, block) for what the senders saw in `sent_in`. `most_per_block` thins out busy blocks.
 template <typename Visit>
 void for_each_sample(const Stretch& stretch, SlotRange sent_in, size_t most_per_block, Visit&& visit) {
-  stretch.track.for_each_block(stretch.senders, sent_in, [&](const Block& block) {
-    const size_t step = block.groups.size() / most_per_block + 1;
-    for (size_t index = 0; index < block.groups.size(); index += step) {
-      visit(stretch.track.group(block.groups[index]), block);
-    }
-  });
+  stretch.track.for_each_block(stretch.senders, {std::max(sent_in.begin, stretch.slots.begin), sent_in.end},
+                               [&](const Block& block) {
+                                 const size_t step = block.groups.size() / most_per_block + 1;
+                                 for (size_t index = 0; index < block.groups.size(); index += step) {
+                                   visit(stretch.track.group(block.groups[index]), block);
+                                 }
+                               });
 }
 
 /// Visits (sent, arrival) for each lone packet among those that the far stage saw, however late or early.

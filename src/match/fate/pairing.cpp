@@ -38,7 +38,8 @@ class Pairer {
     uint32_t end_sender = 0;
     bool sender_known = false;  // No unseen packet can have been its sender.
     bool proves = false;        // It is a packet of its own, from a known sender.
-    uint32_t owner = none;      // Its sender in one largest pairing.
+    bool may_be_echo = false;
+    uint32_t owner = none;  // Its sender in one largest pairing.
   };
 
   [[nodiscard]] bool judged(const Passage& sender) const { return rules_.judged.contains(sender.sighting->slot); }
@@ -77,7 +78,8 @@ class Pairer {
       const bool known = arrival.at - delays_.most >= rules_.senders_known_from &&
                          arrival.at - delays_.least < rules_.senders_known_until;
       const bool left_bunched = last_bunched != none && last_bunched >= first;
-      facts_.push_back({first, end, known, known && (!arrival.doubtful || left_bunched)});
+      const bool may_be_echo = !facts_.empty() && arrival.at - arrivals_[facts_.size() - 1].at < rules_.echo;
+      facts_.push_back({first, end, known, known && !may_be_echo && (!arrival.doubtful || left_bunched), may_be_echo});
     }
   }
 
@@ -186,8 +188,11 @@ class Pairer {
       if (!is_spare) owner = facts_[index].owner;
       if (owner == none) continue;
       if (is_spare) pairing_.arrivals[index] = kind_of_spare(index, senders_[owner], unpaired);
+      if (!is_spare && facts_[index].may_be_echo) pairing_.arrivals[index] = Pairing::Arrival::unclear;
       Pairing::Sender& result = pairing_.senders[owner];
-      if (is_spare && pairing_.arrivals[index] != Pairing::Arrival::copy) continue;
+      if (is_spare &&
+          (pairing_.arrivals[index] != Pairing::Arrival::copy || !tells_its_row(arrival, senders_.first(owner + 1))))
+        continue;
       result.duplicates += arrival.copies + (is_spare ? 1 : 0);
       if (result.fate != Fate::delivered) continue;
       result.to |= arrival.seen_by;
@@ -219,6 +224,13 @@ class Pairer {
 };
 
 }  // namespace
+
+bool tells_its_row(const Passage& copy, std::span<const Passage> originals) {
+  const auto row_of = [](const Passage& passage) {
+    return std::pair(second_of(passage.sighting->slot), passage.sighting->node);
+  };
+  return copy.folded || row_of(originals.front()) == row_of(originals.back());
+}
 
 void pair_up(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
              Pairing& pairing) {

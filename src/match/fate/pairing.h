@@ -26,6 +26,8 @@ struct PairingRules {
   /// When the sending stage was blind. A spare arrival up to `likely_delay` later may be a packet of its own.
   std::span<const Blindness> blind;
   Time likely_delay = 0;
+  /// The network has been seen to repeat packets up to this much later.
+  Time echo = 0;
   /// Senders in these slots are judged, in one row for each probe.
   SlotRange judged;
 };
@@ -51,6 +53,9 @@ struct Pairing {
   std::vector<Sender> senders;
   std::vector<Arrival> arrivals;
 };
+
+/// Whether a copy can be counted under the last of the packets that it may repeat.
+[[nodiscard]] bool tells_its_row(const Passage& copy, std::span<const Passage> originals);
 
 /// Both lists are in order of time. Takes linear time for each row.
 void pair_up(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,

@@ -1,6 +1,7 @@
 #include "match/fate/rewriting.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "match/fate/lone.h"
@@ -10,14 +11,15 @@ namespace {
 
 /// Rewritten packets are sampled afresh, so strangers need only be one to this many missing packets.
 constexpr size_t like_numbers = 4;
+/// And a difference is not believed unless it is this many standard deviations of that sampling.
+constexpr double deviations = 5;
 /// A flow that was rewritten for this many packets in a row has surely left strangers of its own.
-constexpr size_t long_run = 12;
+constexpr size_t long_sampled_run = 28;
+constexpr size_t long_unsampled_run = 8;
 /// Strangers are looked for from this many slots before the second.
 constexpr Slot lead_slots = 2;
 /// Rewritten packets cannot be timed, and are taken to need no longer than this or the slowest matched packet.
 constexpr Time usual_longest_delay = 400'000;
-
-bool alike(size_t strangers, size_t missing) { return strangers > 0 && strangers * like_numbers >= missing; }
 
 bool explained(const Window& window, const Group& group, const Sighting& arrival, SlotRange sent_in) {
   const auto sent = group.within(window.from, sent_in);
@@ -74,7 +76,7 @@ class Evidence {
     const FlowEvidence& flow = flows_.at(packet.group->flow);
     if (alike(flow.strangers, flow.missing.size()) || (flow.strangers > 0 && flow.matched.empty())) return true;
     const Run run = run_holding(flow, packet.sent->at());
-    if (run.length < long_run) return !run.spared && alike(unmatched_strangers_, short_run_packets_);
+    if (run.length < long_run_) return !run.spared && alike(unmatched_strangers_, short_run_packets_);
     size_t related = unrelated_strangers_;
     for (const End& end : ends_of(window_.route.track->flow(packet.group->flow))) {
       if (const auto found = strangers_by_end_.find(end); found != strangers_by_end_.end()) related += found->second;
@@ -83,6 +85,11 @@ class Evidence {
   }
 
  private:
+  [[nodiscard]] bool alike(size_t strangers, size_t missing) const {
+    if (strangers == 0 || strangers * like_numbers >= missing) return strangers > 0;
+    return sampled_ && static_cast<double>(missing - strangers) < deviations * std::sqrt(missing + strangers);
+  }
+
   void gather_flows(Slot since) {
     const Track& track = *window_.route.track;
     const SlotRange slots{window_.slots.begin, window_.slots.end};
@@ -128,8 +135,8 @@ class Evidence {
     for (const auto& [id, flow] : flows_) {
       for (const Time sent : flow.missing) {
         const Run run = run_holding(flow, sent);
-        if (run.length < long_run && !run.spared) ++short_run_packets_;
-        if (run.length >= long_run || !run.spared)
+        if (run.length < long_run_ && !run.spared) ++short_run_packets_;
+        if (run.length >= long_run_ || !run.spared)
           std::ranges::copy(ends_of(track.flow(id)), std::inserter(broken_ends, broken_ends.end()));
       }
     }
@@ -144,6 +151,8 @@ class Evidence {
   }
 
   const Window& window_;
+  bool sampled_ = window_.route.network->one_in > 1;
+  size_t long_run_ = sampled_ ? long_sampled_run : long_unsampled_run;
   boost::unordered_flat_map<FlowId, FlowEvidence> flows_;
   Time slowest_ = 0;
   Time rewriting_from_ = INT64_MAX;  // Packets that left between these times were being rewritten, it seems.
