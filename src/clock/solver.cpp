@@ -114,15 +114,18 @@ struct Solution::State {
     const Us most_change = freedom.drift * span.width();
     const Span change{std::clamp(at_last.low - at_first.high, -most_change, most_change),
                       std::clamp(at_last.high - at_first.low, -most_change, most_change)};
+    // A tight bound's middle follows the clock. A wide one's follows the queues, which would spoil the variation.
+    const bool tight = std::max(at_first.width(), at_last.width()) <= 4 * in_us(degraded_above);
+    const Us tilt = tight ? std::clamp(at_last.middle() - at_first.middle(), change.low, change.high) : change.middle();
     const Us bow = freedom.wander * span.width() / 2;
     const Us blur = timeline.lateness() + 1;
-    const Span offset{std::min(at_first.low, at_last.low - change.middle()) - bow - timeline.lateness(),
-                      std::max(at_first.high, at_last.high - change.middle()) + bow + 1};
+    const Span offset{std::min(at_first.low, at_last.low - tilt) - bow - timeline.lateness(),
+                      std::max(at_first.high, at_last.high - tilt) + bow + 1};
     const bool finite = std::isfinite(offset.width());
-    const double slope = span.width() > 0 ? change.middle() / span.width() : 0;
+    const double slope = span.width() > 0 ? tilt / span.width() : 0;
     return {.ruler = timeline.by_line((finite ? offset.middle() : 0) - slope * span.low, slope),
             .error = offset.width() / 2,
-            .wobble = change.width() / 2 + 2 * bow + blur + graph.hidden_step(node),
+            .wobble = std::max(tilt - change.low, change.high - tilt) + 2 * bow + blur + graph.hidden_step(node),
             .basis = std::max({first.low_basis, first.high_basis, last.low_basis, last.high_basis})};
   }
 

@@ -10,6 +10,10 @@ namespace {
 constexpr size_t parts = 96;
 /// Smaller shifts are left to the wander.
 constexpr Us least_step = 20;
+/// After a step back, the clock reads the same twice for this long at most. Larger steps show in a probe's own stamps.
+constexpr Us longest_overlap = 100'000;
+constexpr Us blind_end = 150'000;
+constexpr size_t plenty_of_limits = 64;
 
 struct Lowest {
   Us lead = unbounded;
@@ -44,52 +48,78 @@ struct Shift {
   Us unexplained = 0;  ///< How much of its size drift cannot account for.
 };
 
-Shift shift_at(const Floors& floors, size_t part, double drift) {
-  const Lowest before = floors.before[part];
-  const Lowest after = floors.after[part];
+/// Across the parts from `first` to `last`, which are left out.
+Shift shift_across(const Floors& floors, size_t first, size_t last, double drift) {
+  const Lowest before = floors.before[first];
+  const Lowest after = floors.after[last];
   if (before.lead == unbounded || after.lead == unbounded) return {};
   return {after.lead - before.lead, std::abs(after.lead - before.lead) - drift * (after.time - before.time)};
 }
 
 struct Step {
   Span when;
+  Us evidence = 0;
   Us size = 0;
   bool forward = false;
 };
 
-std::optional<Step> find_step(const std::vector<Limit>& outward, const std::vector<Limit>& inward, double drift) {
-  Span window;
-  for (const Limit& limit : outward) window.include(limit.sent);
-  for (const Limit& limit : inward) window.include(limit.received);
-  if (outward.size() < 2 || inward.size() < 2 || window.width() <= 0) return std::nullopt;
+/// Looks for a step that is over within `extra` + 1 parts.
+Step likeliest_step(const Floors& out, const Floors& in, size_t extra, Span window, double drift) {
+  std::array<Us, parts> evidence{};
+  Step step;
+  Us round_trip = 0;
+  for (size_t part = 0; part + extra < parts; ++part) {
+    const Shift leaving = shift_across(out, part, part + extra, drift);
+    const Shift arriving = shift_across(in, part, part + extra, drift);
+    if (leaving.rise * arriving.rise < 0) evidence[part] = std::min(leaving.unexplained, arriving.unexplained);
+    if (evidence[part] <= step.evidence) continue;
+    step.evidence = evidence[part];
+    step.size = std::max(std::abs(leaving.rise), std::abs(arriving.rise)) + drift * window.width();
+    step.forward = arriving.rise > 0;
+    round_trip = std::abs(out.before[part].lead + in.before[part].lead);
+  }
+  for (size_t part = 0; part < parts; ++part) {
+    if (evidence[part] <= step.evidence / 2) continue;
+    step.when.include(window.low + window.width() * static_cast<double>(part) / parts);
+    step.when.include(window.low + window.width() * static_cast<double>(part + extra + 1) / parts);
+  }
+  // It may have been the other clock that stepped, which this one sees one way sooner and the other way later.
+  const Us margin = round_trip + step.size;
+  step.when = {step.when.low - margin, step.when.high + margin};
+  return step;
+}
+
+std::optional<Step> find_step(const std::vector<Limit>& outward, const std::vector<Limit>& inward, Span window,
+                              double drift) {
   const Floors out = floors_of(outward, &Limit::sent, window);
   const Floors in = floors_of(inward, &Limit::received, window);
+  const auto overlap_parts = static_cast<size_t>(std::min(longest_overlap / window.width(), 1.0) * parts) + 1;
+  const Step sharp = likeliest_step(out, in, 0, window, drift);
+  const Step overlapping = likeliest_step(out, in, overlap_parts, window, drift);
+  const Step& step = overlapping.evidence > 2 * sharp.evidence ? overlapping : sharp;
+  return step.evidence >= least_step ? std::optional(step) : std::nullopt;
+}
 
-  std::array<Us, parts> evidence{};
-  for (size_t part = 0; part < parts; ++part) {
-    const Shift leaving = shift_at(out, part, drift);
-    const Shift arriving = shift_at(in, part, drift);
-    if (leaving.rise * arriving.rise < 0) evidence[part] = std::min(leaving.unexplained, arriving.unexplained);
-  }
-  const size_t best = std::ranges::max_element(evidence) - evidence.begin();
-  if (evidence[best] < least_step) return std::nullopt;
-
-  Step step{.forward = shift_at(in, best, drift).rise > 0};
-  for (size_t part = 0; part < parts; ++part) {
-    if (evidence[part] < evidence[best] / 2) continue;
-    step.when.include(window.low + window.width() * (static_cast<double>(part) - 1) / parts);
-    step.when.include(window.low + window.width() * (static_cast<double>(part) + 2) / parts);
-  }
-  const Us larger = std::max(std::abs(shift_at(in, best, drift).rise), std::abs(shift_at(out, best, drift).rise));
-  step.size = larger + drift * window.width();
-  return step;
+/// A step at the very end of the window has no far side to be seen against, so limits from there are not used.
+void trim_ends(std::vector<Limit>& limits, Us Limit::*clock, Span window, Span used) {
+  const Span kept{std::min(window.low + blind_end, used.low), std::max(window.high - blind_end, used.high)};
+  const auto outside = [&](const Limit& limit) { return limit.*clock < kept.low || limit.*clock > kept.high; };
+  if (limits.size() >= plenty_of_limits) std::erase_if(limits, outside);
 }
 
 }  // namespace
 
 Us keep_limits_clear_of_step(std::vector<Limit>& outward, std::vector<Limit>& inward, Span used, double drift) {
-  const std::optional<Step> step = find_step(outward, inward, drift);
-  if (!step) return 0;
+  Span window;
+  for (const Limit& limit : outward) window.include(limit.sent);
+  for (const Limit& limit : inward) window.include(limit.received);
+  if (outward.size() < 2 || inward.size() < 2 || window.width() <= 0) return 0;
+  const std::optional<Step> step = find_step(outward, inward, window, drift);
+  if (!step) {
+    trim_ends(outward, &Limit::sent, window, used);
+    trim_ends(inward, &Limit::received, window, used);
+    return 0;
+  }
   const auto keep = [&](std::vector<Limit>& limits, Us Limit::*clock, bool earlier) {
     std::erase_if(limits, [&](const Limit& limit) {
       return earlier ? limit.*clock >= step->when.low : limit.*clock <= step->when.high;

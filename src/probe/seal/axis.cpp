@@ -20,6 +20,8 @@ void Axis::observe(const Result<SourceReading>& reading, const Progress& progres
   if (fixed()) return;
   if (!reading) return source_.note_failure(reading.error());
   source_.add({reading->as_of + progress.shift, reading->offset - progress.shift, reading->error});
+  const Nanos time = reading->as_of + progress.shift;
+  if (const auto anchor = source_.anchor(time, time)) last_anchor_ = {time, anchor->offset_at_start, anchor->error};
 }
 
 void Axis::reconfigure(const config::ClockSettings& settings) {
@@ -38,7 +40,9 @@ std::optional<Offset> Axis::offset_at(Nanos time, const Progress& progress) cons
   if (const auto anchor = source_.anchor(time, time); anchor && (!best || anchor->error < best->error)) {
     best = {anchor->offset_at_start, anchor->error + 1ms};
   }
-  return best;
+  if (best || !last_anchor_) return best;
+  return Offset{last_anchor_->offset,
+                last_anchor_->error + drift_over(time - last_anchor_->as_of, settings_.max_drift_ppm)};
 }
 
 Offset Axis::offset_to_machine(const Progress& progress) const {

@@ -21,7 +21,7 @@ class Axis {
 
   /// The own clock is the axis.
   [[nodiscard]] bool fixed() const { return declared() || capture_ == packet::CaptureKind::file; }
-  /// From the own clock, when it reads `time`. Unset while only the machine's clock is known.
+  /// From the own clock, when it reads `time`. Unset until more than the machine's clock is known.
   [[nodiscard]] std::optional<Offset> offset_at(Nanos time, const Progress& progress) const;
   /// From the own clock to the machine's time of day, as it ran when the probe started.
   [[nodiscard]] Offset offset_to_machine(const Progress& progress) const;
@@ -36,6 +36,7 @@ class Axis {
   packet::CaptureKind capture_;
   bool source_changed_ = false;
   Holdover source_;
+  std::optional<SourceReading> last_anchor_;  ///< Stands in if the source is distrusted before any collector is heard.
   CollectorTime collectors_;
   std::optional<Nanos> steady_to_wall_;
 };

@@ -22,7 +22,11 @@ void Health::add(const packet::Impairment& impairment) {
   impairments_.push_back(impairment);
 }
 
-std::vector<batch::Unhealthy> Health::take(Nanos start, Nanos length) {
+void Health::forget_before(Nanos time) {
+  std::erase_if(impairments_, [&](const packet::Impairment& impairment) { return impairment.end < time; });
+}
+
+std::vector<batch::Unhealthy> Health::within(Nanos start, Nanos length) const {
   std::vector<batch::Unhealthy> clipped;
   for (const packet::Impairment& impairment : impairments_) {
     if (impairment.end < start || impairment.begin >= start + length) continue;
@@ -31,7 +35,6 @@ std::vector<batch::Unhealthy> Health::take(Nanos start, Nanos length) {
     };
     clipped.push_back({offset(impairment.begin), offset(impairment.end) + 1, impairment.reason});
   }
-  std::erase_if(impairments_, [&](const packet::Impairment& impairment) { return impairment.end < start + length; });
 
   std::ranges::sort(clipped, {}, [](const batch::Unhealthy& range) { return std::pair(range.reason, range.begin_us); });
   std::vector<batch::Unhealthy> joined;

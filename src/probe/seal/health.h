@@ -8,8 +8,9 @@ namespace sojourn::probe {
 class Health {
  public:
   void add(const packet::Impairment& impairment);
-  /// The ranges within a batch, of which there are never many. Forgets all that ends before the batch does.
-  [[nodiscard]] std::vector<batch::Unhealthy> take(Nanos start, Nanos length);
+  void forget_before(Nanos time);
+  /// The ranges within a batch, of which there are never many.
+  [[nodiscard]] std::vector<batch::Unhealthy> within(Nanos start, Nanos length) const;
 
  private:
   std::vector<packet::Impairment> impairments_;

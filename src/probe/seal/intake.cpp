@@ -44,6 +44,10 @@ void Intake::add_run(std::span<const packet::Frame> frames, Nanos shift) {
     held.erase(too_late.begin(), too_late.end());
   }
   for (const packet::Impairment& impairment : sampled.impairments) impair(shifted(impairment, shift));
+  for (packet::LargeSegment segment : sampled.large_segments) {
+    segment.stamp = tamed(segment.stamp) + shift;
+    large_segments_.push_back(segment);
+  }
 }
 
 Nanos Intake::count_frames(std::span<const packet::Frame> frames, Nanos shift) {
@@ -91,12 +95,18 @@ std::optional<Nanos> Intake::next_frame() {
   return ticks.empty() ? std::nullopt : std::optional(ticks.front().stamp);
 }
 
+void Intake::drop_before(Nanos time) {
+  ticks_.take_before(time);
+  samples_.take_before(time);
+  health_.forget_before(time);
+}
+
 std::span<const packet::Sample> Intake::take(batch::Header& header) {
   const Nanos start = header.clock.start;
   const Nanos end = start + header.clock.length;
   sealed_from_ = sealed_from_.value_or(start);
   sealed_until_ = end;
-  ticks_.take_before(start);
+  drop_before(start);
   for (const Tick& tick : ticks_.take_before(end)) header.frames += tick.frames;
 
   // The batch takes the settings of its middle. If they changed inside it, it cannot vouch for the other part.
@@ -109,7 +119,7 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   header.site = regime.settings.site;
   header.fingerprint = regime.sampler.fingerprint();
   header.one_in_log2 = static_cast<uint8_t>(std::countr_zero(regime.settings.network->one_in));
-  header.unhealthy = health_.take(start, header.clock.length);
+  header.unhealthy = health_.within(start, header.clock.length);
   samples_.take_before(first);
   return samples_.take_before(last);
 }

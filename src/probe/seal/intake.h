@@ -1,6 +1,8 @@
 // What has been captured and not yet sealed. All times are on the probe's own clock.
 #pragma once
 
+#include <utility>
+
 #include "probe/seal/capture_clock.h"
 #include "probe/seal/health.h"
 #include "probe/seal/samplers.h"
@@ -27,6 +29,8 @@ class Intake {
   [[nodiscard]] std::optional<Nanos> next_frame();
   [[nodiscard]] Nanos sealed_until() const { return sealed_until_; }
 
+  [[nodiscard]] std::vector<packet::LargeSegment> take_large_segments() { return std::exchange(large_segments_, {}); }
+  void drop_before(Nanos time);
   /// Moves all that lies within `header.clock` into the header and the result, which is valid until the next add().
   /// What lies before it is dropped.
   [[nodiscard]] std::span<const packet::Sample> take(batch::Header& header);
@@ -45,6 +49,7 @@ class Intake {
   StampQueue<Tick> ticks_;
   StampQueue<Tick> unjudged_ticks_;
   std::vector<Stretch> steps_;
+  std::vector<packet::LargeSegment> large_segments_;
   std::optional<Nanos> sealed_from_;
   Nanos sealed_until_ = Nanos::min();
 };

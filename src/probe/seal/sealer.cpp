@@ -75,6 +75,7 @@ struct Sealer::State {
     find_axis();
     intake.samplers().plan(offset_at(progress.reached.value_or(0ns)).offset, intake.sealed_until());
     intake.add(block, times, progress.shift);
+    slicer.note(intake.take_large_segments());
     if (block.ended) return finish();
     if (!progress.read_through) return;
     const Nanos through = intake.judge_silence(*progress.read_through);
@@ -98,10 +99,7 @@ struct Sealer::State {
   }
 
   [[nodiscard]] Offset offset_at(Nanos time) const {
-    if (const auto known = axis.offset_at(time, clock->progress()); known && renumbering) return last_offset = *known;
-    // A source that is lost before any collector has been heard leaves only its last word.
-    if (renumbering)
-      return {last_offset.offset, last_offset.error + drift_over(time - renumbering->measured_at, drift_ppm)};
+    if (renumbering) return *axis.offset_at(time, clock->progress());
     return axis.offset_to_machine(clock->progress());
   }
 
@@ -177,6 +175,7 @@ struct Sealer::State {
   /// Seals the batches that begin before `read` and end by `limit`.
   void seal_until(Nanos read, Nanos limit) {
     if (!cursor && !begin(read)) return;
+    intake.drop_before(std::min(cursor->start, read));
     while (cursor->start < read) {
       rejoin_axis();
       skip_long_silence(read);
@@ -250,7 +249,6 @@ struct Sealer::State {
   uint64_t epoch;
   std::optional<Nanos> started;
   std::optional<Renumbering> renumbering;
-  mutable Offset last_offset;
   std::optional<Cursor> cursor;
   Nanos last_frame{};
   Nanos silence_vouched{};

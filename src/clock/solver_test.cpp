@@ -1,0 +1,372 @@
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "clock/lab_test.h"
+
+namespace sojourn::clock {
+namespace {
+
+using config::ClockSource;
+using config::Position;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr int seeds = 20;
+constexpr Lab::Tap free_running{};
+constexpr Lab::Tap disciplined{.source = ClockSource::chrony, .axis_error = 1000};
+
+Lab::Tap declared(double error, double lie = 0) {
+  return {.source = ClockSource::declared, .claimed_error = error, .lie = lie};
+}
+
+/// Checks that the truth is within the bounds for every seed, and returns the score with the median error.
+Lab::Score typical(Node from, Node to, const std::function<void(Lab&)>& build, double least_timed = 1) {
+  std::vector<Lab::Score> scores;
+  for (int seed = 0; seed < seeds; ++seed) {
+    Lab lab(seed);
+    build(lab);
+    const Lab::Score& score = scores.emplace_back(lab.score(from, to));
+    EXPECT_EQ(score.outside_bound, 0) << "seed " << seed << ": missed by " << score.worst_miss << ", bound "
+                                      << score.error;
+    EXPECT_TRUE(score.variation_holds) << "seed " << seed;
+    EXPECT_GE(score.timed, least_timed * score.packets) << "seed " << seed;
+    EXPECT_EQ(score.bound.blame.empty(), score.error <= 200) << "seed " << seed;
+  }
+  std::ranges::sort(scores, {}, &Lab::Score::error);
+  return scores[seeds / 2];
+}
+
+/// Each site has an anchored hand-off, an edge one hop from it, and a second hand-off one hop from the edge.
+struct TwoSites {
+  enum Taps : Node { anchor_a, edge_a, far_a, anchor_b, edge_b, far_b };
+
+  double hop = 50;
+  double hops_per_second = 1000;
+  double round_trip = 20'000;
+  double declared_hop = 0;
+  bool all_anchored = false;
+  bool software_stamps = false;
+  bool as_hop_samples = false;
+  bool one_way = false;
+  Slot slots_before = 8;
+  Slot slots_after = 9;
+
+  void operator()(Lab& lab) const {
+    for (const config::SiteId site : {1, 2}) {
+      const auto add = [&](Lab::Tap tap, Position position) {
+        tap.site = site;
+        tap.position = position;
+        tap.software_stamps = software_stamps;
+        return lab.add(tap);
+      };
+      const Node anchor = add(disciplined, Position::handoff);
+      const Node edge = add(all_anchored ? disciplined : free_running, Position::edge);
+      const Node far = add(all_anchored ? disciplined : free_running, Position::handoff);
+      for (const Node handoff : {anchor, far}) {
+        const Lab::Link inward{handoff, edge, hop, hops_per_second, 20, 0.5, as_hop_samples};
+        const Lab::Link outward{edge, handoff, hop, hops_per_second, 20, 0.5, as_hop_samples};
+        if (!one_way || site == 1) lab.link(outward);
+        if (!one_way || site == 2) lab.link(inward);
+        lab.declare_min_delay(edge, handoff, declared_hop);
+        lab.declare_min_delay(handoff, edge, declared_hop);
+      }
+    }
+    for (const auto& [a, b] : {std::pair(anchor_a, anchor_b), std::pair(edge_a, edge_b), std::pair(far_a, far_b)}) {
+      const Lab::Link wan{a, b, round_trip / 2, 200};
+      one_way ? lab.link(wan) : lab.both_ways(wan);
+    }
+    lab.run(slots_before, slots_after);
+  }
+
+  [[nodiscard]] Lab::Score edges() const { return typical(edge_a, edge_b, *this); }
+  [[nodiscard]] Lab::Score two_hops() const { return typical(far_a, far_b, *this); }
+};
+
+/// Two probes, 0 and 1, and a WAN between them.
+struct OnePath {
+  Lab::Tap a = free_running;
+  Lab::Tap b = free_running;
+  double forward = 10'000;
+  double back = 10'000;  ///< 0 for no traffic.
+  double per_second = 1000;
+  double declared_under = 0;  ///< If not 0, both minimum delays are declared this far below the truth.
+
+  void operator()(Lab& lab) const {
+    Lab::Tap far = b;
+    far.site = 1;
+    lab.add(a);
+    lab.add(far);
+    lab.link({0, 1, forward, per_second});
+    if (back > 0) lab.link({1, 0, back, per_second});
+    if (declared_under != 0) {
+      lab.declare_min_delay(0, 1, forward - declared_under);
+      lab.declare_min_delay(1, 0, back - declared_under);
+    }
+    lab.run();
+  }
+
+  [[nodiscard]] Lab::Score score(double least_timed = 1) const { return typical(0, 1, *this, least_timed); }
+};
+
+TEST(AnchoredSites, TwoAnchorsGiveTheSumOfTheirErrors) {
+  const Lab::Score score = typical(TwoSites::anchor_a, TwoSites::anchor_b, TwoSites{});
+  EXPECT_DOUBLE_EQ(score.error, 11.5);
+  EXPECT_EQ(score.bound.basis, Basis::anchor);
+}
+
+TEST(AnchoredSites, EachHopAddsItsDelayAtAnyRate) {
+  for (const double rate : {10, 100, 1000}) {
+    const TwoSites sites{.hops_per_second = rate};
+    EXPECT_NEAR(sites.edges().error, 118, 5) << rate;
+    EXPECT_NEAR(sites.two_hops().error, 222, 8) << rate;
+  }
+}
+
+TEST(AnchoredSites, HopsOf90PassAndHopsOf100DoNot) {
+  for (const double hop : {5, 90, 100}) EXPECT_NEAR(TwoSites{.hop = hop}.edges().error, 2 * hop + 16, 3.5) << hop;
+}
+
+TEST(AnchoredSites, LongHopsAreBlamed) {
+  EXPECT_NEAR(TwoSites{.hop = 200}.edges().error, 430, 20);
+  EXPECT_THAT(TwoSites{.hop = 200}.edges().bound.blame, AllOf(HasSubstr("p1 has no clock source, and its hops to p0"),
+                                                              HasSubstr("p4"), HasSubstr("minimum delays")));
+}
+
+TEST(AnchoredSites, DeclaredHopDelaysOrMoreAnchorsMendLongHops) {
+  const Lab::Score score = TwoSites{.hop = 200, .declared_hop = 150}.edges();
+  EXPECT_NEAR(score.error, 116, 4);
+  EXPECT_EQ(score.bound.basis, Basis::declared);
+  EXPECT_DOUBLE_EQ((TwoSites{.hop = 200, .all_anchored = true}.edges().error), 11.5);
+}
+
+TEST(AnchoredSites, TheRoundTripDoesNotMatter) { EXPECT_NEAR(TwoSites{.round_trip = 600'000}.edges().error, 117, 4); }
+
+TEST(AnchoredSites, HopSamplesServeAQuietLane) {
+  EXPECT_NEAR((TwoSites{.hops_per_second = 16, .as_hop_samples = true}.edges().error), 118, 5);
+}
+
+TEST(AnchoredSites, AWindowThatEndsEarlyCostsLittle) {
+  EXPECT_LT(
+      (TwoSites{.hops_per_second = 16, .as_hop_samples = true, .slots_before = 1, .slots_after = 1}.edges().error),
+      135);
+}
+
+TEST(AnchoredSites, OnePacketASecondStillGivesABound) { EXPECT_LT(TwoSites{.hops_per_second = 1}.edges().error, 400); }
+
+TEST(AnchoredSites, StalledSoftwareStampsAreOutvoted) {
+  for (const double rate : {30, 100, 1000}) {
+    const TwoSites sites{.hops_per_second = rate, .software_stamps = true};
+    EXPECT_LT(sites.edges().error, 230) << rate;
+    EXPECT_DOUBLE_EQ(typical(TwoSites::anchor_a, TwoSites::anchor_b, sites).error, 31.5);
+  }
+}
+
+TEST(NoAnchors, TheBoundIsHalfTheRoundTrip) {
+  for (const double way : {1000, 10'000, 300'000}) {
+    const Lab::Score score = OnePath{.forward = way, .back = way}.score();
+    EXPECT_GE(score.error, way);
+    EXPECT_LT(score.error, way * 1.0005 + 120);
+    EXPECT_LT(score.bound.variation_error, 310us);
+    EXPECT_EQ(score.bound.basis, Basis::traffic);
+    EXPECT_THAT(score.bound.blame, AllOf(HasSubstr("p0 has no clock source"), HasSubstr("p1 has no clock source")));
+  }
+}
+
+TEST(NoAnchors, SymmetryIsNotAssumed) {
+  const Lab::Score score = OnePath{.forward = 11'500, .back = 8500}.score();
+  EXPECT_NEAR(score.worst_miss, 1500, 120);
+  EXPECT_NEAR(score.error, 10'050, 60);
+}
+
+TEST(NoAnchors, DeclaredMinimumDelaysNeedNoSource) {
+  const Lab::Score score = OnePath{.forward = 11'500, .back = 8500, .declared_under = 100}.score();
+  EXPECT_LT(score.error, 200);
+  EXPECT_EQ(score.bound.basis, Basis::declared);
+}
+
+TEST(NoAnchors, AHopWithinASiteIsTightThoughTrueTimeIsUnknown) {
+  EXPECT_LT((OnePath{.forward = 50, .back = 50}.score().error), 75);
+}
+
+TEST(NoAnchors, AHandfulOfPacketsGivesAFiniteBound) { EXPECT_LT(OnePath{.per_second = 1.5}.score().error, 11'000); }
+
+TEST(NoAnchors, AFalseMinimumDelayIsDroppedAndNamed) {
+  const Lab::Score score = OnePath{.declared_under = -500}.score();
+  EXPECT_GT(score.error, 10'000);
+  EXPECT_THAT(score.bound.blame, HasSubstr("minimum delays declared"));
+}
+
+TEST(OneWayTraffic, AnchorsNeedNoTraffic) {
+  EXPECT_DOUBLE_EQ((OnePath{.a = disciplined, .b = disciplined, .back = 0}.score().error), 11.5);
+}
+
+TEST(OneWayTraffic, AnUnanchoredEndLeavesOnlyVariation) {
+  for (const OnePath& path :
+       {OnePath{.a = disciplined, .back = 0}, OnePath{.b = disciplined, .back = 0}, OnePath{.back = 0}}) {
+    const Lab::Score score = path.score();
+    EXPECT_FALSE(score.bound.delay_error);
+    EXPECT_GT(score.timed, 800);
+    EXPECT_LT(score.bound.variation_error, 310us);
+  }
+  EXPECT_THAT(TwoSites{.one_way = true}.edges().bound.blame,
+              HasSubstr("too little traffic runs both ways between it and p0"));
+}
+
+TEST(DeclaredClocks, ErrorsThatSumTo180AreNeverDegraded) {
+  for (const double way : {1, 50, 300'000, 1'900'000}) {
+    EXPECT_DOUBLE_EQ((OnePath{.a = declared(170), .b = declared(10), .forward = way, .back = way}.score().error),
+                     181.5);
+  }
+}
+
+TEST(DeclaredClocks, OnlyTheLooseOneIsBlamed) {
+  EXPECT_THAT((OnePath{.a = declared(25), .b = declared(500)}.score().bound.blame),
+              AllOf(HasSubstr("p1 declares an error of 500 µs"), Not(HasSubstr("p0"))));
+}
+
+TEST(LooseSources, TrafficTightensThem) {
+  const Lab::Tap over_the_wan{.source = ClockSource::chrony, .claimed_error = 8000, .lie = 3000};
+  EXPECT_LT((OnePath{.a = disciplined, .b = over_the_wan, .forward = 50, .back = 50}.score().error), 80);
+  const Lab::Score far = OnePath{.a = disciplined, .b = over_the_wan, .forward = 50'000, .back = 50'000}.score();
+  EXPECT_LT(far.error, 8120);
+  EXPECT_LT(far.bound.variation_error, 200us);
+  EXPECT_THAT(far.bound.blame, HasSubstr("the clock source of p1 is good to only"));
+}
+
+TEST(FalseSources, NegativeDelaysDisproveThem) {
+  for (const Lab::Tap& honest : {disciplined, declared(0)}) {
+    Lab::Tap liar = honest;
+    liar.lie = 2000;
+    const Lab::Score score = OnePath{.a = liar, .b = honest, .forward = 1000, .back = 1000}.score();
+    EXPECT_NEAR(score.error, 1040, 40);
+    EXPECT_THAT(score.bound.blame, HasSubstr("the clock source or max_error_us of p0, p1"));
+  }
+}
+
+TEST(FalseSources, OneWayTrafficDisprovesThemToo) {
+  EXPECT_FALSE((OnePath{.a = declared(25, 15'000), .b = declared(25), .back = 0}.score().bound.delay_error));
+}
+
+// The stated limit of the method: nothing in the traffic can show an error that is less than the delay.
+TEST(FalseSources, AnErrorBelowTheDelayGoesUnseen) {
+  Lab lab(1);
+  OnePath{.a = declared(5, 2000), .b = declared(5)}(lab);
+  EXPECT_EQ(lab.score(0, 1).outside_bound, lab.score(0, 1).packets);
+}
+
+TEST(FalseSources, MinimumDelaysExposeThem) {
+  EXPECT_GT((OnePath{.a = declared(0, 2000), .b = declared(0), .declared_under = 500}.score().error), 10'000);
+}
+
+TEST(FalseSources, ASecondSourceAtTheSiteExposesThem) {
+  const auto build = [](Lab& lab) {
+    OnePath path{.a = declared(0, 2000), .b = declared(0)};
+    Lab::Tap edge = declared(0);
+    edge.position = Position::edge;
+    path.b.site = 1;
+    for (const Lab::Tap& tap : {path.a, path.b, edge}) lab.add(tap);
+    lab.both_ways({0, 1, 10'000});
+    lab.both_ways({0, 2, 50, 32, 20, 0.5, true});
+    lab.run();
+  };
+  const Lab::Score score = typical(0, 1, build);
+  EXPECT_GT(score.error, 10'000);
+  EXPECT_THAT(score.bound.blame, HasSubstr("of p0, p2"));
+}
+
+TEST(FalseSources, TwoThatAgreeOutvoteOne) {
+  const auto build = [](Lab& lab) {
+    for (const double lie : {2000, 0, 0}) lab.add(declared(0, lie));
+    for (const Node honest : {1, 2}) lab.both_ways({0, honest, 50, 1000, 20, 0.5});
+    lab.both_ways({1, 2, 10'000});
+    lab.run();
+  };
+  EXPECT_DOUBLE_EQ(typical(1, 2, build).error, 1.5);
+  EXPECT_LT(typical(0, 1, build).error, 60);
+}
+
+TEST(Steps, NoDelayIsTakenAcrossOneThatTheProbeNoticed) {
+  for (const double at : {-1.2e6, 0.3e6, 1.6e6}) {
+    const Lab::Tap stepping{.step_at = at, .step = 15'000, .step_noticed = true};
+    EXPECT_LT((OnePath{.a = stepping}.score(0.2).error), 10'300) << at;
+    EXPECT_LT((OnePath{.b = stepping}.score(0.2).error), 10'300) << at;
+  }
+}
+
+TEST(Steps, OneThatOnlyTheTrafficShowsWidensItsOwnSecond) {
+  for (const double step : {-60'000, -15'000, 2000, 15'000, 60'000}) {
+    for (const double at : {-1.2e6, 0.5e6, 2e6}) {
+      SCOPED_TRACE(testing::Message() << "step " << step << " at " << at);
+      const Lab::Tap stepping{.step_at = at, .step = step};
+      const double widening = at == 0.5e6 ? std::abs(step) / 2 : 0;
+      for (const OnePath& path :
+           {OnePath{.a = stepping}, OnePath{.b = stepping}, OnePath{.a = disciplined, .b = stepping}}) {
+        EXPECT_NEAR(path.score().error, 10'200 + widening, 200);
+      }
+    }
+  }
+}
+
+TEST(Steps, TheTruthIsWithinTheBoundWhereverOneFalls) {
+  for (int seed = 0; seed < 400; ++seed) {
+    Lab lab(seed);
+    const Lab::Tap stepping{.step_at = lab.uniform(-2.3e6, 3.5e6), .step = lab.uniform(-60'000, 60'000)};
+    const Lab::Tap other = seed % 4 < 2 ? disciplined : free_running;
+    OnePath{.a = seed % 2 == 0 ? stepping : other, .b = seed % 2 == 0 ? other : stepping, .per_second = 300}(lab);
+    const Lab::Score score = lab.score(0, 1);
+    EXPECT_EQ(score.outside_bound, 0) << "seed " << seed << " at " << stepping.step_at << " by " << stepping.step;
+    EXPECT_TRUE(score.variation_holds) << "seed " << seed << " at " << stepping.step_at << " by " << stepping.step;
+  }
+}
+
+/// Any mix of sources, delays, rates and directions.
+void build_random_lane(Lab& lab, Node probes) {
+  const auto chance = [&](double share) { return lab.uniform(0, 1) < share; };
+  const auto spread = [&](double low, double high) { return std::exp(lab.uniform(std::log(low), std::log(high))); };
+  for (Node node = 0; node < probes; ++node) {
+    Lab::Tap tap{.site = node % 2U, .claimed_error = spread(1, 5000), .axis_error = spread(100, 400'000)};
+    if (chance(0.5)) tap.source = chance(0.5) ? ClockSource::declared : ClockSource::chrony;
+    if (tap.source == ClockSource::chrony) tap.lie = lab.uniform(-0.99, 0.99) * tap.claimed_error;
+    lab.add(tap);
+  }
+  for (Node from = 0; from < probes; ++from) {
+    for (Node to = 0; to < probes; ++to) {
+      if (from == to || chance(0.3)) continue;
+      const double delay = spread(1, 600'000);
+      lab.link({from, to, delay, spread(0.5, 300), spread(1, 100'000), lab.uniform(0, 1)});
+      if (chance(0.2)) lab.declare_min_delay(from, to, delay * lab.uniform(0.5, 1));
+    }
+  }
+  lab.run(static_cast<Slot>(lab.uniform(0, 9)), static_cast<Slot>(lab.uniform(1, 10)));
+}
+
+TEST(AnyLane, TheTruthIsWithinTheBoundAndOrderMakesNoDifference) {
+  int packets = 0;
+  int timed = 0;
+  for (int seed = 0; seed < 600; ++seed) {
+    const auto probes = static_cast<Node>(2 + seed % 4);
+    Lab lab(seed);
+    build_random_lane(lab, probes);
+    const Lab::Score before = lab.score(0, 1);
+    lab.shuffle();
+    lab.solve();
+    ASSERT_EQ(lab.score(0, 1).error, before.error) << "seed " << seed;
+    for (Node from = 0; from < probes; ++from) {
+      for (Node to = 0; to < probes; ++to) {
+        const Lab::Score score = lab.score(from, to);
+        ASSERT_EQ(score.outside_bound, 0) << "seed " << seed << ": " << score.worst_miss << " > " << score.error;
+        ASSERT_TRUE(score.variation_holds) << "seed " << seed;
+        ASSERT_THAT(score.bound.blame, Not(HasSubstr("sooner than"))) << "seed " << seed;
+        packets += score.packets;
+        timed += score.timed;
+      }
+    }
+  }
+  EXPECT_GT(packets, 100'000);
+  EXPECT_EQ(timed, packets);
+}
+
+}  // namespace
+}  // namespace sojourn::clock

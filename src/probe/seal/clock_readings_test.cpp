@@ -1,0 +1,55 @@
+#include "probe/seal/clock_readings.h"
+
+#include <gmock/gmock.h>
+
+namespace sojourn::probe {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Nanos now = 1767225600s;
+
+Result<SourceReading> tracking(const char* id, const char* updated, const char* leap) {
+  const auto line =
+      fmt::format("{},PPS,1,{},-0.000000300,0.1,0.1,12.5,0.0,0.1,0.000008000,0.000002000,16.0,{}\n", id, updated, leap);
+  return parse_chrony_tracking(line, now - 1ms, now);
+}
+
+TEST(Chrony, TheBoundIsHalfTheRootDelayPlusTheDispersion) {
+  const SourceReading reading = or_throw(tracking("50505300", "1767225590.5", "Normal"));
+  EXPECT_EQ(reading.as_of, now);
+  EXPECT_EQ(reading.offset, -300ns);
+  EXPECT_EQ(reading.error, 4000ns + 2000ns + 300ns);
+}
+
+TEST(Chrony, AClockThatFollowsNothingGivesNoReading) {
+  EXPECT_THAT(tracking("7F7F0101", "1767225590.5", "Normal").error().message, HasSubstr("local mode"));
+  EXPECT_THAT(tracking("00000000", "0.0", "Not synchronised").error().message, HasSubstr("not synchronised"));
+  EXPECT_THAT(tracking("50505300", "1767225500", "Normal").error().message,
+              HasSubstr("last heard from its source 99 s"));
+  EXPECT_THAT(parse_chrony_tracking("506 Cannot talk to daemon\n", now, now).error().message, HasSubstr("506 Cannot"));
+  EXPECT_FALSE(parse_chrony_tracking("", now, now));
+}
+
+TEST(ClockFile, IsAgedToThePresent) {
+  for (const char* text : {"sojourn-clock-1 -37.000000001 0.000010 1767225598 1767225603\n",
+                           "\xEF\xBB\xBFsojourn-clock-1\t-37.000000001  1e-5 +1767225598.0 1767225603\r\n\r\n"}) {
+    const SourceReading reading = or_throw(parse_clock_file(text, now, 5));
+    EXPECT_EQ(reading.offset, -37s - 1ns);
+    EXPECT_NEAR(reading.error.count(), 20'000, 1);
+  }
+}
+
+TEST(ClockFile, MistakesAreNamed) {
+  EXPECT_THAT(parse_clock_file("sojourn-clock-1 0 0 1767225500 1767225590", now, 5).error().message,
+              HasSubstr("expired 10 s ago"));
+  for (const char* text : {"", "sojourn-clock-2 0 0 0 4e8", "sojourn-clock-1 0 -1 0 3e9", "sojourn-clock-1 nan 0 0 3e9",
+                           "sojourn-clock-1 0 0 0"}) {
+    EXPECT_THAT(parse_clock_file(text, now, 5).error().message, HasSubstr("expected")) << text;
+  }
+  EXPECT_THAT(read_clock_source({.source = config::ClockSource::file, .path = "absent.clock"}).error().message,
+              HasSubstr("absent.clock: No such file"));
+}
+
+}  // namespace
+}  // namespace sojourn::probe

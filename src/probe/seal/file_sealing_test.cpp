@@ -1,0 +1,198 @@
+#include <random>
+
+#include "probe/seal/tap_test.h"
+
+namespace sojourn::probe {
+namespace {
+
+constexpr Nanos t0 = TestTap::t0;
+
+struct FileSealing : testing::Test {
+  void end() {
+    tap.consume({}, {.ended = true});
+    EXPECT_EQ(tap.tiled_until(), latest_slot);
+  }
+
+  TestTap tap{packet::CaptureKind::file, no_source};
+};
+
+TEST_F(FileSealing, VouchesFromTheFirstFrameToTheLastAndMovesNothing) {
+  const std::vector<Nanos> stamps = every(7ms, t0 + 100ms, t0 + 3100ms);
+  tap.consume(stamps);
+  end();
+  EXPECT_EQ(tap.health_at(t0 - 1h), "not_capturing");
+  EXPECT_EQ(tap.health_at(stamps.front() - 1us), "not_capturing");
+  EXPECT_TRUE(tap.vouches(stamps.front(), stamps.back()));
+  EXPECT_EQ(tap.health_at(stamps.back()), "healthy");
+  EXPECT_EQ(tap.health_at(stamps.back() + 1us), "not_capturing");
+  ASSERT_EQ(tap.records().size(), stamps.size());
+  for (const auto& record : tap.records()) EXPECT_EQ(record.axis_time, stamps[record.id]);
+  uint64_t frames = 0;
+  for (const batch::Header* header : tap.headers()) {
+    frames += header->frames;
+    EXPECT_EQ(header->clock.start, start_of(header->slot));
+    EXPECT_TRUE(header->clock.axis_assumed);
+    EXPECT_FALSE(header->clock.anchor);
+  }
+  EXPECT_EQ(frames, stamps.size());
+}
+
+TEST_F(FileSealing, AnEmptyFileIsOneGap) {
+  end();
+  EXPECT_EQ(tap.reports.size(), 1);
+}
+
+TEST(DeclaredFile, CarriesItsErrorAsAnAnchor) {
+  TestTap tap(packet::CaptureKind::file, declared_clock);
+  tap.consume({t0}, {.ended = true});
+  ASSERT_EQ(tap.records().size(), 1);
+  const batch::ClockEvidence& clock = tap.headers().front()->clock;
+  EXPECT_EQ(clock.anchor, batch::Anchor{.error = 25us});
+  EXPECT_EQ(clock.axis_error, 25us);
+  EXPECT_FALSE(clock.axis_assumed);
+}
+
+TEST(ResumedFile, ReportsOnlyWhatEarlierRunsDidNot) {
+  TestTap tap(packet::CaptureKind::file, declared_clock, slot_at(t0 + 80s));
+  for (Nanos from = t0; from < t0 + 100s; from += 1s) tap.consume(every(100ms, from, from + 1s));
+  tap.consume({}, {.ended = true});
+  EXPECT_EQ(tap.tiled_until(), latest_slot);
+  EXPECT_EQ(tap.records().size(), 200);
+  EXPECT_TRUE(tap.vouches(t0 + 80s, t0 + 99s));
+}
+
+TEST_F(FileSealing, RecordedDropsAreUnhealthy) {
+  const packet::Impairment drops{t0 + 900ms, t0 + 1600ms, Reason::capture_drops};
+  tap.consume(every(10ms, t0, t0 + 3s), {.impairments = {&drops, 1}});
+  end();
+  EXPECT_TRUE(tap.vouches(t0, t0 + 900ms));
+  for (const Nanos time : {900ms, 1250ms, 1600ms}) EXPECT_EQ(tap.health_at(t0 + time), "capture_drops");
+  EXPECT_TRUE(tap.vouches(t0 + 1601ms, t0 + 2990ms));
+}
+
+TEST_F(FileSealing, InterfacesThatTakeTurnsArePutInOrder) {
+  std::vector<Nanos> stamps;
+  for (Nanos from = t0; from < t0 + 100s; from += 2s) {
+    for (const Nanos phase : {20ms, 0ms})
+      std::ranges::copy(every(40ms, from + phase, from + 2s), std::back_inserter(stamps));
+  }
+  for (size_t first = 0; first < stamps.size(); first += 25)
+    tap.consume({stamps.begin() + first, stamps.begin() + first + 25});
+  end();
+  ASSERT_EQ(tap.records().size(), stamps.size());
+  for (const auto& record : tap.records()) EXPECT_EQ(record.axis_time, stamps[record.id]);
+  EXPECT_TRUE(tap.vouches(t0, t0 + 99s));
+}
+
+TEST_F(FileSealing, AWildStampCostsOnlyItsOwnInstant) {
+  for (const Nanos wild : {Nanos(0), Nanos(t0 + 24h * 365 * 30), Nanos::max(), Nanos::min()}) {
+    tap = TestTap(packet::CaptureKind::file, no_source);
+    tap.consume(every(100ms, t0, t0 + 50s));
+    tap.consume({wild});
+    tap.consume(every(100ms, t0 + 50s, t0 + 100s));
+    end();
+    EXPECT_GE(tap.records().size(), 1000);
+    EXPECT_TRUE(tap.vouches(t0, t0 + 49s));
+    EXPECT_FALSE(tap.vouches(t0 + 49s, t0 + 51s));
+    EXPECT_TRUE(tap.vouches(t0 + 51s, t0 + 99s));
+  }
+}
+
+TEST_F(FileSealing, YearsBetweenFramesAreGaps) {
+  tap.consume(every(24h * 100, 0ns, t0));
+  end();
+  EXPECT_EQ(tap.records().size(), tap.frames_made());
+  EXPECT_LT(tap.reports.size(), 40 * tap.frames_made());
+  EXPECT_TRUE(tap.vouches(24h * 100 - 2s, 24h * 100 + 2s));
+  EXPECT_EQ(tap.health_at(24h * 50), "tap_silent");
+}
+
+TEST_F(FileSealing, MinutesBetweenFramesAreVouchedFor) {
+  tap.consume({t0, t0 + 5min});
+  end();
+  EXPECT_EQ(tap.headers().size(), 1201);
+  EXPECT_EQ(tap.health_at(t0 + 150s), "healthy");
+}
+
+TEST_F(FileSealing, AnyStampsGiveReportsThatTile) {
+  for (int seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    tap = TestTap(packet::CaptureKind::file, no_source);
+    Nanos stamp = t0;
+    for (int block = 0; block < 8; ++block) {
+      std::vector<Nanos> stamps(random() % 5);
+      for (Nanos& next : stamps) {
+        const Nanos move(random() >> (random() % 2 == 0 ? 31 : 1 + random() % 8));
+        next = stamp = Nanos(stamp.count() + static_cast<uint64_t>((random() % 3 == 0 ? -move : move).count()));
+      }
+      tap.consume(stamps);
+    }
+    end();
+    EXPECT_LE(tap.records().size(), tap.frames_made());
+  }
+}
+
+TEST_F(FileSealing, SettingsChangeExactlyWhereTheirSlotBegins) {
+  tap.sealer.reconfigure(TestTap::sampler_for(no_source, "key_epoch = 1"), SIZE_MAX, slot_at(t0 + 1s));
+  tap.consume(every(10ms, t0, t0 + 2s));
+  end();
+  EXPECT_EQ(tap.records().size(), 200);
+  EXPECT_EQ(tap.sealer.counts().seen, 200);
+  EXPECT_TRUE(tap.vouches(t0, t0 + 1990ms));
+  const auto headers = tap.headers();
+  for (const batch::Header* header : headers) {
+    EXPECT_EQ(header->fingerprint == headers.front()->fingerprint, header->slot < slot_at(t0 + 1s));
+  }
+}
+
+using Silence = FileSealing;
+
+TEST_F(Silence, OnABusyTapIsUnhealthyFromItsStart) {
+  tap.consume(every(5ms, t0, t0 + 3s));
+  tap.consume(every(5ms, t0 + 4s, t0 + 6s));
+  tap.consume(every(5ms, t0 + 7s, t0 + 9s));
+  end();
+  EXPECT_TRUE(tap.vouches(t0, t0 + 2995ms));
+  for (const Nanos time : {2996ms, 3500ms, 3999ms, 6500ms}) EXPECT_EQ(tap.health_at(t0 + time), "tap_silent");
+  EXPECT_TRUE(tap.vouches(t0 + 4s, t0 + 5995ms));
+}
+
+TEST_F(Silence, OnASparseTapIsNot) {
+  tap.consume(every(1s, t0, t0 + 10s));
+  tap.consume(every(1s, t0 + 60s, t0 + 62s));
+  end();
+  EXPECT_TRUE(tap.vouches(t0, t0 + 61s));
+}
+
+TEST_F(Silence, BetweenRegularBurstsIsNot) {
+  for (Nanos from = t0; from < t0 + 10s; from += 1s) tap.consume(every(100us, from, from + 50ms));
+  end();
+  EXPECT_TRUE(tap.vouches(t0, t0 + 9s));
+}
+
+TEST_F(Silence, IsNotSeenInRandomTraffic) {
+  std::mt19937_64 random(1);
+  for (const double per_second : {2, 10, 50, 300}) {
+    tap = TestTap(packet::CaptureKind::file, no_source);
+    std::vector<Nanos> stamps{t0};
+    std::exponential_distribution<double> gap(per_second);
+    while (stamps.back() < t0 + 60s) stamps.push_back(stamps.back() + Nanos(static_cast<int64_t>(gap(random) * 1e9)));
+    tap.consume(stamps);
+    end();
+    EXPECT_TRUE(tap.vouches(t0, t0 + 60s)) << per_second;
+  }
+}
+
+TEST_F(Silence, TurnsIntoStandbyOnlyForATapWithAPartner) {
+  for (const bool partner : {false, true}) {
+    tap = TestTap(packet::CaptureKind::file, no_source, earliest_slot, partner);
+    tap.consume(every(5ms, t0, t0 + 3s));
+    tap.consume({t0 + 100s});
+    end();
+    EXPECT_EQ(tap.health_at(t0 + 30s), "tap_silent");
+    EXPECT_EQ(tap.health_at(t0 + 40s), partner ? "healthy" : "tap_silent");
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::probe
