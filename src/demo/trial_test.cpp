@@ -1,0 +1,30 @@
+// One seed of every case. `sojourn scenarios` runs twenty, at two sampling rates.
+#include "demo/trial.h"
+
+#include <gmock/gmock.h>
+
+namespace sojourn::demo {
+namespace {
+
+std::vector<std::string> case_names() {
+  std::vector<std::string> names;
+  for (const emulator::BuiltInScenario& scenario : emulator::built_in_scenarios()) {
+    if (scenario.group == "cases") names.emplace_back(scenario.name);
+  }
+  return names;
+}
+
+class Case : public testing::TestWithParam<std::string> {};
+
+TEST_P(Case, HasNoWrongAnswerAndDecidesEnough) {
+  const emulator::Scenario scenario = or_throw(emulator::load_scenario(GetParam()));
+  const emulator::Score score = or_throw(run_trial(scenario, 1));
+  EXPECT_THAT(score.examples, testing::IsEmpty());
+  EXPECT_GT(score.distinct, 500);
+  EXPECT_GE(score.distinct_decided_share(), scenario.least_decided_share);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, Case, testing::ValuesIn(case_names()));
+
+}  // namespace
+}  // namespace sojourn::demo

@@ -1,0 +1,185 @@
+// A checker that passes everything proves nothing, so each test plants one wrong answer among right ones.
+#include "emulator/check/checker.h"
+
+#include <gmock/gmock.h>
+
+#include <bit>
+#include <numeric>
+
+#include "emulator/check/history.h"
+
+namespace sojourn::emulator {
+namespace {
+
+using results::Row;
+using testing::Contains;
+using testing::Key;
+
+void set_delays(Row& row, std::vector<double>& delays) {
+  if (delays.empty()) return;
+  std::ranges::sort(delays);
+  const auto rank = [&](double share) {
+    return delays[static_cast<size_t>(std::ceil(share * static_cast<double>(delays.size()) - 1e-9)) - 1];
+  };
+  row.delay = {.count = delays.size(),
+               .min = delays.front(),
+               .mean = std::reduce(delays.begin(), delays.end()) / static_cast<double>(delays.size()),
+               .p50 = rank(0.5),
+               .p99 = rank(0.99),
+               .max = delays.back(),
+               .error_bound = 1};
+  row.variation = {.p50 = rank(0.5) - delays.front(), .p99 = rank(0.99) - delays.front(), .error_bound = 1};
+}
+
+class Checking : public testing::Test {
+ protected:
+  /// Makes the right rows for the first route, with each packet in the earliest or the latest second that it may be in.
+  void start(const std::string& scenario, Second Passage::*second_of = &Passage::first) {
+    emulation = or_throw(Emulation::create(or_throw(load_scenario(scenario)), 1));
+    const Route& route = emulation->routes().front();
+    std::map<std::tuple<Second, Segment, std::string, std::optional<FlowKey>>, std::pair<Row, std::vector<double>>>
+        cells;
+    RouteTruth truth(*emulation, route);
+    for (Second second = seconds_of(*emulation).begin; second < seconds_of(*emulation).end; ++second) {
+      const Passages passages = truth.take(second);
+      for (const SegmentEnds& ends : segments_of(route)) {
+        for (const Passage& passage : passages[static_cast<size_t>(ends.segment)]) {
+          if (passage.*second_of != second) continue;
+          const std::string& from =
+              emulation->taps()[route.stages[ends.near_stage][std::countr_zero(passage.from)]].name;
+          for (const auto& flow : {std::optional<FlowKey>(), std::optional(passage.flow)}) {
+            auto& [row, delays] = cells[{second, ends.segment, from, flow}];
+            ++(passage.delivered ? row.delivered : row.lost);
+            if (passage.delay) delays.push_back(in_seconds(*passage.delay) * 1e6);
+          }
+        }
+      }
+    }
+    rows.clear();
+    for (auto& [key, cell] : cells) {
+      Row& row = rows.emplace_back(cell.first);
+      std::tie(row.time, row.segment, row.from, row.flow) = key;
+      row.state = results::State::final;
+      set_delays(row, cell.second);
+    }
+  }
+
+  Score score() {
+    RouteChecker checker(*emulation, emulation->routes().front());
+    std::map<Second, std::vector<Row>> by_second;
+    for (const Row& row : rows) by_second[row.time].push_back(row);
+    for (const auto& [second, own] : by_second) checker.check(second, own);
+    return checker.finish();
+  }
+
+  /// A row from the middle of the run, with packets both delivered and lost.
+  Row& lossy_row(bool of_flow) {
+    const auto found = std::ranges::find_if(rows, [&](const Row& row) {
+      return row.time > emulation->start() + 1 && row.flow.has_value() == of_flow && row.lost > 0 && row.delivered > 2;
+    });
+    return rows.at(found - rows.begin());
+  }
+
+  EmulationPtr emulation;
+  std::vector<Row> rows;
+};
+
+TEST_F(Checking, RightRowsPass) {
+  for (const char* scenario : {"plain", "two-taps", "clocks-over-lan", "late-packets"}) {
+    for (const auto second_of : {&Passage::first, &Passage::last}) {
+      start(scenario, second_of);
+      const Score right = score();
+      EXPECT_THAT(right.examples, testing::IsEmpty()) << scenario;
+      EXPECT_EQ(right.decided_share(), 1);
+      EXPECT_EQ(right.lost, right.truly_lost);
+    }
+  }
+}
+
+TEST_F(Checking, EachPlantedFaultIsCaughtInPathRowsAndFlowRows) {
+  const std::vector<std::pair<Fault, void (*)(Row&)>> plants{
+      {Fault::false_loss, [](Row& row) { --row.delivered, ++row.lost; }},
+      {Fault::missed_loss, [](Row& row) { ++row.delivered, --row.lost; }},
+      {Fault::double_count, [](Row& row) { ++row.delivered; }},
+      {Fault::double_count, [](Row& row) { ++row.unknown; }},
+      {Fault::short_count, [](Row& row) { --row.delivered; }},
+      {Fault::false_duplicates, [](Row& row) { ++row.duplicates; }},
+      {Fault::extra_row, [](Row& row) { row.time += 100; }},
+      {Fault::missing_row, [](Row& row) { row.time += 100; }},
+      {Fault::extra_row, [](Row& row) { row.from = "south-e1"; }},
+      {Fault::delay_outside_bound, [](Row& row) { row.delay->min -= 1.1; }},
+      {Fault::delay_outside_bound, [](Row& row) { row.delay->mean += 1.1; }},
+      {Fault::delay_outside_bound, [](Row& row) { row.delay->p50 += 1.1; }},
+      {Fault::delay_outside_bound, [](Row& row) { row.delay->p99 -= 1.1; }},
+      {Fault::delay_outside_bound, [](Row& row) { row.delay->max += 1.1; }},
+      {Fault::delay_outside_bound, [](Row& row) { ++row.delay->count; }},
+      {Fault::variation_outside_bound, [](Row& row) { row.variation->p99 += 1.1; }},
+      {Fault::unknown_without_cause, [](Row& row) { --row.lost, ++row.unknown; }},
+      {Fault::not_final, [](Row& row) { row.state = results::State::provisional; }},
+  };
+  start("plain");
+  for (const bool of_flow : {false, true}) {
+    Row& row = lossy_row(of_flow);
+    const Row right = row;
+    for (const auto& [fault, plant] : plants) {
+      plant(row);
+      EXPECT_THAT(score().faults, Contains(Key(fault))) << static_cast<int>(fault);
+      row = right;
+    }
+  }
+}
+
+TEST_F(Checking, GoodClocksMayNotBeDegraded) {
+  start("plain");
+  lossy_row(false).delay->error_bound = 201;
+  EXPECT_EQ(score().fault_list(), "1 good_clocks_degraded");
+}
+
+TEST_F(Checking, UnknownIsNotWrongButIsNotDecided) {
+  start("plain");
+  for (const bool of_flow : {false, true}) {
+    Row& row = lossy_row(of_flow);
+    --row.lost;
+    ++row.unknown;
+    row.unknown_because = {{Reason::clock_uncertain, "ops-h1"}};
+  }
+  const Score hedged = score();
+  EXPECT_EQ(hedged.wrong(), 0);
+  EXPECT_EQ(hedged.distinct_undecided, 1);
+  EXPECT_EQ(hedged.delivered + hedged.lost + 1, hedged.packets);
+}
+
+TEST_F(Checking, TotalsCatchWhatLooseEdgesLetThrough) {
+  start("clocks-over-lan");
+  Row& row = *std::ranges::find_if(rows, [&](const Row& candidate) {
+    return candidate.time == emulation->start() + 3 && !candidate.flow && candidate.from == "north-e1";
+  });
+  ++row.delivered;
+  const Score counted_twice = score();
+  ASSERT_EQ(counted_twice.fault_list(), "1 double_count");
+  EXPECT_THAT(counted_twice.examples.front(), testing::HasSubstr("over the whole run"));
+}
+
+std::string faults_of(const std::vector<Row>& readings, const std::vector<Row>& last_reading) {
+  History history;
+  for (const Row& row : readings) history.observe(row);
+  for (const Row& row : last_reading) history.confirm(row);
+  return history.finish().fault_list();
+}
+
+TEST(History, CatchesChangedRowsAndLossTakenBack) {
+  const auto row = [](results::State state, uint64_t delivered, uint64_t lost) {
+    return Row{.time = 5, .state = state, .from = "north-h1", .delivered = delivered, .lost = lost};
+  };
+  const Row early = row(results::State::provisional, 5, 1);
+  const Row settled = row(results::State::final, 8, 2);
+  EXPECT_EQ(faults_of({early, settled, early}, {settled}), "none");
+  EXPECT_EQ(faults_of({settled}, {row(results::State::final, 9, 2)}), "1 final_changed");
+  EXPECT_EQ(faults_of({settled}, {}), "1 final_changed");
+  EXPECT_EQ(faults_of({settled}, {early}), "1 final_changed");
+  EXPECT_EQ(faults_of({early}, {row(results::State::final, 10, 0)}), "1 loss_taken_back");
+  EXPECT_EQ(faults_of({settled, row(results::State::provisional, 5, 3)}, {settled}), "2 loss_taken_back");
+}
+
+}  // namespace
+}  // namespace sojourn::emulator

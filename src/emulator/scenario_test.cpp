@@ -1,0 +1,72 @@
+#include "emulator/scenario.h"
+
+#include <gmock/gmock.h>
+
+#include "emulator/emulation.h"
+
+namespace sojourn::emulator {
+namespace {
+
+using testing::HasSubstr;
+
+std::string refusal(std::string_view text) {
+  const auto emulation =
+      parse_scenario(text, "mine.toml").and_then([](Scenario scenario) { return Emulation::create(scenario, 1); });
+  return emulation ? "accepted" : emulation.error().message;
+}
+
+TEST(Scenario, EveryBuiltInOneGivesAValidNetworkFile) {
+  ASSERT_GT(built_in_scenarios().size(), 30);
+  for (const BuiltInScenario& built_in : built_in_scenarios()) {
+    const Scenario scenario = or_throw(load_scenario(std::string(built_in.name)));
+    const auto emulation = or_throw(Emulation::create(scenario, 1));
+    EXPECT_THAT(scenario.about, testing::Not(testing::IsEmpty())) << built_in.name;
+    EXPECT_EQ(or_throw(emulation->network())->probes.size(), emulation->taps().size()) << built_in.name;
+  }
+}
+
+TEST(Scenario, MistakesAreNamedWithTheirLine) {
+  EXPECT_THAT(refusal("\n[traffic]\nlos_share = 0.1"),
+              HasSubstr("mine.toml, line 3: `los_share` is not one of: packets_per"));
+  EXPECT_THAT(refusal("[[path]]\nloss_share = 5"), HasSubstr("line 2: `loss_share` must be a number from 0 to 1"));
+  EXPECT_THAT(refusal("[[path]]\nhop = \"lan\""), HasSubstr("must be one of: egress, wan, ingress"));
+  EXPECT_THAT(refusal("[path]\nshare = 1"), HasSubstr("must be written [[path]]"));
+  EXPECT_THAT(refusal("seconds = nan"), HasSubstr("must be a number"));
+  EXPECT_THAT(refusal("one_in = 1.5"), HasSubstr("must be a whole number"));
+  EXPECT_THAT(refusal("about = \"open"), HasSubstr("mine.toml, line 1"));
+  EXPECT_THAT(refusal("[sites]\ncount = 1"), HasSubstr("2 to 255 sites"));
+  EXPECT_THAT(refusal("[[path]]\nqueue_ms = 5"), HasSubstr("a queue needs"));
+  EXPECT_THAT(load_scenario("no-such").error().message, HasSubstr("reference"));
+}
+
+TEST(Scenario, TheReferenceLoadFillsEveryTapAndIsUneven) {
+  const auto emulation = or_throw(Emulation::create(or_throw(load_scenario("reference")), 1));
+  EXPECT_EQ(emulation->taps().size(), 160);
+  std::vector<double> sent(40);
+  std::vector<double> rates;
+  uint64_t flows = 0;
+  for (const Route& route : emulation->routes()) {
+    sent[route.src] += route.packets_per_second;
+    rates.push_back(route.packets_per_second);
+    flows += route.flows;
+  }
+  EXPECT_THAT(sent, testing::Each(testing::DoubleNear(400'000, 8'000)));
+  EXPECT_NEAR(flows, 500'000, 5'000);
+  std::ranges::sort(rates);
+  EXPECT_GT(rates.back(), 30 * rates[rates.size() / 2]);
+}
+
+TEST(Scenario, AHotLaneTakesItsShare) {
+  const auto emulation = or_throw(Emulation::create(or_throw(load_scenario("hot-lane")), 1));
+  double hot = 0;
+  double all = 0;
+  for (const Route& route : emulation->routes()) {
+    all += route.packets_per_second;
+    if (route.src + route.dst == 1) hot += route.packets_per_second;
+  }
+  EXPECT_NEAR(all, 16e6, 0.1e6);
+  EXPECT_NEAR(hot / all, 0.333, 0.005);
+}
+
+}  // namespace
+}  // namespace sojourn::emulator

@@ -1,0 +1,93 @@
+"""The demo, the benchmark and the emulator's other commands, as users run them."""
+
+import csv
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+from collections import Counter
+from contextlib import ExitStack
+
+from harness import SOJOURN, sojourn, wait_for
+
+SMALL = ["--sites", 2, "--fraction", 0.02]
+
+
+def start(stack, command):
+    process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True)
+    stack.callback(process.wait, 60)
+    stack.callback(process.kill)
+    return process
+
+
+def assert_right(output):
+    assert "wrong answers: none" in output, output
+    assert int(re.search(r"(\d+) flow rows", output)[1]) > 1000
+    assert float(re.search(r"([\d.]+)% of distinct", output)[1]) >= 99.9, output
+
+
+def test_analyze_finds_the_written_truth_in_the_written_captures(tmp_path):
+    sojourn("emulate", "captures", "--scenario", "encapsulation", "--every-frame", "--dir", tmp_path)
+    captures = [word for file in tmp_path.glob("*.pcap") for word in ("--capture", f"{file.stem}={file}")]
+    printed = sojourn("analyze", "--config", tmp_path / "network.toml", *captures, "--rows", "path", "--format", "csv")
+
+    def totals(lines):
+        found = Counter()
+        for row in csv.DictReader(lines):
+            for count in ("sent", "delivered", "lost"):
+                found[row["src_site"], row["dst_site"], row["segment"], count] += int(row[count])
+        return found
+
+    truth = totals((tmp_path / "truth.csv").read_text().splitlines())
+    assert truth["north", "ops", "wan", "lost"] > 0
+    assert totals(printed.stdout.splitlines()) == truth
+
+
+def test_demo_outlives_a_killed_collector_and_checks_its_rows_on_sigint(tmp_path):
+    with ExitStack() as stack:
+        demo = start(stack, [SOJOURN, "demo", "--sites", 2, "--dir", tmp_path])
+        wait_for((tmp_path / "cluster.json").exists, 120)
+        described = json.loads((tmp_path / "cluster.json").read_text())
+        assert all(probe["pid"] for probe in described["probes"])
+        first = described["collectors"][0]
+
+        time.sleep(6)
+        os.kill(first["pid"], signal.SIGKILL)
+        time.sleep(3)
+        start(stack, first["command"])
+        time.sleep(3)
+        demo.send_signal(signal.SIGINT)
+        output = demo.communicate(timeout=120)[0]
+
+    assert demo.returncode == 0, output
+    assert f"console: {first['api']}" in output
+    assert re.search(r"north-h1 +ops +\d+", output)
+    assert_right(output)
+
+
+def test_bench_reports_its_figures_through_a_cut():
+    output = sojourn("bench", *SMALL, "--duration", 10, "--cut-sites", 1, "--cut-at", 2, "--cut-for", 4).stdout
+    assert_right(output)
+    assert "0.1% of reference" in output
+    assert float(re.search(r"^time to final: .* max ([\d.]+) s", output, re.M)[1]) > 3
+    assert 4 < float(re.search(r"wire bytes per record: ([\d.]+)", output)[1]) < 100
+
+
+def test_separate_processes_feed_and_check_one_run(start_cluster, tmp_path):
+    cluster = start_cluster(sojourn("emulate", "network", *SMALL).stdout)
+    run = [*SMALL, "--duration", 4, "--seed", 5, "--start", int(time.time()) + 6]
+    feed = [SOJOURN, "emulate", "feed", *run, "--parts", 2, "--secrets", cluster.dir / "secrets"]
+    feed += [f"--collector={collector['name']}={collector['address']}" for collector in cluster.collectors]
+    feeds = [cluster.spawn([*feed, "--part", part, "--dir", tmp_path / f"part{part}"]) for part in (0, 1)]
+
+    apis = [f"--api={collector['api']}" for collector in cluster.collectors]
+    history = tmp_path / "history.jsonl"
+    assert_right(sojourn("emulate", "check", *run, *apis, "--readers", 5, "--history", history).stdout)
+    assert [process.wait(60) for process in feeds] == [0, 0]
+    assert any(json.loads(line)["row"]["state"] == "final" for line in history.read_text().splitlines())
+
+    other_seed = [6 if word == 5 else word for word in run]
+    wrong = sojourn("emulate", "check", *other_seed, *apis, "--readers", 0, "--patience", 0, check=False)
+    assert wrong.returncode == 1 and "wrong answers" in wrong.stderr
