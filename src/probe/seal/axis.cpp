@@ -9,7 +9,7 @@ constexpr Nanos assumed_error = 50ms;
 /// are.
 constexpr Nanos software_stamp_lateness = 20us;
 /// Stamps that agree with the collectors this well are a better estimate than the comparison is.
-constexpr Nanos agreement = 5ms;
+constexpr Nanos agreement = 25ms;
 
 }  // namespace
 

@@ -15,6 +15,8 @@ constexpr Nanos unseen_lateness = 50ms;
 constexpr Nanos settling_gain = 10ms;
 constexpr Nanos settling_time = 600ms;
 constexpr Nanos longest_settling = 10s;
+/// Fewer blocks than this may all have been held back by the writer.
+constexpr int telling_arrivals = 4;
 
 constexpr Nanos least_reorder_wait = 10ms;
 /// Until the stream has run long enough to show how far out of order it is.
@@ -81,6 +83,7 @@ class StreamClock final : public CaptureClock {
     tie(highest - now_);
     regular_ = frames.size() > 1 || (last_arrival_ && now_ - *last_arrival_ < stall_patience / 2);
     last_arrival_ = now_;
+    arrivals_ = std::min(arrivals_ + 1, telling_arrivals);
   }
 
   void begin_at(Nanos stamp, BlockTimes& times) {
@@ -133,7 +136,7 @@ class StreamClock final : public CaptureClock {
     leap_pending_ = declared_ && *highest_ + ahead > horizon && !borne_out;
     if (leap_pending_) return;
     *highest_ += ahead;
-    longest_gap_ = std::max(longest_gap_, ahead);
+    longest_gap_ = std::max({longest_gap_, ahead, empty_for_});
   }
 
   void retie(Nanos lead) {
@@ -183,10 +186,13 @@ class StreamClock final : public CaptureClock {
     }
     progress.shift = shift_;
     progress.to_steady = -lead_;
-    progress.to_steady_error = unseen_lateness + std::min(least_lag_, longest_gap_ + 2 * disorder_) +
-                               (highest_ ? drift_over(now_ - tied_at_, drift_ppm_) : 0ns);
-    progress.settled =
-        declared_ || !highest_ || now_ - rose_at_ >= settling_time || now_ - settling_since_ >= longest_settling;
+    progress.to_steady_error = unseen_lateness;
+    if (declared_ || !highest_) return;
+    const bool telling = arrivals_ == telling_arrivals;
+    progress.to_steady_error += std::min(least_lag_, longest_gap_ + 2 * disorder_) +
+                                drift_over(now_ - tied_at_, drift_ppm_) + (telling ? 0ns : idle_grace);
+    progress.settled = (now_ - rose_at_ >= settling_time && (telling || now_ - first_arrival_ >= first_patience)) ||
+                       now_ - settling_since_ >= longest_settling;
   }
 
   bool declared_;
@@ -198,6 +204,7 @@ class StreamClock final : public CaptureClock {
   std::optional<Nanos> last_arrival_;
   Nanos empty_for_{};
   bool regular_ = false;
+  int arrivals_ = 0;
 
   Nanos shift_{};
   std::optional<Nanos> highest_;
