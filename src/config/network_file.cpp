@@ -310,6 +310,18 @@ class NetworkReader {
   Network network_;
 };
 
+/// toml++ recurses once for each part of a dotted key, with no limit of its own.
+void refuse_endless_keys(std::string_view text) {
+  constexpr size_t most_dots = 1000;
+  size_t line = 1;
+  size_t dots = 0;
+  for (const char c : text) {
+    if (c == '\n') ++line;
+    if (c == '\n' || c == ',') dots = 0;
+    if (c == '.' && ++dots > most_dots) throw Mistake{line, "this key has too many parts; is this the right file?"};
+  }
+}
+
 /// Messages quote the file, which must not be able to send commands to a terminal or forge a line of a log.
 Error describe(const std::string& file_name, Mistake mistake) {
   std::ranges::replace_if(mistake.message, is_control, '?');
@@ -324,6 +336,7 @@ Result<NetworkPtr> parse_network(std::string text, const std::string& file_name)
                 largest_file_bytes >> 20);
   }
   try {
+    refuse_endless_keys(text);
     const toml::table document = toml::parse(text);
     auto network = std::make_shared<Network>(NetworkReader(document).read());
     network->text = std::move(text);

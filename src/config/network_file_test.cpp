@@ -156,6 +156,9 @@ TEST(NetworkFile, RefusesWhatIsPastALimit) {
   }
   EXPECT_THAT(parse_with(probes).error().message, HasSubstr("limit of 16 probes"));
   EXPECT_THAT(parse_with(std::string(largest_file_bytes, '#')).error().message, HasSubstr("at most 4 MiB"));
+  std::string deep = "a";
+  while (deep.size() < 1'000'000) deep += ".a";
+  EXPECT_THAT(parse_with(deep + " = 1").error().message, HasSubstr("net.toml:8: this key has too many parts"));
   EXPECT_THAT(parse_network("", "net.toml").error().message, StartsWith("net.toml:1: the file has no site"));
 }
 

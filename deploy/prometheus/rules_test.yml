@@ -1,0 +1,110 @@
+rule_files: [rules.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: unknown, silence and dead collectors never clear a loss alert, and good packets do
+    interval: 1m
+    input_series:
+      # Ten minutes each of 5% loss, unknown, no traffic and no scrapes; then clean traffic after a restart.
+      - series: sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0+50x10 500x19 _x10 0x15
+      - series: sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0+950x10 9530+30x9 9800x9 _x10 0+1000x15
+      - series: sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0x10 970+970x9 9700x9 _x10 0x15
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="SojournPathLoss", alertstate="firing"}[35m30s])
+        eval_time: 40m
+        exp_samples:
+          - labels: '{alertname="SojournPathLoss",alertstate="firing",severity="critical",src_site="a",dst_site="b",segment="wan"}'
+            value: 36
+    alert_rule_test:
+      - {eval_time: 50m, alertname: SojournPathLoss, exp_alerts: []}
+
+  - name: a path's own threshold applies across a failover, and a few packets raise nothing
+    interval: 1m
+    input_series:
+      - series: sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0+5x5
+      - series: sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0+1000x5
+      - series: sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0x5
+      - series: sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",instance="c2"}
+        values: _x5 0+5x10
+      - series: sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",instance="c2"}
+        values: _x5 0+1000x10
+      - series: sojourn_path_max_loss_ratio{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0.001x5
+      - series: sojourn_path_lost_packets_total{src_site="b",dst_site="a",segment="wan",instance="c1"}
+        values: 0+1x15
+      - series: sojourn_path_delivered_packets_total{src_site="b",dst_site="a",segment="wan",instance="c1"}
+        values: 0+5x15
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan}
+            exp_annotations: {summary: Loss from a to b in the wan segment}
+
+  - name: a dead probe is one alert
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_cluster_probe_reporting{probe="a1",site="a",instance="c1"}', values: 1 0x30}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a1",site="a",instance="c2"}', values: 1 0x30}
+      - {series: 'sojourn_cluster_probe_capture_healthy{probe="a1",site="a",instance="c1"}', values: 0 stale}
+      - {series: 'sojourn_cluster_probe_reporting{probe="b1",site="b",instance="c1"}', values: 1x31}
+      - {series: 'sojourn_cluster_probe_reporting{probe="b1",site="b",instance="c2"}', values: 0x31}
+      - {series: 'sojourn_cluster_finality_lag_seconds{instance="c1"}', values: 0+60x31}
+      - {series: 'sojourn_collector_ready{instance="c1"}', values: 1x31}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="b",dst_site="a",segment="wan"}', values: 0+999x31}
+      - {series: 'sojourn_path_lost_packets_total{src_site="b",dst_site="a",segment="wan"}', values: 0x31}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="b",dst_site="a",segment="wan"}', values: 0x31}
+    promql_expr_test:
+      - expr: count by (alertname, probe) (max_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="SojournProbeDown",probe="a1"}', value: 1}]
+
+  - name: every other alert fires on its own cause
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_slow_packets_total{src_site="c",dst_site="d"}', values: 0+20x20}
+      - {series: 'sojourn_path_bounded_packets_total{src_site="c",dst_site="d"}', values: 0+1000x20}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="c",dst_site="d",segment="wan"}', values: 0+999x20}
+      - {series: 'sojourn_path_lost_packets_total{src_site="c",dst_site="d",segment="wan"}', values: 0x20}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="c",dst_site="d",segment="wan"}', values: 0x20}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a1",site="a"}', values: 1x20}
+      - {series: 'sojourn_cluster_probe_capture_healthy{probe="a1",site="a"}', values: 0x20}
+      - {series: 'sojourn_cluster_probe_clock_error_seconds{probe="a1",site="a"}', values: 0.001x20}
+      - {series: 'sojourn_cluster_probe_backlog_seconds{probe="a1",site="a"}', values: 600x20}
+      - {series: 'sojourn_cluster_probe_sampling_halvings{probe="a1",site="a"}', values: 1x20}
+      - {series: 'sojourn_cluster_collector_reachable{collector="c3",instance="c1"}', values: 0x20}
+      - {series: 'sojourn_collector_reaches_etcd{collector="c1"}', values: 0x20}
+      - {series: 'sojourn_collector_free_bytes{collector="c1"}', values: 1x20}
+      - {series: 'sojourn_collector_result_bytes{collector="c1"}', values: 90x20}
+      - {series: 'sojourn_collector_input_bytes{collector="c1"}', values: 9x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SojournPathDelay"}', value: 1}
+          - {labels: '{alertname="SojournPathUnknown"}', value: 1}
+          - {labels: '{alertname="SojournProbeBlind"}', value: 1}
+          - {labels: '{alertname="SojournProbeClock"}', value: 1}
+          - {labels: '{alertname="SojournProbeBacklog"}', value: 1}
+          - {labels: '{alertname="SojournProbeOverBudget"}', value: 1}
+          - {labels: '{alertname="SojournCollectorDown"}', value: 1}
+          - {labels: '{alertname="SojournEtcdUnreachable"}', value: 1}
+          - {labels: '{alertname="SojournCollectorDiskLow"}', value: 1}
+          - {labels: '{alertname="SojournAbsent"}', value: 1}
+
+  - name: late results with no other cause are an alert
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_cluster_finality_lag_seconds{instance="c1"}', values: 0+60x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SojournFinalityLate
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: Results are late although every probe reports; sojourn status says why}

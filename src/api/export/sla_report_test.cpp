@@ -1,0 +1,81 @@
+#include "api/export/sla_report.h"
+
+#include <gmock/gmock.h>
+
+#include "api/fake_service_test.h"
+
+namespace sojourn::api {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+results::Row good_row(const std::string& from = "north-h1") {
+  results::Row row = path_row(0, from);
+  row.one_in = 16;
+  row.delivered = 100'000;
+  row.active_seconds = 1000;
+  row.delay = {.count = 100'000, .mean = 9000, .p99 = 10'000, .error_bound = 50, .percentile_error = 100};
+  return row;
+}
+
+SlaReport report_of(results::Answer answer) {
+  return make_report({.end = 1000, .segment = results::Segment::wan}, answer, *test_network());
+}
+
+ReportLine line_of(const std::function<void(results::Row&)>& change) {
+  results::Row row = good_row();
+  change(row);
+  return report_of({{row}}).lines.back();
+}
+
+TEST(SlaReport, JudgesLossOnlyBeyondTheDoubtOfSampling) {
+  EXPECT_EQ(line_of([](auto& row) { row.lost = 500; }).outcome, Outcome::met);
+  EXPECT_EQ(line_of([](auto& row) { row.lost = 1020; }).outcome, Outcome::inconclusive);
+  EXPECT_EQ(line_of([](auto& row) { row.lost = 1020, row.one_in = 1; }).outcome, Outcome::breached);
+  EXPECT_EQ(line_of([](auto& row) { row.lost = 2000; }).outcome, Outcome::breached);
+}
+
+TEST(SlaReport, JudgesDelayOnlyBeyondTheDoubtOfClocks) {
+  EXPECT_EQ(line_of([](auto& row) { row.delay->p99 = 19'800; }).delay, Outcome::met);
+  EXPECT_EQ(line_of([](auto& row) { row.delay->p99 = 20'100; }).delay, Outcome::inconclusive);
+  EXPECT_EQ(line_of([](auto& row) { row.delay->p99 = 20'200; }).delay, Outcome::breached);
+  EXPECT_EQ(line_of([](auto& row) { row.delay->error_bound.reset(); }).delay, Outcome::inconclusive);
+  EXPECT_EQ(line_of([](auto& row) { row.delay->unbounded = 1; }).delay, Outcome::inconclusive);
+}
+
+TEST(SlaReport, CountsUnknownPacketsAndBlindSecondsAgainstCoverage) {
+  const ReportLine line = line_of([](auto& row) { row.unknown = 25'000, row.blind_seconds = 500; });
+  EXPECT_DOUBLE_EQ(line.coverage_percent, 40);
+  EXPECT_EQ(line.loss, Outcome::met);
+  EXPECT_EQ(line.outcome, Outcome::inconclusive);
+}
+
+TEST(SlaReport, JoinsACarriersProbesWithoutInventingAPercentile) {
+  results::Answer answer{{good_row("north-h1"), good_row("north-h2"), good_row("north-h3")}};
+  answer.rows[2].delay->p99 = 30'000;
+  const ReportLine red = report_of(answer).lines.at(2);
+  EXPECT_EQ(red.carrier, "Red");
+  EXPECT_EQ(red.sent, 200'000);
+  EXPECT_DOUBLE_EQ(red.p99_delay_range_ms->low, 9.85);
+  EXPECT_DOUBLE_EQ(red.p99_delay_range_ms->high, 30.15);
+  EXPECT_EQ(red.delay, Outcome::inconclusive);
+}
+
+TEST(SlaReport, NeverPassesAPathThatItCouldNotSee) {
+  const SlaReport report = report_of({.rows = {good_row()}, .unavailable = {"shard 3"}});
+  EXPECT_EQ(report.lines.at(0).loss_percent, std::nullopt);
+  for (const ReportLine& line : report.lines) EXPECT_EQ(line.outcome, Outcome::inconclusive);
+  EXPECT_THAT(report_csv(report), HasSubstr(",shard 3\n"));
+  EXPECT_THAT(report_html(report), HasSubstr("incomplete: shard 3"));
+}
+
+TEST(SlaReport, KeepsNamesAsText) {
+  const SlaReport report = report_of({});
+  EXPECT_THAT(report_csv(report), HasSubstr(R"(,"'=<b>",)"));
+  EXPECT_THAT(report_html(report), HasSubstr("=&#60;b&#62; &rarr; ops"));
+  EXPECT_THAT(report_html(report), Not(HasSubstr("=<b>")));
+}
+
+}  // namespace
+}  // namespace sojourn::api

@@ -1,0 +1,86 @@
+// A cluster whose results are set by the test.
+#pragma once
+
+#include <algorithm>
+
+#include "base/loop.h"
+#include "cluster/service.h"
+
+namespace sojourn::api {
+
+inline config::NetworkPtr test_network() {
+  return or_throw(config::parse_network(R"(
+site = [{name = "north", prefixes = "10.2.0.0/16"}, {name = "ops", prefixes = "10.1.0.0/16"},
+        {name = "=<b>", prefixes = "10.3.0.0/16"}]
+probe = [{name = "north-h1", site = "north", position = "handoff", carrier = "Blue"},
+         {name = "north-h2", site = "north", position = "handoff", carrier = "Red"},
+         {name = "north-h3", site = "north", position = "handoff", carrier = "Red"},
+         {name = "ops-h1", site = "ops", position = "handoff"}]
+watch = [{name = "telecommand", dst = "10.1.0.0/24", dst_port = 7001}]
+sla = [{max_loss_percent = 1, max_p99_delay_ms = 20, min_coverage_percent = 99},
+       {src_site = "=<b>", dst_site = "ops", max_loss_percent = 1}]
+)",
+                                        "test"));
+}
+
+inline results::Row path_row(Second time, const std::string& from = "north-h1") {
+  const bool northbound = from.starts_with("ops");
+  return {.time = time,
+          .state = results::State::final,
+          .src_site = northbound ? "ops" : "north",
+          .dst_site = northbound ? "north" : "ops",
+          .from = from,
+          .delivered = 10};
+}
+
+class FakeService final : public cluster::Service {
+ public:
+  explicit FakeService(Loop& loop) : loop_(loop) {}
+
+  void commit(results::Shard shard, std::vector<results::Row> rows, bool announce = true) {
+    chains.at(shard).push_back(std::move(rows));
+    if (announce) events.on_final();
+  }
+
+  void query(results::Query query, std::function<void(results::Answer)> done) override {
+    queries.push_back(query);
+    loop_.schedule(latency, [this, query, done] { done(query.after ? follow(query) : answer); });
+  }
+  void status(std::function<void(cluster::Status)> done) override { done(state); }
+  [[nodiscard]] cluster::CollectorView self() const override { return view; }
+  [[nodiscard]] config::NetworkPtr network() const override { return network_; }
+  void watch_commits(cluster::CommitEvents given) override { events = std::move(given); }
+
+  Nanos latency = 2ms;
+  results::Answer answer;  ///< For any query without `after`.
+  std::array<std::vector<std::vector<results::Row>>, 4> chains;
+  std::optional<results::Shard> unreachable;
+  std::vector<results::Query> queries;
+  cluster::Status state{.answered_by = "c1", .now = 2000s, .newest_final = 999};
+  cluster::CollectorView view{.name = "c1", .ready = true};
+  cluster::CommitEvents events;
+
+ private:
+  [[nodiscard]] results::Answer follow(const results::Query& query) const {
+    results::Answer found{.heights = *query.after};
+    for (size_t shard = 0; shard < chains.size(); ++shard) {
+      if (unreachable == shard) {
+        found.unavailable.emplace_back("a shard");
+        continue;
+      }
+      const bool capped = query.through && query.through->contains(shard);
+      const uint64_t last = capped ? query.through->at(shard) : chains[shard].size();
+      for (uint64_t& height = found.heights[shard]; height < last && found.rows.size() < query.limit; ++height) {
+        std::ranges::copy_if(chains[shard][height], std::back_inserter(found.rows), [&](const results::Row& row) {
+          return row.time >= query.start && row.time < query.end && query.from.value_or(row.from) == row.from;
+        });
+      }
+    }
+    return found;
+  }
+
+  Loop& loop_;
+  config::NetworkPtr network_ = test_network();
+};
+
+}  // namespace sojourn::api

@@ -1,0 +1,127 @@
+#include "api/http/listener.h"
+
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <list>
+#include <thread>
+
+#include "api/client.h"
+
+namespace sojourn::api {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr size_t large_answer = 32 << 20;
+
+class RawReader {
+ public:
+  RawReader(uint16_t port, std::string_view request) : socket_(::socket(AF_INET, SOCK_STREAM, 0)) {
+    const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    EXPECT_EQ(connect(socket_, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    send(socket_, request.data(), request.size(), MSG_NOSIGNAL);
+  }
+  RawReader(const RawReader&) = delete;
+  ~RawReader() { close(socket_); }
+
+  void await_answer() const {
+    char first = 0;
+    recv(socket_, &first, 1, MSG_PEEK);
+  }
+  /// Up to where the server closes the connection.
+  [[nodiscard]] std::string read_all() const {
+    std::string text;
+    std::array<char, 65'536> piece{};
+    for (ssize_t size = 0; (size = read(socket_, piece.data(), piece.size())) > 0;) text.append(piece.data(), size);
+    return text;
+  }
+
+ private:
+  int socket_;
+};
+
+class ListenerTest : public testing::Test {
+ protected:
+  void start(ListenerLimits limits = {}) {
+    listener = or_throw(Listener::open(loop, {"127.0.0.1", 0}, {}, limits, [](const Request& request, Reply reply) {
+      if (request.path == "/never") return;
+      std::string echo = request.path == "/large" ? std::string(large_answer, 'x') : request.path;
+      for (const auto& [name, value] : request.parameters) echo += fmt::format("[{}={}]", name, value);
+      reply(make_response("text/plain", echo));
+    }));
+    port = listener->port();
+    thread = std::thread([this] { loop.run(); });
+  }
+  void TearDown() override {
+    loop.post([this] { loop.stop(); });
+    thread.join();
+  }
+  [[nodiscard]] Client client() const { return or_throw(Client::open({fmt::format("http://127.0.0.1:{}", port)})); }
+  [[nodiscard]] std::string exchange(std::string_view request) const { return RawReader(port, request).read_all(); }
+
+  io::EventLoop loop{1};
+  std::unique_ptr<Listener> listener;
+  uint16_t port = 0;
+  std::thread thread;
+};
+
+TEST_F(ListenerTest, CarriesAnyTextInAParameter) {
+  start();
+  EXPECT_EQ(client().get(Target("/a").add("site", "Tromsø & +1=%").add("n", -5).text()).value(),
+            "/a[site=Tromsø & +1=%][n=-5]");
+  EXPECT_EQ(client().get("/a?site=two+words&&").value(), "/a[site=two words]");
+}
+
+TEST_F(ListenerTest, AnswersPipelinedRequestsInOrder) {
+  start();
+  const std::string answers = exchange("HEAD /one HTTP/1.1\r\n\r\nGET /two HTTP/1.1\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(answers, HasSubstr("Content-Length: 4\r\n\r\nHTTP/1.1 200"));
+  EXPECT_THAT(answers, testing::EndsWith("/two"));
+  EXPECT_THAT(answers, HasSubstr("Content-Security-Policy: default-src 'self'"));
+}
+
+TEST_F(ListenerTest, NamesWhatIsWrongWithARequest) {
+  start();
+  EXPECT_THAT(exchange("hello\r\n\r\n"), HasSubstr("not an HTTP request"));
+  EXPECT_THAT(exchange("GET /?a=%zz HTTP/1.0\r\n\r\n"), HasSubstr("percent-encode"));
+  EXPECT_THAT(exchange("DELETE / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 405"));
+  EXPECT_THAT(exchange("GET /" + std::string(100'000, 'a') + " HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(exchange("GET / HTTP/1.1\r\nContent-Length: 99999999\r\n\r\n"), StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(ListenerTest, GivesUpOnASlowRequestAndOnASlowAnswer) {
+  start({.first_request = 500ms, .answer = 500ms});
+  EXPECT_EQ(exchange("GET / HT"), "");
+  EXPECT_EQ(client().request("/never")->status, 504);
+}
+
+TEST_F(ListenerTest, IdleConnectionsCannotLockOutAReader) {
+  start({.connections = 4, .first_request = 1h});
+  Client regular = client();
+  EXPECT_TRUE(regular.get("/before"));
+  std::list<RawReader> idle;
+  for (int i = 0; i < 20; ++i) idle.emplace_back(port, "GET / HT");
+  EXPECT_EQ(idle.front().read_all(), "");
+  EXPECT_EQ(regular.get("/after").value(), "/after");
+}
+
+TEST_F(ListenerTest, DropsTheReaderThatHasLeftAnAnswerUnreadLongest) {
+  start({.unsent_bytes = large_answer + 1});
+  const RawReader stalled(port, "GET /large HTTP/1.0\r\n\r\n");
+  stalled.await_answer();
+  EXPECT_EQ(client().get("/large")->size(), large_answer);
+  EXPECT_LT(stalled.read_all().size(), large_answer);
+}
+
+TEST_F(ListenerTest, NamesAPortInUse) {
+  start();
+  io::EventLoop other(1);
+  EXPECT_THAT(Listener::open(other, {"127.0.0.1", port}, {}, {}, {}).error().message,
+              HasSubstr(fmt::format("127.0.0.1:{}: Address already in use", port)));
+}
+
+}  // namespace
+}  // namespace sojourn::api

@@ -1,0 +1,270 @@
+#include "api/routes.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/string.hpp>
+#include <boost/json.hpp>
+
+#include "api/client.h"
+#include "api/fake_service_test.h"
+#include "fakes/world.h"
+
+namespace sojourn::api {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+Request request_of(const std::string& target) {
+  std::vector<std::string> parts;
+  boost::split(parts, target, boost::is_any_of("?&"));
+  Request request{.path = parts[0]};
+  for (const std::string& part : std::span(parts).subspan(1)) {
+    request.parameters.emplace_back(part.substr(0, part.find('=')), part.substr(part.find('=') + 1));
+  }
+  return request;
+}
+
+struct Rig {
+  explicit Rig(uint64_t seed = 1) : world(seed) {}
+
+  /// The answer goes to `done` unless the returned sink has been dropped.
+  std::shared_ptr<Reply::Sink> send(const std::string& target, Reply::Sink done) {
+    auto sink = std::make_shared<Reply::Sink>(std::move(done));
+    routes.handle(request_of(target), Reply(sink));
+    return sink;
+  }
+
+  Response get(const std::string& target) {
+    std::optional<Response> response;
+    const auto sink = send(target, [&](Response given) { response = std::move(given); });
+    EXPECT_TRUE(world.run_until([&] { return response.has_value(); }, 60s));
+    return response.value();
+  }
+
+  Page page(const std::string& target) { return or_throw(parse_page(*get(target).body)); }
+
+  fakes::World world;
+  fakes::Host& host = world.boot({Role::collector, "c1"});
+  FakeService service{host};
+  Routes routes{host, host, service};
+};
+
+TEST(Routes, NameTheCauseOfEveryBadRequest) {
+  Rig rig;
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"paths?strat=1", "unknown parameter \"strat\""},
+      {"paths?dscp=1", "unknown parameter \"dscp\""},
+      {"status?x=1", "takes none"},
+      {"paths?start=noon", "start must be a whole number"},
+      {"paths?start=", "start must be a whole number"},
+      {"paths?start=5&end=4", "end (4) is before start (5)"},
+      {"paths?start=5&start=6", "start is given twice"},
+      {"paths?start=5&last=6", "either last"},
+      {"paths?step=0", "step must be"},
+      {"paths?start=-9&step=all", "start must be 0 or later"},
+      {"paths?limit=50001", "limit must be a whole number from 1 to 50000"},
+      {"paths?segment=lan", "egress, wan, ingress, end_to_end"},
+      {"paths?state=done", "provisional, final"},
+      {"paths?cursor=abcd", "cursor must be"},
+      {"paths?cursor=%", "cursor must be"},
+      {"paths?src_site=nowhere", "no site named \"nowhere\""},
+      {"stream?from=nobody", "no probe named \"nobody\""},
+      {"flows?src=10.0.0.1/8", "write 10.0.0.0/8"},
+      {"flows?proto=256", "proto must be"},
+      {"flows?watch=none", "no watch named"},
+      {"flows?watch=telecommand&dst_port=80", "contradict"},
+      {"flows?dscp=\xff", "dscp must be"},
+      {"report?format=pdf", "json, csv, html"},
+  };
+  for (const auto& [target, cause] : cases) {
+    const Response response = rig.get("/api/v1/" + target);
+    EXPECT_EQ(response.status, 400) << target;
+    EXPECT_THAT(boost::json::parse(*response.body).at("error").as_string().c_str(), HasSubstr(cause));
+  }
+  EXPECT_EQ(rig.get("/api/v2/paths").status, 404);
+}
+
+TEST(Routes, TakeAnyWindow) {
+  Rig rig;
+  const auto window_of = [&](const std::string& parameters) {
+    EXPECT_EQ(rig.get("/api/v1/paths" + parameters).status, 200);
+    return std::pair(rig.service.queries.back().start, rig.service.queries.back().end);
+  };
+  EXPECT_EQ(window_of("?start=0&end=99999999999999999999999"), std::pair(Second{0}, last_second));
+  EXPECT_EQ(window_of("?end=7"), std::pair(Second{0}, Second{7}));
+  EXPECT_EQ(window_of("?last=10"), std::pair(Second{990}, Second{1000}));
+  EXPECT_EQ(window_of(""), std::pair(Second{940}, last_second));
+  EXPECT_EQ(window_of("?step=all"), std::pair(Second{940}, Second{1000}));
+}
+
+TEST(Routes, KeepARelativeWindowStillFromPageToPage) {
+  Rig rig;
+  rig.service.answer.next = results::cursor_at({.time = 995});
+  const std::string next = rig.page("/api/v1/paths?last=10").next.value();
+  rig.service.state.newest_final = 1500;
+  rig.world.run_for(5s);
+  rig.get("/api/v1/paths?last=10&cursor=" + next);
+  EXPECT_EQ(rig.service.queries.back().start, 990);
+  EXPECT_EQ(rig.service.queries.back().cursor, rig.service.answer.next);
+  EXPECT_EQ(rig.get("/api/v1/stream?cursor=" + next).status, 400);
+}
+
+TEST(Routes, ServeTheHistoryOfASiteThatHasLeftTheFile) {
+  Rig rig;
+  rig.service.answer = {.rows = {path_row(5)}, .unavailable = {"shard 3"}};
+  const Page page = rig.page("/api/v1/paths?src_site=closed");
+  EXPECT_EQ(page.rows, rig.service.answer.rows);
+  EXPECT_THAT(page.unavailable, ElementsAre("shard 3"));
+}
+
+TEST(Routes, CombineFlowFilters) {
+  Rig rig;
+  rig.get("/api/v1/flows?watch=telecommand&host=10.1.0.8/29&port=7001");
+  const auto passes = [&](const char* src, const char* dst, uint16_t dst_port) {
+    const FlowKey flow{*parse_address(src), *parse_address(dst), 1, dst_port};
+    return std::ranges::any_of(rig.service.queries.back().flows, [&](auto& filter) { return filter.matches(flow); });
+  };
+  EXPECT_TRUE(passes("10.2.0.1", "10.1.0.9", 7001));
+  EXPECT_TRUE(passes("10.1.0.9", "10.1.0.200", 7001));
+  EXPECT_FALSE(passes("10.2.0.1", "10.1.0.200", 7001));
+  EXPECT_FALSE(passes("10.1.0.9", "10.2.0.1", 7001));
+  EXPECT_FALSE(passes("10.2.0.1", "10.1.0.9", 7002));
+}
+
+TEST(Routes, ShareOneMatrixAndShowTheWorstCarrier) {
+  Rig rig;
+  rig.service.answer.rows = {path_row(990, "north-h1"), path_row(990, "north-h2")};
+  rig.service.answer.rows[0].delay = {.count = 10, .p50 = 100, .p99 = 900, .error_bound = 50};
+  rig.service.answer.rows[1].delay = {.count = 10, .p50 = 300, .p99 = 400, .error_bound = 250};
+  rig.service.answer.rows[1].lost = 3;
+  for (int reader = 0; reader < 50; ++reader) {
+    EXPECT_THAT(*rig.get("/api/v1/matrix").body, HasSubstr(R"("cells":[[1,2,23,3,0,0,300,900,null,250,4]])"));
+  }
+  EXPECT_EQ(rig.service.queries.size(), 1);
+}
+
+TEST(Routes, KeepGreedyReadersFromTheClusterAndFromOtherReaders) {
+  Rig rig;
+  rig.service.latency = 1s;
+  std::vector<std::shared_ptr<Reply::Sink>> greedy(100);
+  for (auto& sink : greedy) sink = rig.send("/api/v1/flows?start=0", [](const Response&) {});
+  rig.get("/api/v1/paths?start=0");
+  EXPECT_LT(rig.world.now() - fakes::World::start, 1500ms);
+  greedy.clear();
+  rig.world.run_for(60s);
+  EXPECT_LE(rig.service.queries.size(), 17);
+}
+
+TEST(Routes, AreHealthyOnlyWhenReady) {
+  Rig rig;
+  EXPECT_EQ(rig.get("/healthz").status, 200);
+  rig.service.view.ready = false;
+  EXPECT_EQ(rig.get("/healthz").status, 503);
+}
+
+TEST(Routes, CountOnlyTheSettledSegmentsOfOwnCommits) {
+  Rig rig;
+  const match::Entry entry{.from = "north-h1",
+                           .path = {.counts = {.delivered = 3, .lost = 2}, .timed = 3},
+                           .circumstances = {{.delay_error = 50us}},
+                           .delays_us = {10'000, 20'040, 30'000}};
+  const match::Verdict verdict{
+      .src_site = "north",
+      .dst_site = "ops",
+      .segments = {{results::Segment::wan, true, {}, {entry}}, {results::Segment::end_to_end, false, {}, {entry}}}};
+  rig.service.events.on_own_commit({std::make_shared<match::Verdict>(verdict)});
+  rig.service.commit(0, {path_row(5)});
+  const std::string text = *rig.get("/metrics").body;
+  const std::string labels = R"({src_site="north",dst_site="ops",segment="wan",carrier="Blue"})";
+  EXPECT_THAT(text, HasSubstr("sojourn_path_delivered_packets_total" + labels + " 3\n"));
+  EXPECT_THAT(text, HasSubstr("sojourn_path_lost_packets_total" + labels + " 2\n"));
+  EXPECT_THAT(text, HasSubstr("sojourn_path_slow_packets_total" + labels + " 1\n"));
+  EXPECT_THAT(text, Not(HasSubstr("end_to_end")));
+}
+
+/// Follows the stream for as long as it lives, and thinks for `pause` between pages.
+class Follower {
+ public:
+  Follower(Rig& rig, std::string parameters, Nanos pause) : rig_(rig), target_(std::move(parameters)), pause_(pause) {
+    ask("");
+  }
+
+  std::multiset<Second> times;
+  Nanos last_row_at{};
+
+ private:
+  void ask(const std::string& cursor) {
+    sink_ = rig_.send(fmt::format("/api/v1/stream?{}&cursor={}", target_, cursor), [this](const Response& response) {
+      const Page page = or_throw(parse_page(*response.body));
+      for (const results::Row& row : page.rows) times.insert(row.time);
+      if (!page.rows.empty()) last_row_at = rig_.world.now();
+      rig_.world.schedule(pause_, [this, next = page.next.value()] { ask(next); });
+    });
+  }
+
+  Rig& rig_;
+  std::string target_;
+  Nanos pause_;
+  std::shared_ptr<Reply::Sink> sink_;
+};
+
+TEST(Stream, GivesEveryReaderEachRowOnceWhateverTheTiming) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Rig rig(seed);
+    const auto draw = [&](uint64_t choices) { return static_cast<int>(rig.world.random()() % choices); };
+    std::list<Follower> followers;
+    std::multiset<Second> wanted;
+    for (Second time = 0; time < 300; ++time) {
+      const std::string from = draw(2) == 0 ? "north-h1" : "ops-h1";
+      rig.service.commit(draw(4), {path_row(time, from)}, draw(10) > 0);
+      if (from == "ops-h1" && time >= 20) wanted.insert(time);
+      if (draw(20) == 0) rig.service.unreachable = draw(8);
+      if (draw(20) == 0) rig.service.latency = draw(300) * 1ms;
+      if (time % 50 == 0) {
+        followers.emplace_back(rig, fmt::format("start=20&from=ops-h1&limit={}&wait={}", 20 + draw(50), draw(3)),
+                               std::array<Nanos, 3>{20ms, 700ms, 15s}.at(draw(3)));
+      }
+      rig.world.run_for(draw(200) * 1ms);
+    }
+    rig.service.unreachable.reset();
+    rig.world.run_for(200s);
+    for (const Follower& follower : followers) EXPECT_EQ(follower.times, wanted);
+  }
+}
+
+TEST(Stream, CostsOneQueryACommitForAllReadersAndDoesNotWaitForAPoll) {
+  Rig rig;
+  std::list<Follower> followers;
+  for (int reader = 0; reader < 50; ++reader) followers.emplace_back(rig, "start=0", 1ms);
+  rig.world.run_for(1100ms);
+  rig.service.queries.clear();
+  for (Second time = 0; time < 20; ++time) {
+    const Nanos committed = rig.world.now();
+    rig.service.commit(time % 4, {path_row(time)});
+    rig.world.run_for(100ms);
+    for (const Follower& follower : followers) {
+      ASSERT_EQ(follower.times.size(), time + 1);
+      EXPECT_LT(follower.last_row_at - committed, 10ms);
+    }
+  }
+  EXPECT_EQ(rig.service.queries.size(), 20);
+}
+
+TEST(Stream, StopsAskingOnceNobodyReads) {
+  Rig rig;
+  rig.service.unreachable = 2;
+  const Page page = rig.page("/api/v1/stream?wait=1");
+  EXPECT_TRUE(page.next);
+  EXPECT_THAT(page.unavailable, ElementsAre("a shard"));
+  rig.world.run_for(15s);
+  rig.service.queries.clear();
+  rig.service.commit(0, {path_row(1)});
+  rig.world.run_for(15s);
+  EXPECT_EQ(rig.service.queries.size(), 0);
+}
+
+}  // namespace
+}  // namespace sojourn::api
