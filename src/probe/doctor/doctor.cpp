@@ -1,0 +1,180 @@
+#include "probe/doctor/doctor.h"
+
+#include <algorithm>
+#include <array>
+
+#include "io/tls_transport.h"
+#include "packet/interface.h"
+#include "packet/sampler.h"
+#include "probe/seal/clock_readings.h"
+
+namespace sojourn::probe {
+namespace {
+
+using Report = std::function<void(const Finding&)>;
+
+constexpr Nanos listening_time = 2s;
+constexpr Nanos connecting_time = 5s;
+/// Two probes whose errors sum to no more than twice this are never degraded.
+constexpr Nanos good_clock_error = 90us;
+
+void check_link(const packet::Interface& interface, const Report& report) {
+  const std::string& name = interface.name();
+  if (const auto link = interface.link_state(); link && link->up) {
+    report({Grade::ok, "link", fmt::format("{} is up, with an MTU of {}", name, link->mtu)});
+  } else {
+    report({Grade::failure, "link", fmt::format("{} is down, or has no carrier", name),
+            fmt::format("ip link set {} up, and check the cable", name)});
+  }
+
+  const std::vector<packet::Offload> offloads = interface.offloads();
+  std::string switches;
+  for (const packet::Offload& offload : offloads) switches += fmt::format(" {} off", offload.name);
+  const std::string fix = fmt::format("ethtool -K {}{}", name, switches);
+  if (offloads.empty()) {
+    report({Grade::ok, "offload", "frames are captured as they cross the wire"});
+  } else if (std::ranges::any_of(offloads, &packet::Offload::on_receive)) {
+    report({Grade::failure, "offload", "received frames are merged before they are captured", fix});
+  } else {
+    report({Grade::warning, "offload", "frames that this machine sends are captured before they are cut to size", fix});
+  }
+
+  const auto clock = interface.stamping_clock();
+  report({Grade::ok, "stamps", clock ? fmt::format("from the NIC, by {}", *clock) : "from the kernel"});
+}
+
+struct Heard {
+  uint64_t frames = 0;
+  std::array<uint64_t, 2> by_direction{};
+  std::optional<Reason> impaired;
+};
+
+/// `sampler` may be null.
+Result<Heard> listen(packet::CaptureSource& capture, packet::Sampler* sampler) {
+  Heard heard;
+  for (const auto end = std::chrono::steady_clock::now() + listening_time; std::chrono::steady_clock::now() < end;) {
+    const auto block = capture.read(50ms);
+    SOJOURN_TRY(block);
+    packet::Sampled sampled{.impairments = {block->impairments.begin(), block->impairments.end()}};
+    if (sampler != nullptr) sampler->sample(block->frames, sampled);
+    heard.frames += block->frames.size();
+    for (const packet::Sample& sample : sampled.samples) ++heard.by_direction.at(static_cast<size_t>(sample.direction));
+    for (const packet::Impairment& impairment : sampled.impairments) {
+      if (impairment.reason != Reason::not_capturing) heard.impaired = impairment.reason;
+    }
+  }
+  return heard;
+}
+
+void check_traffic(const Examination& examination, const config::Probe* probe, const Report& report) {
+  const auto capture = packet::open_interface(examination.interface);
+  if (!capture) return report({Grade::failure, "capture", capture.error().message});
+  std::optional<packet::Sampler> sampler;
+  if (probe != nullptr) {
+    auto keeping_all = std::make_shared<config::Network>(*examination.network);
+    keeping_all->one_in = 1;
+    sampler.emplace(packet::SamplerSettings{.network = keeping_all, .site = probe->site});
+  }
+  const auto heard = listen(**capture, sampler ? &*sampler : nullptr);
+  if (!heard) return report({Grade::failure, "capture", heard.error().message});
+
+  const std::string frames = fmt::format("{} frames in {} s", heard->frames, listening_time / 1s);
+  if (heard->impaired) {
+    report({Grade::failure, "capture", fmt::format("{}, but unhealthy: {}", frames, name_of(*heard->impaired))});
+  } else if (heard->frames == 0) {
+    report({Grade::warning, "capture", frames, "unless this is a standby link, check the tap or mirror session"});
+  } else {
+    report({Grade::ok, "capture", frames});
+  }
+  if (!sampler || heard->frames == 0) return;
+  const auto [outbound, inbound] = heard->by_direction;
+  Finding traffic{Grade::ok, "traffic", fmt::format("{} packets to other sites, {} from them", outbound, inbound)};
+  if (outbound == 0 || inbound == 0) {
+    traffic.grade = Grade::warning;
+    traffic.fix = outbound == inbound ? "check the sites' prefixes, and that the tap lies outside any NAT or encryption"
+                                      : "unless traffic runs one way here, mirror both directions";
+  }
+  report(traffic);
+}
+
+Finding check_clock(const config::ClockSettings& clock) {
+  if (clock.source == config::ClockSource::none) {
+    return {Grade::warning, "clock", "no source is set, so delays rest on the site's other probes or on traffic",
+            R"(run chrony on GNSS or PTP, and set clock = { source = "chrony" })"};
+  }
+  Nanos error = clock.max_error;
+  if (clock.source != config::ClockSource::declared) {
+    const auto reading = read_clock_source(clock);
+    if (!reading) return {Grade::failure, "clock", reading.error().message};
+    error += reading->error;
+  }
+  const std::string text = fmt::format("within {} us of true time{}", std::chrono::ceil<Micros>(error).count(),
+                                       clock.source == config::ClockSource::declared ? ", as declared" : "");
+  if (error <= good_clock_error) return {Grade::ok, "clock", text};
+  return {Grade::warning, "clock", text + "; delays may be flagged degraded",
+          fmt::format("use GNSS or PTP to get within {} us", good_clock_error / 1us)};
+}
+
+void check_collectors(const Examination& examination, const Report& report) {
+  io::EventLoop loop(1);
+  const auto transport = io::open_tls_transport(loop, examination.secrets, {Role::probe, examination.name});
+  if (!transport) return report({Grade::failure, "secrets", transport.error().message});
+  if (const auto secret = io::load_hash_secret(examination.secrets); !secret) {
+    return report({Grade::failure, "secrets", secret.error().message});
+  }
+  report({Grade::ok, "secrets", "the certificate and the hash secret are usable"});
+  if (examination.collectors.empty()) {
+    return report(
+        {Grade::failure, "collector", "none is named", "add [[collector]] to the network file, or --collector"});
+  }
+
+  // All are tried at once, so that several that are down cost one wait.
+  std::vector<std::optional<Result<>>> outcomes(examination.collectors.size());
+  std::vector<std::unique_ptr<Connection>> connections;
+  for (const Member& collector : examination.collectors) {
+    const auto settle = [&, index = connections.size()](Result<> outcome) {
+      if (!outcomes[index]) outcomes[index] = std::move(outcome);
+      if (std::ranges::count(outcomes, false, &std::optional<Result<>>::has_value) == 0) loop.stop();
+    };
+    connections.push_back((*transport)->connect(collector));
+    connections.back()->start({.on_open = [settle] { settle({}); },
+                               .on_message = [](const SharedBytes&) {},
+                               .on_close = [settle](Error why) { settle(fail(std::move(why))); }});
+  }
+  loop.schedule(connecting_time, [&] { loop.stop(); });
+  loop.run();
+
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    const Member& collector = examination.collectors[index];
+    const std::string who = fmt::format("{} at {}", collector.name, format_endpoint(collector.address));
+    const Result<> outcome = outcomes[index].value_or(fail("no answer in {} s", connecting_time / 1s));
+    report(outcome
+               ? Finding{Grade::ok, "collector", who + " answers"}
+               : Finding{Grade::failure, "collector", fmt::format("{}: {}", who, outcome.error().message),
+                         "check that it runs, that TCP reaches that port, and that both certificates have one issuer"});
+  }
+}
+
+}  // namespace
+
+void examine(const Examination& examination, const Report& report) {
+  const config::Probe* probe =
+      examination.network ? examination.network->probe(config::id_of(examination.name)) : nullptr;
+  if (examination.network && probe == nullptr) {
+    report({Grade::failure, "network", fmt::format("the file has no probe named \"{}\"", examination.name),
+            "correct --name, or add a [[probe]]"});
+  }
+  if (!examination.interface.empty()) {
+    if (const auto interface = packet::Interface::find(examination.interface)) {
+      check_link(*interface, report);
+      check_traffic(examination, probe, report);
+    } else {
+      report({Grade::failure, "link", interface.error().message});
+    }
+  }
+  if (probe == nullptr) return;
+  report(check_clock(probe->clock));
+  if (!examination.secrets.empty()) check_collectors(examination, report);
+}
+
+}  // namespace sojourn::probe
