@@ -37,6 +37,7 @@ constexpr Nanos idle_grace = 1100ms;
 /// A longer wait between two reads means that the probe itself was paused, and saw nothing of the pipe.
 constexpr Nanos longest_read = 500ms;
 constexpr Nanos lag_window = 5s;
+constexpr int lag_memory_blocks = 32;
 
 class StreamClock final : public CaptureClock {
  public:
@@ -106,8 +107,11 @@ class StreamClock final : public CaptureClock {
     return now_ - rose_at_ >= settling_time && early_by > least_forward_step + slack();
   }
 
-  /// The tie may be too low by what it has slipped, and by as much as frames are usually late.
-  [[nodiscard]] Nanos slack() const { return 2 * drift_over(now_ - tied_at_, drift_ppm_) + least_lag_; }
+  /// The tie may be too low by what it has slipped, and by as much as the writer is seen to hold frames back.
+  [[nodiscard]] Nanos slack() const {
+    const Nanos held_back = arrivals_ < telling_arrivals ? idle_grace : std::min(most_lag_, idle_grace);
+    return 2 * drift_over(now_ - tied_at_, drift_ppm_) + held_back;
+  }
 
   void take_up_step(Nanos stamp, BlockTimes& times) {
     const Nanos resumed =
@@ -157,6 +161,7 @@ class StreamClock final : public CaptureClock {
     const Nanos lag = lead_ - lead;
     if (lag <= settling_gain) longest_gap_ = 0ns;
     least_lag_ = std::min(least_lag_, lag);
+    most_lag_ = std::max(most_lag_ - most_lag_ / lag_memory_blocks, lag);
     window_lag_ = std::min(window_lag_.value_or(lag), lag);
     if (now_ - window_start_ < lag_window) return;
     // Frames that stay late by no more than a silence before them may mean that the clock stepped back during it.
@@ -219,6 +224,7 @@ class StreamClock final : public CaptureClock {
   Nanos settling_since_{};
   Nanos least_lag_{};  ///< Of the frames of the last full window, and since.
   std::optional<Nanos> window_lag_;
+  Nanos most_lag_{};
   Nanos window_start_{};
   Nanos longest_gap_{};  ///< Between frames, since one was last prompt.
 };
