@@ -19,7 +19,8 @@ BOOST_DESCRIBE_STRUCT(Sites, (),
                        least_report_round_trip_ms, most_report_round_trip_ms))
 BOOST_DESCRIBE_STRUCT(Traffic, (),
                       (packets_per_second, flows, ipv6_share, replaced_share, hot_lane_share, loss_share,
-                       identical_share, retransmitted_share, least_repeat_ms, most_repeat_ms, one_way, every_frame))
+                       identical_share, retransmitted_share, least_repeat_ms, most_repeat_ms, one_way, every_frame,
+                       chatter))
 BOOST_DESCRIBE_STRUCT(PathRule, (Window),
                       (src, dst, hop, carrier, share, loss_share, burst_ms, delay_ms, jitter_ms, queue_ms,
                        duplicate_after_ms, fail_over, remark, fragment, rewrite))

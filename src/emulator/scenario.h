@@ -67,6 +67,7 @@ struct Traffic {
   double most_repeat_ms = 400;
   bool one_way = false;      ///< Sites send only to later sites.
   bool every_frame = false;  ///< Taps also see the packets that sampling does not keep.
+  bool chatter = true;       ///< Taps see local frames too, so that captures outlast the traffic.
 };
 
 /// Names in rules are shell patterns.

@@ -168,7 +168,7 @@ void SiteFeed::collect_due(const Tap& tap, Queue& queue, Nanos until) {
   const Nanos first_chatter =
       Emulation::capture_begin + (into_capture + chatter_interval - 1ns) / chatter_interval * chatter_interval;
   for (Nanos time = first_chatter; time < until; time += chatter_interval) {
-    if (!is_silent(tap, time)) due_.push_back({time, chatter(site_, time)});
+    if (emulation_->scenario().traffic.chatter && !is_silent(tap, time)) due_.push_back({time, chatter(site_, time)});
   }
   std::ranges::sort(due_, {},
                     [](const Passing& passing) { return std::pair(passing.time, passing.datagram.identity); });
