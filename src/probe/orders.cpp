@@ -5,12 +5,21 @@
 #include <algorithm>
 
 #include "base/record_file.h"
+#include "probe/uplink/budget.h"
 
 namespace sojourn::probe {
 namespace {
 
 constexpr Format directory_format{"the saved directory", 1};
 const std::string directory_file = "directory";
+
+Result<config::NetworkPtr> network_for(const std::string& probe, const config::Revision& revision) {
+  auto network = config::parse_network(revision.text, "the cluster's file");
+  SOJOURN_TRY(network);
+  if ((*network)->probe(config::id_of(probe)) == nullptr) return fail("it has no probe \"{}\"", probe);
+  SOJOURN_TRY(check_budgets(**network));
+  return network;
+}
 
 }  // namespace
 
@@ -40,13 +49,9 @@ void Orders::adopt(const batch::Directory& directory) {
     const bool in_force = &revision == directory.revisions.data();
     // The sealer is given an order ahead of its time, so the one in force may already be behind it.
     if (revision.version < current_.version && directory.revisions.back().version >= current_.version) continue;
-    const auto network =
-        revision.text == current_.network->text
-            ? current_.network
-            : config::parse_network(revision.text, fmt::format("version {} of the network file", revision.version));
-    if (!network || (*network)->probe(config::id_of(probe_)) == nullptr) {
-      spdlog::error("passing over version {} of the network file: {}", revision.version,
-                    network ? fmt::format("it has no probe \"{}\"", probe_) : network.error().message);
+    const auto network = revision.text == current_.network->text ? current_.network : network_for(probe_, revision);
+    if (!network) {
+      spdlog::error("passing over version {} of the network file: {}", revision.version, network.error().message);
       continue;
     }
     const Second from = std::clamp(revision.in_force_from, second_of(earliest_slot), second_of(latest_slot));

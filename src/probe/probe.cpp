@@ -210,7 +210,7 @@ Result<> check_settings(const ProbeSettings& settings) {
   if (probe == nullptr || probe->name != settings.name)
     return fail("the network file has no probe \"{}\"", settings.name);
   if (settings.collectors.empty()) return fail("no collector is known: give --collector, or add a [[collector]]");
-  return {};
+  return check_budgets(*settings.network);
 }
 
 Result<std::unique_ptr<Probe>> Probe::start(Loop& loop, Disk& disk, Transport& transport, ProbeSettings settings,

@@ -33,6 +33,7 @@ class ReportClient {
 
   /// The reports that were begun and have no receipt.
   [[nodiscard]] std::vector<SlotRange> unanswered() const;
+  [[nodiscard]] bool awaits_receipts() const { return !unanswered_.empty(); }
   /// Since when the collector has surely held the oldest of them.
   [[nodiscard]] std::optional<Nanos> holding_since() const;
 

@@ -46,6 +46,8 @@ Result<uint64_t> Segments::append(Slot first, ByteView records) {
   }
   const uint64_t offset = tail_->size();
   if (const auto written = tail_->append(records).and_then([&] { return tail_->sync(); }); !written) {
+    // The caller keeps these records, and a crash must not bring back a second copy.
+    std::ignore = offset == 0 ? wipe(segments_.back()) : tail_->truncate(offset).has_value();
     close_tail();
     if (offset == 0) remove(segments_.size() - 1);
     return fail(written.error());

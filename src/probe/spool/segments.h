@@ -35,6 +35,8 @@ class Segments {
 
   /// Null if someone has removed the file.
   [[nodiscard]] Result<std::shared_ptr<File>> file_of(const Segment& segment) const;
+  /// Empties the file durably, which removing it does not.
+  [[nodiscard]] bool wipe(const Segment& segment) { return disk_->create(name_of(segment)).has_value(); }
   /// `position` is in all().
   void remove(size_t position);
   /// Takes the sizes afresh from the disk, where someone may have removed files.

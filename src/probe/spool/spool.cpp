@@ -63,6 +63,7 @@ Result<> Spool::recover() {
     ledger_.resume_at = placed_.all().back().first;
   }
   while (!unplaced_.all().empty() && unplaced_.all().front().number < ledger_.next_unplaced) unplaced_.remove(0);
+  saved_until_ = ledger_.resume_at;
   unplaced_.number_from(ledger_.next_unplaced);
   return {};
 }
@@ -85,17 +86,15 @@ std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& ac
   }
 
   std::vector<Report> admitted;
-  const bool placed_oldest = !unplaced_.all().empty() && place_oldest(place, admitted);
-  const bool none_ahead = unplaced_.all().size() == (placed_oldest ? 1 : 0);
-  for (; none_ahead && !unsaved_unplaced_.empty(); unsaved_unplaced_.pop_front()) {
+  if (!unplaced_.all().empty()) place_oldest(place, admitted);
+  for (; unplaced_.all().empty() && !unsaved_unplaced_.empty(); unsaved_unplaced_.pop_front()) {
     Sealed& next = unsaved_unplaced_.front();
     auto report = next.placed ? std::move(next.report) : place ? place(next.report) : std::optional<Report>();
     if (!report) break;
     admit(std::move(*report), admitted);
   }
 
-  if (placed_oldest || !admitted.empty() || !acknowledged.empty() || !problem_.empty()) commit();
-  if (placed_oldest) unplaced_.remove(0);
+  if (!admitted.empty() || !acknowledged.empty() || !problem_.empty()) commit();
   save_unplaced();
   trim_memory();
   remove_acknowledged();
@@ -112,13 +111,16 @@ void Spool::admit(Report report, std::vector<Report>& admitted) {
   }
   if (gap != nullptr) gap->slots.begin = ledger_.resume_at;
   ledger_.owed.add(slots_of(report));
-  if (!is_open_ended(report)) ledger_.resume_at = slots.end;
-  unsaved_.push_back(report);
+  // An open-ended gap lives in the ledger alone, as owed slots from resume_at on.
+  if (!is_open_ended(report)) {
+    ledger_.resume_at = slots.end;
+    unsaved_.push_back(report);
+  }
   admitted.push_back(std::move(report));
 }
 
-bool Spool::place_oldest(const Placer& place, std::vector<Report>& admitted) {
-  if (!place && !sealer_has_placed_) return false;
+void Spool::place_oldest(const Placer& place, std::vector<Report>& admitted) {
+  if (!place && !sealer_has_placed_) return;
   const Segment oldest = unplaced_.all().front();
   std::vector<Report> reports;
   bool placeable = true;
@@ -134,14 +136,19 @@ bool Spool::place_oldest(const Placer& place, std::vector<Report>& admitted) {
   };
   const auto scanned = unplaced_.file_of(oldest).and_then(
       [&](const std::shared_ptr<File>& file) { return file ? scan_spool_file(*file, collect) : Result<>(); });
-  if (!scanned && ++failed_reads_ < most_failed_reads) return false;
+  if (!scanned && ++failed_reads_ < most_failed_reads) return;
   // What a sealer that places its own reports cannot place, nobody ever will.
-  if (!placeable && !sealer_has_placed_) return false;
+  if (!placeable && !sealer_has_placed_) return;
 
   failed_reads_ = 0;
+  const auto before = std::tuple(ledger_, unsaved_);
   for (Report& report : reports) admit(std::move(report), admitted);
   ledger_.next_unplaced = oldest.number + 1;
-  return true;
+  commit();
+  // A later run would place them elsewhere, so they may go out only if it is sure not to find them unplaced.
+  if (unplaced_.wipe(oldest) || problem_.empty()) return unplaced_.remove(0);
+  std::tie(ledger_, unsaved_) = before;
+  admitted.clear();
 }
 
 void Spool::commit() {
@@ -157,6 +164,7 @@ void Spool::commit() {
   note_outcome(offset);
   if (!offset) return;
   unsaved_.clear();
+  saved_until_ = ledger_.resume_at;
   if (*offset == 0) indexes_.erase(indexes_.lower_bound(placed_.all().back().number - 1), indexes_.end());
   Index& index = indexes_[placed_.all().back().number];
   for (const auto& [slots, extent] : added) index[slots] = {*offset + extent.offset, extent.size};
@@ -194,8 +202,7 @@ SlotRange Spool::slots_of_segment(size_t position) const {
 void Spool::remove_acknowledged() {
   // The newest holds the ledger, and goes only to make room on a full disk.
   const size_t kept = problem_.empty() ? 1 : 0;
-  RangeSet needed = ledger_.owed;
-  if (!unsaved_.empty()) needed -= SlotRange{slots_of(unsaved_.front()).begin, latest_slot};
+  const RangeSet needed = ledger_.owed & SlotRange{earliest_slot, saved_until_};
   for (size_t position = 0; position + kept < placed_.all().size();) {
     if (needed.overlaps(slots_of_segment(position))) {
       ++position;
@@ -249,8 +256,12 @@ Result<std::vector<Report>> Spool::read(SlotRange slots, size_t enough_bytes) {
   for (const Report& report : unsaved_) {
     if (bytes >= enough_bytes || !take(report)) break;
   }
-  if (bytes < enough_bytes && next < slots.end) reports.emplace_back(lose({next, slots.end}));
   failed_reads_ = 0;
+  if (bytes >= enough_bytes) return reports;
+  if (const Slot end = std::min(slots.end, ledger_.resume_at); next < end) reports.emplace_back(lose({next, end}));
+  if (slots.end == latest_slot) {
+    reports.emplace_back(batch::Gap{settings_.probe, {ledger_.resume_at, latest_slot}, ledger_.incarnation});
+  }
   return reports;
 }
 

@@ -57,7 +57,7 @@ class Spool {
   [[nodiscard]] Result<> recover();
 
   void admit(batch::Report report, std::vector<batch::Report>& admitted);
-  [[nodiscard]] bool place_oldest(const Placer& place, std::vector<batch::Report>& admitted);
+  void place_oldest(const Placer& place, std::vector<batch::Report>& admitted);
   void commit();
   void save_unplaced();
   void note_outcome(const Result<uint64_t>& written);
@@ -78,6 +78,7 @@ class Spool {
   std::map<uint64_t, Index> indexes_;  // By segment number: the tail's, and that of the one last read.
   std::deque<batch::Report> unsaved_;
   std::deque<Sealed> unsaved_unplaced_;
+  Slot saved_until_ = earliest_slot;
   Slot newest_unplaced_ = earliest_slot;
   bool sealer_has_placed_ = false;
   size_t failed_reads_ = 0;  // In a row.

@@ -1,6 +1,7 @@
 #include "probe/uplink/budget.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "batch/link/report_client.h"
 
@@ -11,13 +12,12 @@ using Seconds = std::chrono::duration<double>;
 
 /// A timer that fires this late costs no rate.
 constexpr Nanos timer_slack = 2ms;
-constexpr Nanos chunk_time = 5ms;
-constexpr size_t least_chunk_wire_bytes = 300;
-/// The larger flight of a TLS handshake, which leaves when the collector answers rather than when the pacer allows.
-constexpr double handshake_flight_bytes = 900;
+constexpr double chunk_part_of_window = 0.05;
+/// Enough for a batch's header, so that a probe can at least say that it is over its budget.
+constexpr size_t least_batch_bytes = 160;
 /// Pings, statuses and TCP's acknowledgements of the replies, on both connections.
 constexpr double upkeep_bytes_per_second = 1200;
-constexpr double live_part = 0.85;
+constexpr double live_part = 0.9;
 /// Collectors at different sites pass each other two copies of a report, each about twice its size on the report link.
 constexpr double copying_factor = 4;
 
@@ -40,18 +40,38 @@ double share_of(const config::Network& network, const config::Site& site) {
 
 Budget budget_of(const config::Network& network, const config::Site& site) {
   Budget budget{.share = share_of(network, site)};
-  budget.chunk_bytes = batch::chunk_bytes_within(
-      std::max(static_cast<size_t>(budget.share * Seconds(chunk_time).count()), least_chunk_wire_bytes));
+  const double window_bytes = budget.share * Seconds(budget_window).count();
+
+  // Each chunk pays for headers, and each window for one chunk's burst. On a thin link the root balances the two.
+  const auto header_bytes = static_cast<double>(batch::chunk_cost(0));
+  budget.chunk_bytes = batch::chunk_bytes_within(static_cast<size_t>(
+      std::max({window_bytes * chunk_part_of_window, std::sqrt(window_bytes * header_bytes), 2 * header_bytes})));
   const auto chunk_cost = static_cast<double>(batch::chunk_cost(budget.chunk_bytes));
 
   // A window can hold the pacer's rate for its length and for the slack, one chunk on top, and a handshake.
-  const double window_bytes = budget.share * Seconds(budget_window).count();
-  budget.paced_rate = std::max((window_bytes - chunk_cost - handshake_flight_bytes), window_bytes / 2) /
-                      Seconds(budget_window + timer_slack).count();
+  const double burst_bytes = chunk_cost + handshake_bytes;
+  budget.paced_rate =
+      std::max(window_bytes - burst_bytes, window_bytes / 2) / Seconds(budget_window + timer_slack).count();
   budget.report_rate =
       std::max(budget.paced_rate - upkeep_bytes_per_second, 0.0) * static_cast<double>(budget.chunk_bytes) / chunk_cost;
   budget.batch_bytes = static_cast<size_t>(budget.report_rate * live_part / slots_per_second);
   return budget;
+}
+
+Result<> check_budgets(const config::Network& network) {
+  for (const config::Site& site : network.sites) {
+    const Budget budget = budget_of(network, site);
+    if (site.probes.empty() || budget.batch_bytes >= least_batch_bytes) continue;
+    return fail("each probe of site \"{}\" may send {:.1f} kb/s, which cannot carry even empty batches: {}", site.name,
+                budget.share * 8 / 1000, remedy_for(network, site));
+  }
+  return {};
+}
+
+std::string remedy_for(const config::Network& network, const config::Site& site) {
+  const bool own_link_binds = share_of(network, site) == allowance_of(site) / static_cast<double>(site.probes.size());
+  return own_link_binds ? "raise its link_mbps if the link is faster"
+                        : "move the collectors to a link that is not measured, since all reports cross theirs";
 }
 
 void Pacer::spend(uint64_t wire_bytes, Nanos now) {

@@ -8,6 +8,8 @@ namespace sojourn::probe {
 /// Reports stay under this part of a measured link in every window of this length.
 inline constexpr double link_fraction = 0.01;
 inline constexpr Nanos budget_window = 100ms;
+/// A handshake leaves when the collector answers rather than when the pacer allows, so each window keeps room for one.
+inline constexpr double handshake_bytes = 1700;
 
 /// Rates are in bytes a second.
 struct Budget {
@@ -20,6 +22,11 @@ struct Budget {
 
 /// The same for each probe of the site. It depends on the network file alone, so it holds with no collector in reach.
 [[nodiscard]] Budget budget_of(const config::Network& network, const config::Site& site);
+
+/// Refuses a network in which some probe's share cannot carry even empty batches.
+[[nodiscard]] Result<> check_budgets(const config::Network& network);
+/// What would give the site's probes a larger share.
+[[nodiscard]] std::string remedy_for(const config::Network& network, const config::Site& site);
 
 /// A token bucket that may run into debt by one chunk. Times are on the steady clock.
 class Pacer {

@@ -25,8 +25,10 @@ struct Contact {
   Nanos next_dial{};
   std::optional<std::string> distrust;  ///< Why the last connection ended, if that was a certificate.
   unsigned disappointments = 0;         ///< Times in a row that it was left for failing.
-  Nanos shunned_until{};                ///< Until then it is used only if another fails.
+  Nanos left_at{};
+  Nanos shunned_until{};  ///< Until then it is used only if another fails.
 
+  [[nodiscard]] bool dialling() const { return client && !ready(); }
   [[nodiscard]] bool ready() const { return heard_at.has_value(); }
   [[nodiscard]] Nanos silence(Nanos now) const { return now - std::max(*heard_at, excused_until); }
 

@@ -21,6 +21,8 @@ constexpr Nanos least_receipt_patience = 1s;
 constexpr Nanos most_receipt_patience = 32s;
 constexpr Nanos patience_memory = 60s;
 constexpr Nanos first_shunning = 5s;
+/// When all collectors refuse, the probe goes round them no faster than this.
+constexpr Nanos least_time_away = 2s;
 constexpr Nanos pause_after_refusal = 500ms;
 /// The most that may wait in the socket, where a live batch cannot overtake it.
 constexpr double longest_queue_seconds = 0.05;
@@ -75,41 +77,47 @@ void Uplink::tick() {
       give_up(contact, "it does not answer");
       continue;
     }
-    const Nanos interval = &contact == active_ ? active_ping_interval : standby_ping_interval;
+    const Nanos interval = in_use(contact) ? active_ping_interval : standby_ping_interval;
     if (contact.ready() && now - contact.pinged_at > interval - tick_interval / 2) ping(contact);
     contact.client->count_actual_cost();
     pay(contact);
+    if (!was_paused) judge(contact);
   }
-  if (active_ != nullptr && !was_paused) judge_active();
   choose_active();
   keep_two_connected();
   pump();
 }
 
-void Uplink::judge_active() {
+/// Leaves a collector that fails, if its reports have somewhere else to go. One that was active may still hold some.
+void Uplink::judge(Contact& contact) {
   const Nanos now = loop_.steady_now();
+  if (!in_use(contact)) return;
   if (now - impatient_at_ > patience_memory) receipt_patience_ = least_receipt_patience;
-  const auto holding_since = active_->client->holding_since();
+  const auto holding_since = contact.client->holding_since();
   const Nanos held = holding_since ? now - *holding_since : 0ns;
   // A collector that answers other reports is given longer for this one.
-  const bool stuck =
-      held > receipt_patience_ && (now - active_->acknowledged_at > receipt_patience_ || held > 5 * receipt_patience_);
-  const bool has_standby = standby() != nullptr;
-  if (has_standby && !active_->responsive(now, active_ping_interval)) return give_up(*active_, "it fell silent");
-  if ((has_standby && stuck) || held > 2 * most_receipt_patience) {
+  const bool stuck = held > (now - contact.acknowledged_at > receipt_patience_ ? 1 : 5) * receipt_patience_;
+  const bool has_other = &contact == active_ ? standby() != nullptr : active_ != nullptr;
+  if (has_other && !contact.responsive(now, active_ping_interval)) return give_up(contact, "it fell silent");
+  if ((has_other && stuck) || held > most_receipt_patience) {
     receipt_patience_ = std::min(2 * receipt_patience_, most_receipt_patience);
     impatient_at_ = now;
-    give_up(*active_, "it does not acknowledge reports");
+    give_up(contact, "it does not acknowledge reports");
   }
 }
 
-/// The best connection to move to: one that is not shunned, or else the one that will be forgiven first.
+bool Uplink::in_use(const Contact& contact) const {
+  return &contact == active_ || (contact.client && contact.client->awaits_receipts());
+}
+
+/// The best connection to move to: one that is not shunned, or else the one that was left longest ago.
 Contact* Uplink::standby() {
   const Nanos now = loop_.steady_now();
   Contact* best = nullptr;
   for (Contact& contact : contacts_) {
     if (&contact == active_ || !contact.responsive(now, standby_ping_interval)) continue;
-    if (best == nullptr || std::max(contact.shunned_until, now) < best->shunned_until) best = &contact;
+    if (contact.shunned_until <= now) return &contact;
+    if (best == nullptr || contact.left_at < best->left_at) best = &contact;
   }
   return best;
 }
@@ -136,22 +144,23 @@ void Uplink::choose_active() {
 
 void Uplink::keep_two_connected() {
   const Nanos now = loop_.steady_now();
-  auto dialling = static_cast<size_t>(
-      std::ranges::count_if(contacts_, [](const Contact& contact) { return contact.client && !contact.ready(); }));
+  // Beside reports the budget has room for one handshake.
+  const auto room = static_cast<size_t>(budget_.share * budget_window / 1s / handshake_bytes / 2);
+  size_t dials_left = active_ != nullptr ? 1 : std::clamp<size_t>(room, 1, most_dials_at_once);
   size_t promising = 0;
+  Contact* next = nullptr;
   for (Contact& contact : contacts_) {
-    if (promising >= 2) {
-      if (&contact != active_ && contact.client && contact.client->unanswered().empty()) hang_up(contact);
-      continue;
+    const bool surplus = promising >= 2 || (contact.dialling() && dials_left == 0);
+    if (surplus && !in_use(contact)) hang_up(contact);
+    if (contact.dialling()) --dials_left;
+    // In turn, so that a collector that never answers does not take every dial.
+    if (!surplus && !contact.client && now >= contact.next_dial &&
+        (next == nullptr || contact.dialled_at < next->dialled_at)) {
+      next = &contact;
     }
-    if (!contact.client && now >= contact.next_dial && dialling < most_dials_at_once) {
-      if (pacer_.wait(now) > budget_window) return;
-      dial(contact);
-      ++dialling;
-    }
-    const bool reachable = contact.ready() || (contact.client && contact.failed_dials == 0);
-    if (reachable && contact.shunned_until <= now) ++promising;
+    if ((contact.ready() || contact.failed_dials == 0) && contact.shunned_until <= now) ++promising;
   }
+  if (next != nullptr && dials_left > 0 && pacer_.wait(now) < budget_window) dial(*next);
 }
 
 void Uplink::dial(Contact& contact) {
@@ -194,8 +203,9 @@ void Uplink::give_up(Contact& contact, const std::string& why) {
   const Nanos now = loop_.steady_now();
   const std::string where =
       fmt::format("collector {} at {}", contact.member.name, format_endpoint(contact.member.address));
-  if (&contact == active_) {
+  if (in_use(contact)) {
     ++counts_.failovers;
+    contact.left_at = now;
     contact.shunned_until = now + first_shunning * (1 << std::min(contact.disappointments++, 5U));
     warn(fmt::format("leaving {}: {}", where, why));
   } else if (!contact.ready() && contact.failed_dials++ == 0) {
@@ -237,7 +247,10 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
     ever_ready_ = true;
     contact.failed_dials = 0;
     contact.pinged_at = now;
+    contact.client->count_actual_cost();
+    pay(contact);
     choose_active();
+    keep_two_connected();
     pump();
   }
   if (&contact == active_) fetch_directory();
@@ -273,7 +286,7 @@ void Uplink::receive_receipt(Contact& contact, const batch::Receipt& receipt) {
   const std::string why = fmt::format("it refused a report: {}", *receipt.refusal);
   // While it takes other reports, the fault is this report's.
   const bool failing = &contact == active_ && now - contact.acknowledged_at > 2 * slot_length;
-  if (const Contact* other = standby(); failing && other != nullptr && other->shunned_until <= now) {
+  if (const Contact* other = standby(); failing && other != nullptr && now - other->left_at > least_time_away) {
     outbox_.put_back(receipt.slots);
     give_up(contact, why);
     choose_active();

@@ -45,7 +45,8 @@ class Uplink {
 
  private:
   void tick();
-  void judge_active();
+  void judge(Contact& contact);
+  [[nodiscard]] bool in_use(const Contact& contact) const;
   void keep_two_connected();
   void choose_active();
   void dial(Contact& contact);

@@ -1,0 +1,66 @@
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+#include "probe/plan.h"
+
+namespace sojourn::cli {
+namespace {
+
+struct Options {
+  std::string config;
+  probe::Load load;
+  int outage_seconds = probe::Load().outage / 1s;
+};
+
+std::string rate_name(std::optional<uint32_t> one_in) { return one_in ? fmt::format("1 in {}", *one_in) : "none"; }
+
+void print_table(const std::vector<probe::LinkPlan>& plans) {
+  size_t width = 4;
+  for (const probe::LinkPlan& plan : plans) width = std::max(width, plan.site->name.size());
+  fmt::print("{:<{}}  probes  link Mb/s  budget Mb/s  load Mb/s  of link  catch-up s  6 h spool GiB  highest rate\n",
+             "site", width);
+  for (const probe::LinkPlan& plan : plans) {
+    fmt::print("{:<{}}  {:>6}  {:>9g}  {:>11.3f}  {:>9.3f}  {:>6.2f}%  {:>10}  {:>13.2f}  {}{}\n", plan.site->name,
+               width, plan.site->probes.size(), plan.site->link_mbps, plan.budget_bits_per_second / 1e6,
+               plan.load_bits_per_second / 1e6, plan.load_bits_per_second / plan.site->link_mbps / 1e4,
+               std::chrono::ceil<std::chrono::seconds>(plan.catch_up).count(),
+               static_cast<double>(plan.spool_bytes) / (1 << 30), rate_name(plan.densest_one_in),
+               plan.fits ? "" : "  does not fit");
+  }
+}
+
+Result<> run(Options& options) {
+  const config::NetworkPtr network = or_throw(config::load_network(options.config));
+  SOJOURN_TRY(probe::check_budgets(*network));
+  options.load.outage = std::chrono::seconds(options.outage_seconds);
+  const std::vector<probe::LinkPlan> plans = probe::plan_links(*network, options.load);
+  fmt::print("{:.0f} packets/s at each probe, 1 in {} kept, {:g} bytes a record, an outage of {} s\n\n",
+             options.load.packets_per_second, network->one_in, options.load.wire_bytes_per_record,
+             options.outage_seconds);
+  print_table(plans);
+  const auto tight = std::ranges::find(plans, false, &probe::LinkPlan::fits);
+  if (tight == plans.end()) return {};
+  return fail("the reports of site \"{}\" do not fit in 1% of a measured link: {}, or {}", tight->site->name,
+              tight->densest_one_in ? fmt::format("set one_in = {}", *tight->densest_one_in) : "watch fewer flows",
+              probe::remedy_for(*network, *tight->site));
+}
+
+}  // namespace
+
+void add_plan_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  probe::Load& load = options->load;
+  CLI::App* command = app.add_subcommand("plan", "Work out each link's report load, and refuse what cannot fit");
+  command->option_defaults()->always_capture_default();
+  command->add_option("file,--config", options->config, "The network file")->required();
+  command->add_option("--packets-per-second", load.packets_per_second, "At each probe")->check(CLI::Range(0.0, 1e10));
+  command->add_option("--watched-per-second", load.watched_per_second, "Records that watch lists add at each probe")
+      ->check(CLI::Range(0.0, 1e10));
+  command->add_option("--record-bytes", load.wire_bytes_per_record, "A record's size on the wire")
+      ->check(CLI::Range(1.0, 100.0));
+  command->add_option("--outage", options->outage_seconds, "Seconds of outage to catch up")
+      ->check(CLI::Range(0, 604800));
+  command->callback([options] { or_throw(run(*options)); });
+}
+
+}  // namespace sojourn::cli

@@ -1,0 +1,222 @@
+#include <gmock/gmock.h>
+
+#include "probe/metrics.h"
+#include "probe/probe_rig_test.h"
+
+namespace sojourn::probe {
+namespace {
+
+using packet::CaptureKind;
+using testing::HasSubstr;
+
+class ProbeTest : public ProbeRig {
+ protected:
+  void publish(std::vector<config::Revision> revisions, std::vector<Member> members = {}) {
+    const auto directory = std::make_shared<batch::Directory>(std::move(revisions), std::move(members));
+    for (const auto& [name, collector] : collectors) collector->published = directory;
+  }
+
+  /// Reads as fast as the probe lets it.
+  void read_file(TestProbe& probe, Nanos begin, Nanos length) {
+    probe.settings.capture = CaptureKind::file;
+    probe.boot();
+    for (Nanos time = begin + TestProbe::block_time; time <= begin + length; time += TestProbe::block_time) {
+      ASSERT_TRUE(world.run_until([&] { return probe.probe->has_room(); }, 1h));
+      probe.feed(time, time == begin + length);
+    }
+  }
+};
+
+TEST_F(ProbeTest, AFileEndsOnlyOnceAllIsAcknowledgedAndIsNeverShed) {
+  TestProbe& probe = add_probe();
+  probe.packets_per_second = 20'000;
+  set_cut(probe, true);
+  read_file(probe, world.now() - 24h, 5s);
+  world.run_for(20s);
+  EXPECT_FALSE(probe.ending);
+  world.heal_all();
+  ASSERT_TRUE(world.run_until([&] { return probe.ending.has_value(); }, 60s));
+  EXPECT_TRUE(*probe.ending);
+  EXPECT_EQ(from(probe).covered, RangeSet({earliest_slot, latest_slot}));
+  EXPECT_EQ(from(probe).records(), probe.packets_seen);
+  EXPECT_EQ(from(probe).batches.begin()->first, slot_at(fakes::World::start - 24h));
+}
+
+TEST_F(ProbeTest, AFileThatIsStoppedFailsAndTheNextRunFinishesIt) {
+  TestProbe& probe = add_probe();
+  set_cut(probe, true);
+  read_file(probe, fakes::World::start - 24h, 5s);
+  probe.probe->stop();
+  world.run_for(1s);
+  EXPECT_THAT(probe.ending.value().error().message, HasSubstr("stopped before"));
+  world.heal_all();
+  probe.packets_seen = 0;
+  read_file(probe, fakes::World::start - 24h, 5s);
+  world.run_for(5s);
+  EXPECT_TRUE(probe.ending.value());
+  EXPECT_EQ(from(probe).records(), probe.packets_seen);
+  EXPECT_EQ(from(probe).covered, RangeSet({earliest_slot, latest_slot}));
+}
+
+TEST_F(ProbeTest, HoldsReportsFromTheFutureUntilTheyAreDue) {
+  TestProbe& probe = add_probe();
+  read_file(probe, world.now() + 60s, 5s);
+  world.run_for(50s);
+  EXPECT_TRUE(from(probe).covered.empty());
+  EXPECT_EQ(probe.probe->view().uplink.reports_refused, 0);
+  world.run_for(12s);
+  EXPECT_TRUE(probe.ending.value());
+}
+
+TEST_F(ProbeTest, AStopLeavesLaterTimeOpenAndTheNextRunDeclaresTheGap) {
+  TestProbe& probe = add_probe();
+  probe.boot();
+  world.run_for(5100ms);
+  probe.probe->stop();
+  ASSERT_TRUE(world.run_until([&] { return probe.ending.has_value(); }, 200ms));
+  EXPECT_TRUE(*probe.ending);
+  const Slot stopped = from(probe).covered.hull().end;
+  EXPECT_EQ(stopped, slot_at(world.now()) + 1);
+
+  world.run_for(20s);
+  probe.boot();
+  world.run_for(3s);
+  EXPECT_TRUE(current(probe));
+  EXPECT_EQ(from(probe).resends, 0);
+  ASSERT_EQ(from(probe).gaps.size(), 2);
+  EXPECT_EQ(from(probe).gaps.back().slots.begin, stopped);
+}
+
+TEST_F(ProbeTest, AStopWithNoCollectorKeepsAllForTheNextRun) {
+  TestProbe& probe = add_probe();
+  set_cut(probe, true);
+  probe.boot();
+  world.run_for(5100ms);
+  probe.probe->stop();
+  ASSERT_TRUE(world.run_until([&] { return probe.ending.has_value(); }, 200ms));
+  probe.crash();
+  world.heal_all();
+  probe.packets_per_second = 0;
+  probe.boot();
+  world.run_for(3s);
+  EXPECT_TRUE(current(probe));
+  EXPECT_GE(from(probe).records(), 5 * 200);
+}
+
+TEST_F(ProbeTest, AProbeWithAWrongClockPlacesWhatItSpooledBeforeItsFirstContact) {
+  TestProbe& probe = add_probe(network_text(1, "{ source = 'none' }"));
+  probe.clock_offset = 3h;
+  set_cut(probe, true);
+  probe.boot();
+  world.run_for(150s);
+  EXPECT_TRUE(probe.probe->view().spool.holds_unplaced);
+  world.heal_all();
+  world.run_for(20s);
+  EXPECT_TRUE(current(probe));
+  EXPECT_NEAR(from(probe).batches.begin()->first, slot_at(fakes::World::start), 1);
+  EXPECT_GE(from(probe).records(), 168 * 200);
+}
+
+TEST_F(ProbeTest, KeepsMeasuringOnAFullDisk) {
+  TestProbe& probe = add_probe();
+  probe.disk->set_capacity(0);
+  probe.boot();
+  world.run_for(10s);
+  EXPECT_TRUE(current(probe));
+  EXPECT_EQ(from(probe).gaps.size(), 1);
+  EXPECT_THAT(health_problem(probe.probe->view()).value_or(""), HasSubstr("No space left"));
+  EXPECT_THAT(format_metrics(probe.probe->view()), HasSubstr("\nsojourn_probe_spool_writable 0\n"));
+  probe.disk->set_capacity(1 << 30);
+  world.run_for(1s);
+  EXPECT_EQ(health_problem(probe.probe->view()), std::nullopt);
+}
+
+TEST_F(ProbeTest, FollowsEachRevisionFromItsSecondAndPassesOverABadOne) {
+  TestProbe& probe = add_probe();
+  const Second start = fakes::World::start / 1s;
+  publish({{1, 0, network_text(1)},
+           {2, start + 10, network_text(2)},
+           {3, start + 11, "[[site]"},
+           {4, start + 12, network_text(4)}});
+  probe.boot();
+  world.run_for(20s);
+  ASSERT_GT(from(probe).batches.size(), 70);
+  for (const auto& [slot, header] : from(probe).batches) {
+    EXPECT_EQ(header.one_in_log2, second_of(slot) >= start + 12 ? 2 : second_of(slot) >= start + 10 ? 1 : 0) << slot;
+  }
+  EXPECT_EQ(from(probe).status.network_version, 4);
+}
+
+TEST_F(ProbeTest, RemembersTheDirectoryAcrossARestart) {
+  TestProbe& probe = add_probe();
+  probe.settings.collectors.resize(1);
+  publish({{5, 0, network_text(8)}}, {{"c1", {"h", 1}}, {"c2", {"h", 2}}});
+  probe.boot();
+  world.run_for(3s);
+  probe.crash();
+  collectors.at("c1")->host.crash(true);
+  collectors.at("c2")->published = nullptr;
+  const Slot restarted = slot_at(world.now());
+  probe.boot();
+  world.run_for(3s);
+  EXPECT_EQ(probe.probe->view().collector, "c2");
+  EXPECT_EQ(from(probe).batches.upper_bound(restarted)->second.one_in_log2, 3);
+}
+
+class ProbeFaultTest : public ProbeRig, public testing::WithParamInterface<uint64_t> {
+ protected:
+  ProbeFaultTest() : ProbeRig(GetParam()) {}
+
+  void strike(TestProbe& probe) {
+    const std::string name = fmt::format("c{}", 1 + world.random()() % 3);
+    const bool flag = world.random()() % 2 == 0;
+    const uint64_t kind = world.random()() % 8;
+    spdlog::debug("at slot {}: fault {}, {}, {}", slot_at(world.now()), kind, name, flag);
+    switch (kind) {
+      case 0:
+        probe.crash();
+        if (flag) probe.disk->damage(world.random());
+        world.run_for(std::chrono::milliseconds(300 + world.random()() % 3000));
+        return probe.boot();
+      case 1:
+        collectors.at(name)->host.crash(flag);
+        return void(boot_collector(name));
+      case 2:
+        return set_cut(probe, flag);
+      case 3:
+        return world.set_cut("p0", name, flag);
+      case 4:
+        return void(collectors.at(name)->mood = static_cast<TestCollector::Mood>(world.random()() % 3));
+      case 5:
+        return probe.disk->set_failing(flag);
+      case 6:
+        return probe.host->set_pool_delay(Pool::disk, flag ? 900ms : 2ms);
+      default:
+        return (flag ? *probe.host : collectors.at(name)->host).pause(2s);
+    }
+  }
+};
+
+TEST_P(ProbeFaultTest, EverySlotEndsAsOneBatchOrAGap) {
+  TestProbe& probe = add_probe(
+      network_text(1, GetParam() % 2 == 0 ? "{ source = 'none' }" : "{ source = 'declared', max_error_us = 9 }"));
+  probe.packets_per_second = 20;
+  set_cut(probe, GetParam() % 4 == 0);
+  probe.boot();
+  for (int round = 0; round < 40; ++round) {
+    world.run_for(std::chrono::milliseconds(world.random()() % 4000));
+    strike(probe);
+  }
+  world.heal_all();
+  probe.disk->set_failing(false);
+  probe.host->set_pool_delay(Pool::disk, 2ms);
+  for (const auto& [name, collector] : collectors) collector->mood = TestCollector::Mood::saving;
+  EXPECT_TRUE(world.run_until([&] { return current(probe); }, 45s))
+      << from(probe).covered.range_count() << " ranges, the first of which ends at slot "
+      << (from(probe).covered.empty() ? 0 : from(probe).covered.begin()->end);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ProbeFaultTest, testing::Range<uint64_t>(0, 60));
+
+}  // namespace
+}  // namespace sojourn::probe

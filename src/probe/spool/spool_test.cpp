@@ -1,0 +1,242 @@
+#include "probe/spool/spool.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "batch/link/messages.h"
+#include "fakes/fake_disk.h"
+
+namespace sojourn::probe {
+namespace {
+
+using batch::Report;
+using testing::HasSubstr;
+
+constexpr config::ProbeId probe_id = 7;
+
+Sealed batch_at(Slot slot, size_t bytes = 100, bool placed = true) {
+  return {batch::Batch{{.probe = probe_id, .slot = slot}, {{.bytes = Bytes(bytes, static_cast<uint8_t>(slot))}}},
+          placed};
+}
+Sealed gap(Slot begin, Slot end, bool placed = true) { return {batch::Gap{probe_id, {begin, end}}, placed}; }
+
+/// Such as "..0:not_capturing 0-3 3..5:spool_lost", where a run of batches is written from its first to its end.
+std::string describe(const std::vector<Report>& reports) {
+  const auto name = [](Slot slot) { return slot == earliest_slot || slot == latest_slot ? "" : std::to_string(slot); };
+  std::string text;
+  for (auto report = reports.begin(); report != reports.end();) {
+    SlotRange slots = batch::slots_of(*report);
+    const auto* missing = std::get_if<batch::Gap>(&*report++);
+    for (; missing == nullptr && report != reports.end() && report->index() == 0; ++report) {
+      EXPECT_EQ(batch::slots_of(*report).begin, slots.end++);
+    }
+    text += fmt::format("{}{}{}{}", text.empty() ? "" : " ", name(slots.begin), missing != nullptr ? ".." : "-",
+                        name(slots.end));
+    if (missing != nullptr) text += fmt::format(":{}", name_of(missing->reason));
+  }
+  return text;
+}
+
+Placer moved_by(Slot slots) {
+  return [slots](Report report) {
+    if (auto* whole = std::get_if<batch::Batch>(&report)) whole->header.slot += slots;
+    if (auto* missing = std::get_if<batch::Gap>(&report)) missing->slots.end += slots;
+    return report;
+  };
+}
+
+class SpoolTest : public testing::Test {
+ protected:
+  SpoolTest() {
+    spdlog::set_level(spdlog::level::off);
+    restart();
+  }
+
+  void restart() { spool = or_throw(Spool::open(*disk, settings, 1)); }
+  std::string append(std::vector<Sealed> sealed, const Placer& place = {}) {
+    return describe(spool->append(std::move(sealed), {}, place));
+  }
+  void acknowledge(SlotRange slots) { spool->append({}, slots, {}); }
+  void begin_at(Slot slot) {
+    append({gap(earliest_slot, slot)});
+    acknowledge({earliest_slot, slot});
+  }
+  void fill(SlotRange slots, size_t bytes = 100) {
+    for (Slot slot = slots.begin; slot < slots.end; ++slot) spool->append({batch_at(slot, bytes)}, {}, {});
+  }
+  std::vector<Report> read_owed() {
+    std::vector<Report> all;
+    for (SlotRange slots : spool->ledger().owed) {
+      while (!slots.empty()) {
+        for (Report& report : or_throw(spool->read(slots, 10'000))) all.push_back(std::move(report));
+        slots.begin = batch::slots_of(all.back()).end;
+      }
+    }
+    return all;
+  }
+  std::string owed() { return describe(read_owed()); }
+  std::vector<FileInfo> files() { return or_throw(disk->list("spool/")); }
+
+  std::unique_ptr<fakes::FakeDisk> disk = std::make_unique<fakes::FakeDisk>();
+  SpoolSettings settings{.probe = probe_id};
+  std::unique_ptr<Spool> spool;
+};
+
+TEST_F(SpoolTest, KeepsOnlyWhatIsUnacknowledgedAcrossARestart) {
+  EXPECT_EQ(append({gap(earliest_slot, 0)}), "..0:not_capturing");
+  fill({0, 1000});
+  acknowledge({earliest_slot, 500});
+  acknowledge({510, 990});
+  const uint64_t incarnation = spool->ledger().incarnation;
+  restart();
+  EXPECT_GT(spool->ledger().incarnation, incarnation);
+  EXPECT_EQ(spool->ledger().resume_at, 1000);
+  EXPECT_EQ(read_owed().front(), batch_at(500).report);
+  EXPECT_EQ(spool->ledger().owed, RangeSet({500, 510}) | RangeSet({990, 1000}));
+  EXPECT_EQ(files().size(), 3);
+
+  acknowledge({0, 1000});
+  EXPECT_EQ(files().size(), 1);
+  restart();
+  EXPECT_EQ(append({gap(earliest_slot, 1010), batch_at(1010)}), "1000..1010:not_capturing 1010-1011");
+}
+
+TEST_F(SpoolTest, FillsHolesAndCutsOverlaps) {
+  begin_at(0);
+  EXPECT_EQ(append({batch_at(0), batch_at(3), batch_at(2), gap(4, 4), gap(1, 6), gap(8, latest_slot)}),
+            "0-1 1..3:spool_lost 3-4 4..6:not_capturing 6..8:spool_lost 8..:not_capturing");
+  EXPECT_EQ(owed(), "0-1 1..3:spool_lost 3-4 4..6:not_capturing 6..8:spool_lost 8..:not_capturing");
+}
+
+TEST_F(SpoolTest, TheNextRunWithdrawsAnUnsentOpenEndedGap) {
+  begin_at(0);
+  append({batch_at(0), gap(1, latest_slot)});
+  restart();
+  EXPECT_EQ(owed(), "0-1");
+  append({gap(1, 9), batch_at(9)});
+  EXPECT_EQ(owed(), "0-1 1..9:not_capturing 9-10");
+}
+
+TEST_F(SpoolTest, AWriteCutShortAtAnyByteLeavesTheStateBeforeIt) {
+  begin_at(0);
+  fill({0, 2});
+  const FileInfo before = files().back();
+  fill({2, 3});
+  const auto whole = disk->clone();
+  for (uint64_t size = before.size, end = files().back().size; size < end; ++size) {
+    disk = whole->clone();
+    or_throw(or_throw(disk->open(before.name))->truncate(size));
+    restart();
+    ASSERT_EQ(owed(), "0-2") << size;
+    append({batch_at(2, 5)});
+    restart();
+    ASSERT_EQ(read_owed().back(), batch_at(2, 5).report) << size;
+  }
+}
+
+TEST_F(SpoolTest, ADamagedByteCostsAtMostOneBatch) {
+  begin_at(0);
+  fill({0, 300});
+  const auto whole = disk->clone();
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 60; ++round) {
+    disk = whole->clone();
+    disk->damage(random);
+    restart();
+    append({gap(earliest_slot, 301)});
+    size_t intact = 0;
+    Slot next = 0;
+    for (const Report& report : read_owed()) {
+      ASSERT_EQ(batch::slots_of(report).begin, next);
+      ASSERT_TRUE(report.index() != 0 || report == batch_at(next).report);
+      intact += report.index() == 0 ? 1 : 0;
+      next = batch::slots_of(report).end;
+    }
+    ASSERT_EQ(next, 301);
+    ASSERT_GE(intact, 299);
+  }
+}
+
+TEST_F(SpoolTest, RemovedFilesBecomeGaps) {
+  begin_at(0);
+  fill({0, 800});
+  or_throw(disk->remove(files().at(1).name));
+  EXPECT_EQ(owed(), "0-237 237..477:spool_lost 477-800");
+  or_throw(disk->remove(files().at(0).name));
+  or_throw(disk->remove(files().back().name));
+  restart();
+  append({gap(earliest_slot, 900)});
+  EXPECT_EQ(owed(), "0..477:spool_lost 477-717 717..900:not_capturing");
+}
+
+TEST_F(SpoolTest, AFullDiskKeepsTheOldAndHoldsTheNewestInMemory) {
+  settings.unsaved_bytes = 3 * batch::bytes_held_by(batch_at(0, 1000).report);
+  restart();
+  begin_at(0);
+  fill({0, 10}, 1000);
+  disk->set_capacity(spool->usage().bytes + 500);
+  fill({10, 20}, 1000);
+  EXPECT_THAT(spool->usage().problem, HasSubstr("No space left"));
+  EXPECT_EQ(owed(), "0-10 10..17:spool_lost 17-20");
+
+  acknowledge({0, 10});
+  fill({20, 21}, 1000);
+  EXPECT_EQ(spool->usage().problem, "");
+  restart();
+  EXPECT_EQ(owed(), "10..17:spool_lost 17-21");
+}
+
+TEST_F(SpoolTest, WritesAgainWhatAFailedSyncMayHaveLost) {
+  std::mt19937_64 random(1);
+  begin_at(0);
+  disk->set_failing(true);
+  fill({0, 5});
+  disk->set_failing(false);
+  fill({5, 6});
+  disk->crash(random);
+  restart();
+  EXPECT_EQ(owed(), "0-6");
+}
+
+TEST_F(SpoolTest, TheCapDropsOnlyWhatIsOlderThanSixHours) {
+  constexpr Slot hour = 3600 * slots_per_second;
+  settings.cap_bytes = 1000;
+  restart();
+  begin_at(0);
+  for (Slot slot = 0; slot < 7 * hour; slot += 60) append({batch_at(slot), gap(slot + 1, slot + 60)});
+  const std::vector<Report> left = read_owed();
+  const SlotRange dropped = std::get<batch::Gap>(left.front()).slots;
+  EXPECT_EQ(std::get<batch::Gap>(left.front()).reason, Reason::spool_lost);
+  EXPECT_EQ(dropped.begin, 0);
+  EXPECT_THAT(dropped.end, testing::AllOf(testing::Gt(hour / 2), testing::Le(hour)));
+  EXPECT_EQ(left.size(), 1 + 2 * (7 * hour - dropped.end) / 60);
+}
+
+TEST_F(SpoolTest, UnplacedReportsWaitOnDiskAndArePlacedOnce) {
+  EXPECT_EQ(append({gap(earliest_slot, 0, false), batch_at(0, 100, false)}), "");
+  restart();
+  EXPECT_EQ(append({batch_at(1, 100, false)}), "");
+  EXPECT_TRUE(spool->usage().holds_unplaced);
+  const auto before = disk->clone();
+  EXPECT_EQ(append({batch_at(42)}, moved_by(40)), "..40:not_capturing 40-41");
+
+  // A crash brings back the file that was placed, and the next run would move it elsewhere.
+  const FileInfo placed = or_throw(before->list("unplaced/")).front();
+  or_throw(
+      or_throw(disk->create(placed.name))->append(or_throw(or_throw(before->open(placed.name))->read(0, placed.size))));
+  restart();
+  EXPECT_EQ(append({}, moved_by(40)), "41-43");
+  EXPECT_FALSE(spool->usage().holds_unplaced);
+  EXPECT_EQ(owed(), "..40:not_capturing 40-43");
+}
+
+TEST_F(SpoolTest, RefusesAnotherProbesSpoolAndANewerFormat) {
+  EXPECT_THAT(Spool::open(*disk, {.probe = 8}, 1).error().message, HasSubstr("another probe"));
+  ByteWriter out;
+  frame_record(out, pack({"", 2}, 0));
+  or_throw(or_throw(disk->open(files().back().name))->append(out.view()));
+  EXPECT_THAT(Spool::open(*disk, settings, 1).error().message, HasSubstr("format version 2"));
+}
+
+}  // namespace
+}  // namespace sojourn::probe

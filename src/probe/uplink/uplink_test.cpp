@@ -1,0 +1,172 @@
+#include <gmock/gmock.h>
+
+#include "probe/probe_rig_test.h"
+
+namespace sojourn::probe {
+namespace {
+
+using Mood = TestCollector::Mood;
+
+class UplinkTest : public ProbeRig {
+ protected:
+  TestProbe& settled_probe(Nanos delay = 5ms) {
+    TestProbe& probe = add_probe();
+    set_delay(probe, delay);
+    probe.boot();
+    world.run_for(10s);
+    return probe;
+  }
+};
+
+TEST_F(UplinkTest, SendsEachBatchOnceEvenOverALongUnevenLink) {
+  TestProbe& probe = add_probe();
+  set_delay(probe, 300ms);
+  for (const auto& [name, collector] : collectors) world.link(name, "p0").jitter = 100ms;
+  probe.boot();
+  world.run_for(120s);
+  EXPECT_TRUE(current(probe));
+  EXPECT_EQ(from(probe).resends, 0);
+  EXPECT_EQ(probe.probe->view().uplink.failovers, 0);
+}
+
+enum class Fault : uint8_t { killed, power_lost, frozen, deaf, mute, refusing, hanging };
+
+class FailoverTest : public UplinkTest, public testing::WithParamInterface<std::tuple<Fault, int>> {};
+
+TEST_P(FailoverTest, MovesOnPromptlyAndLosesNothing) {
+  const auto [fault, delay_ms] = GetParam();
+  const Nanos delay = std::chrono::milliseconds(delay_ms);
+  TestProbe& probe = settled_probe(delay);
+  const std::string name = probe.probe->view().collector;
+  TestCollector& collector = collector_of(probe);
+  if (fault == Fault::killed || fault == Fault::power_lost) collector.host.crash(fault == Fault::power_lost);
+  if (fault == Fault::killed) collectors.erase(name);
+  if (fault == Fault::frozen) collector.host.pause(1h);
+  world.link("p0", name).cut = fault == Fault::deaf;
+  world.link(name, "p0").cut = fault == Fault::mute;
+  if (fault == Fault::refusing) collector.mood = Mood::refusing;
+  if (fault == Fault::hanging) collector.mood = Mood::hanging;
+
+  const Nanos began = world.now();
+  world.run_for(40s);
+  EXPECT_TRUE(current(probe, 4s));
+  EXPECT_LT(worst_lag(probe, began - 1s, began + 2s), (fault == Fault::hanging ? 1600ms : 1s) + 5 * delay);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, FailoverTest,
+                         testing::Combine(testing::Values(Fault::killed, Fault::power_lost, Fault::frozen, Fault::deaf,
+                                                          Fault::mute, Fault::refusing, Fault::hanging),
+                                          testing::Values(5, 300)));
+
+TEST_F(UplinkTest, SpreadsProbesAndReturnsToARestartedCollector) {
+  std::set<std::string> chosen;
+  for (int count = 0; count < 4; ++count) chosen.insert(settled_probe().probe->view().collector);
+  EXPECT_GT(chosen.size(), 1);
+
+  TestProbe& probe = probes.front();
+  const std::string preferred = probe.probe->view().collector;
+  collector_of(probe).host.crash(false);
+  collectors.erase(preferred);
+  world.run_for(20s);
+  const size_t resends = from(probe).resends;
+  boot_collector(preferred);
+  world.run_for(3s);
+  EXPECT_EQ(probe.probe->view().collector, preferred);
+  EXPECT_EQ(from(probe).resends, resends);
+  EXPECT_TRUE(current(probe));
+}
+
+TEST_F(UplinkTest, FindsTheOneCollectorThatWorks) {
+  TestProbe& probe = settled_probe();
+  for (const auto& [working, unused] : collectors) {
+    for (const auto& [name, collector] : collectors) collector->mood = name == working ? Mood::saving : Mood::refusing;
+    const Nanos began = world.now();
+    world.run_for(30s);
+    EXPECT_LT(worst_lag(probe, began, began + 25s), 3s) << working;
+  }
+}
+
+TEST_F(UplinkTest, SettlesWhenAllCollectorsAreSlow) {
+  TestProbe& probe = settled_probe();
+  for (const auto& [name, collector] : collectors) collector->save_time = 5s;
+  world.run_for(50s);
+  EXPECT_LE(probe.probe->view().uplink.failovers, 3);
+  EXPECT_LE(probe.probe->view().status.unacknowledged_batches, 22);
+}
+
+TEST_F(UplinkTest, OneReportThatIsAlwaysRefusedHoldsUpNoOther) {
+  TestProbe& probe = settled_probe();
+  const Slot poisoned = slot_at(world.now());
+  for (const auto& [name, collector] : collectors) collector->poisoned = poisoned;
+  world.run_for(30s);
+  EXPECT_LT(worst_lag(probe, start_of(poisoned + 1), world.now() - 1s), 200ms);
+  for (const auto& [name, collector] : collectors) collector->poisoned = latest_slot;
+  world.run_for(1s);
+  EXPECT_TRUE(current(probe));
+}
+
+TEST_F(UplinkTest, APausedProbeBlamesNoCollector) {
+  TestProbe& probe = settled_probe();
+  probe.host->pause(5s);
+  world.run_for(10s);
+  EXPECT_EQ(probe.probe->view().uplink.failovers, 0);
+}
+
+class BudgetTest : public ProbeRig {
+ protected:
+  BudgetTest() {
+    world.watch_wire([this](const std::string& from, const std::string&, size_t bytes) {
+      if (!from.starts_with('p')) return;
+      window_.emplace_back(world.now(), bytes);
+      in_window_ += bytes;
+      for (; window_.front().first <= world.now() - budget_window; window_.pop_front())
+        in_window_ -= window_.front().second;
+      peak_percent = std::max(peak_percent, static_cast<double>(in_window_) * 8 * 10 / (link_mbps * 1e6) * 100);
+    });
+    for (int count = 0; count < 4; ++count) {
+      set_delay(add_probe(), 40ms);
+      probes.back().packets_per_second = 5000;  // Of its share, about what the reference load takes.
+      probes.back().boot();
+    }
+  }
+
+  double peak_percent = 0;
+
+ private:
+  std::deque<std::pair<Nanos, size_t>> window_;
+  size_t in_window_ = 0;
+};
+
+TEST_F(BudgetTest, ASiteCatchesUpLiveFirstAndWithinOnePercentDespiteAFailover) {
+  world.run_for(5s);
+  for (const TestProbe& probe : probes) set_cut(probe, true);
+  world.run_for(30s);
+  world.heal_all();
+  const Nanos healed = world.now();
+  world.run_for(10s);
+  for (const TestProbe& probe : probes) {
+    EXPECT_FALSE(current(probe));
+    EXPECT_LT(worst_lag(probe, healed + 1s, healed + 4s), 2s);
+    EXPECT_LT(worst_lag(probe, healed + 4s, healed + 9s), 500ms);
+  }
+  collector_of(probes.front()).host.crash(true);
+  EXPECT_TRUE(
+      world.run_until([&] { return std::ranges::all_of(probes, [&](auto& one) { return current(one); }); }, 50s));
+  for (const TestProbe& probe : probes) {
+    EXPECT_EQ(from(probe).gaps.size(), 1);
+    EXPECT_GT(from(probe).records(), probe.packets_seen - probe.packets_per_second);
+  }
+  EXPECT_THAT(peak_percent, testing::AllOf(testing::Gt(0.7), testing::Lt(1)));
+}
+
+TEST_F(BudgetTest, TrafficBeyondTheShareIsShedAndNeverPilesUp) {
+  TestProbe& probe = probes.front();
+  probe.packets_per_second = 20'000;
+  world.run_for(15s);
+  EXPECT_TRUE(current(probe));
+  EXPECT_GT(from(probe).status.shed_bits, 0);
+  EXPECT_LT(peak_percent, 1);
+}
+
+}  // namespace
+}  // namespace sojourn::probe
