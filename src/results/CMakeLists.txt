@@ -1,1 +1,1 @@
-sojourn_module(results USES match Boost::json OpenSSL::Crypto)
+sojourn_module(results USES match Boost::json OpenSSL::Crypto TESTS_USE samples)

@@ -42,9 +42,11 @@ Hash root_of(const std::vector<Hash>& hashes) {
 
 Hash hash_of(const BlockHeader& header) { return sha256(Domain::header, {pack(header_format, header)}); }
 
-Hash hash_of_body(ByteView body) {
+Hash hash_of_body(ByteView body) { return hash_of_body(SharedBytes(Bytes(body.begin(), body.end()))); }
+
+Hash hash_of_body(const SharedBytes& body) {
   const auto sheets = unpack<std::vector<Sheet>>(body_format, body);
-  if (!sheets) return sha256(Domain::unreadable_body, {body});
+  if (!sheets) return sha256(Domain::unreadable_body, {body.view()});
   std::vector<Hash> hashes;
   hashes.reserve(sheets->size());
   for (const Sheet& sheet : *sheets) hashes.push_back(hash_of(sheet));
@@ -72,14 +74,10 @@ Bytes encode_body(std::span<const match::Verdict> verdicts) {
 }
 
 Result<std::vector<Sheet>> sheets_of(const SharedBytes& body) {
+  if (body.empty()) return {};
   auto sheets = unpack<std::vector<Sheet>>(body_format, body);
   SOJOURN_TRY(sheets);
-  for (const auto& [name, outline, bytes] : *sheets) {
-    if (static_cast<size_t>(name.table) >= table_count || outline.has_value() != (name.table == Table::flows) ||
-        name.time < second_of(earliest_slot) || name.time > second_of(latest_slot)) {
-      return fail("{} is damaged", body_format.name);
-    }
-  }
+  if (!std::ranges::all_of(*sheets, is_well_formed)) return fail("{} is damaged", body_format.name);
   return sheets;
 }
 

@@ -107,6 +107,12 @@ struct HashTerms {
 
 }  // namespace
 
+bool is_well_formed(const Sheet& sheet) {
+  const SheetName& name = sheet.name;
+  return static_cast<size_t>(name.table) < table_count && sheet.outline.has_value() == (name.table == Table::flows) &&
+         name.time >= second_of(earliest_slot) && name.time <= second_of(latest_slot);
+}
+
 int32_t delay_peak(const Figures& figures) {
   return figures.delay.count() == 0 || figures.terms.unbounded ? no_peak : as_peak(figures.delay.max());
 }

@@ -40,6 +40,9 @@ struct Sheet {
   SharedBytes bytes;
 };
 
+/// Checks all but its bytes, which are checked as they are read.
+[[nodiscard]] bool is_well_formed(const Sheet& sheet);
+
 /// Writes the rows of one kind, for one direction and interval. A path's rows have a flow of zeros.
 class SheetWriter {
  public:

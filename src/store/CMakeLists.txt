@@ -1,1 +1,1 @@
-sojourn_module(store USES results TESTS_USE fakes)
+sojourn_module(store USES results TESTS_USE fakes samples)

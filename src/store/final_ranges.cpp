@@ -32,6 +32,14 @@ RangeSet FinalRanges::seconds(config::Lane lane, match::SegmentSet segments) con
   return result;
 }
 
+Second FinalRanges::end() const {
+  Second end = second_of(earliest_slot);
+  for (const auto& [lane, sets] : lanes_) {
+    for (const auto& [segments, seconds] : sets) end = std::max(end, seconds.hull().end);
+  }
+  return end;
+}
+
 Bytes FinalRanges::encode() const { return pack(format, lanes_); }
 
 Result<FinalRanges> FinalRanges::decode(ByteView bytes) {

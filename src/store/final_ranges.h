@@ -18,6 +18,9 @@ class FinalRanges {
   /// The seconds in which every one of `segments` is final.
   [[nodiscard]] RangeSet seconds(config::Lane lane, match::SegmentSet segments = match::all_segments) const;
 
+  /// Just past the latest second that is final in any lane.
+  [[nodiscard]] Second end() const;
+
   [[nodiscard]] Bytes encode() const;
   [[nodiscard]] static Result<FinalRanges> decode(ByteView bytes);
 

@@ -14,29 +14,45 @@ struct Backfill {
   SharedBytes bytes;  ///< Empty if the giver has nothing that the asker lacks.
 };
 
+/// Files cover aligned ranges of heights, so two replicas' files are either nested or apart, and one can always replace
+/// those inside it. It is part of the format: only tests use another, the same on all replicas.
+struct ArchiveLayout {
+  int64_t page_blocks = 256;
+  int64_t fan = 64;
+
+  [[nodiscard]] int64_t book_blocks() const { return page_blocks * fan; }
+  [[nodiscard]] int64_t volume_blocks() const { return book_blocks() * fan; }
+};
+
 /// Calls block, so run them on a pool. Any thread may call, and answer() never holds up stage() or commit().
 /// Its files' names start with "results/".
 class Archive {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<Archive>> open(Disk& disk);
+  [[nodiscard]] static Result<std::unique_ptr<Archive>> open(Disk& disk, ArchiveLayout layout = {});
   ~Archive();
 
-  /// Keeps proposed blocks, unserved, until each or a sibling commits. They are durable on return.
+  /// Keeps proposed blocks, unserved, until each or a sibling commits. They are durable on return, after one sync.
   [[nodiscard]] Result<> stage(std::span<const Block> blocks);
-  /// A staged or committed block whose body is still held, or the tip.
+  /// A staged or committed block whose body is still held. The tip's body never expires.
   [[nodiscard]] std::optional<Block> find(Shard shard, uint64_t height, const results::Hash& hash) const;
   /// The caller knows this staged block to be the shard's head or an ancestor of it. Serves it and its staged
   /// ancestors from now on. Ancestors that are not held leave a hole. After a crash they may be merely staged again.
+  /// Fails if it is neither staged nor committed, or if it contradicts the chain held here.
   [[nodiscard]] Result<> commit(Shard shard, uint64_t height, const results::Hash& hash);
   /// The highest committed block. Does not block.
   [[nodiscard]] std::optional<results::BlockHeader> tip(Shard shard) const;
+  /// The blocks that are staged, with no committed block of their height, in order of height. Does not block.
+  [[nodiscard]] std::vector<results::BlockHeader> staged(Shard shard) const;
+  /// Those with anything staged or committed, in order. Does not block.
+  [[nodiscard]] std::vector<Shard> shards() const;
 
-  /// Nothing if the shard's history up to the tip is whole; otherwise what to pass to another replica's give().
-  /// Does not block.
+  /// Nothing if the shard's history up to the tip is whole; otherwise what to pass to another replica's give(). Damage
+  /// that a read met shows here after the next maintain(). Does not block.
   [[nodiscard]] std::optional<Bytes> lacking(Shard shard) const;
   [[nodiscard]] Result<Backfill> give(Shard shard, ByteView lacking, size_t about_bytes) const;
+  /// Waits for a maintain() that is under way. What it has taken whole is durable on return.
   [[nodiscard]] Result<> take(Shard shard, const Backfill& backfill);
-  /// Deletes a shard that has moved away.
+  /// Deletes a shard that has moved away. A crash may bring parts of it back.
   [[nodiscard]] Result<> drop(Shard shard);
 
   /// `provisional` holds the latest uncommitted verdicts of `shards`; a committed segment beats one of these. Names in
@@ -44,7 +60,8 @@ class Archive {
   [[nodiscard]] results::Answer answer(const results::Query& query, std::span<const Shard> shards,
                                        std::span<const std::shared_ptr<const match::Verdict>> provisional) const;
 
-  /// Does a bounded amount of rolling up and expiring. Call about once a second.
+  /// Does a bounded amount of repairing, rolling up and expiring. Call about once a second. It may compute for much of
+  /// that second, so keep it off the thread that stages blocks.
   [[nodiscard]] Result<> maintain(Nanos wall_now, const config::Retention& retention);
   /// Does not block.
   [[nodiscard]] uint64_t stored_bytes() const;

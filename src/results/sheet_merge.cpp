@@ -1,0 +1,116 @@
+#include "results/sheet_merge.h"
+
+#include <algorithm>
+
+namespace sojourn::results {
+
+/// The sheets, ordered by the next flow that each may hold.
+class SheetMerger::Inputs {
+ public:
+  struct Input {
+    FlowKey next;
+    const LazySheet* sheet = nullptr;
+    std::unique_ptr<SheetReader> reader;  // Null until `next` is reached.
+    size_t bytes = 0;
+  };
+
+  Inputs(std::span<const LazySheet> sheets, const MergeRules& rules, Labels& labels) : rules_(rules), labels_(labels) {
+    inputs_.reserve(sheets.size());
+    for (const LazySheet& sheet : sheets) heap_.push_back(&inputs_.emplace_back(Input{sheet.first, &sheet}));
+    std::ranges::make_heap(heap_, is_later);
+  }
+
+  [[nodiscard]] Input* first() const { return heap_.empty() ? nullptr : heap_.front(); }
+
+  /// Moves the first input on to its next wanted flow, opening it if need be.
+  Result<> advance() {
+    Input& input = *heap_.front();
+    if (!input.reader) SOJOURN_TRY(open(input));
+    bool more = input.reader->next_flow();
+    while (more && rules_.wants_flow && !rules_.wants_flow(input.reader->flow())) more = input.reader->next_flow();
+    if (input.reader->failed()) return fail("rows of time {} cannot be decoded", input.sheet->time);
+
+    std::ranges::pop_heap(heap_, is_later);
+    if (more) {
+      input.next = input.reader->flow();
+      std::ranges::push_heap(heap_, is_later);
+    } else {
+      heap_.pop_back();
+      open_bytes_ -= input.bytes;
+      input.reader.reset();
+    }
+    return {};
+  }
+
+ private:
+  static bool is_later(const Input* a, const Input* b) { return b->next < a->next; }
+
+  Result<> open(Input& input) {
+    auto bytes = input.sheet->load();
+    SOJOURN_TRY(bytes);
+    input.bytes = bytes->size();
+    open_bytes_ += input.bytes;
+    if (open_bytes_ > rules_.most_open_bytes) return fail("one row would cover too much data; use a smaller step");
+    input.reader = std::make_unique<SheetReader>(std::move(*bytes), input.sheet->time, labels_);
+    return {};
+  }
+
+  const MergeRules& rules_;
+  Labels& labels_;
+  std::vector<Input> inputs_;
+  std::vector<Input*> heap_;
+  size_t open_bytes_ = 0;
+};
+
+Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules& rules, const Visitor& visit) {
+  Inputs inputs(sheets, rules, labels_);
+  used_ = 0;
+  while (inputs.first() != nullptr) {
+    const FlowKey flow = inputs.first()->next;
+    for (Inputs::Input* input = inputs.first(); input != nullptr && input->next == flow; input = inputs.first()) {
+      if (input->reader) take_rows(*input->reader, input->sheet->time, rules);
+      SOJOURN_TRY(inputs.advance());
+    }
+    if (!visit_rows(flow, rules, visit)) break;
+  }
+  return {};
+}
+
+void SheetMerger::take_rows(SheetReader& reader, Second time, const MergeRules& rules) {
+  while (reader.next_row(read_)) {
+    if (rules.wants_label && !rules.wants_label(labels_[read_.terms.label])) continue;
+    if (rules.roll_up) {
+      total_for(read_.terms.label).add(read_, time, labels_);
+    } else {
+      std::swap(new_row(), read_);
+    }
+  }
+}
+
+Figures& SheetMerger::total_for(LabelId label) {
+  for (const auto& row : std::span(rows_).first(used_)) {
+    if (labels_.entrance(row->terms.label) == labels_.entrance(label)) return *row;
+  }
+  Figures& row = new_row();
+  row.start_roll_up(label);
+  return row;
+}
+
+Figures& SheetMerger::new_row() {
+  if (used_ == rows_.size()) rows_.push_back(std::make_unique<Figures>());
+  return *rows_[used_++];
+}
+
+bool SheetMerger::visit_rows(const FlowKey& flow, const MergeRules& rules, const Visitor& visit) {
+  const auto rows = std::span(rows_).first(std::exchange(used_, 0));
+  std::ranges::sort(rows, {}, [&](const auto& row) {
+    const Label& label = labels_[row->terms.label];
+    return std::tie(label.segment, label.from);
+  });
+  return std::ranges::all_of(rows, [&](const auto& row) {
+    if (rules.roll_up) row->settle(rules.kind);
+    return visit(flow, *row);
+  });
+}
+
+}  // namespace sojourn::results

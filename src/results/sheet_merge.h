@@ -1,0 +1,50 @@
+// Reads the sheets of one direction together, flow by flow. Roll-ups on disk and answers to readers both come from
+// this.
+#pragma once
+
+#include "results/sheet.h"
+
+namespace sojourn::results {
+
+/// A sheet that is read only when the merge reaches it, and let go at its end.
+struct LazySheet {
+  Second time = 0;
+  FlowKey first;  ///< At or before its first flow.
+  std::function<Result<SharedBytes>()> load;
+};
+
+struct MergeRules {
+  RowKind kind = RowKind::path;
+  /// Adds up the rows of each flow, segment and `from`. Otherwise the sheets are of one second, and rows pass through.
+  bool roll_up = false;
+  std::function<bool(const FlowKey&)> wants_flow;  ///< Empty to take all.
+  std::function<bool(const Label&)> wants_label;   ///< Empty to take all.
+  size_t most_open_bytes = SIZE_MAX;               ///< The merge fails if it needs more at once.
+};
+
+/// One thread at a time may use it. It keeps its memory from one merge to the next.
+class SheetMerger {
+ public:
+  /// Returns whether to go on.
+  using Visitor = std::function<bool(const FlowKey&, const Figures&)>;
+
+  explicit SheetMerger(Labels& labels) : labels_(labels) {}
+
+  /// Visits in order of flow, segment and `from`.
+  [[nodiscard]] Result<> merge(std::span<const LazySheet> sheets, const MergeRules& rules, const Visitor& visit);
+
+ private:
+  class Inputs;
+
+  void take_rows(SheetReader& reader, Second time, const MergeRules& rules);
+  Figures& total_for(LabelId label);
+  Figures& new_row();
+  bool visit_rows(const FlowKey& flow, const MergeRules& rules, const Visitor& visit);
+
+  Labels& labels_;
+  Figures read_;
+  std::vector<std::unique_ptr<Figures>> rows_;  ///< The first `used_` belong to the current flow.
+  size_t used_ = 0;
+};
+
+}  // namespace sojourn::results

@@ -1,0 +1,293 @@
+#include "store/archive/archive.h"
+
+#include "store/archive/backfill.h"
+#include "store/archive/expiry.h"
+#include "store/archive/roll_up.h"
+#include "store/archive/scan.h"
+#include "store/archive/staging.h"
+
+namespace sojourn::store {
+namespace {
+
+using results::Answer;
+using results::Query;
+using Verdicts = std::span<const std::shared_ptr<const match::Verdict>>;
+
+/// Several times what a second of the reference load brings, so that a backlog clears.
+constexpr int64_t roll_up_bytes_a_call = int64_t{32} << 20;
+
+constexpr uint64_t checkpoint_bytes = uint64_t{64} << 20;
+constexpr Second checkpoint_seconds = 30;
+
+/// Ages are measured on a clock of the archive's own, which follows the wall clock in small steps only. A wall clock
+/// that jumps by years thus expires nothing. The clock starts high, so that copied files may be older than it.
+constexpr Second first_clock_reading = Second{1} << 32;
+constexpr Second longest_clock_step = 3600;
+
+RangeSet decided_heights(const History& history) {
+  return history.blocks() | history.shelves->accounted(Tier::seconds);
+}
+
+}  // namespace
+
+struct Archive::State {
+  State(Disk& disk, ArchiveLayout layout) : library(disk, layout), staging(disk) {}
+
+  Result<> commit(Shard shard, uint64_t height, const Hash& hash);
+  Result<> fill_from_staged(Shard shard);
+  Result<Answer> answer(const Query& query, std::span<const HistoryPtr> histories, Verdicts provisional);
+  [[nodiscard]] uint64_t stored_bytes() const;
+
+  void advance_clock(Nanos wall_now);
+  Result<> repair();
+  Result<> seal();
+  Result<> checkpoint();
+  Result<> roll_up();
+
+  Library library;
+  Staging staging;
+  Backfiller backfiller{library};
+  ProvisionalSheets provisional_sheets;
+  std::atomic<Second> clock = first_clock_reading;
+
+  std::mutex upkeep;  // Held while finished files change. Guards the rest.
+  std::optional<Second> last_wall_second;
+  Second last_checkpoint = 0;
+  std::unique_ptr<RollUp> job;
+  size_t next_turn = 0;
+};
+
+Result<> Archive::State::commit(Shard shard, uint64_t height, const Hash& hash) {
+  const RangeSet decided = decided_heights(*library.history(shard));
+  std::vector<std::pair<uint64_t, Hash>> chain{{height, hash}};
+  const std::vector<results::BlockHeader> headers = staging.headers(shard);
+  for (auto at = headers.rbegin(); at != headers.rend(); ++at) {
+    if (at->height != chain.back().first || results::hash_of(*at) != chain.back().second) continue;
+    if (at->height == 1 || decided.contains(static_cast<int64_t>(at->height) - 1)) break;
+    chain.emplace_back(at->height - 1, at->parent);
+  }
+  // Oldest first, so that readers never see a hole that is about to be filled.
+  for (auto at = chain.rbegin(); at != chain.rend(); ++at) {
+    if (const auto block = staging.find(shard, at->first, at->second))
+      SOJOURN_TRY(library.add_blocks(shard, {&*block, 1}));
+  }
+  const HistoryPtr history = library.history(shard);
+  const RangeSet now_decided = decided_heights(*history);
+  staging.forget(shard, now_decided);
+  if (height > latest_slot || !now_decided.contains(static_cast<int64_t>(height))) {
+    return fail("block {} of shard {} is not staged", height, shard);
+  }
+  if (const auto held = library.reader().hash_at(*history, static_cast<int64_t>(height)); held && *held != hash) {
+    return fail("block {} of shard {} belongs to another chain than the one held here", height, shard);
+  }
+  return {};
+}
+
+/// A crash may keep a block in its page and lose its parent, which the staging log then still has.
+Result<> Archive::State::fill_from_staged(Shard shard) {
+  const HistoryPtr history = library.history(shard);
+  for (const Range& hole : history->lacking(Tier::seconds)) {
+    const auto child = library.reader().block_at(*history, hole.end);
+    if (child && staging.find(shard, hole.end - 1, child->header.parent))
+      SOJOURN_TRY(commit(shard, hole.end - 1, child->header.parent));
+  }
+  staging.forget(shard, decided_heights(*library.history(shard)));
+  return {};
+}
+
+Result<Answer> Archive::State::answer(const Query& query, std::span<const HistoryPtr> histories, Verdicts provisional) {
+  std::vector<Answer> answers;
+  if (query.after) {
+    auto answer = follow_blocks(library.reader(), query, histories);
+    SOJOURN_TRY(answer);
+    answers.push_back(std::move(*answer));
+    return results::merge(query, std::move(answers));
+  }
+  Plan plan(query, histories, provisional, provisional_sheets);
+  Answer merged{.unavailable = plan.unavailable()};
+  for (const std::vector<Source>& sources : plan.parts()) {
+    Scanner scanner(library.reader(), plan, sources);
+    auto answer = query.order == results::Order::time ? list_rows(scanner) : rank_rows(scanner);
+    SOJOURN_TRY(answer);
+    answers.push_back(std::move(merged));
+    answers.push_back(std::move(*answer));
+    merged = results::merge(query, std::exchange(answers, {}));
+  }
+  return merged;
+}
+
+uint64_t Archive::State::stored_bytes() const {
+  uint64_t total = staging.bytes();
+  for (const HistoryPtr& history : library.histories()) total += history->bytes();
+  return total;
+}
+
+void Archive::State::advance_clock(Nanos wall_now) {
+  const Second wall_second = std::chrono::floor<std::chrono::seconds>(wall_now).count();
+  clock += std::clamp<Second>(wall_second - last_wall_second.value_or(wall_second), 0, longest_clock_step);
+  last_wall_second = wall_second;
+}
+
+Result<> Archive::State::repair() {
+  Result<> outcome;
+  for (const Suspect& suspect : library.reader().take_suspects()) {
+    if (auto repaired = library.repair(suspect); !repaired) {
+      library.reader().suspect(suspect);
+      outcome = std::move(repaired);
+    }
+  }
+  return outcome;
+}
+
+Result<> Archive::State::seal() {
+  for (const HistoryPtr& history : library.histories()) {
+    for (const auto& [first, page] : history->pages) {
+      if (page->is_full()) SOJOURN_TRY(library.seal(*page, clock));
+    }
+  }
+  return {};
+}
+
+Result<> Archive::State::checkpoint() {
+  const bool is_due = clock >= last_checkpoint + (staging.bytes() > checkpoint_bytes ? 5 : checkpoint_seconds);
+  if (!is_due || staging.bytes() == 0) return {};
+  last_checkpoint = clock;
+  for (const HistoryPtr& history : library.histories()) staging.forget(history->shard, decided_heights(*history));
+  return staging.checkpoint([&]() -> Result<> {
+    for (const HistoryPtr& history : library.histories()) SOJOURN_TRY(library.sync_pages(history->shard));
+    return {};
+  });
+}
+
+Result<> Archive::State::roll_up() {
+  for (int64_t budget = roll_up_bytes_a_call; budget > 0;) {
+    const std::vector<HistoryPtr> histories = library.histories();
+    for (size_t tried = 0; !job && tried < histories.size(); ++tried) {
+      const History& history = *histories[next_turn++ % histories.size()];
+      if (const auto recipe = next_recipe(*history.shelves, library.layout()))
+        job = std::make_unique<RollUp>(library, *recipe);
+    }
+    if (!job) break;
+    const auto finished = job->work(budget);
+    if (!finished || *finished) job.reset();
+    SOJOURN_TRY(finished);
+  }
+  return {};
+}
+
+Archive::Archive(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Archive::~Archive() = default;
+
+Result<std::unique_ptr<Archive>> Archive::open(Disk& disk, ArchiveLayout layout) {
+  auto state = std::make_unique<State>(disk, layout);
+  const auto files = disk.list("results/");
+  SOJOURN_TRY(files);
+  SOJOURN_TRY(state->library.load(*files));
+  SOJOURN_TRY(state->staging.load(*files));
+  for (const HistoryPtr& history : state->library.histories()) {
+    // On a full disk the hole stays, and the collector must still start.
+    std::ignore = state->fill_from_staged(history->shard);
+    for (const auto& shelf : history->shelves->packs) {
+      for (const auto& [first, pack] : shelf) state->clock = std::max<Second>(state->clock, pack->stamp);
+    }
+  }
+  state->last_checkpoint = state->clock;
+  return std::unique_ptr<Archive>(new Archive(std::move(state)));
+}
+
+Result<> Archive::stage(std::span<const Block> blocks) {
+  std::vector<const Block*> undecided;
+  for (const Block& block : blocks) {
+    SOJOURN_TRY(check_block(block));
+    const RangeSet decided = decided_heights(*state_->library.history(block.header.shard));
+    if (!decided.contains(static_cast<int64_t>(block.header.height))) undecided.push_back(&block);
+  }
+  return state_->staging.add(undecided);
+}
+
+std::optional<Block> Archive::find(Shard shard, uint64_t height, const results::Hash& hash) const {
+  if (auto staged = state_->staging.find(shard, height, hash)) return staged;
+  if (height > latest_slot) return std::nullopt;
+  auto block = state_->library.reader().block_at(*state_->library.history(shard), static_cast<int64_t>(height));
+  return block && results::hash_of(block->header) == hash ? std::optional(std::move(*block)) : std::nullopt;
+}
+
+Result<> Archive::commit(Shard shard, uint64_t height, const results::Hash& hash) {
+  return state_->commit(shard, height, hash);
+}
+
+std::optional<results::BlockHeader> Archive::tip(Shard shard) const {
+  const HistoryPtr history = state_->library.history(shard);
+  return history->tip ? std::optional(history->tip->header) : std::nullopt;
+}
+
+std::vector<results::BlockHeader> Archive::staged(Shard shard) const {
+  std::vector<results::BlockHeader> headers = state_->staging.headers(shard);
+  const RangeSet decided = decided_heights(*state_->library.history(shard));
+  std::erase_if(headers, [&](const auto& header) { return decided.contains(static_cast<int64_t>(header.height)); });
+  return headers;
+}
+
+std::vector<Shard> Archive::shards() const {
+  const std::vector<Shard> staged = state_->staging.shards();
+  std::set<Shard> all(staged.begin(), staged.end());
+  for (const HistoryPtr& history : state_->library.histories()) all.insert(history->shard);
+  return {all.begin(), all.end()};
+}
+
+std::optional<Bytes> Archive::lacking(Shard shard) const { return state_->backfiller.lacking(shard); }
+
+Result<Backfill> Archive::give(Shard shard, ByteView lacking, size_t about_bytes) const {
+  return state_->backfiller.give(shard, lacking, about_bytes, state_->clock).map([](Bytes bytes) {
+    return Backfill{std::move(bytes)};
+  });
+}
+
+Result<> Archive::take(Shard shard, const Backfill& backfill) {
+  const std::lock_guard lock(state_->upkeep);
+  return state_->backfiller.take(shard, backfill.bytes, state_->clock);
+}
+
+Result<> Archive::drop(Shard shard) {
+  const std::lock_guard lock(state_->upkeep);
+  if (state_->job && state_->job->shard() == shard) state_->job.reset();
+  state_->backfiller.abandon(shard);
+  state_->staging.forget(shard, Range{0, latest_slot + 1});
+  return state_->library.drop(shard);
+}
+
+Answer Archive::answer(const Query& query, std::span<const Shard> shards, Verdicts provisional) const {
+  const auto take_snapshot = [&] {
+    std::vector<HistoryPtr> histories;
+    histories.reserve(shards.size());
+    for (const Shard shard : shards) histories.push_back(state_->library.history(shard));
+    return histories;
+  };
+  // A file may be replaced or expire while it is being read, and a second look then finds what took its place.
+  constexpr int attempts = 3;
+  std::vector<HistoryPtr> histories = take_snapshot();
+  for (int attempt = 1;; ++attempt) {
+    auto answer = state_->answer(query, histories, provisional);
+    if (answer) return std::move(*answer);
+    const std::vector<HistoryPtr> before = std::exchange(histories, take_snapshot());
+    const auto shelves_of = [](const HistoryPtr& history) { return history->shelves; };
+    if (attempt == attempts || std::ranges::equal(before, histories, {}, shelves_of, shelves_of)) {
+      return {.heights = query.after.value_or(results::Heights()), .unavailable = {answer.error().message}};
+    }
+  }
+}
+
+Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention) {
+  State& state = *state_;
+  const std::lock_guard lock(state.upkeep);
+  state.advance_clock(wall_now);
+  // Each runs even if an earlier one failed: on a full disk it is expiry that lets the others work again.
+  const std::array outcomes{expire_some(state.library, retention, state.clock, state.stored_bytes()), state.repair(),
+                            state.seal(), state.checkpoint(), state.roll_up()};
+  for (const Result<>& outcome : outcomes) SOJOURN_TRY(outcome);
+  return {};
+}
+
+uint64_t Archive::stored_bytes() const { return state_->stored_bytes(); }
+
+}  // namespace sojourn::store

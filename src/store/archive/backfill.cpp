@@ -1,0 +1,205 @@
+#include "store/archive/backfill.h"
+
+namespace sojourn::store {
+
+struct Backfiller::Piece {
+  Progress start;
+  Second age = 0;
+  std::vector<results::Sheet> sheets;
+  bool is_last = false;
+};
+
+namespace {
+
+using Piece = Backfiller::Piece;
+using Progress = Backfiller::Progress;
+
+constexpr Format want_format{"a request for results", 1};
+constexpr Format gift_format{"results from another collector", 1};
+
+struct Want {
+  int64_t tip = 0;
+  std::map<Tier, RangeSet> heights;
+  std::optional<Progress> progress;
+
+  [[nodiscard]] RangeSet at(Tier tier) const { return heights.contains(tier) ? heights.at(tier) : RangeSet(); }
+};
+
+using Gift = std::variant<std::vector<Block>, ByTier<Expired>, Piece>;
+
+/// The newest first: readers want those most, and each is then vouched for by its child.
+Result<Gift> give_blocks(Reader& reader, const History& history, const RangeSet& heights, size_t about_bytes) {
+  std::vector<Block> blocks;
+  size_t bytes = 0;
+  const Range newest = *std::prev(heights.end());
+  for (int64_t height = newest.end - 1; height >= newest.begin && (blocks.empty() || bytes < about_bytes); --height) {
+    auto block = reader.block_at(history, height);
+    if (!block && blocks.empty()) return fail(block.error());
+    if (!block) break;
+    bytes += block->body.size() + block->header.final_ranges.size() + sizeof(Block);
+    blocks.push_back(std::move(*block));
+  }
+  return blocks;
+}
+
+/// Whole packs expire, and finer tiers before coarser ones. The asker keeps the page of its tip.
+std::optional<ByTier<Expired>> expiry_for(const Shelves& shelves, const Want& want, const ArchiveLayout& layout) {
+  const RangeSet below_tip = Range{1, aligned_around(want.tip, layout.page_blocks).begin};
+  ByTier<Expired> news;
+  RangeSet heights;
+  for (size_t tier = news.size(); tier-- > 0;) {
+    const int64_t length = tier == index_of(Tier::seconds) ? layout.page_blocks : layout.book_blocks();
+    const RangeSet expired = shelves.expired[tier].heights & below_tip;
+    for (const Range& range : expired& want.at(all_tiers[tier])) {
+      heights |= expired & Range{aligned_around(range.begin, length).begin, aligned_around(range.end - 1, length).end};
+    }
+    if (!heights.empty()) news[tier] = {heights, shelves.expired[tier].times};
+  }
+  return heights.empty() ? std::nullopt : std::optional(news);
+}
+
+PackPtr roll_up_for(const Shelves& shelves, const Want& want) {
+  for (const Tier tier : {Tier::minutes, Tier::hours}) {
+    const RangeSet offered = shelves.held[index_of(tier)] & want.at(tier);
+    if (offered.empty()) continue;
+    const bool resumes = want.progress && want.progress->tier == tier && offered.overlaps(want.progress->heights);
+    PackPtr pack = shelves.pack_at(tier, (resumes ? offered & want.progress->heights : offered).hull().begin);
+    if (pack->heights.end <= want.tip + 1) return pack;
+  }
+  return nullptr;
+}
+
+Result<Gift> give_piece(Reader& reader, const PackPtr& pack, const Want& want, size_t about_bytes, Second now) {
+  const auto summary = reader.summary(pack);
+  SOJOURN_TRY(summary);
+  Piece piece{.start = {pack->tier, pack->heights, (*summary)->fingerprint}, .age = now - pack->stamp};
+  if (want.progress) {
+    piece.start.sheets = want.progress->sheets;
+    if (piece.start != *want.progress) piece.start.sheets = 0;
+  }
+  uint64_t skipped = piece.start.sheets;
+  size_t bytes = 0;
+  for (const Table table : {Table::paths, Table::flows, Table::losses}) {
+    const auto listing = reader.listing(pack, table);
+    SOJOURN_TRY(listing);
+    const auto& [directions, entries, outlines] = **listing;
+    size_t at = std::min<uint64_t>(skipped, entries.size());
+    for (skipped -= at; at < entries.size(); ++at) {
+      if (!piece.sheets.empty() && bytes >= about_bytes) return piece;
+      auto sheet = reader.sheet(pack, entries[at]);
+      SOJOURN_TRY(sheet);
+      bytes += sheet->size() + sizeof(results::Sheet);
+      const auto& [src_site, dst_site] = directions[entries[at].direction];
+      piece.sheets.push_back({{entries[at].time, src_site, dst_site, table},
+                              outlines.empty() ? std::nullopt : std::optional(outlines[at]),
+                              std::move(*sheet)});
+    }
+  }
+  piece.is_last = true;
+  return piece;
+}
+
+Result<> take_blocks(Library& library, Shard shard, const std::vector<Block>& blocks) {
+  for (const Block& block : blocks) {
+    SOJOURN_TRY(check_block(block));
+    if (block.header.shard != shard) return fail("a block of shard {} came for shard {}", block.header.shard, shard);
+    // The shard may have been dropped since it asked.
+    if (static_cast<int64_t>(block.header.height) > library.history(shard)->height()) return {};
+  }
+  SOJOURN_TRY(library.add_blocks(shard, blocks));
+  return library.sync_pages(shard);
+}
+
+bool is_sound(const Piece& piece, const ArchiveLayout& layout) {
+  const auto& [tier, heights, fingerprint, sheets] = piece.start;
+  const auto spans = [&](int64_t length) { return heights == aligned_around(heights.begin, length); };
+  return heights.begin > 0 && heights.begin < latest_slot && piece.age >= 0 && piece.age < latest_slot &&
+         ((tier == Tier::minutes && (spans(layout.page_blocks) || spans(layout.book_blocks()))) ||
+          (tier == Tier::hours && (spans(layout.book_blocks()) || spans(layout.volume_blocks())))) &&
+         std::ranges::all_of(piece.sheets, results::is_well_formed);
+}
+
+}  // namespace
+
+Result<> check_block(const Block& block) {
+  const results::BlockHeader& header = block.header;
+  if (header.height == 0 || header.height > latest_slot || results::hash_of_body(block.body) != header.body) {
+    return fail("block {} of shard {} does not match its header", header.height, header.shard);
+  }
+  SOJOURN_TRY(results::sheets_of(block.body));
+  SOJOURN_TRY(FinalRanges::decode(header.final_ranges.view()));
+  return {};
+}
+
+std::optional<Bytes> Backfiller::lacking(Shard shard) const {
+  const HistoryPtr history = library_.history(shard);
+  Want want{.tip = history->height()};
+  for (const Tier tier : all_tiers) {
+    if (const RangeSet heights = history->lacking(tier); !heights.empty()) want.heights[tier] = heights;
+  }
+  if (want.heights.empty()) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  if (const auto found = progress_.find(shard); found != progress_.end()) want.progress = found->second;
+  return pack(want_format, want);
+}
+
+Result<Bytes> Backfiller::give(Shard shard, ByteView lacking, size_t about_bytes, Second now) const {
+  const auto want = unpack<Want>(want_format, lacking);
+  SOJOURN_TRY(want);
+  if (want->tip < 0 || want->tip > latest_slot) return fail("{} is damaged", want_format.name);
+  const HistoryPtr history = library_.history(shard);
+  const auto encode = [](const Gift& gift) { return pack(gift_format, gift); };
+  if (const RangeSet blocks = history->blocks() & want->at(Tier::seconds); !blocks.empty()) {
+    return give_blocks(library_.reader(), *history, blocks, about_bytes).map(encode);
+  }
+  if (const auto expiry = expiry_for(*history->shelves, *want, library_.layout())) return encode(*expiry);
+  if (const PackPtr roll_up = roll_up_for(*history->shelves, *want)) {
+    return give_piece(library_.reader(), roll_up, *want, about_bytes, now).map(encode);
+  }
+  return Bytes();
+}
+
+Result<> Backfiller::take_piece(Shard shard, const Piece& piece, Second now) {
+  if (!is_sound(piece, library_.layout())) return fail("{} are damaged", gift_format.name);
+  if (piece.start.heights.end > library_.history(shard)->height() + 1) return {};
+  std::unique_lock lock(mutex_);
+  // An answer to an earlier request may come late or twice.
+  if (piece.start.sheets > 0 && (!progress_.contains(shard) || progress_[shard] != piece.start)) return {};
+  progress_.erase(shard);
+  lock.unlock();
+
+  std::unique_ptr<PackWriter> writer = std::move(writers_.extract(writers_.try_emplace(shard).first).mapped());
+  if (piece.start.sheets == 0) {
+    writer = library_.start_pack(
+        {.shard = shard, .tier = piece.start.tier, .heights = piece.start.heights, .stamp = now - piece.age});
+  }
+  SOJOURN_TRY(writer->add(piece.sheets));
+  if (piece.is_last) return writer->finish().and_then([&](const PackPtr& pack) { return library_.install(pack); });
+
+  writers_[shard] = std::move(writer);
+  lock.lock();
+  (progress_[shard] = piece.start).sheets += piece.sheets.size();
+  return {};
+}
+
+Result<> Backfiller::take(Shard shard, const SharedBytes& gift, Second now) {
+  if (gift.empty()) return {};
+  const auto decoded = unpack<Gift>(gift_format, gift);
+  SOJOURN_TRY(decoded);
+  if (const auto* blocks = std::get_if<std::vector<Block>>(&*decoded)) return take_blocks(library_, shard, *blocks);
+  if (const auto* piece = std::get_if<Piece>(&*decoded)) return take_piece(shard, *piece, now);
+  const auto& expired = std::get<ByTier<Expired>>(*decoded);
+  const int64_t tip_page = aligned_around(library_.history(shard)->height(), library_.layout().page_blocks).begin;
+  const auto spares_tip = [&](const Expired& tier) {
+    return tier.heights.empty() || tier.heights.hull().end <= tip_page;
+  };
+  return std::ranges::all_of(expired, spares_tip) ? library_.expire(shard, expired) : Result<>();
+}
+
+void Backfiller::abandon(Shard shard) {
+  writers_.erase(shard);
+  const std::lock_guard lock(mutex_);
+  progress_.erase(shard);
+}
+
+}  // namespace sojourn::store

@@ -1,0 +1,92 @@
+#include "store/archive/expiry.h"
+
+namespace sojourn::store {
+namespace {
+
+constexpr size_t most_packs_a_call = 64;
+
+/// Above the cap, only a tier that exceeds its share of it gives way. A burst of seconds thus cannot push out a year of
+/// hours, nor a month of minutes leave no seconds at all.
+constexpr ByTier<double> shares{0.5, 0.4, 0.1};
+
+struct Candidate {
+  const PackPtr* pack = nullptr;
+  Second stamp = 0;
+};
+
+uint64_t cap_of(const config::Retention& retention, uint64_t stored_bytes, uint64_t free_bytes) {
+  if (retention.disk_cap_bytes) return *retention.disk_cap_bytes;
+  // Whatever else fills the disk must not squeeze the results down to nothing.
+  constexpr uint64_t least_cap = uint64_t{1} << 30;
+  return std::max(least_cap, stored_bytes / 5 * 4 + free_bytes / 5 * 4);
+}
+
+RangeSet expirable_heights(const History& history, Tier tier, const ArchiveLayout& layout) {
+  const Shelves& shelves = *history.shelves;
+  switch (tier) {
+    case Tier::seconds:
+      return shelves.accounted(Tier::minutes) & Range{1, aligned_around(history.height(), layout.page_blocks).begin};
+    case Tier::minutes:
+      return shelves.accounted(Tier::hours) & shelves.expired[index_of(Tier::seconds)].heights;
+    case Tier::hours:
+      break;
+  }
+  return shelves.expired[index_of(Tier::minutes)].heights;
+}
+
+/// The oldest of a tier's packs that may go, oldest first.
+std::vector<Candidate> candidates(const std::vector<HistoryPtr>& histories, Tier tier, const ArchiveLayout& layout) {
+  std::vector<Candidate> found;
+  for (const HistoryPtr& history : histories) {
+    const RangeSet expirable = expirable_heights(*history, tier, layout);
+    const auto& shelf = history->shelves->packs[index_of(tier)];
+    // A pack that was fetched or repaired late is still older than those above it.
+    Second stamp = std::numeric_limits<Second>::max();
+    const size_t first = found.size();
+    for (auto at = shelf.rbegin(); at != shelf.rend() && !expirable.empty(); ++at) {
+      stamp = std::min(stamp, at->second->stamp);
+      if (expirable.contains(at->second->heights)) found.push_back({&at->second, stamp});
+    }
+    if (found.size() - first > most_packs_a_call) found.erase(found.begin() + first, found.end() - most_packs_a_call);
+  }
+  std::ranges::stable_sort(found, {},
+                           [](const Candidate& one) { return std::pair(one.stamp, (*one.pack)->heights.begin); });
+  if (found.size() > most_packs_a_call) found.resize(most_packs_a_call);
+  return found;
+}
+
+}  // namespace
+
+Result<> expire_some(Library& library, const config::Retention& retention, Second now, uint64_t stored_bytes) {
+  const std::vector<HistoryPtr> histories = library.histories();
+  const uint64_t cap = cap_of(retention, stored_bytes, library.disk().free_bytes());
+  const ByTier<Nanos> ages{retention.flow_seconds, retention.flow_minutes, retention.path_hours};
+  ByTier<uint64_t> tier_bytes{};
+  for (const HistoryPtr& history : histories) {
+    for (const Tier tier : {Tier::minutes, Tier::hours})
+      tier_bytes[index_of(tier)] += history->shelves->bytes[index_of(tier)];
+  }
+  tier_bytes[0] = stored_bytes - std::min(stored_bytes, tier_bytes[1] + tier_bytes[2]);
+
+  std::map<Shard, ByTier<Expired>> expiring;
+  for (const Tier tier : all_tiers) {
+    uint64_t& bytes = tier_bytes[index_of(tier)];
+    for (const Candidate& candidate : candidates(histories, tier, library.layout())) {
+      const bool too_old = std::chrono::seconds(now - candidate.stamp) > ages[index_of(tier)];
+      const bool too_much =
+          stored_bytes > cap && static_cast<double>(bytes) > static_cast<double>(cap) * shares[index_of(tier)];
+      if (!too_old && !too_much) break;
+      const PackPtr& pack = *candidate.pack;
+      const auto summary = library.reader().summary(pack);
+      Expired& expired = expiring[pack->shard][index_of(tier)];
+      expired.heights.add(pack->heights);
+      expired.times |= summary ? (*summary)->times : RangeSet(pack->times);
+      bytes -= std::min(bytes, pack->bytes);
+      stored_bytes -= std::min(stored_bytes, pack->bytes);
+    }
+  }
+  for (const auto& [shard, expired] : expiring) SOJOURN_TRY(library.expire(shard, expired));
+  return {};
+}
+
+}  // namespace sojourn::store

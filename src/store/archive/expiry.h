@@ -1,0 +1,13 @@
+// Removes results by age and by the room that they take. Nothing goes before the next tier has it.
+#pragma once
+
+#include "config/network.h"
+#include "store/archive/library.h"
+
+namespace sojourn::store {
+
+/// `now` is on the archive's clock, and `stored_bytes` is all that the archive holds.
+[[nodiscard]] Result<> expire_some(Library& library, const config::Retention& retention, Second now,
+                                   uint64_t stored_bytes);
+
+}  // namespace sojourn::store

@@ -1,0 +1,73 @@
+#include "store/archive/history.h"
+
+namespace sojourn::store {
+namespace {
+
+template <typename Pointer>
+Pointer covering(const std::map<int64_t, Pointer>& by_first_height, int64_t height) {
+  auto found = by_first_height.upper_bound(height);
+  if (found == by_first_height.begin()) return nullptr;
+  return (--found)->second->heights.contains(height) ? found->second : nullptr;
+}
+
+}  // namespace
+
+PackPtr Shelves::pack_at(Tier tier, int64_t height) const { return covering(packs[index_of(tier)], height); }
+
+std::vector<PackPtr> Shelves::packs_within(Tier tier, Range heights) const {
+  std::vector<PackPtr> found;
+  const auto& shelf = packs[index_of(tier)];
+  for (auto at = shelf.lower_bound(heights.begin); at != shelf.end() && at->second->heights.end <= heights.end; ++at) {
+    found.push_back(at->second);
+  }
+  return found;
+}
+
+RangeSet Shelves::accounted(Tier tier) const { return held[index_of(tier)] | expired[index_of(tier)].heights; }
+
+void Shelves::add(const PackPtr& pack) {
+  const size_t tier = index_of(pack->tier);
+  packs[tier][pack->heights.begin] = pack;
+  held[tier].add(pack->heights);
+  bytes[tier] += pack->bytes;
+}
+
+void Shelves::remove(const Pack& pack) {
+  const size_t tier = index_of(pack.tier);
+  held[tier] -= pack.heights;
+  bytes[tier] -= pack.bytes;
+  packs[tier].erase(int64_t{pack.heights.begin});
+}
+
+PagePtr History::page_at(int64_t height) const { return covering(pages, height); }
+
+RangeSet History::blocks() const {
+  RangeSet heights = shelves->held[index_of(Tier::seconds)];
+  for (const auto& [first, page] : pages) heights |= page->held;
+  return heights;
+}
+
+RangeSet History::lacking(Tier tier) const {
+  const RangeSet needed =
+      tier == Tier::seconds ? RangeSet({1, height() + 1}) - blocks() : shelves->expired[index_of(tier) - 1].heights;
+  return needed - shelves->accounted(tier);
+}
+
+bool History::outruns_tip() const {
+  return std::ranges::any_of(all_tiers, [&](Tier tier) { return shelves->accounted(tier).hull().end > height() + 1; });
+}
+
+uint64_t History::bytes() const {
+  uint64_t total = 0;
+  for (const uint64_t tier_bytes : shelves->bytes) total += tier_bytes;
+  for (const auto& [first, page] : pages) total += page->file->size();
+  return total;
+}
+
+void History::change_shelves(const std::function<void(Shelves&)>& change) {
+  auto changed = std::make_shared<Shelves>(*shelves);
+  change(*changed);
+  shelves = std::move(changed);
+}
+
+}  // namespace sojourn::store

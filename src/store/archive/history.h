@@ -1,0 +1,70 @@
+// What one collector holds of one shard's chain, at one moment.
+//
+// Seconds become final in any order, so history is accounted for by height and not by time. At each tier a height is
+// held, expired or lacking. A minute that several ranges of heights contribute to has a part in each of their roll-ups,
+// and readers add the parts up.
+#pragma once
+
+#include "store/archive/archive.h"
+#include "store/archive/page.h"
+#include "store/final_ranges.h"
+
+namespace sojourn::store {
+
+/// The aligned range of `length` heights that holds `height`. Heights start at 1.
+constexpr Range aligned_around(int64_t height, int64_t length) {
+  const int64_t begin = round_down(height - 1, length) + 1;
+  return {begin, begin + length};
+}
+
+struct Expired {
+  RangeSet heights;
+  RangeSet times;  ///< Holds every second that those heights had a row in, and may hold more.
+};
+
+/// The finished files, which change only a few times a minute.
+struct Shelves {
+  ByTier<std::map<int64_t, PackPtr>> packs;  ///< By first height.
+  ByTier<RangeSet> held;
+  ByTier<uint64_t> bytes{};
+  ByTier<Expired> expired;
+
+  /// Null if no pack of the tier has that height.
+  [[nodiscard]] PackPtr pack_at(Tier tier, int64_t height) const;
+  [[nodiscard]] std::vector<PackPtr> packs_within(Tier tier, Range heights) const;
+  /// Held or expired.
+  [[nodiscard]] RangeSet accounted(Tier tier) const;
+  void add(const PackPtr& pack);
+  void remove(const Pack& pack);
+};
+
+struct Tip {
+  results::BlockHeader header;
+  Hash hash{};
+  FinalRanges final_ranges;
+};
+
+struct History {
+  Shard shard = 0;
+  std::shared_ptr<const Tip> tip;    ///< Null before the first block.
+  std::map<int64_t, PagePtr> pages;  ///< By first height.
+  std::shared_ptr<const Shelves> shelves = std::make_shared<const Shelves>();
+
+  [[nodiscard]] int64_t height() const { return tip ? static_cast<int64_t>(tip->header.height) : 0; }
+  /// Null if no unsealed page covers that height.
+  [[nodiscard]] PagePtr page_at(int64_t height) const;
+  /// The heights of the blocks in pages and packs.
+  [[nodiscard]] RangeSet blocks() const;
+  /// What another replica must supply. A roll-up that can still be made here is not lacking.
+  [[nodiscard]] RangeSet lacking(Tier tier) const;
+  /// Damage took the newest blocks, but not what was made from them.
+  [[nodiscard]] bool outruns_tip() const;
+  [[nodiscard]] uint64_t bytes() const;
+
+  /// Changes a copy of the shelves.
+  void change_shelves(const std::function<void(Shelves&)>& change);
+};
+
+using HistoryPtr = std::shared_ptr<const History>;
+
+}  // namespace sojourn::store

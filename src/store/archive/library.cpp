@@ -1,0 +1,253 @@
+#include "store/archive/library.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sojourn::store {
+namespace {
+
+/// Closes the narrowest gaps, so that the record of what has expired stays small for ever.
+void coarsen(RangeSet& times) {
+  constexpr size_t most_ranges = 64;
+  for (int64_t width = 1; times.range_count() > most_ranges; width *= 2) {
+    for (const Range& gap : RangeSet(times.hull()) - times) {
+      if (gap.end - gap.begin <= width) times.add(gap);
+    }
+  }
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const Tip>> tip_of(const results::BlockHeader& header) {
+  const ByteView ranges = header.final_ranges.view();
+  auto final_ranges = FinalRanges::decode(ranges);
+  SOJOURN_TRY(final_ranges);
+  Tip tip{header, results::hash_of(header), std::move(*final_ranges)};
+  tip.header.final_ranges = Bytes(ranges.begin(), ranges.end());
+  return std::make_shared<const Tip>(std::move(tip));
+}
+
+HistoryPtr Library::history(Shard shard) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = histories_.find(shard);
+  return found != histories_.end() ? found->second : std::make_shared<const History>(History{.shard = shard});
+}
+
+std::vector<HistoryPtr> Library::histories() const {
+  std::vector<HistoryPtr> all;
+  const std::lock_guard lock(mutex_);
+  all.reserve(histories_.size());
+  for (const auto& [shard, history] : histories_) all.push_back(history);
+  return all;
+}
+
+void Library::publish(Shard shard, const std::function<void(History&)>& change) {
+  const std::lock_guard lock(mutex_);
+  HistoryPtr& current = histories_[shard];
+  History changed = current ? *current : History{.shard = shard};
+  change(changed);
+  current = std::make_shared<const History>(std::move(changed));
+}
+
+Result<> Library::check_links(const History& history, const results::BlockHeader& header, const Hash& hash) {
+  const auto height = static_cast<int64_t>(header.height);
+  const RangeSet held = history.blocks();
+  // A neighbour that cannot be read is about to be repaired, and has no say.
+  const auto differs = [](const Result<Hash>& known, const Hash& given) { return known && *known != given; };
+  const auto parent_of = [](const Block& child) { return child.header.parent; };
+  if ((held.contains(height) && differs(reader_.hash_at(history, height), hash)) ||
+      (held.contains(height - 1) && differs(reader_.hash_at(history, height - 1), header.parent)) ||
+      (held.contains(height + 1) && differs(reader_.block_at(history, height + 1).map(parent_of), hash))) {
+    return fail("block {} of shard {} belongs to another chain than the one held here", height, history.shard);
+  }
+  return {};
+}
+
+Result<> Library::add_block(const Block& block) {
+  const HistoryPtr before = history(block.header.shard);
+  const auto height = static_cast<int64_t>(block.header.height);
+  SOJOURN_TRY(check_links(*before, block.header, results::hash_of(block.header)));
+  if (before->blocks().contains(height) || before->shelves->accounted(Tier::seconds).contains(height)) return {};
+  const auto tip = height > before->height() ? tip_of(block.header) : before->tip;
+  SOJOURN_TRY(tip);
+
+  const PagePtr existing = before->page_at(height);
+  auto page = existing ? *existing : Page::create(disk_, before->shard, aligned_around(height, layout_.page_blocks));
+  SOJOURN_TRY(page);
+  SOJOURN_TRY(page->append(block));
+  const auto shared = std::make_shared<const Page>(std::move(*page));
+  publish(before->shard, [&](History& history) {
+    history.pages[shared->heights.begin] = shared;
+    history.tip = *tip;
+  });
+  return {};
+}
+
+Result<> Library::add_blocks(Shard shard, std::span<const Block> blocks) {
+  for (const Block& block : blocks) {
+    const std::lock_guard lock(page_mutex(shard));
+    SOJOURN_TRY(add_block(block));
+  }
+  return {};
+}
+
+Result<> Library::sync_pages(Shard shard) {
+  const HistoryPtr current = history(shard);
+  for (const auto& [first, page] : current->pages) {
+    if (unsafe_pages_.contains({shard, first}) || !page->file->sync()) {
+      unsafe_pages_.insert({shard, first});
+      SOJOURN_TRY(repair_blocks(shard, page->heights));
+    }
+  }
+  return {};
+}
+
+Result<> Library::seal(const Page& page, Second stamp) {
+  if (unsafe_pages_.contains({page.shard, page.heights.begin})) return repair_blocks(page.shard, page.heights);
+  const auto pack = page.seal(disk_, stamp);
+  if (!pack) {
+    unsafe_pages_.insert({page.shard, page.heights.begin});
+    return fail(pack.error());
+  }
+  publish(page.shard, [&](History& history) {
+    history.pages.erase(page.heights.begin);
+    history.change_shelves([&](Shelves& shelves) { shelves.add(*pack); });
+  });
+  return {};
+}
+
+std::unique_ptr<PackWriter> Library::start_pack(const Pack& pack) {
+  return std::make_unique<PackWriter>(disk_, fmt::format("{}roll_up_{}.new", folder_of(pack.shard), ++drafts_), pack);
+}
+
+Result<> Library::install(const PackPtr& pack) {
+  const auto shelves = history(pack->shard)->shelves;
+  const PackPtr rival = shelves->pack_at(pack->tier, pack->heights.begin);
+  const bool surplus = (rival && rival->heights.end >= pack->heights.end) ||
+                       shelves->expired[index_of(pack->tier)].heights.contains(pack->heights);
+  if (surplus) return rival && rival->file_name() == pack->file_name() ? Result<>() : disk_.remove(pack->file_name());
+
+  const std::vector<PackPtr> replaced = shelves->packs_within(pack->tier, pack->heights);
+  publish(pack->shard, [&](History& history) {
+    history.change_shelves([&](Shelves& changed) {
+      for (const PackPtr& old : replaced) changed.remove(*old);
+      changed.add(pack);
+    });
+  });
+  return remove(replaced);
+}
+
+Result<> Library::remove(const std::vector<PackPtr>& packs) {
+  for (const PackPtr& pack : packs) {
+    SOJOURN_TRY(disk_.remove(pack->file_name()));
+    reader_.forget(pack);
+  }
+  return {};
+}
+
+Result<> Library::expire(Shard shard, const ByTier<Expired>& more) {
+  const auto shelves = history(shard)->shelves;
+  ByTier<Expired> expired = shelves->expired;
+  std::vector<PackPtr> packs;
+  for (const Tier tier : all_tiers) {
+    Expired& all = expired[index_of(tier)];
+    all.heights |= more[index_of(tier)].heights;
+    all.times |= more[index_of(tier)].times;
+    coarsen(all.times);
+    for (const Range& range : all.heights)
+      std::ranges::copy(shelves->packs_within(tier, range), std::back_inserter(packs));
+  }
+  const Bytes record = pack(expired_format, expired);
+  const bool saved = save_whole(disk_, expired_file_name(shard), record).has_value();
+
+  std::vector<int64_t> pages;
+  {
+    const std::lock_guard lock(page_mutex(shard));
+    publish(shard, [&](History& history) {
+      for (const auto& [first, page] : history.pages) {
+        if (expired[index_of(Tier::seconds)].heights.contains(first)) pages.push_back(first);
+      }
+      for (const int64_t first : pages) history.pages.erase(first);
+      history.change_shelves([&](Shelves& changed) {
+        for (const PackPtr& old : packs) changed.remove(*old);
+        changed.expired = expired;
+      });
+    });
+  }
+  for (const int64_t first : pages) SOJOURN_TRY(disk_.remove(Page::file_name(shard, first)));
+  SOJOURN_TRY(remove(packs));
+  // A full disk has room for the record only now. A crash just before it leaves a hole, which a replica explains.
+  return saved ? Result<>() : save_whole(disk_, expired_file_name(shard), record);
+}
+
+Result<bool> Library::exists(const std::string& name) const {
+  return disk_.list(name).map([&](const auto& files) { return !files.empty() && files.front().name == name; });
+}
+
+Result<> Library::repair_blocks(Shard shard, Range heights) {
+  const std::lock_guard lock(page_mutex(shard));
+  const HistoryPtr before = history(shard);
+  const PackPtr pack = before->shelves->pack_at(Tier::seconds, heights.begin);
+  const PagePtr old_page = before->page_at(heights.begin);
+  if (!pack && !old_page) return {};
+
+  const auto present = pack ? exists(pack->file_name()) : true;
+  SOJOURN_TRY(present);
+  const auto salvage = [&](const std::shared_ptr<File>& file) { return Page::salvage(disk_, shard, heights, *file); };
+  auto page = !*present ? Page::create(disk_, shard, heights)
+              : pack    ? disk_.open(pack->file_name()).and_then(salvage)
+                        : salvage(old_page->file);
+  SOJOURN_TRY(page);
+  spdlog::warn("rewrote blocks {} to {} of shard {} after a fault of the disk; {} are intact", heights.begin,
+               heights.end - 1, shard, page->blocks.size());
+  unsafe_pages_.erase({shard, heights.begin});
+  publish(shard, [&](History& history) {
+    history.pages[heights.begin] = std::make_shared<const Page>(std::move(*page));
+    if (pack) history.change_shelves([&](Shelves& shelves) { shelves.remove(*pack); });
+  });
+  return pack ? remove({pack}) : Result<>();
+}
+
+Result<> Library::repair_roll_up(const PackPtr& pack) {
+  const auto present = exists(pack->file_name());
+  SOJOURN_TRY(present);
+  if (*present) {
+    const auto file = disk_.open(pack->file_name());
+    SOJOURN_TRY(file);
+    const auto is_intact = [&](Table table) {
+      const auto listing = read_listing(**file, table);
+      return listing && std::ranges::all_of(listing->entries,
+                                            [&](const Entry& entry) { return read_sheet(**file, entry).has_value(); });
+    };
+    if (read_summary(**file) && is_intact(Table::paths) && is_intact(Table::flows) && is_intact(Table::losses))
+      return {};
+  }
+  spdlog::warn("{} is damaged or missing, and will be made or fetched again", pack->file_name());
+  publish(pack->shard,
+          [&](History& history) { history.change_shelves([&](Shelves& shelves) { shelves.remove(*pack); }); });
+  return remove({pack});
+}
+
+Result<> Library::repair(const Suspect& suspect) {
+  if (suspect.tier == Tier::seconds)
+    return repair_blocks(suspect.shard, aligned_around(suspect.height, layout_.page_blocks));
+  const PackPtr pack = history(suspect.shard)->shelves->pack_at(suspect.tier, suspect.height);
+  return pack ? repair_roll_up(pack) : Result<>();
+}
+
+Result<> Library::drop(Shard shard) {
+  const std::lock_guard page_lock(page_mutex(shard));
+  const HistoryPtr dropped = history(shard);
+  {
+    const std::lock_guard lock(mutex_);
+    histories_.erase(shard);
+  }
+  const auto files = disk_.list(folder_of(shard));
+  SOJOURN_TRY(files);
+  for (const FileInfo& file : *files) SOJOURN_TRY(disk_.remove(file.name));
+  for (const auto& shelf : dropped->shelves->packs) {
+    for (const auto& [first, pack] : shelf) reader_.forget(pack);
+  }
+  return {};
+}
+
+}  // namespace sojourn::store

@@ -1,0 +1,115 @@
+// Start-up reads the names of packs, and the content of unsealed pages only.
+#include <spdlog/spdlog.h>
+
+#include <cinttypes>
+
+#include "store/archive/library.h"
+
+namespace sojourn::store {
+namespace {
+
+struct Found {
+  std::vector<Pack> packs;
+  std::vector<int64_t> pages;
+  bool has_expired = false;
+};
+
+struct Inventory {
+  std::map<Shard, Found> shards;
+  std::vector<std::string> leftovers;
+};
+
+Result<Inventory> take_inventory(const std::vector<FileInfo>& files) {
+  Inventory inventory;
+  for (const FileInfo& file : files) {
+    Shard shard = 0;
+    int64_t first = 0;
+    std::sscanf(file.name.c_str(), "results/%5hu/page_%12" SCNd64, &shard, &first);
+    const std::string_view ending = std::string_view(file.name).substr(file.name.rfind('.') + 1);
+    if (ending == "new") {
+      inventory.leftovers.push_back(file.name);
+    } else if (ending.size() == 2 && ending[0] == 'v' && ending != "v1") {
+      return fail("{} was written by a later release: run that release, or empty the data folder", file.name);
+    } else if (const auto pack = Pack::from_file(file)) {
+      inventory.shards[shard].packs.push_back(*pack);
+    } else if (first > 0 && file.name == Page::file_name(shard, first)) {
+      inventory.shards[shard].pages.push_back(first);
+    } else if (file.name == expired_file_name(shard)) {
+      inventory.shards[shard].has_expired = true;
+    }
+  }
+  return inventory;
+}
+
+/// Without the record its heights count as lacking, and another replica says what became of them.
+ByTier<Expired> load_expired(Disk& disk, Shard shard) {
+  const auto expired = load_whole(disk, expired_file_name(shard)).and_then([](const std::optional<SharedBytes>& bytes) {
+    return unpack<ByTier<Expired>>(expired_format, bytes.value_or(SharedBytes()));
+  });
+  if (!expired) spdlog::warn("shard {}: {}", shard, expired.error().message);
+  return expired.value_or(ByTier<Expired>{});
+}
+
+Result<History> load_history(Disk& disk, const ArchiveLayout& layout, Shard shard, Found& found,
+                             std::vector<std::string>& leftovers) {
+  Shelves shelves;
+  if (found.has_expired) shelves.expired = load_expired(disk, shard);
+  // A pack comes before those that it replaced, whose removal a crash may have undone.
+  std::ranges::sort(found.packs, {},
+                    [](const Pack& pack) { return std::tuple(pack.heights.begin, -pack.heights.end, -pack.stamp); });
+  for (const Pack& pack : found.packs) {
+    if (shelves.accounted(pack.tier).contains(pack.heights)) {
+      leftovers.push_back(pack.file_name());
+    } else {
+      shelves.add(std::make_shared<const Pack>(pack));
+    }
+  }
+  History history{.shard = shard};
+  for (const int64_t first : found.pages) {
+    if (shelves.accounted(Tier::seconds).contains(first)) {
+      leftovers.push_back(Page::file_name(shard, first));
+      continue;
+    }
+    auto page = Page::load(disk, shard, {first, first + layout.page_blocks});
+    SOJOURN_TRY(page);
+    history.pages[first] = std::make_shared<const Page>(std::move(*page));
+  }
+  history.shelves = std::make_shared<const Shelves>(std::move(shelves));
+  return history;
+}
+
+}  // namespace
+
+Result<> Library::load_tip(Shard shard) {
+  // Each repair takes at least the unreadable block away, or leaves a page in which it can be read.
+  for (int64_t repaired = 0;;) {
+    const HistoryPtr current = history(shard);
+    const int64_t height = current->blocks().hull().end - 1;
+    if (height < 1) return {};
+    const auto block = reader_.block_at(*current, height);
+    if (block) {
+      const auto tip = tip_of(block->header);
+      SOJOURN_TRY(tip);
+      publish(shard, [&](History& history) { history.tip = *tip; });
+      return {};
+    }
+    if (std::exchange(repaired, height) == height) return fail(block.error());
+    SOJOURN_TRY(repair({shard, Tier::seconds, height}));
+  }
+}
+
+Result<> Library::load(const std::vector<FileInfo>& files) {
+  auto inventory = take_inventory(files);
+  SOJOURN_TRY(inventory);
+  for (auto& [shard, found] : inventory->shards) {
+    auto loaded = load_history(disk_, layout_, shard, found, inventory->leftovers);
+    SOJOURN_TRY(loaded);
+    publish(shard, [&](History& history) { history = std::move(*loaded); });
+  }
+  for (const std::string& name : inventory->leftovers) SOJOURN_TRY(disk_.remove(name));
+  for (const auto& [shard, found] : inventory->shards) SOJOURN_TRY(load_tip(shard));
+  std::ignore = reader_.take_suspects();
+  return {};
+}
+
+}  // namespace sojourn::store

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+
+namespace sojourn::store {
+
+/// Keeps the most recently used values, up to a total cost. Any thread may call.
+template <typename Key, typename Value>
+class LruCache {
+ public:
+  explicit LruCache(size_t capacity) : capacity_(capacity) {}
+
+  /// Null if it is not kept.
+  [[nodiscard]] std::shared_ptr<Value> find(const Key& key) {
+    const std::lock_guard lock(mutex_);
+    const auto found = by_key_.find(key);
+    if (found == by_key_.end()) return nullptr;
+    newest_first_.splice(newest_first_.begin(), newest_first_, found->second);
+    return found->second->value;
+  }
+
+  void put(const Key& key, std::shared_ptr<Value> value, size_t cost) {
+    const std::lock_guard lock(mutex_);
+    erase_locked(key);
+    newest_first_.push_front({key, std::move(value), cost});
+    by_key_.emplace(key, newest_first_.begin());
+    total_ += cost;
+    while (total_ > capacity_) erase_locked(newest_first_.back().key);
+  }
+
+  void erase(const Key& key) {
+    const std::lock_guard lock(mutex_);
+    erase_locked(key);
+  }
+
+ private:
+  struct Item {
+    Key key;
+    std::shared_ptr<Value> value;
+    size_t cost = 0;
+  };
+
+  void erase_locked(const Key& key) {
+    const auto found = by_key_.find(key);
+    if (found == by_key_.end()) return;
+    total_ -= found->second->cost;
+    newest_first_.erase(found->second);
+    by_key_.erase(found);
+  }
+
+  std::mutex mutex_;
+  size_t capacity_;
+  size_t total_ = 0;
+  std::list<Item> newest_first_;
+  std::map<Key, typename std::list<Item>::iterator> by_key_;
+};
+
+}  // namespace sojourn::store

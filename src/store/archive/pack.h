@@ -1,0 +1,131 @@
+// A pack is a finished file: the sheets that came from a range of one shard's blocks, at one resolution, and listings
+// of where each lies (docs/formats/archive.md).
+#pragma once
+
+#include "base/range_set.h"
+#include "base/record_file.h"
+#include "results/block.h"
+
+namespace sojourn::store {
+
+using results::Block;
+using results::Hash;
+using results::Shard;
+using results::Table;
+
+/// Seconds or heights.
+using Range = RangeSet::Range;
+
+enum class Tier : uint8_t { seconds, minutes, hours };
+inline constexpr std::array all_tiers{Tier::seconds, Tier::minutes, Tier::hours};
+
+template <typename T>
+using ByTier = std::array<T, all_tiers.size()>;
+template <typename T>
+using ByTable = std::array<T, results::table_count>;
+
+constexpr size_t index_of(auto enumerator) { return static_cast<size_t>(enumerator); }
+constexpr Second resolution_of(Tier tier) { return ByTier<Second>{1, 60, 3600}[index_of(tier)]; }
+constexpr const char* name_of(Tier tier) { return ByTier<const char*>{"seconds", "minutes", "hours"}[index_of(tier)]; }
+
+constexpr int64_t round_down(int64_t value, int64_t step) { return value - (value % step + step) % step; }
+constexpr int64_t round_up(int64_t value, int64_t step) { return round_down(value + step - 1, step); }
+
+/// All that start-up needs is in the file's name.
+struct Pack {
+  Shard shard = 0;
+  Tier tier = Tier::seconds;
+  Range heights;
+  Range times;       ///< From its first sheet's start to its last one's end.
+  Second stamp = 0;  ///< The archive's clock when its last block was sealed.
+  uint64_t bytes = 0;
+
+  [[nodiscard]] std::string file_name() const;
+  [[nodiscard]] static std::optional<Pack> from_file(const FileInfo& file);
+};
+
+using PackPtr = std::shared_ptr<const Pack>;
+
+[[nodiscard]] std::string folder_of(Shard shard);
+
+/// Source site, then destination site.
+using Direction = std::pair<std::string, std::string>;
+
+/// Where a sheet lies in its file.
+struct Entry {
+  Second time = 0;
+  int64_t height = 0;  ///< Of its block. 0 in a roll-up.
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  uint32_t check = 0;
+  uint32_t direction = 0;  ///< Index into the listing's directions.
+};
+
+/// The sheets of one table, in order of time.
+struct Listing {
+  std::vector<Direction> directions;
+  std::vector<Entry> entries;
+  std::vector<results::Outline> outlines;  ///< Beside the entries, in the table of flows.
+};
+
+using ListingPtr = std::shared_ptr<const Listing>;
+
+class ListingBuilder {
+ public:
+  void add(const results::Sheet& sheet, int64_t height, uint64_t offset);
+  void add(const Listing& listing);
+  [[nodiscard]] Listing finish();
+
+ private:
+  uint32_t number_of(const Direction& direction);
+
+  Listing listing_;
+  std::map<Direction, uint32_t> numbers_;
+};
+
+struct BlockPlace {
+  int64_t height = 0;
+  Hash hash{};
+  Extent extent;
+};
+
+struct PackSummary {
+  RangeSet times;
+  uint64_t fingerprint = 0;        ///< Equal if two packs have the same sheets in the same order.
+  std::vector<BlockPlace> blocks;  ///< In the tier of seconds: every block, in order of height.
+};
+
+/// Ends a file with its listings, syncs it and gives it the pack's name. Fills in the pack's times and bytes.
+[[nodiscard]] Result<PackPtr> finish_pack(Disk& disk, File& file, const std::string& draft_name, Pack pack,
+                                          const ByTable<Listing>& listings, std::vector<BlockPlace> blocks);
+
+[[nodiscard]] Result<PackSummary> read_summary(const File& file);
+[[nodiscard]] Result<Listing> read_listing(const File& file, Table table);
+[[nodiscard]] Result<SharedBytes> read_sheet(const File& file, const Entry& entry);
+
+/// Writes a roll-up. Its draft is removed unless it is finished.
+class PackWriter {
+ public:
+  PackWriter(Disk& disk, std::string draft_name, const Pack& pack);
+  ~PackWriter();
+  PackWriter(const PackWriter&) = delete;
+  PackWriter& operator=(const PackWriter&) = delete;
+
+  [[nodiscard]] const Pack& pack() const { return pack_; }
+  /// After a failure the writer is of no further use.
+  [[nodiscard]] Result<> add(std::span<const results::Sheet> sheets);
+  [[nodiscard]] Result<PackPtr> finish();
+
+ private:
+  Result<> flush();
+
+  Disk& disk_;
+  std::string draft_name_;
+  Pack pack_;
+  std::shared_ptr<File> file_;
+  uint64_t size_ = 0;
+  ByteWriter unwritten_;
+  ByTable<ListingBuilder> listings_;
+};
+
+}  // namespace sojourn::store

@@ -1,0 +1,124 @@
+#include "store/archive/page.h"
+
+#include <algorithm>
+
+namespace sojourn::store {
+namespace {
+
+/// Unlike any other record's first byte, since a page that was being sealed also holds listings.
+constexpr Format block_format{"a stored block", 0x81};
+
+int64_t height_of(const std::shared_ptr<const PagedBlock>& block) { return block->place.height; }
+
+/// The body is the last field of its record.
+Result<std::shared_ptr<const PagedBlock>> index_block(const Block& block, Extent extent) {
+  const auto sheets = results::sheets_of(block.body);
+  SOJOURN_TRY(sheets);
+  const auto height = static_cast<int64_t>(block.header.height);
+  const uint64_t body_offset = extent.offset + extent.size - block.body.size();
+  ByTable<ListingBuilder> builders;
+  RangeSet times;
+  for (const results::Sheet& sheet : *sheets) {
+    builders[index_of(sheet.name.table)].add(sheet, height,
+                                             body_offset + (sheet.bytes.view().data() - block.body.view().data()));
+    times.add(sheet.name.time);
+  }
+  PagedBlock paged{.place = {height, results::hash_of(block.header), extent}, .times = times.hull()};
+  std::ranges::transform(builders, paged.listings.begin(), &ListingBuilder::finish);
+  return std::make_shared<const PagedBlock>(std::move(paged));
+}
+
+void insert(Page& page, std::shared_ptr<const PagedBlock> block) {
+  const int64_t height = height_of(block);
+  page.held.add(height);
+  page.blocks.insert(std::ranges::upper_bound(page.blocks, height, {}, height_of), std::move(block));
+}
+
+/// Visits the intact blocks of `file` that `page` lacks.
+Result<Scan> scan_blocks(const File& file, const Page& page, const std::function<void(Extent, const Block&)>& visit) {
+  return scan_records(file, [&](Extent extent, ByteView payload) {
+    const auto block = decode_block(Bytes(payload.begin(), payload.end()));
+    if (!block || block->header.shard != page.shard) return;
+    const auto height = static_cast<int64_t>(block->header.height);
+    if (page.heights.contains(height) && !page.held.contains(height)) visit(extent, *block);
+  });
+}
+
+}  // namespace
+
+Bytes encode_block(const Block& block) { return pack(block_format, block); }
+
+Result<Block> decode_block(const SharedBytes& payload) { return unpack<Block>(block_format, payload); }
+
+Result<Block> read_block(const File& file, Extent extent) { return read_record(file, extent).and_then(decode_block); }
+
+std::string Page::file_name(Shard shard, int64_t first_height) {
+  return fmt::format("{}page_{}.v1", folder_of(shard), first_height);
+}
+
+Result<Page> Page::create(Disk& disk, Shard shard, Range heights) {
+  auto file = disk.create(file_name(shard, heights.begin));
+  SOJOURN_TRY(file);
+  return Page{.shard = shard, .heights = heights, .file = std::move(*file)};
+}
+
+Result<Page> Page::load(Disk& disk, Shard shard, Range heights) {
+  auto file = disk.open(file_name(shard, heights.begin));
+  SOJOURN_TRY(file);
+  Page page{.shard = shard, .heights = heights, .file = std::move(*file)};
+  const auto scan = scan_blocks(*page.file, page, [&](Extent extent, const Block& block) {
+    if (auto indexed = index_block(block, extent)) insert(page, std::move(*indexed));
+  });
+  SOJOURN_TRY(scan);
+  if (scan->intact_end < page.file->size()) SOJOURN_TRY(page.file->truncate(scan->intact_end));
+  return page;
+}
+
+Result<Page> Page::salvage(Disk& disk, Shard shard, Range heights, const File& source) {
+  const std::string name = file_name(shard, heights.begin);
+  const std::string draft = name + ".new";
+  auto file = disk.create(draft);
+  SOJOURN_TRY(file);
+  Page page{.shard = shard, .heights = heights, .file = std::move(*file)};
+  Result<> copied;
+  const auto scan = scan_blocks(source, page, [&](Extent, const Block& block) {
+    if (copied) copied = page.append(block);
+  });
+  if (!scan) copied = fail(scan.error());
+  if (copied) copied = page.file->sync();
+  if (copied) copied = disk.rename(draft, name);
+  if (copied) return page;
+  std::ignore = disk.remove(draft);
+  return fail(copied.error());
+}
+
+Result<> Page::append(const Block& block) {
+  ByteWriter out;
+  frame_record(out, encode_block(block));
+  auto indexed = index_block(block, {file->size(), static_cast<uint32_t>(out.view().size())});
+  SOJOURN_TRY(indexed);
+  SOJOURN_TRY(file->append(out.view()));
+  insert(*this, std::move(*indexed));
+  return {};
+}
+
+const PagedBlock* Page::find(int64_t height) const {
+  return held.contains(height) ? std::ranges::lower_bound(blocks, height, {}, height_of)->get() : nullptr;
+}
+
+Result<PackPtr> Page::seal(Disk& disk, Second stamp) const {
+  ByTable<Listing> listings;
+  for (size_t table = 0; table < listings.size(); ++table) {
+    ListingBuilder builder;
+    for (const auto& block : blocks) builder.add(block->listings[table]);
+    listings[table] = builder.finish();
+  }
+  std::vector<BlockPlace> places;
+  places.reserve(blocks.size());
+  for (const auto& block : blocks) places.push_back(block->place);
+  return finish_pack(disk, *file, file_name(shard, heights.begin),
+                     {.shard = shard, .tier = Tier::seconds, .heights = heights, .stamp = stamp}, listings,
+                     std::move(places));
+}
+
+}  // namespace sojourn::store

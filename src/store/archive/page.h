@@ -1,0 +1,45 @@
+// A page is the file that committed blocks are appended to, in any order. Once it has every block of its heights it is
+// sealed into a pack of seconds, without copying.
+#pragma once
+
+#include "store/archive/pack.h"
+
+namespace sojourn::store {
+
+/// The payload of a block's record, in a page and in the staging log.
+[[nodiscard]] Bytes encode_block(const Block& block);
+/// The block shares `payload`.
+[[nodiscard]] Result<Block> decode_block(const SharedBytes& payload);
+[[nodiscard]] Result<Block> read_block(const File& file, Extent extent);
+
+struct PagedBlock {
+  BlockPlace place;
+  Range times;
+  ByTable<Listing> listings;
+};
+
+/// A value: readers keep the copy that they started with, while the writer adds to a new one.
+struct Page {
+  Shard shard = 0;
+  Range heights;
+  RangeSet held;
+  std::shared_ptr<File> file;
+  std::vector<std::shared_ptr<const PagedBlock>> blocks;  ///< In order of height.
+
+  [[nodiscard]] static std::string file_name(Shard shard, int64_t first_height);
+  [[nodiscard]] static Result<Page> create(Disk& disk, Shard shard, Range heights);
+  /// Finds the intact blocks of an unsealed file, and cuts off a torn end.
+  [[nodiscard]] static Result<Page> load(Disk& disk, Shard shard, Range heights);
+  /// Copies the intact blocks of `source`, a page or a pack, into a new file, which replaces any page of these heights.
+  [[nodiscard]] static Result<Page> salvage(Disk& disk, Shard shard, Range heights, const File& source);
+
+  /// Does not sync.
+  [[nodiscard]] Result<> append(const Block& block);
+  [[nodiscard]] bool is_full() const { return held.contains(heights); }
+  [[nodiscard]] const PagedBlock* find(int64_t height) const;
+  [[nodiscard]] Result<PackPtr> seal(Disk& disk, Second stamp) const;
+};
+
+using PagePtr = std::shared_ptr<const Page>;
+
+}  // namespace sojourn::store

@@ -1,0 +1,200 @@
+#include "store/archive/plan.h"
+
+namespace sojourn::store {
+namespace {
+
+using results::Query;
+using results::RowKind;
+using results::State;
+
+/// Rows longer than this are made shard by shard, since their listings would not fit in memory together.
+constexpr Second longest_joint_interval = 3600;
+
+Second on_axis(Second time) { return std::clamp(time, 2 * second_of(earliest_slot), 2 * second_of(latest_slot)); }
+
+RangeSet widened(const RangeSet& times, Second step) {
+  RangeSet wide;
+  for (const Range& range : times) wide.add({round_down(range.begin, step), round_up(range.end, step)});
+  return wide;
+}
+
+RangeSet times_of_roll_ups(const Shelves& shelves, Tier tier, Range heights) {
+  RangeSet times;
+  for (int64_t height = heights.begin; height < heights.end;) {
+    const PackPtr pack = shelves.pack_at(tier, height);
+    times.add(pack->times);
+    height = pack->heights.end;
+  }
+  return times;
+}
+
+}  // namespace
+
+Grid::Grid(const Query& query)
+    : step_(query.step), has_hours_(query.kind == RowKind::path), window_{on_axis(query.start), on_axis(query.end)} {
+  if (step_ == 0 || window_.empty()) return;
+  const auto resume = results::resume_position(query);
+  if (resume && query.order == results::Order::time) window_.begin = std::max(window_.begin, on_axis(resume->time));
+  window_ = {round_down(window_.begin, step_), round_up(window_.end, step_)};
+}
+
+Range Grid::interval_at(Second time) const {
+  return step_ == 0 ? window_ : Range{round_down(time, step_), round_down(time, step_) + step_};
+}
+
+RangeSet Grid::served_by(Tier tier) const {
+  const Second resolution = resolution_of(tier);
+  if (step_ % resolution != 0 || (tier == Tier::hours && !has_hours_)) return {};
+  return Range{round_up(window_.begin, resolution), round_down(window_.end, resolution)};
+}
+
+std::shared_ptr<const LooseSheets> ProvisionalSheets::of(const std::shared_ptr<const match::Verdict>& verdict,
+                                                         RowKind kind, uint8_t segments) {
+  const std::tuple key(verdict.get(), kind, segments);
+  std::shared_ptr<const Kept> kept = kept_.find(key);
+  if (!kept || kept->verdict.lock() != verdict) {
+    results::Labels labels;
+    std::vector<results::Sheet> sheets;
+    const auto is_open = [&](const match::SegmentVerdict& one) { return (segments >> index_of(one.segment) & 1) != 0; };
+    results::write_sheets(*verdict, kind, is_open, labels, sheets);
+    Kept made{.verdict = verdict};
+    ByTable<ListingBuilder> builders;
+    size_t bytes = 1024;
+    for (const results::Sheet& sheet : sheets) {
+      builders[index_of(sheet.name.table)].add(sheet, 0, made.sheets.sheets.size());
+      made.sheets.sheets.push_back(sheet.bytes);
+      bytes += sheet.bytes.size() + sizeof sheet;
+    }
+    std::ranges::transform(builders, made.sheets.listings.begin(), &ListingBuilder::finish);
+    kept = std::make_shared<const Kept>(std::move(made));
+    kept_.put(key, kept, bytes);
+  }
+  return {kept, &kept->sheets};
+}
+
+bool wants_direction(const Query& query, const Direction& direction) {
+  return (!query.src_site || *query.src_site == direction.first) &&
+         (!query.dst_site || *query.dst_site == direction.second);
+}
+
+std::string lacking_results(Shard shard) {
+  return fmt::format("shard {} lacks results that it has yet to copy from another collector", shard);
+}
+
+Plan::Plan(const Query& query, std::span<const HistoryPtr> histories,
+           std::span<const std::shared_ptr<const match::Verdict>> provisional, ProvisionalSheets& provisional_sheets)
+    : query_(query), grid_(query), histories_(histories) {
+  for (const Tier tier : all_tiers) served_[index_of(tier)] = grid_.served_by(tier);
+  // The last part is for lanes that have no block yet.
+  parts_.resize(grid_.length() > longest_joint_interval ? histories.size() + 1 : 1);
+  const bool wants_stored = grid_.rolls_up() || query.state != State::provisional;
+  for (size_t index = 0; index < histories.size(); ++index) {
+    const History& history = *histories[index];
+    const bool relevant = wants_stored && may_hold_path(history);
+    doubtful_.push_back(relevant ? note_gaps(history) : RangeSet());
+    if (relevant && !history.outruns_tip()) add_files(history, parts_[std::min(index, parts_.size() - 1)]);
+  }
+  if (query.state == State::final) return;
+  for (const auto& verdict : provisional) add_verdict(verdict, provisional_sheets);
+}
+
+bool Plan::may_hold_path(const History& history) const {
+  if (!query_.src_site || !query_.dst_site || history.outruns_tip()) return true;
+  const auto lane = config::Lane::between(config::id_of(*query_.src_site), config::id_of(*query_.dst_site));
+  return history.tip && !history.tip->final_ranges.seconds(lane, 0).empty();
+}
+
+RangeSet Plan::wanted(const History& history, Tier tier, Range heights) const {
+  RangeSet times = served_[index_of(tier)];
+  for (size_t coarser = index_of(tier) + 1; coarser < all_tiers.size(); ++coarser) {
+    if (history.shelves->held[coarser].contains(heights)) times -= served_[coarser];
+  }
+  return times;
+}
+
+void Plan::add_files(const History& history, std::vector<Source>& sources) const {
+  const Range window = grid_.window();
+  const auto add = [&](Tier tier, Range heights, Range times, const auto& holder, const PagedBlock* block) {
+    if (times.end <= window.begin || times.begin >= window.end) return;
+    const RangeSet taken = wanted(history, tier, heights) & times;
+    if (!taken.empty()) sources.push_back({.times = taken, .holder = holder, .block = block});
+  };
+  for (const Tier tier : all_tiers) {
+    if (served_[index_of(tier)].empty()) continue;
+    for (const auto& [first, pack] : history.shelves->packs[index_of(tier)])
+      add(tier, pack->heights, pack->times, pack, nullptr);
+  }
+  for (const auto& [first, page] : history.pages) {
+    for (const auto& block : page->blocks) add(Tier::seconds, page->heights, block->times, page, block.get());
+  }
+}
+
+RangeSet Plan::note_gaps(const History& history) {
+  const Shelves& shelves = *history.shelves;
+  RangeSet lacking = history.outruns_tip() ? grid_.window() : Range{};
+  RangeSet doubtful;
+  for (const Tier tier : all_tiers) {
+    const size_t coarser = index_of(tier) + 1;
+    const bool has_coarser = coarser < all_tiers.size();
+    const RangeSet needed_here = served_[index_of(tier)] - (has_coarser ? served_[coarser] : RangeSet());
+    if (const RangeSet gone = shelves.expired[index_of(tier)].times & needed_here; !gone.empty()) {
+      unavailable_.push_back(fmt::format("{} past their retention have expired{}", name_of(tier),
+                                         tier == Tier::seconds ? "; a step of whole minutes reaches further back"
+                                         : tier == Tier::minutes
+                                             ? "; path rows with a step of whole hours reach further back"
+                                             : ""));
+      doubtful |= gone;
+    }
+    for (const Range& hole : history.lacking(tier)) {
+      // What a lacking block holds is not known, unless a roll-up of it or the record of its expiry says so.
+      RangeSet times = wanted(history, tier, hole);
+      if (tier != Tier::seconds) times &= widened(shelves.expired[index_of(tier) - 1].times, resolution_of(tier));
+      if (has_coarser && shelves.held[coarser].contains(hole))
+        times &= times_of_roll_ups(shelves, all_tiers[coarser], hole);
+      lacking |= times;
+    }
+  }
+  if (!lacking.empty()) unavailable_.push_back(lacking_results(history.shard));
+  return doubtful | lacking;
+}
+
+const Standing& Plan::standing(uint32_t direction) {
+  const auto [found, is_new] = standings_.try_emplace(direction);
+  Standing& standing = found->second;
+  if (!is_new) return standing;
+  const config::SiteId src = config::id_of(directions_[direction].first);
+  const auto lane = config::Lane::between(src, config::id_of(directions_[direction].second));
+  const auto owner = std::ranges::find_if(histories_, [&](const HistoryPtr& history) {
+    return history->tip && !history->tip->final_ranges.seconds(lane, 0).empty();
+  });
+  const auto index = static_cast<size_t>(owner - histories_.begin());
+  standing.part = std::min(index, parts_.size() - 1);
+  if (owner == histories_.end()) return standing;
+  standing.doubtful = doubtful_[index];
+  for (int segment = 0; segment < match::segment_count; ++segment) {
+    const auto bit = match::segment_bit(src == lane.low ? 0 : 1, static_cast<match::Segment>(segment));
+    standing.final_seconds[segment] = (*owner)->tip->final_ranges.seconds(lane, bit);
+  }
+  return standing;
+}
+
+void Plan::add_verdict(const std::shared_ptr<const match::Verdict>& verdict, ProvisionalSheets& provisional_sheets) {
+  if (!grid_.window().contains(verdict->time)) return;
+  const Direction direction{verdict->src_site, verdict->dst_site};
+  if (!wants_direction(query_, direction)) return;
+  const Standing& known = standing(directions_.number_of(direction));
+  uint8_t segments = 0;
+  for (const match::SegmentVerdict& one : verdict->segments) {
+    const bool wanted = !query_.segment || *query_.segment == one.segment;
+    if (wanted && !known.final_seconds[index_of(one.segment)].contains(verdict->time))
+      segments |= 1U << index_of(one.segment);
+  }
+  if (segments == 0) return;
+  const auto write = [&provisional_sheets, verdict, kind = query_.kind, segments] {
+    return provisional_sheets.of(verdict, kind, segments);
+  };
+  parts_[known.part].push_back(
+      {.times = Range{verdict->time, verdict->time + 1}, .provisional = Provisional{verdict, segments, write}});
+}
+
+}  // namespace sojourn::store

@@ -1,0 +1,88 @@
+// Chooses the files and verdicts that answer a query, each height at the coarsest resolution that fits its rows.
+#pragma once
+
+#include "results/query.h"
+#include "store/archive/walk.h"
+
+namespace sojourn::store {
+
+/// The intervals that a query's rows cover.
+class Grid {
+ public:
+  explicit Grid(const results::Query& query);
+
+  /// All of them together, from the cursor on.
+  [[nodiscard]] Range window() const { return window_; }
+  [[nodiscard]] Range interval_at(Second time) const;
+  [[nodiscard]] Second length() const { return step_ != 0 ? step_ : window_.end - window_.begin; }
+  [[nodiscard]] bool rolls_up() const { return length() > 1; }
+  /// The times at which a sheet of that tier lies inside one interval.
+  [[nodiscard]] RangeSet served_by(Tier tier) const;
+
+ private:
+  Second step_;
+  bool has_hours_;
+  Range window_;
+};
+
+/// Encodes each provisional verdict once, however many readers ask for it. Any thread may call.
+class ProvisionalSheets {
+ public:
+  [[nodiscard]] std::shared_ptr<const LooseSheets> of(const std::shared_ptr<const match::Verdict>& verdict,
+                                                      results::RowKind kind, uint8_t segments);
+
+ private:
+  struct Kept {
+    std::weak_ptr<const match::Verdict> verdict;  ///< Tells a new verdict from an old one at the same address.
+    LooseSheets sheets;
+  };
+  LruCache<std::tuple<const match::Verdict*, results::RowKind, uint8_t>, const Kept> kept_{size_t{32} << 20};
+};
+
+[[nodiscard]] bool wants_direction(const results::Query& query, const Direction& direction);
+
+/// For `unavailable`.
+[[nodiscard]] std::string lacking_results(Shard shard);
+
+/// What is known about one direction's seconds.
+struct Standing {
+  std::array<RangeSet, match::segment_count> final_seconds;
+  RangeSet doubtful;  ///< Rows of these seconds may be missing here.
+  size_t part = 0;    ///< The index of its shard's sources.
+};
+
+class Plan {
+ public:
+  /// All must outlive the plan.
+  Plan(const results::Query& query, std::span<const HistoryPtr> histories,
+       std::span<const std::shared_ptr<const match::Verdict>> provisional, ProvisionalSheets& provisional_sheets);
+
+  [[nodiscard]] const results::Query& query() const { return query_; }
+  [[nodiscard]] const Grid& grid() const { return grid_; }
+  /// Sets of sources that share no direction, and that can thus be answered one after the other.
+  [[nodiscard]] const std::vector<std::vector<Source>>& parts() const { return parts_; }
+  [[nodiscard]] const std::vector<std::string>& unavailable() const { return unavailable_; }
+  [[nodiscard]] Directions& directions() { return directions_; }
+  /// Valid for the life of the plan.
+  [[nodiscard]] const Standing& standing(uint32_t direction);
+
+ private:
+  [[nodiscard]] bool may_hold_path(const History& history) const;
+  void add_files(const History& history, std::vector<Source>& sources) const;
+  RangeSet note_gaps(const History& history);
+  void add_verdict(const std::shared_ptr<const match::Verdict>& verdict, ProvisionalSheets& provisional_sheets);
+  /// The times at which the sheets of these heights are wanted from this tier, and not from a coarser one.
+  [[nodiscard]] RangeSet wanted(const History& history, Tier tier, Range heights) const;
+
+  const results::Query& query_;
+  Grid grid_;
+  ByTier<RangeSet> served_;
+  std::span<const HistoryPtr> histories_;
+  std::vector<RangeSet> doubtful_;  ///< Beside the histories.
+  std::vector<std::vector<Source>> parts_;
+  std::vector<std::string> unavailable_;
+  Directions directions_;
+  std::map<uint32_t, Standing> standings_;
+};
+
+}  // namespace sojourn::store

@@ -1,0 +1,232 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "samples/archive_rig.h"
+
+namespace sojourn::store {
+namespace {
+
+using namespace results;
+using namespace samples;
+using testing::IsEmpty;
+
+constexpr std::array both_kinds{RowKind::path, RowKind::flow};
+
+/// Seconds become final out of order, and some are years old.
+class Queries : public testing::Test {
+ protected:
+  Queries() {
+    std::vector<Second> seconds(150);
+    std::iota(seconds.begin(), seconds.end(), midnight + 3530);
+    std::mt19937_64 random(7);
+    std::shuffle(seconds.begin() + 20, seconds.begin() + 90, random);
+    seconds.insert(seconds.begin() + 50, {-2, -1, 0, 1'000'000'000});
+    for (size_t at = 0; at < seconds.size(); at += 2) {
+      const auto blocks = chains.finalize({seconds[at], seconds[at + 1]});
+      fresh.commit(blocks);
+      rolled.commit(blocks);
+      rolled.maintain(1s);
+    }
+  }
+
+  /// The delays behind a row, straight from the verdicts: those with a bound, and each above its second's minimum.
+  [[nodiscard]] std::pair<std::vector<double>, std::vector<double>> truth_of(const Row& row) const {
+    std::vector<double> delays;
+    std::vector<double> variations;
+    const auto take = [&](const match::Entry& entry, const match::Tally& tally) {
+      const auto timed = std::span(entry.delays_us).subspan(tally.first_delay, tally.timed);
+      if (entry.circumstances[tally.circumstances].delay_error) delays.insert(delays.end(), timed.begin(), timed.end());
+      for (const int32_t delay : timed) variations.push_back(delay - std::ranges::min(timed));
+    };
+    for (const match::Verdict& verdict : chains.verdicts()) {
+      if (verdict.time < row.time || verdict.time >= row.time + row.seconds || verdict.src_site != row.src_site ||
+          verdict.dst_site != row.dst_site)
+        continue;
+      for (const match::Entry& entry :
+           std::ranges::find(verdict.segments, row.segment, &match::SegmentVerdict::segment)->entries) {
+        if (entry.from != row.from) continue;
+        if (!row.flow) take(entry, entry.path);
+        for (const match::Tally& tally : entry.flows) {
+          if (verdict.flows[tally.flow] == row.flow) take(entry, tally);
+        }
+      }
+    }
+    std::ranges::sort(delays);
+    std::ranges::sort(variations);
+    return {delays, variations};
+  }
+
+  void check_figures(const Row& row) const {
+    const auto [delays, variations] = truth_of(row);
+    ASSERT_EQ(row.variation.has_value(), !variations.empty());
+    if (variations.empty()) return;
+    EXPECT_EQ(row.variation->max, variations.back());
+    EXPECT_NEAR(row.variation->p50, variations[rank_of(50, variations.size())], *row.variation->percentile_error);
+    EXPECT_NEAR(row.variation->p99, variations[rank_of(99, variations.size())], *row.variation->percentile_error);
+    ASSERT_EQ(row.delay->error_bound.has_value(), !delays.empty());
+    EXPECT_EQ(row.delay->count + row.delay->unbounded, variations.size());
+    if (delays.empty()) return;
+    EXPECT_EQ(row.delay->min, delays.front());
+    EXPECT_EQ(row.delay->max, delays.back());
+    EXPECT_NEAR(row.delay->mean, std::reduce(delays.begin(), delays.end()) / delays.size(), 0.0501);
+    EXPECT_NEAR(row.delay->p50, delays[rank_of(50, delays.size())], *row.delay->percentile_error);
+    EXPECT_NEAR(row.delay->p99, delays[rank_of(99, delays.size())], *row.delay->percentile_error);
+  }
+
+  Chains chains{1};
+  Replica fresh;  // Never maintained, so it answers from seconds alone.
+  Replica rolled;
+};
+
+TEST_F(Queries, SecondsReadAsAnalyzePrintsThemAtAnyPageSize) {
+  for (const RowKind kind : both_kinds) {
+    for (const uint32_t limit : {97U, 100'000U}) {
+      Query query = everything(kind);
+      query.limit = limit;
+      EXPECT_EQ(fresh.read(query).rows, chains.rows(kind));
+      EXPECT_EQ(rolled.read(query).rows, chains.rows(kind));
+    }
+  }
+}
+
+TEST_F(Queries, RolledUpRowsAreTheSameFromSecondsAndFromRollUps) {
+  for (const RowKind kind : both_kinds) {
+    for (const uint32_t step : {7U, 60U, 120U, 3600U, 7200U, 0U}) {
+      Query query = everything(kind, step);
+      query.start = midnight - 30;
+      const Answer expected = fresh.read(query);
+      query.limit = 41;
+      const Answer answer = rolled.read(query);
+      EXPECT_EQ(answer.rows, expected.rows) << step;
+      EXPECT_THAT(answer.unavailable, IsEmpty());
+    }
+  }
+}
+
+TEST_F(Queries, RolledUpRowsKeepExactCountsTheWorstSecondAndTheirStatedErrors) {
+  for (const RowKind kind : both_kinds) {
+    std::map<Position, std::vector<Row>> seconds;
+    for (const Row& row : chains.rows(kind)) {
+      Position key = position_of(row);
+      key.time -= (key.time % 60 + 60) % 60;
+      seconds[key].push_back(row);
+    }
+    const Answer answer = rolled.read(everything(kind, 60));
+    ASSERT_EQ(answer.rows.size(), seconds.size());
+    for (const Row& row : answer.rows) {
+      const std::vector<Row>& parts = seconds.at(position_of(row));
+      const auto total = [&](auto field) {
+        return std::transform_reduce(parts.begin(), parts.end(), uint64_t{0}, std::plus(), std::mem_fn(field));
+      };
+      EXPECT_EQ(row.sent(), total(&Row::sent));
+      EXPECT_EQ(row.lost, total(&Row::lost));
+      EXPECT_EQ(row.unknown, total(&Row::unknown));
+      EXPECT_EQ(row.duplicates, total(&Row::duplicates));
+      EXPECT_EQ(row.active_seconds, kind == RowKind::path ? parts.size() : 0);
+      EXPECT_EQ(row.worst_second.value_or(WorstSecond{}).lost, std::ranges::max(parts, {}, &Row::lost).lost);
+      EXPECT_EQ(row.state == State::final, row.time == midnight + 3540 || row.time == midnight + 3600);
+      check_figures(row);
+    }
+  }
+}
+
+TEST_F(Queries, FiltersKeepExactlyTheMatchingRows) {
+  Query query = everything(RowKind::flow);
+  query.src_site = "north";
+  query.dst_site = "ops";
+  query.segment = Segment::wan;
+  query.from = "north-2";
+  query.flows = {{.src = *parse_prefix("10.1.0.4/30")}, {.src = *parse_prefix("2001:db8:3::/48")}};
+  query.dscp = 0;
+  std::vector<Row> expected = chains.rows(RowKind::flow);
+  std::erase_if(expected, [&](const Row& row) {
+    return row.src_site != "north" || row.segment != Segment::wan || row.from != "north-2" || row.flow->dscp != 0 ||
+           !(query.flows[0].matches(*row.flow) || query.flows[1].matches(*row.flow));
+  });
+  ASSERT_GT(expected.size(), 50);
+  EXPECT_EQ(rolled.read(query).rows, expected);
+}
+
+TEST_F(Queries, RankingGivesTheWorstOfAllRows) {
+  for (const RowKind kind : both_kinds) {
+    for (const uint32_t step : {1U, 60U, 0U}) {
+      Query query = everything(kind, step);
+      std::vector<Row> all = fresh.read(query).rows;
+      for (const Order order : {Order::loss, Order::delay, Order::variation}) {
+        std::ranges::sort(all, [&](const Row& a, const Row& b) { return comes_first(order, a, b); });
+        query.order = order;
+        query.limit = step == 60 ? 10'000 : 12;
+        const std::vector<Row> worst = rolled.read(query).rows;
+        ASSERT_EQ(worst.size(), std::min<size_t>(all.size(), query.limit));
+        for (size_t rank = 0; rank < worst.size(); ++rank) EXPECT_EQ(worst[rank], all[rank]) << step << " " << rank;
+      }
+    }
+  }
+}
+
+TEST_F(Queries, AFollowerGetsEveryRowOnceWhileBlocksCommit) {
+  Query query = everything(RowKind::flow);
+  query.limit = 500;
+  query.after.emplace();
+  std::vector<Row> rows;
+  for (Second late = 0;; ++late) {
+    if (late < 10) rolled.commit(chains.finalize({midnight + late}));
+    const Answer answer = rolled.archive->answer(query, both_shards, {});
+    if (std::exchange(*query.after, answer.heights) == answer.heights) break;
+    rows.insert(rows.end(), answer.rows.begin(), answer.rows.end());
+  }
+  std::ranges::sort(rows, [](const Row& a, const Row& b) { return comes_first(Order::time, a, b); });
+  EXPECT_EQ(rows, chains.rows(RowKind::flow));
+}
+
+TEST(Archive, AProvisionalRowGivesWayToItsFinalOne) {
+  Replica replica;
+  std::mt19937_64 random(3);
+  ChainMaker maker(0);
+  match::Verdict early = random_verdict(random, midnight, "ops", "north");
+  for (auto& segment : early.segments) segment.waiting_for = {"far-1"};
+  const std::array held{std::make_shared<const match::Verdict>(early)};
+  const auto count = [&](State state, uint32_t step) {
+    const Answer answer = replica.archive->answer(everything(RowKind::path, step), both_shards, held);
+    for (const Row& row : answer.rows)
+      EXPECT_EQ(row.waiting_for.empty(), row.segment == Segment::wan && replica.archive->tip(0));
+    return static_cast<size_t>(std::ranges::count(answer.rows, state, &Row::state));
+  };
+  const size_t others = early.segments[0].entries.size() + early.segments[2].entries.size();
+  EXPECT_EQ(count(State::provisional, 1), others + early.segments[1].entries.size());
+
+  // The final verdict counts the packets under another probe.
+  match::Verdict last = early;
+  last.segments[0].settled = last.segments[2].settled = false;
+  last.segments[1].entries.resize(1);
+  last.segments[1].entries[0] = {.from = "ops-9", .path = {.counts = {.lost = 1}}, .circumstances = {{}}};
+  replica.commit(std::array{maker.next({&last, 1})});
+  EXPECT_EQ(count(State::final, 1), 1);
+  EXPECT_EQ(count(State::provisional, 1), others);
+  EXPECT_EQ(count(State::provisional, 60), others + 1);
+}
+
+TEST(Archive, ABusyPathSpansManySheets) {
+  Chains chains(5);
+  Replica fresh;
+  Replica rolled;
+  for (Second second = 0; second < 5; ++second) {
+    const auto blocks = chains.finalize({midnight + second}, second < 2 ? 700 : 1);
+    fresh.commit(blocks);
+    rolled.commit(blocks);
+  }
+  rolled.maintain();
+  Query query = everything(RowKind::flow);
+  query.limit = 1000;
+  EXPECT_EQ(rolled.read(query).rows, chains.rows(RowKind::flow));
+  query.step = 60;
+  std::vector<Row> minutes = fresh.read(query).rows;
+  EXPECT_EQ(rolled.read(query).rows, minutes);
+  query.flows = {{.src = *parse_prefix("10.1.2.0/24")}};
+  std::erase_if(minutes, [&](const Row& row) { return !query.flows[0].matches(*row.flow); });
+  EXPECT_EQ(rolled.read(query).rows, minutes);
+}
+
+}  // namespace
+}  // namespace sojourn::store

@@ -1,0 +1,55 @@
+// Every read of a page or a pack goes through here, so that whoever meets damage also gets it repaired.
+#pragma once
+
+#include <set>
+
+#include "store/archive/history.h"
+#include "store/archive/lru_cache.h"
+
+namespace sojourn::store {
+
+/// A file of results.
+using Holder = std::variant<PackPtr, PagePtr>;
+
+struct Suspect {
+  Shard shard = 0;
+  Tier tier = Tier::seconds;
+  int64_t height = 0;
+
+  auto operator<=>(const Suspect&) const = default;
+};
+
+/// Any thread may call. Errors name the file.
+class Reader {
+ public:
+  explicit Reader(Disk& disk) : disk_(disk) {}
+
+  [[nodiscard]] Result<ListingPtr> listing(const PackPtr& pack, Table table);
+  [[nodiscard]] Result<std::shared_ptr<const PackSummary>> summary(const PackPtr& pack);
+  [[nodiscard]] Result<SharedBytes> sheet(const Holder& holder, const Entry& entry);
+  /// The history must hold a block of that height.
+  [[nodiscard]] Result<Hash> hash_at(const History& history, int64_t height);
+  [[nodiscard]] Result<Block> block_at(const History& history, int64_t height);
+
+  /// Lets go of a pack that is being removed.
+  void forget(const PackPtr& pack);
+
+  /// Asks for a file to be checked. Reads that fail do so themselves.
+  void suspect(const Suspect& suspect);
+  [[nodiscard]] std::set<Suspect> take_suspects();
+
+ private:
+  template <typename Read>
+  auto read(const Holder& holder, Read read_file) -> std::invoke_result_t<Read, const File&>;
+  Result<std::shared_ptr<File>> file_of(const Holder& holder);
+  Result<std::pair<Holder, BlockPlace>> locate(const History& history, int64_t height);
+
+  Disk& disk_;
+  LruCache<PackPtr, File> files_{128};
+  LruCache<PackPtr, const PackSummary> summaries_{128};
+  LruCache<std::pair<PackPtr, Table>, const Listing> listings_{size_t{48} << 20};
+  std::mutex mutex_;
+  std::set<Suspect> suspects_;
+};
+
+}  // namespace sojourn::store

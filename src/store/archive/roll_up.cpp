@@ -1,0 +1,100 @@
+#include "store/archive/roll_up.h"
+
+namespace sojourn::store {
+namespace {
+
+using results::RowKind;
+
+/// The first aligned range of `length` heights that lies wholly in `heights` and that `wanted` accepts.
+std::optional<Range> first_aligned(const RangeSet& heights, int64_t length, const auto& wanted) {
+  for (const Range& range : heights) {
+    for (int64_t begin = round_up(range.begin - 1, length) + 1; begin + length <= range.end; begin += length) {
+      if (wanted(Range{begin, begin + length})) return Range{begin, begin + length};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Recipe> coarsening(const Shelves& shelves, Tier from, Tier to, int64_t length) {
+  const auto heights =
+      first_aligned(shelves.held[index_of(from)] - shelves.accounted(to), length, [](Range) { return true; });
+  return heights ? std::optional(Recipe{to, *heights, shelves.packs_within(from, *heights)}) : std::nullopt;
+}
+
+std::optional<Recipe> joining(const Shelves& shelves, Tier tier, int64_t length) {
+  const auto heights = first_aligned(shelves.held[index_of(tier)], length,
+                                     [&](Range range) { return shelves.pack_at(tier, range.begin)->heights != range; });
+  return heights ? std::optional(Recipe{tier, *heights, shelves.packs_within(tier, *heights)}) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Recipe> next_recipe(const Shelves& shelves, const ArchiveLayout& layout) {
+  if (auto recipe = coarsening(shelves, Tier::seconds, Tier::minutes, layout.page_blocks)) return recipe;
+  if (auto recipe = coarsening(shelves, Tier::minutes, Tier::hours, layout.book_blocks())) return recipe;
+  if (auto recipe = joining(shelves, Tier::minutes, layout.book_blocks())) return recipe;
+  return joining(shelves, Tier::hours, layout.volume_blocks());
+}
+
+RollUp::RollUp(Library& library, const Recipe& recipe) : library_(library) {
+  Pack pack{.shard = recipe.inputs.front()->shard, .tier = recipe.tier, .heights = recipe.heights};
+  for (const PackPtr& input : recipe.inputs) {
+    pack.stamp = std::max(pack.stamp, input->stamp);
+    if (!input->times.empty()) sources_.push_back({.times = input->times, .holder = input});
+  }
+  writer_ = library.start_pack(pack);
+  start_walk(RowKind::path);
+}
+
+void RollUp::start_walk(RowKind kind) {
+  kind_ = kind;
+  const Second step = resolution_of(writer_->pack().tier);
+  walk_.emplace(library_.reader(), directions_, sources_,
+                Walk::Rules{.table = results::table_of(kind), .interval_at = [step](Second time) {
+                              return Range{round_down(time, step), round_down(time, step) + step};
+                            }});
+}
+
+Result<> RollUp::add_up(std::span<const Walk::Ref> group) {
+  const auto& [src_site, dst_site] = directions_[group.front().direction];
+  std::vector<results::Sheet> sheets;
+  results::SheetWriter out({walk_->interval().begin, src_site, dst_site}, kind_, labels_, sheets);
+  Result<> written;
+  SOJOURN_TRY(merger_.merge(walk_->sheets_of(group), {.kind = kind_, .roll_up = true},
+                            [&](const FlowKey& flow, const results::Figures& figures) {
+                              out.add(flow, figures);
+                              if (!sheets.empty()) written = writer_->add(std::exchange(sheets, {}));
+                              return written.has_value();
+                            }));
+  SOJOURN_TRY(written);
+  out.finish();
+  return writer_->add(sheets);
+}
+
+Result<bool> RollUp::work(int64_t& budget) {
+  while (budget > 0) {
+    if (next_group_ < walk_->groups().size()) {
+      const uint64_t before = walk_->cost();
+      SOJOURN_TRY(add_up(walk_->groups()[next_group_++]));
+      budget -= static_cast<int64_t>(walk_->cost() - before);
+      continue;
+    }
+    next_group_ = 0;
+    const auto more = walk_->next();
+    SOJOURN_TRY(more);
+    if (*more) continue;
+    if (kind_ == RowKind::path && writer_->pack().tier == Tier::minutes) {
+      start_walk(RowKind::flow);
+      continue;
+    }
+    constexpr int64_t file_cost = 1 << 20;
+    budget -= file_cost;
+    const auto pack = writer_->finish();
+    SOJOURN_TRY(pack);
+    SOJOURN_TRY(library_.install(*pack));
+    return true;
+  }
+  return false;
+}
+
+}  // namespace sojourn::store

@@ -1,0 +1,43 @@
+// Makes one pack from others, a little at a time.
+#pragma once
+
+#include "store/archive/library.h"
+#include "store/archive/walk.h"
+
+namespace sojourn::store {
+
+struct Recipe {
+  Tier tier = Tier::minutes;
+  Range heights;
+  std::vector<PackPtr> inputs;  ///< Together they cover `heights`.
+};
+
+/// A pack that the shard should have and can make. One that lets finer data expire comes before one that only joins
+/// small packs.
+[[nodiscard]] std::optional<Recipe> next_recipe(const Shelves& shelves, const ArchiveLayout& layout);
+
+class RollUp {
+ public:
+  RollUp(Library& library, const Recipe& recipe);
+
+  [[nodiscard]] Shard shard() const { return writer_->pack().shard; }
+  /// Works until it has read about `budget` bytes, which it takes off. True once the pack is installed. After a failure
+  /// start afresh.
+  [[nodiscard]] Result<bool> work(int64_t& budget);
+
+ private:
+  void start_walk(results::RowKind kind);
+  Result<> add_up(std::span<const Walk::Ref> group);
+
+  Library& library_;
+  std::unique_ptr<PackWriter> writer_;
+  std::vector<Source> sources_;
+  Directions directions_;
+  results::Labels labels_;
+  results::SheetMerger merger_{labels_};
+  results::RowKind kind_ = results::RowKind::path;
+  std::optional<Walk> walk_;
+  size_t next_group_ = 0;
+};
+
+}  // namespace sojourn::store

@@ -1,0 +1,161 @@
+#include "store/archive/scan.h"
+
+namespace sojourn::store {
+namespace {
+
+using results::Figures;
+using results::Position;
+using results::Query;
+using results::Row;
+using results::RowKind;
+using results::State;
+
+constexpr size_t most_open_bytes = size_t{128} << 20;
+/// A page ends early at this cost, so that a rare flow cannot tie a thread up for minutes.
+constexpr uint64_t page_budget = uint64_t{256} << 20;
+
+/// Flows are in order of source address, so a source prefix rules out whole sheets.
+bool may_hold_flows(const Query& query, const results::Outline& outline) {
+  return query.flows.empty() || std::ranges::any_of(query.flows, [&](const config::FlowFilter& filter) {
+           if (!filter.src) return true;
+           const Address& lowest = filter.src->address;
+           // An IPv6 prefix may span the IPv4 addresses without containing them.
+           const bool may_skip = is_ipv4(lowest) || !is_ipv4(outline.first.src);
+           return lowest <= outline.last.src &&
+                  (outline.first.src <= lowest || !may_skip || filter.src->contains(outline.first.src));
+         });
+}
+
+/// By segment: nothing if no verdict of it is provisional, or else the probes that those verdicts wait for.
+using Waits = std::array<std::optional<std::set<std::string>>, match::segment_count>;
+
+Waits waits_in(std::span<const Walk::Ref> refs) {
+  Waits waits;
+  for (const Walk::Ref& ref : refs) {
+    const auto& provisional = ref.opened->source->provisional;
+    if (!provisional) continue;
+    for (const match::SegmentVerdict& one : provisional->verdict->segments) {
+      if ((provisional->segments >> index_of(one.segment) & 1) == 0) continue;
+      auto& probes = waits[index_of(one.segment)];
+      if (!probes) probes.emplace();
+      probes->insert(one.waiting_for.begin(), one.waiting_for.end());
+    }
+  }
+  return waits;
+}
+
+}  // namespace
+
+bool wants_flow(const Query& query, const FlowKey& flow) {
+  if (query.kind == RowKind::path) return true;
+  const auto matches = [&](const config::FlowFilter& filter) { return filter.matches(flow); };
+  return (!query.dscp || *query.dscp == flow.dscp) &&
+         (query.flows.empty() || std::ranges::any_of(query.flows, matches));
+}
+
+bool wants_entrance(const Query& query, match::Segment segment, const std::string& from) {
+  return (!query.segment || *query.segment == segment) && (!query.from || *query.from == from);
+}
+
+Walk Scanner::walk(Table table, std::function<bool(const Direction&)> also) {
+  return {reader_, plan_.directions(), sources_,
+          Walk::Rules{
+              .table = table,
+              .interval_at = [this](Second time) { return plan_.grid().interval_at(time); },
+              .wants_direction =
+                  [this, also = std::move(also)](const Direction& direction) {
+                    return wants_direction(query(), direction) && (!also || also(direction));
+                  },
+              .wants_outline = [this](const results::Outline& outline) { return may_hold_flows(query(), outline); }}};
+}
+
+Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const std::function<bool(const FlowKey&)>& wants,
+                       const Filter& filter, const Visitor& visit) {
+  if (refs.empty()) return {};
+  const Query& asked = query();
+  const Range interval = walk.interval();
+  const bool rolls_up = plan_.grid().rolls_up();
+  const Waits waits = waits_in(refs);
+  std::array<State, match::segment_count> states{};
+  for (size_t segment = 0; segment < states.size(); ++segment) {
+    states[segment] = waits[segment] ? State::provisional : State::final;
+  }
+  if (rolls_up) {
+    const Standing& standing = plan_.standing(refs.front().direction);
+    // A sum with parts missing would be wrong, where an absent row is only incomplete, and named as such.
+    if (standing.doubtful.overlaps(interval)) return {};
+    for (size_t segment = 0; segment < states.size(); ++segment) {
+      if (!standing.final_seconds[segment].contains(interval)) states[segment] = State::provisional;
+    }
+  }
+
+  results::MergeRules rules{.kind = asked.kind, .roll_up = rolls_up, .most_open_bytes = most_open_bytes};
+  rules.wants_flow = [&](const FlowKey& flow) { return (!wants || wants(flow)) && wants_flow(asked, flow); };
+  rules.wants_label = [&](const results::Label& label) {
+    return wants_entrance(asked, label.segment, label.from) &&
+           (!asked.state || *asked.state == states[index_of(label.segment)]);
+  };
+  const Direction& direction = direction_of(refs.front());
+  return merger_.merge(walk.sheets_of(refs), rules, [&](const FlowKey& flow, const Figures& figures) {
+    if (filter && !filter(flow, figures)) return true;
+    Row row{.time = interval.begin,
+            .seconds = static_cast<uint32_t>(std::min<Second>(interval.end - interval.begin, UINT32_MAX)),
+            .src_site = direction.first,
+            .dst_site = direction.second};
+    results::fill_row(row, figures, labels_);
+    row.state = states[index_of(row.segment)];
+    if (asked.kind == RowKind::flow) row.flow = flow;
+    if (const auto& probes = waits[index_of(row.segment)]) row.waiting_for.assign(probes->begin(), probes->end());
+    return visit(row);
+  });
+}
+
+Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filter) {
+  const Query& query = scanner.query();
+  const auto resume = results::resume_position(query);
+  SOJOURN_TRY(resume);
+  const auto resume_group = std::tie(resume->time, resume->src_site, resume->dst_site);
+  results::Answer answer;
+  Walk walk = scanner.walk(results::table_of(query.kind));
+  for (bool progressed = false;;) {
+    const auto more = walk.next();
+    SOJOURN_TRY(more);
+    if (!*more) return answer;
+    const Second time = walk.interval().begin;
+    if (time > resume->time && progressed && walk.cost() > page_budget) {
+      answer.next = results::cursor_at({.time = time});
+      return answer;
+    }
+    for (std::span<const Walk::Ref> group : walk.groups()) {
+      const auto& [src_site, dst_site] = scanner.direction_of(group.front());
+      const auto place = std::tie(time, src_site, dst_site) <=> resume_group;
+      if (place < 0) continue;
+      if (place > 0 && progressed && walk.cost() > page_budget) {
+        answer.next = results::cursor_at({time, src_site, dst_site});
+        return answer;
+      }
+      std::vector<Walk::Ref> rest;
+      if (place == 0) {
+        std::ranges::copy_if(group, std::back_inserter(rest), [&](const Walk::Ref& ref) {
+          return ref.outline == nullptr || ref.outline->last >= resume->flow;
+        });
+        group = rest;
+      }
+      const auto is_due = [&](const FlowKey& flow) { return place > 0 || flow >= resume->flow; };
+      SOJOURN_TRY(scanner.scan(walk, group, is_due, filter, [&](Row& row) {
+        if (place == 0 && results::position_of(row) < *resume) return true;
+        if (answer.rows.size() >= query.limit) {
+          answer.next = results::cursor_at(results::position_of(row));
+          return false;
+        }
+        answer.rows.push_back(std::move(row));
+        return true;
+      }));
+      if (!answer.next.empty()) return answer;
+      progressed = true;
+    }
+    progressed = progressed || time > resume->time;
+  }
+}
+
+}  // namespace sojourn::store

@@ -1,0 +1,47 @@
+// Turns the sheets of one direction and interval into the rows that a query asks for.
+#pragma once
+
+#include "store/archive/plan.h"
+
+namespace sojourn::store {
+
+class Scanner {
+ public:
+  /// Is shown a row's figures before the row is made, and says whether to make it.
+  using Filter = std::function<bool(const FlowKey&, const results::Figures&)>;
+  /// May move from the row. Returns whether to go on.
+  using Visitor = std::function<bool(results::Row&)>;
+
+  Scanner(Reader& reader, Plan& plan, std::span<const Source> sources)
+      : reader_(reader), plan_(plan), sources_(sources) {}
+
+  [[nodiscard]] const results::Query& query() const { return plan_.query(); }
+  [[nodiscard]] const Direction& direction_of(const Walk::Ref& ref) { return plan_.directions()[ref.direction]; }
+
+  /// Skips what the query's sites and flows rule out, and the directions that `also`, if given, rejects.
+  [[nodiscard]] Walk walk(Table table, std::function<bool(const Direction&)> also = {});
+  /// `refs` are of one direction, in the walk's interval. Either function may be empty, to take all.
+  [[nodiscard]] Result<> scan(Walk& walk, std::span<const Walk::Ref> refs,
+                              const std::function<bool(const FlowKey&)>& wants_flow, const Filter& filter,
+                              const Visitor& visit);
+
+ private:
+  Reader& reader_;
+  Plan& plan_;
+  std::span<const Source> sources_;
+  results::Labels labels_;
+  results::SheetMerger merger_{labels_};
+};
+
+[[nodiscard]] bool wants_flow(const results::Query& query, const FlowKey& flow);
+[[nodiscard]] bool wants_entrance(const results::Query& query, match::Segment segment, const std::string& from);
+
+/// One page, in order of time, of the rows that `filter` accepts.
+[[nodiscard]] Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filter = {});
+/// The worst rows, by the query's order.
+[[nodiscard]] Result<results::Answer> rank_rows(Scanner& scanner);
+/// The rows or the evidence of the blocks after the query's heights.
+[[nodiscard]] Result<results::Answer> follow_blocks(Reader& reader, const results::Query& query,
+                                                    std::span<const HistoryPtr> histories);
+
+}  // namespace sojourn::store

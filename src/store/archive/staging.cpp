@@ -1,0 +1,165 @@
+#include "store/archive/staging.h"
+
+#include <charconv>
+
+namespace sojourn::store {
+namespace {
+
+std::string log_name(uint64_t number) { return fmt::format("{}{}.v1", Staging::folder, number); }
+
+}  // namespace
+
+Result<> Staging::load(const std::vector<FileInfo>& files) {
+  for (const FileInfo& info : files) {
+    if (!info.name.starts_with(folder)) continue;
+    uint64_t number = 0;
+    std::from_chars(info.name.data() + folder.size(), info.name.data() + info.name.size(), number);
+    if (info.name != log_name(number)) continue;
+    const auto log = disk_.open(info.name);
+    SOJOURN_TRY(log);
+    // A killed process leaves writes that were never synced, and whatever is found here counts as durable.
+    SOJOURN_TRY((*log)->sync());
+    SOJOURN_TRY(scan_records(**log, [&](Extent extent, ByteView payload) {
+      if (const auto block = decode_block(Bytes(payload.begin(), payload.end()))) remember(block->header, *log, extent);
+    }));
+    logs_[number] = *log;
+    last_number_ = std::max(last_number_, number);
+    bytes_ += info.size;
+  }
+  return {};
+}
+
+void Staging::remember(const results::BlockHeader& header, const std::shared_ptr<File>& log, Extent extent) {
+  Staged staged{header, log, extent};
+  // Copied, or the header would keep its whole block in memory.
+  staged.header.final_ranges = Bytes(header.final_ranges.view().begin(), header.final_ranges.view().end());
+  const Key key{header.shard, header.height, results::hash_of(header)};
+  const std::lock_guard lock(mutex_);
+  staged_.insert_or_assign(key, std::move(staged));
+}
+
+Result<> Staging::add(std::span<const Block* const> blocks) {
+  std::vector<const Block*> fresh;
+  for (const Block* block : blocks) {
+    const Key key{block->header.shard, block->header.height, results::hash_of(block->header)};
+    const std::lock_guard lock(mutex_);
+    if (!staged_.contains(key)) fresh.push_back(block);
+  }
+  return write(fresh);
+}
+
+Result<> Staging::write(std::span<const Block* const> blocks) {
+  if (blocks.empty()) return {};
+  ByteWriter out;
+  std::vector<Extent> extents;
+  for (const Block* block : blocks) {
+    const size_t start = out.view().size();
+    frame_record(out, encode_block(*block));
+    extents.push_back({start, static_cast<uint32_t>(out.view().size() - start)});
+  }
+
+  const std::lock_guard lock(writing_);
+  if (!current_) {
+    auto created = disk_.create(log_name(last_number_ + 1));
+    SOJOURN_TRY(created);
+    current_ = logs_[++last_number_] = std::move(*created);
+  }
+  const uint64_t start = current_->size();
+  SOJOURN_TRY(current_->append(out.view()));
+  bytes_ += out.view().size();
+  if (auto synced = current_->sync(); !synced) {
+    current_.reset();
+    return synced;
+  }
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    remember(blocks[i]->header, current_, {start + extents[i].offset, extents[i].size});
+  }
+  return {};
+}
+
+std::optional<Block> Staging::find(Shard shard, uint64_t height, const Hash& hash) {
+  std::unique_lock lock(mutex_);
+  const auto found = staged_.find({shard, height, hash});
+  if (found == staged_.end()) return std::nullopt;
+  const Staged staged = found->second;
+  lock.unlock();
+  if (auto block = read_block(*staged.log, staged.extent)) return std::move(*block);
+  lock.lock();
+  staged_.erase({shard, height, hash});
+  return std::nullopt;
+}
+
+std::vector<results::BlockHeader> Staging::headers(Shard shard) const {
+  std::vector<results::BlockHeader> headers;
+  const std::lock_guard lock(mutex_);
+  for (auto at = staged_.lower_bound({shard, 0, {}}); at != staged_.end() && at->second.header.shard == shard; ++at) {
+    headers.push_back(at->second.header);
+  }
+  return headers;
+}
+
+std::vector<Shard> Staging::shards() const {
+  std::vector<Shard> shards;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, staged] : staged_) {
+    if (shards.empty() || shards.back() != staged.header.shard) shards.push_back(staged.header.shard);
+  }
+  return shards;
+}
+
+void Staging::forget(Shard shard, const RangeSet& heights) {
+  const std::lock_guard lock(mutex_);
+  for (const Range& range : heights) {
+    staged_.erase(staged_.lower_bound({shard, range.begin, {}}), staged_.lower_bound({shard, range.end, {}}));
+  }
+}
+
+Result<bool> Staging::vacate(const std::shared_ptr<File>& log) {
+  std::vector<Key> keys;
+  uint64_t live_bytes = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [key, staged] : staged_) {
+      if (staged.log != log) continue;
+      keys.push_back(key);
+      live_bytes += staged.extent.size;
+    }
+  }
+  // Copying a pile of blocks that nobody commits would go on for ever.
+  if (live_bytes > log->size() / 2) return false;
+  std::vector<Block> blocks;
+  std::vector<const Block*> pointers;
+  blocks.reserve(keys.size());
+  for (const auto& [shard, height, hash] : keys) {
+    if (auto block = find(shard, height, hash)) pointers.push_back(&blocks.emplace_back(std::move(*block)));
+  }
+  SOJOURN_TRY(write(pointers));
+  return true;
+}
+
+Result<> Staging::checkpoint(const std::function<Result<>()>& sync_pages) {
+  std::unique_lock lock(writing_);
+  const auto old_logs = logs_;
+  current_.reset();
+  lock.unlock();
+
+  // On a full disk one log's blocks may not fit while another log has none, and removing that one makes room.
+  Result<> outcome;
+  std::vector<uint64_t> vacated;
+  for (const auto& [number, log] : old_logs) {
+    const auto done = vacate(log);
+    if (!done) outcome = fail(done.error());
+    if (done && *done) vacated.push_back(number);
+  }
+  if (vacated.empty()) return outcome;
+  SOJOURN_TRY(sync_pages());
+  for (const uint64_t number : vacated) {
+    SOJOURN_TRY(disk_.remove(log_name(number)));
+    bytes_ -= old_logs.at(number)->size();
+    const std::lock_guard relock(writing_);
+    logs_.erase(number);
+  }
+  return outcome;
+}
+
+}  // namespace sojourn::store

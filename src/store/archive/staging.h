@@ -1,0 +1,59 @@
+// Proposed blocks of all shards, in one log, so that a group of them costs one sync. The log also stands in for
+// committed blocks until their pages have been synced.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "store/archive/page.h"
+
+namespace sojourn::store {
+
+/// Any thread may call, but only one at a time may call checkpoint(). Only add() and checkpoint() wait for a sync.
+class Staging {
+ public:
+  explicit Staging(Disk& disk) : disk_(disk) {}
+
+  [[nodiscard]] Result<> load(const std::vector<FileInfo>& files);
+
+  /// Durable on return.
+  [[nodiscard]] Result<> add(std::span<const Block* const> blocks);
+  /// Nothing if it is not staged. One found damaged is forgotten, so that it can be staged again.
+  [[nodiscard]] std::optional<Block> find(Shard shard, uint64_t height, const Hash& hash);
+  /// In order of height.
+  [[nodiscard]] std::vector<results::BlockHeader> headers(Shard shard) const;
+  [[nodiscard]] std::vector<Shard> shards() const;
+  void forget(Shard shard, const RangeSet& heights);
+
+  /// Removes the logs that hold mostly forgotten blocks, once `sync_pages` has made those durable elsewhere.
+  [[nodiscard]] Result<> checkpoint(const std::function<Result<>()>& sync_pages);
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+
+  static constexpr std::string_view folder = "results/staged/";
+
+ private:
+  using Key = std::tuple<Shard, uint64_t, Hash>;
+  struct Staged {
+    results::BlockHeader header;
+    std::shared_ptr<File> log;
+    Extent extent;
+  };
+
+  Result<> write(std::span<const Block* const> blocks);
+  void remember(const results::BlockHeader& header, const std::shared_ptr<File>& log, Extent extent);
+  /// Copies the log's blocks to the current log if they are few. Returns whether it did.
+  Result<bool> vacate(const std::shared_ptr<File>& log);
+
+  Disk& disk_;
+  std::atomic<uint64_t> bytes_ = 0;
+
+  std::mutex writing_;  // Guards the next three.
+  std::map<uint64_t, std::shared_ptr<File>> logs_;
+  std::shared_ptr<File> current_;
+  uint64_t last_number_ = 0;
+
+  mutable std::mutex mutex_;
+  std::map<Key, Staged> staged_;
+};
+
+}  // namespace sojourn::store

@@ -1,0 +1,129 @@
+#include "store/archive/walk.h"
+
+#include <algorithm>
+
+namespace sojourn::store {
+namespace {
+
+/// What listing an entry, and what fetching a sheet, cost beside reading its bytes.
+constexpr uint64_t entry_cost = 16;
+constexpr uint64_t fetch_cost = 512;
+
+/// Bounds the memory of one interval, at about 200 bytes an entry.
+constexpr size_t most_open_entries = 1'000'000;
+
+Second start_of(const Source* source) { return source->times.hull().begin; }
+
+bool is_done(const Walk::Opened& opened) {
+  const auto& entries = opened.listing->entries;
+  return opened.position == entries.size() || entries[opened.position].time >= opened.source->times.hull().end;
+}
+
+}  // namespace
+
+uint32_t Directions::number_of(const Direction& direction) {
+  const auto [found, is_new] = numbers_.try_emplace(direction, by_number_.size());
+  if (is_new) by_number_.push_back(direction);
+  return found->second;
+}
+
+Walk::Walk(Reader& reader, Directions& directions, std::span<const Source> sources, Rules rules)
+    : reader_(reader), directions_(directions), rules_(std::move(rules)) {
+  waiting_.reserve(sources.size());
+  for (const Source& source : sources) waiting_.push_back(&source);
+  std::ranges::stable_sort(waiting_, std::greater(), start_of);
+}
+
+Result<> Walk::open(const Source& source) {
+  auto opened = std::make_unique<Opened>(Opened{.source = &source});
+  const size_t table = index_of(rules_.table);
+  if (source.provisional) {
+    opened->loose = source.provisional->write();
+    opened->listing = ListingPtr(opened->loose, &opened->loose->listings[table]);
+  } else if (source.block != nullptr) {
+    opened->listing = ListingPtr(std::get<PagePtr>(source.holder), &source.block->listings[table]);
+  } else {
+    auto listing = reader_.listing(std::get<PackPtr>(source.holder), rules_.table);
+    SOJOURN_TRY(listing);
+    opened->listing = std::move(*listing);
+  }
+  const Listing& listing = *opened->listing;
+  cost_ += listing.entries.size() * entry_cost;
+  opened->directions.reserve(listing.directions.size());
+  for (const Direction& direction : listing.directions) {
+    const bool wanted = !rules_.wants_direction || rules_.wants_direction(direction);
+    opened->directions.push_back(wanted ? directions_.number_of(direction) : unwanted);
+  }
+  opened->position =
+      std::ranges::lower_bound(listing.entries, start_of(&source), {}, &Entry::time) - listing.entries.begin();
+  const bool any_wanted = std::ranges::any_of(opened->directions, [](uint32_t number) { return number != unwanted; });
+  if (any_wanted && !is_done(*opened)) {
+    const Second time = listing.entries[opened->position].time;
+    if (open_.empty() || time < interval_.begin) interval_ = rules_.interval_at(time);
+    open_entries_ += listing.entries.size();
+    open_.push_back(std::move(opened));
+  }
+  if (open_entries_ > most_open_entries) return fail("one row would cover too much data; use a smaller step");
+  return {};
+}
+
+Result<bool> Walk::next() {
+  refs_.clear();
+  groups_.clear();
+  std::erase_if(open_, [](const auto& opened) { return is_done(*opened); });
+  open_entries_ = 0;
+  Second earliest = std::numeric_limits<Second>::max();
+  for (const auto& opened : open_) {
+    earliest = std::min(earliest, opened->listing->entries[opened->position].time);
+    open_entries_ += opened->listing->entries.size();
+  }
+  if (!open_.empty()) interval_ = rules_.interval_at(earliest);
+
+  for (; !waiting_.empty() && (open_.empty() || start_of(waiting_.back()) < interval_.end); waiting_.pop_back()) {
+    SOJOURN_TRY(open(*waiting_.back()));
+  }
+  if (open_.empty()) return false;
+  for (const auto& opened : open_) collect(*opened);
+  group();
+  return true;
+}
+
+void Walk::collect(Opened& opened) {
+  const Listing& listing = *opened.listing;
+  for (size_t& at = opened.position; at < listing.entries.size() && listing.entries[at].time < interval_.end; ++at) {
+    const Entry& entry = listing.entries[at];
+    const uint32_t direction = opened.directions[entry.direction];
+    if (direction == unwanted || !opened.source->times.contains(entry.time)) continue;
+    const results::Outline* outline = listing.outlines.empty() ? nullptr : &listing.outlines[at];
+    if (outline != nullptr && rules_.wants_outline && !rules_.wants_outline(*outline)) continue;
+    refs_.push_back({&opened, &entry, outline, direction});
+  }
+}
+
+void Walk::group() {
+  std::ranges::stable_sort(refs_, {}, &Ref::direction);
+  for (auto first = refs_.begin(); first != refs_.end();) {
+    const auto end = std::ranges::upper_bound(first, refs_.end(), first->direction, {}, &Ref::direction);
+    groups_.emplace_back(first, end);
+    first = end;
+  }
+  std::ranges::sort(groups_, {}, [&](std::span<const Ref> group) -> const Direction& {
+    return directions_[group.front().direction];
+  });
+}
+
+std::vector<results::LazySheet> Walk::sheets_of(std::span<const Ref> refs) {
+  std::vector<results::LazySheet> sheets;
+  sheets.reserve(refs.size());
+  for (const Ref& ref : refs) {
+    sheets.push_back({ref.entry->time, ref.outline != nullptr ? ref.outline->first : FlowKey{},
+                      [this, &ref]() -> Result<SharedBytes> {
+                        cost_ += fetch_cost + ref.entry->size;
+                        if (ref.opened->loose) return ref.opened->loose->sheets[ref.entry->offset];
+                        return reader_.sheet(ref.opened->source->holder, *ref.entry);
+                      }});
+  }
+  return sheets;
+}
+
+}  // namespace sojourn::store

@@ -1,0 +1,103 @@
+// Goes through many listings together, in order of time, and groups their sheets by interval and direction. Listings
+// are read only as time reaches them, so memory holds one interval.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "results/sheet_merge.h"
+#include "store/archive/reader.h"
+
+namespace sojourn::store {
+
+/// Sheets that are in no file. An entry's offset is an index into `sheets`.
+struct LooseSheets {
+  ByTable<Listing> listings;
+  std::vector<SharedBytes> sheets;
+};
+
+/// A verdict that is not committed.
+struct Provisional {
+  std::shared_ptr<const match::Verdict> verdict;
+  uint8_t segments = 0;  ///< One bit for each that is not final.
+  std::function<std::shared_ptr<const LooseSheets>()> write;
+};
+
+struct Source {
+  RangeSet times;  ///< The sheets to take from it. Not empty.
+  Holder holder;
+  const PagedBlock* block = nullptr;       ///< Set if the holder is a page.
+  std::optional<Provisional> provisional;  ///< If set, there is no holder.
+};
+
+/// Gives each direction a small number, for the length of one query or roll-up.
+class Directions {
+ public:
+  [[nodiscard]] uint32_t number_of(const Direction& direction);
+  [[nodiscard]] const Direction& operator[](uint32_t number) const { return by_number_[number]; }
+
+ private:
+  std::deque<Direction> by_number_;
+  boost::unordered_flat_map<Direction, uint32_t> numbers_;
+};
+
+class Walk {
+ public:
+  struct Opened {
+    const Source* source = nullptr;
+    std::shared_ptr<const Listing> listing;
+    std::shared_ptr<const LooseSheets> loose;
+    std::vector<uint32_t> directions;  ///< The walk's number for each of the listing's, or `unwanted`.
+    size_t position = 0;
+  };
+
+  /// Valid until the walk moves on.
+  struct Ref {
+    const Opened* opened = nullptr;
+    const Entry* entry = nullptr;
+    const results::Outline* outline = nullptr;  ///< Set in the table of flows.
+    uint32_t direction = 0;
+  };
+
+  struct Rules {
+    Table table = Table::paths;
+    std::function<Range(Second)> interval_at;
+    std::function<bool(const Direction&)> wants_direction;       ///< Empty to take all.
+    std::function<bool(const results::Outline&)> wants_outline;  ///< Empty to take all.
+  };
+
+  /// All three must outlive the walk.
+  Walk(Reader& reader, Directions& directions, std::span<const Source> sources, Rules rules);
+
+  /// Moves to the next interval that a source has a sheet in, wanted or not. False at the end.
+  [[nodiscard]] Result<bool> next();
+  [[nodiscard]] Range interval() const { return interval_; }
+  /// The interval's sheets, one group for each direction, in order of name.
+  [[nodiscard]] const std::vector<std::span<const Ref>>& groups() const { return groups_; }
+
+  /// For a merge that ends before the walk moves on.
+  [[nodiscard]] std::vector<results::LazySheet> sheets_of(std::span<const Ref> refs);
+  /// Grows with the work done, about one for each byte read.
+  [[nodiscard]] uint64_t cost() const { return cost_; }
+
+ private:
+  static constexpr uint32_t unwanted = UINT32_MAX;
+
+  Result<> open(const Source& source);
+
+  void collect(Opened& opened);
+  void group();
+
+  Reader& reader_;
+  Directions& directions_;
+  Rules rules_;
+  std::vector<const Source*> waiting_;  ///< The earliest last.
+  std::vector<std::unique_ptr<Opened>> open_;
+  size_t open_entries_ = 0;
+  Range interval_;
+  std::vector<Ref> refs_;
+  std::vector<std::span<const Ref>> groups_;
+  uint64_t cost_ = 0;
+};
+
+}  // namespace sojourn::store

@@ -1,0 +1,1 @@
+sojourn_module(samples USES fakes store)
