@@ -1,0 +1,59 @@
+# An emulator whose truth is a function of the seed
+
+## The problem
+
+Every benchmark and fault test has to check every answer. At the reference load the taps see 64 M frames/s and keep 4 M.
+The load must also run on several machines, with the checker on yet another. A log of what was sent would grow by a
+million packets a second, and would die with the machine that a test destroys.
+
+## Options
+
+| Way to make traffic | Cost and consequence |
+|---|---|
+| Make every packet, and run the sampler to learn which are kept | The checker needs the hash secret, and must build and hash 16 M packets/s again. Not built. |
+| Replay a stored set of kept packets | Their digests repeat, which is the very case that the matcher treats apart. Not built. |
+| **Decide first which packets are kept, then bend their bytes until the hash agrees** | The truth needs no secret and no frames. Chosen. |
+
+A route's packets for 20 ms are a pure function of the seed, the route and the tick. Each has two spare bytes, which
+count up until the real sampler keeps it: 16 hashes a packet on average. Those bytes sit beside their own complement, so
+checksums stay right without being worked out again. The variants that failed are exactly packets that are not kept, and
+`--every-frame` sends them too, at no further hashing.
+
+Both sites of a route repeat the search, so that they share nothing. Sharing would halve it, but tie every feeder to
+every other. `site_feed_bench` on one core of a shared machine, one run, before the sampler was tuned:
+
+| Mode | Records/s | Frames/s | Cores for the reference load, before pipes |
+|---|---|---|---|
+| Kept packets only | 1.64 M | 1.64 M | 2.4 |
+| Every frame | 0.99 M | 15.8 M | 4.0 |
+
+About half of the first row is the search.
+
+**What this gives up.** Selection is forced, so the emulator cannot show a biased hash; the packet module's own tests
+do that. A stream with few distinct packets is always kept whole, which is the worst case for the matcher and hides the
+more common case, in which it is never seen. Behind NAT the hash decides anew, so such a route makes nearly twice the
+packets, and searches until both looks of each packet come out as drawn.
+
+## Checking without sharing the matcher's ideas
+
+The checker knows each packet's true fate and nothing about digests or windows. The hard part was a second's edge. With
+no declared clock, a right answer may put a packet on either side, and a plain tolerance on counts would have hidden
+single false losses. So each row has packets that are sure to be in it and packets that may be. The row must fit
+between the two, and totals over the run must be exact for every path and flow. A test plants one extra packet that only
+the totals can find.
+
+A row may time only some of its packets. The checker then asks whether any subset of that size could give each figure,
+which for sorted delays is two lookups. When all are timed, that is exact comparison.
+
+**A blind spot that remains.** With loose edges, a false loss and a missed loss of the same flow cancel in the totals, if
+both lie among the doubtful packets. Where clocks are declared they do not.
+
+## Wrong guesses
+
+The first table showed 11,923 wrong answers for mixed snap lengths. They were the emulator's. `analyze` hashes fewer bytes
+when a capture is cut short, so packets bent to suit the full hash were no longer kept. The search now hashes what
+`analyze` will.
+
+One fault a scenario seemed enough: on two seeds, 33 of the first 38 cases passed at once. Then 300 random mixes of three
+faults gave wrong answers in 28, of kinds that no single fault showed. One was a twin paired with the wrong copy, because
+the right one had passed a tap while it was dropping frames. Hence the mixed scenarios.
