@@ -1,0 +1,1 @@
+sojourn_module(probe_benchmarks USES emulator probe)
