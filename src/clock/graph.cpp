@@ -1,9 +1,8 @@
 #include "clock/graph.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
-
-#include "clock/steps.h"
 
 namespace sojourn::clock {
 namespace {
@@ -40,7 +39,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
   const auto min_delay_of = [&](Pair pair) {
     return doubts.min_delays ? 0 : min_delay_between(network, timelines[pair.first], timelines[pair.second]);
   };
-  std::map<Pair, std::vector<Limit>> limits;
+  Limits limits;
   for (const auto& [pair, crossed] : traffic) {
     if (doubts.rates[pair.first] || doubts.rates[pair.second]) continue;
     limits[pair] = limits_of(pair, crossed, min_delay_of(pair));
@@ -93,15 +92,36 @@ std::vector<Limit> Graph::limits_of(Pair pair, const PairTraffic& traffic, Us mi
   return outvote_late_stamps(std::move(limits), freedom_between(vertex_of(pair.first), vertex_of(pair.second)).drift);
 }
 
-void Graph::clear_of_steps(const Traffic& traffic, std::map<Pair, std::vector<Limit>>& limits) {
-  for (auto& [pair, outward] : limits) {
-    const auto [node, other] = pair;
-    const auto inward = limits.find({other, node});
-    if (pinned(node) || inward == limits.end()) continue;
-    const Us step = keep_limits_clear_of_step(outward, inward->second, span_in_use(node, timelines_, traffic),
-                                              freedom_between(node, vertex_of(other)).drift);
-    hidden_steps_[node] = std::max(hidden_steps_[node], step);
-    hidden_steps_[other] = std::max(hidden_steps_[other], pinned(other) ? 0 : step);
+std::optional<Step> Graph::step_of(Node node, const Limits& limits) const {
+  std::map<size_t, std::array<std::vector<Limit>, 2>> outward_and_inward;
+  for (const auto& [pair, found] : limits) {
+    if (pair.first != node && pair.second != node) continue;
+    const bool inward = pair.second == node;
+    std::vector<Limit>& merged = outward_and_inward[vertex_of(inward ? pair.first : pair.second)][inward ? 1 : 0];
+    merged.insert(merged.end(), found.begin(), found.end());
+  }
+  std::optional<Step> clearest;
+  for (const auto& [other, both] : outward_and_inward) {
+    const std::optional<Step> step = find_step(both[0], both[1], freedom_between(node, other).drift);
+    if (step && (!clearest || step->evidence > clearest->evidence)) clearest = step;
+  }
+  return clearest;
+}
+
+void Graph::clear_of_steps(const Traffic& traffic, Limits& limits) {
+  std::vector<std::optional<Step>> steps(timelines_.size());
+  for (size_t node = 0; node < steps.size(); ++node) {
+    if (!pinned(node)) steps[node] = step_of(node, limits);
+  }
+  for (size_t node = 0; node < steps.size(); ++node) {
+    if (pinned(node)) continue;
+    const Span used = span_in_use(node, timelines_, traffic);
+    if (steps[node] && steps[node]->within(used)) hidden_steps_[node] = steps[node]->size;
+    for (auto& [pair, found] : limits) {
+      if (pair.first != node && pair.second != node) continue;
+      Us Limit::*const clock = pair.first == node ? &Limit::sent : &Limit::received;
+      steps[node] ? keep_clear_of(*steps[node], used, clock, found) : trim_ends(used, clock, found);
+    }
   }
 }
 

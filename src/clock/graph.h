@@ -3,7 +3,7 @@
 
 #include <bitset>
 
-#include "clock/envelope.h"
+#include "clock/steps.h"
 #include "clock/traffic.h"
 
 namespace sojourn::clock {
@@ -45,6 +45,8 @@ class Graph {
   [[nodiscard]] Us contradiction() const;
 
  private:
+  using Limits = std::map<Pair, std::vector<Limit>>;
+
   struct Edge {
     size_t from = 0;
     size_t to = 0;
@@ -55,7 +57,8 @@ class Graph {
   [[nodiscard]] size_t vertex_of(Node node) const { return pinned(node) ? true_time() : node; }
   [[nodiscard]] std::optional<Span> time_of(Node node, Stamp stamp) const;
   [[nodiscard]] std::vector<Limit> limits_of(Pair pair, const PairTraffic& traffic, Us min_delay) const;
-  void clear_of_steps(const Traffic& traffic, std::map<Pair, std::vector<Limit>>& limits);
+  [[nodiscard]] std::optional<Step> step_of(Node node, const Limits& limits) const;
+  void clear_of_steps(const Traffic& traffic, Limits& limits);
   void add_anchor_edges(Node node);
 
   std::span<const Timeline> timelines_;

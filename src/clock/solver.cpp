@@ -44,8 +44,8 @@ bool breaks_causality(std::span<const Timeline> timelines, const Crossing& cross
 }
 
 /// The usual case, which needs no graph: every probe stands alone, and no packet says otherwise.
-bool anchors_suffice(const config::Network& network, std::span<const Timeline> timelines, Second second,
-                     std::span<const Crossing> crossings) {
+bool anchors_suffice(const config::Network& network, std::span<const Timeline> timelines,
+                     std::span<const Crossing> crossings, std::span<const Crossing> hops) {
   if (!std::ranges::all_of(timelines, &Timeline::stands_alone)) return false;
   std::vector<Us> min_delays;
   for (const Timeline& from : timelines) {
@@ -54,8 +54,7 @@ bool anchors_suffice(const config::Network& network, std::span<const Timeline> t
   const auto breaks = [&](const Crossing& crossing) {
     return breaks_causality(timelines, crossing, min_delays[crossing.from * timelines.size() + crossing.to]);
   };
-  return std::ranges::none_of(crossings, breaks) &&
-         std::ranges::none_of(hop_crossings(timelines, {first_slot_of(second), first_slot_of(second + 1)}), breaks);
+  return std::ranges::none_of(crossings, breaks) && std::ranges::none_of(hops, breaks);
 }
 
 std::vector<Timeline> timelines_of(std::span<const ProbeClock> probes, Second second) {
@@ -68,9 +67,10 @@ std::vector<Timeline> timelines_of(std::span<const ProbeClock> probes, Second se
 Traffic traffic_of(const config::Network& network, std::span<const Timeline> timelines, Second second,
                    std::span<const Crossing> crossings) {
   Traffic traffic;
-  if (anchors_suffice(network, timelines, second, crossings)) return traffic;
+  const std::vector<Crossing> hops = hop_crossings(timelines);
+  if (anchors_suffice(network, timelines, crossings, hops)) return traffic;
   add_traffic(timelines, second, crossings, traffic);
-  add_traffic(timelines, second, hop_crossings(timelines, every_slot), traffic);
+  add_traffic(timelines, second, hops, traffic);
   return traffic;
 }
 

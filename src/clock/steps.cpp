@@ -56,13 +56,6 @@ Shift shift_across(const Floors& floors, size_t first, size_t last, double drift
   return {after.lead - before.lead, std::abs(after.lead - before.lead) - drift * (after.time - before.time)};
 }
 
-struct Step {
-  Span when;
-  Us evidence = 0;
-  Us size = 0;
-  bool forward = false;
-};
-
 /// Looks for a step that is over within `extra` + 1 parts.
 Step likeliest_step(const Floors& out, const Floors& in, size_t extra, Span window, double drift) {
   std::array<Us, parts> evidence{};
@@ -89,8 +82,13 @@ Step likeliest_step(const Floors& out, const Floors& in, size_t extra, Span wind
   return step;
 }
 
-std::optional<Step> find_step(const std::vector<Limit>& outward, const std::vector<Limit>& inward, Span window,
-                              double drift) {
+}  // namespace
+
+std::optional<Step> find_step(const std::vector<Limit>& outward, const std::vector<Limit>& inward, double drift) {
+  Span window;
+  for (const Limit& limit : outward) window.include(limit.sent);
+  for (const Limit& limit : inward) window.include(limit.received);
+  if (outward.size() < 2 || inward.size() < 2 || window.width() <= 0) return std::nullopt;
   const Floors out = floors_of(outward, &Limit::sent, window);
   const Floors in = floors_of(inward, &Limit::received, window);
   const auto overlap_parts = static_cast<size_t>(std::min(longest_overlap / window.width(), 1.0) * parts) + 1;
@@ -100,37 +98,20 @@ std::optional<Step> find_step(const std::vector<Limit>& outward, const std::vect
   return step.evidence >= least_step ? std::optional(step) : std::nullopt;
 }
 
-/// A step at the very end of the window has no far side to be seen against, so limits from there are not used.
-void trim_ends(std::vector<Limit>& limits, Us Limit::*clock, Span window, Span used) {
-  const Span kept{std::min(window.low + blind_end, used.low), std::max(window.high - blind_end, used.high)};
-  const auto outside = [&](const Limit& limit) { return limit.*clock < kept.low || limit.*clock > kept.high; };
-  if (limits.size() >= plenty_of_limits) std::erase_if(limits, outside);
+void keep_clear_of(const Step& step, Span used, Us Limit::*clock, std::vector<Limit>& limits) {
+  // For a step within, each direction keeps the side on which it looks slower: those limits hold on both sides.
+  const bool keep_earlier = step.within(used) ? step.forward == (clock == &Limit::sent) : used.high < step.when.low;
+  std::erase_if(limits, [&](const Limit& limit) {
+    return keep_earlier ? limit.*clock >= step.when.low : limit.*clock <= step.when.high;
+  });
 }
 
-}  // namespace
-
-Us keep_limits_clear_of_step(std::vector<Limit>& outward, std::vector<Limit>& inward, Span used, double drift) {
+void trim_ends(Span used, Us Limit::*clock, std::vector<Limit>& limits) {
+  if (limits.size() < plenty_of_limits) return;
   Span window;
-  for (const Limit& limit : outward) window.include(limit.sent);
-  for (const Limit& limit : inward) window.include(limit.received);
-  if (outward.size() < 2 || inward.size() < 2 || window.width() <= 0) return 0;
-  const std::optional<Step> step = find_step(outward, inward, window, drift);
-  if (!step) {
-    trim_ends(outward, &Limit::sent, window, used);
-    trim_ends(inward, &Limit::received, window, used);
-    return 0;
-  }
-  const auto keep = [&](std::vector<Limit>& limits, Us Limit::*clock, bool earlier) {
-    std::erase_if(limits, [&](const Limit& limit) {
-      return earlier ? limit.*clock >= step->when.low : limit.*clock <= step->when.high;
-    });
-  };
-  const bool inside = step->when.low <= used.high && step->when.high >= used.low;
-  const bool used_earlier = used.high < step->when.low;
-  // For a step inside, each direction keeps the side on which it looks slower: those limits hold on both sides.
-  keep(outward, &Limit::sent, inside ? step->forward : used_earlier);
-  keep(inward, &Limit::received, inside ? !step->forward : used_earlier);
-  return inside ? step->size : 0;
+  for (const Limit& limit : limits) window.include(limit.*clock);
+  const Span kept{std::min(window.low + blind_end, used.low), std::max(window.high - blind_end, used.high)};
+  std::erase_if(limits, [&](const Limit& limit) { return limit.*clock < kept.low || limit.*clock > kept.high; });
 }
 
 }  // namespace sojourn::clock

@@ -1,15 +1,31 @@
 // Steps that no probe could notice, such as those in a capture file, found in the traffic itself.
+//
+// A step makes one direction slower and the other faster at the same instant, and limits from its two sides do not mix.
 #pragma once
 
 #include "clock/envelope.h"
 
 namespace sojourn::clock {
 
-/// A step makes one direction slower and the other faster at the same instant, and limits from its two sides do not
-/// mix. `outward` runs from the clock under suspicion and `inward` to it; `used` is what that clock read while the
-/// packets to be timed passed. Keeps only limits that hold throughout `used`. Returns the size of a step within it, or
-/// 0.
-[[nodiscard]] Us keep_limits_clear_of_step(std::vector<Limit>& outward, std::vector<Limit>& inward, Span used,
-                                           double drift);
+/// Times are on the clock under suspicion.
+struct Step {
+  Span when;
+  Us evidence = 0;  ///< The part of its size that both directions show, and that drift cannot account for.
+  Us size = 0;      ///< It was no larger than this.
+  bool forward = false;
+
+  [[nodiscard]] bool within(Span span) const { return when.low <= span.high && when.high >= span.low; }
+};
+
+/// `outward` runs from the clock under suspicion to one other clock, and `inward` back.
+[[nodiscard]] std::optional<Step> find_step(const std::vector<Limit>& outward, const std::vector<Limit>& inward,
+                                            double drift);
+
+/// Keeps the limits that hold throughout `used`. `clock` is the end of each limit at which the step was made.
+void keep_clear_of(const Step& step, Span used, Us Limit::*clock, std::vector<Limit>& limits);
+
+/// A step at the very end of the evidence has no far side to be seen against, so limits from there are dropped, if
+/// they are outside `used` and can be spared.
+void trim_ends(Span used, Us Limit::*clock, std::vector<Limit>& limits);
 
 }  // namespace sojourn::clock

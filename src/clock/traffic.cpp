@@ -36,14 +36,12 @@ struct Sighting {
 using Sightings = boost::unordered_flat_map<uint64_t, Sighting>;
 
 /// One site's hop samples at one stage, by digest. Two directions never share a digest, as their addresses differ.
-Sightings sightings_at(std::span<const Timeline> timelines, config::SiteId site, config::Position position,
-                       SlotRange slots) {
+Sightings sightings_at(std::span<const Timeline> timelines, config::SiteId site, config::Position position) {
   Sightings sightings;
   for (size_t node = 0; node < timelines.size(); ++node) {
     const Timeline& timeline = timelines[node];
     if (timeline.probe().site != site || timeline.probe().position != position) continue;
-    for (Slot slot = std::max(slots.begin, timeline.slots().begin); slot < std::min(slots.end, timeline.slots().end);
-         ++slot) {
+    for (Slot slot = timeline.slots().begin; slot < timeline.slots().end; ++slot) {
       const batch::Header* header = timeline.header(slot);
       if (header == nullptr) continue;
       for (const batch::HopSample& sample : header->hop_samples) {
@@ -61,10 +59,10 @@ bool is_outbound(const Timeline& timeline, Stamp stamp, uint64_t digest) {
   return std::ranges::find(samples, digest, &batch::HopSample::digest)->direction == batch::Direction::outbound;
 }
 
-void join_site(std::span<const Timeline> timelines, config::SiteId site, SlotRange slots, std::vector<Crossing>& out) {
-  const Sightings edges = sightings_at(timelines, site, config::Position::edge, slots);
+void join_site(std::span<const Timeline> timelines, config::SiteId site, std::vector<Crossing>& out) {
+  const Sightings edges = sightings_at(timelines, site, config::Position::edge);
   if (edges.empty()) return;
-  for (const auto& [digest, handoff] : sightings_at(timelines, site, config::Position::handoff, slots)) {
+  for (const auto& [digest, handoff] : sightings_at(timelines, site, config::Position::handoff)) {
     const auto found = edges.find(digest);
     if (found == edges.end() || found->second.repeated || handoff.repeated) continue;
     const Sighting& edge = found->second;
@@ -103,12 +101,11 @@ void add_traffic(std::span<const Timeline> timelines, Second second, std::span<c
   }
 }
 
-std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines, SlotRange slots) {
+std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines) {
   std::vector<Crossing> joined;
   for (auto timeline = timelines.begin(); timeline != timelines.end(); ++timeline) {
     const auto same_site = [&](const Timeline& other) { return other.probe().site == timeline->probe().site; };
-    if (std::none_of(timelines.begin(), timeline, same_site))
-      join_site(timelines, timeline->probe().site, slots, joined);
+    if (std::none_of(timelines.begin(), timeline, same_site)) join_site(timelines, timeline->probe().site, joined);
   }
   std::ranges::sort(joined, {}, [&](const Crossing& crossing) {
     return std::tuple(crossing.from, crossing.to, lead_of(timelines, crossing), crossing.sent.slot,

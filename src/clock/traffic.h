@@ -21,8 +21,8 @@ using Traffic = std::map<Pair, PairTraffic>;
 void add_traffic(std::span<const Timeline> timelines, Second second, std::span<const Crossing> crossings,
                  Traffic& traffic);
 
-/// The packets that an edge and a hand-off of one site both sampled in these slots, for whatever lane. Each pair's are
+/// The packets that an edge and a hand-off of one site both sampled, for whatever lane. Each pair's are
 /// adjacent, and in order of lead.
-[[nodiscard]] std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines, SlotRange slots);
+[[nodiscard]] std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines);
 
 }  // namespace sojourn::clock

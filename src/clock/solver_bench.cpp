@@ -1,0 +1,36 @@
+// What one second of one lane costs the solver: two sites of two edges and two hand-offs, with hop samples.
+#include <benchmark/benchmark.h>
+
+#include "clock/lab_test.h"
+
+namespace sojourn::clock {
+namespace {
+
+void solve(benchmark::State& state, config::ClockSource edges, config::ClockSource handoffs) {
+  Lab lab(1);
+  for (const config::SiteId site : {0, 1}) {
+    for (int i = 0; i < 2; ++i) lab.add({.site = site, .position = config::Position::edge, .source = edges});
+    for (int i = 0; i < 2; ++i) lab.add({.site = site, .position = config::Position::handoff, .source = handoffs});
+  }
+  const auto per_second = static_cast<double>(state.range(0));
+  for (const Node edge : {0, 1, 4, 5}) {
+    for (const int handoff : {2, 3})
+      lab.both_ways({edge, static_cast<Node>(edge / 4 * 4 + handoff), 50, 16, 20, 0.5, true});
+  }
+  for (const Node near : {0, 1, 2, 3}) lab.both_ways({near, static_cast<Node>(near + 4), 20'000, per_second / 8});
+  lab.run(1, 1);
+  for ([[maybe_unused]] const auto iteration : state) {
+    lab.solve();
+    for (const Node near : {0, 1, 2, 3}) benchmark::DoNotOptimize(lab.solution().bound(near, near + 4));
+  }
+}
+
+using config::ClockSource;
+BENCHMARK_CAPTURE(solve, all_anchored, ClockSource::declared, ClockSource::declared)->Arg(100)->Arg(5000);
+BENCHMARK_CAPTURE(solve, handoffs_anchored, ClockSource::none, ClockSource::declared)->Arg(100)->Arg(5000);
+BENCHMARK_CAPTURE(solve, none_anchored, ClockSource::none, ClockSource::none)->Arg(100)->Arg(5000);
+
+}  // namespace
+}  // namespace sojourn::clock
+
+BENCHMARK_MAIN();
