@@ -133,16 +133,14 @@ std::string describe_load(const RunSettings& settings, const Emulation& emulatio
 }  // namespace
 
 Result<> run_bench(const RunSettings& settings) {
-  const auto created = Emulation::create(settings.scenario, settings.seed);
-  SOJOURN_TRY(created);
-  const Emulation& emulation = **created;
-  const auto started = LocalRun::start(*created, settings.folder, settings.collectors);
+  const auto started = LocalRun::start(settings);
   SOJOURN_TRY(started);
   LocalRun& run = **started;
+  const Emulation& emulation = *run.emulation();
   const Apis apis = run.apis();
 
   Record record;
-  Readers readers(*created, apis, settings.readers, record);
+  Readers readers(run.emulation(), apis, settings.readers, record);
   Costs costs(emulation, run);
   const Result<FeedFigures> feed = run.play([&] { costs.step(); });
   SOJOURN_TRY(feed);

@@ -64,12 +64,10 @@ void show_paths(const Emulation& emulation, const Apis& apis, Record& record, co
 }  // namespace
 
 Result<> run_demo(const RunSettings& settings) {
-  const auto created = Emulation::create(settings.scenario, settings.seed);
-  SOJOURN_TRY(created);
-  const Emulation& emulation = **created;
-  const auto started = LocalRun::start(*created, settings.folder, settings.collectors);
+  const auto started = LocalRun::start(settings);
   SOJOURN_TRY(started);
   LocalRun& run = **started;
+  const Emulation& emulation = *run.emulation();
   const Apis apis = run.apis();
   fmt::print(
       "{} sites, {} probes and {} collectors are running in {}\nconsole: {}/\nCtrl-C stops the demo and checks its "

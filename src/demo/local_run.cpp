@@ -30,9 +30,12 @@ void raise_file_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-Result<std::unique_ptr<LocalRun>> LocalRun::start(std::shared_ptr<Emulation> emulation,
-                                                  const std::filesystem::path& folder, int collectors) {
-  for (const emulator::KillRule& rule : emulation->scenario().kill) {
+Result<std::unique_ptr<LocalRun>> LocalRun::start(const RunSettings& settings) {
+  const std::filesystem::path& folder = settings.folder;
+  const int collectors = settings.collectors;
+  const auto emulation = Emulation::create(settings.scenario, settings.seed);
+  SOJOURN_TRY(emulation);
+  for (const emulator::KillRule& rule : settings.scenario.kill) {
     if (rule.collector < 1 || std::cmp_greater(rule.collector, collectors))
       return fail("there is no collector {} to kill", rule.collector);
   }
@@ -43,7 +46,7 @@ Result<std::unique_ptr<LocalRun>> LocalRun::start(std::shared_ptr<Emulation> emu
   if (folder.empty() && mkdtemp(home.data()) == nullptr) return fail("cannot make {}: {}", home, std::strerror(errno));
 
   std::unique_ptr<LocalRun> run(new LocalRun());
-  run->emulation_ = std::move(emulation);
+  run->emulation_ = *emulation;
   run->folder_ = home;
   run->killed_.resize(collectors);
   SOJOURN_TRY(run->launch(collectors));

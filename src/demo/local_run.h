@@ -2,6 +2,7 @@
 #pragma once
 
 #include "demo/cluster_client.h"
+#include "demo/demo.h"
 #include "demo/feeder.h"
 #include "demo/relay.h"
 #include "launch/local_cluster.h"
@@ -11,10 +12,8 @@ namespace sojourn::demo {
 /// Use it from the main thread: the processes end with the thread that started them.
 class LocalRun {
  public:
-  /// Starts the cluster and the probes, and sets the emulation to start a moment later. With an empty `folder` it
-  /// uses a temporary one.
-  [[nodiscard]] static Result<std::unique_ptr<LocalRun>> start(std::shared_ptr<emulator::Emulation> emulation,
-                                                               const std::filesystem::path& folder, int collectors);
+  /// Starts the cluster and the probes, and sets the emulation to start a moment later.
+  [[nodiscard]] static Result<std::unique_ptr<LocalRun>> start(const RunSettings& settings);
   ~LocalRun();
 
   /// Plays the scenario's cuts, kills and clock files until the captures end, calling `on_step` ten times a second.
@@ -23,6 +22,7 @@ class LocalRun {
   /// Leaves a temporary folder in place, with its logs.
   void keep_folder() { temporary_ = false; }
 
+  [[nodiscard]] emulator::EmulationPtr emulation() const { return emulation_; }
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] const launch::LocalCluster& cluster() const { return *cluster_; }
   [[nodiscard]] const Relay& relay() const { return *relay_; }
