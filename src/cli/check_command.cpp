@@ -2,12 +2,15 @@
 #include <algorithm>
 
 #include "config/network.h"
+#include "probe/uplink/budget.h"
 
 namespace sojourn::cli {
 namespace {
 
 void check(const std::string& file) {
   const config::NetworkPtr network = or_throw(config::load_network(file));
+  or_throw(
+      probe::check_budgets(*network).map_error([&](const Error& error) { return Error{file + ": " + error.message}; }));
   fmt::print("{} is valid: {} sites, {} probes, {} watches, 1 in {} sampled, loss wait {} ms\n", file,
              network->sites.size(), network->probes.size(), network->watches.size(), network->one_in,
              network->loss_wait / 1ms);
