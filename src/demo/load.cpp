@@ -31,6 +31,7 @@ Result<emulator::Scenario> make_scenario(const Load& load) {
     if (load.cut_at_s + load.cut_for_s >= scenario->seconds)
       return fail("the cut must end before the run does: raise --duration");
     std::vector<std::string> names;
+    names.reserve(load.cut_sites);
     for (size_t site = 0; site < load.cut_sites; ++site) names.push_back(emulator::site_name(site));
     scenario->cut.push_back({{.from_s = load.cut_at_s, .until_s = load.cut_at_s + load.cut_for_s},
                              fmt::format("@({})-*", fmt::join(names, "|"))});

@@ -178,8 +178,8 @@ bool RouteChecker::has_good_clocks(const Tap& from, const SegmentEnds& ends) con
 }
 
 std::string RouteChecker::name_row(Segment segment, const FlowKey* flow) const {
-  const std::string path = fmt::format("{} to {}, {}", emulation_.sites()[route_.src].name,
-                                       emulation_.sites()[route_.dst].name, results::name_of(segment));
+  std::string path = fmt::format("{} to {}, {}", emulation_.sites()[route_.src].name,
+                                 emulation_.sites()[route_.dst].name, results::name_of(segment));
   if (flow == nullptr) return path;
   return fmt::format("{}, flow {} port {} to {} port {}", path, format_address(flow->src), flow->src_port,
                      format_address(flow->dst), flow->dst_port);
