@@ -33,7 +33,8 @@ std::vector<Blindness> blindness_at_entry(Window& window) {
   if (!has_records(window, both, window.slots) || !is_capturing(window, both)) return {};
   std::vector<Blindness> blind = window.blindness(window.from, window.own_slots);
   if (blind.empty() && !has_records(window, near, window.own_slots) &&
-      window.blindness(window.from, window.slots).empty() && !find_strangers(window, window.own_slots).empty()) {
+      window.blindness(window.from, window.slots).empty() &&
+      !find_strangers(window, window.own_slots, window.slack).empty()) {
     blind.push_back({time_of(window.own_slots.begin), time_of(window.own_slots.end), Reason::tap_missed_packets, near});
   }
   return blind;

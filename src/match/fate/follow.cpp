@@ -52,7 +52,8 @@ class Follower {
     if (sent.unrecorded > 0 || arrival.unrecorded > 0 || !same_bytes(sent, arrival)) return false;
     if (sent.copies > 1 || (sent.copies == 1 && (habits(window_.from).doubling & only(sent.node)) == 0)) return false;
     const Time delay = arrival.at() - sent.at();
-    if (delay < -window_.slack - lie_tolerance || delay > window_.loss_wait + window_.slack) return false;
+    if (arrival.slot < window_.witness_slots().begin || delay > window_.loss_wait + window_.slack) return false;
+    // An arrival from before the packet left still counts, so that the solver learns of a clock that lies.
     const bool impossible = delay < -window_.slack - 1;
     if (impossible && !window_.blindness(window_.from, window_.slots).empty()) return false;
     Packet& packet = followed_.packets.emplace_back(Packet{.sent = &sent,

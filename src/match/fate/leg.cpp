@@ -102,7 +102,7 @@ void Leg::measure(SlotRange sent_in) {
   hops_.clear();
   const auto witness = [&](const Sighting& sent, const Sighting& arrival) {
     const Time delay = arrival.at() - sent.at();
-    if (delay < rules_.delays.least - lie_tolerance || delay > rules_.longest_delay) return;
+    if (arrival.slot < window_.witness_slots().begin || delay > rules_.longest_delay) return;
     const NodeSet ends = only(sent.node) | only(arrival.node);
     auto hop = std::ranges::find(hops_, ends, &Hop::ends);
     if (hop == hops_.end()) hop = hops_.insert(hop, {ends});

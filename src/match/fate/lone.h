@@ -5,9 +5,6 @@
 
 namespace sojourn::match {
 
-/// An arrival this much earlier than the axis allows still matches a lone packet, so that a lying clock is exposed.
-inline constexpr Time lie_tolerance = 250'000;
-
 /// The earliest of `sightings` if they look like one packet: at most one for each probe, none more than `spread` after
 /// the first, and no flood. Null otherwise, or if there are none.
 inline const Sighting* lone_sighting(std::span<const Sighting> sightings, Time spread) {

@@ -11,6 +11,8 @@ namespace {
 /// A tap that missed one packet is taken to have been blind for this long on either side of it.
 constexpr Time caught_margin = 100'000;
 constexpr size_t witnesses_per_block = 8;
+/// A clock that lies by less than this does not put the loss wait in doubt.
+constexpr Time lie_tolerance = 250'000;
 constexpr uint8_t tcp = 6;
 
 bool undecided(const Packet& packet) { return packet.fate == Fate::missing || packet.fate == Fate::late; }
@@ -19,13 +21,12 @@ bool undecided(const Packet& packet) { return packet.fate == Fate::missing || pa
 struct Agreement {
   bool holds = true;
   /// On the far stage's axis, a packet that is delivered arrives within these times of leaving.
-  Time earliest = 0;
-  Time latest = 0;
+  DelayRange delays;
 };
 
 struct Witnesses {
   size_t timely = 0;
-  size_t impossible = 0;
+  size_t early = 0;  // Seen at the far stage long before the near one.
   Time fastest = INT64_MAX;
   Time last_timely = INT64_MIN;
   Time last_untimely = INT64_MIN;
@@ -33,34 +34,41 @@ struct Witnesses {
   Witnesses(const Window& window, const Stretch& stretch) {
     for_each_lone_crossing(stretch, window.slots, witnesses_per_block, [&](const Sighting& sent, const Sighting& seen) {
       const Time delay = seen.at() - sent.at();
+      if (delay < 0 && seen.slot < window.witness_slots().begin && sent.slot < window.witness_slots().begin) return;
       const bool too_early = delay < -window.slack - lie_tolerance;
-      if (too_early || delay > window.loss_wait) {
-        impossible += too_early ? 1 : 0;
-        last_untimely = std::max(last_untimely, sent.at());
-        return;
-      }
-      ++timely;
+      const bool untimely = too_early || delay > window.loss_wait;
+      early += too_early ? 1 : 0;
+      timely += untimely ? 0 : 1;
       fastest = std::min(fastest, delay);
-      last_timely = std::max(last_timely, sent.at());
+      Time& last = untimely ? last_untimely : last_timely;
+      last = std::max(last, sent.at());
     });
   }
+
+  /// One early packet among many is a twin whose first sighting a tap missed.
+  [[nodiscard]] bool show_a_lie() const { return early > timely / 16; }
 };
 
 Agreement agreement_of(const Window& window) {
   const Witnesses forward(window, forward_stretch(window, window.from, window.to));
   const Witnesses reverse(window, reverse_stretch(window, window.from, window.to));
-  // A far clock that runs ahead makes packets look late, but makes those coming back arrive before they left.
-  Agreement agreement{reverse.impossible <= reverse.timely + 1, -window.slack, window.loss_wait + window.slack};
+  Agreement agreement{.delays = {-window.slack, window.loss_wait + window.slack}};
+  if (forward.fastest < -window.slack && (forward.early == 0 || forward.show_a_lie())) {
+    agreement.delays.least = forward.fastest - copy_spacing;
+  }
+  // A far clock that leads cuts the wait short, and shows in packets coming back. One that lags only needs room.
+  const Time room = time_of(window.own_slots.begin - window.witness_slots().begin);
+  agreement.holds = !reverse.show_a_lie() && !(forward.show_a_lie() && -agreement.delays.least > room);
   if (!window.assumed) return agreement;
 
   const Time last_timely = std::max(forward.last_timely, reverse.last_timely);
-  const bool stepped_since = last_timely < time_of(window.own_slots.end) &&
-                             std::max(forward.last_untimely, reverse.last_untimely) > last_timely;
+  const Time last_untimely = std::max(forward.last_untimely, reverse.last_untimely);
+  const bool stepped_since = last_timely < time_of(window.own_slots.end) && last_untimely > last_timely;
   agreement.holds &= forward.timely + reverse.timely > 0 && !stepped_since;
-  // The far clock leads by no more than the fastest packet seems to take, and lags by no more than the fastest back.
+  // The far clock leads by no more than the fastest packet seems to take.
   if (forward.timely > 0) {
-    agreement.latest = window.loss_wait + std::clamp<Time>(forward.fastest, 0, window.slack);
-    agreement.earliest = std::min<Time>(forward.fastest - copy_spacing, 0);
+    agreement.delays = {std::min<Time>(forward.fastest - copy_spacing, 0),
+                        window.loss_wait + std::clamp<Time>(forward.fastest, 0, window.slack)};
   }
   return agreement;
 }
@@ -131,7 +139,7 @@ void excuse(const Window& window, const Agreement& agreement, std::span<const Bl
   const Time first = packet.stands_in ? time_of(window.own_slots.begin) : packet.sent->at();
   const Time last = packet.stands_in ? time_of(window.own_slots.end) : packet.sent->at();
   for (const Blindness& span : spans) {
-    if (span.touches(first + agreement.earliest, last + agreement.latest))
+    if (span.touches(first + agreement.delays.least, last + agreement.delays.most))
       return packet.give_up(span.reason, span.nodes);
   }
 }
@@ -168,7 +176,7 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   });
   if (!any_undecided()) return;
 
-  excuse_rewritten(window, packets);
+  excuse_rewritten(window, std::max(window.slack, -agreement.delays.least), packets);
   for (Stage stage = window.to + 1; stage < stage_count; ++stage) window.require(stage);
   const auto caught = caught_missing(window);
   for_each_undecided([&](Packet& packet) { excuse(window, agreement, caught, packet); });

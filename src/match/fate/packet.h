@@ -5,6 +5,11 @@
 
 namespace sojourn::match {
 
+struct DelayRange {
+  Time least = 0;
+  Time most = 0;
+};
+
 enum class Fate : uint8_t {
   delivered,
   borderline,  ///< Seen, but the axis cannot tell whether within the loss wait.

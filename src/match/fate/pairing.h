@@ -11,11 +11,6 @@
 
 namespace sojourn::match {
 
-struct DelayRange {
-  Time least = 0;
-  Time most = 0;
-};
-
 struct PairingRules {
   DelayRange delays;
   /// No delivered packet took longer. If `delays` ends sooner, it is only what other packets took.

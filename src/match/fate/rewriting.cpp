@@ -21,13 +21,11 @@ constexpr Slot lead_slots = 2;
 /// Rewritten packets cannot be timed, and are taken to need no longer than this or the slowest matched packet.
 constexpr Time usual_longest_delay = 400'000;
 
-bool explained(const Window& window, const Group& group, const Sighting& arrival, SlotRange sent_in) {
-  const auto sent = group.within(window.from, sent_in);
-  const Time latest = arrival.at() + window.slack + lie_tolerance;
+bool explained(std::span<const Sighting> sent, const Sighting& arrival, Time lead) {
   const auto sent_it = [&](const Sighting& sighting) {
-    return sighting.at() <= latest && same_bytes(sighting, arrival);
+    return sighting.at() <= arrival.at() + lead && same_bytes(sighting, arrival);
   };
-  return sent.size() > node_count ? sent.front().at() <= latest : std::ranges::any_of(sent, sent_it);
+  return sent.size() > node_count ? sent.front().at() <= arrival.at() + lead : std::ranges::any_of(sent, sent_it);
 }
 
 /// One end of a flow, which a NAT at the other end leaves alone.
@@ -50,8 +48,8 @@ struct Run {
 
 class Evidence {
  public:
-  Evidence(const Window& window, std::span<const Stranger> strangers, Slot since) : window_(window) {
-    gather_flows(since);
+  Evidence(const Window& window, std::span<const Stranger> strangers, Slot since, Time lead) : window_(window) {
+    gather_flows(since, lead);
     const auto blind = window.blindness(window.from, window.deep_slots());
     for (const Stranger& stranger : strangers) {
       FlowEvidence& flow = flows_[stranger.flow];
@@ -90,17 +88,16 @@ class Evidence {
     return sampled_ && static_cast<double>(missing - strangers) < deviations * std::sqrt(missing + strangers);
   }
 
-  void gather_flows(Slot since) {
+  void gather_flows(Slot since, Time lead) {
     const Track& track = *window_.route.track;
-    const SlotRange slots{window_.slots.begin, window_.slots.end};
+    const SlotRange slots = window_.slots;
     Shedding shedding;
     shedding.include(track, window_.route.stages[window_.to], slots);
     track.for_each_block(window_.route.stages[window_.from], slots, [&](const Block& block) {
       for (const GroupId id : block.groups) {
         const Group& group = track.group(id);
         const Sighting& sent = group.within(window_.from, {block.slot, block.slot + 1}).front();
-        const auto seen =
-            group.within(window_.to, {slot_holding(sent.at() - window_.slack - lie_tolerance), slots.end});
+        const auto seen = group.within(window_.to, {std::max(slot_holding(sent.at() - lead), slots.begin), slots.end});
         FlowEvidence& flow = flows_[group.flow];
         if (!seen.empty()) {
           flow.matched.push_back(sent.at());
@@ -164,7 +161,7 @@ class Evidence {
   std::map<End, size_t> strangers_by_end_;
 };
 
-std::vector<Stranger> strangers_given(const Window& window, SlotRange seen_in, SlotRange sent_in) {
+std::vector<Stranger> strangers_given(const Window& window, SlotRange seen_in, SlotRange sent_in, Time lead) {
   const Track& track = *window.route.track;
   Shedding shedding;
   shedding.include(track, window.route.stages[window.from], sent_in);
@@ -174,8 +171,9 @@ std::vector<Stranger> strangers_given(const Window& window, SlotRange seen_in, S
       const Group& group = track.group(id);
       const auto in_slot = group.within(window.to, {block.slot, block.slot + 1});
       const Sighting& arrival = *std::ranges::find(in_slot, block.node, &Sighting::node);
-      if (arrival.at() + window.slack >= window.end() || !shedding.keeps(group, arrival)) continue;
-      if (!explained(window, group, arrival, sent_in)) strangers.push_back({group.flow, &arrival});
+      if (arrival.at() + lead >= window.end() || !shedding.keeps(group, arrival)) continue;
+      if (!explained(group.within(window.from, sent_in), arrival, lead + copy_spacing))
+        strangers.push_back({group.flow, &arrival});
     }
   });
   return strangers;
@@ -183,24 +181,24 @@ std::vector<Stranger> strangers_given(const Window& window, SlotRange seen_in, S
 
 }  // namespace
 
-std::vector<Stranger> find_strangers(Window& window, SlotRange seen_in) {
-  if (strangers_given(window, seen_in, window.slots).empty()) return {};
+std::vector<Stranger> find_strangers(Window& window, SlotRange seen_in, Time lead) {
+  if (strangers_given(window, seen_in, window.slots, lead).empty()) return {};
   window.require(window.route.stages[window.from], window.deep_slots());
-  return strangers_given(window, seen_in, window.deep_slots());
+  return strangers_given(window, seen_in, window.deep_slots(), lead);
 }
 
-void excuse_rewritten(Window& window, std::span<Packet> packets) {
+void excuse_rewritten(Window& window, Time lead, std::span<Packet> packets) {
   bool any_crossed = false;
   for_each_lone_crossing(
       forward_stretch(window, window.from, window.to), window.slots, 4,
-      [&](const Sighting& sent, const Sighting& arrival) { any_crossed |= arrival.at() >= sent.at() - window.slack; });
+      [&](const Sighting& sent, const Sighting& arrival) { any_crossed |= arrival.at() >= sent.at() - lead; });
   // A thin path on which nothing matches needs all the evidence that there is.
   const Slot since =
       any_crossed ? std::max(window.own_slots.begin - lead_slots, window.slots.begin) : window.slots.begin;
-  const auto strangers = find_strangers(window, {since, window.slots.end});
+  const auto strangers = find_strangers(window, {since, window.slots.end}, lead);
   if (strangers.empty()) return;
 
-  const Evidence evidence(window, strangers, since);
+  const Evidence evidence(window, strangers, since, lead);
   const Reason reason = window.assumed && !any_crossed ? Reason::clock_uncertain : Reason::packets_rewritten;
   for (Packet& packet : packets) {
     if (packet.fate == Fate::missing && evidence.may_be_rewritten(packet)) packet.give_up(reason, evidence.seen_by());

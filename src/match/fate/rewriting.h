@@ -15,10 +15,11 @@ struct Stranger {
   const Sighting* sighting = nullptr;
 };
 
-/// Those in `seen_in`. If there seem to be any, the near stage's deep slots are required.
-[[nodiscard]] std::vector<Stranger> find_strangers(Window& window, SlotRange seen_in);
+/// Those in `seen_in`. If there seem to be any, the near stage's deep slots are required. On the axis, a packet may
+/// arrive up to `lead` before it left.
+[[nodiscard]] std::vector<Stranger> find_strangers(Window& window, SlotRange seen_in, Time lead);
 
 /// Makes unknown the missing packets that may have arrived as strangers.
-void excuse_rewritten(Window& window, std::span<Packet> packets);
+void excuse_rewritten(Window& window, Time lead, std::span<Packet> packets);
 
 }  // namespace sojourn::match

@@ -8,7 +8,7 @@ namespace sojourn::match {
 namespace {
 
 /// Between good anchors, other packets only check that no clock lies.
-constexpr size_t checks_per_block = 8;
+constexpr size_t checks_per_block = 4;
 constexpr size_t witnesses_per_block = 256;
 
 constexpr bool at_source(Stage stage) { return stage < stage_count / 2; }
@@ -24,12 +24,11 @@ Timing::Timing(Window& window, std::span<Packet> packets) {
 
   std::vector<clock::Crossing> crossings;
   const auto witness = [&](const Sighting& sent, const Sighting& arrival) {
-    const Time delay = arrival.at() - sent.at();
-    if (delay >= -window.slack - lie_tolerance && delay <= window.loss_wait)
+    if (arrival.slot >= window.witness_slots().begin && arrival.at() - sent.at() <= window.loss_wait)
       crossings.push_back(crossing(sent, arrival));
   };
   if (anchored) {
-    for_each_lone_crossing(reverse_stretch(window, window.from, window.to), window.own_slots, checks_per_block,
+    for_each_lone_crossing(reverse_stretch(window, window.from, window.to), window.witness_slots(), checks_per_block,
                            witness);
   } else {
     std::vector<Stage> stages;

@@ -1,0 +1,162 @@
+// Packets with identical bytes, and copies of one packet.
+#include <gmock/gmock.h>
+
+#include "match/lab_test.h"
+
+namespace sojourn::match::lab {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::Ge;
+using testing::IsEmpty;
+using testing::Le;
+using testing::SizeIs;
+
+auto all_near(size_t count, int32_t delay_us) {
+  return AllOf(SizeIs(count), Each(AllOf(Ge(delay_us - 1), Le(delay_us + 1))));
+}
+
+TEST(Identical, ARetransmissionIsCountedButNotTimedWithoutEvidence) {
+  Lab lab;
+  lab.see("ah", 3100ms, {1});
+  lab.cross(3300ms, 20ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{1, 1}));
+  EXPECT_THAT(lab.flow().delays_us, IsEmpty());
+}
+
+TEST(Identical, NeighboursShowWhichOneArrived) {
+  Lab lab;
+  lab.add_background();
+  lab.see("ah", 3900ms, {1});
+  lab.cross(4100ms, 20ms, {1});
+  EXPECT_EQ(lab.sum(Segment::wan, 1000, 3, 4).counts, (Counts{.lost = 1}));
+  EXPECT_THAT(lab.flow().delays_us, all_near(1, 20'000));
+}
+
+TEST(Identical, ALossThatMayBeInEitherOfTwoSecondsIsUnknown) {
+  Lab lab;
+  lab.see("ah", 3900ms, {1});
+  lab.cross(4100ms, 20ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 2}));
+}
+
+TEST(Identical, PacketsFurtherApartThanTheirDelayAreTimedOnTheirOwn) {
+  Lab lab;
+  for (const Nanos sent : {3100ms, 3400ms, 3700ms}) lab.cross(sent, 20ms, {1});
+  EXPECT_THAT(lab.flow().delays_us, all_near(3, 20'000));
+}
+
+TEST(Identical, AHeartbeatSlowerThanTheWaitNeedsNoNeighbours) {
+  Lab lab;
+  for (const Nanos sent : {0ms, 2500ms, 7500ms, 10000ms}) lab.cross(sent, 300ms, {1});
+  lab.see("ah", 5s, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{4, 1}));
+  EXPECT_THAT(lab.flow().delays_us, all_near(4, 300'000));
+}
+
+TEST(Identical, AFastHeartbeatIsResolvedOnlyWithNeighbours) {
+  Lab lab;
+  for (int beat = -500; beat < 1500; ++beat) {
+    lab.see("ah", beat * 10ms + 1ms, {1});
+    if (beat != 333) lab.see("bh", beat * 10ms + 21500us, {1});
+  }
+  const Sum alone = lab.sum(Segment::wan, 1000, 1, 7);
+  EXPECT_EQ(alone.counts.lost, 0);
+  EXPECT_THAT(alone.delays_us, IsEmpty());
+  lab.add_background();
+  const Sum among_others = lab.sum(Segment::wan, 1000, 1, 7);
+  EXPECT_EQ(among_others.counts.delivered, 599);
+  EXPECT_EQ(among_others.counts.sent(), 600);
+  EXPECT_THAT(among_others.delays_us, all_near(599, 20'500));
+}
+
+TEST(Identical, FewerCloseCopiesAtTheFarEndIsNotLoss) {
+  Lab lab;
+  lab.add_background();
+  for (int copy = 0; copy < 3; ++copy) lab.see("ah", 3s + copy * 400us, {1});
+  for (int copy = 0; copy < 2; ++copy) lab.see("bh", 3020ms + copy * 1100us, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 2, .unknown = 1}));
+  EXPECT_THAT(lab.flow().delays_us, IsEmpty());
+}
+
+TEST(Identical, ChecksBreakTies) {
+  Lab lab;
+  for (uint16_t n = 0; n < 800; ++n) {
+    lab.see("ah", n * 10ms, {.id = 1, .check = n});
+    if (n != 333) lab.see("bh", n * 10ms + 255ms, {.id = 1, .check = n});
+  }
+  EXPECT_EQ(lab.flow().counts, (Counts{799, 1}));
+  EXPECT_THAT(lab.flow().delays_us, all_near(799, 255'000));
+}
+
+TEST(Identical, ChecksThatChangeOnTheWayCauseNoLoss) {
+  Lab lab;
+  lab.add_background();
+  for (uint16_t n = 0; n < 160; ++n) {
+    lab.see("ah", n * 50ms, {.id = 1, .check = n});
+    lab.see("bh", n * 50ms + 20500us, {.id = 1, .check = static_cast<uint16_t>(n + 5000)});
+  }
+  EXPECT_EQ(lab.flow().counts, (Counts{160}));
+}
+
+TEST(Identical, AFloodIsCountedAsUnknownAndSparesOtherFlows) {
+  Lab lab;
+  lab.add_background();
+  for (int n = 0; n < 50'000; ++n) lab.cross(3s + n * 20us, 20ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 50'000}));
+  EXPECT_EQ(lab.flow(9).counts, (Counts{800}));
+}
+
+TEST(Identical, DigestsThatDifferOnlyInTheirLastBitsAreDifferentPackets) {
+  Lab lab;
+  lab.cross(1s, 20ms, {1});
+  lab.see("ah", 1300ms, {1});
+  lab.tamper("ah", [](batch::Batch& batch) {
+    if (batch.header.slot != first_slot_of(start + 1) + 1) return;
+    edit_slices(batch, [](batch::Slice& slice) { slice.records.at(0).digest ^= 1U << 23; });
+  });
+  EXPECT_EQ(lab.flow().counts, (Counts{1, 1}));
+}
+
+TEST(Identical, DigestsOfDifferentWidthsMatch) {
+  Lab lab;
+  lab.add_background();
+  lab.tamper("bh", [](batch::Batch& batch) {
+    edit_slices(batch, [](batch::Slice& slice) {
+      for (batch::FlowRun& run : slice.runs) run.digest_bits = 43;
+      for (batch::Record& record : slice.records) record.digest &= ~uint64_t{0} << 21;
+    });
+  });
+  EXPECT_EQ(lab.sum().counts, (Counts{800}));
+}
+
+TEST(Copies, TapsThatDoubleEverythingCountOnce) {
+  for (const Nanos apart : {10us, 3000us}) {
+    Lab lab;
+    for (uint64_t n = 0; n < 100; ++n) {
+      for (const Nanos copy : {0ns, apart}) {
+        lab.see("ah", n * 50ms + 49995us + copy, {n});
+        if (n != 33) lab.see("bh", n * 50ms + 69995us + copy, {n});
+      }
+    }
+    EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 99, .lost = 1, .duplicates = 199}));
+    EXPECT_THAT(lab.sum().delays_us, all_near(99, 20'000));
+  }
+}
+
+TEST(Copies, TheNetworksCopyIsADuplicateInEveryLaterSegment) {
+  Lab lab({"ah", "bh", "be"});
+  for (uint64_t n = 0; n < 100; ++n) {
+    lab.cross(3s + n * 10ms, 20ms, {n});
+    lab.see("be", 3021ms + n * 10ms, {n});
+  }
+  lab.see("bh", 3025ms, {0});
+  lab.see("be", 3026ms, {0});
+  EXPECT_EQ(lab.sum(Segment::wan).counts, (Counts{.delivered = 100, .duplicates = 1}));
+  EXPECT_THAT(lab.sum(Segment::wan).delays_us, all_near(100, 20'000));
+  EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.delivered = 100, .duplicates = 2}));
+}
+
+}  // namespace
+}  // namespace sojourn::match::lab

@@ -1,0 +1,186 @@
+// When a missing packet is lost, and when it only seems so.
+#include <gmock/gmock.h>
+
+#include "match/lab_test.h"
+
+namespace sojourn::match::lab {
+namespace {
+
+using testing::ElementsAre;
+
+/// 100 packets a second for 8 seconds. `far` gives what bh sees of packet n, if anything.
+void add_flow(Lab& lab, uint16_t src_port, const std::function<std::optional<Bytes>(Bytes, uint64_t)>& far) {
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Bytes bytes{.id = src_port * 1000 + n, .src_port = src_port, .dst_port = static_cast<uint16_t>(src_port + 1)};
+    lab.see("ah", n * 10ms, bytes);
+    if (const auto seen = far(bytes, n)) lab.see("bh", n * 10ms + 20ms, *seen);
+  }
+}
+
+std::optional<Bytes> lose_some(Bytes bytes, uint64_t n) { return n % 100 == 50 ? std::nullopt : std::optional(bytes); }
+std::optional<Bytes> lose_all(Bytes /*bytes*/, uint64_t /*n*/) { return std::nullopt; }
+std::optional<Bytes> translate(Bytes bytes, uint64_t /*n*/) {
+  return Bytes{.id = ~bytes.id, .src_port = 50'000, .dst_port = bytes.dst_port};
+}
+
+void assume_axis(batch::Batch& batch) {
+  batch.header.clock.axis_assumed = true;
+  batch.header.clock.axis_error = 50ms;
+  batch.header.clock.anchor.reset();
+}
+
+TEST(Loss, NeedsTheFarTapForTheWholeWait) {
+  Lab lab;
+  for (const Nanos sent : {900ms, 1100ms, 3050ms, 3200ms}) lab.see("ah", sent, {static_cast<uint64_t>(sent.count())});
+  lab.blind("bh", 3000ms, 3100ms);
+  EXPECT_EQ(lab.sum().counts, (Counts{.lost = 2, .unknown = 2}));
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::capture_drops, "bh"}));
+}
+
+TEST(Loss, NeedsEveryProbeOfTheFarStage) {
+  Lab lab({"ah", "bh", "bh2"});
+  lab.see("ah", 0s, {1});
+  lab.blind("bh2", 1s, 1001ms);
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 1}));
+}
+
+TEST(Loss, ABlackoutIsAllLoss) {
+  Lab lab;
+  add_flow(lab, 1000, lose_all);
+  EXPECT_EQ(lab.sum().counts, (Counts{.lost = 800}));
+}
+
+TEST(Loss, TheWaitIsExact) {
+  Lab lab;
+  lab.cross(100ms, 1999ms, {1});
+  lab.cross(200ms, 2001ms, {2});
+  lab.cross(300ms, 2000ms, {3});
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 1, .lost = 1, .unknown = 1}));
+}
+
+TEST(Loss, LateArrivalsAreLostAndAreNoSignOfRewriting) {
+  for (const Nanos delay : {2100ms, 3500ms, 5500ms}) {
+    Lab lab;
+    for (uint64_t n = 0; n < 800; ++n) lab.cross(n * 10ms, n % 2 == 0 ? delay : 20ms, {n});
+    EXPECT_EQ(lab.sum(Segment::wan, {}, 0, 15).counts, (Counts{400, 400}));
+    EXPECT_THAT(lab.sum().causes, testing::IsEmpty());
+  }
+}
+
+TEST(Loss, ATapCaughtMissingPacketsDoesNotVouch) {
+  Lab lab({"ah", "bh", "be"});
+  lab.see("ah", 1s, {1});
+  lab.see("ah", 1500ms, {2});
+  lab.see("be", 1520ms, {2});
+  lab.see("ah", 5s, {3});
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 1, .lost = 1, .unknown = 1}));
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::tap_missed_packets, "bh"}));
+}
+
+TEST(Loss, OtherSettingsDoNotVouch) {
+  Lab lab;
+  lab.see("ah", 0s, {1});
+  lab.tamper("bh", [](batch::Batch& batch) { batch.header.fingerprint = 5; });
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::settings_differ, "bh"}));
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 1}));
+}
+
+TEST(Loss, ADamagedSliceDoesNotVouch) {
+  Lab lab;
+  lab.cross(0s, 5ms, {1});
+  lab.tamper("bh", [](batch::Batch& batch) {
+    for (batch::EncodedSlice& slice : batch.slices) slice.bytes = slice.bytes.share(slice.bytes.view().first(5));
+  });
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 1}));
+}
+
+TEST(Loss, SheddingLowersTheRateAndLosesNothing) {
+  Lab lab;
+  uint32_t kept = 0;
+  add_flow(lab, 1000, [&](Bytes bytes, uint64_t) {
+    kept += bytes.digest() >> 62 == 0 ? 1 : 0;
+    return bytes.digest() >> 62 == 0 ? std::optional(bytes) : std::nullopt;
+  });
+  lab.tamper("bh", [](batch::Batch& batch) {
+    batch.slices.resize(1, {config::id_of("a"), batch::Direction::inbound, batch::encode_slice({})});
+    edit_slices(batch, [](batch::Slice& slice) { slice.shed_bits = slice.watch_shed_bits = 2; });
+  });
+  EXPECT_EQ(lab.sum().counts, (Counts{kept}));
+  Matcher matcher = lab.matcher();
+  EXPECT_EQ(Lab::judge(matcher, 1).segments.at(0).entries.at(0).circumstances.at(0).one_in, 4);
+}
+
+TEST(Loss, MergedSegmentsAreNotLost) {
+  Lab lab;
+  add_flow(lab, 1000, lose_some);
+  lab.tamper(
+      "bh", [](batch::Batch& batch) { edit_slices(batch, [](batch::Slice& slice) { slice.largest_segment = 2920; }); });
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 792, .unknown = 8}));
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::offload, "bh"}));
+}
+
+TEST(Rewriting, OtherFlowsKeepTheirLossBesideANat) {
+  Lab lab;
+  add_flow(lab, 1000, translate);
+  add_flow(lab, 2000, lose_some);
+  add_flow(lab, 3000, lose_all);
+  EXPECT_EQ(lab.flow(1000).counts, (Counts{.unknown = 800}));
+  EXPECT_THAT(lab.flow(1000).causes, ElementsAre(Cause{Reason::packets_rewritten, "bh"}));
+  EXPECT_EQ(lab.flow(2000).counts, (Counts{792, 8}));
+  EXPECT_EQ(lab.flow(3000).counts, (Counts{.lost = 800}));
+}
+
+TEST(Rewriting, ChangedSequenceNumbersAreNotLoss) {
+  Lab lab;
+  add_flow(lab, 1000, [](Bytes bytes, uint64_t) { return Bytes{~bytes.id, bytes.src_port, bytes.dst_port}; });
+  add_flow(lab, 2000, lose_some);
+  EXPECT_EQ(lab.flow(1000).counts, (Counts{.unknown = 800}));
+  EXPECT_EQ(lab.flow(2000).counts, (Counts{792, 8}));
+}
+
+TEST(Rewriting, ATunnelThatHidesBothEndsIsNotLoss) {
+  Lab lab;
+  add_flow(lab, 1000, [](Bytes bytes, uint64_t) { return Bytes{~bytes.id, 4500, 4500}; });
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 800}));
+}
+
+TEST(Rewriting, ABriefSpellIsNotLoss) {
+  Lab lab;
+  add_flow(lab, 1000, [](Bytes bytes, uint64_t n) { return n / 5 == 70 ? translate(bytes, n) : bytes; });
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 795, .unknown = 5}));
+}
+
+TEST(Clocks, AnAssumedAxisNeedsMatchesBeforeItGivesLoss) {
+  Lab lab;
+  lab.tamper("bh", assume_axis);
+  lab.see("ah", 3s, {1});
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::clock_uncertain, "bh"}));
+  lab.add_background(true);
+  EXPECT_EQ(lab.sum().counts, (Counts{.lost = 1}));
+}
+
+TEST(Clocks, AClockFarOutGivesNoLoss) {
+  for (const Nanos error : {-5000ms, -1500ms, -600ms, -30ms, 600ms, 3000ms}) {
+    Lab lab;
+    for (uint64_t n = 0; n < 1400; ++n) {
+      const Nanos time = n * 10ms - 4s;
+      lab.cross(time, 20ms + error, {n});
+      lab.cross(time + error, 20ms - error, {.id = n, .backwards = true});
+    }
+    const Sum sum = lab.sum(Segment::wan, {}, 0, 5);
+    EXPECT_EQ(sum.counts.lost, 0) << error.count();
+    EXPECT_EQ(sum.counts.sent(), 500);
+  }
+}
+
+TEST(Clocks, ADelayBelowZeroWidensTheBound) {
+  Lab lab;
+  for (uint64_t n = 0; n < 800; ++n) lab.cross(n * 10ms, -5ms, {n});
+  Matcher matcher = lab.matcher();
+  const Entry entry = Lab::judge(matcher, 3).segments.at(0).entries.at(0);
+  EXPECT_EQ(entry.path.counts, (Counts{100}));
+  EXPECT_GT(entry.circumstances.at(0).delay_error.value_or(1h), 200us);
+}
+
+}  // namespace
+}  // namespace sojourn::match::lab
