@@ -16,10 +16,9 @@ constexpr Us negligible = 0.01;
 Span span_in_use(Node node, std::span<const Timeline> timelines, const Traffic& traffic) {
   Span used = timelines[node].second();
   for (const auto& [pair, crossed] : traffic) {
-    const Span departures = timelines[pair.first].second();
-    if (pair.second != node || crossed.leads.empty() || departures.empty()) continue;
-    used.include(departures.low + crossed.leads.low);
-    used.include(departures.high + crossed.leads.high);
+    if (pair.second != node || crossed.leads.empty()) continue;
+    used.include(crossed.departures.low + crossed.leads.low);
+    used.include(crossed.departures.high + crossed.leads.high);
   }
   return used;
 }

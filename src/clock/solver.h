@@ -32,8 +32,8 @@ struct PairBound {
 class Solution {
  public:
   /// `network`, `probes` and their headers must outlive the solution. The order of `crossings` makes no difference, and
-  /// any subset is sound: what matters is each pair's fastest few in every slot, in both directions, and its slowest
-  /// of the second. Crossings within a site are also drawn from the headers' hop samples.
+  /// any subset is sound: what matters is each pair's fastest few in every slot, in both directions, and its first,
+  /// last and slowest of the second. Crossings within a site are also drawn from the headers' hop samples.
   Solution(const config::Network& network, Second second, std::span<const ProbeClock> probes,
            std::span<const Crossing> crossings);
   Solution(Solution&&) noexcept;

@@ -33,7 +33,9 @@ struct Ruler {
 struct Stopwatch {
   const Ruler* departure = nullptr;
   const Ruler* arrival = nullptr;
-  /// The delays for which the pair's bound was worked out.
+  /// The departures and the delays for which the pair's bound was worked out.
+  int32_t first_us = std::numeric_limits<int32_t>::min();
+  int32_t last_us = std::numeric_limits<int32_t>::max();
   int32_t least_us = std::numeric_limits<int32_t>::min();
   int32_t most_us = std::numeric_limits<int32_t>::max();
 
@@ -44,7 +46,8 @@ struct Stopwatch {
     const auto arrived = arrival->read(received);
     if (!left || !arrived) return std::nullopt;
     const int64_t delay = (*arrived - *left + (int64_t{1} << (Ruler::fraction_bits - 1))) >> Ruler::fraction_bits;
-    if (delay < least_us || delay > most_us) return std::nullopt;
+    const int64_t left_us = *left >> Ruler::fraction_bits;
+    if (left_us < first_us || left_us > last_us || delay < least_us || delay > most_us) return std::nullopt;
     return static_cast<int32_t>(delay);
   }
 };

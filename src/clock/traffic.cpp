@@ -20,6 +20,7 @@ struct Bin {
 
 struct PairBins {
   std::vector<Bin> bins;
+  Span departures;
   Span leads;
 };
 
@@ -74,31 +75,40 @@ void join_site(std::span<const Timeline> timelines, config::SiteId site, std::ve
 
 }  // namespace
 
-void add_traffic(std::span<const Timeline> timelines, Second second, std::span<const Crossing> crossings,
-                 Traffic& traffic) {
+Traffic summarise(std::span<const Timeline> timelines, Second second, std::span<const Crossing> crossings,
+                  std::span<const Crossing> hops) {
   std::vector<PairBins> pairs(timelines.size() * timelines.size());
-  for (const Crossing& crossing : crossings) {
+  const auto add = [&](const Crossing& crossing, bool to_be_timed) {
     const Timeline& from = timelines[crossing.from];
     const Timeline& to = timelines[crossing.to];
-    if (from.header(crossing.sent.slot) == nullptr || to.header(crossing.received.slot) == nullptr) continue;
+    if (from.header(crossing.sent.slot) == nullptr || to.header(crossing.received.slot) == nullptr) return;
     PairBins& pair = pairs[crossing.from * timelines.size() + crossing.to];
     if (pair.bins.empty()) pair.bins.resize((from.slots().end - from.slots().begin) * bins_per_slot);
     const Us lead = lead_of(timelines, crossing);
-    if (second_of(crossing.sent.slot) == second) pair.leads.include(lead);
+    if (to_be_timed && second_of(crossing.sent.slot) == second) {
+      pair.departures.include(from.reading(crossing.sent));
+      pair.leads.include(lead);
+    }
     Bin& bin = pair.bins[(crossing.sent.slot - from.slots().begin) * bins_per_slot +
                          std::min(crossing.sent.offset_us >> bin_shift, bins_per_slot - 1)];
     if (lead < bin.lead || (lead == bin.lead && crossing.sent.offset_us < bin.crossing->sent.offset_us)) {
       bin = {lead, &crossing};
     }
-  }
+  };
+  for (const Crossing& crossing : crossings) add(crossing, true);
+  for (const Crossing& hop : hops) add(hop, false);
+
+  Traffic traffic;
   for (size_t i = 0; i < pairs.size(); ++i) {
     if (pairs[i].bins.empty()) continue;
     PairTraffic& kept = traffic[Pair(i / timelines.size(), i % timelines.size())];
-    kept.leads = {std::min(kept.leads.low, pairs[i].leads.low), std::max(kept.leads.high, pairs[i].leads.high)};
+    kept.departures = pairs[i].departures;
+    kept.leads = pairs[i].leads;
     for (const Bin& bin : pairs[i].bins) {
       if (bin.crossing != nullptr) kept.fastest.push_back(*bin.crossing);
     }
   }
+  return traffic;
 }
 
 std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines) {

@@ -12,14 +12,16 @@ using Pair = std::pair<Node, Node>;
 
 struct PairTraffic {
   std::vector<Crossing> fastest;  ///< One for every 8 ms that had any.
-  Span leads;                     ///< Arrival's reading less departure's, over the crossings that left in the second.
+  // Over the crossings that left in the second.
+  Span departures;
+  Span leads;  ///< Arrival's reading less departure's.
 };
 
 using Traffic = std::map<Pair, PairTraffic>;
 
-/// Adds the crossings whose stamps are both timed.
-void add_traffic(std::span<const Timeline> timelines, Second second, std::span<const Crossing> crossings,
-                 Traffic& traffic);
+/// Leaves out the crossings that have an untimed stamp. `hops` are evidence only, and will not be timed.
+[[nodiscard]] Traffic summarise(std::span<const Timeline> timelines, Second second, std::span<const Crossing> crossings,
+                                std::span<const Crossing> hops);
 
 /// The packets that an edge and a hand-off of one site both sampled, for whatever lane. Each pair's are
 /// adjacent, and in order of lead.

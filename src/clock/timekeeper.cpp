@@ -1,0 +1,144 @@
+#include "clock/timekeeper.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "clock/blame.h"
+
+namespace sojourn::clock {
+namespace {
+
+/// A stopwatch takes packets this far beyond those that the solver was shown, and its bound covers twice as far.
+constexpr Us margin = 2000;
+/// A delay is rounded to whole microseconds.
+constexpr Us rounding = 0.5;
+constexpr SlotRange every_slot{earliest_slot, latest_slot};
+
+Nanos rounded_up(Us time) { return Nanos(static_cast<int64_t>(std::ceil(std::min(time, 1e15) * 1000))); }
+int32_t clamped(Us time) { return static_cast<int32_t>(std::clamp(time, -2e9, 2e9)); }
+Span widened(Span span, Us by) { return {span.low - by, span.high + by}; }
+
+/// The tighter bound wins, but where neither is tight enough, variation matters as much.
+bool better(Us error, Us wobble, Us other_error, Us other_wobble) {
+  if (std::min(error, other_error) <= in_us(degraded_above)) return error < other_error;
+  return error + wobble < other_error + other_wobble;
+}
+
+/// About what a ruler adds to a probe's readings within `span`.
+Us correction(const Ruler& ruler, const Timeline& timeline, Span span) {
+  Us nearest = unbounded;
+  Us added = 0;
+  for (Slot slot = timeline.slots().begin; slot < timeline.slots().end; ++slot) {
+    const std::optional<int64_t> placed = ruler.read({slot});
+    if (!placed || std::abs(timeline.reading({slot}) - span.middle()) >= nearest) continue;
+    nearest = std::abs(timeline.reading({slot}) - span.middle());
+    added = std::ldexp(static_cast<Us>(*placed), -Ruler::fraction_bits) - timeline.reading({slot});
+  }
+  return added;
+}
+
+}  // namespace
+
+Us Timekeeper::Method::error() const { return departure->error + arrival->error + scale_error + rounding; }
+Us Timekeeper::Method::wobble() const {
+  return std::min(2 * error(), departure->wobble + arrival->wobble + 2 * rounding);
+}
+
+Timekeeper::Passage Timekeeper::passage_of(Node from, Node to) const {
+  const auto crossed = traffic_.find({from, to});
+  if (crossed == traffic_.end() || crossed->second.leads.empty()) return {timelines_[from].second(), {0, 0}};
+  return {widened(crossed->second.departures, 2 * margin), widened(crossed->second.leads, 2 * margin)};
+}
+
+/// Fits one straight line, over `span` of a probe's own clock, to what the graph allows for another vertex.
+Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
+  const Graph& graph = solved_.graph;
+  const Timeline& timeline = timelines_[node];
+  if (span.empty() || graph.doubts().rates[node]) return {};
+  const Reading first = graph.readings_when(node, span.low)[vertex];
+  const Reading last = graph.readings_when(node, span.high)[vertex];
+  if (first.span.empty() || last.span.empty()) return {};
+  const Span at_first{first.span.low - span.low, first.span.high - span.low};
+  const Span at_last{last.span.low - span.high, last.span.high - span.high};
+
+  const Freedom freedom = graph.freedom_between(node, vertex);
+  const Us most_change = freedom.drift * span.width();
+  const Span change{std::clamp(at_last.low - at_first.high, -most_change, most_change),
+                    std::clamp(at_last.high - at_first.low, -most_change, most_change)};
+  // A tight bound's middle follows the clock. A wide one's follows the queues, which would spoil the variation.
+  const bool tight = std::max(at_first.width(), at_last.width()) <= 4 * in_us(degraded_above);
+  const Us tilt = tight ? std::clamp(at_last.middle() - at_first.middle(), change.low, change.high) : change.middle();
+  const Us bow = freedom.wander * span.width() / 2;
+  const Us blur = timeline.lateness() + 1;
+  const Span offset{std::min(at_first.low, at_last.low - tilt) - bow - timeline.lateness(),
+                    std::max(at_first.high, at_last.high - tilt) + bow + 1};
+  const double slope = span.width() > 0 ? tilt / span.width() : 0;
+  return {.ruler = timeline.by_line((std::isfinite(offset.width()) ? offset.middle() : 0) - slope * span.low, slope),
+          .error = offset.width() / 2,
+          .wobble = std::max(tilt - change.low, change.high - tilt) + 2 * bow + blur + graph.hidden_step(node),
+          .basis = std::max({first.low_basis, first.high_basis, last.low_basis, last.high_basis})};
+}
+
+Placement Timekeeper::place_on_true_time(Node node, SlotRange slots, Span span) const {
+  const Graph& graph = solved_.graph;
+  if (graph.pinned(node)) return timelines_[node].by_anchors(slots);
+  Placement chained = place_on(graph.true_time(), node, span);
+  if (graph.doubts().anchors[node]) return chained;
+  Placement direct = timelines_[node].by_anchors(slots);
+  const bool use_direct = direct.error > 0 && better(direct.error, direct.wobble, chained.error, chained.wobble);
+  return std::move(use_direct ? direct : chained);
+}
+
+/// For two probes without pins, which may be close to each other and far from true time.
+Timekeeper::Method Timekeeper::on_arrival_clock(Node from, Node to, const Passage& passage) {
+  const Timeline& far = timelines_[to];
+  if (solved_.graph.doubts().rates[to]) return {keep({}), keep({})};
+  const Placement* departure = keep(place_on(to, from, passage.departures));
+  const Us blur = far.lateness() + 1;
+  const Us wobble = blur + far.drift() * passage.leads.width() + solved_.graph.hidden_step(to);
+  const Placement* arrival = keep({far.by_line(0.5 - far.lateness() / 2, 0), blur / 2, wobble, Basis::anchor});
+  if (departure->error == unbounded) return {departure, arrival};
+  const Us longest =
+      passage.leads.high - correction(departure->ruler, timelines_[from], passage.departures) + departure->error;
+  return {departure, arrival,
+          solved_.graph.freedom_between(to, solved_.graph.true_time()).drift * std::max(longest, 0.0)};
+}
+
+void Timekeeper::confine(Stopwatch& stopwatch, Node from, Node to, const Passage& passage) const {
+  const Us at_departure = correction(*stopwatch.departure, timelines_[from], passage.departures);
+  const Us at_arrival = correction(*stopwatch.arrival, timelines_[to], passage.arrivals());
+  stopwatch.first_us = clamped(passage.departures.low + at_departure + margin);
+  stopwatch.last_us = clamped(passage.departures.high + at_departure - margin);
+  stopwatch.least_us = clamped(passage.leads.low + at_arrival - at_departure + margin);
+  stopwatch.most_us = clamped(passage.leads.high + at_arrival - at_departure - margin);
+}
+
+Timed Timekeeper::time(Node from, Node to) {
+  const Graph& graph = solved_.graph;
+  const Passage passage = passage_of(from, to);
+  const SlotRange own_slots{first_slot_of(second_), first_slot_of(second_ + 1)};
+  const Method absolute{keep(place_on_true_time(from, own_slots, passage.departures)),
+                        keep(place_on_true_time(to, every_slot, passage.arrivals()))};
+  Method method = absolute;
+  if (!graph.pinned(from) && !graph.pinned(to)) {
+    const Method relative = on_arrival_clock(from, to, passage);
+    if (better(relative.error(), relative.wobble(), method.error(), method.wobble())) method = relative;
+  }
+
+  Timed timed{.bound = {.variation_error = rounded_up(method.wobble())},
+              .stopwatch = {&method.departure->ruler, &method.arrival->ruler}};
+  if (!graph.pinned(from) || !graph.pinned(to)) confine(timed.stopwatch, from, to, passage);
+  if (method.error() != unbounded) {
+    timed.bound.delay_error = rounded_up(method.error());
+    timed.bound.basis = std::max(method.departure->basis, method.arrival->basis);
+    // A packet that would have arrived before it left had a stamp later than any that the bound allows for.
+    timed.stopwatch.least_us = std::max(timed.stopwatch.least_us, clamped(-std::ceil(method.error())));
+  }
+  if (method.error() > in_us(degraded_above)) {
+    timed.bound.blame =
+        blame(network_, timelines_, solved_, {from, absolute.departure->error}, {to, absolute.arrival->error});
+  }
+  return timed;
+}
+
+}  // namespace sojourn::clock
