@@ -103,7 +103,7 @@ Result<Answer> Archive::State::answer(const Query& query, std::span<const Histor
     answers.push_back(std::move(*answer));
     return results::merge(query, std::move(answers));
   }
-  Plan plan(query, histories, provisional, provisional_sheets);
+  Plan plan(library.reader(), query, histories, provisional, provisional_sheets);
   Answer merged{.unavailable = plan.unavailable()};
   for (const std::vector<Source>& sources : plan.parts()) {
     Scanner scanner(library.reader(), plan, sources);

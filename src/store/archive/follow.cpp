@@ -23,22 +23,24 @@ class Follower {
                : answer_.rows.size() >= query_.limit || cost_ > row_budget;
   }
 
-  /// The last height to skip, for a shard that the reader has not listed.
-  [[nodiscard]] int64_t start_in(const History& history) {
-    const Range period{query_.start, std::numeric_limits<Second>::max()};
-    int64_t first = history.height() + 1;
-    if (const RangeSet holes = history.lacking(Tier::seconds); !holes.empty() && may_be_final_since_start(history))
-      first = holes.hull().begin;
-    if (history.shelves->expired[index_of(Tier::seconds)].times.overlaps(period)) return 0;
-    for (const auto& [height, pack] : history.shelves->packs[index_of(Tier::seconds)]) {
-      if (overlap(pack->times, period)) first = std::min(first, height);
+  /// From the first height that may have a row in `times` to just past the last.
+  [[nodiscard]] Range heights_with(const History& history, Range times) const {
+    if (!may_hold_path(query_, history)) return {};
+    RangeSet heights;
+    const Expired& expired = history.shelves->expired[index_of(Tier::seconds)];
+    if (expired.times.overlaps(times)) heights = expired.heights;
+    for (const Range& hole : history.lacking(Tier::seconds)) {
+      if (times.begin < end_of_times_in(reader_, history, hole)) heights.add(hole);
     }
-    for (const auto& [height, page] : history.pages) {
+    for (const auto& [first, pack] : history.shelves->packs[index_of(Tier::seconds)]) {
+      if (overlap(pack->times, times)) heights.add(pack->heights);
+    }
+    for (const auto& [first, page] : history.pages) {
       for (const auto& block : page->blocks) {
-        if (overlap(block->times, period)) first = std::min(first, block->place.height);
+        if (overlap(block->times, times)) heights.add(block->place.height);
       }
     }
-    return first - 1;
+    return heights.hull();
   }
 
   /// Moves `done` on by a block or more, but not past `last`. False if it can go no further.
@@ -46,7 +48,11 @@ class Follower {
     if (done >= last) return false;
     const int64_t height = done + 1;
     const Expired& expired = history.shelves->expired[index_of(Tier::seconds)];
-    if (expired.heights.contains(height)) {
+    if (!may_hold_path(query_, history)) {
+ done = last;
+ return true;
+ }
+ if (expired.heights.contains(height)) {
       if (expired.times.overlaps(period()))
         answer_.unavailable.emplace_back("seconds past their retention have expired");
       done = std::min(last, (expired.heights & Range{height, last + 1}).begin()->end - 1);
@@ -76,9 +82,6 @@ class Follower {
  private:
   [[nodiscard]] Table table() const { return results::table_of(query_.kind); }
   [[nodiscard]] Range period() const { return {query_.start, query_.end}; }
-  [[nodiscard]] bool may_be_final_since_start(const History& history) const {
-    return history.tip->final_ranges.end() > query_.start;
-  }
 
   Result<> add_rows(const Holder& holder, const Listing& listing, int64_t height) {
     cost_ += listing.entries.size();
@@ -134,19 +137,22 @@ Result<Answer> follow_blocks(Reader& reader, const Query& query, std::span<const
   Answer answer;
   Follower follower(reader, query, answer);
   std::vector<int64_t> done;
-  std::vector<size_t> turns;
+  std::vector<int64_t> lasts;
+ std::vector<size_t> turns;
   for (const HistoryPtr& history : histories) {
     const auto given = height_in(query.after, history->shard);
+    const Range heights = given && !query.evidence ? Range{} : follower.heights_with(*history, {query.start, query.end});
     turns.push_back(done.size());
-    done.push_back(given ? *given : follower.start_in(*history));
+    done.push_back(given.value_or(heights.empty() ? history->height() : heights.begin - 1));
+    // Evidence need not run on to the tip, which may be a day of blocks away.
+    const int64_t last = query.evidence ? heights.end - 1 : history->height();
+    lasts.push_back(std::min(last, height_in(query.through, history->shard).value_or(last)));
   }
   // The shards take turns, so that a busy one cannot hold the others back.
   while (!turns.empty() && !follower.is_full()) {
     std::vector<size_t> again;
     for (const size_t index : turns) {
-      const History& history = *histories[index];
-      const int64_t last = std::min(history.height(), height_in(query.through, history.shard).value_or(latest_slot));
-      const auto moved = follower.step(history, done[index], last);
+      const auto moved = follower.step(*histories[index], done[index], lasts[index]);
       SOJOURN_TRY(moved);
       if (*moved) again.push_back(index);
     }

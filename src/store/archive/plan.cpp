@@ -77,11 +77,24 @@ bool wants_direction(const Query& query, const Direction& direction) {
          (!query.dst_site || *query.dst_site == direction.second);
 }
 
+bool may_hold_path(const Query& query, const History& history) {
+  if (!query.src_site || !query.dst_site || history.outruns_tip()) return true;
+  const auto lane = config::Lane::between(config::id_of(*query.src_site), config::id_of(*query.dst_site));
+  return history.tip && !history.tip->final_ranges.seconds(lane, 0).empty();
+}
+
+Second end_of_times_in(Reader& reader, const History& history, Range hole) {
+  const auto child = reader.block_at(history, hole.end).and_then([](const Block& block) {
+    return FinalRanges::decode(block.header.final_ranges.view());
+  });
+  return child ? child->end() : history.tip->final_ranges.end();
+}
+
 std::string lacking_results(Shard shard) {
   return fmt::format("shard {} lacks results that it has yet to copy from another collector", shard);
 }
 
-Plan::Plan(const Query& query, std::span<const HistoryPtr> histories,
+Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histories,
            std::span<const std::shared_ptr<const match::Verdict>> provisional, ProvisionalSheets& provisional_sheets)
     : query_(query), grid_(query), histories_(histories) {
   for (const Tier tier : all_tiers) served_[index_of(tier)] = grid_.served_by(tier);
@@ -90,19 +103,15 @@ Plan::Plan(const Query& query, std::span<const HistoryPtr> histories,
   const bool wants_stored = grid_.rolls_up() || query.state != State::provisional;
   for (size_t index = 0; index < histories.size(); ++index) {
     const History& history = *histories[index];
-    const bool relevant = wants_stored && may_hold_path(history);
-    doubtful_.push_back(relevant ? note_gaps(history) : RangeSet());
+    const bool relevant = wants_stored && may_hold_path(query, history);
+    doubtful_.push_back(relevant ? note_gaps(reader, history) : RangeSet());
     if (relevant && !history.outruns_tip()) add_files(history, parts_[std::min(index, parts_.size() - 1)]);
   }
   if (query.state == State::final) return;
   for (const auto& verdict : provisional) add_verdict(verdict, provisional_sheets);
 }
 
-bool Plan::may_hold_path(const History& history) const {
-  if (!query_.src_site || !query_.dst_site || history.outruns_tip()) return true;
-  const auto lane = config::Lane::between(config::id_of(*query_.src_site), config::id_of(*query_.dst_site));
-  return history.tip && !history.tip->final_ranges.seconds(lane, 0).empty();
-}
+
 
 RangeSet Plan::wanted(const History& history, Tier tier, Range heights) const {
   RangeSet times = served_[index_of(tier)];
@@ -129,7 +138,7 @@ void Plan::add_files(const History& history, std::vector<Source>& sources) const
   }
 }
 
-RangeSet Plan::note_gaps(const History& history) {
+RangeSet Plan::note_gaps(Reader& reader, const History& history) {
   const Shelves& shelves = *history.shelves;
   RangeSet lacking = history.outruns_tip() ? grid_.window() : Range{};
   RangeSet doubtful;
@@ -146,9 +155,11 @@ RangeSet Plan::note_gaps(const History& history) {
       doubtful |= gone;
     }
     for (const Range& hole : history.lacking(tier)) {
-      // What a lacking block holds is not known, unless a roll-up of it or the record of its expiry says so.
+      // What lacks is not known, but the block after it, a roll-up of it or the record of its expiry bounds its times.
       RangeSet times = wanted(history, tier, hole);
-      if (tier != Tier::seconds) times &= widened(shelves.expired[index_of(tier) - 1].times, resolution_of(tier));
+      if (times.empty()) continue;
+      times &= tier == Tier::seconds ? Range{grid_.window().begin, end_of_times_in(reader, history, hole)}
+                                     : widened(shelves.expired[index_of(tier) - 1].times, resolution_of(tier));
       if (has_coarser && shelves.held[coarser].contains(hole))
         times &= times_of_roll_ups(shelves, all_tiers[coarser], hole);
       lacking |= times;

@@ -41,6 +41,10 @@ class ProvisionalSheets {
 
 [[nodiscard]] bool wants_direction(const results::Query& query, const Direction& direction);
 
+/// False if the query names both sites, and their lane is not in this shard.
+[[nodiscard]] bool may_hold_path(const results::Query& query, const History& history);
+/// No block in `hole`, a range of lacking heights, has a row at or after this time.
+[[nodiscard]] Second end_of_times_in(Reader& reader, const History& history, Range hole);
 /// For `unavailable`.
 [[nodiscard]] std::string lacking_results(Shard shard);
 
@@ -54,7 +58,7 @@ struct Standing {
 class Plan {
  public:
   /// All must outlive the plan.
-  Plan(const results::Query& query, std::span<const HistoryPtr> histories,
+  Plan(Reader& reader, const results::Query& query, std::span<const HistoryPtr> histories,
        std::span<const std::shared_ptr<const match::Verdict>> provisional, ProvisionalSheets& provisional_sheets);
 
   [[nodiscard]] const results::Query& query() const { return query_; }
@@ -67,9 +71,9 @@ class Plan {
   [[nodiscard]] const Standing& standing(uint32_t direction);
 
  private:
-  [[nodiscard]] bool may_hold_path(const History& history) const;
+  
   void add_files(const History& history, std::vector<Source>& sources) const;
-  RangeSet note_gaps(const History& history);
+  RangeSet note_gaps(Reader& reader, const History& history);
   void add_verdict(const std::shared_ptr<const match::Verdict>& verdict, ProvisionalSheets& provisional_sheets);
   /// The times at which the sheets of these heights are wanted from this tier, and not from a coarser one.
   [[nodiscard]] RangeSet wanted(const History& history, Tier tier, Range heights) const;

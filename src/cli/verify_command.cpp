@@ -1,0 +1,121 @@
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <iostream>
+#include <set>
+
+#include "cli/reading.h"
+#include "results/evidence.h"
+
+namespace sojourn::cli {
+namespace {
+
+using results::Audit;
+
+constexpr size_t most_findings_shown = 20;
+/// The rows are held in memory.
+constexpr size_t most_row_bytes = size_t{1} << 30;
+constexpr Format evidence_file_format{"the evidence file", 1};
+
+struct Options {
+  ApiOptions api;
+  std::string rows;
+  std::filesystem::path evidence;
+  std::filesystem::path save_evidence;
+};
+
+std::ifstream open_input(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) throw std::runtime_error(fmt::format("{}: {}", path.string(), std::strerror(errno)));
+  return file;
+}
+
+void read_export(std::istream& in, const std::string& name, Audit& audit) {
+  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+  size_t bytes = 0;
+  std::string text;
+  for (size_t line = 1; std::getline(in, text); ++line) {
+    if ((bytes += text.size()) > most_row_bytes) throw std::runtime_error(name + " is over 1 GiB; verify it in parts");
+    if (text.starts_with(byte_order_mark)) text.erase(0, byte_order_mark.size());
+    if (text.find_first_not_of(" \t\r") == std::string::npos) continue;
+    if (const auto added = audit.add_row(line, text); !added) {
+      throw std::runtime_error(fmt::format("{}:{}: {}", name, line, added.error().message));
+    }
+  }
+  if (audit.rows() == 0) throw std::runtime_error(name + " holds no rows");
+}
+
+std::vector<SharedBytes> fetch_evidence(const ApiOptions& api, const Audit& audit) {
+  Collectors collectors(api, false);
+  std::vector<SharedBytes> pages;
+  for (const auto& [kind, scope] : audit.scopes()) {
+    ApiParameters parameters{{"kind", kind == results::RowKind::path ? "path" : "flow"},
+                             {"start", std::to_string(scope.start)},
+                             {"end", std::to_string(scope.end)}};
+    if (scope.src_site) parameters["src_site"] = *scope.src_site;
+    if (scope.dst_site) parameters["dst_site"] = *scope.dst_site;
+    do {
+      const std::string body = collectors.get(target_of("/api/v1/evidence", parameters));
+      pages.emplace_back(Bytes(body.begin(), body.end()));
+      parameters["cursor"] = or_throw(results::decode_evidence(pages.back())).next;
+    } while (!parameters["cursor"].empty());
+  }
+  return pages;
+}
+
+std::vector<SharedBytes> load_evidence(const std::filesystem::path& path) {
+  std::ifstream file = open_input(path);
+  const SharedBytes bytes(Bytes(std::istreambuf_iterator<char>(file), {}));
+  return or_throw(unpack<std::vector<SharedBytes>>(evidence_file_format, bytes));
+}
+
+void save_evidence(const std::filesystem::path& path, const std::vector<SharedBytes>& pages) {
+  std::ofstream file(path, std::ios::binary);
+  if (!(file << text_of(pack(evidence_file_format, pages))).flush()) {
+    throw std::runtime_error(fmt::format("{}: {}", path.string(), std::strerror(errno)));
+  }
+}
+
+void run(const Options& options) {
+  Audit audit;
+  if (options.rows == "-") {
+    read_export(std::cin, "standard input", audit);
+  } else {
+    std::ifstream file = open_input(options.rows);
+    read_export(file, options.rows, audit);
+  }
+  const auto pages = options.evidence.empty() ? fetch_evidence(options.api, audit) : load_evidence(options.evidence);
+  if (!options.save_evidence.empty()) save_evidence(options.save_evidence, pages);
+  std::set<std::string> unavailable;
+  for (const SharedBytes& bytes : pages) {
+    const results::EvidencePage page = or_throw(results::decode_evidence(bytes));
+    for (const results::Evidence& block : page.blocks) or_throw(audit.add_evidence(block));
+    unavailable.insert(page.unavailable.begin(), page.unavailable.end());
+  }
+
+  const std::vector<Audit::Finding> findings = or_throw(audit.findings());
+  for (const auto& [line, problem] : std::span(findings).first(std::min(findings.size(), most_findings_shown))) {
+    write_out(fmt::format("line {}: {}\n", line, problem));
+  }
+  if (!findings.empty()) {
+    for (const std::string& cause : unavailable) write_out(fmt::format("evidence may be missing: {}\n", cause));
+    throw std::runtime_error(fmt::format("{} of {} rows do not match the chain", findings.size(), audit.rows()));
+  }
+  write_out(fmt::format("All {} rows match the chains that end in these blocks:\n", audit.rows()));
+  for (const auto& [shard, head] : audit.heads()) {
+    write_out(fmt::format("shard {} block {} {}\n", shard, head.first, results::to_hex(head.second)));
+  }
+}
+
+}  // namespace
+
+void add_verify_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("verify", "Check exported final rows against the chain of result blocks");
+  command.add_option("rows", options->rows, "Rows as JSON Lines, or - for standard input")->required();
+  add_api_options(command, options->api);
+  auto* save = command.add_option("--save-evidence", options->save_evidence, "Keep the blocks that prove the rows in this file");
+  command.add_option("--evidence", options->evidence, "Check against a saved file, with no cluster")->excludes(save);
+  command.callback([options] { run(*options); });
+}
+
+}  // namespace sojourn::cli

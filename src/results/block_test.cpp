@@ -1,0 +1,97 @@
+#include <gmock/gmock.h>
+
+#include "results/sheet_merge.h"
+#include "samples/archive_rig.h"
+
+namespace sojourn::results {
+namespace {
+
+using samples::midnight;
+
+std::vector<Row> sorted(std::vector<Row> rows) {
+  std::ranges::sort(rows, [](const Row& a, const Row& b) { return comes_first(Order::time, a, b); });
+  return rows;
+}
+
+TEST(Block, HoldsTheRowsOfSettledSegmentsOnly) {
+  std::mt19937_64 random(1);
+  for (const uint32_t flows : {0, 1, 20, 900}) {
+    match::Verdict verdict = samples::random_verdict(random, midnight, "north", "ops", flows);
+    verdict.segments[0].settled = false;
+    const SharedBytes body = encode_body(std::span(&verdict, 1));
+    verdict.segments.erase(verdict.segments.begin());
+    for (const RowKind kind : {RowKind::path, RowKind::flow}) {
+      std::vector<Row> stored;
+      std::vector<Row> expected;
+      or_throw(for_each_row(body, kind, [&](const Row& row) { stored.push_back(row); }));
+      for_each_row(verdict, kind, State::final, [&](const Row& row) { expected.push_back(row); });
+      EXPECT_EQ(sorted(stored), sorted(expected));
+    }
+  }
+}
+
+TEST(Block, AnyChangedByteChangesTheHashAndCrashesNoReader) {
+  std::mt19937_64 random(2);
+  const match::Verdict verdict = samples::random_verdict(random, midnight, "north", "ops", 4);
+  const Bytes body = encode_body(std::span(&verdict, 1));
+  for (size_t at = 0; at < body.size(); ++at) {
+    Bytes changed = body;
+    changed[at] ^= static_cast<uint8_t>(1 + random() % 255);
+    EXPECT_NE(hash_of_body(changed), hash_of_body(body));
+    for (const RowKind kind : {RowKind::path, RowKind::flow}) std::ignore = for_each_row(changed, kind, [](const Row&) {});
+    changed.resize(at);
+    EXPECT_TRUE(at == 0 || !sheets_of(changed));
+  }
+}
+
+TEST(Sketch, IsAFunctionOfItsValuesAlone) {
+  std::mt19937_64 random(3);
+  for (int round = 0; round < 200; ++round) {
+    const uint64_t spread = uint64_t{1} << random() % 24;
+    std::vector<int32_t> values(1 + random() % (round % 10 == 0 ? 9000 : 300));
+    std::ranges::generate(values, [&] { return static_cast<int32_t>(random() % (random() % 40 == 0 ? 50 * spread : spread)) - 100; });
+    Sketch pieces;
+    Sketch piece;
+    for (std::span rest(values); !rest.empty();) {
+      const size_t size = 1 + random() % std::min<size_t>(rest.size(), 90);
+      std::ranges::sort(rest.first(size));
+      piece.assign(rest.first(size), 32);
+      pieces.add(piece);
+      if (random() % 30 == 0) pieces.settle(32);
+      rest = rest.subspan(size);
+    }
+    pieces.settle(32);
+    std::ranges::sort(values);
+    Sketch whole;
+    whole.assign(values, 32);
+    ByteWriter a;
+    ByteWriter b;
+    pieces.write(a, 0);
+    whole.write(b, 0);
+    EXPECT_EQ(a.take(), b.take());
+    EXPECT_LE(std::abs(whole.percentile(99) - values[rank_of(99, values.size())]), whole.error());
+  }
+}
+
+TEST(Sketch, AStrayPacketCostsNoResolution) {
+  std::vector<int32_t> values;
+  for (int32_t value = 300'000; value < 300'480; ++value) values.push_back(value);
+  values.push_back(1'900'000);
+  Sketch sketch;
+  sketch.assign(values, 32);
+  EXPECT_EQ(sketch.error(), 8);
+}
+
+TEST(Merge, APageEndsWhereAnyPartStoppedShort) {
+  const auto at = [](Second time) { return Row{.time = time}; };
+  const Answer merged = merge({.limit = 3}, {{.rows = {at(1), at(6)}, .unavailable = {"x"}},
+                                             {.rows = {at(2)}, .next = cursor_at({.time = 5}), .unavailable = {"x"}}});
+  EXPECT_EQ(merged.rows, std::vector({at(1), at(2)}));
+  EXPECT_EQ(merged.next, cursor_at({.time = 5}));
+  EXPECT_EQ(merged.unavailable, std::vector<std::string>{"x"});
+  EXPECT_EQ(merge({.limit = 1}, {{.rows = {at(2)}}, {.rows = {at(1)}}}).next, cursor_at(position_of(at(2))));
+  EXPECT_FALSE(check_cursor({.cursor = {1, 2}}));
+}
+
+}  // namespace
+}  // namespace sojourn::results

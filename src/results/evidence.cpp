@@ -1,0 +1,147 @@
+#include "results/evidence.h"
+
+#include <boost/json.hpp>
+#include <set>
+
+#include "results/row_text.h"
+#include "results/sheet_merge.h"
+
+namespace sojourn::results {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Format evidence_format{"the evidence", 1};
+
+/// Compares values, not text, since a file may have passed through a tool that prints 2.0 as 2.
+std::optional<std::string> difference(const json::value& truth, const json::value& claim, const std::string& name) {
+  const auto inner = [&](const auto& key) { return fmt::format("{}{}{}", name, name.empty() ? "" : ".", key); };
+  if (truth.is_object() && claim.is_object()) {
+    for (const auto& [key, value] : truth.get_object()) {
+      const json::value* claimed = claim.get_object().if_contains(key);
+      if (auto found = difference(value, claimed != nullptr ? *claimed : json::value(), inner(std::string_view(key)))) return found;
+    }
+    for (const auto& [key, value] : claim.get_object()) {
+      if (!truth.get_object().contains(key)) return fmt::format("{} is not in the chain", inner(json::serialize(key)));
+    }
+    return std::nullopt;
+  }
+  if (truth.is_array() && claim.is_array() && truth.get_array().size() == claim.get_array().size()) {
+    for (size_t i = 0; i < truth.get_array().size(); ++i) {
+      if (auto found = difference(truth.at(i), claim.at(i), inner(i))) return found;
+    }
+    return std::nullopt;
+  }
+  const auto text = [](const json::value& value) { return value.is_double() ? fmt::to_string(value.get_double()) : json::serialize(value); };
+  const bool same = truth.is_number() && claim.is_number() ? truth.to_number<double>() == claim.to_number<double>() : truth == claim;
+  return same ? std::nullopt : std::optional(fmt::format("{} is {}, but the chain has {}", name, text(claim), text(truth)));
+}
+
+std::optional<std::string> difference(const Row& truth, const std::string& claim) {
+  std::string text;
+  append_json(text, truth);
+  return text == claim ? std::nullopt : difference(json::parse(text), json::parse(claim), "");
+}
+
+}  // namespace
+
+Bytes encode_evidence(const EvidencePage& page) { return pack(evidence_format, page); }
+
+Result<EvidencePage> decode_evidence(const SharedBytes& bytes) { return unpack<EvidencePage>(evidence_format, bytes); }
+
+Result<> Audit::add_row(size_t line, std::string json) {
+  json::error_code problem;
+  const json::value value = json::parse(json, problem);
+  if (problem) return fail("not JSON ({}); export the rows with --format jsonl", problem.message());
+  const auto row = row_from_json(value);
+  SOJOURN_TRY(row);
+  if (row->seconds == 0 || row->time < second_of(earliest_slot) || row->time > second_of(latest_slot)) {
+    return fail("not a row: its time or seconds are out of range");
+  }
+  ++rows_;
+  if (row->state != State::final) {
+    findings_.push_back({line, "the row is provisional, and only final rows are in the chain"});
+    return {};
+  }
+
+  const RowKind kind = row->flow ? RowKind::flow : RowKind::path;
+  Scope& scope = scopes_.try_emplace(kind, Scope{row->time, row->time, row->src_site, row->dst_site}).first->second;
+  scope.start = std::min(scope.start, row->time);
+  scope.end = std::max(scope.end, row->time + row->seconds);
+  if (scope.src_site != row->src_site) scope.src_site.reset();
+  if (scope.dst_site != row->dst_site) scope.dst_site.reset();
+
+  Claims& claims = paths_[{table_of(kind), row->src_site, row->dst_site}].intervals[{row->time, row->seconds}];
+  const auto [claim, is_new] = claims.try_emplace(position_of(*row), Claim{line, std::move(json)});
+  if (!is_new) findings_.push_back({line, fmt::format("the row repeats line {}", claim->second.line)});
+  return {};
+}
+
+Result<> Audit::add_evidence(const Evidence& evidence) {
+  const BlockHeader& header = evidence.header;
+  const Hash hash = hash_of(header);
+  auto& chain = chains_[header.shard];
+  const auto known = chain.try_emplace(header.height, hash, header.parent).first;
+  if (known->second.first != hash || !is_genuine(evidence)) {
+    return fail("block {} of shard {} does not match its hash", header.height, header.shard);
+  }
+  for (size_t index = 0; index < evidence.sheets.size(); ++index) {
+    const Sheet* sheet = std::get_if<Sheet>(&evidence.sheets[index]);
+    if (sheet == nullptr) continue;
+    if (!is_well_formed(*sheet)) return fail("block {} of shard {} is damaged", header.height, header.shard);
+    const auto path = paths_.find({sheet->name.table, sheet->name.src_site, sheet->name.dst_site});
+    if (path != paths_.end()) path->second.sheets[sheet->name.time].try_emplace({header.height, index}, *sheet);
+  }
+  return {};
+}
+
+std::map<Shard, std::pair<uint64_t, Hash>> Audit::heads() const {
+  std::map<Shard, std::pair<uint64_t, Hash>> heads;
+  for (const auto& [shard, chain] : chains_) heads[shard] = {chain.rbegin()->first, chain.rbegin()->second.first};
+  return heads;
+}
+
+Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds, std::vector<Finding>& findings) {
+  std::vector<LazySheet> sheets;
+  for (auto at = path.sheets.lower_bound(time); at != path.sheets.lower_bound(time + seconds); ++at) {
+    for (const auto& [place, sheet] : at->second) {
+      sheets.push_back({at->first, sheet.outline.value_or(Outline{}).first, [&bytes = sheet.bytes] { return bytes; }});
+    }
+  }
+  const Claims& claims = path.intervals.at({time, seconds});
+  std::set<size_t> found_lines;
+  const RowKind kind = std::get<Table>(key) == Table::flows ? RowKind::flow : RowKind::path;
+  Row row{.time = time, .seconds = seconds, .state = State::final, .src_site = std::get<1>(key), .dst_site = std::get<2>(key)};
+  Labels labels;
+  SOJOURN_TRY(SheetMerger(labels).merge(sheets, {.kind = kind, .roll_up = seconds > 1}, [&](const FlowKey& flow, const Figures& figures) {
+    fill_row(row, figures, labels);
+    if (kind == RowKind::flow) row.flow = flow;
+    if (const auto claim = claims.find(position_of(row)); claim != claims.end()) {
+      found_lines.insert(claim->second.line);
+      if (auto problem = difference(row, claim->second.json)) findings.push_back({claim->second.line, std::move(*problem)});
+    }
+    return true;
+  }));
+  for (const auto& [position, claim] : claims) {
+    if (!found_lines.contains(claim.line)) findings.push_back({claim.line, "the evidence holds no such row"});
+  }
+  return {};
+}
+
+Result<std::vector<Audit::Finding>> Audit::findings() const {
+  for (const auto& [shard, chain] : chains_) {
+    for (auto parent = chain.begin(), child = std::next(parent); child != chain.end(); ++parent, ++child) {
+      if (child->first != parent->first + 1 || child->second.second != parent->second.first) {
+        return fail("the chain of shard {} is broken between blocks {} and {}", shard, parent->first, child->first);
+      }
+    }
+  }
+  std::vector<Finding> findings = findings_;
+  for (const auto& [key, path] : paths_) {
+    for (const auto& [interval, claims] : path.intervals) SOJOURN_TRY(check(key, path, interval.first, interval.second, findings));
+  }
+  std::ranges::sort(findings, {}, &Finding::line);
+  return findings;
+}
+
+}  // namespace sojourn::results

@@ -1,0 +1,71 @@
+// Checks exported rows against the chains of blocks that they came from (docs/results.md).
+#pragma once
+
+#include <map>
+
+#include "results/query.h"
+
+namespace sojourn::results {
+
+/// One answer of the API's evidence route.
+struct EvidencePage {
+  std::vector<Evidence> blocks;
+  std::vector<std::string> unavailable;
+  std::string next;  ///< To send back as `cursor`. Empty on the last page.
+};
+
+[[nodiscard]] Bytes encode_evidence(const EvidencePage& page);
+[[nodiscard]] Result<EvidencePage> decode_evidence(const SharedBytes& bytes);
+
+/// Give it all rows, then the evidence for each scope, then ask for its findings.
+class Audit {
+ public:
+  /// The evidence that one kind of row needs. The sites are set if all rows agree on them.
+  struct Scope {
+    Second start = 0;
+    Second end = 0;
+    std::optional<std::string> src_site;
+    std::optional<std::string> dst_site;
+  };
+
+  struct Finding {
+    size_t line = 0;
+    std::string problem;
+  };
+
+  /// Fails if the text is not a row.
+  [[nodiscard]] Result<> add_row(size_t line, std::string json);
+  [[nodiscard]] size_t rows() const { return rows_; }
+  [[nodiscard]] const std::map<RowKind, Scope>& scopes() const { return scopes_; }
+
+  /// Fails if a block is not what its hashes say.
+  [[nodiscard]] Result<> add_evidence(const Evidence& evidence);
+  /// For each shard, the last block shown. Its hash commits to all that came before.
+  [[nodiscard]] std::map<Shard, std::pair<uint64_t, Hash>> heads() const;
+
+  /// The rows that the evidence does not bear out, in order of line. Fails if a chain is broken.
+  [[nodiscard]] Result<std::vector<Finding>> findings() const;
+
+ private:
+  struct Claim {
+    size_t line = 0;
+    std::string json;
+  };
+  using Claims = std::map<Position, Claim>;
+  /// One kind of row in one direction.
+  struct Path {
+    std::map<std::pair<Second, uint32_t>, Claims> intervals;  ///< By time and length.
+    std::map<Second, std::map<std::pair<uint64_t, size_t>, Sheet>> sheets;  ///< By time, then place in the chain.
+  };
+  using PathKey = std::tuple<Table, std::string, std::string>;
+
+  static Result<> check(const PathKey& key, const Path& path, Second time, uint32_t seconds, std::vector<Finding>& findings);
+
+  size_t rows_ = 0;
+  std::map<RowKind, Scope> scopes_;
+  std::map<PathKey, Path> paths_;
+  std::vector<Finding> findings_;
+  std::map<Shard, std::map<uint64_t, std::pair<Hash, Hash>>> chains_;  ///< By height: a block's hash and its parent's.
+};
+
+}  // namespace sojourn::results

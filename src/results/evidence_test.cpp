@@ -1,0 +1,88 @@
+#include "results/evidence.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "results/row_text.h"
+#include "samples/archive_rig.h"
+
+namespace sojourn::results {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Auditing : public testing::Test {
+ protected:
+  Auditing() {
+    for (Second second = 0; second < 30; ++second) replica.commit(chains.finalize({samples::midnight + second}));
+    replica.maintain();
+  }
+
+  void export_rows(RowKind kind, uint32_t step) {
+    const Query query{.kind = kind, .start = samples::midnight + 10, .end = samples::midnight + 20, .step = step, .src_site = "north", .dst_site = "ops"};
+    for (const Row& row : replica.read(query).rows) append_json(lines.emplace_back(), row);
+  }
+
+  Result<std::vector<Audit::Finding>> audit(const std::function<void(std::vector<Evidence>&)>& tamper = {}) {
+    Audit audit;
+    for (size_t line = 0; line < lines.size(); ++line) SOJOURN_TRY(audit.add_row(line + 1, lines[line]));
+    for (const auto& [kind, scope] : audit.scopes()) {
+      const Query query{.kind = kind, .start = scope.start, .end = scope.end, .src_site = scope.src_site, .dst_site = scope.dst_site, .after = Heights(), .evidence = true};
+      EvidencePage page = or_throw(decode_evidence(encode_evidence({replica.archive->answer(query, samples::both_shards, {}).evidence})));
+      if (tamper) tamper(page.blocks);
+      for (const Evidence& block : page.blocks) SOJOURN_TRY(audit.add_evidence(block));
+    }
+    return audit.findings();
+  }
+
+  samples::Chains chains{2};
+  samples::Replica replica;
+  std::vector<std::string> lines;
+};
+
+TEST_F(Auditing, TrueRowsOfEveryKindPassHoweverTheirNumbersAreSpelt) {
+  for (const uint32_t step : {1, 5}) {
+    export_rows(RowKind::path, step);
+    export_rows(RowKind::flow, step);
+  }
+  for (std::string& line : lines) boost::replace_all(line, ".0,", ", ");
+  EXPECT_THAT(or_throw(audit()), IsEmpty());
+}
+
+TEST_F(Auditing, ChangedInventedAndRepeatedRowsAreNamed) {
+  export_rows(RowKind::path, 1);
+  boost::replace_first(lines[0], R"("sent":)", R"("sent":9)");
+  boost::replace_first(lines[1], R"("from":"north)", R"("from":"other)");
+  boost::replace_first(lines[2], "final", "provisional");
+  lines[4] = lines[3];
+  const auto findings = or_throw(audit());
+  ASSERT_EQ(findings.size(), 4);
+  EXPECT_THAT(findings[0].problem, HasSubstr("sent is 9"));
+  EXPECT_THAT(findings[1].problem, HasSubstr("no such row"));
+  EXPECT_THAT(findings[2].problem, HasSubstr("provisional"));
+  EXPECT_THAT(findings[3].problem, HasSubstr("repeats line 4"));
+}
+
+TEST_F(Auditing, EvidenceShowsOnlyThePathAskedFor) {
+  export_rows(RowKind::path, 1);
+  size_t shown = 0;
+  or_throw(audit([&](std::vector<Evidence>& blocks) {
+    for (const Evidence& block : blocks) {
+      for (const auto& item : block.sheets) shown += item.index();
+    }
+  }));
+  EXPECT_EQ(shown, 10);
+}
+
+TEST_F(Auditing, AlteredEvidenceIsRefused) {
+  export_rows(RowKind::path, 1);
+  const auto problem = [&](const auto& tamper) { return audit(tamper).error().message; };
+  EXPECT_THAT(problem([](auto& blocks) { blocks[4].sheets.pop_back(); }), HasSubstr("does not match its hash"));
+  EXPECT_THAT(problem([](auto& blocks) { blocks.erase(blocks.begin() + 4); }), HasSubstr("broken"));
+  EXPECT_THAT(problem([](auto& blocks) { blocks[4].header.final_ranges = {}; }), HasSubstr("broken"));
+}
+
+}  // namespace
+}  // namespace sojourn::results

@@ -1,0 +1,276 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "samples/archive_rig.h"
+
+namespace sojourn::store {
+namespace {
+
+using namespace results;
+using namespace samples;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// Every resolution of both kinds.
+const std::array views{everything(RowKind::path),     everything(RowKind::flow),       everything(RowKind::path, 60),
+                       everything(RowKind::flow, 60), everything(RowKind::path, 3600), everything(RowKind::path, 7)};
+
+bool is_whole(const Replica& replica) { return !replica.archive->lacking(0) && !replica.archive->lacking(1); }
+
+void expect_same(const Replica& replica, const Replica& reference) {
+  for (const Query& query : views) {
+    const Answer answer = replica.read(query);
+    const Answer expected = reference.read(query);
+    EXPECT_EQ(answer.rows, expected.rows);
+    EXPECT_EQ(answer.unavailable, expected.unavailable);
+  }
+}
+
+/// Rows may be missing only where the answer says so, and those that are served are right.
+void expect_honest(const Replica& replica, const Replica& reference) {
+  const auto before = [](const Row& a, const Row& b) { return comes_first(Order::time, a, b); };
+  for (const Query& query : views) {
+    const Answer answer = replica.read(query);
+    const std::vector<Row> expected = reference.read(query).rows;
+    if (answer.unavailable.empty()) {
+      ASSERT_EQ(answer.rows.size(), expected.size());
+    }
+    for (const Row& row : answer.rows) {
+      const auto found = std::ranges::lower_bound(expected, row, before);
+      ASSERT_TRUE(found != expected.end());
+      ASSERT_EQ(row, *found);
+    }
+  }
+}
+
+class Faults : public testing::Test {
+ protected:
+  /// Blocks lie 100 s apart, so that they spread over hours.
+  std::vector<Block> next_blocks() {
+    head = chains.finalize({midnight + 100 * static_cast<Second>(chains.verdicts().size() / 4)}, 2);
+    reference.commit(head);
+    return head;
+  }
+  void grow(Replica& target, int blocks, Nanos each = 1s) {
+    for (int i = 0; i < blocks; ++i) {
+      target.commit(next_blocks());
+      target.maintain(each);
+    }
+  }
+
+  Chains chains{11};
+  std::vector<Block> head;
+  Replica reference;  // Never maintained, and never faulty.
+  Replica replica;
+  std::mt19937_64 random{1};
+};
+
+TEST_F(Faults, AStagedBlockSurvivesAPowerLossAndIsNotServed) {
+  const auto blocks = next_blocks();
+  or_throw(replica.archive->stage(blocks));
+  replica.maintain(2min);
+  replica.disk->crash(random);
+  replica.reopen();
+  EXPECT_THAT(replica.read(views[0]).rows, IsEmpty());
+  EXPECT_EQ(replica.archive->shards(), std::vector<Shard>({0, 1}));
+  ASSERT_EQ(replica.archive->staged(0).size(), 1);
+  EXPECT_EQ(replica.archive->find(0, 1, hash_of(blocks[0].header))->body, blocks[0].body);
+}
+
+TEST_F(Faults, ASiblingIsDroppedAndCanNeverCommit) {
+  const Block winner = next_blocks()[0];
+  ChainMaker rival(0);
+  const Block loser = rival.next({});
+  or_throw(replica.archive->stage(std::array{winner, loser}));
+  or_throw(replica.archive->commit(0, 1, hash_of(winner.header)));
+  EXPECT_TRUE(replica.archive->commit(0, 1, hash_of(winner.header)));
+  EXPECT_FALSE(replica.archive->find(0, 1, hash_of(loser.header)));
+  EXPECT_THAT(replica.archive->commit(0, 1, hash_of(loser.header)).error().message, HasSubstr("another chain"));
+  const Block child = rival.next({});
+  or_throw(replica.archive->stage({&child, 1}));
+  EXPECT_THAT(replica.archive->commit(0, 2, hash_of(child.header)).error().message, HasSubstr("another chain"));
+  EXPECT_THAT(replica.archive->commit(0, 3, {}).error().message, HasSubstr("not staged"));
+}
+
+TEST_F(Faults, ABodyThatDoesNotMatchItsHeaderIsRefused) {
+  auto blocks = next_blocks();
+  blocks[0].body = blocks[1].body;
+  EXPECT_THAT(replica.archive->stage(blocks).error().message, HasSubstr("does not match"));
+}
+
+TEST_F(Faults, PowerLossesLoseNoCommittedBlockWithNoReplicaToAsk) {
+  for (int round = 0; round < 60; ++round) {
+    for (uint64_t left = 1 + random() % 3; left > 0; --left) replica.commit(next_blocks());
+    replica.wall += std::chrono::seconds(random() % 40);
+    if (random() % 3 != 0) replica.maintain(std::chrono::seconds(random() % 40));
+    replica.disk->crash(random);
+    replica.reopen();
+    for (const Block& block : head) or_throw(replica.archive->commit(block.header.shard, block.header.height, hash_of(block.header)));
+    ASSERT_TRUE(is_whole(replica));
+  }
+  expect_same(replica, reference);
+}
+
+TEST_F(Faults, FailedSyncsAndAFullDiskRefuseBlocksAndLoseNone) {
+  for (int round = 0; round < 40; ++round) {
+    const auto blocks = next_blocks();
+    const bool is_full = round % 2 == 0;
+    replica.disk->set_failing(!is_full);
+    if (is_full) replica.disk->set_capacity(0);
+    EXPECT_FALSE(replica.archive->stage(blocks));
+    if (is_full) replica.disk->set_capacity(replica.archive->stored_bytes() + random() % 3000);
+    std::ignore = replica.archive->maintain(replica.wall += 1min, replica.retention);
+    replica.disk->set_failing(false);
+    replica.disk->set_capacity(uint64_t{1} << 40);
+    replica.commit(blocks);
+  }
+  replica.maintain(1min);
+  replica.disk->crash(random);
+  replica.reopen();
+  expect_same(replica, reference);
+}
+
+TEST_F(Faults, DamageIsNamedAndThenMendedFromAReplica) {
+  for (int round = 0; round < 30; ++round) {
+    SCOPED_TRACE(round);
+    grow(replica, 1, 20s);
+    replica.disk->damage(random);
+    if (round % 2 == 0) replica.reopen();
+    replica.commit(head);
+    expect_honest(replica, reference);
+    for (int pass = 0; pass < 3; ++pass) {
+      std::ignore = replica.archive->maintain(replica.wall, replica.retention);
+      replica.backfill_from(reference);
+    }
+    ASSERT_TRUE(is_whole(replica));
+    expect_same(replica, reference);
+  }
+}
+
+TEST_F(Faults, AFileThatSomeoneRemovedIsFetchedAgain) {
+  grow(replica, 10);
+  replica.reopen();
+  or_throw(replica.disk->remove(or_throw(replica.disk->list("results/0/seconds_1_")).front().name));
+  EXPECT_THAT(replica.read(views[0]).unavailable, Contains(HasSubstr("results/0/seconds_1_")));
+  replica.maintain();
+  EXPECT_THAT(replica.read(views[0]).unavailable, Contains(HasSubstr("shard 0 lacks")));
+  replica.backfill_from(reference);
+  expect_same(replica, reference);
+}
+
+TEST_F(Faults, EachTierExpiresInTurnAndSaysSo) {
+  replica.retention = {.flow_seconds = 10h, .flow_minutes = 30h, .path_hours = 100h};
+  grow(replica, 80, 1h);
+  replica.reopen();
+  expect_honest(replica, reference);
+  EXPECT_THAT(replica.read(views[0]).unavailable, Contains(HasSubstr("seconds past their retention")));
+  EXPECT_THAT(replica.read(views[3]).unavailable, Contains(HasSubstr("minutes past their retention")));
+  EXPECT_THAT(replica.read(views[4]).unavailable, IsEmpty());
+  Query recent = views[1];
+  recent.start = midnight + 7000;
+  EXPECT_THAT(replica.read(recent).unavailable, IsEmpty());
+  recent = views[3];
+  recent.start = midnight + 5000;
+  EXPECT_THAT(replica.read(recent).unavailable, IsEmpty());
+
+  replica.maintain(200h);
+  EXPECT_THAT(replica.read(views[4]).unavailable, Contains(HasSubstr("hours past their retention")));
+  EXPECT_TRUE(replica.archive->find(0, 80, hash_of(head[0].header)));
+  EXPECT_TRUE(is_whole(replica));
+}
+
+TEST_F(Faults, AWallClockThatJumpsByYearsExpiresNothing) {
+  grow(replica, 20);
+  or_throw(replica.archive->maintain(replica.wall += 24h * 3650, replica.retention));
+  replica.maintain(1s);
+  expect_same(replica, reference);
+}
+
+TEST_F(Faults, TheDiskCapHoldsAndCostsSecondsFirst) {
+  replica.retention.disk_cap_bytes = 600'000;
+  grow(replica, 150, 1min);
+  uint64_t on_disk = 0;
+  for (const FileInfo& file : or_throw(replica.disk->list(""))) on_disk += file.size;
+  EXPECT_LE(on_disk, 600'000);
+  EXPECT_NEAR(replica.archive->stored_bytes(), on_disk, 2000);
+  EXPECT_THAT(replica.read(views[0]).unavailable, Contains(HasSubstr("seconds past")));
+  EXPECT_THAT(replica.read(views[4]).unavailable, IsEmpty());
+  expect_honest(replica, reference);
+}
+
+TEST_F(Faults, OldAndEmptyDisksCatchUpOnBlocksAndRollUps) {
+  replica.retention = {.flow_seconds = 10h, .flow_minutes = 30h};
+  std::vector<Replica> others(5);
+  for (size_t age = 1; age < others.size(); ++age) {
+    grow(replica, 19, 1h);
+    others[age].disk = replica.disk->clone();
+    others[age].reopen();
+  }
+  grow(replica, 15, 1h);
+  for (Replica& other : others) {
+    other.commit(head);
+    expect_honest(other, reference);
+    // It loses power part of the way through, at least once in the middle of a roll-up.
+    for (int piece = 0; piece < 40; ++piece) {
+      if (const auto lacking = other.archive->lacking(0)) or_throw(other.archive->take(0, or_throw(replica.archive->give(0, *lacking, 3000))));
+      if (piece % 10 == 9) expect_honest(other, reference);
+    }
+    other.disk->crash(random);
+    other.reopen();
+    other.commit(head);
+    other.backfill_from(replica);
+    ASSERT_TRUE(is_whole(other));
+    other.maintain();
+    expect_honest(other, reference);
+    EXPECT_EQ(other.read(views[4]).rows, reference.read(views[4]).rows);
+    EXPECT_GE(other.read(views[3]).rows.size(), replica.read(views[3]).rows.size());
+  }
+}
+
+TEST_F(Faults, AHoleDoesNotHoldBackNewerRows) {
+  std::ignore = next_blocks();
+  grow(replica, 5);
+  Query newer = views[2];
+  newer.start = midnight + 200;
+  EXPECT_EQ(replica.read(newer).rows, reference.read(newer).rows);
+  EXPECT_THAT(replica.read(newer).unavailable, IsEmpty());
+  EXPECT_THAT(replica.read(views[2]).unavailable, Contains(HasSubstr("shard 1 lacks")));
+}
+
+TEST_F(Faults, ADroppedShardLeavesNothing) {
+  grow(replica, 14);
+  or_throw(replica.archive->drop(0));
+  replica.maintain(1min);
+  EXPECT_EQ(replica.archive->shards(), std::vector<Shard>{1});
+  EXPECT_THAT(or_throw(replica.disk->list("results/0/")), IsEmpty());
+}
+
+TEST_F(Faults, FilesOfALaterReleaseAreRefused) {
+  or_throw(replica.disk->create("results/0/page_1.v2"));
+  EXPECT_THAT(Archive::open(*replica.disk).error().message, HasSubstr("later release"));
+}
+
+TEST_F(Faults, ReadersSeeWholeBlocksWhileFilesAreSealedAndJoined) {
+  std::vector<std::vector<Block>> blocks(60);
+  std::ranges::generate(blocks, [&] { return next_blocks(); });
+  const std::vector<Row> expected = reference.read(views[2]).rows;
+  std::atomic<bool> done = false;
+  std::thread writer([&] {
+    for (const auto& pair : blocks) replica.commit(pair);
+    done = true;
+  });
+  std::thread keeper([&] {
+    while (!done) EXPECT_TRUE(replica.archive->maintain(replica.wall += 10s, {.flow_seconds = 10'000h, .flow_minutes = 10'000h}));
+  });
+  do {
+    for (const Row& row : replica.read(views[2]).rows) EXPECT_TRUE(std::ranges::find(expected, row) != expected.end());
+  } while (!done);
+  writer.join();
+  keeper.join();
+  expect_same(replica, reference);
+}
+
+}  // namespace
+}  // namespace sojourn::store
