@@ -1,5 +1,7 @@
 #include "results/evidence.h"
 
+#include <fmt/format.h>
+
 #include <boost/json.hpp>
 #include <set>
 
@@ -19,7 +21,8 @@ std::optional<std::string> difference(const json::value& truth, const json::valu
   if (truth.is_object() && claim.is_object()) {
     for (const auto& [key, value] : truth.get_object()) {
       const json::value* claimed = claim.get_object().if_contains(key);
-      if (auto found = difference(value, claimed != nullptr ? *claimed : json::value(), inner(std::string_view(key)))) return found;
+      if (auto found = difference(value, claimed != nullptr ? *claimed : json::value(), inner(std::string_view(key))))
+        return found;
     }
     for (const auto& [key, value] : claim.get_object()) {
       if (!truth.get_object().contains(key)) return fmt::format("{} is not in the chain", inner(json::serialize(key)));
@@ -32,9 +35,13 @@ std::optional<std::string> difference(const json::value& truth, const json::valu
     }
     return std::nullopt;
   }
-  const auto text = [](const json::value& value) { return value.is_double() ? fmt::to_string(value.get_double()) : json::serialize(value); };
-  const bool same = truth.is_number() && claim.is_number() ? truth.to_number<double>() == claim.to_number<double>() : truth == claim;
-  return same ? std::nullopt : std::optional(fmt::format("{} is {}, but the chain has {}", name, text(claim), text(truth)));
+  const auto text = [](const json::value& value) {
+    return value.is_double() ? fmt::to_string(value.get_double()) : json::serialize(value);
+  };
+  const bool same =
+      truth.is_number() && claim.is_number() ? truth.to_number<double>() == claim.to_number<double>() : truth == claim;
+  return same ? std::nullopt
+              : std::optional(fmt::format("{} is {}, but the chain has {}", name, text(claim), text(truth)));
 }
 
 std::optional<std::string> difference(const Row& truth, const std::string& claim) {
@@ -101,7 +108,8 @@ std::map<Shard, std::pair<uint64_t, Hash>> Audit::heads() const {
   return heads;
 }
 
-Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds, std::vector<Finding>& findings) {
+Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds,
+                      std::vector<Finding>& findings) {
   std::vector<LazySheet> sheets;
   for (auto at = path.sheets.lower_bound(time); at != path.sheets.lower_bound(time + seconds); ++at) {
     for (const auto& [place, sheet] : at->second) {
@@ -111,17 +119,23 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
   const Claims& claims = path.intervals.at({time, seconds});
   std::set<size_t> found_lines;
   const RowKind kind = std::get<Table>(key) == Table::flows ? RowKind::flow : RowKind::path;
-  Row row{.time = time, .seconds = seconds, .state = State::final, .src_site = std::get<1>(key), .dst_site = std::get<2>(key)};
+  Row row{.time = time,
+          .seconds = seconds,
+          .state = State::final,
+          .src_site = std::get<1>(key),
+          .dst_site = std::get<2>(key)};
   Labels labels;
-  SOJOURN_TRY(SheetMerger(labels).merge(sheets, {.kind = kind, .roll_up = seconds > 1}, [&](const FlowKey& flow, const Figures& figures) {
-    fill_row(row, figures, labels);
-    if (kind == RowKind::flow) row.flow = flow;
-    if (const auto claim = claims.find(position_of(row)); claim != claims.end()) {
-      found_lines.insert(claim->second.line);
-      if (auto problem = difference(row, claim->second.json)) findings.push_back({claim->second.line, std::move(*problem)});
-    }
-    return true;
-  }));
+  SOJOURN_TRY(SheetMerger(labels).merge(sheets, {.kind = kind, .roll_up = seconds > 1},
+                                        [&](const FlowKey& flow, const Figures& figures) {
+                                          fill_row(row, figures, labels);
+                                          if (kind == RowKind::flow) row.flow = flow;
+                                          if (const auto claim = claims.find(position_of(row)); claim != claims.end()) {
+                                            found_lines.insert(claim->second.line);
+                                            if (auto problem = difference(row, claim->second.json))
+                                              findings.push_back({claim->second.line, std::move(*problem)});
+                                          }
+                                          return true;
+                                        }));
   for (const auto& [position, claim] : claims) {
     if (!found_lines.contains(claim.line)) findings.push_back({claim.line, "the evidence holds no such row"});
   }
@@ -138,7 +152,8 @@ Result<std::vector<Audit::Finding>> Audit::findings() const {
   }
   std::vector<Finding> findings = findings_;
   for (const auto& [key, path] : paths_) {
-    for (const auto& [interval, claims] : path.intervals) SOJOURN_TRY(check(key, path, interval.first, interval.second, findings));
+    for (const auto& [interval, claims] : path.intervals)
+      SOJOURN_TRY(check(key, path, interval.first, interval.second, findings));
   }
   std::ranges::sort(findings, {}, &Finding::line);
   return findings;
