@@ -1,0 +1,130 @@
+// The commands that change a running cluster. They differ only in the order that they give.
+#include <CLI/CLI.hpp>
+#include <boost/json.hpp>
+#include <fstream>
+
+#include "cluster/admin.h"
+#include "io/tls_transport.h"
+#include "probe/uplink/budget.h"
+
+namespace sojourn::cli {
+namespace {
+
+namespace order = cluster::order;
+
+constexpr Nanos patience = 15s;
+
+struct Options {
+  std::filesystem::path dir;
+  std::filesystem::path secrets;
+  std::filesystem::path config;
+  std::vector<std::string> collectors;
+  std::vector<std::string> probes;
+  std::string added;
+  std::string removed;
+  bool without_one = false;
+};
+
+std::vector<Member> collectors_in(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  if (!in) throw std::runtime_error(fmt::format("cannot read {}; is this the folder of `sojourn up`?", file.string()));
+  std::vector<Member> collectors;
+  try {
+    const boost::json::value cluster = boost::json::parse(in);
+    for (const boost::json::value& collector : cluster.at("collectors").as_array()) {
+      collectors.push_back({std::string(collector.at("name").as_string()),
+                            or_throw(parse_endpoint(collector.at("address").as_string()))});
+    }
+  } catch (const std::exception&) {
+    throw std::runtime_error(fmt::format("{} is damaged; `sojourn up` writes it again", file.string()));
+  }
+  return collectors;
+}
+
+std::vector<Member> collectors_of(const Options& options) {
+  std::vector<Member> collectors;
+  collectors.reserve(options.collectors.size());
+  for (const std::string& collector : options.collectors) collectors.push_back(or_throw(parse_member(collector)));
+  if (collectors.empty() && !options.dir.empty()) collectors = collectors_in(options.dir / "cluster.json");
+  if (collectors.empty() && !options.config.empty()) {
+    const config::NetworkPtr network = or_throw(config::load_network(options.config));
+    for (const config::Collector& collector : network->collectors) collectors.push_back(collector.member);
+  }
+  if (collectors.empty() || (options.dir.empty() && options.secrets.empty())) {
+    throw std::runtime_error(
+        "say which cluster: --dir DIR, or --secrets with --collector NAME=HOST:PORT or a --config that lists the "
+        "collectors");
+  }
+  return collectors;
+}
+
+void give(const Options& options, const cluster::Order& order) {
+  const std::vector<Member> collectors = collectors_of(options);
+  io::EventLoop loop(1);
+  const auto secrets = options.secrets.empty() ? options.dir / "secrets" : options.secrets;
+  const auto transport = or_throw(io::open_tls_transport(loop, secrets, {Role::admin, "admin"}));
+  Result<std::string> outcome;
+  cluster::give_order(
+      loop, *transport, collectors, order, patience,
+      [](const std::string& stage) { fmt::print(stderr, "{}\n", stage); },
+      [&](Result<std::string> ended) {
+        outcome = std::move(ended);
+        loop.stop();
+      });
+  loop.run();
+  fmt::print("{}\n", or_throw(outcome));
+}
+
+void apply(const Options& options) {
+  const config::NetworkPtr network = or_throw(config::load_network(options.config));
+  or_throw(probe::check_budgets(*network));
+  give(options, order::Apply{options.config.string(), network->text});
+}
+
+void retire(const Options& options) {
+  for (const std::string& probe : options.probes) give(options, order::Retire{probe});
+}
+
+void change_members(const Options& options) {
+  order::ChangeMembers change;
+  if (!options.added.empty()) change.add = or_throw(parse_member(options.added));
+  if (!options.removed.empty()) change.remove = options.removed;
+  give(options, change);
+}
+
+void recover(const Options& options) { give(options, order::Recover{options.without_one}); }
+
+}  // namespace
+
+void add_admin_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](const std::string& name, const std::string& description, void (*run)(const Options&)) {
+    CLI::App* command = app.add_subcommand(name, description);
+    command->add_option("--dir", options->dir, "The folder of `sojourn up`");
+    command->add_option("--secrets", options->secrets, "The folder with the administrator's certificate");
+    command
+        ->add_option("--collector", options->collectors, "NAME=HOST:PORT of a collector to ask [default: the file's]")
+        ->allow_extra_args(false);
+    command->add_option("--config", options->config, "The network file");
+    command->callback([options, run] { run(*options); });
+    return command;
+  };
+  add("apply", "Put a new version of the network file in force", apply)->get_option("--config")->required();
+  add("retire", "Stop waiting for a dead probe, until it is next heard", retire)
+      ->add_option("PROBE", options->probes, "Its name")
+      ->required();
+  add("add-collector", "Add a collector, or change its address", change_members)
+      ->add_option("NEW", options->added, "NAME=HOST:PORT")
+      ->required();
+  add("remove-collector", "Move a collector's shards to the others, and take it out", change_members)
+      ->add_option("OLD", options->removed, "Its name")
+      ->required();
+  CLI::App* replace =
+      add("replace-collector", "Put a new collector in the place of another, alive or dead", change_members);
+  replace->add_option("OLD", options->removed, "The name of the one that goes")->required();
+  replace->add_option("NEW", options->added, "NAME=HOST:PORT of the one that comes")->required();
+  add("recover", "Rebuild an etcd that was lost or rolled back, from the collectors", recover)
+      ->add_flag("--without-one", options->without_one, "Go ahead though one collector is gone for good");
+}
+
+}  // namespace sojourn::cli

@@ -1,0 +1,95 @@
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "api/server.h"
+#include "cluster/collector.h"
+#include "etcd/etcd_registry.h"
+#include "io/folder_disk.h"
+#include "io/tls_transport.h"
+#include "probe/uplink/budget.h"
+
+namespace sojourn::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path config;
+  std::filesystem::path data_dir;
+  std::string listen;
+  std::string api_address = "127.0.0.1:8441";
+  std::vector<std::string> etcd;
+  std::vector<std::string> collectors;
+  std::vector<std::string> trusted_proxies;
+  api::Settings api;
+};
+
+cluster::CollectorSettings settings_of(const Options& options) {
+  cluster::CollectorSettings settings{{options.api.collector, {}}, {}, or_throw(config::load_network(options.config))};
+  or_throw(probe::check_budgets(*settings.network));
+  for (const std::string& collector : options.collectors)
+    settings.founders.push_back(or_throw(parse_member(collector)));
+  if (settings.founders.empty()) {
+    for (const config::Collector& collector : settings.network->collectors)
+      settings.founders.push_back(collector.member);
+  }
+  if (settings.founders.empty())
+    throw std::runtime_error("list the collectors as [[collector]] in the network file, or with --collector");
+  const auto own = std::ranges::find(settings.founders, settings.self.name, &Member::name);
+  if (options.listen.empty() && own == settings.founders.end()) {
+    throw std::runtime_error(
+        fmt::format("{} is not among the collectors listed, so it needs --listen", settings.self.name));
+  }
+  settings.self.address = options.listen.empty() ? own->address : or_throw(parse_endpoint(options.listen));
+  return settings;
+}
+
+void run(Options& options) {
+  const cluster::CollectorSettings settings = settings_of(options);
+  api::Settings& api = options.api;
+  api.address = or_throw(parse_endpoint(options.api_address));
+  for (const std::string& prefix : options.trusted_proxies)
+    api.trusted_proxies.push_back(or_throw(parse_prefix(prefix)));
+  std::vector<Endpoint> etcd;
+  etcd.reserve(options.etcd.size());
+  for (const std::string& member : options.etcd) etcd.push_back(or_throw(parse_endpoint(member)));
+
+  const auto disk = or_throw(io::open_folder(options.data_dir));
+  // Input, results, the ledger and housekeeping may each be waiting for the disk, even on a small machine.
+  io::EventLoop loop(std::clamp(std::thread::hardware_concurrency(), 6U, 8U));
+  const auto transport = or_throw(io::open_tls_transport(loop, api.secrets, {Role::collector, api.collector}));
+  const auto registry = or_throw(etcd::open_registry(loop, etcd, api.secrets, api.collector));
+  const auto collector = or_throw(cluster::Collector::start(loop, *disk, *transport, *registry, settings));
+  const auto server = or_throw(api::Server::start(loop, *collector, api));
+  spdlog::info("collector {} listens at {}, with its API at {}", api.collector, format_endpoint(settings.self.address),
+               options.api_address);
+  loop.on_shutdown_signal([&loop] { loop.stop(); });
+  loop.run();
+}
+
+}  // namespace
+
+void add_collector_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("collector", "Run one collector");
+  command->add_option("--config", options->config, "The network file that founds the cluster; `apply` changes it later")
+      ->required();
+  command->add_option("--name", options->api.collector, "This collector's name")->required();
+  command->add_option("--data-dir", options->data_dir, "Its data folder")->required();
+  command->add_option("--secrets", options->api.secrets, "The folder of certificates")->required();
+  command->add_option("--etcd", options->etcd, "HOST:PORT of each etcd member, the nearest first")->required();
+  command->add_option("--collector", options->collectors,
+                      "NAME=HOST:PORT of each founding collector [default: the file's]");
+  command->add_option("--listen", options->listen,
+                      "HOST:PORT for probes, peers and administrators [default: its listed address]");
+  command->add_option("--api", options->api_address, "HOST:PORT of the HTTP API and the console")
+      ->capture_default_str();
+  command->add_option("--api-token-file", options->api.token_file, "Readers must show this token, over TLS");
+  command->add_option("--api-trusted-proxy", options->trusted_proxies, "The prefix of a proxy that signs readers in");
+  command->add_option("--api-certificate", options->api.certificate,
+                      "A PEM certificate for the API, in place of the collector's");
+  command->add_option("--api-key", options->api.key, "Its PEM key");
+  command->callback([options] { run(*options); });
+}
+
+}  // namespace sojourn::cli

@@ -1,0 +1,197 @@
+#include "cluster/agenda.h"
+
+#include <algorithm>
+
+namespace sojourn::cluster {
+namespace {
+
+/// Slots past a second's end. The first gives provisional rows, and the next let most seconds with no loss finish.
+constexpr std::array<Slot, 3> early_checkpoints{1, 2, 3};
+/// A probe that is this quiet, or this far behind the rest, does not hold back its lanes' checkpoints.
+constexpr Nanos stalled_after = 750ms;
+constexpr Slot most_lag_slots = 6;
+/// Every second is judged this long after its end, whoever is late.
+constexpr Nanos first_judged_by = 800ms;
+constexpr Nanos sweep_period = 1s;
+constexpr Second live_margin_seconds = 2;
+constexpr Second backlog_seconds = 8;
+constexpr size_t most_questions = 8192;
+
+SlotRange seconds_before(Second end) { return {earliest_slot, end}; }
+/// The first second that has not yet passed `checkpoint` when the probes have reported through `progress`.
+Second first_short_of(Slot checkpoint, Slot progress) { return second_of(progress - checkpoint); }
+
+}  // namespace
+
+Agenda::Agenda(AtlasPtr atlas, Shard shard) : atlas_(std::move(atlas)), shard_(shard), states_(lanes().size()) {
+  for (const LaneLife& life : lanes()) ends_.push_back({&sites_[life.lane.low], &sites_[life.lane.high]});
+  for (auto& [id, site] : sites_) {
+    for (const config::ProbeId probe : atlas_->sites().at(id)) site.probes.emplace_back(probe, ProbeState{});
+  }
+}
+
+void Agenda::survey(const Coverage& coverage, const store::FinalRanges& final, Nanos wall_now) {
+  const Coverage::Vantage vantage = coverage.vantage(shard_);
+  for (auto& [id, site] : sites_) survey_site(id, site, coverage, vantage);
+
+  Slot front = earliest_slot;
+  for (const auto& [id, site] : sites_) {
+    for (const auto& [probe, state] : site.probes) {
+      if (!state.usable.batches.empty()) front = std::max(front, state.usable.batches.hull().end);
+    }
+  }
+  front = std::min(front, slot_at(wall_now));
+  live_from_ = second_of(front - atlas_->era_at(second_of(front)).reach(0, Reach::usual).end) - live_margin_seconds;
+  for (auto& [id, site] : sites_) {
+    site.progress = latest_slot;
+    for (const auto& [probe, state] : site.probes) {
+      const Slot through = state.usable.batches.hull().end;
+      const bool live = !state.usable.batches.empty() && vantage.now - state.advanced_at < stalled_after &&
+                        through >= front - most_lag_slots;
+      if (live) site.progress = std::min(site.progress, through);
+    }
+  }
+  const bool sweeping = vantage.now - swept_at_ >= sweep_period;
+  if (sweeping) swept_at_ = vantage.now;
+  for (size_t index = 0; index < states_.size(); ++index) survey_lane(index, final, wall_now, sweeping);
+}
+
+void Agenda::survey_site(config::SiteId id, SiteState& site, const Coverage& coverage,
+                         const Coverage::Vantage& vantage) {
+  RangeSet known;
+  RangeSet changed;
+  for (auto& [probe, state] : site.probes) {
+    Usable usable = coverage.usable(vantage, probe);
+    changed |= (usable.covered - state.usable.covered) | (usable.batches - state.usable.batches);
+    known |= usable.known;
+    if (usable.batches.hull().end != state.usable.batches.hull().end) state.advanced_at = vantage.now;
+    state.usable = std::move(usable);
+  }
+  site.near = atlas_->readers(known, Reach::usual);
+  site.changed = atlas_->readers(changed, Reach::usual);
+  site.changed_widely = atlas_->readers(changed, Reach::widest);
+  site.complete = {};
+  for (const Era& era : atlas_->eras()) {
+    const config::Site* then = era.network->site(id);
+    if (then == nullptr) continue;
+    RangeSet slots(all_time);
+    for (const auto& [probe, state] : site.probes) {
+      if (std::ranges::count(then->probes, probe) > 0) slots &= state.usable.covered;
+    }
+    site.complete |= era.seconds_within(slots);
+  }
+}
+
+void Agenda::survey_lane(size_t index, const store::FinalRanges& final, Nanos wall_now, bool sweeping) {
+  const auto& [low, high] = ends_[index];
+  const LaneLife& life = lanes()[index];
+  LaneState& lane = states_[index];
+  RangeSet open = ((low->near | high->near) & life.seconds) - final.seconds(life.lane);
+  if (open != lane.open) {
+    lane.stale |= open - lane.open;
+    lane.open = std::move(open);
+    for (RangeSet* set : {&lane.due, &lane.judged, &lane.wide, &lane.shelved, &lane.unshown[0], &lane.unshown[1]})
+      *set &= lane.open;
+  }
+  lane.ripe = lane.open & low->complete & high->complete;
+  lane.stale |= low->changed | high->changed;
+  if (!lane.wide.empty()) lane.stale |= lane.wide & (low->changed_widely | high->changed_widely);
+  lane.stale &= lane.open;
+
+  const Slot before = std::exchange(lane.progress, std::min(low->progress, high->progress));
+  const Slot last_checkpoint = atlas_->era_at(live_from_).reach(0, Reach::usual).end - slots_per_second;
+  RangeSet now = lane.ripe;
+  if (lane.progress > before) {
+    for (const Slot checkpoint : early_checkpoints)
+      now.add({first_short_of(checkpoint, before), first_short_of(checkpoint, lane.progress)});
+    now.add({first_short_of(last_checkpoint, before), first_short_of(last_checkpoint, lane.progress)});
+  }
+  if (sweeping) now.add(seconds_before(first_short_of(last_checkpoint, lane.progress)));
+  now |= RangeSet(seconds_before(std::chrono::floor<std::chrono::seconds>(wall_now - first_judged_by).count())) -
+         lane.judged;
+  now &= lane.stale;
+  lane.due |= now;
+  lane.stale -= now;
+}
+
+void Agenda::unsee(std::span<const store::Holding> missing) {
+  for (const store::Holding& holding : missing) {
+    for (auto& [id, site] : sites_) {
+      for (auto& [probe, state] : site.probes) {
+        if (probe == holding.probe) state.usable.batches -= holding.slots;
+      }
+    }
+  }
+}
+
+std::optional<Docket> Agenda::docket(std::span<const RangeSet> seconds, const store::FinalRanges& final) const {
+  RangeSet any;
+  for (const RangeSet& some : seconds) any |= some;
+  if (any.empty()) return std::nullopt;
+  Docket docket{atlas_->era_at(any.hull().begin), {}, {}};
+  for (const SlotRange range : any& docket.era.seconds) {
+    for (Second second = range.begin; second < range.end && docket.questions.size() < most_questions; ++second) {
+      for (uint32_t index = 0; index < seconds.size(); ++index) {
+        if (!seconds[index].contains(second)) continue;
+        const config::Lane lane = lanes()[index].lane;
+        docket.questions.push_back({second, index, lane, static_cast<match::SegmentSet>(~final.at(lane, second))});
+      }
+    }
+  }
+  for (size_t index = 0; index < seconds.size(); ++index) {
+    if (seconds[index].empty()) continue;
+    for (const SiteState* site : ends_[index]) {
+      for (const auto& [probe, state] : site->probes) docket.input.try_emplace(probe, state.usable);
+    }
+  }
+  return docket;
+}
+
+std::optional<Docket> Agenda::take(SlotRange seconds, const store::FinalRanges& final) {
+  std::vector<RangeSet> asked;
+  asked.reserve(states_.size());
+  for (const LaneState& lane : states_) asked.push_back(lane.due & seconds);
+  auto taken = docket(asked, final);
+  if (!taken) return taken;
+  for (const Question& question : taken->questions) {
+    LaneState& lane = states_[question.lane_index];
+    const SlotRange second{question.second, question.second + 1};
+    lane.due -= second;
+    lane.stale -= second;
+    lane.judged.add(second);
+  }
+  return taken;
+}
+
+std::optional<Docket> Agenda::take_live(const store::FinalRanges& final) {
+  return take({live_from_, latest_slot}, final);
+}
+
+std::optional<Docket> Agenda::take_backlog(const store::FinalRanges& final) {
+  RangeSet due;
+  RangeSet ripe;
+  for (const LaneState& lane : states_) {
+    if (lane.due.empty()) continue;
+    due |= lane.due;
+    ripe |= lane.due & lane.ripe;
+  }
+  const SlotRange old = seconds_before(live_from_);
+  if ((due &= old).empty()) return std::nullopt;
+  const Second begin = (ripe &= old).empty() ? due.hull().end - backlog_seconds : ripe.hull().begin;
+  return take({begin, std::min(begin + backlog_seconds, live_from_)}, final);
+}
+
+std::vector<std::string> Agenda::lacking(size_t lane_index, Second second) const {
+  const Era& era = atlas_->era_at(second);
+  std::vector<std::string> names;
+  for (const SiteState* site : ends_[lane_index]) {
+    for (const auto& [id, state] : site->probes) {
+      const config::Probe* probe = era.network->probe(id);
+      if (probe != nullptr && !state.usable.covered.contains(era.reach(second, Reach::usual)))
+        names.push_back(probe->name);
+    }
+  }
+  return names;
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,78 @@
+// Decides which seconds of a shard's lanes to judge, and when.
+//
+// Judging at every batch would do each second a hundred times, and keeping a record for each waiting second would
+// outgrow memory in an outage. So everything here is a set of ranges, worked out afresh from what the disks hold. A
+// second is judged when its lane's live probes pass a few checkpoints, and when its whole reach is there.
+#pragma once
+
+#include "cluster/judge.h"
+#include "results/row.h"
+#include "store/final_ranges.h"
+
+namespace sojourn::cluster {
+
+class Agenda {
+ public:
+  struct LaneState {
+    RangeSet open;     ///< Has a batch in reach, and is not wholly final.
+    RangeSet ripe;     ///< Open, with all of its usual reach there.
+    RangeSet stale;    ///< Input has come since it was judged.
+    RangeSet due;      ///< To be judged as soon as may be.
+    RangeSet judged;   ///< At least once.
+    RangeSet wide;     ///< Reads beyond the usual reach.
+    RangeSet shelved;  ///< Settled, but dropped from memory while it could not be committed.
+    /// Seconds whose provisional rows may have been served before, and are not on the board. By results::RowKind.
+    std::array<RangeSet, 2> unshown;
+    Slot progress = earliest_slot;
+  };
+
+  Agenda(AtlasPtr atlas, Shard shard);
+
+  [[nodiscard]] const Atlas& atlas() const { return *atlas_; }
+  [[nodiscard]] const std::vector<LaneLife>& lanes() const { return atlas_->lanes(shard_); }
+  [[nodiscard]] LaneState& state(size_t lane_index) { return states_[lane_index]; }
+  [[nodiscard]] const LaneState& state(size_t lane_index) const { return states_[lane_index]; }
+  /// Seconds from here on are live: their input stays in memory, and they go first.
+  [[nodiscard]] Second live_from() const { return live_from_; }
+
+  void survey(const Coverage& coverage, const store::FinalRanges& final, Nanos wall_now);
+  /// The input of these probes turned out to be missing, so it is news when it comes again.
+  void unsee(std::span<const store::Holding> missing);
+
+  [[nodiscard]] std::optional<Docket> take_live(const store::FinalRanges& final);
+  /// The oldest that can finish, or else the newest that cannot.
+  [[nodiscard]] std::optional<Docket> take_backlog(const store::FinalRanges& final);
+  /// Asks `seconds`, by lane index, as far as they lie in the era of the first.
+  [[nodiscard]] std::optional<Docket> docket(std::span<const RangeSet> seconds, const store::FinalRanges& final) const;
+
+  /// The lane's probes that lack some of that second's reach.
+  [[nodiscard]] std::vector<std::string> lacking(size_t lane_index, Second second) const;
+
+ private:
+  struct ProbeState {
+    Usable usable;
+    Nanos advanced_at{};
+  };
+  struct SiteState {
+    std::vector<std::pair<config::ProbeId, ProbeState>> probes;
+    RangeSet near;
+    RangeSet changed;
+    RangeSet changed_widely;
+    RangeSet complete;
+    Slot progress = earliest_slot;
+  };
+
+  void survey_site(config::SiteId id, SiteState& site, const Coverage& coverage, const Coverage::Vantage& vantage);
+  void survey_lane(size_t index, const store::FinalRanges& final, Nanos wall_now, bool sweeping);
+  [[nodiscard]] std::optional<Docket> take(SlotRange seconds, const store::FinalRanges& final);
+
+  AtlasPtr atlas_;
+  Shard shard_;
+  std::map<config::SiteId, SiteState> sites_;
+  std::vector<std::array<const SiteState*, 2>> ends_;  // By lane index.
+  std::vector<LaneState> states_;
+  Second live_from_ = second_of(earliest_slot);
+  Nanos swept_at_{};
+};
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,129 @@
+#include "cluster/answerer.h"
+
+#include <fmt/format.h>
+
+namespace sojourn::cluster {
+namespace {
+
+constexpr size_t most_running = 4;
+constexpr size_t most_waiting = 1024;
+constexpr Nanos longest_wait = 600ms;
+constexpr Nanos longest_queueing = 4s;
+/// Input that one query may read to make provisional rows that are not in memory.
+constexpr size_t judging_budget_bytes = 48 << 20;
+
+bool wants_provisional(const results::Query& query) { return !query.after && query.state != results::State::final; }
+
+/// Returns the shards whose dockets were not finished.
+ShardSet judge_dockets(store::InputStore& store, Provisional& provisional) {
+  ShardSet unfinished = 0;
+  size_t bytes_read = 0;
+  for (const auto& [shard, docket] : provisional.dockets) {
+    const Findings findings = bytes_read < judging_budget_bytes
+                                  ? Judge(store, shard).hear(docket, judging_budget_bytes - bytes_read)
+                                  : Findings();
+    bytes_read += findings.bytes_read;
+    if (findings.findings.size() < docket.questions.size() || !findings.missing.empty()) unfinished |= only(shard);
+    for (const Finding& finding : findings.findings) {
+      std::ranges::copy_if(finding.verdicts, std::back_inserter(provisional.verdicts),
+                           [](const VerdictPtr& verdict) { return verdict != nullptr; });
+    }
+  }
+  return unfinished;
+}
+
+}  // namespace
+
+std::string describe_shards(const Atlas& atlas, ShardSet shards) {
+  constexpr size_t most_named = 40;
+  std::vector<std::string> names;
+  size_t lanes = 0;
+  for (const Shard shard : each(shards)) {
+    for (const LaneLife& life : atlas.lanes(shard)) {
+      if (++lanes <= most_named)
+        names.push_back(fmt::format("{} <-> {}", atlas.site_name(life.lane.low), atlas.site_name(life.lane.high)));
+    }
+  }
+  if (lanes > most_named) names.push_back(fmt::format("and {} more site pairs", lanes - most_named));
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+Answerer::Answerer(Loop& loop, const Agreement& agreement, Peers& peers, Chains& chains, Duty& duty,
+                   store::InputStore& store, const store::Archive& archive)
+    : loop_(loop),
+      agreement_(agreement),
+      peers_(peers),
+      chains_(chains),
+      duty_(duty),
+      store_(store),
+      archive_(archive),
+      serve_(loop, 0ns, [this] { serve(); }) {
+  peers.serve<ShardQuery>(
+      [this](ShardQuery request, Respond respond) { answer(std::move(request), std::move(respond)); });
+  chains.on_advance.listen([this] {
+    if (!waiting_.empty()) serve_.request();
+  });
+}
+
+void Answerer::answer(ShardQuery request, Respond respond) {
+  Waiting waiting{std::move(request), std::move(respond), {}, loop_.steady_now()};
+  for (Shard shard = 0; shard < shard_count; ++shard) waiting.heights[shard] = agreement_.records()[shard].head.height;
+  if (waiting_.size() >= most_waiting) return start(std::move(waiting), 0);
+  waiting_.push_back(std::move(waiting));
+  serve_.request();
+}
+
+ShardSet Answerer::ready(const Waiting& waiting) const {
+  ShardSet shards = 0;
+  for (const Shard shard : each(waiting.request.shards & agreement_.held())) {
+    if (chains_.tip(shard).head.height >= waiting.heights[shard]) shards |= only(shard);
+  }
+  return shards;
+}
+
+void Answerer::serve() {
+  const Nanos now = loop_.steady_now();
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    const ShardSet asked = waiting.request.shards & agreement_.held();
+    ShardSet shards = ready(waiting);
+    const bool warming_up =
+        wants_provisional(waiting.request.query) &&
+        std::ranges::any_of(each(asked), [&](Shard shard) { return duty_.worker(shard).warming_up(); });
+    if (now - waiting.since > longest_queueing) {
+      start(std::move(waiting), 0);
+    } else if (running_ < most_running && ((shards == asked && !warming_up) || now - waiting.since > longest_wait)) {
+      if (!waiting.request.last_resort) shards &= chains_.whole();
+      start(std::move(waiting), shards);
+    } else {
+      waiting_.push_back(std::move(waiting));
+    }
+  }
+  if (!waiting_.empty()) retry_ = loop_.after(20ms, [this] { serve(); });
+}
+
+void Answerer::start(Waiting waiting, ShardSet shards) {
+  const ShardSet declined = waiting.request.shards & ~shards;
+  if (shards == 0) return loop_.post([respond = std::move(waiting.respond), declined] { respond({{}, declined}); });
+  const auto provisional = std::make_shared<Provisional>();
+  if (wants_provisional(waiting.request.query)) {
+    for (const Shard shard : each(shards)) duty_.worker(shard).collect(waiting.request.query, *provisional);
+    provisional->incomplete |= shards & ~peers_.condition().acting & ~peers_.condition().able;
+  }
+  ++running_;
+  const auto answer = [this, provisional, shards, atlas = agreement_.atlas(),
+                       query = std::move(waiting.request.query)] {
+    const ShardSet incomplete = provisional->incomplete | judge_dockets(store_, *provisional);
+    const auto listed = each(shards);
+    results::Answer found = archive_.answer(query, {listed.data(), listed.size()}, provisional->verdicts);
+    if (incomplete != 0) found.unavailable.push_back("some provisional rows of " + describe_shards(*atlas, incomplete));
+    *provisional = {};
+    return found;
+  };
+  loop_.compute(Pool::read, answer, [this, declined, respond = std::move(waiting.respond)](results::Answer found) {
+    --running_;
+    respond({std::move(found), declined});
+    if (!waiting_.empty()) serve_.request();
+  });
+}
+
+}  // namespace sojourn::cluster

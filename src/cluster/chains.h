@@ -1,0 +1,77 @@
+// Keeps the archive's chains in step with the agreed heads: stages proposals, commits what won, and fetches from the
+// other replicas whatever is lacking.
+#pragma once
+
+#include <set>
+
+#include "cluster/peers.h"
+#include "store/final_ranges.h"
+
+namespace sojourn::cluster {
+
+class Chains {
+ public:
+  /// The newest block that the archive serves.
+  struct Tip {
+    Head head;
+    std::shared_ptr<const store::FinalRanges> final = std::make_shared<store::FinalRanges>();
+  };
+
+  /// Reads the archive's tips, and tells `agreement` of them.
+  Chains(Loop& loop, Agreement& agreement, Peers& peers, store::Archive& archive);
+
+  [[nodiscard]] const Tip& tip(Shard shard) const { return chains_[shard].tip; }
+  [[nodiscard]] bool is_current(Shard shard) const {
+    return tip(shard).head.height >= agreement_.records()[shard].head.height;
+  }
+  /// The held shards whose history has no hole that another replica could fill.
+  [[nodiscard]] ShardSet whole() const;
+  /// The held shards, and those that have moved away but whose new replicas are still catching up.
+  [[nodiscard]] ShardSet kept() const { return kept_; }
+  [[nodiscard]] const std::optional<Error>& disk_problem() const { return disk_problem_; }
+
+  /// Calls `done` once the blocks are durable, or cannot be.
+  void stage(std::vector<results::Block> blocks, std::function<void(bool)> done);
+  void drop(ShardSet shards);
+
+  Signal on_advance;
+
+ private:
+  struct Chain {
+    Tip tip;
+    /// Heads beyond the tip, by height. A slow disk commits these while it still stages later ones.
+    std::map<uint64_t, results::Hash> heads;
+    std::multiset<uint64_t> staging;
+    bool busy = false;
+    uint64_t turn = 0;  ///< Picks the peer to ask next.
+    Nanos backfill_at{};
+    std::set<std::string> asked_in_vain;
+  };
+
+  void serve_peers();
+  void flush();
+  void advance();
+  void fetch(Shard shard, Head head);
+  void retry_later(Shard shard);
+  [[nodiscard]] Peer* next_source(Shard shard);
+  void backfill();
+  void backfill(Shard shard, Peer& source, Bytes lacking);
+
+  Loop& loop_;
+  Agreement& agreement_;
+  Peers& peers_;
+  store::Archive& archive_;
+  std::array<Chain, shard_count> chains_;
+  ShardSet kept_ = 0;
+
+  std::vector<results::Block> queue_;
+  std::vector<std::function<void(bool)>> queue_callers_;
+  size_t queue_bytes_ = 0;
+  bool writing_ = false;
+  size_t backfills_ = 0;
+  std::optional<Error> disk_problem_;
+  Paced flush_;
+  Paced advance_;
+};
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,64 @@
+// What the collectors agree on through the registry (docs/formats/peers.md).
+#pragma once
+
+#include "store/inventory.h"
+
+namespace sojourn::cluster {
+
+using store::all_shards;
+using store::each;
+using store::has;
+using store::only;
+using store::Shard;
+using store::shard_count;
+using store::ShardSet;
+
+inline constexpr size_t replicas_per_shard = 3;
+inline constexpr size_t most_collectors = 48;
+inline constexpr size_t most_revisions = 64;
+
+struct Seat {
+  Member member;
+  bool leaving = false;  ///< It gives up the seat once its shards have moved.
+};
+
+/// Everything that an administrator changes.
+struct Charter {
+  uint64_t cluster = 0;  ///< Drawn at the founding. 0 until this collector has heard of one.
+  uint64_t version = 0;
+  std::vector<Seat> seats;
+  std::vector<config::Revision> revisions;
+  std::vector<config::ProbeId> retired;
+
+  [[nodiscard]] const Seat* seat(const std::string& name) const;
+};
+
+/// Compressed, since revisions mostly repeat each other.
+[[nodiscard]] Bytes encode_charter(const Charter& charter);
+[[nodiscard]] Result<Charter> decode_charter(ByteView bytes);
+
+struct Head {
+  uint64_t height = 0;
+  results::Hash hash{};
+
+  bool operator==(const Head&) const = default;
+};
+
+struct Placement {
+  uint64_t version = 0;
+  std::vector<std::string> replicas;  ///< In order of preference as proposer.
+
+  bool operator==(const Placement&) const = default;
+};
+
+/// One registry value, so that a commit compares the placement too.
+struct ShardRecord {
+  Head head;
+  Placement placement;
+
+  bool operator==(const ShardRecord&) const = default;
+};
+
+using ShardRecords = std::array<ShardRecord, shard_count>;
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,275 @@
+#include "cluster/collector.h"
+
+#include <algorithm>
+
+#include "cluster/gatherer.h"
+#include "cluster/keeper.h"
+#include "cluster/steward.h"
+
+namespace sojourn::cluster {
+namespace {
+
+constexpr Nanos digest_period = 500ms;
+constexpr size_t most_listed = 1000;
+
+/// What was on the disk at the start.
+struct Opened {
+  Recalled recalled;
+  store::InputStore::Opened input;
+  std::unique_ptr<store::Archive> archive;
+};
+
+Charter draft_charter(const CollectorSettings& settings) {
+  Charter charter{.revisions = {{1, second_of(earliest_slot), settings.network->text}}};
+  for (const Member& founder : settings.founders) charter.seats.push_back({founder});
+  std::ranges::sort(charter.seats, {}, &Seat::member);
+  return charter;
+}
+
+class Node final : public Collector {
+ public:
+  Node(Loop& loop, Disk& disk, Transport& transport, std::unique_ptr<Agreement> agreement, Opened opened)
+      : loop_(loop),
+        store_(std::move(opened.input.store)),
+        archive_(std::move(opened.archive)),
+        agreement_(std::move(agreement)),
+        peers_(loop, transport, *agreement_),
+        chains_(loop, *agreement_, peers_, *archive_),
+        ledger_(loop, disk, *agreement_, peers_),
+        roll_(loop, *agreement_),
+        intake_(loop, *agreement_, peers_, ledger_, *store_, std::move(opened.input.inventory)),
+        puller_(loop, *agreement_, peers_, intake_, chains_, *store_),
+        coverage_(loop, *agreement_, peers_, intake_, ledger_, roll_),
+        proposer_(loop, *agreement_, peers_, chains_),
+        duty_({loop, *agreement_, chains_, coverage_, intake_, *store_, proposer_}, *agreement_, peers_, chains_,
+              ledger_, puller_),
+        keeper_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, duty_},
+                std::move(opened.recalled.memory)),
+        answerer_(loop, *agreement_, peers_, chains_, duty_, *store_, *archive_),
+        gatherer_(loop, *agreement_, peers_, answerer_),
+        steward_(loop, *agreement_, peers_, intake_),
+        reports_(loop, *this) {
+    if (!ledger_.load() || opened.input.damaged) intake_.on_damage.raise();
+    follow_charter();
+    agreement_->on_charter.listen([this] { follow_charter(); });
+    agreement_->on_head.listen([this] {
+      if (on_final_) on_final_();
+    });
+    peers_.greet_with([this](Peer& peer) { peers_.send(peer, digest()); });
+    peers_.on<Digest>([this](Peer& peer, Digest digest) {
+      roll_.merge(peer.name, std::exchange(digest.hearings, {}));
+      digests_[peer.name] = std::move(digest);
+    });
+    repeat(loop, digest_period, [this] { peers_.broadcast(digest()); });
+  }
+
+  void accept(std::unique_ptr<Connection> connection) {
+    const Role role = connection->peer().role;
+    if (role == Role::probe) return reports_.serve(std::move(connection));
+    if (role == Role::collector) return peers_.accept(std::move(connection));
+    if (role == Role::admin) return steward_.serve(std::move(connection));
+  }
+
+  void save(batch::Report report, std::function<void(Result<>)> done) override {
+    intake_.save(std::move(report), std::move(done));
+  }
+
+  void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) override {
+    if (agreement_->atlas()->probe(probe) == nullptr) return;
+    ledger_.hear(probe, incarnation);
+    roll_.hear(probe, status);
+  }
+
+  [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return directory_; }
+
+  void query(results::Query query, std::function<void(results::Answer)> done) override {
+    gatherer_.query(std::move(query), std::move(done));
+  }
+
+  void status(std::function<void(Status)> done) override {
+    loop_.post([this, done = std::move(done)] { done(status()); });
+  }
+
+  [[nodiscard]] CollectorView self() const override {
+    const Condition& condition = peers_.condition();
+    const ShardSet held = agreement_->held();
+    const Seat* seat = agreement_->charter().seat(agreement_->self());
+    const Intake::Counters& counters = intake_.counters();
+    return {.name = agreement_->self(),
+            .address = seat != nullptr ? seat->member.address : Endpoint(),
+            .reachable = true,
+            .ready = agreement_->synced() && seat != nullptr && condition.able == held && intake_.can_make_copies(),
+            .reaches_etcd = agreement_->reaches_etcd(),
+            .shards_held = static_cast<uint32_t>(std::popcount(held)),
+            .shards_led = static_cast<uint32_t>(std::popcount(condition.acting)),
+            .shards_catching_up =
+                static_cast<uint32_t>(std::popcount(held & ~(condition.intact & condition.whole & condition.able))),
+            .input_bytes = store_->stored_bytes(),
+            .result_bytes = archive_->stored_bytes(),
+            .free_bytes = keeper_.free_bytes(),
+            .batches_saved = counters.batches_saved,
+            .batches_refused = counters.batches_refused,
+            .records_received = counters.records_received,
+            .blocks_committed = proposer_.blocks_committed(),
+            .swaps_lost = proposer_.swaps_lost()};
+  }
+
+  [[nodiscard]] config::NetworkPtr network() const override { return agreement_->atlas()->newest(); }
+
+  void watch_commits(CommitEvents events) override {
+    on_final_ = std::move(events.on_final);
+    proposer_.on_commit = std::move(events.on_own_commit);
+  }
+
+ private:
+  void follow_charter() {
+    if (!agreement_->founded()) return;
+    const Charter& charter = agreement_->charter();
+    batch::Directory directory;
+    const Second now = second_of(slot_at(loop_.wall_now()));
+    for (const config::Revision& revision : charter.revisions) {
+      if (revision.in_force_from <= now) directory.revisions.clear();
+      directory.revisions.push_back(revision);
+    }
+    for (const Seat& seat : charter.seats) directory.collectors.push_back(seat.member);
+    // A retirement changes the charter too, and is not worth sending the network file to every probe.
+    if (directory_ && directory_->collectors == directory.collectors &&
+        directory_->revisions.back().version == directory.revisions.back().version)
+      return;
+    directory_ = std::make_shared<const batch::Directory>(std::move(directory));
+  }
+
+  Digest digest() {
+    Digest digest{.view = self(), .hearings = roll_.own_hearings(), .problems = keeper_.problems()};
+    for (Shard shard = 0; shard < shard_count; ++shard) duty_.worker(shard).describe(digest);
+    std::vector<std::string>& problems = digest.problems;
+    if (!agreement_->reaches_etcd()) problems.emplace_back("cannot reach etcd");
+    if (agreement_->rolled_back())
+      problems.emplace_back("finds etcd rolled back or lost, so nothing turns final; run `sojourn recover`");
+    if (agreement_->charter().seat(agreement_->self()) == nullptr)
+      problems.emplace_back("is not a member; run `sojourn add-collector`");
+    if (intake_.disk_problem()) problems.push_back("cannot save input: " + intake_.disk_problem()->message);
+    if (chains_.disk_problem()) problems.push_back("cannot save results: " + chains_.disk_problem()->message);
+    for (const Peer* peer : peers_.all()) {
+      if (!peer->reachable)
+        problems.push_back(
+            fmt::format("cannot reach {}{}", peer->name, peer->problem.empty() ? "" : ": " + peer->problem));
+    }
+    return digest;
+  }
+
+  Status status() {
+    digests_[agreement_->self()] = digest();
+    Status status{agreement_->self(), loop_.wall_now(), agreement_->charter().revisions.back().version};
+    for (const config::Probe& probe : network()->probes) status.probes.push_back(view_of(probe));
+    std::ranges::sort(status.probes, {}, &ProbeView::name);
+    for (const Seat& seat : agreement_->charter().seats) {
+      const Peer* peer = peers_.find(seat.member.name);
+      if (peer == nullptr || peer->reachable) {
+        add_digest(status, digests_[seat.member.name], seat.member);
+      } else {
+        status.collectors.push_back({.name = peer->name,
+                                     .address = seat.member.address,
+                                     .shards_held = static_cast<uint32_t>(std::popcount(peer->shards))});
+      }
+    }
+    if (agreement_->charter().seat(agreement_->self()) == nullptr)
+      add_digest(status, digests_[agreement_->self()], {agreement_->self(), {}});
+    // Two replicas may act for one shard.
+    const auto tidy = [](auto& list, auto key) {
+      std::ranges::stable_sort(list, {}, key);
+      list.erase(std::ranges::unique(list, {}, key).begin(), list.end());
+      list.resize(std::min(list.size(), most_listed));
+    };
+    tidy(status.holdups, [](const Holdup& holdup) { return std::tie(holdup.site, holdup.other_site); });
+    tidy(status.degraded, [](const DegradedPath& path) { return std::tie(path.src_site, path.dst_site); });
+    return status;
+  }
+
+  static void add_digest(Status& status, const Digest& digest, const Member& member) {
+    CollectorView& view = status.collectors.emplace_back(digest.view);
+    view.name = member.name;
+    view.address = member.address;
+    status.newest_final = std::max(status.newest_final, digest.newest_final);
+    if (digest.oldest_unfinished)
+      status.oldest_unfinished = std::min(status.oldest_unfinished.value_or(latest_slot), *digest.oldest_unfinished);
+    std::ranges::copy(digest.holdups, std::back_inserter(status.holdups));
+    std::ranges::copy(digest.degraded, std::back_inserter(status.degraded));
+    for (const std::string& problem : digest.problems) status.problems.push_back(member.name + " " + problem);
+  }
+
+  [[nodiscard]] ProbeView view_of(const config::Probe& probe) const {
+    ProbeView view{probe.name, network()->site(probe.site)->name,
+                   std::ranges::count(agreement_->charter().retired, probe.id) > 0};
+    if (const Roll::Heard* heard = roll_.heard(probe.id)) {
+      view.collector = heard->collector;
+      view.silent_for = loop_.steady_now() - heard->at;
+      view.status = heard->status;
+    }
+    if (const RangeSet slots = intake_.known_slots(probe.id); !slots.empty()) view.reported_through = slots.hull().end;
+    return view;
+  }
+
+  Loop& loop_;
+  std::unique_ptr<store::InputStore> store_;
+  std::unique_ptr<store::Archive> archive_;
+  std::unique_ptr<Agreement> agreement_;
+  Peers peers_;
+  Chains chains_;
+  Ledger ledger_;
+  Roll roll_;
+  Intake intake_;
+  Puller puller_;
+  Coverage coverage_;
+  Proposer proposer_;
+  Duty duty_;
+  Keeper keeper_;
+  Answerer answerer_;
+  Gatherer gatherer_;
+  Steward steward_;
+  std::shared_ptr<const batch::Directory> directory_;
+  std::map<std::string, Digest> digests_;
+  Task on_final_;
+  batch::ReportServer reports_;
+};
+
+Result<Opened> open_disk(Disk& disk, const std::string& name) {
+  auto recalled = recall(disk, name);
+  SOJOURN_TRY(recalled);
+  auto input = store::InputStore::open(disk);
+  SOJOURN_TRY(input);
+  auto archive = store::Archive::open(disk);
+  SOJOURN_TRY(archive);
+  return Opened{std::move(*recalled), std::move(*input), std::move(*archive)};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Collector>> Collector::start(Loop& loop, Disk& disk, Transport& transport, Registry& registry,
+                                                    const CollectorSettings& settings) {
+  Charter draft = draft_charter(settings);
+  if (draft.seats.empty() || draft.seats.size() > most_collectors)
+    return fail("a cluster needs from 1 to {} collectors", most_collectors);
+  const auto twin = std::ranges::adjacent_find(draft.seats, {}, [](const Seat& seat) { return seat.member.name; });
+  if (twin != draft.seats.end()) return fail("collector {} is listed twice", twin->member.name);
+  const auto atlas = Atlas::draw(draft.revisions, nullptr);
+  SOJOURN_TRY(atlas);
+  auto opened = open_disk(disk, settings.self.name);
+  SOJOURN_TRY(opened);
+
+  auto agreement = std::make_unique<Agreement>(loop, registry, settings.self.name, std::move(draft), *atlas);
+  if (!opened->recalled.charter.empty()) {
+    SOJOURN_TRY(agreement->learn_charter(opened->recalled.charter));
+    agreement->learn(opened->recalled.memory.records);
+  }
+  // The node's timers cannot be taken back, so it is made only once nothing can fail.
+  const auto listener = std::make_shared<Node*>();
+  SOJOURN_TRY(transport.listen(settings.self.address, [listener](std::unique_ptr<Connection> connection) {
+    (*listener)->accept(std::move(connection));
+  }));
+  auto node = std::make_unique<Node>(loop, disk, transport, std::move(agreement), std::move(*opened));
+  *listener = node.get();
+  return node;
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,98 @@
+#include "cluster/coverage.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace sojourn::cluster {
+namespace {
+
+/// When one probe comes back after its input ended, the others are probably about to: a fleet is restarting, or a
+/// second set of files is being replayed. Their endings pause, briefly for live seconds and longer for old ones.
+constexpr Nanos live_comeback_grace = 3s;
+constexpr Nanos replay_comeback_grace = 30s;
+constexpr Slot live_slots = 60 * slots_per_second;
+
+}  // namespace
+
+Coverage::Vantage Coverage::vantage(Shard shard) const {
+  Vantage vantage{.shard = shard, .lone = has(agreement_.lone(), shard), .now = loop_.steady_now()};
+  // An acknowledged batch is on two of three replicas, so any two intact ones, or all of them, include a holder.
+  boost::container::small_vector<Nanos, replicas_per_shard> intact;
+  if (has(peers_.condition().intact, shard)) intact.push_back(vantage.now);
+  Nanos all = vantage.now;
+  for (const Peer* peer : peers_.all()) {
+    if (!has(peer->shards, shard)) continue;
+    vantage.others.push_back(peer);
+    all = std::min(all, peer->heard_through);
+    if (has(peer->condition.intact, shard)) intact.push_back(peer->heard_through);
+  }
+  std::ranges::sort(intact, std::greater());
+  vantage.sure_through = std::max(all, intact.size() >= 2 ? intact[1] : 0ns);
+  vantage.sure_slot = slot_at(loop_.wall_now() - (vantage.now - vantage.sure_through));
+  return vantage;
+}
+
+Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
+  Usable usable;
+  RangeSet taken;
+  for (const store::Holding& own : intake_.inventory().of(probe)) {
+    usable.known |= own.slots;
+    if (!has(own.shards, vantage.shard)) continue;
+    taken |= own.slots;
+    RangeSet elsewhere;
+    for (const Peer* peer : vantage.others) {
+      for (const store::Holding& held : peer->inventory.of(probe)) {
+        if (held.incarnation == own.incarnation && has(held.shards, vantage.shard)) elsewhere |= held.slots;
+      }
+    }
+    RangeSet slots = (vantage.lone ? own.slots : own.slots & elsewhere) - usable.batches;
+    if (slots.empty()) continue;
+    usable.batches |= slots;
+    usable.runs.emplace_back(own.incarnation, std::move(slots));
+  }
+  for (const Peer* peer : vantage.others) {
+    for (const store::Holding& held : peer->inventory.of(probe)) {
+      usable.known |= held.slots;
+      // A dead replica's only copy was never acknowledged, once two intact ones have been heard since.
+      const bool counts = peer->reachable || peer->reachable_at >= vantage.sure_through;
+      if (counts && has(held.shards, vantage.shard)) taken |= held.slots;
+    }
+  }
+  usable.covered = usable.batches;
+  add_gaps(usable, vantage, probe, std::move(taken));
+  return usable;
+}
+
+/// Only time that has passed can be closed, for the probe may run again at any moment.
+RangeSet Coverage::after_ending(const Vantage& vantage, const Runs& runs, Slot from) const {
+  const Ledger::Comeback& comeback = ledger_.last_comeback();
+  const Nanos since = runs.size() < comeback.runs ? vantage.now - comeback.at : Nanos::max();
+  if (since < live_comeback_grace) return {};
+  return SlotRange{since < replay_comeback_grace ? std::max(from, vantage.sure_slot - live_slots) : from,
+                   vantage.sure_slot};
+}
+
+void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId probe, RangeSet taken) const {
+  if (vantage.sure_through == 0ns) return;
+  const auto close = [&](const RangeSet& slots, uint64_t incarnation, Reason reason) {
+    const RangeSet fresh = slots - taken;
+    for (const SlotRange range : fresh) usable.gaps.push_back({probe, range, incarnation, reason});
+    taken |= fresh;
+    usable.covered |= fresh;
+  };
+  if (const Ledger::Page* page = ledger_.page(probe); page != nullptr && !page->runs.empty()) {
+    // Until the newest gap is confirmed, no other may close its slots under another reason.
+    if (page->changed_at > vantage.sure_through) return;
+    for (const auto& [incarnation, run] : page->runs) {
+      for (const auto& [reason, slots] : run.gaps) close(slots, incarnation, reason);
+    }
+    const auto& [incarnation, run] = *current_run(page->runs);
+    for (const auto& [reason, from] : run.endings) close(after_ending(vantage, page->runs, from), incarnation, reason);
+  }
+  if (const auto since = roll_.retired_since(probe); since && *since <= vantage.sure_through) {
+    close(SlotRange{earliest_slot, vantage.sure_slot}, 0, Reason::retired);
+  }
+  if (vantage.now - vantage.sure_through < 1s) close(roll_.given_up(probe), 0, Reason::never_reported);
+}
+
+}  // namespace sojourn::cluster

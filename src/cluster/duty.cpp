@@ -1,0 +1,152 @@
+#include "cluster/duty.h"
+
+#include <algorithm>
+
+namespace sojourn::cluster {
+namespace {
+
+constexpr Nanos work_spacing = 20ms;
+constexpr Nanos tick_period = 50ms;
+/// For each replica that is ahead in the order of preference.
+constexpr Nanos step_in_after = 500ms;
+constexpr Nanos step_in_for = 5s;
+constexpr Nanos standby_look_period = 200ms;
+/// An etcd election interrupts everyone, and is no reason to move the work.
+constexpr Nanos etcd_patience = 1500ms;
+
+}  // namespace
+
+Duty::Duty(Workshop workshop, Agreement& agreement, Peers& peers, Chains& chains, Ledger& ledger, const Puller& puller)
+    : shop_(std::move(workshop)),
+      peers_(peers),
+      puller_(puller),
+      held_(agreement.held()),
+      review_(shop_.loop, 5ms, [this] { review(); }),
+      work_(shop_.loop, work_spacing,
+            [this] {
+              for (Worker& worker : workers_) worker.work();
+            }),
+      carry_on_(shop_.loop, 0ms, [this] {
+        // Starting further along each time shares the backlog jobs among the shards.
+        turn_ += 7;
+        for (size_t i = 0; i < shard_count; ++i) workers_[(turn_ + i) % shard_count].carry_on();
+      }) {
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    workers_.emplace_back(shop_, shard);
+    watches_[shard].placement_version = agreement.records()[shard].placement.version;
+    watches_[shard].behind_since = shop_.loop.steady_now();
+  }
+  const Task work = [this] { work_.request(); };
+  shop_.on_backlog_job_done = [this] { carry_on_.request(); };
+  shop_.intake.on_input.listen(work);
+  shop_.intake.on_damage.listen([this] { doubt(all_shards); });
+  ledger.on_change.listen(work);
+  chains.on_advance.listen(shop_.on_backlog_job_done);
+  agreement.on_reach.listen(shop_.on_backlog_job_done);
+  agreement.on_placement.listen([this] { follow_placement(); });
+  peers.on_change.listen([this] { review_.request(); });
+  repeat(shop_.loop, tick_period, [this] {
+    review_disk();
+    review();
+    work_.request();
+  });
+}
+
+void Duty::follow_placement() {
+  const ShardSet held = shop_.agreement.held();
+  const ShardSet before = std::exchange(held_, held);
+  ShardSet broken = 0;
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    const uint64_t version = shop_.agreement.records()[shard].placement.version;
+    const uint64_t seen = std::exchange(watches_[shard].placement_version, version);
+    // Across more than one step the shard may have been away and come back.
+    if (version > 1 && version != seen && (version > seen + 1 || !has(before & held, shard))) broken |= only(shard);
+  }
+  caught_up_ &= ~broken;
+  doubt(broken);
+}
+
+void Duty::doubt(ShardSet shards) {
+  doubted_ |= shards;
+  intact_ &= ~shards;
+  for (const Shard shard : each(shards)) watches_[shard].behind_since = shop_.loop.steady_now();
+  Condition condition = peers_.condition();
+  condition.intact &= ~shards;
+  peers_.set_condition(condition);
+  review_.request();
+}
+
+void Duty::review_disk() {
+  whole_ = shop_.chains.whole();
+  for (const Shard shard : each(held_ & ~(intact_ & caught_up_))) {
+    bool with_all = true;
+    bool with_reachable = true;
+    bool alone = !has(shop_.agreement.lone(), shard);
+    bool another_is_whole = false;
+    for (const Peer* peer : peers_.all()) {
+      if (!has(peer->shards, shard)) continue;
+      const bool level = has(puller_.caught_up(*peer, watches_[shard].behind_since), shard);
+      with_all &= level;
+      with_reachable &= level || !peer->reachable;
+      alone &= !peer->reachable;
+      another_is_whole |= peer->reachable && has(peer->condition.whole & peer->condition.able, shard);
+    }
+    if (with_all && shop_.agreement.synced()) intact_ |= only(shard);
+    const bool has_chain = shop_.chains.is_current(shard) && (has(whole_, shard) || !another_is_whole);
+    if (with_reachable && !alone && has_chain) caught_up_ |= only(shard);
+  }
+}
+
+void Duty::review() {
+  const Agreement& agreement = shop_.agreement;
+  const Nanos now = shop_.loop.steady_now();
+  if (agreement.can_commit()) could_commit_at_ = now;
+  Condition condition{.intact = intact_ & held_,
+                      .whole = whole_ & held_,
+                      .able = shop_.intake.disk_problem() ? 0 : caught_up_ & held_,
+                      .commits = agreement.synced() && now - could_commit_at_ < etcd_patience,
+                      .synced = agreement.synced()};
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    if (has(caught_up_ & held_, shard) && should_act(shard, condition.commits)) condition.acting |= only(shard);
+  }
+  peers_.set_condition(condition);
+  for (Shard shard = 0; shard < shard_count; ++shard) workers_[shard].set_acting(has(condition.acting, shard));
+}
+
+bool Duty::should_act(Shard shard, bool commits) {
+  const bool failing = shop_.intake.disk_problem().has_value();
+  bool passed_self = false;
+  bool alone = !has(shop_.agreement.lone(), shard);
+  int ahead = 0;
+  for (const std::string& name : shop_.agreement.records()[shard].placement.replicas) {
+    passed_self |= name == shop_.agreement.self();
+    const Peer* peer = peers_.find(name);
+    if (peer == nullptr || !peer->reachable) continue;
+    alone = false;
+    if ((!passed_self || failing) && has(peer->condition.able, shard) && (peer->condition.commits || !commits)) ++ahead;
+  }
+  // With no second disk nothing new can be judged. This is also how things look after a pause.
+  if (alone) return workers_[shard].acting();
+  return ahead == 0 || (!failing && proposer_has_stalled(shard, ahead));
+}
+
+bool Duty::proposer_has_stalled(Shard shard, int ahead) {
+  Watch& watch = watches_[shard];
+  const Nanos now = shop_.loop.steady_now();
+  if (now < watch.stepping_in_until) return true;
+  const uint64_t height = shop_.agreement.records()[shard].head.height;
+  if (std::exchange(watch.height, height) != height || !shop_.agreement.can_commit() || workers_[shard].acting()) {
+    watch.quiet_since = now;
+    watch.ripe_since.reset();
+  }
+  if (now - std::max(watch.quiet_since, watch.looked_at) >= standby_look_period && shop_.chains.is_current(shard)) {
+    watch.looked_at = now;
+    watch.ripe_since =
+        workers_[shard].has_ripe_seconds() ? std::optional(watch.ripe_since.value_or(now)) : std::nullopt;
+  }
+  if (!watch.ripe_since || now - *watch.ripe_since < ahead * step_in_after) return false;
+  watch.stepping_in_until = now + step_in_for;
+  return true;
+}
+
+}  // namespace sojourn::cluster

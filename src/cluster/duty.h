@@ -1,0 +1,57 @@
+// Decides which shards this collector works on, and tells its peers. Nothing here bears on safety: two replicas that
+// both act only waste work, and if none does, one soon steps in.
+#pragma once
+
+#include <deque>
+
+#include "cluster/puller.h"
+#include "cluster/worker.h"
+
+namespace sojourn::cluster {
+
+class Duty {
+ public:
+  Duty(Workshop workshop, Agreement& agreement, Peers& peers, Chains& chains, Ledger& ledger, const Puller& puller);
+
+  [[nodiscard]] Worker& worker(Shard shard) { return workers_[shard]; }
+  /// The disk has been shown to hold all that it ever saved for these shards.
+  void trust_disk(ShardSet shards) { intact_ |= shards & ~doubted_; }
+  /// Those of `shards` in which the disk has neither been found damaged nor missed a spell as a replica.
+  [[nodiscard]] ShardSet undoubted(ShardSet shards) const { return shards & ~doubted_; }
+
+ private:
+  struct Watch {
+    uint64_t placement_version = 0;
+    Nanos behind_since{};  ///< The disk may lack what peers saved before this.
+    uint64_t height = 0;
+    Nanos quiet_since{};
+    Nanos looked_at{};
+    std::optional<Nanos> ripe_since;
+    Nanos stepping_in_until{};
+  };
+
+  void follow_placement();
+  void doubt(ShardSet shards);
+  void review();
+  void review_disk();
+  [[nodiscard]] bool should_act(Shard shard, bool commits);
+  [[nodiscard]] bool proposer_has_stalled(Shard shard, int ahead);
+
+  Workshop shop_;
+  Peers& peers_;
+  const Puller& puller_;
+  std::deque<Worker> workers_;
+  std::array<Watch, shard_count> watches_;
+  ShardSet held_ = 0;
+  ShardSet intact_ = 0;
+  ShardSet doubted_ = 0;
+  ShardSet caught_up_ = 0;
+  ShardSet whole_ = 0;
+  Nanos could_commit_at_{};
+  size_t turn_ = 0;
+  Paced review_;
+  Paced work_;
+  Paced carry_on_;
+};
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,201 @@
+#include "cluster/intake.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace sojourn::cluster {
+namespace {
+
+constexpr Nanos sync_spacing = 10ms;
+/// A probe that hears nothing for longer tries another collector.
+constexpr Nanos longest_wait = 1200ms;
+constexpr size_t largest_queue_bytes = 64 << 20;
+constexpr size_t most_awaited = 65'536;
+
+}  // namespace
+
+Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& ledger, store::InputStore& store,
+               store::Inventory inventory)
+    : loop_(loop),
+      agreement_(agreement),
+      peers_(peers),
+      ledger_(ledger),
+      store_(store),
+      inventory_(std::move(inventory)),
+      flush_(loop, sync_spacing, [this] { flush(); }),
+      acknowledge_(loop, 2ms, [this] { acknowledge(); }) {
+  peers.greet_with([this](Peer& peer) { peers_.send(peer, Notice{inventory_.list(), {}}); });
+  peers.on<Delivery>([this](Peer&, Delivery delivery) { write(std::move(delivery.parts), {}); });
+  peers.on<Notice>([this](Peer& peer, const Notice& notice) {
+    for (const store::Holding& holding : notice.added) peer.inventory.add(holding);
+    for (const store::Holding& holding : notice.removed) peer.inventory.remove(holding);
+    on_input.raise();
+  });
+  const Task look = [this] {
+    if (!awaited_.empty()) acknowledge_.request();
+  };
+  on_input.listen(look);
+  ledger.on_saved.listen(look);
+  repeat(loop, 100ms, look);
+}
+
+RangeSet Intake::known_slots(config::ProbeId probe) const {
+  RangeSet slots;
+  for (const store::Holding& held : inventory_.of(probe)) slots |= held.slots;
+  for (const Peer* peer : peers_.all()) {
+    for (const store::Holding& held : peer->inventory.of(probe)) slots |= held.slots;
+  }
+  return slots;
+}
+
+bool Intake::can_make_copies() const {
+  return on_two_disks([](const store::Inventory&) { return all_shards; }) == all_shards;
+}
+
+Result<> Intake::admit(const batch::Report& report) const {
+  if (!agreement_.founded()) return fail("{} has not joined the cluster yet", agreement_.self());
+  if (agreement_.charter().seat(agreement_.self()) == nullptr)
+    return fail("{} is not a member of the cluster", agreement_.self());
+  const Atlas& atlas = *agreement_.atlas();
+  if (const auto* batch = std::get_if<batch::Batch>(&report)) {
+    const auto site = atlas.sites().find(batch->header.site);
+    if (site == atlas.sites().end() || std::ranges::count(site->second, batch->header.probe) == 0) {
+      return fail("the cluster's network file does not have this probe at that site; run `sojourn apply`");
+    }
+  } else if (atlas.probe(std::get<batch::Gap>(report).probe) == nullptr) {
+    return fail("the cluster's network file does not have this probe; run `sojourn apply`");
+  }
+  if (awaited_.size() >= most_awaited) return fail("{} is overloaded", agreement_.self());
+  if (!can_make_copies()) return fail("{} cannot reach enough collectors to make two copies", agreement_.self());
+  return {};
+}
+
+void Intake::save(batch::Report report, Done done) {
+  if (Result<> admitted = admit(report); !admitted) {
+    ++counters_.batches_refused;
+    return loop_.post([done = std::move(done), admitted = std::move(admitted)] { done(admitted); });
+  }
+  Awaited awaited{.deadline = loop_.steady_now() + longest_wait, .done = std::move(done)};
+  if (const auto* batch = std::get_if<batch::Batch>(&report)) {
+    awaited.probe = batch->header.probe;
+    awaited.slot = batch->header.slot;
+    awaited.records = batch->header.records;
+    deliver(*batch);
+  } else {
+    ledger_.add(awaited.gap.emplace(std::get<batch::Gap>(report)));
+  }
+  awaited_.push_back(std::move(awaited));
+  acknowledge_.request();
+}
+
+/// A replica that has the slot gets nothing, be it a resend or another run's batch: the first to be saved stands.
+void Intake::deliver(const batch::Batch& batch) {
+  store::Part part;
+  const auto cut_for = [&](ShardSet shards, const store::Inventory& inventory) {
+    shards &= ~inventory.shards_at(batch.header.probe, batch.header.slot);
+    if (shards != 0 && shards != part.shards) part = store::cut_part(batch, shards);
+    return shards != 0;
+  };
+  for (Peer* peer : peers_.all()) {
+    if (!peers_.congested(*peer) && cut_for(peer->shards, peer->inventory)) peers_.send(*peer, Delivery{{part}});
+  }
+  if (cut_for(agreement_.held(), inventory_)) write({part}, {});
+}
+
+ShardSet Intake::on_two_disks(const std::function<ShardSet(const store::Inventory&)>& holds) const {
+  ShardSet once = holds(inventory_) & agreement_.held();
+  ShardSet twice = 0;
+  for (const Peer* peer : peers_.all()) {
+    const ShardSet shards = peer->reachable ? holds(peer->inventory) & peer->shards : 0;
+    twice |= once & shards;
+    once |= shards;
+  }
+  return twice | (once & agreement_.lone());
+}
+
+void Intake::acknowledge() {
+  const Nanos now = loop_.steady_now();
+  for (Awaited& awaited : std::exchange(awaited_, {})) {
+    const auto holds = [&](const store::Inventory& inventory) {
+      return inventory.shards_at(awaited.probe, awaited.slot);
+    };
+    if (awaited.gap ? ledger_.is_on_two_disks(*awaited.gap) : on_two_disks(holds) == all_shards) {
+      counters_.batches_saved += awaited.gap ? 0 : 1;
+      counters_.records_received += awaited.records;
+      awaited.done({});
+    } else if (now >= awaited.deadline) {
+      ++counters_.batches_refused;
+      awaited.done(fail("{} could not get the report onto two disks{}", agreement_.self(),
+                        disk_problem_ ? ": " + disk_problem_->message : ""));
+    } else {
+      awaited_.push_back(std::move(awaited));
+    }
+  }
+}
+
+void Intake::write(std::vector<store::Part> parts, Task done) {
+  for (store::Part& part : parts) {
+    const store::BatchId& id = part.id;
+    const auto holds = [&](const store::Inventory& inventory) {
+      return inventory.slots(id.probe, id.incarnation, part.shards).contains(id.slot);
+    };
+    if (queue_bytes_ > largest_queue_bytes || holds(inventory_) || holds(unwritten_)) continue;
+    unwritten_.add(part.holding());
+    queue_bytes_ += part.encoded.size();
+    queue_.push_back(std::move(part));
+  }
+  if (done) queue_callers_.push_back(std::move(done));
+  flush_.request();
+}
+
+void Intake::flush() {
+  if (writing_) return;
+  if (queue_.empty()) {
+    for (const Task& caller : std::exchange(queue_callers_, {})) caller();
+    return;
+  }
+  writing_ = true;
+  queue_bytes_ = 0;
+  const auto parts = std::make_shared<const std::vector<store::Part>>(std::exchange(queue_, {}));
+  loop_.compute(
+      Pool::disk, [this, parts] { return store_.append(*parts); },
+      [this, parts, callers = std::exchange(queue_callers_, {})](const Result<>& outcome) {
+        writing_ = false;
+        ++appends_;
+        unwritten_ = {};
+        for (const store::Part& part : queue_) unwritten_.add(part.holding());
+        if (!outcome && !disk_problem_) spdlog::error("cannot save input: {}", outcome.error().message);
+        disk_problem_ = outcome ? std::nullopt : std::optional(outcome.error());
+        if (outcome) {
+          Notice notice;
+          for (const store::Part& part : *parts) inventory_.add(notice.added.emplace_back(part.holding()));
+          peers_.broadcast(std::move(notice));
+          on_input.raise();
+        }
+        for (const Task& caller : callers) caller();
+        if (!queue_.empty() || !queue_callers_.empty()) flush_.request();
+      });
+}
+
+void Intake::forget(std::vector<store::Holding> missing, bool damaged) {
+  if (damaged) on_damage.raise();
+  if (missing.empty()) return;
+  for (const store::Holding& holding : missing) inventory_.remove(holding);
+  peers_.broadcast(Notice{{}, std::move(missing)});
+  on_input.raise();
+}
+
+void Intake::forget_shards(ShardSet shards) {
+  std::vector<store::Holding> gone = inventory_.list();
+  for (store::Holding& holding : gone) holding.shards &= shards;
+  inventory_.remove_shards(shards);
+  peers_.broadcast(Notice{{}, std::move(gone)});
+}
+
+void Intake::prune(const RangeSet& needed) {
+  inventory_.prune(needed);
+  for (Peer* peer : peers_.all()) peer->inventory.prune(needed);
+}
+
+}  // namespace sojourn::cluster

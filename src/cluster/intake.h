@@ -1,0 +1,80 @@
+// Saves probes' reports. A batch is immutable and has one author, so saving needs no consensus: the collector that
+// receives it sends each replica its part, and acknowledges once the replicas' notices show two disks for every shard.
+#pragma once
+
+#include "cluster/ledger.h"
+
+namespace sojourn::cluster {
+
+class Intake {
+ public:
+  using Done = std::function<void(Result<>)>;
+
+  struct Counters {
+    uint64_t batches_saved = 0;
+    uint64_t batches_refused = 0;
+    uint64_t records_received = 0;
+  };
+
+  Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& ledger, store::InputStore& store,
+         store::Inventory inventory);
+
+  void save(batch::Report report, Done done);
+  /// Queues parts for this disk, and calls `done`, if given, once they are saved or refused.
+  void write(std::vector<store::Part> parts, Task done);
+  /// The disk turned out not to have these.
+  void forget(std::vector<store::Holding> missing, bool damaged);
+  void forget_shards(ShardSet shards);
+  void prune(const RangeSet& needed);
+
+  /// Enough replicas of every shard are in reach to acknowledge a report.
+  [[nodiscard]] bool can_make_copies() const;
+  /// What is durable here.
+  [[nodiscard]] const store::Inventory& inventory() const { return inventory_; }
+  /// The slots of which this or any other collector is known to have held a batch.
+  [[nodiscard]] RangeSet known_slots(config::ProbeId probe) const;
+  [[nodiscard]] uint64_t appends() const { return appends_; }
+  /// Why the last write failed, if it did.
+  [[nodiscard]] const std::optional<Error>& disk_problem() const { return disk_problem_; }
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+
+  Signal on_input;  ///< This or a peer's inventory has changed.
+  Signal on_damage;
+
+ private:
+  struct Awaited {
+    std::optional<batch::Gap> gap;
+    config::ProbeId probe = 0;
+    Slot slot = 0;
+    uint32_t records = 0;
+    Nanos deadline{};
+    Done done;
+  };
+
+  [[nodiscard]] Result<> admit(const batch::Report& report) const;
+  void deliver(const batch::Batch& batch);
+  [[nodiscard]] ShardSet on_two_disks(const std::function<ShardSet(const store::Inventory&)>& holds) const;
+  void acknowledge();
+  void flush();
+
+  Loop& loop_;
+  const Agreement& agreement_;
+  Peers& peers_;
+  Ledger& ledger_;
+  store::InputStore& store_;
+  store::Inventory inventory_;
+  std::vector<Awaited> awaited_;
+
+  std::vector<store::Part> queue_;
+  std::vector<Task> queue_callers_;
+  store::Inventory unwritten_;  // Queued, or being written.
+  size_t queue_bytes_ = 0;
+  bool writing_ = false;
+  uint64_t appends_ = 0;
+  std::optional<Error> disk_problem_;
+  Counters counters_;
+  Paced flush_;
+  Paced acknowledge_;
+};
+
+}  // namespace sojourn::cluster

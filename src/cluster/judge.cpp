@@ -1,0 +1,104 @@
+#include "cluster/judge.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace sojourn::cluster {
+
+Findings Judge::hear(const Docket& docket, size_t budget_bytes) {
+  if (network_ != docket.era.network) {
+    matcher_.emplace(network_ = docket.era.network);
+    loaded_.clear();
+    gaps_.clear();
+  }
+  update_gaps(docket);
+  Findings findings;
+  Second second = docket.questions.front().second;
+  for (const Question& question : docket.questions) {
+    if (question.second != second) {
+      if (second == docket.questions.front().second) budget_bytes = std::max(budget_bytes, 2 * findings.bytes_read);
+      if (findings.bytes_read > budget_bytes) break;
+      second = question.second;
+    }
+    findings.findings.push_back(answer(docket, question, findings));
+  }
+  return findings;
+}
+
+void Judge::forget_before(Slot slot) {
+  if (!matcher_ || std::exchange(forgotten_before_, slot) == slot) return;
+  matcher_->forget({earliest_slot, slot});
+  for (auto& [probe, slots] : loaded_) slots -= SlotRange{earliest_slot, slot};
+}
+
+void Judge::update_gaps(const Docket& docket) {
+  for (const auto& [probe, usable] : docket.input) {
+    std::vector<batch::Gap>& given = gaps_[probe];
+    if (given == usable.gaps) continue;
+    for (batch::Gap& gap : given) {
+      gap.slots.end = gap.slots.begin;
+      matcher_->add(gap);
+    }
+    given = usable.gaps;
+    for (const batch::Gap& gap : given) matcher_->add(gap);
+  }
+}
+
+bool Judge::feed(const Docket& docket, config::Lane lane, SlotRange slots, Findings& findings) {
+  bool fed = false;
+  for (const config::SiteId site : {lane.low, lane.high}) {
+    for (const config::ProbeId probe : network_->site(site)->probes)
+      fed |= feed(probe, docket.input.at(probe), slots, findings);
+  }
+  return fed;
+}
+
+bool Judge::feed(config::ProbeId probe, const Usable& usable, SlotRange slots, Findings& findings) {
+  RangeSet& loaded = loaded_[probe];
+  bool fed = false;
+  for (const auto& [incarnation, held] : usable.runs) {
+    const RangeSet wanted = (held & slots) - loaded;
+    for (const SlotRange range : wanted) {
+      for (Slot slot = range.begin; slot < range.end; ++slot) {
+        const store::BatchId id{probe, slot, incarnation};
+        const auto part = store_.load(id, only(shard_));
+        if (!part) spdlog::warn("saved input is damaged: {}", part.error().message);
+        findings.damaged |= !part;
+        if (!part || part->shards == 0) {
+          findings.missing.push_back(store::Part{id, only(shard_), {}}.holding());
+          continue;
+        }
+        for (const batch::EncodedSlice& slice : part->batch.slices) findings.bytes_read += slice.bytes.size();
+        matcher_->add(part->batch);
+        loaded.add(slot);
+        fed = true;
+      }
+    }
+  }
+  return fed;
+}
+
+Finding Judge::answer(const Docket& docket, const Question& question, Findings& findings) {
+  const SlotRange usual = docket.era.reach(question.second, Reach::usual);
+  feed(docket, question.lane, usual, findings);
+  match::Judgement judgement = matcher_->judge(question.lane, question.second, question.wanted);
+  const bool reads_wide =
+      std::ranges::any_of(judgement.awaited, [&](const auto& awaited) { return !usual.contains(awaited.second); });
+  if (reads_wide && feed(docket, question.lane, docket.era.reach(question.second, Reach::widest), findings)) {
+    judgement = matcher_->judge(question.lane, question.second, question.wanted);
+  }
+  Finding finding{question,
+                  static_cast<match::SegmentSet>(judgement.settled & question.wanted),
+                  {},
+                  reads_wide,
+                  std::move(judgement.clock_blame)};
+  for (size_t direction = 0; direction < 2; ++direction) {
+    match::Verdict& verdict = judgement.verdicts[direction];
+    if (std::ranges::all_of(verdict.segments, [](const auto& segment) { return segment.entries.empty(); })) continue;
+    finding.verdicts[direction] = std::make_shared<const match::Verdict>(std::move(verdict));
+  }
+  return finding;
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,118 @@
+#include "cluster/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/record_file.h"
+
+namespace sojourn::cluster {
+namespace {
+
+constexpr Format format{"the collector's memory", 1};
+const std::string memory_file = "memory";
+const std::string charter_file = "charter";
+constexpr Nanos period = 1s;
+
+}  // namespace
+
+Result<Recalled> recall(Disk& disk, const std::string& name) {
+  const auto memory = load_whole(disk, memory_file);
+  const auto charter = load_whole(disk, charter_file);
+  if (!memory || !charter) {
+    spdlog::warn("{}; the other collectors will make up for it", (memory ? charter.error() : memory.error()).message);
+    return Recalled{{.name = name}, charter ? charter->value_or(SharedBytes()) : SharedBytes()};
+  }
+  if (!*memory || !*charter) return Recalled{{.name = name, .intact = all_shards}, charter->value_or(SharedBytes())};
+  auto recalled = unpack<Memory>(format, **memory);
+  SOJOURN_TRY(recalled);
+  if (recalled->name != name) return fail("this data folder belongs to collector {}, not to {}", recalled->name, name);
+  return Recalled{std::move(*recalled), **charter};
+}
+
+Keeper::Keeper(const Parts& parts, Memory memory)
+    : the_(parts), memory_(std::move(memory)), kept_at_(parts.loop.steady_now()), free_bytes_(parts.disk.free_bytes()) {
+  the_.agreement.on_reach.listen([this] { check_generation(); });
+  the_.loop.schedule(period / 4, [this] { keep(); });
+  the_.loop.schedule(period / 2, [this] { maintain_archive(); });
+}
+
+void Keeper::check_generation() {
+  if (!the_.agreement.synced() || std::exchange(checked_, true)) return;
+  const uint64_t recorded = the_.agreement.recorded_generation().value_or(0);
+  if (memory_.generation >= recorded) return the_.duty.trust_disk(memory_.intact);
+  spdlog::warn("this disk is empty or older than the cluster remembers, so it catches up before it is trusted");
+  memory_.generation = recorded;
+  memory_.intact = 0;
+}
+
+void Keeper::keep() {
+  const Agreement& agreement = the_.agreement;
+  const Nanos now = the_.loop.steady_now();
+  memory_.running_for += now - std::exchange(kept_at_, now);
+  if (!agreement.founded()) return the_.loop.schedule(period / 4, [this] { keep(); });
+
+  drop_moved_shards();
+  auto needs = std::make_shared<const store::Needs>(work_out_needs(*agreement.atlas(), the_.intake, the_.chains));
+  the_.intake.prune(needs->any);
+  the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);
+  for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
+  memory_.intact = the_.duty.undoubted(memory_.intact) | the_.peers.condition().intact;
+  memory_.generation += checked_ ? 1 : 0;
+  const uint64_t version = agreement.charter().version;
+  const SharedBytes charter = version != saved_charter_ ? agreement.encoded_charter() : SharedBytes();
+
+  struct Outcome {
+    Result<> saved;
+    Result<> swept;
+    uint64_t free_bytes = 0;
+  };
+  // Heads are saved before the input behind them is deleted. Even so, a full disk must be able to free itself.
+  const auto save_and_sweep = [this, needs, charter, memory = pack(format, memory_)] {
+    Outcome outcome{charter.empty() ? Result<>() : save_whole(the_.disk, charter_file, charter.view())};
+    if (outcome.saved) outcome.saved = save_whole(the_.disk, memory_file, memory);
+    outcome.swept = the_.store.sweep(*needs);
+    outcome.free_bytes = the_.disk.free_bytes();
+    return outcome;
+  };
+  the_.loop.compute(Pool::disk, save_and_sweep,
+                    [this, version, generation = checked_ ? memory_.generation : 0](const Outcome& outcome) {
+                      free_bytes_ = outcome.free_bytes;
+                      problems_.clear();
+                      if (!outcome.saved)
+                        problems_.push_back("cannot save its memory: " + outcome.saved.error().message);
+                      if (!outcome.swept)
+                        problems_.push_back("cannot tidy its input: " + outcome.swept.error().message);
+                      if (archive_problem_)
+                        problems_.push_back("cannot roll up or expire results: " + archive_problem_->message);
+                      if (outcome.saved) saved_charter_ = version;
+                      if (outcome.saved && generation > 0) the_.agreement.record_generation(generation);
+                      the_.loop.schedule(period, [this] { keep(); });
+                    });
+}
+
+void Keeper::drop_moved_shards() {
+  if (!the_.agreement.can_commit()) return;
+  ShardSet moved = the_.chains.kept() & ~the_.agreement.held();
+  for (const Peer* peer : the_.peers.all()) {
+    moved &=
+        ~peer->shards | (peer->reachable ? peer->condition.intact & peer->condition.whole & peer->condition.able : 0);
+  }
+  if (moved == 0) return;
+  the_.chains.drop(moved);
+  the_.intake.forget_shards(moved);
+}
+
+void Keeper::maintain_archive() {
+  the_.loop.compute(
+      Pool::disk,
+      [this, now = the_.loop.wall_now(), network = the_.agreement.atlas()->newest()] {
+        return the_.archive.maintain(now, network->retention);
+      },
+      [this](const Result<>& outcome) {
+        archive_problem_ = outcome ? std::nullopt : std::optional(outcome.error());
+        the_.loop.schedule(period, [this] { maintain_archive(); });
+      });
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,63 @@
+// Looks after the disk about once a second: saves what the collector must remember, then deletes what it need not.
+#pragma once
+
+#include "cluster/duty.h"
+
+namespace sojourn::cluster {
+
+/// What a collector knows when it starts with neither etcd nor a peer in reach (docs/formats/input.md).
+struct Memory {
+  std::string name;
+  std::map<Shard, ShardRecord> records;
+  /// Grows with every save, and is then written to the registry. A disk with a lower one has been put back in time.
+  uint64_t generation = 0;
+  ShardSet intact = 0;
+  Nanos running_for{};
+  std::vector<Roll::Wait> waits;
+};
+
+struct Recalled {
+  Memory memory;
+  SharedBytes charter;  ///< Empty on a new disk.
+};
+
+/// Blocks. Refuses another collector's disk. Damage counts as an empty disk that is not intact.
+[[nodiscard]] Result<Recalled> recall(Disk& disk, const std::string& name);
+
+class Keeper {
+ public:
+  struct Parts {
+    Loop& loop;
+    Disk& disk;
+    store::InputStore& store;
+    store::Archive& archive;
+    Agreement& agreement;
+    const Peers& peers;
+    Intake& intake;
+    Chains& chains;
+    Roll& roll;
+    Duty& duty;
+  };
+
+  Keeper(const Parts& parts, Memory memory);
+
+  [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
+  [[nodiscard]] const std::vector<std::string>& problems() const { return problems_; }
+
+ private:
+  void check_generation();
+  void keep();
+  void drop_moved_shards();
+  void maintain_archive();
+
+  Parts the_;
+  Memory memory_;
+  bool checked_ = false;
+  uint64_t saved_charter_ = 0;
+  Nanos kept_at_{};
+  uint64_t free_bytes_ = 0;
+  std::vector<std::string> problems_;
+  std::optional<Error> archive_problem_;
+};
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,123 @@
+// What collectors say to each other (docs/formats/peers.md). Each declaration is its format.
+#pragma once
+
+#include "cluster/charter.h"
+#include "cluster/runs.h"
+#include "cluster/service.h"
+#include "store/archive/archive.h"
+#include "store/input_store.h"
+
+namespace sojourn::cluster {
+
+/// Opens a connection, and voids what the sender's earlier connections said of its disk.
+struct Hello {
+  uint64_t session = 0;  ///< Differs for each run of the process.
+  uint64_t cluster = 0;
+};
+
+/// Sent ahead of any other message whenever the sender has learned more.
+struct News {
+  SharedBytes charter;  ///< Empty if unchanged.
+  std::map<Shard, ShardRecord> records;
+};
+
+struct Condition {
+  ShardSet intact = 0;  ///< It has lost none of the input that it ever saved, or has caught up since.
+  ShardSet whole = 0;   ///< It has all the history there is.
+  ShardSet able = 0;    ///< It could propose.
+  ShardSet acting = 0;  ///< It matches, and has the provisional rows.
+  bool commits = false;
+  bool synced = false;
+
+  bool operator==(const Condition&) const = default;
+};
+
+/// An echo proves that everything which its sender had said by the echoed time has arrived.
+struct Beat {
+  Nanos sent{};  ///< On the sender's steady clock.
+  uint64_t echoed_session = 0;
+  Nanos echoed{};
+  bool urgent = false;  ///< Echo this at once.
+  Condition condition;
+};
+
+/// Changes to what the sender holds durably. This is also how a delivery is acknowledged.
+struct Notice {
+  std::vector<store::Holding> added;
+  std::vector<store::Holding> removed;
+};
+
+struct LedgerNews {
+  std::map<config::ProbeId, Runs> probes;
+  bool saved = false;
+};
+
+struct Delivery {
+  std::vector<store::Part> parts;
+};
+
+struct Hearing {
+  config::ProbeId probe = 0;
+  Nanos age{};
+  batch::ProbeStatus status;
+};
+
+/// For the status page, about twice a second.
+struct Digest {
+  CollectorView view;
+  std::vector<Hearing> hearings;
+  std::optional<Second> newest_final;
+  std::optional<Second> oldest_unfinished;
+  std::vector<Holdup> holdups;
+  std::vector<DegradedPath> degraded;
+  std::vector<std::string> problems;
+};
+
+// Requests, each with its reply.
+
+struct Pull {
+  using Reply = Delivery;
+  std::vector<store::Holding> wanted;
+};
+
+struct Stage {
+  struct Reply {
+    ShardSet staged = 0;
+  };
+  std::vector<results::Block> blocks;
+};
+
+struct FetchBlock {
+  using Reply = std::optional<results::Block>;
+  Shard shard = 0;
+  Head head;
+};
+
+struct FetchHistory {
+  using Reply = store::Backfill;
+  Shard shard = 0;
+  Bytes lacking;
+};
+
+/// The news that precedes it holds the heads that the answer must reach.
+struct ShardQuery {
+  struct Reply {
+    results::Answer answer;
+    ShardSet declined = 0;
+  };
+  results::Query query;
+  ShardSet shards = 0;
+  bool last_resort = false;  ///< Answer even with holes in the history, and name them.
+};
+
+using Body =
+    std::variant<Hello, News, Beat, Notice, LedgerNews, Delivery, Digest, Pull, Stage, Stage::Reply, FetchBlock,
+                 FetchBlock::Reply, FetchHistory, FetchHistory::Reply, ShardQuery, ShardQuery::Reply>;
+
+struct Message {
+  uint64_t call = 0;  ///< Pairs a request with its reply. 0 in other messages.
+  bool is_reply = false;
+  Body body;
+};
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,31 @@
+// What is known of one probe's runs, and the gaps that each declared. Merging is a union, so collectors can pass these
+// on in any order and end up alike.
+#pragma once
+
+#include <map>
+
+#include "base/range_set.h"
+#include "batch/batch.h"
+
+namespace sojourn::cluster {
+
+struct Run {
+  /// Orders the runs by when a collector first heard each. 0 if its reports came only through a later run.
+  int64_t rank = 0;
+  std::map<Reason, RangeSet> gaps;
+  /// Gaps that run to the end of the axis. They count only while no later run has been heard.
+  std::map<Reason, Slot> endings;
+
+  bool operator==(const Run&) const = default;
+};
+
+/// By incarnation.
+using Runs = std::map<uint64_t, Run>;
+
+[[nodiscard]] Runs runs_of(const batch::Gap& gap);
+/// Forgets the oldest runs and gaps beyond a limit, which can cost a wait but never a wrong answer.
+[[nodiscard]] Runs merged(Runs into, const Runs& more);
+/// The run that was heard last, or end().
+[[nodiscard]] Runs::const_iterator current_run(const Runs& runs);
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,234 @@
+#include "cluster/worker.h"
+
+#include <algorithm>
+
+namespace sojourn::cluster {
+namespace {
+
+/// For a whole collector, so that a backlog takes little memory and leaves cores for live seconds.
+constexpr size_t most_backlog_jobs = 2;
+constexpr size_t backlog_budget_bytes = 8 << 20;
+constexpr Nanos proposal_spacing = 50ms;
+constexpr Nanos stuck_after = 3s;
+constexpr Nanos blame_lasts = 10s;
+constexpr Second overdue_after_seconds = 2;
+constexpr size_t most_listed = 256;
+
+Second whole_second(Nanos time) { return std::chrono::floor<std::chrono::seconds>(time).count(); }
+
+bool concerns(const results::Query& query, config::Lane lane) {
+  const auto is_end = [&](const std::optional<std::string>& site) {
+    return !site || config::id_of(*site) == lane.low || config::id_of(*site) == lane.high;
+  };
+  return is_end(query.src_site) && is_end(query.dst_site);
+}
+
+/// Rolled-up rows are whole, so they reach past the query's ends.
+SlotRange seconds_read_by(const results::Query& query) {
+  const Second step = std::max<Second>(query.step, 1);
+  const auto on_axis = [](Second second) { return std::clamp(second, earliest_slot, latest_slot); };
+  const auto resumed = query.step > 0 ? results::resume_position(query) : results::Position{.time = query.start};
+  const Second start = std::max(query.start, resumed ? resumed->time : query.start);
+  return {on_axis(start) - step + 1, on_axis(query.end) + step - 1};
+}
+
+}  // namespace
+
+Worker::Worker(Workshop& workshop, Shard shard) : shop_(workshop), shard_(shard) {}
+
+void Worker::set_acting(bool acting) {
+  if (std::exchange(acting_, acting) == acting) return;
+  start_afresh();
+  work();
+}
+
+void Worker::start_afresh() {
+  first_valid_job_ = ++jobs_;
+  agenda_.emplace(shop_.agreement.atlas(), shard_);
+  board_ = {};
+  blame_.clear();
+  live_judge_ = acting_ ? std::make_shared<Judge>(shop_.store, shard_) : nullptr;
+  judging_live_ = judging_backlog_ = false;
+  warming_up_ = true;
+  if (!acting_) return;
+  survey();
+  const SlotRange past{earliest_slot, whole_second(shop_.loop.wall_now() - 500ms)};
+  for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
+    Agenda::LaneState& lane = agenda_->state(index);
+    lane.unshown.fill(lane.open & past);
+    lane.due |= lane.open & past;
+  }
+}
+
+void Worker::survey() {
+  if (!agenda_ || &agenda_->atlas() != shop_.agreement.atlas().get()) start_afresh();
+  agenda_->survey(shop_.coverage, final(), shop_.loop.wall_now());
+}
+
+bool Worker::has_ripe_seconds() {
+  survey();
+  for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
+    if (!agenda_->state(index).ripe.empty()) return true;
+  }
+  return false;
+}
+
+void Worker::work() {
+  if (!acting_) return;
+  survey();
+  carry_on();
+}
+
+bool Worker::committing() const {
+  return shop_.agreement.can_commit() && shop_.loop.steady_now() - waiting_since_ < stuck_after;
+}
+
+void Worker::carry_on() {
+  if (!acting_ || &agenda_->atlas() != shop_.agreement.atlas().get()) return;
+  const Nanos now = shop_.loop.steady_now();
+  const uint64_t height = shop_.chains.tip(shard_).head.height;
+  const bool advanced = std::exchange(seen_height_, height) != height;
+  if (advanced) board_.remove_final(final());
+  if (advanced || !board_.has_uncommitted()) waiting_since_ = now;
+  if (shop_.agreement.can_commit() && (advanced || now - unshelved_at_ > stuck_after)) {
+    unshelved_at_ = now;
+    for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
+      Agenda::LaneState& lane = agenda_->state(index);
+      lane.due |= std::exchange(lane.shelved, {});
+    }
+  }
+  // Peers drop the slices of final lanes, so input is whole only for a replica that knows what is final.
+  if (!shop_.chains.is_current(shard_)) return;
+  propose();
+  if (!judging_live_) {
+    auto docket = agenda_->take_live(final());
+    warming_up_ &= docket.has_value();
+    if (docket) judge(live_judge_, std::move(*docket), true);
+  }
+  if (!judging_backlog_ && shop_.backlog_jobs < most_backlog_jobs && !(board_.is_full() && committing())) {
+    if (auto docket = agenda_->take_backlog(final()))
+      judge(std::make_shared<Judge>(shop_.store, shard_), std::move(*docket), false);
+  }
+}
+
+void Worker::judge(const std::shared_ptr<Judge>& judge, Docket taken, bool live) {
+  (live ? judging_live_ : judging_backlog_) = true;
+  shop_.backlog_jobs += live ? 0 : 1;
+  const auto docket = std::make_shared<const Docket>(std::move(taken));
+  const Slot oldest = docket->era.reach(agenda_->live_from(), Reach::usual).begin;
+  shop_.loop.compute(
+      Pool::compute,
+      [judge, docket, live, oldest] {
+        if (live) judge->forget_before(oldest);
+        return judge->hear(*docket, live ? SIZE_MAX : backlog_budget_bytes);
+      },
+      [this, docket, live, job = ++jobs_](Findings findings) {
+        shop_.backlog_jobs -= live ? 0 : 1;
+        shop_.intake.forget(findings.missing, findings.damaged);
+        if (job >= first_valid_job_) {
+          (live ? judging_live_ : judging_backlog_) = false;
+          warming_up_ &= !live;
+          note(*docket, std::move(findings), job);
+        }
+        live ? carry_on() : shop_.on_backlog_job_done();
+      });
+}
+
+void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
+  const Nanos now = shop_.loop.steady_now();
+  agenda_->unsee(findings.missing);
+  for (const Question& question : std::span(docket.questions).subspan(findings.findings.size())) {
+    agenda_->state(question.lane_index).due.add(question.second);
+  }
+  for (Finding& finding : findings.findings) {
+    const Question& question = finding.question;
+    const match::SegmentSet done = final().at(question.lane, question.second);
+    if (done == match::all_segments) continue;
+    finding.settled &= ~done;
+    Agenda::LaneState& lane = agenda_->state(question.lane_index);
+    const SlotRange second{question.second, question.second + 1};
+    for (RangeSet* set : {&lane.unshown[0], &lane.unshown[1], &lane.shelved}) *set -= second;
+    if (finding.reads_wide && !lane.wide.contains(second)) {
+      lane.wide.add(second);
+      lane.stale.add(second);  // What it awaits may have come meanwhile.
+    }
+    for (int direction = 0; direction < 2; ++direction) {
+      std::string& blame = finding.clock_blame[direction];
+      if (!blame.empty() && finding.settled != 0)
+        blame_[{question.lane_index, direction}] = {std::exchange(blame, {}), now};
+    }
+    board_.post(std::move(finding), job, now);
+  }
+  board_.trim(*agenda_, committing());
+}
+
+void Worker::propose() {
+  const Nanos now = shop_.loop.steady_now();
+  if (proposing_ || now < next_proposal_ || !board_.has_uncommitted() || !shop_.agreement.can_commit()) return;
+  proposing_ = true;
+  next_proposal_ = now + proposal_spacing;
+  const auto finish = [this](bool) {
+    proposing_ = false;
+    carry_on();
+  };
+  shop_.loop.compute(
+      Pool::compute,
+      [shard = shard_, parent = shop_.chains.tip(shard_), findings = board_.uncommitted()] {
+        return build_block(shard, parent, findings);
+      },
+      [this, finish, base = shop_.agreement.records()[shard_], version = shop_.agreement.charter().version](
+          Proposal proposal) { shop_.proposer.propose(std::move(proposal), base, version, finish); });
+}
+
+void Worker::collect(const results::Query& query, Provisional& provisional) {
+  const SlotRange seconds = seconds_read_by(query);
+  if (!acting_ || &agenda_->atlas() != shop_.agreement.atlas().get()) survey();
+  board_.collect(seconds, query.kind, shop_.loop.steady_now(), provisional.verdicts);
+  const SlotRange past{earliest_slot, whole_second(shop_.loop.wall_now() - 500ms)};
+  std::vector<RangeSet> unshown(agenda_->lanes().size());
+  for (size_t index = 0; index < unshown.size(); ++index) {
+    const Agenda::LaneState& lane = agenda_->state(index);
+    const RangeSet absent = (acting_ ? lane.unshown[static_cast<size_t>(query.kind)] : lane.open & past) & seconds;
+    if (!absent.empty() && concerns(query, agenda_->lanes()[index].lane)) unshown[index] = absent;
+  }
+  auto docket = agenda_->docket(unshown, final());
+  if (!docket) return;
+  const Second last = docket->questions.back().second;
+  if (std::ranges::any_of(unshown, [&](const RangeSet& some) { return some.overlaps({last + 1, latest_slot}); })) {
+    provisional.incomplete |= only(shard_);
+  }
+  provisional.dockets.emplace_back(shard_, std::move(*docket));
+}
+
+void Worker::describe(Digest& digest) const {
+  if (!acting_) return;
+  const Atlas& atlas = agenda_->atlas();
+  const Second now = whole_second(shop_.loop.wall_now());
+  for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
+    const config::Lane lane = agenda_->lanes()[index].lane;
+    const RangeSet finished = final().seconds(lane) & SlotRange{earliest_slot, now};
+    if (!finished.empty())
+      digest.newest_final = std::max(digest.newest_final.value_or(earliest_slot), finished.hull().end - 1);
+    const RangeSet open = agenda_->state(index).open - finished;
+    if (open.empty()) continue;
+    const Second since = open.hull().begin;
+    digest.oldest_unfinished = std::min(digest.oldest_unfinished.value_or(since), since);
+    const Second expected = second_of(atlas.era_at(since).reach(since, Reach::usual).end) + overdue_after_seconds;
+    if (expected >= now || digest.holdups.size() >= most_listed) continue;
+    std::vector<std::string> lacking = agenda_->lacking(index, since);
+    const char* why = !lacking.empty()                  ? "records are late"
+                      : shop_.agreement.rolled_back()   ? "etcd was rolled back"
+                      : !shop_.agreement.reaches_etcd() ? "etcd cannot be reached"
+                      : !committing()                   ? "results cannot be put on two disks"
+                                                        : "the backlog is being matched";
+    digest.holdups.push_back({atlas.site_name(lane.low), atlas.site_name(lane.high), since, std::move(lacking), why});
+  }
+  for (const auto& [path, blame] : blame_) {
+    if (shop_.loop.steady_now() - blame.second > blame_lasts || digest.degraded.size() >= most_listed) continue;
+    const auto [low, high] = agenda_->lanes()[path.first].lane;
+    digest.degraded.push_back(
+        {atlas.site_name(path.second == 0 ? low : high), atlas.site_name(path.second == 0 ? high : low), blame.first});
+  }
+}
+
+}  // namespace sojourn::cluster
