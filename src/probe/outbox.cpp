@@ -25,7 +25,8 @@ Outbox::Outbox(Loop& loop, std::unique_ptr<Spool> spool, bool live_first, Hooks 
       live_first_(live_first),
       hooks_(std::move(hooks)),
       usage_(spool_->usage()),
-      owed_(spool_->ledger().owed) {}
+      owed_(spool_->ledger().owed),
+      owed_gaps_(spool_->ledger().owed_gaps) {}
 
 void Outbox::wake() {
   woken_ = true;

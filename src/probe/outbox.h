@@ -61,9 +61,9 @@ class Outbox {
   SpoolUsage usage_;
 
   RangeSet owed_;
+  RangeSet owed_gaps_;
   RangeSet out_;  // Taken, or deferred.
   RangeSet deferred_;
-  RangeSet owed_gaps_;  // As far as they are known: kept only to count batches.
   RangeSet unsaved_acknowledgements_;
   std::deque<batch::Report> newest_;
   std::map<SlotRange, batch::Report> read_ahead_;

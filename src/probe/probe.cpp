@@ -115,8 +115,9 @@ class Probe::State {
 
   void follow_orders() {
     const auto newest = handover_.newest_batch();
-    const Slot sealed = newest ? newest->header.slot : earliest_slot;
-    while (orders_.current().from <= sealed + 1 && orders_.advance(sealed + order_lead_slots)) {
+    const Slot now = newest ? newest->header.slot + 1 : slot_at(loop_.wall_now());
+    while (orders_.current().from <= now) {
+      if (!orders_.advance(now + order_lead_slots)) break;
     }
     if (auto sampling = sampler_settings();
         sampling.network != sampling_.network || sampling.collectors != sampling_.collectors) {

@@ -21,6 +21,7 @@ struct Ledger {
   uint64_t incarnation = 0;
   Slot resume_at = earliest_slot;  ///< Every slot before this has been reported, or is owed.
   RangeSet owed;                   ///< Not acknowledged. What is owed and cannot be found is declared a gap.
+  RangeSet owed_gaps;              ///< The part of that which is known to be gaps, so that batches can be counted.
   uint64_t next_unplaced = 0;      ///< The unplaced segments before this number have been placed.
 };
 

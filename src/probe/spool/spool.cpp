@@ -58,6 +58,7 @@ Result<> Spool::recover() {
 
   // The gap that ended the last run gives way to the one with which this run begins.
   ledger_.owed -= SlotRange{ledger_.resume_at, latest_slot};
+  ledger_.owed_gaps &= ledger_.owed;
   if (!placed_.all().empty() && placed_.all().back().first > ledger_.resume_at) {
     ledger_.owed.add({ledger_.resume_at, placed_.all().back().first});
     ledger_.resume_at = placed_.all().back().first;
@@ -79,6 +80,7 @@ SpoolUsage Spool::usage() const {
 
 std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& acknowledged, const Placer& place) {
   ledger_.owed -= acknowledged;
+  ledger_.owed_gaps -= acknowledged;
   std::erase_if(unsaved_, [&](const Report& report) { return !ledger_.owed.overlaps(slots_of(report)); });
   for (Sealed& one : sealed) {
     sealer_has_placed_ |= one.placed;
@@ -111,6 +113,7 @@ void Spool::admit(Report report, std::vector<Report>& admitted) {
   }
   if (gap != nullptr) gap->slots.begin = ledger_.resume_at;
   ledger_.owed.add(slots_of(report));
+  if (gap != nullptr) ledger_.owed_gaps.add(gap->slots);
   // An open-ended gap lives in the ledger alone, as owed slots from resume_at on.
   if (!is_open_ended(report)) {
     ledger_.resume_at = slots.end;

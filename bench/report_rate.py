@@ -1,0 +1,201 @@
+#!/usr/bin/python3
+"""Measures one site's report rate from outside, over real TCP, through a cut, the catch-up and a failover.
+
+    site (4 probes) --veth, shaped to 2 Gb/s, captured-- wan --delay, loss, cut-- cluster (and the other site)
+
+Each of the three is a network namespace of this program's own. Run it as root, from the repository's root.
+"""
+
+import argparse
+import collections
+import ctypes
+import fcntl
+import json
+import os
+import random
+import re
+import select
+import signal
+import struct
+import subprocess
+import tempfile
+import threading
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+SOJOURN = os.environ.get("SOJOURN", "build/bin/sojourn")
+ALLOWED_BYTES_PER_WINDOW = 2000e6 / 8 * 0.01 * 0.1
+CLONE_NEWNET = 0x40000000
+TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
+
+
+def shell(script: str, prefix: tuple[str, ...] = ()) -> str:
+    return subprocess.run([*prefix, "sh", "-ec", script], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def spawn(stack: ExitStack, command: list[Any], **options: Any) -> "subprocess.Popen[bytes]":
+    process = stack.enter_context(subprocess.Popen(list(map(str, command)), **options))
+    stack.callback(process.terminate)
+    return process
+
+
+def new_namespace(stack: ExitStack) -> int:
+    holder = spawn(stack, ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
+    assert holder.stdout and holder.stdout.readline()
+    return holder.pid
+
+
+def inside(namespace: int) -> tuple[str, ...]:
+    return ("nsenter", f"--net=/proc/{namespace}/ns/net")
+
+
+def open_tunnel(name: str) -> int:
+    descriptor = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH", name.encode(), IFF_TUN_NO_PI))
+    return descriptor
+
+
+def wire(site: int, wan: int, congestion: str) -> None:
+    shell(
+        f"""ip link set lo up; ip link set far netns {wan}
+        ip address add 10.9.0.1/24 dev near; ip link set near up; ip route add 10.8.0.0/24 dev near
+        echo 1 > /proc/sys/net/ipv4/conf/near/route_localnet
+        nft 'add table ip nat; add chain ip nat in {{ type nat hook prerouting priority -100; }}'
+        nft add rule ip nat in iifname near dnat to 127.0.0.1"""
+    )
+    shell(
+        f"""ip link add down type veth peer name uplink netns {site}; echo 1 > /proc/sys/net/ipv4/ip_forward
+        ip address add 10.8.0.1/24 dev down; ip address add 10.9.0.2/24 dev far
+        ip link set down up; ip link set far up""",
+        inside(wan),
+    )
+    shell(
+        f"""ip address add 10.8.0.2/24 dev uplink; ethtool -K uplink tso off gso off >/dev/null; ip link set uplink up
+        ip route add default via 10.8.0.1 congctl {congestion}
+        tc qdisc add dev uplink root tbf rate 2gbit burst 3100 limit 4mb""",
+        inside(site),
+    )
+
+
+def carry(ends: tuple[int, int], delay: float, loss: float, cut: tuple[float, float]) -> None:
+    chance = random.Random(1)
+    queue: collections.deque[tuple[float, int, bytes]] = collections.deque()
+    while True:
+        for end in select.select(ends, [], [], max(queue[0][0] - time.time(), 0) if queue else None)[0]:
+            packet, now = os.read(end, 2048), time.time()
+            if chance.random() >= loss and not cut[0] <= now < cut[1]:
+                queue.append((now + delay, sum(ends) - end, packet))
+        while queue and queue[0][0] <= time.time():
+            try:
+                os.write(*queue.popleft()[1:])
+            except OSError:  # The namespaces go first at the end of a run.
+                return
+
+
+def frames_in(capture: Path) -> list[tuple[float, int]]:
+    data, frames, offset = capture.read_bytes(), [], 24
+    while offset + 16 <= len(data):
+        seconds, micros, held, length = struct.unpack_from("IIII", data, offset)
+        frames.append((seconds + micros / 1e6, length))
+        offset += 16 + held
+    return frames
+
+
+def busiest_window(frames: list[tuple[float, int]]) -> int:
+    """Every 100 ms, wherever it starts."""
+    first = total = most = 0
+    for stamp, length in frames:
+        total += length
+        while frames[first][0] <= stamp - 0.1:
+            total -= frames[first][1]
+            first += 1
+        most = max(most, total)
+    return most
+
+
+def print_phases(folder: Path, phases: dict[str, tuple[float, float]]) -> None:
+    frames = frames_in(folder / "reports.pcap")
+    pings = re.findall(r"\[([\d.]+)\].* time=([\d.]+) ms", (folder / "ping.txt").read_text())
+    print(f"{'phase':10} {'mean % of link':>15} {'busiest 100 ms':>15}   round trip of ping, us: p50, p99, p99.9")
+    for name, (begin, end) in phases.items():
+        within = [frame for frame in frames if begin <= frame[0] < end]
+        mean = sum(length for _, length in within) / (end - begin) / 10 / ALLOWED_BYTES_PER_WINDOW
+        trips = sorted(float(trip) * 1000 for stamp, trip in pings if begin <= float(stamp) < end)
+        ranks = ", ".join(f"{trips[int(len(trips) * rank)]:.0f}" for rank in (0.5, 0.99, 0.999))
+        print(f"{name:10} {mean:15.3f} {busiest_window(within) / ALLOWED_BYTES_PER_WINDOW:15.3f}   {ranks}")
+
+
+def finality_in(history: Path) -> dict[int, float]:
+    """For each second, when the last of its rows was first read as final."""
+    first_read: dict[tuple[Any, ...], float] = {}
+    for entry in map(json.loads, history.read_text().splitlines()):
+        if (row := entry["row"])["state"] == "final" and row["seconds"] == 1:
+            first_read.setdefault((row["time"], row["src_site"], row["segment"]), entry["read_at"])
+    final_at: dict[int, float] = {}
+    for (second, *_), read_at in first_read.items():
+        final_at[second] = max(final_at.get(second, 0), read_at)
+    return final_at
+
+
+def measure(stack: ExitStack, folder: Path, options: argparse.Namespace) -> None:
+    site, wan = new_namespace(stack), new_namespace(stack)
+    ends = (open_tunnel("near"), open_tunnel("far"))
+    wire(site, wan, options.congestion)
+    load = ["--sites", "2", "--fraction", str(options.fraction), "--duration", str(options.duration)]
+    (folder / "network.toml").write_text(shell(" ".join([SOJOURN, "emulate", "network", *load])))
+    up = [SOJOURN, "up", "--config", folder / "network.toml", "--dir", folder]
+    spawn(stack, up, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    while not (folder / "cluster.json").exists():
+        time.sleep(0.1)
+    collectors = json.loads((folder / "cluster.json").read_text())["collectors"]
+
+    start = int(time.time()) + 8
+    cut = (start + 15, start + 15 + options.cut)
+    way = (ends, options.round_trip_ms / 2000, options.loss_percent / 100, cut)
+    threading.Thread(target=carry, args=way, daemon=True).start()
+    capture = ["tcpdump", "-Z", "root", "-Ui", "uplink", "-Qout", "-s64", "-w", folder / "reports.pcap", "tcp"]
+    spawn(stack, [*inside(site), *capture], stderr=subprocess.DEVNULL)
+    pings = stack.enter_context(open(folder / "ping.txt", "w"))
+    spawn(stack, [*inside(site), "ping", "-D", "-i", "0.002", "10.8.0.1"], stdout=pings)
+    for part, (prefix, host) in enumerate([(inside(site), "10.9.0.1"), ((), "127.0.0.1")]):
+        feed = [SOJOURN, "emulate", "feed", *load, "--start", start, "--parts", 2, "--part", part]
+        feed += ["--dir", folder / f"part{part}", "--secrets", folder / "secrets"]
+        feed += [f"--collector={one['name']}={one['address'].replace('127.0.0.1', host)}" for one in collectors]
+        spawn(stack, [*prefix, *feed], stdout=subprocess.DEVNULL)
+    check = [SOJOURN, "emulate", "check", *load, "--start", start, "--readers", 3, "--history", folder / "history"]
+    checker = spawn(stack, check + [f"--api={one['api']}" for one in collectors[1:]])
+
+    killed = cut[1] + 10
+    time.sleep(killed - time.time())
+    os.kill(collectors[0]["pid"], signal.SIGKILL)
+    checker.wait()
+
+    final_at = finality_in(folder / "history")
+    steady = sorted(final_at[second] - second - 1 for second in range(start + 3, cut[0] - 5))
+    live = min(read_at for second, read_at in final_at.items() if second >= cut[1] - 1)
+    backlog = max(read_at for second, read_at in final_at.items() if second < cut[1])
+    print(f"time to final before the cut: median {steady[len(steady) // 2]:.2f} s")
+    print(f"after the cut: a live second is final in {live - cut[1]:.1f} s, the backlog in {backlog - cut[1]:.1f} s")
+    phases = {"start": (start - 8, start), "steady": (start, cut[0]), "cut": cut, "catch-up": (cut[1], killed)}
+    print_phases(folder, {**phases, "failover": (killed, killed + 5), "rest": (killed + 5, start + options.duration)})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--round-trip-ms", type=float, default=100)
+    parser.add_argument("--loss-percent", type=float, default=0.1, help="in each direction")
+    parser.add_argument("--congestion", default="cubic", help="the site's default congestion control")
+    parser.add_argument("--fraction", type=float, default=1, help="of the reference load")
+    parser.add_argument("--cut", type=int, default=30, help="seconds")
+    parser.add_argument("--duration", type=int, default=110, help="seconds")
+    options = parser.parse_args()
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        parser.error("cannot make a network namespace: run as root")
+    with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
+        measure(stack, Path(folder), options)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,196 @@
+"""The probe, `certs` and `plan` as processes: their errors, signals, spool and metrics."""
+
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import threading
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+from harness import sojourn, wait_for
+
+NETWORK = """
+[sampling]
+one_in = 1
+
+[[site]]
+name = "west"
+prefixes = ["10.1.0.0/16"]
+
+[[site]]
+name = "east"
+prefixes = ["10.2.0.0/16"]
+
+[[probe]]
+name = "west-e1"
+site = "west"
+position = "edge"
+clock = { source = "declared", max_error_us = 25 }
+
+[[probe]]
+name = "east-e1"
+site = "east"
+position = "edge"
+clock = { source = "declared", max_error_us = 25 }
+"""
+PCAP_HEADER = struct.pack("IHHIIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
+START = 1_700_000_000
+
+
+def record(stamp, number):
+    packet = struct.pack("!BBHIBBH4B4BHHHHQ", 0x45, 0, 36, 0, 64, 17, 0, 10, 1, 0, 1, 10, 2, 0, 1, 9, 9, 16, 0, number)
+    return struct.pack("IIII", int(stamp), int(stamp % 1 * 1e6), len(packet), len(packet)) + packet
+
+
+def write_capture(path, delay=0.0):
+    """100 packets a second for 10 s."""
+    path.write_bytes(PCAP_HEADER + b"".join(record(START + number / 100 + delay, number) for number in range(1000)))
+    return path
+
+
+def start_stream(cluster, name, *arguments):
+    probe = cluster.run(name, "--read", "-", *arguments, stdin=subprocess.PIPE, bufsize=0)
+
+    def feed():
+        try:
+            probe.stdin.write(PCAP_HEADER)
+            while probe.stdin.write(record(time.time(), time.time_ns())):
+                time.sleep(0.01)
+        except BrokenPipeError:
+            probe.stdin.close()
+
+    threading.Thread(target=feed, daemon=True).start()
+    return probe
+
+
+def free_address():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return f"127.0.0.1:{server.getsockname()[1]}"
+
+
+def fetch(address, route):
+    try:
+        with urllib.request.urlopen(f"http://{address}{route}", timeout=10) as reply:
+            return reply.status, reply.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+    except OSError:
+        return None, ""
+
+
+def metric(address, name):
+    values = dict(line.rsplit(" ", 1) for line in fetch(address, "/metrics")[1].splitlines())
+    return float(values.get(f"sojourn_probe_{name}", 0))
+
+
+@pytest.fixture
+def alone(tmp_path):
+    """The options of a probe whose collector is not running."""
+    (tmp_path / "network.toml").write_text(NETWORK)
+    sojourn("certs", "--config", tmp_path / "network.toml", "--secrets", tmp_path / "secrets")
+    return {
+        "--config": tmp_path / "network.toml",
+        "--name": "west-e1",
+        "--data-dir": tmp_path / "data",
+        "--secrets": tmp_path / "secrets",
+        "--collector": f"c1={free_address()}",
+        "--read": write_capture(tmp_path / "west.pcap"),
+    }
+
+
+def failure_of(options):
+    done = sojourn("probe", *[word for pair in options.items() if pair[1] for word in pair], check=False, timeout=30)
+    assert done.returncode != 0
+    return done.stderr
+
+
+@pytest.mark.parametrize(
+    "change, cause",
+    [
+        ({"--name": "nobody"}, 'no probe "nobody"'),
+        ({"--collector": None}, "no collector is known"),
+        ({"--secrets": "absent"}, "cannot read the certificate"),
+        ({"--read": "absent.pcap"}, "absent.pcap"),
+        ({"--read": None, "--interface": "absent0"}, "absent0"),
+        ({"--data-dir": "/dev/null/data"}, "cannot create the folder"),
+    ],
+)
+def test_a_mistake_is_named(alone, change, cause):
+    assert cause in failure_of(alone | change)
+
+
+def test_a_port_in_use_is_named(alone):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        assert "in use" in failure_of(alone | {"--metrics": f"127.0.0.1:{server.getsockname()[1]}"})
+
+
+def test_another_deployments_certificate_is_named(alone, start_cluster):
+    collector = start_cluster(NETWORK, 1).collectors[0]
+    assert "certificate is not valid" in failure_of(alone | {"--collector": f"c1={collector['address']}"})
+
+
+def test_bundles_hold_no_key_but_their_own(tmp_path, alone):
+    servers = ["--collector", "c1=one.example:7441", "--etcd", "e1=192.0.2.1:2379"]
+    sojourn("certs", "--config", alone["--config"], "--secrets", alone["--secrets"], *servers, "--bundles", tmp_path / "b")
+    private = [path for path in (tmp_path / "b").rglob("*") if path.is_file() and path.suffix != ".pem"]
+    assert {path.stat().st_mode & 0o777 for path in private} == {0o600}
+    assert sorted(str(path.relative_to(tmp_path / "b")) for path in private) == [
+        "admin-admin/admin/admin.key",
+        "collector-c1/collector/c1.key",
+        "collector-c1/etcd-client/c1.key",
+        "etcd-e1/etcd/e1.key",
+        "probe-east-e1/hash.secret",
+        "probe-east-e1/probe/east-e1.key",
+        "probe-west-e1/hash.secret",
+        "probe-west-e1/probe/west-e1.key",
+    ]
+
+
+def test_plan_refuses_a_load_that_cannot_fit_and_names_the_rate_that_would(alone):
+    assert "1 in 1" in sojourn("plan", alone["--config"], "--packets-per-second", 1000).stdout
+    done = sojourn("plan", alone["--config"], check=False)
+    assert done.returncode == 1 and "set one_in = 4" in done.stderr
+
+
+def test_a_file_read_while_collectors_are_frozen_survives_a_kill_and_counts_once(tmp_path, start_cluster):
+    cluster = start_cluster(NETWORK)
+    west, metrics = write_capture(tmp_path / "west.pcap"), free_address()
+    for collector in cluster.collectors:
+        cluster.signal(collector["name"], signal.SIGSTOP)
+    first = cluster.run("west-e1", "--read", west, "--metrics", metrics)
+    wait_for(lambda: metric(metrics, "unacknowledged_batches") == 40)
+    assert fetch(metrics, "/healthz") == (503, "no collector is in reach\n")
+    first.kill()
+    first.wait()
+    for collector in cluster.collectors:
+        cluster.signal(collector["name"], signal.SIGCONT)
+
+    assert cluster.run("west-e1", "--read", west).wait(60) == 0
+    assert cluster.run("east-e1", "--read", write_capture(tmp_path / "east.pcap", 0.02)).wait(60) == 0
+    seconds = {"segment": "wan", "src_site": "west", "state": "final", "start": START + 1, "end": START + 9}
+    wait_for(lambda: len(cluster.rows(**seconds)) == 8)
+    assert [(row["sent"], row["delivered"]) for row in cluster.rows(**seconds)] == [(100, 100)] * 8
+
+
+def test_a_stream_outlives_its_data_folder_and_stops_cleanly(start_cluster):
+    cluster = start_cluster(NETWORK)
+    metrics = free_address()
+    probe = start_stream(cluster, "west-e1", "--metrics", metrics)
+    wait_for(lambda: fetch(metrics, "/healthz") == (200, "ok\n"))
+    if shutil.which("promtool"):
+        subprocess.run(["promtool", "check", "metrics"], input=fetch(metrics, "/metrics")[1], text=True, check=True)
+    assert fetch(metrics, "/")[0] == 404
+
+    second = cluster.run("west-e1", "--read", "-", stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    assert "in use by another process" in second.communicate()[1]
+
+    shutil.rmtree(cluster.process("west-e1")["data_dir"] + "/spool")
+    acknowledged = metric(metrics, "reports_acknowledged_total")
+    wait_for(lambda: metric(metrics, "reports_acknowledged_total") > acknowledged + 8)
+    assert metric(metrics, "spool_lost_seconds_total") == 0
+    probe.terminate()
+    assert probe.wait(10) == 0
