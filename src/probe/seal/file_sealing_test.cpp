@@ -157,6 +157,24 @@ TEST_F(Silence, OnABusyTapIsUnhealthyFromItsStart) {
   EXPECT_TRUE(tap.vouches(t0 + 4s, t0 + 5995ms));
 }
 
+TEST_F(Silence, IsNotExcusedByAQuietStart) {
+  tap.consume({t0 - 4s, t0 - 3s, t0 - 2s});
+  tap.consume(every(5ms, t0, t0 + 3s));
+  tap.consume(every(5ms, t0 + 3500ms, t0 + 6s));
+  end();
+  EXPECT_TRUE(tap.vouches(t0 - 4s, t0 + 2995ms));
+  EXPECT_EQ(tap.health_at(t0 + 3200ms), "tap_silent");
+}
+
+TEST_F(Silence, OfASecondIsNotSuspectOnABurstyTapButALongerOneIs) {
+  for (Nanos from = t0; from < t0 + 3s; from += 200ms) tap.consume(every(1ms, from, from + 40ms));
+  for (Nanos from = t0 + 4s; from < t0 + 6s; from += 200ms) tap.consume(every(1ms, from, from + 40ms));
+  tap.consume({t0 + 10s});
+  end();
+  EXPECT_TRUE(tap.vouches(t0, t0 + 5800ms));
+  EXPECT_EQ(tap.health_at(t0 + 6s), "tap_silent");
+}
+
 TEST_F(Silence, OnASparseTapIsNot) {
   tap.consume(every(1s, t0, t0 + 10s));
   tap.consume(every(1s, t0 + 60s, t0 + 62s));

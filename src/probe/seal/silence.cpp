@@ -1,6 +1,7 @@
 #include "probe/seal/silence.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace sojourn::probe {
 namespace {
@@ -16,7 +17,12 @@ constexpr int64_t frames_missing_in_short = 2000;
 /// A tap that needs longer than this to tell is not busy. It also limits how long sealing is held back.
 constexpr Nanos most_tolerance = 3s;
 constexpr Nanos habit_window = 10s;
-constexpr int habit_factor = 2;
+/// A pause shows that traffic is bursty only if it follows this many frames, and as many are missing from it.
+constexpr int64_t frames_in_a_burst = 15;
+constexpr Nanos least_pause = 25ms;
+/// A bursty tap may be silent for twice its usual pause. Short pauses vary more, as with a TCP timeout.
+constexpr int short_pause_factor = 8;
+constexpr Nanos longest_short_pause = 1250ms;
 constexpr Nanos standby_after = 30s;
 
 }  // namespace
@@ -32,14 +38,19 @@ Nanos SilenceWatch::usual_pause() const {
   return usual;
 }
 
+Nanos SilenceWatch::recent_spacing() const {
+  return std::min(rate_window, last_frame_ - *first_frame_) / static_cast<int64_t>(recent_frames_);
+}
+
 std::optional<Nanos> SilenceWatch::tolerance() const {
   if (recent_.empty() || last_frame_ - recent_.front().stamp < least_busy_time) return std::nullopt;
-  const Nanos spacing = std::min(rate_window, last_frame_ - *first_frame_) / static_cast<int64_t>(recent_frames_);
+  const Nanos spacing = recent_spacing();
   const Nanos by_rate = std::min(std::max(long_silence, frames_missing_in_long * spacing),
                                  std::max(short_silence, frames_missing_in_short * spacing));
   if (by_rate > most_tolerance) return std::nullopt;
-  // However long its pauses, a busy tap cannot excuse a silence for ever.
-  return std::clamp(habit_factor * std::min(usual_pause(), most_tolerance), by_rate, most_tolerance);
+  const Nanos usual = usual_pause();
+  return std::clamp(std::max(2 * usual, std::min(short_pause_factor * usual, longest_short_pause)), by_rate,
+                    most_tolerance);
 }
 
 void SilenceWatch::report(Nanos until, std::vector<packet::Impairment>& out) {
@@ -50,12 +61,14 @@ void SilenceWatch::report(Nanos until, std::vector<packet::Impairment>& out) {
 
 void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
   if (!first_frame_) first_frame_ = last_frame_ = tick.stamp;
-  if (const Nanos silence = tick.stamp - last_frame_; silence >= short_silence / habit_factor) {
+  if (const Nanos silence = tick.stamp - last_frame_; silence >= least_pause) {
     const std::optional<Nanos> tolerated = tolerance();
     const bool suspect = tolerated && silence > *tolerated;
     if (suspect) report(tick.stamp, out);
+    const bool after_burst =
+        std::cmp_greater_equal(recent_frames_, frames_in_a_burst) && silence >= frames_in_a_burst * recent_spacing();
     // An idle spell says nothing about the rhythm of the traffic that follows it.
-    if (silence <= most_tolerance) pauses_.push_back({tick.stamp, silence, suspect});
+    if (after_burst && silence <= most_tolerance) pauses_.push_back({tick.stamp, silence, suspect});
   }
   last_frame_ = std::max(last_frame_, tick.last);
   recent_.push_back(tick);

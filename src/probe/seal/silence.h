@@ -36,6 +36,7 @@ class SilenceWatch {
   /// How long the present silence may last before it is suspect. Unset if the tap was not busy.
   [[nodiscard]] std::optional<Nanos> tolerance() const;
   [[nodiscard]] Nanos usual_pause() const;
+  [[nodiscard]] Nanos recent_spacing() const;
   void report(Nanos until, std::vector<packet::Impairment>& out);
 
   bool has_partner_;
