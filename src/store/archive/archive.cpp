@@ -36,6 +36,7 @@ struct Archive::State {
   Result<> commit(Shard shard, uint64_t height, const Hash& hash);
   Result<> fill_from_staged(Shard shard);
   Result<Answer> answer(const Query& query, std::span<const HistoryPtr> histories, Verdicts provisional);
+  Answer answer_in_part(const Query& query, std::vector<HistoryPtr> histories, Verdicts provisional);
   [[nodiscard]] uint64_t stored_bytes() const;
 
   void advance_clock(Nanos wall_now);
@@ -114,6 +115,22 @@ Result<Answer> Archive::State::answer(const Query& query, std::span<const Histor
     merged = results::merge(query, std::exchange(answers, {}));
   }
   return merged;
+}
+
+/// A shard that cannot be read is treated as if it lacked all its blocks, and the others still answer.
+Answer Archive::State::answer_in_part(const Query& query, std::vector<HistoryPtr> histories, Verdicts provisional) {
+  std::vector<std::string> causes;
+  for (HistoryPtr& history : histories) {
+    if (const auto alone = answer(query, {&history, 1}, {}); !alone) {
+      causes.push_back(alone.error().message);
+      history = std::make_shared<const History>(History{.shard = history->shard, .tip = history->tip});
+    }
+  }
+  auto rest = answer(query, histories, provisional);
+  if (!rest) causes.push_back(rest.error().message);
+  std::vector<Answer> parts(1, {.unavailable = std::move(causes)});
+  if (rest) parts.push_back(std::move(*rest));
+  return results::merge(query, std::move(parts));
 }
 
 uint64_t Archive::State::stored_bytes() const {
@@ -271,10 +288,9 @@ Answer Archive::answer(const Query& query, std::span<const Shard> shards, Verdic
     if (answer) return std::move(*answer);
     const std::vector<HistoryPtr> before = std::exchange(histories, take_snapshot());
     const auto shelves_of = [](const HistoryPtr& history) { return history->shelves; };
-    if (attempt == attempts || std::ranges::equal(before, histories, {}, shelves_of, shelves_of)) {
-      return {.heights = query.after.value_or(results::Heights()), .unavailable = {answer.error().message}};
-    }
+    if (attempt == attempts || std::ranges::equal(before, histories, {}, shelves_of, shelves_of)) break;
   }
+  return state_->answer_in_part(query, std::move(histories), provisional);
 }
 
 Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention) {

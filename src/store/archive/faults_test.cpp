@@ -107,7 +107,8 @@ TEST_F(Faults, PowerLossesLoseNoCommittedBlockWithNoReplicaToAsk) {
     if (random() % 3 != 0) replica.maintain(std::chrono::seconds(random() % 40));
     replica.disk->crash(random);
     replica.reopen();
-    for (const Block& block : head) or_throw(replica.archive->commit(block.header.shard, block.header.height, hash_of(block.header)));
+    for (const Block& block : head)
+      or_throw(replica.archive->commit(block.header.shard, block.header.height, hash_of(block.header)));
     ASSERT_TRUE(is_whole(replica));
   }
   expect_same(replica, reference);
@@ -154,6 +155,7 @@ TEST_F(Faults, AFileThatSomeoneRemovedIsFetchedAgain) {
   replica.reopen();
   or_throw(replica.disk->remove(or_throw(replica.disk->list("results/0/seconds_1_")).front().name));
   EXPECT_THAT(replica.read(views[0]).unavailable, Contains(HasSubstr("results/0/seconds_1_")));
+  EXPECT_THAT(replica.read(views[0]).rows, Contains(testing::Field(&Row::src_site, "south")));
   replica.maintain();
   EXPECT_THAT(replica.read(views[0]).unavailable, Contains(HasSubstr("shard 0 lacks")));
   replica.backfill_from(reference);
@@ -214,7 +216,8 @@ TEST_F(Faults, OldAndEmptyDisksCatchUpOnBlocksAndRollUps) {
     expect_honest(other, reference);
     // It loses power part of the way through, at least once in the middle of a roll-up.
     for (int piece = 0; piece < 40; ++piece) {
-      if (const auto lacking = other.archive->lacking(0)) or_throw(other.archive->take(0, or_throw(replica.archive->give(0, *lacking, 3000))));
+      if (const auto lacking = other.archive->lacking(0))
+        or_throw(other.archive->take(0, or_throw(replica.archive->give(0, *lacking, 3000))));
       if (piece % 10 == 9) expect_honest(other, reference);
     }
     other.disk->crash(random);
@@ -262,7 +265,8 @@ TEST_F(Faults, ReadersSeeWholeBlocksWhileFilesAreSealedAndJoined) {
     done = true;
   });
   std::thread keeper([&] {
-    while (!done) EXPECT_TRUE(replica.archive->maintain(replica.wall += 10s, {.flow_seconds = 10'000h, .flow_minutes = 10'000h}));
+    while (!done)
+      EXPECT_TRUE(replica.archive->maintain(replica.wall += 10s, {.flow_seconds = 10'000h, .flow_minutes = 10'000h}));
   });
   do {
     for (const Row& row : replica.read(views[2]).rows) EXPECT_TRUE(std::ranges::find(expected, row) != expected.end());
