@@ -22,6 +22,7 @@ struct World {
   std::mt19937_64 random;
   Lab lab{{"ae0", "ae1", "ah0", "ah1", "bh0", "bh1", "be0", "be1"}};
   std::vector<Trip> trips;
+  uint64_t close_repeats = 0;  ///< Which nothing can tell from copies.
 
   static std::string probe(int stage, uint64_t number) {
     return std::array{"ae", "ah", "bh", "be"}[stage] + std::to_string(number % 2);
@@ -35,10 +36,13 @@ struct World {
     for (uint64_t id = 0, packets = 1 + random() % 600; id < packets; ++id) {
       const Bytes bytes{.id = id, .src_port = static_cast<uint16_t>(random() % 20), .backwards = one_in(4)};
       Nanos sent = up_to(seconds * 1s);
-      do {
+      for (bool again = true; again;) {
         send(bytes, sent, floor + up_to(jitter) + (!twins && one_in(50) ? 2100ms : 0ms));
-        sent += 10us + up_to(one_in(2) ? 5ms : 1500ms);
-      } while (twins && one_in(8));
+        const Nanos gap = 10us + up_to(one_in(2) ? 5ms : 1500ms);
+        sent += gap;
+        again = twins && one_in(8);
+        close_repeats += again && !bytes.backwards && gap <= batch::fold_window ? 1 : 0;
+      }
     }
   }
 
@@ -112,8 +116,10 @@ TEST(Properties, DistinctPacketsGetWhatASlowMatcherGives) {
 TEST(Properties, IdenticalPacketsNeverContradictTheTruth) {
   uint64_t sent = 0;
   uint64_t unknown = 0;
+  uint64_t undecidable = 0;
   for (uint64_t seed = 0; seed < 40; ++seed) {
     const World world(seed, true);
+    undecidable += segments.size() * world.close_repeats;
     Matcher matcher = world.lab.matcher();
     for (const auto& [segment, ends] : segments) {
       for (Second second = 0; second < seconds + 3; ++second) {
@@ -129,7 +135,7 @@ TEST(Properties, IdenticalPacketsNeverContradictTheTruth) {
       }
     }
   }
-  EXPECT_LT(unknown * 50, sent);
+  EXPECT_LT(unknown, undecidable + sent / 80);
 }
 
 /// Judges each segment on its own, so that the numbering of flows does not depend on what else was asked for.

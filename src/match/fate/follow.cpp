@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "match/fate/leg.h"
-#include "match/fate/lone.h"
+#include "match/fate/unseen_twins.h"
 
 namespace sojourn::match {
 namespace {
@@ -34,6 +34,7 @@ class Follower {
     track.for_each_block(route_.stages[window_.from], window_.own_slots, [&](const Block& block) {
       for (const GroupId id : block.groups) follow(track.group(id), block);
     });
+    distrust_odd_delays_near_blindness(window_, followed_.packets);
     return std::move(followed_);
   }
 
@@ -119,9 +120,9 @@ class Follower {
 
   void follow_twins(const Group& group, const Sighting& kind) {
     find_passages(group.within(window_.from, window_.slots), kind, habits(window_.from), senders_);
-    drop_copies_made_upstream(group, kind);
+    const Time echo = drop_copies_made_upstream(group, kind);
     find_passages(group.within(window_.to, window_.slots), kind, habits(window_.to), others_);
-    const Pairing& pairing = leg(window_.to).pair(senders_, others_, window_.own_slots);
+    const Pairing& pairing = leg(window_.from, window_.to).pair(senders_, others_, window_.own_slots, echo);
 
     const size_t first_packet = followed_.packets.size();
     bool any_missing = false;
@@ -150,27 +151,38 @@ class Follower {
     if (any_missing) look_further(group, kind, std::span(followed_.packets).subspan(first_packet));
   }
 
-  /// Repeats that the first stage saw only once were made on the way, and are duplicates here.
-  void drop_copies_made_upstream(const Group& group, const Sighting& kind) {
-    const Stage first = route_.stages[0] != 0 ? 0 : 1;
-    if (senders_.size() < 2 || window_.from == first) return;
-    window_.require(first);
-    const auto sightings = group.within(first, window_.slots);
-    if (is_flood(sightings)) return;
-    find_passages(sightings, kind, habits(first), others_);
-    if (!upstream_leg_) upstream_leg_.emplace(window_, first, window_.from);
-    const Pairing& pairing = upstream_leg_->pair(others_, senders_, window_.slots);
+  /// Repeats that an earlier stage saw only once were made on the way, and are duplicates here. Returns the time within
+  /// which such copies may follow their packets at the far stage.
+  Time drop_copies_made_upstream(const Group& group, const Sighting& kind) {
+    if (senders_.size() < 2) return 0;
+    bool has_upstream = false;
+    for (Stage stage = 0; stage < window_.from; ++stage) {
+      has_upstream |= route_.stages[stage] != 0;
+      window_.require(stage);
+      const auto sightings = group.within(stage, window_.slots);
+      if (sightings.empty() || is_flood(sightings)) continue;
+      find_passages(sightings, kind, habits(stage), others_);
+      return drop_copies(leg(stage, window_.from).pair(others_, senders_, window_.slots));
+    }
+    for (Passage& sender : senders_) sender.unclear |= has_upstream && sender.doubtful;
+    return 0;
+  }
+
+  Time drop_copies(const Pairing& upstream) {
+    Time echo = 0;
     size_t kept = 0;
     for (size_t index = 0; index < senders_.size(); ++index) {
-      senders_[index].unclear = pairing.arrivals[index] == Pairing::Arrival::unclear;
-      if (pairing.arrivals[index] == Pairing::Arrival::copy) {
-        if (tells_its_row(senders_[index], std::span(senders_).first(kept)))
-          senders_[kept - 1].copies += 1 + senders_[index].copies;
-      } else {
-        senders_[kept++] = senders_[index];
+      const Passage sender = senders_[index];
+      if (upstream.arrivals[index] == Pairing::Arrival::copy) {
+        echo = std::max(echo, sender.at - senders_[kept - 1].at + copy_spacing);
+        if (share_a_row(std::span(senders_).first(kept))) senders_[kept - 1].copies += 1 + sender.copies;
+        continue;
       }
+      senders_[kept] = sender;
+      senders_[kept++].unclear |= upstream.arrivals[index] == Pairing::Arrival::unclear;
     }
     senders_.resize(kept);
+    return echo;
   }
 
   /// A packet that the far stage missed was delivered all the same if a later stage saw it.
@@ -182,7 +194,7 @@ class Follower {
       const Pairing* pairing = nullptr;
       if (!is_flood(sightings)) {
         find_passages(sightings, kind, habits(stage), others_);
-        pairing = &leg(stage).pair(senders_, others_, window_.own_slots);
+        pairing = &leg(window_.from, stage).pair(senders_, others_, window_.own_slots);
       }
       auto packet = packets.begin();
       for (size_t index = 0; index < senders_.size(); ++index) {
@@ -203,17 +215,13 @@ class Follower {
     return *habits_[stage];
   }
 
-  Leg& leg(Stage to) {
-    if (!legs_[to]) legs_[to].emplace(window_, window_.from, to);
-    return *legs_[to];
-  }
+  Leg& leg(Stage from, Stage to) { return legs_.try_emplace({from, to}, window_, from, to).first->second; }
 
   Window& window_;
   const Route& route_;
   Followed followed_;
   std::array<std::optional<Habits>, stage_count> habits_;
-  std::array<std::optional<Leg>, stage_count> legs_;
-  std::optional<Leg> upstream_leg_;
+  std::map<std::pair<Stage, Stage>, Leg> legs_;
   std::vector<Passage> senders_;
   std::vector<Passage> others_;
 };

@@ -76,7 +76,7 @@ TEST(Identical, FewerCloseCopiesAtTheFarEndIsNotLoss) {
   lab.add_background();
   for (int copy = 0; copy < 3; ++copy) lab.see("ah", 3s + copy * 400us, {1});
   for (int copy = 0; copy < 2; ++copy) lab.see("bh", 3020ms + copy * 1100us, {1});
-  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 2, .unknown = 1}));
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 1, .unknown = 2}));
   EXPECT_THAT(lab.flow().delays_us, IsEmpty());
 }
 

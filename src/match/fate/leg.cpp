@@ -119,10 +119,12 @@ Leg::Spread Leg::spread_between(NodeSet nodes) const {
   return spread;
 }
 
-const Pairing& Leg::pair(std::span<const Passage> senders, std::span<const Passage> arrivals, SlotRange judged) {
+const Pairing& Leg::pair(std::span<const Passage> senders, std::span<const Passage> arrivals, SlotRange judged,
+                         Time echo) {
   const Spread spread = spread_between(nodes_of(senders) | nodes_of(arrivals));
   PairingRules rules = rules_;
   rules.judged = judged;
+  rules.echo = std::max(rules.echo, echo);
   rules.likely_delay = spread.packets < fewest_witnesses ? rules.longest_delay : 2 * spread.range.most + copy_spacing;
   // Lone packets that arrive before they left show a clock that lies.
   if (spread.range.least < rules.delays.least) rules.delays.least = spread.range.least - least_margin;
@@ -153,6 +155,10 @@ void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage
   const auto wanted = static_cast<size_t>(std::ranges::count_if(senders, judged));
   const auto decided = merit(pairing);
   if (decided == std::pair(wanted, wanted)) return;
+  // Once a stream is seen to keep to the range, a stray arrival is more likely some other packet's, and late.
+  const auto fits =
+      std::ranges::count_if(pairing.senders, [](const auto& sender) { return sender.arrival != Pairing::none; });
+  if (fits > 1 || (fits == 1 && senders.size() > 2)) return;
   pair_up(senders, arrivals, rules, alternative_);
   if (merit(alternative_) > decided) std::swap(pairing, alternative_);
 }

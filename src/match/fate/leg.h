@@ -11,8 +11,10 @@ class Leg {
  public:
   Leg(const Window& window, Stage from, Stage to);
 
-  /// Judges the senders in `judged`. The answer lasts until the next call.
-  const Pairing& pair(std::span<const Passage> senders, std::span<const Passage> arrivals, SlotRange judged);
+  /// Judges the senders in `judged`. Copies of them are known to travel up to `echo` behind. The answer lasts until the
+  /// next call.
+  const Pairing& pair(std::span<const Passage> senders, std::span<const Passage> arrivals, SlotRange judged,
+                      Time echo = 0);
 
  private:
   /// The delays of some packets.

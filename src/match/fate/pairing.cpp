@@ -79,7 +79,8 @@ class Pairer {
                          arrival.at - delays_.least < rules_.senders_known_until;
       const bool left_bunched = last_bunched != none && last_bunched >= first;
       const bool may_be_echo = !facts_.empty() && arrival.at - arrivals_[facts_.size() - 1].at < rules_.echo;
-      facts_.push_back({first, end, known, known && !may_be_echo && (!arrival.doubtful || left_bunched), may_be_echo});
+      facts_.push_back({first, end, known,
+                        known && !may_be_echo && !arrival.unclear && (!arrival.doubtful || left_bunched), may_be_echo});
     }
   }
 
@@ -183,35 +184,41 @@ class Pairer {
 
     uint32_t owner = none;
     for (size_t index = 0; index < facts_.size(); ++index) {
+      const Arrival& facts = facts_[index];
       const Passage& arrival = arrivals_[index];
-      const bool is_spare = facts_[index].owner == none;
-      if (!is_spare) owner = facts_[index].owner;
+      const bool is_spare = facts.owner == none;
+      if (!is_spare) owner = facts.owner;
+      Pairing::Arrival& kind = pairing_.arrivals[index];
+      if (facts.may_be_echo || (arrival.doubtful && (is_spare || !facts.proves))) kind = Pairing::Arrival::unclear;
       if (owner == none) continue;
-      if (is_spare) pairing_.arrivals[index] = kind_of_spare(index, senders_[owner], unpaired);
-      if (!is_spare && facts_[index].may_be_echo) pairing_.arrivals[index] = Pairing::Arrival::unclear;
-      Pairing::Sender& result = pairing_.senders[owner];
-      if (is_spare &&
-          (pairing_.arrivals[index] != Pairing::Arrival::copy || !tells_its_row(arrival, senders_.first(owner + 1))))
-        continue;
-      result.duplicates += arrival.copies + (is_spare ? 1 : 0);
-      if (result.fate != Fate::delivered) continue;
-      result.to |= arrival.seen_by;
-      if (!is_spare) result.last_arrival = std::max(result.last_arrival, arrival.at);
+      if (is_spare && may_repeat(arrival, senders_[owner])) {
+        const auto rival = std::ranges::lower_bound(unpaired, arrival.at - rules_.longest_delay);
+        const bool has_rival = rival != unpaired.end() && *rival + delays_.least <= arrival.at;
+        kind = has_rival || may_have_unseen_sender(arrival) ? Pairing::Arrival::unclear : Pairing::Arrival::copy;
+      }
+      if (!is_spare || kind == Pairing::Arrival::copy) credit(owner, index);
     }
   }
 
-  [[nodiscard]] Pairing::Arrival kind_of_spare(size_t index, const Passage& last_paired,
-                                               const Few<Time>& unpaired) const {
-    const Passage& arrival = arrivals_[index];
-    const Time earliest_sender = arrival.at - rules_.longest_delay;
-    // In an endless stream, arrivals of unseen senders take known ones, and leave real packets looking spare.
+  /// In an endless stream, arrivals of unseen senders take known ones, and leave real packets looking spare.
+  [[nodiscard]] bool may_repeat(const Passage& spare, const Passage& last_paired) const {
     const bool endless = rules_.senders_known_from > arrivals_.front().at - rules_.longest_delay;
-    if (last_paired.at < earliest_sender || (endless && !(presumed() && arrival.doubtful))) {
-      return Pairing::Arrival::packet;
+    return !endless && last_paired.at >= spare.at - rules_.longest_delay;
+  }
+
+  void credit(uint32_t sender, size_t index) {
+    const Arrival& facts = facts_[index];
+    const Passage& arrival = arrivals_[index];
+    Pairing::Sender& result = pairing_.senders[sender];
+    if (result.fate != Fate::delivered) return;
+    const bool is_spare = facts.owner == none;
+    const auto candidates =
+        is_spare ? senders_.first(sender + 1) : senders_.first(facts.end_sender).subspan(facts.first_sender);
+    if (result.arrival == index || share_a_row(candidates)) {
+      result.duplicates += arrival.copies + (is_spare ? 1 : 0);
+      result.to |= arrival.seen_by;
     }
-    const auto rival = std::ranges::lower_bound(unpaired, earliest_sender);
-    const bool has_rival = rival != unpaired.end() && *rival + delays_.least <= arrival.at;
-    return has_rival || may_have_unseen_sender(arrival) ? Pairing::Arrival::unclear : Pairing::Arrival::copy;
+    if (!is_spare) result.last_arrival = std::max(result.last_arrival, arrival.at);
   }
 
   std::span<const Passage> senders_;
@@ -225,11 +232,11 @@ class Pairer {
 
 }  // namespace
 
-bool tells_its_row(const Passage& copy, std::span<const Passage> originals) {
+bool share_a_row(std::span<const Passage> passages) {
   const auto row_of = [](const Passage& passage) {
     return std::pair(second_of(passage.sighting->slot), passage.sighting->node);
   };
-  return copy.folded || row_of(originals.front()) == row_of(originals.back());
+  return row_of(passages.front()) == row_of(passages.back());
 }
 
 void pair_up(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,

@@ -49,8 +49,8 @@ struct Pairing {
   std::vector<Arrival> arrivals;
 };
 
-/// Whether a copy can be counted under the last of the packets that it may repeat.
-[[nodiscard]] bool tells_its_row(const Passage& copy, std::span<const Passage> originals);
+/// Whether a copy of any of these can be counted under the last of them.
+[[nodiscard]] bool share_a_row(std::span<const Passage> passages);
 
 /// Both lists are in order of time. Takes linear time for each row.
 void pair_up(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,

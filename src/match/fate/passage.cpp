@@ -9,7 +9,7 @@ constexpr size_t votes_per_block = 16;
 /// So many packets show a tap's habit without help from its other lanes.
 constexpr uint32_t convincing_votes = 4;
 /// Identical packets sprayed over a stage's probes look mirrored too, but are far rarer than one packet in this many.
-constexpr uint32_t mirrored_share = 8;
+constexpr uint32_t mirrored_share = 4;
 /// A copy's original is looked for among this many passages, which bounds the work on a flood.
 constexpr size_t most_passages_back = 32;
 
@@ -28,8 +28,9 @@ struct Votes {
       if (sighting.node == node) frames += 1 + sighting.copies;
       nodes |= only(sighting.node);
     }
-    ++(frames == 2 ? doubled : single)[node];
-    if (frames > 2) return;
+    if (frames == 2) ++doubled[node];
+    if (frames % 2 == 1) ++single[node];
+    if (sightings.size() != static_cast<size_t>(std::popcount(nodes))) return;
     ++all;
     if (nodes != only(node)) ++mirrored;
   }
@@ -55,6 +56,7 @@ class PassageFinder {
   void add(const Sighting& sighting, bool folded) {
     const NodeSet node = only(sighting.node);
     bool doubtful = false;
+    bool unclear = false;
     size_t original = passages_.size();
     const size_t stop = passages_.size() - std::min(passages_.size(), most_passages_back);
     for (size_t index = passages_.size(); index-- > stop;) {
@@ -64,12 +66,17 @@ class PassageFinder {
       if (apart > habits_.spread) break;
       if (checks_differ(sighting, *earlier.sighting) || (earlier.seen_by == node && apart > copy_spacing)) continue;
       doubtful = true;
+      unclear |= folded || apart <= in_micros(batch::fold_window);
       if (same_probe ? (awaiting_copy_[index] & node) != 0 : habits_.mirrored) original = index;
       if (original == index && same_probe) break;
     }
     if (original == passages_.size()) {
-      passages_.push_back(
-          {.at = sighting.at(), .sighting = &sighting, .seen_by = node, .doubtful = doubtful, .folded = folded});
+      passages_.push_back({.at = sighting.at(),
+                           .sighting = &sighting,
+                           .seen_by = node,
+                           .doubtful = doubtful,
+                           .unclear = unclear,
+                           .folded = folded});
       awaiting_copy_.push_back(node & habits_.doubling);
       return;
     }

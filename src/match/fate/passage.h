@@ -22,7 +22,7 @@ struct Passage {
   NodeSet seen_by = 0;
   uint32_t copies = 0;    ///< Sightings that are known to be copies of it.
   bool doubtful = false;  ///< It may be a copy of the passage before it.
-  bool unclear = false;   ///< An earlier stage shows no packet for it, and cannot say that there was none.
+  bool unclear = false;   ///< Nothing can tell it from a copy.
   bool folded = false;    ///< It has no stamp of its own, and passed within the fold window after `at`.
 };
 

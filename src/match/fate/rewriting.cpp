@@ -16,6 +16,7 @@ constexpr double deviations = 5;
 /// A flow that was rewritten for this many packets in a row has surely left strangers of its own.
 constexpr size_t long_sampled_run = 28;
 constexpr size_t long_unsampled_run = 8;
+constexpr size_t more_than_strays = 3;
 /// Strangers are looked for from this many slots before the second.
 constexpr Slot lead_slots = 2;
 /// Rewritten packets cannot be timed, and are taken to need no longer than this or the slowest matched packet.
@@ -60,8 +61,8 @@ class Evidence {
       if (!flow.matched.empty() && std::ranges::any_of(blind, hides_sender)) continue;
       ++flow.strangers;
       if (flow.matched.empty()) {
-        rewriting_from_ = std::min(rewriting_from_, at + window.slack);
-        rewriting_until_ = std::max(rewriting_until_, at - window.slack - std::max(slowest_, usual_longest_delay));
+        first_stranger_ = std::min(first_stranger_, at + window.slack);
+        last_stranger_ = std::max(last_stranger_, at + window.slack);
       }
       seen_by_ |= only(stranger.sighting->node);
     }
@@ -74,12 +75,18 @@ class Evidence {
     const FlowEvidence& flow = flows_.at(packet.group->flow);
     if (alike(flow.strangers, flow.missing.size()) || (flow.strangers > 0 && flow.matched.empty())) return true;
     const Run run = run_holding(flow, packet.sent->at());
-    if (run.length < long_run_) return !run.spared && alike(unmatched_strangers_, short_run_packets_);
+    // An outage can follow rewriting and outnumber its strangers, which still account for the packets of their time.
+    const bool coincides =
+        first_stranger_ - window_.loss_wait <= packet.sent->at() && packet.sent->at() <= last_stranger_;
+    const auto account_for = [&](size_t strangers, size_t missing) {
+      return alike(strangers, missing) || (coincides && strangers >= more_than_strays);
+    };
+    if (run.length < long_run_) return !run.spared && account_for(unmatched_strangers_, short_run_packets_);
     size_t related = unrelated_strangers_;
     for (const End& end : ends_of(window_.route.track->flow(packet.group->flow))) {
       if (const auto found = strangers_by_end_.find(end); found != strangers_by_end_.end()) related += found->second;
     }
-    return alike(related, run.length);
+    return account_for(related, run.length);
   }
 
  private:
@@ -122,7 +129,10 @@ class Evidence {
     const bool has_after = after != flow.matched.end();
     const auto begin = has_before ? std::ranges::lower_bound(flow.missing, after[-1]) : flow.missing.begin();
     const auto end = has_after ? std::ranges::lower_bound(flow.missing, *after) : flow.missing.end();
-    const auto during = [&](Time matched) { return rewriting_from_ <= matched && matched <= rewriting_until_; };
+    const Time longest_trip = 2 * window_.slack + std::max(slowest_, usual_longest_delay);
+    const auto during = [&](Time matched) {
+      return first_stranger_ <= matched && matched + longest_trip <= last_stranger_;
+    };
     return {static_cast<size_t>(end - begin), has_before && has_after && (during(after[-1]) || during(*after))};
   }
 
@@ -152,8 +162,8 @@ class Evidence {
   size_t long_run_ = sampled_ ? long_sampled_run : long_unsampled_run;
   boost::unordered_flat_map<FlowId, FlowEvidence> flows_;
   Time slowest_ = 0;
-  Time rewriting_from_ = INT64_MAX;  // Packets that left between these times were being rewritten, it seems.
-  Time rewriting_until_ = INT64_MIN;
+  Time first_stranger_ = time_of(latest_slot);  // Of those in flows of which no packet matched.
+  Time last_stranger_ = time_of(earliest_slot);
   NodeSet seen_by_ = 0;
   size_t short_run_packets_ = 0;    // Missing, in runs that are short and not spared.
   size_t unmatched_strangers_ = 0;  // In flows of which no packet matched.
