@@ -138,7 +138,9 @@ def test_chrony_anchors_a_probe_whose_system_clock_is_slow(start_cluster, tmp_pa
         "b1": '{ source = "declared", max_error_us = 5 }',
     }
     cluster = start_cluster(network(clocks))
-    start_chronyd(cluster, tmp_path / "server.pid", f"port {ntp_port}", "cmdport 0", "local stratum 1", "allow 127.0.0.1")
+    start_chronyd(
+        cluster, tmp_path / "server.pid", f"port {ntp_port}", "cmdport 0", "local stratum 1", "allow 127.0.0.1"
+    )
     # The client is told that true time is 7 ms ahead of what the server says, which is this machine's time.
     source = f"server 127.0.0.1 port {ntp_port} minpoll -2 maxpoll -2 offset 0.007"
     start_chronyd(cluster, tmp_path / "client.pid", "port 0", f"cmdport {command_port}", source)
