@@ -209,8 +209,8 @@ struct Sealer::State {
   void finish() {
     ended = true;
     if (const std::optional<Nanos> reached = clock->progress().reached) {
-      static_cast<void>(intake.judge_silence(*reached + 1ns));
-      intake.impair({*reached + 1us, *reached + 2 * slot_length, Reason::not_capturing});
+      const Nanos judged = intake.judge_silence(*reached + 1ns);
+      intake.impair({judged - 1ns + 1us, *reached + 2 * slot_length, Reason::not_capturing});
       seal_until(*reached + 1ns, Nanos::max());
     }
     if (cursor) return emit_gap({cursor->slot, latest_slot}, Reason::not_capturing);

@@ -30,8 +30,8 @@ constexpr Nanos least_backward_step = 100ms;
 constexpr Nanos wild_leap = 60s;
 
 /// How long the pipe must be seen empty before silence is believed: at the start, and after regular frames.
-constexpr Nanos first_patience = 3s;
-constexpr Nanos stall_patience = 5s;
+constexpr Nanos first_patience = 4s;
+constexpr Nanos stall_patience = 6s;
 /// Silence is vouched for only up to this long ago. tcpdump holds frames back for up to a second.
 constexpr Nanos idle_grace = 1100ms;
 /// A longer wait between two reads means that the probe itself was paused, and saw nothing of the pipe.
@@ -45,8 +45,8 @@ class StreamClock final : public CaptureClock {
       : declared_(settings.source == config::ClockSource::declared), drift_ppm_(settings.max_drift_ppm) {}
 
   void read(const packet::CaptureBlock& block, HostTime now, bool crowded, BlockTimes& times) override {
-    if (!started_) {
-      started_ = now_ = window_start_ = now.steady;
+    if (!std::exchange(started_, true)) {
+      now_ = window_start_ = now.steady;
       lead_ = now.wall - now.steady;
     }
     const Nanos elapsed = now.steady - std::exchange(now_, now.steady);
@@ -185,7 +185,7 @@ class StreamClock final : public CaptureClock {
       advance(progress.reached, *highest_);
     }
     if (empty_for_ >= patience()) {
-      if (!highest_ && !progress.watching_since) progress.watching_since = *started_ + lead_;
+      if (!highest_ && !progress.watching_since) progress.watching_since = now_ - empty_for_ + lead_;
       advance(progress.read_through, now_ + lead_ - idle_grace - least_lag_);
       advance(progress.reached, *progress.read_through);
     }
@@ -202,8 +202,8 @@ class StreamClock final : public CaptureClock {
 
   bool declared_;
   double drift_ppm_;
+  bool started_ = false;
   // Times of the machine's steady clock.
-  std::optional<Nanos> started_;
   Nanos now_{};
   Nanos first_arrival_{};
   std::optional<Nanos> last_arrival_;
