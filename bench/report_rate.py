@@ -66,9 +66,9 @@ def wire(site: int, wan: int, congestion: str) -> None:
         nft add rule ip nat in iifname near dnat to 127.0.0.1"""
     )
     shell(
-        f"""ip link add down type veth peer name uplink netns {site}; echo 1 > /proc/sys/net/ipv4/ip_forward
-        ip address add 10.8.0.1/24 dev down; ip address add 10.9.0.2/24 dev far
-        ip link set down up; ip link set far up""",
+        f"""ip link add downlink type veth peer name uplink netns {site}; echo 1 > /proc/sys/net/ipv4/ip_forward
+        ip address add 10.8.0.1/24 dev downlink; ip address add 10.9.0.2/24 dev far
+        ip link set downlink up; ip link set far up""",
         inside(wan),
     )
     shell(

@@ -1,6 +1,8 @@
 #include <CLI/CLI.hpp>
 
+#include "api/http/listener.h"
 #include "probe/daemon.h"
+#include "probe/metrics.h"
 
 namespace sojourn::cli {
 namespace {
@@ -13,6 +15,17 @@ struct Options {
   double spool_gib = probe::usual_spool_cap_bytes >> 30;
 };
 
+api::Response answer(const api::Request& request, const probe::Probe& running) {
+  if (request.path == "/metrics") {
+    return api::make_response("text/plain; version=0.0.4; charset=utf-8", probe::format_metrics(running.view()));
+  }
+  if (request.path != "/healthz") return api::error_response(404, "a probe serves only /metrics and /healthz");
+  const auto problem = probe::health_problem(running.view());
+  api::Response response = api::make_response("text/plain; charset=utf-8", problem.value_or("ok") + '\n');
+  response.status = problem ? 503 : 200;
+  return response;
+}
+
 void run(Options& options) {
   probe::ProbeSettings& probe = options.settings.probe;
   probe.network = or_throw(config::load_network(options.config));
@@ -21,7 +34,14 @@ void run(Options& options) {
     for (const config::Collector& collector : probe.network->collectors) probe.collectors.push_back(collector.member);
   }
   probe.spool_cap_bytes = static_cast<uint64_t>(options.spool_gib * (1 << 30));
-  if (!options.metrics.empty()) options.settings.metrics = or_throw(parse_endpoint(options.metrics));
+  if (!options.metrics.empty()) {
+    options.settings.serve = [address = or_throw(parse_endpoint(options.metrics))](io::EventLoop& loop,
+                                                                                   const probe::Probe& running) {
+      return api::Listener::open(
+          loop, address, std::nullopt, {.connections = 16},
+          [&running](const api::Request& request, api::Reply reply) { reply(answer(request, running)); });
+    };
+  }
   or_throw(probe::run_daemon(options.settings));
 }
 

@@ -7,14 +7,12 @@
 
 #include "io/folder_disk.h"
 #include "io/tls_transport.h"
-#include "probe/metrics.h"
 
 namespace sojourn::probe {
 namespace {
 
 constexpr Nanos read_patience = 50ms;
 constexpr Nanos wait_for_room = 2ms;
-constexpr Nanos publish_interval = 500ms;
 
 Result<> capture(const std::stop_token& stop, packet::CaptureSource& source, Probe& probe) {
   while (!stop.stop_requested()) {
@@ -32,21 +30,21 @@ Result<> capture(const std::stop_token& stop, packet::CaptureSource& source, Pro
   return {};
 }
 
-void publish_for_ever(Loop& loop, const Probe& probe, MetricsServer& metrics) {
-  metrics.publish(probe.view());
-  loop.schedule(publish_interval, [&] { publish_for_ever(loop, probe, metrics); });
-}
-
 Result<> run(io::EventLoop& loop, Disk& disk, Transport& transport, packet::CaptureSource& source,
-             MetricsServer* metrics, ProbeSettings settings) {
+             DaemonSettings settings) {
   Result<> outcome;
-  const auto started = Probe::start(loop, disk, transport, std::move(settings), [&](Result<> ending) {
+  const auto started = Probe::start(loop, disk, transport, std::move(settings.probe), [&](Result<> ending) {
     outcome = std::move(ending);
     loop.stop();
   });
   SOJOURN_TRY(started);
   Probe& probe = **started;
-  if (metrics != nullptr) publish_for_ever(loop, probe, *metrics);
+  const auto server = settings.serve ? settings.serve(loop, probe) : nullptr;
+  if (!server) {
+    loop.stop();
+    loop.run();  // Waits for the work that the probe has already offloaded.
+    return fail(server.error());
+  }
 
   Result<> captured;
   std::jthread capturer([&](const std::stop_token& stop) {
@@ -80,14 +78,12 @@ Result<> run_daemon(DaemonSettings settings) {
   SOJOURN_TRY(secret);
   const auto disk = io::open_folder(settings.data_dir);
   SOJOURN_TRY(disk);
-  const auto metrics = settings.metrics ? MetricsServer::start(*settings.metrics) : nullptr;
-  SOJOURN_TRY(metrics);
   const auto source =
       settings.interface.empty() ? packet::open_capture(settings.file) : packet::open_interface(settings.interface);
   SOJOURN_TRY(source);
   probe.secret = *secret;
   probe.capture = (*source)->kind();
-  return run(loop, **disk, **transport, **source, metrics->get(), std::move(probe));
+  return run(loop, **disk, **transport, **source, std::move(settings));
 }
 
 }  // namespace sojourn::probe

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "io/event_loop.h"
 #include "probe/probe.h"
 
 namespace sojourn::probe {
@@ -11,7 +12,8 @@ struct DaemonSettings {
   ProbeSettings probe;  ///< Its secret and kind of capture are filled in.
   std::filesystem::path data_dir;
   std::filesystem::path secrets;
-  std::optional<Endpoint> metrics;
+  /// Optionally opens a server on the loop, which is kept until the probe ends.
+  std::function<Result<std::shared_ptr<void>>(io::EventLoop&, const Probe&)> serve;
   std::string interface;  ///< If empty, `file` is read.
   std::filesystem::path file;
 };

@@ -1,10 +1,7 @@
 #include "probe/metrics.h"
 
-#include <CivetServer.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
-
-#include <mutex>
 
 namespace sojourn::probe {
 namespace {
@@ -52,7 +49,8 @@ void add_capture(Families& out, const ProbeView& view) {
   if (view.status.clock_error) {
     out.add("clock_error_seconds", "The error bound of the clock source.", seconds(*view.status.clock_error));
   }
-  out.add("shed_bits", "Times that sampling was halved to fit the newest batch in the budget.", view.status.shed_bits);
+  out.add("sampling_halvings", "Times that sampling was halved to fit the newest batch in the budget.",
+          view.status.shed_bits);
 }
 
 void add_delivery(Families& out, const ProbeView& view) {
@@ -95,52 +93,5 @@ std::optional<std::string> health_problem(const ProbeView& view) {
   if (view.status.unhealthy) return fmt::format("capture is unhealthy: {}", name_of(*view.status.unhealthy));
   return std::nullopt;
 }
-
-class MetricsServer::State final : public CivetHandler {
- public:
-  explicit State(const Endpoint& address)
-      : server_({"listening_ports", format_endpoint(address), "num_threads", "2", "request_timeout_ms", "3000"}) {
-    server_.addHandler("/metrics$", this);
-    server_.addHandler("/healthz$", this);
-  }
-  ~State() override { server_.close(); }
-
-  void publish(ProbeView view) {
-    const std::scoped_lock lock(mutex_);
-    view_ = std::move(view);
-  }
-
-  bool handleGet(CivetServer* /*server*/, mg_connection* connection) override {
-    std::unique_lock lock(mutex_);
-    const ProbeView view = view_;
-    lock.unlock();
-    const bool metrics = std::string_view(mg_get_request_info(connection)->local_uri) == "/metrics";
-    const auto problem = metrics ? std::nullopt : health_problem(view);
-    const std::string body = metrics ? format_metrics(view) : problem.value_or("ok") + '\n';
-    const std::string answer = fmt::format(
-        "HTTP/1.1 {}\r\nContent-Type: text/plain; {}charset=utf-8\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{}",
-        problem ? "503 Service Unavailable" : "200 OK", metrics ? "version=0.0.4; " : "", body.size(), body);
-    mg_write(connection, answer.data(), answer.size());
-    return true;
-  }
-
- private:
-  std::mutex mutex_;
-  ProbeView view_;
-  CivetServer server_;
-};
-
-Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const Endpoint& address) {
-  try {
-    return std::unique_ptr<MetricsServer>(new MetricsServer(std::make_unique<State>(address)));
-  } catch (const CivetException&) {
-    return fail("cannot listen on {}: the port is in use, or the address is not this machine's",
-                format_endpoint(address));
-  }
-}
-
-MetricsServer::MetricsServer(std::unique_ptr<State> state) : state_(std::move(state)) {}
-MetricsServer::~MetricsServer() = default;
-void MetricsServer::publish(ProbeView view) { state_->publish(std::move(view)); }
 
 }  // namespace sojourn::probe

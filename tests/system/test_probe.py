@@ -135,7 +135,9 @@ def test_another_deployments_certificate_is_named(alone, start_cluster):
 
 def test_bundles_hold_no_key_but_their_own(tmp_path, alone):
     servers = ["--collector", "c1=one.example:7441", "--etcd", "e1=192.0.2.1:2379"]
-    sojourn("certs", "--config", alone["--config"], "--secrets", alone["--secrets"], *servers, "--bundles", tmp_path / "b")
+    sojourn(
+        "certs", "--config", alone["--config"], "--secrets", alone["--secrets"], *servers, "--bundles", tmp_path / "b"
+    )
     private = [path for path in (tmp_path / "b").rglob("*") if path.is_file() and path.suffix != ".pem"]
     assert {path.stat().st_mode & 0o777 for path in private} == {0o600}
     assert sorted(str(path.relative_to(tmp_path / "b")) for path in private) == [
