@@ -3,7 +3,7 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr Nanos reply_limit = 5s;
+constexpr Nanos reply_limit = 4s;
 constexpr Nanos pause = 250ms;
 constexpr size_t largest_reply_bytes = 1 << 20;
 
@@ -21,6 +21,7 @@ struct Errand {
   Nanos deadline{};
   size_t next = 0;
   size_t distrusted = 0;
+  size_t tries_past_deadline = 0;  // Dead collectors may have used up the time of one that would answer.
   uint64_t attempt = 0;
   std::string stage;
   std::string cause;
@@ -58,7 +59,8 @@ struct Errand {
     } else {
       ++next;
       if (!outcome.message.empty()) cause = outcome.message;
-      if (loop.steady_now() >= deadline || distrusted >= collectors.size()) return done(fail("{}", cause));
+      const bool out_of_time = loop.steady_now() >= deadline && ++tries_past_deadline >= collectors.size();
+      if (out_of_time || distrusted >= collectors.size()) return done(fail("{}", cause));
     }
     const bool round_over = outcome.kind == Outcome::Kind::under_way || next % collectors.size() == 0;
     loop.schedule(round_over ? pause : 0ns, [self = itself.lock()] { self->ask(); });

@@ -14,6 +14,27 @@ constexpr size_t judging_budget_bytes = 48 << 20;
 
 bool wants_provisional(const results::Query& query) { return !query.after && query.state != results::State::final; }
 
+/// A loss is never taken back, and another replica may know less than this one. So until its row is final, a lost
+/// packet is shown as pending.
+void hold_back_losses(VerdictPtr& verdict) {
+  const auto has_loss = [](const match::Tally& tally) { return tally.counts.lost > 0; };
+  const auto shows_loss = [&](const match::SegmentVerdict& segment) {
+    return std::ranges::any_of(segment.entries, [&](const match::Entry& entry) {
+      return has_loss(entry.path) || std::ranges::any_of(entry.flows, has_loss);
+    });
+  };
+  if (std::ranges::none_of(verdict->segments, shows_loss)) return;
+  const auto hold_back = [](match::Tally& tally) { tally.counts.pending += std::exchange(tally.counts.lost, 0); };
+  match::Verdict copy = *verdict;
+  for (match::SegmentVerdict& segment : copy.segments) {
+    for (match::Entry& entry : segment.entries) {
+      hold_back(entry.path);
+      std::ranges::for_each(entry.flows, hold_back);
+    }
+  }
+  verdict = std::make_shared<const match::Verdict>(std::move(copy));
+}
+
 /// Returns the shards whose dockets were not finished.
 ShardSet judge_dockets(store::InputStore& store, Provisional& provisional) {
   ShardSet unfinished = 0;
@@ -109,10 +130,15 @@ void Answerer::start(Waiting waiting, ShardSet shards) {
     for (const Shard shard : each(shards)) duty_.worker(shard).collect(waiting.request.query, *provisional);
     provisional->incomplete |= shards & ~peers_.condition().acting & ~peers_.condition().able;
   }
+  Second losses_before = peers_.condition().losses_before;
+  for (const Peer* peer : peers_.all()) losses_before = std::max(losses_before, peer->condition.losses_before);
   ++running_;
-  const auto answer = [this, provisional, shards, atlas = agreement_.atlas(),
+  const auto answer = [this, provisional, shards, losses_before, atlas = agreement_.atlas(),
                        query = std::move(waiting.request.query)] {
     const ShardSet incomplete = provisional->incomplete | judge_dockets(store_, *provisional);
+    for (VerdictPtr& verdict : provisional->verdicts) {
+      if (verdict->time >= losses_before) hold_back_losses(verdict);
+    }
     const auto listed = each(shards);
     results::Answer found = archive_.answer(query, {listed.data(), listed.size()}, provisional->verdicts);
     if (incomplete != 0) found.unavailable.push_back("some provisional rows of " + describe_shards(*atlas, incomplete));

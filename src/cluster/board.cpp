@@ -9,7 +9,6 @@ namespace {
 constexpr size_t most_bytes_with_flows = 1 << 20;
 constexpr size_t most_bytes_without_flows = 1 << 20;
 constexpr size_t most_uncommitted_bytes = 8 << 20;
-constexpr Nanos commit_expected_within = 400ms;
 
 size_t bytes_of(const VerdictPtr& verdict) {
   if (!verdict) return 0;
@@ -25,15 +24,6 @@ size_t bytes_of(const VerdictPtr& verdict) {
 
 size_t bytes_of(const Finding& finding) {
   return sizeof finding + bytes_of(finding.verdicts[0]) + bytes_of(finding.verdicts[1]);
-}
-
-uint64_t lost_in(const VerdictPtr& verdict, match::Segment wanted) {
-  uint64_t lost = 0;
-  if (!verdict) return lost;
-  for (const match::SegmentVerdict& segment : verdict->segments) {
-    for (const match::Entry& entry : segment.entries) lost += segment.segment == wanted ? entry.path.counts.lost : 0;
-  }
-  return lost;
 }
 
 VerdictPtr paths_of(const match::Verdict& verdict, int direction, match::SegmentSet kept) {
@@ -65,32 +55,16 @@ void Board::count(const Draft& draft, int sign) {
   uncommitted_bytes_ += sign * static_cast<int64_t>(draft.bytes);
 }
 
-void Board::post(Finding finding, uint64_t job, Nanos now) {
+void Board::post(Finding finding, uint64_t job) {
   const auto place = drafts_.try_emplace({finding.question.second, finding.question.lane_index}).first;
   Draft& draft = place->second;
   if (draft.job > job) return;
   count(draft, -1);
-  const auto shown = now < draft.shown_from ? draft.earlier : draft.finding.verdicts;
-  bool adds_loss = false;
-  bool takes_loss_back = false;
-  for (int bit = 0; bit < 2 * match::segment_count; ++bit) {
-    if ((finding.question.wanted >> bit & 1) == 0) continue;
-    const auto segment = static_cast<match::Segment>(bit % match::segment_count);
-    const uint64_t before = lost_in(shown[bit / match::segment_count], segment);
-    const uint64_t after = lost_in(finding.verdicts[bit / match::segment_count], segment);
-    adds_loss |= after > before && (finding.settled >> bit & 1) != 0;
-    // Input can go out of reach for a moment, as when a peer restarts.
-    takes_loss_back |= after < before && (finding.settled >> bit & 1) == 0;
-  }
   const size_t bytes = bytes_of(finding);
-  draft = {std::move(finding), {}, now, job, bytes, true};
-  if (adds_loss || takes_loss_back) {
-    draft.earlier = shown;
-    draft.shown_from = takes_loss_back ? Nanos::max() : now + commit_expected_within;
-  }
+  draft = {std::move(finding), job, bytes, true};
   count(draft, 1);
   const auto& verdicts = draft.finding.verdicts;
-  if (draft.finding.settled == 0 && !verdicts[0] && !verdicts[1] && !takes_loss_back) drafts_.erase(place);
+  if (draft.finding.settled == 0 && !verdicts[0] && !verdicts[1]) drafts_.erase(place);
 }
 
 void Board::remove_final(const store::FinalRanges& final) {
@@ -110,13 +84,12 @@ void Board::drop_flows(Draft& draft, Agenda::LaneState& lane) {
   count(draft, -1);
   if (std::exchange(finding.settled, 0) != 0) lane.shelved.add(finding.question.second);
   lane.unshown[static_cast<size_t>(results::RowKind::flow)].add(finding.question.second);
-  if (draft.shown_from == Nanos::max()) finding.verdicts = draft.earlier;
+
   for (int direction = 0; direction < 2; ++direction) {
     VerdictPtr& verdict = finding.verdicts[direction];
     if (verdict) verdict = paths_of(*verdict, direction, finding.question.wanted);
   }
-  draft.earlier = {};
-  draft.shown_from = {};
+
   draft.bytes = bytes_of(finding);
   draft.has_flows = false;
 }
@@ -151,12 +124,12 @@ std::vector<Finding> Board::uncommitted() const {
   return findings;
 }
 
-void Board::collect(SlotRange seconds, results::RowKind kind, Nanos now, std::vector<VerdictPtr>& verdicts) const {
+void Board::collect(SlotRange seconds, results::RowKind kind, std::vector<VerdictPtr>& verdicts) const {
   for (auto next = drafts_.lower_bound({seconds.begin, 0}); next != drafts_.end() && next->first.first < seconds.end;
        ++next) {
     const Draft& draft = next->second;
     if (kind == results::RowKind::flow && !draft.has_flows) continue;
-    for (const VerdictPtr& verdict : now < draft.shown_from ? draft.earlier : draft.finding.verdicts) {
+    for (const VerdictPtr& verdict : draft.finding.verdicts) {
       if (verdict) verdicts.push_back(verdict);
     }
   }

@@ -10,7 +10,7 @@ namespace sojourn::cluster {
 class Board {
  public:
   /// `job` grows with the time at which the finding's input was surveyed.
-  void post(Finding finding, uint64_t job, Nanos now);
+  void post(Finding finding, uint64_t job);
   void remove_final(const store::FinalRanges& final);
   /// Brings the seconds that are no longer live within their budget, first by dropping flows, and tells `agenda`.
   /// What awaits a commit is spared if `committing`.
@@ -21,15 +21,12 @@ class Board {
   [[nodiscard]] bool has_uncommitted() const { return uncommitted_ > 0; }
   /// So much awaits a commit that judging more of the backlog would only fill memory.
   [[nodiscard]] bool is_full() const;
-  void collect(SlotRange seconds, results::RowKind kind, Nanos now, std::vector<VerdictPtr>& verdicts) const;
+  void collect(SlotRange seconds, results::RowKind kind, std::vector<VerdictPtr>& verdicts) const;
 
  private:
   struct Draft {
     Finding finding;  ///< Its `settled` leaves out what is final.
-    /// Served in place of the finding for a moment, so that a loss shows only once it is committed and any collector
-    /// would show it too.
-    std::array<VerdictPtr, 2> earlier;
-    Nanos shown_from{};
+
     uint64_t job = 0;
     size_t bytes = 0;
     bool has_flows = true;

@@ -13,6 +13,8 @@ constexpr Nanos step_in_for = 5s;
 constexpr Nanos standby_look_period = 200ms;
 /// An etcd election interrupts everyone, and is no reason to move the work.
 constexpr Nanos etcd_patience = 1500ms;
+/// Time enough to notice a peer that has gone, and for one that has not to save what is on its way.
+constexpr Nanos level_margin = 1s;
 
 }  // namespace
 
@@ -109,8 +111,23 @@ void Duty::review() {
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (has(caught_up_ & held_, shard) && should_act(shard, condition.commits)) condition.acting |= only(shard);
   }
+  review_losses(condition);
+  condition.losses_before = losses_before_;
   peers_.set_condition(condition);
   for (Shard shard = 0; shard < shard_count; ++shard) workers_[shard].set_acting(has(condition.acting, shard));
+}
+
+void Duty::review_losses(const Condition& own) {
+  bool level = !own.commits && own.able == held_ && own.synced;
+  for (const Peer* peer : peers_.all()) {
+    show_losses_before(peer->condition.losses_before);
+    level &= peer->reachable && !peer->condition.commits && peer->condition.able == peer->shards;
+  }
+  const Nanos now = shop_.loop.steady_now();
+  if (!level) level_since_ = now;
+  if (now - level_since_ < level_margin) return;
+  const Slot reach = shop_.agreement.atlas()->eras().back().reach(0, Reach::usual).end;
+  show_losses_before(second_of(slot_at(shop_.loop.wall_now() - level_margin) - reach));
 }
 
 bool Duty::should_act(Shard shard, bool commits) {

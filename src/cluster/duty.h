@@ -16,6 +16,7 @@ class Duty {
   [[nodiscard]] Worker& worker(Shard shard) { return workers_[shard]; }
   /// The disk has been shown to hold all that it ever saved for these shards.
   void trust_disk(ShardSet shards) { intact_ |= shards & ~doubted_; }
+  void show_losses_before(Second second) { losses_before_ = std::max(losses_before_, second); }
   /// Those of `shards` in which the disk has neither been found damaged nor missed a spell as a replica.
   [[nodiscard]] ShardSet undoubted(ShardSet shards) const { return shards & ~doubted_; }
 
@@ -34,6 +35,7 @@ class Duty {
   void doubt(ShardSet shards);
   void review();
   void review_disk();
+  void review_losses(const Condition& own);
   [[nodiscard]] bool should_act(Shard shard, bool commits);
   [[nodiscard]] bool proposer_has_stalled(Shard shard, int ahead);
 
@@ -48,6 +50,8 @@ class Duty {
   ShardSet caught_up_ = 0;
   ShardSet whole_ = 0;
   Nanos could_commit_at_{};
+  Second losses_before_ = earliest_slot;
+  Nanos level_since_{};
   size_t turn_ = 0;
   Paced review_;
   Paced work_;

@@ -32,6 +32,7 @@ Result<Recalled> recall(Disk& disk, const std::string& name) {
 
 Keeper::Keeper(const Parts& parts, Memory memory)
     : the_(parts), memory_(std::move(memory)), kept_at_(parts.loop.steady_now()), free_bytes_(parts.disk.free_bytes()) {
+  the_.duty.show_losses_before(memory_.losses_before);
   the_.agreement.on_reach.listen([this] { check_generation(); });
   the_.loop.schedule(period / 4, [this] { keep(); });
   the_.loop.schedule(period / 2, [this] { maintain_archive(); });
@@ -58,6 +59,7 @@ void Keeper::keep() {
   the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);
   for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
   memory_.intact = the_.duty.undoubted(memory_.intact) | the_.peers.condition().intact;
+  memory_.losses_before = the_.peers.condition().losses_before;
   memory_.generation += checked_ ? 1 : 0;
   const uint64_t version = agreement.charter().version;
   const SharedBytes charter = version != saved_charter_ ? agreement.encoded_charter() : SharedBytes();

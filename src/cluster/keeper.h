@@ -12,6 +12,7 @@ struct Memory {
   /// Grows with every save, and is then written to the registry. A disk with a lower one has been put back in time.
   uint64_t generation = 0;
   ShardSet intact = 0;
+  Second losses_before = earliest_slot;
   Nanos running_for{};
   std::vector<Roll::Wait> waits;
 };

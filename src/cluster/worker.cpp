@@ -157,7 +157,7 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
       if (!blame.empty() && finding.settled != 0)
         blame_[{question.lane_index, direction}] = {std::exchange(blame, {}), now};
     }
-    board_.post(std::move(finding), job, now);
+    board_.post(std::move(finding), job);
   }
   board_.trim(*agenda_, committing());
 }
@@ -183,7 +183,7 @@ void Worker::propose() {
 void Worker::collect(const results::Query& query, Provisional& provisional) {
   const SlotRange seconds = seconds_read_by(query);
   if (!acting_ || &agenda_->atlas() != shop_.agreement.atlas().get()) survey();
-  board_.collect(seconds, query.kind, shop_.loop.steady_now(), provisional.verdicts);
+  board_.collect(seconds, query.kind, provisional.verdicts);
   const SlotRange past{earliest_slot, whole_second(shop_.loop.wall_now() - 500ms)};
   std::vector<RangeSet> unshown(agenda_->lanes().size());
   for (size_t index = 0; index < unshown.size(); ++index) {

@@ -1,0 +1,219 @@
+// Finality while collectors, disks and etcd fail, and while the cluster is changed.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+/// A cluster that has been at work for a few seconds, with a reader watching.
+struct Running : Rig {
+  explicit Running(uint64_t seed = 1, int collectors = 3) : Rig(seed, collectors, 4) {
+    all_go_live();
+    keep_reading();
+    world.run_for(5s);
+  }
+
+  void expect_everything_final(Nanos limit = 10s) {
+    const Second end = now();
+    for (const auto& [name, server] : servers) {
+      if (server.collector) {
+        EXPECT_EQ(await_final(name, begin, end, limit), "") << name;
+      }
+    }
+  }
+
+  Second begin = now() + 1;
+};
+
+TEST(Faults, ACollectorsDeathCostsLittleTime) {
+  for (const bool power_loss : {false, true}) {
+    Running rig;
+    rig.crash("c1", power_loss);
+    rig.world.run_for(8s);
+    rig.start("c1");
+    rig.world.run_for(4s);
+    rig.expect_everything_final();
+    EXPECT_LT(rig.worst_time_to_final, power_loss ? 4500ms : 3s);
+    EXPECT_EQ(rig.servers["c1"].collector->self().shards_led, 16U);
+  }
+}
+
+TEST(Faults, AStandbyStepsInForASlowDisk) {
+  Running rig;
+  rig.servers["c2"].host->set_pool_delay(Pool::disk, 6s);
+  rig.world.run_for(20s);
+  EXPECT_EQ(rig.fault_in("c1", rig.begin, rig.now() - 5), "");
+}
+
+TEST(Faults, ACutOffCollectorNamesWhatItCannotVouchFor) {
+  for (const bool from_etcd : {false, true}) {
+    Running rig;
+    rig.isolate("c3", from_etcd);
+    rig.world.run_for(8s);
+    EXPECT_THAT(rig.paths("c3", rig.begin, rig.now()).unavailable, Not(IsEmpty()));
+    EXPECT_EQ(rig.fault_in("c1", rig.begin, rig.now() - 4), "");
+    rig.world.heal_all();
+    rig.expect_everything_final();
+  }
+}
+
+TEST(Faults, WithoutEtcdSavingAndProvisionalRowsGoOn) {
+  Running rig;
+  rig.world.etcd().available = false;
+  const Second outage = rig.now();
+  rig.world.run_for(20s);
+  EXPECT_LE(rig.unacknowledged(), rig.probes.size());
+  const results::Answer answer = rig.paths("c1", outage, outage + 15);
+  EXPECT_THAT(answer.unavailable, IsEmpty());
+  ASSERT_EQ(answer.rows.size(), 15U * 12);
+  for (const results::Row& row : answer.rows)
+    EXPECT_EQ(std::pair(row.state, row.pending), std::pair(results::State::provisional, uint64_t{0}));
+  rig.world.etcd().available = true;
+  rig.expect_everything_final(4s);
+}
+
+TEST(Faults, AnEmptiedCollectorGetsItsHistoryBack) {
+  Running rig;
+  for (const char* name : {"c1", "c2", "c3"}) {
+    rig.crash(name, true);
+    rig.fit_new_disk(name);
+    rig.start(name);
+    ASSERT_TRUE(rig.await_settled(20s));
+  }
+  rig.expect_everything_final();
+}
+
+TEST(Faults, RecoversFromEtcdLostOrRolledBack) {
+  for (const bool lost : {false, true}) {
+    Running rig;
+    const Registry::Entries backup = rig.world.etcd().entries;
+    rig.world.run_for(4s);
+    rig.world.etcd().entries = lost ? Registry::Entries() : backup;
+    rig.world.run_for(2s);
+    for (const char* name : {"c1", "c2", "c3"}) rig.crash(name, true);
+    rig.start("c1");
+    rig.start("c2");
+    rig.world.run_for(4s);
+    EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("rolled back")));
+    EXPECT_THAT(rig.order(order::Recover{}).error().message, HasSubstr("c3 cannot be reached"));
+    rig.start("c3");
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    rig.expect_everything_final();
+  }
+}
+
+TEST(Changes, AddsReplacesAndRemovesCollectorsUnderLoad) {
+  Running rig;
+  const auto shards_of = [&](const std::string& name) { return rig.servers[name].collector->self().shards_held; };
+  rig.start("c4");
+  EXPECT_EQ(or_throw(rig.order(order::ChangeMembers{Member{"c4", {"host", 1}}, {}})),
+            "The collectors are c1, c2, c3, c4.");
+  EXPECT_EQ(shards_of("c4"), 36U);
+  EXPECT_EQ(or_throw(rig.order(order::ChangeMembers{{}, "c1"})), "The collectors are c2, c3, c4.");
+  rig.crash("c1", true);
+  EXPECT_LT(rig.worst_time_to_final, 3s);
+  rig.crash("c2", true);
+  rig.start("c5");
+  EXPECT_EQ(or_throw(rig.order(order::ChangeMembers{Member{"c5", {"host", 1}}, "c2"})),
+            "The collectors are c3, c4, c5.");
+  EXPECT_EQ(or_throw(rig.order(order::ChangeMembers{{}, "c3"})), "The collectors are c4, c5.");
+  rig.crash("c3", true);
+  EXPECT_EQ(or_throw(rig.order(order::ChangeMembers{{}, "c4"})), "The collectors are c5.");
+  rig.crash("c4", true);
+  EXPECT_FALSE(rig.order(order::ChangeMembers{{}, "c5"}));
+  rig.expect_everything_final();
+}
+
+TEST(Changes, GrowsFromOneCollector) {
+  Running rig(1, 1);
+  for (const std::string name : {"c2", "c3"}) {
+    rig.start(name);
+    ASSERT_TRUE(rig.order(order::ChangeMembers{Member{name, {"host", 1}}, {}}));
+  }
+  rig.crash("c1", true);
+  rig.expect_everything_final();
+}
+
+TEST(Changes, MakesLostCopiesAgainUnasked) {
+  Running rig(1, 4);
+  rig.crash("c2", true);
+  rig.world.run_for(70s);
+  EXPECT_EQ(rig.servers["c1"].collector->self().shards_held, 48U);
+  rig.crash("c3", true);
+  rig.expect_everything_final();
+}
+
+TEST(Changes, AppliesANewSiteFromALaterSecond) {
+  Running rig;
+  EXPECT_THAT(rig.order(order::Apply{"bad.toml", "[[site]]\nnom = 1"}).error().message, HasSubstr("bad.toml"));
+  EXPECT_THAT(or_throw(rig.order(order::Apply{"same.toml", network_text(4)})), HasSubstr("unchanged"));
+  EXPECT_THAT(or_throw(rig.order(order::Apply{"new.toml", network_text(5)})), HasSubstr("Version 2"));
+  const Second in_force = rig.servers["c1"].collector->directory()->revisions.back().in_force_from;
+  rig.sites = 5;
+  rig.probes["s4-e"] = {4, true};
+  rig.probes["s4-h"] = {4, false};
+  rig.go_live("s4-e");
+  rig.go_live("s4-h");
+  EXPECT_EQ(rig.await_final("c2", in_force, in_force + 4, 15s), "");
+  rig.sites = 4;
+  EXPECT_EQ(rig.fault_in("c3", rig.begin, in_force), "");
+}
+
+/// One collector suffers at a time, as the fault model allows, while etcd and the probes' links misbehave throughout.
+void misbehave(Running& rig) {
+  auto& random = rig.world.random();
+  const auto pick = [&](auto& table) {
+    return std::next(table.begin(), static_cast<ptrdiff_t>(random() % table.size()))->first;
+  };
+  const std::string name = pick(rig.servers);
+  const Nanos spell = std::chrono::milliseconds(random() % 6000);
+  Rig::Server& server = rig.servers[name];
+  Rig::Probe& probe = rig.probes[pick(rig.probes)];
+  probe.cut = random() % 3 == 0;
+  rig.world.etcd().timeout_chance = random() % 3 == 0 ? 0.3 : 0;
+  rig.world.etcd().available = random() % 8 != 0;
+  const uint64_t fault = random() % 9;
+  spdlog::info("at {}: fault {} for {} for {} ms", rig.now(), fault, name, spell / 1ms);
+  auto backup = server.disk->clone();
+  if (fault == 2) rig.world.run_for(4s);
+  if (fault <= 4) rig.crash(name, fault != 0);
+  if (fault == 1) rig.fit_new_disk(name);
+  if (fault == 2) server.disk = std::move(backup);
+  if (fault == 3) server.disk->damage(random);
+  if (fault == 5) server.host->pause(spell);
+  if (fault == 6) rig.isolate(name, random() % 2 == 0);
+  if (fault == 7) rig.world.link(name, pick(rig.servers)).cut = true;
+  if (fault == 8) server.disk->set_failing(true);
+  rig.world.run_for(spell);
+  rig.world.heal_all();
+  server.disk->set_failing(false);
+  if (fault <= 4) rig.start(name);
+  probe.cut = false;
+  rig.world.etcd().available = true;
+  if (fault >= 1 && fault <= 3) {
+    ASSERT_TRUE(rig.await_settled(60s)) << name << " after fault " << fault;
+  }
+  rig.world.run_for(std::chrono::milliseconds(random() % 1500));
+}
+
+TEST(Faults, RandomFaultsCostOnlyTime) {
+  const char* chosen = std::getenv("SOJOURN_SEED");
+  const uint64_t first = chosen != nullptr ? std::stoull(chosen) : 1;
+  for (uint64_t seed = first; seed <= (chosen != nullptr ? first : 3) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Running rig(seed, seed % 3 == 0 ? 5 : 3);
+    for (int fault = 0; fault < 8 && !HasFailure(); ++fault) misbehave(rig);
+    rig.world.etcd().timeout_chance = 0;
+    rig.expect_everything_final(20s);
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::cluster

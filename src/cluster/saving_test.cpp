@@ -1,0 +1,215 @@
+// Saving, waiting and closing: what becomes of probes' reports.
+#include <gmock/gmock.h>
+
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using results::State;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Second long_ago = 1'400'000'000;
+
+bool touches(const results::Row& row, const std::string& site) { return row.src_site == site || row.dst_site == site; }
+
+class AnySize : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Collectors, AnySize, testing::Values(1, 2, 3, 5));
+
+TEST_P(AnySize, MakesExactRowsFinalJustAfterTheLossWait) {
+  Rig rig(1, GetParam(), 4);
+  rig.all_go_live();
+  rig.keep_reading();
+  const Second begin = rig.now() + 1;
+  rig.world.run_for(12s);
+  for (const auto& [name, server] : rig.servers) EXPECT_EQ(rig.fault_in(name, begin, rig.now() - 3), "");
+  EXPECT_LT(rig.worst_time_to_final, 2600ms);
+  EXPECT_THAT(rig.status("c1").problems, IsEmpty());
+  EXPECT_THAT(rig.status("c1").holdups, IsEmpty());
+}
+
+TEST(Saving, ServesProvisionalRowsWithinASecond) {
+  Rig rig(1, 3, 3);
+  rig.all_go_live();
+  rig.world.run_for(3s);
+  rig.probes["s1-h"].cut = true;
+  const Second second = rig.now() + 1;
+  rig.world.run_until([&] { return rig.world.now() >= std::chrono::seconds(second + 1) + 900ms; }, 5s);
+  const auto rows =
+      rig.ask("c2", {.start = second, .end = second + 1, .src_site = "s0", .segment = results::Segment::wan}).rows;
+  ASSERT_EQ(rows.size(), 2U);
+  EXPECT_THAT(rows[0].waiting_for, ElementsAre("s1-h"));
+  EXPECT_EQ(rows[0].sent(), 12U);
+}
+
+TEST(Saving, DeletesInputOnceItIsFinal) {
+  Rig rig(1, 3, 3);
+  rig.all_go_live();
+  rig.world.run_for(45s);
+  const uint64_t steady = rig.servers["c1"].collector->self().input_bytes;
+  rig.world.run_for(45s);
+  EXPECT_LT(rig.servers["c1"].collector->self().input_bytes, steady * 5 / 4);
+}
+
+TEST(Saving, ACutSiteWaitsAloneAndEndsExact) {
+  Rig rig(2, 3, 4);
+  rig.all_go_live();
+  rig.keep_reading();
+  rig.world.run_for(4s);
+  const Second begin = rig.now() + 1;
+  rig.probes["s1-e"].cut = rig.probes["s1-h"].cut = true;
+  rig.world.run_for(40s);
+  for (const auto kind : {results::RowKind::path, results::RowKind::flow}) {
+    const results::Answer answer =
+        rig.ask("c1", {.kind = kind, .start = begin, .end = begin + 35, .segment = results::Segment::wan});
+    EXPECT_THAT(answer.unavailable, IsEmpty());
+    size_t waiting = 0;
+    for (const results::Row& row : answer.rows) {
+      EXPECT_EQ(row.state, touches(row, "s1") ? State::provisional : State::final);
+      EXPECT_EQ(row.waiting_for.empty(), !touches(row, "s1"));
+      waiting += row.dst_site == "s1" && row.pending == 12 ? 1 : 0;
+    }
+    EXPECT_EQ(waiting, 3U * 35);
+  }
+  EXPECT_EQ(rig.status("c3").holdups.size(), 3U);
+  rig.probes["s1-e"].cut = rig.probes["s1-h"].cut = false;
+  EXPECT_EQ(rig.await_final("c2", begin, rig.now(), 6s), "");
+}
+
+TEST(Saving, ADeadEdgeProbeLeavesTheWanFinalAsUsual) {
+  Rig rig(2, 3, 3);
+  rig.all_go_live();
+  rig.world.run_for(3s);
+  const Second begin = rig.now();
+  rig.probes["s1-e"].live = false;
+  rig.world.run_for(20s);
+  for (const results::Row& row : rig.paths("c1", begin, rig.now() - 3).rows) {
+    // Only a later stage can tell a loss from a miss.
+    if (row.dst_site != "s1" || row.sent() == row.delivered) {
+      EXPECT_EQ(row.state, State::final) << row.time << row.src_site << row.dst_site;
+    }
+  }
+}
+
+TEST(Saving, ReplaysOldFilesOneAfterAnotherAndASecondSetLater) {
+  Rig rig(3, 3, 2);
+  for (const Second begin : {long_ago, long_ago + 1000}) {
+    for (const auto& [name, probe] : rig.probes) {
+      rig.replay(name, begin, begin + 60);
+      ASSERT_TRUE(rig.world.run_until([&] { return rig.unacknowledged() == 0; }, 10s));
+      rig.world.run_for(2s);
+    }
+    EXPECT_EQ(rig.await_final("c1", begin + 1, begin + 57, 3s), "");
+  }
+  rig.world.run_for(40s);
+  EXPECT_EQ(rig.status("c1").oldest_unfinished, std::nullopt);
+  EXPECT_EQ(rig.servers["c2"].collector->self().input_bytes, 0U);
+}
+
+TEST(Saving, AcknowledgedDataBeatsTheGapOfAProbeThatLostItsDisk) {
+  for (const bool old_disk : {false, true}) {
+    Rig rig(4, 3, 2);
+    rig.all_go_live();
+    rig.world.run_for(3s);
+    auto backup = rig.servers["c2"].disk->clone();
+    // Only c1 and c2 get the batches of s0, and they wait for s1.
+    rig.crash("c3", false);
+    rig.probes["s1-e"].cut = rig.probes["s1-h"].cut = true;
+    const Second begin = rig.now();
+    rig.world.run_for(10s);
+    const Second end = rig.now() - 3;
+    rig.crash("c1", false);
+    rig.crash("c2", false);
+    rig.servers["c2"].disk = old_disk ? std::move(backup) : std::make_unique<fakes::FakeDisk>();
+    rig.start("c2");
+    rig.start("c3");
+    rig.go_live("s0-e");
+    rig.go_live("s0-h");
+    rig.probes["s1-e"].cut = rig.probes["s1-h"].cut = false;
+    rig.world.run_for(15s);
+    rig.start("c1");
+    EXPECT_EQ(rig.await_final("c3", begin, end, 10s), "");
+  }
+}
+
+TEST(Saving, GapsCloseWithOneCollectorDeadAndAnotherRestarted) {
+  Rig rig(5, 3, 2);
+  rig.world.run_for(3s);
+  rig.crash("c1", false);
+  rig.crash("c2", false);
+  rig.start("c2");
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, long_ago, long_ago + 10);
+  rig.world.run_for(6s);
+  EXPECT_EQ(rig.status("c2").oldest_unfinished, std::nullopt);
+  EXPECT_EQ(rig.fault_in("c2", long_ago + 1, long_ago + 7), "");
+}
+
+TEST(Saving, ASlotCountsFromOneRunOnly) {
+  Rig rig(6, 3, 2);
+  rig.probes["s1-h"].cut = true;
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, long_ago, long_ago + 10);
+  rig.world.run_for(2s);
+  rig.probes["s0-h"].target += 1;
+  rig.replay("s0-h", long_ago, long_ago + 10);
+  rig.world.run_for(2s);
+  rig.probes["s1-h"].cut = false;
+  EXPECT_EQ(rig.await_final("c1", long_ago + 1, long_ago + 7, 5s), "");
+  EXPECT_EQ(rig.unacknowledged(), 0U);
+}
+
+TEST(Saving, RetiringAProbeClosesItsRowsUntilItReturns) {
+  Rig rig(7, 3, 2);
+  rig.all_go_live();
+  rig.keep_reading();
+  rig.world.run_for(3s);
+  rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = true;
+  const Second begin = rig.now() + 1;
+  rig.world.run_for(8s);
+  EXPECT_THAT(rig.order(order::Retire{"s9-h"}).error().message, HasSubstr("no probe named"));
+  ASSERT_TRUE(rig.order(order::Retire{"s1-h"}) && rig.order(order::Retire{"s1-e"}));
+  rig.world.run_for(6s);
+  const auto rows =
+      rig.ask("c3", {.start = begin, .end = rig.now() - 4, .src_site = "s0", .segment = results::Segment::wan}).rows;
+  ASSERT_GE(rows.size(), 8U);
+  for (const results::Row& row : rows) {
+    EXPECT_EQ(std::tuple(row.state, row.unknown, row.lost), std::tuple(State::final, 12U, 0U));
+    EXPECT_THAT(row.unknown_because, testing::Contains(match::Cause{Reason::retired, "s1-h"}));
+  }
+  rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = false;
+  const Second back = rig.now() + 1;
+  EXPECT_EQ(rig.await_final("c1", back, back + 3, 10s), "");
+  EXPECT_FALSE(rig.status("c1").probes.back().retired);
+}
+
+TEST(Saving, AFullDiskRefusesAndLosesNothing) {
+  Rig rig(8, 3, 3);
+  rig.all_go_live();
+  rig.keep_reading();
+  const Second begin = rig.now() + 1;
+  rig.world.run_for(4s);
+  rig.servers["c1"].disk->set_capacity(0);
+  rig.world.run_for(8s);
+  EXPECT_EQ(rig.fault_in("c2", begin, rig.now() - 4), "");
+  rig.servers["c2"].disk->set_capacity(0);
+  rig.world.run_for(5s);
+  EXPECT_GT(rig.unacknowledged(), 6U * 16);
+  EXPECT_THAT(rig.status("c3").problems, testing::Contains(HasSubstr("c2 cannot save input")));
+  for (auto& [name, server] : rig.servers) server.disk->set_capacity(uint64_t{1} << 40);
+  EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 10s), "");
+}
+
+TEST(Saving, RefusesAProbeAtTheWrongSite) {
+  Rig rig(9, 3, 2);
+  batch::Batch batch = rig.batch_of("s0-h", 0);
+  batch.header.site = config::id_of("s1");
+  std::optional<Result<>> saved;
+  rig.servers["c1"].collector->save(batch, [&](Result<> outcome) { saved = std::move(outcome); });
+  rig.world.run_for(1s);
+  ASSERT_TRUE(saved && !*saved);
+  EXPECT_THAT(saved->error().message, HasSubstr("does not have this probe at that site"));
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
