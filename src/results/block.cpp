@@ -63,8 +63,10 @@ Bytes encode_body(std::span<const match::Verdict* const> verdicts) {
       write_sheets(*verdict, kind, &match::SegmentVerdict::settled, labels, sheets);
   }
   std::ranges::stable_sort(sheets, {}, [](const Sheet& sheet) { return sheet.name.table; });
-  return pack(body_format, sheets);
+  return body_of(sheets);
 }
+
+Bytes body_of(const std::vector<Sheet>& sheets) { return pack(body_format, sheets); }
 
 Bytes encode_body(std::span<const match::Verdict> verdicts) {
   std::vector<const match::Verdict*> pointers;

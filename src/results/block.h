@@ -34,6 +34,7 @@ struct Block {
 /// Keeps the settled segments and leaves out the others.
 [[nodiscard]] Bytes encode_body(std::span<const match::Verdict* const> verdicts);
 [[nodiscard]] Bytes encode_body(std::span<const match::Verdict> verdicts);
+[[nodiscard]] Bytes body_of(const std::vector<Sheet>& sheets);
 /// The sheets share `body`.
 [[nodiscard]] Result<std::vector<Sheet>> sheets_of(const SharedBytes& body);
 /// Visits what for_each_row() visits in the settled verdicts that the body was made from, in another order.

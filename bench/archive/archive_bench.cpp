@@ -1,0 +1,305 @@
+// What results cost to encode, store, roll up and read (docs/performance.md). One archive holds every shard and one
+// thread does all the work, where a cluster spreads reads over its collectors. A recording of the real matcher's
+// verdicts is played in a loop, with new times.
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+
+#include "io/folder_disk.h"
+#include "recording.h"
+#include "results/row_text.h"
+#include "samples/archive_rig.h"
+#include "store/inventory.h"
+
+namespace sojourn::bench {
+namespace {
+
+using results::Answer;
+using results::Order;
+using results::Query;
+using results::RowKind;
+using results::Shard;
+using samples::midnight;
+
+constexpr size_t blocks_a_second = 4;
+
+struct Options {
+  std::string folder;
+  std::string scenario = "reference";
+  uint64_t seed = 1;
+  Second recorded_seconds = 60;
+  Second seconds = 200;
+  std::optional<size_t> only_shard;
+  int repeats = 20;
+};
+
+double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+double cpu_of(const std::function<void()>& work) {
+  const double before = cpu_seconds();
+  work();
+  return cpu_seconds() - before;
+}
+
+struct Draft {
+  std::vector<match::Verdict> settled;  ///< Without their rows.
+  std::vector<results::Sheet> sheets;
+};
+
+struct RecordedSecond {
+  std::map<Shard, std::array<Draft, blocks_a_second>> drafts;
+  std::map<Shard, uint64_t> records;  ///< Each packet at each stage that saw it.
+  std::map<Shard, uint64_t> wan_sent;
+};
+
+/// One flow of the busiest direction, to follow.
+struct Sample {
+  size_t flows = 0;
+  std::string src_site;
+  std::string dst_site;
+  FlowKey flow;
+};
+
+class Bench {
+ public:
+  explicit Bench(Options options) : options_(std::move(options)), disk_(or_throw(io::open_folder(options_.folder))) {}
+
+  void encode() {
+    double cpu = 0;
+    replay(*disk_, options_.scenario, options_.seed, options_.recorded_seconds, [&](const auto& verdicts) {
+      RecordedSecond& second = recording_.emplace_back();
+      std::map<std::pair<Shard, size_t>, std::vector<const match::Verdict*>> blocks;
+      for (const match::Verdict& verdict : verdicts) {
+        const auto lane = config::Lane::between(config::id_of(verdict.src_site), config::id_of(verdict.dst_site));
+        const Shard shard = store::shard_of(lane);
+        if (options_.only_shard.value_or(shard) != shard) continue;
+        blocks[{shard, (lane.low / 7 + lane.high / 7) % blocks_a_second}].push_back(&verdict);
+        count(verdict, shard, second);
+      }
+      for (const auto& [key, some] : blocks) {
+        SharedBytes body;
+        cpu += cpu_of([&, &some = some] { std::ignore = results::hash_of_body(body = results::encode_body(some)); });
+        Draft& draft = second.drafts[key.first][key.second];
+        draft.sheets = or_throw(results::sheets_of(body));
+        for (const match::Verdict* verdict : some) {
+          draft.settled.push_back({.src_site = verdict->src_site, .dst_site = verdict->dst_site});
+          for (const auto& one : verdict->segments) draft.settled.back().segments.push_back({one.segment, true});
+        }
+      }
+    });
+    fmt::print("encode and hash          {:8.4f} cores\n", cpu / static_cast<double>(recording_.size()));
+  }
+
+  void store() {
+    clear();
+    archive_ = or_throw(store::Archive::open(*disk_));
+    std::map<Shard, samples::ChainMaker> makers;
+    double commit_cpu = 0;
+    double upkeep_cpu = 0;
+    uint64_t records = 0;
+    for (Second second = 0; second < options_.seconds; ++second) {
+      RecordedSecond& recorded = recording_[second % recording_.size()];
+      for (const auto& [shard, count] : recorded.records) records += count;
+      for (size_t turn = 0; turn < blocks_a_second; ++turn) {
+        std::vector<results::Block> blocks;
+        for (auto& [shard, drafts] : recorded.drafts) {
+          for (match::Verdict& verdict : drafts[turn].settled) verdict.time = midnight + second;
+          for (results::Sheet& sheet : drafts[turn].sheets) sheet.name.time = midnight + second;
+          auto& maker = makers.try_emplace(shard, shard).first->second;
+          blocks.push_back(maker.next(drafts[turn].settled, results::body_of(drafts[turn].sheets)));
+        }
+        commit_cpu += cpu_of([&] {
+          or_throw(archive_->stage(blocks));
+          for (const auto& [header, body] : blocks)
+            or_throw(archive_->commit(header.shard, header.height, hash_of(header)));
+        });
+      }
+      upkeep_cpu += cpu_of([&] { or_throw(archive_->maintain(std::chrono::seconds(second), {})); });
+    }
+    // Roll-ups come in bursts, so the last of them is let finish and is counted.
+    for (uint64_t before = 0; std::exchange(before, archive_->stored_bytes()) != archive_->stored_bytes();) {
+      upkeep_cpu += cpu_of([&] { or_throw(archive_->maintain(std::chrono::seconds(options_.seconds), {})); });
+    }
+    const auto seconds = static_cast<double>(options_.seconds);
+    fmt::print("stage and commit         {:8.4f} cores a replica\n", commit_cpu / seconds);
+    fmt::print("seal and roll up         {:8.4f} cores a replica\n", upkeep_cpu / seconds);
+    fmt::print("load                     {:8.0f} records/s for {} s\n", static_cast<double>(records) / seconds,
+               seconds);
+    print_sizes(records);
+  }
+
+  void read() {
+    const Second end = midnight + options_.seconds;
+    const Query matrix{.start = end - 10, .end = end, .step = 0, .segment = results::Segment::wan, .limit = 100'000};
+    time_query("live matrix, 10 s", matrix,
+               [&](const Answer& answer) { return total_sent(answer) == wan_sent(matrix); });
+    const Query all_time{
+        .start = midnight + 1, .end = end, .step = 0, .segment = results::Segment::wan, .limit = 100'000};
+    time_query("every path, whole time", all_time,
+               [&](const Answer& answer) { return total_sent(answer) == wan_sent(all_time); });
+    for (const auto& [name, order] :
+         {std::pair("loss", Order::loss), {"delay", Order::delay}, {"variation", Order::variation}}) {
+      const Query worst{.kind = RowKind::flow,
+                        .start = end - 60,
+                        .end = end,
+                        .step = 0,
+                        .segment = results::Segment::wan,
+                        .order = order,
+                        .limit = 100};
+      time_query(fmt::format("worst 100, {}", name), worst,
+                 [](const Answer& answer) { return answer.rows.size() == 100; });
+    }
+    Query flow{.kind = RowKind::flow,
+               .start = midnight,
+               .end = end,
+               .step = 60,
+               .src_site = sample_.src_site,
+               .dst_site = sample_.dst_site,
+               .segment = results::Segment::wan};
+    flow.flows = {{Prefix{sample_.flow.src, 128}, Prefix{sample_.flow.dst, 128}, sample_.flow.proto,
+                   sample_.flow.src_port, sample_.flow.dst_port}};
+    uint64_t sent = 0;
+    time_query("one flow, by minute", flow, [&](const Answer& answer) { return (sent = total_sent(answer)) > 0; });
+    flow.step = 1;
+    time_query("one flow, by second", flow, [&](const Answer& answer) { return total_sent(answer) == sent; });
+    flow.step = 60;
+    flow.src_site = flow.dst_site = std::nullopt;
+    time_query("one flow, no sites given", flow, [&](const Answer& answer) { return total_sent(answer) == sent; });
+    time_export({.kind = RowKind::flow, .start = end - 1, .end = end});
+  }
+
+  void restart() {
+    archive_.reset();
+    const auto began = std::chrono::steady_clock::now();
+    archive_ = or_throw(store::Archive::open(*disk_));
+    fmt::print("start-up                 {:8.0f} ms, {} files\n", milliseconds_since(began),
+               or_throw(disk_->list("results/")).size());
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    fmt::print("peak memory              {:8} MiB, with the recording\n", usage.ru_maxrss >> 10);
+  }
+
+  void clear() {
+    archive_.reset();
+    for (const FileInfo& file : or_throw(disk_->list("results/"))) or_throw(disk_->remove(file.name));
+  }
+
+ private:
+  static double milliseconds_since(std::chrono::steady_clock::time_point began) {
+    return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - began).count();
+  }
+
+  static uint64_t total_sent(const Answer& answer) {
+    uint64_t sent = 0;
+    for (const results::Row& row : answer.rows) sent += row.sent();
+    return sent;
+  }
+
+  void count(const match::Verdict& verdict, Shard shard, RecordedSecond& second) {
+    for (const match::SegmentVerdict& one : verdict.segments) {
+      for (const match::Entry& entry : one.entries) {
+        const match::Counts& counts = entry.path.counts;
+        second.records[shard] += one.segment == results::Segment::end_to_end ? counts.delivered : counts.sent();
+        if (one.segment != results::Segment::wan) continue;
+        second.wan_sent[shard] += counts.sent();
+        if (entry.flows.size() <= sample_.flows) continue;
+        const auto busiest = std::ranges::max(entry.flows, {}, &match::Tally::timed);
+        sample_ = {entry.flows.size(), verdict.src_site, verdict.dst_site, verdict.flows[busiest.flow]};
+      }
+    }
+  }
+
+  [[nodiscard]] uint64_t wan_sent(const Query& query) const {
+    uint64_t sent = 0;
+    for (Second time = query.start; time < query.end; ++time) {
+      for (const auto& [shard, count] : recording_[(time - midnight) % recording_.size()].wan_sent) sent += count;
+    }
+    return sent;
+  }
+
+  void print_sizes(uint64_t records) const {
+    std::map<std::string, uint64_t> bytes;
+    for (const FileInfo& file : or_throw(disk_->list("results/"))) {
+      const std::string name = file.name.substr(file.name.rfind('/') + 1);
+      if (name.find('_') != std::string::npos)
+        bytes[name.starts_with("page") ? "seconds" : name.substr(0, name.find('_'))] += file.size;
+    }
+    for (const auto& [tier, size] : bytes) {
+      fmt::print("stored {:<17} {:8.3f} bytes a record, {} MiB\n", tier,
+                 static_cast<double>(size) / static_cast<double>(records), size >> 20);
+    }
+  }
+
+  [[nodiscard]] Answer all_pages(Query query) const {
+    const std::vector<Shard> shards = archive_->shards();
+    Answer all;
+    do {
+      Answer page = archive_->answer(query, shards, {});
+      if (!page.unavailable.empty()) throw std::runtime_error(page.unavailable.front());
+      std::ranges::move(page.rows, std::back_inserter(all.rows));
+      query.cursor = page.next;
+    } while (!query.cursor.empty());
+    return all;
+  }
+
+  void time_query(const std::string& name, const Query& query,
+                  const std::function<bool(const Answer&)>& is_right) const {
+    std::vector<double> times;
+    size_t rows = 0;
+    for (int repeat = 0; repeat < options_.repeats; ++repeat) {
+      const auto began = std::chrono::steady_clock::now();
+      const Answer answer = all_pages(query);
+      times.push_back(milliseconds_since(began));
+      if (!is_right(answer)) throw std::runtime_error(name + ": wrong answer");
+      rows = answer.rows.size();
+    }
+    std::ranges::sort(times);
+    fmt::print("{:<24} {:8.1f} ms median, {:.1f} slowest, {} rows\n", name, times[times.size() / 2], times.back(),
+               rows);
+  }
+
+  void time_export(const Query& query) const {
+    Answer answer;
+    const double read_cpu = cpu_of([&] { answer = all_pages(query); });
+    std::string text;
+    const double json_cpu = cpu_of([&] {
+      for (const results::Row& row : answer.rows) {
+        text.clear();
+        append_json(text, row);
+      }
+    });
+    const auto millions = static_cast<double>(answer.rows.size()) / 1e6;
+    fmt::print("all flow rows of 1 s     {:8.2f} M rows/s read, {:.2f} M rows/s to JSON\n", millions / read_cpu,
+               millions / json_cpu);
+  }
+
+  Options options_;
+  std::unique_ptr<Disk> disk_;
+  std::vector<RecordedSecond> recording_;
+  Sample sample_;
+  std::unique_ptr<store::Archive> archive_;
+};
+
+}  // namespace
+}  // namespace sojourn::bench
+
+int main(int argc, char** argv) {
+  sojourn::bench::Options options;
+  CLI::App app("Times the archive of results");
+  app.add_option("folder", options.folder, "For scratch files. The recording stays there for the next run")->required();
+  app.add_option("--scenario", options.scenario);
+  app.add_option("--seed", options.seed);
+  app.add_option("--recorded-seconds", options.recorded_seconds)->check(CLI::PositiveNumber);
+  app.add_option("--seconds", options.seconds, "How much history to store")->check(CLI::Range(60, 1'000'000));
+  app.add_option("--only-shard", options.only_shard, "Store one shard, so that a day fits a small disk");
+  app.add_option("--repeats", options.repeats, "Runs of each query")->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  sojourn::bench::Bench bench(options);
+  bench.encode();
+  bench.store();
+  bench.restart();
+  bench.read();
+  bench.clear();
+  return 0;
+}
