@@ -38,7 +38,7 @@ struct CaptureBlock {
   /// Every frame and impairment before this stamp has been delivered. Only a live interface knows this; for files and
   /// streams the frames' own stamps are the evidence.
   std::optional<Nanos> read_through;
-  bool caught_up = false;  ///< Nothing more was waiting to be read.
+  bool caught_up = false;  ///< The capture has begun, and nothing more was waiting to be read.
   bool ended = false;
 };
 

@@ -32,7 +32,8 @@ class RecordReader {
   }
 
   [[nodiscard]] bool ended() const { return ended_; }
-  [[nodiscard]] const Input& input() const { return input_; }
+  /// A stream whose writer has not begun says nothing about the tap, so it is not caught up.
+  [[nodiscard]] bool caught_up() const { return ended_ || (parser_ && parser_->has_read_header() && !input_.ready()); }
   [[nodiscard]] bool may_record_drops_late() const { return !parser_ || parser_->records_drops_late(); }
 
  private:
@@ -135,7 +136,7 @@ class FileCapture final : public CaptureSource {
     return CaptureBlock{.frames = records_.frames,
                         .impairments = records_.impairments,
                         .warnings = records_.warnings,
-                        .caught_up = reader_.ended() || !reader_.input().ready(),
+                        .caught_up = reader_.caught_up(),
                         .ended = reader_.ended()};
   }
 

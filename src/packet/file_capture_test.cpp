@@ -181,7 +181,7 @@ TEST(CaptureStream, NeverWaitsPastItsPatienceHoweverTheBytesCome) {
     const auto capture = open_descriptor(Descriptor(ends[0]));
     EXPECT_EQ(capture->kind(), CaptureKind::stream);
     const CaptureBlock idle = or_throw(capture->read(1ms));
-    EXPECT_TRUE(idle.frames.empty() && idle.caught_up && !idle.ended);
+    EXPECT_TRUE(idle.frames.empty() && !idle.caught_up && !idle.ended);
 
     Reading reading;
     for (const uint8_t& byte : bytes) {
@@ -190,6 +190,7 @@ TEST(CaptureStream, NeverWaitsPastItsPatienceHoweverTheBytesCome) {
     }
     EXPECT_THAT(reading.stamps, ElementsAre(1us, 2us));
     EXPECT_THAT(reading.impaired, ElementsAre(Span(1us, 2us)));
+    EXPECT_TRUE(or_throw(capture->read(1ms)).caught_up);
     writer = Descriptor();
     EXPECT_FALSE(reading.add(capture->read(1s)));
     EXPECT_EQ(reading.error + reading.warnings, "");

@@ -7,9 +7,9 @@ namespace sojourn::packet {
 namespace {
 
 /// A frame is stamped before it waits in the kernel's queues, so it may reach the ring this much later.
-constexpr Nanos settling_time = 50ms;
+constexpr Nanos settling_time = 25ms;
 /// No more than settling_time, so that asking never holds back read_through.
-constexpr Nanos link_check_period = 40ms;
+constexpr Nanos link_check_period = 20ms;
 constexpr Nanos warning_period = 1min;
 
 Nanos system_now() { return std::chrono::system_clock::now().time_since_epoch(); }
