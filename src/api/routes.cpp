@@ -5,11 +5,13 @@
 #include "api/views.h"
 #include "console/assets.h"
 #include "openapi.h"
+#include "results/evidence.h"
 
 namespace sojourn::api {
 namespace {
 
 constexpr uint32_t most_rows = 50'000;
+constexpr uint32_t evidence_blocks = 1000;
 constexpr Second usual_rows_window = 60;
 constexpr Second usual_matrix_window = 10;
 constexpr Second usual_report_window = 86'400;
@@ -29,21 +31,30 @@ Result<> check_one_row(const Window& window) {
   return {};
 }
 
+results::RowKind read_kind(Parameters& parameters) {
+  return parameters.choice<results::RowKind>("kind", {"path", "flow"}).value_or(results::RowKind::path);
+}
+
 void read_limit(Parameters& parameters, results::Query& query) {
   query.limit = parameters.integer("limit", 1, most_rows).value_or(query.limit);
 }
 
-/// Fixes `window` where an earlier page had it.
-std::optional<Cursor> read_cursor(Parameters& parameters, Window& window) {
+/// Puts the cursor's place in the query, and fixes `window` where the earlier page had it. False if there is none.
+bool read_cursor(Parameters& parameters, results::Query& query, Window& window) {
   const auto text = parameters.text("cursor");
-  if (!text || text->empty()) return std::nullopt;
+  if (!text || text->empty()) return false;
   const auto cursor = parse_cursor(*text);
   if (!cursor) {
     parameters.refuse("{}", cursor.error().message);
-    return std::nullopt;
+    return false;
   }
+  query.cursor = cursor->position;
+  if (query.after ? !cursor->heights : query.cursor.empty() || !results::check_cursor(query)) {
+    parameters.refuse("cursor belongs to another kind of request");
+  }
+  if (query.after) query.after = cursor->heights;
   if (window.last) window = {cursor->start, cursor->end};
-  return *cursor;
+  return true;
 }
 
 std::optional<Response> fixed_file(const std::string& path) {
@@ -90,9 +101,11 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service)
 
 void Routes::handle(const Request& request, const Reply& reply) {
   static const std::map<std::string_view, Route> routes{
-      {"/api/v1/paths", &Routes::paths},   {"/api/v1/flows", &Routes::flows},     {"/api/v1/stream", &Routes::stream},
-      {"/api/v1/matrix", &Routes::matrix}, {"/api/v1/network", &Routes::network}, {"/api/v1/status", &Routes::status},
-      {"/api/v1/report", &Routes::report}, {"/metrics", &Routes::metrics},        {"/healthz", &Routes::health}};
+      {"/api/v1/paths", &Routes::paths},       {"/api/v1/flows", &Routes::flows},
+      {"/api/v1/stream", &Routes::stream},     {"/api/v1/matrix", &Routes::matrix},
+      {"/api/v1/network", &Routes::network},   {"/api/v1/status", &Routes::status},
+      {"/api/v1/evidence", &Routes::evidence}, {"/api/v1/report", &Routes::report},
+      {"/metrics", &Routes::metrics},          {"/healthz", &Routes::health}};
   const auto found = routes.find(request.path);
   if (found == routes.end()) {
     const auto file = fixed_file(request.path);
@@ -131,18 +144,14 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
   query.order =
       parameters.choice<results::Order>("order", {"time", "loss", "delay", "variation"}).value_or(query.order);
   read_limit(parameters, query);
-  const auto cursor = read_cursor(parameters, window);
+  const bool resumed = read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
-  if (cursor) {
-    query.cursor = cursor->position;
-    if (query.cursor.empty() || !results::check_cursor(query)) return fail("cursor belongs to another kind of request");
-  }
   if (query.step == 0) SOJOURN_TRY(check_one_row(window));
 
   // A name that has left the network file still has its history, so it is a mistake only if nothing is found.
-  const Result<> names = cursor ? Result<>() : check_names(query, *call.network);
-  with_window(window, std::move(query), [this, open_ended, cursor, names, reply = call.reply](results::Query query) {
-    if (open_ended && !cursor && query.step != 0) query.end = last_second;
+  const Result<> names = resumed ? Result<>() : check_names(query, *call.network);
+  with_window(window, std::move(query), [this, open_ended, resumed, names, reply = call.reply](results::Query query) {
+    if (open_ended && !resumed && query.step != 0) query.end = last_second;
     const Cursor place{query.start, query.end};
     cluster_.queue_query(std::move(query), reply, [this, names, reply, place](results::Answer answer) {
       if (!names && answer.rows.empty() && answer.next.empty())
@@ -157,19 +166,40 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
 
 Result<> Routes::stream(const Call& call) {
   Parameters& parameters = call.parameters;
-  const auto kind = parameters.choice<results::RowKind>("kind", {"path", "flow"}).value_or(results::RowKind::path);
-  results::Query query = read_filters(parameters, kind, *call.network);
+  results::Query query = read_filters(parameters, read_kind(parameters), *call.network);
   Window window = read_window(parameters, 0);
   const Nanos wait = parameters.integer("wait", 0, 30).value_or(10) * 1s;
   read_limit(parameters, query);
-  const auto cursor = read_cursor(parameters, window);
+  query.after.emplace();
+  read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
   SOJOURN_TRY(check_names(query, *call.network));
-  if (cursor && !cursor->heights) return fail("cursor belongs to another kind of request");
-  query.after = cursor ? *cursor->heights : results::Heights();
   with_window(window, std::move(query), [this, window, wait, reply = call.reply](results::Query query) {
     if (window.last) query.end = last_second;
     stream_.read(std::move(query), wait, reply);
+  });
+  return {};
+}
+
+Result<> Routes::evidence(const Call& call) {
+  Parameters& parameters = call.parameters;
+  results::Query query{.kind = read_kind(parameters),
+                       .src_site = parameters.text("src_site"),
+                       .dst_site = parameters.text("dst_site"),
+                       .limit = evidence_blocks,
+                       .after = results::Heights(),
+                       .evidence = true};
+  Window window = read_window(parameters, usual_rows_window);
+  read_cursor(parameters, query, window);
+  SOJOURN_TRY(parameters.check());
+  with_window(window, std::move(query), [this, reply = call.reply](const results::Query& query) {
+    cluster_.queue_query(query, reply, [this, query, reply](results::Answer answer) {
+      const bool finished = answer.evidence.empty() && answer.heights == query.after;
+      results::EvidencePage page{std::move(answer.evidence), std::move(answer.unavailable),
+                                 finished ? "" : format_cursor({query.start, query.end, {}, answer.heights})};
+      auto write = [page = std::move(page)] { return std::string(text_of(results::encode_evidence(page))); };
+      render("application/octet-stream", std::move(write), reply);
+    });
   });
   return {};
 }

@@ -29,6 +29,7 @@ class Routes {
   Result<> flows(const Call& call) { return rows(call, results::RowKind::flow); }
   Result<> rows(const Call& call, results::RowKind kind);
   Result<> stream(const Call& call);
+  Result<> evidence(const Call& call);
   Result<> matrix(const Call& call);
   Result<> report(const Call& call);
   Result<> status(const Call& call);

@@ -79,7 +79,8 @@ CLI::Validator as_seconds() {
 /// The cursor is saved only after its rows were handed over, so a crash may repeat a page but never skips one.
 void save_cursor(const std::filesystem::path& file, const std::string& cursor) {
   const std::filesystem::path draft = file.string() + ".new";
-  if (!(std::ofstream(draft) << cursor << std::endl)) throw std::runtime_error("cannot write " + draft.string());
+  if (!(std::ofstream(draft) << cursor << '\n' << std::flush))
+    throw std::runtime_error("cannot write " + draft.string());
   std::filesystem::rename(draft, file);
 }
 

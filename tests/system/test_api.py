@@ -1,0 +1,207 @@
+"""The HTTP API of a real cluster, and the commands that read it."""
+
+import csv
+import json
+import socket
+import subprocess
+import urllib.error
+import urllib.parse
+import urllib.request
+
+import jsonschema
+import pytest
+from harness import ROOT, SOJOURN, Cluster, sojourn, wait_for
+from known_traffic import DELAY_US, NETWORK, NORTH, SECONDS, START, play
+
+OPENAPI = json.loads((ROOT / "src/api/openapi.json").read_text())
+WINDOW = {"start": START, "end": START + SECONDS}
+SELECTION = ("--start", "2026-01-01", "--end", "2026-01-01T00:00:20Z", "--segment", "wan", "--src-site", NORTH)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("api"), NETWORK, 3)
+    try:
+        cluster.start()
+        play(cluster)
+        yield cluster
+    finally:
+        cluster.stop()
+
+
+def fetch(cluster, path, **parameters):
+    try:
+        reply = urllib.request.urlopen(f"{cluster.collectors[0]['api']}{path}?{urllib.parse.urlencode(parameters)}")
+    except urllib.error.HTTPError as error:
+        reply = error
+    return reply.status, reply.headers.get_content_type(), reply.read().decode(errors="replace")
+
+
+def resolve(item):
+    return OPENAPI["components"][item["$ref"].split("/")[2]][item["$ref"].split("/")[3]] if "$ref" in item else item
+
+
+def check_answer(cluster, path, **parameters):
+    """Returns the status, once the answer has proved to be as described."""
+    status, content_type, body = fetch(cluster, path, **parameters)
+    responses = OPENAPI["paths"][path]["get"]["responses"]
+    schema = resolve(responses.get(str(status), responses["default"]))["content"][content_type]["schema"]
+    answer = json.loads(body) if content_type == "application/json" else body
+    jsonschema.Draft202012Validator({**schema, "components": OPENAPI["components"]}).validate(answer)
+    return status
+
+
+@pytest.mark.parametrize("path", OPENAPI["paths"])
+def test_answers_and_parameters_are_as_described(cluster, path):
+    described = {item["name"]: item for item in map(resolve, OPENAPI["paths"][path]["get"].get("parameters", []))}
+    usual = {"kind": "flow", "wait": 0} if path.endswith("stream") else {}
+    assert check_answer(cluster, path, **usual) == 200
+    if not described:
+        return
+    usual |= WINDOW
+    assert check_answer(cluster, path, **usual) == 200
+    for name, item in described.items():
+        others = {key: value for key, value in usual.items() if name != "last" or key not in WINDOW}
+        example = NORTH if name == "src_site" else item.get("example", "")
+        assert check_answer(cluster, path, **others | {name: example}) == 200, name
+        takes_any_site = path.endswith("evidence") and name.endswith("_site")
+        assert check_answer(cluster, path, **others | {name: "?"}) == (200 if takes_any_site else 400), name
+    refusal = json.loads(fetch(cluster, path, nonsense=1, **usual)[2])["error"]
+    assert set(refusal.split(" takes ")[1].split(", ")) == set(described)
+
+
+def test_the_description_is_served(cluster):
+    assert cluster.get("openapi.json") == OPENAPI
+
+
+def test_small_pages_add_up_to_the_whole_on_any_collector(cluster):
+    whole = cluster.rows("flows", **WINDOW)
+    assert len(whole) == SECONDS * 2 * 2
+    assert cluster.rows("flows", collector=2, limit=7, **WINDOW) == whole
+
+
+def test_filters_and_rankings(cluster):
+    def ports(**filters):
+        rows = cluster.rows("flows", step="all", segment="wan", **WINDOW, **filters)
+        return [(row["flow"]["dst_port"], row["sent"], row["lost"]) for row in rows]
+
+    lossy, clean = (7001, 1000, 100), (443, 1000, 0)
+    assert ports(order="loss", limit=1) == ports(watch="telecommand") == ports(dscp=46) == [lossy]
+    assert ports(host="2001:db8:1::/48") == ports(port=443, proto="udp") == [clean]
+    assert ports(proto="tcp") == []
+
+
+def test_a_stream_resumes_on_another_collector(cluster):
+    rows, cursor = [], ""
+    for turn in range(100):
+        page = cluster.get("stream", turn % 3, wait=0, limit=3, cursor=cursor, **WINDOW)
+        rows += page["rows"]
+        cursor = page["next"]
+    assert sorted(map(json.dumps, rows)) == sorted(map(json.dumps, cluster.rows(**WINDOW)))
+
+
+def test_the_matrix(cluster):
+    matrix = cluster.get("matrix", **WINDOW)
+    (cell,) = (dict(zip(matrix["columns"], cell)) for cell in matrix["cells"])
+    assert (matrix["sites"][cell["src"]], cell["sent"], cell["lost"], cell["flags"]) == (NORTH, 2000, 100, 0)
+    assert cell["delay_p50_us"] == pytest.approx(DELAY_US, rel=0.02)
+
+
+def test_listing_commands(cluster):
+    def lines(*arguments):
+        return sojourn(*arguments, "--dir", cluster.dir, *SELECTION).stdout.splitlines()
+
+    assert list(map(json.loads, lines("paths", "--format", "jsonl"))) == cluster.rows(segment="wan", **WINDOW)
+    assert [row["lost"] for row in csv.DictReader(lines("paths", "--format", "csv", "--step", "10s"))] == ["50", "50"]
+    assert "10.000%" in lines("flows", "--order", "loss", "--step", "all")[1]
+    assert len(lines("flows", "--follow", "--limit", 25)) == 1 + 25
+
+
+def test_a_command_moves_on_from_a_dead_collector_and_names_a_mistake(cluster):
+    with socket.create_server(("127.0.0.1", 0)) as closed:
+        dead = f"http://127.0.0.1:{closed.getsockname()[1]}"
+    assert "Answered by c2" in sojourn("status", "--api", dead, "--api", cluster.collectors[1]["api"]).stdout
+    for arguments, cause in [
+        (("status", "--api", dead), "Connection refused"),
+        (("paths",), "--dir DIR or --api URL"),
+        (("paths", "--dir", cluster.dir, "--src-site", "nowhere"), 'no site named "nowhere"'),
+        (("paths", "--dir", cluster.dir, "--start", "2026-02-30"), "must be Unix seconds"),
+    ]:
+        done = sojourn(*arguments, check=False)
+        assert done.returncode != 0 and cause in done.stderr
+
+
+def test_status_as_csv(cluster):
+    probes = csv.DictReader(sojourn("status", "--dir", cluster.dir, "--format", "csv").stdout.splitlines())
+    assert [(probe["name"], probe["site"]) for probe in probes] == [("north-h1", NORTH), ("ops-h1", "ops")]
+
+
+def test_following_carries_on_from_its_cursor_file(cluster, tmp_path):
+    command = ["paths", "--dir", cluster.dir, *SELECTION, "--follow", "--cursor-file", tmp_path / "place"]
+    assert len(sojourn(*command, "--limit", SECONDS).stdout.splitlines()) == 1 + SECONDS
+    written = (tmp_path / "place").stat().st_mtime_ns
+    again = subprocess.Popen([SOJOURN, *command, "--format", "jsonl"], stdout=subprocess.PIPE)
+    wait_for(lambda: (tmp_path / "place").stat().st_mtime_ns != written)
+    again.terminate()
+    assert again.communicate()[0] == b""
+
+
+def test_exported_rows_verify_against_the_evidence(cluster, tmp_path):
+    exported = sojourn("flows", "--dir", cluster.dir, *SELECTION, "--format", "jsonl").stdout
+    for rows, status in [(exported, 0), (exported.replace('"dscp":46', '"dscp":0', 1), 1)]:
+        (tmp_path / "rows.jsonl").write_text(rows)
+        assert sojourn("verify", "--dir", cluster.dir, tmp_path / "rows.jsonl", check=False).returncode == status
+
+
+def test_the_report(cluster):
+    command = ("report", "--dir", cluster.dir, "--src-site", NORTH, "--period")
+    (line,) = csv.DictReader(sojourn(*command, "2026-01").stdout.splitlines())
+    assert (line["start"], line["end"]) == ("2026-01-01 00:00:00", "2026-02-01 00:00:00")
+    assert (line["carrier"], line["sent"], line["loss_percent"]) == ("Blue", "2000", "5")
+    assert (line["loss_outcome"], line["delay_outcome"], line["outcome"]) == ("breached", "met", "breached")
+    assert "Tromsø &#60;1&#62;" in sojourn(*command, "2026", "--format", "html").stdout
+    assert cluster.get("report", **WINDOW)["lines"][0]["coverage_percent"] == 100
+
+
+def decode_ipfix(file):
+    """tshark's reading of each record, as lists of values by field."""
+    decoded = subprocess.run(
+        ["tshark", "-r", file, "-T", "json", "--no-duplicate-keys"], capture_output=True, check=True
+    )
+    assert b"_ws.malformed" not in decoded.stdout
+    sets = (part for frame in json.loads(decoded.stdout) for part in frame["_source"]["layers"]["cflow"].values())
+    return [
+        record for part in sets if isinstance(part, dict) for name, record in part.items() if name.startswith("Flow ")
+    ]
+
+
+def test_tshark_reads_the_ipfix_export(cluster, tmp_path):
+    sojourn("export", "--dir", cluster.dir, *SELECTION, "--to", tmp_path / "flows.ipfix")
+    records = decode_ipfix(tmp_path / "flows.ipfix")
+    assert len(records) == SECONDS * 2
+    assert [record.get("cflow.dstaddrv6") for record in records].count("2001:db8:1::9") == SECONDS
+    for record in (record for record in records if record["cflow.dstport"] == "7001"):
+        assert (record["cflow.srcaddr"], record["cflow.packets"], record["cflow.ip_dscp"]) == ("10.2.0.7", "50", "46")
+        # This tshark is older than RFC 9951, so it lists the delays with the private elements, in template order.
+        raw = [bytes.fromhex(value.replace(":", "")) for value in record["cflow.enterprise_private_entry"]]
+        numbers = [int.from_bytes(value) for value in raw]
+        assert numbers[:3] == [45, 5, 0]
+        assert b" ".join(raw[3:7]).decode() == f"{NORTH} ops wan north-h1"
+        assert numbers[8:13] == [DELAY_US, DELAY_US, DELAY_US, 45 * DELAY_US, 45]
+    fields = ["-T", "fields", "-e", "cflow.template_ipfix_field_type"]
+    assert b",530,531,532,533" in subprocess.check_output(["tshark", "-r", tmp_path / "flows.ipfix", *fields])
+
+
+@pytest.mark.parametrize("kind", [socket.SOCK_STREAM, socket.SOCK_DGRAM])
+def test_ipfix_over_the_network(cluster, tmp_path, kind):
+    with socket.socket(type=kind) as server:
+        server.bind(("127.0.0.1", 0))
+        is_tcp = kind == socket.SOCK_STREAM
+        if is_tcp:
+            server.listen()
+        to = f"{'tcp' if is_tcp else 'udp'}://127.0.0.1:{server.getsockname()[1]}"
+        sojourn("export", "--dir", cluster.dir, *SELECTION, "--rows", "path", "--to", to)
+        source = server.accept()[0] if is_tcp else server
+        source.setblocking(False)
+        (tmp_path / "paths.ipfix").write_bytes(source.makefile("rb").read())
+    assert [record["cflow.packets"] for record in decode_ipfix(tmp_path / "paths.ipfix")] == ["100"] * SECONDS

@@ -1,0 +1,97 @@
+"""Metrics, alert rules and dashboards, against a real Prometheus."""
+
+import json
+import signal
+import socket
+import subprocess
+import time
+import urllib.parse
+import urllib.request
+
+from harness import ROOT, SOJOURN, wait_for
+from known_traffic import NETWORK, play
+
+RULES = ROOT / "deploy" / "prometheus"
+
+
+def scrape(collector):
+    with urllib.request.urlopen(f"{collector['api']}/metrics", timeout=30) as reply:
+        return reply.read().decode()
+
+
+def total(collectors, name):
+    lines = (line for collector in collectors for line in scrape(collector).splitlines())
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(name + "{") and 'segment="wan"' in line)
+
+
+def test_alert_rules():
+    subprocess.run(["promtool", "test", "rules", "rules_test.yml"], cwd=RULES, check=True)
+    subprocess.run(["promtool", "check", "config", "--syntax-only", "prometheus.yml"], cwd=RULES, check=True)
+
+
+def test_each_packet_counts_once_across_replicas_and_a_failover(start_cluster):
+    cluster = start_cluster(NETWORK)
+    play(cluster)
+    assert total(cluster.collectors, "sojourn_path_lost_packets_total") == 100
+    assert total(cluster.collectors, "sojourn_path_delivered_packets_total") == 1900
+    for collector in cluster.collectors:
+        subprocess.run(["promtool", "check", "metrics"], input=scrape(collector), text=True, check=True)
+
+    counter = max(cluster.collectors, key=lambda collector: total([collector], "sojourn_path_lost_packets_total"))
+    counted = total([counter], "sojourn_path_lost_packets_total")
+    cluster.signal(counter["name"], signal.SIGKILL)
+    others = [collector for collector in cluster.collectors if collector is not counter]
+    wait_for(lambda: all(f'reachable{{collector="{counter["name"]}"}} 0' in scrape(other) for other in others))
+    assert counted + total(others, "sojourn_path_lost_packets_total") == 100
+
+
+def start_prometheus(folder, collectors):
+    targets = [collector["api"].removeprefix("http://") for collector in collectors]
+    settings = {
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(RULES / "rules.yml")],
+        "scrape_configs": [{"job_name": "sojourn", "static_configs": [{"targets": targets}]}],
+    }
+    (folder / "prometheus.yml").write_text(json.dumps(settings))
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    flags = [f"--config.file={folder}/prometheus.yml", f"--storage.tsdb.path={folder}/tsdb", "--log.level=error"]
+    return subprocess.Popen(["prometheus", *flags, f"--web.listen-address={address}"]), f"http://{address}/api/v1"
+
+
+def ask(url, **parameters):
+    try:
+        with urllib.request.urlopen(f"{url}?{urllib.parse.urlencode(parameters)}", timeout=30) as reply:
+            return json.load(reply)["data"]
+    except urllib.error.URLError as error:
+        assert getattr(error, "code", 503) == 503, (parameters, error.read())
+        time.sleep(0.2)
+        return {"result": []}
+
+
+def dashboard_queries():
+    for file in (ROOT / "deploy" / "grafana").glob("*.json"):
+        for panel in json.loads(file.read_text())["panels"]:
+            for target in panel["targets"]:
+                query = target["expr"].replace("$__rate_interval", "1m")
+                yield query.replace("$src_site", ".*").replace("$dst_site", ".*")
+
+
+def test_every_dashboard_query_has_an_answer(tmp_path):
+    cluster_file = tmp_path / "demo" / "cluster.json"
+    command = [SOJOURN, "demo", "--sites", "3", "--fraction", "0.1", "--dir", cluster_file.parent]
+    processes = [subprocess.Popen(command, stdout=subprocess.DEVNULL)]
+    try:
+        wait_for(cluster_file.exists, 120)
+        prometheus, api = start_prometheus(tmp_path, json.loads(cluster_file.read_text())["collectors"])
+        processes.append(prometheus)
+        queries = [*dashboard_queries(), "path:sojourn_max_loss:ratio"]
+        assert len(queries) > 20
+        for query in queries:
+            answer = wait_for(lambda: ask(f"{api}/query", query=query)["result"])
+            assert all(float(series["value"][1]) >= 0 for series in answer), query
+        assert {rule["health"] for group in ask(f"{api}/rules")["groups"] for rule in group["rules"]} == {"ok"}
+    finally:
+        for process in reversed(processes):
+            process.terminate()
+            process.wait(60)
