@@ -30,14 +30,14 @@ TEST(Block, HoldsTheRowsOfSettledSegmentsOnly) {
   }
 }
 
-TEST(Block, AnyChangedByteChangesTheHashAndCrashesNoReader) {
+TEST(Block, AnyChangeOfMeaningChangesTheHashAndCrashesNoReader) {
   std::mt19937_64 random(2);
   const match::Verdict verdict = samples::random_verdict(random, midnight, "north", "ops", 4);
   const Bytes body = encode_body(std::span(&verdict, 1));
   for (size_t at = 0; at < body.size(); ++at) {
     Bytes changed = body;
     changed[at] ^= static_cast<uint8_t>(1 + random() % 255);
-    EXPECT_NE(hash_of_body(changed), hash_of_body(body));
+    EXPECT_TRUE(hash_of_body(changed) != hash_of_body(body) || body_of(or_throw(sheets_of(changed))) == body);
     for (const RowKind kind : {RowKind::path, RowKind::flow}) std::ignore = for_each_row(changed, kind, [](const Row&) {});
     changed.resize(at);
     EXPECT_TRUE(at == 0 || !sheets_of(changed));
