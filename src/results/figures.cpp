@@ -24,7 +24,7 @@ bool is_worse(const WorstSecond& a, const WorstSecond& b) {
 Delay delay_of(const Figures& figures) {
   const Sketch& sketch = figures.delay;
   Delay delay{.count = sketch.count(), .basis = figures.terms.basis};
-  if (figures.terms.unbounded) {
+  if (figures.terms.unbounded || sketch.count() == 0) {
     if (figures.rolled_up) delay.count = figures.variation.count();
     return delay;
   }
