@@ -76,7 +76,7 @@ Leg::Leg(const Window& window, Stage from, Stage to)
     : window_(window), from_(from), to_(to), blind_(window.blindness(from, window.slots)) {
   const Time slack = window.axis_error(from).largest + window.axis_error(to).largest;
   rules_ = {.delays = {-slack - 1, window.loss_wait + slack},
-            .longest_delay = window.loss_wait + slack,
+            .possible = {-slack - 1, window.loss_wait + slack},
             .senders_known_until = window.end(),
             .blind = blind_};
   measure({window.own_slots.begin - neighbouring_slots,
@@ -102,7 +102,7 @@ void Leg::measure(SlotRange sent_in) {
   hops_.clear();
   const auto witness = [&](const Sighting& sent, const Sighting& arrival) {
     const Time delay = arrival.at() - sent.at();
-    if (arrival.slot < window_.witness_slots().begin || delay > rules_.longest_delay) return;
+    if (arrival.slot < window_.witness_slots().begin || delay > rules_.possible.most) return;
     const NodeSet ends = only(sent.node) | only(arrival.node);
     auto hop = std::ranges::find(hops_, ends, &Hop::ends);
     if (hop == hops_.end()) hop = hops_.insert(hop, {ends});
@@ -125,9 +125,10 @@ const Pairing& Leg::pair(std::span<const Passage> senders, std::span<const Passa
   PairingRules rules = rules_;
   rules.judged = judged;
   rules.echo = std::max(rules.echo, echo);
-  rules.likely_delay = spread.packets < fewest_witnesses ? rules.longest_delay : 2 * spread.range.most + copy_spacing;
+  rules.likely_delay = spread.packets < fewest_witnesses ? rules.possible.most : 2 * spread.range.most + copy_spacing;
   // Lone packets that arrive before they left show a clock that lies.
-  if (spread.range.least < rules.delays.least) rules.delays.least = spread.range.least - least_margin;
+  if (spread.range.least < rules.delays.least)
+    rules.possible.least = rules.delays.least = spread.range.least - least_margin;
   // Bytes that nobody saw early in the window are taken to have had no senders before it.
   const auto seen_early = [&](std::span<const Passage> passages) {
     return !passages.empty() && passages.front().at < time_of(window_.witness_slots().begin);

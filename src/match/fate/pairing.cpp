@@ -43,7 +43,7 @@ class Pairer {
   };
 
   [[nodiscard]] bool judged(const Passage& sender) const { return rules_.judged.contains(sender.sighting->slot); }
-  [[nodiscard]] bool presumed() const { return rules_.delays.most < rules_.longest_delay; }
+  [[nodiscard]] bool presumed() const { return rules_.delays.most < rules_.possible.most; }
 
   /// The size of a largest pairing. Ranges of equal width let each sender in turn take the earliest arrival left.
   template <typename Sends, typename Counts, typename Paired>
@@ -89,14 +89,15 @@ class Pairer {
     pair_greedily([](const Passage&) { return true; }, [](const Arrival&) { return true; }, own);
     for (size_t index = 0; index < facts_.size(); ++index) {
       const Arrival& facts = facts_[index];
-      if (facts.owner == none && facts.sender_known && !arrivals_[index].doubtful)
-        spare_.push_back(arrivals_[index].at);
+      if (facts.owner != none) continue;
+      if (facts.sender_known && !arrivals_[index].doubtful) spare_.push_back(arrivals_[index].at);
+      if (facts.first_sender == facts.end_sender) strays_.push_back(arrivals_[index].at);
     }
   }
 
-  [[nodiscard]] bool has_spare(Time sent, DelayRange delays) const {
-    const auto next = std::ranges::lower_bound(spare_, sent + delays.least);
-    return next != spare_.end() && *next <= sent + delays.most;
+  static bool any_within(const Few<Time>& arrivals, Time sent, DelayRange delays) {
+    const auto next = std::ranges::lower_bound(arrivals, sent + delays.least);
+    return next != arrivals.end() && *next <= sent + delays.most;
   }
 
   /// An arrival is a sender's first copy if nobody else is left to have sent it, and nothing earlier can be that copy.
@@ -110,7 +111,8 @@ class Pairer {
       const uint32_t sender = by_elimination ? std::max(facts.first_sender, run_end) : facts.first_sender;
       const bool forced = facts.proves && sender + 1 == facts.end_sender && sender >= std::max(run_end, clouded_end);
       if (!forced || arrivals_[index].folded || senders_[sender].folded ||
-          (has_spare(senders_[sender].at, delays_) && (presumed() || may_have_unseen_sender(arrivals_[index])))) {
+          (any_within(spare_, senders_[sender].at, delays_) &&
+           (presumed() || may_have_unseen_sender(arrivals_[index])))) {
         clouded_end = facts.end_sender;
         continue;
       }
@@ -162,7 +164,9 @@ class Pairer {
 
   /// An arrival outside a presumed range may be this packet after all.
   void miss(uint32_t sender) {
-    const bool may_have_strayed = presumed() && has_spare(senders_[sender].at, {-copy_spacing, rules_.longest_delay});
+    const Time sent = senders_[sender].at;
+    const bool may_have_strayed =
+        presumed() && (any_within(spare_, sent, rules_.possible) || any_within(strays_, sent, rules_.possible));
     pairing_.senders[sender].fate = may_have_strayed ? Fate::unknown : Fate::missing;
   }
 
@@ -173,14 +177,9 @@ class Pairer {
   }
 
   void hand_out_copies() {
-    Few<Time> unpaired;  // Senders.
-    uint32_t next = 0;
-    for (const Arrival& facts : facts_) {
-      for (; facts.owner != none && next <= facts.owner; ++next) {
-        if (next < facts.owner) unpaired.push_back(senders_[next].at);
-      }
-    }
-    for (; next < senders_.size(); ++next) unpaired.push_back(senders_[next].at);
+    uint32_t paired = 0;  // All senders before this one are.
+    for (const Arrival& facts : facts_) paired += facts.owner == paired ? 1 : 0;
+    const Time first_unpaired = paired < senders_.size() ? senders_[paired].at : time_of(latest_slot);
 
     uint32_t owner = none;
     for (size_t index = 0; index < facts_.size(); ++index) {
@@ -192,8 +191,7 @@ class Pairer {
       if (facts.may_be_echo || (arrival.doubtful && (is_spare || !facts.proves))) kind = Pairing::Arrival::unclear;
       if (owner == none) continue;
       if (is_spare && may_repeat(arrival, senders_[owner])) {
-        const auto rival = std::ranges::lower_bound(unpaired, arrival.at - rules_.longest_delay);
-        const bool has_rival = rival != unpaired.end() && *rival + delays_.least <= arrival.at;
+        const bool has_rival = first_unpaired + delays_.least <= arrival.at;  // Which may have been late.
         kind = has_rival || may_have_unseen_sender(arrival) ? Pairing::Arrival::unclear : Pairing::Arrival::copy;
       }
       if (!is_spare || kind == Pairing::Arrival::copy) credit(owner, index);
@@ -202,8 +200,8 @@ class Pairer {
 
   /// In an endless stream, arrivals of unseen senders take known ones, and leave real packets looking spare.
   [[nodiscard]] bool may_repeat(const Passage& spare, const Passage& last_paired) const {
-    const bool endless = rules_.senders_known_from > arrivals_.front().at - rules_.longest_delay;
-    return !endless && last_paired.at >= spare.at - rules_.longest_delay;
+    const bool endless = rules_.senders_known_from > arrivals_.front().at - rules_.possible.most;
+    return !endless && last_paired.at >= spare.at - rules_.possible.most;
   }
 
   void credit(uint32_t sender, size_t index) {
@@ -227,7 +225,8 @@ class Pairer {
   DelayRange delays_;
   Pairing& pairing_;
   Few<Arrival> facts_;
-  Few<Time> spare_;  // The arrivals that are packets of their own, and for which no sender is left.
+  Few<Time> strays_;  // The arrivals that are out of range of every sender.
+  Few<Time> spare_;   // The arrivals that are packets of their own, and for which no sender is left.
 };
 
 }  // namespace

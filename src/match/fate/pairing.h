@@ -13,8 +13,8 @@ namespace sojourn::match {
 
 struct PairingRules {
   DelayRange delays;
-  /// No delivered packet took longer. If `delays` ends sooner, it is only what other packets took.
-  Time longest_delay = 0;
+  /// No delivered packet took another time. If `delays` ends sooner, it is only what other packets took.
+  DelayRange possible;
   /// Every sender between these two instants is among those given.
   Time senders_known_from = 0;
   Time senders_known_until = 0;

@@ -44,6 +44,7 @@ void distrust_odd_delays_near_blindness(const Window& window, std::span<Packet> 
       if (span == blind.end()) continue;
       packet.give_up(span->reason, span->nodes);
       packet.arrival = nullptr;
+      packet.duplicates = 0;
     }
   }
 }

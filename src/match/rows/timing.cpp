@@ -23,13 +23,20 @@ Timing::Timing(Window& window, std::span<Packet> packets) {
       clocks_, [](const clock::ProbeClock& probe) { return probe.headers.empty() || clock::stands_alone(probe); });
 
   std::vector<clock::Crossing> crossings;
-  const auto witness = [&](const Sighting& sent, const Sighting& arrival) {
-    if (arrival.slot >= window.witness_slots().begin && arrival.at() - sent.at() <= window.loss_wait)
-      crossings.push_back(crossing(sent, arrival));
+  const auto gather = [&](Stage from, Stage to, size_t most_per_block) {
+    const bool backwards = from > to;
+    const Stretch stretch = backwards ? reverse_stretch(window, to, from) : forward_stretch(window, from, to);
+    // A tap that was blind may have missed a twin, whose arrival would then seem to disprove a good clock.
+    const Time least = window.blindness(from, window.slots).empty() ? INT64_MIN : -window.slack;
+    for_each_lone_crossing(
+        stretch, window.witness_slots(), most_per_block, [&](const Sighting& sent, const Sighting& arrival) {
+          if (arrival.at() - sent.at() < least) return;
+          if (arrival.slot >= window.witness_slots().begin && arrival.at() - sent.at() <= window.loss_wait)
+            crossings.push_back(crossing(sent, arrival));
+        });
   };
   if (anchored) {
-    for_each_lone_crossing(reverse_stretch(window, window.from, window.to), window.witness_slots(), checks_per_block,
-                           witness);
+    gather(window.to, window.from, checks_per_block);
   } else {
     std::vector<Stage> stages;
     for (Stage stage = 0; stage < stage_count; ++stage) {
@@ -40,10 +47,8 @@ Timing::Timing(Window& window, std::span<Packet> packets) {
       stages.push_back(stage);
     }
     for (size_t next = 1; next < stages.size(); ++next) {
-      for_each_lone_crossing(forward_stretch(window, stages[next - 1], stages[next]), window.witness_slots(),
-                             witnesses_per_block, witness);
-      for_each_lone_crossing(reverse_stretch(window, stages[next - 1], stages[next]), window.witness_slots(),
-                             witnesses_per_block, witness);
+      gather(stages[next - 1], stages[next], witnesses_per_block);
+      gather(stages[next], stages[next - 1], witnesses_per_block);
     }
   }
   for (const Packet& packet : packets) {
