@@ -206,8 +206,8 @@ void Rig::check_history(const results::Query& query, const results::Answer& answ
       if (final) worst_time_to_final = std::max(worst_time_to_final, world.now() - std::chrono::seconds(row.time + 1));
     }
   }
-  for (auto seen = seen_.lower_bound({query.start, "", "", {}}); answer.unavailable.empty() && seen != seen_.end();
-       ++seen) {
+  const auto end = seen_.lower_bound({query.end, "", "", {}});
+  for (auto seen = seen_.lower_bound({query.start, "", "", {}}); answer.unavailable.empty() && seen != end; ++seen) {
     EXPECT_TRUE(seen->second.text.empty() || seen->second.at >= asked_at || present.contains(seen->first))
         << "missing: " << seen->second.text;
   }
