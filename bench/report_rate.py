@@ -21,7 +21,7 @@ import subprocess
 import tempfile
 import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -57,7 +57,7 @@ def open_tunnel(name: str) -> int:
     return descriptor
 
 
-def wire(site: int, wan: int, congestion: str) -> None:
+def wire(site: int, wan: int, congestion: str | None) -> None:
     shell(
         f"""ip link set lo up; ip link set far netns {wan}
         ip address add 10.9.0.1/24 dev near; ip link set near up; ip route add 10.8.0.0/24 dev near
@@ -73,7 +73,7 @@ def wire(site: int, wan: int, congestion: str) -> None:
     )
     shell(
         f"""ip address add 10.8.0.2/24 dev uplink; ethtool -K uplink tso off gso off >/dev/null; ip link set uplink up
-        ip route add default via 10.8.0.1 congctl {congestion}
+        ip route add default via 10.8.0.1 {f"congctl lock {congestion}" if congestion else ""}
         tc qdisc add dev uplink root tbf rate 2gbit burst 3100 limit 4mb""",
         inside(site),
     )
@@ -82,16 +82,14 @@ def wire(site: int, wan: int, congestion: str) -> None:
 def carry(ends: tuple[int, int], delay: float, loss: float, cut: tuple[float, float]) -> None:
     chance = random.Random(1)
     queue: collections.deque[tuple[float, int, bytes]] = collections.deque()
-    while True:
-        for end in select.select(ends, [], [], max(queue[0][0] - time.time(), 0) if queue else None)[0]:
-            packet, now = os.read(end, 2048), time.time()
-            if chance.random() >= loss and not cut[0] <= now < cut[1]:
-                queue.append((now + delay, sum(ends) - end, packet))
-        while queue and queue[0][0] <= time.time():
-            try:
+    with suppress(OSError):  # The tunnels go with their namespaces at the end of a run.
+        while True:
+            for end in select.select(ends, [], [], max(queue[0][0] - time.time(), 0) if queue else None)[0]:
+                packet, now = os.read(end, 2048), time.time()
+                if chance.random() >= loss and not cut[0] <= now < cut[1]:
+                    queue.append((now + delay, sum(ends) - end, packet))
+            while queue and queue[0][0] <= time.time():
                 os.write(*queue.popleft()[1:])
-            except OSError:  # The namespaces go first at the end of a run.
-                return
 
 
 def frames_in(capture: Path) -> list[tuple[float, int]]:
@@ -164,7 +162,7 @@ def measure(stack: ExitStack, folder: Path, options: argparse.Namespace) -> None
         feed += ["--dir", folder / f"part{part}", "--secrets", folder / "secrets"]
         feed += [f"--collector={one['name']}={one['address'].replace('127.0.0.1', host)}" for one in collectors]
         spawn(stack, [*prefix, *feed], stdout=subprocess.DEVNULL)
-    check = [SOJOURN, "emulate", "check", *load, "--start", start, "--readers", 3, "--history", folder / "history"]
+    check = [SOJOURN, "emulate", "check", *load, "--start", start, "--readers", 3, "--flow-seconds", 2, "--history", folder / "history"]
     checker = spawn(stack, check + [f"--api={one['api']}" for one in collectors[1:]])
 
     killed = cut[1] + 10
@@ -186,13 +184,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--round-trip-ms", type=float, default=100)
     parser.add_argument("--loss-percent", type=float, default=0.1, help="in each direction")
-    parser.add_argument("--congestion", default="cubic", help="the site's default congestion control")
+    parser.add_argument("--congestion", help="force this congestion control on the probes")
     parser.add_argument("--fraction", type=float, default=1, help="of the reference load")
     parser.add_argument("--cut", type=int, default=30, help="seconds")
     parser.add_argument("--duration", type=int, default=110, help="seconds")
     options = parser.parse_args()
     if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
         parser.error("cannot make a network namespace: run as root")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
         measure(stack, Path(folder), options)
 

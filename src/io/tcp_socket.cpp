@@ -20,6 +20,9 @@ void set_option(int socket, int level, int name, const T& value) {
 void prepare_for_pacing(int socket) {
   constexpr int ethernet_segment_bytes = 1460;
   set_option(socket, IPPROTO_TCP, TCP_MAXSEG, ethernet_segment_bytes);
+  // Cubic takes a carrier's loss for congestion, and on a long link then cannot fill even the budget. Where the kernel
+  // does not offer BBR the usual choice stays.
+  set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "bbr");
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
 }
 
