@@ -138,6 +138,14 @@ class ProbeRig : public testing::Test {
   explicit ProbeRig(uint64_t seed = 1) : world(seed) {
     spdlog::set_level(std::getenv("SPDLOG_LEVEL") != nullptr ? spdlog::level::debug : spdlog::level::off);
     for (const char* name : {"c1", "c2", "c3"}) boot_collector(name);
+    world.watch_wire([this](const std::string& from, const std::string&, size_t bytes) {
+      if (!from.starts_with('p')) return;
+      window_.emplace_back(world.now(), bytes);
+      in_window_ += bytes;
+      for (; window_.front().first <= world.now() - budget_window; window_.pop_front())
+        in_window_ -= window_.front().second;
+      peak_percent = std::max(peak_percent, static_cast<double>(in_window_) * 8 * 10 / (link_mbps * 1e6) * 100);
+    });
   }
 
   /// Site "a" has the probes p0 to p3.
@@ -194,6 +202,11 @@ class ProbeRig : public testing::Test {
   std::map<config::ProbeId, Received> received;
   std::map<std::string, std::unique_ptr<TestCollector>> collectors;
   std::deque<TestProbe> probes;
+  double peak_percent = 0;  ///< Of the link, in the busiest 100 ms.
+
+ private:
+  std::deque<std::pair<Nanos, size_t>> window_;
+  size_t in_window_ = 0;
 };
 
 }  // namespace sojourn::probe

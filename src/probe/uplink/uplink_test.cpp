@@ -115,26 +115,12 @@ TEST_F(UplinkTest, APausedProbeBlamesNoCollector) {
 class BudgetTest : public ProbeRig {
  protected:
   BudgetTest() {
-    world.watch_wire([this](const std::string& from, const std::string&, size_t bytes) {
-      if (!from.starts_with('p')) return;
-      window_.emplace_back(world.now(), bytes);
-      in_window_ += bytes;
-      for (; window_.front().first <= world.now() - budget_window; window_.pop_front())
-        in_window_ -= window_.front().second;
-      peak_percent = std::max(peak_percent, static_cast<double>(in_window_) * 8 * 10 / (link_mbps * 1e6) * 100);
-    });
     for (int count = 0; count < 4; ++count) {
       set_delay(add_probe(), 40ms);
       probes.back().packets_per_second = 5000;  // Of its share, about what the reference load takes.
       probes.back().boot();
     }
   }
-
-  double peak_percent = 0;
-
- private:
-  std::deque<std::pair<Nanos, size_t>> window_;
-  size_t in_window_ = 0;
 };
 
 TEST_F(BudgetTest, ASiteCatchesUpLiveFirstAndWithinOnePercentDespiteAFailover) {
