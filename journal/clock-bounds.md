@@ -38,7 +38,7 @@ The price is a variation bound of twice the delay's. The gain is that the usual 
   had 5.4% of its delays degraded, end to end at about 385 µs against 88. A bound now covers only the stretch that has
   packets, and none is degraded.
 - **A step smaller than the round trip contradicts nothing.** Limits from before it in one direction and after it in
-  the other make an interval that is narrow and wrong: 2.8 ms wide, and missed by 7.2 ms. We look for one direction's floor
+  the other make an interval that is narrow and wrong: a bound of 2.8 ms on a figure 7.2 ms off. We look for one direction's floor
   rising as the other's falls. The first version did that for each pair of probes and passed its own tests. The emulator's
   `clock-small-step` still had 48 wrong rows, because end-to-end crossings have no reverse twin and kept both sides. A
   step now belongs to a clock, and is applied to all its edges.
