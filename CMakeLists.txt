@@ -12,6 +12,8 @@ set(SOJOURN_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,und
 option(SOJOURN_FUZZ "Build the libFuzzer targets (needs clang)" OFF)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fstack-protector-strong)
+# g++ 12 raises these falsely inside std::vector and std::string.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow$<SEMICOLON>-Wno-restrict>)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(SOJOURN_SANITIZE)
   add_compile_options(-O1 -fsanitize=${SOJOURN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)

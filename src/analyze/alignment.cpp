@@ -15,7 +15,8 @@ constexpr size_t strays_that_make_a_step = 8;
 /// A landmark of the capture being aligned that an aligned capture also holds.
 struct Meeting {
   uint64_t frame = 0;
-  Nanos lead{};             ///< This capture's stamp less the other's aligned stamp.
+  Nanos lead{};  ///< This capture's stamp less the other's aligned stamp.
+  Nanos other_stamp{};
   bool downstream = false;  ///< If so the clock is ahead by at most `lead`, and otherwise by at least that.
 };
 
@@ -58,17 +59,20 @@ Alignment cut_into_stretches(std::span<const Meeting> meetings) {
   Alignment stretches;
   Stretch stretch;
   Limits limits;
-  uint64_t last_admitted = 0;
+  Meeting last_admitted;
   for (size_t i = 0; i < meetings.size(); ++i) {
     if (!limits.admits(meetings[i])) {
+      const bool overtaken = meetings[i].downstream && meetings[i].other_stamp < last_admitted.other_stamp &&
+                             meetings[i].lead > last_admitted.lead;
+      if (overtaken || i + 1 == meetings.size()) continue;
       const auto next = meetings.subspan(i, std::min(strays_that_make_a_step, meetings.size() - i));
       if (std::ranges::any_of(next, [&](const Meeting& meeting) { return limits.admits(meeting); })) continue;
-      stretches.push_back({stretch.first_frame, last_admitted + 1, limits.shift()});
+      stretches.push_back({stretch.first_frame, last_admitted.frame + 1, limits.shift()});
       stretch.first_frame = meetings[i].frame;
       limits = {};
     }
     limits.add(meetings[i]);
-    last_admitted = meetings[i].frame;
+    last_admitted = meetings[i];
   }
   stretch.shift = limits.shift();
   stretches.push_back(stretch);
@@ -93,7 +97,8 @@ class Chart {
     for (const Landmark& mark : landmarks) {
       const auto other = marks_.find(mark.digest);
       if (other == marks_.end() || other->second.stage == mark.stage) continue;
-      meetings.push_back({mark.frame, mark.stamp - other->second.stamp, mark.stage > other->second.stage});
+      meetings.push_back(
+          {mark.frame, mark.stamp - other->second.stamp, other->second.stamp, mark.stage > other->second.stage});
     }
     return meetings;
   }

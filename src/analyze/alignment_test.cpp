@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace sojourn::analyze {
 namespace {
 
@@ -38,6 +40,18 @@ TEST(Alignment, CutsAtAStep) {
 
 TEST(Alignment, AFewLatePacketsAreNoStep) {
   EXPECT_EQ(align_pair(false, [](uint64_t packet) { return packet / 4 == 100 ? 3s : 0s; })[1], Alignment{{}});
+}
+
+TEST(Alignment, LatePacketsThatArriveAfterAllOthersAreNoStep) {
+  std::vector<Landmark> sent;
+  std::vector<Landmark> received;
+  for (uint64_t packet = 0; packet < 1000; ++packet) {
+    sent.push_back({packet, packet, packet * 10ms, 0});
+    received.push_back({packet, 0, packet * 10ms + (packet % 10 == 5 ? 2300ms : 30ms), 3});
+  }
+  std::ranges::sort(received, {}, &Landmark::stamp);
+  for (uint64_t frame = 0; frame < received.size(); ++frame) received[frame].frame = frame;
+  EXPECT_EQ(align(std::vector<Timeline>{{true, sent}, {false, received}})[1], Alignment{{}});
 }
 
 TEST(Alignment, FollowsHoursOfDrift) {

@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "launch/local_cluster.h"
+#include "probe/uplink/budget.h"
 
 namespace sojourn::cli {
 namespace {
@@ -19,7 +20,9 @@ void run(const Options& options) {
   for (const int number : {SIGINT, SIGTERM}) sigaddset(&stop_signals, number);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
+  or_throw(probe::check_budgets(*or_throw(config::load_network(options.config))));
   const auto cluster = or_throw(launch::LocalCluster::start(options.config, options.dir, options.collectors));
+  or_throw(cluster->publish());
   for (const launch::Process& collector : cluster->collectors())
     fmt::print("{} serves {}\n", collector.name, collector.api);
   fmt::print("Ready. {} has the command for each probe. Ctrl-C stops the cluster.\n",

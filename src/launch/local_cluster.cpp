@@ -97,7 +97,6 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem:
   for (Process& collector : state.layout.collectors) state.start(collector);
   SOJOURN_TRY(state.await_collectors());
   if (resuming) SOJOURN_TRY(state.apply_network());
-  SOJOURN_TRY(cluster->publish());
   return cluster;
 }
 

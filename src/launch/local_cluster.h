@@ -23,7 +23,7 @@ struct Process {
 /// Restarts nothing unasked. Destroying it stops what it started. Logs go to the folder's logs/.
 class LocalCluster {
  public:
-  /// Returns once every collector is ready and cluster.json is written. Resumes a folder that was used before.
+  /// Returns once every collector is ready. Resumes a folder that was used before.
   [[nodiscard]] static Result<std::unique_ptr<LocalCluster>> start(const std::filesystem::path& network_file,
                                                                    const std::filesystem::path& folder, int collectors);
   ~LocalCluster();
@@ -33,7 +33,7 @@ class LocalCluster {
   [[nodiscard]] Result<int> start_probe(const std::string& name, const std::vector<Member>& via = {});
   /// Starts a collector or an etcd member again. It ends with the calling thread.
   [[nodiscard]] Result<> restart(const std::string& name);
-  /// Writes cluster.json again, with the probes started since.
+  /// Writes cluster.json, which tells scripts that everything is ready.
   [[nodiscard]] Result<> publish() const;
 
   [[nodiscard]] const std::vector<Process>& collectors() const;
