@@ -16,9 +16,10 @@ using emulator::Route;
 using emulator::Score;
 using results::Row;
 
-constexpr Nanos request_timeout = 30s;
+constexpr Nanos request_timeout = 20s;
 constexpr Nanos retry_pause = 500ms;
-constexpr int most_tries = 20;
+/// A cluster that gives no answer for this long is given up on, and the routes that are left count as missing.
+constexpr Nanos read_patience = 15s;
 constexpr double packets_per_reading = 20'000;
 constexpr size_t most_threads = 24;
 
@@ -33,31 +34,33 @@ class RouteAudit {
         flows_from_(flows_from) {}
 
   /// `record`, if given, is told that this is the last reading.
-  Score run(Record* record, int tries) {
+  Score run(Record* record, Nanos patience) {
     const emulator::SecondRange seconds = seconds_of(emulation_);
     const double kept_per_second = route_.packets_per_second / emulation_.scenario().one_in;
     const auto stride = static_cast<Second>(std::clamp(packets_per_reading / kept_per_second, 1.0, 600.0));
     for (Second begin = seconds.begin; begin < seconds.end; begin += stride) {
       const Second end = std::min(begin + stride, seconds.end);
-      std::vector<Row> rows = read("/api/v1/paths", begin, end, tries);
+      std::vector<Row> rows = read("/api/v1/paths", begin, end, patience);
       if (record != nullptr) record->confirm(rows);
       if (flows_from_ < end)
-        std::ranges::move(read("/api/v1/flows", std::max(begin, flows_from_), end, tries), std::back_inserter(rows));
-      if (!unread_.faults.empty()) return unread_;
+        std::ranges::move(read("/api/v1/flows", std::max(begin, flows_from_), end, patience), std::back_inserter(rows));
+      if (gave_up()) return unread_;
       check(rows);
     }
     return checker_.finish();
   }
 
+  [[nodiscard]] bool gave_up() const { return !unread_.faults.empty(); }
+
  private:
-  std::vector<Row> read(const char* path, Second begin, Second end, int tries) {
+  std::vector<Row> read(const char* path, Second begin, Second end, Nanos patience) {
     api::Target target(path);
     target.add("start", begin).add("end", end);
     target.add("src_site", emulation_.sites()[route_.src].name).add("dst_site", emulation_.sites()[route_.dst].name);
-    for (;; std::this_thread::sleep_for(retry_pause)) {
+    for (const Nanos deadline = wall_now() + patience;; std::this_thread::sleep_for(retry_pause)) {
       Result<std::vector<Row>> rows = client_.get_rows(target);
       if (rows) return std::move(*rows);
-      if (--tries > 0) continue;
+      if (wall_now() < deadline) continue;
       unread_.report(Fault::missing_row, fmt::format("{}: {}", target.text(), rows.error().message));
       return {};
     }
@@ -91,7 +94,7 @@ void await_final_rows(const Emulation& emulation, const Apis& apis, Nanos patien
   const Nanos deadline = wall_now() + patience;
   for_each_route(emulation, [&](size_t route) {
     for (; wall_now() < deadline; std::this_thread::sleep_for(retry_pause)) {
-      const Score score = RouteAudit(emulation, route, apis, seconds_of(emulation).end).run(nullptr, 1);
+      const Score score = RouteAudit(emulation, route, apis, seconds_of(emulation).end).run(nullptr, 0ns);
       const auto found = [&](Fault fault) { return score.faults.contains(fault); };
       if (std::ranges::none_of(std::array{Fault::not_final, Fault::missing_row, Fault::short_count}, found)) return;
     }
@@ -102,8 +105,12 @@ Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_
   const int64_t skipped = emulation.traffic_end() / 1s - flow_seconds;
   const Second flows_from = skipped > 0 ? emulation.start() + skipped : 0;
   std::vector<Score> scores(emulation.routes().size());
+  std::atomic<bool> given_up = false;
   for_each_route(emulation, [&](size_t route) {
-    scores[route] = RouteAudit(emulation, route, apis, flows_from).run(&record, most_tries);
+    if (given_up) return scores[route].report(Fault::missing_row, "not read, since the cluster had stopped answering");
+    RouteAudit reading(emulation, route, apis, flows_from);
+    scores[route] = reading.run(&record, read_patience);
+    if (reading.gave_up()) given_up = true;
   });
   Score total = record.finish();
   for (const Score& score : scores) total += score;

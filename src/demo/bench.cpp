@@ -17,7 +17,9 @@ namespace {
 using emulator::Emulation;
 using emulator::in_seconds;
 
-constexpr Nanos final_patience = 180s;
+/// How long collectors that are behind get to catch up, and how long those that have fallen idle do.
+constexpr Nanos catch_up_patience = 120s;
+constexpr Nanos idle_patience = 30s;
 constexpr Nanos idle_enough = 2s;
 constexpr Nanos usage_interval = 500ms;
 constexpr size_t memory_points = 10;
@@ -145,11 +147,11 @@ Result<> run_bench(const RunSettings& settings) {
   const Result<FeedFigures> feed = run.play([&] { costs.step(); });
   SOJOURN_TRY(feed);
   // Waiting for the final rows reads them all, which is no part of the load. Costs stop when the followers fall idle.
-  const Nanos deadline = wall_now() + final_patience;
+  const Nanos deadline = wall_now() + catch_up_patience;
   for (; readers.idle_for() < idle_enough && wall_now() < deadline; std::this_thread::sleep_for(100ms)) costs.step();
   costs.sample();
   const std::string links = costs.describe_links(feed->records);
-  await_final_rows(emulation, apis, deadline - wall_now());
+  await_final_rows(emulation, apis, idle_patience);
   const ReadFigures reads = readers.stop();
   const emulator::Score score = audit(emulation, apis, record, settings.flow_seconds);
 
