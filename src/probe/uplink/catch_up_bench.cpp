@@ -1,4 +1,6 @@
 // Catch-up and the lag of live batches, in simulated time, at a fifth of the reference link and load.
+#include <algorithm>
+
 #include "probe/probe_rig_test.h"
 
 namespace sojourn::probe {
