@@ -188,12 +188,13 @@ def main() -> None:
     parser.add_argument("--fraction", type=float, default=1, help="of the reference load")
     parser.add_argument("--cut", type=int, default=30, help="seconds")
     parser.add_argument("--duration", type=int, default=110, help="seconds")
+    parser.add_argument("--dir", help="an empty folder in which to keep the logs and the capture")
     options = parser.parse_args()
     if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
         parser.error("cannot make a network namespace: run as root")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
-        measure(stack, Path(folder), options)
+        measure(stack, Path(options.dir or folder), options)
 
 
 if __name__ == "__main__":
