@@ -43,9 +43,9 @@ void ReportClient::send(const ProbeMessage& message) {
   connection_->send(std::move(bytes));
 }
 
-void ReportClient::ping(std::optional<ProbeStatus> status) {
+void ReportClient::ping(std::optional<ProbeStatus> status, std::optional<Bid> bid) {
   pings_.push_back(loop_.steady_now());
-  send(Ping{std::move(status)});
+  send(Ping{std::move(status), bid});
 }
 
 void ReportClient::request_directory() { send(DirectoryRequest{}); }
