@@ -26,22 +26,8 @@ struct Hello {
   uint64_t bytes_per_second = 0;  ///< The probe's share of its link, which binds the collector's replies too.
 };
 
-struct Bid {
-  config::SiteId site = 0;
-  bool wants = false;
-  Second second = 0;
-  uint64_t offered = 0;  ///< Bytes that the probe will not send in that second of the collector's clock.
-};
-
-struct Loan {
-  bool wanted = false;  ///< By some probe of the site.
-  Second second = 0;
-  uint64_t rate = 0;
-};
-
 struct Ping {
   std::optional<ProbeStatus> status;
-  std::optional<Bid> bid;
 };
 
 struct Chunk {
@@ -59,7 +45,6 @@ struct Pong {
   Nanos wall{};
   uint64_t directory_digest = 0;  ///< 0 while the collector has no directory.
   uint64_t directory_bytes = 0;
-  std::optional<Loan> loan;
 };
 
 /// Answers one report.

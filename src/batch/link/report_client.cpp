@@ -43,9 +43,9 @@ void ReportClient::send(const ProbeMessage& message) {
   connection_->send(std::move(bytes));
 }
 
-void ReportClient::ping(std::optional<ProbeStatus> status, std::optional<Bid> bid) {
+void ReportClient::ping(std::optional<ProbeStatus> status) {
   pings_.push_back(loop_.steady_now());
-  send(Ping{std::move(status), bid});
+  send(Ping{std::move(status)});
 }
 
 void ReportClient::request_directory() { send(DirectoryRequest{}); }

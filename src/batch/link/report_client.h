@@ -21,7 +21,7 @@ class ReportClient {
   /// Says hello and pings as soon as the connection opens.
   ReportClient(Loop& loop, std::unique_ptr<Connection> connection, Hello hello, ProbeStatus status, Events events);
 
-  void ping(std::optional<ProbeStatus> status, std::optional<Bid> bid = {});
+  void ping(std::optional<ProbeStatus> status);
   void request_directory();
 
   /// Whether the channel is free, and the window has room for another report.

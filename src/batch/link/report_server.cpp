@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "batch/link/loan_book.h"
+#include "batch/link/messages.h"
 #include "batch/wire.h"
 
 namespace sojourn::batch {
@@ -41,7 +41,6 @@ struct Shared {
   Loop& loop;
   ReportSink& sink;
   PublishedDirectory directory;
-  LoanBook loans;
   Nanos quiet_until{};
 };
 
@@ -89,10 +88,8 @@ class Session : public std::enable_shared_from_this<Session> {
     if (ping.status) shared_.sink.hear(probe_, *incarnation_, *ping.status);
     PublishedDirectory& directory = shared_.directory;
     directory.refresh(shared_.sink);
-    reply(pack(link_format, CollectorMessage(Pong{shared_.loop.wall_now(), directory.digest, directory.message.size(),
-                                                  ping.bid ? std::optional(shared_.loans.trade(
-                                                                 probe_, *ping.bid, shared_.loop.wall_now() / 1s))
-                                                           : std::nullopt})));
+    reply(
+        pack(link_format, CollectorMessage(Pong{shared_.loop.wall_now(), directory.digest, directory.message.size()})));
   }
 
   void handle(const DirectoryRequest& /*request*/) {

@@ -39,7 +39,7 @@ double share_of(const config::Network& network, const config::Site& site) {
 }  // namespace
 
 Budget budget_of(const config::Network& network, const config::Site& site) {
-  Budget budget{.site = site.id, .share = share_of(network, site)};
+  Budget budget{.share = share_of(network, site)};
   const double window_bytes = budget.share * Seconds(budget_window).count();
 
   // Each chunk pays for headers, and each window for one chunk's burst. On a thin link the root balances the two.

@@ -13,7 +13,6 @@ inline constexpr double handshake_bytes = 1700;
 
 /// Rates are in bytes a second.
 struct Budget {
-  config::SiteId site = 0;
   double share = 0;        ///< On the wire. The shares of the probes on a link sum to its 1%.
   double paced_rate = 0;   ///< On the wire. Less than the share, by the bursts that a window may hold on top.
   double report_rate = 0;  ///< What headers and pings leave of that for reports.

@@ -48,7 +48,7 @@ Uplink::Uplink(Loop& loop, Transport& transport, Outbox& outbox, std::string pro
 
 void Uplink::configure(const std::vector<Member>& collectors, const Budget& budget) {
   budget_ = budget;
-  if (!tick_timer_) pacer_.set_rate(budget.paced_rate);
+  pacer_.set_rate(budget.paced_rate);
   contacts_.remove_if([&](Contact& contact) {
     const bool gone = std::ranges::find(collectors, contact.member) == collectors.end();
     if (gone) hang_up(contact);
@@ -56,9 +56,12 @@ void Uplink::configure(const std::vector<Member>& collectors, const Budget& budg
   });
   for (const Member& member : collectors) {
     if (std::ranges::find(contacts_, member, &Contact::member) != contacts_.end()) continue;
-    contacts_.push_back({.member = member, .rank = rank_of(std::to_string(budget.site), member.name)});
+    contacts_.push_back({.member = member, .rank = rank_of(probe_, member.name)});
   }
   contacts_.sort([](const Contact& a, const Contact& b) { return a.rank < b.rank; });
+  for (Contact& contact : contacts_) {
+    if (contact.client) contact.client->connection().limit_rate(budget_.paced_rate * kernel_rate_part);
+  }
   if (!tick_timer_) tick_timer_ = loop_.after(0ns, [this] { tick(); });
 }
 
@@ -82,11 +85,6 @@ void Uplink::tick() {
   }
   choose_active();
   keep_two_connected();
-  const double rate = budget_.paced_rate + lending_.change(active_, now, tick_interval);
-  pacer_.set_rate(rate);
-  for (Contact& contact : contacts_) {
-    if (contact.client) contact.client->connection().limit_rate(rate * kernel_rate_part);
-  }
   pump();
 }
 
@@ -137,7 +135,6 @@ void Uplink::choose_active() {
     }
   }
   active_ = other;
-  lending_.forget_loans();
   active_->excused_until = std::max(active_->excused_until, now + active_->round_trip);  // It was pinged less often.
   paused_until_ = {};
   spdlog::info("reporting to collector {} at {}", active_->member.name, format_endpoint(active_->member.address));
@@ -233,13 +230,7 @@ void Uplink::ping(Contact& contact) {
   contact.pinged_at = loop_.steady_now();
   const bool with_status = &contact == active_ && contact.pinged_at - status_sent_at_ >= status_interval;
   if (with_status) status_sent_at_ = contact.pinged_at;
-  const batch::ProbeStatus status = hooks_.status();
-  std::optional<batch::Bid> bid;
-  if (&contact == active_) {
-    bid = lending_.bid(contact, budget_, static_cast<double>(status.report_bits_per_second) / 8,
-                       status.unacknowledged_batches > 12, contact.pinged_at);
-  }
-  contact.client->ping(with_status ? std::optional(status) : std::nullopt, bid);
+  contact.client->ping(with_status ? std::optional(hooks_.status()) : std::nullopt);
   pay(contact);
 }
 
@@ -251,7 +242,6 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
   contact.wall_offset = pong.wall - now;
   contact.directory_digest = pong.directory_digest;
   contact.directory_bytes = pong.directory_bytes;
-  if (pong.loan && &contact == active_) lending_.receive(*pong.loan, now - ping_sent);
   hooks_.on_round_trip({ping_sent, pong.wall, now});
   if (first) {
     ever_ready_ = true;

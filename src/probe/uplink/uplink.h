@@ -8,7 +8,7 @@
 
 #include "probe/outbox.h"
 #include "probe/uplink/budget.h"
-#include "probe/uplink/lending.h"
+#include "probe/uplink/contact.h"
 
 namespace sojourn::probe {
 
@@ -74,7 +74,6 @@ class Uplink {
   Contact* active_ = nullptr;
   Budget budget_;
   Pacer pacer_;
-  Lending lending_;
   UplinkCounts counts_;
   uint64_t directory_digest_ = 0;  // Held, or asked for.
   bool ever_ready_ = false;
