@@ -3,6 +3,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -39,6 +40,8 @@ struct FlowKey {
   uint8_t dscp = 0;  ///< The only field that may differ between two sightings of one packet.
 
   auto operator<=>(const FlowKey&) const = default;
+  /// Inlined, whereas the default makes two library calls.
+  bool operator==(const FlowKey& other) const { return std::memcmp(this, &other, sizeof other) == 0; }
 };
 
 /// For boost::hash and Boost's unordered containers.
