@@ -28,9 +28,7 @@ class Follower {
 
   Followed run() {
     const Track& track = *route_.track;
-    followed_.shedding.include(track, route_.stages[window_.from], window_.own_slots);
-    followed_.shedding.include(track, route_.stages[window_.to],
-                               {slot_holding(time_of(window_.own_slots.begin) - window_.slack), window_.slots.end});
+    followed_.shedding = Shedding(track, window_, window_.from, window_.to);
     track.for_each_block(route_.stages[window_.from], window_.own_slots, [&](const Block& block) {
       for (const GroupId id : block.groups) follow(track.group(id), block);
     });
@@ -160,7 +158,9 @@ class Follower {
       has_upstream |= route_.stages[stage] != 0;
       window_.require(stage);
       const auto sightings = group.within(stage, window_.slots);
-      if (sightings.empty() || is_flood(sightings)) continue;
+      if (sightings.empty() || is_flood(sightings) ||
+          !Shedding(*route_.track, window_, stage, stage).keeps(group, kind))
+        continue;
       find_passages(sightings, kind, habits(stage), others_);
       return drop_copies(leg(stage, window_.from).pair(others_, senders_, window_.slots));
     }

@@ -1,7 +1,7 @@
 // Packets with no identical twin in the window: nearly all packets, and the evidence by which the rest are judged.
 #pragma once
 
-#include "match/input/window.h"
+#include "match/fate/packet.h"
 
 namespace sojourn::match {
 
@@ -29,15 +29,28 @@ struct Stretch {
   Stage to;
   SlotRange slots;
   Time slack;
+  Shedding shedding;
 };
 
 inline Stretch forward_stretch(const Window& window, Stage from, Stage to) {
-  return {*window.route.track, window.route.stages[from], from, to, window.slots, window.slack};
+  return {*window.route.track,
+          window.route.stages[from],
+          from,
+          to,
+          window.slots,
+          window.slack,
+          Shedding(*window.route.track, window, from, to)};
 }
 
 /// The segment's probes, passed in the other direction.
 inline Stretch reverse_stretch(const Window& window, Stage from, Stage to) {
-  return {*window.route.reverse, window.route.stages[to], opposite(to), opposite(from), window.slots, window.slack};
+  return {*window.route.reverse,
+          window.route.stages[to],
+          opposite(to),
+          opposite(from),
+          window.slots,
+          window.slack,
+          Shedding(*window.route.reverse, window, from, to)};
 }
 
 /// Visits (group, block) for what the senders saw in `sent_in`. `most_per_block` thins out busy blocks.
@@ -58,7 +71,7 @@ void for_each_lone_crossing(const Stretch& stretch, SlotRange sent_in, size_t mo
   const Time spread = copy_spacing + stretch.slack;
   for_each_sample(stretch, sent_in, most_per_block, [&](const Group& group, const Block& block) {
     const Sighting* sent = lone_sighting(group.within(stretch.from, stretch.slots), spread);
-    if (sent == nullptr || sent->node != block.node) return;
+    if (sent == nullptr || sent->node != block.node || !stretch.shedding.keeps(group, *sent)) return;
     const Sighting* arrival = lone_sighting(group.within(stretch.to, stretch.slots), spread);
     if (arrival != nullptr && same_bytes(*sent, *arrival)) visit(*sent, *arrival);
   });

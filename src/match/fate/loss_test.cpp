@@ -110,6 +110,20 @@ TEST(Loss, SheddingLowersTheRateAndLosesNothing) {
   EXPECT_EQ(Lab::judge(matcher, 1).segments.at(0).entries.at(0).circumstances.at(0).one_in, 4);
 }
 
+TEST(Loss, ATwinThatWasShedLendsNobodyItsArrival) {
+  Lab lab;
+  lab.add_background();
+  const Bytes twin{.id = Bytes{1}.digest() >> 63 != 0 ? 1U : 2U};
+  ASSERT_NE(twin.digest() >> 63, 0);
+  lab.see("bh", 3005ms, twin);
+  lab.cross(3s, 20ms, twin);
+  lab.tamper("ah", [](batch::Batch& batch) {
+    if (batch.header.slot != first_slot_of(start + 3) - 1) return;
+    edit_slices(batch, [](batch::Slice& slice) { slice = {.shed_bits = 1, .watch_shed_bits = 1}; });
+  });
+  EXPECT_EQ(lab.flow().counts, Counts{});
+}
+
 TEST(Loss, MergedSegmentsAreNotLost) {
   Lab lab;
   add_flow(lab, 1000, lose_some);

@@ -45,6 +45,12 @@ struct Shedding {
   uint8_t base_bits = 0;
   uint8_t watch_bits = 0;
 
+  Shedding() = default;
+  /// Over the whole window, since shedding one twin leaves the other looking alone.
+  Shedding(const Track& track, const Window& window, Stage a, Stage b) {
+    include(track, window.route.stages[a] | window.route.stages[b], window.slots);
+  }
+
   void include(const Track& track, NodeSet nodes, SlotRange slots) {
     track.for_each_block(nodes, slots, [&](const Block& block) {
       base_bits = std::max(base_bits, block.shed_bits);
