@@ -60,7 +60,7 @@ class RouteAudit {
     for (const Nanos deadline = wall_now() + patience;; std::this_thread::sleep_for(retry_pause)) {
       Result<std::vector<Row>> rows = client_.get_rows(target);
       if (rows) return std::move(*rows);
-      if (wall_now() < deadline) continue;
+      if (wall_now() < deadline && !abandoned()) continue;
       unread_.report(Fault::missing_row, fmt::format("{}: {}", target.text(), rows.error().message));
       return {};
     }
@@ -90,15 +90,21 @@ void for_each_route(const Emulation& emulation, const std::function<void(size_t)
 
 }  // namespace
 
-void await_final_rows(const Emulation& emulation, const Apis& apis, Nanos patience) {
+bool await_final_rows(const Emulation& emulation, const Apis& apis, Nanos patience) {
   const Nanos deadline = wall_now() + patience;
+  std::atomic<bool> all_final = true;
   for_each_route(emulation, [&](size_t route) {
-    for (; wall_now() < deadline; std::this_thread::sleep_for(retry_pause)) {
-      const Score score = RouteAudit(emulation, route, apis, seconds_of(emulation).end).run(nullptr, 0ns);
-      const auto found = [&](Fault fault) { return score.faults.contains(fault); };
-      if (std::ranges::none_of(std::array{Fault::not_final, Fault::missing_row, Fault::short_count}, found)) return;
+    for (; all_final; std::this_thread::sleep_for(retry_pause)) {
+      RouteAudit reading(emulation, route, apis, seconds_of(emulation).end);
+      const Score score = reading.run(nullptr, 0ns);
+      const bool is_final = !reading.gave_up() && !score.faults.contains(Fault::not_final);
+      if (is_final && !score.faults.contains(Fault::missing_row) && !score.faults.contains(Fault::short_count)) return;
+      if (wall_now() < deadline && !abandoned()) continue;
+      if (!is_final) all_final = false;
+      return;
     }
   });
+  return all_final;
 }
 
 Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_t flow_seconds) {
@@ -107,7 +113,8 @@ Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_
   std::vector<Score> scores(emulation.routes().size());
   std::atomic<bool> given_up = false;
   for_each_route(emulation, [&](size_t route) {
-    if (given_up) return scores[route].report(Fault::missing_row, "not read, since the cluster had stopped answering");
+    if (given_up || abandoned())
+      return scores[route].report(Fault::missing_row, "not read, since the cluster had stopped answering");
     RouteAudit reading(emulation, route, apis, flows_from);
     scores[route] = reading.run(&record, read_patience);
     if (reading.gave_up()) given_up = true;

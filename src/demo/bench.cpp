@@ -48,12 +48,16 @@ class Costs {
     collectors_.sample(run_.cluster().collectors());
     etcd_.sample(run_.cluster().etcd());
     probes_.sample(run_.cluster().probes());
+    relay_cpu_ = run_.relay().cpu();
+    sampled_at_ = time_into(emulation_);
   }
 
   [[nodiscard]] std::string describe_roles(const FeedFigures& feed, const ReadFigures& reads) const {
     std::string text =
         fmt::format("cores for emulation, not part of Sojourn: generators {:.2f}, relay {:.2f}, readers {:.2f}\n",
-                    cores(feed.cpu), cores(run_.relay().cpu()), cores(reads.cpu));
+                    cores(feed.cpu), cores(relay_cpu_), cores(reads.cpu));
+    text += fmt::format("cores are the CPU time of the first {:.0f} s, over the seconds of traffic\n",
+                        in_seconds(sampled_at_));
     for (const auto& [name, role] : {std::pair("probes", &probes_), {"etcd", &etcd_}, {"collectors", &collectors_}}) {
       text += fmt::format("{}: {:.2f} cores in all, largest process {:.0f} MiB\n", name, cores(role->cpu()),
                           mebibytes(role->peak_bytes()));
@@ -94,6 +98,8 @@ class Costs {
   RoleUsage collectors_;
   RoleUsage etcd_;
   RoleUsage probes_;
+  Nanos relay_cpu_{};
+  Nanos sampled_at_{};
   uint64_t bytes_before_ = 0;
   std::vector<uint64_t> memory_;
 };
@@ -135,6 +141,7 @@ std::string describe_load(const RunSettings& settings, const Emulation& emulatio
 }  // namespace
 
 Result<> run_bench(const RunSettings& settings) {
+  catch_signals(FirstSignal::abandons_run);
   const auto started = LocalRun::start(settings);
   SOJOURN_TRY(started);
   LocalRun& run = **started;
@@ -148,16 +155,23 @@ Result<> run_bench(const RunSettings& settings) {
   SOJOURN_TRY(feed);
   // Waiting for the final rows reads them all, which is no part of the load. Costs stop when the followers fall idle.
   const Nanos deadline = wall_now() + catch_up_patience;
-  for (; readers.idle_for() < idle_enough && wall_now() < deadline; std::this_thread::sleep_for(100ms)) costs.step();
+  for (; readers.idle_for() < idle_enough && wall_now() < deadline && !abandoned(); std::this_thread::sleep_for(100ms))
+    costs.step();
   costs.sample();
   const std::string links = costs.describe_links(feed->records);
-  await_final_rows(emulation, apis, idle_patience);
+  const bool settled = await_final_rows(emulation, apis, idle_patience);
   const ReadFigures reads = readers.stop();
+  const std::string figures = describe_load(settings, emulation, *feed) + describe_reads(emulation, reads) +
+                              costs.describe_roles(*feed, reads) + describe_storage(apis, feed->records) + links +
+                              describe_time_to_final(emulation, reads);
+  if (!settled) {
+    run.keep_folder();
+    fmt::print("{}", figures);
+    return fail("some rows never became final, so nothing was checked; the logs are in {}", run.folder().string());
+  }
   const emulator::Score score = audit(emulation, apis, record, settings.flow_seconds);
-
-  fmt::print("{}{}{}{}{}{}{}", score.summary(), describe_load(settings, emulation, *feed),
-             describe_reads(emulation, reads), costs.describe_roles(*feed, reads),
-             describe_storage(apis, feed->records), links, describe_time_to_final(emulation, reads));
+  if (abandoned()) return fail("interrupted");
+  fmt::print("{}{}", score.summary(), figures);
   if (score.wrong() == 0) return {};
   run.keep_folder();
   return fail("wrong answers: {}; the logs are in {}", score.fault_list(), run.folder().string());

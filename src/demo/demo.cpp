@@ -64,6 +64,7 @@ void show_paths(const Emulation& emulation, const Apis& apis, Record& record, co
 }  // namespace
 
 Result<> run_demo(const RunSettings& settings) {
+  catch_signals(FirstSignal::ends_traffic);
   const auto started = LocalRun::start(settings);
   SOJOURN_TRY(started);
   LocalRun& run = **started;
@@ -85,6 +86,7 @@ Result<> run_demo(const RunSettings& settings) {
 
   await_final_rows(emulation, apis, feed->abandoned.empty() ? final_patience : 5s);
   const emulator::Score score = audit(emulation, apis, record, settings.flow_seconds);
+  if (abandoned()) return fail("interrupted");
   fmt::print("\n{}", score.summary());
   if (score.wrong() == 0) return {};
   run.keep_folder();

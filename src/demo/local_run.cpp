@@ -40,7 +40,6 @@ Result<std::unique_ptr<LocalRun>> LocalRun::start(const RunSettings& settings) {
       return fail("there is no collector {} to kill", rule.collector);
   }
   raise_file_limit();
-  catch_signals();
   std::string home =
       folder.empty() ? std::filesystem::temp_directory_path() / "sojourn-XXXXXX" : std::filesystem::absolute(folder);
   if (folder.empty() && mkdtemp(home.data()) == nullptr) return fail("cannot make {}: {}", home, std::strerror(errno));
@@ -91,9 +90,10 @@ LocalRun::~LocalRun() {
 Result<FeedFigures> LocalRun::play(const std::function<void()>& on_step) {
   for (; !feeder_->done(); std::this_thread::sleep_for(step)) {
     const Nanos time = time_into(*emulation_);
+    if (abandoned()) return fail("interrupted");
     if (time > emulation_->capture_end() + slow_probe_patience) break;
     if (interrupted() && time + 2 * step < emulation_->traffic_end()) {
-      spdlog::info("ending the traffic and waiting for its last rows; interrupt again to quit at once");
+      spdlog::info("ending the traffic and waiting for its last rows; interrupt again to quit");
       emulation_->end_traffic_by(time + 2 * step);
     }
     refresh_clock_files(*emulation_, folder_);

@@ -5,7 +5,8 @@
 namespace sojourn::demo {
 namespace {
 
-std::atomic<bool> signalled = false;
+std::atomic<int> signals = 0;
+std::atomic<int> signals_to_abandon = 1;
 
 }  // namespace
 
@@ -13,15 +14,13 @@ Nanos wall_now() { return std::chrono::system_clock::now().time_since_epoch(); }
 
 Nanos time_into(const emulator::Emulation& emulation) { return wall_now() - std::chrono::seconds(emulation.start()); }
 
-void catch_signals() {
-  struct sigaction once {};
-  once.sa_handler = [](int) { signalled = true; };
-  once.sa_flags = SA_RESTART | SA_RESETHAND;
-  sigaction(SIGINT, &once, nullptr);
-  sigaction(SIGTERM, &once, nullptr);
+void catch_signals(FirstSignal first) {
+  signals_to_abandon = first == FirstSignal::abandons_run ? 1 : 2;
+  for (const int number : {SIGINT, SIGTERM}) std::signal(number, [](int) { ++signals; });
   std::signal(SIGPIPE, SIG_IGN);
 }
 
-bool interrupted() { return signalled; }
+bool interrupted() { return signals > 0; }
+bool abandoned() { return signals >= signals_to_abandon; }
 
 }  // namespace sojourn::demo

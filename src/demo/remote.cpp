@@ -41,7 +41,7 @@ Result<> run_feed(const emulator::EmulationPtr& emulation, const FeedSettings& s
   const auto secret = io::load_hash_secret(settings.secrets);
   SOJOURN_TRY(secret);
   raise_file_limit();
-  catch_signals();
+  catch_signals(FirstSignal::abandons_run);
   std::filesystem::create_directories(settings.folder);
   std::ofstream(settings.folder / "network.toml") << (*network)->text;
 
