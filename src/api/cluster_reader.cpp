@@ -17,7 +17,9 @@ Second Overview::newest() const {
     if (probe.reported_through)
       newest = std::max(newest, std::optional(second_of(*probe.reported_through) - usual_lag));
   }
-  return std::min(newest.value_or(INT64_MAX), status.now / 1s + 1);
+  const Second end = std::min(newest.value_or(INT64_MAX), status.now / 1s + 1);
+  // Paths with loss turn final a loss wait after the others, and should not look late for it.
+  return std::clamp(status.oldest_unfinished.value_or(end), end - usual_lag, end);
 }
 
 template <typename T>

@@ -14,8 +14,8 @@ struct Overview {
   cluster::CollectorView self;
   config::NetworkPtr network;
 
-  /// The end of the newest second that has, or should by now have, results. It follows the probes' time, not this
-  /// machine's, so it also suits captures that are played back.
+  /// The end of the newest second that is, or should by now be, final on every path. It follows the probes' time, not
+  /// this machine's, so it also suits captures that are played back.
   [[nodiscard]] Second newest() const;
 };
 
