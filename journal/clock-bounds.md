@@ -43,6 +43,9 @@ The price is a variation bound of twice the delay's. The gain is that the usual 
   `clock-small-step` still had 48 wrong rows, because end-to-end crossings have no reverse twin and kept both sides. A
   step now belongs to a clock, and is applied to all its edges.
 - **A step back overlaps itself**, so no single instant separates its two sides. It needs a second, wider search.
+- **One wrong pairing overthrew two good anchors.** A long emulated run showed declared clocks degraded, with the truth
+  outside the new bound. The likely cause was a copy paired too early, whose negative delay was both the reason to drop
+  the anchors and the tightest limit after that. A wrong clock moves every packet, so a few far outliers are now dropped.
 
 ## Which claim to drop
 
@@ -51,3 +54,19 @@ honest neighbour follows it with a tight bound. So every claim that could alone 
 still outvote one liar, since removing either of them alone mends nothing.
 
 Learned minimum delays were left out. They miss the truth after a reroute, and nothing sees a slow one.
+
+## Cost
+
+Even with every probe anchored, the solver must look for a clock that lies. At first it converted every crossing to true
+time and joined all hop samples, and the matcher solves each segment apart, so this was paid several times a lane and
+second. Now a crossing that is slow enough on the axis is passed with one integer comparison, and only the first hop sample
+of each slot and direction is joined; anything suspicious falls through to the full solution.
+
+`solver_bench`, eight probes, CPU microseconds a solution, three alternating runs on a busy machine:
+
+| Crossings a second | Before | After |
+|---|---|---|
+| 100 | 47, 72, 44 | 6, 5, 5 |
+| 5,000 | 146, 165, 89 | 17, 18, 17 |
+
+Lanes with a free-running probe were left at 140 to 390. A third of that is the search for hidden steps.

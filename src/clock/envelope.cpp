@@ -8,6 +8,10 @@ namespace {
 
 constexpr Us vote_length = 125'000;
 constexpr size_t least_voters = 3;
+/// One limit in this many may be a stray, if it is this far below the rest.
+constexpr size_t limits_per_stray = 16;
+constexpr Us stray_distance = 2000;
+constexpr size_t most_strays = 4;
 
 void sort_by_time(std::vector<Limit>& limits) {
   const auto earlier = [](const Limit& a, const Limit& b) {
@@ -42,6 +46,14 @@ Envelope::Envelope(std::vector<Limit> limits, Freedom freedom) : hull_(std::move
     hull_[kept++] = limit;
   }
   hull_.resize(kept);
+}
+
+void drop_strays(std::vector<Limit>& limits) {
+  const size_t allowed = std::min(limits.size() / limits_per_stray, most_strays);
+  if (allowed == 0) return;
+  std::vector<Limit> lowest(allowed + 1);
+  std::ranges::partial_sort_copy(limits, lowest, {}, &Limit::lead, &Limit::lead);
+  std::erase_if(limits, [&](const Limit& limit) { return limit.lead() < lowest.back().lead() - stray_distance; });
 }
 
 std::vector<Limit> outvote_late_stamps(std::vector<Limit> limits, double drift) {

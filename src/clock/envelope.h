@@ -52,6 +52,9 @@ class Envelope {
   Freedom freedom_;
 };
 
+/// A wrong clock moves every packet. A few limits far below all the others come from records that were wrongly paired.
+void drop_strays(std::vector<Limit>& limits);
+
 /// For stamps that may now and then be very late: limits that each hold if any one of several does.
 [[nodiscard]] std::vector<Limit> outvote_late_stamps(std::vector<Limit> limits, double drift);
 

@@ -87,6 +87,7 @@ std::vector<Limit> Graph::limits_of(Pair pair, const PairTraffic& traffic, Us mi
     const auto received = time_of(crossing.to, crossing.received);
     if (sent && received) limits.push_back({sent->low, received->high - least_transit});
   }
+  drop_strays(limits);
   if (timelines_[pair.first].lateness() == 0 && !doubts_.stamps) return limits;
   return outvote_late_stamps(std::move(limits), freedom_between(vertex_of(pair.first), vertex_of(pair.second)).drift);
 }

@@ -77,6 +77,7 @@ class Lab {
     for (size_t node = 0; node < clocks_.size(); ++node) make_headers(node);
     for (const Link& link : links_) send(link);
     for (size_t node = 0; node < clocks_.size(); ++node) {
+      for (batch::Header& header : headers_[node]) std::ranges::sort(header.hop_samples, {}, &batch::HopSample::digest);
       probes_.push_back({&network_.probes[node]});
       for (const batch::Header& header : headers_[node]) probes_.back().headers.push_back(&header);
     }
@@ -84,6 +85,13 @@ class Lab {
   }
 
   void solve() { solution_.emplace(network_, second, probes_, crossings_); }
+  /// Adds a copy of the first crossing of the second that seems to arrive `early` sooner.
+  void mispair(Slot early) {
+    Crossing wrong =
+        *std::ranges::find(crossings_, first_slot_of(second), [](const Crossing& any) { return any.sent.slot; });
+    wrong.received.slot -= early;
+    crossings_.push_back(wrong);
+  }
   void shuffle() { std::ranges::shuffle(crossings_, random_); }
   [[nodiscard]] const Solution& solution() const { return *solution_; }
 

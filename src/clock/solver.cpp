@@ -1,33 +1,42 @@
 #include "clock/solver.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "clock/timekeeper.h"
 
 namespace sojourn::clock {
 namespace {
 
-bool breaks_causality(std::span<const Timeline> timelines, const Crossing& crossing, Us min_delay) {
+bool breaks_causality(const config::Network& network, std::span<const Timeline> timelines, const Crossing& crossing) {
   const Timeline& from = timelines[crossing.from];
   const Timeline& to = timelines[crossing.to];
   if (from.header(crossing.sent.slot) == nullptr || to.header(crossing.received.slot) == nullptr) return false;
   const auto sent = from.true_time(crossing.sent);
   const auto received = to.true_time(crossing.received);
-  return sent && received && received->high - sent->low < min_delay;
+  return sent && received && received->high - sent->low < min_delay_between(network, from, to);
 }
 
 /// The usual case, which needs no graph: every probe stands alone, and no packet says otherwise.
 bool anchors_suffice(const config::Network& network, std::span<const Timeline> timelines,
-                     std::span<const Crossing> crossings, std::span<const Crossing> hops) {
+                     std::span<const Crossing> crossings) {
   if (!std::ranges::all_of(timelines, &Timeline::stands_alone)) return false;
-  std::vector<Us> min_delays;
+  // A packet that takes this long on the axis cannot contradict anything, which spares nearly all a closer look.
+  std::vector<int64_t> safe_delays_us;
+  safe_delays_us.reserve(timelines.size() * timelines.size());
   for (const Timeline& from : timelines) {
-    for (const Timeline& to : timelines) min_delays.push_back(min_delay_between(network, from, to));
+    for (const Timeline& to : timelines) {
+      const Us safe = min_delay_between(network, from, to) + from.anchor_stray() + to.anchor_stray();
+      safe_delays_us.push_back(static_cast<int64_t>(std::ceil(std::min(safe, 1e15))));
+    }
   }
-  const auto breaks = [&](const Crossing& crossing) {
-    return breaks_causality(timelines, crossing, min_delays[crossing.from * timelines.size() + crossing.to]);
+  const auto breaks = [&, size = timelines.size()](const Crossing& crossing) {
+    const int64_t delay_us = (crossing.received.slot - crossing.sent.slot) * (slot_length / 1us) +
+                             crossing.received.offset_us - crossing.sent.offset_us;
+    return delay_us < safe_delays_us[crossing.from * size + crossing.to] &&
+           breaks_causality(network, timelines, crossing);
   };
-  return std::ranges::none_of(crossings, breaks) && std::ranges::none_of(hops, breaks);
+  return std::ranges::none_of(crossings, breaks) && std::ranges::none_of(spot_check_hops(timelines), breaks);
 }
 
 std::vector<Timeline> timelines_of(std::span<const ProbeClock> probes, Second second) {
@@ -37,20 +46,14 @@ std::vector<Timeline> timelines_of(std::span<const ProbeClock> probes, Second se
   return timelines;
 }
 
-Traffic traffic_of(const config::Network& network, std::span<const Timeline> timelines, Second second,
-                   std::span<const Crossing> crossings) {
-  const std::vector<Crossing> hops = hop_crossings(timelines);
-  if (anchors_suffice(network, timelines, crossings, hops)) return {};
-  return summarise(timelines, second, crossings, hops);
-}
-
 }  // namespace
 
 struct Solution::State {
   State(const config::Network& network, Second second, std::span<const ProbeClock> probes,
         std::span<const Crossing> crossings)
       : timelines(timelines_of(probes, second)),
-        traffic(traffic_of(network, timelines, second, crossings)),
+        anchors_sufficed(anchors_suffice(network, timelines, crossings)),
+        traffic(anchors_sufficed ? Traffic() : summarise(timelines, second, crossings, hop_crossings(timelines))),
         solved(consistent_graph(network, timelines, traffic)),
         timekeeper(network, second, timelines, traffic, solved),
         answers(probes.size() * probes.size()) {}
@@ -62,6 +65,7 @@ struct Solution::State {
   }
 
   std::vector<Timeline> timelines;
+  bool anchors_sufficed;
   Traffic traffic;
   Consistent solved;
   Timekeeper timekeeper;
@@ -75,6 +79,7 @@ Solution::Solution(Solution&&) noexcept = default;
 Solution& Solution::operator=(Solution&&) noexcept = default;
 Solution::~Solution() = default;
 
+bool Solution::anchors_sufficed() const { return state_->anchors_sufficed; }
 const PairBound& Solution::bound(Node from, Node to) const { return state_->answer(from, to).bound; }
 const Stopwatch& Solution::stopwatch(Node from, Node to) const { return state_->answer(from, to).stopwatch; }
 

@@ -40,6 +40,9 @@ class Solution {
   Solution& operator=(Solution&&) noexcept;
   ~Solution();
 
+  /// Every probe stands alone and nothing contradicted them, so slower crossings would have changed nothing.
+  [[nodiscard]] bool anchors_sufficed() const;
+
   [[nodiscard]] const PairBound& bound(Node from, Node to) const;
   /// For packets that left `from` in the second. Keep it outside a loop over packets.
   [[nodiscard]] const Stopwatch& stopwatch(Node from, Node to) const;

@@ -287,6 +287,18 @@ TEST(FalseSources, TwoThatAgreeOutvoteOne) {
   EXPECT_LT(typical(0, 1, build).error, 60);
 }
 
+TEST(WrongPairing, OneDoesNotMoveTheBound) {
+  for (const Lab::Tap& tap : {declared(25), free_running}) {
+    const OnePath path{.a = tap, .b = tap, .forward = 200'000, .back = 200'000};
+    const auto mispaired = [&](Lab& lab) {
+      path(lab);
+      lab.mispair(1);
+      lab.solve();
+    };
+    EXPECT_NEAR(typical(0, 1, mispaired).error, path.score().error, tap.source == ClockSource::none ? 100 : 0);
+  }
+}
+
 TEST(Steps, NoDelayIsTakenAcrossOneThatTheProbeNoticed) {
   for (const double at : {-1.2e6, 0.3e6, 1.6e6}) {
     const Lab::Tap stepping{.step_at = at, .step = 15'000, .step_noticed = true};

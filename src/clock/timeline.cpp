@@ -75,6 +75,8 @@ void Timeline::add(const batch::Header& header, const batch::Header& pivot, Seco
   times.true_start =
       static_cast<Us>(__int128{clock.start.count()} + clock.anchor->offset_at_start.count() - origin.count()) / 1000;
   times.true_rate = 1 + difference(clock.anchor->offset_at_end, clock.anchor->offset_at_start) / in_us(clock.length);
+  const Us at_start = std::abs(times.true_start - in_us(start_of(header.slot) - origin));
+  anchor_stray_ = std::max(anchor_stray_, at_start + std::abs(times.true_rate - 1) * in_us(clock.length));
 }
 
 std::optional<Span> Timeline::true_time(Stamp stamp) const {

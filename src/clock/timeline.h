@@ -61,6 +61,8 @@ class Timeline {
   [[nodiscard]] double drift() const { return probe_->clock.max_drift_ppm * 1e-6; }
   [[nodiscard]] Us lateness() const { return lateness_; }
   [[nodiscard]] bool has_anchors() const { return anchored_slots_ > 0; }
+  /// The most by which an anchor moves a stamp from its place on the axis.
+  [[nodiscard]] Us anchor_stray() const { return anchor_stray_; }
   [[nodiscard]] bool stands_alone() const { return stands_alone_; }
 
   /// Onto true time, by the anchors of these slots.
@@ -85,6 +87,7 @@ class Timeline {
   std::vector<SlotTimes> slots_;
   Span second_;
   Us lateness_ = 0;
+  Us anchor_stray_ = 0;
   size_t anchored_slots_ = 0;
   bool stands_alone_;
 };

@@ -1,6 +1,7 @@
 #include "clock/traffic.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <tuple>
 
@@ -31,23 +32,37 @@ Us lead_of(std::span<const Timeline> timelines, const Crossing& crossing) {
 struct Sighting {
   Node node = 0;
   Stamp stamp;
+  batch::Direction direction = batch::Direction::outbound;
   bool repeated = false;
 };
 
 using Sightings = boost::unordered_flat_map<uint64_t, Sighting>;
 
-/// One site's hop samples at one stage, by digest. Two directions never share a digest, as their addresses differ.
-Sightings sightings_at(std::span<const Timeline> timelines, config::SiteId site, config::Position position) {
+struct StageOfSite {
+  config::SiteId site = 0;
+  config::Position position = config::Position::edge;
+
+  [[nodiscard]] bool holds(const Timeline& timeline) const {
+    return timeline.probe().site == site && timeline.probe().position == position;
+  }
+};
+
+/// By digest. Each header gives its first `depth` samples in each direction, which are those that probes share most.
+Sightings sightings_at(std::span<const Timeline> timelines, StageOfSite stage, size_t depth) {
   Sightings sightings;
   for (size_t node = 0; node < timelines.size(); ++node) {
     const Timeline& timeline = timelines[node];
-    if (timeline.probe().site != site || timeline.probe().position != position) continue;
+    if (!stage.holds(timeline)) continue;
+    sightings.reserve(sightings.size() +
+                      2 * std::min<size_t>(depth, 8) * (timeline.slots().end - timeline.slots().begin));
     for (Slot slot = timeline.slots().begin; slot < timeline.slots().end; ++slot) {
       const batch::Header* header = timeline.header(slot);
       if (header == nullptr) continue;
-      for (const batch::HopSample& sample : header->hop_samples) {
+      std::array<size_t, 2> taken{};
+      for (const auto& [digest, offset_us, direction] : header->hop_samples) {
+        if (taken[direction == batch::Direction::outbound ? 0 : 1]++ >= depth) continue;
         const auto [known, fresh] =
-            sightings.try_emplace(sample.digest, Sighting{static_cast<Node>(node), {slot, sample.offset_us}});
+            sightings.try_emplace(digest, Sighting{static_cast<Node>(node), {slot, offset_us}, direction});
         known->second.repeated = !fresh;
       }
     }
@@ -55,22 +70,31 @@ Sightings sightings_at(std::span<const Timeline> timelines, config::SiteId site,
   return sightings;
 }
 
-bool is_outbound(const Timeline& timeline, Stamp stamp, uint64_t digest) {
-  const auto& samples = timeline.header(stamp.slot)->hop_samples;
-  return std::ranges::find(samples, digest, &batch::HopSample::digest)->direction == batch::Direction::outbound;
-}
-
-void join_site(std::span<const Timeline> timelines, config::SiteId site, std::vector<Crossing>& out) {
-  const Sightings edges = sightings_at(timelines, site, config::Position::edge);
-  if (edges.empty()) return;
-  for (const auto& [digest, handoff] : sightings_at(timelines, site, config::Position::handoff)) {
+void join_site(std::span<const Timeline> timelines, config::SiteId site, size_t depth, std::vector<Crossing>& out) {
+  const StageOfSite edge_stage{site, config::Position::edge};
+  const StageOfSite handoff_stage{site, config::Position::handoff};
+  for (const StageOfSite stage : {edge_stage, handoff_stage}) {
+    if (std::ranges::none_of(timelines, [&](const Timeline& timeline) { return stage.holds(timeline); })) return;
+  }
+  const Sightings edges = sightings_at(timelines, edge_stage, depth);
+  for (const auto& [digest, handoff] : sightings_at(timelines, handoff_stage, depth)) {
     const auto found = edges.find(digest);
     if (found == edges.end() || found->second.repeated || handoff.repeated) continue;
     const Sighting& edge = found->second;
-    out.push_back(is_outbound(timelines[edge.node], edge.stamp, digest)
+    out.push_back(edge.direction == batch::Direction::outbound
                       ? Crossing{edge.node, handoff.node, edge.stamp, handoff.stamp}
                       : Crossing{handoff.node, edge.node, handoff.stamp, edge.stamp});
   }
+}
+
+std::vector<Crossing> join_sites(std::span<const Timeline> timelines, size_t depth) {
+  std::vector<Crossing> joined;
+  for (auto timeline = timelines.begin(); timeline != timelines.end(); ++timeline) {
+    const auto same_site = [&](const Timeline& other) { return other.probe().site == timeline->probe().site; };
+    if (std::none_of(timelines.begin(), timeline, same_site))
+      join_site(timelines, timeline->probe().site, depth, joined);
+  }
+  return joined;
 }
 
 }  // namespace
@@ -111,12 +135,10 @@ Traffic summarise(std::span<const Timeline> timelines, Second second, std::span<
   return traffic;
 }
 
+std::vector<Crossing> spot_check_hops(std::span<const Timeline> timelines) { return join_sites(timelines, 1); }
+
 std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines) {
-  std::vector<Crossing> joined;
-  for (auto timeline = timelines.begin(); timeline != timelines.end(); ++timeline) {
-    const auto same_site = [&](const Timeline& other) { return other.probe().site == timeline->probe().site; };
-    if (std::none_of(timelines.begin(), timeline, same_site)) join_site(timelines, timeline->probe().site, joined);
-  }
+  std::vector<Crossing> joined = join_sites(timelines, batch::most_hop_samples);
   std::ranges::sort(joined, {}, [&](const Crossing& crossing) {
     return std::tuple(crossing.from, crossing.to, lead_of(timelines, crossing), crossing.sent.slot,
                       crossing.sent.offset_us);

@@ -26,5 +26,7 @@ using Traffic = std::map<Pair, PairTraffic>;
 /// The packets that an edge and a hand-off of one site both sampled, for whatever lane. Each pair's are
 /// adjacent, and in order of lead.
 [[nodiscard]] std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines);
+/// One such packet for each slot and direction, unchecked and in no order: enough to notice that a clock lies.
+[[nodiscard]] std::vector<Crossing> spot_check_hops(std::span<const Timeline> timelines);
 
 }  // namespace sojourn::clock

@@ -52,9 +52,8 @@ def udp(source, destination, number):
     return struct.pack(">BBHHHBBH8sHHHHI", 0x45, 0, 32, 0, 0, 64, 17, 0, addresses, 5000, 5001, 12, 0, number)
 
 
-def play(a, b, seconds, each_turn=lambda elapsed: (True, True)):
-    """Sends both ways in real time, and loses packets from a to b. Returns the start, and the number lost."""
-    start = int(time.time()) + 1
+def schedule(a, b, start, seconds):
+    """Sends both ways, and loses packets from a to b. Returns the number lost."""
     chance = random.Random(1)
     lost = 0
     for number in range(round((seconds + 4) / PACKET_GAP)):
@@ -65,6 +64,13 @@ def play(a, b, seconds, each_turn=lambda elapsed: (True, True)):
             near.due.append((sent, packet))
             if arrives:
                 far.due.append((sent + DELAY + chance.uniform(0, 0.001), packet))
+    return lost
+
+
+def play(a, b, seconds, each_turn=lambda elapsed: (True, True)):
+    """Writes a schedule in real time. Returns its start, and the number lost."""
+    start = int(time.time()) + 1
+    lost = schedule(a, b, start, seconds)
     while a.due or b.due:
         time.sleep(0.01)
         for tap, writing in zip((a, b), each_turn(time.time() - start)):
@@ -151,3 +157,16 @@ def test_chrony_anchors_a_probe_whose_system_clock_is_slow(start_cluster, tmp_pa
     rows = final_rows(cluster, start, 5)
     assert_right(rows, lost)
     assert all(row["delay_us"]["basis"] == "anchor" and row["delay_us"]["error_bound"] < 3000 for row in rows)
+
+
+def test_old_declared_stamps_replayed_at_full_speed_after_a_late_start(start_cluster):
+    cluster = start_cluster(network({name: '{ source = "declared", max_error_us = 25 }' for name in ("a1", "b1")}))
+    a, b = Tap(cluster, "a1"), Tap(cluster, "b1")
+    time.sleep(2)
+    start = 1767225600
+    lost = schedule(a, b, start, 30)
+    for tap in (a, b):
+        tap.flush(time.time())
+        tap.process.stdin.close()
+    assert_right(final_rows(cluster, start, 30), lost)
+    assert a.process.wait(60) == b.process.wait(60) == 0
