@@ -67,7 +67,7 @@ export function Tags({ marks }: { marks: Marks }) {
   return (
     <>
       {marks.provisional ? <span class="tag provisional">provisional</span> : <span class="tag">final</span>}
-      {marks.unknown && <span class="tag unknown">unknown</span>}
+      {marks.unknown && <span class="tag unknown">partly unknown</span>}
       {marks.degraded && <span class="tag degraded">degraded</span>}
     </>
   );

@@ -14,6 +14,8 @@ interface Props {
 }
 
 const margin = 92;
+/** Wide cells have room for level labels above them. */
+const topOf = (pitch: number) => (pitch < 80 ? margin : 28);
 const pairKey = (src?: string, dst?: string) => JSON.stringify([src, dst]);
 
 function drawMarks(pen: CanvasRenderingContext2D, path: Path, size: number, ink: string) {
@@ -51,9 +53,9 @@ function drawLabels(pen: CanvasRenderingContext2D, sites: string[], pitch: numbe
     const label = name.length > 13 ? `${name.slice(0, 12)}…` : name;
     const middle = margin + (index + 0.5) * pitch;
     pen.textAlign = "right";
-    pen.fillText(label, margin - 8, middle);
+    pen.fillText(label, margin - 8, middle - margin + topOf(pitch));
     pen.save();
-    pen.translate(middle, margin - 12);
+    pen.translate(middle, topOf(pitch) - 12);
     pen.textAlign = pitch < 80 ? "left" : "center";
     if (pitch < 80) pen.rotate(-Math.PI / 2);
     pen.fillText(label, 0, 0);
@@ -61,13 +63,14 @@ function drawLabels(pen: CanvasRenderingContext2D, sites: string[], pitch: numbe
   }
   pen.fillStyle = colour("quiet");
   pen.textAlign = "right";
-  pen.fillText("from ↓  to →", margin - 8, margin - 12);
+  pen.fillText("from ↓  to →", margin - 8, topOf(pitch) - 12);
 }
 
 function draw(canvas: HTMLCanvasElement, { sites, metric }: Props, paths: Map<string, Path>, pitch: number) {
   const side = margin + pitch * sites.length;
   canvas.style.width = `${side}px`;
-  canvas.width = canvas.height = side * devicePixelRatio;
+  canvas.width = side * devicePixelRatio;
+  canvas.height = (side - margin + topOf(pitch)) * devicePixelRatio;
   const pen = canvas.getContext("2d");
   if (!pen) return;
   pen.scale(devicePixelRatio, devicePixelRatio);
@@ -80,7 +83,7 @@ function draw(canvas: HTMLCanvasElement, { sites, metric }: Props, paths: Map<st
     sites.forEach((dst, column) => {
       if (src === dst) return;
       pen.save();
-      pen.translate(margin + column * pitch, margin + row * pitch);
+      pen.translate(margin + column * pitch, topOf(pitch) + row * pitch);
       drawCell(pen, paths.get(pairKey(src, dst)), metric, pitch - gap);
       pen.restore();
     }),
@@ -91,14 +94,16 @@ export function Grid(props: Props) {
   const [frame, width] = useWidth();
   const canvas = useRef<HTMLCanvasElement>(null);
   const [pointed, setPointed] = useState<{ src: string; dst: string; x: number; y: number }>();
-  const pitch = Math.max(5, Math.min(110, Math.floor((Math.min(width, 820) - margin) / props.sites.length)));
+  const pitch = Math.max(5, Math.min(130, Math.floor((Math.min(width, 820) - margin) / props.sites.length)));
   const paths = new Map(props.paths.map((path) => [pairKey(path.src, path.dst), path]));
 
   // biome-ignore lint/correctness/useExhaustiveDependencies: moving the pointer must not redraw every cell.
   useEffect(() => void (canvas.current && draw(canvas.current, props, paths, pitch)), [props, pitch]);
 
   const cellAt = (event: MouseEvent) => {
-    const [src, dst] = [event.offsetY, event.offsetX].map((at) => props.sites[Math.floor((at - margin) / pitch)]);
+    const [src, dst] = [event.offsetY - topOf(pitch), event.offsetX - margin].map(
+      (at) => props.sites[Math.floor(at / pitch)],
+    );
     return src && dst && src !== dst ? { src, dst, x: event.clientX, y: event.clientY } : undefined;
   };
   const open = (event: MouseEvent) => {

@@ -65,7 +65,7 @@ function FlowLine({ row, flow, view }: { row: Row; flow: Flow; view: ViewProps }
   });
   return (
     <tr>
-      <td>
+      <td class="flow">
         <a href={history}>{flowName(flow)}</a>
       </td>
       <td>{flow.dscp}</td>
@@ -78,7 +78,7 @@ function FlowLine({ row, flow, view }: { row: Row; flow: Flow; view: ViewProps }
       </td>
       <td>{lossInterval(row)}</td>
       <td>
-        {count(row.sent)} <small class="quiet">1 in {row.one_in}</small>
+        {count(row.sent)} <small class="quiet">at 1 in {row.one_in}</small>
       </td>
       <td>
         <Delay us={row.delay_us?.p99} bound={row.delay_us?.error_bound} />
