@@ -7,16 +7,71 @@
 namespace sojourn::match {
 namespace {
 
-using Tracks = std::array<Track, 2>;
+/// A second that has stayed unsettled for this long past its loss wait no longer keeps its input joined.
+constexpr Second patience = 3;
 
 Stage stage_of(config::Position position, batch::Direction direction) {
   const Stage at_source = position == config::Position::edge ? 0 : 1;
   return direction == batch::Direction::outbound ? at_source : opposite(at_source);
 }
 
-Node node_of(const config::Site& site, config::Lane lane, size_t position) {
-  return position + (site.id == lane.low ? 0 : config::most_probes_per_site);
+Node node_of(config::SiteId site, config::Lane lane, size_t position) {
+  return position + (site == lane.low ? 0 : config::most_probes_per_site);
 }
+
+/// The matcher's view of one site.
+struct SiteInput {
+  const config::Site* site = nullptr;
+  std::vector<const config::Probe*> probes;  // In the site's order.
+  std::vector<Holdings> holdings;            // For each of them.
+
+  [[nodiscard]] StageSet stages(batch::Direction direction) const {
+    StageSet stages = 0;
+    for (const config::Probe* probe : probes) stages |= 1U << stage_of(probe->position, direction);
+    return stages;
+  }
+  [[nodiscard]] size_t position_of(const config::Probe* probe) const {
+    return std::ranges::find(probes, probe) - probes.begin();
+  }
+};
+
+struct LaneInput {
+  std::array<Track, 2> tracks;
+  Second latest_judged = second_of(earliest_slot);
+  std::vector<Second> unsettled;
+
+  LaneInput(const SiteInput& low, const SiteInput& high)
+      : tracks{Track(low.stages(batch::Direction::outbound) | high.stages(batch::Direction::inbound)),
+               Track(high.stages(batch::Direction::outbound) | low.stages(batch::Direction::inbound))} {}
+
+  /// Lets go of the join as far as the seconds still to be judged allow.
+  void note_judged(Second second, bool settled, Nanos loss_wait) {
+    latest_judged = std::max(latest_judged, second);
+    const Second too_old = latest_judged - loss_wait / 1s - patience;
+    std::erase_if(unsettled, [&](Second open) { return open == second || open < too_old; });
+    if (!settled) unsettled.push_back(second);
+    // The caller may go on to ask for other segments of the same second.
+    const Second oldest = unsettled.empty() ? second : std::min(second, std::ranges::min(unsettled));
+    for (Track& track : tracks) track.release_before(oldest);
+  }
+};
+
+Route route_of(const config::Network& network, const SiteInput& src, const SiteInput& dst, LaneInput& input) {
+  const auto lane = config::Lane::between(src.site->id, dst.site->id);
+  const size_t direction = src.site->id == lane.low ? 0 : 1;
+  Route route{.network = &network, .track = &input.tracks[direction], .reverse = &input.tracks[1 - direction]};
+  for (const SiteInput* end : {&src, &dst}) {
+    const auto passing = end == &src ? batch::Direction::outbound : batch::Direction::inbound;
+    for (size_t position = 0; position < end->probes.size(); ++position) {
+      const Node node = node_of(end->site->id, lane, position);
+      route.taps[node] = {end->probes[position], &end->holdings[position]};
+      route.stages[stage_of(end->probes[position]->position, passing)] |= only(node);
+    }
+  }
+  return route;
+}
+
+uint64_t key_of(config::Lane lane) { return uint64_t{lane.low} << 32 | lane.high; }
 
 }  // namespace
 
@@ -27,27 +82,26 @@ SlotRange reach(const config::Network& network, Second second, Nanos axis_error)
 
 struct Matcher::State {
   config::NetworkPtr network;
-  std::map<config::ProbeId, Holdings> holdings;
-  std::map<config::Lane, Tracks> lanes;
-  Tracks no_tracks;
+  boost::unordered_flat_map<config::SiteId, std::unique_ptr<SiteInput>> sites;
+  boost::unordered_flat_map<uint64_t, std::unique_ptr<LaneInput>> lanes;
 
-  /// The direction from `src` to `dst`.
-  Route route(const config::Site& src, const config::Site& dst) {
-    const auto lane = config::Lane::between(src.id, dst.id);
-    const auto held = lanes.find(lane);
-    Tracks& tracks = held == lanes.end() ? no_tracks : held->second;
-    const size_t direction = src.id == lane.low ? 0 : 1;
-    Route route{.network = network.get(), .track = &tracks[direction], .reverse = &tracks[1 - direction]};
-    for (const config::Site* site : {&src, &dst}) {
-      for (size_t position = 0; position < site->probes.size(); ++position) {
-        const config::Probe* probe = network->probe(site->probes[position]);
-        const Node node = node_of(*site, lane, position);
-        route.taps[node] = {probe, &holdings[probe->id]};
-        const auto passing = site == &src ? batch::Direction::outbound : batch::Direction::inbound;
-        route.stages[stage_of(probe->position, passing)] |= only(node);
-      }
-    }
-    return route;
+  /// Null if the network has no such site.
+  SiteInput* site(config::SiteId id) {
+    if (const auto known = sites.find(id); known != sites.end()) return known->second.get();
+    const config::Site* site = network->site(id);
+    if (site == nullptr) return nullptr;
+    auto input = std::make_unique<SiteInput>(SiteInput{site, {}, std::vector<Holdings>(site->probes.size())});
+    for (const config::ProbeId probe : site->probes) input->probes.push_back(network->probe(probe));
+    return sites.emplace(id, std::move(input)).first->second.get();
+  }
+
+  /// Null if the network has no such lane.
+  LaneInput* lane(config::Lane lane) {
+    if (const auto known = lanes.find(key_of(lane)); known != lanes.end()) return known->second.get();
+    const SiteInput* low = site(lane.low);
+    const SiteInput* high = site(lane.high);
+    if (low == nullptr || high == nullptr || lane.low >= lane.high) return nullptr;
+    return lanes.emplace(key_of(lane), std::make_unique<LaneInput>(*low, *high)).first->second.get();
   }
 };
 
@@ -59,45 +113,50 @@ Matcher::~Matcher() = default;
 void Matcher::add(const batch::Batch& part) {
   const batch::Header& header = part.header;
   const config::Probe* probe = state_->network->probe(header.probe);
-  if (probe == nullptr || !state_->holdings[probe->id].add(header) || header.site != probe->site) return;
-  const config::Site& site = *state_->network->site(probe->site);
-  const size_t position = std::ranges::find(site.probes, probe->id) - site.probes.begin();
+  if (probe == nullptr) return;
+  SiteInput& site = *state_->site(probe->site);
+  const size_t position = site.position_of(probe);
+  if (!site.holdings[position].add(header, probe->site) || header.site != probe->site) return;
   for (const batch::EncodedSlice& slice : part.slices) {
-    if (slice.peer == site.id || state_->network->site(slice.peer) == nullptr) continue;
-    const auto lane = config::Lane::between(site.id, slice.peer);
-    const bool from_low = (site.id == lane.low) == (slice.direction == batch::Direction::outbound);
-    state_->lanes[lane][from_low ? 0 : 1].add({.slot = header.slot,
-                                               .node = node_of(site, lane, position),
-                                               .stage = stage_of(probe->position, slice.direction),
-                                               .encoded = slice.bytes});
+    const auto lane = config::Lane::between(probe->site, slice.peer);
+    LaneInput* input = state_->lane(lane);
+    if (input == nullptr) continue;
+    const bool from_low = (probe->site == lane.low) == (slice.direction == batch::Direction::outbound);
+    input->tracks[from_low ? 0 : 1].add(stage_of(probe->position, slice.direction),
+                                        {header.slot, node_of(probe->site, lane, position), slice.bytes});
   }
 }
 
 void Matcher::add(const batch::Gap& gap) {
-  if (state_->network->probe(gap.probe) != nullptr) state_->holdings[gap.probe].add(gap);
+  const config::Probe* probe = state_->network->probe(gap.probe);
+  if (probe == nullptr) return;
+  SiteInput& site = *state_->site(probe->site);
+  site.holdings[site.position_of(probe)].add(gap);
 }
 
 void Matcher::forget(SlotRange slots) {
   if (slots.empty()) return;
-  for (auto& [probe, holdings] : state_->holdings) holdings.forget(slots);
-  for (auto lane = state_->lanes.begin(); lane != state_->lanes.end();) {
-    for (Track& track : lane->second) track.forget(slots);
-    lane = std::ranges::all_of(lane->second, &Track::empty) ? state_->lanes.erase(lane) : std::next(lane);
+  for (auto& [id, site] : state_->sites) {
+    for (Holdings& holdings : site->holdings) holdings.forget(slots);
+  }
+  for (auto& [key, lane] : state_->lanes) {
+    for (Track& track : lane->tracks) track.forget(slots);
   }
 }
 
 Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted) {
   Judgement judgement{.settled = wanted};
   const config::Network& network = *state_->network;
-  const std::array sites{network.site(lane.low), network.site(lane.high)};
-  if (sites[0] == nullptr || sites[1] == nullptr || lane.low == lane.high) return judgement;
+  LaneInput* input = state_->lane(lane);
+  if (input == nullptr) return judgement;
+  const std::array sites{state_->site(lane.low), state_->site(lane.high)};
 
   for (int direction = 0; direction < 2; ++direction) {
-    const config::Site& src = *sites[direction];
-    const config::Site& dst = *sites[1 - direction];
-    const Route route = state_->route(src, dst);
+    const SiteInput& src = *sites[direction];
+    const SiteInput& dst = *sites[1 - direction];
+    const Route route = route_of(network, src, dst, *input);
     Verdict& verdict = judgement.verdicts[direction];
-    verdict = {second, src.name, dst.name, static_cast<uint32_t>(network.loss_wait / 1ms)};
+    verdict = {second, src.site->name, dst.site->name, static_cast<uint32_t>(network.loss_wait / 1ms)};
     FlowIndex flows(*route.track, verdict.flows);
     for (const Segment segment : {Segment::egress, Segment::wan, Segment::ingress, Segment::end_to_end}) {
       if ((wanted & segment_bit(direction, segment)) == 0 || !ends_of(route, segment)) continue;
@@ -108,6 +167,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted) {
       verdict.segments.push_back(std::move(judged.verdict));
     }
   }
+  input->note_judged(second, judgement.settled == wanted, network.loss_wait);
   std::ranges::sort(judgement.awaited);
   const auto repeats = std::ranges::unique(judgement.awaited, {}, [](const auto& awaited) { return awaited.first; });
   judgement.awaited.erase(repeats.begin(), repeats.end());

@@ -200,6 +200,29 @@ TEST(Properties, AVerdictReadsNothingOutsideItsReach) {
   }
 }
 
+TEST(Properties, SegmentsJudgedTogetherNameTheSameFlowsAsApart) {
+  const auto flows_of = [](const Verdict& verdict, size_t segment) {
+    std::map<std::pair<std::string, FlowKey>, uint32_t> sent;
+    for (const Entry& entry : verdict.segments.at(segment).entries) {
+      for (const Tally& tally : entry.flows) sent[{entry.from, verdict.flows.at(tally.flow)}] += tally.counts.sent();
+    }
+    return sent;
+  };
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    World world(seed, false);
+    // A stranger makes a later segment join the input again, from further back.
+    world.lab.see("be0", 4500ms, {.id = UINT32_MAX});
+    Matcher together = world.lab.matcher();
+    Matcher apart = world.lab.matcher();
+    for (Second second = 0; second < seconds; ++second) {
+      const Verdict verdict = together.judge(Lab::lane(), start + second).verdicts.at(Lab::direction());
+      for (size_t index = 0; index < segments.size(); ++index) {
+        ASSERT_TRUE(flows_of(verdict, index) == flows_of(Lab::judge(apart, second, segments[index].first), 0)) << seed;
+      }
+    }
+  }
+}
+
 TEST(Properties, ForgedInputStillSettles) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     World world(seed, true);

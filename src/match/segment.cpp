@@ -11,28 +11,28 @@ namespace {
 /// A probe is named as late once another probe of its lane is this many slots ahead of it.
 constexpr Slot late_after_slots = 2;
 
-bool has_records(const Window& window, NodeSet nodes, SlotRange slots) {
-  bool found = false;
-  window.route.track->for_each_block(nodes, slots,
-                                     [&](const Block& block) { found |= block.damaged || !block.groups.empty(); });
-  return found;
+bool has_records(const Window& window, Stage stage, SlotRange slots) {
+  return std::ranges::any_of(window.route.track->blocks(stage, slots),
+                             [](const Block& block) { return block.damaged || !block.groups.empty(); });
 }
 
-bool is_capturing(const Window& window, NodeSet nodes) {
+bool is_active(const Window& window) {
+  return has_records(window, window.from, window.slots) || has_records(window, window.to, window.slots);
+}
+
+bool is_capturing(const Window& window) {
   bool found = false;
-  for_each_node(nodes, [&](Node node) {
-    window.route.taps[node].holdings->for_each_header(window.own_slots, [&](const batch::Header&) { found = true; });
-  });
+  for_each_node(window.route.stages[window.from] | window.route.stages[window.to],
+                [&](Node node) { found |= !window.route.taps[node].holdings->batches(window.own_slots).empty(); });
   return found;
 }
 
 /// When the near stage was blind during the second, by its own word or as the far stage's records show.
 std::vector<Blindness> blindness_at_entry(Window& window) {
   const NodeSet near = window.route.stages[window.from];
-  const NodeSet both = near | window.route.stages[window.to];
-  if (!has_records(window, both, window.slots) || !is_capturing(window, both)) return {};
+  if (!is_active(window) || !is_capturing(window)) return {};
   std::vector<Blindness> blind = window.blindness(window.from, window.own_slots);
-  if (blind.empty() && !has_records(window, near, window.own_slots) &&
+  if (blind.empty() && !has_records(window, window.from, window.own_slots) &&
       window.blindness(window.from, window.slots).empty() &&
       !find_strangers(window, window.own_slots, window.slack).empty()) {
     blind.push_back({time_of(window.own_slots.begin), time_of(window.own_slots.end), Reason::tap_missed_packets, near});
@@ -45,8 +45,10 @@ std::vector<std::string> late_probes(const Window& window) {
   Slot furthest = window.own_slots.begin;
   for (const NodeSet nodes : route.stages) {
     for_each_node(nodes, [&](Node node) {
-      furthest = std::max(furthest, route.taps[node].holdings->first_lacking(
-                                        {window.own_slots.begin, window.slots.end + late_after_slots}));
+      furthest =
+          std::max(furthest, route.taps[node].holdings->first_lacking(
+                                 {window.own_slots.begin,
+                                  full_window(window.second, window.loss_wait, window.slack).end + late_after_slots}));
     });
   }
   std::vector<std::string> names;
@@ -59,20 +61,87 @@ std::vector<std::string> late_probes(const Window& window) {
   return names;
 }
 
-void join(const Window& window) {
-  window.route.track->join(~NodeSet{0}, window.deep_slots());
-  window.route.reverse->join(~NodeSet{0}, window.slots);
-}
+class SegmentJudge {
+ public:
+  SegmentJudge(const Route& route, SegmentEnds ends, Second second) : route_(route), ends_(ends), second_(second) {}
 
-/// Grows until it covers the loss wait and the axis errors of the batches that it takes in.
-Slot full_horizon(const Route& route, SegmentEnds ends, Second second) {
-  for (Slot horizon = first_slot_of(second + 1);;) {
-    const Window window(route, ends.from, ends.to, second, horizon);
-    const Slot needed = full_window(second, window.loss_wait, window.slack).end;
-    if (needed <= horizon) return horizon;
-    horizon = needed;
+  SegmentJudgement run(FlowIndex& flows) {
+    while (!attempt()) deep_ = true;
+    Window& window = *window_;
+    SegmentJudgement judgement{.verdict = {.settled = window.lacking() == 0}};
+    NodeSet entries = 0;
+    for (const Blindness& span : blind_) entries |= span.nodes;
+    for (const PlainPacket& packet : followed_.fastest) entries |= only(packet.sent->node);
+    for (Packet& packet : followed_.packets) {
+      entries |= only(packet.sent->node);
+      if (!judgement.verdict.settled && packet.fate != Fate::delivered) packet.fate = Fate::pending;
+    }
+    for_each_node(window.lacking(), [&](Node node) {
+      judgement.awaited.emplace_back(route_.taps[node].probe->id, window.first_lacking(node));
+      const bool is_entry = (route_.stages[ends_.from] & only(node)) != 0;
+      if (is_entry && window.first_lacking(node) < window.own_slots.end && has_traffic()) entries |= only(node);
+    });
+    if (!judgement.verdict.settled) judgement.verdict.waiting_for = late_probes(window);
+    for_each_node(entries, [&](Node from) {
+      judgement.verdict.entries.push_back(
+          tally_entry(window, from, followed_, *timing_, blind_, flows, judgement.clock_blame));
+    });
+    return judgement;
   }
-}
+
+ private:
+  /// False if it must be made again with the deep slots joined.
+  bool attempt() {
+    timing_.reset();
+    follow_to_the_first_closed_horizon();
+    blind_ = blindness_at_entry(*window_);
+    timing_.emplace(*window_, followed_);
+    if (window_->lacking() == 0) decide_losses(*window_, followed_.packets);
+    return !window_->must_join_deep;
+  }
+
+  /// The horizons tried depend only on the input before the last of them, so the verdict is the same whenever it is
+  /// asked for. Only identical packets can be open at the closing horizon. They get one more slot, and then the whole
+  /// loss wait.
+  void follow_to_the_first_closed_horizon() {
+    bool held = open_window(first_slot_of(second_ + 1) + 1);
+    if (const Slot closing = closing_horizon(*window_); closing != window_->slots.end) held = open_window(closing);
+    for (bool extended = false;; extended = true) {
+      followed_ = follow_packets(*window_);
+      if (!held || !followed_.open) return;
+      held = open_window(std::max(window_->slots.end + 1, extended ? full_slots().end : earliest_slot));
+    }
+  }
+
+  /// Whether both stages are held up to `horizon`.
+  bool open_window(Slot horizon) {
+    Window& window = window_.emplace(route_, ends_.from, ends_.to, second_, horizon);
+    const Slot end = std::max(horizon, full_slots().end);
+    route_.track->join(second_, {deep_ ? window.deep_slots().begin : window.slots.begin, end});
+    route_.reverse->join(second_, window.slots);
+    window.require(ends_.from);
+    window.require(ends_.to);
+    return window.lacking() == 0;
+  }
+
+  [[nodiscard]] SlotRange full_slots() const { return full_window(second_, window_->loss_wait, window_->slack); }
+
+  [[nodiscard]] bool has_traffic() const {
+    for (Stage stage = 0; stage < stage_count; ++stage) {
+      if (has_records(*window_, stage, window_->slots)) return true;
+    }
+    return false;
+  }
+
+  const Route& route_;
+  SegmentEnds ends_;
+  Second second_;
+  bool deep_ = false;
+  std::optional<Window> window_;
+  Followed followed_;
+  std::vector<Blindness> blind_;
+  std::optional<Timing> timing_;
+};
 
 }  // namespace
 
@@ -97,40 +166,8 @@ std::optional<SegmentEnds> ends_of(const Route& route, Segment segment) {
 }
 
 SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, FlowIndex& flows) {
-  const SegmentEnds ends = *ends_of(route, segment);
-  Slot horizon = full_horizon(route, ends, second);
-  std::optional<Window> window;
-  Followed followed;
-  do {
-    window.emplace(route, ends.from, ends.to, second, horizon++);
-    window->require(ends.from);
-    window->require(ends.to);
-    join(*window);
-    followed = follow_packets(*window);
-  } while (followed.open && window->lacking() == 0);
-
-  const std::vector<Blindness> blind = blindness_at_entry(*window);
-  const Timing timing(*window, followed.packets);
-  if (window->lacking() == 0) decide_losses(*window, followed.packets);
-
-  SegmentJudgement judgement{.verdict = {.segment = segment, .settled = window->lacking() == 0}};
-  NodeSet entries = 0;
-  for (const Blindness& span : blind) entries |= span.nodes;
-  for (Packet& packet : followed.packets) {
-    entries |= only(packet.sent->node);
-    if (!judgement.verdict.settled && packet.fate != Fate::delivered) packet.fate = Fate::pending;
-  }
-  for_each_node(window->lacking(), [&](Node node) {
-    judgement.awaited.emplace_back(route.taps[node].probe->id, window->first_lacking(node));
-    const bool hides_packets =
-        (route.stages[ends.from] & only(node)) != 0 && window->first_lacking(node) < window->own_slots.end;
-    if (hides_packets && has_records(*window, ~NodeSet{0}, window->slots)) entries |= only(node);
-  });
-  judgement.verdict.waiting_for = late_probes(*window);
-  for_each_node(entries, [&](Node from) {
-    judgement.verdict.entries.push_back(
-        tally_entry(*window, from, followed, timing, blind, flows, judgement.clock_blame));
-  });
+  SegmentJudgement judgement = SegmentJudge(route, *ends_of(route, segment), second).run(flows);
+  judgement.verdict.segment = segment;
   return judgement;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "match/fate/leg.h"
+#include "match/fate/lone.h"
 #include "match/fate/unseen_twins.h"
 
 namespace sojourn::match {
@@ -16,10 +17,31 @@ constexpr size_t most_kinds = 4;
 bool is_flood(std::span<const Sighting> sightings) {
   size_t frames = 0;
   for (const Sighting& sighting : sightings) {
-    if (sighting.unrecorded > 0) return true;
+    if (sighting.flooded) return true;
     frames += 1 + sighting.copies;
   }
   return frames > most_frames;
+}
+
+/// Over the whole window, since shedding one twin leaves the other looking alone.
+Shedding shedding_of(const Window& window) { return {*window.route.track, {window.from, window.to}, window.slots}; }
+
+struct PlainRules {
+  DelayRange delays;
+  Time closed_before = 0;
+  unsigned most_copies = 0;
+  unsigned one_in_log2 = 0;
+  unsigned shed_bits = 0;
+};
+
+/// For a group's only sightings at the two stages.
+[[gnu::always_inline]] inline bool is_plain(const PlainRules& rules, const Group& group, const Sighting& sent,
+                                            const Sighting& arrival) {
+  const Time delay = arrival.at() - sent.at();
+  return rules.delays.least <= delay && delay <= rules.delays.most &&
+         std::max(sent.at(), arrival.at()) < rules.closed_before && sent.copies <= rules.most_copies &&
+         sent.one_in_log2 == rules.one_in_log2 && !sent.watch_only && !sent.flooded && !arrival.flooded &&
+         same_bytes(sent, arrival) && group.leading_zeros >= rules.shed_bits;
 }
 
 class Follower {
@@ -27,50 +49,117 @@ class Follower {
   explicit Follower(Window& window) : window_(window), route_(window.route) {}
 
   Followed run() {
-    const Track& track = *route_.track;
-    followed_.shedding = Shedding(track, window_, window_.from, window_.to);
-    track.for_each_block(route_.stages[window_.from], window_.own_slots, [&](const Block& block) {
-      for (const GroupId id : block.groups) follow(track.group(id), block);
-    });
-    distrust_odd_delays_near_blindness(window_, followed_.packets);
+    const auto blocks = route_.track->blocks(window_.from, window_.own_slots);
+    if (blocks.empty()) return {};
+    followed_.shedding = shedding_of(window_);
+    near_stage_blind_ = !window_.blindness(window_.from, window_.slots).empty();
+    size_t records = 0;
+    for (const Block& block : blocks) records += block.groups.size();
+    followed_.plain.resize(records);
+    next_plain_ = followed_.plain.data();
+    for (const Block& block : blocks) follow(block);
+    followed_.plain.resize(next_plain_ - followed_.plain.data());
+    for (const PlainPacket& packet : followed_.plain) note_if_fastest(packet);
+    if (near_stage_blind_) distrust_odd_delays_near_blindness(window_, followed_.packets);
     return std::move(followed_);
   }
 
  private:
-  void follow(const Group& group, const Block& block) {
-    const auto sent = group.within(window_.from, window_.slots);
-    const auto seen = group.within(window_.to, window_.slots);
-    const Sighting& first = group.within(window_.from, window_.own_slots).front();
-    if (first.slot != block.slot || first.node != block.node || !followed_.shedding.keeps(group, first)) return;
-    if (sent.size() == 1 && seen.size() == 1 && follow_lone(group, first, seen.front())) return;
-    follow_group(group);
+  void follow(const Block& block) {
+    const GroupTable& groups = route_.track->groups();
+    const Stage from = window_.from;
+    const Stage to = window_.to;
+    const StageSet both = 1U << from | 1U << to;
+    const SlotRange slots = window_.slots;
+    const PlainRules rules = plain_rules(block);
+    for (const GroupId id : block.groups) {
+      const Group& group = groups[id];
+      const Sighting& sent = group.cells[from].sole;
+      const Sighting& arrival = group.cells[to].sole;
+      if ((group.sole & both) == both && slots.contains(arrival.slot) && is_plain(rules, group, sent, arrival)) {
+        *next_plain_++ = {&sent, &arrival, group.flow};
+      } else {
+        follow(group, block, rules);
+      }
+    }
   }
 
-  /// False if the packet needs a closer look.
-  bool follow_lone(const Group& group, const Sighting& sent, const Sighting& arrival) {
-    if (sent.unrecorded > 0 || arrival.unrecorded > 0 || !same_bytes(sent, arrival)) return false;
-    if (sent.copies > 1 || (sent.copies == 1 && (habits(window_.from).doubling & only(sent.node)) == 0)) return false;
-    const Time delay = arrival.at() - sent.at();
-    if (arrival.slot < window_.witness_slots().begin || delay > window_.loss_wait + window_.slack) return false;
+  [[gnu::noinline]] void follow(const Group& group, const Block& block, const PlainRules& rules) {
+    const Sighting& first = group.within(window_.from, window_.own_slots).front();
+    if (first.slot != block.slot || first.node != block.node || !followed_.shedding.keeps(group, first)) return;
+    const auto sent = group.within(window_.from, window_.slots);
+    const auto seen = group.within(window_.to, window_.slots);
+    if (sent.size() == 1 && seen.size() == 1 && is_plain(rules, group, first, seen.front())) {
+      *next_plain_++ = {&first, seen.data(), group.flow};
+    } else if (!follow_lone(group, sent, seen)) {
+      follow_group(group);
+    }
+  }
+
+  PlainRules plain_rules(const Block& block) {
+    // Where the near stage was blind, every packet's delay is compared with its neighbours'.
+    return {.delays = {-window_.slack - 1, near_stage_blind_ ? INT64_MIN : longest_timely_delay()},
+            .closed_before = window_.end() - window_.slack - copy_spacing,
+            .most_copies = block.has_copies && (habits(window_.from).doubling & only(block.node)) != 0 ? 1U : 0U,
+            .one_in_log2 = window_.one_in_log2(block.node),
+            .shed_bits = followed_.shedding.base_bits};
+  }
+
+  void note_if_fastest(const PlainPacket& packet) {
+    const Time delay = packet.arrival->at() - packet.sent->at();
+    uint16_t& place = fastest_places_[packet.sent->node % config::most_probes_per_site]
+                                     [packet.arrival->node % config::most_probes_per_site];
+    if (place == 0) {
+      followed_.fastest.push_back(packet);
+      fastest_delays_.push_back(delay);
+      place = fastest_delays_.size();
+    } else if (delay < fastest_delays_[place - 1]) {
+      followed_.fastest[place - 1] = packet;
+      fastest_delays_[place - 1] = delay;
+    }
+  }
+
+  /// For one packet, perhaps seen by several probes of a stage. False if it needs a closer look.
+  bool follow_lone(const Group& group, std::span<const Sighting> near, std::span<const Sighting> far) {
+    const Sighting* sent = one_packet(window_.from, near);
+    const Sighting* arrival = one_packet(window_.to, far);
+    if (sent == nullptr || arrival == nullptr || !same_bytes(*sent, *arrival)) return false;
+    Packet packet{.sent = sent, .arrival = arrival, .group = &group, .fate = Fate::delivered};
+    for (const Sighting& sighting : near) {
+      if (sighting.copies > 1 || (sighting.copies == 1 && (habits(window_.from).doubling & only(sighting.node)) == 0))
+        return false;
+      packet.duplicates += sighting.copies + (&sighting != sent ? 1 : 0);
+    }
+    for (const Sighting& sighting : far) {
+      packet.duplicates += sighting.copies + (&sighting != arrival ? 1 : 0);
+      packet.to |= only(sighting.node);
+    }
+    const Time delay = arrival->at() - sent->at();
+    if (arrival->slot < window_.witness_slots().begin || delay > window_.loss_wait + window_.slack) return false;
     // An arrival from before the packet left still counts, so that the solver learns of a clock that lies.
     const bool impossible = delay < -window_.slack - 1;
-    if (impossible && !window_.blindness(window_.from, window_.slots).empty()) return false;
-    Packet& packet = followed_.packets.emplace_back(Packet{.sent = &sent,
-                                                           .arrival = &arrival,
-                                                           .group = &group,
-                                                           .to = only(arrival.node),
-                                                           .duplicates = uint32_t{sent.copies} + arrival.copies,
-                                                           .fate = Fate::delivered});
+    if (impossible && near_stage_blind_) return false;
+    if (!window_.own_slots.contains(sent->slot)) return true;
     if (impossible) await_deadline(packet);
-    await_arrival(packet, arrival.at());
+    await_arrival(packet, arrival->at());
+    followed_.packets.push_back(packet);
     return true;
+  }
+
+  const Sighting* one_packet(Stage stage, std::span<const Sighting> sightings) {
+    if (sightings.size() < 2) return lone_sighting(sightings, 0);
+    return habits(stage).mirrored ? lone_sighting(sightings, habits(stage).spread) : nullptr;
+  }
+
+  /// Beyond this, the axis alone cannot say that a packet was in time.
+  [[nodiscard]] Time longest_timely_delay() const {
+    return std::max(window_.loss_wait - window_.slack, window_.loss_wait / 2);
   }
 
   /// A packet is closed once no unseen twin could have sent its arrival, and copies have had time to show.
   void await_arrival(Packet& packet, Time arrived) {
     const Time sent = packet.sent->at();
-    if (packet.arrival != nullptr &&
-        arrived - sent > std::max(window_.loss_wait - window_.slack, window_.loss_wait / 2)) {
+    if (packet.arrival != nullptr && arrived - sent > longest_timely_delay()) {
       packet.fate = Fate::borderline;
       await_deadline(packet);
     }
@@ -109,7 +198,7 @@ class Follower {
     const bool mirrored = habits(window_.from).mirrored;
     for (const Sighting& sighting : own) {
       if (mirrored && sighting.node != own.front().node) continue;
-      const uint32_t frames = 1 + sighting.copies + sighting.unrecorded;
+      const uint32_t frames = 1 + sighting.copies + route_.track->unrecorded(sighting);
       const uint32_t copies = (habits(window_.from).doubling & only(sighting.node)) != 0 ? frames / 2 : 0;
       followed_.packets.push_back({.sent = &sighting, .group = &group, .count = frames - copies, .duplicates = copies});
       followed_.packets.back().give_up(Reason::identical_packets, only(sighting.node));
@@ -158,9 +247,7 @@ class Follower {
       has_upstream |= route_.stages[stage] != 0;
       window_.require(stage);
       const auto sightings = group.within(stage, window_.slots);
-      if (sightings.empty() || is_flood(sightings) ||
-          !Shedding(*route_.track, window_, stage, stage).keeps(group, kind))
-        continue;
+      if (sightings.empty() || is_flood(sightings) || !shedding(stage).keeps(group, kind)) continue;
       find_passages(sightings, kind, habits(stage), others_);
       return drop_copies(leg(stage, window_.from).pair(others_, senders_, window_.slots));
     }
@@ -215,18 +302,48 @@ class Follower {
     return *habits_[stage];
   }
 
+  const Shedding& shedding(Stage stage) {
+    if (!shedding_[stage]) shedding_[stage] = Shedding(*route_.track, {stage}, window_.slots);
+    return *shedding_[stage];
+  }
+
   Leg& leg(Stage from, Stage to) { return legs_.try_emplace({from, to}, window_, from, to).first->second; }
 
   Window& window_;
   const Route& route_;
   Followed followed_;
+  bool near_stage_blind_ = false;
+  PlainPacket* next_plain_ = nullptr;
+  std::array<std::array<uint16_t, config::most_probes_per_site>, config::most_probes_per_site> fastest_places_{};
+  std::vector<Time> fastest_delays_;
   std::array<std::optional<Habits>, stage_count> habits_;
+  std::array<std::optional<Shedding>, stage_count> shedding_;
   std::map<std::pair<Stage, Stage>, Leg> legs_;
   std::vector<Passage> senders_;
   std::vector<Passage> others_;
 };
 
 }  // namespace
+
+Slot closing_horizon(const Window& window) {
+  const Track& track = *window.route.track;
+  const Shedding shedding = shedding_of(window);
+  const SlotRange waited{window.slots.begin, full_window(window.second, window.loss_wait, window.slack).end};
+  Time latest = time_of(window.own_slots.begin);
+  for (const Block& block : track.blocks(window.from, window.own_slots)) {
+    for (const GroupId id : block.groups) {
+      const Group& group = track.groups()[id];
+      const Sighting& sent = group.within(window.from, window.own_slots).back();
+      if (!shedding.keeps(group, sent)) continue;
+      const auto seen = group.within(window.to, waited);
+      const auto arrival =
+          std::ranges::find_if(seen, [&](const Sighting& far) { return far.at() >= sent.at() - window.slack - 1; });
+      const Time deadline = sent.at() + window.loss_wait;
+      latest = std::max(latest, arrival == seen.end() ? deadline : std::clamp(arrival->at(), sent.at(), deadline));
+    }
+  }
+  return std::max(window.slots.end, slot_holding(latest + window.slack + copy_spacing) + 1);
+}
 
 Followed follow_packets(Window& window) { return Follower(window).run(); }
 

@@ -5,12 +5,20 @@
 
 namespace sojourn::match {
 
+/// Only the packets that shedding left to both stages.
 struct Followed {
-  std::vector<Packet> packets;  ///< Only those that shedding left to both stages.
+  std::vector<PlainPacket> plain;
+  std::vector<Packet> packets;  ///< All the others.
+  /// Of the plain packets, the fastest between each two probes.
+  std::vector<PlainPacket> fastest;
   Shedding shedding;
   /// Later slots could still change a packet's fate.
   bool open = false;
 };
+
+/// The first horizon at which each of the second's packets has been seen at the far stage, or has had its wait. It
+/// reads beyond the window, but only up to that horizon, and every block held there must have been joined.
+[[nodiscard]] Slot closing_horizon(const Window& window);
 
 /// Leaves packets delivered, borderline, late, missing, unknown or pending. Every stage's blocks in the window must
 /// have been joined.

@@ -10,8 +10,8 @@ namespace {
 /// Fewer lone packets than this say nothing about the delays of others.
 constexpr size_t fewest_witnesses = 8;
 /// With fewer than this in the second, the whole window is asked.
-constexpr size_t ample_witnesses = 64;
-constexpr size_t witnesses_per_block = 32;
+constexpr size_t ample_witnesses = 32;
+constexpr size_t most_witnesses = 128;
 /// Twins of the second's packets may have left a little before or after it, and met other queues.
 constexpr Slot neighbouring_slots = 2;
 constexpr Time least_margin = 500;
@@ -86,16 +86,19 @@ Leg::Leg(const Window& window, Stage from, Stage to)
 }
 
 void Leg::listen_for_echoes() {
-  const auto listen = [&](const Group& group, const Block&) {
+  const auto listen = [&](const Group& group) {
+    if ((group.crowded >> to_ & 1) == 0) return;
     const auto seen = group.within(to_, window_.slots);
     if (seen.size() != 2 || seen[0].node != seen[1].node || !same_bytes(seen[0], seen[1])) return;
     const auto sent = group.within(from_, window_.slots);
-    if (sent.size() != 1 || sent[0].copies > 0 || seen[0].at() < sent[0].at() + rules_.delays.least) return;
+    if (sent.size() != 1 || sent[0].slot < window_.witness_slots().begin || sent[0].copies > 0 ||
+        seen[0].at() < sent[0].at() + rules_.delays.least)
+      return;
     const Time apart = std::abs(seen[1].at() - seen[0].at());
     // A few examples rarely include the longest, and closer copies are a tap's, split by a slot's edge.
     if (apart > in_micros(batch::fold_window)) rules_.echo = std::max(rules_.echo, 2 * apart);
   };
-  for_each_sample(forward_stretch(window_, from_, to_), window_.witness_slots(), witnesses_per_block, listen);
+  window_.route.track->groups().for_each_irregular(window_.witness_slots(), any_scatter, listen);
 }
 
 void Leg::measure(SlotRange sent_in) {
@@ -108,7 +111,7 @@ void Leg::measure(SlotRange sent_in) {
     if (hop == hops_.end()) hop = hops_.insert(hop, {ends});
     hop->spread.include(delay);
   };
-  for_each_lone_crossing(forward_stretch(window_, from_, to_), sent_in, witnesses_per_block, witness);
+  for_each_lone_crossing(forward_stretch(window_, from_, to_), sent_in, most_witnesses, witness);
 }
 
 Leg::Spread Leg::spread_between(NodeSet nodes) const {
@@ -121,7 +124,9 @@ Leg::Spread Leg::spread_between(NodeSet nodes) const {
 
 const Pairing& Leg::pair(std::span<const Passage> senders, std::span<const Passage> arrivals, SlotRange judged,
                          Time echo) {
-  const Spread spread = spread_between(nodes_of(senders) | nodes_of(arrivals));
+  Spread spread = spread_between(nodes_of(senders) | nodes_of(arrivals));
+  // A few witnesses may all have taken the same one of several carriers.
+  if (spread.packets >= fewest_witnesses && spread.packets < ample_witnesses) spread = spread_between(~NodeSet{0});
   PairingRules rules = rules_;
   rules.judged = judged;
   rules.echo = std::max(rules.echo, echo);
@@ -144,11 +149,11 @@ const Pairing& Leg::pair(std::span<const Passage> senders, std::span<const Passa
 void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
                        const Spread& spread, Pairing& pairing) {
   if (senders.size() < 2 || spread.packets < fewest_witnesses) return pair_up(senders, arrivals, rules, pairing);
-  // Delays have a sharp floor and a long tail, and the fewer the witnesses, the more of that tail they miss.
+  // The fewer the witnesses, the more of the range they miss, and a queue may grow or drain after the last of them.
   const Time width = spread.range.most - spread.range.least;
   const Time tail = width * (spread.packets < ample_witnesses ? 2 : 1);
   PairingRules narrow = rules;
-  narrow.delays = {std::max(rules.delays.least, spread.range.least - width / 4 - least_margin),
+  narrow.delays = {std::max(rules.delays.least, spread.range.least - tail - least_margin),
                    std::min(rules.delays.most, spread.range.most + tail + least_margin)};
   pair_up(senders, arrivals, narrow, pairing);
 

@@ -8,12 +8,12 @@ namespace sojourn::match {
 /// The earliest of `sightings` if they look like one packet: at most one for each probe, none more than `spread` after
 /// the first, and no flood. Null otherwise, or if there are none.
 inline const Sighting* lone_sighting(std::span<const Sighting> sightings, Time spread) {
-  if (sightings.empty()) return nullptr;
+  if (sightings.size() < 2) return sightings.empty() || sightings[0].flooded ? nullptr : sightings.data();
   const Sighting* first = sightings.data();
   Time last = first->at();
   NodeSet seen = 0;
   for (const Sighting& sighting : sightings) {
-    if ((seen & only(sighting.node)) != 0 || sighting.unrecorded > 0 || !same_bytes(sighting, *first)) return nullptr;
+    if ((seen & only(sighting.node)) != 0 || sighting.flooded || !same_bytes(sighting, *first)) return nullptr;
     seen |= only(sighting.node);
     if (sighting.at() < first->at()) first = &sighting;
     last = std::max(last, sighting.at());
@@ -24,7 +24,7 @@ inline const Sighting* lone_sighting(std::span<const Sighting> sightings, Time s
 /// Two stages of a track, seen through some slots.
 struct Stretch {
   const Track& track;
-  NodeSet senders;
+
   Stage from;
   Stage to;
   SlotRange slots;
@@ -33,43 +33,37 @@ struct Stretch {
 };
 
 inline Stretch forward_stretch(const Window& window, Stage from, Stage to) {
-  return {*window.route.track,
-          window.route.stages[from],
-          from,
-          to,
-          window.slots,
-          window.slack,
-          Shedding(*window.route.track, window, from, to)};
+  return {*window.route.track, from,         to,
+          window.slots,        window.slack, Shedding(*window.route.track, {from, to}, window.slots)};
 }
 
 /// The segment's probes, passed in the other direction.
 inline Stretch reverse_stretch(const Window& window, Stage from, Stage to) {
-  return {*window.route.reverse,
-          window.route.stages[to],
-          opposite(to),
-          opposite(from),
-          window.slots,
-          window.slack,
-          Shedding(*window.route.reverse, window, from, to)};
+  return {*window.route.reverse, opposite(to),
+          opposite(from),        window.slots,
+          window.slack,          Shedding(*window.route.reverse, {opposite(to), opposite(from)}, window.slots)};
 }
 
-/// Visits (group, block) for what the senders saw in `sent_in`. `most_per_block` thins out busy blocks.
+/// Visits (group, block) for up to `most` of the blocks' records, evenly spread.
 template <typename Visit>
-void for_each_sample(const Stretch& stretch, SlotRange sent_in, size_t most_per_block, Visit&& visit) {
-  stretch.track.for_each_block(stretch.senders, {std::max(sent_in.begin, stretch.slots.begin), sent_in.end},
-                               [&](const Block& block) {
-                                 const size_t step = block.groups.size() / most_per_block + 1;
-                                 for (size_t index = 0; index < block.groups.size(); index += step) {
-                                   visit(stretch.track.group(block.groups[index]), block);
-                                 }
-                               });
+void for_each_sample(const Track& track, std::span<const Block> blocks, size_t most, Visit&& visit) {
+  size_t records = 0;
+  for (const Block& block : blocks) records += block.groups.size();
+  const size_t step = records / most + 1;
+  size_t index = 0;
+  for (const Block& block : blocks) {
+    for (; index < block.groups.size(); index += step) visit(track.groups()[block.groups[index]], block);
+    index -= block.groups.size();
+  }
 }
 
-/// Visits (sent, arrival) for each lone packet among those that the far stage saw, however late or early.
+/// Visits (sent, arrival) for the lone packets among a sample of those that left in `sent_in`, if the far stage saw
+/// them, however late or early.
 template <typename Visit>
-void for_each_lone_crossing(const Stretch& stretch, SlotRange sent_in, size_t most_per_block, Visit&& visit) {
+void for_each_lone_crossing(const Stretch& stretch, SlotRange sent_in, size_t most, Visit&& visit) {
   const Time spread = copy_spacing + stretch.slack;
-  for_each_sample(stretch, sent_in, most_per_block, [&](const Group& group, const Block& block) {
+  const auto blocks = stretch.track.blocks(stretch.from, {std::max(sent_in.begin, stretch.slots.begin), sent_in.end});
+  for_each_sample(stretch.track, blocks, most, [&](const Group& group, const Block& block) {
     const Sighting* sent = lone_sighting(group.within(stretch.from, stretch.slots), spread);
     if (sent == nullptr || sent->node != block.node || !stretch.shedding.keeps(group, *sent)) return;
     const Sighting* arrival = lone_sighting(group.within(stretch.to, stretch.slots), spread);

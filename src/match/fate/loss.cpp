@@ -10,7 +10,9 @@ namespace {
 
 /// A tap that missed one packet is taken to have been blind for this long on either side of it.
 constexpr Time caught_margin = 100'000;
-constexpr size_t witnesses_per_block = 8;
+constexpr size_t most_witnesses = 32;
+/// With nothing else to vouch for the clocks, witnesses must also show when one stepped.
+constexpr size_t most_witnesses_if_assumed = 256;
 /// A clock that lies by less than this does not put the loss wait in doubt.
 constexpr Time lie_tolerance = 250'000;
 constexpr uint8_t tcp = 6;
@@ -32,21 +34,23 @@ struct Witnesses {
   Time last_untimely = INT64_MIN;
 
   Witnesses(const Window& window, const Stretch& stretch) {
-    for_each_lone_crossing(stretch, window.slots, witnesses_per_block, [&](const Sighting& sent, const Sighting& seen) {
-      const Time delay = seen.at() - sent.at();
-      if (delay < 0 && seen.slot < window.witness_slots().begin && sent.slot < window.witness_slots().begin) return;
-      const bool too_early = delay < -window.slack - lie_tolerance;
-      const bool untimely = too_early || delay > window.loss_wait;
-      early += too_early ? 1 : 0;
-      timely += untimely ? 0 : 1;
-      fastest = std::min(fastest, delay);
-      Time& last = untimely ? last_untimely : last_timely;
-      last = std::max(last, sent.at());
-    });
+    for_each_lone_crossing(
+        stretch, window.slots, window.assumed ? most_witnesses_if_assumed : most_witnesses,
+        [&](const Sighting& sent, const Sighting& seen) {
+          const Time delay = seen.at() - sent.at();
+          if (delay < 0 && seen.slot < window.witness_slots().begin && sent.slot < window.witness_slots().begin) return;
+          const bool too_early = delay < -window.slack - lie_tolerance;
+          const bool untimely = too_early || delay > window.loss_wait;
+          early += too_early ? 1 : 0;
+          timely += untimely ? 0 : 1;
+          fastest = std::min(fastest, delay);
+          Time& last = untimely ? last_untimely : last_timely;
+          last = std::max(last, sent.at());
+        });
   }
 
-  /// One early packet among many is a twin whose first sighting a tap missed.
-  [[nodiscard]] bool show_a_lie() const { return early > timely / 16; }
+  /// One early packet, or one among many, is a twin whose first sighting is out of view.
+  [[nodiscard]] bool show_a_lie() const { return early > 1 + timely / 16; }
 };
 
 Agreement agreement_of(const Window& window) {
@@ -78,23 +82,21 @@ std::vector<Blindness> caught_missing(const Window& window) {
   const Route& route = window.route;
   std::vector<Blindness> spans;
   if (std::all_of(route.stages.begin() + window.to + 1, route.stages.end(), std::logical_not())) return spans;
-  Shedding shedding;
-  shedding.include(*route.track, route.stages[window.to], window.slots);
+  const Shedding shedding(*route.track, {window.to}, window.slots);
   const Time spread = copy_spacing + window.slack;
-  route.track->for_each_block(
-      route.stages[window.from], {window.own_slots.begin - 1, window.slots.end}, [&](const Block& block) {
-        for (const GroupId id : block.groups) {
-          const Group& group = route.track->group(id);
-          if (!group.within(window.to, window.slots).empty()) continue;
-          const Sighting* sent = lone_sighting(group.within(window.from, window.slots), spread);
-          if (sent == nullptr || !shedding.keeps(group, *sent)) continue;
-          for (Stage stage = window.to + 1; stage < stage_count; ++stage) {
-            const Sighting* later = lone_sighting(group.within(stage, {sent->slot - 1, window.slots.end}), spread);
-            if (later == nullptr || !same_bytes(*sent, *later) || later->at() + spread >= window.end()) continue;
-            spans.push_back({sent->at() - caught_margin, later->at() + caught_margin, Reason::tap_missed_packets,
-                             route.stages[window.to]});
-            break;
-          }
+  const SlotRange sent_in{window.own_slots.begin - 1, window.slots.end};
+  route.track->groups().for_each_irregular(
+      sent_in, {sent_in.begin - window.slots.begin, spread}, [&](const Group& group) {
+        if (!group.within(window.to, window.slots).empty()) return;
+        const Sighting* sent = lone_sighting(group.within(window.from, window.slots), spread);
+        if (sent == nullptr || !sent_in.contains(sent->slot) || !shedding.keeps(group, *sent)) return;
+        for (Stage stage = window.to + 1; stage < stage_count; ++stage) {
+          const Sighting* later = lone_sighting(
+              group.within(stage, {std::max<Slot>(sent->slot - 1, window.slots.begin), window.slots.end}), spread);
+          if (later == nullptr || !same_bytes(*sent, *later) || later->at() + spread >= window.end()) continue;
+          spans.push_back({sent->at() - caught_margin, later->at() + caught_margin, Reason::tap_missed_packets,
+                           route.stages[window.to]});
+          return;
         }
       });
   std::ranges::sort(spans, {}, &Blindness::begin);
@@ -110,10 +112,10 @@ std::vector<Blindness> caught_missing(const Window& window) {
 std::vector<Blindness> other_settings(const Window& window, uint64_t fingerprint) {
   std::vector<Blindness> spans;
   for_each_node(window.route.stages[window.to], [&](Node node) {
-    window.route.taps[node].holdings->for_each_header(window.slots, [&](const batch::Header& header) {
-      if (header.fingerprint == fingerprint) return;
-      spans.push_back({time_of(header.slot), time_of(header.slot + 1), Reason::settings_differ, only(node)});
-    });
+    for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+      if (held.fingerprint == fingerprint) continue;
+      spans.push_back({time_of(held.slot), time_of(held.slot + 1), Reason::settings_differ, only(node)});
+    }
   });
   return spans;
 }
@@ -125,12 +127,11 @@ NodeSet merging_probes(const Window& window, std::span<const Blindness> blind) {
   NodeSet merging = 0;
   for (const Blindness& span : blind) merging |= span.reason == Reason::offload ? span.nodes : 0;
   uint16_t largest_sent = 0;
-  route.track->for_each_block(route.stages[window.from], window.slots, [&](const Block& block) {
+  for (const Block& block : route.track->blocks(window.from, window.slots))
     largest_sent = std::max(largest_sent, block.largest_segment);
-  });
-  route.track->for_each_block(route.stages[window.to], window.witness_slots(), [&](const Block& block) {
+  for (const Block& block : route.track->blocks(window.to, window.witness_slots())) {
     merging |= block.largest_segment > largest_sent ? only(block.node) : 0;
-  });
+  }
   return merging;
 }
 
@@ -148,7 +149,9 @@ void excuse_other_settings(const Window& window, const Agreement& agreement, std
   std::map<uint64_t, std::vector<Blindness>> by_fingerprint;
   for (Packet& packet : packets) {
     if (!undecided(packet)) continue;
-    const uint64_t fingerprint = window.route.taps[packet.sent->node].holdings->header(packet.sent->slot)->fingerprint;
+    const Slot slot = packet.sent->slot;
+    const uint64_t fingerprint =
+        window.route.taps[packet.sent->node].holdings->batches({slot, slot + 1})[0].fingerprint;
     const auto [spans, is_new] = by_fingerprint.try_emplace(fingerprint);
     if (is_new) spans->second = other_settings(window, fingerprint);
     excuse(window, agreement, spans->second, packet);

@@ -40,23 +40,28 @@ struct Packet {
   }
 };
 
+/// The usual packet: the base rate kept it, it has no twin, and it was delivered well within the loss wait.
+struct PlainPacket {
+  const Sighting* sent = nullptr;
+  const Sighting* arrival = nullptr;
+  FlowId flow = 0;
+};
+
 /// Digests with fewer leading zeros than this were shed by a probe, so the stages cannot be compared on them.
 struct Shedding {
   uint8_t base_bits = 0;
   uint8_t watch_bits = 0;
 
   Shedding() = default;
-  /// Over the whole window, since shedding one twin leaves the other looking alone.
-  Shedding(const Track& track, const Window& window, Stage a, Stage b) {
-    include(track, window.route.stages[a] | window.route.stages[b], window.slots);
+  Shedding(const Track& track, std::initializer_list<Stage> stages, SlotRange slots) {
+    for (const Stage stage : stages) {
+      for (const Block& block : track.blocks(stage, slots)) {
+        base_bits = std::max(base_bits, block.shed_bits);
+        watch_bits = std::max(watch_bits, block.watch_shed_bits);
+      }
+    }
   }
 
-  void include(const Track& track, NodeSet nodes, SlotRange slots) {
-    track.for_each_block(nodes, slots, [&](const Block& block) {
-      base_bits = std::max(base_bits, block.shed_bits);
-      watch_bits = std::max(watch_bits, block.watch_shed_bits);
-    });
-  }
   [[nodiscard]] bool keeps(const Group& group, const Sighting& sighting) const {
     return group.leading_zeros >= (sighting.watch_only ? watch_bits : base_bits);
   }

@@ -233,7 +233,7 @@ class Pairer {
 
 bool share_a_row(std::span<const Passage> passages) {
   const auto row_of = [](const Passage& passage) {
-    return std::pair(second_of(passage.sighting->slot), passage.sighting->node);
+    return std::pair<Second, Node>(second_of(passage.sighting->slot), +passage.sighting->node);
   };
   return row_of(passages.front()) == row_of(passages.back());
 }

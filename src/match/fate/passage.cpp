@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "match/fate/lone.h"
+
 namespace sojourn::match {
 namespace {
 
-constexpr size_t votes_per_block = 16;
+constexpr size_t most_votes = 48;
 /// So many packets show a tap's habit without help from its other lanes.
 constexpr uint32_t convincing_votes = 4;
 /// Identical packets sprayed over a stage's probes look mirrored too, but are far rarer than one packet in this many.
@@ -39,10 +41,10 @@ struct Votes {
 bool doubles_other_lanes(const Window& window, Node node) {
   uint64_t records = 0;
   uint64_t doubled = 0;
-  window.route.taps[node].holdings->for_each_header(window.slots, [&](const batch::Header& header) {
-    records += header.records;
-    doubled += header.doubled_records;
-  });
+  for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+    records += held.header->records;
+    doubled += held.header->doubled_records;
+  }
   // A tap that doubles one direction only has copies in about half of its records.
   return 3 * doubled > records;
 }
@@ -97,11 +99,8 @@ Habits habits_of(const Window& window, Stage stage, SlotRange slots) {
   const Track& track = *window.route.track;
   Habits habits{.spread = copy_spacing + 2 * window.axis_error(stage).largest};
   Votes votes;
-  track.for_each_block(window.route.stages[stage], slots, [&](const Block& block) {
-    const size_t step = block.groups.size() / votes_per_block + 1;
-    for (size_t index = 0; index < block.groups.size(); index += step) {
-      votes.count(track.group(block.groups[index]).within(stage, window.slots), block.node, habits.spread);
-    }
+  for_each_sample(track, track.blocks(stage, slots), most_votes, [&](const Group& group, const Block& block) {
+    votes.count(group.within(stage, window.slots), block.node, habits.spread);
   });
   habits.mirrored = votes.mirrored > 0 && votes.mirrored * mirrored_share >= votes.all;
   for_each_node(window.route.stages[stage], [&](Node node) {

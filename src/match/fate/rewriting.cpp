@@ -98,11 +98,10 @@ class Evidence {
   void gather_flows(Slot since, Time lead) {
     const Track& track = *window_.route.track;
     const SlotRange slots = window_.slots;
-    Shedding shedding;
-    shedding.include(track, window_.route.stages[window_.to], slots);
-    track.for_each_block(window_.route.stages[window_.from], slots, [&](const Block& block) {
+    const Shedding shedding(track, {window_.to}, slots);
+    for (const Block& block : track.blocks(window_.from, slots)) {
       for (const GroupId id : block.groups) {
-        const Group& group = track.group(id);
+        const Group& group = track.groups()[id];
         const Sighting& sent = group.within(window_.from, {block.slot, block.slot + 1}).front();
         const auto seen = group.within(window_.to, {std::max(slot_holding(sent.at() - lead), slots.begin), slots.end});
         FlowEvidence& flow = flows_[group.flow];
@@ -113,7 +112,7 @@ class Evidence {
           flow.missing.push_back(sent.at());
         }
       }
-    });
+    }
     // Packets of later seconds that are still on their way are not missing.
     const Time in_flight = std::max(window_.end() - slowest_ - window_.slack, time_of(window_.own_slots.end));
     for (auto& [id, flow] : flows_) {
@@ -173,17 +172,13 @@ class Evidence {
 
 std::vector<Stranger> strangers_given(const Window& window, SlotRange seen_in, SlotRange sent_in, Time lead) {
   const Track& track = *window.route.track;
-  Shedding shedding;
-  shedding.include(track, window.route.stages[window.from], sent_in);
+  const Shedding shedding(track, {window.from}, sent_in);
   std::vector<Stranger> strangers;
-  track.for_each_block(window.route.stages[window.to], seen_in, [&](const Block& block) {
-    for (const GroupId id : block.groups) {
-      const Group& group = track.group(id);
-      const auto in_slot = group.within(window.to, {block.slot, block.slot + 1});
-      const Sighting& arrival = *std::ranges::find(in_slot, block.node, &Sighting::node);
-      if (arrival.at() + lead >= window.end() || !shedding.keeps(group, arrival)) continue;
-      if (!explained(group.within(window.from, sent_in), arrival, lead + copy_spacing))
-        strangers.push_back({group.flow, &arrival});
+  const Time room = lead + copy_spacing;
+  track.groups().for_each_irregular(seen_in, {seen_in.begin - sent_in.begin, room}, [&](const Group& group) {
+    for (const Sighting& arrival : group.within(window.to, seen_in)) {
+      if (arrival.at() + room >= window.end() || !shedding.keeps(group, arrival)) continue;
+      if (!explained(group.within(window.from, sent_in), arrival, room)) strangers.push_back({group.flow, &arrival});
     }
   });
   return strangers;
@@ -192,15 +187,14 @@ std::vector<Stranger> strangers_given(const Window& window, SlotRange seen_in, S
 }  // namespace
 
 std::vector<Stranger> find_strangers(Window& window, SlotRange seen_in, Time lead) {
-  if (strangers_given(window, seen_in, window.slots, lead).empty()) return {};
-  window.require(window.route.stages[window.from], window.deep_slots());
+  if (strangers_given(window, seen_in, window.slots, lead).empty() || !window.require_deep()) return {};
   return strangers_given(window, seen_in, window.deep_slots(), lead);
 }
 
 void excuse_rewritten(Window& window, Time lead, std::span<Packet> packets) {
   bool any_crossed = false;
   for_each_lone_crossing(
-      forward_stretch(window, window.from, window.to), window.slots, 4,
+      forward_stretch(window, window.from, window.to), window.slots, 16,
       [&](const Sighting& sent, const Sighting& arrival) { any_crossed |= arrival.at() >= sent.at() - lead; });
   // A thin path on which nothing matches needs all the evidence that there is.
   const Slot since =

@@ -2,7 +2,27 @@
 
 namespace sojourn::match {
 
-bool Holdings::add(const batch::Header& header) { return headers_.try_emplace(header.slot, header).second; }
+Time error_allowed(Nanos axis_error, bool assumed) {
+  constexpr int64_t assumed_error_factor = 5;
+  const Time stated = std::clamp<Time>(in_micros(axis_error), 0, most_axis_error);
+  return std::min(stated * (assumed ? assumed_error_factor : 1), most_axis_error);
+}
+
+bool Holdings::add(const batch::Header& header, config::SiteId site) {
+  const auto place = batches_.begin() + first_from(header.slot);
+  if (place != batches_.end() && place->slot == header.slot) return false;
+  const batch::ClockEvidence& clock = header.clock;
+  batches_.insert(place, {.slot = header.slot,
+                          .axis_error = static_cast<int32_t>(error_allowed(clock.axis_error, clock.axis_assumed)),
+                          .axis_assumed = clock.axis_assumed,
+                          .troubled = !header.unhealthy.empty() || header.site != site ||
+                                      in_micros(clock.axis_error) > most_axis_error,
+                          .one_in_log2 = header.one_in_log2,
+                          .fingerprint = header.fingerprint,
+                          .header = std::make_unique<batch::Header>(header)});
+  note_change();
+  return true;
+}
 
 void Holdings::add(const batch::Gap& gap) {
   gaps_.erase(gap.slots.begin);
@@ -12,12 +32,13 @@ void Holdings::add(const batch::Gap& gap) {
 }
 
 void Holdings::forget(SlotRange slots) {
-  headers_.erase(headers_.lower_bound(slots.begin), headers_.lower_bound(slots.end));
+  batches_.erase(batches_.begin() + first_from(slots.begin), batches_.begin() + first_from(slots.end));
+  note_change();
 }
 
-const batch::Header* Holdings::header(Slot slot) const {
-  const auto held = headers_.find(slot);
-  return held == headers_.end() ? nullptr : &held->second;
+void Holdings::note_change() {
+  first_ = batches_.empty() ? 0 : batches_.front().slot;
+  unbroken_ = batches_.empty() || batches_.back().slot - first_ + 1 == std::ssize(batches_);
 }
 
 std::optional<Reason> Holdings::gap_reason(Slot slot) const {
@@ -29,9 +50,11 @@ std::optional<Reason> Holdings::gap_reason(Slot slot) const {
 }
 
 Slot Holdings::first_lacking(SlotRange slots) const {
-  auto next = headers_.lower_bound(slots.begin);
+  const std::span<const Held> held = batches(slots);
+  if (std::ssize(held) == slots.end - slots.begin) return slots.end;
+  auto next = held.begin();
   for (Slot slot = slots.begin; slot < slots.end; ++slot) {
-    if (next != headers_.end() && next->first == slot) {
+    if (next != held.end() && next->slot == slot) {
       ++next;
     } else if (!gap_reason(slot)) {
       return slot;

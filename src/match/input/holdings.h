@@ -2,35 +2,59 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <span>
 
 #include "batch/batch.h"
+#include "match/input/sighting.h"
 
 namespace sojourn::match {
 
+/// A probe whose axis error is larger vouches for nothing. Six hours of drift at 150 ppm fit.
+inline constexpr Time most_axis_error = 3'500'000;
+
+/// How far a record may lie from its place on the axis. An error that nothing vouches for is taken generously.
+[[nodiscard]] Time error_allowed(Nanos axis_error, bool assumed);
+
+/// A batch's header, beside what every verdict asks of it.
+struct Held {
+  Slot slot = 0;
+  int32_t axis_error = 0;  ///< As allowed.
+  bool axis_assumed = false;
+  bool troubled = false;  ///< It does not vouch for all of its slot.
+  uint8_t one_in_log2 = 0;
+  uint64_t fingerprint = 0;
+  std::unique_ptr<const batch::Header> header;
+};
+
 class Holdings {
  public:
-  /// False if the slot already has a batch.
-  bool add(const batch::Header& header);
+  /// False if the slot already has a batch. `site` is the one that the probe should be at.
+  bool add(const batch::Header& header, config::SiteId site);
   /// Replaces the gap with the same start. An empty gap only removes it.
   void add(const batch::Gap& gap);
   void forget(SlotRange slots);
 
-  /// Null if the slot has no batch. Valid until the slot is forgotten.
-  [[nodiscard]] const batch::Header* header(Slot slot) const;
+  /// In order. Valid until the next change.
+  [[nodiscard]] std::span<const Held> batches(SlotRange slots) const {
+    return {batches_.begin() + first_from(slots.begin),
+            batches_.begin() + first_from(std::max(slots.begin, slots.end))};
+  }
   /// Why a slot without a batch is unknown. Unset while it is waited for.
   [[nodiscard]] std::optional<Reason> gap_reason(Slot slot) const;
   /// The first of `slots` that is held neither way, or their end.
   [[nodiscard]] Slot first_lacking(SlotRange slots) const;
 
-  template <typename Visit>
-  void for_each_header(SlotRange slots, Visit&& visit) const {
-    for (auto held = headers_.lower_bound(slots.begin); held != headers_.end() && held->first < slots.end; ++held) {
-      visit(held->second);
-    }
-  }
-
  private:
-  std::map<Slot, batch::Header> headers_;
+  [[nodiscard]] size_t first_from(Slot slot) const {
+    if (!unbroken_) return std::ranges::lower_bound(batches_, slot, {}, &Held::slot) - batches_.begin();
+    return std::clamp<Slot>(slot - first_, 0, std::ssize(batches_));
+  }
+  void note_change();
+
+  std::vector<Held> batches_;
+  Slot first_ = 0;
+  bool unbroken_ = true;             // The batches' slots follow one another from first_, as they nearly always do.
   std::map<Slot, batch::Gap> gaps_;  // By start.
   Slot gaps_end_ = earliest_slot;    // No gap reaches this slot.
 };

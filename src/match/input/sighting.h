@@ -1,6 +1,7 @@
 // One record of one probe, as the matcher holds it.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 
@@ -30,31 +31,35 @@ void for_each_node(NodeSet nodes, Visit&& visit) {
 /// Source edges, source hand-offs, destination hand-offs, destination edges.
 using Stage = int;
 inline constexpr Stage stage_count = 4;
+using StageSet = uint8_t;
 /// The same probes, for traffic in the other direction.
 constexpr Stage opposite(Stage stage) { return stage_count - 1 - stage; }
 
 inline constexpr int tail_bits = 64 - batch::least_digest_bits;
 
+/// Packed into 16 bytes, because a collector holds millions and speed follows the cache lines touched.
 struct Sighting {
-  Slot slot = 0;
-  uint32_t offset_us = 0;
-  uint32_t tail = 0;        ///< The digest's bits beyond those that every record carries.
-  uint32_t unrecorded = 0;  ///< Later sightings in its slot that a flood left without records.
-  uint16_t check = 0;
-  uint8_t digest_bits = 64;
-  Node node = 0;
-  uint8_t copies = 0;
-  uint8_t dscp = 0;
-  uint8_t one_in_log2 = 0;
-  bool watch_only = false;
-  bool has_check = false;
+  Slot slot : 36;
+  uint64_t offset_us : 20;
+  uint64_t node : 5;
+  uint64_t watch_only : 1;
+  uint64_t has_check : 1;
+  uint64_t flooded : 1;  ///< Later sightings in its slot were left without records.
 
-  [[nodiscard]] Time at() const { return time_of(slot) + offset_us; }
+  uint64_t tail : tail_bits;  ///< The digest's bits beyond those that every record carries.
+  uint64_t bits_cut : 5;      ///< How many of them, at the low end, this record lacks.
+  uint64_t check : 16;
+  uint64_t copies : 8;
+  uint64_t dscp : 6;
+  uint64_t one_in_log2 : 5;
+
+  [[nodiscard]] Time at() const { return time_of(slot) + static_cast<Time>(offset_us); }
 };
+static_assert(sizeof(Sighting) == 16);
 
 /// For two sightings of one group: whether their digests also agree in the further bits that both carry.
 inline bool same_bytes(const Sighting& a, const Sighting& b) {
-  return (a.tail ^ b.tail) >> (64 - std::min(a.digest_bits, b.digest_bits)) == 0;
+  return (a.tail ^ b.tail) >> std::max<unsigned>(a.bits_cut, b.bits_cut) == 0;
 }
 
 }  // namespace sojourn::match

@@ -1,41 +1,24 @@
-// The join: one direction of a lane, with the sightings of the same bytes gathered into groups.
+// One direction of a lane: its slices, and the groups that they are joined into.
 //
-// A slice is decoded and joined once, when a verdict first reads its slot. A group may therefore hold sightings that a
-// verdict must not read, and every reader keeps to the slots of its own window.
+// A slice is decoded and joined when a verdict first reads its slot, and usually only then. The join is a cache: it is
+// let go as the seconds settle, and made again from the slices if an older second is asked for.
 #pragma once
 
-#include <array>
-#include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
-#include <span>
 
-#include "match/input/sighting.h"
+#include "base/bytes.h"
+#include "match/input/group_table.h"
 
 namespace sojourn::match {
 
-using GroupId = uint32_t;
-using FlowId = uint32_t;
-
-/// The sightings that share a flow and the leading digest bits. Most groups are one packet, seen once at each stage.
-struct Group {
-  uint64_t key = 0;
-  FlowId flow = 0;
-  uint8_t leading_zeros = 0;  ///< Of the digest, which decide whether shedding keeps it.
-  /// In order of slot, node and offset.
-  std::array<boost::container::small_vector<Sighting, 1>, stage_count> stages;
-
-  [[nodiscard]] std::span<const Sighting> within(Stage stage, SlotRange slots) const;
-};
-
-/// What one probe's batch holds for the track.
+/// What one probe's batch holds for the track. Only the first three members are set until it is joined.
 struct Block {
   Slot slot = 0;
   Node node = 0;
-  Stage stage = 0;
   SharedBytes encoded;
   bool joined = false;
   bool damaged = false;
+  bool has_copies = false;
   uint8_t shed_bits = 0;
   uint8_t watch_shed_bits = 0;
   uint16_t largest_segment = 0;
@@ -44,43 +27,44 @@ struct Block {
 
 class Track {
  public:
-  void add(Block block);
-  void forget(SlotRange slots);
-  [[nodiscard]] bool empty() const { return blocks_.empty(); }
+  explicit Track(StageSet stages) : stages_(stages), groups_(stages) {}
 
-  /// Makes these blocks readable. References to groups and sightings last until the next call that joins any.
-  void join(NodeSet nodes, SlotRange slots);
+  void add(Stage stage, Block block);
+  void forget(SlotRange slots);
+
+  /// Makes these slots readable for a verdict on `second`. References to groups and sightings last until the next call.
+  void join(Second second, SlotRange slots);
+  /// Whether join() would change nothing. They are kept joined for the next seconds, too.
+  bool is_joined(Second second, SlotRange slots);
+  /// No second before this one is likely to be judged again.
+  void release_before(Second second);
 
   /// In order of slot and node.
-  template <typename Visit>
-  void for_each_block(NodeSet nodes, SlotRange slots, Visit&& visit) const {
-    for (auto held = blocks_.lower_bound({slots.begin, 0}); held != blocks_.end(); ++held) {
-      if (held->second.slot >= slots.end) return;
-      if ((nodes & only(held->second.node)) != 0) visit(held->second);
-    }
+  [[nodiscard]] std::span<const Block> blocks(Stage stage, SlotRange slots) const {
+    return {std::ranges::lower_bound(blocks_[stage], slots.begin, {}, &Block::slot),
+            std::ranges::lower_bound(blocks_[stage], std::max(slots.begin, slots.end), {}, &Block::slot)};
   }
-
-  [[nodiscard]] const Group& group(GroupId id) const { return groups_[id]; }
+  /// Changes whenever flow ids may have changed their meaning.
+  [[nodiscard]] uint64_t version() const { return version_; }
+  [[nodiscard]] const GroupTable& groups() const { return groups_; }
   /// Its DSCP is 0: each sighting has its own.
-  [[nodiscard]] const FlowKey& flow(FlowId id) const { return flows_[id].key; }
+  [[nodiscard]] const FlowKey& flow(FlowId id) const { return groups_.flows()[id]; }
+  /// How many sightings after this one a flood left without records.
+  [[nodiscard]] uint32_t unrecorded(const Sighting& sighting) const;
 
  private:
-  struct Flow {
-    FlowKey key;
-    uint32_t groups = 0;
-  };
+  void join(Stage stage, Block& block);
+  void start_over();
 
-  void join(Block& block);
-  GroupId group_of(const FlowKey& flow, uint64_t flow_hash, uint64_t digest);
-  void release(const Block& block);
-
-  std::map<std::pair<Slot, Node>, Block> blocks_;
-  std::vector<Group> groups_;
-  std::vector<GroupId> free_groups_;
-  boost::unordered_flat_map<uint64_t, GroupId> group_ids_;
-  std::vector<Flow> flows_;
-  std::vector<FlowId> free_flows_;
-  boost::unordered_flat_map<FlowKey, FlowId> flow_ids_;
+  StageSet stages_;
+  std::array<std::vector<Block>, stage_count> blocks_;
+  GroupTable groups_;
+  std::map<std::tuple<Slot, Node, uint32_t, uint32_t>, uint32_t> floods_;  // By slot, node, offset and tail.
+  uint64_t version_ = 0;
+  SlotRange joined_;                // Every block in it is joined.
+  Slot kept_from_ = earliest_slot;  // Earlier blocks cannot be joined without starting over.
+  Slot look_back_ = 0;              // The most slots before its second that a recent verdict read.
+  Second look_back_needed_ = 0;
 };
 
 }  // namespace sojourn::match

@@ -5,8 +5,6 @@
 namespace sojourn::match {
 namespace {
 
-constexpr int64_t assumed_error_factor = 5;
-
 void note(std::vector<Blindness>& spans, const Blindness& span) {
   if (!spans.empty()) {
     Blindness& last = spans.back();
@@ -18,26 +16,30 @@ void note(std::vector<Blindness>& spans, const Blindness& span) {
   spans.push_back(span);
 }
 
-void note_slot(std::vector<Blindness>& spans, const Tap& tap, Node node, Slot slot) {
-  const auto whole = [&](Reason reason) { note(spans, {time_of(slot), time_of(slot + 1), reason, only(node)}); };
-  const batch::Header* header = tap.holdings->header(slot);
-  if (header == nullptr) {
-    if (const auto reason = tap.holdings->gap_reason(slot)) whole(*reason);
-    return;
+void note_tap(std::vector<Blindness>& spans, const Tap& tap, Node node, SlotRange range) {
+  const auto whole = [&](Slot slot, Reason reason) {
+    note(spans, {time_of(slot), time_of(slot + 1), reason, only(node)});
+  };
+  Slot next = range.begin;
+  const auto note_gaps_before = [&](Slot end) {
+    for (; next < end; ++next) {
+      if (const auto reason = tap.holdings->gap_reason(next)) whole(next, *reason);
+    }
+  };
+  for (const Held& held : tap.holdings->batches(range)) {
+    note_gaps_before(held.slot);
+    ++next;
+    if (!held.troubled) continue;
+    if (held.header->site != tap.probe->site) whole(held.slot, Reason::settings_differ);
+    if (in_micros(held.header->clock.axis_error) > most_axis_error) whole(held.slot, Reason::clock_uncertain);
+    for (const batch::Unhealthy& part : held.header->unhealthy) {
+      note(spans, {time_of(held.slot) + part.begin_us, time_of(held.slot) + part.end_us, part.reason, only(node)});
+    }
   }
-  if (header->site != tap.probe->site) whole(Reason::settings_differ);
-  if (in_micros(header->clock.axis_error) > most_axis_error) whole(Reason::clock_uncertain);
-  for (const batch::Unhealthy& range : header->unhealthy) {
-    note(spans, {time_of(slot) + range.begin_us, time_of(slot) + range.end_us, range.reason, only(node)});
-  }
+  note_gaps_before(range.end);
 }
 
 }  // namespace
-
-Time error_allowed(Nanos axis_error, bool assumed) {
-  const Time stated = std::clamp<Time>(in_micros(axis_error), 0, most_axis_error);
-  return std::min(stated * (assumed ? assumed_error_factor : 1), most_axis_error);
-}
 
 SlotRange full_window(Second second, Time loss_wait, Time slack) {
   return {slot_holding(time_of(first_slot_of(second)) - loss_wait - 2 * slack - copy_spacing),
@@ -74,24 +76,34 @@ bool Window::require(NodeSet nodes, SlotRange wanted) {
 AxisError Window::axis_error(Stage stage) const {
   AxisError error;
   for_each_node(route.stages[stage], [&](Node node) {
-    route.taps[node].holdings->for_each_header({own_slots.begin, slots.end}, [&](const batch::Header& header) {
-      error.largest = std::max(error.largest, error_allowed(header.clock.axis_error, header.clock.axis_assumed));
-      error.assumed |= header.clock.axis_assumed;
-    });
+    for (const Held& held : route.taps[node].holdings->batches({own_slots.begin, slots.end})) {
+      error.largest = std::max<Time>(error.largest, held.axis_error);
+      error.assumed |= held.axis_assumed;
+    }
   });
   return error;
 }
 
 std::vector<Blindness> Window::blindness(Stage stage, SlotRange range) const {
   std::vector<Blindness> spans;
-  for_each_node(route.stages[stage], [&](Node node) {
-    for (Slot slot = range.begin; slot < range.end; ++slot) note_slot(spans, route.taps[node], node, slot);
-  });
-  route.track->for_each_block(route.stages[stage], range, [&](const Block& block) {
+  for_each_node(route.stages[stage], [&](Node node) { note_tap(spans, route.taps[node], node, range); });
+  for (const Block& block : route.track->blocks(stage, range)) {
     if (block.damaged)
       note(spans, {time_of(block.slot), time_of(block.slot + 1), Reason::spool_lost, only(block.node)});
-  });
+  }
   return spans;
+}
+
+uint8_t Window::one_in_log2(Node node) const {
+  const std::span<const Held> batches = route.taps[node].holdings->batches(own_slots);
+  if (batches.empty()) return std::countr_zero(route.network->one_in);
+  return std::ranges::max_element(batches, {}, &Held::one_in_log2)->one_in_log2;
+}
+
+bool Window::require_deep() {
+  require(route.stages[from], deep_slots());
+  must_join_deep = !route.track->is_joined(second, deep_slots());
+  return !must_join_deep;
 }
 
 }  // namespace sojourn::match

@@ -15,11 +15,7 @@ namespace sojourn::match {
 inline constexpr Time copy_spacing = 20'000;
 /// An arrival is known for a late one if its packet left no more than this before the usual window.
 inline constexpr Time late_memory = 4'000'000;
-/// A probe whose axis error is larger vouches for nothing. Six hours of drift at 150 ppm fit.
-inline constexpr Time most_axis_error = 3'500'000;
 
-/// How far a record may lie from its place on the axis. An error that nothing vouches for is taken generously.
-[[nodiscard]] Time error_allowed(Nanos axis_error, bool assumed);
 /// What a verdict on `second` reads when it waits in full. `slack` is the sum of both ends' errors.
 [[nodiscard]] SlotRange full_window(Second second, Time loss_wait, Time slack);
 
@@ -61,10 +57,14 @@ class Window {
   /// Whether these probes' slots are all held. Those that are not are noted as lacking.
   bool require(NodeSet nodes, SlotRange wanted);
   bool require(Stage stage) { return require(route.stages[stage], slots); }
+  /// Requires the near stage's deep slots. False if they are not joined: the attempt must then be made again.
+  bool require_deep();
   [[nodiscard]] NodeSet lacking() const { return lacking_; }
   [[nodiscard]] Slot first_lacking(Node node) const { return first_lacking_[node]; }
 
   [[nodiscard]] AxisError axis_error(Stage stage) const;
+  /// The rate at which a probe kept unwatched packets in the second.
+  [[nodiscard]] uint8_t one_in_log2(Node node) const;
   /// Gaps, unhealthy ranges and unusable batches within `range`, whose blocks must have been joined.
   [[nodiscard]] std::vector<Blindness> blindness(Stage stage, SlotRange range) const;
 
@@ -84,6 +84,7 @@ class Window {
   SlotRange slots;
   Time slack = 0;        ///< A delay read off the axis is true to within this.
   bool assumed = false;  ///< Nothing vouches for the slack.
+  bool must_join_deep = false;
 
  private:
   NodeSet lacking_ = 0;

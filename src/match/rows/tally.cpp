@@ -30,17 +30,18 @@ void add_up(uint32_t& sum, uint32_t count) {
 class Tallier {
  public:
   Tallier(const Window& window, Node from, const Followed& followed, const Timing& timing, FlowIndex& flows)
-      : window_(window), from_(from), followed_(followed), timing_(timing), flows_(flows) {
-    window.route.taps[from].holdings->for_each_header(window.own_slots, [&](const batch::Header& header) {
-      base_one_in_log2_ = std::max<int>(base_one_in_log2_, header.one_in_log2);
-    });
-    if (base_one_in_log2_ < 0) base_one_in_log2_ = std::countr_zero(window.route.network->one_in);
-  }
+      : window_(window),
+        from_(from),
+        followed_(followed),
+        timing_(timing),
+        flows_(flows),
+        base_one_in_log2_(window.one_in_log2(from)) {}
 
   Entry run(std::span<const Blindness> blind, std::string& clock_blame) {
     for (const Blindness& span : blind) {
       if ((span.nodes & only(from_)) != 0) blind_causes_ |= cause_bit(span.reason, only(from_));
     }
+    count_plain_packets();
     for (const Packet& packet : followed_.packets) {
       if (packet.sent->node == from_) count(packet);
     }
@@ -53,6 +54,7 @@ class Tallier {
 
     entry_.from = window_.route.taps[from_].probe->name;
     entry_.path = tally_of(path_, 0);
+    entry_.flows.reserve(std::min<size_t>(flows_.size(), timed_.size() + followed_.packets.size()));
     for (uint32_t flow = 0; flow < rows_.size(); ++flow) {
       if (rows_[flow].counts.sent() > 0) entry_.flows.push_back(tally_of(rows_[flow], flow));
     }
@@ -69,6 +71,37 @@ class Tallier {
     bool in_path = false;
   };
 
+  void count_plain_packets() {
+    // Blocks come in order of slot and probe, so another probe's packets are skipped in long runs.
+    timed_.resize(followed_.plain.size());
+    Timed* next = timed_.data();
+    std::array<const clock::Stopwatch*, node_count> stopwatches{};
+    const int one_in_log2 = base_one_in_log2_ + followed_.shedding.base_bits;
+    RowSum path;
+    for (const PlainPacket& packet : followed_.plain) {
+      const Sighting& sent = *packet.sent;
+      if (sent.node != from_) continue;
+      const Sighting& arrival = *packet.arrival;
+      const Node to = arrival.node;
+      if (stopwatches[to] == nullptr) stopwatches[to] = &timing_.stopwatch(from_, to);
+      const auto delay_us = stopwatches[to]->delay_us(stamp_of(sent), stamp_of(arrival));
+      const uint32_t flow = flows_.number(packet.flow, sent.dscp);
+      if (flow >= rows_.size()) rows_.resize(2 * flows_.size());
+      const auto count = [&](RowSum& row) {
+        ++row.counts.delivered;
+        row.counts.duplicates += sent.copies + arrival.copies;
+        row.situation.to |= only(to);
+        row.situation.timed_to |= delay_us ? only(to) : 0;
+      };
+      count(path);
+      count(rows_[flow]);
+      rows_[flow].situation.one_in_log2 = one_in_log2;
+      if (delay_us) *next++ = {*delay_us, flow, to, true};
+    }
+    path_ = path;
+    timed_.resize(next - timed_.data());
+  }
+
   void count(const Packet& packet) {
     const Sighting& sent = *packet.sent;
     const bool watched = sent.one_in_log2 < base_one_in_log2_;
@@ -78,12 +111,12 @@ class Tallier {
       flow = flows_.number(packet.group->flow, sent.dscp);
       if (flow >= rows_.size()) rows_.resize(flows_.size());
       Situation& situation = rows_[flow].situation;
-      situation.one_in_log2 = std::max(situation.one_in_log2, sent.one_in_log2 + shed_bits);
+      situation.one_in_log2 = std::max<int>(situation.one_in_log2, sent.one_in_log2 + shed_bits);
       count(packet, rows_[flow]);
     }
     if (!sent.watch_only) count(packet, path_);
     if (packet.fate == Fate::delivered && packet.delay_us) {
-      timed_.push_back({*packet.delay_us, flow, packet.arrival->node, !sent.watch_only});
+      timed_.push_back({*packet.delay_us, flow, static_cast<Node>(packet.arrival->node), !sent.watch_only});
     }
   }
 
@@ -112,7 +145,8 @@ class Tallier {
   /// Delays to a probe whose clock has no finite bound cannot share a row with delays to any other probe.
   void drop_incomparable_delays() {
     NodeSet all = path_.situation.timed_to;
-    for (const RowSum& row : rows_) all |= row.situation.timed_to;
+    for (const Packet& packet : followed_.packets)
+      all |= packet.sent->node == from_ && packet.delay_us ? only(packet.arrival->node) : 0;
     NodeSet bounded = 0;
     for_each_node(all, [&](Node to) { bounded |= timing_.bound(from_, to).delay_error ? only(to) : 0; });
     if (bounded == all) return;
@@ -182,7 +216,7 @@ class Tallier {
   const Followed& followed_;
   const Timing& timing_;
   FlowIndex& flows_;
-  int base_one_in_log2_ = -1;
+  int base_one_in_log2_;
   std::vector<std::pair<Reason, NodeSet>> causes_;
   uint64_t blind_causes_ = 0;
   RowSum path_;
@@ -194,14 +228,9 @@ class Tallier {
 
 }  // namespace
 
-uint32_t FlowIndex::number(FlowId flow, uint8_t dscp) {
-  const auto [known, is_new] = numbers_.try_emplace(uint64_t{flow} << 8 | dscp, flows_.size());
-  if (is_new) flows_.emplace_back(track_.flow(flow)).dscp = dscp;
-  return known->second;
-}
-
 Entry tally_entry(const Window& window, Node from, const Followed& followed, const Timing& timing,
                   std::span<const Blindness> blind, FlowIndex& flows, std::string& clock_blame) {
+  flows.catch_up();
   return Tallier(window, from, followed, timing, flows).run(blind, clock_blame);
 }
 

@@ -7,91 +7,114 @@
 namespace sojourn::match {
 namespace {
 
-/// Between good anchors, other packets only check that no clock lies.
-constexpr size_t checks_per_block = 4;
-constexpr size_t witnesses_per_block = 256;
+/// Between good anchors, packets coming back only check that no clock lies.
+constexpr size_t most_checks = 16;
+constexpr size_t most_witnesses = 512;
 
 constexpr bool at_source(Stage stage) { return stage < stage_count / 2; }
 
+Time delay_of(const auto& packet) { return packet.arrival->at() - packet.sent->at(); }
+
 }  // namespace
 
-Timing::Timing(Window& window, std::span<Packet> packets) {
-  if (std::ranges::none_of(packets, [](const Packet& packet) { return packet.arrival != nullptr; })) return;
-  const Route& route = window.route;
-  include(window, route.stages[window.from] | route.stages[window.to]);
-  const bool anchored = std::ranges::all_of(
-      clocks_, [](const clock::ProbeClock& probe) { return probe.headers.empty() || clock::stands_alone(probe); });
-
-  std::vector<clock::Crossing> crossings;
-  const auto gather = [&](Stage from, Stage to, size_t most_per_block) {
-    const bool backwards = from > to;
-    const Stretch stretch = backwards ? reverse_stretch(window, to, from) : forward_stretch(window, from, to);
-    // A tap that was blind may have missed a twin, whose arrival would then seem to disprove a good clock.
-    const Time least = window.blindness(from, window.slots).empty() ? INT64_MIN : -window.slack;
-    for_each_lone_crossing(
-        stretch, window.witness_slots(), most_per_block, [&](const Sighting& sent, const Sighting& arrival) {
-          if (arrival.at() - sent.at() < least) return;
-          if (arrival.slot >= window.witness_slots().begin && arrival.at() - sent.at() <= window.loss_wait)
-            crossings.push_back(crossing(sent, arrival));
-        });
+Timing::Timing(Window& window, Followed& followed) : window_(window) {
+  const auto has_arrival = [](const Packet& packet) { return packet.arrival != nullptr; };
+  if (followed.plain.empty() && std::ranges::none_of(followed.packets, has_arrival)) return;
+  include(window.from);
+  include(window.to);
+  const auto is_anchored = [](const clock::ProbeClock& probe) {
+    return probe.headers.empty() || clock::stands_alone(probe);
   };
-  if (anchored) {
-    gather(window.to, window.from, checks_per_block);
+  if (std::ranges::all_of(clocks_, is_anchored)) {
+    add_witnesses(window.to, window.from, most_checks);
+    solve(followed.fastest, followed.packets);
+    const auto doubted = [&](const clock::Crossing& crossing) {
+      return !solution_->delay_us(crossing) || !solution_->bound(crossing.from, crossing.to).blame.empty();
+    };
+    if (!window.route.network->min_delays.empty() || std::ranges::any_of(crossings_, doubted)) {
+      crossings_.clear();
+      add_witnesses(window.to, window.from, most_witnesses);
+      solve(followed.plain, followed.packets);
+    }
   } else {
-    std::vector<Stage> stages;
-    for (Stage stage = 0; stage < stage_count; ++stage) {
-      const bool site_involved = at_source(stage) == at_source(window.from) || at_source(stage) == at_source(window.to);
-      if (route.stages[stage] == 0 || !site_involved) continue;
-      window.require(stage);
-      include(window, route.stages[stage]);
-      stages.push_back(stage);
-    }
-    for (size_t next = 1; next < stages.size(); ++next) {
-      gather(stages[next - 1], stages[next], witnesses_per_block);
-      gather(stages[next], stages[next - 1], witnesses_per_block);
-    }
+    add_witnesses_from_sites();
+    solve(followed.plain, followed.packets);
   }
-  for (const Packet& packet : packets) {
-    if (packet.arrival != nullptr) crossings.push_back(crossing(*packet.sent, *packet.arrival));
+  for (Packet& packet : followed.packets) {
+    if (packet.arrival == nullptr) continue;
+    packet.delay_us =
+        stopwatch(packet.sent->node, packet.arrival->node).delay_us(stamp_of(*packet.sent), stamp_of(*packet.arrival));
   }
-
-  solution_.emplace(*route.network, window.second, clocks_, crossings);
-  for (Packet& packet : packets) {
-    if (packet.arrival != nullptr) packet.delay_us = solution_->delay_us(crossing(*packet.sent, *packet.arrival));
-  }
-  decide_borderline(window, packets);
+  decide_borderline(followed);
 }
 
-const clock::PairBound& Timing::bound(Node from, Node to) const { return solution_->bound(places_[from], places_[to]); }
-
-void Timing::include(const Window& window, NodeSet nodes) {
-  for_each_node(nodes & ~included_, [&](Node node) {
-    const Tap& tap = window.route.taps[node];
+void Timing::include(Stage stage) {
+  for_each_node(window_.route.stages[stage] & ~included_, [&](Node node) {
+    const Tap& tap = window_.route.taps[node];
+    const std::span<const Held> batches = tap.holdings->batches(window_.slots);
     places_[node] = clocks_.size();
     clock::ProbeClock& clock = clocks_.emplace_back(clock::ProbeClock{tap.probe});
-    tap.holdings->for_each_header(window.slots, [&](const batch::Header& header) { clock.headers.push_back(&header); });
+    clock.headers.reserve(batches.size());
+    for (const Held& held : batches) clock.headers.push_back(held.header.get());
   });
-  included_ |= nodes;
+  included_ |= window_.route.stages[stage];
 }
 
-clock::Crossing Timing::crossing(const Sighting& sent, const Sighting& arrival) const {
-  return {places_[sent.node], places_[arrival.node], {sent.slot, sent.offset_us}, {arrival.slot, arrival.offset_us}};
+/// Packets from one stage's probes to another's, in whichever direction of the lane that is.
+void Timing::add_witnesses(Stage from, Stage to, size_t most) {
+  const Stretch stretch = from > to ? reverse_stretch(window_, to, from) : forward_stretch(window_, from, to);
+  const SlotRange slots = window_.witness_slots();
+  // A tap that was blind may have missed a twin, whose arrival would then seem to disprove a good clock.
+  const Time least = window_.blindness(from, window_.slots).empty() ? INT64_MIN : -window_.slack;
+  for_each_lone_crossing(stretch, slots, most, [&](const Sighting& sent, const Sighting& arrival) {
+    const Time delay = arrival.at() - sent.at();
+    if (arrival.slot >= slots.begin && least <= delay && delay <= window_.loss_wait) add(sent, arrival);
+  });
 }
 
-void Timing::decide_borderline(const Window& window, std::span<Packet> packets) const {
-  if (std::ranges::find(packets, Fate::borderline, &Packet::fate) == packets.end()) return;
-  Time fastest = INT64_MAX;
-  for (const Packet& packet : packets) {
-    if (packet.arrival != nullptr) fastest = std::min(fastest, packet.arrival->at() - packet.sent->at());
+void Timing::add_witnesses_from_sites() {
+  std::optional<Stage> previous;
+  for (Stage stage = 0; stage < stage_count; ++stage) {
+    const bool site_involved = at_source(stage) == at_source(window_.from) || at_source(stage) == at_source(window_.to);
+    if (window_.route.stages[stage] == 0 || !site_involved) continue;
+    window_.require(stage);
+    include(stage);
+    if (previous) {
+      add_witnesses(*previous, stage, most_witnesses);
+      add_witnesses(stage, *previous, most_witnesses);
+    }
+    previous = stage;
   }
-  for (Packet& packet : packets) {
+}
+
+void Timing::add(const Sighting& sent, const Sighting& arrival) {
+  crossings_.push_back({places_[sent.node], places_[arrival.node], stamp_of(sent), stamp_of(arrival)});
+}
+
+void Timing::solve(std::span<const PlainPacket> plain, std::span<const Packet> packets) {
+  crossings_.reserve(crossings_.size() + plain.size() + packets.size());
+  for (const PlainPacket& packet : plain) add(*packet.sent, *packet.arrival);
+  for (const Packet& packet : packets) {
+    if (packet.arrival != nullptr) add(*packet.sent, *packet.arrival);
+  }
+  solution_.emplace(*window_.route.network, window_.second, clocks_, crossings_);
+}
+
+void Timing::decide_borderline(Followed& followed) const {
+  if (std::ranges::find(followed.packets, Fate::borderline, &Packet::fate) == followed.packets.end()) return;
+  Time fastest = INT64_MAX;
+  for (const PlainPacket& packet : followed.fastest) fastest = std::min(fastest, delay_of(packet));
+  for (const Packet& packet : followed.packets) {
+    if (packet.arrival != nullptr) fastest = std::min(fastest, delay_of(packet));
+  }
+  for (Packet& packet : followed.packets) {
     if (packet.fate != Fate::borderline) continue;
     const auto& error = bound(packet.sent->node, packet.arrival->node).delay_error;
     const bool bounded = error && packet.delay_us;
-    if (bounded && *packet.delay_us + in_micros(*error) <= window.loss_wait) {
+    if (bounded && *packet.delay_us + in_micros(*error) <= window_.loss_wait) {
       packet.fate = Fate::delivered;
-    } else if (bounded ? *packet.delay_us - in_micros(*error) > window.loss_wait
-                       : packet.arrival->at() - packet.sent->at() - fastest > window.loss_wait + copy_spacing) {
+    } else if (bounded ? *packet.delay_us - in_micros(*error) > window_.loss_wait
+                       : delay_of(packet) - fastest > window_.loss_wait + copy_spacing) {
       packet.fate = Fate::late;
     } else {
       packet.give_up(Reason::clock_uncertain, only(packet.arrival->node));

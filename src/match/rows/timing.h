@@ -2,27 +2,41 @@
 #pragma once
 
 #include "clock/solver.h"
-#include "match/fate/packet.h"
+#include "match/fate/follow.h"
 
 namespace sojourn::match {
 
+inline clock::Stamp stamp_of(const Sighting& sighting) {
+  return {sighting.slot, static_cast<uint32_t>(sighting.offset_us)};
+}
+
 class Timing {
  public:
-  /// Sets the delay of each packet that can be timed, and decides the borderline ones. Where the segment's own probes
-  /// have no good anchors, their sites' other probes are required too.
-  Timing(Window& window, std::span<Packet> packets);
+  /// Sets the delay of each packet that can be timed, except the plain ones, and decides the borderline ones. Where the
+  /// segment's own probes have no good anchors, their sites' other probes are required too.
+  Timing(Window& window, Followed& followed);
 
-  /// For two probes between which a packet was timed.
-  [[nodiscard]] const clock::PairBound& bound(Node from, Node to) const;
+  /// For two probes between which a packet has an arrival.
+  [[nodiscard]] const clock::PairBound& bound(Node from, Node to) const {
+    return solution_->bound(places_[from], places_[to]);
+  }
+  [[nodiscard]] const clock::Stopwatch& stopwatch(Node from, Node to) const {
+    return solution_->stopwatch(places_[from], places_[to]);
+  }
 
  private:
-  void include(const Window& window, NodeSet nodes);
-  [[nodiscard]] clock::Crossing crossing(const Sighting& sent, const Sighting& arrival) const;
-  void decide_borderline(const Window& window, std::span<Packet> packets) const;
+  void include(Stage stage);
+  void add_witnesses(Stage from, Stage to, size_t most);
+  void add_witnesses_from_sites();
+  void add(const Sighting& sent, const Sighting& arrival);
+  void solve(std::span<const PlainPacket> plain, std::span<const Packet> packets);
+  void decide_borderline(Followed& followed) const;
 
+  Window& window_;
   NodeSet included_ = 0;
   std::array<clock::Node, node_count> places_{};
   std::vector<clock::ProbeClock> clocks_;
+  std::vector<clock::Crossing> crossings_;
   std::optional<clock::Solution> solution_;
 };
 

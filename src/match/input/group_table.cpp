@@ -1,0 +1,182 @@
+#include "match/input/group_table.h"
+
+namespace sojourn::match {
+namespace {
+
+/// An entry's low bits. They leave room for 2^26 groups, which is 5 GiB in one direction of one lane.
+constexpr int tag_bits = 6;
+constexpr uint32_t tag_mask = (1U << tag_bits) - 1;
+
+/// Spreads keys evenly even if a forged slice's digests are not random.
+uint64_t key_of(uint64_t flow_hash, uint64_t digest) { return (flow_hash ^ digest >> tail_bits) * 0x9e3779b97f4a7c15; }
+uint32_t tag_of(uint64_t key) { return (key >> 20 & tag_mask) | 1; }
+size_t home_of(uint64_t key, size_t size) { return (key >> 32) * size >> 32; }
+
+auto order_of(const Sighting& sighting) { return std::pair<Slot, Node>(+sighting.slot, +sighting.node); }
+
+}  // namespace
+
+[[gnu::always_inline]] inline GroupId GroupTable::new_group() {
+  if (next_group_ % page_size == 0) {
+    if (free_pages_.empty()) {
+      free_pages_.push_back(pages_.size());
+      pages_.emplace_back();
+    }
+    next_group_ = free_pages_.back() * page_size;
+    free_pages_.pop_back();
+    assert(next_group_ >> (32 - tag_bits) == 0);
+    pages_[next_group_ / page_size].groups = std::make_unique_for_overwrite<std::array<Group, page_size>>();
+  }
+  pages_[next_group_ / page_size].used |= 1U << next_group_ % page_size;
+  return next_group_++;
+}
+
+[[gnu::always_inline]] inline GroupId GroupTable::find_or_add(uint64_t key, bool& is_new) {
+  const uint32_t tag = tag_of(key);
+  size_t place = home_of(key, index_.size());
+  for (uint32_t entry = 0; (entry = index_[place]) != 0; place = place + 1 == index_.size() ? 0 : place + 1) {
+    if ((entry & tag_mask) != tag) continue;
+    const GroupId id = entry >> tag_bits;
+    if ((pages_[id / page_size].used >> id % page_size & 1) != 0 && (*this)[id].key == key) return id;
+  }
+  const GroupId id = new_group();
+  index_[place] = id << tag_bits | tag;
+  ++entries_;
+  is_new = true;
+  return id;
+}
+
+[[gnu::always_inline]] inline void GroupTable::note_if_regular(GroupId id) {
+  Page& page = pages_[id / page_size];
+  const Group& group = (*page.groups)[id % page_size];
+  const Sighting& first = group.cells[std::countr_zero(stages_)].sole;
+  SlotRange slots{first.slot, first.slot};
+  Time latest = first.at();
+  Time reversal = 0;
+  for (Stage stage = 1; stage < stage_count; ++stage) {
+    if ((stages_ >> stage & 1) == 0) continue;
+    const Sighting& sighting = group.cells[stage].sole;
+    for (Stage earlier = 0; earlier < stage; ++earlier) {
+      if ((stages_ >> earlier & 1) != 0 && !same_bytes(sighting, group.cells[earlier].sole)) return;
+    }
+    slots = {std::min<Slot>(slots.begin, sighting.slot), std::max<Slot>(slots.end, sighting.slot)};
+    reversal = std::max(reversal, latest - sighting.at());
+    latest = std::max(latest, sighting.at());
+  }
+  page.regular |= 1U << id % page_size;
+  page.scatter = {std::max(page.scatter.slots, slots.end - slots.begin), std::max(page.scatter.reversal, reversal)};
+}
+
+/// False if the group already has a sighting from the same batch.
+[[gnu::always_inline]] inline bool GroupTable::put(GroupId id, Stage stage, const Sighting& sighting) {
+  Page& page = pages_[id / page_size];
+  Group& group = (*page.groups)[id % page_size];
+  page.first = std::min<Slot>(page.first, sighting.slot);
+  page.last = std::max<Slot>(page.last, sighting.slot);
+  if (((group.sole | group.crowded) >> stage & 1) != 0) return put_in_crowd(id, stage, sighting);
+  group.cells[stage].sole = sighting;
+  group.sole |= 1U << stage;
+  if (group.sole == stages_) note_if_regular(id);
+  return true;
+}
+
+bool GroupTable::put_in_crowd(GroupId id, Stage stage, const Sighting& sighting) {
+  Page& page = pages_[id / page_size];
+  Group& group = (*page.groups)[id % page_size];
+  Group::Cell& cell = group.cells[stage];
+  if ((group.crowded >> stage & 1) == 0) {
+    cell.crowd = &page.crowds.emplace_front(1, cell.sole);
+    group.sole &= ~(1U << stage);
+    group.crowded |= 1U << stage;
+    page.regular &= ~(1U << id % page_size);
+  }
+  Crowd& crowd = *cell.crowd;
+  crowd.erase(crowd.begin(),
+              std::ranges::find_if(crowd, [&](const Sighting& old) { return old.slot >= dropped_before_; }));
+  const auto place = std::ranges::upper_bound(crowd, order_of(sighting), {}, order_of);
+  const bool is_first = place == crowd.begin() || order_of(place[-1]) != order_of(sighting);
+  crowd.insert(place, sighting);
+  return is_first;
+}
+
+std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Sighting pattern,
+                                     std::span<const uint32_t> unrecorded) {
+  make_room(slice.records.size());
+  // The index is cold each time, so all keys are worked out first, while its lines are fetched.
+  thread_local std::vector<uint64_t> hashes;
+  hashes.resize(slice.runs.size());
+  for (size_t run = 0; run < slice.runs.size(); ++run) {
+    const uint64_t hash = hashes[run] = FlowTable::hash(slice.runs[run].flow);
+    for (const batch::Record& record : std::span(slice.records).subspan(slice.runs[run].first, slice.runs[run].count)) {
+      __builtin_prefetch(&index_[home_of(key_of(hash, record.digest), index_.size())]);
+    }
+  }
+
+  std::vector<GroupId> ids(slice.records.size());
+  size_t count = 0;
+  const uint64_t* hash = hashes.data();
+  for (const batch::FlowRun& run : slice.runs) {
+    pattern.has_check = run.has_checks;
+    pattern.bits_cut = 64 - run.digest_bits;
+    pattern.dscp = run.flow.dscp;
+    pattern.one_in_log2 = run.one_in_log2;
+    std::optional<FlowId> flow;
+    for (uint32_t index = run.first; index < run.first + run.count; ++index) {
+      const batch::Record& record = slice.records[index];
+      const uint64_t key = key_of(*hash, record.digest);
+      bool is_new = false;
+      const GroupId id = find_or_add(key, is_new);
+      if (is_new) {
+        if (!flow) flow = flows_.intern(run.flow, *hash);
+        Group& group = (*pages_[id / page_size].groups)[id % page_size];
+        group.key = key;
+        group.flow = *flow;
+        group.leading_zeros = std::countl_zero(record.digest | uint64_t{1} << tail_bits);
+        group.sole = group.crowded = 0;
+      }
+      Sighting sighting = pattern;
+      sighting.offset_us = record.offset_us;
+      sighting.watch_only = record.watch_only;
+      sighting.flooded = !unrecorded.empty() && unrecorded[index] > 0;
+      sighting.tail = record.digest;
+      sighting.check = record.check;
+      sighting.copies = record.copies;
+      ids[count] = id;
+      count += put(id, stage, sighting) ? 1 : 0;
+    }
+    ++hash;
+  }
+  ids.resize(count);
+  return ids;
+}
+
+void GroupTable::drop_before(Slot slot) {
+  dropped_before_ = slot;
+  for (uint32_t number = 0; number < pages_.size(); ++number) {
+    Page& page = pages_[number];
+    if (page.used == 0 || page.last >= slot) continue;
+    if (number == next_group_ / page_size) next_group_ = 0;
+    page = {};
+    free_pages_.push_back(number);
+  }
+}
+
+void GroupTable::make_room(size_t groups) {
+  if (2 * (entries_ + groups) < index_.size()) return;
+  entries_ = 0;
+  for (const Page& page : pages_) entries_ += std::popcount(page.used);
+  index_.assign(5 * (entries_ + groups) + 16, 0);
+  std::vector<bool> flows_in_use(flows_.size());
+  for (uint32_t number = 0; number < pages_.size(); ++number) {
+    for (int member = 0; member < std::popcount(pages_[number].used); ++member) {
+      const Group& group = (*pages_[number].groups)[member];
+      size_t place = home_of(group.key, index_.size());
+      while (index_[place] != 0) place = place + 1 == index_.size() ? 0 : place + 1;
+      index_[place] = (number * page_size + member) << tag_bits | tag_of(group.key);
+      flows_in_use[group.flow] = true;
+    }
+  }
+  flows_.keep_only(flows_in_use);
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,28 @@
+#include "match/rows/flow_index.h"
+
+namespace sojourn::match {
+
+void FlowIndex::catch_up() {
+  if (std::exchange(version_, track_.version()) == track_.version()) return;
+  const FlowTable& table = track_.groups().flows();
+  usual_.assign(table.size(), {});
+  others_.clear();
+  for (uint32_t number = 0; number < flows_.size(); ++number) {
+    if (const auto flow = table.find(flows_[number])) assign(*flow, flows_[number].dscp, number);
+  }
+}
+
+uint32_t FlowIndex::number_anew(FlowId flow, uint8_t dscp) {
+  const uint32_t number = assign(flow, dscp, flows_.size());
+  if (number == flows_.size()) flows_.emplace_back(track_.flow(flow)).dscp = dscp;
+  return number;
+}
+
+/// Returns the flow's number, which is `number` unless it had one.
+uint32_t FlowIndex::assign(FlowId flow, uint8_t dscp, uint32_t number) {
+  if (usual_[flow].dscp != no_dscp) return others_.try_emplace(uint64_t{flow} << 8 | dscp, number).first->second;
+  usual_[flow] = {number, dscp};
+  return number;
+}
+
+}  // namespace sojourn::match
