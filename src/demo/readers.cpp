@@ -117,7 +117,7 @@ Result<> ask_worst_flows(Reader& reader, Second now, size_t /*round*/) {
   api::Target target("/api/v1/flows");
   target.add("start", now - 60)
       .add("end", now)
-      .add("step", 0)
+      .add("step", "all")
       .add("segment", "wan")
       .add("order", "loss")
       .add("limit", 100);
