@@ -37,11 +37,12 @@ class Costs {
     if (time < next_sample_) return;
     next_sample_ = time + usage_interval;
     sample();
-    if (memory_.empty()) {
+    if (moments_.empty()) {
       for (RoleUsage* role : {&collectors_, &etcd_, &probes_}) role->restart_cpu();
       bytes_before_ = wire_bytes();
     }
-    if (memory_.empty() || time < emulation_.traffic_end()) memory_.push_back(collectors_.resident_bytes());
+    if (!moments_.empty() && time >= emulation_.traffic_end()) return;
+    moments_.push_back({time, {probes_.cpu(), etcd_.cpu(), collectors_.cpu()}, collectors_.resident_bytes()});
   }
 
   void sample() {
@@ -56,15 +57,21 @@ class Costs {
     std::string text =
         fmt::format("cores for emulation, not part of Sojourn: generators {:.2f}, relay {:.2f}, readers {:.2f}\n",
                     cores(feed.cpu), cores(relay_cpu_), cores(reads.cpu));
-    text += fmt::format("cores are the CPU time of the first {:.0f} s, over the seconds of traffic\n",
-                        in_seconds(sampled_at_));
+    text += fmt::format(
+        "in all: CPU time of the first {:.0f} s over the seconds of traffic; steady: its second half alone\n",
+        in_seconds(sampled_at_));
+    const Moment& middle = moments_[moments_.size() / 2];
+    const Moment& last = moments_.back();
+    size_t index = 0;
     for (const auto& [name, role] : {std::pair("probes", &probes_), {"etcd", &etcd_}, {"collectors", &collectors_}}) {
-      text += fmt::format("{}: {:.2f} cores in all, largest process {:.0f} MiB\n", name, cores(role->cpu()),
-                          mebibytes(role->peak_bytes()));
+      const double steady = in_seconds(last.cpu[index] - middle.cpu[index]) / in_seconds(last.time - middle.time);
+      text += fmt::format("{}: {:.2f} cores in all, {:.2f} steady, largest process {:.0f} MiB\n", name,
+                          cores(role->cpu()), steady, mebibytes(role->peak_bytes()));
+      ++index;
     }
     std::vector<double> memory;
-    for (size_t point = 1; point <= memory_points && !memory_.empty(); ++point) {
-      memory.push_back(mebibytes(memory_[(memory_.size() - 1) * point / memory_points]));
+    for (size_t point = 1; point <= memory_points; ++point) {
+      memory.push_back(mebibytes(moments_[(moments_.size() - 1) * point / memory_points].collector_bytes));
     }
     text += fmt::format("largest collector after each tenth of the run: {:.0f} MiB\n", fmt::join(memory, " "));
     return text + fmt::format("records per collector CPU second: {:.0f}\n",
@@ -84,6 +91,12 @@ class Costs {
   }
 
  private:
+  struct Moment {
+    Nanos time;
+    std::array<Nanos, 3> cpu;  ///< Of probes, etcd and collectors.
+    uint64_t collector_bytes;
+  };
+
   [[nodiscard]] double cores(Nanos cpu) const { return in_seconds(cpu) / in_seconds(emulation_.traffic_end()); }
 
   [[nodiscard]] uint64_t wire_bytes() const {
@@ -101,7 +114,7 @@ class Costs {
   Nanos relay_cpu_{};
   Nanos sampled_at_{};
   uint64_t bytes_before_ = 0;
-  std::vector<uint64_t> memory_;
+  std::vector<Moment> moments_;  ///< While the traffic ran.
 };
 
 std::string describe_storage(const Apis& apis, uint64_t records) {
