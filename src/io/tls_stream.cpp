@@ -81,8 +81,8 @@ void TlsStream::resolve() {
 // Not Asio's own walk through the addresses, which leaves no moment to set options on a socket before it connects.
 void TlsStream::connect(const Tcp::resolver::results_type::const_iterator& address) {
   error_code error;
-  socket().close(error);
-  socket().open(address->endpoint().protocol(), error);
+  std::ignore = socket().close(error);
+  std::ignore = socket().open(address->endpoint().protocol(), error);
   if (!error && paced_) prepare_for_pacing(socket().native_handle());
   if (!error && rate_limit_) limit_rate(*rate_limit_);
   socket().async_connect(address->endpoint(), [self = shared_from_this(), address](const error_code& failure) {
@@ -97,7 +97,7 @@ void TlsStream::connect(const Tcp::resolver::results_type::const_iterator& addre
 
 void TlsStream::shake_hands(asio::ssl::stream_base::handshake_type side) {
   error_code already_gone;  // The handshake reports that.
-  socket().set_option(Tcp::no_delay(true), already_gone);
+  std::ignore = socket().set_option(Tcp::no_delay(true), already_gone);
   ipv6_ = socket().local_endpoint(already_gone).address().is_v6();
   tls_.async_handshake(side, then([this] { identify_peer(); }));
 }
@@ -202,7 +202,7 @@ void TlsStream::close() {
   handshake_deadline_.cancel();
   resolver_.cancel();
   error_code ignored;
-  socket().close(ignored);
+  std::ignore = socket().close(ignored);
 }
 
 void TlsStream::limit_rate(uint64_t bytes_per_second) {

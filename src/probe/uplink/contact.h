@@ -19,6 +19,7 @@ struct Contact {
   uint64_t directory_bytes = 0;
   bool downloading = false;
   Nanos excused_until{};  ///< Silence before this is not its fault.
+  Nanos active_since{};
   Nanos acknowledged_at{};
 
   unsigned failed_dials = 0;  ///< In a row.
@@ -33,9 +34,10 @@ struct Contact {
   [[nodiscard]] Nanos silence(Nanos now) const { return now - std::max(*heard_at, excused_until); }
 
   /// Whether pongs still come, given how often it is pinged. They come at that pace however long the way is, so the
-  /// round trip matters only for the time that TCP takes to repair a loss.
+  /// round trip matters only for the time that TCP takes to repair a loss, and, in slow start, to send a ping at all.
   [[nodiscard]] bool responsive(Nanos now, Nanos ping_interval) const {
-    return ready() && silence(now) <= ping_interval + 500ms + round_trip;
+    const bool starting = now - active_since < 10 * round_trip;
+    return ready() && silence(now) <= ping_interval + 500ms + (starting ? 3 : 1) * round_trip;
   }
 
   /// Whether to dial afresh, rather than wait for TCP, whose retries grow ever rarer.

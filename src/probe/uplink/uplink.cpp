@@ -13,6 +13,7 @@ constexpr Nanos tick_interval = 125ms;
 constexpr Nanos active_ping_interval = 250ms;
 constexpr Nanos standby_ping_interval = 1s;
 constexpr Nanos status_interval = 1s;
+constexpr uint64_t most_batches_when_calm = 8;
 constexpr size_t most_dials_at_once = 3;
 constexpr Nanos longest_wait_to_dial = 1s;
 /// How long a collector that pongs may sit on a report. It doubles each time it runs out, since moving on is no help
@@ -25,8 +26,8 @@ constexpr Nanos first_shunning = 5s;
 constexpr Nanos least_time_away = 2s;
 constexpr Nanos pause_after_refusal = 500ms;
 /// The most that may wait in the socket, where a live batch cannot overtake it.
-constexpr double longest_queue_seconds = 0.05;
-constexpr Nanos wait_for_socket = 10ms;
+constexpr double longest_queue_seconds = 0.015;
+constexpr Nanos wait_for_socket = 5ms;
 /// The kernel paces payload, and the budget counts headers too.
 constexpr double kernel_rate_part = 0.98;
 constexpr Nanos least_time_between_warnings = 10s;
@@ -94,7 +95,8 @@ void Uplink::judge(Contact& contact) {
   if (!in_use(contact)) return;
   if (now - impatient_at_ > patience_memory) receipt_patience_ = least_receipt_patience;
   const auto holding_since = contact.client->holding_since();
-  const Nanos held = holding_since ? now - *holding_since : 0ns;
+  // Time in which it was not heard says nothing of how quickly it saves.
+  const Nanos held = holding_since ? std::min(now, *contact.heard_at + active_ping_interval) - *holding_since : 0ns;
   // A collector that answers other reports is given longer for this one.
   const bool stuck = held > (now - contact.acknowledged_at > receipt_patience_ ? 1 : 5) * receipt_patience_;
   const bool has_other = &contact == active_ ? standby() != nullptr : active_ != nullptr;
@@ -128,13 +130,15 @@ void Uplink::choose_active() {
   if (other == nullptr) return;
   if (active_ != nullptr) {
     // Going back to a preferred collector evens out the load. The old connection stays, for its receipts.
+    // Its slow start would cost a backlog dear, so that is sent first.
     const batch::ReportClient& client = *active_->client;
-    if (other->rank > active_->rank || other->shunned_until > now || client.has_chunk(Channel::live) ||
-        client.has_chunk(Channel::backlog)) {
+    if (outbox_.unacknowledged_batches() > most_batches_when_calm || other->rank > active_->rank ||
+        other->shunned_until > now || client.has_chunk(Channel::live) || client.has_chunk(Channel::backlog)) {
       return;
     }
   }
   active_ = other;
+  active_->active_since = now;
   active_->excused_until = std::max(active_->excused_until, now + active_->round_trip);  // It was pinged less often.
   paused_until_ = {};
   spdlog::info("reporting to collector {} at {}", active_->member.name, format_endpoint(active_->member.address));
