@@ -12,6 +12,7 @@ namespace sojourn::batch {
 inline constexpr Nanos longest_batch = 4 * slot_length;
 inline constexpr size_t most_unhealthy_ranges = 4096;
 inline constexpr size_t most_hop_samples = 64;
+inline constexpr size_t most_slices = 65536;
 inline constexpr uint8_t most_one_in_log2 = 31;
 
 /// What a bound rests on, strongest first.

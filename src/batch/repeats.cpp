@@ -17,7 +17,7 @@ FlowKey without_dscp(FlowKey flow) {
 
 }  // namespace
 
-std::span<const Kept> RepeatFinder::fold(std::span<const packet::Sample> samples) {
+std::span<Kept> RepeatFinder::fold(std::span<const packet::Sample> samples) {
   if (++slots_ % slots_per_second == 0) {
     boost::unordered::erase_if(checked_until_, [&](const auto& entry) { return entry.second < slots_; });
   }

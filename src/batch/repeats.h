@@ -15,7 +15,8 @@ inline constexpr uint32_t most_repeats = 64;
 /// A sample that becomes a record.
 struct Kept {
   const packet::Sample* sample = nullptr;
-  uint32_t unrecorded = 0;
+  uint32_t flow = 0;  ///< Left for the caller.
+ uint32_t unrecorded = 0;
   uint8_t copies = 0;
   bool repeated = false;  ///< Its digest has another record in this slot, or had one lately.
 };
@@ -24,7 +25,7 @@ struct Kept {
 class RepeatFinder {
  public:
   /// The slot's records in order of time. They point into `samples`, and are valid until the next call.
-  [[nodiscard]] std::span<const Kept> fold(std::span<const packet::Sample> samples);
+  [[nodiscard]] std::span<Kept> fold(std::span<const packet::Sample> samples);
 
   /// Whether the flow has lately repeated a digest with different checks.
   [[nodiscard]] bool needs_checks(const FlowKey& flow) const;

@@ -10,12 +10,11 @@ namespace {
 /// However short the budget is, watch-only records may keep this share of it, so a scan does not hide a quiet watch.
 constexpr size_t watch_share = 16;
 
-constexpr size_t slice_bytes = 20;
-constexpr size_t flood_bytes = 8;
-size_t run_bytes(const FlowRun& run) { return is_ipv4(run.flow.src) ? 19 : 43; }
-size_t record_bytes(const FlowRun& run, const Record& record) {
-  return 11 + (run.has_checks ? 2 : 0) + (record.copies > 0 ? 1 : 0);
-}
+/// Costs are in bits, and a little above what the encoding usually takes.
+constexpr size_t slice_bits = 8 * 16;
+constexpr size_t flood_bits = 64;
+constexpr size_t run_bits = 12;
+constexpr size_t record_bits = 67;
 
 /// The most shed bits that the record survives.
 int endurance(const Record& record) { return std::min(std::countl_zero(record.digest), most_shed_bits); }
@@ -28,21 +27,25 @@ struct Load {
   [[nodiscard]] size_t cost() const { return cost_at[shed_bits]; }
 };
 
-void weigh(const Slice& slice, Load& base, Load& watch) {
-  for (const FlowRun& run : slice.runs) {
+void weigh(const Draft& draft, int spill_bytes, Load& base, Load& watch) {
+  const Slice& slice = draft.slice;
+  for (size_t index = 0; index < slice.runs.size(); ++index) {
+    const FlowRun& run = slice.runs[index];
+    const size_t record_cost = record_bits + 8 * spill_bytes + (run.has_checks ? 16 : 0);
+    const size_t run_cost = run_bits + draft.key_bits[index];
     int base_endurance = -1;
     int watch_endurance = -1;
     for (const Record& record : std::span(slice.records).subspan(run.first, run.count)) {
-      (record.watch_only ? watch : base).cost_at[endurance(record)] += record_bytes(run, record);
+      (record.watch_only ? watch : base).cost_at[endurance(record)] += record_cost;
       int& longest = record.watch_only ? watch_endurance : base_endurance;
       longest = std::max(longest, endurance(record));
     }
-    if (base_endurance >= 0) base.cost_at[base_endurance] += run_bytes(run);
-    if (watch_endurance > base_endurance) watch.cost_at[watch_endurance] += run_bytes(run);
+    if (base_endurance >= 0) base.cost_at[base_endurance] += run_cost;
+    if (watch_endurance > base_endurance) watch.cost_at[watch_endurance] += run_cost;
   }
   for (const Flood& flood : slice.floods) {
     const Record& record = slice.records[flood.record];
-    (record.watch_only ? watch : base).cost_at[endurance(record)] += flood_bytes;
+    (record.watch_only ? watch : base).cost_at[endurance(record)] += flood_bits;
   }
   for (Load* load : {&base, &watch})
     std::partial_sum(load->cost_at.rbegin(), load->cost_at.rend(), load->cost_at.rbegin());
@@ -82,25 +85,26 @@ void remove_shed_records(Slice& slice) {
   }
   slice.records.resize(records);
   slice.floods.resize(floods);
-  std::erase_if(slice.runs, [](const FlowRun& run) { return run.count == 0; });
+  
 }
 
 }  // namespace
 
-bool shed_to_fit(std::span<Slice* const> slices, size_t budget_bytes) {
-  if (budget_bytes < slices.size() * slice_bytes) return false;
-  const size_t budget = budget_bytes - slices.size() * slice_bytes;
-  std::vector<Load> base(slices.size());
-  std::vector<Load> watch(slices.size());
-  for (size_t i = 0; i < slices.size(); ++i) weigh(*slices[i], base[i], watch[i]);
+bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) {
+  if (8 * budget_bytes < drafts.size() * slice_bits) return false;
+  const size_t budget = 8 * budget_bytes - drafts.size() * slice_bits;
+  std::vector<Load> base(drafts.size());
+  std::vector<Load> watch(drafts.size());
+  for (size_t i = 0; i < drafts.size(); ++i) weigh(drafts[i], spill_bytes, base[i], watch[i]);
 
   const size_t spare = budget - std::min(budget, total_cost(base));
   if (!lighten(watch, std::max(spare, budget / watch_share))) return false;
   if (!lighten(base, budget - total_cost(watch))) return false;
-  for (size_t i = 0; i < slices.size(); ++i) {
-    slices[i]->shed_bits = base[i].shed_bits;
-    slices[i]->watch_shed_bits = std::max(base[i].shed_bits, watch[i].shed_bits);
-    if (slices[i]->watch_shed_bits > 0) remove_shed_records(*slices[i]);
+  for (size_t i = 0; i < drafts.size(); ++i) {
+    Slice& slice = drafts[i].slice;
+    slice.shed_bits = base[i].shed_bits;
+    slice.watch_shed_bits = std::max(base[i].shed_bits, watch[i].shed_bits);
+    if (slice.watch_shed_bits > 0) remove_shed_records(slice);
   }
   return true;
 }

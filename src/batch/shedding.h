@@ -7,8 +7,17 @@
 
 namespace sojourn::batch {
 
+/// A slice on its way to being encoded. The vectors have an item for each run.
+struct Draft {
+  config::SiteId peer = 0;
+  Direction direction = Direction::outbound;
+  Slice slice;
+  std::vector<uint32_t> numbers;
+  std::vector<uint16_t> key_bits;  ///< What sending the run's key will take; 0 if the far end knows it.
+};
+
 /// Sets each slice's shed bits and removes the records that fail them, so that sending the slices takes no more than
-/// `budget_bytes`. False, with nothing changed, if even most_shed_bits is not enough.
-[[nodiscard]] bool shed_to_fit(std::span<Slice* const> slices, size_t budget_bytes);
+/// `budget_bytes`. Runs stay, even if empty. False, with nothing changed, if even most_shed_bits is not enough.
+[[nodiscard]] bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes);
 
 }  // namespace sojourn::batch

@@ -1,23 +1,233 @@
 #include "batch/wire.h"
 
+#include "base/codec.h"
+#include "batch/flow_dictionary.h"
+
 namespace sojourn::batch {
+namespace {
 
-struct WireEncoder::State {};
+constexpr uint8_t wire_version = 2;
 
-WireEncoder::WireEncoder() = default;
+/// The low bits of the number that starts each slice. The rest is the length of its front.
+enum SliceFlag : uint8_t { inbound = 1, names_peer = 2, verbatim = 4, has_new_keys = 8 };
+constexpr int slice_flag_bits = 4;
+
+/// What the first key of a family is compared with.
+constexpr std::array<uint8_t, sizeof(FlowKey)> blank_key{};
+
+/// Returns one more than the highest. The numbers of a damaged slice are wrong, but in the same way at both ends.
+uint64_t read_numbers(BitReader& in, uint32_t count, std::vector<uint32_t>& numbers) {
+  numbers.resize(count);
+  uint64_t next = 0;
+  for (uint32_t& number : numbers) {
+    next += uint64_t{in.number()} + 1;
+    number = std::min<uint64_t>(next - 1, most_flow_numbers);
+  }
+  return next;
+}
+
+/// One bit for each byte says whether it is as in `previous`, which is between the same two sites.
+void write_new_key(BitWriter& out, ByteView key, const uint8_t* previous) {
+  for (const uint8_t byte : key) {
+    const bool differs = byte != *previous++;
+    out.bits(differs ? byte << 1 | 1 : 0, differs ? 9 : 1);
+  }
+}
+
+void read_new_key(BitReader& in, std::span<uint8_t> key, const uint8_t* previous) {
+  for (uint8_t& byte : key) {
+    const uint64_t bits = in.peek();
+    const bool differs = (bits & 1) != 0;
+    byte = differs ? bits >> 1 : *previous;
+    ++previous;
+    in.skip(differs ? 9 : 1);
+  }
+}
+
+}  // namespace
+
+size_t new_key_bits(const FlowKey& flow, const FlowKey* previous) {
+  const size_t family = family_of(flow);
+  auto key = blank_key;
+  auto reference = blank_key;
+  write_key(flow, family, key.data());
+  if (previous != nullptr && family_of(*previous) == family) write_key(*previous, family, reference.data());
+  constexpr size_t usual_position_bits = 3;
+  size_t bits = usual_position_bits + key_bytes[family];
+  for (size_t byte = 0; byte < key_bytes[family]; ++byte) bits += key[byte] != reference[byte] ? 8 : 0;
+  return bits;
+}
+
+size_t front_wire_bytes(ByteView encoded_slice) {
+  constexpr size_t usual_framing = 5;
+  return encoded_slice.size() - SliceFront::read(encoded_slice.subspan(1))->bytes_of_keys() + usual_framing;
+}
+
+struct WireEncoder::State {
+  void write(const EncodedSlice& slice, bool peer_is_new, ByteWriter& out) {
+    ByteView bytes = slice.bytes.view();
+    std::optional<SliceFront> front;
+    if (!bytes.empty() && bytes[0] == slice_version) {
+      front = SliceFront::read(bytes.subspan(1));
+      if (front && front->rest.size() < front->bytes_of_keys() + (front->runs[0] + size_t{front->runs[1]}) * sizeof(uint64_t)) front.reset();
+    }
+    BitWriter new_keys;
+    bool any_new = false;
+    if (front) {
+      const uint8_t* keys = bytes.last(front->bytes_of_keys()).data();
+      bytes = bytes.subspan(1, bytes.size() - 1 - front->bytes_of_keys());
+      any_new = write_new_keys<0>(slice, *front, keys, new_keys);
+      any_new |= write_new_keys<1>(slice, *front, keys + front->runs[0] * key_bytes[0], new_keys);
+    }
+    out.varint(bytes.size() << slice_flag_bits | (slice.direction == Direction::inbound ? inbound : 0) |
+               (peer_is_new ? names_peer : 0) | (front ? 0 : verbatim) | (any_new ? has_new_keys : 0));
+    if (peer_is_new) out.fixed(slice.peer);
+    out.raw(bytes);
+    if (any_new) out.sized(new_keys.finish());
+  }
+
+  /// Writes how many known keys come next, then a new one, and so on to the end. False if none was new.
+  template <size_t Family>
+  bool write_new_keys(const EncodedSlice& slice, SliceFront& front, const uint8_t* key, BitWriter& out) {
+    constexpr size_t size = key_bytes[Family];
+    if (front.runs[Family] == 0) return false;
+    const uint64_t table_size = read_numbers(front.numbers, front.runs[Family], numbers);
+    uint8_t* const table = dictionary.table(slice.peer, slice.direction, Family, table_size).data();
+    const uint8_t* previous = blank_key.data();
+    uint32_t known = 0;
+    for (const uint32_t number : numbers) {
+      const bool remembered = number < most_flow_numbers;
+      if (remembered && std::memcmp(table + number * size, key, size) == 0) {
+        ++known;
+      } else {
+        out.number(std::exchange(known, 0));
+        write_new_key(out, {key, size}, previous);
+        if (remembered) std::memcpy(table + number * size, key, size);
+      }
+      previous = std::exchange(key, key + size);
+    }
+    if (known > 0) out.number(known);
+    return known < numbers.size();
+  }
+
+  FlowDictionary dictionary;
+  std::vector<uint32_t> numbers;
+};
+
+WireEncoder::WireEncoder() : state_(std::make_unique<State>()) {}
 WireEncoder::WireEncoder(WireEncoder&&) noexcept = default;
 WireEncoder& WireEncoder::operator=(WireEncoder&&) noexcept = default;
 WireEncoder::~WireEncoder() = default;
 
-Result<Bytes> WireEncoder::encode(const Report& report) { return encode_report(report); }
+Result<Bytes> WireEncoder::encode(const Report& report) {
+  SOJOURN_TRY(check_report(report));
+  const auto* batch = std::get_if<Batch>(&report);
+  const auto slices = batch != nullptr ? std::span(batch->slices) : std::span<const EncodedSlice>();
+  const Bytes head = encode_report(batch != nullptr ? Batch{.header = batch->header} : report);
+  size_t stored_bytes = head.size();
+  for (const EncodedSlice& slice : slices) stored_bytes += slice.bytes.size();
+  ByteWriter out;
+  out.reserve(stored_bytes);
+  out.fixed(wire_version);
+  out.sized(head);
+  for (size_t i = 0; i < slices.size(); ++i) state_->write(slices[i], i == 0 || slices[i].peer != slices[i - 1].peer, out);
+  return out.take();
+}
 
-struct WireDecoder::State {};
+struct WireDecoder::State {
+  /// A slice as it arrived.
+  struct Arrival {
+    config::SiteId peer = 0;
+    Direction direction = Direction::outbound;
+    ByteView bytes;
+    std::optional<SliceFront> front;  ///< Unset if the slice came verbatim.
+    std::optional<BitReader> new_keys;
 
-WireDecoder::WireDecoder() = default;
+    [[nodiscard]] size_t stored_size() const { return front ? 1 + bytes.size() + front->bytes_of_keys() : bytes.size(); }
+  };
+
+  bool read_arrivals(ByteReader& in) {
+    arrivals.clear();
+    config::SiteId peer = 0;
+    while (!in.rest().empty() && arrivals.size() < most_slices) {
+      const uint64_t start = in.varint();
+      if ((start & names_peer) != 0) peer = in.fixed<config::SiteId>();
+      Arrival& arrival = arrivals.emplace_back(Arrival{.peer = peer,
+                                                       .direction = (start & inbound) != 0 ? Direction::inbound : Direction::outbound,
+                                                       .bytes = in.raw(start >> slice_flag_bits)});
+      if ((start & verbatim) != 0) continue;
+      arrival.front = SliceFront::read(arrival.bytes);
+      if (!arrival.front) return false;
+      if ((start & has_new_keys) != 0) arrival.new_keys.emplace(in.sized());
+    }
+    return !in.failed() && in.rest().empty();
+  }
+
+  /// All of a batch's slices share one buffer.
+  bool restore(std::vector<EncodedSlice>& slices) {
+    size_t size = 0;
+    for (const Arrival& arrival : arrivals) size += arrival.stored_size();
+    Bytes buffer(size);
+    uint8_t* at = buffer.data();
+    for (Arrival& arrival : arrivals) {
+      if (arrival.front) *at++ = slice_version;
+      at = std::ranges::copy(arrival.bytes, at).out;
+      if (arrival.front && !(restore_keys<0>(arrival, at) && restore_keys<1>(arrival, at))) return false;
+    }
+    const SharedBytes shared(std::move(buffer));
+    size_t start = 0;
+    slices.reserve(arrivals.size());
+    for (const Arrival& arrival : arrivals) {
+      slices.push_back({arrival.peer, arrival.direction, shared.share(shared.view().subspan(start, arrival.stored_size()))});
+      start += arrival.stored_size();
+    }
+    return true;
+  }
+
+  template <size_t Family>
+  bool restore_keys(Arrival& arrival, uint8_t*& at) {
+    constexpr size_t size = key_bytes[Family];
+    if (arrival.front->runs[Family] == 0) return true;
+    const uint64_t table_size = read_numbers(arrival.front->numbers, arrival.front->runs[Family], numbers);
+    uint8_t* const table = dictionary.table(arrival.peer, arrival.direction, Family, table_size).data();
+    uint8_t* key = at;
+    for (std::span<const uint32_t> left = numbers; !left.empty();) {
+      const size_t known = arrival.new_keys ? arrival.new_keys->number(left.size()) : left.size();
+      if (known > 0 && left[known - 1] >= most_flow_numbers) return false;
+      for (const uint32_t number : left.first(known)) std::memcpy(std::exchange(key, key + size), table + number * size, size);
+      if (known == left.size()) break;
+      read_new_key(*arrival.new_keys, {key, size}, key == at ? blank_key.data() : key - size);
+      if (left[known] < most_flow_numbers) std::memcpy(table + left[known] * size, key, size);
+      key += size;
+      left = left.subspan(known + 1);
+    }
+    at = key;
+    return !arrival.new_keys || !arrival.new_keys->failed();
+  }
+
+  FlowDictionary dictionary;
+  std::vector<Arrival> arrivals;
+  std::vector<uint32_t> numbers;
+};
+
+WireDecoder::WireDecoder() : state_(std::make_unique<State>()) {}
 WireDecoder::WireDecoder(WireDecoder&&) noexcept = default;
 WireDecoder& WireDecoder::operator=(WireDecoder&&) noexcept = default;
 WireDecoder::~WireDecoder() = default;
 
-Result<Report> WireDecoder::decode(const SharedBytes& bytes) { return decode_report(bytes); }
+Result<Report> WireDecoder::decode(const SharedBytes& bytes) {
+  ByteReader in(bytes);
+  if (const auto version = in.fixed<uint8_t>(); !in.failed() && version != wire_version) {
+    return fail("a report came in wire format {}, but this release reads version {}", version, wire_version);
+  }
+  auto report = decode_report(in.shared());
+  SOJOURN_TRY(report);
+  auto* batch = std::get_if<Batch>(&*report);
+  if (batch != nullptr ? !state_->read_arrivals(in) || !state_->restore(batch->slices) : !in.rest().empty()) {
+    return fail("a report is damaged or cut short");
+  }
+  SOJOURN_TRY(check_report(*report));
+  return report;
+}
 
 }  // namespace sojourn::batch

@@ -9,6 +9,11 @@
 
 namespace sojourn::batch {
 
+/// What sending a key takes if the dictionary lacks it. `previous` is the flow of the run before, if there is one.
+[[nodiscard]] size_t new_key_bits(const FlowKey& flow, const FlowKey* previous);
+/// About what sending a well-formed slice takes, apart from its new keys.
+[[nodiscard]] size_t front_wire_bytes(ByteView encoded_slice);
+
 class WireEncoder {
  public:
   WireEncoder();
@@ -16,7 +21,7 @@ class WireEncoder {
   WireEncoder& operator=(WireEncoder&&) noexcept;
   ~WireEncoder();
 
-  /// Call it only when the bytes are about to be sent. Fails, changing nothing, if a slice is damaged.
+  /// Call it only when the bytes are about to be sent. Fails, changing nothing, if check_report() does.
   [[nodiscard]] Result<Bytes> encode(const Report& report);
 
  private:

@@ -200,7 +200,7 @@ struct Sealer::State {
     const Samplers::Regime& regime = intake.samplers().in_force_at(cursor->start);
     axis.reconfigure(clock_of(*regime.settings.network, settings.probe));
     axis.describe(batch.header.clock);
-    slicer.fill(batch, samples, regime.wire_budget_bytes);
+    slicer.fill(batch, samples, regime.wire_budget_bytes, regime.settings.network->loss_wait);
     cursor = {cursor->slot + 1, cursor->start + length};
     if (batch.header.frames > 0) last_frame = cursor->start;
     finished.push_back({std::move(batch), renumbering.has_value()});

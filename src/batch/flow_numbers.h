@@ -1,0 +1,55 @@
+// Gives each flow that a probe has lately sampled a small number, by which the report link remembers its key.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <queue>
+
+#include "batch/repeats.h"
+
+namespace sojourn::batch {
+
+/// A flow with records in this slot.
+struct NumberedFlow {
+  const packet::Sample* first = nullptr;
+  uint32_t number = 0;  ///< Unique within its peer, direction and family.
+  uint32_t records = 0;
+  uint8_t family = 0;
+  bool is_new = false;  ///< No recent batch has held its key.
+};
+
+/// Serves one probe, slot after slot.
+class FlowNumbers {
+ public:
+  /// Starts a slot. Returns its flows, and sets each record's index among them. Valid until the next call.
+  [[nodiscard]] std::span<const NumberedFlow> number(std::span<Kept> records);
+  /// For a new flow whose records were all shed.
+  void forget(const FlowKey& flow);
+
+ private:
+  /// Hands out the lowest free number, which keeps the gaps between the numbers in use small.
+  struct Pool {
+    config::SiteId peer = 0;
+    Direction direction = Direction::outbound;
+    uint32_t next = 0;
+    std::priority_queue<uint32_t, std::vector<uint32_t>, std::greater<>> freed;
+  };
+
+  struct Entry {
+    Pool* pool = nullptr;
+    uint32_t number = 0;
+    uint32_t last_slot = 0;
+    uint32_t index = 0;  ///< Among the flows of that slot.
+    bool recurs = false;
+  };
+
+  void open(const packet::Sample& sample, Entry& entry);
+  void expire();
+
+  boost::unordered_flat_map<FlowKey, Entry> entries_;
+  std::map<std::tuple<config::SiteId, Direction, size_t>, Pool> pools_;
+  std::vector<NumberedFlow> flows_;
+  uint32_t slot_ = 0;  ///< Counts calls, and may wrap.
+};
+
+}  // namespace sojourn::batch

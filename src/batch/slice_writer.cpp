@@ -1,0 +1,165 @@
+#include <cassert>
+
+#include "base/codec.h"
+#include "batch/slice_layout.h"
+
+namespace sojourn::batch {
+namespace {
+
+/// Cuts `items` into stretches of equal `style_of`, and writes each one's length before calling `write` with it.
+template <typename Item, typename StyleOf, typename Write>
+void write_stretches(BitWriter& out, std::span<Item> items, StyleOf style_of, Write write) {
+  while (!items.empty()) {
+    const auto style = style_of(items.front());
+    size_t length = 1;
+    while (length < items.size() && style_of(items[length]) == style) ++length;
+    out.bits(length == items.size() ? 1 : 0, 1);
+    if (length < items.size()) out.number(length - 1);
+    write(style, items.first(length));
+    items = items.subspan(length);
+  }
+}
+
+class SliceWriter {
+ public:
+  SliceWriter(const Slice& slice, std::span<const uint32_t> numbers) : slice_(slice) {
+    uint64_t all_digests = 0;
+    for (const Record& record : slice.records) all_digests |= record.digest;
+    zero_bits_ = std::min<int>(slice.shed_bits, std::countl_zero(all_digests));
+    runs_.reserve(slice.runs.size());
+    for (size_t index = 0; index < slice.runs.size(); ++index) {
+      const FlowRun& run = slice.runs[index];
+      if (run.count == 0) continue;
+      const size_t family = family_of(run.flow);
+      runs_.push_back({&run, numbers.empty() ? family_runs_[family] : numbers[index], static_cast<uint8_t>(family)});
+      ++family_runs_[family];
+      checks_ += run.has_checks ? run.count : 0;
+      while (run.digest_bits > digest_capacity(run.count, zero_bits_, spill_bytes_) && spill_bytes_ < most_spill_bytes) ++spill_bytes_;
+    }
+  }
+
+  Bytes write() {
+    BitWriter numbers = write_numbers();
+    BitWriter shape = write_shape();
+    const size_t records = slice_.records.size();
+    const size_t columns = records * (sizeof(uint64_t) + spill_bytes_) + checks_ * sizeof(uint16_t);
+    const size_t keys = SliceFront{family_runs_}.bytes_of_keys();
+    const ByteView number_bytes = numbers.finish();
+    const ByteView shape_bytes = shape.finish();
+    ByteWriter out;
+    out.reserve(16 + number_bytes.size() + shape_bytes.size() + columns + keys);
+    out.fixed(slice_version);
+    out.sized(number_bytes);
+    out.sized(shape_bytes);
+    Bytes bytes = out.take();
+    const size_t start = bytes.size();
+    bytes.resize(start + columns + keys);
+    write_columns(bytes.data() + start);
+    write_keys(bytes.data() + start + columns);
+    return bytes;
+  }
+
+ private:
+  struct Run {
+    const FlowRun* run;
+    uint32_t number;
+    uint8_t family;
+  };
+
+  [[nodiscard]] std::span<const Record> records_of(const FlowRun& run) const {
+    return std::span(slice_.records).subspan(run.first, run.count);
+  }
+
+  [[nodiscard]] BitWriter write_numbers() const {
+    BitWriter out;
+    out.reserve(64 + 8 * runs_.size());
+    for (const uint32_t count : family_runs_) out.number(count);
+    for (size_t family = 0; family < family_count; ++family) {
+      uint32_t next = 0;
+      for (const Run& run : runs_) {
+        if (run.family == family) out.number(run.number - std::exchange(next, run.number + 1));
+      }
+    }
+    return out;
+  }
+
+  [[nodiscard]] BitWriter write_shape() const {
+    BitWriter out;
+    out.reserve(128 + 5 * slice_.records.size());
+    out.number(slice_.shed_bits);
+    out.number(slice_.watch_shed_bits);
+    out.number(zero_bits_);
+    out.number(spill_bytes_);
+    out.number(slice_.largest_segment);
+
+    const auto run_style = [&](const Run& entry) {
+      const FlowRun& run = *entry.run;
+      const bool full = run.digest_bits == digest_capacity(run.count, zero_bits_, spill_bytes_);
+      return std::tuple(entry.family, run.has_checks, run.one_in_log2, full ? 0 : run.digest_bits);
+    };
+    write_stretches(out, std::span(runs_), run_style, [&](const auto& style, std::span<const Run> runs) {
+      const auto [family, has_checks, one_in_log2, digest_bits] = style;
+      out.bits(family | has_checks << 1, 2);
+      out.number(one_in_log2);
+      out.number(digest_bits);
+      for (const Run& entry : runs) out.number(entry.run->count - 1);
+    });
+    const auto record_style = [](const Record& record) { return record.copies << 1 | (record.watch_only ? 1 : 0); };
+    write_stretches(out, std::span(slice_.records), record_style, [&](int style, auto) { out.number(style); });
+
+    out.number(slice_.floods.size());
+    for (const Flood& flood : slice_.floods) {
+      out.number(flood.record);
+      out.number(flood.unrecorded);
+    }
+
+    for (const Run& entry : runs_) {
+      const int time_bits = time_bits_for(entry.run->count);
+      uint32_t previous_us = 0;
+      for (const Record& record : records_of(*entry.run)) {
+        assert(record.offset_us >= previous_us);
+        out.unary((record.offset_us >> time_bits) - (std::exchange(previous_us, record.offset_us) >> time_bits));
+      }
+    }
+    return out;
+  }
+
+  void write_columns(uint8_t* words) const {
+    uint8_t* spill = words + slice_.records.size() * sizeof(uint64_t);
+    uint8_t* checks = spill + slice_.records.size() * spill_bytes_;
+    for (const Run& entry : runs_) {
+      const FlowRun& run = *entry.run;
+      const int time_bits = time_bits_for(run.count);
+      const uint64_t carried = ~low_bits(64 - run.digest_bits);
+      for (const Record& record : records_of(run)) {
+        const uint64_t digest = (record.digest & carried) << zero_bits_;
+        const uint64_t word = (digest & ~low_bits(time_bits)) | (record.offset_us & low_bits(time_bits));
+        std::memcpy(std::exchange(words, words + sizeof word), &word, sizeof word);
+        for (int byte = 0; byte < spill_bytes_; ++byte) *spill++ = digest << (63 - time_bits) << 1 >> (56 - 8 * byte);
+        if (run.has_checks) std::memcpy(std::exchange(checks, checks + sizeof record.check), &record.check, sizeof record.check);
+      }
+    }
+  }
+
+  void write_keys(uint8_t* keys) const {
+    std::array<uint8_t*, family_count> next{keys, keys + family_runs_[0] * key_bytes[0]};
+    for (const Run& entry : runs_) {
+      write_key(entry.run->flow, entry.family, next[entry.family]);
+      next[entry.family] += key_bytes[entry.family];
+    }
+  }
+
+  const Slice& slice_;
+  std::vector<Run> runs_;
+  std::array<uint32_t, family_count> family_runs_{};
+  size_t checks_ = 0;
+  int zero_bits_ = 0;
+  int spill_bytes_ = 0;
+};
+
+}  // namespace
+
+Bytes encode_slice(const Slice& slice, std::span<const uint32_t> numbers) { return SliceWriter(slice, numbers).write(); }
+Bytes encode_slice(const Slice& slice) { return encode_slice(slice, {}); }
+
+}  // namespace sojourn::batch
