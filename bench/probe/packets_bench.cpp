@@ -1,9 +1,9 @@
 // packets_bench [SCENARIO [whole]]: packets for each CPU second from a pcap file in memory to sealed batches, beside
 // softflowd's PSAMP mode on the same file. Frames are cut after 64 bytes of payload, unless `whole` is given.
+// The file is made in TMPDIR, and read from the page cache.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <spawn.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -23,7 +23,7 @@ constexpr size_t tap = 0;
 constexpr int rounds = 5;
 
 struct CaptureFile {
-  packet::Descriptor memory{memfd_create("capture", 0)};
+  packet::Descriptor memory{open(std::filesystem::temp_directory_path().c_str(), O_TMPFILE | O_RDWR, S_IRUSR)};
   std::string path = fmt::format("/proc/{}/fd/{}", getpid(), memory.get());
   uint64_t frames = 0;
   uint64_t bytes = 0;
@@ -90,7 +90,7 @@ double time_softflowd(const CaptureFile& file, uint32_t one_in) {
     }
   });
 
-  std::string command = fmt::format("exec softflowd -d -c none -r {} -v psamp -s {} -n 127.0.0.1:{} >/dev/null",
+  std::string command = fmt::format("exec softflowd -d -c none -r {} -v psamp -s {} -n 127.0.0.1:{} >/dev/null 2>&1",
                                     file.path, one_in, ntohs(address.sin_port));
   std::string shell = "sh";
   std::string flag = "-c";

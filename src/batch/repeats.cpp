@@ -28,12 +28,16 @@ std::span<Kept> RepeatFinder::fold(std::span<const packet::Sample> samples) {
   }
   kept_.clear();
   groups_.clear();
-  for (const packet::Sample* sample : by_time_) add(*sample);
+  for (size_t index = 0; index < by_time_.size(); ++index) {
+    constexpr size_t lookahead = 16;
+    if (index + lookahead < by_time_.size()) __builtin_prefetch(&recent_entry(*by_time_[index + lookahead]));
+    add(*by_time_[index]);
+  }
   return kept_;
 }
 
 void RepeatFinder::add(const packet::Sample& sample) {
-  Group& group = groups_[{sample.digest, sample.check}];
+  Group& group = groups_[sample.digest ^ sample.check];
   if (group.records > 0) {
     Kept& last = kept_[group.last];
     if (sample.stamp - last.sample->stamp <= fold_window && last.copies < UINT8_MAX) {
@@ -53,7 +57,7 @@ void RepeatFinder::add(const packet::Sample& sample) {
 
 bool RepeatFinder::seen_lately(const packet::Sample& sample) {
   const uint64_t entry = (sample.digest & ~check_mask) | sample.check;
-  const uint64_t difference = entry ^ std::exchange(recent_[sample.digest & (recent_.size() - 1)], entry);
+  const uint64_t difference = entry ^ std::exchange(recent_entry(sample), entry);
   if (difference > check_mask) return false;
   if (difference != 0) {
     const FlowKey flow = without_dscp(sample.flow);

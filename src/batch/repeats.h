@@ -16,7 +16,7 @@ inline constexpr uint32_t most_repeats = 64;
 struct Kept {
   const packet::Sample* sample = nullptr;
   uint32_t flow = 0;  ///< Left for the caller.
- uint32_t unrecorded = 0;
+  uint32_t unrecorded = 0;
   uint8_t copies = 0;
   bool repeated = false;  ///< Its digest has another record in this slot, or had one lately.
 };
@@ -39,10 +39,12 @@ class RepeatFinder {
 
   void add(const packet::Sample& sample);
   bool seen_lately(const packet::Sample& sample);
+  uint64_t& recent_entry(const packet::Sample& sample) { return recent_[sample.digest & (recent_.size() - 1)]; }
 
   std::vector<const packet::Sample*> by_time_;
   std::vector<Kept> kept_;
-  boost::unordered_flat_map<std::pair<uint64_t, uint16_t>, Group> groups_;
+  boost::unordered_flat_map<uint64_t, Group>
+      groups_;  ///< By digest and check, which together still make 64 random bits.
   /// Each digest's leading bits and its check, placed by its last bits. A newcomer evicts what was there.
   std::vector<uint64_t> recent_ = std::vector<uint64_t>(1 << 17);
   boost::unordered_flat_map<FlowKey, uint64_t> checked_until_;  ///< Without DSCP, and in slots since the start.

@@ -7,44 +7,6 @@
 namespace sojourn::packet {
 namespace {
 
-namespace ethertype {
-constexpr uint16_t longest_llc = 1500;
-constexpr uint16_t ipv4 = 0x0800;
-constexpr uint16_t erspan3 = 0x22eb;
-constexpr uint16_t bridged = 0x6558;
-constexpr uint16_t vlan = 0x8100;
-constexpr uint16_t ipv6 = 0x86dd;
-constexpr uint16_t ppp = 0x880b;
-constexpr uint16_t mpls = 0x8847;
-constexpr uint16_t mpls_upstream = 0x8848;
-constexpr uint16_t pppoe = 0x8864;
-constexpr uint16_t service_vlan = 0x88a8;
-constexpr uint16_t erspan = 0x88be;
-constexpr uint16_t macsec = 0x88e5;
-constexpr uint16_t backbone = 0x88e7;
-constexpr uint16_t vn_tag = 0x8926;
-constexpr uint16_t port_extender = 0x893f;
-constexpr uint16_t old_service_vlan = 0x9100;
-}  // namespace ethertype
-
-namespace link {
-constexpr uint16_t bsd_loopback = 0;
-constexpr uint16_t ethernet = 1;
-constexpr uint16_t ppp = 9;
-constexpr uint16_t old_raw = 12;
-constexpr uint16_t ppp_hdlc = 50;
-constexpr uint16_t pppoe = 51;
-constexpr uint16_t raw = 101;
-constexpr uint16_t cisco_hdlc = 104;
-constexpr uint16_t openbsd_loopback = 108;
-constexpr uint16_t cooked = 113;
-constexpr uint16_t mpls = 219;
-constexpr uint16_t ipv4 = 228;
-constexpr uint16_t ipv6 = 229;
-constexpr uint16_t cooked2 = 276;
-}  // namespace link
-
-constexpr uint32_t ethernet_bytes = 14;
 constexpr uint32_t pppoe_bytes = 6;
 constexpr uint32_t udp_bytes = 8;
 
@@ -84,21 +46,20 @@ class Walker {
   }
 
   Found tunnel(uint8_t proto, Rest rest) {
-    enum Carrier : uint8_t { ipv4 = 4, ipv6 = 41, in_gre = 47, etherip = 97, in_mpls = 137, in_ethernet = 143 };
     switch (proto) {
       case protocol::udp:
         return udp(rest);
-      case ipv4:
+      case protocol::ipv4:
         return read_ipv4(rest, out_);
-      case ipv6:
+      case protocol::ipv6:
         return read_ipv6(rest, out_);
-      case in_gre:
+      case protocol::gre:
         return gre(rest);
-      case etherip:
+      case protocol::etherip:
         return ethernet(rest.after(2));
-      case in_mpls:
+      case protocol::mpls:
         return mpls(rest);
-      case in_ethernet:
+      case protocol::ethernet:
         return ethernet(rest);
       default:
         return Found::not_ip;
@@ -222,40 +183,28 @@ class Walker {
   }
 
   Found udp(Rest rest) {
-    enum Port : uint16_t {
-      gtp_user = 2152,
-      in_gre = 4754,
-      vxlan = 4789,
-      vxlan_gpe = 4790,
-      geneve = 6081,
-      in_mpls = 6635,
-      linux_vxlan = 8472
-    };
     constexpr uint32_t tunnel_bytes = 8;
     if (rest.held < 4) return Found::not_ip;
-    const uint16_t port = load_be16(rest.at + 2);
-    if (port < gtp_user || port > linux_vxlan) return Found::not_ip;
+    const uint16_t destination = load_be16(rest.at + 2);
+    if (std::ranges::count(port::tunnels, destination) == 0) return Found::not_ip;
     rest = rest.after(udp_bytes);
-    if (rest.held < tunnel_bytes) {
-      constexpr std::array ports{gtp_user, in_gre, vxlan, vxlan_gpe, geneve, in_mpls, linux_vxlan};
-      return std::ranges::count(ports, port) > 0 ? rest.lacking(tunnel_bytes) : Found::not_ip;
-    }
+    if (rest.held < tunnel_bytes) return rest.lacking(tunnel_bytes);
     // Any program may use these ports, so the fixed bits of each header are checked too.
     const uint8_t flags = rest.at[0];
-    switch (port) {
-      case vxlan:
-      case linux_vxlan:
+    switch (destination) {
+      case port::vxlan:
+      case port::linux_vxlan:
         return (flags & 0x7f) == 0x08 ? ethernet(rest.after(tunnel_bytes)) : Found::not_ip;
-      case vxlan_gpe:
+      case port::vxlan_gpe:
         if ((flags & 0xfc) != 0x0c) return Found::not_ip;
         return rest.at[3] == 3 ? ethernet(rest.after(tunnel_bytes)) : either_ip(rest.after(tunnel_bytes));
-      case geneve:
+      case port::geneve:
         return flags >> 6 == 0 ? typed(rest, 2, tunnel_bytes + 4 * flags) : Found::not_ip;
-      case in_mpls:
+      case port::mpls:
         return mpls(rest);
-      case in_gre:
+      case port::gre:
         return gre(rest);
-      case gtp_user:
+      case port::gtp_user:
         return flags >> 3 == 0b00110 && rest.at[1] == 0xff ? gtp(rest) : Found::not_ip;
       default:
         return Found::not_ip;
@@ -281,10 +230,7 @@ class Walker {
 
 }  // namespace
 
-Found find_packet(const Frame& frame, IpPacket& out) {
-  const auto held = static_cast<uint32_t>(frame.bytes.size());
-  return Walker(out).frame(frame.link_type, {frame.bytes.data(), held, std::max(held, frame.wire_length)});
-}
+Found find_packet(const Frame& frame, IpPacket& out) { return Walker(out).frame(frame.link_type, Rest::of(frame)); }
 
 Found find_tunnelled(const IpPacket& outer, IpPacket& out) {
   if (outer.fragment == Fragment::later) return Found::not_ip;

@@ -5,18 +5,9 @@
 
 #include "base/flow.h"
 #include "packet/capture.h"
+#include "packet/numbers.h"
 
 namespace sojourn::packet {
-
-namespace protocol {
-inline constexpr uint8_t icmp = 1;
-inline constexpr uint8_t tcp = 6;
-inline constexpr uint8_t udp = 17;
-inline constexpr uint8_t dccp = 33;
-inline constexpr uint8_t icmp6 = 58;
-inline constexpr uint8_t sctp = 132;
-inline constexpr uint8_t udp_lite = 136;
-}  // namespace protocol
 
 /// As the bytes lie in memory.
 template <typename T>

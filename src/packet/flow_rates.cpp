@@ -32,7 +32,8 @@ FlowRates::FlowRates(const config::Network& network, const std::vector<Endpoint>
   }
 }
 
-std::optional<uint8_t> FlowRates::apply_rules(const IpPacket& packet) const {
+std::optional<uint8_t> FlowRates::one_in_log2(const IpPacket& packet) const {
+  if (!may_apply_rule(packet)) return base_log2_;
   const FlowKey flow = packet.flow();
   const auto rule = std::ranges::find_if(rules_, [&](const Rule& candidate) { return candidate.flows.matches(flow); });
   return rule == rules_.end() ? base_log2_ : rule->one_in_log2;

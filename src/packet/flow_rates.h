@@ -18,12 +18,13 @@ class FlowRates {
 
   [[nodiscard]] uint8_t base_log2() const { return base_log2_; }
 
-  /// The flow is kept 1 in 2 to this power, or never if there is no answer.
-  [[nodiscard]] std::optional<uint8_t> one_in_log2(const IpPacket& packet) const {
-    if (rules_.empty()) return base_log2_;
-    if (!has_portless_rule_ && !named_ports_[packet.src_port()] && !named_ports_[packet.dst_port()]) return base_log2_;
-    return apply_rules(packet);
+  /// A quick test that is false for most flows at the base rate, and true for all others.
+  [[nodiscard]] bool may_apply_rule(const IpPacket& packet) const {
+    return !rules_.empty() &&
+           (has_portless_rule_ || named_ports_[packet.src_port()] || named_ports_[packet.dst_port()]);
   }
+  /// The flow is kept 1 in 2 to this power, or never if there is no answer.
+  [[nodiscard]] std::optional<uint8_t> one_in_log2(const IpPacket& packet) const;
 
   /// Writes the same bytes for any two that give the same answers by the same rules.
   void describe(ByteWriter& out) const;
@@ -33,8 +34,6 @@ class FlowRates {
     config::FlowFilter flows;
     std::optional<uint8_t> one_in_log2;
   };
-
-  [[nodiscard]] std::optional<uint8_t> apply_rules(const IpPacket& packet) const;
 
   uint8_t base_log2_;
   std::vector<Rule> rules_;  ///< The first that matches applies.

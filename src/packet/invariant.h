@@ -27,7 +27,8 @@ inline constexpr uint32_t tcp_header_bytes = 20;
 inline constexpr uint64_t tcp_fin = 0x01ULL << 40;
 inline constexpr uint64_t tcp_syn = 0x02ULL << 40;
 inline constexpr uint64_t tcp_rst_ack = 0x14ULL << 40;
-inline constexpr std::array<uint8_t, 8> zeros{};
+/// Any seven in a row start with some masks that keep a word, and go on with masks that drop one.
+inline constexpr std::array<uint64_t, 15> word_masks{~0ULL, ~0ULL, ~0ULL, ~0ULL, ~0ULL, ~0ULL, ~0ULL, ~0ULL};
 
 /// A transport header's fixed part, and which bits of its first two words are hashed.
 struct Shape {
@@ -49,7 +50,7 @@ inline constexpr std::array<Shape, 256> shapes = [] {
 }  // namespace invariant_detail
 
 /// `hashed` is no more than `packet.held` or most_hashed_bytes.
-inline Invariant invariant_of(const IpPacket& packet, uint32_t hashed) {
+[[gnu::always_inline]] inline Invariant invariant_of(const IpPacket& packet, uint32_t hashed) {
   using namespace invariant_detail;
   const Shape& shape = shapes[packet.proto];
   const uint8_t* header = packet.transport;
@@ -62,13 +63,14 @@ inline Invariant invariant_of(const IpPacket& packet, uint32_t hashed) {
 
   Invariant words;
   words[0] = load<uint64_t>(header) & shape.first_mask;
-  words[1] = load<uint64_t>(shape.second_mask != 0 ? header + 8 : zeros.data()) & shape.second_mask;
+  words[1] = load<uint64_t>(header + (shape.second_mask & 8)) & shape.second_mask;
   // Middleboxes edit and strip the options of a SYN.
-  const uint32_t body_bytes = (words[1] & tcp_syn) != 0 || hashed < shape.bytes ? 0 : hashed - shape.bytes;
+  const uint32_t header_bytes = std::min(hashed, shape.bytes);
+  const uint32_t body_bytes = (words[1] & tcp_syn) != 0 ? 0 : hashed - header_bytes;
   // Segmentation moves FIN to the last piece. On a segment with no data it is all that sets it apart from an ACK.
-  if (hashed == most_hashed_bytes) words[1] &= ~tcp_fin;
-  words[2] = body_bytes | std::min(hashed, shape.bytes) << 8 | packet.proto << 16 | uint64_t{packet.ipv6} << 24 |
-             uint64_t{packet.id} << 32;
+  words[1] &= ~(tcp_fin * (hashed / most_hashed_bytes));
+  words[2] =
+      body_bytes | header_bytes << 8 | packet.proto << 16 | uint64_t{packet.ipv6} << 24 | uint64_t{packet.id} << 32;
   words[spare_word] = 0;
   if (packet.ipv6) {
     std::memcpy(&words[4], packet.src, sizeof(Address));
@@ -81,8 +83,10 @@ inline Invariant invariant_of(const IpPacket& packet, uint32_t hashed) {
 
   // Whole words, then the last eight bytes, which may overlap them. No branch depends on the length.
   const uint8_t* body = header + shape.bytes;
-  for (uint32_t word = 0; word < 7; ++word) {
-    words[8 + word] = load<uint64_t>(8 * word + 8 <= body_bytes ? body + 8 * word : zeros.data());
+  const uint64_t* masks = &word_masks[8 - body_bytes / 8];
+#pragma GCC unroll 7
+  for (uint64_t word = 0; word < 7; ++word) {
+    words[8 + word] = load<uint64_t>(body - 8 + ((8 * word + 8) & masks[word])) & masks[word];
   }
   const uint32_t header_bits = 8 * (8 - std::min(body_bytes, 8U));
   words[15] = load<uint64_t>(body + body_bytes - 8) >> header_bits / 2 >> header_bits / 2;

@@ -13,6 +13,11 @@ struct Rest {
   uint32_t held = 0;  ///< In the capture.
   uint32_t wire = 0;  ///< On the wire. Never less than `held`.
 
+  static Rest of(const Frame& frame) {
+    const auto held = static_cast<uint32_t>(frame.bytes.size());
+    return {frame.bytes.data(), held, std::max(held, frame.wire_length)};
+  }
+
   /// Stops at the end of what is held, so that any later read finds too little.
   [[nodiscard]] Rest after(uint32_t bytes) const {
     const uint32_t taken = std::min(bytes, held);
@@ -24,6 +29,48 @@ struct Rest {
 
 inline constexpr uint32_t ipv4_header_bytes = 20;
 inline constexpr uint32_t ipv6_header_bytes = 40;
+
+inline Fragment fragment_of(uint32_t offset, bool more_follow) {
+  if (offset != 0) return Fragment::later;
+  return more_follow ? Fragment::first : Fragment::whole;
+}
+
+/// Reads one header, leaving any extension headers as the start of the transport.
+template <bool Ipv6>
+[[nodiscard, gnu::always_inline]] inline Found read_base_header(Rest rest, IpPacket& out) {
+  constexpr uint32_t least_bytes = Ipv6 ? ipv6_header_bytes : ipv4_header_bytes;
+  if (rest.held < least_bytes) return rest.lacking(least_bytes);
+  const uint8_t* header = rest.at;
+  const uint32_t header_bytes = Ipv6 ? least_bytes : (header[0] & 0xf) * 4;
+  const uint32_t length_field = load_be16(header + (Ipv6 ? 4 : 2));
+  out.ipv6 = Ipv6;
+  if constexpr (Ipv6) {
+    out.src = header + 8;
+    out.dst = header + 24;
+    out.id = 0;
+    out.proto = header[6];
+    out.dscp = load_be16(header) >> 6 & 0x3f;
+    out.fragment = Fragment::whole;
+    out.length = length_field;
+  } else {
+    out.src = header + 12;
+    out.dst = header + 16;
+    out.id = load_be16(header + 4);
+    out.proto = header[9];
+    out.dscp = header[1] >> 2;
+    out.fragment = fragment_of(load_be16(header + 6) & 0x1fff, (header[6] & 0x20) != 0);
+    out.length = length_field - header_bytes;
+  }
+  out.unsized = length_field == 0 && (out.proto == protocol::tcp || rest.wire > UINT16_MAX);
+  if (header[0] >> 4 != (Ipv6 ? 6 : 4) || header_bytes < least_bytes) return Found::malformed;
+  if (!Ipv6 && length_field < header_bytes && !out.unsized) return Found::malformed;
+  const Rest payload = rest.after(header_bytes);
+  if (out.unsized) [[unlikely]]
+    out.length = payload.wire;
+  out.transport = payload.at;
+  out.held = std::min(out.length, payload.held);
+  return Found::ip;
+}
 
 [[nodiscard]] Found read_ipv4(Rest rest, IpPacket& out);
 [[nodiscard]] Found read_ipv6(Rest rest, IpPacket& out);

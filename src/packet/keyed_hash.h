@@ -28,8 +28,9 @@ class KeyedHash {
   KeyedHash(ByteView secret, std::string_view purpose, uint32_t epoch);
 
   /// The result would reveal the key: it must go through finish().
-  [[nodiscard]] HashBlock compress(const Invariant& words) const {
+  [[nodiscard, gnu::always_inline]] HashBlock compress(const Invariant& words) const {
     HashBlock sum = 0;
+#pragma GCC unroll 8
     for (size_t i = 0; i < words.size(); i += 2) sum += HashBlock{words[i] + key_[i]} * (words[i + 1] + key_[i + 1]);
     return sum;
   }

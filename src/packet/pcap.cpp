@@ -18,18 +18,20 @@ class PcapParser final : public FormatParser {
       SOJOURN_TRY(read_header(bytes.data()));
       bytes = bytes.subspan(file_header_bytes);
     }
-    while (bytes.size() >= record_header_bytes) {
-      const Nanos fraction = order_.u32(&bytes[4]) * tick_;
-      const uint32_t held = order_.u32(&bytes[8]);
-      const uint32_t wire_length = std::max(held, order_.u32(&bytes[12]));
+    // Locals, because the compiler must assume that storing a frame can change the members.
+    const ByteOrder order = order_;
+    const Nanos tick = tick_;
+    const uint16_t link_type = *link_type_;
+    for (ByteView rest = bytes; rest.size() >= record_header_bytes; bytes = rest) {
+      const Nanos fraction = order.u32(&rest[4]) * tick;
+      const uint32_t held = order.u32(&rest[8]);
+      const uint32_t wire_length = std::max(held, order.u32(&rest[12]));
       if (held > longest_frame || wire_length == 0) return fail("it is damaged: a frame claims {} bytes", held);
       if (fraction > 1s) return fail("it is damaged: a stamp's fraction is more than a second");
-      if (bytes.size() < record_header_bytes + held) break;
-      out.frames.push_back({.stamp = order_.u32(bytes.data()) * 1s + fraction,
-                            .bytes = bytes.subspan(record_header_bytes, held),
-                            .wire_length = wire_length,
-                            .link_type = *link_type_});
-      bytes = bytes.subspan(record_header_bytes + held);
+      if (rest.size() < record_header_bytes + held) break;
+      out.frames.emplace_back() = {order.u32(rest.data()) * 1s + fraction, rest.subspan(record_header_bytes, held),
+                                   wire_length, link_type};
+      rest = rest.subspan(record_header_bytes + held);
     }
     return {};
   }

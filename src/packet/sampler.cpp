@@ -1,6 +1,9 @@
 #include "packet/sampler.h"
 
+#include <cassert>
+
 #include "packet/flow_rates.h"
+#include "packet/ip_header.h"
 #include "packet/keyed_hash.h"
 
 namespace sojourn::packet {
@@ -12,6 +15,7 @@ constexpr size_t chunk_frames = 128;
 constexpr uint32_t longest_unmerged = 16 * 1024;
 /// The most data that a TCP segment can hold on a link with the usual MTU.
 constexpr uint32_t usual_segment = 1460;
+constexpr uint32_t longest_ordinary = usual_segment + 20;
 /// Bad frames closer together than this share one impairment.
 constexpr Nanos impairment_gap = 10ms;
 
@@ -37,6 +41,22 @@ void impair(std::vector<Impairment>& impairments, Nanos stamp, Reason reason) {
   }
   impairments.push_back({stamp, stamp, reason});
 }
+
+template <size_t Size, typename... Lists>
+std::bitset<Size> set_of(const Lists&... lists) {
+  std::bitset<Size> set;
+  const auto add = [&](size_t member) { set.set(member); };
+  (std::ranges::for_each(lists, add), ...);
+  return set;
+}
+
+enum class Shortcut : uint8_t { hashed, off_lane, none };
+
+/// A frame that has been hashed for selection.
+struct Candidate {
+  const Frame* frame = nullptr;
+  uint8_t one_in_log2 = 0;
+};
 
 /// A frame on one of this site's lanes.
 struct Sighting {
@@ -78,27 +98,75 @@ struct Sampler::State {
   void sample_chunk(std::span<const Frame> frames, Sampled& out) {
     size_t count = 0;
     for (const Frame& frame : frames) {
-      Sighting& sighting = sightings[count];
-      if (!admit(frame, sighting, out)) continue;
-      blocks[count++] = selection.compress(invariant_of(sighting.packet, sighting.hashed));
+      Candidate& candidate = candidates[count];
+      candidate = {&frame, rates.base_log2()};
+      const Shortcut taken = try_shortcut(frame, blocks[count]);
+      counts.off_lane += taken == Shortcut::off_lane ? 1 : 0;
+      count +=
+          taken == Shortcut::hashed || (taken == Shortcut::none && hash_any(candidate, blocks[count], out)) ? 1 : 0;
     }
     selection.finish(std::span(blocks).first(count));
 
-    const size_t first_sample = out.samples.size();
+    // Counting zero bits makes the rates nest: what 1 in 32 keeps, 1 in 16 keeps too.
+    const auto rarity_of = [](HashBlock hash) { return std::countr_zero(static_cast<uint64_t>(hash)); };
+    std::array<uint8_t, chunk_frames> chosen;
     size_t kept = 0;
     for (size_t i = 0; i < count; ++i) {
-      // Counting zero bits makes the rates nest: what 1 in 32 keeps, 1 in 16 keeps too.
-      const int rarity = std::countr_zero(static_cast<uint64_t>(blocks[i]));
-      if (rarity >= sightings[i].one_in_log2) blocks[kept++] = keep(sightings[i], rarity, out);
+      chosen[kept] = i;
+      kept += rarity_of(blocks[i]) >= candidates[i].one_in_log2 ? 1 : 0;
     }
+    for (size_t i = 0; i < kept; ++i) blocks[i] = keep(*candidates[chosen[i]].frame, rarity_of(blocks[chosen[i]]), out);
     digest.finish(std::span(blocks).first(kept));
-    for (size_t i = 0; i < kept; ++i) out.samples[first_sample + i].digest = static_cast<uint64_t>(blocks[i]);
+    for (size_t i = 0; i < kept; ++i)
+      out.samples[out.samples.size() - kept + i].digest = static_cast<uint64_t>(blocks[i]);
     counts.seen += frames.size();
     counts.kept += kept;
   }
 
+  /// Most frames are ordinary IP behind Ethernet and at most a few tags. They need few branches and no calls. Anything
+  /// else is left to hash_any(), which gives the same answers.
+  [[gnu::always_inline]] Shortcut try_shortcut(const Frame& frame, HashBlock& block) const {
+    constexpr uint32_t tag_bytes = 4;
+    if (frame.link_type != link::ethernet || frame.over_mtu) return Shortcut::none;
+    Rest rest = Rest::of(frame);
+    for (int tags = 0; tags <= 2 && rest.held >= ethernet_bytes + tag_bytes; ++tags, rest = rest.after(tag_bytes)) {
+      const uint16_t type = load_be16(rest.at + ethernet_bytes - 2);
+      if (type == ethertype::ipv4) return hash_ordinary<false>(rest.after(ethernet_bytes), block);
+      if (type == ethertype::ipv6) return hash_ordinary<true>(rest.after(ethernet_bytes), block);
+      if (type != ethertype::vlan && type != ethertype::service_vlan) break;
+    }
+    return Shortcut::none;
+  }
+
+  template <bool Ipv6>
+  [[gnu::always_inline]] Shortcut hash_ordinary(Rest rest, HashBlock& block) const {
+    IpPacket packet;
+    if (read_base_header<Ipv6>(rest, packet) != Found::ip || packet.unsized || packet.fragment == Fragment::later)
+      return Shortcut::none;
+    const uint32_t hashed = std::min(packet.length, hashed_limit);
+    if (packet.length > longest_ordinary || packet.held < std::max(hashed, 4U)) return Shortcut::none;
+    if (wraps_protocol[packet.proto] || wraps_port[load_be16(packet.transport + 2)] || rates.may_apply_rule(packet))
+      return Shortcut::none;
+    if (!route_of(packet).is_lane_of(home)) return Shortcut::off_lane;
+    block = selection.compress(invariant_of(packet, hashed));
+    return Shortcut::hashed;
+  }
+
+  [[gnu::noinline]] bool hash_any(Candidate& candidate, HashBlock& block, Sampled& out) {
+    Sighting sighting;
+    if (!admit(*candidate.frame, sighting, out)) return false;
+    if (sighting.packet.length > longest_ordinary) note_if_large(sighting, out);
+    candidate.one_in_log2 = sighting.one_in_log2;
+    block = selection.compress(invariant_of(sighting.packet, sighting.hashed));
+    return true;
+  }
+
   /// Appends a sample that still lacks its digest, and returns the block to make that from.
-  HashBlock keep(const Sighting& sighting, int rarity, Sampled& out) const {
+  [[gnu::noinline]] HashBlock keep(const Frame& frame, int rarity, Sampled& out) {
+    // Reading the few kept frames again costs less than remembering what was found in all of them.
+    Sighting sighting;
+    const bool admitted = admit(frame, sighting, out);
+    assert(admitted);
     out.samples.push_back({.stamp = sighting.frame->stamp,
                            .flow = sighting.flow_packet().flow(),
                            .check = check_of(sighting.packet),
@@ -139,8 +207,7 @@ struct Sampler::State {
     if (hidden) return refuse(frame, Found::cut_short, out);
 
     const bool outbound = route.src == home;
-    const auto rate =
-        route.crosses() && (outbound || route.dst == home) ? rates.one_in_log2(sighting.flow_packet()) : std::nullopt;
+    const auto rate = route.is_lane_of(home) ? rates.one_in_log2(sighting.flow_packet()) : std::nullopt;
     if (!rate) return skip(counts.off_lane);
     if (packet.fragment == Fragment::later) return skip(counts.later_fragments);
     if (frame.over_mtu || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged) {
@@ -156,8 +223,7 @@ struct Sampler::State {
     sighting.peer = outbound ? route.dst : route.src;
     sighting.direction = outbound ? Direction::outbound : Direction::inbound;
     sighting.one_in_log2 = *rate;
-    if (packet.length > usual_segment + 20) [[unlikely]]
-      note_if_large(sighting, out);
+
     return true;
   }
 
@@ -192,6 +258,10 @@ struct Sampler::State {
     SiteTable::Index dst;
 
     [[nodiscard]] bool crosses() const { return src != dst && src != SiteTable::no_site && dst != SiteTable::no_site; }
+    /// Half of the packets run each way, so a branch on the direction would often be mispredicted.
+    [[nodiscard]] bool is_lane_of(SiteTable::Index site) const {
+      return std::min(src ^ site, dst ^ site) == 0 && crosses();
+    }
   };
   [[nodiscard]] Route route_of(const IpPacket& packet) const {
     return {sites.find(packet.src, packet.ipv6), sites.find(packet.dst, packet.ipv6)};
@@ -204,9 +274,12 @@ struct Sampler::State {
   uint32_t hashed_limit;
   KeyedHash selection;
   KeyedHash digest;
+  /// Those behind which another header may follow.
+  std::bitset<256> wraps_protocol = set_of<256>(protocol::extensions, protocol::tunnels);
+  std::bitset<65536> wraps_port = set_of<65536>(port::tunnels);
   uint64_t fingerprint = 0;
   FrameCounts counts;
-  std::array<Sighting, chunk_frames> sightings;
+  std::array<Candidate, chunk_frames> candidates;
   std::array<HashBlock, chunk_frames> blocks{};
 };
 

@@ -1,0 +1,84 @@
+// The registered numbers of the protocols that Sojourn reads.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace sojourn::packet {
+
+namespace ethertype {
+inline constexpr uint16_t longest_llc = 1500;
+inline constexpr uint16_t ipv4 = 0x0800;
+inline constexpr uint16_t erspan3 = 0x22eb;
+inline constexpr uint16_t bridged = 0x6558;
+inline constexpr uint16_t vlan = 0x8100;
+inline constexpr uint16_t ipv6 = 0x86dd;
+inline constexpr uint16_t ppp = 0x880b;
+inline constexpr uint16_t mpls = 0x8847;
+inline constexpr uint16_t mpls_upstream = 0x8848;
+inline constexpr uint16_t pppoe = 0x8864;
+inline constexpr uint16_t service_vlan = 0x88a8;
+inline constexpr uint16_t erspan = 0x88be;
+inline constexpr uint16_t macsec = 0x88e5;
+inline constexpr uint16_t backbone = 0x88e7;
+inline constexpr uint16_t vn_tag = 0x8926;
+inline constexpr uint16_t port_extender = 0x893f;
+inline constexpr uint16_t old_service_vlan = 0x9100;
+}  // namespace ethertype
+
+namespace link {
+inline constexpr uint16_t bsd_loopback = 0;
+inline constexpr uint16_t ethernet = 1;
+inline constexpr uint16_t ppp = 9;
+inline constexpr uint16_t old_raw = 12;
+inline constexpr uint16_t ppp_hdlc = 50;
+inline constexpr uint16_t pppoe = 51;
+inline constexpr uint16_t raw = 101;
+inline constexpr uint16_t cisco_hdlc = 104;
+inline constexpr uint16_t openbsd_loopback = 108;
+inline constexpr uint16_t cooked = 113;
+inline constexpr uint16_t mpls = 219;
+inline constexpr uint16_t ipv4 = 228;
+inline constexpr uint16_t ipv6 = 229;
+inline constexpr uint16_t cooked2 = 276;
+}  // namespace link
+
+inline constexpr uint32_t ethernet_bytes = 14;
+namespace protocol {
+inline constexpr uint8_t hop_by_hop = 0;
+inline constexpr uint8_t icmp = 1;
+inline constexpr uint8_t ipv4 = 4;
+inline constexpr uint8_t tcp = 6;
+inline constexpr uint8_t udp = 17;
+inline constexpr uint8_t dccp = 33;
+inline constexpr uint8_t ipv6 = 41;
+inline constexpr uint8_t routing = 43;
+inline constexpr uint8_t fragmentation = 44;
+inline constexpr uint8_t gre = 47;
+inline constexpr uint8_t authentication = 51;
+inline constexpr uint8_t icmp6 = 58;
+inline constexpr uint8_t destination_options = 60;
+inline constexpr uint8_t etherip = 97;
+inline constexpr uint8_t sctp = 132;
+inline constexpr uint8_t udp_lite = 136;
+inline constexpr uint8_t mpls = 137;
+inline constexpr uint8_t ethernet = 143;
+
+inline constexpr std::array extensions{hop_by_hop, routing, fragmentation, authentication, destination_options};
+inline constexpr std::array tunnels{ipv4, ipv6, gre, etherip, mpls, ethernet};
+}  // namespace protocol
+
+/// Of UDP.
+namespace port {
+inline constexpr uint16_t gtp_user = 2152;
+inline constexpr uint16_t gre = 4754;
+inline constexpr uint16_t vxlan = 4789;
+inline constexpr uint16_t vxlan_gpe = 4790;
+inline constexpr uint16_t geneve = 6081;
+inline constexpr uint16_t mpls = 6635;
+inline constexpr uint16_t linux_vxlan = 8472;
+
+inline constexpr std::array tunnels{gtp_user, gre, vxlan, vxlan_gpe, geneve, mpls, linux_vxlan};
+}  // namespace port
+
+}  // namespace sojourn::packet
