@@ -21,6 +21,7 @@ class EmulatedTaps {
       : emulation_(or_throw(emulator::Emulation::create(std::move(scenario), seed))),
         network_(or_throw(emulation_->network())) {}
 
+  [[nodiscard]] const config::Network& network() const { return *network_; }
   [[nodiscard]] size_t size() const { return emulation_->taps().size(); }
   [[nodiscard]] std::unique_ptr<packet::CaptureSource> open(size_t tap) const {
     return emulator::open_tap(emulation_, network_, secret, tap);
