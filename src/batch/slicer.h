@@ -20,7 +20,7 @@ class Slicer {
   /// record counts. On one connection, any number of batches in a row take no more to send than `wire_budget_bytes`
   /// each and that much again for a burst. If no rate is low enough for that, it keeps no record and appends an
   /// unhealthy range that covers the batch. `loss_wait` sets how long digests must be.
-  void fill(Batch& batch, std::span<const packet::Sample> samples, size_t wire_budget_bytes, Nanos loss_wait);
+  void fill(Batch& batch, std::span<const packet::Sample> samples, size_t wire_budget_bytes, Nanos loss_wait = 2s);
 
  private:
   struct State;

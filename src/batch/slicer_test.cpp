@@ -40,7 +40,7 @@ class SlicerTest : public testing::Test {
   /// The outbound slices, by peer.
   std::map<config::SiteId, Slice> fill(size_t budget = SIZE_MAX) {
     batch = {.header = {.one_in_log2 = 4, .clock = {.start = start}}};
-    slicer.fill(batch, samples, budget, 2s);
+    slicer.fill(batch, samples, budget);
     EXPECT_TRUE(check_report(batch));
     std::map<config::SiteId, Slice> slices;
     for (const EncodedSlice& encoded : batch.slices) {
