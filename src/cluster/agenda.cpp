@@ -32,7 +32,10 @@ Agenda::Agenda(AtlasPtr atlas, Shard shard) : atlas_(std::move(atlas)), shard_(s
 
 void Agenda::survey(const Coverage& coverage, const store::FinalRanges& final, Nanos wall_now) {
   const Coverage::Vantage vantage = coverage.vantage(shard_);
-  for (auto& [id, site] : sites_) survey_site(id, site, coverage, vantage);
+  const bool sweeping = swept_at_ == 0ns || vantage.now - swept_at_ >= sweep_period;
+  if (sweeping) swept_at_ = vantage.now;
+  const bool new_gaps = std::exchange(gap_changes_seen_, coverage.gap_changes()) != coverage.gap_changes();
+  for (auto& [id, site] : sites_) survey_site(id, site, coverage, vantage, sweeping || new_gaps);
 
   Slot front = earliest_slot;
   for (const auto& [id, site] : sites_) {
@@ -51,22 +54,28 @@ void Agenda::survey(const Coverage& coverage, const store::FinalRanges& final, N
       if (live) site.progress = std::min(site.progress, through);
     }
   }
-  const bool sweeping = vantage.now - swept_at_ >= sweep_period;
-  if (sweeping) swept_at_ = vantage.now;
   for (size_t index = 0; index < states_.size(); ++index) survey_lane(index, final, wall_now, sweeping);
 }
 
-void Agenda::survey_site(config::SiteId id, SiteState& site, const Coverage& coverage,
-                         const Coverage::Vantage& vantage) {
-  RangeSet known;
+void Agenda::survey_site(config::SiteId id, SiteState& site, const Coverage& coverage, const Coverage::Vantage& vantage,
+                         bool afresh) {
   RangeSet changed;
+  bool looked = false;
   for (auto& [probe, state] : site.probes) {
+    if (state.changes == nullptr) state.changes = &coverage.changes(probe);
+    if (std::exchange(state.changes_seen, *state.changes) == *state.changes && !state.usable.fleeting && !afresh)
+      continue;
+    looked = true;
     Usable usable = coverage.usable(vantage, probe);
     changed |= (usable.covered - state.usable.covered) | (usable.batches - state.usable.batches);
-    known |= usable.known;
+
     if (usable.batches.hull().end != state.usable.batches.hull().end) state.advanced_at = vantage.now;
     state.usable = std::move(usable);
   }
+  site.changed = site.changed_widely = {};
+  if (!looked) return;
+  RangeSet known;
+  for (const auto& [probe, state] : site.probes) known |= state.usable.known;
   site.near = atlas_->readers(known, Reach::usual);
   site.changed = atlas_->readers(changed, Reach::usual);
   site.changed_widely = atlas_->readers(changed, Reach::widest);

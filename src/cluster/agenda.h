@@ -52,6 +52,8 @@ class Agenda {
   struct ProbeState {
     Usable usable;
     Nanos advanced_at{};
+    const uint64_t* changes = nullptr;
+    uint64_t changes_seen = 0;
   };
   struct SiteState {
     std::vector<std::pair<config::ProbeId, ProbeState>> probes;
@@ -62,7 +64,8 @@ class Agenda {
     Slot progress = earliest_slot;
   };
 
-  void survey_site(config::SiteId id, SiteState& site, const Coverage& coverage, const Coverage::Vantage& vantage);
+  void survey_site(config::SiteId id, SiteState& site, const Coverage& coverage, const Coverage::Vantage& vantage,
+                   bool afresh);
   void survey_lane(size_t index, const store::FinalRanges& final, Nanos wall_now, bool sweeping);
   [[nodiscard]] std::optional<Docket> take(SlotRange seconds, const store::FinalRanges& final);
 
@@ -73,6 +76,7 @@ class Agenda {
   std::vector<LaneState> states_;
   Second live_from_ = second_of(earliest_slot);
   Nanos swept_at_{};
+  uint64_t gap_changes_seen_ = 0;
 };
 
 }  // namespace sojourn::cluster

@@ -73,7 +73,8 @@ RangeSet Coverage::after_ending(const Vantage& vantage, const Runs& runs, Slot f
 }
 
 void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId probe, RangeSet taken) const {
-  if (vantage.sure_through == 0ns) return;
+  usable.fleeting = vantage.sure_through == 0ns;
+  if (usable.fleeting) return;
   const auto close = [&](const RangeSet& slots, uint64_t incarnation, Reason reason) {
     const RangeSet fresh = slots - taken;
     for (const SlotRange range : fresh) usable.gaps.push_back({probe, range, incarnation, reason});
@@ -82,14 +83,17 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
   };
   if (const Ledger::Page* page = ledger_.page(probe); page != nullptr && !page->runs.empty()) {
     // Until the newest gap is confirmed, no other may close its slots under another reason.
-    if (page->changed_at > vantage.sure_through) return;
+    usable.fleeting = page->changed_at > vantage.sure_through;
+    if (usable.fleeting) return;
     for (const auto& [incarnation, run] : page->runs) {
       for (const auto& [reason, slots] : run.gaps) close(slots, incarnation, reason);
     }
     const auto& [incarnation, run] = *current_run(page->runs);
+    usable.fleeting = !run.endings.empty();
     for (const auto& [reason, from] : run.endings) close(after_ending(vantage, page->runs, from), incarnation, reason);
   }
   if (const auto since = roll_.retired_since(probe); since && *since <= vantage.sure_through) {
+    usable.fleeting = true;
     close(SlotRange{earliest_slot, vantage.sure_slot}, 0, Reason::retired);
   }
   if (vantage.now - vantage.sure_through < 1s) close(roll_.given_up(probe), 0, Reason::never_reported);

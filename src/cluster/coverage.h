@@ -15,6 +15,7 @@ struct Usable {
   std::vector<batch::Gap> gaps;  ///< They overlap neither each other nor any batch.
   RangeSet covered;              ///< Batches and gaps.
   RangeSet known;                ///< Batches on any disk, which is what opens a second.
+  bool fleeting = false;         ///< It changes with time alone.
 };
 
 class Coverage {
@@ -30,11 +31,14 @@ class Coverage {
     Nanos now{};
   };
 
-  Coverage(const Loop& loop, const Agreement& agreement, const Peers& peers, const Intake& intake, const Ledger& ledger,
+  Coverage(const Loop& loop, const Agreement& agreement, const Peers& peers, Intake& intake, const Ledger& ledger,
            const Roll& roll)
       : loop_(loop), agreement_(agreement), peers_(peers), intake_(intake), ledger_(ledger), roll_(roll) {}
 
   [[nodiscard]] Vantage vantage(Shard shard) const;
+  /// While neither count grows, a probe's input is unchanged, unless it is fleeting or a peer or the charter changes.
+  [[nodiscard]] const uint64_t& changes(config::ProbeId probe) const { return intake_.changes(probe); }
+  [[nodiscard]] uint64_t gap_changes() const { return ledger_.changes(); }
   [[nodiscard]] Usable usable(const Vantage& vantage, config::ProbeId probe) const;
 
  private:
@@ -44,7 +48,7 @@ class Coverage {
   const Loop& loop_;
   const Agreement& agreement_;
   const Peers& peers_;
-  const Intake& intake_;
+  Intake& intake_;
   const Ledger& ledger_;
   const Roll& roll_;
 };

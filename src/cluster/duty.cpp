@@ -10,7 +10,10 @@ constexpr Nanos tick_period = 50ms;
 /// For each replica that is ahead in the order of preference.
 constexpr Nanos step_in_after = 500ms;
 constexpr Nanos step_in_for = 5s;
-constexpr Nanos standby_look_period = 200ms;
+/// A healthy shard commits every second, so a standby need not even look before that.
+constexpr Nanos quiet_after = 1100ms;
+constexpr Nanos standby_look_period = 100ms;
+
 /// An etcd election interrupts everyone, and is no reason to move the work.
 constexpr Nanos etcd_patience = 1500ms;
 /// Time enough to notice a peer that has gone, and for one that has not to save what is on its way.
@@ -156,7 +159,8 @@ bool Duty::proposer_has_stalled(Shard shard, int ahead) {
     watch.quiet_since = now;
     watch.ripe_since.reset();
   }
-  if (now - std::max(watch.quiet_since, watch.looked_at) >= standby_look_period && shop_.chains.is_current(shard)) {
+  if (now - watch.quiet_since < quiet_after || now < shop_.overloaded_until) return false;
+  if (now - watch.looked_at >= standby_look_period && shop_.chains.is_current(shard)) {
     watch.looked_at = now;
     watch.ripe_since =
         workers_[shard].has_ripe_seconds() ? std::optional(watch.ripe_since.value_or(now)) : std::nullopt;

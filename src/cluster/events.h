@@ -1,6 +1,8 @@
 // How the collector's parts wake each other.
 #pragma once
 
+#include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/loop.h"
@@ -18,17 +20,24 @@ class Signal {
   std::vector<Task> listeners_;
 };
 
-/// Runs a task as soon as it is asked for, but no more often than every `spacing`, so that load makes larger groups.
+/// Runs a task as soon as it is asked for, but rests for `spacing` in between, so that load makes larger groups. A task
+/// that turns out long rests for longer, or the loop would have no time left for its sockets.
 class Paced {
  public:
   Paced(Loop& loop, Nanos spacing, Task task) : loop_(loop), spacing_(spacing), task_(std::move(task)) {}
 
   void request() {
-    if (timer_) return;
+    again_ = running_;
+    if (timer_ || running_) return;
     timer_ = loop_.after(std::max(0ns, next_ - loop_.steady_now()), [this] {
       timer_ = nullptr;
-      next_ = loop_.steady_now() + spacing_;
+      const Nanos started = loop_.steady_now();
+      running_ = true;
       task_();
+      const Nanos ended = loop_.steady_now();
+      next_ = ended + std::max(spacing_, std::min<Nanos>(3 * (ended - started), 100ms));
+      running_ = false;
+      if (std::exchange(again_, false)) request();
     });
   }
 
@@ -38,6 +47,8 @@ class Paced {
   Task task_;
   Nanos next_{};
   Timer timer_;
+  bool running_ = false;
+  bool again_ = false;
 };
 
 /// Runs `task` now and then every `period`, for as long as the loop runs.

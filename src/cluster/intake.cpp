@@ -30,6 +30,7 @@ Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& led
   peers.on<Notice>([this](Peer& peer, const Notice& notice) {
     for (const store::Holding& holding : notice.added) peer.inventory.add(holding);
     for (const store::Holding& holding : notice.removed) peer.inventory.remove(holding);
+    note_changes(notice);
     on_input.raise();
   });
   const Task look = [this] {
@@ -38,6 +39,11 @@ Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& led
   on_input.listen(look);
   ledger.on_saved.listen(look);
   repeat(loop, 100ms, look);
+}
+
+void Intake::note_changes(const Notice& notice) {
+  for (const store::Holding& holding : notice.added) ++changes_[holding.probe];
+  for (const store::Holding& holding : notice.removed) ++changes_[holding.probe];
 }
 
 RangeSet Intake::known_slots(config::ProbeId probe) const {
@@ -91,16 +97,16 @@ void Intake::save(batch::Report report, Done done) {
 
 /// A replica that has the slot gets nothing, be it a resend or another run's batch: the first to be saved stands.
 void Intake::deliver(const batch::Batch& batch) {
-  store::Part part;
-  const auto cut_for = [&](ShardSet shards, const store::Inventory& inventory) {
-    shards &= ~inventory.shards_at(batch.header.probe, batch.header.slot);
-    if (shards != 0 && shards != part.shards) part = store::cut_part(batch, shards);
-    return shards != 0;
+  const auto lacked_by = [&](ShardSet shards, const store::Inventory& inventory) {
+    return shards & ~inventory.shards_at(batch.header.probe, batch.header.slot);
   };
+  std::map<ShardSet, std::vector<Peer*>> addressees;
   for (Peer* peer : peers_.all()) {
-    if (!peers_.congested(*peer) && cut_for(peer->shards, peer->inventory)) peers_.send(*peer, Delivery{{part}});
+    const ShardSet shards = lacked_by(peer->shards, peer->inventory);
+    if (shards != 0 && !peers_.congested(*peer)) addressees[shards].push_back(peer);
   }
-  if (cut_for(agreement_.held(), inventory_)) write({part}, {});
+  for (const auto& [shards, peers] : addressees) peers_.send(peers, Delivery{{store::cut_part(batch, shards)}});
+  if (const ShardSet shards = lacked_by(agreement_.held(), inventory_)) write({store::cut_part(batch, shards)}, {});
 }
 
 ShardSet Intake::on_two_disks(const std::function<ShardSet(const store::Inventory&)>& holds) const {
@@ -136,13 +142,13 @@ void Intake::acknowledge() {
 
 void Intake::write(std::vector<store::Part> parts, Task done) {
   for (store::Part& part : parts) {
-    const store::BatchId& id = part.id;
+    const store::BatchId id = part.id();
     const auto holds = [&](const store::Inventory& inventory) {
       return inventory.slots(id.probe, id.incarnation, part.shards).contains(id.slot);
     };
     if (queue_bytes_ > largest_queue_bytes || holds(inventory_) || holds(unwritten_)) continue;
-    unwritten_.add(part.holding());
-    queue_bytes_ += part.encoded.size();
+    unwritten_.add(store::holding_of(id, part.shards));
+    queue_bytes_ += part.bytes();
     queue_.push_back(std::move(part));
   }
   if (done) queue_callers_.push_back(std::move(done));
@@ -164,12 +170,14 @@ void Intake::flush() {
         writing_ = false;
         ++appends_;
         unwritten_ = {};
-        for (const store::Part& part : queue_) unwritten_.add(part.holding());
+        for (const store::Part& part : queue_) unwritten_.add(store::holding_of(part.id(), part.shards));
         if (!outcome && !disk_problem_) spdlog::error("cannot save input: {}", outcome.error().message);
         disk_problem_ = outcome ? std::nullopt : std::optional(outcome.error());
         if (outcome) {
           Notice notice;
-          for (const store::Part& part : *parts) inventory_.add(notice.added.emplace_back(part.holding()));
+          for (const store::Part& part : *parts)
+            inventory_.add(notice.added.emplace_back(store::holding_of(part.id(), part.shards)));
+          note_changes(notice);
           peers_.broadcast(std::move(notice));
           on_input.raise();
         }
@@ -182,7 +190,9 @@ void Intake::forget(std::vector<store::Holding> missing, bool damaged) {
   if (damaged) on_damage.raise();
   if (missing.empty()) return;
   for (const store::Holding& holding : missing) inventory_.remove(holding);
-  peers_.broadcast(Notice{{}, std::move(missing)});
+  Notice notice{{}, std::move(missing)};
+  note_changes(notice);
+  peers_.broadcast(std::move(notice));
   on_input.raise();
 }
 

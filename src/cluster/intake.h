@@ -33,6 +33,10 @@ class Intake {
   [[nodiscard]] const store::Inventory& inventory() const { return inventory_; }
   /// The slots of which this or any other collector is known to have held a batch.
   [[nodiscard]] RangeSet known_slots(config::ProbeId probe) const;
+  /// What is queued for this disk, or being written.
+  [[nodiscard]] const store::Inventory& unwritten() const { return unwritten_; }
+  /// Grows with every notice about the probe, here or at a peer. The reference stays valid.
+  [[nodiscard]] const uint64_t& changes(config::ProbeId probe) { return changes_[probe]; }
   [[nodiscard]] uint64_t appends() const { return appends_; }
   /// Why the last write failed, if it did.
   [[nodiscard]] const std::optional<Error>& disk_problem() const { return disk_problem_; }
@@ -54,6 +58,7 @@ class Intake {
   [[nodiscard]] Result<> admit(const batch::Report& report) const;
   void deliver(const batch::Batch& batch);
   [[nodiscard]] ShardSet on_two_disks(const std::function<ShardSet(const store::Inventory&)>& holds) const;
+  void note_changes(const Notice& notice);
   void acknowledge();
   void flush();
 
@@ -64,10 +69,11 @@ class Intake {
   store::InputStore& store_;
   store::Inventory inventory_;
   std::vector<Awaited> awaited_;
+  std::map<config::ProbeId, uint64_t> changes_;
 
   std::vector<store::Part> queue_;
   std::vector<Task> queue_callers_;
-  store::Inventory unwritten_;  // Queued, or being written.
+  store::Inventory unwritten_;
   size_t queue_bytes_ = 0;
   bool writing_ = false;
   uint64_t appends_ = 0;

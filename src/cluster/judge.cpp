@@ -66,10 +66,10 @@ bool Judge::feed(config::ProbeId probe, const Usable& usable, SlotRange slots, F
         if (!part) spdlog::warn("saved input is damaged: {}", part.error().message);
         findings.damaged |= !part;
         if (!part || part->shards == 0) {
-          findings.missing.push_back(store::Part{id, only(shard_), {}}.holding());
+          findings.missing.push_back(store::holding_of(id, only(shard_)));
           continue;
         }
-        for (const batch::EncodedSlice& slice : part->batch.slices) findings.bytes_read += slice.bytes.size();
+        findings.bytes_read += part->bytes();
         matcher_->add(part->batch);
         loaded.add(slot);
         fed = true;

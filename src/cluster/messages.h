@@ -13,6 +13,7 @@ namespace sojourn::cluster {
 struct Hello {
   uint64_t session = 0;  ///< Differs for each run of the process.
   uint64_t cluster = 0;
+  bool bulk = false;  ///< This connection is the one for input, history and answers, and voids nothing.
 };
 
 /// Sent ahead of any other message whenever the sender has learned more.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <deque>
 
 namespace sojourn::cluster {
 namespace {
@@ -11,22 +12,55 @@ constexpr Format format{"a message between collectors", 1};
 constexpr Nanos beat_period = 100ms;
 constexpr Nanos unreachable_after = 700ms;
 constexpr Nanos redial_after = 3s;
-constexpr size_t congested_bytes = 16 << 20;
+constexpr size_t most_unnamed = 4;
+constexpr size_t look_at_queue_bytes = 1 << 20;
+constexpr size_t congested_bytes = 32 << 20;
 constexpr size_t largest_queue_bytes = 256 << 20;
 constexpr size_t largest_message_bytes = 256 << 20;
 
+bool is_bulk(const Body& body) {
+  return std::holds_alternative<Delivery>(body) || std::holds_alternative<FetchHistory::Reply>(body) ||
+         std::holds_alternative<ShardQuery::Reply>(body);
+}
+
+/// Saves growing the buffer, and copying it each time.
+SharedBytes encode(const Message& message) {
+  size_t bytes = 256;
+  if (const auto* delivery = std::get_if<Delivery>(&message.body)) {
+    for (const store::Part& part : delivery->parts) bytes += part.bytes() + 12 * part.batch.slices.size() + 1024;
+  } else if (const auto* stage = std::get_if<Stage>(&message.body)) {
+    for (const results::Block& block : stage->blocks)
+      bytes += block.body.size() + block.header.final_ranges.size() + 128;
+  }
+  ByteWriter out;
+  out.reserve(bytes);
+  out.fixed(format.version);
+  put(out, message);
+  return out.take();
+}
+
 }  // namespace
 
-struct Peers::Link : Peer {
-  std::optional<Endpoint> address;  // Unset once it is no member.
-
+struct Peers::Stream {
   std::unique_ptr<Connection> out;
   bool open = false;
-  Nanos dialled{};
+  size_t sent_bytes = 0;  // Since queued_bytes was last looked at.
+  size_t queued_bytes = 0;
   uint64_t told_changes = 0;
   uint64_t told_charter = 0;
-  ShardRecords told_records;
+  std::vector<ShardRecord> told_records = std::vector<ShardRecord>(shard_count);
+};
 
+struct Peers::Link : Peer {
+  [[nodiscard]] Stream& stream(bool is_bulk) { return is_bulk ? bulk : control; }
+
+  std::optional<Endpoint> address;  // Unset once it is no member.
+  Stream control;
+  Stream bulk;
+  Nanos dialled{};
+
+  std::deque<std::unique_ptr<Connection>> unnamed;  // Their hello will say which they are.
+  std::unique_ptr<Connection> bulk_in;
   std::unique_ptr<Connection> in;
   uint64_t session = 0;
   Nanos last_beat{};  // On its clock.
@@ -39,7 +73,7 @@ Peers::Peers(Loop& loop, Transport& transport, Agreement& agreement)
       session_(loop.random() | 1),
       last_call_(loop.random() >> 8),
       announce_(loop, 0ns, [this] {
-        for (auto& [name, link] : links_) tell_news(*link);
+        for (auto& [name, link] : links_) tell_news(*link, link->control);
       }) {
   follow_charter();
   agreement.on_charter.listen([this] { follow_charter(); });
@@ -84,40 +118,42 @@ void Peers::set_condition(const Condition& condition) {
 
 void Peers::tick() {
   for (auto& [name, link] : links_) {
-    if (!link->address) link->in = nullptr;
-    if (link->out && loop_.steady_now() - std::max(link->dialled, link->heard_through) > redial_after) hang_up(*link);
-    if (!link->out && link->address) dial(*link);
+    if (!link->address) refuse(*link, {});
+    const Nanos heard = link->bulk.open ? link->heard_through : 0ns;
+    if (link->control.out && loop_.steady_now() - std::max(link->dialled, heard) > redial_after) hang_up(*link);
+    if (!link->control.out && link->address) dial(*link);
     beat(*link, false);
     judge_reach(*link);
   }
 }
 
 void Peers::dial(Link& link) {
-  link.open = false;
   link.dialled = loop_.steady_now();
-  link.out = transport_.connect({link.name, *link.address});
-  link.out->start({.on_open = [this, &link] { greet(link); },
-                   .on_message = [](const SharedBytes&) {},
-                   .on_close =
-                       [this, &link](const Error& error) {
-                         if (link.out->distrusted()) link.problem = error.message;
-                         hang_up(link);
-                       }});
+  for (const bool bulk : {false, true}) {
+    Stream& stream = link.stream(bulk) = {transport_.connect({link.name, *link.address})};
+    const auto on_close = [this, &link, &stream](const Error& error) {
+      if (stream.out->distrusted()) link.problem = error.message;
+      hang_up(link);
+    };
+    stream.out->start({.on_open = [this, &link, bulk] { greet(link, bulk); },
+                       .on_message = [](const SharedBytes&) {},
+                       .on_close = on_close});
+  }
 }
 
 /// Whoever is sending must not be called back, so the loss is judged afterwards.
 void Peers::hang_up(Link& link) {
-  link.out = nullptr;
-  link.open = false;
+  link.control = {};
+  link.bulk = {};
   loop_.post([this, &link] { judge_reach(link); });
 }
 
-void Peers::greet(Link& link) {
-  link.open = true;
-  link.told_changes = link.told_charter = 0;
-  link.told_records = {};
-  put(link, pack(format, Message{0, false, Hello{session_, agreement_.charter().cluster}}));
-  for (const auto& greeting : greetings_) greeting(link);
+void Peers::greet(Link& link, bool bulk) {
+  link.stream(bulk).open = true;
+  put(link, link.stream(bulk), encode({0, false, Hello{session_, agreement_.charter().cluster, bulk}}));
+  if (!bulk) {
+    for (const auto& greeting : greetings_) greeting(link);
+  }
   beat(link, true);
 }
 
@@ -132,57 +168,86 @@ Nanos Peers::sound() {
   return from;
 }
 
-void Peers::tell_news(Link& link) {
-  if (!link.open || std::exchange(link.told_changes, agreement_.changes()) == agreement_.changes()) return;
+void Peers::tell_news(Link& link, Stream& stream) {
+  if (!stream.open || std::exchange(stream.told_changes, agreement_.changes()) == agreement_.changes()) return;
   News news;
   const uint64_t version = agreement_.charter().version;
-  if (std::exchange(link.told_charter, version) != version) news.charter = agreement_.encoded_charter();
+  if (std::exchange(stream.told_charter, version) != version) news.charter = agreement_.encoded_charter();
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const ShardRecord& record = agreement_.records()[shard];
-    if (record != link.told_records[shard]) news.records[shard] = link.told_records[shard] = record;
+    if (record != stream.told_records[shard]) news.records[shard] = stream.told_records[shard] = record;
   }
-  put(link, pack(format, Message{0, false, std::move(news)}));
+  put(link, stream, encode({0, false, std::move(news)}));
 }
 
 void Peers::transmit(Peer& peer, const Message& message) {
   auto& link = static_cast<Link&>(peer);
-  tell_news(link);
-  if (link.open) put(link, pack(format, message));
+  Stream& stream = link.stream(is_bulk(message.body));
+  tell_news(link, stream);
+  if (stream.open) put(link, stream, encode(message));
 }
 
-void Peers::broadcast(Body body) {
-  const SharedBytes encoded = pack(format, Message{0, false, std::move(body)});
-  for (auto& [name, link] : links_) {
-    tell_news(*link);
-    put(*link, encoded);
+void Peers::send(std::span<Peer* const> peers, Body body) {
+  const bool bulk = is_bulk(body);
+  const SharedBytes encoded = encode({0, false, std::move(body)});
+  for (Peer* peer : peers) {
+    auto& link = static_cast<Link&>(*peer);
+    tell_news(link, link.stream(bulk));
+    put(link, link.stream(bulk), encoded);
   }
 }
 
-void Peers::put(Link& link, const SharedBytes& encoded) {
-  if (!link.open) return;
-  link.out->queued_bytes() > largest_queue_bytes ? hang_up(link) : link.out->send(encoded);
+void Peers::put(Link& link, Stream& stream, const SharedBytes& encoded) {
+  if (!stream.open) return;
+  stream.out->send(encoded);
+  // Asking costs a system call, and a queue does not get this long quickly.
+  stream.sent_bytes += encoded.size();
+  if (stream.sent_bytes < look_at_queue_bytes) return;
+  stream.sent_bytes = 0;
+  stream.queued_bytes = stream.out->queued_bytes();
+  if (stream.queued_bytes > largest_queue_bytes) hang_up(link);
 }
 
 bool Peers::congested(const Peer& peer) const {
   const auto& link = static_cast<const Link&>(peer);
-  return !link.open || link.out->queued_bytes() > congested_bytes;
+  return !link.bulk.open ||
+         (link.bulk.queued_bytes > congested_bytes && link.bulk.out->queued_bytes() > congested_bytes);
 }
 
 void Peers::accept(std::unique_ptr<Connection> connection) {
   Peer* peer = find(connection->peer().name);
   if (peer == nullptr) return;
   auto& link = static_cast<Link&>(*peer);
-  link.in = std::move(connection);
-  link.heard_through = link.last_beat = {};
-  link.in->start({.on_message = [this, &link](const SharedBytes& bytes) { receive(link, bytes); },
-                  .on_close = [this, &link](const Error&) { refuse(link, link.problem); },
-                  .largest_message = largest_message_bytes});
+  if (link.unnamed.size() >= most_unnamed) link.unnamed.pop_front();
+  Connection* accepted = link.unnamed.emplace_back(std::move(connection)).get();
+  const auto on_message = [this, &link, accepted](const SharedBytes& bytes) {
+    accepted == link.in.get() || accepted == link.bulk_in.get() ? receive(link, bytes) : adopt(link, accepted, bytes);
+  };
+  const auto on_close = [this, &link, accepted](const Error&) {
+    if (accepted == link.in.get() || accepted == link.bulk_in.get()) refuse(link, link.problem);
+  };
+  accepted->start({.on_message = on_message, .on_close = on_close, .largest_message = largest_message_bytes});
+}
+
+void Peers::adopt(Link& link, Connection* connection, const SharedBytes& bytes) {
+  const auto place = std::ranges::find(link.unnamed, connection, &std::unique_ptr<Connection>::get);
+  std::unique_ptr<Connection> adopted = std::move(*place);
+  link.unnamed.erase(place);
+  const auto message = unpack<Message>(format, bytes);
+  const auto* hello = message ? std::get_if<Hello>(&message->body) : nullptr;
+  if (hello == nullptr) return refuse(link, message ? "it did not say hello" : message.error().message);
+  if (hello->cluster != 0 && agreement_.founded() && hello->cluster != agreement_.charter().cluster)
+    return refuse(link, "it belongs to another cluster");
+  (hello->bulk ? link.bulk_in : link.in) = std::move(adopted);
+  if (!hello->bulk) receive(link, *hello);
   judge_reach(link);
 }
 
 void Peers::refuse(Link& link, const std::string& problem) {
-  if (problem != std::exchange(link.problem, problem)) spdlog::warn("collector {}: {}", link.name, problem);
+  if (problem != std::exchange(link.problem, problem) && !problem.empty())
+    spdlog::warn("collector {}: {}", link.name, problem);
   link.in = nullptr;
+  link.bulk_in = nullptr;
   judge_reach(link);
 }
 
@@ -191,7 +256,7 @@ void Peers::receive(Link& link, const SharedBytes& bytes) {
   if (!message) return refuse(link, message.error().message);
   Body& body = message->body;
   if (message->is_reply) return finish_call(message->call, &body);
-  if (const auto* hello = std::get_if<Hello>(&body)) return receive(link, *hello);
+
   if (const auto* beat = std::get_if<Beat>(&body)) return receive(link, *beat);
   if (const auto* news = std::get_if<News>(&body)) {
     const Result<> learned = news->charter.empty() ? Result<>() : agreement_.learn_charter(news->charter);
@@ -201,16 +266,14 @@ void Peers::receive(Link& link, const SharedBytes& bytes) {
 }
 
 void Peers::receive(Link& link, const Hello& hello) {
-  if (hello.cluster != 0 && agreement_.founded() && hello.cluster != agreement_.charter().cluster) {
-    return refuse(link, "it belongs to another cluster");
-  }
+  link.heard_through = link.last_beat = {};
   link.problem.clear();
   link.inventory = {};
   link.condition = {};
   // After a power loss our connection to its last run still looks open.
   const uint64_t before = std::exchange(link.session, hello.session);
   const bool stale = before != 0 && before != hello.session && loop_.steady_now() - link.dialled > beat_period;
-  if (link.address && (stale || !link.out)) dial(link);
+  if (link.address && (stale || !link.control.out)) dial(link);
 }
 
 void Peers::receive(Link& link, const Beat& beat) {
@@ -225,8 +288,8 @@ void Peers::receive(Link& link, const Beat& beat) {
 
 void Peers::judge_reach(Link& link) {
   const Nanos now = loop_.steady_now();
-  const bool reachable =
-      link.open && link.in && link.heard_through != 0ns && now - link.heard_through < unreachable_after;
+  const bool reachable = link.control.open && link.bulk.open && link.in && link.bulk_in && link.heard_through != 0ns &&
+                         now - link.heard_through < unreachable_after;
   if (reachable) link.reachable_at = now;
   if (std::exchange(link.reachable, reachable) == reachable) return;
   spdlog::info("collector {} is {}", link.name, reachable ? "reachable" : "unreachable");

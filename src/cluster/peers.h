@@ -1,5 +1,6 @@
 // The links to the other collectors. Each collector dials every other and speaks only on the connections that it
-// dialled, so all that one says to another is a single ordered stream.
+// dialled. All that bears on safety goes in order over one of them. Bulk data has a second, so that a queue of it
+// cannot make a busy collector look dead.
 #pragma once
 
 #include "cluster/agreement.h"
@@ -37,7 +38,8 @@ class Peers {
 
   /// Lost if there is no connection. The next one starts with a greeting.
   void send(Peer& peer, Body body) { transmit(peer, {0, false, std::move(body)}); }
-  void broadcast(Body body);
+  void send(std::span<Peer* const> peers, Body body);
+  void broadcast(Body body) { send(members_, std::move(body)); }
   /// So much is queued that data which the peer can fetch later should be left out.
   [[nodiscard]] bool congested(const Peer& peer) const;
   /// Asks every peer for an echo. Once its heard_through reaches the time returned, all that it knew now is known here.
@@ -81,6 +83,7 @@ class Peers {
 
  private:
   struct Link;
+  struct Stream;
   struct Call {
     const Peer* peer = nullptr;
     std::function<void(Body*)> done;
@@ -91,11 +94,12 @@ class Peers {
   void tick();
   void dial(Link& link);
   void hang_up(Link& link);
-  void greet(Link& link);
+  void greet(Link& link, bool bulk);
   void beat(Link& link, bool urgent);
-  void tell_news(Link& link);
+  void tell_news(Link& link, Stream& stream);
   void transmit(Peer& peer, const Message& message);
-  void put(Link& link, const SharedBytes& encoded);
+  void put(Link& link, Stream& stream, const SharedBytes& encoded);
+  void adopt(Link& link, Connection* connection, const SharedBytes& bytes);
   void receive(Link& link, const SharedBytes& bytes);
   void receive(Link& link, const Hello& hello);
   void receive(Link& link, const Beat& beat);

@@ -8,6 +8,8 @@ namespace sojourn::cluster {
 namespace {
 
 constexpr Nanos look_period = 150ms;
+/// While every link is up, what is lacking is more likely queued than lost, and pulling it would add to the load.
+constexpr int calm_periods = 5;
 constexpr size_t most_parts_per_pull = 512;
 constexpr size_t largest_reply_bytes = 4 << 20;
 
@@ -41,12 +43,12 @@ Served load_parts(store::InputStore& store, const Pull& request) {
   size_t bytes = 0;
   for (const store::Holding& wanted : request.wanted) {
     const store::BatchId id{wanted.probe, wanted.slots.hull().begin, wanted.incarnation};
-    const auto loaded = store.load(id, wanted.shards);
+    auto loaded = store.load(id, wanted.shards);
     const ShardSet found = loaded ? loaded->shards : 0;
     if (!loaded) spdlog::warn("saved input is damaged: {}", loaded.error().message);
     served.damaged |= !loaded;
-    if (found != wanted.shards) served.missing.push_back(store::Part{id, wanted.shards & ~found, {}}.holding());
-    if (found != 0) bytes += served.delivery.parts.emplace_back(store::cut_part(loaded->batch, found)).encoded.size();
+    if (found != wanted.shards) served.missing.push_back(store::holding_of(id, wanted.shards & ~found));
+    if (found != 0) bytes += served.delivery.parts.emplace_back(std::move(*loaded)).bytes();
     if (bytes >= largest_reply_bytes) break;
   }
   return served;
@@ -76,6 +78,9 @@ Puller::Puller(Loop& loop, const Agreement& agreement, Peers& peers, Intake& int
     : loop_(loop), agreement_(agreement), peers_(peers), intake_(intake), chains_(chains), store_(store) {
   peers.serve<Pull>([this](const Pull& request, const Peers::Respond<Pull>& respond) { serve(request, respond); });
   repeat(loop, look_period, [this] {
+    const bool calm = peers_.condition().able == agreement_.held() && peers_.condition().intact == agreement_.held() &&
+                      std::ranges::all_of(peers_.all(), &Peer::reachable);
+    if (calm && ++periods_ % calm_periods != 0) return;
     for (Peer* peer : peers_.all()) look(*peer);
   });
 }
@@ -165,8 +170,10 @@ void Puller::look(Peer& peer) {
   for (const Shard shard : each(caught_up)) source.caught_up_to[shard] = source.looked_at;
   source.looked_at = peer.heard_through;
   source.looked_for = shards;
-  for (store::Holding& holding : overdue)
-    holding.slots -= requested_.slots(holding.probe, holding.incarnation, holding.shards);
+  for (store::Holding& holding : overdue) {
+    holding.slots -= requested_.slots(holding.probe, holding.incarnation, holding.shards) |
+                     intake_.unwritten().slots(holding.probe, holding.incarnation, holding.shards);
+  }
   pull(peer, std::move(overdue));
 }
 

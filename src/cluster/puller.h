@@ -43,6 +43,7 @@ class Puller {
   store::InputStore& store_;
   std::map<std::string, Source> sources_;
   store::Inventory requested_;
+  int64_t periods_ = 0;
 };
 
 }  // namespace sojourn::cluster

@@ -10,6 +10,7 @@ constexpr size_t most_backlog_jobs = 2;
 constexpr size_t backlog_budget_bytes = 8 << 20;
 constexpr Nanos proposal_spacing = 50ms;
 constexpr Nanos stuck_after = 3s;
+constexpr Nanos slow_job = 400ms;
 constexpr Nanos blame_lasts = 10s;
 constexpr Second overdue_after_seconds = 2;
 constexpr size_t most_listed = 256;
@@ -122,7 +123,9 @@ void Worker::judge(const std::shared_ptr<Judge>& judge, Docket taken, bool live)
         if (live) judge->forget_before(oldest);
         return judge->hear(*docket, live ? SIZE_MAX : backlog_budget_bytes);
       },
-      [this, docket, live, job = ++jobs_](Findings findings) {
+      [this, docket, live, job = ++jobs_, started = shop_.loop.steady_now()](Findings findings) {
+        const Nanos now = shop_.loop.steady_now();
+        if (live && now - started > slow_job) shop_.overloaded_until = now + stuck_after;
         shop_.backlog_jobs -= live ? 0 : 1;
         shop_.intake.forget(findings.missing, findings.damaged);
         if (job >= first_valid_job_) {

@@ -18,6 +18,8 @@ struct Workshop {
   Proposer& proposer;
   size_t backlog_jobs = 0;
   Task on_backlog_job_done;
+  /// Live jobs have been slow. Stepping in for a peer would then only put two collectors to work on one shard.
+  Nanos overloaded_until{};
 };
 
 /// A shard's share of a query's provisional rows.

@@ -2,13 +2,27 @@
 
 namespace sojourn::store {
 
+size_t Part::bytes() const {
+  size_t bytes = 0;
+  for (const batch::EncodedSlice& slice : batch.slices) bytes += slice.bytes.size();
+  return bytes;
+}
+
+Shard shard_of(const batch::Header& header, const batch::EncodedSlice& slice) {
+  return shard_of(config::Lane::between(header.site, slice.peer));
+}
+
 Part cut_part(const batch::Batch& batch, ShardSet shards) {
-  const batch::Header& header = batch.header;
-  batch::Batch kept{header, {}};
+  Part part{shards, {batch.header, {}}};
+  part.batch.slices.reserve(batch.slices.size());
   for (const batch::EncodedSlice& slice : batch.slices) {
-    if (has(shards, shard_of(config::Lane::between(header.site, slice.peer)))) kept.slices.push_back(slice);
+    if (has(shards, shard_of(batch.header, slice))) part.batch.slices.push_back(slice);
   }
-  return {{header.probe, header.slot, header.incarnation}, shards, batch::encode_report(std::move(kept))};
+  return part;
+}
+
+Holding holding_of(const BatchId& id, ShardSet shards) {
+  return {id.probe, id.incarnation, shards, SlotRange{id.slot, id.slot + 1}};
 }
 
 ShardSet Needs::shards_needing(config::SiteId site, Slot slot) const {
@@ -19,13 +33,12 @@ ShardSet Needs::shards_needing(config::SiteId site, Slot slot) const {
   return shards;
 }
 
-Part Needs::thin(batch::Batch batch, ShardSet shards) const {
+void Needs::thin(batch::Batch& batch) const {
   const batch::Header& header = batch.header;
   std::erase_if(batch.slices, [&](const batch::EncodedSlice& slice) {
     const auto lane = lanes.find(config::Lane::between(header.site, slice.peer));
     return lane == lanes.end() || !lane->second.contains(header.slot);
   });
-  return cut_part(batch, shards & shards_needing(header.site, header.slot));
 }
 
 }  // namespace sojourn::store

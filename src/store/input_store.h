@@ -17,19 +17,17 @@ struct BatchId {
 
 /// A batch's header, with all of its slices that belong to `shards`. This is what is sent, saved and pulled.
 struct Part {
-  BatchId id;
   ShardSet shards = 0;
-  SharedBytes encoded;
-
-  [[nodiscard]] Holding holding() const { return {id.probe, id.incarnation, shards, SlotRange{id.slot, id.slot + 1}}; }
-};
-
-[[nodiscard]] Part cut_part(const batch::Batch& batch, ShardSet shards);
-
-struct LoadedPart {
-  ShardSet shards = 0;  ///< Those of the shards asked for that were found.
   batch::Batch batch;
+
+  [[nodiscard]] BatchId id() const { return {batch.header.probe, batch.header.slot, batch.header.incarnation}; }
+  /// Of the slices.
+  [[nodiscard]] size_t bytes() const;
 };
+
+[[nodiscard]] Shard shard_of(const batch::Header& header, const batch::EncodedSlice& slice);
+[[nodiscard]] Part cut_part(const batch::Batch& batch, ShardSet shards);
+[[nodiscard]] Holding holding_of(const BatchId& id, ShardSet shards);
 
 /// The slots that verdicts which are not yet final can read.
 struct Needs {
@@ -40,8 +38,8 @@ struct Needs {
 
   /// The shards with a lane of `site` that needs `slot`.
   [[nodiscard]] ShardSet shards_needing(config::SiteId site, Slot slot) const;
-  /// Drops the slices that no lane needs, and cuts what is left. Its shards are 0 if nothing is.
-  [[nodiscard]] Part thin(batch::Batch batch, ShardSet shards) const;
+  /// Drops the slices that no lane needs.
+  void thin(batch::Batch& batch) const;
 };
 
 /// Calls block. One append(), one sweep() and any number of other calls may run at once. Its files' names start with
@@ -60,8 +58,8 @@ class InputStore {
 
   /// Durable on return. Refuses before the disk is quite full, since input is deleted only after results are written.
   [[nodiscard]] virtual Result<> append(std::span<const Part> parts) = 0;
-  /// An error means damage. What sweep() has dropped is merely not found.
-  [[nodiscard]] virtual Result<LoadedPart> load(const BatchId& id, ShardSet shards) = 0;
+  /// Gives those of `shards` that it has. An error means damage; what sweep() has dropped is merely not found.
+  [[nodiscard]] virtual Result<Part> load(const BatchId& id, ShardSet shards) = 0;
   /// Deletes what is not needed, sooner or later. Call about once a second.
   [[nodiscard]] virtual Result<> sweep(const Needs& needs) = 0;
   /// Does not block.

@@ -1,4 +1,7 @@
-// One file of saved parts. Private to the input store.
+// One file of saved parts (docs/formats/input.md). Private to the input store.
+//
+// A part is saved as one record for each shard's slices and then a label, which holds the header and the records'
+// sizes. So a shard reads and checks its own few bytes, and not the whole batch.
 #pragma once
 
 #include "base/record_file.h"
@@ -7,22 +10,41 @@
 namespace sojourn::store {
 
 struct SegmentEntry {
+  BatchId id;
   ShardSet shards = 0;
-  Extent extent;
+  uint32_t label_offset = 0;
+  uint32_t label_size = 0;
 };
 
-/// An open segment file, and where each part lies in it.
-struct SegmentIndex {
-  std::shared_ptr<File> file;
-  std::multimap<BatchId, SegmentEntry> entries;
-  bool damaged = false;
+/// Where each part lies in a segment.
+class SegmentIndex {
+ public:
+  /// Reads the whole file. Fails only on a format that this release does not know.
+  [[nodiscard]] static Result<SegmentIndex> read(const File& file);
 
-  [[nodiscard]] static Result<SegmentIndex> read(Disk& disk, const std::string& name);
+  void add(std::span<const SegmentEntry> entries);
+  [[nodiscard]] std::span<const SegmentEntry> find(const BatchId& id) const;
+  /// In order of id.
+  [[nodiscard]] const std::vector<SegmentEntry>& entries() const { return entries_; }
+  [[nodiscard]] bool damaged() const { return damaged_; }
+
+ private:
+  std::vector<SegmentEntry> entries_;
+  bool damaged_ = false;
 };
 
-/// Appends `parts` without syncing, and returns where they lie.
-[[nodiscard]] Result<std::multimap<BatchId, SegmentEntry>> write_parts(File& file, std::span<const Part> parts);
-[[nodiscard]] Result<batch::Batch> read_part(const File& file, Extent extent);
-[[nodiscard]] Result<batch::Batch> decode_part(const Part& part);
+/// Keeps its buffers from one call to the next.
+class SegmentWriter {
+ public:
+  /// Appends `parts` without syncing, and returns where they lie.
+  [[nodiscard]] Result<std::vector<SegmentEntry>> write(File& file, std::span<const Part> parts);
+
+ private:
+  ByteWriter out_;
+  ByteWriter payload_;
+};
+
+/// Adds to `part` the header, and the slices of those of `shards` that the entry has and `part` lacks.
+[[nodiscard]] Result<> read_part(const File& file, const SegmentEntry& entry, ShardSet shards, Part& part);
 
 }  // namespace sojourn::store
