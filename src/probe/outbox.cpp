@@ -10,8 +10,11 @@ namespace {
 using batch::Report;
 using batch::slots_of;
 
-/// Enough to resend from memory what a failover leaves unanswered, and few enough to be current again soon after a cut.
-constexpr size_t live_reports = 6;
+/// A verdict needs some unbroken seconds, so a live batch that is held up keeps its turn for this many slots, rather
+/// than leave a hole until the backlog is done.
+constexpr size_t most_live_reports = 20;
+/// Once there is a hole anyway, live starts afresh with few, so as to be current soon.
+constexpr size_t live_reports_after_outage = 6;
 constexpr size_t read_ahead_bytes = 512 << 10;
 constexpr Nanos deferral = 500ms;
 /// Longer than a slot, so that acknowledgements normally share the write of the next batch.
@@ -49,6 +52,7 @@ std::optional<Report> Outbox::take(batch::Channel channel, Slot horizon) {
       return owed_.contains(slots_of(report)) && !out_.overlaps(slots_of(report));
     });
     if (found != newest_.end() && batch::due_slot(slots_of(*found)) <= horizon) next = *found;
+    if (next) in_outage_ = false;
   } else if (!read_ahead_.empty() && batch::due_slot(read_ahead_.begin()->first) <= horizon) {
     next = std::move(read_ahead_.extract(read_ahead_.begin()).mapped());
   }
@@ -61,6 +65,7 @@ void Outbox::acknowledge(SlotRange slots) {
   out_ -= slots;
   owed_ -= slots;
   owed_gaps_ -= slots;
+  while (!newest_.empty() && !owed_.overlaps(slots_of(newest_.front()))) newest_.pop_front();
   unsaved_acknowledgements_.add(slots);
   if (!flush_timer_) flush_timer_ = loop_.after(flush_delay, [this] { flush(); });
 }
@@ -130,7 +135,10 @@ void Outbox::finish_work(Outcome outcome, SlotRange wanted) {
     owed_.add(slots_of(report));
     if (std::holds_alternative<batch::Gap>(report)) owed_gaps_.add(slots_of(report));
     if (live_first_) newest_.push_back(std::move(report));
-    if (newest_.size() > live_reports) newest_.pop_front();
+    while (newest_.size() > (in_outage_ ? live_reports_after_outage : most_live_reports)) {
+      in_outage_ |= owed_.overlaps(slots_of(newest_.front()));
+      newest_.pop_front();
+    }
   }
   if (!wanted.empty()) outcome.backlog.empty() ? defer(wanted) : put_back(wanted);
   for (Report& report : outcome.backlog) {

@@ -65,9 +65,10 @@ class Outbox {
   RangeSet out_;  // Taken, or deferred.
   RangeSet deferred_;
   RangeSet unsaved_acknowledgements_;
-  std::deque<batch::Report> newest_;
+  std::deque<batch::Report> newest_;  // The live ones. All before them is backlog.
   std::map<SlotRange, batch::Report> read_ahead_;
 
+  bool in_outage_ = false;
   bool working_ = false;
   bool writing_ = false;
   bool woken_ = false;

@@ -145,6 +145,20 @@ TEST_F(BudgetTest, ASiteCatchesUpLiveFirstAndWithinOnePercentDespiteAFailover) {
   EXPECT_THAT(peak_percent, testing::AllOf(testing::Gt(0.7), testing::Lt(1)));
 }
 
+TEST_F(BudgetTest, AFailoverDuringCatchUpLeavesNoHoleInLiveTime) {
+  TestProbe& probe = probes.front();
+  set_delay(probe, 300ms);
+  set_cut(probe, true);
+  world.run_for(30s);
+  world.heal_all();
+  world.run_for(10s);
+  const Nanos frozen = world.now();
+  collector_of(probe).host.pause(1h);
+  world.run_for(10s);
+  EXPECT_FALSE(current(probe));
+  EXPECT_LT(worst_lag(probe, frozen - 3s, frozen + 5s), 3s);
+}
+
 TEST_F(BudgetTest, TrafficBeyondTheShareIsShedAndNeverPilesUp) {
   TestProbe& probe = probes.front();
   probe.packets_per_second = 20'000;
