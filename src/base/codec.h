@@ -12,6 +12,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <variant>
 
 #include "base/bytes.h"
@@ -30,27 +31,61 @@ constexpr int64_t unzigzag(uint64_t value) {
 
 class ByteWriter {
  public:
-  void varint(uint64_t value) {
-    for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<uint8_t>(value | 0x80));
-    bytes_.push_back(static_cast<uint8_t>(value));
+  ByteWriter() = default;
+  ByteWriter(ByteWriter&& other) noexcept { *this = std::move(other); }
+  ByteWriter& operator=(ByteWriter&& other) noexcept {
+    buffer_ = std::exchange(other.buffer_, {});
+    size_ = std::exchange(other.size_, 0);
+    return *this;
   }
-  void raw(ByteView bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
+
+  void varint(uint64_t value) {
+    uint8_t* const start = room(10);
+    uint8_t* at = start;
+    for (; value >= 0x80; value >>= 7) *at++ = static_cast<uint8_t>(value | 0x80);
+    *at++ = static_cast<uint8_t>(value);
+    size_ += at - start;
+  }
+  void raw(ByteView bytes) {
+    if (bytes.empty()) return;
+    if (bytes.size() > buffer_.size() - size_) return append(bytes);
+    std::memcpy(&buffer_[size_], bytes.data(), bytes.size());
+    size_ += bytes.size();
+  }
   template <typename T>
   void fixed(const T& value) {
-    raw({reinterpret_cast<const uint8_t*>(&value), sizeof value});
+    std::memcpy(room(sizeof value), &value, sizeof value);
+    size_ += sizeof value;
   }
   void sized(ByteView bytes) {
     varint(bytes.size());
     raw(bytes);
   }
 
-  void reserve(size_t size) { bytes_.reserve(size); }
-  void clear() { bytes_.clear(); }
-  [[nodiscard]] ByteView view() const { return bytes_; }
-  [[nodiscard]] Bytes take() { return std::move(bytes_); }
+  void reserve(size_t size) { buffer_.reserve(size + spare); }
+  void clear() { size_ = 0; }
+  [[nodiscard]] ByteView view() const { return {buffer_.data(), size_}; }
+  [[nodiscard]] Bytes take() {
+    buffer_.resize(std::exchange(size_, 0));
+    return std::exchange(buffer_, {});
+  }
 
  private:
-  Bytes bytes_;
+  static constexpr size_t spare = 64;
+
+  uint8_t* room(size_t size) {
+    if (size > buffer_.size() - size_) grow(size);
+    return &buffer_[size_];
+  }
+  [[gnu::noinline]] void grow(size_t size) { buffer_.resize(size_ + std::max(size, spare)); }
+  [[gnu::noinline]] void append(ByteView bytes) {
+    buffer_.resize(size_);
+    buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+    size_ = buffer_.size();
+  }
+
+  Bytes buffer_;  ///< Runs a little ahead of size_, so that small writes need only one check.
+  size_t size_ = 0;
 };
 
 /// Reading past the end gives zeros and sets failed(), so a decoder checks once, at its end.
@@ -62,6 +97,7 @@ class ByteReader {
   explicit ByteReader(const Bytes& bytes) : rest_(bytes) {}
 
   uint64_t varint() {
+    if (!rest_.empty() && rest_.front() < 0x80) return raw(1).front();
     uint64_t value = 0;
     for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
       const uint8_t byte = rest_.front();
@@ -125,13 +161,15 @@ inline constexpr bool is_array<std::array<T, Size>> = true;
 
 template <typename T>
 inline constexpr bool is_fixed = std::is_floating_point_v<T> || std::is_same_v<T, uint8_t>;
+template <size_t Size>
+inline constexpr bool is_fixed<std::array<uint8_t, Size>> = true;
 }  // namespace codec_detail
 
 template <typename T>
 void put(ByteWriter& out, const T& value) {
   using namespace codec_detail;
   if constexpr (is_fixed<T>) {
-    out.fixed(value);
+ out.fixed(value);
   } else if constexpr (std::is_enum_v<T> || std::is_unsigned_v<T>) {
     out.varint(static_cast<uint64_t>(value));
   } else if constexpr (std::is_integral_v<T>) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <boost/endian/conversion.hpp>
 #include <compare>
 #include <cstdint>
 #include <cstring>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "base/result.h"
 
@@ -31,6 +33,12 @@ struct Prefix {
 /// Takes "10.2.0.0/16", or a bare address for a single host. Refuses bits set beyond the length.
 [[nodiscard]] Result<Prefix> parse_prefix(std::string_view text);
 
+inline std::strong_ordering compare_addresses(const Address& a, const Address& b) {
+  using boost::endian::load_big_u64;
+  if (const auto order = load_big_u64(&a[0]) <=> load_big_u64(&b[0]); order != 0) return order;
+  return load_big_u64(&a[8]) <=> load_big_u64(&b[8]);
+}
+
 struct FlowKey {
   Address src{};
   Address dst{};
@@ -39,9 +47,14 @@ struct FlowKey {
   uint8_t proto = 0;
   uint8_t dscp = 0;  ///< The only field that may differ between two sightings of one packet.
 
-  auto operator<=>(const FlowKey&) const = default;
   /// Inlined, whereas the default makes two library calls.
   bool operator==(const FlowKey& other) const { return std::memcmp(this, &other, sizeof other) == 0; }
+  /// Field by field. Written out because the default calls memcmp for each address, and flows are sorted in bulk.
+  std::strong_ordering operator<=>(const FlowKey& other) const {
+    if (const auto order = compare_addresses(src, other.src); order != 0) return order;
+    if (const auto order = compare_addresses(dst, other.dst); order != 0) return order;
+    return std::tie(src_port, dst_port, proto, dscp) <=> std::tie(other.src_port, other.dst_port, other.proto, other.dscp);
+  }
 };
 
 /// For boost::hash and Boost's unordered containers.

@@ -66,7 +66,15 @@ Bytes encode_body(std::span<const match::Verdict* const> verdicts) {
   return body_of(sheets);
 }
 
-Bytes body_of(const std::vector<Sheet>& sheets) { return pack(body_format, sheets); }
+Bytes body_of(const std::vector<Sheet>& sheets) {
+  size_t bytes = 0;
+  for (const Sheet& sheet : sheets) bytes += sizeof sheet + sheet.bytes.size();
+  ByteWriter out;
+  out.reserve(bytes);
+  out.fixed(body_format.version);
+  put(out, sheets);
+  return out.take();
+}
 
 Bytes encode_body(std::span<const match::Verdict> verdicts) {
   std::vector<const match::Verdict*> pointers;

@@ -54,7 +54,7 @@ TEST(Sketch, IsAFunctionOfItsValuesAlone) {
     Sketch piece;
     for (std::span rest(values); !rest.empty();) {
       const size_t size = 1 + random() % std::min<size_t>(rest.size(), 90);
-      std::ranges::sort(rest.first(size));
+      
       piece.assign(rest.first(size), 32);
       pieces.add(piece);
       if (random() % 30 == 0) pieces.settle(32);
@@ -64,11 +64,13 @@ TEST(Sketch, IsAFunctionOfItsValuesAlone) {
     std::ranges::sort(values);
     Sketch whole;
     whole.assign(values, 32);
-    ByteWriter a;
-    ByteWriter b;
-    pieces.write(a, 0);
-    whole.write(b, 0);
-    EXPECT_EQ(a.take(), b.take());
+    ByteWriter stored;
+    pieces.write(stored, 7);
+    ByteReader in(stored.view());
+    pieces.read(in, 7);
+    EXPECT_EQ(pieces.error(), whole.error());
+    EXPECT_EQ(pieces.mean_tenths(), whole.mean_tenths());
+    for (unsigned percent = 1; percent <= 100; ++percent) ASSERT_EQ(pieces.percentile(percent), whole.percentile(percent));
     EXPECT_LE(std::abs(whole.percentile(99) - values[rank_of(99, values.size())]), whole.error());
   }
 }

@@ -6,7 +6,7 @@
 namespace sojourn::results {
 namespace {
 
-constexpr size_t most_buckets(RowKind kind) { return kind == RowKind::path ? 64 : 32; }
+constexpr size_t most_buckets(RowKind kind) { return kind == RowKind::path ? most_sketch_buckets : most_sketch_buckets / 2; }
 
 /// The mean is printed to a tenth of a microsecond.
 constexpr uint64_t mean_rounding_ns = 50;
@@ -21,7 +21,17 @@ bool is_worse(const WorstSecond& a, const WorstSecond& b) {
   return std::tie(b.lost, a.sent, a.time) < std::tie(a.lost, b.sent, b.time);
 }
 
-Delay delay_of(const Figures& figures) {
+struct Percentiles {
+  int64_t p50 = 0;
+  int64_t p99 = 0;
+};
+
+Percentiles percentiles_of(const Figures& figures) {
+  if (!figures.rolled_up && figures.delay.error() > 0) return {figures.p50, figures.p99};
+  return {figures.delay.percentile(50), figures.delay.percentile(99)};
+}
+
+Delay delay_of(const Figures& figures, Percentiles percentiles) {
   const Sketch& sketch = figures.delay;
   Delay delay{.count = sketch.count(), .basis = figures.terms.basis};
   if (figures.terms.unbounded || sketch.count() == 0) {
@@ -30,8 +40,8 @@ Delay delay_of(const Figures& figures) {
   }
   delay.min = static_cast<double>(sketch.min());
   delay.mean = static_cast<double>(sketch.mean_tenths()) / 10;
-  delay.p50 = static_cast<double>(figures.rolled_up ? sketch.percentile(50) : figures.p50);
-  delay.p99 = static_cast<double>(figures.rolled_up ? sketch.percentile(99) : figures.p99);
+  delay.p50 = static_cast<double>(percentiles.p50);
+  delay.p99 = static_cast<double>(percentiles.p99);
   delay.max = static_cast<double>(sketch.max());
   delay.error_bound = rounded_up_us(figures.terms.delay_error_ns + mean_rounding_ns);
   if (figures.rolled_up) {
@@ -41,7 +51,7 @@ Delay delay_of(const Figures& figures) {
   return delay;
 }
 
-Variation variation_of(const Figures& figures) {
+Variation variation_of(const Figures& figures, Percentiles of_delay) {
   Variation variation{.error_bound = rounded_up_us(figures.terms.variation_error_ns),
                       .max = static_cast<double>(figures.highest_variation())};
   if (figures.rolled_up) {
@@ -49,8 +59,8 @@ Variation variation_of(const Figures& figures) {
     variation.p99 = static_cast<double>(figures.variation.percentile(99));
     variation.percentile_error = static_cast<double>(figures.variation.error() + figures.variation_blur);
   } else {
-    variation.p50 = static_cast<double>(figures.p50 - figures.delay.min());
-    variation.p99 = static_cast<double>(figures.p99 - figures.delay.min());
+    variation.p50 = static_cast<double>(of_delay.p50 - figures.delay.min());
+    variation.p99 = static_cast<double>(of_delay.p99 - figures.delay.min());
   }
   return variation;
 }
@@ -111,8 +121,13 @@ void Figures::settle(RowKind kind) {
 std::vector<Terms> Summariser::terms_of(const match::Verdict& verdict, Segment segment, const match::Entry& entry) {
   std::vector<Terms> terms;
   terms.reserve(entry.circumstances.size());
+  Label label{.segment = segment, .from = labels_.number_of(entry.from)};
   for (const match::Circumstances& given : entry.circumstances) {
-    terms.push_back({.label = labels_.intern({segment, entry.from, given.to, given.unknown_because}),
+    label.to.clear();
+    label.unknown_because.clear();
+    for (const std::string& probe : given.to) label.to.push_back(labels_.number_of(probe));
+    for (const auto& [reason, probe] : given.unknown_because) label.unknown_because.emplace_back(reason, labels_.number_of(probe));
+    terms.push_back({.label = labels_.intern(label),
                      .one_in = given.one_in,
                      .loss_wait_ms = verdict.loss_wait_ms,
                      .basis = given.delay_error ? given.basis : batch::Basis::traffic,
@@ -137,21 +152,26 @@ const Figures& Summariser::summarise(const match::Entry& entry, const match::Tal
     return figures_;
   }
   figures_.terms = terms;
-  const auto first = entry.delays_us.begin() + tally.first_delay;
-  delays_.assign(first, first + tally.timed);
-  std::ranges::sort(delays_);
-  figures_.delay.assign(delays_, most_buckets(kind));
-  figures_.p50 = delays_[rank_of(50, tally.timed)];
-  figures_.p99 = delays_[rank_of(99, tally.timed)];
+  const auto delays = std::span(entry.delays_us).subspan(tally.first_delay, tally.timed);
+  if (delays.size() == 1) {
+    figures_.delay.assign_one(delays.front());
+    return figures_;
+  }
+  figures_.delay.assign(delays, most_buckets(kind));
+  if (figures_.delay.error() == 0) return figures_;
+ figures_.p50 = figures_.delay.exact_percentile(50, delays, scratch_);
+  figures_.p99 = figures_.delay.exact_percentile(99, delays, scratch_);
   return figures_;
 }
 
 void fill_row(Row& row, const Figures& figures, const Labels& labels) {
   const Label& label = labels[figures.terms.label];
   row.segment = label.segment;
-  row.from = label.from;
-  row.to = label.to;
-  row.unknown_because = label.unknown_because;
+  row.from = labels.probe(label.from);
+  row.to.clear();
+  for (const ProbeNumber probe : label.to) row.to.push_back(labels.probe(probe));
+  row.unknown_because.clear();
+  for (const auto& [reason, probe] : label.unknown_because) row.unknown_because.push_back({reason, labels.probe(probe)});
   row.one_in = figures.terms.one_in;
   row.loss_wait_ms = figures.terms.loss_wait_ms;
   row.delivered = figures.delivered;
@@ -163,8 +183,9 @@ void fill_row(Row& row, const Figures& figures, const Labels& labels) {
   row.blind_seconds = figures.rolled_up ? figures.blind_seconds : 0;
 
   const bool timed = (figures.rolled_up ? figures.variation : figures.delay).count() > 0;
-  row.delay = timed ? std::optional(delay_of(figures)) : std::nullopt;
-  row.variation = timed ? std::optional(variation_of(figures)) : std::nullopt;
+  const Percentiles percentiles = percentiles_of(figures);
+ row.delay = timed ? std::optional(delay_of(figures, percentiles)) : std::nullopt;
+  row.variation = timed ? std::optional(variation_of(figures, percentiles)) : std::nullopt;
   row.worst_second = figures.rolled_up && figures.lost > 0 ? std::optional(figures.worst_second) : std::nullopt;
 }
 

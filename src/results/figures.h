@@ -30,7 +30,7 @@ struct Figures {
   uint64_t duplicates = 0;
   Sketch delay;
 
-  // Of a single second only, whose percentiles are exact.
+  // A single second's percentiles are exact. These hold them where its sketch is not.
   int64_t p50 = 0;
   int64_t p99 = 0;
 
@@ -68,7 +68,7 @@ class Summariser {
  private:
   Labels& labels_;
   Figures figures_;
-  std::vector<int32_t> delays_;
+  std::vector<int32_t> scratch_;
 };
 
 /// Sets all of `row` but its time, seconds, state, sites, flow and waiting_for.

@@ -5,49 +5,55 @@
 namespace sojourn::results {
 namespace {
 
-template <typename T>
-void make_set(std::vector<T>& items) {
-  std::sort(items.begin(), items.end());
+void make_set(auto& items, const auto& key_of) {
+  if (items.size() < 2) return;
+  std::sort(items.begin(), items.end(), [&](const auto& a, const auto& b) { return key_of(a) < key_of(b); });
   items.erase(std::unique(items.begin(), items.end()), items.end());
 }
 
+uint32_t entrance_of(const Label& label) { return label.from * match::segment_count + static_cast<uint32_t>(label.segment); }
+
 }  // namespace
 
-LabelId Labels::intern(Label label) {
-  make_set(label.to);
-  make_set(label.unknown_because);
-  ByteWriter out;
-  put(out, label);
-  if (const auto found = by_encoding_.find(text_of(out.view())); found != by_encoding_.end()) return found->second;
-
-  const auto id = static_cast<LabelId>(known_.size());
-  const bool blind = std::ranges::any_of(label.unknown_because, [&](const match::Cause& cause) {
-    return cause.probe == label.from && cause.reason != Reason::identical_packets;
-  });
-  facts_.push_back({entrance_ids_.try_emplace({label.segment, label.from}, id).first->second, blind});
-  known_.push_back({std::move(label), out.take()});
-  by_encoding_.emplace(text_of(known_.back().encoded), id);
-  return id;
+size_t hash_value(const Label& label) {
+  // The table mixes the bits itself.
+  constexpr size_t radix = 0x100003;
+  size_t hash = entrance_of(label);
+  for (const ProbeNumber probe : label.to) hash = hash * radix + probe + 1;
+  for (const auto& [reason, probe] : label.unknown_because) hash = (hash * radix + probe) * radix + static_cast<size_t>(reason);
+  return hash;
 }
 
-std::optional<LabelId> Labels::intern(ByteView encoded) {
-  if (const auto found = by_encoding_.find(text_of(encoded)); found != by_encoding_.end()) return found->second;
-  ByteReader in(encoded);
-  Label label;
-  get(in, label);
-  if (in.failed() || !in.rest().empty() || static_cast<int>(label.segment) >= match::segment_count) return std::nullopt;
-  return intern(std::move(label));
+ProbeNumber Labels::number_of(std::string_view probe) {
+  if (const auto found = numbers_.find(probe); found != numbers_.end()) return found->second;
+  const auto number = static_cast<ProbeNumber>(probes_.size());
+  numbers_.emplace(probes_.emplace_back(probe), number);
+  return number;
 }
 
-LabelId Labels::join(LabelId a, LabelId b) {
-  if (a == b) return a;
+LabelId Labels::intern(Label& label) {
+  // Only sorted labels are kept, so one that is found needs no sorting.
+  if (const auto found = ids_.find(label); found != ids_.end()) return found->second;
+  make_set(label.to, [&](ProbeNumber number) { return std::string_view(probe(number)); });
+  make_set(label.unknown_because, [&](const auto& cause) { return std::pair(cause.first, std::string_view(probe(cause.second))); });
+  const auto [found, is_new] = ids_.try_emplace(label, static_cast<LabelId>(labels_.size()));
+  if (is_new) {
+    const bool blind = std::ranges::any_of(label.unknown_because, [&](const auto& cause) {
+      return cause.second == label.from && cause.first != Reason::identical_packets;
+    });
+    labels_.push_back(label);
+    facts_.push_back({entrance_of(label), blind});
+  }
+  return found->second;
+}
+
+LabelId Labels::join_different(LabelId a, LabelId b) {
   const auto [joined, is_new] = joins_.try_emplace(uint64_t{a} << 32 | b);
   if (is_new) {
-    Label both = (*this)[a];
-    const Label& other = (*this)[b];
-    both.to.insert(both.to.end(), other.to.begin(), other.to.end());
-    both.unknown_because.insert(both.unknown_because.end(), other.unknown_because.begin(), other.unknown_because.end());
-    joined->second = intern(std::move(both));
+    Label both = labels_[a];
+    for (const ProbeNumber probe : labels_[b].to) both.to.push_back(probe);
+    for (const auto& cause : labels_[b].unknown_because) both.unknown_because.push_back(cause);
+    joined->second = intern(both);
   }
   return joined->second;
 }

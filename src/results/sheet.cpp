@@ -1,9 +1,9 @@
 #include "results/sheet.h"
 
 #include <algorithm>
-#include <boost/container_hash/hash.hpp>
-#include <numeric>
 
+
+#include "results/figures_codec.h"
 #include "results/flow_delta.h"
 
 namespace sojourn::results {
@@ -12,96 +12,15 @@ namespace {
 /// A sheet ends with the flow that takes it past this.
 constexpr size_t sheet_bytes = 16 << 10;
 
-/// How much of a row is written. Most flow rows hold one delivered packet.
-enum Form : uint8_t {
-  one_packet,  // Delivered and timed: its delay alone.
-  all_timed,   // Every packet delivered and timed: no counts.
-  general,
-};
 constexpr unsigned form_bits = 2;
 
 int32_t as_peak(int64_t value) {
   return static_cast<int32_t>(std::clamp<int64_t>(value, no_peak + 1, std::numeric_limits<int32_t>::max()));
 }
 
-Form form_of(const Figures& figures) {
-  const uint64_t timed = figures.delay.count();
-  const bool regular = (figures.lost | figures.unknown | figures.pending | figures.duplicates) == 0 &&
-                       figures.delivered == timed &&
-                       (!figures.rolled_up || (figures.variation.count() == timed && figures.active_seconds == 0));
-  if (!regular) return general;
-  return timed == 1 ? one_packet : all_timed;
-}
-
-void write_figures(ByteWriter& out, const Figures& figures, Form form, int64_t base, Second time) {
-  if (form == one_packet) return out.varint(zigzag(figures.delay.min() - base));
-  if (form == general) {
-    for (const uint64_t count :
-         {figures.delivered, figures.lost, figures.unknown, figures.pending, figures.duplicates}) {
-      out.varint(count);
-    }
-  }
-  figures.delay.write(out, base);
-  if (figures.rolled_up) {
-    figures.variation.write(out, 0);
-    if (form == general) put(out, std::pair(figures.active_seconds, figures.blind_seconds));
-    out.varint(figures.variation_blur);
-    if (figures.variation_blur > 0) out.varint(figures.variation_max);
-    if (figures.lost > 0)
-      put(out, WorstSecond{figures.worst_second.time - time, figures.worst_second.sent, figures.worst_second.lost});
-  } else if (figures.delay.error() > 0) {
-    out.varint(figures.p50 - figures.delay.min());
-    out.varint(figures.p99 - figures.delay.min());
-  }
-}
-
-/// No true offset comes near this, and the cut keeps sums of damaged ones from overflowing.
-int64_t tamed(int64_t offset) { return offset % (int64_t{1} << 40); }
-int64_t read_offset(ByteReader& in) { return tamed(static_cast<int64_t>(in.varint())); }
-
-void read_figures(ByteReader& in, Figures& figures, Form form, int64_t base, Second time) {
-  figures.lost = figures.unknown = figures.pending = figures.duplicates = 0;
-  figures.active_seconds = figures.blind_seconds = 0;
-  if (form == one_packet) {
-    figures.delivered = 1;
-    figures.p50 = figures.p99 = base + tamed(unzigzag(in.varint()));
-    figures.delay.assign_one(figures.p50);
-    if (figures.rolled_up) figures.variation.assign_one(0);
-    figures.variation_blur = figures.variation_max = 0;
-    return;
-  }
-  if (form == general) {
-    for (uint64_t* count :
-         {&figures.delivered, &figures.lost, &figures.unknown, &figures.pending, &figures.duplicates}) {
-      *count = in.varint();
-    }
-  }
-  figures.delay.read(in, base);
-  if (form == all_timed) figures.delivered = figures.delay.count();
-  if (figures.rolled_up) {
-    figures.variation.read(in, 0);
-    if (form == general) {
-      get(in, figures.active_seconds);
-      get(in, figures.blind_seconds);
-    }
-    figures.variation_blur = read_offset(in);
-    figures.variation_max = figures.variation_blur > 0 ? read_offset(in) : figures.variation.max();
-    if (figures.lost > 0) {
-      get(in, figures.worst_second);
-      figures.worst_second.time = time + tamed(figures.worst_second.time);
-    }
-  } else if (figures.delay.error() > 0) {
-    figures.p50 = figures.delay.min() + read_offset(in);
-    figures.p99 = figures.delay.min() + read_offset(in);
-  } else if (figures.delay.count() > 0) {
-    figures.p50 = figures.delay.percentile(50);
-    figures.p99 = figures.delay.percentile(99);
-  }
-}
-
 struct HashTerms {
   size_t operator()(const Terms& terms) const {
-    return boost::hash_value(std::tie(terms.label, terms.one_in, terms.delay_error_ns, terms.variation_error_ns));
+    return terms.label ^ terms.delay_error_ns << 20 ^ terms.variation_error_ns << 42;
   }
 };
 
@@ -137,13 +56,15 @@ class SheetWriter::TableWriter {
     flow_ = flow;
     rolled_up_ = figures.rolled_up;
     const auto [found, is_new] = kind_numbers_.try_emplace(figures.terms, kinds_.size());
-    if (is_new) kinds_.push_back({figures.terms, figures.delay.min(), labels_[figures.terms.label].segment});
+    if (is_new) kinds_.push_back({figures.terms, figures.delay.min()});
     const Kind& kind = kinds_[found->second];
     const Form form = form_of(figures);
-    rows_.varint(found->second << form_bits | form);
-    write_figures(rows_, figures, form, kind.base, name_.time);
+    rows_.varint(found->second << form_bits | static_cast<unsigned>(form));
+    write_figures(form == Form::full ? full_row_ : rows_, figures, form, kind.base, name_.time);
+    if (form == Form::full) rows_.sized(full_row_.view());
+    full_row_.clear();
 
-    const auto segment = static_cast<size_t>(kind.segment);
+    const auto segment = labels_.entrance(figures.terms.label) % match::segment_count;
     outline_.delay_peaks[segment] = std::max(outline_.delay_peaks[segment], delay_peak(figures));
     outline_.variation_peaks[segment] = std::max(outline_.variation_peaks[segment], variation_peak(figures));
   }
@@ -152,8 +73,9 @@ class SheetWriter::TableWriter {
     if (!rows_.view().empty()) end_flow();
     if (flows_.view().empty()) return;
     ByteWriter sheet;
-    sheet.reserve(flows_.view().size() + kinds_.size() * 48);
-    write_kinds(sheet);
+    sheet.reserve(flows_.view().size() + kinds_.size() * 24);
+ put(sheet, rolled_up_);
+ write_legend(sheet, kinds_, labels_);
     sheet.raw(flows_.view());
     out_.push_back({name_, name_.table == Table::flows ? std::optional(outline_) : std::nullopt, sheet.take()});
     flows_.clear();
@@ -163,11 +85,7 @@ class SheetWriter::TableWriter {
   }
 
  private:
-  struct Kind {
-    Terms terms;
-    int64_t base = 0;
-    Segment segment = Segment::wan;
-  };
+  
 
   void end_flow() {
     if (flows_.view().empty()) outline_.first = flow_;
@@ -177,32 +95,17 @@ class SheetWriter::TableWriter {
     rows_.clear();
   }
 
-  /// A label is written in full once, and after that as the number of the kind that first had it.
-  void write_kinds(ByteWriter& out) const {
-    put(out, rolled_up_);
-    out.varint(kinds_.size());
-    boost::unordered_flat_map<LabelId, size_t> first_with;
-    for (size_t number = 0; const Kind& kind : kinds_) {
-      const auto [first, is_new] = first_with.try_emplace(kind.terms.label, ++number);
-      out.varint(is_new ? 0 : first->second);
-      if (is_new) out.sized(labels_.encoded(kind.terms.label));
-      Terms terms = kind.terms;
-      terms.label = 0;
-      put(out, terms);
-      put(out, kind.base);
-    }
-  }
-
   SheetName name_;
   const Labels& labels_;
   std::vector<Sheet>& out_;
   bool rolled_up_ = false;
-  std::vector<Kind> kinds_;
+  Legend kinds_;
   boost::unordered_flat_map<Terms, uint64_t, HashTerms> kind_numbers_;
   Outline outline_;
   ByteWriter flows_;
   FlowKey flow_;
   ByteWriter rows_;  // Those of flow_.
+ ByteWriter full_row_;
 };
 
 SheetWriter::SheetWriter(const SheetName& name, RowKind kind, const Labels& labels, std::vector<Sheet>& out)
@@ -225,51 +128,43 @@ void SheetWriter::finish() {
   if (losses_) losses_->finish();
 }
 
-SheetReader::SheetReader(SharedBytes bytes, Second time, Labels& labels)
+SheetReader::SheetReader(SharedBytes bytes, Second time, Labels& labels, const LabelFilter& wanted)
     : bytes_(std::move(bytes)), in_(bytes_.view()), time_(time) {
   get(in_, rolled_up_);
-  const size_t kinds = in_.count();
-  kinds_.reserve(kinds);
-  while (kinds_.size() < kinds) {
-    const uint64_t earlier = in_.varint();
-    std::optional<LabelId> label;
-    if (earlier == 0) {
-      label = labels.intern(in_.sized());
-    } else if (earlier <= kinds_.size()) {
-      label = kinds_[earlier - 1].terms.label;
-    }
-    if (!label) {
-      in_.reject();
-      return;
-    }
-    Kind& kind = kinds_.emplace_back();
-    get(in_, kind.terms);
-    kind.terms.label = *label;
-    kind.base = tamed(unzigzag(in_.varint()));
-  }
+  read_legend(in_, kinds_, labels);
+  for (const Kind& kind : kinds_) wanted_.push_back(!wanted || wanted(labels[kind.terms.label]));
 }
 
 bool SheetReader::next_flow() {
+  in_.raw(rows_left());
   if (in_.rest().empty()) return false;
   read_flow_delta(in_, flow_);
-  rows_ = ByteReader(in_.sized());
+  const size_t size = in_.count();
+  after_rows_ = in_.rest().size() - size;
   return !in_.failed();
 }
 
 bool SheetReader::next_row(Figures& figures) {
-  if (rows_.rest().empty()) return false;
-  const uint64_t tag = rows_.varint();
-  const auto form = static_cast<Form>(tag & ((1U << form_bits) - 1));
-  if (tag >> form_bits < kinds_.size() && form <= general) {
-    const Kind& kind = kinds_[tag >> form_bits];
-    figures.terms = kind.terms;
+  while (rows_left() > 0) {
+    const uint64_t tag = in_.varint();
+    const uint64_t number = tag >> form_bits;
+    const auto form = static_cast<Form>(tag % (1U << form_bits));
+    if (number >= kinds_.size() || form > Form::full) {
+      in_.reject();
+      return false;
+    }
+    const size_t size = form == Form::full ? in_.count() : 0;
+    if (form == Form::full && !wanted_[number]) {
+      in_.raw(size);
+      continue;
+    }
+    figures.terms = kinds_[number].terms;
     figures.rolled_up = rolled_up_;
-    read_figures(rows_, figures, form, kind.base, time_);
-  } else {
-    rows_.reject();
+    read_figures(in_, figures, form, kinds_[number].base, time_);
+    if (in_.rest().size() < after_rows_) in_.reject();
+    if (wanted_[number]) return !in_.failed();
   }
-  if (rows_.failed()) in_.reject();
-  return !rows_.failed();
+  return false;
 }
 
 Result<> for_each_row(const Sheet& sheet, Labels& labels, const RowVisitor& visit) {

@@ -2,7 +2,7 @@
 // one flow from a busy path (docs/formats/block.md).
 #pragma once
 
-#include "results/figures.h"
+#include "results/legend.h"
 
 namespace sojourn::results {
 
@@ -61,10 +61,13 @@ class SheetWriter {
   Figures lost_only_;
 };
 
+using LabelFilter = std::function<bool(const Label&)>;
+
 /// Reads a sheet flow by flow. Damage ends it early and sets failed().
 class SheetReader {
  public:
-  SheetReader(SharedBytes bytes, Second time, Labels& labels);
+  /// Passes over the rows that `wanted`, if given, rejects.
+ SheetReader(SharedBytes bytes, Second time, Labels& labels, const LabelFilter& wanted = {});
 
   /// Moves to the next flow, past any rows of this one that were not read. False at the end.
   [[nodiscard]] bool next_flow();
@@ -74,17 +77,15 @@ class SheetReader {
   [[nodiscard]] bool failed() const { return in_.failed(); }
 
  private:
-  struct Kind {
-    Terms terms;
-    int64_t base = 0;
-  };
+  [[nodiscard]] size_t rows_left() const { return in_.rest().size() - std::min(after_rows_, in_.rest().size()); }
 
   SharedBytes bytes_;
   ByteReader in_;
-  ByteReader rows_{ByteView()};
+  size_t after_rows_ = SIZE_MAX;  ///< The bytes that follow the current flow.
   Second time_;
   bool rolled_up_ = false;
-  std::vector<Kind> kinds_;
+  Legend kinds_;
+ boost::container::small_vector<bool, 16> wanted_;  ///< Beside the kinds.
   FlowKey flow_;
 };
 

@@ -51,7 +51,7 @@ class SheetMerger::Inputs {
     input.bytes = bytes->size();
     open_bytes_ += input.bytes;
     if (open_bytes_ > rules_.most_open_bytes) return fail("one row would cover too much data; use a smaller step");
-    input.reader = std::make_unique<SheetReader>(std::move(*bytes), input.sheet->time, labels_);
+    input.reader = std::make_unique<SheetReader>(std::move(*bytes), input.sheet->time, labels_, rules_.wants_label);
     return {};
   }
 
@@ -78,7 +78,7 @@ Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules&
 
 void SheetMerger::take_rows(SheetReader& reader, Second time, const MergeRules& rules) {
   while (reader.next_row(read_)) {
-    if (rules.wants_label && !rules.wants_label(labels_[read_.terms.label])) continue;
+    
     if (rules.roll_up) {
       total_for(read_.terms.label).add(read_, time, labels_);
     } else {
@@ -105,7 +105,7 @@ bool SheetMerger::visit_rows(const FlowKey& flow, const MergeRules& rules, const
   const auto rows = std::span(rows_).first(std::exchange(used_, 0));
   std::ranges::sort(rows, {}, [&](const auto& row) {
     const Label& label = labels_[row->terms.label];
-    return std::tie(label.segment, label.from);
+    return std::pair(label.segment, std::string_view(labels_.probe(label.from)));
   });
   return std::ranges::all_of(rows, [&](const auto& row) {
     if (rules.roll_up) row->settle(rules.kind);

@@ -1,80 +1,64 @@
 #include "results/sketch.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <numeric>
 
 namespace sojourn::results {
 namespace {
 
-/// Limits on what is read, which keep every sum inside its type. Delays are 32-bit, so nothing real comes near them.
-constexpr uint64_t longest_span = uint64_t{1} << 40;
-constexpr uint64_t largest_count = uint64_t{1} << 44;
-constexpr unsigned widest_shift = 36;
-constexpr size_t most_stored_buckets = 256;
-
-/// Unsettled buckets are folded at this many, which bounds a long merge's memory.
-constexpr size_t most_loose_buckets = 4096;
-
-uint64_t read_up_to(ByteReader& in, uint64_t limit) {
-  const uint64_t value = in.varint();
-  if (value <= limit) return value;
-  in.reject();
-  return 0;
-}
+/// Bounds a long merge's memory.
+constexpr size_t most_unsettled = 1024;
 
 }  // namespace
 
-void Sketch::clear() {
-  buckets_.clear();
-  count_ = 0;
-  min_ = max_ = 0;
-  sum_ = 0;
-  shift_ = 0;
-  settled_ = true;
-}
-
-void Sketch::assign(std::span<const int32_t> sorted, size_t most_buckets) {
+void Sketch::assign(std::span<const int32_t> values, size_t most_buckets) {
   clear();
-  int64_t sum = 0;
-  for (const int32_t value : sorted) {
-    buckets_.push_back({value, 1});
-    sum += value;
+  int32_t min = values.front();
+  int32_t max = min;
+  for (const int32_t value : values) {
+    min = std::min(min, value);
+    max = std::max(max, value);
   }
-  add_totals(sorted.size(), sorted.front(), sorted.back(), sum);
-  fold(most_buckets);
+  count_ = values.size();
+  min_ = min;
+  max_ = max;
+  if (values.size() > most_buckets) return absorb(values, most_buckets);
+  values_.assign(values.begin(), values.end());
 }
 
-void Sketch::assign_one(int64_t value) {
-  clear();
-  buckets_.push_back({value, 1});
-  count_ = 1;
-  sum_ = min_ = max_ = value;
-}
-
-void Sketch::add_totals(uint64_t count, int64_t min, int64_t max, Sum sum) {
+void Sketch::add_totals(uint64_t count, int64_t min, int64_t max) {
   min_ = count_ == 0 ? min : std::min(min_, min);
   max_ = count_ == 0 ? max : std::max(max_, max);
   count_ += count;
-  sum_ += sum;
-  settled_ = false;
-  // No caller asks for more buckets than this, so folding early gives what folding last would.
-  if (buckets_.size() > most_loose_buckets) settle(most_stored_buckets);
+  // No caller asks for more buckets than this, so settling early gives what settling last would.
+  if (values_.size() + buckets_.size() > most_unsettled) settle(most_sketch_buckets);
 }
 
 void Sketch::add(const Sketch& other) {
   if (other.count_ == 0) return;
-  if (other.shift_ > shift_) widen(other.shift_);
-  for (const Bucket& bucket : other.buckets_)
-    buckets_.push_back({bucket.index >> (shift_ - other.shift_), bucket.count});
-  add_totals(other.count_, other.min_, other.max_, other.sum_);
+  for (const int64_t value : other.values_) values_.push_back(value);
+  if (other.has_buckets()) {
+    if (other.shift_ > shift_) widen(other.shift_);
+    for (const Bucket& bucket : other.buckets_) buckets_.push_back({bucket.index >> (shift_ - other.shift_), bucket.count});
+    bucket_sum_ += other.bucket_sum_;
+  }
+  add_totals(other.count_, other.min_, other.max_);
 }
 
 void Sketch::add_above_minimum(const Sketch& other) {
   if (other.count_ == 0) return;
+  if (!other.has_buckets()) {
+    for (const int64_t value : other.values_) values_.push_back(value - other.min_);
+    return add_totals(other.count_, 0, other.max_ - other.min_);
+  }
   for (const Bucket& bucket : other.buckets_) {
-    buckets_.push_back({(other.middle_of(bucket) - other.min_) >> shift_, bucket.count});
+    const int64_t value = other.middle_of(bucket) - other.min_;
+    buckets_.push_back({value >> shift_, bucket.count});
+    bucket_sum_ += Sum{value} * bucket.count;
   }
   add_totals(other.count_, other.middle_of(other.buckets_.front()) - other.min_,
-             other.middle_of(other.buckets_.back()) - other.min_, 0);
+             other.middle_of(other.buckets_.back()) - other.min_);
 }
 
 void Sketch::widen(unsigned shift) {
@@ -83,84 +67,112 @@ void Sketch::widen(unsigned shift) {
 }
 
 void Sketch::settle(size_t most_buckets) {
-  if (settled_ && buckets_.size() <= most_buckets) return;
-  std::ranges::sort(buckets_, {}, &Bucket::index);
+  if (!has_buckets() && count_ <= most_buckets) return;
+  absorb<int64_t>(values_, most_buckets);
+  values_.clear();
+}
+
+template <typename Value>
+void Sketch::absorb(std::span<const Value> values, size_t most_buckets) {
+  bucket_sum_ += std::accumulate(values.begin(), values.end(), int64_t{0});
+  if (!sort_by_counting(values, most_buckets)) {
+    for (const int64_t value : values) buckets_.push_back({value >> shift_, 1});
+    boost::sort::pdqsort_branchless(buckets_.begin(), buckets_.end(), [](const Bucket& a, const Bucket& b) { return a.index < b.index; });
+  }
   fold(most_buckets);
 }
 
-void Sketch::fold(size_t most_buckets) {
-  for (;; widen(shift_ + 1)) {
-    size_t kept = 0;
-    for (const Bucket& bucket : buckets_) {
-      if (kept > 0 && buckets_[kept - 1].index == bucket.index) {
-        buckets_[kept - 1].count += bucket.count;
-      } else {
-        buckets_[kept++] = bucket;
-      }
+template <typename Value>
+bool Sketch::sort_by_counting(std::span<const Value> values, size_t most_buckets) {
+  // A bit for each filled cell lets the cells be many, and the grid fine, without a visit to the empty ones.
+  constexpr size_t most_cells = 4096;
+  thread_local std::array<uint64_t, most_cells> cells{};
+  std::array<uint64_t, most_cells / 64> filled{};
+  unsigned shift = shift_;
+  while ((max_ >> shift) - (min_ >> shift) >= int64_t{most_cells}) ++shift;
+  const int64_t first = min_ >> shift;
+  const auto count_in = [&](size_t cell, uint64_t count) {
+    cells[cell] += count;
+    filled[cell / 64] |= uint64_t{1} << cell % 64;
+  };
+  for (const int64_t value : values) count_in((value >> shift) - first, 1);
+  for (const Bucket& bucket : buckets_) count_in((bucket.index >> (shift - shift_)) - first, bucket.count);
+
+  const size_t unsorted = buckets_.size();
+  for (size_t word = 0; word <= static_cast<size_t>((max_ >> shift) - first) / 64; ++word) {
+    for (uint64_t bits = filled[word]; bits != 0; bits &= bits - 1) {
+      const size_t cell = word * 64 + std::countr_zero(bits);
+      buckets_.push_back({first + static_cast<int64_t>(cell), std::exchange(cells[cell], 0)});
     }
-    buckets_.resize(kept);
-    if (kept <= most_buckets) break;
   }
-  settled_ = true;
+  if (shift > shift_ && buckets_.size() - unsorted <= most_buckets) {
+    buckets_.resize(unsorted);
+    return false;
+  }
+  buckets_.erase(buckets_.begin(), buckets_.begin() + static_cast<ptrdiff_t>(unsorted));
+  shift_ = shift;
+  return true;
 }
 
-int64_t Sketch::middle_of(const Bucket& bucket) const {
-  return std::clamp((bucket.index << shift_) + error(), min_, max_);
+void Sketch::fold(size_t most_buckets) {
+  // Two neighbours stay apart until the shift passes the highest bit in which they differ.
+  std::array<uint32_t, 65> parted_by{};
+  for (size_t i = 1; i < buckets_.size(); ++i) {
+    ++parted_by[std::bit_width(static_cast<uint64_t>(buckets_[i].index ^ buckets_[i - 1].index))];
+  }
+  unsigned extra = 0;
+  for (size_t apart = buckets_.size() - parted_by[0]; apart > most_buckets;) apart -= parted_by[++extra];
+
+  size_t last = 0;
+  Bucket run{buckets_.front().index >> extra, 0};
+  for (const Bucket bucket : buckets_) {
+    const bool is_new = bucket.index >> extra != run.index;
+    last += is_new ? 1 : 0;
+    run = {bucket.index >> extra, bucket.count + (is_new ? 0 : run.count)};
+    buckets_[last] = run;
+  }
+  buckets_.resize(last + 1);
+  shift_ += extra;
 }
+
+int64_t Sketch::middle_of(const Bucket& bucket) const { return std::clamp((bucket.index << shift_) + error(), min_, max_); }
 
 int64_t Sketch::mean_tenths() const {
-  const Sum above_min = sum_ - Sum{min_} * count_;
+  if (count_ == 1) return min_ * 10;
+  const Sum above_min = bucket_sum_ + std::accumulate(values_.begin(), values_.end(), int64_t{0}) - Sum{min_} * count_;
   return min_ * 10 + static_cast<int64_t>((above_min * 10 + count_ / 2) / count_);
 }
 
+std::pair<const Sketch::Bucket*, uint64_t> Sketch::locate(unsigned percent) const {
+  uint64_t rank = rank_of(percent, count_);
+  const Bucket* bucket = buckets_.data();
+  for (; rank >= bucket->count; ++bucket) rank -= bucket->count;
+  return {bucket, rank};
+}
+
 int64_t Sketch::percentile(unsigned percent) const {
-  uint64_t before = rank_of(percent, count_);
-  for (const Bucket& bucket : buckets_) {
-    if (before < bucket.count) return middle_of(bucket);
-    before -= bucket.count;
-  }
-  return max_;
+  if (has_buckets()) return middle_of(*locate(percent).first);
+  const uint64_t rank = rank_of(percent, count_);
+  if (count_ == 0 || rank == count_ - 1) return max_;
+  if (rank == 0) return min_;
+  std::array<int64_t, most_sketch_buckets> copy;
+  std::nth_element(copy.begin(), copy.begin() + rank, std::ranges::copy(values_, copy.begin()).out);
+  return copy[rank];
 }
 
-void Sketch::write(ByteWriter& out, int64_t base) const {
-  out.varint(buckets_.size() << 1 | (shift_ > 0 ? 1 : 0));
-  if (buckets_.empty()) return;
-  out.varint(zigzag(min_ - base));
-  if (shift_ > 0) {
-    out.varint(shift_);
-    out.varint(max_ - min_);
-    put(out, static_cast<int64_t>(sum_ - Sum{min_} * count_));
+int64_t Sketch::exact_percentile(unsigned percent, std::span<const int32_t> values, std::vector<int32_t>& scratch) const {
+  if (rank_of(percent, count_) == count_ - 1) return max_;
+  const auto [bucket, rank] = locate(percent);
+  scratch.resize(bucket->count + 1);
+  const int64_t index = bucket->index;
+  size_t kept = 0;
+  for (const unsigned shift = shift_; const int32_t value : values) {
+    scratch[kept] = value;
+    kept += int64_t{value} >> shift == index ? 1 : 0;
   }
-  int64_t previous = min_ >> shift_;
-  for (const Bucket& bucket : buckets_) {
-    out.varint((bucket.index - previous) << 1 | (bucket.count > 1 ? 1 : 0));
-    if (bucket.count > 1) out.varint(bucket.count - 2);
-    previous = bucket.index;
-  }
-}
-
-void Sketch::read(ByteReader& in, int64_t base) {
-  clear();
-  const uint64_t form = read_up_to(in, most_stored_buckets << 1 | 1);
-  if (form < 2) return;
-  min_ = base + unzigzag(read_up_to(in, longest_span));
-  const bool exact = (form & 1) == 0;
-  if (!exact) {
-    shift_ = static_cast<unsigned>(read_up_to(in, widest_shift));
-    max_ = min_ + static_cast<int64_t>(read_up_to(in, longest_span));
-    sum_ = unzigzag(in.varint());
-  }
-  int64_t index = min_ >> shift_;
-  for (uint64_t left = form >> 1; left > 0; --left) {
-    const uint64_t step = read_up_to(in, longest_span >> shift_);
-    const uint64_t count = (step & 1) != 0 ? read_up_to(in, largest_count) + 2 : 1;
-    index += static_cast<int64_t>(step >> 1);
-    buckets_.push_back({index, count});
-    count_ += count;
-    if (exact) sum_ += Sum{index - min_} * count;
-  }
-  if (exact) max_ = index;
-  sum_ += Sum{min_} * count_;
+  scratch.pop_back();
+  std::ranges::nth_element(scratch, scratch.begin() + static_cast<ptrdiff_t>(rank));
+  return scratch[rank];
 }
 
 }  // namespace sojourn::results

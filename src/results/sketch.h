@@ -4,6 +4,9 @@
 // came. So buckets lie on one fixed grid, 2^shift microseconds wide, and the shift is the smallest at which the values
 // fill no more than a set number of buckets. That makes a sketch a function of its values alone. Only filled buckets
 // count, so a stray late packet costs one bucket and not the resolution of all the others.
+//
+// Most rows have fewer values than buckets. Those are kept as they came, since sorting them would cost more than all
+// else that is done with a row that nobody reads.
 #pragma once
 
 #include <span>
@@ -13,13 +16,26 @@
 
 namespace sojourn::results {
 
+inline constexpr size_t most_sketch_buckets = 64;
+
 /// After adding, call settle() before reading or writing it.
 class Sketch {
  public:
-  void clear();
-  /// Replaces the content, and needs no settle(). `sorted` must not be empty.
-  void assign(std::span<const int32_t> sorted, size_t most_buckets);
-  void assign_one(int64_t value);
+  void clear() {
+    values_.clear();
+    buckets_.clear();
+    count_ = 0;
+    min_ = max_ = 0;
+    bucket_sum_ = 0;
+    shift_ = 0;
+  }
+  void assign_one(int64_t value) {
+    clear();
+    values_.push_back(min_ = max_ = value);
+    count_ = 1;
+  }
+  /// Replaces the content, and needs no settle(). `values` must not be empty.
+  void assign(std::span<const int32_t> values, size_t most_buckets);
   void add(const Sketch& other);
   /// Adds how far each of `other`'s values lies above its minimum, give or take other.error().
   void add_above_minimum(const Sketch& other);
@@ -28,11 +44,14 @@ class Sketch {
   [[nodiscard]] uint64_t count() const { return count_; }
   [[nodiscard]] int64_t min() const { return min_; }
   [[nodiscard]] int64_t max() const { return max_; }
-  /// In tenths, to the nearest.
+  [[nodiscard]] bool has_buckets() const { return !buckets_.empty(); }
+  /// In tenths, to the nearest. The sketch must not be empty.
   [[nodiscard]] int64_t mean_tenths() const;
   /// Nearest rank, give or take error().
   [[nodiscard]] int64_t percentile(unsigned percent) const;
   [[nodiscard]] int64_t error() const { return (int64_t{1} << shift_) / 2; }
+  /// For a sketch with buckets. `values` are those given to assign().
+  [[nodiscard]] int64_t exact_percentile(unsigned percent, std::span<const int32_t> values, std::vector<int32_t>& scratch) const;
 
   /// Values near `base` take the least room.
   void write(ByteWriter& out, int64_t base) const;
@@ -46,19 +65,31 @@ class Sketch {
   __extension__ using Sum = __int128;
 
   [[nodiscard]] int64_t middle_of(const Bucket& bucket) const;
-  void add_totals(uint64_t count, int64_t min, int64_t max, Sum sum);
+  /// The bucket that holds a percentile, and the percentile's rank within it.
+  [[nodiscard]] std::pair<const Bucket*, uint64_t> locate(unsigned percent) const;
+  void add_totals(uint64_t count, int64_t min, int64_t max);
   /// Moves to a wider grid, leaving equal buckets apart.
   void widen(unsigned shift);
+  /// Puts `values` in with the buckets, and leaves those settled.
+  template <typename Value>
+  void absorb(std::span<const Value> values, size_t most_buckets);
+  /// Sorts on a grid no coarser than the final one. Gives up if it cannot be sure of that, as when a stray value
+  /// stretches the range.
+  template <typename Value>
+  bool sort_by_counting(std::span<const Value> values, size_t most_buckets);
   /// The buckets must be in order.
   void fold(size_t most_buckets);
+  void write_buckets(ByteWriter& out) const;
+  void read_buckets(ByteReader& in);
 
+  // A settled sketch has values or buckets, never both.
+  std::vector<int64_t> values_;
   std::vector<Bucket> buckets_;
   uint64_t count_ = 0;
   int64_t min_ = 0;
   int64_t max_ = 0;
-  Sum sum_ = 0;
+  Sum bucket_sum_ = 0;  ///< Of the values behind the buckets.
   unsigned shift_ = 0;
-  bool settled_ = true;
 };
 
 /// The position of a nearest-rank percentile among `count` sorted values, from 0.

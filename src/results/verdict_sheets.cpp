@@ -1,5 +1,6 @@
 // A verdict lists tallies entry by entry, and a sheet lists them flow by flow.
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
 
 #include "results/sheet.h"
@@ -14,6 +15,13 @@ struct Column {
 
 constexpr uint32_t no_tally = UINT32_MAX;
 
+std::vector<uint32_t> in_order(const std::vector<FlowKey>& flows) {
+  std::vector<uint32_t> order(flows.size());
+  std::iota(order.begin(), order.end(), 0);
+  boost::sort::pdqsort(order.begin(), order.end(), [&](uint32_t a, uint32_t b) { return flows[a] < flows[b]; });
+  return order;
+}
+
 void write_flows(const match::Verdict& verdict, std::span<const Column> columns, Summariser& summariser,
                  SheetWriter& writer) {
   std::vector<uint32_t> tallies(verdict.flows.size() * columns.size(), no_tally);
@@ -22,11 +30,7 @@ void write_flows(const match::Verdict& verdict, std::span<const Column> columns,
       tallies[tally.flow * columns.size() + column] = index++;
     }
   }
-  std::vector<uint32_t> order(verdict.flows.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](uint32_t flow) -> const FlowKey& { return verdict.flows[flow]; });
-
-  for (const uint32_t flow : order) {
+  for (const uint32_t flow : in_order(verdict.flows)) {
     for (const uint32_t* index = &tallies[flow * columns.size()]; const Column& column : columns) {
       if (*index != no_tally) {
         const match::Tally& tally = column.entry->flows[*index];

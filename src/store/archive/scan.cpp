@@ -92,7 +92,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const std::f
   results::MergeRules rules{.kind = asked.kind, .roll_up = rolls_up, .most_open_bytes = most_open_bytes};
   rules.wants_flow = [&](const FlowKey& flow) { return (!wants || wants(flow)) && wants_flow(asked, flow); };
   rules.wants_label = [&](const results::Label& label) {
-    return wants_entrance(asked, label.segment, label.from) &&
+    return wants_entrance(asked, label.segment, labels_.probe(label.from)) &&
            (!asked.state || *asked.state == states[index_of(label.segment)]);
   };
   const Direction& direction = direction_of(refs.front());

@@ -1,0 +1,91 @@
+#include "results/figures_codec.h"
+
+namespace sojourn::results {
+namespace {
+
+/// A full row has those of its counts that are not 0, after a bit for each.
+using Counts = std::array<uint64_t, 7>;
+
+uint64_t timed_of(const Figures& figures) { return (figures.rolled_up ? figures.variation : figures.delay).count(); }
+
+void write_counts(ByteWriter& out, const Figures& figures) {
+  const Counts counts{figures.delivered - timed_of(figures), figures.lost,           figures.unknown,      figures.pending,
+                      figures.duplicates,                    figures.active_seconds, figures.blind_seconds};
+  unsigned present = 0;
+  for (size_t i = 0; i < counts.size(); ++i) present |= (counts[i] != 0 ? 1U : 0U) << i;
+  out.varint(present);
+  for (; present != 0; present &= present - 1) out.varint(counts[std::countr_zero(present)]);
+}
+
+void set_counts(Figures& figures, const Counts& counts) {
+  figures.delivered = timed_of(figures) + counts[0];
+  figures.lost = counts[1];
+  figures.unknown = counts[2];
+  figures.pending = counts[3];
+  figures.duplicates = counts[4];
+  figures.active_seconds = static_cast<uint32_t>(counts[5]);
+  figures.blind_seconds = static_cast<uint32_t>(counts[6]);
+}
+
+int64_t read_offset(ByteReader& in) { return tamed(static_cast<int64_t>(in.varint())); }
+
+}  // namespace
+
+Form form_of(const Figures& figures) {
+  const uint64_t timed = figures.delay.count();
+  const bool regular = (figures.lost | figures.unknown | figures.pending | figures.duplicates) == 0 &&
+                       figures.delivered == timed && !figures.delay.has_buckets() &&
+                       (!figures.rolled_up || (figures.variation.count() == timed && figures.active_seconds == 0));
+  if (!regular) return Form::full;
+  return timed == 1 ? Form::one_packet : Form::few;
+}
+
+void write_figures(ByteWriter& out, const Figures& figures, Form form, int64_t base, Second time) {
+  if (form == Form::one_packet) return out.varint(zigzag(figures.delay.min() - base));
+  figures.delay.write(out, base);
+  if (figures.rolled_up) figures.variation.write(out, 0);
+  if (form == Form::few) return;
+
+  write_counts(out, figures);
+  if (figures.rolled_up) {
+    out.varint(figures.variation_blur);
+    if (figures.variation_blur > 0) out.varint(figures.variation_max);
+    const auto& [worst_time, sent, lost] = figures.worst_second;
+    if (figures.lost > 0) put(out, WorstSecond{worst_time - time, sent, lost});
+  } else if (figures.delay.error() > 0) {
+    out.varint(figures.p50 - figures.delay.min());
+    out.varint(figures.p99 - figures.delay.min());
+  }
+}
+
+void read_figures(ByteReader& in, Figures& figures, Form form, int64_t base, Second time) {
+  if (form == Form::one_packet) {
+    figures.delay.assign_one(base + tamed(unzigzag(in.varint())));
+    if (figures.rolled_up) figures.variation.assign_one(0);
+  } else {
+    figures.delay.read(in, base);
+    if (figures.rolled_up) figures.variation.read(in, 0);
+  }
+  figures.variation_blur = 0;
+  figures.variation_max = figures.variation.max();
+  if (form != Form::full) return set_counts(figures, {});
+
+  Counts counts{};
+  for (uint64_t present = in.varint() % (1U << counts.size()); present != 0; present &= present - 1) {
+    counts[std::countr_zero(present)] = in.varint();
+  }
+  set_counts(figures, counts);
+  if (figures.rolled_up) {
+    figures.variation_blur = read_offset(in);
+    if (figures.variation_blur > 0) figures.variation_max = read_offset(in);
+    if (figures.lost > 0) {
+      get(in, figures.worst_second);
+      figures.worst_second.time = time + tamed(figures.worst_second.time);
+    }
+  } else if (figures.delay.error() > 0) {
+    figures.p50 = figures.delay.min() + read_offset(in);
+    figures.p99 = figures.delay.min() + read_offset(in);
+  }
+}
+
+}  // namespace sojourn::results

@@ -1,0 +1,126 @@
+// A sketch's stored form (docs/formats/block.md).
+#include <algorithm>
+
+#include "results/sketch.h"
+
+namespace sojourn::results {
+namespace {
+
+/// Limits on what is read, which keep every sum inside its type. Delays are 32-bit, so nothing real comes near them.
+constexpr uint64_t longest_span = uint64_t{1} << 40;
+constexpr uint64_t largest_count = uint64_t{1} << 44;
+constexpr unsigned widest_shift = 36;
+
+/// The first number is one of these, or a list of values with its length and the bits that each takes.
+enum Start : uint8_t { no_values, bucketed, first_list };
+constexpr uint64_t widths = 33;
+constexpr size_t most_list_bytes = most_sketch_buckets * (widths - 1) / 8;
+
+uint64_t read_up_to(ByteReader& in, uint64_t limit) {
+  const uint64_t value = in.varint();
+  if (value <= limit) return value;
+  in.reject();
+  return 0;
+}
+
+}  // namespace
+
+void Sketch::write(ByteWriter& out, int64_t base) const {
+  if (count_ == 0) return out.varint(no_values);
+  const unsigned width = std::bit_width(static_cast<uint64_t>(max_ - min_));
+  out.varint(has_buckets() ? uint64_t{bucketed} : first_list + (count_ - 1) * widths + width);
+  out.varint(zigzag(min_ - base));
+  if (has_buckets()) return write_buckets(out);
+
+  // The minimum is left out: the first value takes the place of the last that equals it.
+  std::array<int64_t, most_sketch_buckets> others;
+  size_t minimum_at = 0;
+  for (size_t i = 0; i < values_.size(); ++i) {
+    others[i] = values_[i] - min_;
+    minimum_at = others[i] == 0 ? i : minimum_at;
+  }
+  others[minimum_at] = others[0];
+  std::array<uint8_t, most_list_bytes + sizeof(uint64_t)> packed;
+  size_t whole_bytes = 0;
+  uint64_t pending = 0;
+  unsigned pending_bits = 0;
+  for (const int64_t value : std::span(others).subspan(1, values_.size() - 1)) {
+    pending |= static_cast<uint64_t>(value) << pending_bits;
+    pending_bits += width;
+    std::memcpy(&packed[whole_bytes], &pending, sizeof pending);
+    whole_bytes += pending_bits / 8;
+    pending >>= pending_bits & ~7U;
+    pending_bits &= 7;
+  }
+  out.raw(std::span(packed).first(whole_bytes + (pending_bits > 0 ? 1 : 0)));
+}
+
+void Sketch::write_buckets(ByteWriter& out) const {
+  out.varint(buckets_.size() - 1);
+  out.varint(shift_);
+  out.varint(max_ - min_);
+  out.varint(static_cast<uint64_t>(bucket_sum_ - Sum{min_} * count_));
+  int64_t previous = min_ >> shift_;
+  for (const Bucket& bucket : buckets_) {
+    // In the dense part of a histogram the step is 1, and in its tail the count is.
+    const auto step = static_cast<uint64_t>(bucket.index - previous);
+    out.varint(step == 1 ? (bucket.count - 1) << 2 : step << 2 | (bucket.count == 1 ? 1 : 2));
+    if (step != 1 && bucket.count != 1) out.varint(bucket.count - 2);
+    previous = bucket.index;
+  }
+}
+
+void Sketch::read(ByteReader& in, int64_t base) {
+  clear();
+  const uint64_t start = read_up_to(in, first_list + most_sketch_buckets * widths - 1);
+  if (start == no_values) return;
+  min_ = base + unzigzag(read_up_to(in, longest_span));
+  if (start == bucketed) return read_buckets(in);
+
+  count_ = (start - first_list) / widths + 1;
+  const size_t width = (start - first_list) % widths;
+  const size_t bytes = ((count_ - 1) * width + 7) / 8;
+  // Values are loaded eight bytes at a time, which near the end of the input needs a padded copy.
+  const uint8_t* packed = in.rest().data();
+  std::array<uint8_t, most_list_bytes + sizeof(uint64_t)> padded;
+  if (in.rest().size() < bytes + sizeof(uint64_t)) {
+    std::fill(std::ranges::copy(in.rest(), padded.begin()).out, padded.begin() + bytes + sizeof(uint64_t), 0);
+    packed = padded.data();
+  }
+  in.raw(bytes);
+
+  const int64_t min = min_;
+  int64_t max = min;
+  values_.push_back(min);
+  for (size_t bit = 0, left = count_ - 1; left > 0; --left, bit += width) {
+    uint64_t word = 0;
+    std::memcpy(&word, packed + bit / 8, sizeof word);
+    const int64_t value = min + static_cast<int64_t>(word >> bit % 8 & ((uint64_t{1} << width) - 1));
+    values_.push_back(value);
+    max = std::max(max, value);
+  }
+  max_ = max;
+}
+
+void Sketch::read_buckets(ByteReader& in) {
+  buckets_.resize(read_up_to(in, most_sketch_buckets - 1) + 1);
+  shift_ = static_cast<unsigned>(read_up_to(in, widest_shift));
+  max_ = min_ + static_cast<int64_t>(read_up_to(in, longest_span));
+  const uint64_t sum_above_min = read_up_to(in, UINT64_MAX >> 5);
+  int64_t index = min_ >> shift_;
+  for (Bucket& bucket : buckets_) {
+    const uint64_t code = read_up_to(in, largest_count);
+    const bool is_next = (code & 3) == 0;
+    index += static_cast<int64_t>(is_next ? 1 : code >> 2);
+    bucket = {index, is_next ? (code >> 2) + 1 : 1};
+    if ((code & 2) != 0) bucket.count = read_up_to(in, largest_count) + 2;
+    count_ += bucket.count;
+  }
+  bucket_sum_ = Sum{min_} * count_ + sum_above_min;
+  if (index != max_ >> shift_ || buckets_.front().index != min_ >> shift_) {
+    in.reject();
+    clear();
+  }
+}
+
+}  // namespace sojourn::results
