@@ -27,7 +27,7 @@ sites = { count = 12, edges = 1, handoffs = 1 }
 traffic = { packets_per_second = 160000, flows = 50000, loss_share = 0.01 }
 path = [{ share = 0.005, duplicate_after_ms = 0.5 }]
 )";
-constexpr double live_seconds = 12;
+constexpr Second live_seconds = 12;
 constexpr size_t live_lane_share = 4;
 /// A collector judges a second once its probes are this many slots past its end, and again when the wait is over.
 constexpr std::array<Slot, 3> checkpoints{1, 2, 3};
@@ -177,19 +177,21 @@ class LiveRun {
   }
 
   bool run() {
-    size_t most_bytes = 0;
+    size_t held_bytes = 0;
     for (const auto& [slot, batches] : load_.batches) {
       const double began = cpu_seconds();
       for (const batch::Batch& batch : batches) matcher_.add(batch);
       advance(slot + 1);
       cpu_ += cpu_seconds() - began;
-      keep_settled();
-      most_bytes = std::max(most_bytes, bytes_in_use() - kept_bytes_ - bytes_at_start_);
+      for (const Verdict& verdict : std::exchange(settled_, {}))
+        kept_[{verdict.src_site, verdict.dst_site}][verdict.time].push_back(verdict);
+      if (slot == first_slot_of(load_.emulation->start() + live_seconds) - 1) held_bytes = bytes_held();
     }
     const emulator::Score score = check();
     fmt::print("{}settled segments with traffic, by slots past the second's end:", score.summary());
     for (const auto& [slots, count] : settled_after_) fmt::print(" {}: {}", slots, count);
-    fmt::print("\n{:.0f} bytes held at most for each record a second\n", most_bytes * live_seconds / load_.records);
+    fmt::print("\n{:.0f} bytes held for each record a second\n",
+               static_cast<double>(held_bytes) * live_seconds / load_.records);
     print_speed(load_, cpu_);
     return score.wrong() == 0;
   }
@@ -218,13 +220,11 @@ class LiveRun {
     }
   }
 
-  /// Copies them, so that their memory can be told from the matcher's.
-  void keep_settled() {
-    const size_t before = bytes_in_use();
-    for (const Verdict& verdict : settled_)
-      kept_[{verdict.src_site, verdict.dst_site}][verdict.time].push_back(verdict);
-    kept_bytes_ += bytes_in_use() - before;
-    settled_.clear();
+  /// By the matcher. A second copy of the verdicts shows how much of the memory in use is theirs.
+  [[nodiscard]] size_t bytes_held() const {
+    const size_t in_use = bytes_in_use();
+    const auto copy = kept_;  // NOLINT(performance-unnecessary-copy-initialization)
+    return in_use - (bytes_in_use() - in_use) - bytes_at_start_;
   }
 
   emulator::Score check() {
@@ -252,7 +252,7 @@ class LiveRun {
   std::map<Sites, emulator::RouteChecker> checkers_;
   std::vector<Verdict> settled_;
   std::map<Sites, std::map<Second, std::vector<Verdict>>> kept_;
-  size_t kept_bytes_ = 0;
+
   std::map<Slot, size_t> settled_after_;
   double cpu_ = 0;
 };

@@ -44,16 +44,16 @@ inline Stretch reverse_stretch(const Window& window, Stage from, Stage to) {
           window.slack,          Shedding(*window.route.reverse, {opposite(to), opposite(from)}, window.slots)};
 }
 
-/// Visits (group, block) for up to `most` of the blocks' records, evenly spread.
+/// Visits (group, block) for about `most` of the blocks' records. A quiet probe gets as many turns as a busy one.
 template <typename Visit>
 void for_each_sample(const Track& track, std::span<const Block> blocks, size_t most, Visit&& visit) {
   size_t records = 0;
   for (const Block& block : blocks) records += block.groups.size();
-  const size_t step = records / most + 1;
-  size_t index = 0;
+  const size_t turns = records <= most ? most : (most - 1) / blocks.size() + 1;
   for (const Block& block : blocks) {
-    for (; index < block.groups.size(); index += step) visit(track.groups()[block.groups[index]], block);
-    index -= block.groups.size();
+    const size_t step = (block.groups.size() + turns - 1) / turns;
+    for (size_t index = step / 2; index < block.groups.size(); index += step)
+      visit(track.groups()[block.groups[index]], block);
   }
 }
 

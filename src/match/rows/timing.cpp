@@ -8,7 +8,7 @@ namespace sojourn::match {
 namespace {
 
 /// Between good anchors, packets coming back only check that no clock lies.
-constexpr size_t most_checks = 16;
+constexpr size_t most_checks = 24;
 constexpr size_t most_witnesses = 512;
 
 constexpr bool at_source(Stage stage) { return stage < stage_count / 2; }
@@ -28,10 +28,7 @@ Timing::Timing(Window& window, Followed& followed) : window_(window) {
   if (std::ranges::all_of(clocks_, is_anchored)) {
     add_witnesses(window.to, window.from, most_checks);
     solve(followed.fastest, followed.packets);
-    const auto doubted = [&](const clock::Crossing& crossing) {
-      return !solution_->delay_us(crossing) || !solution_->bound(crossing.from, crossing.to).blame.empty();
-    };
-    if (!window.route.network->min_delays.empty() || std::ranges::any_of(crossings_, doubted)) {
+    if (!solution_->anchors_sufficed()) {
       crossings_.clear();
       add_witnesses(window.to, window.from, most_witnesses);
       solve(followed.plain, followed.packets);
@@ -66,10 +63,22 @@ void Timing::add_witnesses(Stage from, Stage to, size_t most) {
   const SlotRange slots = window_.witness_slots();
   // A tap that was blind may have missed a twin, whose arrival would then seem to disprove a good clock.
   const Time least = window_.blindness(from, window_.slots).empty() ? INT64_MIN : -window_.slack;
+  const auto known = std::ssize(crossings_);
+  std::vector<clock::Crossing> early;
   for_each_lone_crossing(stretch, slots, most, [&](const Sighting& sent, const Sighting& arrival) {
     const Time delay = arrival.at() - sent.at();
-    if (arrival.slot >= slots.begin && least <= delay && delay <= window_.loss_wait) add(sent, arrival);
+    if (arrival.slot >= slots.begin && delay <= window_.loss_wait)
+      (delay < least ? early : crossings_).push_back(crossing(sent, arrival));
   });
+  // Missed twins are few, while a wrong clock moves every packet that it stamps.
+  const auto timely_end = std::ssize(crossings_);
+  for (const clock::Crossing& suspect : early) {
+    const auto same_hop = [&](const clock::Crossing& other) {
+      return other.from == suspect.from && other.to == suspect.to;
+    };
+    const auto timely = std::count_if(crossings_.begin() + known, crossings_.begin() + timely_end, same_hop);
+    if (std::ranges::count_if(early, same_hop) > 1 + timely / 4) crossings_.push_back(suspect);
+  }
 }
 
 void Timing::add_witnesses_from_sites() {
@@ -87,15 +96,15 @@ void Timing::add_witnesses_from_sites() {
   }
 }
 
-void Timing::add(const Sighting& sent, const Sighting& arrival) {
-  crossings_.push_back({places_[sent.node], places_[arrival.node], stamp_of(sent), stamp_of(arrival)});
+clock::Crossing Timing::crossing(const Sighting& sent, const Sighting& arrival) const {
+  return {places_[sent.node], places_[arrival.node], stamp_of(sent), stamp_of(arrival)};
 }
 
 void Timing::solve(std::span<const PlainPacket> plain, std::span<const Packet> packets) {
   crossings_.reserve(crossings_.size() + plain.size() + packets.size());
-  for (const PlainPacket& packet : plain) add(*packet.sent, *packet.arrival);
+  for (const PlainPacket& packet : plain) crossings_.push_back(crossing(*packet.sent, *packet.arrival));
   for (const Packet& packet : packets) {
-    if (packet.arrival != nullptr) add(*packet.sent, *packet.arrival);
+    if (packet.arrival != nullptr) crossings_.push_back(crossing(*packet.sent, *packet.arrival));
   }
   solution_.emplace(*window_.route.network, window_.second, clocks_, crossings_);
 }
