@@ -36,3 +36,17 @@ from its first block. Until then readers ask for themselves, which is slower and
 A page has the same shape as every other answer, a reader's place travels in its request, and a slow reader holds no
 queue in the collector: it falls behind, and catches up from disk. Failover is sending the same request elsewhere. The
 price is one round trip between pages, during which new rows gather for the next page.
+
+## A wrong guess about "now"
+
+Windows such as "the last 10 seconds" first ended at the newest second that was final on any path. In the demo the
+lines of the SLA report then came out provisional on healthy paths: a second with nothing unmatched turns final at once,
+and one with a lost packet only after the loss wait. They now end at the oldest unfinished second, unless that is more
+than a loss wait and a second behind, when something really is late and should look it.
+
+## A shortcut not taken
+
+A query for one flow could work out its two sites from the prefixes and read one shard. With 40 sites at a tenth of the
+reference load, a minute of one flow took 11 ms with its sites named and 86 ms without (medians of 20, one run of
+`bench/api/time_routes.py`). But a prefix that has moved between sites would silently lose its earlier history, so the
+reader has to name the sites.

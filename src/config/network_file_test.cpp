@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <regex>
 
 #include "config/network.h"
@@ -101,6 +102,15 @@ one_in = 64
   EXPECT_FALSE(network->watches[1].flows.matches(flow));
   flow.dst_port = 7002;
   EXPECT_FALSE(network->watches[0].flows.matches(flow));
+}
+
+TEST(NetworkFile, ReadsTheManualsExample) {
+  std::ifstream manual("docs/network-file.md");
+  std::string line;
+  std::string example;
+  while (std::getline(manual, line) && line != "```toml") continue;
+  while (std::getline(manual, line) && line != "```") example += line + '\n';
+  EXPECT_EQ(or_throw(parse_network(example, "network-file.md"))->slas.size(), 1);
 }
 
 TEST(NetworkFile, ReadsAFileSavedOnWindows) {
