@@ -11,3 +11,8 @@ sojourn_module(cli USES analyze api demo etcd launch probe CLI11::CLI11)
 add_executable(sojourn sojourn_main.cpp)
 target_include_directories(sojourn PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(sojourn PRIVATE cli)
+# A collector frees on one thread what it allocated on another, which glibc's allocator does slowly. Sanitizers bring
+# their own.
+if(NOT SOJOURN_SANITIZE)
+  target_link_libraries(sojourn PRIVATE PkgConfig::jemalloc)
+endif()
