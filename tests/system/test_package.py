@@ -1,0 +1,25 @@
+"""The Debian package, unpacked outside the checkout."""
+
+import gzip
+import subprocess
+from pathlib import Path
+
+from harness import SOJOURN
+
+
+def test_the_package_runs_the_main_job_from_anywhere(tmp_path):
+    build = Path(SOJOURN).parents[1]
+    subprocess.run(["cpack", "--config", build / "CPackConfig.cmake", "-B", tmp_path], check=True)
+    (package,) = tmp_path.glob("sojourn_*.deb")
+    root = tmp_path / "root"
+    subprocess.run(["dpkg-deb", "--extract", package, root], check=True)
+
+    assert "analyze" in gzip.decompress((root / "usr/share/man/man1/sojourn.1.gz").read_bytes()).decode()
+    units = root / "lib/systemd/system"
+    assert "User=sojourn" in (units / "sojourn-.service.d/hardening.conf").read_text()
+    assert len(list(units.glob("sojourn-*@.service"))) == 3
+
+    demo = [root / "usr/bin/sojourn", "demo", "--sites", "2", "--duration", "3"]
+    done = subprocess.run(demo, cwd="/", capture_output=True, text=True, timeout=180)
+    assert done.returncode == 0, done.stderr
+    assert "wrong answers: none" in done.stdout
