@@ -1,6 +1,7 @@
 #include "base/flow.h"
 
 #include <arpa/inet.h>
+#include <fmt/compile.h>
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -27,7 +28,8 @@ Address keep_leading_bits(Address address, unsigned bits) {
 bool is_ipv4(const Address& address) { return std::equal(mapped_start.begin(), mapped_start.end(), address.begin()); }
 
 std::string format_address(const Address& address) {
-  if (is_ipv4(address)) return fmt::format("{}.{}.{}.{}", address[12], address[13], address[14], address[15]);
+  if (is_ipv4(address))
+    return fmt::format(FMT_COMPILE("{}.{}.{}.{}"), address[12], address[13], address[14], address[15]);
   std::array<char, INET6_ADDRSTRLEN> text{};
   return inet_ntop(AF_INET6, address.data(), text.data(), text.size());
 }

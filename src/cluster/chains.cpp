@@ -211,12 +211,9 @@ void Chains::backfill() {
   for (const Shard shard : each(agreement_.held())) {
     Chain& chain = chains_[shard];
     if (backfills_ >= most_backfills || loop_.steady_now() < chain.backfill_at) continue;
-    auto lacking = archive_.lacking(shard);
-    if (!lacking) {
-      chain.asked_in_vain.clear();
-    } else if (Peer* source = next_source(shard)) {
-      backfill(shard, *source, std::move(*lacking));
-    }
+    if (!archive_.lacking(shard)) chain.asked_in_vain.clear();
+    auto wanted = archive_.wanted(shard);
+    if (Peer* source = wanted ? next_source(shard) : nullptr) backfill(shard, *source, std::move(*wanted));
   }
 }
 
@@ -228,10 +225,10 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
     chains_[shard].backfill_at = loop_.steady_now() + pause;
     backfill();
   };
-  const uint64_t height = tip(shard).head.height;
+  const bool has_holes = tip(shard).head.height > 0 && archive_.lacking(shard);
   peers_.call(source, FetchHistory{shard, std::move(lacking)}, fetch_limit,
               [=, this, &source](std::optional<store::Backfill> reply) {
-                if (reply && reply->bytes.empty() && height > 0) chains_[shard].asked_in_vain.insert(source.name);
+                if (reply && reply->bytes.empty() && has_holes) chains_[shard].asked_in_vain.insert(source.name);
                 if (!reply || reply->bytes.empty()) return finish(200ms);
                 chains_[shard].asked_in_vain.clear();
                 loop_.compute(

@@ -108,8 +108,9 @@ void Keeper::drop_moved_shards() {
 void Keeper::maintain_archive() {
   the_.loop.compute(
       Pool::disk,
-      [this, now = the_.loop.wall_now(), network = the_.agreement.atlas()->newest()] {
-        return the_.archive.maintain(now, network->retention);
+      [this, now = the_.loop.wall_now(), network = the_.agreement.atlas()->newest(),
+       followed = each(the_.agreement.held() & ~the_.peers.condition().acting)] {
+        return the_.archive.maintain(now, network->retention, {followed.data(), followed.size()});
       },
       [this](const Result<>& outcome) {
         archive_problem_ = outcome ? std::nullopt : std::optional(outcome.error());

@@ -58,8 +58,8 @@ std::string to_hex(const Hash& hash) { return fmt::format("{:02x}", fmt::join(ha
 Bytes encode_body(std::span<const match::Verdict* const> verdicts) {
   Labels labels;
   std::vector<Sheet> sheets;
-  for (const RowKind kind : {RowKind::path, RowKind::flow}) {
-    for (const match::Verdict* verdict : verdicts)
+  for (const match::Verdict* verdict : verdicts) {
+    for (const RowKind kind : {RowKind::path, RowKind::flow})
       write_sheets(*verdict, kind, &match::SegmentVerdict::settled, labels, sheets);
   }
   std::ranges::stable_sort(sheets, {}, [](const Sheet& sheet) { return sheet.name.table; });

@@ -4,6 +4,7 @@
 #include <boost/json.hpp>
 #include <cmath>
 
+#include "base/codec.h"
 #include "results/row_text.h"
 
 namespace sojourn::results {
@@ -13,30 +14,31 @@ namespace json = boost::json;
 
 class JsonWriter {
  public:
-  explicit JsonWriter(fmt::memory_buffer& out) : out_(out) {}
+  explicit JsonWriter(ByteWriter& out) : out_(out) {}
 
   /// Each call takes the literal text that comes before its value.
-  void text(std::string_view literal) { out_.append(literal); }
+  void text(std::string_view literal) { out_.raw(bytes_of(literal)); }
 
   void integer(std::string_view before, std::integral auto value) {
     text(before);
     const fmt::format_int digits(value);
-    out_.append(digits.data(), digits.data() + digits.size());
+    text({digits.data(), digits.size()});
   }
 
   void tenths(std::string_view before, std::optional<double> value) {
     text(before);
     if (!value) return text("null");
-    const int64_t whole_tenths = std::llround(std::abs(*value) * 10);
+    const int64_t whole_tenths = std::lrint(std::abs(*value) * 10);
     integer(*value < 0 ? "-" : "", whole_tenths / 10);
-    out_.push_back('.');
-    out_.push_back(static_cast<char>('0' + whole_tenths % 10));
+    out_.fixed('.');
+    out_.fixed(static_cast<char>('0' + whole_tenths % 10));
   }
 
   void millionths(std::string_view before, double count) {
     text(before);
     const auto value = static_cast<uint32_t>(count);
-    fmt::format_to(fmt::appender(out_), FMT_COMPILE("{}.{:06}"), value / 1'000'000, value % 1'000'000);
+    std::array<char, 16> digits{};
+    text({digits.data(), fmt::format_to(digits.data(), FMT_COMPILE("{}.{:06}"), value / 1'000'000, value % 1'000'000)});
   }
 
   void string(std::string_view before, std::string_view value) {
@@ -44,20 +46,20 @@ class JsonWriter {
     if (std::ranges::any_of(value, [](unsigned char c) { return c < ' ' || c == '"' || c == '\\'; })) {
       return text(json::serialize(json::string_view(value)));
     }
-    out_.push_back('"');
+    out_.fixed('"');
     text(value);
-    out_.push_back('"');
+    out_.fixed('"');
   }
 
   void strings(std::string_view before, const std::vector<std::string>& values) {
     text(before);
-    out_.push_back('[');
+    out_.fixed('[');
     for (const std::string& value : values) string(&value == values.data() ? "" : ",", value);
-    out_.push_back(']');
+    out_.fixed(']');
   }
 
  private:
-  fmt::memory_buffer& out_;
+  ByteWriter& out_;
 };
 
 void write_flow(JsonWriter& out, const std::optional<FlowKey>& flow) {
@@ -256,10 +258,11 @@ Row read_row(const Fields& in) {
 }  // namespace
 
 void append_json(std::string& out, const Row& row) {
-  fmt::memory_buffer buffer;
+  thread_local ByteWriter buffer;
+  buffer.clear();
   JsonWriter writer(buffer);
   write_row(writer, row);
-  out.append(buffer.data(), buffer.size());
+  out += text_of(buffer.view());
 }
 
 Result<Row> row_from_json(const json::value& json) {

@@ -17,7 +17,7 @@ class SheetMerger::Inputs {
   Inputs(std::span<const LazySheet> sheets, const MergeRules& rules, Labels& labels) : rules_(rules), labels_(labels) {
     inputs_.reserve(sheets.size());
     for (const LazySheet& sheet : sheets) heap_.push_back(&inputs_.emplace_back(Input{sheet.first, &sheet}));
-    std::ranges::make_heap(heap_, is_later);
+    std::ranges::sort(heap_, {}, &Input::next);
   }
 
   [[nodiscard]] Input* first() const { return heap_.empty() ? nullptr : heap_.front(); }
@@ -30,20 +30,30 @@ class SheetMerger::Inputs {
     while (more && rules_.wants_flow && !rules_.wants_flow(input.reader->flow())) more = input.reader->next_flow();
     if (input.reader->failed()) return fail("rows of time {} cannot be decoded", input.sheet->time);
 
-    std::ranges::pop_heap(heap_, is_later);
     if (more) {
       input.next = input.reader->flow();
-      std::ranges::push_heap(heap_, is_later);
+      sink(&input);
     } else {
-      heap_.pop_back();
       open_bytes_ -= input.bytes;
       input.reader.reset();
+      Input* const last = heap_.back();
+      heap_.pop_back();
+      if (!heap_.empty()) sink(last);
     }
     return {};
   }
 
  private:
-  static bool is_later(const Input* a, const Input* b) { return b->next < a->next; }
+  /// Replaces the top of the heap, in half the steps of a pop and a push.
+  void sink(Input* input) {
+    size_t hole = 0;
+    for (size_t child = 1; child < heap_.size(); child = 2 * hole + 1) {
+      if (child + 1 < heap_.size() && heap_[child + 1]->next < heap_[child]->next) ++child;
+      if (!(heap_[child]->next < input->next)) break;
+      heap_[std::exchange(hole, child)] = heap_[child];
+    }
+    heap_[hole] = input;
+  }
 
   Result<> open(Input& input) {
     auto bytes = input.sheet->load();
@@ -78,7 +88,6 @@ Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules&
 
 void SheetMerger::take_rows(SheetReader& reader, Second time, const MergeRules& rules) {
   while (reader.next_row(read_)) {
-    
     if (rules.roll_up) {
       total_for(read_.terms.label).add(read_, time, labels_);
     } else {

@@ -15,6 +15,14 @@ struct Column {
 
 constexpr uint32_t no_tally = UINT32_MAX;
 
+/// A verdict has left the cache by the time that it is settled, and flows are visited out of their stored order.
+void prefetch(const auto& items) {
+  constexpr size_t most_bytes = 64 << 10;
+  constexpr size_t line_bytes = 64;
+  const auto bytes = std::as_bytes(std::span(items));
+  for (size_t at = 0; at < std::min(bytes.size(), most_bytes); at += line_bytes) __builtin_prefetch(&bytes[at]);
+}
+
 std::vector<uint32_t> in_order(const std::vector<FlowKey>& flows) {
   std::vector<uint32_t> order(flows.size());
   std::iota(order.begin(), order.end(), 0);
@@ -52,6 +60,8 @@ void write_sheets(const match::Verdict& verdict, RowKind kind,
   for (const match::SegmentVerdict& segment : verdict.segments) {
     if (!wanted(segment)) continue;
     for (const match::Entry& entry : segment.entries) {
+      prefetch(entry.delays_us);
+      if (kind == RowKind::flow) prefetch(entry.flows);
       columns.push_back({&entry, summariser.terms_of(verdict, segment.segment, entry)});
     }
   }

@@ -16,6 +16,10 @@ using Verdicts = std::span<const std::shared_ptr<const match::Verdict>>;
 /// Several times what a second of the reference load brings, so that a backlog clears.
 constexpr int64_t roll_up_bytes_a_call = int64_t{32} << 20;
 
+/// How long a roll-up is left to another replica: several times what that needs at the reference load.
+constexpr Second patience_for_a_page = 180;
+constexpr Second patience_for_a_join = 1800;
+
 constexpr uint64_t checkpoint_bytes = uint64_t{64} << 20;
 constexpr Second checkpoint_seconds = 30;
 
@@ -43,7 +47,8 @@ struct Archive::State {
   Result<> repair();
   Result<> seal();
   Result<> checkpoint();
-  Result<> roll_up();
+  std::optional<Recipe> own_recipe(const History& history, bool is_followed);
+  Result<> roll_up(std::span<const Shard> followed);
 
   Library library;
   Staging staging;
@@ -176,15 +181,29 @@ Result<> Archive::State::checkpoint() {
   });
 }
 
-Result<> Archive::State::roll_up() {
+std::optional<Recipe> Archive::State::own_recipe(const History& history, bool is_followed) {
+  auto recipe = next_recipe(*history.shelves, library.layout());
+  const bool waits = recipe && is_followed &&
+                     clock - recipe->stamp() <
+                         (recipe->inputs.front()->tier == Tier::seconds ? patience_for_a_page : patience_for_a_join);
+  backfiller.set_wish(history.shard,
+                      waits ? std::optional(Backfiller::Wish{recipe->tier, recipe->heights}) : std::nullopt);
+  // A copy that stopped half way would keep its draft for ever.
+  if (!backfiller.request(history.shard, true)) backfiller.abandon(history.shard);
+  return waits ? std::nullopt : recipe;
+}
+
+Result<> Archive::State::roll_up(std::span<const Shard> followed) {
   for (int64_t budget = roll_up_bytes_a_call; budget > 0;) {
     const std::vector<HistoryPtr> histories = library.histories();
-    for (size_t tried = 0; !job && tried < histories.size(); ++tried) {
-      const History& history = *histories[next_turn++ % histories.size()];
-      if (const auto recipe = next_recipe(*history.shelves, library.layout()))
-        job = std::make_unique<RollUp>(library, *recipe);
+    std::vector<Recipe> recipes;
+    for (const HistoryPtr& history : histories) {
+      const bool is_followed = std::ranges::find(followed, history->shard) != followed.end();
+      if (auto recipe = own_recipe(*history, is_followed)) recipes.push_back(std::move(*recipe));
     }
-    if (!job) break;
+    if (!job && recipes.empty()) break;
+    // In turn, so that a recipe that keeps failing holds up no other.
+    if (!job) job = std::make_unique<RollUp>(library, recipes[next_turn++ % recipes.size()]);
     const auto finished = job->work(budget);
     if (!finished || *finished) job.reset();
     SOJOURN_TRY(finished);
@@ -252,7 +271,9 @@ std::vector<Shard> Archive::shards() const {
   return {all.begin(), all.end()};
 }
 
-std::optional<Bytes> Archive::lacking(Shard shard) const { return state_->backfiller.lacking(shard); }
+std::optional<Bytes> Archive::lacking(Shard shard) const { return state_->backfiller.request(shard, false); }
+
+std::optional<Bytes> Archive::wanted(Shard shard) const { return state_->backfiller.request(shard, true); }
 
 Result<Backfill> Archive::give(Shard shard, ByteView lacking, size_t about_bytes) const {
   return state_->backfiller.give(shard, lacking, about_bytes, state_->clock).map([](Bytes bytes) {
@@ -269,6 +290,7 @@ Result<> Archive::drop(Shard shard) {
   const std::lock_guard lock(state_->upkeep);
   if (state_->job && state_->job->shard() == shard) state_->job.reset();
   state_->backfiller.abandon(shard);
+  state_->backfiller.set_wish(shard, std::nullopt);
   state_->staging.forget(shard, Range{0, latest_slot + 1});
   return state_->library.drop(shard);
 }
@@ -293,14 +315,16 @@ Answer Archive::answer(const Query& query, std::span<const Shard> shards, Verdic
   return state_->answer_in_part(query, std::move(histories), provisional);
 }
 
-Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention) {
+Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, std::span<const Shard> followed) {
   State& state = *state_;
   const std::lock_guard lock(state.upkeep);
   state.advance_clock(wall_now);
   // Each runs even if an earlier one failed: on a full disk it is expiry that lets the others work again.
-  const std::array outcomes{expire_some(state.library, retention, state.clock, state.stored_bytes()), state.repair(),
-                            state.seal(), state.checkpoint(), state.roll_up()};
-  for (const Result<>& outcome : outcomes) SOJOURN_TRY(outcome);
+  const auto over_cap = expire_some(state.library, retention, state.clock, state.stored_bytes());
+  if (over_cap.value_or(true)) followed = {};
+  for (const Result<>& outcome : {state.repair(), state.seal(), state.checkpoint(), state.roll_up(followed)})
+    SOJOURN_TRY(outcome);
+  SOJOURN_TRY(over_cap);
   return {};
 }
 

@@ -49,6 +49,8 @@ class Archive {
   /// Nothing if the shard's history up to the tip is whole; otherwise what to pass to another replica's give(). Damage
   /// that a read met shows here after the next maintain(). Does not block.
   [[nodiscard]] std::optional<Bytes> lacking(Shard shard) const;
+  /// Like lacking(), but also asks for a roll-up that maintain() is leaving to another replica. Does not block.
+  [[nodiscard]] std::optional<Bytes> wanted(Shard shard) const;
   [[nodiscard]] Result<Backfill> give(Shard shard, ByteView lacking, size_t about_bytes) const;
   /// Waits for a maintain() that is under way. What it has taken whole is durable on return.
   [[nodiscard]] Result<> take(Shard shard, const Backfill& backfill);
@@ -61,8 +63,10 @@ class Archive {
                                        std::span<const std::shared_ptr<const match::Verdict>> provisional) const;
 
   /// Does a bounded amount of repairing, rolling up and expiring. Call about once a second. It may compute for much of
-  /// that second, so keep it off the thread that stages blocks.
-  [[nodiscard]] Result<> maintain(Nanos wall_now, const config::Retention& retention);
+  /// that second, so keep it off the thread that stages blocks. Copying a roll-up costs far less than making it, so
+  /// those of `followed` are left to another replica for a while, and wanted() asks for them.
+  [[nodiscard]] Result<> maintain(Nanos wall_now, const config::Retention& retention,
+                                  std::span<const Shard> followed = {});
   /// Does not block.
   [[nodiscard]] uint64_t stored_bytes() const;
 

@@ -20,6 +20,7 @@ constexpr Format gift_format{"results from another collector", 1};
 struct Want {
   int64_t tip = 0;
   std::map<Tier, RangeSet> heights;
+  std::optional<Backfiller::Wish> wish;
   std::optional<Progress> progress;
 
   [[nodiscard]] RangeSet at(Tier tier) const { return heights.contains(tier) ? heights.at(tier) : RangeSet(); }
@@ -58,6 +59,12 @@ std::optional<ByTier<Expired>> expiry_for(const Shelves& shelves, const Want& wa
   return heights.empty() ? std::nullopt : std::optional(news);
 }
 
+PackPtr pack_with(const Shelves& shelves, const Backfiller::Wish& wish) {
+  if (wish.tier != Tier::minutes && wish.tier != Tier::hours) return nullptr;
+  const PackPtr pack = shelves.pack_at(wish.tier, wish.heights.begin);
+  return pack && pack->heights.end >= wish.heights.end ? pack : nullptr;
+}
+
 PackPtr roll_up_for(const Shelves& shelves, const Want& want) {
   for (const Tier tier : {Tier::minutes, Tier::hours}) {
     const RangeSet offered = shelves.held[index_of(tier)] & want.at(tier);
@@ -66,7 +73,8 @@ PackPtr roll_up_for(const Shelves& shelves, const Want& want) {
     PackPtr pack = shelves.pack_at(tier, (resumes ? offered & want.progress->heights : offered).hull().begin);
     if (pack->heights.end <= want.tip + 1) return pack;
   }
-  return nullptr;
+  const PackPtr wished = want.wish ? pack_with(shelves, *want.wish) : nullptr;
+  return wished && wished->heights.end <= want.tip + 1 ? wished : nullptr;
 }
 
 Result<Gift> give_piece(Reader& reader, const PackPtr& pack, const Want& want, size_t about_bytes, Second now) {
@@ -131,14 +139,26 @@ Result<> check_block(const Block& block) {
   return {};
 }
 
-std::optional<Bytes> Backfiller::lacking(Shard shard) const {
+void Backfiller::set_wish(Shard shard, std::optional<Wish> wish) {
+  const std::lock_guard lock(mutex_);
+  // A long transfer is not thrown away for a newer, smaller wish.
+  if (wish && wishes_.contains(shard) && progress_.contains(shard)) return;
+  wishes_.erase(shard);
+  if (wish) wishes_.emplace(shard, *wish);
+}
+
+std::optional<Bytes> Backfiller::request(Shard shard, bool with_wish) const {
   const HistoryPtr history = library_.history(shard);
   Want want{.tip = history->height()};
   for (const Tier tier : all_tiers) {
     if (const RangeSet heights = history->lacking(tier); !heights.empty()) want.heights[tier] = heights;
   }
-  if (want.heights.empty()) return std::nullopt;
   const std::lock_guard lock(mutex_);
+  if (const auto found = wishes_.find(shard);
+      with_wish && found != wishes_.end() && !pack_with(*history->shelves, found->second)) {
+    want.wish = found->second;
+  }
+  if (want.heights.empty() && !want.wish) return std::nullopt;
   if (const auto found = progress_.find(shard); found != progress_.end()) want.progress = found->second;
   return pack(want_format, want);
 }

@@ -57,7 +57,7 @@ std::vector<Candidate> candidates(const std::vector<HistoryPtr>& histories, Tier
 
 }  // namespace
 
-Result<> expire_some(Library& library, const config::Retention& retention, Second now, uint64_t stored_bytes) {
+Result<bool> expire_some(Library& library, const config::Retention& retention, Second now, uint64_t stored_bytes) {
   const std::vector<HistoryPtr> histories = library.histories();
   const uint64_t cap = cap_of(retention, stored_bytes, library.disk().free_bytes());
   const ByTier<Nanos> ages{retention.flow_seconds, retention.flow_minutes, retention.path_hours};
@@ -86,7 +86,7 @@ Result<> expire_some(Library& library, const config::Retention& retention, Secon
     }
   }
   for (const auto& [shard, expired] : expiring) SOJOURN_TRY(library.expire(shard, expired));
-  return {};
+  return stored_bytes > cap;
 }
 
 }  // namespace sojourn::store

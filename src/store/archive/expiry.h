@@ -6,8 +6,9 @@
 
 namespace sojourn::store {
 
-/// `now` is on the archive's clock, and `stored_bytes` is all that the archive holds.
-[[nodiscard]] Result<> expire_some(Library& library, const config::Retention& retention, Second now,
-                                   uint64_t stored_bytes);
+/// `now` is on the archive's clock, and `stored_bytes` is all that the archive holds. Returns whether what is left is
+/// still above the cap.
+[[nodiscard]] Result<bool> expire_some(Library& library, const config::Retention& retention, Second now,
+                                       uint64_t stored_bytes);
 
 }  // namespace sojourn::store

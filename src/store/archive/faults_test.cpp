@@ -232,6 +232,28 @@ TEST_F(Faults, OldAndEmptyDisksCatchUpOnBlocksAndRollUps) {
   }
 }
 
+TEST_F(Faults, AFollowerCopiesRollUpsAndMakesItsOwnOnlyIfNoneComes) {
+  Replica follower;
+  const auto files = [](const Replica& one) { return or_throw(one.disk->list("results/0/minutes")).size(); };
+  const auto follow = [&](Nanos elapsed) {
+    or_throw(follower.archive->maintain(follower.wall += elapsed, {}, both_shards));
+  };
+  for (int round = 0; round < 40; ++round) {
+    grow(replica, 1);
+    follower.commit(head);
+    for (follow(1s); const auto wanted = follower.archive->wanted(0); follow(0s)) {
+      EXPECT_TRUE(is_whole(follower));
+      or_throw(follower.archive->take(0, or_throw(replica.archive->give(0, *wanted, 3000))));
+    }
+    ASSERT_EQ(files(follower), files(replica));
+  }
+  EXPECT_THAT(or_throw(follower.disk->list("results/1/minutes")), IsEmpty());
+  expect_same(follower, reference);
+  follow(1h);
+  EXPECT_FALSE(follower.archive->wanted(1));
+  EXPECT_THAT(or_throw(follower.disk->list("results/1/hours")), testing::Not(IsEmpty()));
+}
+
 TEST_F(Faults, AHoleDoesNotHoldBackNewerRows) {
   std::ignore = next_blocks();
   grow(replica, 5);

@@ -46,7 +46,15 @@ Result<Scan> scan_blocks(const File& file, const Page& page, const std::function
 
 }  // namespace
 
-Bytes encode_block(const Block& block) { return pack(block_format, block); }
+size_t room_for(const Block& block) { return sizeof block + block.header.final_ranges.size() + block.body.size(); }
+
+void frame_block(ByteWriter& out, const Block& block) {
+  ByteWriter payload;
+  payload.reserve(room_for(block));
+  payload.fixed(block_format.version);
+  put(payload, block);
+  frame_record(out, payload.view());
+}
 
 Result<Block> decode_block(const SharedBytes& payload) { return unpack<Block>(block_format, payload); }
 
@@ -94,7 +102,8 @@ Result<Page> Page::salvage(Disk& disk, Shard shard, Range heights, const File& s
 
 Result<> Page::append(const Block& block) {
   ByteWriter out;
-  frame_record(out, encode_block(block));
+  out.reserve(room_for(block));
+  frame_block(out, block);
   auto indexed = index_block(block, {file->size(), static_cast<uint32_t>(out.view().size())});
   SOJOURN_TRY(indexed);
   SOJOURN_TRY(file->append(out.view()));

@@ -6,8 +6,10 @@
 
 namespace sojourn::store {
 
-/// The payload of a block's record, in a page and in the staging log.
-[[nodiscard]] Bytes encode_block(const Block& block);
+/// Adds a block's record, which is the same in a page and in the staging log.
+void frame_block(ByteWriter& out, const Block& block);
+/// At least the size of that record.
+[[nodiscard]] size_t room_for(const Block& block);
 /// The block shares `payload`.
 [[nodiscard]] Result<Block> decode_block(const SharedBytes& payload);
 [[nodiscard]] Result<Block> read_block(const File& file, Extent extent);

@@ -8,7 +8,7 @@ using results::RowKind;
 using results::State;
 
 /// Rows longer than this are made shard by shard, since their listings would not fit in memory together.
-constexpr Second longest_joint_interval = 3600;
+constexpr Second longest_joint_interval = 600;
 
 Second on_axis(Second time) { return std::clamp(time, 2 * second_of(earliest_slot), 2 * second_of(latest_slot)); }
 
@@ -110,8 +110,6 @@ Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histo
   if (query.state == State::final) return;
   for (const auto& verdict : provisional) add_verdict(verdict, provisional_sheets);
 }
-
-
 
 RangeSet Plan::wanted(const History& history, Tier tier, Range heights) const {
   RangeSet times = served_[index_of(tier)];

@@ -29,6 +29,8 @@ std::optional<Recipe> joining(const Shelves& shelves, Tier tier, int64_t length)
 
 }  // namespace
 
+Second Recipe::stamp() const { return std::ranges::max(inputs, {}, &Pack::stamp)->stamp; }
+
 std::optional<Recipe> next_recipe(const Shelves& shelves, const ArchiveLayout& layout) {
   if (auto recipe = coarsening(shelves, Tier::seconds, Tier::minutes, layout.page_blocks)) return recipe;
   if (auto recipe = coarsening(shelves, Tier::minutes, Tier::hours, layout.book_blocks())) return recipe;
@@ -37,9 +39,9 @@ std::optional<Recipe> next_recipe(const Shelves& shelves, const ArchiveLayout& l
 }
 
 RollUp::RollUp(Library& library, const Recipe& recipe) : library_(library) {
-  Pack pack{.shard = recipe.inputs.front()->shard, .tier = recipe.tier, .heights = recipe.heights};
+  Pack pack{
+      .shard = recipe.inputs.front()->shard, .tier = recipe.tier, .heights = recipe.heights, .stamp = recipe.stamp()};
   for (const PackPtr& input : recipe.inputs) {
-    pack.stamp = std::max(pack.stamp, input->stamp);
     if (!input->times.empty()) sources_.push_back({.times = input->times, .holder = input});
   }
   writer_ = library.start_pack(pack);

@@ -10,6 +10,9 @@ struct Recipe {
   Tier tier = Tier::minutes;
   Range heights;
   std::vector<PackPtr> inputs;  ///< Together they cover `heights`.
+
+  /// On the archive's clock.
+  [[nodiscard]] Second stamp() const;
 };
 
 /// A pack that the shard should have and can make. One that lets finer data expire comes before one that only joins

@@ -51,10 +51,13 @@ Result<> Staging::add(std::span<const Block* const> blocks) {
 Result<> Staging::write(std::span<const Block* const> blocks) {
   if (blocks.empty()) return {};
   ByteWriter out;
+  size_t room = 0;
+  for (const Block* block : blocks) room += room_for(*block);
+  out.reserve(room);
   std::vector<Extent> extents;
   for (const Block* block : blocks) {
     const size_t start = out.view().size();
-    frame_record(out, encode_block(*block));
+    frame_block(out, *block);
     extents.push_back({start, static_cast<uint32_t>(out.view().size() - start)});
   }
 
