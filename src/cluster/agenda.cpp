@@ -13,7 +13,7 @@ constexpr Slot most_lag_slots = 6;
 /// Every second is judged this long after its end, whoever is late.
 constexpr Nanos first_judged_by = 800ms;
 constexpr Nanos sweep_period = 1s;
-constexpr Second live_margin_seconds = 2;
+constexpr Second live_margin_seconds = 4;
 constexpr Second backlog_seconds = 8;
 constexpr size_t most_questions = 8192;
 
@@ -44,7 +44,8 @@ void Agenda::survey(const Coverage& coverage, const store::FinalRanges& final, N
     }
   }
   front = std::min(front, slot_at(wall_now));
-  live_from_ = second_of(front - atlas_->era_at(second_of(front)).reach(0, Reach::usual).end) - live_margin_seconds;
+  urgent_before_ = second_of(front - atlas_->era_at(second_of(front)).reach(0, Reach::usual).end) + 1;
+  live_from_ = urgent_before_ - live_margin_seconds;
   for (auto& [id, site] : sites_) {
     site.progress = latest_slot;
     for (const auto& [probe, state] : site.probes) {
@@ -99,7 +100,8 @@ void Agenda::survey_lane(size_t index, const store::FinalRanges& final, Nanos wa
   if (open != lane.open) {
     lane.stale |= open - lane.open;
     lane.open = std::move(open);
-    for (RangeSet* set : {&lane.due, &lane.judged, &lane.wide, &lane.shelved, &lane.unshown[0], &lane.unshown[1]})
+    for (RangeSet* set :
+         {&lane.due, &lane.judged, &lane.lossy, &lane.wide, &lane.shelved, &lane.unshown[0], &lane.unshown[1]})
       *set &= lane.open;
   }
   lane.ripe = lane.open & low->complete & high->complete;
@@ -109,15 +111,17 @@ void Agenda::survey_lane(size_t index, const store::FinalRanges& final, Nanos wa
 
   const Slot before = std::exchange(lane.progress, std::min(low->progress, high->progress));
   const Slot last_checkpoint = atlas_->era_at(live_from_).reach(0, Reach::usual).end - slots_per_second;
-  RangeSet now = lane.ripe;
+  RangeSet now;
   if (lane.progress > before) {
     for (const Slot checkpoint : early_checkpoints)
       now.add({first_short_of(checkpoint, before), first_short_of(checkpoint, lane.progress)});
+    now -= lane.lossy;
     now.add({first_short_of(last_checkpoint, before), first_short_of(last_checkpoint, lane.progress)});
   }
   if (sweeping) now.add(seconds_before(first_short_of(last_checkpoint, lane.progress)));
   now |= RangeSet(seconds_before(std::chrono::floor<std::chrono::seconds>(wall_now - first_judged_by).count())) -
          lane.judged;
+  now |= lane.ripe;
   now &= lane.stale;
   lane.due |= now;
   lane.stale -= now;
@@ -172,8 +176,22 @@ std::optional<Docket> Agenda::take(SlotRange seconds, const store::FinalRanges& 
   return taken;
 }
 
-std::optional<Docket> Agenda::take_live(const store::FinalRanges& final) {
-  return take({live_from_, latest_slot}, final);
+std::optional<Second> Agenda::next_live() const {
+  Second oldest = latest_slot;
+  for (const LaneState& lane : states_) {
+    if (lane.due.overlaps({live_from_, oldest})) oldest = (lane.due & SlotRange{live_from_, oldest}).hull().begin;
+  }
+  return oldest == latest_slot ? std::nullopt : std::optional(oldest);
+}
+
+Slot Agenda::oldest_live_slot() const {
+  Second oldest = urgent_before_;
+  for (const LaneState& lane : states_) {
+    for (const RangeSet* set : {&lane.due, &lane.stale}) {
+      if (set->overlaps({live_from_, oldest})) oldest = (*set & SlotRange{live_from_, oldest}).hull().begin;
+    }
+  }
+  return atlas_->era_at(oldest).reach(oldest, Reach::usual).begin;
 }
 
 std::optional<Docket> Agenda::take_backlog(const store::FinalRanges& final) {

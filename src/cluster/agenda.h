@@ -19,6 +19,7 @@ class Agenda {
     RangeSet stale;    ///< Input has come since it was judged.
     RangeSet due;      ///< To be judged as soon as may be.
     RangeSet judged;   ///< At least once.
+    RangeSet lossy;    ///< Skips the early checkpoints that are left.
     RangeSet wide;     ///< Reads beyond the usual reach.
     RangeSet shelved;  ///< Settled, but dropped from memory while it could not be committed.
     /// Seconds whose provisional rows may have been served before, and are not on the board. By results::RowKind.
@@ -39,7 +40,13 @@ class Agenda {
   /// The input of these probes turned out to be missing, so it is news when it comes again.
   void unsee(std::span<const store::Holding> missing);
 
-  [[nodiscard]] std::optional<Docket> take_live(const store::FinalRanges& final);
+  /// The oldest live second that is due, if any is.
+  [[nodiscard]] std::optional<Second> next_live() const;
+  /// Whether the second's loss wait is over, so that a reader is waiting for it.
+  [[nodiscard]] bool is_urgent(Second second) const { return second < urgent_before_; }
+  /// No live second that is still to be judged reads before this.
+  [[nodiscard]] Slot oldest_live_slot() const;
+  [[nodiscard]] std::optional<Docket> take(SlotRange seconds, const store::FinalRanges& final);
   /// The oldest that can finish, or else the newest that cannot.
   [[nodiscard]] std::optional<Docket> take_backlog(const store::FinalRanges& final);
   /// Asks `seconds`, by lane index, as far as they lie in the era of the first.
@@ -67,7 +74,6 @@ class Agenda {
   void survey_site(config::SiteId id, SiteState& site, const Coverage& coverage, const Coverage::Vantage& vantage,
                    bool afresh);
   void survey_lane(size_t index, const store::FinalRanges& final, Nanos wall_now, bool sweeping);
-  [[nodiscard]] std::optional<Docket> take(SlotRange seconds, const store::FinalRanges& final);
 
   AtlasPtr atlas_;
   Shard shard_;
@@ -75,6 +81,7 @@ class Agenda {
   std::vector<std::array<const SiteState*, 2>> ends_;  // By lane index.
   std::vector<LaneState> states_;
   Second live_from_ = second_of(earliest_slot);
+  Second urgent_before_ = second_of(earliest_slot);
   Nanos swept_at_{};
   uint64_t gap_changes_seen_ = 0;
 };

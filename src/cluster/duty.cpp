@@ -42,12 +42,12 @@ Duty::Duty(Workshop workshop, Agreement& agreement, Peers& peers, Chains& chains
     watches_[shard].behind_since = shop_.loop.steady_now();
   }
   const Task work = [this] { work_.request(); };
-  shop_.on_backlog_job_done = [this] { carry_on_.request(); };
+  shop_.on_room = [this] { carry_on_.request(); };
   shop_.intake.on_input.listen(work);
   shop_.intake.on_damage.listen([this] { doubt(all_shards); });
   ledger.on_change.listen(work);
-  chains.on_advance.listen(shop_.on_backlog_job_done);
-  agreement.on_reach.listen(shop_.on_backlog_job_done);
+  chains.on_advance.listen(shop_.on_room);
+  agreement.on_reach.listen(shop_.on_room);
   agreement.on_placement.listen([this] { follow_placement(); });
   peers.on_change.listen([this] { review_.request(); });
   repeat(shop_.loop, tick_period, [this] {

@@ -6,6 +6,32 @@
 
 namespace sojourn::cluster {
 
+namespace {
+
+/// Only a guess, which can cost time and nothing else: packets are still missing though the slowest should be in.
+bool looks_lost(const match::SegmentVerdict& segment, Nanos reported_past_second) {
+  constexpr Nanos margin = 30ms;
+  int32_t slowest_us = 0;
+  uint32_t pending = 0;
+  for (const match::Entry& entry : segment.entries) {
+    pending += entry.path.counts.pending;
+    if (!entry.delays_us.empty()) slowest_us = std::max(slowest_us, std::ranges::max(entry.delays_us));
+  }
+  return pending > 0 && Micros(slowest_us) + margin <= reported_past_second;
+}
+
+bool waits_in_full(const match::Judgement& judgement, Second second) {
+  Slot reported = latest_slot;
+  for (const auto& [probe, slot] : judgement.awaited) reported = std::min(reported, slot);
+  return std::ranges::all_of(judgement.verdicts, [&](const match::Verdict& verdict) {
+    return std::ranges::all_of(verdict.segments, [&](const match::SegmentVerdict& segment) {
+      return segment.settled || looks_lost(segment, start_of(reported - first_slot_of(second + 1)));
+    });
+  });
+}
+
+}  // namespace
+
 Findings Judge::hear(const Docket& docket, size_t budget_bytes) {
   if (network_ != docket.era.network) {
     matcher_.emplace(network_ = docket.era.network);
@@ -92,6 +118,7 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
                   static_cast<match::SegmentSet>(judgement.settled & question.wanted),
                   {},
                   reads_wide,
+                  waits_in_full(judgement, question.second),
                   std::move(judgement.clock_blame)};
   for (size_t direction = 0; direction < 2; ++direction) {
     match::Verdict& verdict = judgement.verdicts[direction];

@@ -27,6 +27,7 @@ struct Finding {
   match::SegmentSet settled = 0;
   std::array<VerdictPtr, 2> verdicts;  ///< Null where there is no row and nothing to commit.
   bool reads_wide = false;             ///< It waits for input beyond the usual reach.
+  bool waits_in_full = false;  ///< What is unsettled looks lost, so it is no use asking again before the loss wait.
   std::array<std::string, 2> clock_blame;
 };
 

@@ -5,8 +5,9 @@
 namespace sojourn::cluster {
 namespace {
 
-/// For a whole collector, so that a backlog takes little memory and leaves cores for live seconds.
-constexpr size_t most_backlog_jobs = 2;
+/// For a whole collector, by Urgency. The compute pool has no priorities, so the others leave threads free for overdue
+/// seconds, blocks and arriving reports. A backlog then also takes little memory.
+constexpr std::array<size_t, 3> most_jobs{shard_count, 4, 2};
 constexpr size_t backlog_budget_bytes = 8 << 20;
 constexpr Nanos proposal_spacing = 50ms;
 constexpr Nanos stuck_after = 3s;
@@ -102,38 +103,46 @@ void Worker::carry_on() {
   if (!shop_.chains.is_current(shard_)) return;
   propose();
   if (!judging_live_) {
-    auto docket = agenda_->take_live(final());
-    warming_up_ &= docket.has_value();
-    if (docket) judge(live_judge_, std::move(*docket), true);
+    const std::optional<Second> second = agenda_->next_live();
+    warming_up_ &= second.has_value();
+    const Urgency urgency = second && agenda_->is_urgent(*second) ? Urgency::overdue : Urgency::early;
+    if (second && has_room(urgency)) {
+      const Slot oldest = agenda_->oldest_live_slot();
+      judge(*agenda_->take({*second, *second + 1}, final()), urgency, oldest);
+    }
   }
-  if (!judging_backlog_ && shop_.backlog_jobs < most_backlog_jobs && !(board_.is_full() && committing())) {
-    if (auto docket = agenda_->take_backlog(final()))
-      judge(std::make_shared<Judge>(shop_.store, shard_), std::move(*docket), false);
+  if (!judging_backlog_ && has_room(Urgency::backlog) && !(board_.is_full() && committing())) {
+    if (auto docket = agenda_->take_backlog(final())) judge(std::move(*docket), Urgency::backlog, earliest_slot);
   }
 }
 
-void Worker::judge(const std::shared_ptr<Judge>& judge, Docket taken, bool live) {
+bool Worker::has_room(Urgency urgency) const {
+  return shop_.jobs[static_cast<size_t>(urgency)] < most_jobs[static_cast<size_t>(urgency)];
+}
+
+void Worker::judge(Docket taken, Urgency urgency, Slot forget_before) {
+  const bool live = urgency != Urgency::backlog;
   (live ? judging_live_ : judging_backlog_) = true;
-  shop_.backlog_jobs += live ? 0 : 1;
+  ++shop_.jobs[static_cast<size_t>(urgency)];
   const auto docket = std::make_shared<const Docket>(std::move(taken));
-  const Slot oldest = docket->era.reach(agenda_->live_from(), Reach::usual).begin;
   shop_.loop.compute(
       Pool::compute,
-      [judge, docket, live, oldest] {
-        if (live) judge->forget_before(oldest);
-        return judge->hear(*docket, live ? SIZE_MAX : backlog_budget_bytes);
+      [&store = shop_.store, shard = shard_, judge = live ? live_judge_ : nullptr, docket, forget_before] {
+        if (!judge) return Judge(store, shard).hear(*docket, backlog_budget_bytes);
+        judge->forget_before(forget_before);
+        return judge->hear(*docket, SIZE_MAX);
       },
-      [this, docket, live, job = ++jobs_, started = shop_.loop.steady_now()](Findings findings) {
+      [this, docket, live, urgency, job = ++jobs_, started = shop_.loop.steady_now()](Findings findings) {
         const Nanos now = shop_.loop.steady_now();
         if (live && now - started > slow_job) shop_.overloaded_until = now + stuck_after;
-        shop_.backlog_jobs -= live ? 0 : 1;
+        if (!has_room(urgency)) shop_.on_room();
+        --shop_.jobs[static_cast<size_t>(urgency)];
         shop_.intake.forget(findings.missing, findings.damaged);
         if (job >= first_valid_job_) {
           (live ? judging_live_ : judging_backlog_) = false;
-          warming_up_ &= !live;
           note(*docket, std::move(findings), job);
         }
-        live ? carry_on() : shop_.on_backlog_job_done();
+        carry_on();
       });
 }
 
@@ -151,6 +160,7 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
     Agenda::LaneState& lane = agenda_->state(question.lane_index);
     const SlotRange second{question.second, question.second + 1};
     for (RangeSet* set : {&lane.unshown[0], &lane.unshown[1], &lane.shelved}) *set -= second;
+    if (finding.waits_in_full) lane.lossy.add(second);
     if (finding.reads_wide && !lane.wide.contains(second)) {
       lane.wide.add(second);
       lane.stale.add(second);  // What it awaits may have come meanwhile.

@@ -7,6 +7,8 @@
 
 namespace sojourn::cluster {
 
+enum class Urgency : uint8_t { overdue, early, backlog };
+
 /// What all of a collector's workers share.
 struct Workshop {
   Loop& loop;
@@ -16,8 +18,8 @@ struct Workshop {
   Intake& intake;
   store::InputStore& store;
   Proposer& proposer;
-  size_t backlog_jobs = 0;
-  Task on_backlog_job_done;
+  std::array<size_t, 3> jobs{};  ///< Under way, by Urgency.
+  Task on_room;                  ///< A job has ended whose kind was at its limit.
   /// Live jobs have been slow. Stepping in for a peer would then only put two collectors to work on one shard.
   Nanos overloaded_until{};
 };
@@ -52,7 +54,8 @@ class Worker {
  private:
   void start_afresh();
   void survey();
-  void judge(const std::shared_ptr<Judge>& judge, Docket docket, bool live);
+  [[nodiscard]] bool has_room(Urgency urgency) const;
+  void judge(Docket docket, Urgency urgency, Slot forget_before);
   void note(const Docket& docket, Findings findings, uint64_t job);
   void propose();
   [[nodiscard]] bool committing() const;
