@@ -16,7 +16,7 @@ using emulator::Route;
 using emulator::Score;
 using results::Row;
 
-constexpr Nanos request_timeout = 20s;
+constexpr Nanos request_timeout = 10s;
 constexpr Nanos retry_pause = 500ms;
 /// A cluster that gives no answer for this long is given up on, and the routes that are left count as missing.
 constexpr Nanos read_patience = 15s;
@@ -90,9 +90,10 @@ void for_each_route(const Emulation& emulation, const std::function<void(size_t)
 
 }  // namespace
 
-bool await_final_rows(const Emulation& emulation, const Apis& apis, Nanos patience) {
+Result<> await_final_rows(const Emulation& emulation, const Apis& apis, Nanos patience) {
   const Nanos deadline = wall_now() + patience;
   std::atomic<bool> all_final = true;
+  std::string example;
   for_each_route(emulation, [&](size_t route) {
     for (; all_final; std::this_thread::sleep_for(retry_pause)) {
       RouteAudit reading(emulation, route, apis, seconds_of(emulation).end);
@@ -100,11 +101,12 @@ bool await_final_rows(const Emulation& emulation, const Apis& apis, Nanos patien
       const bool is_final = !reading.gave_up() && !score.faults.contains(Fault::not_final);
       if (is_final && !score.faults.contains(Fault::missing_row) && !score.faults.contains(Fault::short_count)) return;
       if (wall_now() < deadline && !abandoned()) continue;
-      if (!is_final) all_final = false;
+      if (!is_final && all_final.exchange(false)) example = score.examples.front();
       return;
     }
   });
-  return all_final;
+  if (!all_final) return fail("some rows never became final, such as {}", example);
+  return {};
 }
 
 Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_t flow_seconds) {

@@ -7,9 +7,9 @@
 
 namespace sojourn::demo {
 
-/// Waits until every row of the run is final and no packet is missing, for at most `patience`. Returns false if a row
-/// was then still provisional, or could not be read.
-bool await_final_rows(const emulator::Emulation& emulation, const Apis& apis, Nanos patience);
+/// Waits until every row of the run is final and no packet is missing, for at most `patience`. Fails if a row was then
+/// still provisional, or could not be read.
+Result<> await_final_rows(const emulator::Emulation& emulation, const Apis& apis, Nanos patience);
 
 /// Checks every path row, the flow rows of the last `flow_seconds` of traffic, and the record of earlier readings.
 [[nodiscard]] emulator::Score audit(const emulator::Emulation& emulation, const Apis& apis, Record& record,

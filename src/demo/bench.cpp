@@ -172,7 +172,7 @@ Result<> run_bench(const RunSettings& settings) {
     costs.step();
   costs.sample();
   const std::string links = costs.describe_links(feed->records);
-  const bool settled = await_final_rows(emulation, apis, idle_patience);
+  const Result<> settled = await_final_rows(emulation, apis, idle_patience);
   const ReadFigures reads = readers.stop();
   const std::string figures = describe_load(settings, emulation, *feed) + describe_reads(emulation, reads) +
                               costs.describe_roles(*feed, reads) + describe_storage(apis, feed->records) + links +
@@ -180,7 +180,7 @@ Result<> run_bench(const RunSettings& settings) {
   if (!settled) {
     run.keep_folder();
     fmt::print("{}", figures);
-    return fail("some rows never became final, so nothing was checked; the logs are in {}", run.folder().string());
+    return fail("nothing was checked: {}; the logs are in {}", settled.error().message, run.folder().string());
   }
   const emulator::Score score = audit(emulation, apis, record, settings.flow_seconds);
   if (abandoned()) return fail("interrupted");

@@ -28,6 +28,12 @@ Result<std::string> ClusterClient::get(const api::Target& target) {
 Result<api::Page> ClusterClient::get_page(const api::Target& target) { return get(target).and_then(api::parse_page); }
 
 Result<std::vector<results::Row>> ClusterClient::get_rows(const api::Target& target) {
+  Result<std::vector<results::Row>> rows = read_pages(target);
+  for (size_t asked = 1; !rows && asked < apis_.size(); ++asked) rows = read_pages(target);
+  return rows;
+}
+
+Result<std::vector<results::Row>> ClusterClient::read_pages(const api::Target& target) {
   std::vector<results::Row> rows;
   std::optional<std::string> cursor;
   do {

@@ -16,13 +16,15 @@ class ClusterClient {
 
   [[nodiscard]] Result<std::string> get(const api::Target& target);
   [[nodiscard]] Result<api::Page> get_page(const api::Target& target);
-  /// The rows of every page. Fails if any part of the answer was unavailable.
+  /// The rows of every page, from the first collector that has nothing unavailable. Each is asked at most once.
   [[nodiscard]] Result<std::vector<results::Row>> get_rows(const api::Target& target);
 
   [[nodiscard]] const std::string& url() const { return apis_[current_].url; }
-  void move_on();
 
  private:
+  [[nodiscard]] Result<std::vector<results::Row>> read_pages(const api::Target& target);
+  void move_on();
+
   Apis apis_;
   size_t current_;
   std::optional<api::Client> client_;

@@ -75,6 +75,12 @@ def test_bench_reports_its_figures_through_a_cut():
     assert 4 < float(re.search(r"wire bytes per record: ([\d.]+)", output)[1]) < 100
 
 
+def test_bench_checks_its_rows_with_a_collector_dead():
+    output = sojourn("bench", *SMALL, "--duration", 8, "--kill-collector-at", 3).stdout
+    assert_right(output)
+    assert re.search(r"after collector 1 was killed: p50", output)
+
+
 def test_separate_processes_feed_and_check_one_run(start_cluster, tmp_path):
     cluster = start_cluster(sojourn("emulate", "network", *SMALL).stdout)
     run = [*SMALL, "--duration", 4, "--seed", 5, "--start", int(time.time()) + 6]
