@@ -26,7 +26,7 @@ class SliceReader {
     out_.records.resize(records_);
     read_record_styles();
     read_floods();
-    return read_unary_times() && read_words();
+    return read_words();
   }
 
  private:
@@ -42,6 +42,7 @@ class SliceReader {
       style.digest_bits = shape_.number(64);
       if (shape_.failed() || keys_[family].size() < length * key_bytes[family]) return false;
       if (style.digest_bits != 0 && style.digest_bits < least_digest_bits) return false;
+      has_narrow_digests_ |= style.digest_bits != 0;
       if (family == 0) {
         read_like_runs<0>(style, runs.first(length));
       } else {
@@ -79,7 +80,8 @@ class SliceReader {
     for (std::span records(out_.records); !records.empty() && !shape_.failed();) {
       const size_t length = read_stretch(records.size());
       const uint32_t style = shape_.number(UINT8_MAX << 1 | 1);
-      std::ranges::fill(records.first(length), Record{.copies = static_cast<uint8_t>(style >> 1), .watch_only = (style & 1) != 0});
+      std::ranges::fill(records.first(length),
+                        Record{.copies = static_cast<uint8_t>(style >> 1), .watch_only = (style & 1) != 0});
       records = records.subspan(length);
     }
   }
@@ -92,44 +94,39 @@ class SliceReader {
     }
   }
 
-  /// Leaves in each record's offset the number of zeros that come before its one.
-  bool read_unary_times() {
+  /// Most runs have a record or two, so a loop for each run would mispredict its end. One loop takes all records, and
+  /// finds each run's start by a mark in its first record.
+  bool read_words() {
+    if (shape_.left() > UINT32_MAX) return false;
+    for (const FlowRun& run : out_.runs) out_.records[run.first].digest = ~low_bits(time_bits_for(run.count));
     Record* record = out_.records.data();
     const Record* const end = record + records_;
-    if (shape_.left() > UINT32_MAX) return false;
-    for (uint32_t zeros = 0; record != end && !shape_.failed(); zeros += BitReader::window) {
-      uint64_t ones = shape_.peek() & low_bits(BitReader::window);
-      for (; ones != 0 && record != end; ones &= ones - 1) record++->offset_us = zeros-- + std::countr_zero(ones);
-      if (record != end) shape_.skip(BitReader::window);
-    }
-    return !shape_.failed();
-  }
-
-  bool read_words() {
-    const uint8_t* const words = columns_.data();
+    const uint8_t* words = columns_.data();
     const int zero_bits = zero_bits_;
-    Record* const records = out_.records.data();
-    uint32_t zeros = 0;
-    bool disordered = false;
-    for (const FlowRun& run : out_.runs) {
-      const int time_bits = time_bits_for(run.count);
-      const uint64_t time_mask = low_bits(time_bits);
-      const uint64_t carried = ~low_bits(64 - run.digest_bits);
-      const uint32_t zeros_before = zeros;
-      uint64_t previous_us = 0;
-      for (size_t index = run.first, end = index + run.count; index < end; ++index) {
+    BitReader unary = shape_;
+    uint64_t digest_mask = 0;
+    uint64_t previous_us = 0;
+    uint64_t previous_one = UINT64_MAX;
+    uint64_t faults = 0;
+    for (uint64_t position = 0; record != end; position += BitReader::window, unary.skip(BitReader::window)) {
+      if (unary.left() == 0) return false;
+      for (uint64_t ones = unary.peek() & low_bits(BitReader::window); ones != 0 && record != end; ones &= ones - 1) {
+        const uint64_t in_same_run = (record->digest >> 63) - 1;
+        digest_mask = (digest_mask & in_same_run) | record->digest;
+        previous_us &= in_same_run;
+        const uint64_t one = position + std::countr_zero(ones);
+        const uint64_t rise = (one - std::exchange(previous_one, one) - 1) * -digest_mask;
         uint64_t word = 0;
-        std::memcpy(&word, words + index * sizeof word, sizeof word);
-        zeros = records[index].offset_us;
-        const uint64_t offset_us = uint64_t{zeros - zeros_before} << time_bits | (word & time_mask);
-        disordered |= offset_us < std::exchange(previous_us, offset_us);
-        records[index].offset_us = offset_us;
-        records[index].digest = (word & ~time_mask) >> zero_bits & carried;
+        std::memcpy(&word, std::exchange(words, words + sizeof word), sizeof word);
+        const uint64_t offset_us = ((previous_us & digest_mask) + rise) | (word & ~digest_mask);
+        // A time that is too large, or less than the one before, sets some of the upper bits.
+        faults |= offset_us | (offset_us - std::exchange(previous_us, offset_us));
+        record->offset_us = offset_us;
+        record++->digest = (word & digest_mask) >> zero_bits;
       }
-      disordered |= previous_us > UINT32_MAX;
     }
-    if (spill_bytes_ > 0 || checks_ > 0) read_rare_columns();
-    return !disordered;
+    if (spill_bytes_ > 0 || checks_ > 0 || has_narrow_digests_) read_rare_columns();
+    return faults <= UINT32_MAX && !shape_.failed();
   }
 
   void read_rare_columns() {
@@ -139,8 +136,10 @@ class SliceReader {
       for (Record& record : std::span(out_.records).subspan(run.first, run.count)) {
         uint64_t spilt = 0;
         for (int byte = 0; byte < spill_bytes_; ++byte) spilt |= uint64_t{*spill++} << (56 - 8 * byte);
-        record.digest |= spilt >> (63 - time_bits_for(run.count)) >> 1 >> zero_bits_ & ~low_bits(64 - run.digest_bits);
-        if (run.has_checks) std::memcpy(&record.check, std::exchange(checks, checks + sizeof record.check), sizeof record.check);
+        record.digest |= spilt >> (63 - time_bits_for(run.count)) >> 1 >> zero_bits_;
+        record.digest &= ~low_bits(64 - run.digest_bits);
+        if (run.has_checks)
+          std::memcpy(&record.check, std::exchange(checks, checks + sizeof record.check), sizeof record.check);
       }
     }
   }
@@ -153,6 +152,7 @@ class SliceReader {
   uint64_t checks_ = 0;
   int zero_bits_ = 0;
   int spill_bytes_ = 0;
+  bool has_narrow_digests_ = false;
 };
 
 bool read_slice(ByteView after_version, Slice& out) {
