@@ -8,6 +8,10 @@
 namespace sojourn::clock {
 namespace {
 
+/// A lane with this many crossings bounds its own hops, and needs only a few hop samples for its quieter pairs.
+constexpr size_t ample_crossings = 512;
+constexpr size_t thin_hop_depth = 2;
+
 bool breaks_causality(const config::Network& network, std::span<const Timeline> timelines, const Crossing& crossing) {
   const Timeline& from = timelines[crossing.from];
   const Timeline& to = timelines[crossing.to];
@@ -53,7 +57,11 @@ struct Solution::State {
         std::span<const Crossing> crossings)
       : timelines(timelines_of(probes, second)),
         anchors_sufficed(anchors_suffice(network, timelines, crossings)),
-        traffic(anchors_sufficed ? Traffic() : summarise(timelines, second, crossings, hop_crossings(timelines))),
+        traffic(anchors_sufficed ? Traffic()
+                                 : summarise(timelines, second, crossings,
+                                             hop_crossings(timelines, crossings.size() >= ample_crossings
+                                                                          ? thin_hop_depth
+                                                                          : batch::most_hop_samples))),
         solved(consistent_graph(network, timelines, traffic)),
         timekeeper(network, second, timelines, traffic, solved),
         answers(probes.size() * probes.size()) {}

@@ -137,8 +137,8 @@ Traffic summarise(std::span<const Timeline> timelines, Second second, std::span<
 
 std::vector<Crossing> spot_check_hops(std::span<const Timeline> timelines) { return join_sites(timelines, 1); }
 
-std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines) {
-  std::vector<Crossing> joined = join_sites(timelines, batch::most_hop_samples);
+std::vector<Crossing> hop_crossings(std::span<const Timeline> timelines, size_t depth) {
+  std::vector<Crossing> joined = join_sites(timelines, depth);
   std::ranges::sort(joined, {}, [&](const Crossing& crossing) {
     return std::tuple(crossing.from, crossing.to, lead_of(timelines, crossing), crossing.sent.slot,
                       crossing.sent.offset_us);

@@ -1,1 +1,2 @@
 sojourn_module(match USES clock TESTS_USE analyze emulator)
+target_link_libraries(matcher_bench PRIVATE PkgConfig::jemalloc)

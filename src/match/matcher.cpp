@@ -144,7 +144,7 @@ void Matcher::forget(SlotRange slots) {
   }
 }
 
-Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted) {
+Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Unsettled unsettled) {
   Judgement judgement{.settled = wanted};
   const config::Network& network = *state_->network;
   LaneInput* input = state_->lane(lane);
@@ -160,7 +160,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted) {
     FlowIndex flows(*route.track, verdict.flows);
     for (const Segment segment : {Segment::egress, Segment::wan, Segment::ingress, Segment::end_to_end}) {
       if ((wanted & segment_bit(direction, segment)) == 0 || !ends_of(route, segment)) continue;
-      SegmentJudgement judged = judge_segment(route, segment, second, flows);
+      SegmentJudgement judged = judge_segment(route, segment, second, unsettled == Unsettled::rows, flows);
       if (!judged.verdict.settled) judgement.settled &= ~segment_bit(direction, segment);
       judgement.awaited.insert(judgement.awaited.end(), judged.awaited.begin(), judged.awaited.end());
       if (judgement.clock_blame[direction].empty()) judgement.clock_blame[direction] = std::move(judged.clock_blame);

@@ -15,6 +15,12 @@ constexpr SegmentSet segment_bit(int direction, Segment segment) {
   return static_cast<SegmentSet>(1U << (direction * segment_count + static_cast<int>(segment)));
 }
 
+/// What to give for a segment that is not settled.
+enum class Unsettled : uint8_t {
+  rows,     ///< Provisional rows.
+  nothing,  ///< No entries, which costs far less.
+};
+
 struct Judgement {
   /// By direction. Each holds the segments that were asked for and that exist.
   std::array<Verdict, 2> verdicts;
@@ -48,7 +54,8 @@ class Matcher {
   void forget(SlotRange slots);
 
   /// A slot that has been added neither way is waited for.
-  [[nodiscard]] Judgement judge(config::Lane lane, Second second, SegmentSet wanted = all_segments);
+  [[nodiscard]] Judgement judge(config::Lane lane, Second second, SegmentSet wanted = all_segments,
+                                Unsettled unsettled = Unsettled::rows);
 
  private:
   struct State;

@@ -6,7 +6,7 @@
 //   matcher_bench live [SCENARIO]       as a collector calls it, with every verdict checked against the truth. It takes
 //                                       one lane in four of the scenario, by default the reference load.
 #include <fmt/os.h>
-#include <malloc.h>
+#include <jemalloc/jemalloc.h>
 
 #include <ctime>
 #include <set>
@@ -33,7 +33,14 @@ constexpr size_t live_lane_share = 4;
 constexpr std::array<Slot, 3> checkpoints{1, 2, 3};
 
 double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-size_t bytes_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+size_t bytes_in_use() {
+  uint64_t refresh = 1;
+  mallctl("epoch", nullptr, nullptr, &refresh, sizeof refresh);
+  size_t bytes = 0;
+  size_t size = sizeof bytes;
+  mallctl("stats.allocated", &bytes, &size, nullptr, 0);
+  return bytes;
+}
 
 /// The emulator's packets as batches, without the detour through frames.
 struct Load {
@@ -210,7 +217,8 @@ class LiveRun {
   void judge(config::Lane lane, Second second, Slot past) {
     SegmentSet& done = done_[{second, lane}];
     if (done == all_segments) return;
-    Judgement judgement = matcher_.judge(lane, second, ~done);
+    Judgement judgement =
+        matcher_.judge(lane, second, ~done, past == checkpoints[0] ? Unsettled::rows : Unsettled::nothing);
     done |= judgement.settled;
     for (Verdict& verdict : judgement.verdicts) {
       std::erase_if(verdict.segments, [](const auto& segment) { return !segment.settled || segment.entries.empty(); });

@@ -63,7 +63,8 @@ std::vector<std::string> late_probes(const Window& window) {
 
 class SegmentJudge {
  public:
-  SegmentJudge(const Route& route, SegmentEnds ends, Second second) : route_(route), ends_(ends), second_(second) {}
+  SegmentJudge(const Route& route, SegmentEnds ends, Second second, bool provisional)
+      : route_(route), ends_(ends), second_(second), provisional_(provisional) {}
 
   SegmentJudgement run(FlowIndex& flows) {
     while (!attempt()) deep_ = true;
@@ -82,6 +83,7 @@ class SegmentJudge {
       if (is_entry && window.first_lacking(node) < window.own_slots.end && has_traffic()) entries |= only(node);
     });
     if (!judgement.verdict.settled) judgement.verdict.waiting_for = late_probes(window);
+    if (is_pointless()) return judgement;
     for_each_node(entries, [&](Node from) {
       judgement.verdict.entries.push_back(
           tally_entry(window, from, followed_, *timing_, blind_, flows, judgement.clock_blame));
@@ -94,6 +96,7 @@ class SegmentJudge {
   bool attempt() {
     timing_.reset();
     follow_to_the_first_closed_horizon();
+    if (is_pointless()) return true;
     blind_ = blindness_at_entry(*window_);
     timing_.emplace(*window_, followed_);
     if (window_->lacking() == 0) decide_losses(*window_, followed_.packets);
@@ -106,7 +109,7 @@ class SegmentJudge {
   void follow_to_the_first_closed_horizon() {
     bool held = open_window(first_slot_of(second_ + 1) + 1);
     if (const Slot closing = closing_horizon(*window_); closing != window_->slots.end) held = open_window(closing);
-    for (bool extended = false;; extended = true) {
+    for (bool extended = false; !is_pointless(); extended = true) {
       followed_ = follow_packets(*window_);
       if (!held || !followed_.open) return;
       held = open_window(std::max(window_->slots.end + 1, extended ? full_slots().end : earliest_slot));
@@ -124,6 +127,7 @@ class SegmentJudge {
     return window.lacking() == 0;
   }
 
+  [[nodiscard]] bool is_pointless() const { return !provisional_ && window_->lacking() != 0; }
   [[nodiscard]] SlotRange full_slots() const { return full_window(second_, window_->loss_wait, window_->slack); }
 
   [[nodiscard]] bool has_traffic() const {
@@ -136,6 +140,7 @@ class SegmentJudge {
   const Route& route_;
   SegmentEnds ends_;
   Second second_;
+  bool provisional_;
   bool deep_ = false;
   std::optional<Window> window_;
   Followed followed_;
@@ -165,8 +170,8 @@ std::optional<SegmentEnds> ends_of(const Route& route, Segment segment) {
   return has(ends.from) && has(ends.to) ? std::optional(ends) : std::nullopt;
 }
 
-SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, FlowIndex& flows) {
-  SegmentJudgement judgement = SegmentJudge(route, *ends_of(route, segment), second).run(flows);
+SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, bool provisional, FlowIndex& flows) {
+  SegmentJudgement judgement = SegmentJudge(route, *ends_of(route, segment), second, provisional).run(flows);
   judgement.verdict.segment = segment;
   return judgement;
 }

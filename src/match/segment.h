@@ -19,7 +19,8 @@ struct SegmentJudgement {
   std::string clock_blame;
 };
 
-/// The segment must exist.
-[[nodiscard]] SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, FlowIndex& flows);
+/// The segment must exist. If it is not settled, it has entries only if `provisional`.
+[[nodiscard]] SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, bool provisional,
+                                             FlowIndex& flows);
 
 }  // namespace sojourn::match

@@ -53,9 +53,7 @@ class Follower {
     if (blocks.empty()) return {};
     followed_.shedding = shedding_of(window_);
     near_stage_blind_ = !window_.blindness(window_.from, window_.slots).empty();
-    size_t records = 0;
-    for (const Block& block : blocks) records += block.groups.size();
-    followed_.plain.resize(records);
+    followed_.plain.resize(records_in(blocks));
     next_plain_ = followed_.plain.data();
     for (const Block& block : blocks) follow(block);
     followed_.plain.resize(next_plain_ - followed_.plain.data());
@@ -72,6 +70,7 @@ class Follower {
     const StageSet both = 1U << from | 1U << to;
     const SlotRange slots = window_.slots;
     const PlainRules rules = plain_rules(block);
+    const PlainPacket* const first = next_plain_;
     for (const GroupId id : block.groups) {
       const Group& group = groups[id];
       const Sighting& sent = group.cells[from].sole;
@@ -82,6 +81,7 @@ class Follower {
         follow(group, block, rules);
       }
     }
+    if (next_plain_ != first) followed_.plain_run_ends.push_back(next_plain_ - followed_.plain.data());
   }
 
   [[gnu::noinline]] void follow(const Group& group, const Block& block, const PlainRules& rules) {
@@ -298,7 +298,7 @@ class Follower {
   }
 
   const Habits& habits(Stage stage) {
-    if (!habits_[stage]) habits_[stage] = habits_of(window_, stage, {window_.own_slots.begin - 1, window_.slots.end});
+    if (!habits_[stage]) habits_[stage] = habits_of(window_, stage);
     return *habits_[stage];
   }
 
@@ -329,17 +329,23 @@ Slot closing_horizon(const Window& window) {
   const Track& track = *window.route.track;
   const Shedding shedding = shedding_of(window);
   const SlotRange waited{window.slots.begin, full_window(window.second, window.loss_wait, window.slack).end};
+  const StageSet both = 1U << window.from | 1U << window.to;
   Time latest = time_of(window.own_slots.begin);
   for (const Block& block : track.blocks(window.from, window.own_slots)) {
+    for (const GroupId id : block.groups) track.groups().prefetch(id);
     for (const GroupId id : block.groups) {
       const Group& group = track.groups()[id];
-      const Sighting& sent = group.within(window.from, window.own_slots).back();
-      if (!shedding.keeps(group, sent)) continue;
-      const auto seen = group.within(window.to, waited);
-      const auto arrival =
-          std::ranges::find_if(seen, [&](const Sighting& far) { return far.at() >= sent.at() - window.slack - 1; });
-      const Time deadline = sent.at() + window.loss_wait;
-      latest = std::max(latest, arrival == seen.end() ? deadline : std::clamp(arrival->at(), sent.at(), deadline));
+      const bool is_sole = (group.sole & both) == both && waited.contains(group.cells[window.to].sole.slot);
+      const Sighting& sent =
+          is_sole ? group.cells[window.from].sole : group.within(window.from, window.own_slots).back();
+      const std::span seen = is_sole ? std::span(&group.cells[window.to].sole, 1) : group.within(window.to, waited);
+      Time closes = sent.at() + window.loss_wait;
+      for (const Sighting& arrival : seen) {
+        if (arrival.at() < sent.at() - window.slack - 1) continue;
+        closes = std::min(closes, std::max(arrival.at(), sent.at()));
+        break;
+      }
+      if (shedding.keeps(group, sent)) latest = std::max(latest, closes);
     }
   }
   return std::max(window.slots.end, slot_holding(latest + window.slack + copy_spacing) + 1);

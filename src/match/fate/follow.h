@@ -8,7 +8,8 @@ namespace sojourn::match {
 /// Only the packets that shedding left to both stages.
 struct Followed {
   std::vector<PlainPacket> plain;
-  std::vector<Packet> packets;  ///< All the others.
+  std::vector<size_t> plain_run_ends;  ///< Cut `plain` into runs that each entered at one probe.
+  std::vector<Packet> packets;         ///< All the others.
   /// Of the plain packets, the fastest between each two probes.
   std::vector<PlainPacket> fastest;
   Shedding shedding;

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t fewest_witnesses = 8;
 /// With fewer than this in the second, the whole window is asked.
 constexpr size_t ample_witnesses = 32;
-constexpr size_t most_witnesses = 128;
+constexpr size_t most_witnesses = 96;
 /// Twins of the second's packets may have left a little before or after it, and met other queues.
 constexpr Slot neighbouring_slots = 2;
 constexpr Time least_margin = 500;
@@ -86,19 +86,20 @@ Leg::Leg(const Window& window, Stage from, Stage to)
 }
 
 void Leg::listen_for_echoes() {
+  const SlotRange sent_in = slots_to_sample(window_, *window_.route.track, from_, 2 * most_witnesses);
   const auto listen = [&](const Group& group) {
     if ((group.crowded >> to_ & 1) == 0) return;
     const auto seen = group.within(to_, window_.slots);
     if (seen.size() != 2 || seen[0].node != seen[1].node || !same_bytes(seen[0], seen[1])) return;
     const auto sent = group.within(from_, window_.slots);
-    if (sent.size() != 1 || sent[0].slot < window_.witness_slots().begin || sent[0].copies > 0 ||
+    if (sent.size() != 1 || !sent_in.contains(sent[0].slot) || sent[0].copies > 0 ||
         seen[0].at() < sent[0].at() + rules_.delays.least)
       return;
     const Time apart = std::abs(seen[1].at() - seen[0].at());
     // A few examples rarely include the longest, and closer copies are a tap's, split by a slot's edge.
     if (apart > in_micros(batch::fold_window)) rules_.echo = std::max(rules_.echo, 2 * apart);
   };
-  window_.route.track->groups().for_each_irregular(window_.witness_slots(), any_scatter, listen);
+  window_.route.track->groups().for_each_irregular(sent_in, any_scatter, listen);
 }
 
 void Leg::measure(SlotRange sent_in) {

@@ -44,17 +44,23 @@ inline Stretch reverse_stretch(const Window& window, Stage from, Stage to) {
           window.slack,          Shedding(*window.route.reverse, {opposite(to), opposite(from)}, window.slots)};
 }
 
+/// The second's own slots if a stage has `enough` records there, since they are at hand. Otherwise all witness slots.
+inline SlotRange slots_to_sample(const Window& window, const Track& track, Stage stage, size_t enough) {
+  return records_in(track.blocks(stage, window.own_slots)) >= enough ? window.own_slots : window.witness_slots();
+}
+
 /// Visits (group, block) for about `most` of the blocks' records. A quiet probe gets as many turns as a busy one.
 template <typename Visit>
 void for_each_sample(const Track& track, std::span<const Block> blocks, size_t most, Visit&& visit) {
-  size_t records = 0;
-  for (const Block& block : blocks) records += block.groups.size();
-  const size_t turns = records <= most ? most : (most - 1) / blocks.size() + 1;
-  for (const Block& block : blocks) {
-    const size_t step = (block.groups.size() + turns - 1) / turns;
-    for (size_t index = step / 2; index < block.groups.size(); index += step)
-      visit(track.groups()[block.groups[index]], block);
-  }
+  const size_t turns = records_in(blocks) <= most ? most : (most - 1) / blocks.size() + 1;
+  const auto for_each_id = [&](const auto& use) {
+    for (const Block& block : blocks) {
+      const size_t step = (block.groups.size() + turns - 1) / turns;
+      for (size_t index = step / 2; index < block.groups.size(); index += step) use(block.groups[index], block);
+    }
+  };
+  for_each_id([&](GroupId id, const Block&) { track.groups().prefetch(id); });
+  for_each_id([&](GroupId id, const Block& block) { visit(track.groups()[id], block); });
 }
 
 /// Visits (sent, arrival) for the lone packets among a sample of those that left in `sent_in`, if the far stage saw

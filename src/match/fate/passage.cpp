@@ -7,7 +7,7 @@
 namespace sojourn::match {
 namespace {
 
-constexpr size_t most_votes = 48;
+constexpr size_t most_votes = 32;
 /// So many packets show a tap's habit without help from its other lanes.
 constexpr uint32_t convincing_votes = 4;
 /// Identical packets sprayed over a stage's probes look mirrored too, but are far rarer than one packet in this many.
@@ -95,10 +95,11 @@ class PassageFinder {
 
 }  // namespace
 
-Habits habits_of(const Window& window, Stage stage, SlotRange slots) {
+Habits habits_of(const Window& window, Stage stage) {
   const Track& track = *window.route.track;
   Habits habits{.spread = copy_spacing + 2 * window.axis_error(stage).largest};
   Votes votes;
+  const SlotRange slots = slots_to_sample(window, track, stage, most_votes);
   for_each_sample(track, track.blocks(stage, slots), most_votes, [&](const Group& group, const Block& block) {
     votes.count(group.within(stage, window.slots), block.node, habits.spread);
   });

@@ -12,8 +12,7 @@ struct Habits {
   Time spread = 0;        ///< Two probes' sightings of one packet are no further apart.
 };
 
-/// Judged on the stage's blocks in `slots`, which must have been joined.
-[[nodiscard]] Habits habits_of(const Window& window, Stage stage, SlotRange slots);
+[[nodiscard]] Habits habits_of(const Window& window, Stage stage);
 
 /// One packet at one stage.
 struct Passage {

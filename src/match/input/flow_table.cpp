@@ -2,18 +2,16 @@
 
 namespace sojourn::match {
 
-FlowId FlowTable::intern(const FlowKey& flow, uint64_t hash) {
-  const auto [known, is_new] = ids_.try_emplace(hash, flows_.size());
-  if (!is_new) return known->second;
+FlowId FlowTable::add(const FlowKey& flow, uint64_t hash) {
   if (free_.empty()) {
+    free_.push_back(flows_.size());
     flows_.emplace_back();
-  } else {
-    known->second = free_.back();
-    free_.pop_back();
   }
-  flows_[known->second] = flow;
-  flows_[known->second].dscp = 0;
-  return known->second;
+  const FlowId id = ids_[hash] = free_.back();
+  free_.pop_back();
+  flows_[id] = flow;
+  flows_[id].dscp = 0;
+  return id;
 }
 
 std::optional<FlowId> FlowTable::find(const FlowKey& flow) const {

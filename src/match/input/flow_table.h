@@ -23,7 +23,10 @@ class FlowTable {
     return fold(src ^ rest, dst ^ 0x1d8e4e27c47d124f);
   }
 
-  FlowId intern(const FlowKey& flow, uint64_t hash);
+  FlowId intern(const FlowKey& flow, uint64_t hash) {
+    const auto known = ids_.find(hash);
+    return known != ids_.end() ? known->second : add(flow, hash);
+  }
   [[nodiscard]] std::optional<FlowId> find(const FlowKey& flow) const;
   /// Frees the ids that are not marked.
   void keep_only(const std::vector<bool>& in_use);
@@ -33,6 +36,7 @@ class FlowTable {
   [[nodiscard]] size_t size() const { return flows_.size(); }
 
  private:
+  FlowId add(const FlowKey& flow, uint64_t hash);
   static uint64_t fold(uint64_t a, uint64_t b) {
     const auto product = static_cast<__uint128_t>(a) * b;
     return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64) ^ a ^ std::rotl(b, 32);

@@ -14,6 +14,42 @@ size_t home_of(uint64_t key, size_t size) { return (key >> 32) * size >> 32; }
 
 auto order_of(const Sighting& sighting) { return std::pair<Slot, Node>(+sighting.slot, +sighting.node); }
 
+/// A slice laid out record by record. Runs are short and uneven, so a loop over each one's records would mispredict.
+struct Plan {
+  struct Run {
+    uint64_t hash;
+    Sighting pattern;
+  };
+  struct Step {
+    uint64_t key;
+    uint32_t run;
+    bool flooded;
+  };
+
+  std::vector<Run> runs;
+  std::vector<Step> steps;
+
+  void make(const batch::Slice& slice, Sighting pattern) {
+    runs.resize(std::max(runs.size(), slice.runs.size()));
+    steps.assign(slice.records.size(), {});
+    for (uint32_t index = 0; index < slice.runs.size(); ++index) {
+      const batch::FlowRun& run = slice.runs[index];
+      pattern.has_check = run.has_checks;
+      pattern.bits_cut = 64 - run.digest_bits;
+      pattern.dscp = run.flow.dscp;
+      pattern.one_in_log2 = run.one_in_log2;
+      runs[index] = {FlowTable::hash(run.flow), pattern};
+      steps[run.first].run = index;
+    }
+    uint32_t run = 0;
+    for (size_t index = 0; index < steps.size(); ++index) {
+      steps[index].run = run = std::max(run, steps[index].run);
+      steps[index].key = key_of(runs[run].hash, slice.records[index].digest);
+    }
+    for (const batch::Flood& flood : slice.floods) steps[flood.record].flooded = true;
+  }
+};
+
 }  // namespace
 
 [[gnu::always_inline]] inline GroupId GroupTable::new_group() {
@@ -68,7 +104,7 @@ auto order_of(const Sighting& sighting) { return std::pair<Slot, Node>(+sighting
 }
 
 /// False if the group already has a sighting from the same batch.
-[[gnu::always_inline]] inline bool GroupTable::put(GroupId id, Stage stage, const Sighting& sighting) {
+[[gnu::always_inline]] inline bool GroupTable::put(GroupId id, Stage stage, Sighting sighting) {
   Page& page = pages_[id / page_size];
   Group& group = (*page.groups)[id % page_size];
   page.first = std::min<Slot>(page.first, sighting.slot);
@@ -80,7 +116,7 @@ auto order_of(const Sighting& sighting) { return std::pair<Slot, Node>(+sighting
   return true;
 }
 
-bool GroupTable::put_in_crowd(GroupId id, Stage stage, const Sighting& sighting) {
+[[gnu::noinline]] bool GroupTable::put_in_crowd(GroupId id, Stage stage, Sighting sighting) {
   Page& page = pages_[id / page_size];
   Group& group = (*page.groups)[id % page_size];
   Group::Cell& cell = group.cells[stage];
@@ -99,52 +135,37 @@ bool GroupTable::put_in_crowd(GroupId id, Stage stage, const Sighting& sighting)
   return is_first;
 }
 
-std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Sighting pattern,
-                                     std::span<const uint32_t> unrecorded) {
+std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Sighting pattern) {
   make_room(slice.records.size());
-  // The index is cold each time, so all keys are worked out first, while its lines are fetched.
-  thread_local std::vector<uint64_t> hashes;
-  hashes.resize(slice.runs.size());
-  for (size_t run = 0; run < slice.runs.size(); ++run) {
-    const uint64_t hash = hashes[run] = FlowTable::hash(slice.runs[run].flow);
-    for (const batch::Record& record : std::span(slice.records).subspan(slice.runs[run].first, slice.runs[run].count)) {
-      __builtin_prefetch(&index_[home_of(key_of(hash, record.digest), index_.size())]);
-    }
-  }
+  thread_local Plan plan;
+  plan.make(slice, pattern);
+  // The index is cold each time, so its lines are all asked for before the first is needed.
+  for (const Plan::Step& step : plan.steps) __builtin_prefetch(&index_[home_of(step.key, index_.size())]);
 
   std::vector<GroupId> ids(slice.records.size());
   size_t count = 0;
-  const uint64_t* hash = hashes.data();
-  for (const batch::FlowRun& run : slice.runs) {
-    pattern.has_check = run.has_checks;
-    pattern.bits_cut = 64 - run.digest_bits;
-    pattern.dscp = run.flow.dscp;
-    pattern.one_in_log2 = run.one_in_log2;
-    std::optional<FlowId> flow;
-    for (uint32_t index = run.first; index < run.first + run.count; ++index) {
-      const batch::Record& record = slice.records[index];
-      const uint64_t key = key_of(*hash, record.digest);
-      bool is_new = false;
-      const GroupId id = find_or_add(key, is_new);
-      if (is_new) {
-        if (!flow) flow = flows_.intern(run.flow, *hash);
-        Group& group = (*pages_[id / page_size].groups)[id % page_size];
-        group.key = key;
-        group.flow = *flow;
-        group.leading_zeros = std::countl_zero(record.digest | uint64_t{1} << tail_bits);
-        group.sole = group.crowded = 0;
-      }
-      Sighting sighting = pattern;
-      sighting.offset_us = record.offset_us;
-      sighting.watch_only = record.watch_only;
-      sighting.flooded = !unrecorded.empty() && unrecorded[index] > 0;
-      sighting.tail = record.digest;
-      sighting.check = record.check;
-      sighting.copies = record.copies;
-      ids[count] = id;
-      count += put(id, stage, sighting) ? 1 : 0;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const batch::Record& record = slice.records[index];
+    const Plan::Step step = plan.steps[index];
+    const Plan::Run& run = plan.runs[step.run];
+    bool is_new = false;
+    const GroupId id = find_or_add(step.key, is_new);
+    if (is_new) {
+      Group& group = (*pages_[id / page_size].groups)[id % page_size];
+      group.key = step.key;
+      group.flow = flows_.intern(slice.runs[step.run].flow, run.hash);
+      group.leading_zeros = std::countl_zero(record.digest | uint64_t{1} << tail_bits);
+      group.sole = group.crowded = 0;
     }
-    ++hash;
+    Sighting sighting = run.pattern;
+    sighting.offset_us = record.offset_us;
+    sighting.watch_only = record.watch_only;
+    sighting.flooded = step.flooded;
+    sighting.tail = record.digest;
+    sighting.check = record.check;
+    sighting.copies = record.copies;
+    ids[count] = id;
+    count += put(id, stage, sighting) ? 1 : 0;
   }
   ids.resize(count);
   return ids;

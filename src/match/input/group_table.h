@@ -26,13 +26,17 @@ class GroupTable {
   explicit GroupTable(StageSet stages) : stages_(stages) {}
 
   /// Adds a slice's records, each made into a sighting like `pattern`. Returns their groups, each once.
-  /// `unrecorded` is empty, or has each record's flood.
-  std::vector<GroupId> add(const batch::Slice& slice, Stage stage, Sighting pattern,
-                           std::span<const uint32_t> unrecorded);
+
+  std::vector<GroupId> add(const batch::Slice& slice, Stage stage, Sighting pattern);
   /// Sightings before `slot` may vanish, and no more may be added.
   void drop_before(Slot slot);
 
   [[nodiscard]] const Group& operator[](GroupId id) const { return (*pages_[id / page_size].groups)[id % page_size]; }
+  /// Starts fetching a group that will soon be read.
+  void prefetch(GroupId id) const {
+    __builtin_prefetch(&(*this)[id]);
+    __builtin_prefetch(&(*this)[id].cells.back());
+  }
   [[nodiscard]] const FlowTable& flows() const { return flows_; }
 
   /// Visits every group seen in `slots` that is not one packet, seen once at each stage, with no more than `scatter`.
@@ -64,8 +68,8 @@ class GroupTable {
   void make_room(size_t groups);
   GroupId new_group();
   GroupId find_or_add(uint64_t key, bool& is_new);
-  bool put(GroupId id, Stage stage, const Sighting& sighting);
-  bool put_in_crowd(GroupId id, Stage stage, const Sighting& sighting);
+  bool put(GroupId id, Stage stage, Sighting sighting);
+  bool put_in_crowd(GroupId id, Stage stage, Sighting sighting);
   void note_if_regular(GroupId id);
 
   StageSet stages_;

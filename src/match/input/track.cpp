@@ -10,10 +10,9 @@ constexpr uint32_t most_unrecorded = 1U << 24;
 /// A verdict that had to look far back will probably have company for this many seconds.
 constexpr Second look_back_memory = 8;
 
-bool plausible(const batch::Slice& slice) {
-  uint32_t latest_us = 0;
-  for (const batch::Record& record : slice.records) latest_us = std::max(latest_us, record.offset_us);
-  return latest_us <= in_micros(batch::longest_batch);
+/// The hardware takes over after the first few lines.
+void prefetch(ByteView bytes) {
+  for (size_t at = 0; at < std::min<size_t>(bytes.size(), 2048); at += 64) __builtin_prefetch(&bytes[at]);
 }
 
 std::span<Block> within(std::vector<Block>& blocks, SlotRange slots) {
@@ -66,10 +65,18 @@ void Track::join(Second second, SlotRange slots) {
   if (!is_joined(second, slots)) {
     ++version_;
     if (slots.begin < kept_from_) start_over();
+    // Slot by slot, so that a packet's group is still in the cache when its next sighting comes.
+    std::vector<std::pair<Block*, Stage>> waiting;
     for (Stage stage = 0; stage < stage_count; ++stage) {
       for (Block& block : within(blocks_[stage], slots)) {
-        if (!block.joined) join(stage, block);
+        if (!block.joined) waiting.emplace_back(&block, stage);
       }
+    }
+    std::ranges::sort(waiting, {},
+                      [](const auto& next) { return std::tuple(next.first->slot, next.second, next.first->node); });
+    for (size_t index = 0; index < waiting.size(); ++index) {
+      if (index + 1 < waiting.size()) prefetch(waiting[index + 1].first->encoded.view());
+      join(waiting[index].second, *waiting[index].first);
     }
   }
   const bool adjoins = slots.begin <= joined_.end && joined_.begin <= slots.end;
@@ -79,20 +86,25 @@ void Track::join(Second second, SlotRange slots) {
 void Track::join(Stage stage, Block& block) {
   thread_local batch::Slice slice;
   block.joined = true;
-  block.damaged = !batch::decode_slice(block.encoded.view(), slice) || !plausible(slice);
+  block.damaged = !batch::decode_slice(block.encoded.view(), slice);
+  uint32_t latest_us = 0;
+  uint8_t copies = 0;
+  for (const batch::Record& record : slice.records) {
+    latest_us = std::max(latest_us, record.offset_us);
+    copies |= record.copies;
+  }
+  block.damaged |= latest_us > in_micros(batch::longest_batch);
   if (block.damaged) return;
-  block.has_copies = std::ranges::any_of(slice.records, &batch::Record::copies);
+  block.has_copies = copies != 0;
   block.shed_bits = slice.shed_bits;
   block.watch_shed_bits = slice.watch_shed_bits;
   block.largest_segment = slice.largest_segment;
-  std::vector<uint32_t> unrecorded(slice.floods.empty() ? 0 : slice.records.size());
   for (const batch::Flood& flood : slice.floods) {
     const batch::Record& record = slice.records[flood.record];
-    unrecorded[flood.record] = std::min(flood.unrecorded, most_unrecorded);
     floods_[{block.slot, block.node, record.offset_us, record.digest & ((1U << tail_bits) - 1)}] =
-        unrecorded[flood.record];
+        std::min(flood.unrecorded, most_unrecorded);
   }
-  block.groups = groups_.add(slice, stage, {.slot = block.slot, .node = block.node}, unrecorded);
+  block.groups = groups_.add(slice, stage, {.slot = block.slot, .node = block.node});
 }
 
 uint32_t Track::unrecorded(const Sighting& sighting) const {

@@ -25,6 +25,12 @@ struct Block {
   std::vector<GroupId> groups;  ///< Each once.
 };
 
+inline size_t records_in(std::span<const Block> blocks) {
+  size_t records = 0;
+  for (const Block& block : blocks) records += block.groups.size();
+  return records;
+}
+
 class Track {
  public:
   explicit Track(StageSet stages) : stages_(stages), groups_(stages) {}

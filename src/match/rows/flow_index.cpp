@@ -2,7 +2,7 @@
 
 namespace sojourn::match {
 
-void FlowIndex::catch_up() {
+void FlowIndex::begin() {
   if (std::exchange(version_, track_.version()) == track_.version()) return;
   const FlowTable& table = track_.groups().flows();
   usual_.assign(table.size(), {});
@@ -12,9 +12,19 @@ void FlowIndex::catch_up() {
   }
 }
 
+void FlowIndex::end() {
+  size_t number = flows_.size();
+  flows_.resize(size());
+  for (const auto& [flow, dscp] : new_) {
+    flows_[number] = track_.flow(flow);
+    flows_[number++].dscp = dscp;
+  }
+  new_.clear();
+}
+
 uint32_t FlowIndex::number_anew(FlowId flow, uint8_t dscp) {
-  const uint32_t number = assign(flow, dscp, flows_.size());
-  if (number == flows_.size()) flows_.emplace_back(track_.flow(flow)).dscp = dscp;
+  const uint32_t number = assign(flow, dscp, size());
+  if (number == size()) new_.emplace_back(flow, dscp);
   return number;
 }
 

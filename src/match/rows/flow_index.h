@@ -10,14 +10,15 @@ class FlowIndex {
   /// `flows` is the verdict's list, which must start empty.
   FlowIndex(const Track& track, std::vector<FlowKey>& flows) : track_(track), flows_(flows) {}
 
-  /// Call before number() whenever the track may have joined more.
-  void catch_up();
+  /// Calls to number() must lie between these two, while the track joins nothing.
+  void begin();
+  void end();
 
   uint32_t number(FlowId flow, uint8_t dscp) {
     const Usual usual = usual_[flow];
     return usual.dscp == dscp ? usual.number : number_anew(flow, dscp);
   }
-  [[nodiscard]] size_t size() const { return flows_.size(); }
+  [[nodiscard]] size_t size() const { return flows_.size() + new_.size(); }
 
  private:
   static constexpr uint8_t no_dscp = UINT8_MAX;
@@ -32,6 +33,7 @@ class FlowIndex {
 
   const Track& track_;
   std::vector<FlowKey>& flows_;
+  std::vector<std::pair<FlowId, uint8_t>> new_;  // Their keys are cold, and are fetched faster all together.
   std::optional<uint64_t> version_;
   std::vector<Usual> usual_;                              // By flow id, for the first DSCP that it was seen with.
   boost::unordered_flat_map<uint64_t, uint32_t> others_;  // By flow id and DSCP.

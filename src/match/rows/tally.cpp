@@ -9,8 +9,8 @@ namespace {
 struct Situation {
   NodeSet to = 0;
   NodeSet timed_to = 0;
-  uint64_t causes = 0;  // A bit for each of the entry's causes.
-  int one_in_log2 = 0;
+  uint32_t causes = 0;  // A bit for each of the entry's causes.
+  uint32_t one_in_log2 = 0;
 
   bool operator==(const Situation&) const = default;
 };
@@ -54,10 +54,9 @@ class Tallier {
 
     entry_.from = window_.route.taps[from_].probe->name;
     entry_.path = tally_of(path_, 0);
-    entry_.flows.reserve(std::min<size_t>(flows_.size(), timed_.size() + followed_.packets.size()));
-    for (uint32_t flow = 0; flow < rows_.size(); ++flow) {
-      if (rows_[flow].counts.sent() > 0) entry_.flows.push_back(tally_of(rows_[flow], flow));
-    }
+    const std::vector<uint32_t> flows = flows_with_rows();
+    entry_.flows.reserve(flows.size());
+    for (const uint32_t flow : flows) entry_.flows.push_back(tally_of(rows_[flow], flow));
     return std::move(entry_);
   }
 
@@ -65,37 +64,50 @@ class Tallier {
   static constexpr uint32_t no_flow = UINT32_MAX;
 
   struct Timed {
-    int32_t delay_us = 0;
-    uint32_t flow = no_flow;
-    Node to = 0;
-    bool in_path = false;
+    int32_t delay_us;
+    uint32_t flow;
+    Node to;
+    bool in_path;
   };
 
   void count_plain_packets() {
-    // Blocks come in order of slot and probe, so another probe's packets are skipped in long runs.
-    timed_.resize(followed_.plain.size());
-    Timed* next = timed_.data();
-    std::array<const clock::Stopwatch*, node_count> stopwatches{};
-    const int one_in_log2 = base_one_in_log2_ + followed_.shedding.base_bits;
-    RowSum path;
-    for (const PlainPacket& packet : followed_.plain) {
-      const Sighting& sent = *packet.sent;
-      if (sent.node != from_) continue;
-      const Sighting& arrival = *packet.arrival;
+    timed_.reserve(followed_.plain.size() + followed_.packets.size());
+    size_t begin = 0;
+    for (const size_t end : followed_.plain_run_ends) {
+      const auto run = std::span(followed_.plain).first(end).subspan(std::exchange(begin, end));
+      if (run.front().sent->node != from_) continue;
+      const size_t first = timed_.size();
+      timed_.resize(first + run.size());
+      Timed* next = &timed_[first];
+      for (const PlainPacket& packet : run) (next++)->flow = flows_.number(packet.flow, packet.sent->dscp);
+      rows_.resize(flows_.size());
+      count_plain_run(run, first);
+    }
+  }
+
+  /// Their places in timed_ start at `first`, and hold their flows.
+  void count_plain_run(std::span<const PlainPacket> run, size_t first) {
+    const auto one_in_log2 = static_cast<uint8_t>(base_one_in_log2_ + followed_.shedding.base_bits);
+    RowSum* const rows = rows_.data();
+    const Timed* place = &timed_[first];
+    Timed* next = &timed_[first];
+    RowSum path = path_;
+    for (const PlainPacket& packet : run) {
+      const Sighting sent = *packet.sent;
+      const Sighting arrival = *packet.arrival;
       const Node to = arrival.node;
-      if (stopwatches[to] == nullptr) stopwatches[to] = &timing_.stopwatch(from_, to);
-      const auto delay_us = stopwatches[to]->delay_us(stamp_of(sent), stamp_of(arrival));
-      const uint32_t flow = flows_.number(packet.flow, sent.dscp);
-      if (flow >= rows_.size()) rows_.resize(2 * flows_.size());
+      if (stopwatches_[to] == nullptr) stopwatches_[to] = &timing_.stopwatch(from_, to);
+      const auto delay_us = stopwatches_[to]->delay_us(stamp_of(sent), stamp_of(arrival));
+      const uint32_t flow = (place++)->flow;
       const auto count = [&](RowSum& row) {
         ++row.counts.delivered;
         row.counts.duplicates += sent.copies + arrival.copies;
         row.situation.to |= only(to);
-        row.situation.timed_to |= delay_us ? only(to) : 0;
+        if (delay_us) row.situation.timed_to |= only(to);
       };
       count(path);
-      count(rows_[flow]);
-      rows_[flow].situation.one_in_log2 = one_in_log2;
+      count(rows[flow]);
+      rows[flow].situation.one_in_log2 = one_in_log2;
       if (delay_us) *next++ = {*delay_us, flow, to, true};
     }
     path_ = path;
@@ -111,7 +123,7 @@ class Tallier {
       flow = flows_.number(packet.group->flow, sent.dscp);
       if (flow >= rows_.size()) rows_.resize(flows_.size());
       Situation& situation = rows_[flow].situation;
-      situation.one_in_log2 = std::max<int>(situation.one_in_log2, sent.one_in_log2 + shed_bits);
+      situation.one_in_log2 = std::max<uint32_t>(situation.one_in_log2, sent.one_in_log2 + shed_bits);
       count(packet, rows_[flow]);
     }
     if (!sent.watch_only) count(packet, path_);
@@ -136,10 +148,10 @@ class Tallier {
     }
   }
 
-  uint64_t cause_bit(Reason reason, NodeSet nodes) {
+  uint32_t cause_bit(Reason reason, NodeSet nodes) {
     auto known = std::ranges::find(causes_, std::pair(reason, nodes));
-    if (known == causes_.end()) known = causes_.size() < 64 ? causes_.emplace(known, reason, nodes) : known - 1;
-    return uint64_t{1} << (known - causes_.begin());
+    if (known == causes_.end()) known = causes_.size() < 32 ? causes_.emplace(known, reason, nodes) : known - 1;
+    return 1U << (known - causes_.begin());
   }
 
   /// Delays to a probe whose clock has no finite bound cannot share a row with delays to any other probe.
@@ -175,6 +187,18 @@ class Tallier {
       if (timed.flow != no_flow) entry_.delays_us[rows_[timed.flow].next_delay++] = timed.delay_us;
       if (timed.in_path && !shared) entry_.delays_us[path_.next_delay++] = timed.delay_us;
     }
+  }
+
+  /// Without a branch, since about half of the verdict's flows entered at another probe.
+  [[nodiscard]] std::vector<uint32_t> flows_with_rows() const {
+    std::vector<uint32_t> flows(rows_.size());
+    size_t count = 0;
+    for (uint32_t flow = 0; flow < rows_.size(); ++flow) {
+      flows[count] = flow;
+      count += rows_[flow].counts.sent() > 0 ? 1 : 0;
+    }
+    flows.resize(count);
+    return flows;
   }
 
   Tally tally_of(const RowSum& row, uint32_t flow) {
@@ -218,7 +242,8 @@ class Tallier {
   FlowIndex& flows_;
   int base_one_in_log2_;
   std::vector<std::pair<Reason, NodeSet>> causes_;
-  uint64_t blind_causes_ = 0;
+  uint32_t blind_causes_ = 0;
+  std::array<const clock::Stopwatch*, node_count> stopwatches_{};
   RowSum path_;
   std::vector<RowSum> rows_;  // By flow number.
   std::vector<Timed> timed_;
@@ -230,8 +255,10 @@ class Tallier {
 
 Entry tally_entry(const Window& window, Node from, const Followed& followed, const Timing& timing,
                   std::span<const Blindness> blind, FlowIndex& flows, std::string& clock_blame) {
-  flows.catch_up();
-  return Tallier(window, from, followed, timing, flows).run(blind, clock_blame);
+  flows.begin();
+  Entry entry = Tallier(window, from, followed, timing, flows).run(blind, clock_blame);
+  flows.end();
+  return entry;
 }
 
 }  // namespace sojourn::match

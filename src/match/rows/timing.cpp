@@ -9,7 +9,7 @@ namespace {
 
 /// Between good anchors, packets coming back only check that no clock lies.
 constexpr size_t most_checks = 24;
-constexpr size_t most_witnesses = 512;
+constexpr size_t most_witnesses = 192;
 
 constexpr bool at_source(Stage stage) { return stage < stage_count / 2; }
 
@@ -65,11 +65,14 @@ void Timing::add_witnesses(Stage from, Stage to, size_t most) {
   const Time least = window_.blindness(from, window_.slots).empty() ? INT64_MIN : -window_.slack;
   const auto known = std::ssize(crossings_);
   std::vector<clock::Crossing> early;
-  for_each_lone_crossing(stretch, slots, most, [&](const Sighting& sent, const Sighting& arrival) {
-    const Time delay = arrival.at() - sent.at();
-    if (arrival.slot >= slots.begin && delay <= window_.loss_wait)
-      (delay < least ? early : crossings_).push_back(crossing(sent, arrival));
-  });
+  // A bound holds between witnesses, so they are drawn from a little before the second and after it too.
+  const Slot first = slots_to_sample(window_, stretch.track, stretch.from, most).begin;
+  for_each_lone_crossing(stretch, {std::max(first - 1, slots.begin), slots.end}, most,
+                         [&](const Sighting& sent, const Sighting& arrival) {
+                           const Time delay = arrival.at() - sent.at();
+                           if (arrival.slot >= slots.begin && delay <= window_.loss_wait)
+                             (delay < least ? early : crossings_).push_back(crossing(sent, arrival));
+                         });
   // Missed twins are few, while a wrong clock moves every packet that it stamps.
   const auto timely_end = std::ssize(crossings_);
   for (const clock::Crossing& suspect : early) {
