@@ -1,11 +1,10 @@
 #include "io/tls_stream.h"
 
 #include <boost/asio/post.hpp>
-#include <boost/asio/read.hpp>
-#include <boost/container/static_vector.hpp>
+#include <boost/asio/write.hpp>
 
+#include "base/codec.h"
 #include "base/time.h"
-#include "io/certificate.h"
 #include "io/tcp_socket.h"
 
 namespace sojourn::io {
@@ -15,15 +14,14 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 constexpr Nanos handshake_limit = 10s;
-constexpr size_t length_bytes = sizeof(uint32_t);
-
-/// The peer sent an alert that blames our certificate.
-bool is_certificate_alert(const error_code& error) {
-  if (error.category() != asio::error::get_ssl_category()) return false;
-  const int alert = ERR_GET_REASON(error.value()) - SSL_AD_REASON_OFFSET;
-  return (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) || alert == SSL_AD_UNKNOWN_CA ||
-         alert == SSL_AD_DECRYPT_ERROR || alert == SSL_AD_CERTIFICATE_REQUIRED;
-}
+constexpr size_t record_bytes = 16 << 10;
+/// The most that one system call carries. A connection's buffer grows towards it only as it needs to.
+constexpr size_t largest_transfer_bytes = 256 << 10;
+constexpr size_t first_buffer_bytes = 4 << 10;
+/// A probe's paced batch trickles in two segments at a time. While that lasts, the sockets of all probes are read on a
+/// common beat, rather than each wake the loop for every arrival.
+constexpr Nanos beat = 15ms;
+constexpr size_t least_trickle_bytes = 2000;
 
 }  // namespace
 
@@ -36,26 +34,30 @@ auto TlsStream::then(Step step) {
   };
 }
 
-TlsStream::TlsStream(Tcp::socket socket, const TlsContext& context)
-    : tls_(std::move(socket), *context), handshake_deadline_(tls_.get_executor()), resolver_(tls_.get_executor()) {
-  SSL_set_min_proto_version(tls_.native_handle(), TLS1_3_VERSION);
-}
+TlsStream::TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, bool paced)
+    : socket_(std::move(unopened)),
+      tls_(context->native_handle(), true),
+      timer_(socket_.get_executor()),
+      resolver_(socket_.get_executor()),
+      target_(collector.address),
+      peer_{Role::collector, collector.name},
+      paced_(paced) {}
 
-void TlsStream::aim_at(const Member& collector, bool paced) {
-  target_ = collector.address;
-  peer_ = {Role::collector, collector.name};
-  paced_ = paced;
-}
+TlsStream::TlsStream(Tcp::socket accepted, const TlsContext& context)
+    : socket_(std::move(accepted)),
+      tls_(context->native_handle(), false),
+      timer_(socket_.get_executor()),
+      resolver_(socket_.get_executor()) {}
 
 void TlsStream::accept(std::function<void(Result<>)> done) {
   on_handshake_ = std::move(done);
   limit_handshake_time();
-  shake_hands(asio::ssl::stream_base::server);
+  begin_handshake();
 }
 
 void TlsStream::start(ConnectionEvents events) {
   events_ = std::make_shared<const ConnectionEvents>(std::move(events));
-  asio::post(tls_.get_executor(), [self = shared_from_this()] {
+  asio::post(socket_.get_executor(), [self = shared_from_this()] {
     if (self->closed_) return;
     if (self->target_) return self->resolve();
     self->begin_messages();
@@ -63,8 +65,8 @@ void TlsStream::start(ConnectionEvents events) {
 }
 
 void TlsStream::limit_handshake_time() {
-  handshake_deadline_.expires_after(handshake_limit);
-  handshake_deadline_.async_wait([self = shared_from_this()](const error_code& cancelled) {
+  timer_.expires_after(handshake_limit);
+  timer_.async_wait([self = shared_from_this()](const error_code& cancelled) {
     if (!cancelled && !self->open_) self->end_with("the handshake timed out");
   });
 }
@@ -81,13 +83,13 @@ void TlsStream::resolve() {
 // Not Asio's own walk through the addresses, which leaves no moment to set options on a socket before it connects.
 void TlsStream::connect(const Tcp::resolver::results_type::const_iterator& address) {
   error_code error;
-  std::ignore = socket().close(error);
-  std::ignore = socket().open(address->endpoint().protocol(), error);
-  if (!error && paced_) prepare_for_pacing(socket().native_handle());
+  std::ignore = socket_.close(error);
+  std::ignore = socket_.open(address->endpoint().protocol(), error);
+  if (!error && paced_) prepare_for_pacing(socket_.native_handle());
   if (!error && rate_limit_) limit_rate(*rate_limit_);
-  socket().async_connect(address->endpoint(), [self = shared_from_this(), address](const error_code& failure) {
+  socket_.async_connect(address->endpoint(), [self = shared_from_this(), address](const error_code& failure) {
     if (self->closed_) return;
-    if (!failure) return self->shake_hands(asio::ssl::stream_base::client);
+    if (!failure) return self->begin_handshake();
     if (const auto next = std::next(address); next != Tcp::resolver::results_type::const_iterator()) {
       return self->connect(next);
     }
@@ -95,16 +97,25 @@ void TlsStream::connect(const Tcp::resolver::results_type::const_iterator& addre
   });
 }
 
-void TlsStream::shake_hands(asio::ssl::stream_base::handshake_type side) {
-  error_code already_gone;  // The handshake reports that.
-  std::ignore = socket().set_option(Tcp::no_delay(true), already_gone);
-  ipv6_ = socket().local_endpoint(already_gone).address().is_v6();
-  tls_.async_handshake(side, then([this] { identify_peer(); }));
+void TlsStream::begin_handshake() {
+  error_code already_gone;  // The first read reports that.
+  std::ignore = socket_.set_option(Tcp::no_delay(true), already_gone);
+  std::ignore = socket_.non_blocking(true, already_gone);
+  ipv6_ = socket_.local_endpoint(already_gone).address().is_v6();
+  received_.resize(first_buffer_bytes);
+  continue_handshake();
+}
+
+void TlsStream::continue_handshake() {
+  const bool done = tls_.shake_hands();
+  if (end_if_tls_failed()) return;
+  flush();
+  done ? identify_peer() : receive();
 }
 
 void TlsStream::identify_peer() {
-  handshake_deadline_.cancel();
-  const auto proved = identity_in(*SSL_get0_peer_certificate(tls_.native_handle()));
+  timer_.cancel();
+  const auto proved = tls_.peer();
   distrusted_ = !proved || (target_ && *proved != peer_);
   if (!proved) return end_with(proved.error().message);
   if (distrusted_) {
@@ -120,70 +131,120 @@ void TlsStream::identify_peer() {
 void TlsStream::begin_messages() {
   if (const auto events = events_; events->on_open) events->on_open();
   if (closed_) return;
-  if (!writing_) write_queue();
-  read_message();
+  flush();
+  deliver_messages();
 }
 
-void TlsStream::read_message() {
-  asio::async_read(tls_, asio::buffer(&incoming_size_, length_bytes), then([this](size_t) {
-                     if (incoming_size_ > events_->largest_message) {
-                       return end_with(fmt::format("a message of {} bytes is over the limit of {}", incoming_size_,
-                                                   events_->largest_message));
-                     }
-                     incoming_.resize(incoming_size_);
-                     asio::async_read(tls_, asio::buffer(incoming_), then([this](size_t) {
-                                        const auto events = events_;
-                                        events->on_message(std::exchange(incoming_, {}));
-                                        if (!closed_) read_message();
-                                      }));
-                   }));
+void TlsStream::receive() {
+  if (last_received_ == received_.size()) received_.resize(std::min(2 * received_.size(), largest_transfer_bytes));
+  // A full buffer means that more is waiting, as on a fast link.
+  const bool trickling = open_ && !target_ && peer_.role == Role::probe && last_received_ >= least_trickle_bytes &&
+                         last_received_ < largest_transfer_bytes;
+  if (std::exchange(on_beat_, trickling) != trickling) {
+    error_code already_gone;
+    std::ignore =
+        socket_.set_option(Tcp::socket::receive_low_watermark(trickling ? largest_transfer_bytes : 1), already_gone);
+  }
+  if (trickling) return receive_on_next_beat();
+  socket_.async_read_some(asio::buffer(received_), then([this](size_t size) { take_received(size); }));
+}
+
+void TlsStream::receive_on_next_beat() {
+  const auto now = std::chrono::steady_clock::now();
+  timer_.expires_at(now + beat - now.time_since_epoch() % beat);
+  timer_.async_wait(then([this] {
+    error_code nothing_there;  // If it is worse than that, the next read says so.
+    take_received(socket_.read_some(asio::buffer(received_), nothing_there));
+  }));
+}
+
+void TlsStream::take_received(size_t size) {
+  last_received_ = size;
+  tls_.feed(ByteView(received_).first(size));
+  open_ ? deliver_messages() : continue_handshake();
+}
+
+void TlsStream::deliver_messages() {
+  const auto events = events_;
+  while (!closed_) {
+    const std::span<uint8_t> whole = incoming_ ? std::span<uint8_t>(*incoming_) : length_;
+    if (filled_ < whole.size()) {
+      const size_t got = tls_.read(whole.subspan(filled_));
+      if (got == 0) return end_if_tls_failed() ? void() : receive();
+      filled_ += got;
+      continue;
+    }
+    filled_ = 0;
+    if (incoming_) {
+      events->on_message(*std::exchange(incoming_, std::nullopt));
+    } else if (const auto size = std::bit_cast<uint32_t>(length_); size <= events->largest_message) {
+      incoming_.emplace(size);
+    } else {
+      end_with(fmt::format("a message of {} bytes is over the limit of {}", size, events->largest_message));
+    }
+  }
 }
 
 void TlsStream::send(SharedBytes message) {
   if (closed_) return;
-  queue_bytes_ += length_bytes + message.size();
-  queue_.push_back({static_cast<uint32_t>(message.size()), std::move(message)});
-  if (writing_ || !open_) return;
+  queue_bytes_ += message.size();
+  queue_.push_back(std::move(message));
+  if (flushing_ || !open_) return;
   // Not at once, so that the messages of one turn of the loop share a record.
-  writing_ = true;
-  asio::post(tls_.get_executor(), [self = shared_from_this()] { self->write_queue(); });
-}
-
-void TlsStream::write_queue() {
-  writing_ = !closed_ && !queue_.empty();
-  if (!writing_) return;
-  boost::container::static_vector<asio::const_buffer, 32> pieces;
-  size_t skip = front_written_;
-  for (auto next = queue_.begin(); next != queue_.end() && pieces.size() + 2 <= pieces.capacity(); ++next) {
-    for (const asio::const_buffer piece :
-         {asio::const_buffer(&next->size, length_bytes), asio::const_buffer(next->message.view().data(), next->size)}) {
-      if (piece.size() > skip) pieces.push_back(piece + skip);
-      skip -= std::min(skip, piece.size());
-    }
-  }
-  tls_.async_write_some(pieces, [self = shared_from_this()](const error_code& error, size_t written) {
-    // The read that is always pending fails too, and may first find an alert that names the cause.
-    if (error || self->closed_) return;
-    self->queue_bytes_ -= written;
-    self->front_written_ += written;
-    while (!self->queue_.empty() && self->front_written_ >= length_bytes + self->queue_.front().size) {
-      self->front_written_ -= length_bytes + self->queue_.front().size;
-      self->queue_.pop_front();
-    }
-    self->write_queue();
+  flushing_ = true;
+  asio::post(socket_.get_executor(), [self = shared_from_this()] {
+    self->flushing_ = false;
+    self->flush();
   });
 }
 
-void TlsStream::end_with(const error_code& error) {
-  if (const long verdict = SSL_get_verify_result(tls_.native_handle()); verdict != X509_V_OK) {
-    distrusted_ = true;
-    return end_with(fmt::format("its certificate is not valid under this machine's authority ({})",
-                                X509_verify_cert_error_string(verdict)));
+/// Lengths and short pieces are gathered into a record. Whole records are encrypted from where they lie.
+void TlsStream::encrypt_queue() {
+  ByteWriter gathered;
+  gathered.reserve(std::min(record_bytes, queue_bytes_) + 64);
+  while (!queue_.empty() && tls_.output().size() < largest_transfer_bytes && !tls_.failure()) {
+    SharedBytes& message = queue_.front();
+    if (!std::exchange(front_begun_, true)) gathered.fixed(static_cast<uint32_t>(message.size()));
+    const ByteView piece = message.view().first(std::min(message.size(), record_bytes - gathered.view().size()));
+    piece.size() == record_bytes ? tls_.write(piece) : gathered.raw(piece);
+    if (gathered.view().size() + length_.size() >= record_bytes) {
+      tls_.write(gathered.view());
+      gathered.clear();
+    }
+    queue_bytes_ -= piece.size();
+    message = message.share(message.view().subspan(piece.size()));
+    front_begun_ = !message.empty();
+    if (!front_begun_) queue_.pop_front();
   }
-  distrusted_ = is_certificate_alert(error);
-  if (distrusted_) return end_with(fmt::format("it refused this machine's certificate ({})", error.message()));
-  const bool ended = error == asio::error::eof || error == asio::ssl::error::stream_truncated;
-  end_with(ended ? "the far end closed the connection" : error.message());
+  tls_.write(gathered.view());
+}
+
+void TlsStream::flush() {
+  if (closed_ || flushing_) return;
+  if (open_) encrypt_queue();
+  if (tls_.output().empty()) return;
+  flushing_ = true;
+  std::swap(sending_, tls_.output());
+  asio::async_write(socket_, asio::buffer(sending_), [self = shared_from_this()](const error_code& error, size_t) {
+    // The next read fails too, and may first find an alert that names the cause.
+    if (error) return;
+    self->sending_.clear();
+    self->flushing_ = false;
+    self->flush();
+  });
+}
+
+bool TlsStream::end_if_tls_failed() {
+  if (!tls_.failure()) return false;
+  error_code unheard;  // The alert tells the peer why, if it can go at once.
+  if (sending_.empty()) std::ignore = socket_.write_some(asio::buffer(tls_.output()), unheard);
+  distrusted_ = tls_.failure()->distrust;
+  end_with(tls_.failure()->cause);
+  return true;
+}
+
+void TlsStream::end_with(const error_code& error) {
+  end_with(error == asio::error::eof ? "the far end closed the connection" : error.message());
 }
 
 void TlsStream::end_with(std::string cause) {
@@ -199,23 +260,23 @@ void TlsStream::close() {
   closed_ = true;
   events_.reset();
   on_handshake_ = nullptr;
-  handshake_deadline_.cancel();
+  timer_.cancel();
   resolver_.cancel();
   error_code ignored;
-  std::ignore = socket().close(ignored);
+  std::ignore = socket_.close(ignored);
 }
 
 void TlsStream::limit_rate(uint64_t bytes_per_second) {
   rate_limit_ = bytes_per_second;
-  if (socket().is_open()) set_pacing_rate(socket().native_handle(), bytes_per_second);
+  if (socket_.is_open()) set_pacing_rate(socket_.native_handle(), bytes_per_second);
 }
 
 size_t TlsStream::queued_bytes() {
-  return closed_ ? 0 : queue_bytes_ + (open_ ? unsent_bytes(socket().native_handle()) : 0);
+  return closed_ ? 0 : queue_bytes_ + sending_.size() + (open_ ? unsent_bytes(socket_.native_handle()) : 0);
 }
 
 uint64_t TlsStream::wire_bytes_sent() {
-  if (socket().is_open()) wire_bytes_ = std::max(wire_bytes_, io::wire_bytes_sent(socket().native_handle(), ipv6_));
+  if (socket_.is_open()) wire_bytes_ = std::max(wire_bytes_, io::wire_bytes_sent(socket_.native_handle(), ipv6_));
   return wire_bytes_;
 }
 

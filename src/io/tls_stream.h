@@ -2,12 +2,11 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
-#include <optional>
 
 #include "io/tls_context.h"
+#include "io/tls_engine.h"
 
 namespace sojourn::io {
 
@@ -16,11 +15,12 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
  public:
   using Tcp = boost::asio::ip::tcp;
 
-  TlsStream(Tcp::socket socket, const TlsContext& context);
+  /// The client's end, which connects once started.
+  TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, bool paced);
+  /// The server's end.
+  TlsStream(Tcp::socket accepted, const TlsContext& context);
 
-  /// Makes this the client's end, which connects once started.
-  void aim_at(const Member& collector, bool paced);
-  /// Makes this the server's end. `done` is called once, unless the stream is closed first.
+  /// Begins the server's handshake. `done` is called once, unless the stream is closed first.
   void accept(std::function<void(Result<>)> done);
   void start(ConnectionEvents events);
   void send(SharedBytes message);
@@ -33,29 +33,33 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   [[nodiscard]] bool distrusted() const { return distrusted_; }
 
  private:
-  struct Outgoing {
-    uint32_t size = 0;
-    SharedBytes message;
-  };
-
   /// Wraps the next step of an operation, to run only if that succeeded and the stream is still open.
   template <typename Step>
   auto then(Step step);
-  [[nodiscard]] Tcp::socket& socket() { return tls_.next_layer(); }
 
   void limit_handshake_time();
   void resolve();
   void connect(const Tcp::resolver::results_type::const_iterator& address);
-  void shake_hands(boost::asio::ssl::stream_base::handshake_type side);
+  void begin_handshake();
+  void continue_handshake();
   void identify_peer();
   void begin_messages();
-  void read_message();
-  void write_queue();
+
+  void receive();
+  void receive_on_next_beat();
+  void take_received(size_t size);
+  void deliver_messages();
+  void encrypt_queue();
+  void flush();
+
+  /// True if the stream has ended.
+  bool end_if_tls_failed();
   void end_with(const boost::system::error_code& error);
   void end_with(std::string cause);
 
-  boost::asio::ssl::stream<Tcp::socket> tls_;
-  boost::asio::steady_timer handshake_deadline_;
+  Tcp::socket socket_;
+  TlsEngine tls_;
+  boost::asio::steady_timer timer_;  // For the handshake's deadline, and later for beats.
   Tcp::resolver resolver_;
   std::optional<Endpoint> target_;  // Set at the client's end.
   std::function<void(Result<>)> on_handshake_;
@@ -69,12 +73,18 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   std::optional<uint64_t> rate_limit_;
   uint64_t wire_bytes_ = 0;
 
-  uint32_t incoming_size_ = 0;
-  Bytes incoming_;
-  std::deque<Outgoing> queue_;
-  size_t queue_bytes_ = 0;    // Not yet written.
-  size_t front_written_ = 0;  // Of the first message in the queue, its length included.
-  bool writing_ = false;
+  Bytes received_;
+  size_t last_received_ = 0;
+  bool on_beat_ = false;
+  std::array<uint8_t, sizeof(uint32_t)> length_{};
+  std::optional<Bytes> incoming_;  // Unset while its length is being read.
+  size_t filled_ = 0;              // Of the one or the other.
+
+  std::deque<SharedBytes> queue_;
+  size_t queue_bytes_ = 0;
+  bool front_begun_ = false;  // Its length has been written, and it has shrunk to what is left.
+  Bytes sending_;
+  bool flushing_ = false;  // A write is under way, or a flush is posted.
 };
 
 }  // namespace sojourn::io

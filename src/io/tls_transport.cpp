@@ -115,8 +115,8 @@ class TlsTransport final : public Transport {
       : loop_(loop), contexts_(std::move(contexts)), role_(role) {}
 
   std::unique_ptr<Connection> connect(const Member& collector) override {
-    auto stream = std::make_shared<TlsStream>(Tcp::socket(loop_.context()), contexts_.current());
-    stream->aim_at(collector, role_ == Role::probe);
+    auto stream =
+        std::make_shared<TlsStream>(Tcp::socket(loop_.context()), contexts_.current(), collector, role_ == Role::probe);
     return std::make_unique<TlsConnection>(std::move(stream));
   }
 

@@ -109,6 +109,31 @@ TEST_F(TlsTransportTest, ClosesOnAnOversizedMessage) {
   EXPECT_FALSE(client.connection->distrusted());
 }
 
+TEST_F(TlsTransportTest, ReadsAPacedTrickleToItsEndAndNoticesAClose) {
+  Client client;
+  connect(client, *open_probe());
+  client.connection->limit_rate(500'000);
+  for (const size_t size : {100'000, 1, 3000}) {
+    const size_t before = client.received.size();
+    client.connection->send(Bytes(size, 7));
+    ASSERT_TRUE(run_until([&] { return client.received.size() > before; }));
+    EXPECT_TRUE(client.received.back() == SharedBytes(Bytes(size, 7)));
+  }
+  client.connection.reset();
+  EXPECT_TRUE(run_until([&] { return server_closed.has_value(); }));
+}
+
+TEST_F(TlsTransportTest, ClosesAtOnceOnWhatIsNotTls) {
+  tcp::socket stranger(loop.context());
+  stranger.connect(loopback(address.port));
+  boost::asio::write(stranger, boost::asio::buffer("GET / HTTP/1.1\r\n\r\n"));
+  bool closed = false;
+  stranger.async_wait(tcp::socket::wait_read, [&](const boost::system::error_code&) { closed = true; });
+  const Nanos began = loop.steady_now();
+  EXPECT_TRUE(run_until([&] { return closed; }));
+  EXPECT_LT(loop.steady_now() - began, 9s) << "it waited for the handshake's deadline";
+}
+
 TEST_F(TlsTransportTest, RefusesTheWrongCollector) {
   EXPECT_THAT(try_echo(*open_probe(), "c2").value_or(""), HasSubstr("that of collector c1, not of collector c2"));
   EXPECT_TRUE(distrusted);

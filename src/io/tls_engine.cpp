@@ -1,0 +1,97 @@
+#include "io/tls_engine.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <cstring>
+
+#include "io/certificate.h"
+
+namespace sojourn::io {
+namespace {
+
+/// The peer sent an alert that blames our certificate.
+bool is_certificate_alert(unsigned long error) {
+  const int alert = ERR_GET_REASON(error) - SSL_AD_REASON_OFFSET;
+  return (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) || alert == SSL_AD_UNKNOWN_CA ||
+         alert == SSL_AD_DECRYPT_ERROR || alert == SSL_AD_CERTIFICATE_REQUIRED;
+}
+
+}  // namespace
+
+const BIO_METHOD* TlsEngine::buffers() {
+  static const BIO_METHOD* const shared = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "buffers");
+    BIO_meth_set_read(method, [](BIO* bio, char* out, int room) {
+      ByteView& input = static_cast<TlsEngine*>(BIO_get_data(bio))->input_;
+      BIO_clear_retry_flags(bio);
+      if (input.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const size_t size = std::min<size_t>(room, input.size());
+      std::memcpy(out, input.data(), size);
+      input = input.subspan(size);
+      return static_cast<int>(size);
+    });
+    BIO_meth_set_write(method, [](BIO* bio, const char* bytes, int size) {
+      Bytes& output = static_cast<TlsEngine*>(BIO_get_data(bio))->output_;
+      const ByteView added = bytes_of({bytes, static_cast<size_t>(size)});
+      output.insert(output.end(), added.begin(), added.end());
+      return size;
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  return shared;
+}
+
+TlsEngine::TlsEngine(SSL_CTX* context, bool client) : tls_(SSL_new(context), &SSL_free) {
+  BIO* bio = BIO_new(buffers());
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(tls_.get(), bio, bio);
+  SSL_set_min_proto_version(tls_.get(), TLS1_3_VERSION);
+  client ? SSL_set_connect_state(tls_.get()) : SSL_set_accept_state(tls_.get());
+}
+
+bool TlsEngine::attempt(const auto& call) {
+  // SSL_get_error() needs an empty queue, and clearing one costs more than a short record does.
+  if (ERR_peek_error() != 0) ERR_clear_error();
+  const int outcome = call();
+  if (outcome != 1 && SSL_get_error(tls_.get(), outcome) != SSL_ERROR_WANT_READ) note_failure();
+  return outcome == 1;
+}
+
+bool TlsEngine::shake_hands() {
+  return attempt([&] { return SSL_do_handshake(tls_.get()); });
+}
+
+size_t TlsEngine::read(std::span<uint8_t> out) {
+  size_t size = 0;
+  return attempt([&] { return SSL_read_ex(tls_.get(), out.data(), out.size(), &size); }) ? size : 0;
+}
+
+void TlsEngine::write(ByteView plain) {
+  size_t size = 0;
+  if (!plain.empty()) attempt([&] { return SSL_write_ex(tls_.get(), plain.data(), plain.size(), &size); });
+}
+
+Result<Identity> TlsEngine::peer() const { return identity_in(*SSL_get0_peer_certificate(tls_.get())); }
+
+void TlsEngine::note_failure() {
+  const unsigned long error = ERR_peek_last_error();
+  const char* reason = ERR_reason_error_string(error);
+  ERR_clear_error();
+  if (const long verdict = SSL_get_verify_result(tls_.get()); verdict != X509_V_OK) {
+    failure_ = {fmt::format("its certificate is not valid under this machine's authority ({})",
+                            X509_verify_cert_error_string(verdict)),
+                true};
+  } else if (reason != nullptr && is_certificate_alert(error)) {
+    failure_ = {fmt::format("it refused this machine's certificate ({})", reason), true};
+  } else {
+    failure_ = {reason != nullptr ? fmt::format("TLS failed: {}", reason) : "the far end closed the connection"};
+  }
+}
+
+}  // namespace sojourn::io

@@ -1,0 +1,50 @@
+// TLS 1.3 between buffers, with no socket. Private to this module.
+//
+// Asio's own TLS stream makes a system call and a trip through the loop for each record, which at a collector's rates
+// costs more than the cipher. This lets one call carry as many records as there are.
+#pragma once
+
+#include <openssl/bio.h>
+
+#include <optional>
+
+#include "base/transport.h"
+
+namespace sojourn::io {
+
+class TlsEngine {
+ public:
+  struct Failure {
+    std::string cause;
+    bool distrust = false;  ///< One end refused the other's certificate.
+  };
+
+  TlsEngine(SSL_CTX* context, bool client);
+  TlsEngine(const TlsEngine&) = delete;
+
+  /// Bytes from the wire, which must stay valid until a call below has asked for more.
+  void feed(ByteView wire_bytes) { input_ = wire_bytes; }
+  /// False if it needs more bytes, or has failed.
+  [[nodiscard]] bool shake_hands();
+  /// How much of `out` it filled. 0 if it needs more bytes, or has failed.
+  [[nodiscard]] size_t read(std::span<uint8_t> out);
+  void write(ByteView plain);
+
+  /// Bytes for the wire, which the caller takes away. Any call may add some.
+  [[nodiscard]] Bytes& output() { return output_; }
+  [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
+  /// After the handshake.
+  [[nodiscard]] Result<Identity> peer() const;
+
+ private:
+  static const BIO_METHOD* buffers();
+  bool attempt(const auto& call);
+  void note_failure();
+
+  std::unique_ptr<SSL, void (*)(SSL*)> tls_;
+  ByteView input_;
+  Bytes output_;
+  std::optional<Failure> failure_;
+};
+
+}  // namespace sojourn::io
