@@ -25,6 +25,7 @@ void run(Options& options) {
   if (fork() == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     const Result<> voting = etcd::await_vote(options.settings);
+    if (voting) spdlog::info("{} has its vote", options.settings.name);
     if (!voting) spdlog::warn("cannot tell whether {} has a vote: {}", options.settings.name, voting.error().message);
     _exit(0);
   }

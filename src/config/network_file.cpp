@@ -310,15 +310,23 @@ class NetworkReader {
   Network network_;
 };
 
-/// toml++ recurses once for each part of a dotted key, with no limit of its own.
+/// toml++ recurses once for each part of a dotted key, with no limit of its own. Commas part the dots of a long list
+/// of prefixes. A key can hold a comma only in quotes, so dots that follow a quote are counted apart.
 void refuse_endless_keys(std::string_view text) {
   constexpr size_t most_dots = 1000;
+  constexpr size_t most_quoted_parts = 8;
   size_t line = 1;
   size_t dots = 0;
+  size_t dots_after_quotes = 0;
+  bool after_quote = false;
   for (const char c : text) {
     if (c == '\n') ++line;
+    if (c == '\n') dots_after_quotes = 0;
     if (c == '\n' || c == ',') dots = 0;
-    if (c == '.' && ++dots > most_dots) throw Mistake{line, "this key has too many parts; is this the right file?"};
+    if (c == '.' && (++dots > most_dots || (after_quote && ++dots_after_quotes > most_quoted_parts))) {
+      throw Mistake{line, "this key has too many parts; is this the right file?"};
+    }
+    if (c != ' ' && c != '\t') after_quote = c == '"' || c == '\'';
   }
 }
 

@@ -169,6 +169,9 @@ TEST(NetworkFile, RefusesWhatIsPastALimit) {
   std::string deep = "a";
   while (deep.size() < 1'000'000) deep += ".a";
   EXPECT_THAT(parse_with(deep + " = 1").error().message, HasSubstr("net.toml:8: this key has too many parts"));
+  std::string quoted = "a";
+  while (quoted.size() < 1'000'000) quoted += ".',' ";
+  EXPECT_THAT(parse_with(quoted + " = 1").error().message, HasSubstr("this key has too many parts"));
   EXPECT_THAT(parse_network("", "net.toml").error().message, StartsWith("net.toml:1: the file has no site"));
 }
 

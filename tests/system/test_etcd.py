@@ -1,48 +1,12 @@
 """`sojourn etcd` against real etcd members."""
 
 import base64
-import json
 import shutil
 import signal
-import ssl
-import urllib.request
 
+from etcd_gateway import ask, voters
 from harness import wait_for
-
-NETWORK = """
-[[site]]
-name = "a"
-prefixes = ["10.1.0.0/16"]
-[[site]]
-name = "b"
-prefixes = ["10.2.0.0/16"]
-[[probe]]
-name = "a1"
-site = "a"
-position = "edge"
-[[probe]]
-name = "b1"
-site = "b"
-position = "edge"
-"""
-
-
-def ask(cluster, name, route, request):
-    """etcd's reply, or None if it gives none."""
-    files = cluster.dir / "secrets"
-    context = ssl.create_default_context(cafile=files / "etcd-ca.pem")
-    context.load_cert_chain(files / "etcd" / f"{name}.pem", files / "etcd" / f"{name}.key")
-    url = f"https://{cluster.process(name)['address']}/v3/{route}"
-    try:
-        with urllib.request.urlopen(url, json.dumps(request).encode(), timeout=5, context=context) as reply:
-            return json.load(reply)
-    except OSError:
-        return None
-
-
-def voters(cluster):
-    members = (ask(cluster, "e1", "cluster/member/list", {}) or {}).get("members", [])
-    return {member.get("name"): member["ID"] for member in members if not member.get("isLearner")}
+from known_traffic import NETWORK
 
 
 def test_a_member_with_an_empty_disk_returns_under_a_new_identity_with_the_data(start_cluster):
