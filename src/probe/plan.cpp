@@ -11,9 +11,10 @@ constexpr double batch_header_bytes = 150;
 
 LinkPlan plan_link(const config::Network& network, const config::Site& site, const Load& load) {
   const Budget budget = budget_of(network, site);
+  const double record_bytes = load.wire_bytes_per_record * budget.report_rate / budget.paced_rate;
   const auto rate_at = [&](uint32_t one_in) {
     const double records = load.packets_per_second / one_in + load.watched_per_second;
-    return records * load.wire_bytes_per_record + batch_header_bytes * slots_per_second;
+    return records * record_bytes + batch_header_bytes * slots_per_second;
   };
   const auto live_limit = static_cast<double>(budget.batch_bytes * slots_per_second);
   const auto probes = static_cast<double>(site.probes.size());
@@ -25,8 +26,8 @@ LinkPlan plan_link(const config::Network& network, const config::Site& site, con
                 .load_bits_per_second = wanted / budget.report_rate * budget.paced_rate * probes * 8,
                 .fits = wanted <= live_limit,
                 .catch_up = std::chrono::ceil<Nanos>(load.outage * (sent / (budget.report_rate - sent))),
-                .spool_bytes = static_cast<uint64_t>(sent / load.wire_bytes_per_record * load.spool_bytes_per_record *
-                                                     (least_spool_time / 1s))};
+                .spool_bytes =
+                    static_cast<uint64_t>(sent / record_bytes * load.spool_bytes_per_record * (least_spool_time / 1s))};
   for (uint32_t one_in = config::largest_one_in; one_in > 0 && rate_at(one_in) <= live_limit; one_in /= 2) {
     plan.densest_one_in = one_in;
   }

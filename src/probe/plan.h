@@ -8,8 +8,8 @@ namespace sojourn::probe {
 struct Load {
   double packets_per_second = 400'000;  ///< At each probe.
   double watched_per_second = 0;        ///< Records that watch lists add at each probe.
-  double wire_bytes_per_record = 10;    ///< Before TLS, TCP and IP.
-  double spool_bytes_per_record = 20;
+  double wire_bytes_per_record = 9.6;   ///< With TLS, TCP and IP.
+  double spool_bytes_per_record = 18;
   Nanos outage = 30s;
 };
 

@@ -29,13 +29,13 @@ TEST(Plan, TheReferenceLoadCatchesUpInAMinuteEvenAtFourteenBytesARecord) {
   EXPECT_TRUE(plan.fits);
   EXPECT_LT(plan.catch_up, 60s);
   EXPECT_EQ(plan.densest_one_in, 16);
-  EXPECT_EQ(plan_links(*network, {.wire_bytes_per_record = 9}).front().densest_one_in, 8);
+  EXPECT_EQ(plan_links(*network, {.wire_bytes_per_record = 9.6}).front().densest_one_in, 8);
 }
 
 TEST(Plan, NamesTheRateThatFitsAThinLink) {
   const LinkPlan plan = plan_links(*network_of(2, 200), {}).front();
   EXPECT_FALSE(plan.fits);
-  EXPECT_EQ(plan.densest_one_in, 256);
+  EXPECT_EQ(plan.densest_one_in, 128);
   EXPECT_EQ(plan_links(*network_of(2, 200), {.watched_per_second = 1e5}).front().densest_one_in, std::nullopt);
 }
 

@@ -12,12 +12,14 @@ using Seconds = std::chrono::duration<double>;
 
 /// A timer that fires this late costs no rate.
 constexpr Nanos timer_slack = 2ms;
+/// Queues on the way bunch packets up, and the limit should hold wherever it is measured.
+constexpr Nanos jitter_allowance = 6ms;
 constexpr double chunk_part_of_window = 0.05;
 /// Enough for a batch's header, so that a probe can at least say that it is over its budget.
 constexpr size_t least_batch_bytes = 160;
 /// Pings, statuses and TCP's acknowledgements of the replies, on both connections.
 constexpr double upkeep_bytes_per_second = 1200;
-constexpr double live_part = 0.9;
+constexpr double live_part = 0.92;
 /// Collectors at different sites pass each other two copies of a report, each about twice its size on the report link.
 constexpr double copying_factor = 4;
 
@@ -50,8 +52,8 @@ Budget budget_of(const config::Network& network, const config::Site& site) {
 
   // A window can hold the pacer's rate for its length and for the slack, one chunk on top, and a handshake.
   const double burst_bytes = chunk_cost + handshake_bytes;
-  budget.paced_rate =
-      std::max(window_bytes - burst_bytes, window_bytes / 2) / Seconds(budget_window + timer_slack).count();
+  budget.paced_rate = std::max(window_bytes - burst_bytes, window_bytes / 2) /
+                      Seconds(budget_window + timer_slack + jitter_allowance).count();
   budget.report_rate =
       std::max(budget.paced_rate - upkeep_bytes_per_second, 0.0) * static_cast<double>(budget.chunk_bytes) / chunk_cost;
   budget.batch_bytes = static_cast<size_t>(budget.report_rate * live_part / slots_per_second);
