@@ -1,7 +1,6 @@
 #include "packet/input.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <zlib.h>
 
@@ -37,32 +36,7 @@ std::span<uint8_t> Input::Buffer::make_room() {
 }
 
 Input::Input(Descriptor descriptor, bool is_file, off_t start)
-    : descriptor_(std::move(descriptor)), is_file_(is_file), start_(start), position_(start) {
-  if (is_file && start == 0) map_plain_file();
-}
-
-void Input::map_plain_file() {
-  struct stat status {};
-  uint8_t first = 0;
-  if (fstat(descriptor_.get(), &status) != 0 || pread(descriptor_.get(), &first, 1, 0) != 1 || first == 0x1f) return;
-  const size_t size = status.st_size;
-  void* start = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_.get(), 0);
-  if (start == MAP_FAILED) return;
-  mapped_.reset(static_cast<uint8_t*>(start), [size](uint8_t* bytes) { munmap(bytes, size); });
-  mapped_size_ = size;
-}
-
-void Input::advance_mapping() {
-  constexpr size_t step = 64 << 10;
-  constexpr size_t window = 32 << 20;
-  constexpr size_t stride = 2 << 20;
-  ended_ = plain_.end == mapped_size_;
-  plain_.end = std::min(plain_.end + step, mapped_size_);
-  for (; populated_ < std::min(plain_.end + 2 * step, mapped_size_); populated_ += stride) {
-    madvise(mapped_.get() + populated_, std::min(stride, mapped_size_ - populated_), MADV_POPULATE_READ);
-    if (populated_ >= window) madvise(mapped_.get() + populated_ - window, stride, MADV_DONTNEED);
-  }
-}
+    : descriptor_(std::move(descriptor)), is_file_(is_file), start_(start), position_(start) {}
 
 Result<Input> Input::open(const std::filesystem::path& path) {
   Descriptor descriptor(path == "-" ? fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
@@ -86,10 +60,6 @@ Result<Input> Input::reopen() const {
 bool Input::ready() const { return is_file_ || more_to_unpack_ || descriptor_.wait_readable(0ns); }
 
 Result<bool> Input::fill(Nanos patience) {
-  if (mapped_) {
-    advance_mapping();
-    return true;
-  }
   if (!more_to_unpack_) {
     if (!is_file_ && !descriptor_.wait_readable(patience)) return false;
     SOJOURN_TRY(read_into(gzip_ ? packed_ : plain_));

@@ -21,9 +21,7 @@ class Input {
   [[nodiscard]] Result<Input> reopen() const;
 
   /// Valid until the next fill().
-  [[nodiscard]] ByteView unread() const {
-    return {(mapped_ ? mapped_.get() : plain_.bytes.data()) + plain_.begin, plain_.size()};
-  }
+  [[nodiscard]] ByteView unread() const { return ByteView(plain_.bytes).subspan(plain_.begin, plain_.size()); }
   void consume(size_t size) { plain_.begin += size; }
 
   /// Adds to unread(), growing the buffer if that fills it. False if `patience` ran out first.
@@ -51,16 +49,11 @@ class Input {
 
   [[nodiscard]] Result<> read_into(Buffer& buffer);
   [[nodiscard]] Result<> unpack();
-  void map_plain_file();
-  void advance_mapping();
 
   Descriptor descriptor_;
   bool is_file_;
   off_t start_;
   off_t position_;
-  std::shared_ptr<uint8_t> mapped_;
-  size_t mapped_size_ = 0;
-  size_t populated_ = 0;
   Buffer plain_;
   Buffer packed_;
   std::shared_ptr<z_stream_s> gzip_;

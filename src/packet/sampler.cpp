@@ -98,8 +98,6 @@ struct Sampler::State {
   void sample_chunk(std::span<const Frame> frames, Sampled& out) {
     size_t count = 0;
     for (const Frame& frame : frames) {
-      // The next block of a mapped file comes from memory while this one is hashed.
-      for (const size_t line : {0, 64, 128}) __builtin_prefetch(frame.bytes.data() + (66 << 10) + line, 0, 2);
       Candidate& candidate = candidates[count];
       candidate = {&frame, rates.base_log2()};
       const Shortcut taken = try_shortcut(frame, blocks[count]);
