@@ -1,7 +1,6 @@
 // records_bench [SCENARIO [SECONDS [ONE_IN]]]: bytes and CPU time for each record, from a probe's batch to a matcher's
 // slice, over a tenth of the scenario's probes. Each starts on a new connection, and every batch must arrive unchanged.
 #include "batch/link/report_client.h"
-#include "batch/slice_layout.h"
 #include "reference_tap.h"
 
 using namespace sojourn;
@@ -30,30 +29,12 @@ auto timed(double& seconds, Work work) {
   return result;
 }
 
-/// The other design: only the source site sends flow keys, so an inbound slice is one run, with wider digests.
-void drop_inbound_flows(batch::Batch& sealed) {
-  for (batch::EncodedSlice& encoded : sealed.slices) {
-    batch::Slice slice;
-    or_throw(batch::decode_slice(encoded.bytes.view(), slice));
-    if (encoded.direction == batch::Direction::outbound || slice.runs.empty()) continue;
-    const auto count = static_cast<uint32_t>(slice.records.size());
-    std::ranges::sort(slice.records, {}, &batch::Record::offset_us);
-    slice.floods.clear();
-    slice.runs = {{.flow = {*parse_address("0.0.0.0"), *parse_address("0.0.0.0")},
-                   .count = count,
-                   .digest_bits = static_cast<uint8_t>(batch::digest_capacity(count, slice.shed_bits, 0)),
-                   .one_in_log2 = sealed.header.one_in_log2}};
-    encoded.bytes = batch::encode_slice(slice);
-  }
-}
-
 void measure(const bench::EmulatedTaps& taps, size_t tap, Totals& totals) {
   batch::WireEncoder encoder;
   batch::WireDecoder decoder;
   batch::Slice slice;
   const size_t chunk = taps.budget(tap).chunk_bytes;
   taps.seal(tap, *taps.open(tap), [&](batch::Batch sealed) {
-    drop_inbound_flows(sealed);
     const batch::Report report = std::move(sealed);
     const SharedBytes wire = or_throw(timed(totals.encoding_seconds, [&] { return encoder.encode(report); }));
     const batch::Report received = or_throw(timed(totals.receiving_seconds, [&] { return decoder.decode(wire); }));
