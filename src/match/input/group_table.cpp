@@ -3,10 +3,14 @@
 namespace sojourn::match {
 namespace {
 
-constexpr GroupId no_group = UINT32_MAX;
+/// An entry's low bits. They leave room for 2^26 groups, which is 5 GiB in one direction of one lane.
+constexpr int tag_bits = 6;
+constexpr uint32_t tag_mask = (1U << tag_bits) - 1;
 
 /// Spreads keys evenly even if a forged slice's digests are not random.
 uint64_t key_of(uint64_t flow_hash, uint64_t digest) { return (flow_hash ^ digest >> tail_bits) * 0x9e3779b97f4a7c15; }
+uint32_t tag_of(uint64_t key) { return (key >> 20 & tag_mask) | 1; }
+size_t home_of(uint64_t key, size_t size) { return (key >> 32) * size >> 32; }
 
 auto order_of(const Sighting& sighting) { return std::pair<Slot, Node>(+sighting.slot, +sighting.node); }
 
@@ -56,43 +60,26 @@ struct Plan {
     }
     next_group_ = free_pages_.back() * page_size;
     free_pages_.pop_back();
-
+    assert(next_group_ >> (32 - tag_bits) == 0);
     pages_[next_group_ / page_size].groups = std::make_unique_for_overwrite<std::array<Group, page_size>>();
   }
   pages_[next_group_ / page_size].used |= 1U << next_group_ % page_size;
   return next_group_++;
 }
 
-/// Keys are even, so one counting pass leaves only neighbours out of order.
-void GroupTable::sort(std::vector<Keyed>& items) {
-  thread_local std::vector<uint32_t> starts;
-  thread_local std::vector<Keyed> sorted;
-  const auto bucket_of = [buckets = items.size()](const Keyed& item) { return (item.key >> 32) * buckets >> 32; };
-  starts.assign(items.size() + 1, 0);
-  for (const Keyed& item : items) ++starts[bucket_of(item) + 1];
-  for (size_t bucket = 1; bucket < starts.size(); ++bucket) starts[bucket] += starts[bucket - 1];
-  sorted.resize(items.size());
-  for (const Keyed& item : items) sorted[starts[bucket_of(item)]++] = item;
-  for (size_t next = 1; next < sorted.size(); ++next) {
-    for (size_t at = next; at > 0 && sorted[at].key < sorted[at - 1].key; --at) std::swap(sorted[at], sorted[at - 1]);
+[[gnu::always_inline]] inline GroupId GroupTable::find_or_add(uint64_t key, bool& is_new) {
+  const uint32_t tag = tag_of(key);
+  size_t place = home_of(key, index_.size());
+  for (uint32_t entry = 0; (entry = index_[place]) != 0; place = place + 1 == index_.size() ? 0 : place + 1) {
+    if ((entry & tag_mask) != tag) continue;
+    const GroupId id = entry >> tag_bits;
+    if ((pages_[id / page_size].used >> id % page_size & 1) != 0 && (*this)[id].key == key) return id;
   }
-  items.swap(sorted);
-}
-
-/// Returns each record's place in the new index.
-std::vector<uint32_t> GroupTable::merge(std::span<const Keyed> sorted) {
-  std::vector<uint32_t> places(sorted.size());
-  std::vector<Keyed> merged;
-  merged.reserve(index_.size() + sorted.size());
-  auto old = index_.begin();
-  for (const Keyed& record : sorted) {
-    for (; old != index_.end() && old->key <= record.key; ++old) merged.push_back(*old);
-    if (merged.empty() || merged.back().key != record.key) merged.push_back({record.key, no_group});
-    places[record.value] = merged.size() - 1;
-  }
-  merged.insert(merged.end(), old, index_.end());
-  index_ = std::move(merged);
-  return places;
+  const GroupId id = new_group();
+  index_[place] = id << tag_bits | tag;
+  ++entries_;
+  is_new = true;
+  return id;
 }
 
 [[gnu::always_inline]] inline void GroupTable::note_if_regular(GroupId id) {
@@ -148,50 +135,40 @@ std::vector<uint32_t> GroupTable::merge(std::span<const Keyed> sorted) {
   return is_first;
 }
 
-void GroupTable::add(std::span<const Input> inputs) {
-  if (flows_.size() > 2 * flows_at_sweep_) sweep();
-  thread_local std::vector<Plan> plans;
-  thread_local std::vector<Keyed> keys;
-  plans.resize(std::max(plans.size(), inputs.size()));
-  keys.clear();
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    plans[index].make(inputs[index].slice, inputs[index].pattern);
-    for (const Plan::Step& step : plans[index].steps) keys.push_back({step.key, static_cast<uint32_t>(keys.size())});
-  }
-  sort(keys);
-  const std::vector<uint32_t> places = merge(keys);
+std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Sighting pattern) {
+  make_room(slice.records.size());
+  thread_local Plan plan;
+  plan.make(slice, pattern);
+  // The index is cold each time, so its lines are all asked for before the first is needed.
+  for (const Plan::Step& step : plan.steps) __builtin_prefetch(&index_[home_of(step.key, index_.size())]);
 
-  const uint32_t* place = places.data();
-  const Plan* plan = plans.data();
-  for (const auto& [slice, stage, pattern, groups] : inputs) {
-    groups->resize(slice.records.size());
-    size_t count = 0;
-    for (size_t index = 0; index < slice.records.size(); ++index) {
-      const batch::Record& record = slice.records[index];
-      const Plan::Step step = plan->steps[index];
-      const Plan::Run& run = plan->runs[step.run];
-      GroupId& id = index_[*place++].value;
-      if (id == no_group) {
-        id = new_group();
-        Group& group = (*pages_[id / page_size].groups)[id % page_size];
-        group.key = step.key;
-        group.flow = flows_.intern(slice.runs[step.run].flow, run.hash);
-        group.leading_zeros = std::countl_zero(record.digest | uint64_t{1} << tail_bits);
-        group.sole = group.crowded = 0;
-      }
-      Sighting sighting = run.pattern;
-      sighting.offset_us = record.offset_us;
-      sighting.watch_only = record.watch_only;
-      sighting.flooded = step.flooded;
-      sighting.tail = record.digest;
-      sighting.check = record.check;
-      sighting.copies = record.copies;
-      (*groups)[count] = id;
-      count += put(id, stage, sighting) ? 1 : 0;
+  std::vector<GroupId> ids(slice.records.size());
+  size_t count = 0;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const batch::Record& record = slice.records[index];
+    const Plan::Step step = plan.steps[index];
+    const Plan::Run& run = plan.runs[step.run];
+    bool is_new = false;
+    const GroupId id = find_or_add(step.key, is_new);
+    if (is_new) {
+      Group& group = (*pages_[id / page_size].groups)[id % page_size];
+      group.key = step.key;
+      group.flow = flows_.intern(slice.runs[step.run].flow, run.hash);
+      group.leading_zeros = std::countl_zero(record.digest | uint64_t{1} << tail_bits);
+      group.sole = group.crowded = 0;
     }
-    groups->resize(count);
-    ++plan;
+    Sighting sighting = run.pattern;
+    sighting.offset_us = record.offset_us;
+    sighting.watch_only = record.watch_only;
+    sighting.flooded = step.flooded;
+    sighting.tail = record.digest;
+    sighting.check = record.check;
+    sighting.copies = record.copies;
+    ids[count] = id;
+    count += put(id, stage, sighting) ? 1 : 0;
   }
+  ids.resize(count);
+  return ids;
 }
 
 void GroupTable::drop_before(Slot slot) {
@@ -203,13 +180,23 @@ void GroupTable::drop_before(Slot slot) {
     page = {};
     free_pages_.push_back(number);
   }
-  std::erase_if(index_, [&](const Keyed& entry) { return pages_[entry.value / page_size].used == 0; });
 }
 
-void GroupTable::sweep() {
-  flows_at_sweep_ = flows_.size();
+void GroupTable::make_room(size_t groups) {
+  if (2 * (entries_ + groups) < index_.size()) return;
+  entries_ = 0;
+  for (const Page& page : pages_) entries_ += std::popcount(page.used);
+  index_.assign(5 * (entries_ + groups) + 16, 0);
   std::vector<bool> flows_in_use(flows_.size());
-  for (const Keyed& entry : index_) flows_in_use[(*this)[entry.value].flow] = true;
+  for (uint32_t number = 0; number < pages_.size(); ++number) {
+    for (int member = 0; member < std::popcount(pages_[number].used); ++member) {
+      const Group& group = (*pages_[number].groups)[member];
+      size_t place = home_of(group.key, index_.size());
+      while (index_[place] != 0) place = place + 1 == index_.size() ? 0 : place + 1;
+      index_[place] = (number * page_size + member) << tag_bits | tag_of(group.key);
+      flows_in_use[group.flow] = true;
+    }
+  }
   flows_.keep_only(flows_in_use);
 }
 

@@ -1,7 +1,7 @@
-// The join, by sort and merge: finds each record's group.
+// The hash join: finds each record's group.
 //
-// Groups are laid down in order of arrival, in pages that are freed whole once they are old. The keys of all new slices
-// are sorted together and merged into the sorted keys of the live groups.
+// Groups are laid down in order of arrival, in pages that are freed whole once they are old. Nothing is ever deleted
+// from the index: its stale entries fail the comparison of keys, and are swept out when it fills up.
 #pragma once
 
 #include <forward_list>
@@ -25,15 +25,9 @@ class GroupTable {
  public:
   explicit GroupTable(StageSet stages) : stages_(stages) {}
 
-  struct Input {
-    batch::Slice slice;
-    Stage stage = 0;
-    Sighting pattern{};
-    std::vector<GroupId>* groups = nullptr;
-  };
+  /// Adds a slice's records, each made into a sighting like `pattern`. Returns their groups, each once.
 
-  /// Adds the slices' records, each made into a sighting like its pattern. Sets their groups, each once.
-  void add(std::span<const Input> inputs);
+  std::vector<GroupId> add(const batch::Slice& slice, Stage stage, Sighting pattern);
   /// Sightings before `slot` may vanish, and no more may be added.
   void drop_before(Slot slot);
 
@@ -71,16 +65,9 @@ class GroupTable {
     std::forward_list<Crowd> crowds;
   };
 
-  struct Keyed {
-    uint64_t key;
-    uint32_t value;
-  };
-
-  static void sort(std::vector<Keyed>& items);
-  std::vector<uint32_t> merge(std::span<const Keyed> sorted);
-  void sweep();
+  void make_room(size_t groups);
   GroupId new_group();
-
+  GroupId find_or_add(uint64_t key, bool& is_new);
   bool put(GroupId id, Stage stage, Sighting sighting);
   bool put_in_crowd(GroupId id, Stage stage, Sighting sighting);
   void note_if_regular(GroupId id);
@@ -89,9 +76,9 @@ class GroupTable {
   Slot dropped_before_ = earliest_slot;
   std::vector<Page> pages_;
   std::vector<uint32_t> free_pages_;
-  GroupId next_group_ = 0;    // A new page is needed when this is the start of one.
-  std::vector<Keyed> index_;  // Each live group's id, in order of key.
-  size_t flows_at_sweep_ = 0;
+  GroupId next_group_ = 0;       // A new page is needed when this is the start of one.
+  std::vector<uint32_t> index_;  // Open addressing. An entry is a group's id and a few bits of its key, or zero.
+  size_t entries_ = 0;
   FlowTable flows_;
 };
 

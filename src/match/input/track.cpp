@@ -74,26 +74,17 @@ void Track::join(Second second, SlotRange slots) {
     }
     std::ranges::sort(waiting, {},
                       [](const auto& next) { return std::tuple(next.first->slot, next.second, next.first->node); });
-    thread_local std::vector<GroupTable::Input> inputs;
-    inputs.resize(std::max(inputs.size(), waiting.size()));
-    size_t count = 0;
     for (size_t index = 0; index < waiting.size(); ++index) {
       if (index + 1 < waiting.size()) prefetch(waiting[index + 1].first->encoded.view());
-      Block& block = *waiting[index].first;
-      GroupTable::Input& input = inputs[count];
-      decode(block, input.slice);
-      input.stage = waiting[index].second;
-      input.pattern = {.slot = block.slot, .node = block.node};
-      input.groups = &block.groups;
-      count += block.damaged ? 0 : 1;
+      join(waiting[index].second, *waiting[index].first);
     }
-    groups_.add(std::span(inputs).first(count));
   }
   const bool adjoins = slots.begin <= joined_.end && joined_.begin <= slots.end;
   joined_ = adjoins ? SlotRange{std::min(joined_.begin, slots.begin), std::max(joined_.end, slots.end)} : slots;
 }
 
-void Track::decode(Block& block, batch::Slice& slice) {
+void Track::join(Stage stage, Block& block) {
+  thread_local batch::Slice slice;
   block.joined = true;
   block.damaged = !batch::decode_slice(block.encoded.view(), slice);
   uint32_t latest_us = 0;
@@ -113,6 +104,7 @@ void Track::decode(Block& block, batch::Slice& slice) {
     floods_[{block.slot, block.node, record.offset_us, record.digest & ((1U << tail_bits) - 1)}] =
         std::min(flood.unrecorded, most_unrecorded);
   }
+  block.groups = groups_.add(slice, stage, {.slot = block.slot, .node = block.node});
 }
 
 uint32_t Track::unrecorded(const Sighting& sighting) const {

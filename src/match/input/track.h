@@ -59,7 +59,7 @@ class Track {
   [[nodiscard]] uint32_t unrecorded(const Sighting& sighting) const;
 
  private:
-  void decode(Block& block, batch::Slice& slice);
+  void join(Stage stage, Block& block);
   void start_over();
 
   StageSet stages_;
