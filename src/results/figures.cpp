@@ -27,6 +27,7 @@ struct Percentiles {
 };
 
 Percentiles percentiles_of(const Figures& figures) {
+ if (figures.delay.count() <= 2) return {figures.delay.min(), figures.delay.max()};
   if (!figures.rolled_up && figures.delay.error() > 0) return {figures.p50, figures.p99};
   return {figures.delay.percentile(50), figures.delay.percentile(99)};
 }
@@ -165,14 +166,22 @@ const Figures& Summariser::summarise(const match::Entry& entry, const match::Tal
 }
 
 void fill_row(Row& row, const Figures& figures, const Labels& labels) {
-  const Label& label = labels[figures.terms.label];
+  fill_names(row, figures.terms.label, labels);
+  fill_numbers(row, figures);
+}
+
+void fill_names(Row& row, LabelId id, const Labels& labels) {
+  const Label& label = labels[id];
   row.segment = label.segment;
   row.from = labels.probe(label.from);
   row.to.clear();
   for (const ProbeNumber probe : label.to) row.to.push_back(labels.probe(probe));
   row.unknown_because.clear();
   for (const auto& [reason, probe] : label.unknown_because) row.unknown_because.push_back({reason, labels.probe(probe)});
-  row.one_in = figures.terms.one_in;
+  }
+
+void fill_numbers(Row& row, const Figures& figures) {
+ row.one_in = figures.terms.one_in;
   row.loss_wait_ms = figures.terms.loss_wait_ms;
   row.delivered = figures.delivered;
   row.lost = figures.lost;

@@ -71,6 +71,10 @@ class Summariser {
   std::vector<int32_t> scratch_;
 };
 
+/// Sets the segment, `from`, `to` and unknown_because.
+void fill_names(Row& row, LabelId label, const Labels& labels);
+/// Sets the counts, the figures and the settings.
+void fill_numbers(Row& row, const Figures& figures);
 /// Sets all of `row` but its time, seconds, state, sites, flow and waiting_for.
 void fill_row(Row& row, const Figures& figures, const Labels& labels);
 

@@ -5,63 +5,103 @@
 namespace sojourn::results {
 namespace {
 
-/// How many of an address's last bytes follow, by its two-bit code.
-constexpr std::array<size_t, 4> tail_sizes{0, 2, 4, 16};
+/// An address's code is this, or else half the number of its last bytes that follow.
+constexpr unsigned masked = 3;
 
-enum Changed : uint8_t { src_port_changed = 0x10, dst_port_changed = 0x20, proto_changed = 0x40, dscp_changed = 0x80 };
+// Which fields change is random, so both directions work on raw bytes and choose without branching. Each touches up to
+// eight bytes beyond what it uses.
+constexpr size_t longest_delta = 1 + 2 * (2 + sizeof(Address)) + 6;
+using Buffer = std::array<uint8_t, longest_delta + sizeof(uint64_t)>;
 
-unsigned tail_code(const Address& previous, const Address& address) {
-  if (std::memcmp(previous.data(), address.data(), 12) != 0) return 3;
-  if (std::memcmp(&previous[12], &address[12], 2) != 0) return 2;
-  return std::memcmp(&previous[14], &address[14], 2) != 0 ? 1 : 0;
+template <typename T>
+T load(const uint8_t* at) {
+  T value;
+  std::memcpy(&value, at, sizeof value);
+  return value;
 }
 
-/// A whole address is a mask of the bytes that differ, then those bytes: IPv6 addresses vary in the middle too.
-void write_address(ByteWriter& out, unsigned code, const Address& previous, const Address& address) {
-  if (tail_sizes[code] < address.size()) return out.raw(std::span(address).last(tail_sizes[code]));
-  uint16_t mask = 0;
-  for (size_t i = 0; i < address.size(); ++i) mask |= static_cast<uint16_t>((previous[i] != address[i] ? 1U : 0U) << i);
-  out.fixed(mask);
-  for (unsigned left = mask; left != 0; left &= left - 1) out.fixed(address[std::countr_zero(left)]);
+template <typename T>
+void store(uint8_t* at, T value) {
+  std::memcpy(at, &value, sizeof value);
 }
 
-void read_address(ByteReader& in, unsigned code, Address& address) {
-  if (tail_sizes[code] < address.size()) {
-    const ByteView tail = in.raw(tail_sizes[code]);
-    std::ranges::copy_backward(tail, address.end());
+/// Returns the address's code. IPv6 addresses vary in the middle too, so they get a mask of the bytes that differ.
+unsigned write_address(uint8_t*& at, const Address& previous, const Address& address) {
+  const auto end = load<uint64_t>(&address[8]);
+  const uint64_t changed = end ^ load<uint64_t>(&previous[8]);
+  if (load<uint64_t>(&address[0]) == load<uint64_t>(&previous[0]) && changed << 32 == 0) {
+    const unsigned code = (changed != 0 ? 1U : 0U) + (changed << 16 != 0 ? 1U : 0U);
+    store(at, end >> 32 >> (32 - 16 * code));
+    at += 2 * code;
+    return code;
+  }
+  uint8_t* const mask_at = std::exchange(at, at + 2);
+  unsigned mask = 0;
+  for (size_t i = 0; i < address.size(); ++i) {
+    const unsigned differs = previous[i] != address[i] ? 1 : 0;
+    mask |= differs << i;
+    *at = address[i];
+    at += differs;
+  }
+  store(mask_at, static_cast<uint16_t>(mask));
+  return masked;
+}
+
+void read_address(const uint8_t*& at, unsigned code, Address& address) {
+  if (code != masked) {
+    const uint64_t kept = load<uint64_t>(&address[8]) & UINT64_MAX >> 16 * code;
+    store(&address[8], kept | load<uint64_t>(at) << 32 << (32 - 16 * code));
+    at += 2 * code;
     return;
   }
-  for (unsigned left = in.fixed<uint16_t>(); left != 0; left &= left - 1) {
-    address[std::countr_zero(left)] = in.fixed<uint8_t>();
-  }
+  for (unsigned left = load<uint16_t>(std::exchange(at, at + 2)); left != 0; left &= left - 1) address[std::countr_zero(left)] = *at++;
+}
+
+template <typename T>
+unsigned write_field(uint8_t*& at, T previous, T value) {
+  const unsigned differs = previous != value ? 1 : 0;
+  store(at, value);
+  at += sizeof value * differs;
+  return differs;
+}
+
+template <typename T>
+void read_field(const uint8_t*& at, unsigned differs, T& value) {
+  value ^= (value ^ load<T>(at)) & -differs;
+  at += sizeof value * differs;
 }
 
 }  // namespace
 
 void write_flow_delta(ByteWriter& out, const FlowKey& previous, const FlowKey& flow) {
-  const unsigned src_code = tail_code(previous.src, flow.src);
-  const unsigned dst_code = tail_code(previous.dst, flow.dst);
-  const unsigned changes = src_code | dst_code << 2 | (flow.src_port != previous.src_port ? src_port_changed : 0) |
-                           (flow.dst_port != previous.dst_port ? dst_port_changed : 0) |
-                           (flow.proto != previous.proto ? proto_changed : 0) |
-                           (flow.dscp != previous.dscp ? dscp_changed : 0);
-  out.fixed(static_cast<uint8_t>(changes));
-  write_address(out, src_code, previous.src, flow.src);
-  write_address(out, dst_code, previous.dst, flow.dst);
-  if ((changes & src_port_changed) != 0) out.fixed(flow.src_port);
-  if ((changes & dst_port_changed) != 0) out.fixed(flow.dst_port);
-  if ((changes & proto_changed) != 0) out.fixed(flow.proto);
-  if ((changes & dscp_changed) != 0) out.fixed(flow.dscp);
+  Buffer buffer;
+  uint8_t* at = &buffer[1];
+  unsigned changes = write_address(at, previous.src, flow.src);
+  changes |= write_address(at, previous.dst, flow.dst) << 2;
+  changes |= write_field(at, previous.src_port, flow.src_port) << 4;
+  changes |= write_field(at, previous.dst_port, flow.dst_port) << 5;
+  changes |= write_field(at, previous.proto, flow.proto) << 6;
+  changes |= write_field(at, previous.dscp, flow.dscp) << 7;
+  buffer[0] = static_cast<uint8_t>(changes);
+  out.raw({buffer.data(), at});
 }
 
 void read_flow_delta(ByteReader& in, FlowKey& flow) {
-  const unsigned changes = in.fixed<uint8_t>();
-  read_address(in, changes & 3, flow.src);
-  read_address(in, changes >> 2 & 3, flow.dst);
-  if ((changes & src_port_changed) != 0) flow.src_port = in.fixed<uint16_t>();
-  if ((changes & dst_port_changed) != 0) flow.dst_port = in.fixed<uint16_t>();
-  if ((changes & proto_changed) != 0) flow.proto = in.fixed<uint8_t>();
-  if ((changes & dscp_changed) != 0) flow.dscp = in.fixed<uint8_t>();
+  Buffer padded;
+  const uint8_t* start = in.rest().data();
+  if (in.rest().size() < padded.size()) {
+    std::fill(std::ranges::copy(in.rest(), padded.begin()).out, padded.end(), 0);
+    start = padded.data();
+  }
+  const uint8_t* at = start;
+  const unsigned changes = *at++;
+  read_address(at, changes & 3, flow.src);
+  read_address(at, changes >> 2 & 3, flow.dst);
+  read_field(at, changes >> 4 & 1, flow.src_port);
+  read_field(at, changes >> 5 & 1, flow.dst_port);
+  read_field(at, changes >> 6 & 1, flow.proto);
+  read_field(at, changes >> 7, flow.dscp);
+  in.raw(at - start);
 }
 
 }  // namespace sojourn::results

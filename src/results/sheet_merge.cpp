@@ -26,8 +26,7 @@ class SheetMerger::Inputs {
   Result<> advance() {
     Input& input = *heap_.front();
     if (!input.reader) SOJOURN_TRY(open(input));
-    bool more = input.reader->next_flow();
-    while (more && rules_.wants_flow && !rules_.wants_flow(input.reader->flow())) more = input.reader->next_flow();
+    const bool more = next_wanted_flow(*input.reader);
     if (input.reader->failed()) return fail("rows of time {} cannot be decoded", input.sheet->time);
 
     if (more) {
@@ -53,6 +52,20 @@ class SheetMerger::Inputs {
       heap_[std::exchange(hole, child)] = heap_[child];
     }
     heap_[hole] = input;
+  }
+
+  bool next_wanted_flow(SheetReader& reader) const {
+    const std::span<const FlowKey> only = rules_.only_flows;
+    for (auto candidate = only.begin(); reader.next_flow();) {
+      const FlowKey& flow = reader.flow();
+      if (!only.empty()) {
+        if (*candidate < flow) candidate = std::lower_bound(candidate, only.end(), flow);
+        if (candidate == only.end()) return false;
+        if (*candidate != flow) continue;
+      }
+      if (!rules_.wants_flow || rules_.wants_flow(flow)) return true;
+    }
+    return false;
   }
 
   Result<> open(Input& input) {

@@ -65,7 +65,7 @@ Result<> offer_rows(Scanner& scanner, Walk& walk, std::span<const Walk::Ref> ref
     score = score_of(scanner.query().order, figures);
     return score > leaders.to_beat();
   };
-  return scanner.scan(walk, refs, {}, beats, [&](const Row& row) {
+  return scanner.scan(walk, refs, {.filter = beats}, [&](const Row& row) {
     leaders.offer(results::position_of(row), score);
     return true;
   });
@@ -121,8 +121,8 @@ Result<> read_leaders(Scanner& scanner, const Leaders& leaders, std::vector<Row>
         const auto next = std::ranges::lower_bound(flows, ref.outline->first);
         return next != flows.end() && *next <= ref.outline->last;
       });
-      const auto is_leader = [&](const FlowKey& flow) { return std::ranges::binary_search(flows, flow); };
-      SOJOURN_TRY(scanner.scan(walk, refs, is_leader, {}, [&](Row& row) {
+      
+      SOJOURN_TRY(scanner.scan(walk, refs, {.only_flows = flows}, [&](Row& row) {
         if (leaders.scores().contains(results::position_of(row))) rows.push_back(std::move(row));
         return true;
       }));

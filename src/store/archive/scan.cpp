@@ -69,8 +69,7 @@ Walk Scanner::walk(Table table, std::function<bool(const Direction&)> also) {
               .wants_outline = [this](const results::Outline& outline) { return may_hold_flows(query(), outline); }}};
 }
 
-Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const std::function<bool(const FlowKey&)>& wants,
-                       const Filter& filter, const Visitor& visit) {
+Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection, const Visitor& visit) {
   if (refs.empty()) return {};
   const Query& asked = query();
   const Range interval = walk.interval();
@@ -89,15 +88,15 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const std::f
     }
   }
 
-  results::MergeRules rules{.kind = asked.kind, .roll_up = rolls_up, .most_open_bytes = most_open_bytes};
-  rules.wants_flow = [&](const FlowKey& flow) { return (!wants || wants(flow)) && wants_flow(asked, flow); };
+  results::MergeRules rules{.kind = asked.kind, .roll_up = rolls_up, .only_flows = selection.only_flows, .most_open_bytes = most_open_bytes};
+  rules.wants_flow = [&](const FlowKey& flow) { return (!selection.first_flow || flow >= *selection.first_flow) && wants_flow(asked, flow); };
   rules.wants_label = [&](const results::Label& label) {
     return wants_entrance(asked, label.segment, labels_.probe(label.from)) &&
            (!asked.state || *asked.state == states[index_of(label.segment)]);
   };
   const Direction& direction = direction_of(refs.front());
   return merger_.merge(walk.sheets_of(refs), rules, [&](const FlowKey& flow, const Figures& figures) {
-    if (filter && !filter(flow, figures)) return true;
+    if (selection.filter && !selection.filter(flow, figures)) return true;
     Row row{.time = interval.begin,
             .seconds = static_cast<uint32_t>(std::min<Second>(interval.end - interval.begin, UINT32_MAX)),
             .src_site = direction.first,
@@ -141,8 +140,8 @@ Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filte
         });
         group = rest;
       }
-      const auto is_due = [&](const FlowKey& flow) { return place > 0 || flow >= resume->flow; };
-      SOJOURN_TRY(scanner.scan(walk, group, is_due, filter, [&](Row& row) {
+      const Scanner::Selection selection{.first_flow = place == 0 ? std::optional(resume->flow) : std::nullopt, .filter = filter};
+      SOJOURN_TRY(scanner.scan(walk, group, selection, [&](Row& row) {
         if (place == 0 && results::position_of(row) < *resume) return true;
         if (answer.rows.size() >= query.limit) {
           answer.next = results::cursor_at(results::position_of(row));

@@ -12,6 +12,13 @@ class Scanner {
   /// May move from the row. Returns whether to go on.
   using Visitor = std::function<bool(results::Row&)>;
 
+  /// Narrows the query further. What is left empty takes all.
+  struct Selection {
+    std::optional<FlowKey> first_flow;
+    std::span<const FlowKey> only_flows;  ///< In order.
+    Filter filter;
+  };
+
   Scanner(Reader& reader, Plan& plan, std::span<const Source> sources)
       : reader_(reader), plan_(plan), sources_(sources) {}
 
@@ -20,9 +27,8 @@ class Scanner {
 
   /// Skips what the query's sites and flows rule out, and the directions that `also`, if given, rejects.
   [[nodiscard]] Walk walk(Table table, std::function<bool(const Direction&)> also = {});
-  /// `refs` are of one direction, in the walk's interval. Either function may be empty, to take all.
-  [[nodiscard]] Result<> scan(Walk& walk, std::span<const Walk::Ref> refs,
-                              const std::function<bool(const FlowKey&)>& wants_flow, const Filter& filter,
+  /// `refs` are of one direction, in the walk's interval.
+ [[nodiscard]] Result<> scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection,
                               const Visitor& visit);
 
  private:
