@@ -10,6 +10,7 @@ namespace {
 constexpr Nanos sync_spacing = 10ms;
 /// A probe that hears nothing for longer tries another collector.
 constexpr Nanos longest_wait = 1200ms;
+constexpr Nanos slow_write = 500ms;
 constexpr size_t largest_queue_bytes = 64 << 20;
 constexpr size_t most_awaited = 65'536;
 
@@ -166,7 +167,10 @@ void Intake::flush() {
   const auto parts = std::make_shared<const std::vector<store::Part>>(std::exchange(queue_, {}));
   loop_.compute(
       Pool::disk, [this, parts] { return store_.append(*parts); },
-      [this, parts, callers = std::exchange(queue_callers_, {})](const Result<>& outcome) {
+      [this, parts, started = loop_.steady_now(),
+       callers = std::exchange(queue_callers_, {})](const Result<>& outcome) {
+        if (const Nanos took = loop_.steady_now() - started; took > slow_write)
+          spdlog::warn("the disk took {} ms to save {} batches", took / 1ms, parts->size());
         writing_ = false;
         ++appends_;
         unwritten_ = {};
