@@ -32,11 +32,18 @@ struct FakeDisk::State {
   uint64_t capacity = uint64_t{1} << 40;
   bool failing = false;
 
-  [[nodiscard]] uint64_t free_bytes() const {
+  std::function<void()> watcher;
+
+  [[nodiscard]] std::unique_lock<std::mutex> begin_change() {
+    if (watcher) watcher();
+    return std::unique_lock(mutex);
+  }
+  [[nodiscard]] uint64_t used_bytes() const {
     uint64_t used = 0;
     for (const auto& [name, content] : files) used += content->bytes.size();
-    return capacity - std::min(used, capacity);
+    return used;
   }
+  [[nodiscard]] uint64_t free_bytes() const { return capacity - std::min(used_bytes(), capacity); }
 };
 
 class FakeDisk::FakeFile final : public File {
@@ -45,21 +52,21 @@ class FakeDisk::FakeFile final : public File {
       : disk_(std::move(disk)), content_(std::move(content)) {}
 
   Result<> append(ByteView bytes) override {
-    const std::scoped_lock lock(disk_->mutex);
+    const auto lock = disk_->begin_change();
     if (bytes.size() > disk_->free_bytes()) return fail("No space left on device");
     content_->bytes.insert(content_->bytes.end(), bytes.begin(), bytes.end());
     return {};
   }
 
   Result<> sync() override {
-    const std::scoped_lock lock(disk_->mutex);
+    const auto lock = disk_->begin_change();
     if (disk_->failing) return fail("Input/output error");
     content_->synced = content_->bytes.size();
     return {};
   }
 
   Result<> truncate(uint64_t size) override {
-    const std::scoped_lock lock(disk_->mutex);
+    const auto lock = disk_->begin_change();
     content_->bytes.resize(size);
     content_->synced = std::min<size_t>(content_->synced, size);
     return {};
@@ -115,15 +122,23 @@ void FakeDisk::damage(std::mt19937_64& random) {
   bytes[random() % bytes.size()] ^= 0xff;
 }
 
+void FakeDisk::watch_changes(std::function<void()> watcher) { state_->watcher = std::move(watcher); }
+
+uint64_t FakeDisk::used_bytes() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->used_bytes();
+}
+
 std::unique_ptr<FakeDisk> FakeDisk::clone() const {
   const std::scoped_lock lock(state_->mutex);
   auto copy = std::make_unique<FakeDisk>();
   copy->state_->files = copy_of(state_->files);
+  copy->state_->removed = copy_of(state_->removed);
   return copy;
 }
 
 Result<std::shared_ptr<File>> FakeDisk::create(const std::string& name) {
-  const std::scoped_lock lock(state_->mutex);
+  const auto lock = state_->begin_change();
   state_->removed.erase(name);
   return std::make_shared<FakeFile>(state_, state_->files[name] = std::make_shared<Content>());
 }
@@ -145,7 +160,7 @@ Result<std::vector<FileInfo>> FakeDisk::list(const std::string& prefix) const {
 }
 
 Result<> FakeDisk::remove(const std::string& name) {
-  const std::scoped_lock lock(state_->mutex);
+  const auto lock = state_->begin_change();
   state_->removed.insert(state_->files.extract(name));
   constexpr size_t most_undoable = 16;
   if (state_->removed.size() > most_undoable) state_->removed.erase(state_->removed.begin());
@@ -153,7 +168,7 @@ Result<> FakeDisk::remove(const std::string& name) {
 }
 
 Result<> FakeDisk::rename(const std::string& from, const std::string& to) {
-  const std::scoped_lock lock(state_->mutex);
+  const auto lock = state_->begin_change();
   const auto moved = state_->files.extract(from);
   if (!moved) return fail("{}: No such file or directory", from);
   state_->files[to] = moved.mapped();

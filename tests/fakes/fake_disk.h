@@ -1,6 +1,7 @@
 // A disk in memory that loses what was not synced.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <random>
@@ -22,6 +23,9 @@ class FakeDisk final : public Disk {
   void set_failing(bool failing);
   /// Flips one byte of a random file.
   void damage(std::mt19937_64& random);
+  /// Called before each change to the disk, so that a test can cut the power in the middle of a job.
+  void watch_changes(std::function<void()> watcher);
+  [[nodiscard]] uint64_t used_bytes() const;
   /// A separate disk with the same content, as a backup would be.
   [[nodiscard]] std::unique_ptr<FakeDisk> clone() const;
 

@@ -7,7 +7,8 @@ namespace sojourn::fakes {
 namespace {
 
 constexpr Nanos retransmit_after = 200ms;
-constexpr size_t handshake_bytes = 2000;
+/// Each end's part of a handshake. The dialler's leaves when the answer to its dial arrives.
+constexpr size_t handshake_bytes = 1500;
 
 enum class Kind : uint8_t { dial, accept, message, close };
 
@@ -19,7 +20,7 @@ struct Item {
     constexpr size_t framing = 26;
     constexpr size_t segment = 1448;
     constexpr size_t segment_headers = 52;
-    const size_t stream = kind == Kind::dial || kind == Kind::accept ? handshake_bytes : bytes.size() + framing;
+    const size_t stream = kind == Kind::accept ? handshake_bytes : bytes.size() + framing;
     return stream + (stream + segment - 1) / segment * segment_headers;
   }
 };
@@ -52,6 +53,7 @@ class End : public std::enable_shared_from_this<End> {
   Identity peer;
   std::weak_ptr<End> far;
   ConnectionEvents events;
+  bool dialler = false;
   bool closed = false;
   uint64_t bytes_per_second = 0;
   uint64_t wire_bytes = 0;
@@ -59,6 +61,11 @@ class End : public std::enable_shared_from_this<End> {
 
  private:
   [[nodiscard]] bool cut() const { return world.links[{self.name, peer.name}].cut; }
+
+  void count_on_wire(size_t size) {
+    wire_bytes += size;
+    if (world.wire_watcher) world.wire_watcher(self.name, peer.name, size);
+  }
 
   void later(Nanos delay, void (End::*action)()) {
     world.schedule(nullptr, delay, [end = shared_from_this(), action] { ((*end).*action)(); });
@@ -72,8 +79,7 @@ class End : public std::enable_shared_from_this<End> {
     if (cut()) return later(retransmit_after, &End::depart);
     const size_t size = outbox_.front().wire_bytes();
     queued_bytes -= outbox_.front().bytes.size();
-    wire_bytes += size;
-    if (world.wire_watcher) world.wire_watcher(self.name, peer.name, size);
+    count_on_wire(size);
     in_flight_.push_back(std::move(outbox_.front()));
     outbox_.pop_front();
     later(world.transit_time(self.name, peer.name), &End::arrive);
@@ -116,6 +122,7 @@ class End : public std::enable_shared_from_this<End> {
       // The handler may destroy the connection, and its own function with it.
       const ConnectionEvents handlers = events;
       if (item.kind == Kind::accept) {
+        if (dialler) count_on_wire(item.wire_bytes());
         if (handlers.on_open) handlers.on_open();
       } else if (item.kind == Kind::message && item.bytes.size() <= handlers.largest_message) {
         handlers.on_message(item.bytes);
@@ -167,6 +174,7 @@ std::unique_ptr<Connection> FakeHost::connect(const Member& collector) {
   const Identity peer{Role::collector, collector.name};
   const auto dialler = std::make_shared<End>(world, this, identity, peer);
   const auto listener = std::make_shared<End>(world, nullptr, peer, identity);
+  dialler->dialler = true;
   dialler->far = listener;
   listener->far = dialler;
   dialler->send({Kind::dial, {}});

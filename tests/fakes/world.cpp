@@ -20,7 +20,9 @@ bool World::State::step(Nanos deadline) {
     events.insert(std::move(node));
     return true;
   }
+  running = host;
   node.mapped().task();
+  running = nullptr;
   return true;
 }
 
@@ -79,6 +81,9 @@ void World::watch_wire(std::function<void(const std::string&, const std::string&
 }
 
 Nanos World::now() const { return state_->now; }
+std::string_view World::running() const {
+  return state_->running != nullptr ? state_->running->identity.name : std::string_view();
+}
 std::mt19937_64& World::random() { return state_->random; }
 void World::schedule(Nanos delay, Task task) { state_->schedule(nullptr, delay, std::move(task)); }
 

@@ -36,6 +36,8 @@ struct EtcdState {
   bool available = true;
   /// The chance that a swap times out. It then lands at once, seconds later or never.
   double timeout_chance = 0;
+  /// Raise it when etcd is built anew: requests that were on their way to the old one then never land.
+  uint64_t build = 0;
 };
 
 class World {
@@ -58,6 +60,8 @@ class World {
   void watch_wire(std::function<void(const std::string& from, const std::string& to, size_t wire_bytes)> watcher);
 
   [[nodiscard]] Nanos now() const;
+  /// The name of the host whose task is running. Empty in the test's own steps.
+  [[nodiscard]] std::string_view running() const;
   std::mt19937_64& random();
   /// For the test's own steps, which belong to no host.
   void schedule(Nanos delay, Task task);

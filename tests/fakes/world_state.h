@@ -51,6 +51,7 @@ struct World::State {
   Nanos transit_time(const std::string& from, const std::string& to);
 
   Nanos now = World::start;
+  const FakeHost* running = nullptr;
   std::mt19937_64 random;
   std::map<std::pair<std::string, std::string>, Link> links;
   EtcdState etcd;

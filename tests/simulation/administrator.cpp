@@ -1,0 +1,78 @@
+#include "simulation/administrator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+
+namespace sojourn::simulation {
+namespace {
+
+constexpr Nanos patience = 5s;
+
+/// Changes that leave the truth as it is: with every packet made, sparser sampling only leaves some out.
+std::string draw_network_text(const Plan& plan, Dice& dice) {
+  std::string text = plan.network->text;
+  const int one_in = dice.choose({1, 1, 2});
+  boost::replace_first(text, "one_in = 1", fmt::format("one_in = {}\nkey_epoch = {}", one_in, dice.below(3)));
+  boost::replace_first(text, fmt::format("loss_wait_ms = {}", plan.emulation->scenario().loss_wait_ms),
+                       fmt::format("loss_wait_ms = {}", dice.choose({1000, 2000})));
+  if (dice.one_in(3)) text += "[[site]]\nname = 'spare'\nprefixes = ['10.200.0.0/16']\n";
+  return text;
+}
+
+}  // namespace
+
+void Administrator::give(const std::string& title, const cluster::Order& order, const Task& done) {
+  spdlog::info("* ordered: {}", title);
+  pending_.insert(title);
+  attempt(title, order, done);
+}
+
+void Administrator::attempt(const std::string& title, const cluster::Order& order, const Task& done) {
+  const auto progress = [title](const std::string& stage) { spdlog::info("{}: {}", title, stage); };
+  cluster::give_order(host_, host_, stage_.members, order, patience, progress,
+                      [this, title, order, done](const Result<std::string>& outcome) {
+                        spdlog::info("{}: {}", title, outcome ? *outcome : outcome.error().message);
+                        if (!outcome) return host_.schedule(500ms, [=, this] { attempt(title, order, done); });
+                        pending_.erase(pending_.find(title));
+                        done();
+                      });
+}
+
+CollectorMachine* Administrator::pick_leaver() {
+  if (anchor_.empty()) anchor_ = collectors_[stage_.dice.below(stage_.plan.founders)].name();
+  const std::string name = stage_.dice.pick(stage_.members).name;
+  return name == anchor_ ? nullptr : &*std::ranges::find(collectors_, name, &Machine::name);
+}
+
+void Administrator::change_members(bool add, CollectorMachine* leaver) {
+  cluster::order::ChangeMembers order;
+  if (add) order.add = member_named(collectors_.emplace_back(stage_, fmt::format("c{}", collectors_.size() + 1)).name());
+  if (leaver != nullptr) order.remove = leaver->name();
+  changing_members_ = true;
+  const std::string title =
+      fmt::format("add {}, remove {}", add ? order.add->name : "none", order.remove.value_or("none"));
+  give(title, order, [this, order, leaver] {
+    changing_members_ = false;
+    if (order.add) stage_.members.push_back(*order.add);
+    if (leaver == nullptr) return;
+    std::erase(stage_.members, member_named(leaver->name()));
+    leaver->switched_off = true;
+    leaver->crash(true);
+  });
+}
+
+void Administrator::change_network() {
+  const std::string title = "apply";
+  if (!pending_.contains(title)) give(title, cluster::order::Apply{"next.toml", draw_network_text(stage_.plan, stage_.dice)}, [] {});
+}
+
+void Administrator::retire(const std::string& probe) {
+  stage_.receipts.retire(config::id_of(probe));
+  give("retire " + probe, cluster::order::Retire{probe}, [] {});
+}
+
+void Administrator::recover(const Task& done) { give("recover", cluster::order::Recover{}, done); }
+
+}  // namespace sojourn::simulation

@@ -1,0 +1,215 @@
+#include "simulation/audit.h"
+
+#include <algorithm>
+
+#include "emulator/check/checker.h"
+#include "match/matcher.h"
+
+namespace sojourn::simulation {
+namespace {
+
+using emulator::Fault;
+using results::Row;
+
+constexpr Nanos promised_time_to_final = 10s;
+
+Promise promise_broken_by(Fault fault) {
+  switch (fault) {
+    case Fault::false_loss:
+    case Fault::missed_loss:
+    case Fault::unknown_without_cause:
+      return Promise::no_false_loss;
+    case Fault::double_count:
+    case Fault::false_duplicates:
+    case Fault::extra_row:
+      return Promise::counts_once;
+    case Fault::short_count:
+    case Fault::missing_row:
+      return Promise::saved_survives;
+    case Fault::delay_outside_bound:
+    case Fault::variation_outside_bound:
+    case Fault::good_clocks_degraded:
+      return Promise::bounds_hold;
+    default:
+      return Promise::final_stays;
+  }
+}
+
+/// A slot with no batch may have been declared gone for several reasons, and any of them is right.
+std::vector<Row> with_gaps_alike(std::vector<Row> rows) {
+  for (Row& row : rows) {
+    auto& causes = row.unknown_because;
+    for (match::Cause& cause : causes) {
+      if (cause.reason == Reason::spool_lost || cause.reason == Reason::retired) cause.reason = Reason::not_capturing;
+    }
+    std::ranges::sort(causes);
+    causes.erase(std::ranges::unique(causes).begin(), causes.end());
+  }
+  return rows;
+}
+
+/// What the rows must be under one version of the network file.
+class Reference {
+ public:
+  Reference(Stage& stage, config::NetworkPtr network) : network_(std::move(network)), matcher_(network_) {
+    for (const config::Probe& probe : network_->probes) {
+      const Receipts::Account& account = stage.receipts.of(probe.id);
+      for (const auto& [slot, batch] : account.offered) {
+        if (account.acknowledged.contains(slot)) matcher_.add(batch);
+        axis_error_ = std::max(axis_error_, batch.header.clock.axis_error);
+      }
+      for (const SlotRange gap : RangeSet({earliest_slot, latest_slot}) - account.acknowledged)
+        matcher_.add(batch::Gap{probe.id, gap});
+      doubtful_[probe.site] |= stage.receipts.doubtful(probe.id);
+      reported_[probe.site] |= account.acknowledged;
+    }
+  }
+
+  /// Nothing if the receipts leave it open.
+  std::optional<Groups> rows(config::Lane lane, Second second) {
+    if ((doubtful_[lane.low] | doubtful_[lane.high]).overlaps(match::reach(*network_, second, axis_error_))) return {};
+    // A cluster has no rows for a time of which it has heard nothing.
+    if (!(reported_[lane.low] | reported_[lane.high]).overlaps(match::reach(*network_, second, 0ns))) return Groups();
+    std::vector<Row> rows;
+    for (const match::Verdict& verdict : matcher_.judge(lane, second).verdicts) {
+      for (const auto kind : {results::RowKind::path, results::RowKind::flow})
+        results::for_each_row(verdict, kind, results::State::final, [&](const Row& row) { rows.push_back(row); });
+    }
+    return group(std::move(rows));
+  }
+
+ private:
+  config::NetworkPtr network_;
+  match::Matcher matcher_;
+  Nanos axis_error_{};
+  std::map<config::SiteId, RangeSet> doubtful_;
+  std::map<config::SiteId, RangeSet> reported_;
+};
+
+void compare(Stage& stage, const emulator::Route& route, Second second, const Groups& expected, const Groups& rows) {
+  for (const auto& [src, dst] : {std::pair(route.src, route.dst), std::pair(route.dst, route.src)}) {
+    for (const emulator::SegmentEnds& ends : emulator::segments_of(route)) {
+      const GroupKey key{second, emulator::site_name(src), emulator::site_name(dst), ends.segment};
+      const auto rows_in = [&](const Groups& groups) {
+        return groups.contains(key) ? with_gaps_alike(groups.at(key)) : std::vector<Row>();
+      };
+      const std::vector<Row> due = rows_in(expected);
+      const std::vector<Row> served = rows_in(rows);
+      stage.outcome.counts["rows equal to the reference"] += due == served ? due.size() : 0;
+      if (due == served) continue;
+      stage.report(Promise::saved_survives, fmt::format("{}, from acknowledged batches and as served:{}", describe(key),
+                                                        difference(due, served)));
+    }
+  }
+}
+
+/// Checks each batch's place on the axis against the error that it states, and returns the largest true error.
+Nanos check_axis(Stage& stage) {
+  const emulator::Emulation& emulation = *stage.plan.emulation;
+  const bool misled = std::ranges::count(stage.plan.armed, Trouble::wrong_clock) > 0 && stage.plan.skewed_clocks;
+  Nanos largest{};
+  for (const emulator::Tap& tap : emulation.taps()) {
+    for (const auto& [slot, batch] : stage.receipts.of(config::id_of(tap.name)).offered) {
+      const batch::ClockEvidence& clock = batch.header.clock;
+      const Nanos stamp = emulation.stamp(tap, start_of(slot) - stage.plan.traffic_begin());
+      const Nanos error = std::chrono::abs(clock.start - stamp);
+      largest = std::max(largest, error + std::chrono::abs(clock.length - slot_length));
+      if (error <= clock.axis_error + (misled ? small_clock_error : 0ns)) continue;
+      stage.report(Promise::bounds_hold, fmt::format("{} placed {} with an error of {} us, and stated {} us", tap.name,
+                                                     run_time(start_of(slot)), error / 1us, clock.axis_error / 1us));
+    }
+  }
+  return largest;
+}
+
+/// The matcher gives a blind probe an empty row that says so, but only while other probes show the lane to be active.
+/// Where the probe truly was blind, or sampling may have kept nothing, no row is as right as that one.
+void add_rows_of_blind_probes(Stage& stage, const emulator::Route& route, Second second, Slot margin, std::vector<Row>& rows) {
+  const SlotRange slots{first_slot_of(second) - margin, first_slot_of(second + 1) + margin};
+  const bool sparse = stage.receipts.sampled_sparsely().overlaps(match::reach(*stage.plan.network, second, margin * slot_length));
+  for (const emulator::SegmentEnds& ends : emulator::segments_of(route)) {
+    for (const size_t tap : route.stages[ends.near_stage]) {
+      const std::string& from = stage.plan.emulation->taps()[tap].name;
+      const auto is_its = [&](const Row& row) { return row.segment == ends.segment && row.from == from; };
+      if (std::ranges::any_of(rows, is_its) || (!sparse && stage.receipts.vouches(config::id_of(from), slots))) continue;
+      rows.push_back({.time = second, .state = results::State::final, .segment = ends.segment, .from = from,
+                      .unknown_because = {{Reason::not_capturing, from}}});
+    }
+  }
+}
+
+}  // namespace
+
+void check_against_truth(Stage& stage, const Groups& rows) {
+  const Plan& plan = stage.plan;
+  const Nanos axis_tolerance = check_axis(stage) + 1ms;
+  emulator::Scenario scenario = plan.emulation->scenario();
+  scenario.axis_tolerance_ms = emulator::in_seconds(axis_tolerance) * 1e3;
+  const auto same_run = or_throw(emulator::Emulation::create(scenario, plan.emulation_seed, plan.emulation->start()));
+  const emulator::Emulation& emulation = *same_run;
+  emulator::Score score;
+  for (const emulator::Route& route : emulation.routes()) {
+    std::map<Second, std::vector<Row>> seconds;
+    for (const auto& [key, members] : rows) {
+      if (key.src_site == emulator::site_name(route.src) && key.dst_site == emulator::site_name(route.dst))
+        std::ranges::copy(members, std::back_inserter(seconds[key.time]));
+    }
+    emulator::RouteChecker checker(emulation, route);
+    for (Second second = plan.seconds().begin; second < plan.seconds().end; ++second) {
+      add_rows_of_blind_probes(stage, route, second, plan.skewed_clocks ? axis_tolerance / slot_length + 1 : 0, seconds[second]);
+      checker.check(second, seconds[second]);
+    }
+    score += checker.finish();
+  }
+  for (const auto& [fault, count] : score.faults) {
+    const std::string name = boost::describe::enum_to_string(fault, "");
+    const auto example = std::ranges::find_if(score.examples, [&](auto& text) { return text.starts_with(name); });
+    stage.report(promise_broken_by(fault), example != score.examples.end() ? *example : name);
+  }
+  stage.outcome.counts["packets"] += score.packets;
+  stage.outcome.counts["packets delivered"] += score.delivered;
+  stage.outcome.counts["packets lost"] += score.lost;
+}
+
+void check_against_receipts(Stage& stage, const Groups& rows) {
+  std::map<uint64_t, Reference> references;
+  const SlotRange seconds = stage.plan.seconds();
+  for (Second second = seconds.begin; second < seconds.end; ++second) {
+    const config::Revision* revision = nullptr;
+    for (const auto& [version, one] : stage.receipts.revisions()) revision = one.in_force_from <= second ? &one : revision;
+    if (!references.contains(revision->version))
+      references.try_emplace(revision->version, stage, or_throw(config::parse_network(revision->text, "a revision")));
+    for (const emulator::Route& route : stage.plan.emulation->routes()) {
+      if (route.src > route.dst) continue;
+      const auto lane = config::Lane::between(config::id_of(emulator::site_name(route.src)),
+                                              config::id_of(emulator::site_name(route.dst)));
+      const auto expected = references.at(revision->version).rows(lane, second);
+      ++stage.outcome.counts[expected ? "lane seconds with a reference" : "lane seconds without a reference"];
+      if (expected) compare(stage, route, second, *expected, rows);
+    }
+  }
+}
+
+void check_spools(Stage& stage, const Probes& probes) {
+  for (const ProbeMachine& probe : probes) {
+    const RangeSet lost = probe.spooled() - stage.receipts.of(config::id_of(probe.name())).acknowledged;
+    if (lost.empty()) continue;
+    stage.report(Promise::saved_survives, fmt::format("{} never delivered what it captured from {} to {}", probe.name(),
+                                                      run_time(start_of(lost.begin()->begin)),
+                                                      run_time(start_of(lost.begin()->end))));
+  }
+}
+
+void check_time_to_final(Stage& stage, const History& history) {
+  const Plan& plan = stage.plan;
+  const Nanos calm_from = plan.armed.empty() ? plan.traffic_begin() : plan.faults_end + time_to_calm;
+  for (const auto& [key, at] : history.final_at()) {
+    const Nanos begin = std::chrono::seconds(key.time);
+    if (begin < calm_from) continue;
+    ++stage.outcome.counts["calm groups timed"];
+    if (at - (begin + 1s) > promised_time_to_final)
+      stage.report(Promise::final_in_time, fmt::format("{} was first final at {}", describe(key), run_time(at)));
+  }
+}
+
+}  // namespace sojourn::simulation

@@ -1,0 +1,99 @@
+#include "simulation/bugs.h"
+
+#include <algorithm>
+
+namespace sojourn::simulation {
+namespace {
+
+class UnsyncedFile final : public File {
+ public:
+  explicit UnsyncedFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
+
+  Result<> append(ByteView bytes) override { return file_->append(bytes); }
+  Result<> sync() override { return {}; }
+  Result<> truncate(uint64_t size) override { return file_->truncate(size); }
+  [[nodiscard]] Result<Bytes> read(uint64_t offset, size_t size) const override { return file_->read(offset, size); }
+  [[nodiscard]] uint64_t size() const override { return file_->size(); }
+
+ private:
+  std::shared_ptr<File> file_;
+};
+
+class UnsyncedDisk final : public Disk {
+ public:
+  UnsyncedDisk(Disk& disk, std::string prefix) : disk_(disk), prefix_(std::move(prefix)) {}
+
+  Result<std::shared_ptr<File>> create(const std::string& name) override {
+    auto file = disk_.create(name);
+    if (file && name.starts_with(prefix_)) *file = std::make_shared<UnsyncedFile>(*file);
+    return file;
+  }
+  Result<std::shared_ptr<File>> open(const std::string& name) override { return disk_.open(name); }
+  [[nodiscard]] Result<std::vector<FileInfo>> list(const std::string& prefix) const override { return disk_.list(prefix); }
+  Result<> remove(const std::string& name) override { return disk_.remove(name); }
+  Result<> rename(const std::string& from, const std::string& to) override { return disk_.rename(from, to); }
+  [[nodiscard]] uint64_t free_bytes() const override { return disk_.free_bytes(); }
+
+ private:
+  Disk& disk_;
+  std::string prefix_;
+};
+
+class WinningRegistry final : public Registry {
+ public:
+  explicit WinningRegistry(Registry& registry) : registry_(registry) {}
+
+  void read(const std::string& prefix, std::function<void(Result<Entries>)> done) override {
+    registry_.read(prefix, std::move(done));
+  }
+  void swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) override {
+    // Founding is left alone, or no run would get as far as a row.
+    if (swaps.empty() || swaps.front().writes.size() > 1) return registry_.swap(std::move(swaps), std::move(done));
+    const size_t count = swaps.size();
+    registry_.swap(std::move(swaps),
+                   [count, done = std::move(done)](const auto&) { done(std::vector<bool>(count, true)); });
+  }
+
+ private:
+  Registry& registry_;
+};
+
+void append_records(batch::EncodedSlice& to, const batch::EncodedSlice& from) {
+  batch::Slice sum;
+  batch::Slice more;
+  or_throw(batch::decode_slice(to.bytes.view(), sum));
+  or_throw(batch::decode_slice(from.bytes.view(), more));
+  for (batch::FlowRun run : more.runs) {
+    if (std::ranges::count(sum.runs, run.flow, &batch::FlowRun::flow) > 0) continue;
+    const auto records = std::span(more.records).subspan(std::exchange(run.first, sum.records.size()), run.count);
+    sum.records.insert(sum.records.end(), records.begin(), records.end());
+    sum.runs.push_back(run);
+  }
+  to.bytes = batch::encode_slice(sum);
+}
+
+}  // namespace
+
+std::unique_ptr<Disk> without_sync(Disk& disk, std::string prefix) {
+  return std::make_unique<UnsyncedDisk>(disk, std::move(prefix));
+}
+
+std::unique_ptr<Registry> always_winning(Registry& registry) { return std::make_unique<WinningRegistry>(registry); }
+
+void BatchBender::bend(batch::Batch& batch) {
+  if (bug_ == Bug::ignore_health) batch.header.unhealthy.clear();
+  if (bug_ == Bug::trust_clocks && batch.header.clock.anchor) batch.header.clock.anchor->error = 0ns;
+  if (bug_ == Bug::count_a_resend) count_resends(batch);
+}
+
+void BatchBender::count_resends(batch::Batch& batch) {
+  const config::ProbeId probe = batch.header.probe;
+  if (!received_.emplace(probe, batch.header.slot).second) return void(resent_[probe] = batch);
+  for (const batch::EncodedSlice& again : std::exchange(resent_[probe].slices, {})) {
+    for (batch::EncodedSlice& slice : batch.slices) {
+      if (slice.peer == again.peer && slice.direction == again.direction) append_records(slice, again);
+    }
+  }
+}
+
+}  // namespace sojourn::simulation

@@ -1,0 +1,45 @@
+// Planted bugs, which show that the checkers can fail. Each bends what passes through one of the interfaces that the
+// product is handed, so the product itself has no switch for any.
+#pragma once
+
+#include <set>
+
+#include "base/disk.h"
+#include "base/registry.h"
+#include "batch/batch.h"
+#include "simulation/outcome.h"
+
+namespace sojourn::simulation {
+
+// clang-format off
+BOOST_DEFINE_FIXED_ENUM_CLASS(Bug, uint8_t,
+    none,
+    acknowledge_before_sync,  // A collector never syncs its input.
+    acknowledge_on_arrival,   // A collector acknowledges before it has made any copy.
+    serve_before_commit,      // A collector takes every swap to have won.
+    ignore_health,            // Collectors drop the unhealthy ranges of batches.
+    count_a_resend,           // The records of a batch that comes twice count again, with the next batch.
+    trust_clocks,             // Collectors take declared clocks to be exact.
+    spool_without_sync)       // A probe never syncs its spool.
+// clang-format on
+
+/// Syncs nothing whose name starts with `prefix`. `disk` must outlive it.
+[[nodiscard]] std::unique_ptr<Disk> without_sync(Disk& disk, std::string prefix);
+/// Reports every swap as won. `registry` must outlive it.
+[[nodiscard]] std::unique_ptr<Registry> always_winning(Registry& registry);
+
+/// Bends the batches that collectors receive.
+class BatchBender {
+ public:
+  explicit BatchBender(Bug bug) : bug_(bug) {}
+  void bend(batch::Batch& batch);
+
+ private:
+  void count_resends(batch::Batch& batch);
+
+  Bug bug_;
+  std::set<std::pair<config::ProbeId, Slot>> received_;
+  std::map<config::ProbeId, batch::Batch> resent_;
+};
+
+}  // namespace sojourn::simulation

@@ -1,0 +1,80 @@
+#include "simulation/collector_machine.h"
+
+#include <algorithm>
+
+namespace sojourn::simulation {
+
+class CollectorMachine::Process final : public Transport, public batch::ReportSink {
+ public:
+  Process(Stage& stage, fakes::Host& host) : stage_(stage), host_(host), reports_(host, *this) {}
+
+  Result<> start(Disk& disk, const std::string& name) {
+    if (stage_.bug == Bug::acknowledge_before_sync) bent_disk_ = without_sync(disk, "input/");
+    if (stage_.bug == Bug::serve_before_commit) bent_registry_ = always_winning(host_);
+    cluster::CollectorSettings settings{member_named(name), stage_.members, stage_.plan.network};
+    if (std::ranges::count(settings.founders, settings.self) == 0) settings.founders.push_back(settings.self);
+    return cluster::Collector::start(host_, bent_disk_ ? *bent_disk_ : disk, *this,
+                                     bent_registry_ ? *bent_registry_ : host_, settings)
+        .map([this](std::unique_ptr<cluster::Collector> started) { collector_ = std::move(started); });
+  }
+
+  [[nodiscard]] cluster::Collector* collector() const { return collector_.get(); }
+
+  std::unique_ptr<Connection> connect(const Member& member) override { return host_.connect(member); }
+
+  Result<> listen(const Endpoint& address, std::function<void(std::unique_ptr<Connection>)> accept) override {
+    return host_.listen(address, [this, accept = std::move(accept)](std::unique_ptr<Connection> connection) {
+      connection->peer().role == Role::probe ? reports_.serve(std::move(connection)) : accept(std::move(connection));
+    });
+  }
+
+  void save(batch::Report report, std::function<void(Result<>)> done) override {
+    stage_.receipts.offer(report);
+    std::function<void(Result<>)> answer = [this, report, done = std::move(done)](const Result<>& saved) {
+      if (saved) stage_.receipts.acknowledge(report);
+      done(saved);
+    };
+    if (stage_.bug == Bug::acknowledge_on_arrival) std::exchange(answer, [](const Result<>&) {})({});
+    if (auto* batch = std::get_if<batch::Batch>(&report)) stage_.bender.bend(*batch);
+    collector_->save(std::move(report), std::move(answer));
+  }
+
+  void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) override {
+    collector_->hear(probe, incarnation, status);
+  }
+
+  [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return collector_->directory(); }
+
+ private:
+  Stage& stage_;
+  fakes::Host& host_;
+  std::unique_ptr<Disk> bent_disk_;
+  std::unique_ptr<Registry> bent_registry_;
+  std::unique_ptr<cluster::Collector> collector_;
+  batch::ReportServer reports_;
+};
+
+CollectorMachine::CollectorMachine(Stage& stage, const std::string& name)
+    : Machine(stage.world, {Role::collector, name}), stage_(stage) {}
+
+CollectorMachine::~CollectorMachine() = default;
+
+cluster::Collector* CollectorMachine::collector() const { return process_ ? process_->collector() : nullptr; }
+
+bool CollectorMachine::settled() const {
+  if (collector() == nullptr) return false;
+  const cluster::CollectorView view = collector()->self();
+  return view.ready && view.shards_catching_up == 0;
+}
+
+Result<> CollectorMachine::launch(fakes::Host& host) {
+  process_ = std::make_unique<Process>(stage_, host);
+  SOJOURN_TRY(process_->start(disk(), name()));
+  return {};
+}
+
+void CollectorMachine::halt() { process_ = nullptr; }
+
+Member member_named(const std::string& name) { return {name, {name, 7441}}; }
+
+}  // namespace sojourn::simulation

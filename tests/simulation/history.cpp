@@ -1,0 +1,147 @@
+#include "simulation/history.h"
+
+#include <algorithm>
+
+#include "results/row_text.h"
+#include "store/inventory.h"
+
+namespace sojourn::simulation {
+namespace {
+
+using results::Row;
+using results::State;
+
+std::string json_of(const Row& row) {
+  std::string text;
+  results::append_json(text, row);
+  return text;
+}
+
+/// Answers name a lane by its sites, or by its shard.
+bool is_named(const results::Answer& answer, const GroupKey& key) {
+  if (answer.unavailable.empty()) return false;
+  const auto lane = config::Lane::between(config::id_of(key.src_site), config::id_of(key.dst_site));
+  const std::array names{fmt::format("{} <-> {}", key.src_site, key.dst_site),
+                         fmt::format("{} <-> {}", key.dst_site, key.src_site),
+                         fmt::format("shard {} ", store::shard_of(lane))};
+  return std::ranges::any_of(answer.unavailable, [&](const std::string& entry) {
+    return std::ranges::any_of(names, [&](const std::string& name) { return entry.find(name) != std::string::npos; });
+  });
+}
+
+bool asks_for(const results::Query& query, const GroupKey& key) {
+  return query.start <= key.time && key.time < query.end && query.src_site.value_or(key.src_site) == key.src_site &&
+         query.dst_site.value_or(key.dst_site) == key.dst_site && query.segment.value_or(key.segment) == key.segment;
+}
+
+}  // namespace
+
+Groups group(std::vector<Row> rows) {
+  Groups groups;
+  for (Row& row : rows) groups[{row.time, row.src_site, row.dst_site, row.segment}].push_back(std::move(row));
+  for (auto& [key, members] : groups)
+    std::ranges::sort(members, {}, [](const Row& row) { return std::tie(row.flow, row.from); });
+  return groups;
+}
+
+std::string describe(const GroupKey& key) {
+  return fmt::format("second {} of {} to {}, {}", key.time - fakes::World::start / 1s, key.src_site, key.dst_site,
+                     results::name_of(key.segment));
+}
+
+std::string difference(std::span<const Row> a, std::span<const Row> b) {
+  const auto [in_a, in_b] = std::ranges::mismatch(a, b);
+  return fmt::format("\n      {}\n      {}", in_a == a.end() ? "no row" : json_of(*in_a),
+                     in_b == b.end() ? "no row" : json_of(*in_b));
+}
+
+void History::observe(const std::string& collector, const results::Query& query, Nanos asked_at,
+                      const results::Answer& answer) {
+  auto& known = known_.at(static_cast<size_t>(query.kind));
+  const auto where = [&](const GroupKey& key) {
+    return fmt::format("{}, asked at {} for {}", collector, run_time(asked_at), describe(key));
+  };
+  Groups groups = group(answer.rows);
+  stage_.outcome.counts["rows read"] += answer.rows.size();
+  ++stage_.outcome.counts[answer.unavailable.empty() ? "whole answers" : "answers that name a lack"];
+  for (auto entry = known.lower_bound({query.start}); !query.after && entry != known.end(); ++entry) {
+    const GroupKey& key = entry->first;
+    if (asks_for(query, key) && !groups.contains(key) && !is_named(answer, key)) {
+      if (const auto promise = broken_by_absence(entry->second, query, asked_at))
+        stage_.report(*promise, where(key) + ": the rows are gone");
+    }
+  }
+  for (auto& [key, rows] : groups) {
+    for (const Row& row : rows) stage_.trace(row.delivered << 32 | row.lost << 16 | row.pending);
+    Known& group = known[key];
+    const bool was_final = group.final_at.has_value();
+    // An answer that names the lane may be behind, but even then a final row must be the final row.
+    check_group(key, group, std::move(rows), is_named(answer, key) ? Nanos::min() : asked_at,
+                [&, &key = key](Promise promise, const std::string& what) { stage_.report(promise, where(key) + ": " + what); });
+    if (!was_final && group.final_at) final_at_.try_emplace(key, *group.final_at);
+  }
+}
+
+std::optional<Promise> History::broken_by_absence(const Known& known, const results::Query& query, Nanos asked_at) {
+  if (known.final_at && *known.final_at < asked_at && query.state != State::provisional) return Promise::final_stays;
+  const bool showed_loss = std::ranges::any_of(known.losses, [&](const auto& loss) { return loss.second.at < asked_at; });
+  return showed_loss && !query.state ? std::optional(Promise::no_false_loss) : std::nullopt;
+}
+
+void History::check_group(const GroupKey& key, Known& known, std::vector<Row> rows, Nanos binding_before,
+                          const Complain& complain) {
+  const auto twin = std::ranges::adjacent_find(rows, {}, [](const Row& row) { return std::tie(row.flow, row.from); });
+  if (twin != rows.end()) return complain(Promise::counts_once, "twice in one answer: " + json_of(*twin));
+  const auto finals = static_cast<size_t>(std::ranges::count(rows, State::final, &Row::state));
+  if (finals != 0 && finals != rows.size()) return complain(Promise::final_stays, "only some rows are final");
+  if (const auto at = final_at_.find(key); finals == 0 && at != final_at_.end() && at->second < binding_before)
+    complain(Promise::final_stays, fmt::format("final at {}, and now {}", run_time(at->second), json_of(rows.front())));
+  if (finals != 0 && known.final_at && rows != known.final_rows)
+    complain(Promise::final_stays, "a final row changed:" + difference(known.final_rows, rows));
+
+  const Nanos now = stage_.world.now();
+  for (const auto& [position, loss] : known.losses) {
+    const auto row = std::ranges::find(rows, position, results::position_of);
+    if ((finals != 0 || loss.at < binding_before) && (row == rows.end() || row->lost < loss.lost)) {
+      complain(Promise::no_false_loss, fmt::format("{} were lost at {}, and now {}", loss.lost, run_time(loss.at),
+                                                   row == rows.end() ? "there is no row" : json_of(*row)));
+    }
+  }
+  for (const Row& row : rows) {
+    if (finals != 0 || row.lost == 0) continue;
+    Loss& loss = known.losses[results::position_of(row)];
+    if (row.lost > loss.lost) loss = {row.lost, now};
+    ++stage_.outcome.counts["provisional rows with loss"];
+  }
+  if (finals == 0 || known.final_at) return;
+  known.final_at = now;
+  known.final_rows = std::move(rows);
+}
+
+void History::observe_roll_up(const std::string& collector, const results::Answer& answer) {
+  for (const Row& row : answer.rows) {
+    if (row.state == State::final) roll_ups_.emplace_back(fmt::format("{} at {}", collector, run_time(stage_.world.now())), row);
+  }
+}
+
+void History::check_roll_ups() {
+  const auto& paths = known_.at(static_cast<size_t>(results::RowKind::path));
+  for (const auto& [where, sum] : roll_ups_) {
+    Row rest = sum;
+    for (Second second = sum.time; second < sum.time + sum.seconds; ++second) {
+      const auto known = paths.find({second, sum.src_site, sum.dst_site, sum.segment});
+      if (known == paths.end()) continue;
+      for (const Row& row : known->second.final_rows) {
+        if (row.from != sum.from) continue;
+        rest.delivered -= row.delivered;
+        rest.lost -= row.lost;
+        rest.unknown -= row.unknown;
+      }
+    }
+    if (rest.delivered != 0 || rest.lost != 0 || rest.unknown != 0)
+      stage_.report(Promise::final_stays, fmt::format("{} gave what is not the sum of its seconds: {}", where, json_of(sum)));
+  }
+  stage_.outcome.counts["final roll-ups checked"] += roll_ups_.size();
+}
+
+}  // namespace sojourn::simulation

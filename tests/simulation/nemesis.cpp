@@ -1,0 +1,308 @@
+#include "simulation/nemesis.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/describe/enum_to_string.hpp>
+
+namespace sojourn::simulation {
+namespace {
+
+constexpr Nanos tick_period = 50ms;
+constexpr Nanos quiet_after_damage = 1500ms;
+constexpr size_t most_collectors = 7;
+constexpr size_t most_members = 5;
+
+}  // namespace
+
+Nemesis::Nemesis(Stage& stage, Collectors& collectors, Probes& probes, Administrator& administrator)
+    : stage_(stage), collectors_(collectors), probes_(probes), administrator_(administrator) {
+  lay_links();
+  stage.repeat([this] { return dice_.between(1ms, 2 * tick_period); }, [this] { tick(); });
+}
+
+std::vector<std::string> Nemesis::collector_names() const {
+  std::vector<std::string> names;
+  for (const Machine& machine : collectors_) names.push_back(machine.name());
+  return names;
+}
+
+void Nemesis::lay_links() {
+  const auto lay = [this](const std::string& a, const std::string& b, Nanos delay, Nanos jitter) {
+    world_.link(a, b) = world_.link(b, a) = {delay, jitter};
+  };
+  for (const Machine& collector : collectors_) {
+    for (const Machine& other : collectors_) lay(collector.name(), other.name(), lan_delay_, lan_delay_);
+    lay(collector.name(), fakes::etcd_name, 1ms, 4ms);
+    for (const ProbeMachine& probe : probes_)
+      lay(collector.name(), probe.name(), stage_.plan.emulation->sites()[probe.tap().site].report_round_trip / 2, 2ms);
+  }
+}
+
+void Nemesis::tick() {
+  const Plan& plan = stage_.plan;
+  const Nanos now = world_.now();
+  bool changed = std::erase_if(spells_, [&](const Spell& spell) { return spell.until <= now; }) > 0;
+  watch_repair();
+  while (next_fault_ <= now && now < plan.faults_end - 500ms && !plan.armed.empty()) {
+    const Trouble trouble = dice_.pick(plan.armed);
+    ++stage_.outcome.counts[fmt::format("drawn: {}", boost::describe::enum_to_string(trouble, ""))];
+    strike(trouble);
+    // A second fault is at its worst while the first is still being dealt with.
+    next_fault_ = now + dice_.between(0ns, dice_.one_in(4) ? 200ms : 2 * plan.mean_gap);
+    changed = true;
+  }
+  if (changed) reimpose();
+  for (CollectorMachine& machine : collectors_) {
+    machine.supervise();
+    const auto directory = machine.collector() != nullptr ? machine.collector()->directory() : nullptr;
+    if (directory) stage_.receipts.note(*directory);
+  }
+  for (Machine& machine : probes_) machine.supervise();
+}
+
+void Nemesis::reimpose() {
+  for (Machine& machine : collectors_) machine.ailments = {};
+  for (Machine& machine : probes_) machine.ailments = {};
+  world_.etcd().available = true;
+  world_.etcd().timeout_chance = 0;
+  lay_links();
+  for (const Spell& spell : spells_) spell.impose();
+}
+
+Nanos Nemesis::draw_spell() {
+  const Nanos longest = dice_.one_in(4) ? 600ms : stage_.plan.longest_spell;
+  return std::min(dice_.between(0ns, longest), stage_.plan.faults_end - world_.now());
+}
+
+void Nemesis::cast(const std::string& what, Task impose) {
+  const Nanos until = world_.now() + draw_spell();
+  spdlog::info("* {}, until {}", what, run_time(until));
+  spells_.push_back({until, std::move(impose)});
+}
+
+void Nemesis::cut(const std::vector<std::string>& side, const std::vector<std::string>& others) {
+  const auto [out, in] = dice_.choose<std::pair<bool, bool>>({{true, true}, {true, true}, {true, false}, {false, true}});
+  const char* arrow = out && in ? "<->" : out ? "->" : "<-";
+  cast(fmt::format("cut {} {} {}", fmt::join(side, ","), arrow, fmt::join(others, ",")),
+       [this, side, others, out = out, in = in] {
+         for (const std::string& near : side) {
+           for (const std::string& far : others) {
+             world_.link(near, far).cut |= out;
+             world_.link(far, near).cut |= in;
+           }
+         }
+       });
+}
+
+void Nemesis::strike(Trouble trouble) {
+  switch (trouble) {
+    case Trouble::blackout:
+      for (CollectorMachine& machine : collectors_) crash_collector(machine, true);
+      return;
+    case Trouble::etcd_outage:
+    case Trouble::late_swaps:
+    case Trouble::etcd_lost:
+      return strike_etcd(trouble);
+    case Trouble::probe_crash:
+    case Trouble::probe_stop:
+    case Trouble::probe_pause:
+    case Trouble::probe_cut:
+    case Trouble::probe_disk_ailing:
+    case Trouble::probe_disk_lost:
+    case Trouble::retirement:
+      return strike_probe(trouble, dice_.pick(probes_));
+    case Trouble::member_change:
+      return change_members();
+    case Trouble::network_change:
+      return administrator_.change_network();
+    default:
+      if (CollectorMachine& machine = dice_.pick(collectors_); !machine.switched_off) strike_collector(trouble, machine);
+  }
+}
+
+void Nemesis::strike_collector(Trouble trouble, CollectorMachine& machine) {
+  const std::string& name = machine.name();
+  std::vector<std::string> others = collector_names();
+  std::erase(others, name);
+  switch (trouble) {
+    case Trouble::collector_crash:
+      return crash_collector(machine, dice_.one_in(2));
+    case Trouble::collector_pause:
+      return pause(machine);
+    case Trouble::isolation:
+      if (dice_.one_in(2)) others.push_back(fakes::etcd_name);
+      if (dice_.one_in(2)) std::ranges::transform(probes_, std::back_inserter(others), &Machine::name);
+      return cut({name}, others);
+    case Trouble::collector_link_cut:
+      return others.empty() ? void() : cut({name}, {dice_.pick(others)});
+    case Trouble::etcd_cut:
+      return cut({name}, {fakes::etcd_name});
+    case Trouble::slow_links: {
+      const Nanos jitter = dice_.choose<Nanos>({50ms, 300ms, 1500ms});
+      others.push_back(fakes::etcd_name);
+      return cast(fmt::format("{} sends up to {} ms late", name, jitter / 1ms), [this, name, others, jitter] {
+        for (const std::string& other : others) world_.link(name, other).jitter = jitter;
+      });
+    }
+    case Trouble::wrong_clock: {
+      const Nanos most = stage_.plan.skewed_clocks ? small_clock_error : dice_.choose<Nanos>({500ms, 10s, 48h});
+      const Nanos offset = dice_.between(-most, most);
+      return cast(fmt::format("{}'s clock is off by {} ms", name, offset / 1ms),
+                  [&machine, offset] { machine.ailments.clock_offset = offset; });
+    }
+    case Trouble::slow_work:
+    case Trouble::failing_disk:
+    case Trouble::full_disk:
+      return ail_disk(trouble, machine);
+    default:
+      return lose_data(trouble, machine);
+  }
+}
+
+void Nemesis::strike_probe(Trouble trouble, ProbeMachine& machine) {
+  switch (trouble) {
+    case Trouble::probe_crash:
+      return crash(machine, dice_.one_in(2));
+    case Trouble::probe_stop:
+      machine.stop();
+      return keep_down(machine);
+    case Trouble::probe_pause:
+      return pause(machine);
+    case Trouble::probe_cut: {
+      std::vector<std::string> side;
+      const bool whole_site = dice_.one_in(2);
+      for (const ProbeMachine& probe : probes_) {
+        if (whole_site ? probe.tap().site == machine.tap().site : &probe == &machine) side.push_back(probe.name());
+      }
+      return cut(side, dice_.one_in(3) ? std::vector{dice_.pick(collectors_).name()} : collector_names());
+    }
+    case Trouble::probe_disk_ailing:
+      return ail_disk(dice_.choose({Trouble::slow_work, Trouble::failing_disk, Trouble::full_disk}), machine);
+    case Trouble::probe_disk_lost:
+      machine.excuse_the_past();
+      if (dice_.one_in(2)) {
+        spdlog::info("* {}'s disk is damaged", machine.name());
+        return machine.disk().damage(world_.random());
+      }
+      spdlog::info("* {} gets an empty disk", machine.name());
+      machine.fit(std::make_unique<fakes::FakeDisk>());
+      return keep_down(machine);
+    default:
+      // A live probe may be retired by mistake.
+      if (!dice_.one_in(4)) crash(machine, true);
+      return administrator_.retire(machine.name());
+  }
+}
+
+void Nemesis::strike_etcd(Trouble trouble) {
+  fakes::EtcdState& etcd = world_.etcd();
+  if (trouble == Trouble::late_swaps) {
+    const double chance = dice_.choose({0.1, 0.5, 1.0});
+    return cast(fmt::format("{} of swaps time out", chance), [&etcd, chance] { etcd.timeout_chance = chance; });
+  }
+  if (trouble == Trouble::etcd_lost) {
+    const auto runs = [](const Machine& one) { return one.switched_off || (one.host() != nullptr); };
+    if (short_of_copies_ || administrator_.is_changing_members() || !std::ranges::all_of(collectors_, runs) ||
+        world_.now() < collector_crashed_at_ + 2s)
+      return;
+    spdlog::info("* etcd is lost");
+    ++stage_.outcome.counts["etcd lost"];
+    short_of_copies_ = recovering_etcd_ = true;
+    etcd.entries.clear();
+    ++etcd.build;
+    administrator_.recover([this] { recovering_etcd_ = false; });
+  }
+  cast("etcd is away", [&etcd] { etcd.available = false; });
+}
+
+void Nemesis::crash(Machine& machine, bool power_loss) {
+  dice_.one_in(3) ? machine.crash(power_loss) : machine.crash_while_writing(power_loss, dice_.below(8));
+  keep_down(machine);
+}
+
+void Nemesis::crash_collector(CollectorMachine& machine, bool power_loss) {
+  // While etcd is lost, the newest heads are only in the collectors' memory.
+  if (recovering_etcd_) return;
+  collector_crashed_at_ = world_.now();
+  crash(machine, power_loss);
+}
+
+void Nemesis::keep_down(Machine& machine) {
+  cast(machine.name() + " is kept down", [&machine] { machine.ailments.kept_down = true; });
+}
+
+void Nemesis::pause(Machine& machine) {
+  if (machine.host() == nullptr) return;
+  cast(machine.name() + " is paused", [] {});
+  machine.host()->pause(spells_.back().until - world_.now());
+}
+
+void Nemesis::ail_disk(Trouble trouble, Machine& machine) {
+  if (trouble == Trouble::failing_disk)
+    return cast(machine.name() + "'s syncs fail", [&machine] { machine.ailments.failing_disk = true; });
+  if (trouble == Trouble::full_disk) {
+    const uint64_t capacity = machine.disk().used_bytes() + dice_.below(5000);
+    return cast(machine.name() + "'s disk is full", [&machine, capacity] { machine.ailments.disk_capacity = capacity; });
+  }
+  const Pool pool = dice_.choose({Pool::disk, Pool::disk, Pool::compute, Pool::read});
+  const auto delay = dice_.choose<Nanos>({50ms, 500ms, 3s});
+  cast(fmt::format("{}'s pool {} takes up to {} ms", machine.name(), static_cast<int>(pool), delay / 1ms),
+       [&machine, pool, delay] { machine.ailments.delay_of(pool) = delay; });
+}
+
+void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
+  std::unique_ptr<fakes::FakeDisk>& backup = backups_[machine.name()];
+  if (trouble == Trouble::old_disk && !backup) {
+    spdlog::info("* {} is backed up", machine.name());
+    backup = machine.disk().clone();
+    return world_.schedule(dice_.between(0s, 6s), [this, &machine] {
+      if (world_.now() < stage_.plan.faults_end - 500ms) lose_data(Trouble::old_disk, machine), reimpose();
+    });
+  }
+  if (short_of_copies_ || stage_.members.size() < 2) return;
+  CollectorMachine* victim = &machine;
+  if (trouble == Trouble::member_destroyed) {
+    if (administrator_.is_changing_members() || collectors_.size() >= most_collectors) return;
+    if (victim = administrator_.pick_leaver(); victim == nullptr) return;
+  }
+  const char* what = boost::describe::enum_to_string(trouble, "");
+  spdlog::info("* {}: {}", victim->name(), what);
+  ++stage_.outcome.counts[fmt::format("collector's data lost: {}", what)];
+  short_of_copies_ = true;
+  unsettled_at_ = world_.now();
+  if (trouble == Trouble::damaged_disk) {
+    damage_is_latent_ = true;
+    victim->disk().damage(world_.random());
+    if (dice_.one_in(2)) crash(*victim, dice_.one_in(2));
+  } else if (trouble == Trouble::member_destroyed) {
+    victim->switched_off = true;
+    victim->crash(true);
+    administrator_.change_members(true, victim);
+  } else {
+    victim->fit(trouble == Trouble::old_disk ? std::move(backup) : std::make_unique<fakes::FakeDisk>());
+    keep_down(*victim);
+  }
+}
+
+void Nemesis::change_members() {
+  if (administrator_.is_changing_members() || collectors_.size() >= most_collectors) return;
+  CollectorMachine* leaver = dice_.one_in(3) ? nullptr : administrator_.pick_leaver();
+  const size_t members = stage_.members.size();
+  const bool add = leaver == nullptr ? members < most_members : members <= 2 || dice_.one_in(2);
+  if (add || leaver != nullptr) administrator_.change_members(add, leaver);
+}
+
+void Nemesis::watch_repair() {
+  if (!short_of_copies_) return;
+  const bool settled = !recovering_etcd_ && stage_.members.size() >= 2 && !administrator_.is_changing_members() &&
+                       std::ranges::all_of(collectors_, [](auto& one) { return one.switched_off || one.settled(); });
+  if (!settled || (damage_is_latent_ && !spells_.empty())) {
+    unsettled_at_ = world_.now();
+  } else if (!damage_is_latent_ || world_.now() - unsettled_at_ > quiet_after_damage) {
+    spdlog::info("* the cluster is whole");
+    short_of_copies_ = damage_is_latent_ = false;
+  }
+}
+
+}  // namespace sojourn::simulation

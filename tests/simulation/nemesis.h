@@ -1,0 +1,66 @@
+// Strikes with the plan's faults at random times, as many at once as chance gives. Its only restraint is the fault
+// model's: one store of data is lost at a time, and the next only once the cluster says that it is whole again.
+#pragma once
+
+#include <list>
+
+#include "simulation/administrator.h"
+#include "simulation/probe_machine.h"
+
+namespace sojourn::simulation {
+
+class Nemesis {
+ public:
+  /// Also lays the links, and starts the machines.
+  Nemesis(Stage& stage, Collectors& collectors, Probes& probes, Administrator& administrator);
+
+ private:
+  /// Faults overlap, so none is undone. Whenever one begins or ends, all is mended and the rest are imposed again.
+  struct Spell {
+    Nanos until{};
+    Task impose;
+  };
+
+  void tick();
+  void reimpose();
+  void lay_links();
+  void cast(const std::string& what, Task impose);
+  void cut(const std::vector<std::string>& side, const std::vector<std::string>& others);
+
+  void strike(Trouble trouble);
+  void strike_collector(Trouble trouble, CollectorMachine& machine);
+  void strike_probe(Trouble trouble, ProbeMachine& machine);
+  void strike_etcd(Trouble trouble);
+  void crash(Machine& machine, bool power_loss);
+  void crash_collector(CollectorMachine& machine, bool power_loss);
+  void keep_down(Machine& machine);
+  void pause(Machine& machine);
+  void ail_disk(Trouble trouble, Machine& machine);
+  void lose_data(Trouble trouble, CollectorMachine& machine);
+  void change_members();
+  void watch_repair();
+
+  [[nodiscard]] Nanos draw_spell();
+  [[nodiscard]] std::vector<std::string> collector_names() const;
+
+  Stage& stage_;
+  Dice& dice_ = stage_.dice;
+  fakes::World& world_ = stage_.world;
+  Collectors& collectors_;
+  Probes& probes_;
+  Administrator& administrator_;
+  const Nanos lan_delay_ = dice_.choose<Nanos>({100us, 1ms, 10ms});
+  std::list<Spell> spells_;
+  Nanos next_fault_ = stage_.plan.faults_begin;
+  std::map<std::string, std::unique_ptr<fakes::FakeDisk>> backups_;
+
+  /// Data is lost, or the cluster has not yet made its first copies.
+  bool short_of_copies_ = true;
+  /// Damage shows only when it is read, so the cluster's word does not end it. A quiet spell does.
+  bool damage_is_latent_ = false;
+  bool recovering_etcd_ = false;
+  Nanos unsettled_at_{};
+  Nanos collector_crashed_at_{};
+};
+
+}  // namespace sojourn::simulation

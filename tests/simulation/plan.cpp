@@ -1,0 +1,87 @@
+#include "simulation/plan.h"
+
+#include <fmt/format.h>
+
+#include <boost/describe/enum_to_string.hpp>
+#include <boost/mp11/list.hpp>
+
+#include "emulator/check/truth.h"
+#include "fakes/world.h"
+
+namespace sojourn::simulation {
+namespace {
+
+using emulator::in_seconds;
+
+constexpr size_t trouble_count = boost::mp11::mp_size<boost::describe::describe_enumerators<Trouble>>::value;
+constexpr Nanos traffic_begin = fakes::World::start - emulator::Emulation::capture_begin;
+constexpr Nanos calm_traffic = 2s;
+
+emulator::Window draw_window(Dice& dice, double seconds) {
+  const double from_s = in_seconds(dice.between(0s, emulator::from_seconds(seconds)));
+  return {from_s, from_s + in_seconds(dice.between(100ms, 2s))};
+}
+
+/// Traffic is thin, for the matcher has its own tests. Links are thin too, so that catching up meets the budget.
+emulator::Scenario draw_scenario(Dice& dice, double seconds, bool skewed_clocks) {
+  emulator::Scenario scenario{.name = "simulation", .seconds = seconds, .one_in = 1};
+  scenario.loss_wait_ms = dice.choose({1000U, 2000U});
+  emulator::Sites& sites = scenario.sites;
+  sites.count = dice.choose({2U, 2U, 3U, 3U, 4U});
+  std::tie(sites.edges, sites.handoffs) =
+      dice.choose<std::pair<uint32_t, uint32_t>>({{0, 1}, {1, 1}, {1, 1}, {0, 2}, {1, 2}});
+  sites.link_mbps = (sites.edges + sites.handoffs) * dice.choose({40.0, 100.0, 500.0});
+  scenario.traffic = {.packets_per_second = 40, .flows = 8, .loss_share = 0.04};
+  scenario.traffic.identical_share = dice.one_in(4) ? 0.02 : 0;
+  if (dice.one_in(3)) scenario.path.push_back({draw_window(dice, seconds), "north", "*", emulator::Hop::wan, 0, 1, 1});
+  if (dice.one_in(2)) scenario.tap.push_back({draw_window(dice, seconds), "ops-h1", dice.choose({0.5, 1.0}), true});
+  if (skewed_clocks) {
+    scenario.clock.push_back({.probe = dice.choose({"*", "!(north-*)", "*-h1"}),
+                              .source = emulator::Source::none,
+                              .offset_ms = dice.choose({30.0, 8000.0, 7.2e6}),
+                              .drift_ppm = 100});
+  }
+  return scenario;
+}
+
+}  // namespace
+
+Plan draw_plan(Dice dice) {
+  Plan plan{.founders = dice.choose({1, 2, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5}), .skewed_clocks = dice.one_in(4)};
+  // Few kinds at a time reach states that all of them together would never let come about.
+  const uint64_t rarity = dice.choose({1, 2, 4, 4, 8, 8, 16});
+  for (size_t trouble = 0; trouble < trouble_count; ++trouble) {
+    if (dice.one_in(rarity)) plan.armed.push_back(static_cast<Trouble>(trouble));
+  }
+  // Some runs are long enough for the cluster to give up on an absent collector.
+  const bool long_run = dice.one_in(40);
+  plan.mean_gap = long_run ? 6s : dice.choose<Nanos>({400ms, 1s, 2s});
+  plan.longest_spell = long_run ? 150s : dice.choose<Nanos>({1500ms, 4s, 8s});
+  plan.faults_begin = fakes::World::start + (dice.one_in(4) ? 0s : 3s);
+  plan.faults_end = plan.faults_begin + (long_run ? 90s : dice.between(8s, 18s));
+
+  const double seconds = in_seconds(plan.faults_end + time_to_calm + calm_traffic - traffic_begin);
+  emulator::Scenario scenario = draw_scenario(dice, seconds, plan.skewed_clocks);
+  plan.emulation_seed = dice.below(UINT64_MAX);
+  plan.emulation = or_throw(emulator::Emulation::create(std::move(scenario), plan.emulation_seed, traffic_begin / 1s));
+  plan.network = or_throw(plan.emulation->network());
+  return plan;
+}
+
+SlotRange Plan::seconds() const {
+  const emulator::SecondRange range = emulator::seconds_of(*emulation);
+  return {range.begin - 4, range.end + 1};
+}
+
+std::string Plan::describe() const {
+  std::vector<const char*> names;
+  names.reserve(armed.size());
+  for (const Trouble trouble : armed) names.push_back(boost::describe::enum_to_string(trouble, ""));
+  return fmt::format("{} collectors, {} sites, {} probes with {} clocks; faults from {} to {}: {}", founders,
+                     emulation->sites().size(), emulation->taps().size(), skewed_clocks ? "skewed" : "declared",
+                     run_time(faults_begin), run_time(faults_end), fmt::join(names, " "));
+}
+
+std::string run_time(Nanos unix_time) { return fmt::format("{:.3f}", in_seconds(unix_time - fakes::World::start)); }
+
+}  // namespace sojourn::simulation

@@ -1,0 +1,71 @@
+// What a seed decides before its run starts: the network, the cluster, and which faults may strike (docs/testing.md).
+#pragma once
+
+#include <random>
+
+#include "emulator/emulation.h"
+
+namespace sojourn::simulation {
+
+// clang-format off
+BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
+    collector_crash, blackout, collector_pause, isolation, collector_link_cut, slow_links, wrong_clock,
+    slow_work, failing_disk, full_disk, damaged_disk, old_disk, empty_disk,
+    etcd_cut, etcd_outage, late_swaps, etcd_lost,
+    probe_crash, probe_stop, probe_pause, probe_cut, probe_disk_ailing, probe_disk_lost,
+    member_change, member_destroyed, network_change, retirement)
+// clang-format on
+
+/// Draws from a generator that it does not own. Unlike the standard distributions, it draws alike in every library.
+class Dice {
+ public:
+  explicit Dice(std::mt19937_64& random) : random_(random) {}
+
+  uint64_t below(uint64_t count) { return random_() % count; }
+  bool one_in(uint64_t count) { return below(count) == 0; }
+  Nanos between(Nanos least, Nanos most) { return least + Nanos(below((most - least).count() + 1)); }
+  template <typename List>
+  decltype(auto) pick(List& list) {
+    return *std::next(std::begin(list), static_cast<ptrdiff_t>(below(std::size(list))));
+  }
+  template <typename T>
+  T choose(std::initializer_list<T> list) {
+    return pick(list);
+  }
+
+ private:
+  std::mt19937_64& random_;
+};
+
+/// Times are true Unix times.
+struct Plan {
+  emulator::EmulationPtr emulation;
+  uint64_t emulation_seed = 0;
+  config::NetworkPtr network;
+  int founders = 3;
+  /// Some probes have no clock source, and so take the axis from collectors.
+  bool skewed_clocks = false;
+
+  std::vector<Trouble> armed;
+  Nanos mean_gap{};  ///< Between faults.
+  Nanos longest_spell{};
+  Nanos faults_begin{};
+  Nanos faults_end{};
+
+  [[nodiscard]] Nanos traffic_begin() const { return std::chrono::seconds(emulation->start()); }
+  /// All seconds that can have a row with packets, even under a poor estimate of the axis.
+  [[nodiscard]] SlotRange seconds() const;
+  [[nodiscard]] std::string describe() const;
+};
+
+/// Probes with no clock source take the axis from collectors' clocks, which are then wrong by no more than this.
+inline constexpr Nanos small_clock_error = 20ms;
+/// Seconds that begin this long after the last fault are calm.
+inline constexpr Nanos time_to_calm = 5s;
+
+[[nodiscard]] Plan draw_plan(Dice dice);
+
+/// Such as "12.345", in seconds of the run.
+[[nodiscard]] std::string run_time(Nanos unix_time);
+
+}  // namespace sojourn::simulation

@@ -1,0 +1,79 @@
+#include "simulation/probe_machine.h"
+
+namespace sojourn::simulation {
+namespace {
+
+constexpr packet::HashSecret secret{1, 2, 3};
+constexpr Nanos block_time = 100ms;
+/// From capture until a batch is surely on a healthy disk, with room for the error of the axis.
+constexpr Nanos time_to_spool = 1500ms;
+/// For a disk to finish the slow job that it had begun.
+constexpr Nanos time_to_recover = 4s;
+
+}  // namespace
+
+ProbeMachine::ProbeMachine(Stage& stage, size_t tap)
+    : Machine(stage.world, {Role::probe, stage.plan.emulation->taps()[tap].name}),
+      stage_(stage),
+      tap_(tap),
+      kind_(stage.dice.choose({packet::CaptureKind::interface, packet::CaptureKind::stream})),
+      feed_(stage.plan.emulation, stage.plan.network, secret, {tap}) {}
+
+packet::CaptureBlock ProbeMachine::take_frames() {
+  const Nanos time = world.now() - stage_.plan.traffic_begin();
+  // A stream's stamps need not come from this machine's clock.
+  if (kind_ == packet::CaptureKind::interface) host()->set_clock_offset(tap().clock.error_at(time));
+  packet::CaptureBlock block = or_throw(feed_.take(tap_, time));
+  if (kind_ == packet::CaptureKind::stream) block.read_through.reset();
+  return block;
+}
+
+Result<> ProbeMachine::launch(fakes::Host& host) {
+  std::ignore = take_frames();
+  if (stage_.bug == Bug::spool_without_sync) bent_disk_ = without_sync(disk(), "spool/");
+  const auto on_end = [this, &host](const Result<>& ended) {
+    if (!ended) stage_.report(Promise::progress, fmt::format("{} gave up: {}", name(), ended.error().message));
+    switched_off = !stopping_;
+    world.schedule(0ns, [this, &host] {
+      if (this->host() == &host) crash(false);
+    });
+  };
+  auto started = probe::Probe::start(host, bent_disk_ ? *bent_disk_ : disk(), host,
+                                     {stage_.plan.network, name(), secret, stage_.members, kind_}, on_end);
+  SOJOURN_TRY(started);
+  probe_ = std::move(*started);
+  stopping_ = false;
+  spooling_from_ = world.now();
+  host.schedule(stage_.dice.between(1ms, block_time), [this] { capture(); });
+  return {};
+}
+
+void ProbeMachine::halt() { probe_ = nullptr; }
+
+void ProbeMachine::stop() {
+  if (host() == nullptr) return;
+  host()->post([this] {
+    stopping_ = true;
+    probe_->stop();
+  });
+}
+
+void ProbeMachine::capture() {
+  if (stopping_) return;
+  const packet::CaptureBlock block = take_frames();
+  probe_->consume(block, {host()->steady_now(), host()->wall_now()});
+  if (block.ended) return;
+  note_spooling();
+  host()->schedule(block_time, [this] { capture(); });
+}
+
+void ProbeMachine::note_spooling() {
+  const Nanos now = world.now();
+  // After a pause, what waited in the ring has only just been sealed.
+  if (now - std::exchange(captured_at_, now) > 2 * block_time)
+    spooling_well_from_ = std::max(spooling_well_from_, now + time_to_spool);
+  if (ailments != Ailments{.kept_down = ailments.kept_down}) spooling_well_from_ = now + time_to_recover;
+  if (now >= spooling_well_from_) spooled_.add({slot_at(spooling_from_ + time_to_spool), slot_at(now - time_to_spool)});
+}
+
+}  // namespace sojourn::simulation

@@ -1,0 +1,52 @@
+#include "simulation/receipts.h"
+
+#include <algorithm>
+
+namespace sojourn::simulation {
+
+void Receipts::offer(const batch::Report& report) {
+  if (const auto* gap = std::get_if<batch::Gap>(&report)) return accounts_[gap->probe].declared_gone.add(gap->slots);
+  const auto& batch = std::get<batch::Batch>(report);
+  Account& account = accounts_[batch.header.probe];
+  const batch::Batch& first = account.offered.try_emplace(batch.header.slot, batch).first->second;
+  if (batch.header.one_in_log2 > 0) sampled_sparsely_.add(batch.header.slot);
+  if (first.header.incarnation != batch.header.incarnation) account.contested.add(batch.header.slot);
+}
+
+void Receipts::acknowledge(const batch::Report& report) {
+  const auto* batch = std::get_if<batch::Batch>(&report);
+  if (batch == nullptr) return;
+  const Slot slot = batch->header.slot;
+  Account& account = accounts_[batch->header.probe];
+  if (account.acknowledged.contains(slot)) return;
+  account.acknowledged.add(slot);
+  const auto retired = retired_until_.find(batch->header.probe);
+  if (account.declared_gone.contains(slot) || (retired != retired_until_.end() && slot < retired->second))
+    account.contested.add(slot);
+}
+
+void Receipts::retire(config::ProbeId probe) { retired_until_[probe] = latest_slot; }
+
+void Receipts::end_retirements(Slot slot) {
+  for (auto& [probe, until] : retired_until_) until = std::min(until, slot);
+}
+
+void Receipts::note(const batch::Directory& directory) {
+  for (const config::Revision& revision : directory.revisions) revisions_.try_emplace(revision.version, revision);
+}
+
+bool Receipts::vouches(config::ProbeId probe, SlotRange slots) {
+  const Account& account = accounts_[probe];
+  return account.acknowledged.contains(slots) && !account.contested.overlaps(slots) &&
+         std::all_of(account.offered.lower_bound(slots.begin), account.offered.lower_bound(slots.end),
+                     [](const auto& entry) { return entry.second.header.unhealthy.empty(); });
+}
+
+RangeSet Receipts::doubtful(config::ProbeId probe) {
+  const Account& account = accounts_[probe];
+  RangeSet offered;
+  for (const auto& [slot, batch] : account.offered) offered.add(slot);
+  return account.contested | (offered - account.acknowledged);
+}
+
+}  // namespace sojourn::simulation

@@ -1,0 +1,47 @@
+// What probes offered and collectors acknowledged, seen between the report link and the collector. From it follows
+// what the rows must be, whatever else happened.
+#pragma once
+
+#include <map>
+
+#include "base/range_set.h"
+#include "batch/link/report_sink.h"
+
+namespace sojourn::simulation {
+
+class Receipts {
+ public:
+  struct Account {
+    std::map<Slot, batch::Batch> offered;
+    RangeSet acknowledged;  ///< Batches.
+    RangeSet declared_gone;
+    /// A gap was declared before the batch was acknowledged, or two runs offered it. Either outcome is right.
+    RangeSet contested;
+  };
+
+  void offer(const batch::Report& report);
+  void acknowledge(const batch::Report& report);
+  /// Until further notice, collectors may close whatever of the probe's they do not hold.
+  void retire(config::ProbeId probe);
+  /// From `slot` on, no retirement holds for a probe that runs.
+  void end_retirements(Slot slot);
+  void note(const batch::Directory& directory);
+
+  [[nodiscard]] const Account& of(config::ProbeId probe) { return accounts_[probe]; }
+  /// It was healthy throughout, and its batches must count.
+  [[nodiscard]] bool vouches(config::ProbeId probe, SlotRange slots);
+  /// The slots of which nobody can say whether the batch counts.
+  [[nodiscard]] RangeSet doubtful(config::ProbeId probe);
+  /// The slots in which some probe did not keep every packet.
+  [[nodiscard]] const RangeSet& sampled_sparsely() const { return sampled_sparsely_; }
+  /// By version.
+  [[nodiscard]] const std::map<uint64_t, config::Revision>& revisions() const { return revisions_; }
+
+ private:
+  std::map<config::ProbeId, Account> accounts_;
+  std::map<config::ProbeId, Slot> retired_until_;
+  std::map<uint64_t, config::Revision> revisions_;
+  RangeSet sampled_sparsely_;
+};
+
+}  // namespace sojourn::simulation

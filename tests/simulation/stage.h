@@ -1,0 +1,31 @@
+// What all parts of one run share.
+#pragma once
+
+#include "fakes/world.h"
+#include "simulation/bugs.h"
+#include "simulation/plan.h"
+#include "simulation/receipts.h"
+
+namespace sojourn::simulation {
+
+struct Stage {
+  Stage(uint64_t seed, Bug bug) : world(seed), bug(bug), bender(bug) {}
+
+  /// Keeps the first evidence for each promise, with the time at which it was found.
+  void report(Promise promise, const std::string& evidence);
+  void trace(uint64_t event);
+  /// Runs `task` after each wait that `period` gives.
+  void repeat(const std::function<Nanos()>& period, const Task& task);
+
+  fakes::World world;
+  Dice dice{world.random()};
+  const Plan plan = draw_plan(dice);
+  const Bug bug;
+  BatchBender bender;
+  Receipts receipts;
+  Outcome outcome;
+  /// The collectors that an operator would now list on a command line.
+  std::vector<Member> members;
+};
+
+}  // namespace sojourn::simulation
