@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "match/fate/horizon.h"
 #include "match/fate/loss.h"
 #include "match/fate/rewriting.h"
 

@@ -70,6 +70,14 @@ TEST(Stages, TwoProbesOfAStageCountAPacketOnceEvenAcrossSeconds) {
   EXPECT_THAT(Lab::judge(matcher, 1).segments.at(0).entries, IsEmpty());
 }
 
+TEST(Stages, TheFewPacketsThatPassTwoProbesOfAStageCountOnce) {
+  Lab lab({"ah", "ah2", "bh"});
+  lab.add_background();
+  pass(lab, 3s, {1}, {"ah", "ah2", "bh"});
+  pass(lab, 4s, {2}, {"ah", "ah2"});
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 1, .lost = 1, .duplicates = 2}));
+}
+
 TEST(Stages, ABlindEntryGetsARowThatSaysSo) {
   Lab lab;
   lab.see("bh", 1500ms, {1});
@@ -127,6 +135,43 @@ TEST(Waiting, AMissingProbeHoldsUpOnlyWhatDependsOnIt) {
   const Entry ingress = Lab::judge(matcher, 0, Segment::ingress).segments.at(0).entries.at(0);
   EXPECT_EQ(ingress.path.counts, (Counts{.unknown = 1}));
   EXPECT_THAT(ingress.circumstances.at(0).unknown_because, ElementsAre(Cause{Reason::retired, "be"}));
+}
+
+/// How many slots past the end of second 3 must be held before it settles.
+Slot slots_to_settle(const Lab& lab) {
+  Matcher matcher(lab.network);
+  for (const batch::Batch& batch : lab.batches()) {
+    matcher.add(batch);
+    const SegmentSet wan = segment_bit(Lab::direction(), Segment::wan);
+    const Judgement judgement = matcher.judge(Lab::lane(), start + 3, wan, Unsettled::nothing);
+    if (judgement.settled == wan) return batch.header.slot + 1 - first_slot_of(start + 4);
+    EXPECT_THAT(judgement.verdicts.at(Lab::direction()).segments.at(0).entries, IsEmpty());
+  }
+  return latest_slot;
+}
+
+TEST(Waiting, ASecondSettlesAsSoonAsNothingInItIsOpen) {
+  Lab lab;
+  EXPECT_EQ(slots_to_settle(lab), 1);
+  lab.add_background();
+  lab.cross(3100ms, 20ms, {1});
+  lab.cross(3300ms, 20ms, {1});
+  EXPECT_EQ(slots_to_settle(lab), 1);
+  lab.cross(3900ms, 400ms, {2});
+  EXPECT_EQ(slots_to_settle(lab), 2);
+  lab.see("ah", 3100ms, {3});
+  EXPECT_EQ(slots_to_settle(lab), 5);
+  lab.see("ah", 3999ms, {4});
+  EXPECT_EQ(slots_to_settle(lab), 9);
+}
+
+TEST(Waiting, OneLateCopyMakesTheSecondWaitForOthers) {
+  Lab lab;
+  lab.cross(3100ms, 20ms, {1});
+  lab.see("bh", 3200ms, {1});
+  lab.cross(3900ms, 20ms, {2});
+  lab.see("bh", 4900ms, {2});
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 2, .duplicates = 2}));
 }
 
 TEST(Waiting, AnEntryWhoseRecordsAreLateHasARowThatNamesIt) {

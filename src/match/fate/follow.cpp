@@ -23,9 +23,6 @@ bool is_flood(std::span<const Sighting> sightings) {
   return frames > most_frames;
 }
 
-/// Over the whole window, since shedding one twin leaves the other looking alone.
-Shedding shedding_of(const Window& window) { return {*window.route.track, {window.from, window.to}, window.slots}; }
-
 struct PlainRules {
   DelayRange delays;
   Time closed_before = 0;
@@ -51,8 +48,9 @@ class Follower {
   Followed run() {
     const auto blocks = route_.track->blocks(window_.from, window_.own_slots);
     if (blocks.empty()) return {};
-    followed_.shedding = shedding_of(window_);
-    near_stage_blind_ = !window_.blindness(window_.from, window_.slots).empty();
+    // Over the whole window, since shedding one twin leaves the other looking alone.
+    followed_.shedding = Shedding(*route_.track, {window_.from, window_.to}, window_.slots);
+    near_stage_blind_ = !window_.blindness_to_twins(window_.from).empty();
     followed_.plain.resize(records_in(blocks));
     next_plain_ = followed_.plain.data();
     for (const Block& block : blocks) follow(block);
@@ -206,11 +204,17 @@ class Follower {
   }
 
   void follow_twins(const Group& group, const Sighting& kind) {
-    find_passages(group.within(window_.from, window_.slots), kind, habits(window_.from), senders_);
+    const auto near = group.within(window_.from, window_.slots);
+    const auto far = group.within(window_.to, window_.slots);
+    Habits near_habits = habits(window_.from);
+    // Even where few packets pass two probes, that is the likeliest reading if no other stage speaks for twins.
+    near_habits.mirrored |= !has_upstream() && far.size() < 2 && lone_sighting(near, side_by_side) != nullptr;
+    find_passages(near, kind, near_habits, senders_);
     const Time echo = drop_copies_made_upstream(group, kind);
-    find_passages(group.within(window_.to, window_.slots), kind, habits(window_.to), others_);
+    find_passages(far, kind, habits(window_.to), others_);
     const Pairing& pairing = leg(window_.from, window_.to).pair(senders_, others_, window_.own_slots, echo);
 
+    await_more_copies(pairing);
     const size_t first_packet = followed_.packets.size();
     bool any_missing = false;
     for (size_t index = 0; index < senders_.size(); ++index) {
@@ -238,21 +242,32 @@ class Follower {
     if (any_missing) look_further(group, kind, std::span(followed_.packets).subspan(first_packet));
   }
 
+  /// Where the network repeats a packet some time later, the copies of others may be yet to come.
+  void await_more_copies(const Pairing& pairing) {
+    if (has_passed(time_of(window_.own_slots.end) + window_.loss_wait)) return;
+    for (size_t index = 0; index < others_.size(); ++index) {
+      followed_.open |= pairing.arrivals[index] == Pairing::Arrival::copy && !others_[index].unclear;
+    }
+  }
+
   /// Repeats that an earlier stage saw only once were made on the way, and are duplicates here. Returns the time within
   /// which such copies may follow their packets at the far stage.
   Time drop_copies_made_upstream(const Group& group, const Sighting& kind) {
     if (senders_.size() < 2) return 0;
-    bool has_upstream = false;
+
     for (Stage stage = 0; stage < window_.from; ++stage) {
-      has_upstream |= route_.stages[stage] != 0;
       window_.require(stage);
       const auto sightings = group.within(stage, window_.slots);
       if (sightings.empty() || is_flood(sightings) || !shedding(stage).keeps(group, kind)) continue;
       find_passages(sightings, kind, habits(stage), others_);
       return drop_copies(leg(stage, window_.from).pair(others_, senders_, window_.slots));
     }
-    for (Passage& sender : senders_) sender.unclear |= has_upstream && sender.doubtful;
+    for (Passage& sender : senders_) sender.unclear |= has_upstream() && sender.doubtful;
     return 0;
+  }
+
+  [[nodiscard]] bool has_upstream() const {
+    return std::any_of(route_.stages.begin(), route_.stages.begin() + window_.from, std::identity());
   }
 
   Time drop_copies(const Pairing& upstream) {
@@ -324,32 +339,6 @@ class Follower {
 };
 
 }  // namespace
-
-Slot closing_horizon(const Window& window) {
-  const Track& track = *window.route.track;
-  const Shedding shedding = shedding_of(window);
-  const SlotRange waited{window.slots.begin, full_window(window.second, window.loss_wait, window.slack).end};
-  const StageSet both = 1U << window.from | 1U << window.to;
-  Time latest = time_of(window.own_slots.begin);
-  for (const Block& block : track.blocks(window.from, window.own_slots)) {
-    for (const GroupId id : block.groups) track.groups().prefetch(id);
-    for (const GroupId id : block.groups) {
-      const Group& group = track.groups()[id];
-      const bool is_sole = (group.sole & both) == both && waited.contains(group.cells[window.to].sole.slot);
-      const Sighting& sent =
-          is_sole ? group.cells[window.from].sole : group.within(window.from, window.own_slots).back();
-      const std::span seen = is_sole ? std::span(&group.cells[window.to].sole, 1) : group.within(window.to, waited);
-      Time closes = sent.at() + window.loss_wait;
-      for (const Sighting& arrival : seen) {
-        if (arrival.at() < sent.at() - window.slack - 1) continue;
-        closes = std::min(closes, std::max(arrival.at(), sent.at()));
-        break;
-      }
-      if (shedding.keeps(group, sent)) latest = std::max(latest, closes);
-    }
-  }
-  return std::max(window.slots.end, slot_holding(latest + window.slack + copy_spacing) + 1);
-}
 
 Followed follow_packets(Window& window) { return Follower(window).run(); }
 

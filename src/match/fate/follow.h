@@ -17,10 +17,6 @@ struct Followed {
   bool open = false;
 };
 
-/// The first horizon at which each of the second's packets has been seen at the far stage, or has had its wait. It
-/// reads beyond the window, but only up to that horizon, and every block held there must have been joined.
-[[nodiscard]] Slot closing_horizon(const Window& window);
-
 /// Leaves packets delivered, borderline, late, missing, unknown or pending. Every stage's blocks in the window must
 /// have been joined.
 [[nodiscard]] Followed follow_packets(Window& window);

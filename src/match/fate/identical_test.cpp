@@ -108,6 +108,26 @@ TEST(Identical, AFloodIsCountedAsUnknownAndSparesOtherFlows) {
   EXPECT_EQ(lab.flow(9).counts, (Counts{800}));
 }
 
+TEST(Identical, ATwinThatTheNearTapMissedIsNoCopyAndLendsNoDelay) {
+  const auto other_settings = [](batch::Batch& batch) {
+    batch.header.fingerprint = batch.header.slot < first_slot_of(start + 3) ? 1 : 0;
+  };
+  for (const bool blind : {true, false}) {
+    Lab lab;
+    lab.add_background();
+    lab.see("bh", 3010ms, {1});
+    lab.cross(3005ms, 20ms, {1});
+    if (blind) {
+      lab.blind("ah", 2980ms, 3s);
+    } else {
+      lab.tamper("ah", other_settings);
+      lab.tamper("bh", other_settings);
+    }
+    EXPECT_EQ(lab.flow().counts, Counts{1});
+    EXPECT_THAT(lab.flow().delays_us, Each(Ge(19'999)));
+  }
+}
+
 TEST(Identical, DigestsThatDifferOnlyInTheirLastBitsAreDifferentPackets) {
   Lab lab;
   lab.cross(1s, 20ms, {1});

@@ -73,7 +73,7 @@ void Leg::Spread::include(const Spread& other) {
 }
 
 Leg::Leg(const Window& window, Stage from, Stage to)
-    : window_(window), from_(from), to_(to), blind_(window.blindness(from, window.slots)) {
+    : window_(window), from_(from), to_(to), blind_(window.blindness_to_twins(from)) {
   const Time slack = window.axis_error(from).largest + window.axis_error(to).largest;
   rules_ = {.delays = {-slack - 1, window.loss_wait + slack},
             .possible = {-slack - 1, window.loss_wait + slack},
@@ -131,7 +131,9 @@ const Pairing& Leg::pair(std::span<const Passage> senders, std::span<const Passa
   PairingRules rules = rules_;
   rules.judged = judged;
   rules.echo = std::max(rules.echo, echo);
-  rules.likely_delay = spread.packets < fewest_witnesses ? rules.possible.most : 2 * spread.range.most + copy_spacing;
+  rules.likely_delay = spread.packets < fewest_witnesses
+                           ? rules.possible.most
+                           : 2 * std::abs(spread.range.most) + copy_spacing - rules.possible.least;
   // Lone packets that arrive before they left show a clock that lies.
   if (spread.range.least < rules.delays.least)
     rules.possible.least = rules.delays.least = spread.range.least - least_margin;

@@ -90,6 +90,7 @@ class Pairer {
     for (size_t index = 0; index < facts_.size(); ++index) {
       const Arrival& facts = facts_[index];
       if (facts.owner != none) continue;
+      if (!arrivals_[index].folded) unpaired_.push_back(arrivals_[index].at);
       if (facts.sender_known && !arrivals_[index].doubtful) spare_.push_back(arrivals_[index].at);
       if (facts.first_sender == facts.end_sender) strays_.push_back(arrivals_[index].at);
     }
@@ -98,6 +99,12 @@ class Pairer {
   static bool any_within(const Few<Time>& arrivals, Time sent, DelayRange delays) {
     const auto next = std::ranges::lower_bound(arrivals, sent + delays.least);
     return next != arrivals.end() && *next <= sent + delays.most;
+  }
+
+  /// Whether a later arrival may be the sender's own, and this one some other packet's.
+  [[nodiscard]] bool has_rival(const Passage& sender, const Passage& arrival) const {
+    return (presumed() && any_within(spare_, sender.at, delays_)) ||
+           (any_within(unpaired_, sender.at, delays_) && may_have_unseen_sender(arrival));
   }
 
   /// An arrival is a sender's first copy if nobody else is left to have sent it, and nothing earlier can be that copy.
@@ -111,8 +118,7 @@ class Pairer {
       const uint32_t sender = by_elimination ? std::max(facts.first_sender, run_end) : facts.first_sender;
       const bool forced = facts.proves && sender + 1 == facts.end_sender && sender >= std::max(run_end, clouded_end);
       if (!forced || arrivals_[index].folded || senders_[sender].folded ||
-          (any_within(spare_, senders_[sender].at, delays_) &&
-           (presumed() || may_have_unseen_sender(arrivals_[index])))) {
+          has_rival(senders_[sender], arrivals_[index])) {
         clouded_end = facts.end_sender;
         continue;
       }
@@ -172,7 +178,7 @@ class Pairer {
 
   [[nodiscard]] bool may_have_unseen_sender(const Passage& arrival) const {
     return std::ranges::any_of(rules_.blind, [&](const Blindness& span) {
-      return span.touches(arrival.at - rules_.likely_delay, arrival.at);
+      return span.touches(arrival.at - rules_.likely_delay, arrival.at - rules_.possible.least);
     });
   }
 
@@ -190,9 +196,9 @@ class Pairer {
       Pairing::Arrival& kind = pairing_.arrivals[index];
       if (facts.may_be_echo || (arrival.doubtful && (is_spare || !facts.proves))) kind = Pairing::Arrival::unclear;
       if (owner == none) continue;
-      if (is_spare && may_repeat(arrival, senders_[owner])) {
-        const bool has_rival = first_unpaired + delays_.least <= arrival.at;  // Which may have been late.
-        kind = has_rival || may_have_unseen_sender(arrival) ? Pairing::Arrival::unclear : Pairing::Arrival::copy;
+      if (is_spare && facts.sender_known && may_repeat(arrival, senders_[owner])) {
+        const bool may_be_late = first_unpaired + delays_.least <= arrival.at;
+        kind = may_be_late || may_have_unseen_sender(arrival) ? Pairing::Arrival::unclear : Pairing::Arrival::copy;
       }
       if (!is_spare || kind == Pairing::Arrival::copy) credit(owner, index);
     }
@@ -212,10 +218,12 @@ class Pairer {
     const bool is_spare = facts.owner == none;
     const auto candidates =
         is_spare ? senders_.first(sender + 1) : senders_.first(facts.end_sender).subspan(facts.first_sender);
-    if (result.arrival == index || share_a_row(candidates)) {
+    // Among several senders, what two probes saw may have been two packets.
+    const bool one_packet = std::has_single_bit(arrival.seen_by) || candidates.size() == 1;
+    if (result.arrival == index || (one_packet && share_a_row(candidates))) {
       result.duplicates += arrival.copies + (is_spare ? 1 : 0);
-      result.to |= arrival.seen_by;
     }
+    if (share_a_row(candidates)) result.to |= arrival.seen_by;
     if (!is_spare) result.last_arrival = std::max(result.last_arrival, arrival.at);
   }
 
@@ -225,8 +233,9 @@ class Pairer {
   DelayRange delays_;
   Pairing& pairing_;
   Few<Arrival> facts_;
-  Few<Time> strays_;  // The arrivals that are out of range of every sender.
-  Few<Time> spare_;   // The arrivals that are packets of their own, and for which no sender is left.
+  Few<Time> unpaired_;  // The arrivals with a stamp of their own, for which no sender is left.
+  Few<Time> spare_;     // Those of them that surely are packets of their own.
+  Few<Time> strays_;    // The arrivals that are out of range of every sender.
 };
 
 }  // namespace

@@ -21,20 +21,21 @@ struct Votes {
   uint32_t mirrored = 0;
   uint32_t all = 0;
 
-  void count(std::span<const Sighting> sightings, Node node, Time spread) {
+  void count(std::span<const Sighting> sightings, const Block& block, Time spread) {
     if (sightings.size() > node_count) return;
+    const Sighting& own = *std::ranges::find_if(sightings, [&](const Sighting& sighting) {
+      return sighting.slot == block.slot && sighting.node == block.node;
+    });
     uint32_t frames = 0;
-    NodeSet nodes = 0;
     for (const Sighting& sighting : sightings) {
-      if (std::abs(sighting.at() - sightings.front().at()) > spread) return;
-      if (sighting.node == node) frames += 1 + sighting.copies;
-      nodes |= only(sighting.node);
+      if (sighting.node == own.node && std::abs(sighting.at() - own.at()) <= side_by_side)
+        frames += 1 + sighting.copies;
     }
-    if (frames == 2) ++doubled[node];
-    if (frames % 2 == 1) ++single[node];
-    if (sightings.size() != static_cast<size_t>(std::popcount(nodes))) return;
+    if (frames == 2) ++doubled[own.node];
+    if (frames % 2 == 1) ++single[own.node];
+    if (lone_sighting(sightings, spread) == nullptr) return;
     ++all;
-    if (nodes != only(node)) ++mirrored;
+    if (sightings.size() > 1) ++mirrored;
   }
 };
 
@@ -69,7 +70,8 @@ class PassageFinder {
       if (checks_differ(sighting, *earlier.sighting) || (earlier.seen_by == node && apart > copy_spacing)) continue;
       doubtful = true;
       unclear |= folded || apart <= in_micros(batch::fold_window);
-      if (same_probe ? (awaiting_copy_[index] & node) != 0 : habits_.mirrored) original = index;
+      const bool doubles_it = (awaiting_copy_[index] & node) != 0 && (earlier.seen_by != node || apart <= side_by_side);
+      if (same_probe ? doubles_it : habits_.mirrored) original = index;
       if (original == index && same_probe) break;
     }
     if (original == passages_.size()) {
@@ -101,7 +103,7 @@ Habits habits_of(const Window& window, Stage stage) {
   Votes votes;
   const SlotRange slots = slots_to_sample(window, track, stage, most_votes);
   for_each_sample(track, track.blocks(stage, slots), most_votes, [&](const Group& group, const Block& block) {
-    votes.count(group.within(stage, window.slots), block.node, habits.spread);
+    votes.count(group.within(stage, window.slots), block, habits.spread);
   });
   habits.mirrored = votes.mirrored > 0 && votes.mirrored * mirrored_share >= votes.all;
   for_each_node(window.route.stages[stage], [&](Node node) {

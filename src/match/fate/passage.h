@@ -5,6 +5,9 @@
 
 namespace sojourn::match {
 
+/// A tap that doubles a packet, or two probes of a stage that both see it, do so within this time.
+inline constexpr Time side_by_side = 5000;
+
 /// How a stage's taps treat ordinary packets, which tells copies from identical packets.
 struct Habits {
   NodeSet doubling = 0;   ///< Probes that see every packet twice.

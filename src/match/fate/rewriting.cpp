@@ -51,7 +51,7 @@ class Evidence {
  public:
   Evidence(const Window& window, std::span<const Stranger> strangers, Slot since, Time lead) : window_(window) {
     gather_flows(since, lead);
-    const auto blind = window.blindness(window.from, window.deep_slots());
+    const auto blind = window.blindness_to_twins(window.from);
     for (const Stranger& stranger : strangers) {
       FlowEvidence& flow = flows_[stranger.flow];
       const Time at = stranger.sighting->at();

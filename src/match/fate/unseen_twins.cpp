@@ -24,7 +24,7 @@ DelayRange usual_range(std::vector<Time>& delays) {
 
 void distrust_odd_delays_near_blindness(const Window& window, std::span<Packet> packets) {
   if (packets.size() < fewest_neighbours) return;
-  const auto blind = window.blindness(window.from, window.slots);
+  const auto blind = window.blindness_to_twins(window.from);
   if (blind.empty()) return;
   std::map<NodeSet, std::vector<Time>> delays;
   for (const Packet& packet : packets) {

@@ -14,6 +14,12 @@ size_t home_of(uint64_t key, size_t size) { return (key >> 32) * size >> 32; }
 
 auto order_of(const Sighting& sighting) { return std::pair<Slot, Node>(+sighting.slot, +sighting.node); }
 
+/// The fields that are set in either. Assigning them one by one goes through memory, and stalls the load that follows.
+template <typename Word>
+Word overlay(Word a, Word b) {
+  return std::bit_cast<Word>(std::bit_cast<uint64_t>(a) | std::bit_cast<uint64_t>(b));
+}
+
 /// A slice laid out record by record. Runs are short and uneven, so a loop over each one's records would mispredict.
 struct Plan {
   struct Run {
@@ -29,16 +35,14 @@ struct Plan {
   std::vector<Run> runs;
   std::vector<Step> steps;
 
-  void make(const batch::Slice& slice, Sighting pattern) {
+  void make(const batch::Slice& slice, Place batch) {
     runs.resize(std::max(runs.size(), slice.runs.size()));
     steps.assign(slice.records.size(), {});
     for (uint32_t index = 0; index < slice.runs.size(); ++index) {
       const batch::FlowRun& run = slice.runs[index];
-      pattern.has_check = run.has_checks;
-      pattern.bits_cut = 64 - run.digest_bits;
-      pattern.dscp = run.flow.dscp;
-      pattern.one_in_log2 = run.one_in_log2;
-      runs[index] = {FlowTable::hash(run.flow), pattern};
+      runs[index] = {FlowTable::hash(run.flow),
+                     {overlay<Place>(batch, {.has_check = run.has_checks}),
+                      {.bits_cut = 64U - run.digest_bits, .dscp = run.flow.dscp, .one_in_log2 = run.one_in_log2}}};
       steps[run.first].run = index;
     }
     uint32_t run = 0;
@@ -135,10 +139,10 @@ struct Plan {
   return is_first;
 }
 
-std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Sighting pattern) {
+std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Place batch) {
   make_room(slice.records.size());
   thread_local Plan plan;
-  plan.make(slice, pattern);
+  plan.make(slice, batch);
   // The index is cold each time, so its lines are all asked for before the first is needed.
   for (const Plan::Step& step : plan.steps) __builtin_prefetch(&index_[home_of(step.key, index_.size())]);
 
@@ -157,13 +161,10 @@ std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Sig
       group.leading_zeros = std::countl_zero(record.digest | uint64_t{1} << tail_bits);
       group.sole = group.crowded = 0;
     }
-    Sighting sighting = run.pattern;
-    sighting.offset_us = record.offset_us;
-    sighting.watch_only = record.watch_only;
-    sighting.flooded = step.flooded;
-    sighting.tail = record.digest;
-    sighting.check = record.check;
-    sighting.copies = record.copies;
+    const Sighting sighting{
+        overlay<Place>(run.pattern,
+                       {.offset_us = record.offset_us, .watch_only = record.watch_only, .flooded = step.flooded}),
+        overlay<Detail>(run.pattern, {.tail = record.digest, .check = record.check, .copies = record.copies})};
     ids[count] = id;
     count += put(id, stage, sighting) ? 1 : 0;
   }
@@ -183,10 +184,10 @@ void GroupTable::drop_before(Slot slot) {
 }
 
 void GroupTable::make_room(size_t groups) {
-  if (2 * (entries_ + groups) < index_.size()) return;
+  if (3 * (entries_ + groups) < index_.size()) return;
   entries_ = 0;
   for (const Page& page : pages_) entries_ += std::popcount(page.used);
-  index_.assign(5 * (entries_ + groups) + 16, 0);
+  index_.assign(7 * (entries_ + groups) + 16, 0);
   std::vector<bool> flows_in_use(flows_.size());
   for (uint32_t number = 0; number < pages_.size(); ++number) {
     for (int member = 0; member < std::popcount(pages_[number].used); ++member) {

@@ -25,9 +25,9 @@ class GroupTable {
  public:
   explicit GroupTable(StageSet stages) : stages_(stages) {}
 
-  /// Adds a slice's records, each made into a sighting like `pattern`. Returns their groups, each once.
+  /// Adds a slice's records. `batch` has their slot and node, and nothing else. Returns their groups, each once.
 
-  std::vector<GroupId> add(const batch::Slice& slice, Stage stage, Sighting pattern);
+  std::vector<GroupId> add(const batch::Slice& slice, Stage stage, Place batch);
   /// Sightings before `slot` may vanish, and no more may be added.
   void drop_before(Slot slot);
 

@@ -94,6 +94,19 @@ std::vector<Blindness> Window::blindness(Stage stage, SlotRange range) const {
   return spans;
 }
 
+std::vector<Blindness> Window::blindness_to_twins(Stage stage) const {
+  std::vector<Blindness> spans = blindness(stage, slots);
+  for_each_node(route.stages[stage], [&](Node node) {
+    const std::span<const Held> own = route.taps[node].holdings->batches(own_slots);
+    if (own.empty()) return;
+    for (const Held& held : route.taps[node].holdings->batches(slots)) {
+      if (held.fingerprint == own.front().fingerprint && held.fingerprint == own.back().fingerprint) continue;
+      note(spans, {time_of(held.slot), time_of(held.slot + 1), Reason::settings_differ, only(node)});
+    }
+  });
+  return spans;
+}
+
 uint8_t Window::one_in_log2(Node node) const {
   const std::span<const Held> batches = route.taps[node].holdings->batches(own_slots);
   if (batches.empty()) return std::countr_zero(route.network->one_in);

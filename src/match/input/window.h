@@ -68,6 +68,10 @@ class Window {
   /// Gaps, unhealthy ranges and unusable batches within `range`, whose blocks must have been joined.
   [[nodiscard]] std::vector<Blindness> blindness(Stage stage, SlotRange range) const;
 
+  /// When a stage may have let a twin of one of the second's packets pass unrecorded: it was blind, or kept other
+  /// packets under other digests.
+  [[nodiscard]] std::vector<Blindness> blindness_to_twins(Stage stage) const;
+
   [[nodiscard]] Time begin() const { return time_of(slots.begin); }
   [[nodiscard]] Time end() const { return time_of(slots.end); }
   /// The window less its first part, where a packet that seems alone may have had a twin just before.

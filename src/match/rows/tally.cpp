@@ -53,10 +53,10 @@ class Tallier {
     lay_out_delays();
 
     entry_.from = window_.route.taps[from_].probe->name;
-    entry_.path = tally_of(path_, 0);
+    fill(entry_.path, path_, 0);
     const std::vector<uint32_t> flows = flows_with_rows();
-    entry_.flows.reserve(flows.size());
-    for (const uint32_t flow : flows) entry_.flows.push_back(tally_of(rows_[flow], flow));
+    entry_.flows.resize(flows.size());
+    for (size_t index = 0; index < flows.size(); ++index) fill(entry_.flows[index], rows_[flows[index]], flows[index]);
     return std::move(entry_);
   }
 
@@ -201,13 +201,13 @@ class Tallier {
     return flows;
   }
 
-  Tally tally_of(const RowSum& row, uint32_t flow) {
+  void fill(Tally& tally, const RowSum& row, uint32_t flow) {
     const auto index = static_cast<uint32_t>(std::ranges::find(situations_, row.situation) - situations_.begin());
     if (index == situations_.size()) {
       situations_.push_back(row.situation);
       entry_.circumstances.push_back(circumstances_of(row.situation));
     }
-    return {flow, index, row.counts, row.next_delay - row.timed, row.timed};
+    tally = {flow, index, row.counts, row.next_delay - row.timed, row.timed};
   }
 
   [[nodiscard]] Circumstances circumstances_of(const Situation& situation) const {

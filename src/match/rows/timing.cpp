@@ -62,7 +62,7 @@ void Timing::add_witnesses(Stage from, Stage to, size_t most) {
   const Stretch stretch = from > to ? reverse_stretch(window_, to, from) : forward_stretch(window_, from, to);
   const SlotRange slots = window_.witness_slots();
   // A tap that was blind may have missed a twin, whose arrival would then seem to disprove a good clock.
-  const Time least = window_.blindness(from, window_.slots).empty() ? INT64_MIN : -window_.slack;
+  const Time least = window_.blindness_to_twins(from).empty() ? INT64_MIN : -window_.slack;
   const auto known = std::ssize(crossings_);
   std::vector<clock::Crossing> early;
   // A bound holds between witnesses, so they are drawn from a little before the second and after it too.

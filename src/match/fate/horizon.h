@@ -1,0 +1,12 @@
+// How long a second must be waited for.
+#pragma once
+
+#include "match/input/window.h"
+
+namespace sojourn::match {
+
+/// The first horizon by which each of the second's packets has been seen at the far stage, or has had its wait. The
+/// answer depends only on slots before it, and every block held up to the end of the full wait must have been joined.
+[[nodiscard]] Slot closing_horizon(const Window& window);
+
+}  // namespace sojourn::match
