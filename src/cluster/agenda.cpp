@@ -14,7 +14,9 @@ constexpr Slot most_lag_slots = 6;
 constexpr Nanos first_judged_by = 800ms;
 constexpr Nanos sweep_period = 1s;
 constexpr Second live_margin_seconds = 4;
-constexpr Second backlog_seconds = 8;
+constexpr Second backlog_seconds = 10;
+constexpr Nanos backlog_quiet = 400ms;
+constexpr Nanos longest_gathering = 8s;
 constexpr size_t most_questions = 8192;
 
 SlotRange seconds_before(Second end) { return {earliest_slot, end}; }
@@ -55,7 +57,14 @@ void Agenda::survey(const Coverage& coverage, const store::FinalRanges& final, N
       if (live) site.progress = std::min(site.progress, through);
     }
   }
-  for (size_t index = 0; index < states_.size(); ++index) survey_lane(index, final, wall_now, sweeping);
+  for (size_t index = 0; index < states_.size(); ++index) {
+    survey_lane(index, final, vantage.now);
+    LaneState& lane = states_[index];
+    const Slot progress = std::min(ends_[index][0]->progress, ends_[index][1]->progress);
+    const RangeSet due = (live_due(lane, progress, wall_now, sweeping) | backlog_due(lane, vantage.now)) & lane.stale;
+    lane.due |= due;
+    lane.stale -= due;
+  }
 }
 
 void Agenda::survey_site(config::SiteId id, SiteState& site, const Coverage& coverage, const Coverage::Vantage& vantage,
@@ -92,39 +101,72 @@ void Agenda::survey_site(config::SiteId id, SiteState& site, const Coverage& cov
   }
 }
 
-void Agenda::survey_lane(size_t index, const store::FinalRanges& final, Nanos wall_now, bool sweeping) {
+void Agenda::survey_lane(size_t index, const store::FinalRanges& final, Nanos now) {
   const auto& [low, high] = ends_[index];
   const LaneLife& life = lanes()[index];
   LaneState& lane = states_[index];
-  RangeSet open = ((low->near | high->near) & life.seconds) - final.seconds(life.lane);
-  if (open != lane.open) {
+  const RangeSet near = low->near | high->near;
+  const RangeSet unfinished = life.seconds - final.seconds(life.lane);
+  if (RangeSet open = near & unfinished; open != lane.open) {
     lane.stale |= open - lane.open;
     lane.open = std::move(open);
     for (RangeSet* set :
          {&lane.due, &lane.judged, &lane.lossy, &lane.wide, &lane.shelved, &lane.unshown[0], &lane.unshown[1]})
       *set &= lane.open;
   }
-  lane.ripe = lane.open & low->complete & high->complete;
-  lane.stale |= low->changed | high->changed;
-  if (!lane.wide.empty()) lane.stale |= lane.wide & (low->changed_widely | high->changed_widely);
+  const RangeSet complete = unfinished & low->complete & high->complete;
+  lane.ripe = complete & near;
+  lane.idle = near.empty() ? RangeSet() : (complete - near) & seconds_before(near.hull().end);
+  RangeSet changed = low->changed | high->changed;
+  if (!lane.wide.empty()) changed |= lane.wide & (low->changed_widely | high->changed_widely);
+  if ((changed &= lane.open).overlaps(seconds_before(live_from_))) lane.backlog_grew_at = now;
+  lane.stale |= changed;
   lane.stale &= lane.open;
+}
 
-  const Slot before = std::exchange(lane.progress, std::min(low->progress, high->progress));
+RangeSet Agenda::live_due(LaneState& lane, Slot progress, Nanos wall_now, bool sweeping) const {
+  const Slot before = std::exchange(lane.progress, progress);
   const Slot last_checkpoint = atlas_->era_at(live_from_).reach(0, Reach::usual).end - slots_per_second;
-  RangeSet now;
-  if (lane.progress > before) {
+  RangeSet due;
+  if (progress > before) {
     for (const Slot checkpoint : early_checkpoints)
-      now.add({first_short_of(checkpoint, before), first_short_of(checkpoint, lane.progress)});
-    now -= lane.lossy;
-    now.add({first_short_of(last_checkpoint, before), first_short_of(last_checkpoint, lane.progress)});
+      due.add({first_short_of(checkpoint, before), first_short_of(checkpoint, progress)});
+    due -= lane.lossy;
+    due.add({first_short_of(last_checkpoint, before), first_short_of(last_checkpoint, progress)});
   }
-  if (sweeping) now.add(seconds_before(first_short_of(last_checkpoint, lane.progress)));
-  now |= RangeSet(seconds_before(std::chrono::floor<std::chrono::seconds>(wall_now - first_judged_by).count())) -
-         lane.judged;
-  now |= lane.ripe;
-  now &= lane.stale;
-  lane.due |= now;
-  lane.stale -= now;
+  if (sweeping) due.add(seconds_before(first_short_of(last_checkpoint, progress)));
+  due |= lane.ripe;
+  due -= seconds_before(live_from_);
+  return due | (RangeSet(seconds_before(std::chrono::floor<std::chrono::seconds>(wall_now - first_judged_by).count())) -
+                lane.judged);
+}
+
+/// A backlog job reads ten seconds around whatever it judges, so a backlog that trickles in is left to gather.
+RangeSet Agenda::backlog_due(LaneState& lane, Nanos now) const {
+  if (!lane.stale.overlaps(seconds_before(live_from_))) {
+    lane.backlog_taken_at = now;
+    return {};
+  }
+  RangeSet old = lane.stale & seconds_before(live_from_);
+  if (now - lane.backlog_grew_at >= backlog_quiet) return old;
+  // Seconds that wait for another probe never ripen, but those well behind the newest input have all they will get.
+  const SlotRange reach = atlas_->era_at(old.hull().end).reach(0, Reach::usual);
+  old &= lane.ripe | RangeSet(seconds_before(old.hull().end - second_of(reach.end - reach.begin)));
+  Second count = 0;
+  for (const SlotRange range : old) count += range.end - range.begin;
+  if (count < backlog_seconds && now - lane.backlog_taken_at < longest_gathering) return {};
+  lane.backlog_taken_at = now;
+  return old;
+}
+
+std::map<config::Lane, RangeSet> Agenda::idle_seconds(const store::FinalRanges& final) const {
+  std::map<config::Lane, RangeSet> idle;
+  for (size_t index = 0; index < states_.size(); ++index) {
+    if (states_[index].idle.empty()) continue;
+    RangeSet seconds = states_[index].idle - final.seconds(lanes()[index].lane);
+    if (!seconds.empty()) idle[lanes()[index].lane] = std::move(seconds);
+  }
+  return idle;
 }
 
 void Agenda::unsee(std::span<const store::Holding> missing) {

@@ -16,6 +16,7 @@ class Agenda {
   struct LaneState {
     RangeSet open;     ///< Has a batch in reach, and is not wholly final.
     RangeSet ripe;     ///< Open, with all of its usual reach there.
+    RangeSet idle;     ///< Lies in gaps of all the probes, with a batch later on. It has no rows, and is not final yet.
     RangeSet stale;    ///< Input has come since it was judged.
     RangeSet due;      ///< To be judged as soon as may be.
     RangeSet judged;   ///< At least once.
@@ -25,6 +26,8 @@ class Agenda {
     /// Seconds whose provisional rows may have been served before, and are not on the board. By results::RowKind.
     std::array<RangeSet, 2> unshown;
     Slot progress = earliest_slot;
+    Nanos backlog_grew_at{};
+    Nanos backlog_taken_at{};
   };
 
   Agenda(AtlasPtr atlas, Shard shard);
@@ -39,6 +42,9 @@ class Agenda {
   void survey(const Coverage& coverage, const store::FinalRanges& final, Nanos wall_now);
   /// The input of these probes turned out to be missing, so it is news when it comes again.
   void unsee(std::span<const store::Holding> missing);
+
+  /// By lane.
+  [[nodiscard]] std::map<config::Lane, RangeSet> idle_seconds(const store::FinalRanges& final) const;
 
   /// The oldest live second that is due, if any is.
   [[nodiscard]] std::optional<Second> next_live() const;
@@ -73,7 +79,9 @@ class Agenda {
 
   void survey_site(config::SiteId id, SiteState& site, const Coverage& coverage, const Coverage::Vantage& vantage,
                    bool afresh);
-  void survey_lane(size_t index, const store::FinalRanges& final, Nanos wall_now, bool sweeping);
+  void survey_lane(size_t index, const store::FinalRanges& final, Nanos now);
+  [[nodiscard]] RangeSet live_due(LaneState& lane, Slot progress, Nanos wall_now, bool sweeping) const;
+  [[nodiscard]] RangeSet backlog_due(LaneState& lane, Nanos now) const;
 
   AtlasPtr atlas_;
   Shard shard_;

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t most_running = 4;
 constexpr size_t most_waiting = 1024;
 constexpr Nanos longest_wait = 600ms;
+constexpr Nanos longest_wait_to_judge = 2s;
 constexpr Nanos longest_queueing = 4s;
 /// Input that one query may read to make provisional rows that are not in memory.
 constexpr size_t judging_budget_bytes = 48 << 20;
@@ -89,7 +90,7 @@ Answerer::Answerer(Loop& loop, const Agreement& agreement, Peers& peers, Chains&
 void Answerer::answer(ShardQuery request, Respond respond) {
   Waiting waiting{std::move(request), std::move(respond), {}, loop_.steady_now()};
   for (Shard shard = 0; shard < shard_count; ++shard) waiting.heights[shard] = agreement_.records()[shard].head.height;
-  if (waiting_.size() >= most_waiting) return start(std::move(waiting), 0);
+  if (waiting_.size() >= most_waiting) return void(start(waiting, 0));
   waiting_.push_back(std::move(waiting));
   serve_.request();
 }
@@ -111,10 +112,10 @@ void Answerer::serve() {
         wants_provisional(waiting.request.query) &&
         std::ranges::any_of(each(asked), [&](Shard shard) { return duty_.worker(shard).warming_up(); });
     if (now - waiting.since > longest_queueing) {
-      start(std::move(waiting), 0);
+      start(waiting, 0);
     } else if (running_ < most_running && ((shards == asked && !warming_up) || now - waiting.since > longest_wait)) {
       if (!waiting.request.last_resort) shards &= chains_.whole();
-      start(std::move(waiting), shards);
+      if (!start(waiting, shards)) waiting_.push_back(std::move(waiting));
     } else {
       waiting_.push_back(std::move(waiting));
     }
@@ -122,14 +123,23 @@ void Answerer::serve() {
   if (!waiting_.empty()) retry_ = loop_.after(20ms, [this] { serve(); });
 }
 
-void Answerer::start(Waiting waiting, ShardSet shards) {
+bool Answerer::start(Waiting& waiting, ShardSet shards) {
   const ShardSet declined = waiting.request.shards & ~shards;
-  if (shards == 0) return loop_.post([respond = std::move(waiting.respond), declined] { respond({{}, declined}); });
+  if (shards == 0) {
+    loop_.post([respond = std::move(waiting.respond), declined] { respond({{}, declined}); });
+    return true;
+  }
   const auto provisional = std::make_shared<Provisional>();
   if (wants_provisional(waiting.request.query)) {
     for (const Shard shard : each(shards)) duty_.worker(shard).collect(waiting.request.query, *provisional);
     provisional->incomplete |= shards & ~peers_.condition().acting & ~peers_.condition().able;
   }
+  if (judging_ && !provisional->dockets.empty()) {
+    if (loop_.steady_now() - waiting.since < longest_wait_to_judge) return false;
+    for (const auto& [shard, docket] : std::exchange(provisional->dockets, {})) provisional->incomplete |= only(shard);
+  }
+  const bool judges = !provisional->dockets.empty();
+  judging_ |= judges;
   Second losses_before = peers_.condition().losses_before;
   for (const Peer* peer : peers_.all()) losses_before = std::max(losses_before, peer->condition.losses_before);
   ++running_;
@@ -145,11 +155,14 @@ void Answerer::start(Waiting waiting, ShardSet shards) {
     *provisional = {};
     return found;
   };
-  loop_.compute(Pool::read, answer, [this, declined, respond = std::move(waiting.respond)](results::Answer found) {
-    --running_;
-    respond({std::move(found), declined});
-    if (!waiting_.empty()) serve_.request();
-  });
+  loop_.compute(Pool::read, answer,
+                [this, declined, judges, respond = std::move(waiting.respond)](results::Answer found) {
+                  --running_;
+                  judging_ &= !judges;
+                  respond({std::move(found), declined});
+                  if (!waiting_.empty()) serve_.request();
+                });
+  return true;
 }
 
 }  // namespace sojourn::cluster

@@ -25,7 +25,8 @@ class Answerer {
 
   void serve();
   [[nodiscard]] ShardSet ready(const Waiting& waiting) const;
-  void start(Waiting waiting, ShardSet shards);
+  /// Leaves `waiting` as it is and returns false if it must wait its turn to judge.
+  bool start(Waiting& waiting, ShardSet shards);
 
   Loop& loop_;
   const Agreement& agreement_;
@@ -36,6 +37,7 @@ class Answerer {
   const store::Archive& archive_;
   std::vector<Waiting> waiting_;
   size_t running_ = 0;
+  bool judging_ = false;  // Making provisional rows from input is costly, so one query at a time may.
   Paced serve_;
   Timer retry_;
 };

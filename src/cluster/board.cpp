@@ -6,9 +6,9 @@ namespace sojourn::cluster {
 namespace {
 
 // For each shard. A collector leads 16 of them, or 24 while another is down.
-constexpr size_t most_bytes_with_flows = 1 << 20;
+constexpr size_t most_bytes_with_flows = 4 << 20;
 constexpr size_t most_bytes_without_flows = 1 << 20;
-constexpr size_t most_uncommitted_bytes = 8 << 20;
+constexpr size_t most_uncommitted_bytes = 4 << 20;
 
 size_t bytes_of(const VerdictPtr& verdict) {
   if (!verdict) return 0;
@@ -116,7 +116,7 @@ std::vector<Finding> Board::uncommitted() const {
   std::vector<Finding> findings;
   size_t bytes = 0;
   for (const auto& [key, draft] : drafts_ | std::views::reverse) {
-    if (findings.size() == static_cast<size_t>(uncommitted_) || bytes > 4 * most_uncommitted_bytes) break;
+    if (findings.size() == static_cast<size_t>(uncommitted_) || bytes > 8 * most_uncommitted_bytes) break;
     if (draft.finding.settled == 0) continue;
     findings.push_back(draft.finding);
     bytes += draft.bytes;

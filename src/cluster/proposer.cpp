@@ -21,7 +21,8 @@ VerdictPtr without_final(const VerdictPtr& verdict, int direction, match::Segmen
 
 }  // namespace
 
-Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Finding> findings) {
+Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Finding> findings,
+                     const std::map<config::Lane, RangeSet>& idle) {
   Proposal proposal;
   store::FinalRanges final = *parent.final;
   std::vector<const match::Verdict*> verdicts;
@@ -35,6 +36,7 @@ Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Fin
         verdicts.push_back(proposal.verdicts.emplace_back(without_final(verdict, direction, newly_final)).get());
     }
   }
+  for (const auto& [lane, seconds] : idle) final.add(lane, seconds);
   const SharedBytes body = results::encode_body(verdicts);
   proposal.block = {
       {shard, parent.head.height + 1, parent.head.hash, results::hash_of_body(body.view()), final.encode()}, body};

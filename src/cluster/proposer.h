@@ -13,8 +13,10 @@ struct Proposal {
   std::vector<VerdictPtr> verdicts;  ///< Their settled segments are exactly what the block makes final.
 };
 
-/// `findings` have settled segments that are not final at `parent`. Any thread may call this.
-[[nodiscard]] Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Finding> findings);
+/// `findings` have settled segments that are not final at `parent`. `idle` seconds turn final with no rows. Any
+/// thread may call this.
+[[nodiscard]] Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Finding> findings,
+                                   const std::map<config::Lane, RangeSet>& idle);
 
 class Proposer {
  public:

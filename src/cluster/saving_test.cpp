@@ -103,6 +103,10 @@ TEST(Saving, ReplaysOldFilesOneAfterAnotherAndASecondSetLater) {
     }
     EXPECT_EQ(rig.await_final("c1", begin + 1, begin + 57, 3s), "");
   }
+  const auto hours =
+      rig.ask("c3", {.start = long_ago - 800, .end = long_ago + 1, .step = 600, .segment = results::Segment::wan}).rows;
+  ASSERT_EQ(hours.size(), 2U);
+  EXPECT_EQ(hours[0].state, State::final) << "the time before and between the files holds up a roll-up";
   rig.world.run_for(40s);
   EXPECT_EQ(rig.status("c1").oldest_unfinished, std::nullopt);
   EXPECT_EQ(rig.servers["c2"].collector->self().input_bytes, 0U);

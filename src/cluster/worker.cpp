@@ -8,7 +8,7 @@ namespace {
 /// For a whole collector, by Urgency. The compute pool has no priorities, so the others leave threads free for overdue
 /// seconds, blocks and arriving reports. A backlog then also takes little memory.
 constexpr std::array<size_t, 3> most_jobs{shard_count, 4, 2};
-constexpr size_t backlog_budget_bytes = 8 << 20;
+constexpr size_t backlog_budget_bytes = 16 << 20;
 constexpr Nanos proposal_spacing = 50ms;
 constexpr Nanos stuck_after = 3s;
 constexpr Nanos slow_job = 400ms;
@@ -177,7 +177,9 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
 
 void Worker::propose() {
   const Nanos now = shop_.loop.steady_now();
-  if (proposing_ || now < next_proposal_ || !board_.has_uncommitted() || !shop_.agreement.can_commit()) return;
+  if (proposing_ || now < next_proposal_ || !shop_.agreement.can_commit()) return;
+  auto idle = agenda_->idle_seconds(final());
+  if (!board_.has_uncommitted() && idle.empty()) return;
   proposing_ = true;
   next_proposal_ = now + proposal_spacing;
   const auto finish = [this](bool) {
@@ -186,8 +188,8 @@ void Worker::propose() {
   };
   shop_.loop.compute(
       Pool::compute,
-      [shard = shard_, parent = shop_.chains.tip(shard_), findings = board_.uncommitted()] {
-        return build_block(shard, parent, findings);
+      [shard = shard_, parent = shop_.chains.tip(shard_), findings = board_.uncommitted(), idle = std::move(idle)] {
+        return build_block(shard, parent, findings, idle);
       },
       [this, finish, base = shop_.agreement.records()[shard_], version = shop_.agreement.charter().version](
           Proposal proposal) { shop_.proposer.propose(std::move(proposal), base, version, finish); });
@@ -197,6 +199,8 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   const SlotRange seconds = seconds_read_by(query);
   if (!acting_ || &agenda_->atlas() != shop_.agreement.atlas().get()) survey();
   board_.collect(seconds, query.kind, provisional.verdicts);
+  // Rows that have waited this long show no loss and next to no delay, so they cannot be among the worst.
+  if (acting_ && query.order != results::Order::time) return;
   const SlotRange past{earliest_slot, whole_second(shop_.loop.wall_now() - 500ms)};
   std::vector<RangeSet> unshown(agenda_->lanes().size());
   for (size_t index = 0; index < unshown.size(); ++index) {

@@ -13,6 +13,13 @@ void FinalRanges::add(config::Lane lane, Second second, match::SegmentSet segmen
   sets[before | segments].add(second);
 }
 
+void FinalRanges::add(config::Lane lane, const RangeSet& seconds) {
+  auto& sets = lanes_[lane];
+  for (auto& [segments, finished] : sets) finished -= seconds;
+  sets[match::all_segments] |= seconds;
+  std::erase_if(sets, [](const auto& set) { return set.second.empty(); });
+}
+
 match::SegmentSet FinalRanges::at(config::Lane lane, Second second) const {
   const auto found = lanes_.find(lane);
   if (found == lanes_.end()) return 0;

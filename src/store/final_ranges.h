@@ -13,6 +13,9 @@ class FinalRanges {
  public:
   void add(config::Lane lane, Second second, match::SegmentSet segments);
 
+  /// Makes every segment final.
+  void add(config::Lane lane, const RangeSet& seconds);
+
   /// Segments that have no rows, or do not exist, turn final like any other.
   [[nodiscard]] match::SegmentSet at(config::Lane lane, Second second) const;
   /// The seconds in which every one of `segments` is final.
