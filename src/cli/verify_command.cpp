@@ -34,7 +34,8 @@ void read_export(std::istream& in, const std::string& name, Audit& audit) {
   size_t bytes = 0;
   std::string text;
   for (size_t line = 1; std::getline(in, text); ++line) {
-    if ((bytes += text.size()) > most_row_bytes) throw std::runtime_error(name + " is over 1 GiB; verify it in parts");
+    bytes += text.size();
+    if (bytes > most_row_bytes) throw std::runtime_error(name + " is over 1 GiB; verify it in parts");
     if (text.starts_with(byte_order_mark)) text.erase(0, byte_order_mark.size());
     if (text.find_first_not_of(" \t\r") == std::string::npos) continue;
     if (const auto added = audit.add_row(line, text); !added) {
@@ -113,7 +114,8 @@ void add_verify_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("verify", "Check exported final rows against the chain of result blocks");
   command.add_option("rows", options->rows, "Rows as JSON Lines, or - for standard input")->required();
   add_api_options(command, options->api);
-  auto* save = command.add_option("--save-evidence", options->save_evidence, "Keep the blocks that prove the rows in this file");
+  auto* save =
+      command.add_option("--save-evidence", options->save_evidence, "Keep the blocks that prove the rows in this file");
   command.add_option("--evidence", options->evidence, "Check against a saved file, with no cluster")->excludes(save);
   command.callback([options] { run(*options); });
 }

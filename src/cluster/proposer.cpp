@@ -38,8 +38,8 @@ Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Fin
   }
   for (const auto& [lane, seconds] : idle) final.add(lane, seconds);
   const SharedBytes body = results::encode_body(verdicts);
-  proposal.block = {
-      {shard, parent.head.height + 1, parent.head.hash, results::hash_of_body(body.view()), final.encode()}, body};
+  proposal.block = {{shard, parent.head.height + 1, parent.head.hash, results::hash_of_body(body), final.encode()},
+                    body};
   proposal.hash = results::hash_of(proposal.block.header);
   return proposal;
 }

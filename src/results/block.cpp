@@ -42,8 +42,6 @@ Hash root_of(const std::vector<Hash>& hashes) {
 
 Hash hash_of(const BlockHeader& header) { return sha256(Domain::header, {pack(header_format, header)}); }
 
-Hash hash_of_body(ByteView body) { return hash_of_body(SharedBytes(Bytes(body.begin(), body.end()))); }
-
 Hash hash_of_body(const SharedBytes& body) {
   const auto sheets = unpack<std::vector<Sheet>>(body_format, body);
   if (!sheets) return sha256(Domain::unreadable_body, {body.view()});

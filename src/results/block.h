@@ -27,8 +27,7 @@ struct Block {
 [[nodiscard]] Hash hash_of(const BlockHeader& header);
 /// The hash of its sheets' hashes, so that one path's rows can be proved without showing the others.
 [[nodiscard]] Hash hash_of_body(const SharedBytes& body);
-[[nodiscard]] Hash hash_of_body(ByteView body);
-[[nodiscard]] inline Hash hash_of_body(const Bytes& body) { return hash_of_body(ByteView(body)); }
+
 [[nodiscard]] std::string to_hex(const Hash& hash);
 
 /// Keeps the settled segments and leaves out the others.

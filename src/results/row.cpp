@@ -1,8 +1,7 @@
 #include "results/row.h"
 
+#include <algorithm>
 #include <cmath>
-
-#include "results/figures.h"
 
 namespace sojourn::results {
 namespace {
@@ -31,37 +30,13 @@ std::optional<Segment> segment_named(std::string_view name) { return value_in<Se
 std::optional<State> state_named(std::string_view name) { return value_in<State>(state_names, name); }
 
 std::optional<LossInterval> loss_interval(uint64_t lost, uint64_t delivered) {
-  if (lost + delivered == 0) return std::nullopt;
+  if (lost == 0 && delivered == 0) return std::nullopt;
   constexpr double z = 1.96;
   const auto losses = static_cast<double>(lost);
-  const auto decided = static_cast<double>(lost + delivered);
+  const auto decided = losses + static_cast<double>(delivered);
   const double centre = (losses + z * z / 2) / (decided + z * z);
   const double reach = z * std::sqrt(losses * (decided - losses) / decided + z * z / 4) / (decided + z * z);
   return LossInterval{lost == 0 ? 0 : centre - reach, delivered == 0 ? 1 : centre + reach};
-}
-
-void for_each_row(const match::Verdict& verdict, RowKind kind, State state, const RowVisitor& visit) {
-  Labels labels;
-  Summariser summariser(labels);
-  // One for each of an entry's circumstances, so that no name is copied for each tally.
-  std::vector<Row> rows;
-  for (const match::SegmentVerdict& segment : verdict.segments) {
-    
-    for (const match::Entry& entry : segment.entries) {
-      const std::vector<Terms> terms = summariser.terms_of(verdict, segment.segment, entry);
-      if (rows.size() < terms.size()) rows.resize(terms.size(), {.time = verdict.time, .state = state, .src_site = verdict.src_site, .dst_site = verdict.dst_site});
-      for (size_t i = 0; i < terms.size(); ++i) {
-        fill_names(rows[i], terms[i].label, labels);
-        if (state == State::provisional) rows[i].waiting_for = segment.waiting_for;
-      }
-      for (const match::Tally& tally : kind == RowKind::path ? std::span(&entry.path, 1) : std::span(entry.flows)) {
-        Row& row = rows[tally.circumstances];
- fill_numbers(row, summariser.summarise(entry, tally, terms[tally.circumstances], kind));
-        if (kind == RowKind::flow) row.flow = verdict.flows[tally.flow];
-        visit(row);
-      }
-    }
-  }
 }
 
 }  // namespace sojourn::results

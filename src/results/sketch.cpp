@@ -40,7 +40,8 @@ void Sketch::add(const Sketch& other) {
   for (const int64_t value : other.values_) values_.push_back(value);
   if (other.has_buckets()) {
     if (other.shift_ > shift_) widen(other.shift_);
-    for (const Bucket& bucket : other.buckets_) buckets_.push_back({bucket.index >> (shift_ - other.shift_), bucket.count});
+    for (const Bucket& bucket : other.buckets_)
+      buckets_.push_back({bucket.index >> (shift_ - other.shift_), bucket.count});
     bucket_sum_ += other.bucket_sum_;
   }
   add_totals(other.count_, other.min_, other.max_);
@@ -77,7 +78,8 @@ void Sketch::absorb(std::span<const Value> values, size_t most_buckets) {
   bucket_sum_ += std::accumulate(values.begin(), values.end(), int64_t{0});
   if (!sort_by_counting(values, most_buckets)) {
     for (const int64_t value : values) buckets_.push_back({value >> shift_, 1});
-    boost::sort::pdqsort_branchless(buckets_.begin(), buckets_.end(), [](const Bucket& a, const Bucket& b) { return a.index < b.index; });
+    boost::sort::pdqsort_branchless(buckets_.begin(), buckets_.end(),
+                                    [](const Bucket& a, const Bucket& b) { return a.index < b.index; });
   }
   fold(most_buckets);
 }
@@ -135,7 +137,9 @@ void Sketch::fold(size_t most_buckets) {
   shift_ += extra;
 }
 
-int64_t Sketch::middle_of(const Bucket& bucket) const { return std::clamp((bucket.index << shift_) + error(), min_, max_); }
+int64_t Sketch::middle_of(const Bucket& bucket) const {
+  return std::clamp((bucket.index << shift_) + error(), min_, max_);
+}
 
 int64_t Sketch::mean_tenths() const {
   if (count_ == 1) return min_ * 10;
@@ -146,7 +150,7 @@ int64_t Sketch::mean_tenths() const {
 std::pair<const Sketch::Bucket*, uint64_t> Sketch::locate(unsigned percent) const {
   uint64_t rank = rank_of(percent, count_);
   const Bucket* bucket = buckets_.data();
-  for (; rank >= bucket->count; ++bucket) rank -= bucket->count;
+  for (; rank >= bucket->count && bucket != &buckets_.back(); ++bucket) rank -= bucket->count;
   return {bucket, rank};
 }
 
@@ -160,7 +164,8 @@ int64_t Sketch::percentile(unsigned percent) const {
   return copy[rank];
 }
 
-int64_t Sketch::exact_percentile(unsigned percent, std::span<const int32_t> values, std::vector<int32_t>& scratch) const {
+int64_t Sketch::exact_percentile(unsigned percent, std::span<const int32_t> values,
+                                 std::vector<int32_t>& scratch) const {
   if (rank_of(percent, count_) == count_ - 1) return max_;
   const auto [bucket, rank] = locate(percent);
   scratch.resize(bucket->count + 1);

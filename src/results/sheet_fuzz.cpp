@@ -1,0 +1,23 @@
+// `sojourn verify` reads sheets from a file that anyone may have made.
+#include "results/row_text.h"
+#include "results/sheet_merge.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace sojourn;
+  using namespace sojourn::results;
+  const SharedBytes bytes(Bytes(data, data + size));
+  const std::vector<LazySheet> sheets(2, {.load = [&] { return bytes; }});
+  for (const bool roll_up : {false, true}) {
+    Labels labels;
+    Row row;
+    std::string text;
+    std::ignore = SheetMerger(labels).merge(sheets, {.kind = RowKind::flow, .roll_up = roll_up},
+                                            [&](const FlowKey&, const Figures& figures) {
+                                              fill_row(row, figures, labels);
+                                              text.clear();
+                                              append_json(text, row);
+                                              return true;
+                                            });
+  }
+  return 0;
+}
