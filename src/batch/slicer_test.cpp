@@ -38,9 +38,9 @@ class SlicerTest : public testing::Test {
   }
 
   /// The outbound slices, by peer.
-  std::map<config::SiteId, Slice> fill(size_t budget = SIZE_MAX) {
+  std::map<config::SiteId, Slice> fill(size_t budget = SIZE_MAX, Nanos loss_wait = 2s) {
     batch = {.header = {.one_in_log2 = 4, .clock = {.start = start}}};
-    slicer.fill(batch, samples, budget);
+    slicer.fill(batch, samples, budget, loss_wait);
     EXPECT_TRUE(check_report(batch));
     std::map<config::SiteId, Slice> slices;
     for (const EncodedSlice& encoded : batch.slices) {
@@ -176,6 +176,48 @@ TEST_F(SlicerTest, AFloodKeepsItsCountThroughShedding) {
   ASSERT_EQ(slice.floods.size(), 1);
   EXPECT_EQ(slice.floods[0].unrecorded, 100 - most_repeats);
   EXPECT_EQ(slice.records.at(slice.floods[0].record).offset_us, 2000 * (most_repeats - 1));
+}
+
+TEST_F(SlicerTest, ABurstMayOverdrawTheBudgetButASteadyExcessIsShed) {
+  constexpr size_t budget = 20'000;
+  WireEncoder encoder;
+  WireDecoder decoder;
+  size_t sent = 0;
+  for (size_t slot = 0; slot < 200; ++slot) {
+    samples.clear();
+    // Flows come and go, so that their numbers are used again.
+    for (int i = 0; i < 2600; ++i) add(i * 90us, 10 * slot + random() % 1000);
+    const int shed_bits = fill(budget).at(1).shed_bits;
+    const SharedBytes wire = or_throw(encoder.encode(batch));
+    ASSERT_TRUE(or_throw(decoder.decode(wire)) == Report(batch));
+    sent += wire.size();
+    ASSERT_LE(sent, (slot + 2) * budget);
+    if (slot == 0 || slot > 10) {
+      ASSERT_EQ(shed_bits, slot == 0 ? 0 : 1) << slot;
+    }
+  }
+}
+
+TEST_F(SlicerTest, DigestsGrowWithTheirFlowAndWithTheLossWait) {
+  add(0ns, 1);
+  for (int i = 0; i < 1024; ++i) add(i * 200us, 2);
+  const Slice usual = fill().at(1);
+  EXPECT_EQ(std::pair(+usual.runs.at(0).digest_bits, +usual.runs.at(1).digest_bits), std::pair(46, 56));
+  const Slice patient = fill(SIZE_MAX, 60s).at(1);
+  EXPECT_EQ(std::pair(+patient.runs.at(0).digest_bits, +patient.runs.at(1).digest_bits), std::pair(54, 64));
+  EXPECT_EQ(patient.records.back().digest, samples.back().digest);
+}
+
+TEST_F(SlicerTest, AScanOfAMillionFlowsCrossesTheWireWhole) {
+  WireEncoder encoder;
+  WireDecoder decoder;
+  for (uint32_t flow = 0; flow < 1'000'000;) {
+    samples.clear();
+    for (int i = 0; i < 200'000; ++i) add(i * 1us, flow++, 1 + i % 2 * (flow / 200'000));
+    fill();
+    ASSERT_EQ(batch.header.records, 200'000);
+    ASSERT_TRUE(or_throw(decoder.decode(or_throw(encoder.encode(batch)))) == Report(batch));
+  }
 }
 
 TEST_F(SlicerTest, ABudgetThatNothingFitsIsDeclared) {

@@ -9,7 +9,7 @@
 #include "base/time.h"
 #include "packet/descriptor.h"
 
-struct z_stream_s;
+struct z_stream_s;  // NOLINT(readability-identifier-naming): zlib's name.
 
 namespace sojourn::packet {
 

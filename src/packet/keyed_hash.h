@@ -12,7 +12,7 @@
 
 #include "packet/invariant.h"
 
-struct evp_cipher_ctx_st;
+struct evp_cipher_ctx_st;  // NOLINT(readability-identifier-naming): OpenSSL's name.
 
 namespace sojourn::packet {
 

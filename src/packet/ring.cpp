@@ -14,14 +14,19 @@
 namespace sojourn::packet {
 namespace {
 
-/// The ring rides out a stall of 0.2 s at 2 Gb/s. On a quiet link each block closes by time, which makes it 4 s.
-constexpr uint32_t block_bytes = 128 << 10;
-constexpr uint32_t block_count = 512;
+/// The ring rides out a stall of 0.2 s or more at 2 Gb/s. On a quiet link each block closes by time, which makes it 2
+/// s.
+constexpr uint32_t block_bytes = 256 << 10;
+constexpr uint32_t block_count = 256;
 constexpr uint32_t block_timeout_ms = 8;
 constexpr size_t ring_bytes = size_t{block_bytes} * block_count;
-constexpr uint32_t most_blocks_taken = 8;
+constexpr uint32_t most_blocks_taken = 4;
+constexpr size_t lookahead_bytes = 4096;
+constexpr size_t cache_line = 64;
 /// All of an ordinary frame, so that its check can be computed even where the checksum field is unfinished.
 constexpr uint32_t snap_bytes = 1600;
+/// Sequence numbers tell TCP's segments apart, so the kernel need copy no more of them than is hashed.
+constexpr uint32_t tcp_snap_bytes = 160;
 /// The MTU leaves out the Ethernet header, tags and labels.
 constexpr uint32_t longest_link_header = 64;
 
@@ -31,6 +36,17 @@ constexpr uint16_t raw_ip_link = 101;
 template <typename T>
 bool set_option(const Descriptor& socket, int level, int name, const T& value) {
   return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
+/// A load past the end of a frame would drop it, so short frames are taken at once.
+std::array<sock_filter, 11> snap_filter() {
+  const auto in_ip_header = [](int offset) { return static_cast<uint32_t>(SKF_NET_OFF + offset); };
+  return {{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, tcp_snap_bytes, 0, 8),
+           BPF_STMT(BPF_LD | BPF_H | BPF_ABS, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PROTOCOL)),
+           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_IP, 0, 2), BPF_STMT(BPF_LD | BPF_B | BPF_ABS, in_ip_header(9)),
+           BPF_STMT(BPF_JMP | BPF_JA, 2), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_IPV6, 0, 3),
+           BPF_STMT(BPF_LD | BPF_B | BPF_ABS, in_ip_header(6)), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_TCP, 0, 1),
+           BPF_STMT(BPF_RET | BPF_K, tcp_snap_bytes), BPF_STMT(BPF_RET | BPF_K, snap_bytes)}};
 }
 
 std::atomic_ref<uint32_t> status_of(tpacket_block_desc& block) { return std::atomic_ref(block.hdr.bh1.block_status); }
@@ -51,7 +67,7 @@ Result<Ring> Ring::open(const std::string& name, const LinkState& link, std::opt
         "`sudo setcap cap_net_raw+ep $(command -v sojourn)`",
         name);
   }
-  sock_filter snap = BPF_STMT(BPF_RET | BPF_K, snap_bytes);
+  auto snap = snap_filter();
   const tpacket_req3 layout{.tp_block_size = block_bytes,
                             .tp_block_nr = block_count,
                             .tp_frame_size = block_bytes,
@@ -60,7 +76,7 @@ Result<Ring> Ring::open(const std::string& name, const LinkState& link, std::opt
   // Loopback shows each frame twice, once each way. Without SO_TIMESTAMP a frame is stamped later, as it enters the
   // ring.
   if (!packets || !set_option(packets, SOL_PACKET, PACKET_VERSION, int{TPACKET_V3}) ||
-      !set_option(packets, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &snap}) ||
+      !set_option(packets, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{snap.size(), snap.data()}) ||
       !set_option(packets, SOL_SOCKET, SO_TIMESTAMP, 1) ||
       !set_option(packets, SOL_PACKET, PACKET_IGNORE_OUTGOING, int{loopback}) ||
       !set_option(packets, SOL_PACKET, PACKET_TIMESTAMP, clock ? int{SOF_TIMESTAMPING_RAW_HARDWARE} : 0) ||
@@ -111,7 +127,12 @@ void Ring::take(uint32_t mtu, std::vector<Frame>& frames) {
   for (; taken_ - released_ < most_blocks_taken && has_ready_block(); ++taken_) {
     const tpacket_block_desc& ready = block(taken_);
     const uint8_t* at = reinterpret_cast<const uint8_t*>(&ready) + ready.hdr.bh1.offset_to_first_pkt;
+    const uint8_t* const end = reinterpret_cast<const uint8_t*>(&ready) + ready.hdr.bh1.blk_len;
+    const uint8_t* fetched = at;
     for (uint32_t left = ready.hdr.bh1.num_pkts; left > 0; --left) {
+      // Another core wrote the block, and each frame is found through the one before it.
+      for (const uint8_t* wanted = std::min(at + lookahead_bytes, end); fetched < wanted; fetched += cache_line)
+        __builtin_prefetch(fetched);
       const auto& header = *reinterpret_cast<const tpacket3_hdr*>(at);
       const Nanos stamp = header.tp_sec * 1s + header.tp_nsec * 1ns;
       frames.push_back({.stamp = (header.tp_status & TP_STATUS_TS_RAW_HARDWARE) != 0 ? clock_->to_system(stamp) : stamp,

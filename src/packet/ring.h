@@ -8,7 +8,7 @@
 #include "packet/interface.h"
 #include "packet/nic_clock.h"
 
-struct tpacket_block_desc;
+struct tpacket_block_desc;  // NOLINT(readability-identifier-naming): the kernel's name.
 
 namespace sojourn::packet {
 

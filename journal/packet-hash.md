@@ -1,0 +1,74 @@
+# The packet path
+
+## The problem
+
+Every packet is parsed and hashed, and only one in 16 goes further. The hash must be a keyed pseudorandom function, or a
+sender could dodge measurement, and it must give the same result on every x86-64. The goal was 8 times softflowd's PSAMP
+mode, from a capture in memory to sealed batches.
+
+## The hash
+
+| Option | Why not, or why |
+|---|---|
+| SipHash-2-4, twice | 27 to 60 ns a packet in earlier measurements, which is the whole budget |
+| AES in CBC-MAC | A chain of up to 8 blocks for each packet, and our own code for machines without AES-NI |
+| Fewer AES rounds, or XXH3 | Not a PRF |
+| **NH, then one AES block** | Eight multiplications. The blocks of 128 packets go to OpenSSL in one call, which picks the machine's instructions. AES is about 1% of the profile. |
+
+Only the last was built. NH takes fixed words, so no byte string is assembled. A short packet is read as whole words
+plus its last eight bytes, with no branch on its length and no read past its end.
+
+Narrowed digests of 3 million packets that differ only in a counter collide as the formula says:
+
+| Bits | Pairs expected | Found |
+|---|---|---|
+| 24 | 268,221 | 268,268 |
+| 28 | 16,764 | 16,919 |
+| 32 | 1,048 | 1,053 |
+| 36 | 65 | 79 |
+| 40 | 4 | 6 |
+
+A test that flips every bit of a packet found a real fault. A `constexpr` array initialised with `{}` came out of g++ 12
+without its elements' default values, so protocols with no entry of their own, such as ESP, had 8 bytes left out.
+
+## Speed: a miss
+
+`build/bin/packets_bench`, in millions of packets for each CPU second. The machine's speed drifts by a third, so compare
+the ratios.
+
+| Step | Commit | Sojourn | softflowd | Ratio |
+|---|---|---|---|---|
+| One general path | `baseline` | 7.0, 7.7, 9.0 | 2.7, 2.4, 2.7 | 2.7 to 3.4 |
+| An inlined path for plain Ethernet; only kept frames read in full | 55214f1 | 9.9, 10.5, 13.8 | 2.0, 2.7, 2.7 | 3.9 to 5.1 |
+| Later the same day, on a quieter machine | b87a293 | 15.9, 17.4 | 3.6, 3.6 | 4.5, 4.8 |
+| Mapping the file, and prefetching during the hash | 4ee18b5 | 16.9, 18.2 | 3.2, 3.6 | 5.0, 5.3 |
+
+I expected mapping to remove the kernel's copy, a quarter of the time. It gained a tenth on frames cut short. On whole
+frames it fell from 9.3 to 4.2, since each record's header is a cache miss that depends on the last. It would also turn a
+file that is truncated under the reader into SIGBUS. We kept `read()`. The buffer's size, from 32 to 256 KiB, and
+prefetching in the pcap parser made no difference.
+
+The profile is now 37% parsing and hashing (about 300 instructions a packet, with no hot spot), 27% the kernel's copy, 18%
+slicing and encoding, 8% the pcap parser and 7% kept packets. Next I would try NH on 32-bit lanes with AVX-512's masked
+loads, beside a portable version with equal results. The benchmark is kind to softflowd: its sink polls, so it never pays
+for waking a reader.
+
+## Live capture
+
+`unshare --net bench/probe/live.py`, at 400,000 full-size frames a second, as shares of a core:
+
+| Ring | Probe | Kernel |
+|---|---|---|
+| 1,600 bytes of every frame | 22.6% | 40.9% |
+| 160 bytes of TCP, larger blocks, prefetch along each block | 9.2 to 9.5% | 26 to 30% |
+
+Another core writes the ring, so each frame's header was a cache miss that depended on the one before. Other protocols keep
+their whole frames because of the check: UDP's checksum may be zero, and on a sending host it is unfinished, so the probe
+computes it.
+
+## Merged or jumbo?
+
+The public mptcp pair has 2,948-byte frames at both ends, and true loss. So no size below a jumbo frame's can mean
+"merged" in a file. But GRO at the far tap alone turns five segments into one, which would read as 80% loss with nothing
+unexplained to give it away, and at 1 in 16 the merged frame is rarely sampled. Each slice therefore carries the largest TCP
+segment that its lane saw, sampled or not, and the matcher compares the two taps.
