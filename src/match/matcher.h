@@ -26,8 +26,8 @@ struct Judgement {
   std::array<Verdict, 2> verdicts;
   /// Of those asked for. A segment that does not exist is settled at once.
   SegmentSet settled = 0;
-  /// Judging again is pointless until one of these has been added, as a batch or as a gap. For each probe, the first
-  /// slot that is lacking.
+  /// Nothing more can settle until one of these has been added, as a batch or as a gap. For each probe, the first slot
+  /// that is lacking.
   std::vector<std::pair<config::ProbeId, Slot>> awaited;
   /// By direction: for a degraded path, the probe or hop at fault and what would mend it.
   std::array<std::string, 2> clock_blame;
@@ -38,7 +38,7 @@ struct Judgement {
 
 /// A settled verdict is a pure function of the input in its reach and of the network: the order in which input came,
 /// earlier calls and whatever else is held make no difference. What a matcher keeps between calls is only a cache.
-/// One thread at a time may use it.
+/// That cache works best if each lane's seconds are judged in order. One thread at a time may use it.
 class Matcher {
  public:
   explicit Matcher(config::NetworkPtr network);

@@ -2,12 +2,12 @@
 
 namespace sojourn::match {
 
-FlowId FlowTable::add(const FlowKey& flow, uint64_t hash) {
+FlowId FlowTable::add(const FlowKey& flow) {
   if (free_.empty()) {
     free_.push_back(flows_.size());
     flows_.emplace_back();
   }
-  const FlowId id = ids_[hash] = free_.back();
+  const FlowId id = ids_[flow] = free_.back();
   free_.pop_back();
   flows_[id] = flow;
   flows_[id].dscp = 0;
@@ -15,7 +15,7 @@ FlowId FlowTable::add(const FlowKey& flow, uint64_t hash) {
 }
 
 std::optional<FlowId> FlowTable::find(const FlowKey& flow) const {
-  const auto known = ids_.find(hash(flow));
+  const auto known = ids_.find(flow);
   return known == ids_.end() ? std::nullopt : std::optional(known->second);
 }
 

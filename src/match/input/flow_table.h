@@ -12,7 +12,7 @@ namespace sojourn::match {
 
 class FlowTable {
  public:
-  /// This runs for most records, so it is three multiplications. Two flows that shared a hash would share their rows.
+  /// This runs for most records, so it is only three multiplications.
   static uint64_t hash(const FlowKey& flow) {
     std::array<uint64_t, 4> words{};
     std::memcpy(&words[0], &flow.src, sizeof flow.src);
@@ -23,9 +23,9 @@ class FlowTable {
     return fold(src ^ rest, dst ^ 0x1d8e4e27c47d124f);
   }
 
-  FlowId intern(const FlowKey& flow, uint64_t hash) {
-    const auto known = ids_.find(hash);
-    return known != ids_.end() ? known->second : add(flow, hash);
+  FlowId intern(const FlowKey& flow) {
+    const auto known = ids_.find(flow);
+    return known != ids_.end() ? known->second : add(flow);
   }
   [[nodiscard]] std::optional<FlowId> find(const FlowKey& flow) const;
   /// Frees the ids that are not marked.
@@ -36,7 +36,16 @@ class FlowTable {
   [[nodiscard]] size_t size() const { return flows_.size(); }
 
  private:
-  FlowId add(const FlowKey& flow, uint64_t hash);
+  struct Hash {
+    size_t operator()(const FlowKey& flow) const { return hash(flow); }
+  };
+  struct SameButForDscp {
+    bool operator()(const FlowKey& a, const FlowKey& b) const {
+      return std::memcmp(&a, &b, offsetof(FlowKey, dscp)) == 0;
+    }
+  };
+
+  FlowId add(const FlowKey& flow);
   static uint64_t fold(uint64_t a, uint64_t b) {
     const auto product = static_cast<__uint128_t>(a) * b;
     return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64) ^ a ^ std::rotl(b, 32);
@@ -44,7 +53,7 @@ class FlowTable {
 
   std::vector<FlowKey> flows_;
   std::vector<FlowId> free_;
-  boost::unordered_flat_map<uint64_t, FlowId> ids_;
+  boost::unordered_flat_map<FlowKey, FlowId, Hash, SameButForDscp> ids_;
 };
 
 }  // namespace sojourn::match

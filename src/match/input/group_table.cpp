@@ -157,7 +157,7 @@ std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Pla
     if (is_new) {
       Group& group = (*pages_[id / page_size].groups)[id % page_size];
       group.key = step.key;
-      group.flow = flows_.intern(slice.runs[step.run].flow, run.hash);
+      group.flow = flows_.intern(slice.runs[step.run].flow);
       group.leading_zeros = std::countl_zero(record.digest | uint64_t{1} << tail_bits);
       group.sole = group.crowded = 0;
     }

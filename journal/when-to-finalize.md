@@ -1,0 +1,37 @@
+# When to finalize
+
+**Problem.** Time to final is the figure that matters most, and a fixed loss wait puts 2.25 s into every second, though
+most have nothing missing. But a verdict must not depend on when it is asked for, or `analyze` and the cluster, or two
+replicas, would disagree.
+
+## Keeping it pure
+
+"Settle as soon as everything has matched" is not pure. More input can bring a twin, a copy or a lower sampling rate, so
+a verdict taken early differs from one taken late. The way out is to define the verdict as the one at a horizon that the
+input itself fixes: the first slot boundary by which each packet was seen or had its wait. Later input is ignored even
+when it is there. The horizon depends only on slots before it, so whoever holds those gets the same answer.
+
+Trying each boundary in turn would follow every packet up to nine times. One cheap pass finds the horizon. Only
+identical packets can still be open there; they get one more slot, and then the full wait.
+
+The same idea gives the probes that a verdict waits for. It asks for a stage's input just before reading it, and is
+settled if nothing that it asked for was lacking. No list of dependencies is kept by hand.
+
+## Both ways
+
+`build/bin/matcher_bench live`: a quarter of the reference load's lanes for 12 s, judged 250, 500 and 750 ms after each
+second and at the end of the wait. The counts are segments with traffic.
+
+| | Settled at 250 ms | At 500 ms | At 2,250 ms | Wrong |
+|---|---|---|---|---|
+| Always after the loss wait (`baseline`, 0e37a24) | 0 | 0 | 20,024 | 0 |
+| At once when nothing is open (0d3f675) | 15,891 | 597 | 3,536 | 0 |
+
+Early finality also saves work, since four segments in five never need provisional rows.
+
+## What it costs
+
+- A copy that the network makes long after its packet can miss the horizon, and is then not counted. Once one such copy
+  is seen, the second waits in full.
+- The clock solver has no packets from later seconds. Bounds without a source rest on less traffic.
+- The slowest seconds gain nothing: a busy lane with 0.1% loss has a missing packet in nearly every second.
