@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""Samples this machine ten times a second, from outside the processes under test, as JSON Lines."""
+
+import argparse
+import json
+import os
+import time
+from pathlib import Path
+
+PERIOD_S = 0.1
+TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
+
+
+def usage(pid_file: Path) -> dict[str, float] | None:
+    """None while the process is not running."""
+    try:
+        stat = Path(f"/proc/{int(pid_file.read_text())}/stat").read_text()
+    except (OSError, ValueError):
+        return None
+    fields = stat.rpartition(")")[2].split()
+    return {"cpu_s": (int(fields[11]) + int(fields[12])) / TICKS_PER_S, "bytes": int(fields[21]) * PAGE_BYTES}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--interface", required=True, help="count the bytes that it sends")
+    parser.add_argument("--until", type=float, required=True, help="a Unix time")
+    parser.add_argument("pid_files", nargs="*", type=Path)
+    options = parser.parse_args()
+    counters = Path("/sys/class/net", options.interface, "statistics")
+    while (before := time.time()) < options.until:
+        sent = int((counters / "tx_bytes").read_text())
+        sample = {"before": before, "after": time.time(), "sent_bytes": sent}
+        print(json.dumps(sample | {file.stem: usage(file) for file in options.pid_files}), flush=True)
+        time.sleep(PERIOD_S)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,192 @@
+#!/usr/bin/env python3
+"""Reads every collector throughout a run, and writes down what each one said. history.py judges the record.
+
+A reader keeps to its collector whatever happens, so that a frozen or cut-off one is still asked.
+"""
+
+import argparse
+import hashlib
+import http.client
+import json
+import multiprocessing
+import random
+import ssl
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode, urlsplit
+
+Json = dict[str, Any]
+
+TIMEOUT_S = 8
+LIVE_WINDOW_S = 6
+DEGRADED_ABOVE_US = 200
+
+
+def defects_of(row: Json) -> list[str]:
+    """The rules that one row can break by itself."""
+    delay = row["delay_us"]
+    final = row["state"] == "final"
+    broken = {
+        "counts_do_not_add_up": row["sent"] != row["delivered"] + row["lost"] + row["unknown"] + row["pending"],
+        "final_but_pending": final and (row["pending"] or row["waiting_for"]),
+        "unknown_without_cause": row["unknown"] and not row["unknown_because"],
+        "wrong_degraded_flag": delay
+        and delay["degraded"] != (delay["error_bound"] is None or delay["error_bound"] > DEGRADED_ABOVE_US),
+    }
+    return [rule for rule, is_broken in broken.items() if is_broken]
+
+
+def summarise(rows: list[Json]) -> Json:
+    """One entry for each set of rows that must turn final together."""
+    groups: dict[str, list[Json]] = {}
+    for row in rows:
+        kind = "path" if row["flow"] is None else "flow"
+        groups.setdefault(f"{row['time']} {row['src_site']} {row['dst_site']} {row['segment']} {kind}", []).append(row)
+    return {name: summarise_group(members) for name, members in groups.items()}
+
+
+def summarise_group(rows: list[Json]) -> Json:
+    keys = [row["from"] if row["flow"] is None else f"{row['from']} {sorted(row['flow'].items())}" for row in rows]
+    defects = {defect for row in rows for defect in defects_of(row)}
+    if len(set(keys)) < len(keys):
+        defects.add("row_repeated")
+    if len({row["state"] for row in rows}) > 1:
+        defects.add("half_final")
+    text = "\n".join(sorted(json.dumps(row, sort_keys=True) for row in rows))
+    return {
+        "final": rows[0]["state"] == "final",
+        "digest": hashlib.sha256(text.encode()).hexdigest()[:16],
+        "rows": len(rows),
+        "lost": {key: row["lost"] for key, row in zip(keys, rows, strict=True) if row["lost"]},
+        "waiting_for": sorted({probe for row in rows for probe in row["waiting_for"]}),
+        "defects": sorted(defects),
+    }
+
+
+class Reader:
+    def __init__(self, options: argparse.Namespace, url: str, name: str) -> None:
+        self.options = options
+        self.url = url
+        self.log = (options.out / f"{name}.jsonl").open("w")
+        self.chance = random.Random(name)
+        self.headers = {"Authorization": f"Bearer {options.token_file.read_text().strip()}"}
+        self.connection = http.client.HTTPSConnection(
+            urlsplit(url).netloc, timeout=TIMEOUT_S, context=ssl.create_default_context(cafile=options.authority)
+        )
+
+    def running(self) -> bool:
+        return bool(time.time() < self.options.start + self.options.duration + self.options.settle)
+
+    def get(self, route: str, query: Json) -> Json:
+        self.connection.request("GET", f"/api/v1/{route}?{urlencode(query)}", headers=self.headers)
+        response = self.connection.getresponse()
+        body = response.read()
+        if response.status != http.HTTPStatus.OK:
+            raise OSError(f"status {response.status}: {body[:200]!r}")
+        answer: Json = json.loads(body)
+        return answer
+
+    def fetch(self, route: str, query: Json) -> Json:
+        page = self.get(route, query)
+        if route == "status":
+            return {"status": page}
+        rows, unavailable = page["rows"], page["unavailable"]
+        while route != "stream" and page["next"] is not None:
+            page = self.get(route, query | {"cursor": page["next"]})
+            rows += page["rows"]
+            unavailable += page["unavailable"]
+        return {"answered": time.time(), "groups": summarise(rows), "unavailable": unavailable, "next": page["next"]}
+
+    def ask(self, route: str, query: Json) -> Json:
+        entry: Json = {"api": self.url, "route": route, "query": query, "asked": time.time()}
+        try:
+            entry |= self.fetch(route, query)
+        except (OSError, http.client.HTTPException) as error:
+            self.connection.close()
+            entry["error"] = repr(error)
+            time.sleep(0.2)
+        print(json.dumps(entry), file=self.log, flush=True)
+        return entry
+
+    def each_second(self, action: Callable[[int], object]) -> None:
+        while self.running():
+            now = time.time()
+            action(int(now))
+            time.sleep(max(0.0, now + 1 - time.time()))
+
+
+def follow(reader: Reader, site: str) -> None:
+    query = {"src_site": site, "segment": "wan", "start": reader.options.start, "wait": 1}
+    while reader.running():
+        if cursor := reader.ask("stream", query).get("next"):
+            query = query | {"cursor": cursor}
+
+
+def watch_live(reader: Reader, site: str) -> None:
+    query = {"src_site": site, "segment": "wan"}
+    reader.each_second(lambda now: reader.ask("paths", query | {"start": now - LIVE_WINDOW_S, "end": now + 1}))
+
+
+def revisit(reader: Reader, site: str) -> None:
+    """Goes back to earlier seconds: rows into and out of the site, and the flows of one direction."""
+    options = reader.options
+
+    def ask(now: int) -> None:
+        second = reader.chance.randint(options.start, max(options.start, now - 2))
+        reader.ask("paths", {"src_site": site, "segment": "wan", "start": second, "end": second + 3})
+        reader.ask("paths", {"dst_site": site, "start": second, "end": second + 1})
+        # Few enough different seconds that each is read several times.
+        second -= (second - options.start) % 10
+        other = options.site[options.site.index(site) - 1]
+        reader.ask("flows", {"src_site": site, "dst_site": other, "segment": "wan", "start": second, "end": second + 1})
+
+    reader.each_second(ask)
+
+
+def watch_status(reader: Reader, _site: str) -> None:
+    reader.each_second(lambda _now: reader.ask("status", {}))
+
+
+def read_back(reader: Reader, site: str) -> None:
+    """The last word of each collector, once the run has settled."""
+    options = reader.options
+    while reader.running():
+        time.sleep(0.5)
+    window = {"start": options.start, "end": options.start + options.duration}
+    reader.ask("paths", {"src_site": site, "segment": "wan"} | window)
+
+
+def run(job: Callable[[Reader, str], None], options: argparse.Namespace, url: str, site: str) -> None:
+    job(Reader(options, url, f"{job.__name__}-{options.api.index(url)}-{site}"), site)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--api", action="append", required=True, help="a collector's URL (repeat for each)")
+    parser.add_argument("--site", action="append", required=True, help="a site to read (give two or more)")
+    parser.add_argument("--token-file", type=Path, required=True)
+    parser.add_argument("--authority", required=True, help="the certificate that signs the API's")
+    parser.add_argument("--start", type=int, required=True, help="the Unix second at which the traffic starts")
+    parser.add_argument("--duration", type=int, required=True, help="seconds of traffic")
+    parser.add_argument("--settle", type=int, default=15, help="seconds to read on afterwards")
+    parser.add_argument("--out", type=Path, required=True, help="a new folder for the record")
+    options = parser.parse_args()
+    options.out.mkdir(parents=True)
+    jobs = [(job, site) for job in (follow, watch_live, revisit, read_back) for site in options.site]
+    readers = [
+        multiprocessing.Process(target=run, args=(job, options, url, site))
+        for job, site in [*jobs, (watch_status, "all")]
+        for url in options.api
+    ]
+    for reader in readers:
+        reader.start()
+    for reader in readers:
+        reader.join()
+    if any(reader.exitcode for reader in readers):
+        raise SystemExit("a reader failed, so the record is incomplete")
+
+
+if __name__ == "__main__":
+    main()
