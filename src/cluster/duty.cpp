@@ -18,6 +18,8 @@ constexpr Nanos standby_look_period = 100ms;
 constexpr Nanos etcd_patience = 1500ms;
 /// Time enough to notice a peer that has gone, and for one that has not to save what is on its way.
 constexpr Nanos level_margin = 1s;
+/// A collector that is being removed may only be restarting, and may hold the one copy of something.
+constexpr Nanos leaver_patience = 10s;
 
 }  // namespace
 
@@ -81,24 +83,32 @@ void Duty::doubt(ShardSet shards) {
   review_.request();
 }
 
+/// Waiting to catch up with a dead collector would keep its shards from ever moving.
+bool Duty::is_written_off(const Peer& peer) const {
+  return !peer.reachable && shop_.loop.steady_now() - peer.reachable_at > leaver_patience &&
+         shop_.agreement.charter().seat(peer.name)->leaving;
+}
+
 void Duty::review_disk() {
   whole_ = shop_.chains.whole();
   for (const Shard shard : each(held_ & ~(intact_ & caught_up_))) {
     bool with_all = true;
     bool with_reachable = true;
-    bool alone = !has(shop_.agreement.lone(), shard);
+    bool has_others = false;
+    bool reaches_one = false;
     bool another_is_whole = false;
     for (const Peer* peer : peers_.all()) {
-      if (!has(peer->shards, shard)) continue;
+      if (!has(peer->shards, shard) || is_written_off(*peer)) continue;
       const bool level = has(puller_.caught_up(*peer, watches_[shard].behind_since), shard);
       with_all &= level;
       with_reachable &= level || !peer->reachable;
-      alone &= !peer->reachable;
+      has_others = true;
+      reaches_one |= peer->reachable;
       another_is_whole |= peer->reachable && has(peer->condition.whole & peer->condition.able, shard);
     }
     if (with_all && shop_.agreement.synced()) intact_ |= only(shard);
     const bool has_chain = shop_.chains.is_current(shard) && (has(whole_, shard) || !another_is_whole);
-    if (with_reachable && !alone && has_chain) caught_up_ |= only(shard);
+    if (with_reachable && (reaches_one || !has_others) && has_chain) caught_up_ |= only(shard);
   }
 }
 
@@ -116,21 +126,34 @@ void Duty::review() {
   }
   review_losses(condition);
   condition.losses_before = losses_before_;
+  condition.saved_level_before = saved_level_before_;
   peers_.set_condition(condition);
   for (Shard shard = 0; shard < shard_count; ++shard) workers_[shard].set_acting(has(condition.acting, shard));
 }
 
+void Duty::show_losses_before(Second second) {
+  losses_before_ = std::max(losses_before_, second);
+  level_before_ = std::max(level_before_, second);
+}
+
 void Duty::review_losses(const Condition& own) {
+  Second saved_by_all = saved_level_before_;
   bool level = !own.commits && own.able == held_ && own.synced;
   for (const Peer* peer : peers_.all()) {
     show_losses_before(peer->condition.losses_before);
+    saved_by_all = std::min(saved_by_all, peer->condition.saved_level_before);
     level &= peer->reachable && !peer->condition.commits && peer->condition.able == peer->shards;
   }
+  show_losses_before(saved_by_all);
   const Nanos now = shop_.loop.steady_now();
   if (!level) level_since_ = now;
   if (now - level_since_ < level_margin) return;
   const Slot reach = shop_.agreement.atlas()->eras().back().reach(0, Reach::usual).end;
-  show_losses_before(second_of(slot_at(shop_.loop.wall_now() - level_margin) - reach));
+  const auto level_at = [&](Slot slot) { return second_of(slot - level_margin / slot_length - reach); };
+  const Slot slot = slot_at(shop_.loop.wall_now());
+  // A fast clock must not vouch for input that has yet to come.
+  if (level_at(slot) > level_before_)
+    level_before_ = std::max(level_before_, level_at(std::min(slot, shop_.intake.known_through())));
 }
 
 bool Duty::should_act(Shard shard, bool commits) {

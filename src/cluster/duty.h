@@ -16,7 +16,10 @@ class Duty {
   [[nodiscard]] Worker& worker(Shard shard) { return workers_[shard]; }
   /// The disk has been shown to hold all that it ever saved for these shards.
   void trust_disk(ShardSet shards) { intact_ |= shards & ~doubted_; }
-  void show_losses_before(Second second) { losses_before_ = std::max(losses_before_, second); }
+  void show_losses_before(Second second);
+  /// Losses before this could be shown, once every collector would remember that after a crash.
+  [[nodiscard]] Second level_before() const { return level_before_; }
+  void note_saved_level(Second second) { saved_level_before_ = std::max(saved_level_before_, second); }
   /// Those of `shards` in which the disk has neither been found damaged nor missed a spell as a replica.
   [[nodiscard]] ShardSet undoubted(ShardSet shards) const { return shards & ~doubted_; }
 
@@ -34,6 +37,7 @@ class Duty {
   void follow_placement();
   void doubt(ShardSet shards);
   void review();
+  [[nodiscard]] bool is_written_off(const Peer& peer) const;
   void review_disk();
   void review_losses(const Condition& own);
   [[nodiscard]] bool should_act(Shard shard, bool commits);
@@ -51,6 +55,8 @@ class Duty {
   ShardSet whole_ = 0;
   Nanos could_commit_at_{};
   Second losses_before_ = earliest_slot;
+  Second level_before_ = earliest_slot;
+  Second saved_level_before_ = earliest_slot;
   Nanos level_since_{};
   size_t turn_ = 0;
   Paced review_;

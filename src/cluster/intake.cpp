@@ -56,6 +56,16 @@ RangeSet Intake::known_slots(config::ProbeId probe) const {
   return slots;
 }
 
+Slot Intake::known_through() const {
+  Slot through = earliest_slot;
+  for (const auto& [site, probes] : agreement_.atlas()->sites()) {
+    for (const config::ProbeId probe : probes) {
+      if (const RangeSet slots = known_slots(probe); !slots.empty()) through = std::max(through, slots.hull().end);
+    }
+  }
+  return through;
+}
+
 bool Intake::can_make_copies() const {
   return on_two_disks([](const store::Inventory&) { return all_shards; }) == all_shards;
 }

@@ -37,6 +37,8 @@ class Intake {
   [[nodiscard]] const store::Inventory& unwritten() const { return unwritten_; }
   /// Grows with every notice about the probe, here or at a peer. The reference stays valid.
   [[nodiscard]] const uint64_t& changes(config::ProbeId probe) { return changes_[probe]; }
+  /// Just past the newest of those, for any probe.
+  [[nodiscard]] Slot known_through() const;
   [[nodiscard]] uint64_t appends() const { return appends_; }
   /// Why the last write failed, if it did.
   [[nodiscard]] const std::optional<Error>& disk_problem() const { return disk_problem_; }

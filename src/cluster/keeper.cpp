@@ -59,7 +59,7 @@ void Keeper::keep() {
   the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);
   for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
   memory_.intact = the_.duty.undoubted(memory_.intact) | the_.peers.condition().intact;
-  memory_.losses_before = the_.peers.condition().losses_before;
+  memory_.losses_before = the_.duty.level_before();
   memory_.generation += checked_ ? 1 : 0;
   const uint64_t version = agreement.charter().version;
   const SharedBytes charter = version != saved_charter_ ? agreement.encoded_charter() : SharedBytes();
@@ -88,6 +88,7 @@ void Keeper::keep() {
                       if (archive_problem_)
                         problems_.push_back("cannot roll up or expire results: " + archive_problem_->message);
                       if (outcome.saved) saved_charter_ = version;
+                      if (outcome.saved) the_.duty.note_saved_level(memory_.losses_before);
                       if (outcome.saved && generation > 0) the_.agreement.record_generation(generation);
                       the_.loop.schedule(period, [this] { keep(); });
                     });

@@ -32,6 +32,7 @@ struct Condition {
   /// Provisional rows show losses only before this second. It moves only while etcd is away and every collector is
   /// level, since a loss that one of them shows must be shown by whichever is asked next.
   Second losses_before = earliest_slot;
+  Second saved_level_before = earliest_slot;  ///< What `losses_before` would be after a restart.
 
   bool operator==(const Condition&) const = default;
 };

@@ -31,7 +31,10 @@ Steward::Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& i
 
 void Steward::found_if_vacant() {
   if (!agreement_.vacant() || agreement_.charter().seat(agreement_.self()) == nullptr) return;
-  if (std::ranges::all_of(peers_.all(), &Peer::reachable) || loop_.steady_now() - started_ > founders_awaited)
+  // A newcomer that finds etcd lost reaches nobody, since members turn it away, and must not found a rival cluster.
+  const size_t founders = peers_.all().size() + 1;
+  const size_t present = std::ranges::count_if(peers_.all(), &Peer::reachable) + 1;
+  if (present == founders || (2 * present > founders && loop_.steady_now() - started_ > founders_awaited))
     agreement_.found();
 }
 
@@ -69,7 +72,8 @@ void Steward::amend(std::function<Result<bool>(Charter&)> edit, std::function<Ou
 /// A cluster that has only replayed old captures, or seen nothing, uses the new file for whatever it is given next.
 Second Steward::first_second_of_revision() const {
   const Atlas& atlas = *agreement_.atlas();
-  const Second now = second_of(slot_at(loop_.wall_now()));
+  // This clock may be behind, and seconds that probes have reported must keep their file.
+  const Second now = second_of(std::max(slot_at(loop_.wall_now()), intake_.known_through()));
   RangeSet seen;
   for (const auto& [site, probes] : atlas.sites()) {
     for (const config::ProbeId probe : probes) seen |= atlas.readers(intake_.known_slots(probe), Reach::widest);
@@ -78,8 +82,8 @@ Second Steward::first_second_of_revision() const {
       std::ranges::all_of(agreement_.records(), [](const ShardRecord& record) { return record.head.height == 0; });
   const Second last = agreement_.charter().revisions.back().in_force_from;
   if (seen.empty() && unused) return last;
-  return std::max(last, !seen.empty() && seen.hull().end < now - replay_age_seconds ? seen.hull().end
-                                                                                    : now + revision_lead_seconds);
+  if (!seen.empty() && seen.hull().end < now - replay_age_seconds) return std::max(last, seen.hull().end);
+  return now + revision_lead_seconds;
 }
 
 void Steward::carry_out(const order::Apply& order, const Reply& reply) {
@@ -91,7 +95,8 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
     *changed = revisions.back().text != text;
     if (!*changed) return false;
     const config::Revision next{revisions.back().version + 1, first_second_of_revision(), text};
-    if (revisions.back().in_force_from == next.in_force_from) revisions.pop_back();
+    // One that a fast clock dated far ahead must not hold up its successors.
+    std::erase_if(revisions, [&](const config::Revision& one) { return one.in_force_from >= next.in_force_from; });
     if (revisions.size() >= most_revisions) revisions.erase(revisions.begin());
     revisions.push_back(next);
     return true;
