@@ -46,13 +46,14 @@ emulator::Scenario draw_scenario(Dice& dice, double seconds, bool skewed_clocks)
 
 }  // namespace
 
-Plan draw_plan(Dice dice) {
+Plan draw_plan(Dice dice, const std::vector<Trouble>& chosen) {
   Plan plan{.founders = dice.choose({1, 2, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5}), .skewed_clocks = dice.one_in(4)};
   // Few kinds at a time reach states that all of them together would never let come about.
   const uint64_t rarity = dice.choose({1, 2, 4, 4, 8, 8, 16});
   for (size_t trouble = 0; trouble < trouble_count; ++trouble) {
     if (dice.one_in(rarity)) plan.armed.push_back(static_cast<Trouble>(trouble));
   }
+  if (!chosen.empty()) plan.armed = chosen;
   // Some runs are long enough for the cluster to give up on an absent collector.
   const bool long_run = dice.one_in(40);
   plan.mean_gap = long_run ? 6s : dice.choose<Nanos>({400ms, 1s, 2s});

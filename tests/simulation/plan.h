@@ -63,7 +63,8 @@ inline constexpr Nanos small_clock_error = 20ms;
 /// Seconds that begin this long after the last fault are calm.
 inline constexpr Nanos time_to_calm = 5s;
 
-[[nodiscard]] Plan draw_plan(Dice dice);
+/// `chosen`, unless empty, is armed in place of the faults that are drawn.
+[[nodiscard]] Plan draw_plan(Dice dice, const std::vector<Trouble>& chosen);
 
 /// Such as "12.345", in seconds of the run.
 [[nodiscard]] std::string run_time(Nanos unix_time);

@@ -16,11 +16,15 @@ namespace {
 
 class WhereaboutsFlag final : public spdlog::custom_flag_formatter {
  public:
-  void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*time*/, spdlog::memory_buf_t& out) override {
+  void format(const spdlog::details::log_msg& /*message*/, const std::tm& /*time*/,
+              spdlog::memory_buf_t& out) override {
     const Whereabouts where = whereabouts().value_or(Whereabouts{});
-    fmt::format_to(std::back_inserter(out), "{:7.3f} {:9}", std::chrono::duration<double>(where.time).count(), where.host);
+    fmt::format_to(std::back_inserter(out), "{:7.3f} {:9}", std::chrono::duration<double>(where.time).count(),
+                   where.host);
   }
-  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<WhereaboutsFlag>(); }
+  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<WhereaboutsFlag>();
+  }
 };
 
 void set_up_log(int verbosity) {
@@ -38,10 +42,10 @@ void name_the_seed(int signal) {
   std::raise(signal);
 }
 
-int run_seeds(uint64_t first, uint64_t last, Bug bug, unsigned threads) {
+int run_seeds(uint64_t first, uint64_t last, const Options& options, unsigned threads) {
   std::map<std::string, uint64_t> totals;
   uint64_t failures = 0;
-  simulate_all(first, last, bug, threads, [&](uint64_t seed, const Outcome& outcome) {
+  simulate_all(first, last, options, threads, [&](uint64_t seed, const Outcome& outcome) {
     fmt::print("{}", describe(seed, outcome));
     std::fflush(stdout);
     failures += outcome.broken.empty() ? 0 : 1;
@@ -55,9 +59,17 @@ int run_seeds(uint64_t first, uint64_t last, Bug bug, unsigned threads) {
   return failures == 0 ? 0 : 1;
 }
 
+template <typename Enum>
+std::map<std::string, Enum> names_of() {
+  std::map<std::string, Enum> names;
+  boost::mp11::mp_for_each<boost::describe::describe_enumerators<Enum>>([&](auto one) { names[one.name] = one.value; });
+  return names;
+}
+
 int run(int argc, char** argv) {
-  std::map<std::string, Bug> bugs;
-  boost::mp11::mp_for_each<boost::describe::describe_enumerators<Bug>>([&](auto bug) { bugs[bug.name] = bug.value; });
+  const auto bugs = names_of<Bug>();
+  const auto troubles = names_of<Trouble>();
+  std::vector<std::string> faults;
   std::string seeds;
   unsigned threads = std::thread::hardware_concurrency();
   int verbosity = 0;
@@ -67,6 +79,7 @@ int run(int argc, char** argv) {
   app.add_option("--threads", threads)->check(CLI::PositiveNumber);
   app.add_flag("-v,--verbose", verbosity, "Log faults and the product's messages. Twice: every answer and report too");
   app.add_option("--plant", bug, "A bug for the checkers to catch")->check(CLI::IsMember(bugs));
+  app.add_option("--faults", faults, "Arm only these")->delimiter(',')->check(CLI::IsMember(troubles));
   CLI11_PARSE(app, argc, argv);
 
   uint64_t first = 0;
@@ -76,9 +89,11 @@ int run(int argc, char** argv) {
       !CLI::detail::lexical_cast(seeds.substr(dots == std::string::npos ? 0 : dots + 2), last) || last < first) {
     return app.exit(CLI::ValidationError("--seeds", "give one number, or a range such as 1..500"));
   }
+  Options options{bugs.at(bug)};
+  for (const std::string& fault : faults) options.faults.push_back(troubles.at(fault));
   set_up_log(verbosity);
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::signal(signal, name_the_seed);
-  return run_seeds(first, last, bugs.at(bug), verbosity > 0 ? 1 : threads);
+  return run_seeds(first, last, options, verbosity > 0 ? 1 : threads);
 }
 
 }  // namespace

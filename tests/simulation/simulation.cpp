@@ -23,7 +23,7 @@ constexpr uint64_t most_events = 30'000'000;
 
 class Run {
  public:
-  Run(uint64_t seed, Bug bug) : seed_(seed), stage_(seed, bug) {}
+  Run(uint64_t seed, const Options& options) : seed_(seed), stage_(seed, options) {}
 
   [[nodiscard]] Whereabouts whereabouts() const {
     return {seed_, stage_.world.now() - fakes::World::start, stage_.world.running()};
@@ -60,7 +60,8 @@ class Run {
   /// Plays the faults, and then waits until nothing is left to do.
   bool finish() {
     const Plan& plan = stage_.plan;
-    for (run_to(plan.faults_end); !administrator_.pending().empty() && !is_overdue();) run_to(stage_.world.now() + 250ms);
+    for (run_to(plan.faults_end); !administrator_.pending().empty() && !is_overdue();)
+      run_to(stage_.world.now() + 250ms);
     stage_.receipts.end_retirements(slot_at(stage_.world.now() + time_to_calm));
     run_to(plan.traffic_begin() + plan.emulation->capture_end());
     for (;; run_to(stage_.world.now() + 500ms)) {
@@ -112,7 +113,8 @@ class Run {
       if (!(*answer)->unavailable.empty()) return "lacks " + (*answer)->unavailable.front();
       for (results::Row& row : (*answer)->rows) {
         if (row.state == results::State::provisional) {
-          return fmt::format("has {} waiting for [{}]", simulation::describe({row.time, row.src_site, row.dst_site, row.segment}),
+          return fmt::format("has {} waiting for [{}]",
+                             simulation::describe({row.time, row.src_site, row.dst_site, row.segment}),
                              fmt::join(row.waiting_for, ", "));
         }
         rows_.push_back(std::move(row));
@@ -146,22 +148,22 @@ thread_local const Run* current_run = nullptr;
 
 }  // namespace
 
-Outcome simulate(uint64_t seed, Bug bug) {
-  Run run(seed, bug);
+Outcome simulate(uint64_t seed, const Options& options) {
+  Run run(seed, options);
   current_run = &run;
   Outcome outcome = run.play();
   current_run = nullptr;
   return outcome;
 }
 
-void simulate_all(uint64_t first, uint64_t last, Bug bug, unsigned threads,
+void simulate_all(uint64_t first, uint64_t last, const Options& options, unsigned threads,
                   const std::function<bool(uint64_t, const Outcome&)>& take) {
   std::atomic<uint64_t> next = first;
   std::atomic<bool> wanted = true;
   std::mutex taking;
   const auto work = [&] {
     for (uint64_t seed = next++; seed <= last && wanted; seed = next++) {
-      const Outcome outcome = simulate(seed, bug);
+      const Outcome outcome = simulate(seed, options);
       const std::scoped_lock lock(taking);
       if (!take(seed, outcome)) wanted = false;
     }

@@ -3,15 +3,15 @@
 
 #include <functional>
 
-#include "simulation/bugs.h"
+#include "simulation/stage.h"
 
 namespace sojourn::simulation {
 
 /// The same arguments give the same outcome, on any thread. It logs through spdlog.
-[[nodiscard]] Outcome simulate(uint64_t seed, Bug bug = Bug::none);
+[[nodiscard]] Outcome simulate(uint64_t seed, const Options& options = {});
 
 /// Runs the seeds from `first` through `last`. `take` is called for one at a time, and returns false to stop early.
-void simulate_all(uint64_t first, uint64_t last, Bug bug, unsigned threads,
+void simulate_all(uint64_t first, uint64_t last, const Options& options, unsigned threads,
                   const std::function<bool(uint64_t seed, const Outcome&)>& take);
 
 /// The run that this thread is in, for log lines and for a last word after a failed assertion.

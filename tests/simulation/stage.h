@@ -8,8 +8,14 @@
 
 namespace sojourn::simulation {
 
+struct Options {
+  Bug bug = Bug::none;
+  std::vector<Trouble> faults;  ///< If empty, the seed chooses.
+};
+
 struct Stage {
-  Stage(uint64_t seed, Bug bug) : world(seed), bug(bug), bender(bug) {}
+  Stage(uint64_t seed, const Options& options)
+      : world(seed), plan(draw_plan(dice, options.faults)), bug(options.bug), bender(bug) {}
 
   /// Keeps the first evidence for each promise, with the time at which it was found.
   void report(Promise promise, const std::string& evidence);
@@ -19,7 +25,7 @@ struct Stage {
 
   fakes::World world;
   Dice dice{world.random()};
-  const Plan plan = draw_plan(dice);
+  const Plan plan;
   const Bug bug;
   BatchBender bender;
   Receipts receipts;
