@@ -162,7 +162,20 @@ def measure(stack: ExitStack, folder: Path, options: argparse.Namespace) -> None
         feed += ["--dir", folder / f"part{part}", "--secrets", folder / "secrets"]
         feed += [f"--collector={one['name']}={one['address'].replace('127.0.0.1', host)}" for one in collectors]
         spawn(stack, [*prefix, *feed], stdout=subprocess.DEVNULL)
-    check = [SOJOURN, "emulate", "check", *load, "--start", start, "--readers", 3, "--flow-seconds", 2, "--history", folder / "history"]
+    check = [
+        SOJOURN,
+        "emulate",
+        "check",
+        *load,
+        "--start",
+        start,
+        "--readers",
+        3,
+        "--flow-seconds",
+        2,
+        "--history",
+        folder / "history",
+    ]
     checker = spawn(stack, check + [f"--api={one['api']}" for one in collectors[1:]])
 
     killed = cut[1] + 10

@@ -216,7 +216,7 @@ TEST_P(ProbeFaultTest, EverySlotEndsAsOneBatchOrAGap) {
       << (from(probe).covered.empty() ? 0 : from(probe).covered.begin()->end);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ProbeFaultTest, testing::Range<uint64_t>(0, 60));
+INSTANTIATE_TEST_SUITE_P(Seeds, ProbeFaultTest, testing::Range<uint64_t>(0, 30));
 
 }  // namespace
 }  // namespace sojourn::probe

@@ -155,7 +155,7 @@ def test_bundles_hold_no_key_but_their_own(tmp_path, alone):
 def test_plan_refuses_a_load_that_cannot_fit_and_names_the_rate_that_would(alone):
     assert "1 in 1" in sojourn("plan", alone["--config"], "--packets-per-second", 1000).stdout
     done = sojourn("plan", alone["--config"], check=False)
-    assert done.returncode == 1 and "set one_in = 4" in done.stderr
+    assert done.returncode == 1 and "set one_in = 2" in done.stderr
 
 
 def test_a_file_read_while_collectors_are_frozen_survives_a_kill_and_counts_once(tmp_path, start_cluster):

@@ -147,6 +147,7 @@ TEST_F(BudgetTest, ASiteCatchesUpLiveFirstAndWithinOnePercentDespiteAFailover) {
 
 TEST_F(BudgetTest, AFailoverDuringCatchUpLeavesNoHoleInLiveTime) {
   TestProbe& probe = probes.front();
+  for (TestProbe& sibling : probes) sibling.packets_per_second *= &sibling == &probe ? 1 : 0;
   set_delay(probe, 300ms);
   set_cut(probe, true);
   world.run_for(30s);

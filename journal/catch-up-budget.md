@@ -1,0 +1,66 @@
+# The budget: fixed shares, and what pacing costs
+
+**Problem.** A site's reports must stay under 1% of its link in every 100 ms, with no collector in reach, and a 30 s
+outage must still be caught up within 60 s. The site's probes cannot talk to each other.
+
+## Fixed shares against lending
+
+We built both. With lending (commit ec05df2, removed in 0e37a24), a site's probes all report to one collector, which
+keeps a book of loans. A probe promises not to use part of its share during a named second, two seconds ahead, and the
+collector passes that part to a sibling with a backlog. Since the promise comes first, no lost message can break the sum.
+
+Simulated time, `catch_up_bench` at those two commits: a 30 s cut, with a busy probe using about 60% of its rate.
+
+| Case | Fixed: catch-up | Lent: catch-up |
+|---|---|---|
+| The whole site, all four busy | 45.1 s | 45.1 s |
+| One probe, with busy siblings | 45.1 s | 42.9 s |
+| One probe, with two quiet siblings | 45.1 s | 10.5 s |
+| The whole site, with two quiet probes | 45.1 s | 18.0 s |
+| One probe, and a quiet sibling turns busy | 45.1 s; the sibling's batches wait 0.24 s | 14.8 s; **they wait up to 7.1 s** |
+
+Both stayed under 0.94% of the link. We kept fixed shares. Lending gains nothing at the reference load, where taps are
+evenly busy. It gains where a standby tap is quiet, but a standby tap turns busy when a carrier fails, which is when an
+operator most wants prompt rows. It also ties a site to one collector. A gentler lender would shorten that 7 s and the
+gain with it; we did not explore that. The cost of our choice is that a site with one busy tap in four can use only a
+quarter of its 1%.
+
+## Holding the limit
+
+A token bucket releases two segments at a time. The kernel's pacing rate is a second guard, for retransmissions and for
+data that a stalled connection lets go at once. The kernel alone is not enough, since it knows nothing of headers,
+handshakes or the other connection. The bucket's rate is the share less one chunk, one handshake and some jitter: 86%.
+
+Two first attempts failed.
+
+- Handshakes were paid for afterwards. After a cut each probe dialled three collectors at once, and the simulation saw
+  1.18% of the link. Now only one dial runs beside reports, and each window keeps room for it.
+- We paced to 90%, and a capture at the site saw at most 0.975%. A relay further on, on a busy machine, saw 1.05%.
+  Packets bunch on the way, so the rate now allows for 6 ms of that.
+
+Pacing spreads a reference batch over about 120 ms, and finality waits for its last byte. With `bench --sites 2`, three
+alternating runs on a busy machine, the median time to final was 2.50 to 2.52 s, against 2.39 to 2.44 s on a link 100
+times faster. For seconds with nothing unmatched it was 0.58 to 0.61 s against 0.47 to 0.51 s. Sending each 100 ms of
+allowance in one burst would win most of that back, but four such bursts are 1 ms of queue on a 2 Gb/s link, five times
+the error that we promise, so we did not build it.
+
+## Over real TCP
+
+`bench/report_rate.py --duration 85`: one site at the reference load behind a 2 Gb/s token bucket, 0.1% loss each way, a
+30 s cut, and a collector killed 10 s into the catch-up. One run each, on a busy machine, with no wrong answer.
+
+| Round trip | Congestion control | Busiest 100 ms | First live second final | Backlog final |
+|---|---|---|---|---|
+| 100 ms | BBR | 0.912% | 4.6 s | 30 s |
+| 300 ms | BBR | 0.908% | 5.7 s | 38 s |
+| 300 ms | Cubic | 0.909% | 5.6 s | 63 s |
+
+So probes ask for BBR. The goal of 5 s for live seconds is missed at 300 ms: connecting takes three round trips, and a
+verdict then needs several unbroken seconds.
+
+In the first run, a ping through the same bucket had a median of 8 µs in steady state and 10 µs during catch-up, and a
+99th percentile of 27 and 61 µs. In the other runs the machine's load moved those figures more than the reports did.
+
+**What only real TCP showed.** We had kept the newest six batches as live. On a long link, slow start or a failover held
+one up for longer than that, and it dropped behind the whole backlog. A verdict reads several seconds, so one such hole
+kept the live seconds around it provisional for up to 19 s. A live batch now keeps its turn for 5 s.

@@ -1,0 +1,30 @@
+# The spool keeps what is owed, not what was lost
+
+**Problem.** Collectors wait for every slot of every probe. A batch can vanish in many ways: a torn write, a damaged
+byte, a removed file, a full or stalled disk, the cap, a restart. Each one that went unnoticed would hold rows for 6 hours.
+
+| Option | Verdict |
+|---|---|
+| Detect each kind of loss, and spool a gap for it | One code path for each kind, and the gap must be written to the disk that has just failed |
+| Check every file at the start | Six hours is 10 GB, which took 29 s to read and drain |
+| Keep the set of unacknowledged slots, and give a gap for any that cannot be found when its turn comes | One path for all kinds |
+
+We took the third. The set is a few ranges, and ends every write, so it also serves as the commit mark and costs no sync
+of its own. A separate file saved every 10 s was the alternative: after a kill the probe would resend 10 s of
+acknowledged batches, oldest first, ahead of the one batch that rows were waiting for.
+
+`spool_bench` with six hours of 125 kB batches (10.1 GiB, 2,542 files), run once: a restart took 21 ms with the files in
+the page cache, peak memory was 6 MiB throughout, and all 86,400 batches came back.
+
+**A disk that takes no more.** The design has a batch on the spool before it is sent. Kept strictly, a full disk would
+blind a probe whose collectors are fine. We send from memory instead. A crash can then lose a batch, which becomes a
+gap, but it cannot change one.
+
+**A wrong guess.** We thought that this was safe for unplaced batches too, barring three faults at once. Forty seeds of
+random faults found it twice over: a batch was placed and sent while the disk failed, the crash brought back its
+unplaced copy, and the next run placed it again. A placed batch now goes out only once its unplaced copy is durably
+gone or the ledger says so, and a failed write is wiped.
+
+**Stopping.** A live probe that is told to stop declares nothing about later time. An open-ended gap would let rows turn
+final as unknown, and go on doing so after a restart until the probe reached a collector again. Waiting costs only time,
+and `retire` ends it. The end of a `--read` is different: no more will come.
