@@ -217,9 +217,7 @@ void Intake::forget_shards(ShardSet shards) {
   peers_.broadcast(Notice{{}, std::move(gone)});
 }
 
-void Intake::prune(const RangeSet& needed) {
-  inventory_.prune(needed);
-  for (Peer* peer : peers_.all()) peer->inventory.prune(needed);
-}
+/// Only its owner may prune an inventory: what is of no use here may be the very input of a shard that moves here next.
+void Intake::prune(const RangeSet& needed) { forget(inventory_.spent(needed), false); }
 
 }  // namespace sojourn::cluster

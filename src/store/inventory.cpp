@@ -45,12 +45,15 @@ void Inventory::remove_shards(ShardSet shards) {
   }
 }
 
-void Inventory::prune(const RangeSet& needed) {
+Inventory::Holdings Inventory::spent(const RangeSet& needed) const {
   constexpr size_t few = 4;
-  for (auto& [probe, holdings] : probes_) {
-    if (holdings.size() > few)
-      std::erase_if(holdings, [&](const Holding& held) { return (held.slots & needed).empty(); });
+  Holdings spent;
+  for (const auto& [probe, holdings] : probes_) {
+    if (holdings.size() <= few) continue;
+    std::ranges::copy_if(holdings, std::back_inserter(spent),
+                         [&](const Holding& held) { return (held.slots & needed).empty(); });
   }
+  return spent;
 }
 
 const Inventory::Holdings& Inventory::of(config::ProbeId probe) const {

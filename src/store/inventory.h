@@ -42,9 +42,9 @@ class Inventory {
   void add(const Holding& holding);
   void remove(const Holding& holding);
   void remove_shards(ShardSet shards);
-  /// Forgets a probe's holdings that lie wholly outside `needed`, once it has many.
-  void prune(const RangeSet& needed);
 
+  /// The holdings that lie wholly outside `needed`, of the probes that have many.
+  [[nodiscard]] Holdings spent(const RangeSet& needed) const;
   [[nodiscard]] const Holdings& of(config::ProbeId probe) const;
   [[nodiscard]] const std::map<config::ProbeId, Holdings>& probes() const { return probes_; }
   [[nodiscard]] Holdings list() const;
