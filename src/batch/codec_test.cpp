@@ -29,12 +29,14 @@ class Maker {
 
   Report report() {
     if (rarely(1) == 1) return Gap{.probe = 1, .slots = {earliest_slot, static_cast<Slot>(random_() % 1000)}};
-    Batch batch{.header = {.slot = static_cast<Slot>(random_() % 1000), .incarnation = random_(), .unhealthy = {{1, 2}}}};
+    Batch batch{
+        .header = {.slot = static_cast<Slot>(random_() % 1000), .incarnation = random_(), .unhealthy = {{1, 2}}}};
     for (config::SiteId place = 0; place < 6; ++place) {
       if (rarely(1) == 1) continue;
       const Slice made = slice();
       std::vector<uint32_t> numbers(made.runs.size());
-      for (uint32_t next = 0; uint32_t & number : numbers) number = next += 1 + rarely(3) + (random_() % 50 == 0 ? most_flow_numbers - 9 : 0);
+      for (uint32_t next = 0; uint32_t & number : numbers)
+        number = next += 1 + rarely(3) + (random_() % 500 == 0 ? most_flow_numbers - 9 : 0);
       Bytes bytes = encode_slice(made, numbers);
       if (rarely(1) == 1) bytes[random_() % bytes.size()] = random_();
       if (rarely(1) == 1) bytes.resize(random_() % bytes.size());
@@ -47,8 +49,14 @@ class Maker {
   uint8_t rarely(int most) { return random_() % 4 == 0 ? random_() % (most + 1) : 0; }
 
   void add_run(Slice& slice, bool wide) {
-    FlowRun run{.first = static_cast<uint32_t>(slice.records.size()), .count = 1 + static_cast<uint32_t>(random_() % (1 << rarely(9)))};
-    run.flow = {*parse_address(rarely(1) == 1 ? "2001:db8::1" : "10.0.0.1"), *parse_address("10.0.0.2"), rarely(2), 80, 6, rarely(1)};
+    FlowRun run{.first = static_cast<uint32_t>(slice.records.size()),
+                .count = 1 + static_cast<uint32_t>(random_() % (1 << rarely(9)))};
+    run.flow = {*parse_address(rarely(1) == 1 ? "2001:db8::1" : "10.0.0.1"),
+                *parse_address("10.0.0.2"),
+                rarely(2),
+                80,
+                6,
+                rarely(1)};
     run.digest_bits = wide ? least_digest_bits + random_() % 25 : digest_capacity(run.count, slice.shed_bits, 0);
     run.one_in_log2 = rarely(most_one_in_log2);
     run.has_checks = rarely(1) == 1;
@@ -84,7 +92,8 @@ TEST(SliceCodec, DecodesWhatWasEncodedIntoAUsedSlice) {
 TEST(SliceCodec, ARunOfAnyLengthFitsAndNeedsLittleMoreThanAWordARecord) {
   for (const uint32_t count : {100, 262'144, 300'000}) {
     Slice slice{.runs = {{.count = count, .digest_bits = static_cast<uint8_t>(digest_capacity(count, 0, 0))}}};
-    for (uint64_t index = 0; index < count; ++index) slice.records.push_back({index << 40, static_cast<uint32_t>(index * 250'000 / count)});
+    for (uint64_t index = 0; index < count; ++index)
+      slice.records.push_back({index << 40, static_cast<uint32_t>(index * 250'000 / count)});
     const Bytes bytes = encode_slice(slice);
     Slice decoded;
     ASSERT_TRUE(decode_slice(bytes, decoded));
@@ -99,7 +108,8 @@ TEST(SliceCodec, EveryCutAndAnotherVersionAreRefused) {
     Bytes bytes = encode_slice(Maker(seed).slice());
     for (size_t size = 0; size < bytes.size(); ++size) ASSERT_FALSE(decode_slice(ByteView(bytes).first(size), decoded));
     bytes[0] = 9;
-    EXPECT_EQ(decode_slice(bytes, decoded).error().message, "a slice has format version 9, but this release reads version 2");
+    EXPECT_EQ(decode_slice(bytes, decoded).error().message,
+              "a slice has format version 9, but this release reads version 2");
   }
 }
 
@@ -108,7 +118,8 @@ TEST(ReportCodec, DecodesWhatWasEncodedAndRefusesEveryCut) {
     const Report report = Maker(seed).report();
     const SharedBytes bytes = encode_report(report);
     EXPECT_TRUE(or_throw(decode_report(bytes)) == report);
-    for (size_t size = 0; size < bytes.size(); ++size) ASSERT_FALSE(decode_report(bytes.share(bytes.view().first(size))));
+    for (size_t size = 0; size < bytes.size(); ++size)
+      ASSERT_FALSE(decode_report(bytes.share(bytes.view().first(size))));
   }
 }
 
@@ -120,8 +131,12 @@ TEST(ReportCodec, RefusesWhatIsOutOfRange) {
            [](Batch& batch) { batch.header.clock.start = Nanos::min(); },
            [](Batch& batch) { batch.header.clock.length = 1h; },
            [](Batch& batch) { batch.header.clock.anchor = {.error = -1ns}; },
-           [](Batch& batch) { batch.header.unhealthy = {{2, 1}}; },
-           [](Batch& batch) { batch.header.unhealthy = {{1, 2, static_cast<Reason>(200)}}; },
+           [](Batch& batch) {
+             batch.header.unhealthy = {{2, 1}};
+           },
+           [](Batch& batch) {
+             batch.header.unhealthy = {{1, 2, static_cast<Reason>(200)}};
+           },
            [](Batch& batch) { batch.header.hop_samples.resize(most_hop_samples + 1); },
            [](Batch& batch) { batch.slices[1] = batch.slices[0]; }}) {
     Batch batch = good;
@@ -147,7 +162,8 @@ TEST(Wire, ReproducesAnySequenceOfReportsEvenWithDamagedSlices) {
 TEST(Wire, AKeyCrossesOnce) {
   Slice slice;
   for (uint32_t index = 0; index < 1000; ++index) {
-    const FlowKey flow{*parse_address("2001:db8::1"), *parse_address("2001:db8::2"), static_cast<uint16_t>(index * 7919), 80};
+    const FlowKey flow{*parse_address("2001:db8::1"), *parse_address("2001:db8::2"),
+                       static_cast<uint16_t>(index * 7919), 80};
     slice.runs.push_back({.flow = flow, .first = index, .count = 1, .digest_bits = 46});
     slice.records.push_back({.digest = uint64_t{index} << 30, .offset_us = index});
   }

@@ -209,11 +209,14 @@ TEST_F(SlicerTest, DigestsGrowWithTheirFlowAndWithTheLossWait) {
 }
 
 TEST_F(SlicerTest, AScanOfAMillionFlowsCrossesTheWireWhole) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "one thread, and too slow under ThreadSanitizer";
+#endif
   WireEncoder encoder;
   WireDecoder decoder;
   for (uint32_t flow = 0; flow < 1'000'000;) {
     samples.clear();
-    for (int i = 0; i < 200'000; ++i) add(i * 1us, flow++, 1 + i % 2 * (flow / 200'000));
+    for (int i = 0; i < 200'000; ++i, ++flow) add(i * 1us, flow, 1 + i % 2 * (flow / 200'000));
     fill();
     ASSERT_EQ(batch.header.records, 200'000);
     ASSERT_TRUE(or_throw(decoder.decode(or_throw(encoder.encode(batch)))) == Report(batch));

@@ -73,6 +73,9 @@ TEST(KeyedHash, AnotherSecretSelectsIndependently) {
 }
 
 TEST(KeyedHash, NarrowedDigestsCollideAsTheFormulaSays) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "one thread, and too slow under ThreadSanitizer";
+#endif
   constexpr double count = 3'000'000;
   std::vector<uint64_t> digests;
   for (const Sample& sample : telemetry(count, 2, 1)) digests.push_back(sample.digest);
