@@ -14,11 +14,14 @@ constexpr Slot most_lag_slots = 6;
 constexpr Nanos first_judged_by = 800ms;
 constexpr Nanos sweep_period = 1s;
 constexpr Second live_margin_seconds = 4;
+constexpr Second longest_lag_seconds = 60;
+constexpr Second seconds_per_hour = 3600;
 constexpr Second backlog_seconds = 10;
 constexpr Nanos backlog_quiet = 400ms;
 constexpr Nanos longest_gathering = 8s;
 constexpr size_t most_questions = 8192;
 
+Second hour_of(Second second) { return std::chrono::seconds(std::chrono::floor<std::chrono::hours>(std::chrono::seconds(second))).count(); }
 SlotRange seconds_before(Second end) { return {earliest_slot, end}; }
 /// The first second that has not yet passed `checkpoint` when the probes have reported through `progress`.
 Second first_short_of(Slot checkpoint, Slot progress) { return second_of(progress - checkpoint); }
@@ -47,7 +50,11 @@ void Agenda::survey(const Coverage& coverage, const store::FinalRanges& final, N
   }
   front = std::min(front, slot_at(wall_now));
   urgent_before_ = second_of(front - atlas_->era_at(second_of(front)).reach(0, Reach::usual).end) + 1;
-  live_from_ = urgent_before_ - live_margin_seconds;
+  // A second that is due stays live, so an overloaded collector works on in order, which is the cheapest way.
+  const Second usual_from = urgent_before_ - live_margin_seconds;
+  const Second waiting = next_live().value_or(usual_from);
+  lags_ = waiting < usual_from && waiting >= usual_from - longest_lag_seconds;
+  live_from_ = lags_ ? waiting : usual_from;
   for (auto& [id, site] : sites_) {
     site.progress = latest_slot;
     for (const auto& [probe, state] : site.probes) {
@@ -116,7 +123,10 @@ void Agenda::survey_lane(size_t index, const store::FinalRanges& final, Nanos no
   }
   const RangeSet complete = unfinished & low->complete & high->complete;
   lane.ripe = complete & near;
-  lane.idle = near.empty() ? RangeSet() : (complete - near) & seconds_before(near.hull().end);
+  // Enough for the hour's roll-up. Any more would shut out an older capture that is replayed later.
+  lane.idle = {};
+  for (const SlotRange range : near) lane.idle.add({hour_of(range.begin), std::min(hour_of(range.end) + seconds_per_hour, near.hull().end)});
+  lane.idle &= complete - near;
   RangeSet changed = low->changed | high->changed;
   if (!lane.wide.empty()) changed |= lane.wide & (low->changed_widely | high->changed_widely);
   if ((changed &= lane.open).overlaps(seconds_before(live_from_))) lane.backlog_grew_at = now;

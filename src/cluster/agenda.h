@@ -50,7 +50,9 @@ class Agenda {
   [[nodiscard]] std::optional<Second> next_live() const;
   /// Whether the second's loss wait is over, so that a reader is waiting for it.
   [[nodiscard]] bool is_urgent(Second second) const { return second < urgent_before_; }
-  /// No live second that is still to be judged reads before this.
+  /// Judging has fallen behind the input.
+[[nodiscard]] bool lags() const { return lags_; }
+/// No live second that is still to be judged reads before this.
   [[nodiscard]] Slot oldest_live_slot() const;
   [[nodiscard]] std::optional<Docket> take(SlotRange seconds, const store::FinalRanges& final);
   /// The oldest that can finish, or else the newest that cannot.
@@ -90,7 +92,8 @@ class Agenda {
   std::vector<LaneState> states_;
   Second live_from_ = second_of(earliest_slot);
   Second urgent_before_ = second_of(earliest_slot);
-  Nanos swept_at_{};
+  bool lags_ = false;
+Nanos swept_at_{};
   uint64_t gap_changes_seen_ = 0;
 };
 

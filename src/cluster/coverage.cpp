@@ -63,13 +63,12 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
   return usable;
 }
 
-/// Only time that has passed can be closed, for the probe may run again at any moment.
-RangeSet Coverage::after_ending(const Vantage& vantage, const Runs& runs, Slot from) const {
+/// What the time before a probe's first batch and after its last does not close just now.
+RangeSet Coverage::paused_slots(const Vantage& vantage, const Runs& runs) const {
   const Ledger::Comeback& comeback = ledger_.last_comeback();
-  const Nanos since = runs.size() < comeback.runs ? vantage.now - comeback.at : Nanos::max();
-  if (since < live_comeback_grace) return {};
-  return SlotRange{since < replay_comeback_grace ? std::max(from, vantage.sure_slot - live_slots) : from,
-                   vantage.sure_slot};
+  const Nanos since = vantage.now - comeback.at;
+  if (runs.size() >= comeback.runs || since >= replay_comeback_grace || current_run(runs)->second.endings.empty()) return {};
+  return SlotRange{earliest_slot, since < live_comeback_grace ? latest_slot : vantage.sure_slot - live_slots};
 }
 
 void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId probe, RangeSet taken) const {
@@ -85,12 +84,22 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
     // Until the newest gap is confirmed, no other may close its slots under another reason.
     usable.fleeting = page->changed_at > vantage.sure_through;
     if (usable.fleeting) return;
-    for (const auto& [incarnation, run] : page->runs) {
-      for (const auto& [reason, slots] : run.gaps) close(slots, incarnation, reason);
-    }
     const auto& [incarnation, run] = *current_run(page->runs);
+    // A run on an empty disk accounts for all of time, and may yet send batches where earlier runs had none.
+    const bool from_scratch = std::ranges::any_of(run.gaps, [](const auto& gaps) { return gaps.second.contains(earliest_slot); });
+    RangeSet paused = paused_slots(vantage, page->runs);
+    // The edges of what it has already sent need not wait.
+    if (!paused.empty()) {
+      const SlotRange reach = agreement_.atlas()->eras().back().reach(0, Reach::usual);
+      for (const SlotRange sent : usable.batches) paused -= SlotRange{sent.begin + reach.begin - slots_per_second, sent.end + reach.end};
+    }
+    for (const auto& [declarer, declared] : page->runs) {
+      if (from_scratch && declarer != incarnation) continue;
+      for (const auto& [reason, slots] : declared.gaps) close(slots.contains(earliest_slot) ? slots - (paused & *slots.begin()) : slots, declarer, reason);
+    }
     usable.fleeting = !run.endings.empty();
-    for (const auto& [reason, from] : run.endings) close(after_ending(vantage, page->runs, from), incarnation, reason);
+// Only time that has passed can be closed, for the probe may run again at any moment.
+    for (const auto& [reason, from] : run.endings) close(RangeSet({from, vantage.sure_slot}) - paused, incarnation, reason);
   }
   if (const auto since = roll_.retired_since(probe); since && *since <= vantage.sure_through) {
     usable.fleeting = true;

@@ -43,7 +43,7 @@ class Coverage {
 
  private:
   void add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId probe, RangeSet taken) const;
-  [[nodiscard]] RangeSet after_ending(const Vantage& vantage, const Runs& runs, Slot from) const;
+  [[nodiscard]] RangeSet paused_slots(const Vantage& vantage, const Runs& runs) const;
 
   const Loop& loop_;
   const Agreement& agreement_;

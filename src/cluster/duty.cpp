@@ -167,6 +167,7 @@ bool Duty::should_act(Shard shard, bool commits) {
     if (peer == nullptr || !peer->reachable) continue;
     alone = false;
     if ((!passed_self || failing) && has(peer->condition.able, shard) && (peer->condition.commits || !commits)) ++ahead;
+if (!passed_self && failing && has(peer->condition.acting & ~peer->condition.able, shard)) ++ahead;
   }
   // With no second disk nothing new can be judged. This is also how things look after a pause.
   if (alone) return workers_[shard].acting();

@@ -52,6 +52,19 @@ TEST(Faults, AStandbyStepsInForASlowDisk) {
   EXPECT_EQ(rig.fault_in("c1", rig.begin, rig.now() - 5), "");
 }
 
+TEST(Faults, AnOverloadedPairFallsBehindAndCatchesUp) {
+  Running rig;
+  rig.crash("c1", false);
+  for (const char* name : {"c2", "c3"}) rig.servers[name].host->set_pool_delay(Pool::compute, 3s);
+  for (int stall = 0; stall < 5; ++stall) {
+    rig.world.run_for(3s);
+    rig.servers["c2"].host->pause(1s);
+  }
+  EXPECT_EQ(rig.servers["c3"].collector->self().batches_refused, 0U);
+  for (const char* name : {"c2", "c3"}) rig.servers[name].host->set_pool_delay(Pool::compute, 1ms);
+  rig.expect_everything_final(6s);
+}
+
 TEST(Faults, ACutOffCollectorNamesWhatItCannotVouchFor) {
   for (const bool from_etcd : {false, true}) {
     Running rig;

@@ -8,8 +8,10 @@ namespace sojourn::cluster {
 namespace {
 
 constexpr Nanos sync_spacing = 10ms;
-/// A probe that hears nothing for longer tries another collector.
-constexpr Nanos longest_wait = 1200ms;
+/// A refused report is sent again, which is the last thing that a busy cluster needs. A probe that tires of waiting
+/// tries another collector by itself.
+constexpr Nanos longest_wait = 20s;
+constexpr Nanos longest_wait_while_failing = 1s;
 constexpr Nanos slow_write = 500ms;
 constexpr size_t largest_queue_bytes = 64 << 20;
 constexpr size_t most_awaited = 65'536;
@@ -25,8 +27,9 @@ Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& led
       store_(store),
       inventory_(std::move(inventory)),
       flush_(loop, sync_spacing, [this] { flush(); }),
-      acknowledge_(loop, 2ms, [this] { acknowledge(); }) {
-  peers.greet_with([this](Peer& peer) { peers_.send(peer, Notice{inventory_.list(), {}}); });
+      acknowledge_(loop, 3ms, [this] { acknowledge(); }) {
+  for (const store::Holding& held : inventory_.list()) newest_slot_ = std::max(newest_slot_, held.slots.hull().end - 1);
+peers.greet_with([this](Peer& peer) { peers_.send(peer, Notice{inventory_.list(), {}}); });
   peers.on<Delivery>([this](Peer&, Delivery delivery) { write(std::move(delivery.parts), {}); });
   peers.on<Notice>([this](Peer& peer, const Notice& notice) {
     for (const store::Holding& holding : notice.added) peer.inventory.add(holding);
@@ -89,16 +92,17 @@ Result<> Intake::admit(const batch::Report& report) const {
 }
 
 void Intake::save(batch::Report report, Done done) {
-  if (Result<> admitted = admit(report); !admitted) {
+  Result<> admitted = admit(report);
+  const auto* batch = std::get_if<batch::Batch>(&report);
+  if (admitted && batch != nullptr && !deliver(*batch)) admitted = fail("the disks or links of {} and its peers are full", agreement_.self());
+  if (!admitted) {
     ++counters_.batches_refused;
     return loop_.post([done = std::move(done), admitted = std::move(admitted)] { done(admitted); });
   }
-  Awaited awaited{.deadline = loop_.steady_now() + longest_wait, .done = std::move(done)};
-  if (const auto* batch = std::get_if<batch::Batch>(&report)) {
-    awaited.probe = batch->header.probe;
+  Awaited awaited{.since = loop_.steady_now(), .done = std::move(done)};
+  if (batch != nullptr) { awaited.probe = batch->header.probe;
     awaited.slot = batch->header.slot;
     awaited.records = batch->header.records;
-    deliver(*batch);
   } else {
     ledger_.add(awaited.gap.emplace(std::get<batch::Gap>(report)));
   }
@@ -107,7 +111,7 @@ void Intake::save(batch::Report report, Done done) {
 }
 
 /// A replica that has the slot gets nothing, be it a resend or another run's batch: the first to be saved stands.
-void Intake::deliver(const batch::Batch& batch) {
+bool Intake::deliver(const batch::Batch& batch) {
   const auto lacked_by = [&](ShardSet shards, const store::Inventory& inventory) {
     return shards & ~inventory.shards_at(batch.header.probe, batch.header.slot);
   };
@@ -116,8 +120,28 @@ void Intake::deliver(const batch::Batch& batch) {
     const ShardSet shards = lacked_by(peer->shards, peer->inventory);
     if (shards != 0 && !peers_.congested(*peer)) addressees[shards].push_back(peer);
   }
+  const auto will_hold = [&](const store::Inventory& inventory) {
+    const auto owner = std::ranges::find(peers_.all(), &inventory, [](const Peer* peer) { return &peer->inventory; });
+    const bool takes = owner == peers_.all().end() ? has_room_for(batch.header.slot) : !peers_.congested(**owner);
+    return takes ? all_shards : inventory.shards_at(batch.header.probe, batch.header.slot);
+  };
+  if (on_two_disks(will_hold) != all_shards) return false;
   for (const auto& [shards, peers] : addressees) peers_.send(peers, Delivery{{store::cut_part(batch, shards)}});
   if (const ShardSet shards = lacked_by(agreement_.held(), inventory_)) write({store::cut_part(batch, shards)}, {});
+  return true;
+}
+
+/// A disk that is nearly full still takes what fills holes in its input, or it could never finish and delete any.
+bool Intake::has_room_for(Slot slot) const {
+  const store::Room room = store_.room();
+  return queue_bytes_ <= largest_queue_bytes && (room == store::Room::plenty || (room == store::Room::for_late_input && slot <= newest_slot_));
+}
+
+std::optional<Error> Intake::disk_problem() const { return store_.room() != store::Room::plenty ? Error{"the disk is full"} : write_error_; }
+
+bool Intake::disks_are_failing() const {
+  return disk_problem() || !can_make_copies() ||
+         std::ranges::any_of(peers_.all(), [](const Peer* peer) { return peer->reachable && peer->condition.able != peer->shards; });
 }
 
 ShardSet Intake::on_two_disks(const std::function<ShardSet(const store::Inventory&)>& holds) const {
@@ -133,7 +157,8 @@ ShardSet Intake::on_two_disks(const std::function<ShardSet(const store::Inventor
 
 void Intake::acknowledge() {
   const Nanos now = loop_.steady_now();
-  for (Awaited& awaited : std::exchange(awaited_, {})) {
+  const Nanos patience = disks_are_failing() ? longest_wait_while_failing : longest_wait;
+for (Awaited& awaited : std::exchange(awaited_, {})) {
     const auto holds = [&](const store::Inventory& inventory) {
       return inventory.shards_at(awaited.probe, awaited.slot);
     };
@@ -141,10 +166,10 @@ void Intake::acknowledge() {
       counters_.batches_saved += awaited.gap ? 0 : 1;
       counters_.records_received += awaited.records;
       awaited.done({});
-    } else if (now >= awaited.deadline) {
+    } else if (now - awaited.since >= patience) {
       ++counters_.batches_refused;
       awaited.done(fail("{} could not get the report onto two disks{}", agreement_.self(),
-                        disk_problem_ ? ": " + disk_problem_->message : ""));
+                        disk_problem() ? ": " + disk_problem()->message : ""));
     } else {
       awaited_.push_back(std::move(awaited));
     }
@@ -157,7 +182,7 @@ void Intake::write(std::vector<store::Part> parts, Task done) {
     const auto holds = [&](const store::Inventory& inventory) {
       return inventory.slots(id.probe, id.incarnation, part.shards).contains(id.slot);
     };
-    if (queue_bytes_ > largest_queue_bytes || holds(inventory_) || holds(unwritten_)) continue;
+    if (!has_room_for(id.slot) || holds(inventory_) || holds(unwritten_)) continue;
     unwritten_.add(store::holding_of(id, part.shards));
     queue_bytes_ += part.bytes();
     queue_.push_back(std::move(part));
@@ -185,17 +210,14 @@ void Intake::flush() {
         ++appends_;
         unwritten_ = {};
         for (const store::Part& part : queue_) unwritten_.add(store::holding_of(part.id(), part.shards));
-        if (!outcome && !disk_problem_) spdlog::error("cannot save input: {}", outcome.error().message);
-        disk_problem_ = outcome ? std::nullopt : std::optional(outcome.error());
+        if (!outcome && !write_error_) spdlog::error("cannot save input: {}", outcome.error().message);
+        write_error_ = outcome ? std::nullopt : std::optional(outcome.error());
         if (outcome) {
           Notice notice;
           for (const store::Part& part : *parts)
             inventory_.add(notice.added.emplace_back(store::holding_of(part.id(), part.shards)));
-          note_changes(notice);
-          peers_.broadcast(std::move(notice));
-          on_input.raise();
-        }
-        for (const Task& caller : callers) caller();
+          for (const store::Part& part : *parts) newest_slot_ = std::max(newest_slot_, part.id().slot);
+note_changes(notice); peers_.broadcast(std::move(notice)); on_input.raise(); } for (const Task& caller : callers) caller();
         if (!queue_.empty() || !queue_callers_.empty()) flush_.request();
       });
 }

@@ -40,8 +40,8 @@ class Intake {
   /// Just past the newest of those, for any probe.
   [[nodiscard]] Slot known_through() const;
   [[nodiscard]] uint64_t appends() const { return appends_; }
-  /// Why the last write failed, if it did.
-  [[nodiscard]] const std::optional<Error>& disk_problem() const { return disk_problem_; }
+  /// Why new input cannot be saved here, if it cannot.
+[[nodiscard]] std::optional<Error> disk_problem() const;
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
   Signal on_input;  ///< This or a peer's inventory has changed.
@@ -53,12 +53,15 @@ class Intake {
     config::ProbeId probe = 0;
     Slot slot = 0;
     uint32_t records = 0;
-    Nanos deadline{};
+    Nanos since{};
     Done done;
   };
 
   [[nodiscard]] Result<> admit(const batch::Report& report) const;
-  void deliver(const batch::Batch& batch);
+  /// Returns false if the batch cannot reach two disks now.
+[[nodiscard]] bool deliver(const batch::Batch& batch);
+[[nodiscard]] bool has_room_for(Slot slot) const;
+[[nodiscard]] bool disks_are_failing() const;
   [[nodiscard]] ShardSet on_two_disks(const std::function<ShardSet(const store::Inventory&)>& holds) const;
   void note_changes(const Notice& notice);
   void acknowledge();
@@ -79,7 +82,8 @@ class Intake {
   size_t queue_bytes_ = 0;
   bool writing_ = false;
   uint64_t appends_ = 0;
-  std::optional<Error> disk_problem_;
+  Slot newest_slot_ = earliest_slot; // On this disk.
+std::optional<Error> write_error_;
   Counters counters_;
   Paced flush_;
   Paced acknowledge_;

@@ -47,7 +47,7 @@ class Ledger {
   Disk& disk_;
   const Agreement& agreement_;
   Peers& peers_;
-  std::map<config::ProbeId, Page> pages_;
+  boost::unordered_flat_map<config::ProbeId, Page> pages_;
   std::map<std::string, Book> saved_;  // By collector, this one included.
   std::set<config::ProbeId> unsaved_;
   Comeback last_comeback_;

@@ -10,8 +10,12 @@ namespace {
 
 constexpr Format format{"a message between collectors", 1};
 constexpr Nanos beat_period = 100ms;
-constexpr Nanos unreachable_after = 700ms;
-constexpr Nanos redial_after = 3s;
+// Silence is counted in beats, so a collector whose own loop is late does not blame its peers for it.
+constexpr int unreachable_after_beats = 7;
+/// There is nobody to take over from the last peer in reach, so giving it up early would only stop all saving.
+constexpr int last_unreachable_after_beats = 30;
+constexpr int last_after_beats = 15;
+constexpr int redial_after_beats = 35;
 constexpr size_t most_unnamed = 4;
 constexpr size_t look_at_queue_bytes = 1 << 20;
 constexpr size_t congested_bytes = 32 << 20;
@@ -58,6 +62,8 @@ struct Peers::Link : Peer {
   Stream control;
   Stream bulk;
   Nanos dialled{};
+int beats_since_dial = 0;
+int silent_beats = 0; // Since its echo last advanced. A busy peer's echoes come late, but they come.
 
   std::deque<std::unique_ptr<Connection>> unnamed;  // Their hello will say which they are.
   std::unique_ptr<Connection> bulk_in;
@@ -117,10 +123,13 @@ void Peers::set_condition(const Condition& condition) {
 }
 
 void Peers::tick() {
+beats_with_one_peer_ = std::ranges::count_if(members_, &Peer::reachable) == 1 ? std::min(beats_with_one_peer_ + 1, last_after_beats + 1) : 0;
   for (auto& [name, link] : links_) {
     if (!link->address) refuse(*link, {});
-    const Nanos heard = link->bulk.open ? link->heard_through : 0ns;
-    if (link->control.out && loop_.steady_now() - std::max(link->dialled, heard) > redial_after) hang_up(*link);
+    link->silent_beats = std::min(link->silent_beats + 1, redial_after_beats);
+    link->beats_since_dial = std::min(link->beats_since_dial + 1, redial_after_beats);
+    const bool stuck = link->silent_beats == redial_after_beats || !link->bulk.open || !link->control.open;
+    if (link->control.out && stuck && link->beats_since_dial == redial_after_beats) hang_up(*link);
     if (!link->control.out && link->address) dial(*link);
     beat(*link, false);
     judge_reach(*link);
@@ -129,6 +138,7 @@ void Peers::tick() {
 
 void Peers::dial(Link& link) {
   link.dialled = loop_.steady_now();
+link.beats_since_dial = 0;
   for (const bool bulk : {false, true}) {
     Stream& stream = link.stream(bulk) = {transport_.connect({link.name, *link.address})};
     const auto on_close = [this, &link, &stream](const Error& error) {
@@ -278,7 +288,10 @@ void Peers::receive(Link& link, const Hello& hello) {
 
 void Peers::receive(Link& link, const Beat& beat) {
   link.last_beat = beat.sent;
-  if (beat.echoed_session == session_) link.heard_through = std::max(link.heard_through, beat.echoed);
+  if (beat.echoed_session == session_ && beat.echoed > link.heard_through) {
+link.heard_through = beat.echoed;
+link.silent_beats = 0;
+}
   if (beat.urgent) this->beat(link, false);
   const bool changed = std::exchange(link.condition, beat.condition) != beat.condition;
   judge_reach(link);
@@ -288,8 +301,9 @@ void Peers::receive(Link& link, const Beat& beat) {
 
 void Peers::judge_reach(Link& link) {
   const Nanos now = loop_.steady_now();
-  const bool reachable = link.control.open && link.bulk.open && link.in && link.bulk_in && link.heard_through != 0ns &&
-                         now - link.heard_through < unreachable_after;
+  const int patience = link.reachable && beats_with_one_peer_ > last_after_beats ? last_unreachable_after_beats : unreachable_after_beats;
+const bool reachable = link.control.open && link.bulk.open && link.in && link.bulk_in && link.heard_through != 0ns &&
+                         link.silent_beats < patience;
   if (reachable) link.reachable_at = now;
   if (std::exchange(link.reachable, reachable) == reachable) return;
   spdlog::info("collector {} is {}", link.name, reachable ? "reachable" : "unreachable");

@@ -114,7 +114,8 @@ class Peers {
   uint64_t session_;
   uint64_t last_call_;
   Nanos last_beat_{};
-  Condition condition_;
+  int beats_with_one_peer_ = 0;
+Condition condition_;
   std::map<std::string, std::unique_ptr<Link>> links_;
   std::vector<Peer*> members_;
   std::map<uint64_t, Call> calls_;

@@ -13,8 +13,13 @@ constexpr int calm_periods = 5;
 constexpr size_t most_parts_per_pull = 512;
 constexpr size_t largest_reply_bytes = 4 << 20;
 
-/// One holding a batch, for the newest few.
-std::vector<store::Holding> newest_of(const std::vector<store::Holding>& holdings) {
+/// One holding a batch, for the newest few, or for the oldest.
+std::vector<store::Holding> first_few(std::vector<store::Holding> holdings, bool oldest) {
+  RangeSet all;
+  for (const store::Holding& holding : holdings) all |= holding.slots;
+  if (oldest) {
+    for (store::Holding& holding : holdings) holding.slots &= SlotRange{earliest_slot, all.hull().begin + slots_per_second};
+  }
   std::vector<store::Holding> singles;
   std::vector<RangeSet> rest;
   rest.reserve(holdings.size());
@@ -178,7 +183,8 @@ void Puller::look(Peer& peer) {
 }
 
 void Puller::pull(Peer& peer, std::vector<store::Holding> wanted) {
-  const std::vector<store::Holding> singles = newest_of(wanted);
+  // Live seconds go first, but a full disk is freed only by finishing the oldest.
+const std::vector<store::Holding> singles = first_few(std::move(wanted), intake_.disk_problem().has_value());
   if (singles.empty()) return;
   sources_[peer.name].pulling = true;
   for (const store::Holding& single : singles) requested_.add(single);

@@ -95,7 +95,7 @@ TEST(Saving, ADeadEdgeProbeLeavesTheWanFinalAsUsual) {
 
 TEST(Saving, ReplaysOldFilesOneAfterAnotherAndASecondSetLater) {
   Rig rig(3, 3, 2);
-  for (const Second begin : {long_ago, long_ago + 1000}) {
+  for (const Second begin : {long_ago, long_ago + 1000, long_ago - 90'000}) {
     for (const auto& [name, probe] : rig.probes) {
       rig.replay(name, begin, begin + 60);
       ASSERT_TRUE(rig.world.run_until([&] { return rig.unacknowledged() == 0; }, 10s));
@@ -202,6 +202,19 @@ TEST(Saving, AFullDiskRefusesAndLosesNothing) {
   EXPECT_THAT(rig.status("c3").problems, testing::Contains(HasSubstr("c2 cannot save input")));
   for (auto& [name, server] : rig.servers) server.disk->set_capacity(uint64_t{1} << 40);
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 10s), "");
+}
+
+TEST(Saving, DisksFilledByAnOutageStillTakeTheBacklogThatFreesThem) {
+  Rig rig(8, 3, 2);
+  rig.all_go_live();
+  const Second begin = rig.now() + 1;
+  rig.world.run_for(2s);
+  rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = true;
+  for (auto& [name, server] : rig.servers) server.disk->set_capacity(1'000'000);
+  const auto is_full = [&] { return rig.probes["s0-h"].unacknowledged.size() > 40; };
+  ASSERT_TRUE(rig.world.run_until(is_full, 600s));
+  rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = false;
+  EXPECT_EQ(rig.await_final("c1", begin, begin + 20, 20s), "");
 }
 
 TEST(Saving, RefusesAProbeAtTheWrongSite) {

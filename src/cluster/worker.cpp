@@ -5,9 +5,9 @@
 namespace sojourn::cluster {
 namespace {
 
-/// For a whole collector, by Urgency. The compute pool has no priorities, so the others leave threads free for overdue
-/// seconds, blocks and arriving reports. A backlog then also takes little memory.
-constexpr std::array<size_t, 3> most_jobs{shard_count, 4, 2};
+/// For a whole collector, so that a backlog takes little memory.
+constexpr size_t most_backlog_jobs = 2;
+constexpr Nanos trim_period = 200ms;
 constexpr size_t backlog_budget_bytes = 16 << 20;
 constexpr Nanos proposal_spacing = 50ms;
 constexpr Nanos stuck_after = 3s;
@@ -52,9 +52,7 @@ void Worker::start_afresh() {
   live_judge_ = acting_ ? std::make_shared<Judge>(shop_.store, shard_) : nullptr;
   judging_live_ = judging_backlog_ = false;
   warming_up_ = true;
-  if (!acting_) return;
-  survey();
-  const SlotRange past{earliest_slot, whole_second(shop_.loop.wall_now() - 500ms)};
+  if (!acting_) return; survey(); const SlotRange past{earliest_slot, whole_second(shop_.loop.wall_now() - 500ms)};
   for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
     Agenda::LaneState& lane = agenda_->state(index);
     lane.unshown.fill(lane.open & past);
@@ -106,7 +104,8 @@ void Worker::carry_on() {
     const std::optional<Second> second = agenda_->next_live();
     warming_up_ &= second.has_value();
     const Urgency urgency = second && agenda_->is_urgent(*second) ? Urgency::overdue : Urgency::early;
-    if (second && has_room(urgency)) {
+    if (agenda_->lags()) shop_.overloaded_until = now + stuck_after;
+if (second && has_room(urgency)) {
       const Slot oldest = agenda_->oldest_live_slot();
       judge(*agenda_->take({*second, *second + 1}, final()), urgency, oldest);
     }
@@ -116,14 +115,18 @@ void Worker::carry_on() {
   }
 }
 
+/// The compute pool has no priorities, so a place is kept for overdue seconds.
 bool Worker::has_room(Urgency urgency) const {
-  return shop_.jobs[static_cast<size_t>(urgency)] < most_jobs[static_cast<size_t>(urgency)];
+  const size_t live_jobs = shop_.jobs - shop_.backlog_jobs;
+  if (urgency == Urgency::backlog) return shop_.backlog_jobs < std::min(most_backlog_jobs, shop_.most_jobs / 2);
+  return live_jobs < (urgency == Urgency::overdue ? shop_.most_jobs : std::max<size_t>(shop_.most_jobs - 2, 1));
 }
 
 void Worker::judge(Docket taken, Urgency urgency, Slot forget_before) {
   const bool live = urgency != Urgency::backlog;
   (live ? judging_live_ : judging_backlog_) = true;
-  ++shop_.jobs[static_cast<size_t>(urgency)];
+  ++shop_.jobs;
+shop_.backlog_jobs += live ? 0 : 1;
   const auto docket = std::make_shared<const Docket>(std::move(taken));
   shop_.loop.compute(
       Pool::compute,
@@ -132,17 +135,19 @@ void Worker::judge(Docket taken, Urgency urgency, Slot forget_before) {
         judge->forget_before(forget_before);
         return judge->hear(*docket, SIZE_MAX);
       },
-      [this, docket, live, urgency, job = ++jobs_, started = shop_.loop.steady_now()](Findings findings) {
+      [this, docket, live, job = ++jobs_, started = shop_.loop.steady_now()](Findings findings) {
         const Nanos now = shop_.loop.steady_now();
         if (live && now - started > slow_job) shop_.overloaded_until = now + stuck_after;
-        if (!has_room(urgency)) shop_.on_room();
-        --shop_.jobs[static_cast<size_t>(urgency)];
+        --shop_.jobs;
+shop_.backlog_jobs -= live ? 0 : 1;
         shop_.intake.forget(findings.missing, findings.damaged);
         if (job >= first_valid_job_) {
           (live ? judging_live_ : judging_backlog_) = false;
           note(*docket, std::move(findings), job);
-        }
-        carry_on();
+}
+// Other shards may have waited longer for the place.
+if (acting_ && shop_.chains.is_current(shard_) && job >= first_valid_job_) propose();
+shop_.on_room();
       });
 }
 
@@ -172,7 +177,9 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
     }
     board_.post(std::move(finding), job);
   }
-  board_.trim(*agenda_, committing());
+  if (now - trimmed_at_ < trim_period && docket.questions.front().second >= agenda_->live_from()) return;
+trimmed_at_ = now;
+board_.trim(*agenda_, committing());
 }
 
 void Worker::propose() {

@@ -18,8 +18,10 @@ struct Workshop {
   Intake& intake;
   store::InputStore& store;
   Proposer& proposer;
-  std::array<size_t, 3> jobs{};  ///< Under way, by Urgency.
-  Task on_room;                  ///< A job has ended whose kind was at its limit.
+  size_t most_jobs = 0; ///< Of judging.
+size_t jobs = 0;
+size_t backlog_jobs = 0;
+Task on_room;
   /// Live jobs have been slow. Stepping in for a peer would then only put two collectors to work on one shard.
   Nanos overloaded_until{};
 };
@@ -77,6 +79,7 @@ class Worker {
   uint64_t seen_height_ = 0;
   Nanos waiting_since_{};  // For a commit.
   Nanos unshelved_at_{};
+Nanos trimmed_at_{};
   std::map<std::pair<uint32_t, int>, std::pair<std::string, Nanos>> blame_;  // By lane index and direction.
 };
 

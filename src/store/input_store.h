@@ -1,6 +1,8 @@
 // The batches that a collector has saved and that open verdicts still read (docs/formats/input.md).
 #pragma once
 
+#include <map>
+
 #include "base/disk.h"
 #include "batch/batch.h"
 #include "store/inventory.h"
@@ -42,6 +44,9 @@ struct Needs {
   void thin(batch::Batch& batch) const;
 };
 
+/// Input is deleted only once it is final, which takes room for its results and for the late input that it waits for.
+enum class Room : uint8_t { plenty, for_late_input, none };
+
 /// Calls block. One append(), one sweep() and any number of other calls may run at once. Its files' names start with
 /// "input/".
 class InputStore {
@@ -56,13 +61,15 @@ class InputStore {
   [[nodiscard]] static Result<Opened> open(Disk& disk);
   virtual ~InputStore() = default;
 
-  /// Durable on return. Refuses before the disk is quite full, since input is deleted only after results are written.
+  /// Durable on return. Refuses if there is no room.
   [[nodiscard]] virtual Result<> append(std::span<const Part> parts) = 0;
   /// Gives those of `shards` that it has. An error means damage; what sweep() has dropped is merely not found.
   [[nodiscard]] virtual Result<Part> load(const BatchId& id, ShardSet shards) = 0;
   /// Deletes what is not needed, sooner or later. Call about once a second.
   [[nodiscard]] virtual Result<> sweep(const Needs& needs) = 0;
-  /// Does not block.
+  /// As of the last append() or sweep(). Does not block.
+[[nodiscard]] virtual Room room() const = 0;
+/// Does not block.
   [[nodiscard]] virtual uint64_t stored_bytes() const = 0;
 };
 

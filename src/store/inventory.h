@@ -2,7 +2,7 @@
 #pragma once
 
 #include <bit>
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/range_set.h"
 #include "config/network.h"
@@ -46,7 +46,7 @@ class Inventory {
   /// The holdings that lie wholly outside `needed`, of the probes that have many.
   [[nodiscard]] Holdings spent(const RangeSet& needed) const;
   [[nodiscard]] const Holdings& of(config::ProbeId probe) const;
-  [[nodiscard]] const std::map<config::ProbeId, Holdings>& probes() const { return probes_; }
+  [[nodiscard]] const auto& probes() const { return probes_; }
   [[nodiscard]] Holdings list() const;
 
   /// The shards that have a batch for this slot, from any run.
@@ -57,7 +57,7 @@ class Inventory {
   [[nodiscard]] RangeSet slots(config::ProbeId probe, uint64_t incarnation, ShardSet shards) const;
 
  private:
-  std::map<config::ProbeId, Holdings> probes_;
+  boost::unordered_flat_map<config::ProbeId, Holdings> probes_;
 };
 
 }  // namespace sojourn::store

@@ -13,7 +13,7 @@ namespace sojourn::store {
 namespace {
 
 constexpr uint64_t largest_segment_bytes = 128 << 20;
-constexpr uint64_t largest_reserve_bytes = 1 << 30;
+constexpr uint64_t largest_reserve_bytes = uint64_t{4} << 30;
 constexpr size_t rewrite_piece_bytes = 1 << 20;
 // Beyond these the segments used longest ago are closed, so a long outage takes neither descriptors nor memory.
 constexpr size_t most_open_files = 128;
@@ -73,8 +73,7 @@ class SegmentStore final : public InputStore {
   Result<> append(std::span<const Part> parts) override {
     const std::scoped_lock writing(write_mutex_);
     ++appends_;
-    const uint64_t free = disk_.free_bytes();
-    if (free < std::min(largest_reserve_bytes, (free + stored_bytes_) / 8)) return fail("the disk is full");
+    if (measure_room() == Room::none) return fail("the disk is full");
     if (!active_ || active_->bytes >= largest_segment_bytes) {
       const auto created = create_segment();
       SOJOURN_TRY(created);
@@ -123,12 +122,21 @@ class SegmentStore final : public InputStore {
         old.push_back(segment);
       }
     }
-    return thin_some(std::move(old), needs);
+    Result<> thinned = thin_some(std::move(old), needs);
+measure_room();
+return thinned;
   }
 
+  [[nodiscard]] Room room() const override { return room_; }
   [[nodiscard]] uint64_t stored_bytes() const override { return stored_bytes_; }
 
  private:
+  Room measure_room() {
+    const uint64_t free = disk_.free_bytes();
+    const uint64_t reserve = std::min(largest_reserve_bytes, (free + stored_bytes_) / 3);
+    return room_ = free > reserve ? Room::plenty : free > reserve / 4 ? Room::for_late_input : Room::none;
+  }
+
   Result<SegmentPtr> create_segment() {
     std::unique_lock lock(mutex_);
     const auto segment = std::make_shared<Segment>(
@@ -277,6 +285,7 @@ class SegmentStore final : public InputStore {
   Disk& disk_;
   std::atomic<uint64_t> stored_bytes_ = 0;
   std::atomic<uint64_t> moves_ = 0;
+std::atomic<Room> room_ = Room::plenty;
 
   std::mutex write_mutex_;  // Taken first. Guards the next two.
   uint64_t appends_ = 0;

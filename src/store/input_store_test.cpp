@@ -1,0 +1,132 @@
+#include "store/input_store.h"
+
+#include <gtest/gtest.h>
+
+#include "fakes/fake_disk.h"
+
+namespace sojourn::store {
+namespace {
+
+constexpr config::SiteId own_site = 1;
+constexpr config::SiteId peer_count = 20;
+
+Part part_at(Slot slot, ShardSet shards = all_shards) {
+  batch::Batch batch{{.probe = 7, .site = own_site, .slot = slot, .incarnation = 3}, {}};
+  for (config::SiteId peer = 2; peer < 2 + peer_count; ++peer) {
+    batch.slices.push_back({peer, batch::Direction::outbound, Bytes(200 + peer, static_cast<uint8_t>(slot + peer))});
+  }
+  return cut_part(batch, shards);
+}
+
+Needs needs_of(config::SiteId peer, SlotRange slots) { return {{{config::Lane::between(own_site, peer), slots}}, slots, UINT64_MAX}; }
+
+class InputStoreTest : public testing::Test {
+ protected:
+  void reopen() { opened = or_throw(InputStore::open(disk)); }
+  void append(const Part& part) { ASSERT_TRUE(opened.store->append({&part, 1})); }
+  Part load(Slot slot, ShardSet shards = all_shards) { return or_throw(opened.store->load({7, slot, 3}, shards)); }
+  void sweep(const Needs& needs, int times) {
+    for (int i = 0; i < times; ++i) ASSERT_TRUE(opened.store->sweep(needs));
+  }
+
+  fakes::FakeDisk disk;
+  InputStore::Opened opened = or_throw(InputStore::open(disk));
+};
+
+TEST_F(InputStoreTest, GivesEachShardItsOwnSlicesAndJoinsParts) {
+  constexpr ShardSet half = all_shards >> 24;
+  append(part_at(5, half));
+  EXPECT_EQ(load(5).shards, half);
+  append(part_at(5, all_shards & ~half));
+  EXPECT_EQ(load(5).batch, part_at(5).batch);
+  for (const Shard shard : each(all_shards)) EXPECT_EQ(load(5, only(shard)).batch, part_at(5, only(shard)).batch);
+  EXPECT_EQ(load(6).shards, 0U);
+}
+
+TEST_F(InputStoreTest, WhatWasAppendedSurvivesPowerLossAndNothingTornIsListed) {
+  std::mt19937_64 random(1);
+  for (Slot slot = 0; slot < 200; slot += 2) {
+    append(part_at(slot));
+    disk.set_failing(true);
+    const Part unsynced = part_at(slot + 1);
+    EXPECT_FALSE(opened.store->append({&unsynced, 1}));
+    disk.set_failing(false);
+    disk.crash(random);
+    reopen();
+    const RangeSet held = opened.inventory.slots(7, 3, all_shards);
+    EXPECT_TRUE(held.contains(slot));
+    EXPECT_EQ(load(slot).batch, part_at(slot).batch);
+    if (held.contains(slot + 1)) {
+      EXPECT_EQ(load(slot + 1).batch, unsynced.batch);
+    }
+  }
+}
+
+TEST_F(InputStoreTest, DamageCostsOneBatchAndIsReported) {
+  std::mt19937_64 random(2);
+  for (Slot slot = 0; slot < 10; ++slot) append(part_at(slot));
+  disk.damage(random);
+  reopen();
+  EXPECT_TRUE(opened.damaged);
+  const RangeSet lost = RangeSet(SlotRange{0, 10}) - opened.inventory.slots(7, 3, all_shards);
+  ASSERT_EQ(lost.hull().end, lost.hull().begin + 1);
+  EXPECT_EQ(load(lost.hull().begin).shards, 0U);
+  append(part_at(lost.hull().begin));
+  for (Slot slot = 0; slot < 10; ++slot) EXPECT_EQ(load(slot).batch, part_at(slot).batch);
+}
+
+TEST_F(InputStoreTest, AWaitingLaneKeepsOnlyItsOwnSlices) {
+  for (Slot slot = 0; slot < 40; ++slot) append(part_at(slot));
+  const uint64_t before = opened.store->stored_bytes();
+  sweep(needs_of(9, {10, 40}), 50);
+  EXPECT_LT(opened.store->stored_bytes(), before / 10);
+  reopen();
+  const Part kept = load(10, only(shard_of(config::Lane::between(own_site, 9))));
+  ASSERT_EQ(kept.batch.slices.size(), 1U);
+  EXPECT_EQ(kept.batch.slices[0], part_at(10).batch.slices[9 - 2]);
+  sweep({.appends = UINT64_MAX}, 1);
+  EXPECT_EQ(opened.store->stored_bytes(), 0U);
+  EXPECT_TRUE(or_throw(disk.list("")).empty());
+}
+
+TEST_F(InputStoreTest, DoesNotSweepWhatTheNeedsHaveNotSeen) {
+  append(part_at(1));
+  sweep({.appends = 0}, 50);
+  EXPECT_EQ(load(1).batch, part_at(1).batch);
+}
+
+TEST_F(InputStoreTest, HoldsMoreSegmentsThanItKeepsOpen) {
+  for (Slot slot = 0; slot < 150; ++slot) {
+    append(part_at(slot));
+    sweep(needs_of(9, {0, 150}), 3);
+  }
+  const ShardSet shard = only(shard_of(config::Lane::between(own_site, 9)));
+  for (Slot slot = 0; slot < 150; ++slot) EXPECT_EQ(load(slot, shard).shards, shard);
+}
+
+TEST_F(InputStoreTest, LeavesRoomForResults) {
+  constexpr uint64_t capacity = 400'000;
+  disk.set_capacity(capacity);
+  Slot slot = 0;
+  for (Part part = part_at(slot); opened.store->append({&part, 1});) part = part_at(++slot);
+  EXPECT_GT(disk.free_bytes(), capacity / 20);
+EXPECT_EQ(opened.store->room(), Room::none);
+  EXPECT_EQ(load(slot - 1).batch, part_at(slot - 1).batch);
+}
+
+TEST(Inventory, AnswersForSetsOfShards) {
+  Inventory inventory;
+  inventory.add({1, 5, 0b0011, SlotRange{0, 10}});
+  inventory.add({1, 5, 0b0110, SlotRange{5, 20}});
+  inventory.add({1, 6, 0b1000, SlotRange{0, 20}});
+  EXPECT_EQ(inventory.slots(1, 5, 0b0010), RangeSet({0, 20}));
+  EXPECT_EQ(inventory.slots(1, 5, 0b0111), RangeSet({5, 10}));
+  EXPECT_EQ(inventory.slots(1, 5, 0b1001), RangeSet());
+  inventory.remove({1, 5, 0b0010, SlotRange{7, 8}});
+  EXPECT_EQ(inventory.shards_at(1, 7), 0b1101U);
+  inventory.remove_shards(0b1100);
+  EXPECT_EQ(inventory.shards_at(1, 8), 0b0011U);
+}
+
+}  // namespace
+}  // namespace sojourn::store
