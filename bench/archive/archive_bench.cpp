@@ -117,7 +117,7 @@ class Bench {
       upkeep_cpu += cpu_of([&] { or_throw(archive_->maintain(std::chrono::seconds(second), {})); });
     }
     // Roll-ups come in bursts, so the last of them is let finish and is counted.
-    for (uint64_t before = 0; std::exchange(before, archive_->stored_bytes()) != archive_->stored_bytes();) {
+    for (uint64_t before = 0; std::exchange(before, bytes_on_disk()) != bytes_on_disk();) {
       upkeep_cpu += cpu_of([&] { or_throw(archive_->maintain(std::chrono::seconds(options_.seconds), {})); });
     }
     const auto seconds = static_cast<double>(options_.seconds);
@@ -215,6 +215,12 @@ class Bench {
       for (const auto& [shard, count] : recording_[(time - midnight) % recording_.size()].wan_sent) sent += count;
     }
     return sent;
+  }
+
+  [[nodiscard]] uint64_t bytes_on_disk() const {
+    uint64_t bytes = 0;
+    for (const FileInfo& file : or_throw(disk_->list("results/"))) bytes += file.size;
+    return bytes;
   }
 
   void print_sizes(uint64_t records) const {

@@ -11,8 +11,6 @@ using results::Query;
 constexpr uint64_t row_budget = uint64_t{64} << 20;
 constexpr uint64_t evidence_budget = uint64_t{8} << 20;
 
-bool overlap(Range a, Range b) { return std::max(a.begin, b.begin) < std::min(a.end, b.end); }
-
 class Follower {
  public:
   Follower(Reader& reader, const Query& query, Answer& answer) : reader_(reader), query_(query), answer_(answer) {}
@@ -32,9 +30,7 @@ class Follower {
     for (const Range& hole : history.lacking(Tier::seconds)) {
       if (times.begin < end_of_times_in(reader_, history, hole)) heights.add(hole);
     }
-    for (const auto& [first, pack] : history.shelves->packs[index_of(Tier::seconds)]) {
-      if (overlap(pack->times, times)) heights.add(pack->heights);
-    }
+    for (const PackPtr& pack : history.shelves->packs_during(Tier::seconds, times)) heights.add(pack->heights);
     for (const auto& [first, page] : history.pages) {
       for (const auto& block : page->blocks) {
         if (overlap(block->times, times)) heights.add(block->place.height);
@@ -49,10 +45,10 @@ class Follower {
     const int64_t height = done + 1;
     const Expired& expired = history.shelves->expired[index_of(Tier::seconds)];
     if (!may_hold_path(query_, history)) {
- done = last;
- return true;
- }
- if (expired.heights.contains(height)) {
+      done = last;
+      return true;
+    }
+    if (expired.heights.contains(height)) {
       if (expired.times.overlaps(period()))
         answer_.unavailable.emplace_back("seconds past their retention have expired");
       done = std::min(last, (expired.heights & Range{height, last + 1}).begin()->end - 1);
@@ -138,10 +134,11 @@ Result<Answer> follow_blocks(Reader& reader, const Query& query, std::span<const
   Follower follower(reader, query, answer);
   std::vector<int64_t> done;
   std::vector<int64_t> lasts;
- std::vector<size_t> turns;
+  std::vector<size_t> turns;
   for (const HistoryPtr& history : histories) {
     const auto given = height_in(query.after, history->shard);
-    const Range heights = given && !query.evidence ? Range{} : follower.heights_with(*history, {query.start, query.end});
+    const Range heights =
+        given && !query.evidence ? Range{} : follower.heights_with(*history, {query.start, query.end});
     turns.push_back(done.size());
     done.push_back(given.value_or(heights.empty() ? history->height() : heights.begin - 1));
     // Evidence need not run on to the tip, which may be a day of blocks away.

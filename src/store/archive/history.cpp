@@ -23,17 +23,28 @@ std::vector<PackPtr> Shelves::packs_within(Tier tier, Range heights) const {
   return found;
 }
 
+std::vector<PackPtr> Shelves::packs_during(Tier tier, Range times) const {
+  std::vector<PackPtr> found;
+  const auto& shelf = by_end[index_of(tier)];
+  for (auto at = shelf.upper_bound({times.begin, INT64_MAX}); at != shelf.end(); ++at) {
+    if (overlap(at->second->times, times)) found.push_back(at->second);
+  }
+  return found;
+}
+
 RangeSet Shelves::accounted(Tier tier) const { return held[index_of(tier)] | expired[index_of(tier)].heights; }
 
 void Shelves::add(const PackPtr& pack) {
   const size_t tier = index_of(pack->tier);
   packs[tier][pack->heights.begin] = pack;
+  by_end[tier][{pack->times.end, pack->heights.begin}] = pack;
   held[tier].add(pack->heights);
   bytes[tier] += pack->bytes;
 }
 
 void Shelves::remove(const Pack& pack) {
   const size_t tier = index_of(pack.tier);
+  by_end[tier].erase({pack.times.end, pack.heights.begin});
   held[tier] -= pack.heights;
   bytes[tier] -= pack.bytes;
   packs[tier].erase(int64_t{pack.heights.begin});

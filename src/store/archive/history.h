@@ -25,6 +25,8 @@ struct Expired {
 /// The finished files, which change only a few times a minute.
 struct Shelves {
   ByTier<std::map<int64_t, PackPtr>> packs;  ///< By first height.
+  /// The same packs by the end of their times, so that a live query does not look at a whole day's.
+  ByTier<std::map<std::pair<Second, int64_t>, PackPtr>> by_end;
   ByTier<RangeSet> held;
   ByTier<uint64_t> bytes{};
   ByTier<Expired> expired;
@@ -32,6 +34,8 @@ struct Shelves {
   /// Null if no pack of the tier has that height.
   [[nodiscard]] PackPtr pack_at(Tier tier, int64_t height) const;
   [[nodiscard]] std::vector<PackPtr> packs_within(Tier tier, Range heights) const;
+  /// Those that may have a row in `times`.
+  [[nodiscard]] std::vector<PackPtr> packs_during(Tier tier, Range times) const;
   /// Held or expired.
   [[nodiscard]] RangeSet accounted(Tier tier) const;
   void add(const PackPtr& pack);

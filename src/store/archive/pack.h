@@ -28,6 +28,7 @@ constexpr size_t index_of(auto enumerator) { return static_cast<size_t>(enumerat
 constexpr Second resolution_of(Tier tier) { return ByTier<Second>{1, 60, 3600}[index_of(tier)]; }
 constexpr const char* name_of(Tier tier) { return ByTier<const char*>{"seconds", "minutes", "hours"}[index_of(tier)]; }
 
+constexpr bool overlap(Range a, Range b) { return std::max(a.begin, b.begin) < std::min(a.end, b.end); }
 constexpr int64_t round_down(int64_t value, int64_t step) { return value - (value % step + step) % step; }
 constexpr int64_t round_up(int64_t value, int64_t step) { return round_down(value + step - 1, step); }
 

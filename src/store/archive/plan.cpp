@@ -122,13 +122,13 @@ RangeSet Plan::wanted(const History& history, Tier tier, Range heights) const {
 void Plan::add_files(const History& history, std::vector<Source>& sources) const {
   const Range window = grid_.window();
   const auto add = [&](Tier tier, Range heights, Range times, const auto& holder, const PagedBlock* block) {
-    if (times.end <= window.begin || times.begin >= window.end) return;
+    if (!overlap(times, window)) return;
     const RangeSet taken = wanted(history, tier, heights) & times;
     if (!taken.empty()) sources.push_back({.times = taken, .holder = holder, .block = block});
   };
   for (const Tier tier : all_tiers) {
     if (served_[index_of(tier)].empty()) continue;
-    for (const auto& [first, pack] : history.shelves->packs[index_of(tier)])
+    for (const PackPtr& pack : history.shelves->packs_during(tier, window))
       add(tier, pack->heights, pack->times, pack, nullptr);
   }
   for (const auto& [first, page] : history.pages) {
