@@ -1,0 +1,59 @@
+# An archive cut by height, not by time
+
+## The problem
+
+Seconds become final in any order: a backlog comes hours late, and a replayed file has stamps that are years old. Replicas
+lose disks and must fill each other in, also after the blocks have expired and only roll-ups are left. A count that is
+short or doubled in a roll-up would be a wrong final row that nobody could spot.
+
+## Options
+
+These were settled by reasoning; only the last was built.
+
+| Cut files by | What goes wrong |
+|---|---|
+| The rows' time | A minute is never known to be complete, so roll-ups are rewritten. A replica cannot say what it lacks. |
+| Each replica's own clock or file size | Two replicas' roll-ups overlap in part, and neither can be subtracted from the other. |
+| A time stamp in the header | It aligns with minutes, but a proposer with a bad clock makes one endless file, and a file closes only when the next block comes. |
+| **Aligned ranges of heights** | A minute is usually split over two files until they are joined. |
+
+With 256, 16,384 and 1,048,576 heights a file, any two files are nested or apart. What a replica lacks is a set of ranges,
+and a copied file replaces whatever lies inside it. Readers add a minute's parts, which is exact because
+[sketches merge exactly](result-rows.md). The split minutes cost room: on a quiet shard a page's minutes were nearly as
+large as its seconds.
+
+Age is time since sealing, on a clock that follows the wall clock by at most an hour a step. Age by the rows' time would
+expire a replay at once, and age by the wall clock would let one bad step delete 13 months.
+
+## Writing twice
+
+A block goes to one log shared by all shards, so that a group costs one sync, and then to its shard's page with no sync.
+That doubles the bytes written. In return shards expire, move and are repaired as whole files, and start-up reads only
+names.
+
+## Rolling up once
+
+Each of three replicas first made its own roll-ups, at about 0.16 cores each. Backfill
+could already carry roll-ups, so since b83fa2b the proposing replica makes them and the others ask for them, falling back on
+their own after three minutes. The saving was not measured on a cluster.
+
+## The worst flows
+
+A minute holds 64 M flow rows. Ranking by the 99th percentile cannot be indexed, since a minute's is not that of any of its
+seconds. So delay and variation rank by the maximum, for which each sheet has a peak, and loss ranks by packets lost, for
+which there is a small table. A second pass reads only the winners. Loss is the slowest, because the flows that lose most
+are the busiest, and each has a full sheet in each of 60 seconds. Reading those from the page cache is now most of the
+time, and every collector does it for its own top 100. Agreeing on the winners between the passes would cut that to a third.
+
+## What the tests found
+
+- One damaged sheet made the whole answer empty, and hid a second damaged file from repair. A failing shard is now named
+  and the others answer.
+- A forged roll-up with no delays divided by zero. The hash protects a cluster from that, but `verify` reads files from
+  anyone, so sheets now have a fuzzer.
+
+## Rows that stay provisional
+
+A rolled-up row is final only if all its seconds are, and seconds in which no probe ran are never closed. So the rows at
+both ends of a replay stay provisional. Closing those seconds would silently discard a later replay into them, and calling
+the row final without closing them would let a final row change.
