@@ -12,7 +12,6 @@
 #include "io/folder_disk.h"
 #include "io/scratch_folder_test.h"
 #include "store/input_store.h"
-#include "store/rocks_store_test.h"
 
 namespace sojourn::store {
 namespace {
@@ -77,7 +76,8 @@ void run(benchmark::State& state, InputStore& store) {
       for (size_t first = 0; first < parts.size(); first += group_parts) {
         const auto started = std::chrono::steady_clock::now();
         or_throw(store.append(std::span(parts).subspan(first, group_parts)));
-        append_ms.push_back(std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - started).count());
+        append_ms.push_back(
+            std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - started).count());
       }
       for (Shard shard = 0; shard < shards_led; ++shard) {
         for (const Part& part : parts) {
@@ -101,13 +101,6 @@ void segments(benchmark::State& state) {
   run(state, *or_throw(InputStore::open(*disk)).store);
 }
 BENCHMARK(segments)->ArgName("held")->Arg(0)->Arg(1)->Iterations(1)->MeasureProcessCPUTime()->Unit(benchmark::kSecond);
-
-void rocks(benchmark::State& state) {
-  const io::ScratchFolder folder;
-  RocksStore store(folder.path);
-  run(state, store);
-}
-BENCHMARK(rocks)->ArgName("held")->Arg(0)->Arg(1)->Iterations(1)->MeasureProcessCPUTime()->Unit(benchmark::kSecond);
 
 }  // namespace
 }  // namespace sojourn::store
