@@ -35,7 +35,7 @@ TEST(Plan, TheReferenceLoadCatchesUpInAMinuteEvenAtFourteenBytesARecord) {
 TEST(Plan, NamesTheRateThatFitsAThinLink) {
   const LinkPlan plan = plan_links(*network_of(2, 200), {}).front();
   EXPECT_FALSE(plan.fits);
-  EXPECT_EQ(plan.densest_one_in, 128);
+  EXPECT_EQ(plan.densest_one_in, 256);
   EXPECT_EQ(plan_links(*network_of(2, 200), {.watched_per_second = 1e5}).front().densest_one_in, std::nullopt);
 }
 

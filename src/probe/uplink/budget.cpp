@@ -19,6 +19,8 @@ constexpr double chunk_part_of_window = 0.05;
 constexpr size_t least_batch_bytes = 160;
 /// Pings, statuses and TCP's acknowledgements of the replies, on both connections.
 constexpr double upkeep_bytes_per_second = 1200;
+/// A hello, pings and a dial do not wait for the pacer, and may leave beside a handshake.
+constexpr double unpaced_bytes = 400;
 constexpr double live_part = 0.92;
 /// Collectors at different sites pass each other two copies of a report, each about twice its size on the report link.
 constexpr double copying_factor = 4;
@@ -51,7 +53,7 @@ Budget budget_of(const config::Network& network, const config::Site& site) {
   const auto chunk_cost = static_cast<double>(batch::chunk_cost(budget.chunk_bytes));
 
   // A window can hold the pacer's rate for its length and for the slack, one chunk on top, and a handshake.
-  const double burst_bytes = chunk_cost + handshake_bytes;
+  const double burst_bytes = chunk_cost + handshake_bytes + unpaced_bytes;
   budget.paced_rate = std::max(window_bytes - burst_bytes, window_bytes / 2) /
                       Seconds(budget_window + timer_slack + jitter_allowance).count();
   budget.report_rate =

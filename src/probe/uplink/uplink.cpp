@@ -164,7 +164,8 @@ void Uplink::keep_two_connected() {
     }
     if ((contact.ready() || contact.failed_dials == 0) && contact.shunned_until <= now) ++promising;
   }
-  if (next != nullptr && dials_left > 0 && pacer_.wait(now) < budget_window) dial(*next);
+  const bool window_is_free = now - shook_hands_at_ >= budget_window && pacer_.wait(now) < budget_window;
+  if (next != nullptr && dials_left > 0 && window_is_free) dial(*next);
 }
 
 void Uplink::dial(Contact& contact) {
@@ -193,6 +194,7 @@ void Uplink::dial(Contact& contact) {
 
 void Uplink::hang_up(Contact& contact) {
   if (!contact.client) return;
+  if (contact.dialling()) shook_hands_at_ = loop_.steady_now();
   contact.client->count_actual_cost();
   pay(contact);
   for (const SlotRange slots : contact.client->unanswered()) outbox_.put_back(slots);
@@ -249,6 +251,7 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
   hooks_.on_round_trip({ping_sent, pong.wall, now});
   if (first) {
     ever_ready_ = true;
+    shook_hands_at_ = ping_sent;
     contact.failed_dials = 0;
     contact.pinged_at = now;
     contact.client->count_actual_cost();

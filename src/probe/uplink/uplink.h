@@ -79,6 +79,7 @@ class Uplink {
   bool ever_ready_ = false;
   Nanos receipt_patience_;
   Nanos impatient_at_{};  // When patience last ran out.
+  Nanos shook_hands_at_{};  // The last handshake left no later than this.
   Nanos paused_until_{};
   Nanos ticked_at_{};
   Nanos status_sent_at_{};
