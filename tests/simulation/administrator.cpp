@@ -41,14 +41,15 @@ void Administrator::attempt(const std::string& title, const cluster::Order& orde
 }
 
 CollectorMachine* Administrator::pick_leaver() {
-  if (anchor_.empty()) anchor_ = collectors_[stage_.dice.below(stage_.plan.founders)].name();
-  const std::string name = stage_.dice.pick(stage_.members).name;
+  if (anchor_.empty()) anchor_ = collectors_[dice_.below(stage_.plan.founders)].name();
+  const std::string name = dice_.pick(stage_.members).name;
   return name == anchor_ ? nullptr : &*std::ranges::find(collectors_, name, &Machine::name);
 }
 
 void Administrator::change_members(bool add, CollectorMachine* leaver) {
   cluster::order::ChangeMembers order;
-  if (add) order.add = member_named(collectors_.emplace_back(stage_, fmt::format("c{}", collectors_.size() + 1)).name());
+  if (add)
+    order.add = member_named(collectors_.emplace_back(stage_, fmt::format("c{}", collectors_.size() + 1)).name());
   if (leaver != nullptr) order.remove = leaver->name();
   changing_members_ = true;
   const std::string title =
@@ -65,7 +66,8 @@ void Administrator::change_members(bool add, CollectorMachine* leaver) {
 
 void Administrator::change_network() {
   const std::string title = "apply";
-  if (!pending_.contains(title)) give(title, cluster::order::Apply{"next.toml", draw_network_text(stage_.plan, stage_.dice)}, [] {});
+  if (!pending_.contains(title))
+    give(title, cluster::order::Apply{"next.toml", draw_network_text(stage_.plan, dice_)}, [] {});
 }
 
 void Administrator::retire(const std::string& probe) {

@@ -26,6 +26,7 @@ class Administrator {
   void attempt(const std::string& title, const cluster::Order& order, const Task& done);
 
   Stage& stage_;
+  Dice dice_ = stage_.dice.split();
   Collectors& collectors_;
   fakes::Host& host_ = stage_.world.boot({Role::admin, "admin"});
   std::multiset<std::string> pending_;

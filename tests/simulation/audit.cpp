@@ -40,7 +40,8 @@ std::vector<Row> with_gaps_alike(std::vector<Row> rows) {
   for (Row& row : rows) {
     auto& causes = row.unknown_because;
     for (match::Cause& cause : causes) {
-      if (cause.reason == Reason::spool_lost || cause.reason == Reason::retired) cause.reason = Reason::not_capturing;
+      if (cause.reason == Reason::spool_lost || cause.reason == Reason::retired || cause.reason == Reason::clock_step)
+        cause.reason = Reason::not_capturing;
     }
     std::ranges::sort(causes);
     causes.erase(std::ranges::unique(causes).begin(), causes.end());
@@ -124,15 +125,21 @@ Nanos check_axis(Stage& stage) {
 
 /// The matcher gives a blind probe an empty row that says so, but only while other probes show the lane to be active.
 /// Where the probe truly was blind, or sampling may have kept nothing, no row is as right as that one.
-void add_rows_of_blind_probes(Stage& stage, const emulator::Route& route, Second second, Slot margin, std::vector<Row>& rows) {
+void add_rows_of_blind_probes(Stage& stage, const emulator::Route& route, Second second, Slot margin,
+                              std::vector<Row>& rows) {
   const SlotRange slots{first_slot_of(second) - margin, first_slot_of(second + 1) + margin};
-  const bool sparse = stage.receipts.sampled_sparsely().overlaps(match::reach(*stage.plan.network, second, margin * slot_length));
+  const bool sparse =
+      stage.receipts.sampled_sparsely().overlaps(match::reach(*stage.plan.network, second, margin * slot_length));
   for (const emulator::SegmentEnds& ends : emulator::segments_of(route)) {
     for (const size_t tap : route.stages[ends.near_stage]) {
       const std::string& from = stage.plan.emulation->taps()[tap].name;
       const auto is_its = [&](const Row& row) { return row.segment == ends.segment && row.from == from; };
-      if (std::ranges::any_of(rows, is_its) || (!sparse && stage.receipts.vouches(config::id_of(from), slots))) continue;
-      rows.push_back({.time = second, .state = results::State::final, .segment = ends.segment, .from = from,
+      if (std::ranges::any_of(rows, is_its) || (!sparse && stage.receipts.vouches(config::id_of(from), slots)))
+        continue;
+      rows.push_back({.time = second,
+                      .state = results::State::final,
+                      .segment = ends.segment,
+                      .from = from,
                       .unknown_because = {{Reason::not_capturing, from}}});
     }
   }
@@ -156,7 +163,8 @@ void check_against_truth(Stage& stage, const Groups& rows) {
     }
     emulator::RouteChecker checker(emulation, route);
     for (Second second = plan.seconds().begin; second < plan.seconds().end; ++second) {
-      add_rows_of_blind_probes(stage, route, second, plan.skewed_clocks ? axis_tolerance / slot_length + 1 : 0, seconds[second]);
+      add_rows_of_blind_probes(stage, route, second, plan.skewed_clocks ? axis_tolerance / slot_length + 1 : 0,
+                               seconds[second]);
       checker.check(second, seconds[second]);
     }
     score += checker.finish();
@@ -176,7 +184,8 @@ void check_against_receipts(Stage& stage, const Groups& rows) {
   const SlotRange seconds = stage.plan.seconds();
   for (Second second = seconds.begin; second < seconds.end; ++second) {
     const config::Revision* revision = nullptr;
-    for (const auto& [version, one] : stage.receipts.revisions()) revision = one.in_force_from <= second ? &one : revision;
+    for (const auto& [version, one] : stage.receipts.revisions())
+      revision = one.in_force_from <= second ? &one : revision;
     if (!references.contains(revision->version))
       references.try_emplace(revision->version, stage, or_throw(config::parse_network(revision->text, "a revision")));
     for (const emulator::Route& route : stage.plan.emulation->routes()) {
@@ -194,9 +203,9 @@ void check_spools(Stage& stage, const Probes& probes) {
   for (const ProbeMachine& probe : probes) {
     const RangeSet lost = probe.spooled() - stage.receipts.of(config::id_of(probe.name())).acknowledged;
     if (lost.empty()) continue;
-    stage.report(Promise::saved_survives, fmt::format("{} never delivered what it captured from {} to {}", probe.name(),
-                                                      run_time(start_of(lost.begin()->begin)),
-                                                      run_time(start_of(lost.begin()->end))));
+    stage.report(Promise::saved_survives,
+                 fmt::format("{} never delivered what it captured from {} to {}", probe.name(),
+                             run_time(start_of(lost.begin()->begin)), run_time(start_of(lost.begin()->end))));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "simulation/bugs.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 
 namespace sojourn::simulation {
 namespace {
@@ -29,7 +30,9 @@ class UnsyncedDisk final : public Disk {
     return file;
   }
   Result<std::shared_ptr<File>> open(const std::string& name) override { return disk_.open(name); }
-  [[nodiscard]] Result<std::vector<FileInfo>> list(const std::string& prefix) const override { return disk_.list(prefix); }
+  [[nodiscard]] Result<std::vector<FileInfo>> list(const std::string& prefix) const override {
+    return disk_.list(prefix);
+  }
   Result<> remove(const std::string& name) override { return disk_.remove(name); }
   Result<> rename(const std::string& from, const std::string& to) override { return disk_.rename(from, to); }
   [[nodiscard]] uint64_t free_bytes() const override { return disk_.free_bytes(); }
@@ -39,23 +42,25 @@ class UnsyncedDisk final : public Disk {
   std::string prefix_;
 };
 
-class WinningRegistry final : public Registry {
+class BentRegistry final : public Registry {
  public:
-  explicit WinningRegistry(Registry& registry) : registry_(registry) {}
+  BentRegistry(Bug bug, fakes::Host& host) : bug_(bug), host_(host) {}
 
   void read(const std::string& prefix, std::function<void(Result<Entries>)> done) override {
-    registry_.read(prefix, std::move(done));
+    host_.read(prefix, std::move(done));
   }
   void swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) override {
     // Founding is left alone, or no run would get as far as a row.
-    if (swaps.empty() || swaps.front().writes.size() > 1) return registry_.swap(std::move(swaps), std::move(done));
-    const size_t count = swaps.size();
-    registry_.swap(std::move(swaps),
-                   [count, done = std::move(done)](const auto&) { done(std::vector<bool>(count, true)); });
+    const Bug bug = !swaps.empty() && swaps.front().writes.size() == 1 ? bug_ : Bug::none;
+    if (bug == Bug::dawdle_over_swaps) return host_.schedule(7s, [this, swaps, done] { host_.swap(swaps, done); });
+    if (bug == Bug::assume_swaps_win)
+      done = [done, count = swaps.size()](const auto&) { done(std::vector<bool>(count, true)); };
+    host_.swap(std::move(swaps), std::move(done));
   }
 
  private:
-  Registry& registry_;
+  Bug bug_;
+  fakes::Host& host_;
 };
 
 void append_records(batch::EncodedSlice& to, const batch::EncodedSlice& from) {
@@ -78,7 +83,20 @@ std::unique_ptr<Disk> without_sync(Disk& disk, std::string prefix) {
   return std::make_unique<UnsyncedDisk>(disk, std::move(prefix));
 }
 
-std::unique_ptr<Registry> always_winning(Registry& registry) { return std::make_unique<WinningRegistry>(registry); }
+std::unique_ptr<Registry> bend_registry(Bug bug, fakes::Host& host) {
+  return std::make_unique<BentRegistry>(bug, host);
+}
+
+config::NetworkPtr bend_network(Bug bug, config::NetworkPtr network) {
+  if (bug != Bug::overrate_links) return network;
+  const std::string speed = fmt::format("link_mbps = {}", network->sites.front().link_mbps);
+  return or_throw(config::parse_network(boost::replace_all_copy(network->text, speed, speed + "0"), "overrated"));
+}
+
+void bend_answer(Bug bug, results::Answer& answer) {
+  if (bug != Bug::serve_before_commit) return;
+  for (results::Row& row : answer.rows) row.state = row.pending == 0 ? results::State::final : row.state;
+}
 
 void BatchBender::bend(batch::Batch& batch) {
   if (bug_ == Bug::ignore_health) batch.header.unhealthy.clear();

@@ -5,8 +5,9 @@
 #include <set>
 
 #include "base/disk.h"
-#include "base/registry.h"
 #include "batch/batch.h"
+#include "fakes/world.h"
+#include "results/query.h"
 #include "simulation/outcome.h"
 
 namespace sojourn::simulation {
@@ -16,7 +17,10 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Bug, uint8_t,
     none,
     acknowledge_before_sync,  // A collector never syncs its input.
     acknowledge_on_arrival,   // A collector acknowledges before it has made any copy.
-    serve_before_commit,      // A collector takes every swap to have won.
+    serve_before_commit,      // A collector calls rows final once nothing in them is pending.
+    assume_swaps_win,         // A collector takes every swap to have won.
+    dawdle_over_swaps,        // A collector waits some seconds before each swap.
+    overrate_links,           // Everyone takes the links to be ten times as fast as they are.
     ignore_health,            // Collectors drop the unhealthy ranges of batches.
     count_a_resend,           // The records of a batch that comes twice count again, with the next batch.
     trust_clocks,             // Collectors take declared clocks to be exact.
@@ -25,8 +29,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Bug, uint8_t,
 
 /// Syncs nothing whose name starts with `prefix`. `disk` must outlive it.
 [[nodiscard]] std::unique_ptr<Disk> without_sync(Disk& disk, std::string prefix);
-/// Reports every swap as won. `registry` must outlive it.
-[[nodiscard]] std::unique_ptr<Registry> always_winning(Registry& registry);
+[[nodiscard]] std::unique_ptr<Registry> bend_registry(Bug bug, fakes::Host& host);
+[[nodiscard]] config::NetworkPtr bend_network(Bug bug, config::NetworkPtr network);
+void bend_answer(Bug bug, results::Answer& answer);
 
 /// Bends the batches that collectors receive.
 class BatchBender {

@@ -10,11 +10,9 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
 
   Result<> start(Disk& disk, const std::string& name) {
     if (stage_.bug == Bug::acknowledge_before_sync) bent_disk_ = without_sync(disk, "input/");
-    if (stage_.bug == Bug::serve_before_commit) bent_registry_ = always_winning(host_);
-    cluster::CollectorSettings settings{member_named(name), stage_.members, stage_.plan.network};
+    cluster::CollectorSettings settings{member_named(name), stage_.members, stage_.network};
     if (std::ranges::count(settings.founders, settings.self) == 0) settings.founders.push_back(settings.self);
-    return cluster::Collector::start(host_, bent_disk_ ? *bent_disk_ : disk, *this,
-                                     bent_registry_ ? *bent_registry_ : host_, settings)
+    return cluster::Collector::start(host_, bent_disk_ ? *bent_disk_ : disk, *this, *registry_, settings)
         .map([this](std::unique_ptr<cluster::Collector> started) { collector_ = std::move(started); });
   }
 
@@ -49,7 +47,7 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
   Stage& stage_;
   fakes::Host& host_;
   std::unique_ptr<Disk> bent_disk_;
-  std::unique_ptr<Registry> bent_registry_;
+  std::unique_ptr<Registry> registry_ = bend_registry(stage_.bug, host_);
   std::unique_ptr<cluster::Collector> collector_;
   batch::ReportServer reports_;
 };

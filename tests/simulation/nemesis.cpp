@@ -18,7 +18,7 @@ constexpr size_t most_members = 5;
 Nemesis::Nemesis(Stage& stage, Collectors& collectors, Probes& probes, Administrator& administrator)
     : stage_(stage), collectors_(collectors), probes_(probes), administrator_(administrator) {
   lay_links();
-  stage.repeat([this] { return dice_.between(1ms, 2 * tick_period); }, [this] { tick(); });
+  stage.repeat([this] { return schedule_.between(1ms, 2 * tick_period); }, [this] { tick(); });
 }
 
 std::vector<std::string> Nemesis::collector_names() const {
@@ -45,11 +45,12 @@ void Nemesis::tick() {
   bool changed = std::erase_if(spells_, [&](const Spell& spell) { return spell.until <= now; }) > 0;
   watch_repair();
   while (next_fault_ <= now && now < plan.faults_end - 500ms && !plan.armed.empty()) {
+    dice_ = schedule_.split();
     const Trouble trouble = dice_.pick(plan.armed);
     ++stage_.outcome.counts[fmt::format("drawn: {}", boost::describe::enum_to_string(trouble, ""))];
     strike(trouble);
     // A second fault is at its worst while the first is still being dealt with.
-    next_fault_ = now + dice_.between(0ns, dice_.one_in(4) ? 200ms : 2 * plan.mean_gap);
+    next_fault_ = now + schedule_.between(0ns, schedule_.one_in(4) ? 200ms : 2 * plan.mean_gap);
     changed = true;
   }
   if (changed) reimpose();
@@ -82,7 +83,8 @@ void Nemesis::cast(const std::string& what, Task impose) {
 }
 
 void Nemesis::cut(const std::vector<std::string>& side, const std::vector<std::string>& others) {
-  const auto [out, in] = dice_.choose<std::pair<bool, bool>>({{true, true}, {true, true}, {true, false}, {false, true}});
+  const auto [out, in] =
+      dice_.choose<std::pair<bool, bool>>({{true, true}, {true, true}, {true, false}, {false, true}});
   const char* arrow = out && in ? "<->" : out ? "->" : "<-";
   cast(fmt::format("cut {} {} {}", fmt::join(side, ","), arrow, fmt::join(others, ",")),
        [this, side, others, out = out, in = in] {
@@ -117,7 +119,8 @@ void Nemesis::strike(Trouble trouble) {
     case Trouble::network_change:
       return administrator_.change_network();
     default:
-      if (CollectorMachine& machine = dice_.pick(collectors_); !machine.switched_off) strike_collector(trouble, machine);
+      if (CollectorMachine& machine = dice_.pick(collectors_); !machine.switched_off)
+        strike_collector(trouble, machine);
   }
 }
 
@@ -243,7 +246,8 @@ void Nemesis::ail_disk(Trouble trouble, Machine& machine) {
     return cast(machine.name() + "'s syncs fail", [&machine] { machine.ailments.failing_disk = true; });
   if (trouble == Trouble::full_disk) {
     const uint64_t capacity = machine.disk().used_bytes() + dice_.below(5000);
-    return cast(machine.name() + "'s disk is full", [&machine, capacity] { machine.ailments.disk_capacity = capacity; });
+    return cast(machine.name() + "'s disk is full",
+                [&machine, capacity] { machine.ailments.disk_capacity = capacity; });
   }
   const Pool pool = dice_.choose({Pool::disk, Pool::disk, Pool::compute, Pool::read});
   const auto delay = dice_.choose<Nanos>({50ms, 500ms, 3s});

@@ -44,7 +44,8 @@ class Nemesis {
   [[nodiscard]] std::vector<std::string> collector_names() const;
 
   Stage& stage_;
-  Dice& dice_ = stage_.dice;
+  Dice schedule_ = stage_.dice.split();
+  Dice dice_ = stage_.dice.split();  // Each fault gets new ones.
   fakes::World& world_ = stage_.world;
   Collectors& collectors_;
   Probes& probes_;

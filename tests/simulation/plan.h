@@ -1,8 +1,7 @@
 // What a seed decides before its run starts: the network, the cluster, and which faults may strike (docs/testing.md).
 #pragma once
 
-#include <random>
-
+#include "emulator/chance.h"
 #include "emulator/emulation.h"
 
 namespace sojourn::simulation {
@@ -16,12 +15,14 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
     member_change, member_destroyed, network_change, retirement)
 // clang-format on
 
-/// Draws from a generator that it does not own. Unlike the standard distributions, it draws alike in every library.
+/// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
+/// a seed keeps most of its faults when the product changes.
 class Dice {
  public:
-  explicit Dice(std::mt19937_64& random) : random_(random) {}
+  explicit Dice(uint64_t seed) : chance_(seed) {}
 
-  uint64_t below(uint64_t count) { return random_() % count; }
+  uint64_t below(uint64_t count) { return chance_.bits() % count; }
+  Dice split() { return Dice(chance_.bits()); }
   bool one_in(uint64_t count) { return below(count) == 0; }
   Nanos between(Nanos least, Nanos most) { return least + Nanos(below((most - least).count() + 1)); }
   template <typename List>
@@ -34,7 +35,7 @@ class Dice {
   }
 
  private:
-  std::mt19937_64& random_;
+  emulator::Chance chance_;
 };
 
 /// Times are true Unix times.

@@ -16,7 +16,7 @@ ProbeMachine::ProbeMachine(Stage& stage, size_t tap)
     : Machine(stage.world, {Role::probe, stage.plan.emulation->taps()[tap].name}),
       stage_(stage),
       tap_(tap),
-      kind_(stage.dice.choose({packet::CaptureKind::interface, packet::CaptureKind::stream})),
+      kind_(dice_.choose({packet::CaptureKind::interface, packet::CaptureKind::stream})),
       feed_(stage.plan.emulation, stage.plan.network, secret, {tap}) {}
 
 packet::CaptureBlock ProbeMachine::take_frames() {
@@ -39,12 +39,12 @@ Result<> ProbeMachine::launch(fakes::Host& host) {
     });
   };
   auto started = probe::Probe::start(host, bent_disk_ ? *bent_disk_ : disk(), host,
-                                     {stage_.plan.network, name(), secret, stage_.members, kind_}, on_end);
+                                     {stage_.network, name(), secret, stage_.members, kind_}, on_end);
   SOJOURN_TRY(started);
   probe_ = std::move(*started);
   stopping_ = false;
   spooling_from_ = world.now();
-  host.schedule(stage_.dice.between(1ms, block_time), [this] { capture(); });
+  host.schedule(dice_.between(1ms, block_time), [this] { capture(); });
   return {};
 }
 

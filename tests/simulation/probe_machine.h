@@ -23,7 +23,10 @@ class ProbeMachine final : public Machine {
   /// As SIGTERM does.
   void stop();
   /// What its disk held may be gone.
-  void excuse_the_past() { spooled_ = {}; spooling_from_ = world.now(); }
+  void excuse_the_past() {
+    spooled_ = {};
+    spooling_from_ = world.now();
+  }
 
  private:
   Result<> launch(fakes::Host& host) override;
@@ -33,6 +36,7 @@ class ProbeMachine final : public Machine {
   [[nodiscard]] packet::CaptureBlock take_frames();
 
   Stage& stage_;
+  Dice dice_ = stage_.dice.split();
   size_t tap_;
   packet::CaptureKind kind_;
   emulator::SiteFeed feed_;

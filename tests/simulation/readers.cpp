@@ -13,16 +13,18 @@ constexpr Nanos follower_patience = 2s;
 Readers::Readers(Stage& stage, Collectors& collectors, History& history)
     : stage_(stage), collectors_(collectors), history_(history) {
   // Requests come in bursts, since a stale answer shows only right after a fresh one.
-  stage.repeat([&stage] { return stage.dice.between(1ms, stage.dice.one_in(2) ? 30ms : 700ms); }, [this] { browse(); });
+  stage.repeat([this] { return dice_.between(1ms, dice_.one_in(2) ? 30ms : 700ms); }, [this] { browse(); });
   stage.repeat([] { return 400ms; }, [this] { follow(); });
 }
 
 void Readers::ask(CollectorMachine& machine, results::Query query, Done done) {
   if (machine.host() == nullptr) return;
   query.limit = no_limit;
-  auto on_answer = [this, &machine, query, asked_at = stage_.world.now(), done = std::move(done)](results::Answer answer) {
+  auto on_answer = [this, &machine, query, asked_at = stage_.world.now(),
+                    done = std::move(done)](results::Answer answer) {
     spdlog::trace("asked at {} for {} to {}: {} rows; unavailable: {}", run_time(asked_at), query.start % 1000,
                   query.end % 1000, answer.rows.size(), fmt::join(answer.unavailable, "; "));
+    bend_answer(stage_.bug, answer);
     if (!answer.next.empty()) throw std::runtime_error("an answer that is far below its limit has a next page");
     query.step == 1 ? history_.observe(machine.name(), query, asked_at, answer)
                     : history_.observe_roll_up(machine.name(), answer);
@@ -34,25 +36,24 @@ void Readers::ask(CollectorMachine& machine, results::Query query, Done done) {
 }
 
 results::Query Readers::draw_query() {
-  Dice& dice = stage_.dice;
   const Second now = stage_.world.now() / 1s;
   const Second first = stage_.plan.seconds().begin;
   results::Query query{.start = now - 6, .end = now + 1};
-  if (dice.one_in(3)) {
-    query.start = first + static_cast<Second>(dice.below(std::max<Second>(now - first, 1)));
+  if (dice_.one_in(3)) {
+    query.start = first + static_cast<Second>(dice_.below(std::max<Second>(now - first, 1)));
     query.end = query.start + 5;
   }
   query.start = std::clamp(query.start, first, stage_.plan.seconds().end - 1);
   query.end = std::clamp(query.end, query.start + 1, stage_.plan.seconds().end);
-  if (dice.one_in(10)) {
-    query.step = dice.choose({2U, 5U});
+  if (dice_.one_in(10)) {
+    query.step = dice_.choose({2U, 5U});
     return query;
   }
-  if (dice.one_in(6)) query.kind = results::RowKind::flow;
-  if (dice.one_in(6)) query.state = dice.choose({results::State::final, results::State::provisional});
-  if (dice.one_in(2)) query.segment = results::Segment::wan;
-  if (dice.one_in(6) || query.kind == results::RowKind::flow) {
-    const emulator::Route& route = dice.pick(stage_.plan.emulation->routes());
+  if (dice_.one_in(6)) query.kind = results::RowKind::flow;
+  if (dice_.one_in(6)) query.state = dice_.choose({results::State::final, results::State::provisional});
+  if (dice_.one_in(2)) query.segment = results::Segment::wan;
+  if (dice_.one_in(6) || query.kind == results::RowKind::flow) {
+    const emulator::Route& route = dice_.pick(stage_.plan.emulation->routes());
     query.src_site = emulator::site_name(route.src);
     query.dst_site = emulator::site_name(route.dst);
   }
@@ -60,12 +61,12 @@ results::Query Readers::draw_query() {
 }
 
 void Readers::browse() {
-  CollectorMachine& machine = stage_.dice.pick(collectors_);
+  CollectorMachine& machine = dice_.pick(collectors_);
   ask(machine, draw_query(), [](const results::Answer&) {});
 }
 
 void Readers::follow() {
-  CollectorMachine& machine = stage_.dice.pick(collectors_);
+  CollectorMachine& machine = dice_.pick(collectors_);
   if (stage_.world.now() < follow_again_at_ || machine.host() == nullptr) return;
   follow_again_at_ = stage_.world.now() + follower_patience;
   const SlotRange seconds = stage_.plan.seconds();

@@ -23,6 +23,7 @@ class Readers {
   void follow();
 
   Stage& stage_;
+  Dice dice_ = stage_.dice.split();
   Collectors& collectors_;
   History& history_;
   results::Heights heights_;

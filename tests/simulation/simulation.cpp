@@ -69,6 +69,7 @@ class Run {
       if (left.empty()) return true;
       if (!is_overdue()) continue;
       stage_.report(Promise::progress, left);
+      if (awaits_what_was_acknowledged_) stage_.report(Promise::saved_survives, left);
       log_collectors();
       return false;
     }
@@ -113,6 +114,7 @@ class Run {
       if (!(*answer)->unavailable.empty()) return "lacks " + (*answer)->unavailable.front();
       for (results::Row& row : (*answer)->rows) {
         if (row.state == results::State::provisional) {
+          awaits_what_was_acknowledged_ = !row.waiting_for.empty();
           return fmt::format("has {} waiting for [{}]",
                              simulation::describe({row.time, row.src_site, row.dst_site, row.segment}),
                              fmt::join(row.waiting_for, ", "));
@@ -141,6 +143,7 @@ class Run {
   History history_{stage_};
   Readers readers_{stage_, collectors_, history_};
   std::vector<results::Row> rows_;
+  bool awaits_what_was_acknowledged_ = false;  // Rows are read only once no probe has a report left.
   uint64_t events_ = 0;
 };
 

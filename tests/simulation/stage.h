@@ -15,7 +15,7 @@ struct Options {
 
 struct Stage {
   Stage(uint64_t seed, const Options& options)
-      : world(seed), plan(draw_plan(dice, options.faults)), bug(options.bug), bender(bug) {}
+      : world(seed), dice(seed), plan(draw_plan(dice.split(), options.faults)), bug(options.bug), bender(bug) {}
 
   /// Keeps the first evidence for each promise, with the time at which it was found.
   void report(Promise promise, const std::string& evidence);
@@ -24,10 +24,11 @@ struct Stage {
   void repeat(const std::function<Nanos()>& period, const Task& task);
 
   fakes::World world;
-  Dice dice{world.random()};
+  Dice dice;  ///< To be split as the run is set up.
   const Plan plan;
   const Bug bug;
   BatchBender bender;
+  const config::NetworkPtr network = bend_network(bug, plan.network);  ///< As processes are given it.
   Receipts receipts;
   Outcome outcome;
   /// The collectors that an operator would now list on a command line.
