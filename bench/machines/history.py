@@ -40,7 +40,9 @@ class Answer:
         return (
             self.route == f"{group.kind}s"
             and self.query["start"] <= group.time < self.query["end"]
-            and all(self.query.get(name) in (None, getattr(group, name)) for name in ("src_site", "dst_site", "segment"))
+            and all(
+                self.query.get(name) in (None, getattr(group, name)) for name in ("src_site", "dst_site", "segment")
+            )
         )
 
 
@@ -94,14 +96,16 @@ def judge_group(answer: Answer, summary: Json | None, life: Life) -> Iterator[Vi
 
 
 def judge_answers(answers: list[Answer], lives: dict[Group, Life], start: int) -> Iterator[Violation]:
-    by_second: dict[int, list[Group]] = defaultdict(list)
+    touching: dict[tuple[int, str], list[Group]] = defaultdict(list)
     for group in lives:
-        by_second[group.time].append(group)
+        for site in (group.src_site, group.dst_site):
+            touching[group.time, site].append(group)
     for answer in answers:
         due = set(answer.groups)
         if answer.route != "stream":
             seconds = range(answer.query["start"], answer.query["end"])
-            due |= {group for second in seconds for group in by_second[second] if answer.covers(group)}
+            site = answer.query.get("src_site") or answer.query["dst_site"]
+            due |= {group for second in seconds for group in touching[second, site] if answer.covers(group)}
         for group in due:
             for rule, detail in judge_group(answer, answer.groups.get(group), lives[group]):
                 where = f"{answer.api} at +{answer.asked - start:.1f}, second +{group.time - start}"
