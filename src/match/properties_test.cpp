@@ -86,7 +86,8 @@ bool among(const std::vector<int32_t>& found, const std::vector<int32_t>& truth)
   auto next = truth.begin();
   return std::ranges::all_of(found, [&](int32_t delay) {
     next = std::lower_bound(next, truth.end(), delay - 1);
-    return next != truth.end() && *next++ <= delay + 1;
+    if (next == truth.end()) return false;
+    return *next++ <= delay + 1;
   });
 }
 

@@ -73,7 +73,7 @@ class SegmentJudge {
     SegmentJudgement judgement{.verdict = {.settled = window.lacking() == 0}};
     NodeSet entries = 0;
     for (const Blindness& span : blind_) entries |= span.nodes;
-    for (const PlainPacket& packet : followed_.fastest) entries |= only(packet.sent->node);
+    for (const PlainPacket& packet : followed_.extremes) entries |= only(packet.sent->node);
     for (Packet& packet : followed_.packets) {
       entries |= only(packet.sent->node);
       if (!judgement.verdict.settled && packet.fate != Fate::delivered) packet.fate = Fate::pending;
@@ -112,7 +112,7 @@ class SegmentJudge {
     if (const Slot closing = closing_horizon(*window_); closing != window_->slots.end) held = open_window(closing);
     for (bool extended = false; !is_pointless(); extended = true) {
       followed_ = follow_packets(*window_);
-      if (!held || !followed_.open) return;
+      if (!held || !followed_.open || window_->must_join_deep) return;
       held = open_window(std::max(window_->slots.end + 1, extended ? full_slots().end : earliest_slot));
     }
   }

@@ -10,8 +10,8 @@ struct Followed {
   std::vector<PlainPacket> plain;
   std::vector<size_t> plain_run_ends;  ///< Cut `plain` into runs that each entered at one probe.
   std::vector<Packet> packets;         ///< All the others.
-  /// Of the plain packets, the fastest between each two probes.
-  std::vector<PlainPacket> fastest;
+  /// Of the plain packets, the fastest and the slowest between each two probes.
+  std::vector<PlainPacket> extremes;
   Shedding shedding;
   /// Later slots could still change a packet's fate.
   bool open = false;

@@ -128,6 +128,16 @@ TEST(Identical, ATwinThatTheNearTapMissedIsNoCopyAndLendsNoDelay) {
   }
 }
 
+TEST(Identical, ASlowPacketNearBlindnessIsDoubtedOnlyIfTheTapMissedOthers) {
+  Lab lab;
+  lab.add_background();
+  lab.cross(7900ms, 500ms, {1});
+  lab.blind("ah", 8s, 20s);
+  EXPECT_EQ(lab.flow().counts, Counts{1});
+  lab.see("bh", 8100ms, {2});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+}
+
 TEST(Identical, DigestsThatDifferOnlyInTheirLastBitsAreDifferentPackets) {
   Lab lab;
   lab.cross(1s, 20ms, {1});

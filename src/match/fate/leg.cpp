@@ -102,15 +102,22 @@ void Leg::listen_for_echoes() {
   window_.route.track->groups().for_each_irregular(sent_in, any_scatter, listen);
 }
 
+Leg::Spread& Leg::spread_of(const Sighting& sent, const Sighting& arrival) {
+  const NodeSet ends = only(sent.node) | only(arrival.node);
+  const auto hop = std::ranges::find(hops_, ends, &Hop::ends);
+  return hop != hops_.end() ? hop->spread : hops_.emplace_back(Hop{ends}).spread;
+}
+
+void Leg::stretch_to(const PlainPacket& packet) {
+  spread_of(*packet.sent, *packet.arrival).include({{delay_of(packet), delay_of(packet)}, 0});
+}
+
 void Leg::measure(SlotRange sent_in) {
   hops_.clear();
   const auto witness = [&](const Sighting& sent, const Sighting& arrival) {
     const Time delay = arrival.at() - sent.at();
     if (arrival.slot < window_.witness_slots().begin || delay > rules_.possible.most) return;
-    const NodeSet ends = only(sent.node) | only(arrival.node);
-    auto hop = std::ranges::find(hops_, ends, &Hop::ends);
-    if (hop == hops_.end()) hop = hops_.insert(hop, {ends});
-    hop->spread.include(delay);
+    spread_of(sent, arrival).include(delay);
   };
   for_each_lone_crossing(forward_stretch(window_, from_, to_), sent_in, most_witnesses, witness);
 }

@@ -11,6 +11,9 @@ class Leg {
  public:
   Leg(const Window& window, Stage from, Stage to);
 
+  /// Widens the range of lone packets' delays, whose sample may have missed this one.
+  void stretch_to(const PlainPacket& packet);
+
   /// Judges the senders in `judged`. Copies of them are known to travel up to `echo` behind. The answer lasts until the
   /// next call.
   const Pairing& pair(std::span<const Passage> senders, std::span<const Passage> arrivals, SlotRange judged,
@@ -30,6 +33,7 @@ class Leg {
     Spread spread;
   };
 
+  Spread& spread_of(const Sighting& sent, const Sighting& arrival);
   void measure(SlotRange sent_in);
   void listen_for_echoes();
   [[nodiscard]] Spread spread_between(NodeSet nodes) const;

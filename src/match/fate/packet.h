@@ -47,6 +47,9 @@ struct PlainPacket {
   FlowId flow = 0;
 };
 
+/// On the axis, for a packet that has an arrival.
+Time delay_of(const auto& packet) { return packet.arrival->at() - packet.sent->at(); }
+
 /// Digests with fewer leading zeros than this were shed by a probe, so the stages cannot be compared on them.
 struct Shedding {
   uint8_t base_bits = 0;

@@ -90,21 +90,19 @@ class Pairer {
     for (size_t index = 0; index < facts_.size(); ++index) {
       const Arrival& facts = facts_[index];
       if (facts.owner != none) continue;
-      if (!arrivals_[index].folded) unpaired_.push_back(arrivals_[index].at);
-      if (facts.sender_known && !arrivals_[index].doubtful) spare_.push_back(arrivals_[index].at);
-      if (facts.first_sender == facts.end_sender) strays_.push_back(arrivals_[index].at);
+      unpaired_.push_back(arrivals_[index].at);
+      has_spare_ |= facts.sender_known && !arrivals_[index].doubtful;
     }
   }
 
-  static bool any_within(const Few<Time>& arrivals, Time sent, DelayRange delays) {
-    const auto next = std::ranges::lower_bound(arrivals, sent + delays.least);
-    return next != arrivals.end() && *next <= sent + delays.most;
+  [[nodiscard]] bool any_unpaired(const Passage& sender, DelayRange delays) const {
+    const auto next = std::ranges::lower_bound(unpaired_, sender.at + delays.least);
+    return next != unpaired_.end() && *next <= sender.at + delays.most;
   }
 
   /// Whether a later arrival may be the sender's own, and this one some other packet's.
   [[nodiscard]] bool has_rival(const Passage& sender, const Passage& arrival) const {
-    return (presumed() && any_within(spare_, sender.at, delays_)) ||
-           (any_within(unpaired_, sender.at, delays_) && may_have_unseen_sender(arrival));
+    return any_unpaired(sender, delays_) && (presumed() || may_have_unseen_sender(arrival));
   }
 
   /// An arrival is a sender's first copy if nobody else is left to have sent it, and nothing earlier can be that copy.
@@ -114,7 +112,7 @@ class Pairer {
     uint32_t clouded_end = 0;  // Senders before this one may have sent an arrival that stayed unpaired.
     for (uint32_t index = 0; index < facts_.size(); ++index) {
       const Arrival& facts = facts_[index];
-      const bool by_elimination = spare_.empty() && !arrivals_[index].doubtful && run_begin <= facts.first_sender;
+      const bool by_elimination = !has_spare_ && !arrivals_[index].doubtful && run_begin <= facts.first_sender;
       const uint32_t sender = by_elimination ? std::max(facts.first_sender, run_end) : facts.first_sender;
       const bool forced = facts.proves && sender + 1 == facts.end_sender && sender >= std::max(run_end, clouded_end);
       if (!forced || arrivals_[index].folded || senders_[sender].folded ||
@@ -170,9 +168,7 @@ class Pairer {
 
   /// An arrival outside a presumed range may be this packet after all.
   void miss(uint32_t sender) {
-    const Time sent = senders_[sender].at;
-    const bool may_have_strayed =
-        presumed() && (any_within(spare_, sent, rules_.possible) || any_within(strays_, sent, rules_.possible));
+    const bool may_have_strayed = presumed() && any_unpaired(senders_[sender], rules_.possible);
     pairing_.senders[sender].fate = may_have_strayed ? Fate::unknown : Fate::missing;
   }
 
@@ -233,9 +229,8 @@ class Pairer {
   DelayRange delays_;
   Pairing& pairing_;
   Few<Arrival> facts_;
-  Few<Time> unpaired_;  // The arrivals with a stamp of their own, for which no sender is left.
-  Few<Time> spare_;     // Those of them that surely are packets of their own.
-  Few<Time> strays_;    // The arrivals that are out of range of every sender.
+  Few<Time> unpaired_;      // The arrivals for which no sender is left.
+  bool has_spare_ = false;  // One of them surely is a packet of its own.
 };
 
 }  // namespace

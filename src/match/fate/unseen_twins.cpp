@@ -1,6 +1,6 @@
 #include "match/fate/unseen_twins.h"
 
-#include <algorithm>
+#include "match/fate/rewriting.h"
 
 namespace sojourn::match {
 namespace {
@@ -10,10 +10,10 @@ constexpr Time least_margin = 1000;
 
 bool is_timed(const Packet& packet) { return packet.fate == Fate::delivered && packet.arrival != nullptr; }
 NodeSet ends_of(const Packet& packet) { return only(packet.sent->node) | only(packet.arrival->node); }
-Time delay_of(const Packet& packet) { return packet.arrival->at() - packet.sent->at(); }
 
 /// The middle three quarters of the delays, with room on either side.
-DelayRange usual_range(std::vector<Time>& delays) {
+DelayRange usual_range(const Window& window, std::vector<Time>& delays) {
+  if (delays.size() < fewest_neighbours) return {-window.slack - 1, window.loss_wait};
   std::ranges::sort(delays);
   const Time low = delays[delays.size() / 8];
   const Time high = delays[delays.size() - 1 - delays.size() / 8];
@@ -22,30 +22,35 @@ DelayRange usual_range(std::vector<Time>& delays) {
 
 }  // namespace
 
-void distrust_odd_delays_near_blindness(const Window& window, std::span<Packet> packets) {
-  if (packets.size() < fewest_neighbours) return;
-  const auto blind = window.blindness_to_twins(window.from);
-  if (blind.empty()) return;
+void distrust_odd_delays(Window& window, std::span<const Blindness> blind, std::span<Packet> packets) {
   std::map<NodeSet, std::vector<Time>> delays;
   for (const Packet& packet : packets) {
     if (is_timed(packet)) delays[ends_of(packet)].push_back(delay_of(packet));
   }
-  for (auto& [ends, of_hop] : delays) {
-    if (of_hop.size() < fewest_neighbours) continue;
-    const DelayRange usual = usual_range(of_hop);
-    for (Packet& packet : packets) {
-      if (!is_timed(packet) || ends_of(packet) != ends) continue;
-      if (usual.least <= delay_of(packet) && delay_of(packet) <= usual.most) continue;
-      const Time arrived = packet.arrival->at();
-      const auto hides_twin = [&](const Blindness& span) {
-        return span.touches(arrived - usual.most, arrived - usual.least);
-      };
-      const auto span = std::ranges::find_if(blind, hides_twin);
-      if (span == blind.end()) continue;
-      packet.give_up(span->reason, span->nodes);
-      packet.arrival = nullptr;
-      packet.duplicates = 0;
-    }
+  std::map<NodeSet, DelayRange> ranges;
+  for (auto& [ends, of_hop] : delays) ranges[ends] = usual_range(window, of_hop);
+
+  // Slow packets are common enough, and the last ones of a capture always arrive after it has ended.
+  std::optional<bool> missed_any;
+  const auto missed_other_packets = [&] {
+    if (!missed_any)
+      missed_any = !find_strangers(window, {window.own_slots.begin, window.slots.end}, window.slack).empty();
+    return *missed_any;
+  };
+  for (Packet& packet : packets) {
+    if (!is_timed(packet)) continue;
+    const DelayRange usual = ranges.at(ends_of(packet));
+    const bool slow = delay_of(packet) > usual.most;
+    if (!slow && delay_of(packet) >= usual.least) continue;
+    const Time arrived = packet.arrival->at();
+    const auto hides_twin = [&](const Blindness& span) {
+      return span.touches(arrived - usual.most, arrived - usual.least);
+    };
+    const auto span = std::ranges::find_if(blind, hides_twin);
+    if (span == blind.end() || (slow && !missed_other_packets())) continue;
+    packet.give_up(span->reason, span->nodes);
+    packet.arrival = nullptr;
+    packet.duplicates = 0;
   }
 }
 

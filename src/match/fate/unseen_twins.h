@@ -5,8 +5,8 @@
 
 namespace sojourn::match {
 
-/// Makes unknown each delivered packet whose delay is unlike its neighbours', if a packet that left while the near
-/// stage was blind would have arrived just then.
-void distrust_odd_delays_near_blindness(const Window& window, std::span<Packet> packets);
+/// Makes unknown each timed packet whose delay is unlike its neighbours', if a packet that left while the near stage
+/// was `blind` would have arrived just then.
+void distrust_odd_delays(Window& window, std::span<const Blindness> blind, std::span<Packet> packets);
 
 }  // namespace sojourn::match

@@ -13,8 +13,6 @@ constexpr size_t most_witnesses = 192;
 
 constexpr bool at_source(Stage stage) { return stage < stage_count / 2; }
 
-Time delay_of(const auto& packet) { return packet.arrival->at() - packet.sent->at(); }
-
 }  // namespace
 
 Timing::Timing(Window& window, Followed& followed) : window_(window) {
@@ -27,7 +25,7 @@ Timing::Timing(Window& window, Followed& followed) : window_(window) {
   };
   if (std::ranges::all_of(clocks_, is_anchored)) {
     add_witnesses(window.to, window.from, most_checks);
-    solve(followed.fastest, followed.packets);
+    solve(followed.extremes, followed.packets);
     if (!solution_->anchors_sufficed()) {
       crossings_.clear();
       add_witnesses(window.to, window.from, most_witnesses);
@@ -115,7 +113,7 @@ void Timing::solve(std::span<const PlainPacket> plain, std::span<const Packet> p
 void Timing::decide_borderline(Followed& followed) const {
   if (std::ranges::find(followed.packets, Fate::borderline, &Packet::fate) == followed.packets.end()) return;
   Time fastest = INT64_MAX;
-  for (const PlainPacket& packet : followed.fastest) fastest = std::min(fastest, delay_of(packet));
+  for (const PlainPacket& packet : followed.extremes) fastest = std::min(fastest, delay_of(packet));
   for (const Packet& packet : followed.packets) {
     if (packet.arrival != nullptr) fastest = std::min(fastest, delay_of(packet));
   }

@@ -1,0 +1,45 @@
+// Whether a window reaches far enough to close a packet's case.
+#pragma once
+
+#include "match/fate/packet.h"
+
+namespace sojourn::match {
+
+class Patience {
+ public:
+  explicit Patience(const Window& window) : window_(window) {}
+
+  /// Later slots could still change some packet's fate.
+  [[nodiscard]] bool open() const { return open_; }
+  /// After an instant before this one, no unseen twin can have sent an arrival, and copies have had time to show.
+  [[nodiscard]] Time closed_before() const { return window_.end() - window_.slack - copy_spacing; }
+  /// Beyond this, the axis alone cannot say that a packet was in time.
+  [[nodiscard]] Time longest_timely_delay() const {
+    return std::max(window_.loss_wait - window_.slack, window_.loss_wait / 2);
+  }
+
+  // Each makes the packet pending if the window ends too soon.
+  void await_deadline(Packet& packet) { await(packet, packet.sent->at() + window_.loss_wait); }
+  void await_arrival(Packet& packet, Time arrived) {
+    const Time sent = packet.sent->at();
+    if (packet.arrival != nullptr && arrived - sent > longest_timely_delay()) {
+      packet.fate = Fate::borderline;
+      await_deadline(packet);
+    }
+    await(packet, std::clamp(arrived, sent, sent + window_.loss_wait));
+  }
+
+  void await_the_whole_wait() { open_ |= time_of(window_.own_slots.end) + window_.loss_wait >= closed_before(); }
+
+ private:
+  void await(Packet& packet, Time time) {
+    if (time < closed_before()) return;
+    packet.fate = Fate::pending;
+    open_ = true;
+  }
+
+  const Window& window_;
+  bool open_ = false;
+};
+
+}  // namespace sojourn::match

@@ -1,0 +1,176 @@
+#include "match/fate/twins.h"
+
+#include "match/fate/lone.h"
+
+namespace sojourn::match {
+namespace {
+
+/// A group with more frames than this at one stage is a flood, and is counted without being paired.
+constexpr size_t most_frames = 1 << 15;
+/// Chance puts two different packets in one group now and then. Only a forged slice puts more there than this.
+constexpr size_t most_kinds = 4;
+
+bool is_flood(std::span<const Sighting> sightings) {
+  size_t frames = 0;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.flooded) return true;
+    frames += 1 + sighting.copies;
+  }
+  return frames > most_frames;
+}
+
+void reconsider(Packet& packet, const Pairing::Sender& later) {
+  if (packet.fate != Fate::missing || later.fate == Fate::missing) return;
+  packet.fate =
+      later.fate == Fate::delivered && !later.stands_in && !packet.stands_in ? Fate::delivered : Fate::unknown;
+}
+
+}  // namespace
+
+void TwinFollower::follow(const Group& group) {
+  const auto own = group.within(window_.from, window_.own_slots);
+  boost::container::small_vector<const Sighting*, most_kinds> kinds;
+  for (const Sighting& sighting : own) {
+    const auto alike = [&](const Sighting* kind) { return same_bytes(*kind, sighting); };
+    if (kinds.size() <= most_kinds && std::ranges::none_of(kinds, alike)) kinds.push_back(&sighting);
+  }
+  const auto fits_one_kind = [&](const Sighting& sighting) {
+    return std::ranges::count_if(kinds, [&](const Sighting* kind) { return same_bytes(*kind, sighting); }) == 1;
+  };
+  if (kinds.size() > most_kinds || !std::ranges::all_of(own, fits_one_kind) ||
+      is_flood(group.within(window_.from, window_.slots)) || is_flood(group.within(window_.to, window_.slots))) {
+    return count_flood(group, own);
+  }
+  for (const Sighting* kind : kinds) follow_kind(group, *kind);
+}
+
+void TwinFollower::count_flood(const Group& group, std::span<const Sighting> own) {
+  // Two probes may have seen the same flood, so only one of them counts it.
+  const Habits& near = habits(window_.from);
+  for (const Sighting& sighting : own) {
+    if (near.mirrored && sighting.node != own.front().node) continue;
+    const uint32_t frames = 1 + sighting.copies + route_.track->unrecorded(sighting);
+    const uint32_t copies = (near.doubling & only(sighting.node)) != 0 ? frames / 2 : 0;
+    packets_.push_back({.sent = &sighting, .group = &group, .count = frames - copies, .duplicates = copies});
+    packets_.back().give_up(Reason::identical_packets, only(sighting.node));
+  }
+}
+
+void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
+  const auto near = group.within(window_.from, window_.slots);
+  const auto far = group.within(window_.to, window_.slots);
+  Habits near_habits = habits(window_.from);
+  // Even where few packets pass two probes, that is the likeliest reading if no other stage speaks for twins.
+  near_habits.mirrored |= !has_upstream() && far.size() < 2 && lone_sighting(near, side_by_side) != nullptr;
+  find_passages(near, kind, near_habits, senders_);
+  const Time echo = drop_copies_made_upstream(group, kind);
+  find_passages(far, kind, habits(window_.to), others_);
+  const Pairing& pairing = leg(window_.from, window_.to).pair(senders_, others_, window_.own_slots, echo);
+
+  // Where the network repeats a packet some time later, the copies of others may be yet to come.
+  for (size_t index = 0; index < others_.size(); ++index) {
+    if (pairing.arrivals[index] == Pairing::Arrival::copy && !others_[index].unclear) patience_.await_the_whole_wait();
+  }
+  const size_t first = packets_.size();
+  add_packets(group, pairing);
+  const std::span added = std::span(packets_).subspan(first);
+  if (std::ranges::count(added, Fate::missing, &Packet::fate) > 0) look_further(group, kind, added);
+}
+
+void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
+  for (size_t index = 0; index < senders_.size(); ++index) {
+    const Passage& sender = senders_[index];
+    const Pairing::Sender& result = pairing.senders[index];
+    if (!window_.own_slots.contains(sender.sighting->slot)) continue;
+    const Fate fate = sender.unclear ? Fate::unknown : result.fate;
+    const bool timed = fate == Fate::delivered && result.arrival != Pairing::none;
+    Packet& packet = packets_.emplace_back(Packet{.sent = sender.sighting,
+                                                  .arrival = timed ? others_[result.arrival].sighting : nullptr,
+                                                  .group = &group,
+                                                  .to = result.to,
+                                                  .duplicates = sender.copies + result.duplicates,
+                                                  .fate = fate,
+                                                  .stands_in = result.stands_in,
+                                                  .blamed = only(sender.sighting->node)});
+    if (fate == Fate::delivered) {
+      patience_.await_arrival(packet, timed ? packet.arrival->at() : result.last_arrival);
+    } else {
+      patience_.await_deadline(packet);
+    }
+  }
+}
+
+/// Repeats that an earlier stage saw only once were made on the way, and are duplicates here. Returns the time within
+/// which such copies may follow their packets at the far stage.
+Time TwinFollower::drop_copies_made_upstream(const Group& group, const Sighting& kind) {
+  if (senders_.size() < 2) return 0;
+  for (Stage stage = 0; stage < window_.from; ++stage) {
+    window_.require(stage);
+    const auto sightings = group.within(stage, window_.slots);
+    if (sightings.empty() || is_flood(sightings) || !shedding(stage).keeps(group, kind)) continue;
+    find_passages(sightings, kind, habits(stage), others_);
+    return drop_copies(leg(stage, window_.from).pair(others_, senders_, window_.slots));
+  }
+  for (Passage& sender : senders_) sender.unclear |= has_upstream() && sender.doubtful;
+  return 0;
+}
+
+Time TwinFollower::drop_copies(const Pairing& upstream) {
+  Time echo = 0;
+  size_t kept = 0;
+  for (size_t index = 0; index < senders_.size(); ++index) {
+    const Passage sender = senders_[index];
+    if (upstream.arrivals[index] == Pairing::Arrival::copy) {
+      echo = std::max(echo, sender.at - senders_[kept - 1].at + copy_spacing);
+      if (share_a_row(std::span(senders_).first(kept))) senders_[kept - 1].copies += 1 + sender.copies;
+      continue;
+    }
+    senders_[kept] = sender;
+    senders_[kept++].unclear |= upstream.arrivals[index] == Pairing::Arrival::unclear;
+  }
+  senders_.resize(kept);
+  return echo;
+}
+
+/// A packet that the far stage missed was delivered all the same if a later stage saw it.
+void TwinFollower::look_further(const Group& group, const Sighting& kind, std::span<Packet> packets) {
+  for (Stage stage = window_.to + 1; stage < stage_count; ++stage) {
+    window_.require(stage);
+    const auto sightings = group.within(stage, window_.slots);
+    if (sightings.empty()) continue;
+    const Pairing* pairing = nullptr;
+    if (!is_flood(sightings)) {
+      find_passages(sightings, kind, habits(stage), others_);
+      pairing = &leg(window_.from, stage).pair(senders_, others_, window_.own_slots);
+    }
+    auto packet = packets.begin();
+    for (size_t index = 0; index < senders_.size(); ++index) {
+      if (!window_.own_slots.contains(senders_[index].sighting->slot)) continue;
+      reconsider(*packet++, pairing != nullptr ? pairing->senders[index] : Pairing::Sender{});
+    }
+  }
+}
+
+bool TwinFollower::has_upstream() const {
+  return std::any_of(route_.stages.begin(), route_.stages.begin() + window_.from, std::identity());
+}
+
+const Habits& TwinFollower::habits(Stage stage) {
+  if (!habits_[stage]) habits_[stage] = habits_of(window_, stage);
+  return *habits_[stage];
+}
+
+const Shedding& TwinFollower::shedding(Stage stage) {
+  if (!shedding_[stage]) shedding_[stage] = Shedding(*route_.track, {stage}, window_.slots);
+  return *shedding_[stage];
+}
+
+Leg& TwinFollower::leg(Stage from, Stage to) {
+  const auto [known, is_new] = legs_.try_emplace({from, to}, window_, from, to);
+  if (is_new && from == window_.from && to == window_.to) {
+    for (const PlainPacket& packet : extremes_) known->second.stretch_to(packet);
+  }
+  return known->second;
+}
+
+}  // namespace sojourn::match
