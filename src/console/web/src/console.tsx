@@ -26,7 +26,7 @@ function Pulse({ live }: { live: Live<Status> }) {
   }
   if (!live.data) return null;
   const { newest_final, answered_by } = live.data;
-  const final = newest_final === null ? "nothing final yet" : `final to ${clockTime(newest_final + 1)} UTC`;
+  const final = newest_final === null ? "nothing final yet" : `newest final second ${clockTime(newest_final)} UTC`;
   return <output class="pulse">{`● Live from ${answered_by} · ${final}`}</output>;
 }
 
