@@ -1,6 +1,7 @@
 #include "analyze/alignment.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
@@ -9,6 +10,9 @@ namespace {
 
 /// Queues move a delay by less than this. Drift and steps within it are left to the solver.
 constexpr Nanos most_wander = 400ms;
+/// What one-way traffic is taken to need across the WAN, when its stamps cannot be right as they are.
+constexpr Nanos usual_wan_delay = 20ms;
+constexpr Nanos longest_lan_delay = 5ms;
 /// Fewer strays in a row than this are late packets, not a step.
 constexpr size_t strays_that_make_a_step = 8;
 
@@ -18,6 +22,7 @@ struct Meeting {
   Nanos lead{};  ///< This capture's stamp less the other's aligned stamp.
   Nanos other_stamp{};
   bool downstream = false;  ///< If so the clock is ahead by at most `lead`, and otherwise by at least that.
+  bool same_site = false;
 };
 
 /// What one stretch's meetings allow the clock's lead to be.
@@ -35,15 +40,21 @@ class Limits {
   void add(const Meeting& meeting) {
     auto& own = meeting.downstream ? at_most_ : at_least_;
     if (!own) own = Side{meeting.lead, meeting.lead};
+    same_site_ = same_site_ || meeting.same_site;
     own->tightest = meeting.downstream ? std::min(own->tightest, meeting.lead) : std::max(own->tightest, meeting.lead);
   }
 
   /// Stamps that could be right as they are stay as they are.
   [[nodiscard]] Nanos shift() const {
-    const Nanos high = at_most_ ? at_most_->tightest : at_least_->tightest + most_wander;
-    const Nanos low = at_least_ ? at_least_->tightest : high - most_wander;
-    if (low <= 0ns && high >= 0ns) return 0ns;
-    return -(low + (high - low) / 2);
+    if (at_most_ && at_least_) {
+      const Nanos low = at_least_->tightest;
+      const Nanos high = at_most_->tightest;
+      return low <= 0ns && high >= 0ns ? 0ns : -(low + (high - low) / 2);
+    }
+    const Nanos delay = at_most_ ? at_most_->tightest : -at_least_->tightest;
+    if (delay >= 0ns && delay <= (same_site_ ? longest_lan_delay : most_wander)) return 0ns;
+    const Nanos excess = delay - (same_site_ ? 0ns : usual_wan_delay);
+    return at_most_ ? -excess : excess;
   }
 
  private:
@@ -53,6 +64,7 @@ class Limits {
   };
   std::optional<Side> at_most_;
   std::optional<Side> at_least_;
+  bool same_site_ = false;
 };
 
 Alignment cut_into_stretches(std::span<const Meeting> meetings) {
@@ -88,23 +100,31 @@ class Chart {
       while (mark.frame >= stretch->end_frame) ++stretch;
       if (mark.frame < stretch->first_frame) continue;
       mark.stamp += stretch->shift;
-      marks_.try_emplace(mark.digest, mark);
+      marks_[site_of(mark)].try_emplace(mark.digest, mark);
     }
   }
 
   [[nodiscard]] std::vector<Meeting> meet(std::span<const Landmark> landmarks) const {
     std::vector<Meeting> meetings;
     for (const Landmark& mark : landmarks) {
-      const auto other = marks_.find(mark.digest);
-      if (other == marks_.end() || other->second.stage == mark.stage) continue;
-      meetings.push_back(
-          {mark.frame, mark.stamp - other->second.stamp, other->second.stamp, mark.stage > other->second.stage});
+      // A hop within the site says far more than one across the WAN.
+      for (const size_t site : {site_of(mark), 1 - site_of(mark)}) {
+        const auto found = marks_[site].find(mark.digest);
+        if (found == marks_[site].end() || found->second.stage == mark.stage) continue;
+        const Landmark& other = found->second;
+        meetings.push_back(
+            {mark.frame, mark.stamp - other.stamp, other.stamp, mark.stage > other.stage, site == site_of(mark)});
+        break;
+      }
     }
     return meetings;
   }
 
  private:
-  boost::unordered_flat_map<uint64_t, Landmark> marks_;
+  /// 0 for the packet's source, 1 for its destination.
+  static size_t site_of(const Landmark& mark) { return mark.stage / 2; }
+
+  std::array<boost::unordered_flat_map<uint64_t, Landmark>, 2> marks_;
 };
 
 }  // namespace

@@ -30,7 +30,20 @@ TEST(Alignment, LeavesPlausibleStampsAlone) {
 
 TEST(Alignment, FindsAnOffsetOfHours) {
   EXPECT_EQ(align_pair(true, [](auto) { return -5h; })[1], (Alignment{{0, UINT64_MAX, 5h}}));
-  EXPECT_LE(abs(align_pair(false, [](auto) { return 3h; })[1].at(0).shift + 3h), 400ms);
+  EXPECT_LE(abs(align_pair(false, [](auto) { return 3h; })[1].at(0).shift + 3h), 30ms);
+}
+
+TEST(Alignment, PlacesACaptureByItsOwnSitesClock) {
+  for (const Nanos offset : {-300ms, 100ms, 3000ms}) {
+    std::array<std::vector<Landmark>, 3> marks;
+    for (uint64_t packet = 0; packet < 100; ++packet) {
+      marks[0].push_back({packet, packet, packet * 10ms, 1});
+      marks[1].push_back({packet, packet, packet * 10ms + 150ms, 2});
+      marks[2].push_back({packet, packet, packet * 10ms + 150ms + 40us + offset, 3});
+    }
+    const auto placed = align(std::vector<Timeline>{{true, marks[0]}, {true, marks[1]}, {false, marks[2]}});
+    EXPECT_LE(abs(placed[2].at(0).shift + offset), 40us);
+  }
 }
 
 TEST(Alignment, CutsAtAStep) {
