@@ -57,3 +57,11 @@ time, and every collector does it for its own top 100. Agreeing on the winners b
 A rolled-up row is final only if all its seconds are, and seconds in which no probe ran are never closed. So the rows at
 both ends of a replay stay provisional. Closing those seconds would silently discard a later replay into them, and calling
 the row final without closing them would let a final row change.
+
+## A full day
+
+The whole load's day would take 1.3 TB, so one quiet shard's was stored: 21,000 records/s, 8 GB, 1,398 files, all in the
+page cache (`archive_bench --recorded-seconds 30 --only-shard 23 --seconds 86400`). Start-up took 18 ms. One flow's day
+took 21 ms by minute, but 1.7 s by second, because that reads 86,400 sheets and 1,350 listings of every direction. Listings
+by direction would be the next thing to try. A quiet shard also stores more for each record, 4.7 bytes against 3.8 for the
+whole load, since its sheets are small.
