@@ -37,7 +37,8 @@ Result<> check(const Batch& batch) {
   if (!on_axis(header.slot)) return fail("a batch's slot {} is off the time axis", header.slot);
   if (header.one_in_log2 > most_one_in_log2) return fail("a batch's sampling rate is out of range");
   SOJOURN_TRY(check_clock(header.clock));
-  if (header.unhealthy.size() > most_unhealthy_ranges || header.hop_samples.size() > most_hop_samples || batch.slices.size() > most_slices) {
+  if (header.unhealthy.size() > most_unhealthy_ranges || header.hop_samples.size() > most_hop_samples ||
+      batch.slices.size() > most_slices) {
     return fail("a batch has too many unhealthy ranges, hop samples or slices");
   }
   for (const Unhealthy& range : header.unhealthy) {

@@ -38,7 +38,8 @@ void FlowNumbers::open(const packet::Sample& sample, Entry& entry) {
   }
   entry.last_slot = slot_;
   entry.index = flows_.size();
-  flows_.push_back({.first = &sample, .number = entry.number, .family = static_cast<uint8_t>(family), .is_new = !entry.recurs});
+  flows_.push_back(
+      {.first = &sample, .number = entry.number, .family = static_cast<uint8_t>(family), .is_new = !entry.recurs});
 }
 
 void FlowNumbers::forget(const FlowKey& flow) {

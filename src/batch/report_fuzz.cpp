@@ -14,7 +14,8 @@ void try_slice(ByteView bytes) {
   Slice again;
   if (!decode_slice(bytes, slice)) return;
   // The unary part of a time far beyond any batch would be too long to write in a fuzzer's time.
-  if (std::ranges::any_of(slice.records, [](const Record& record) { return record.offset_us > longest_batch / 1us; })) return;
+  if (std::ranges::any_of(slice.records, [](const Record& record) { return record.offset_us > longest_batch / 1us; }))
+    return;
   assert(decode_slice(encode_slice(slice), again) && again == slice);
 }
 
@@ -40,6 +41,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Bytes headed = WireEncoder().encode(Batch{}).value();
   headed.insert(headed.end(), data, data + size);
   WireDecoder decoder;
-  for (const SharedBytes& message : {bytes, SharedBytes(headed), SharedBytes(headed)}) try_report(decoder.decode(message));
+  for (const SharedBytes& message : {bytes, SharedBytes(headed), SharedBytes(headed)})
+    try_report(decoder.decode(message));
   return 0;
 }

@@ -85,7 +85,6 @@ void remove_shed_records(Slice& slice) {
   }
   slice.records.resize(records);
   slice.floods.resize(floods);
-  
 }
 
 }  // namespace

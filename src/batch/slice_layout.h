@@ -31,7 +31,9 @@ inline constexpr size_t ipv4_start = 12;
 inline constexpr std::array<uint8_t, ipv4_start> ipv4_prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
 inline size_t family_of(const FlowKey& flow) {
-  const auto is_short = [](const Address& address) { return std::memcmp(address.data(), ipv4_prefix.data(), ipv4_start) == 0; };
+  const auto is_short = [](const Address& address) {
+    return std::memcmp(address.data(), ipv4_prefix.data(), ipv4_start) == 0;
+  };
   return is_short(flow.src) && is_short(flow.dst) ? 0 : 1;
 }
 

@@ -34,7 +34,8 @@ class SliceWriter {
       runs_.push_back({&run, numbers.empty() ? family_runs_[family] : numbers[index], static_cast<uint8_t>(family)});
       ++family_runs_[family];
       checks_ += run.has_checks ? run.count : 0;
-      while (run.digest_bits > digest_capacity(run.count, zero_bits_, spill_bytes_) && spill_bytes_ < most_spill_bytes) ++spill_bytes_;
+      while (run.digest_bits > digest_capacity(run.count, zero_bits_, spill_bytes_) && spill_bytes_ < most_spill_bytes)
+        ++spill_bytes_;
     }
   }
 
@@ -136,7 +137,8 @@ class SliceWriter {
         const uint64_t word = (digest & ~low_bits(time_bits)) | (record.offset_us & low_bits(time_bits));
         std::memcpy(std::exchange(words, words + sizeof word), &word, sizeof word);
         for (int byte = 0; byte < spill_bytes_; ++byte) *spill++ = digest << (63 - time_bits) << 1 >> (56 - 8 * byte);
-        if (run.has_checks) std::memcpy(std::exchange(checks, checks + sizeof record.check), &record.check, sizeof record.check);
+        if (run.has_checks)
+          std::memcpy(std::exchange(checks, checks + sizeof record.check), &record.check, sizeof record.check);
       }
     }
   }
@@ -159,7 +161,9 @@ class SliceWriter {
 
 }  // namespace
 
-Bytes encode_slice(const Slice& slice, std::span<const uint32_t> numbers) { return SliceWriter(slice, numbers).write(); }
+Bytes encode_slice(const Slice& slice, std::span<const uint32_t> numbers) {
+  return SliceWriter(slice, numbers).write();
+}
 Bytes encode_slice(const Slice& slice) { return encode_slice(slice, {}); }
 
 }  // namespace sojourn::batch

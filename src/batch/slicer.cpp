@@ -58,7 +58,8 @@ struct Slicer::State {
   Draft& draft_for(config::SiteId peer, Direction direction) {
     const auto place = [](const Draft& draft) { return std::pair(draft.peer, draft.direction); };
     auto draft = std::ranges::lower_bound(drafts, std::pair(peer, direction), {}, place);
-    if (draft == drafts.end() || place(*draft) != std::pair(peer, direction)) draft = drafts.insert(draft, {peer, direction});
+    if (draft == drafts.end() || place(*draft) != std::pair(peer, direction))
+      draft = drafts.insert(draft, {peer, direction});
     return *draft;
   }
 
@@ -73,17 +74,20 @@ struct Slicer::State {
     drafts.clear();
     // Cursors point to the drafts, which therefore must not move.
     size_t places = 0;
-    for (size_t i = 0; i < order.size(); ++i) places += i == 0 || order[i].first >> 31 != order[i - 1].first >> 31 ? 1 : 0;
+    for (size_t i = 0; i < order.size(); ++i)
+      places += i == 0 || order[i].first >> 31 != order[i - 1].first >> 31 ? 1 : 0;
     drafts.reserve(places);
     cursors.resize(flows.size());
     for (std::span left(order); !left.empty();) {
-      const auto end = std::ranges::find_if(left, [&](const auto& item) { return item.first >> 31 != left.front().first >> 31; });
+      const auto end =
+          std::ranges::find_if(left, [&](const auto& item) { return item.first >> 31 != left.front().first >> 31; });
       open_draft(flows, {left.begin(), end}, base_log2);
       left = {end, left.end()};
     }
   }
 
-  void open_draft(std::span<const NumberedFlow> flows, std::span<const std::pair<uint64_t, uint32_t>> chosen, uint8_t base_log2) {
+  void open_draft(std::span<const NumberedFlow> flows, std::span<const std::pair<uint64_t, uint32_t>> chosen,
+                  uint8_t base_log2) {
     const packet::Sample& any = *flows[chosen.front().second].first;
     Draft& draft = drafts.emplace_back(Draft{any.peer, any.direction});
     std::vector<FlowRun>& runs = draft.slice.runs;
@@ -98,7 +102,11 @@ struct Slicer::State {
       const bool has_checks = sample.one_in_log2 < base_log2 || repeats.needs_checks(sample.flow);
       draft.numbers.push_back(flow.number);
       draft.key_bits.push_back(flow.is_new ? new_key_bits(sample.flow, runs.empty() ? nullptr : &runs.back().flow) : 0);
-      runs.push_back({.flow = sample.flow, .first = records, .count = flow.records, .one_in_log2 = sample.one_in_log2, .has_checks = has_checks});
+      runs.push_back({.flow = sample.flow,
+                      .first = records,
+                      .count = flow.records,
+                      .one_in_log2 = sample.one_in_log2,
+                      .has_checks = has_checks});
       cursors[index] = {&draft, records, static_cast<uint16_t>(has_checks ? UINT16_MAX : 0)};
       records += flow.records;
     }
@@ -137,9 +145,11 @@ struct Slicer::State {
       Slice& slice = draft.slice;
       for (FlowRun& run : slice.runs) run.digest_bits = digest_capacity(run.count, slice.shed_bits, spill_bytes);
       batch.header.records += slice.records.size();
-      batch.header.doubled_records += std::ranges::count_if(slice.records, [](const Record& record) { return record.copies > 0; });
+      batch.header.doubled_records +=
+          std::ranges::count_if(slice.records, [](const Record& record) { return record.copies > 0; });
       batch.slices.push_back({draft.peer, draft.direction, encode_slice(slice, draft.numbers)});
-      bits += std::reduce(draft.key_bits.begin(), draft.key_bits.end(), 8 * front_wire_bytes(batch.slices.back().bytes.view()));
+      bits += std::reduce(draft.key_bits.begin(), draft.key_bits.end(),
+                          8 * front_wire_bytes(batch.slices.back().bytes.view()));
     }
     return bits / 8;
   }
@@ -148,14 +158,16 @@ struct Slicer::State {
     const bool fits = shed_to_fit(drafts, spill_bytes, budget_bytes);
     for (const Draft& draft : drafts) {
       for (size_t i = 0; i < draft.key_bits.size(); ++i) {
-        if (draft.key_bits[i] > 0 && (!fits || draft.slice.runs[i].count == 0)) numbers.forget(draft.slice.runs[i].flow);
+        if (draft.key_bits[i] > 0 && (!fits || draft.slice.runs[i].count == 0))
+          numbers.forget(draft.slice.runs[i].flow);
       }
     }
     if (!fits) {
       Header& header = batch.header;
       drafts.clear();
       header.hop_samples.clear();
-      header.unhealthy.push_back({0, static_cast<uint32_t>(std::chrono::ceil<Micros>(header.clock.length).count()), Reason::over_budget});
+      header.unhealthy.push_back(
+          {0, static_cast<uint32_t>(std::chrono::ceil<Micros>(header.clock.length).count()), Reason::over_budget});
     }
     encode(batch, spill_bytes);
   }

@@ -69,7 +69,9 @@ struct WireEncoder::State {
     std::optional<SliceFront> front;
     if (!bytes.empty() && bytes[0] == slice_version) {
       front = SliceFront::read(bytes.subspan(1));
-      if (front && front->rest.size() < front->bytes_of_keys() + (front->runs[0] + size_t{front->runs[1]}) * sizeof(uint64_t)) front.reset();
+      if (front &&
+          front->rest.size() < front->bytes_of_keys() + (front->runs[0] + size_t{front->runs[1]}) * sizeof(uint64_t))
+        front.reset();
     }
     BitWriter new_keys;
     bool any_new = false;
@@ -130,7 +132,8 @@ Result<Bytes> WireEncoder::encode(const Report& report) {
   out.reserve(stored_bytes);
   out.fixed(wire_version);
   out.sized(head);
-  for (size_t i = 0; i < slices.size(); ++i) state_->write(slices[i], i == 0 || slices[i].peer != slices[i - 1].peer, out);
+  for (size_t i = 0; i < slices.size(); ++i)
+    state_->write(slices[i], i == 0 || slices[i].peer != slices[i - 1].peer, out);
   return out.take();
 }
 
@@ -143,7 +146,9 @@ struct WireDecoder::State {
     std::optional<SliceFront> front;  ///< Unset if the slice came verbatim.
     std::optional<BitReader> new_keys;
 
-    [[nodiscard]] size_t stored_size() const { return front ? 1 + bytes.size() + front->bytes_of_keys() : bytes.size(); }
+    [[nodiscard]] size_t stored_size() const {
+      return front ? 1 + bytes.size() + front->bytes_of_keys() : bytes.size();
+    }
   };
 
   bool read_arrivals(ByteReader& in) {
@@ -152,9 +157,10 @@ struct WireDecoder::State {
     while (!in.rest().empty() && arrivals.size() < most_slices) {
       const uint64_t start = in.varint();
       if ((start & names_peer) != 0) peer = in.fixed<config::SiteId>();
-      Arrival& arrival = arrivals.emplace_back(Arrival{.peer = peer,
-                                                       .direction = (start & inbound) != 0 ? Direction::inbound : Direction::outbound,
-                                                       .bytes = in.raw(start >> slice_flag_bits)});
+      Arrival& arrival =
+          arrivals.emplace_back(Arrival{.peer = peer,
+                                        .direction = (start & inbound) != 0 ? Direction::inbound : Direction::outbound,
+                                        .bytes = in.raw(start >> slice_flag_bits)});
       if ((start & verbatim) != 0) continue;
       arrival.front = SliceFront::read(arrival.bytes);
       if (!arrival.front) return false;
@@ -178,7 +184,8 @@ struct WireDecoder::State {
     size_t start = 0;
     slices.reserve(arrivals.size());
     for (const Arrival& arrival : arrivals) {
-      slices.push_back({arrival.peer, arrival.direction, shared.share(shared.view().subspan(start, arrival.stored_size()))});
+      slices.push_back(
+          {arrival.peer, arrival.direction, shared.share(shared.view().subspan(start, arrival.stored_size()))});
       start += arrival.stored_size();
     }
     return true;
@@ -194,7 +201,8 @@ struct WireDecoder::State {
     for (std::span<const uint32_t> left = numbers; !left.empty();) {
       const size_t known = arrival.new_keys ? arrival.new_keys->number(left.size()) : left.size();
       if (known > 0 && left[known - 1] >= most_flow_numbers) return false;
-      for (const uint32_t number : left.first(known)) std::memcpy(std::exchange(key, key + size), table + number * size, size);
+      for (const uint32_t number : left.first(known))
+        std::memcpy(std::exchange(key, key + size), table + number * size, size);
       if (known == left.size()) break;
       read_new_key(*arrival.new_keys, {key, size}, key == at ? blank_key.data() : key - size);
       if (left[known] < most_flow_numbers) std::memcpy(table + left[known] * size, key, size);

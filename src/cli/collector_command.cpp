@@ -27,7 +27,7 @@ struct Options {
 cluster::CollectorSettings settings_of(const Options& options) {
   cluster::CollectorSettings settings{{options.api.collector, {}}, {}, or_throw(config::load_network(options.config))};
   or_throw(probe::check_budgets(*settings.network));
-settings.cores = std::thread::hardware_concurrency();
+  settings.cores = std::thread::hardware_concurrency();
   for (const std::string& collector : options.collectors)
     settings.founders.push_back(or_throw(parse_member(collector)));
   if (settings.founders.empty()) {

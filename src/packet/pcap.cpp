@@ -27,7 +27,8 @@ class PcapParser final : public FormatParser {
       const uint32_t held = order.u32(&rest[8]);
       const uint32_t wire_length = std::max(held, order.u32(&rest[12]));
       // A crash can leave a file that ends in zeros.
- if (held > longest_frame || (wire_length == 0 && load<uint64_t>(rest.data()) == 0)) return fail("it is damaged: a frame claims {} bytes", held);
+      if (held > longest_frame || (wire_length == 0 && load<uint64_t>(rest.data()) == 0))
+        return fail("it is damaged: a frame claims {} bytes", held);
       if (fraction > 1s) return fail("it is damaged: a stamp's fraction is more than a second");
       if (rest.size() < record_header_bytes + held) break;
       out.frames.emplace_back() = {order.u32(rest.data()) * 1s + fraction, rest.subspan(record_header_bytes, held),

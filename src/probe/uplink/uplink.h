@@ -78,7 +78,7 @@ class Uplink {
   uint64_t directory_digest_ = 0;  // Held, or asked for.
   bool ever_ready_ = false;
   Nanos receipt_patience_;
-  Nanos impatient_at_{};  // When patience last ran out.
+  Nanos impatient_at_{};    // When patience last ran out.
   Nanos shook_hands_at_{};  // The last handshake left no later than this.
   Nanos paused_until_{};
   Nanos ticked_at_{};
