@@ -224,6 +224,7 @@ std::optional<Docket> Agenda::take(SlotRange seconds, const store::FinalRanges& 
     lane.due -= second;
     lane.stale -= second;
     lane.judged.add(second);
+    lane.in_hand.add(second);
   }
   return taken;
 }

@@ -19,6 +19,7 @@ class Agenda {
     RangeSet idle;     ///< Lies in gaps of all the probes, with a batch later on. It has no rows, and is not final yet.
     RangeSet stale;    ///< Input has come since it was judged.
     RangeSet due;      ///< To be judged as soon as may be.
+    RangeSet in_hand;  ///< Being judged.
     RangeSet judged;   ///< At least once.
     RangeSet lossy;    ///< Skips the early checkpoints that are left.
     RangeSet wide;     ///< Reads beyond the usual reach.

@@ -129,7 +129,9 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
     loop_.post([respond = std::move(waiting.respond), declined] { respond({{}, declined}); });
     return true;
   }
-  const auto provisional = std::make_shared<Provisional>();
+  Second losses_before = peers_.condition().losses_before;
+  for (const Peer* peer : peers_.all()) losses_before = std::max(losses_before, peer->condition.losses_before);
+  const auto provisional = std::make_shared<Provisional>(Provisional{losses_before});
   if (wants_provisional(waiting.request.query)) {
     for (const Shard shard : each(shards)) duty_.worker(shard).collect(waiting.request.query, *provisional);
     provisional->incomplete |= shards & ~peers_.condition().acting & ~peers_.condition().able;
@@ -140,8 +142,6 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
   }
   const bool judges = !provisional->dockets.empty();
   judging_ |= judges;
-  Second losses_before = peers_.condition().losses_before;
-  for (const Peer* peer : peers_.all()) losses_before = std::max(losses_before, peer->condition.losses_before);
   ++running_;
   const auto answer = [this, provisional, shards, losses_before, atlas = agreement_.atlas(),
                        query = std::move(waiting.request.query)] {

@@ -154,6 +154,8 @@ shop_.on_room();
 void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
   const Nanos now = shop_.loop.steady_now();
   agenda_->unsee(findings.missing);
+  for (const Question& question : docket.questions)
+    agenda_->state(question.lane_index).in_hand -= SlotRange{question.second, question.second + 1};
   for (const Question& question : std::span(docket.questions).subspan(findings.findings.size())) {
     agenda_->state(question.lane_index).due.add(question.second);
   }
@@ -208,12 +210,16 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   board_.collect(seconds, query.kind, provisional.verdicts);
   // Rows that have waited this long show no loss and next to no delay, so they cannot be among the worst.
   if (acting_ && query.order != results::Order::time) return;
-  const SlotRange past{earliest_slot, whole_second(shop_.loop.wall_now() - 500ms)};
+  const SlotRange past{earliest_slot, std::max(whole_second(shop_.loop.wall_now() - 500ms), provisional.losses_before)};
+  const SlotRange shown_with_losses{seconds.begin, std::min(seconds.end, provisional.losses_before)};
   std::vector<RangeSet> unshown(agenda_->lanes().size());
   for (size_t index = 0; index < unshown.size(); ++index) {
     const Agenda::LaneState& lane = agenda_->state(index);
     const RangeSet absent = (acting_ ? lane.unshown[static_cast<size_t>(query.kind)] : lane.open & past) & seconds;
-    if (!absent.empty() && concerns(query, agenda_->lanes()[index].lane)) unshown[index] = absent;
+    if (!concerns(query, agenda_->lanes()[index].lane)) continue;
+    unshown[index] = absent;
+    if (acting_ && ((lane.stale | lane.due | lane.in_hand) - absent).overlaps(shown_with_losses))
+      provisional.incomplete |= only(shard_);
   }
   auto docket = agenda_->docket(unshown, final());
   if (!docket) return;

@@ -28,6 +28,7 @@ Task on_room;
 
 /// A shard's share of a query's provisional rows.
 struct Provisional {
+  Second losses_before = earliest_slot;  ///< Another replica may have shown losses in these seconds.
   std::vector<VerdictPtr> verdicts;
   std::vector<std::pair<Shard, Docket>> dockets;  ///< What is not in memory, and must be judged for this reader.
   ShardSet incomplete = 0;                        ///< The dockets leave some of that out.
