@@ -149,6 +149,7 @@ Result<std::vector<std::string>> prepare_member(const MemberSettings& settings) 
   std::vector<std::string> command = server_command(settings, self->address);
 
   std::vector<std::string> cluster;
+  cluster.reserve(settings.members.size());
   for (const Member& member : settings.members)
     cluster.push_back(member.name + "=" + url_of(peer_address(member.address)));
   if (!std::filesystem::exists(settings.data_dir / "member" / "wal")) {

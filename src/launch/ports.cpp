@@ -14,7 +14,8 @@ constexpr size_t ports_per_collector = 4;
 std::optional<uint16_t> first_in_use(size_t first, size_t count) {
   namespace ip = boost::asio::ip;
   boost::asio::io_context context;
-  for (auto port = static_cast<uint16_t>(first); port < first + count; ++port) {
+  for (size_t offset = 0; offset < count; ++offset) {
+    const auto port = static_cast<uint16_t>(first + offset);
     ip::tcp::acceptor socket(context, ip::tcp::v4());
     socket.set_option(ip::tcp::acceptor::reuse_address(true));
     boost::system::error_code refused;
