@@ -21,7 +21,9 @@ constexpr Nanos backlog_quiet = 400ms;
 constexpr Nanos longest_gathering = 8s;
 constexpr size_t most_questions = 8192;
 
-Second hour_of(Second second) { return std::chrono::seconds(std::chrono::floor<std::chrono::hours>(std::chrono::seconds(second))).count(); }
+Second hour_of(Second second) {
+  return std::chrono::seconds(std::chrono::floor<std::chrono::hours>(std::chrono::seconds(second))).count();
+}
 SlotRange seconds_before(Second end) { return {earliest_slot, end}; }
 /// The first second that has not yet passed `checkpoint` when the probes have reported through `progress`.
 Second first_short_of(Slot checkpoint, Slot progress) { return second_of(progress - checkpoint); }
@@ -125,11 +127,13 @@ void Agenda::survey_lane(size_t index, const store::FinalRanges& final, Nanos no
   lane.ripe = complete & near;
   // Enough for the hour's roll-up. Any more would shut out an older capture that is replayed later.
   lane.idle = {};
-  for (const SlotRange range : near) lane.idle.add({hour_of(range.begin), std::min(hour_of(range.end) + seconds_per_hour, near.hull().end)});
+  for (const SlotRange range : near)
+    lane.idle.add({hour_of(range.begin), std::min(hour_of(range.end) + seconds_per_hour, near.hull().end)});
   lane.idle &= complete - near;
   RangeSet changed = low->changed | high->changed;
   if (!lane.wide.empty()) changed |= lane.wide & (low->changed_widely | high->changed_widely);
-  if ((changed &= lane.open).overlaps(seconds_before(live_from_))) lane.backlog_grew_at = now;
+  changed &= lane.open;
+  if (changed.overlaps(seconds_before(live_from_))) lane.backlog_grew_at = now;
   lane.stale |= changed;
   lane.stale &= lane.open;
 }
@@ -256,8 +260,10 @@ std::optional<Docket> Agenda::take_backlog(const store::FinalRanges& final) {
     ripe |= lane.due & lane.ripe;
   }
   const SlotRange old = seconds_before(live_from_);
-  if ((due &= old).empty()) return std::nullopt;
-  const Second begin = (ripe &= old).empty() ? due.hull().end - backlog_seconds : ripe.hull().begin;
+  due &= old;
+  ripe &= old;
+  if (due.empty()) return std::nullopt;
+  const Second begin = ripe.empty() ? due.hull().end - backlog_seconds : ripe.hull().begin;
   return take({begin, std::min(begin + backlog_seconds, live_from_)}, final);
 }
 

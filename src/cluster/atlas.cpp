@@ -39,7 +39,7 @@ RangeSet Era::seconds_within(const RangeSet& slots) const {
 
 Result<AtlasPtr> Atlas::draw(std::span<const config::Revision> revisions, const Atlas* previous) {
   if (revisions.empty()) return fail("the cluster has no network file");
-  const auto atlas = std::make_shared<Atlas>();
+  auto atlas = std::make_shared<Atlas>();
   for (const config::Revision& revision : revisions) {
     const auto network = network_of(revision, previous);
     SOJOURN_TRY(network);

@@ -10,6 +10,7 @@ namespace {
 
 std::vector<Candidate> candidates_of(int count) {
   std::vector<Candidate> candidates;
+  candidates.reserve(count);
   for (int i = 0; i < count; ++i)
     candidates.push_back({.name = fmt::format("c{}", i), .reachable = true, .settled = all_shards});
   return candidates;

@@ -102,8 +102,10 @@ void Board::trim(Agenda& agenda, bool committing) {
     const Question& question = draft.finding.question;
     if (committing && draft.finding.settled != 0) continue;
     Agenda::LaneState& lane = agenda.state(question.lane_index);
-    if (draft.has_flows && (with_flows += draft.bytes) > most_bytes_with_flows) drop_flows(draft, lane);
-    if (!draft.has_flows && (without_flows += draft.bytes) > most_bytes_without_flows) {
+    with_flows += draft.has_flows ? draft.bytes : 0;
+    if (draft.has_flows && with_flows > most_bytes_with_flows) drop_flows(draft, lane);
+    without_flows += draft.has_flows ? 0 : draft.bytes;
+    if (!draft.has_flows && without_flows > most_bytes_without_flows) {
       lane.unshown[static_cast<size_t>(results::RowKind::path)].add(question.second);
       next = drafts_.erase(next);
     }

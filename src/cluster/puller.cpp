@@ -18,7 +18,8 @@ std::vector<store::Holding> first_few(std::vector<store::Holding> holdings, bool
   RangeSet all;
   for (const store::Holding& holding : holdings) all |= holding.slots;
   if (oldest) {
-    for (store::Holding& holding : holdings) holding.slots &= SlotRange{earliest_slot, all.hull().begin + slots_per_second};
+    for (store::Holding& holding : holdings)
+      holding.slots &= SlotRange{earliest_slot, all.hull().begin + slots_per_second};
   }
   std::vector<store::Holding> singles;
   std::vector<RangeSet> rest;
@@ -118,8 +119,8 @@ std::vector<store::Holding> Puller::lacking_from(const Peer& peer, ShardSet shar
     for (store::Holding offered : holdings) {
       offered.shards &= shards;
       offered.slots -= intake_.inventory().slots(probe, offered.incarnation, offered.shards);
-      if (!offered.slots.empty() && !(offered.slots -= held_twice_by_another_run(offered)).empty())
-        lacking.push_back(offered);
+      if (!offered.slots.empty()) offered.slots -= held_twice_by_another_run(offered);
+      if (!offered.slots.empty()) lacking.push_back(offered);
     }
   }
   return lacking;
@@ -167,7 +168,8 @@ void Puller::look(Peer& peer) {
   for (store::Holding holding : source.lacking) {
     RangeSet before;
     for (const store::Holding& old : earlier.of(holding.probe)) before |= old.slots;
-    if (!(holding.slots &= before).empty()) overdue.push_back(std::move(holding));
+    holding.slots &= before;
+    if (!holding.slots.empty()) overdue.push_back(std::move(holding));
   }
   overdue = keep_needed(std::move(overdue));
   ShardSet caught_up = shards & source.looked_for;
@@ -184,7 +186,7 @@ void Puller::look(Peer& peer) {
 
 void Puller::pull(Peer& peer, std::vector<store::Holding> wanted) {
   // Live seconds go first, but a full disk is freed only by finishing the oldest.
-const std::vector<store::Holding> singles = first_few(std::move(wanted), intake_.disk_problem().has_value());
+  const std::vector<store::Holding> singles = first_few(std::move(wanted), intake_.disk_problem().has_value());
   if (singles.empty()) return;
   sources_[peer.name].pulling = true;
   for (const store::Holding& single : singles) requested_.add(single);

@@ -266,6 +266,7 @@ Status Rig::status(const std::string& name) {
 
 Result<std::string> Rig::order(const Order& order) {
   std::vector<Member> collectors;
+  collectors.reserve(servers.size());
   for (const auto& [name, server] : servers) collectors.push_back({name, {"host", 1}});
   fakes::Host& host = world.boot({Role::admin, "admin"});
   std::optional<Result<std::string>> outcome;

@@ -9,7 +9,8 @@ namespace {
 constexpr size_t most_backlog_jobs = 2;
 constexpr Nanos trim_period = 200ms;
 constexpr size_t backlog_budget_bytes = 16 << 20;
-constexpr Nanos proposal_spacing = 50ms;
+/// Seconds that finish early can wait for company, which makes fewer blocks. Overdue ones go at once.
+constexpr Nanos proposal_spacing = 80ms;
 constexpr Nanos stuck_after = 3s;
 constexpr Nanos slow_job = 400ms;
 constexpr Nanos blame_lasts = 10s;
@@ -52,7 +53,9 @@ void Worker::start_afresh() {
   live_judge_ = acting_ ? std::make_shared<Judge>(shop_.store, shard_) : nullptr;
   judging_live_ = judging_backlog_ = false;
   warming_up_ = true;
-  if (!acting_) return; survey(); const SlotRange past{earliest_slot, whole_second(shop_.loop.wall_now() - 500ms)};
+  if (!acting_) return;
+  survey();
+  const SlotRange past{earliest_slot, whole_second(shop_.loop.wall_now() - 500ms)};
   for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
     Agenda::LaneState& lane = agenda_->state(index);
     lane.unshown.fill(lane.open & past);
@@ -105,7 +108,7 @@ void Worker::carry_on() {
     warming_up_ &= second.has_value();
     const Urgency urgency = second && agenda_->is_urgent(*second) ? Urgency::overdue : Urgency::early;
     if (agenda_->lags()) shop_.overloaded_until = now + stuck_after;
-if (second && has_room(urgency)) {
+    if (second && has_room(urgency)) {
       const Slot oldest = agenda_->oldest_live_slot();
       judge(*agenda_->take({*second, *second + 1}, final()), urgency, oldest);
     }
@@ -126,7 +129,7 @@ void Worker::judge(Docket taken, Urgency urgency, Slot forget_before) {
   const bool live = urgency != Urgency::backlog;
   (live ? judging_live_ : judging_backlog_) = true;
   ++shop_.jobs;
-shop_.backlog_jobs += live ? 0 : 1;
+  shop_.backlog_jobs += live ? 0 : 1;
   const auto docket = std::make_shared<const Docket>(std::move(taken));
   shop_.loop.compute(
       Pool::compute,
@@ -139,15 +142,15 @@ shop_.backlog_jobs += live ? 0 : 1;
         const Nanos now = shop_.loop.steady_now();
         if (live && now - started > slow_job) shop_.overloaded_until = now + stuck_after;
         --shop_.jobs;
-shop_.backlog_jobs -= live ? 0 : 1;
+        shop_.backlog_jobs -= live ? 0 : 1;
         shop_.intake.forget(findings.missing, findings.damaged);
         if (job >= first_valid_job_) {
           (live ? judging_live_ : judging_backlog_) = false;
           note(*docket, std::move(findings), job);
-}
-// Other shards may have waited longer for the place.
-if (acting_ && shop_.chains.is_current(shard_) && job >= first_valid_job_) propose();
-shop_.on_room();
+        }
+        // Other shards may have waited longer for the place.
+        if (acting_ && shop_.chains.is_current(shard_) && job >= first_valid_job_) propose();
+        shop_.on_room();
       });
 }
 
@@ -167,6 +170,8 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
     Agenda::LaneState& lane = agenda_->state(question.lane_index);
     const SlotRange second{question.second, question.second + 1};
     for (RangeSet* set : {&lane.unshown[0], &lane.unshown[1], &lane.shelved}) *set -= second;
+    has_overdue_ |=
+        finding.settled != 0 && question.second >= agenda_->live_from() && agenda_->is_urgent(question.second);
     if (finding.waits_in_full) lane.lossy.add(second);
     if (finding.reads_wide && !lane.wide.contains(second)) {
       lane.wide.add(second);
@@ -180,16 +185,17 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
     board_.post(std::move(finding), job);
   }
   if (now - trimmed_at_ < trim_period && docket.questions.front().second >= agenda_->live_from()) return;
-trimmed_at_ = now;
-board_.trim(*agenda_, committing());
+  trimmed_at_ = now;
+  board_.trim(*agenda_, committing());
 }
 
 void Worker::propose() {
   const Nanos now = shop_.loop.steady_now();
-  if (proposing_ || now < next_proposal_ || !shop_.agreement.can_commit()) return;
+  if (proposing_ || (now < next_proposal_ && !has_overdue_) || !shop_.agreement.can_commit()) return;
   auto idle = agenda_->idle_seconds(final());
   if (!board_.has_uncommitted() && idle.empty()) return;
   proposing_ = true;
+  has_overdue_ = false;
   next_proposal_ = now + proposal_spacing;
   const auto finish = [this](bool) {
     proposing_ = false;

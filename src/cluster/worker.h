@@ -18,10 +18,10 @@ struct Workshop {
   Intake& intake;
   store::InputStore& store;
   Proposer& proposer;
-  size_t most_jobs = 0; ///< Of judging.
-size_t jobs = 0;
-size_t backlog_jobs = 0;
-Task on_room;
+  size_t most_jobs = 0;  ///< Of judging.
+  size_t jobs = 0;
+  size_t backlog_jobs = 0;
+  Task on_room;
   /// Live jobs have been slow. Stepping in for a peer would then only put two collectors to work on one shard.
   Nanos overloaded_until{};
 };
@@ -76,11 +76,12 @@ class Worker {
   bool judging_live_ = false;
   bool judging_backlog_ = false;
   bool proposing_ = false;
+  bool has_overdue_ = false;  // On the board, since the last proposal.
   Nanos next_proposal_{};
   uint64_t seen_height_ = 0;
   Nanos waiting_since_{};  // For a commit.
   Nanos unshelved_at_{};
-Nanos trimmed_at_{};
+  Nanos trimmed_at_{};
   std::map<std::pair<uint32_t, int>, std::pair<std::string, Nanos>> blame_;  // By lane index and direction.
 };
 

@@ -9,7 +9,8 @@ void FinalRanges::add(config::Lane lane, Second second, match::SegmentSet segmen
   const match::SegmentSet before = at(lane, second);
   if ((segments & ~before) == 0) return;
   auto& sets = lanes_[lane];
-  if (before != 0 && (sets[before] -= SlotRange{second, second + 1}).empty()) sets.erase(before);
+  sets[before] -= SlotRange{second, second + 1};
+  if (sets[before].empty()) sets.erase(before);
   sets[before | segments].add(second);
 }
 

@@ -123,8 +123,8 @@ class SegmentStore final : public InputStore {
       }
     }
     Result<> thinned = thin_some(std::move(old), needs);
-measure_room();
-return thinned;
+    measure_room();
+    return thinned;
   }
 
   [[nodiscard]] Room room() const override { return room_; }
@@ -139,7 +139,7 @@ return thinned;
 
   Result<SegmentPtr> create_segment() {
     std::unique_lock lock(mutex_);
-    const auto segment = std::make_shared<Segment>(
+    auto segment = std::make_shared<Segment>(
         Segment{.name = fmt::format("input/{:012}", next_number_++), .born = sweeps_, .used = ++uses_});
     lock.unlock();
     const auto file = disk_.create(segment->name);
@@ -176,7 +176,8 @@ return thinned;
     size_t parts = 0;
     for (Segment* segment : open) {
       if (++files > most_open_files) segment->file = nullptr;
-      if ((parts += segment->index->entries().size()) > most_indexed_parts) {
+      parts += segment->index->entries().size();
+      if (parts > most_indexed_parts) {
         segment->file = nullptr;
         segment->index = nullptr;
       }
@@ -241,11 +242,12 @@ return thinned;
   Result<> rewrite(const SegmentPtr& segment, const Needs& needs, size_t lanes) {
     std::unique_lock lock(mutex_);
     SOJOURN_TRY(open(*segment, lock));
-    const Segment from = *segment;
+    const std::shared_ptr<const File> file = segment->file;
+    const std::shared_ptr<const SegmentIndex> index = segment->index;
     lock.unlock();
     const auto fresh = create_segment();
     SOJOURN_TRY(fresh);
-    if (Result<> copied = copy_needed(from, **fresh, needs); !copied) {
+    if (Result<> copied = copy_needed(*file, *index, **fresh, needs); !copied) {
       std::ignore = disk_.remove((*fresh)->name);
       return copied;
     }
@@ -258,17 +260,17 @@ return thinned;
   }
 
   /// A damaged part is left out. The load that misses it has it pulled again.
-  static Result<> copy_needed(const Segment& from, Segment& to, const Needs& needs) {
+  static Result<> copy_needed(const File& file, const SegmentIndex& index, Segment& to, const Needs& needs) {
     SegmentWriter writer;
     std::vector<Part> piece;
     size_t piece_bytes = 0;
-    size_t left = from.index->entries().size();
-    for (const SegmentEntry& entry : from.index->entries()) {
+    size_t left = index.entries().size();
+    for (const SegmentEntry& entry : index.entries()) {
       // Any shard gives the header, and with it the site.
       Part bare;
       Part part;
-      if (needs.any.contains(entry.id.slot) && read_part(*from.file, entry, only(first_of(entry.shards)), bare) &&
-          read_part(*from.file, entry, needs.shards_needing(bare.batch.header.site, entry.id.slot), part) &&
+      if (needs.any.contains(entry.id.slot) && read_part(file, entry, only(first_of(entry.shards)), bare) &&
+          read_part(file, entry, needs.shards_needing(bare.batch.header.site, entry.id.slot), part) &&
           part.shards != 0) {
         needs.thin(part.batch);
         piece_bytes += piece.emplace_back(std::move(part)).bytes();
@@ -285,7 +287,7 @@ return thinned;
   Disk& disk_;
   std::atomic<uint64_t> stored_bytes_ = 0;
   std::atomic<uint64_t> moves_ = 0;
-std::atomic<Room> room_ = Room::plenty;
+  std::atomic<Room> room_ = Room::plenty;
 
   std::mutex write_mutex_;  // Taken first. Guards the next two.
   uint64_t appends_ = 0;
