@@ -1,2 +1,2 @@
-sojourn_module(match USES clock TESTS_USE analyze emulator)
+sojourn_module(match USES clock TESTS_USE emulator)
 target_link_libraries(matcher_bench PRIVATE PkgConfig::jemalloc)

@@ -73,7 +73,7 @@ class SegmentJudge {
     SegmentJudgement judgement{.verdict = {.settled = window.lacking() == 0}};
     NodeSet entries = 0;
     for (const Blindness& span : blind_) entries |= span.nodes;
-    for (const PlainPacket& packet : followed_.extremes) entries |= only(packet.sent->node);
+    for (const PlainPacket& packet : followed_.extremes) entries |= only(packet.sent.node);
     for (Packet& packet : followed_.packets) {
       entries |= only(packet.sent->node);
       if (!judgement.verdict.settled && packet.fate != Fate::delivered) packet.fate = Fate::pending;

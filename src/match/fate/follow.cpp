@@ -32,7 +32,7 @@ std::vector<PlainPacket> extremes_of(std::span<const PlainPacket> packets) {
   std::vector<PlainPacket> extremes;
   for (const PlainPacket& packet : packets) {
     const Time delay = delay_of(packet);
-    uint16_t& place = places[packet.sent->node % per_site * per_site + packet.arrival->node % per_site];
+    uint16_t& place = places[packet.sent.node % per_site * per_site + packet.arrival.node % per_site];
     if (place == 0) {
       ranges.push_back({delay, delay});
       extremes.insert(extremes.end(), 2, packet);
@@ -89,16 +89,15 @@ class Follower {
     const StageSet both = 1U << from | 1U << to;
     const SlotRange slots = window_.slots;
     const PlainPacket* const first = next_plain_;
-    for (const GroupId id : block.groups) {
-      const Group& group = groups[id];
+    groups.for_each(block.groups, [&](const Group& group) {
       const Sighting& sent = group.cells[from].sole;
       const Sighting& arrival = group.cells[to].sole;
       if ((group.sole & both) == both && slots.contains(arrival.slot) && is_plain(rules, group, sent, arrival)) {
-        *next_plain_++ = {&sent, &arrival, group.flow};
+        *next_plain_++ = {sent, arrival, group.flow};
       } else {
         look_again(group, block, rules);
       }
-    }
+    });
     if (next_plain_ != first) followed_.plain_run_ends.push_back(next_plain_ - followed_.plain.data());
   }
 
@@ -109,7 +108,7 @@ class Follower {
     const auto near = group.within(window_.from, window_.slots);
     const auto far = group.within(window_.to, window_.slots);
     if (near.size() == 1 && far.size() == 1 && is_plain(rules, group, first, far.front())) {
-      *next_plain_++ = {&first, far.data(), group.flow};
+      *next_plain_++ = {first, far.front(), group.flow};
     } else {
       others_.push_back(&group);
     }

@@ -11,9 +11,7 @@ Slot closing_horizon(const Window& window) {
   const StageSet both = 1U << window.from | 1U << window.to;
   Time latest = time_of(window.own_slots.begin);
   for (const Block& block : track.blocks(window.from, window.own_slots)) {
-    for (const GroupId id : block.groups) track.groups().prefetch(id);
-    for (const GroupId id : block.groups) {
-      const Group& group = track.groups()[id];
+    track.groups().for_each(block.groups, [&](const Group& group) {
       const bool is_sole = (group.sole & both) == both && waited.contains(group.cells[window.to].sole.slot);
       const Sighting& sent =
           is_sole ? group.cells[window.from].sole : group.within(window.from, window.own_slots).back();
@@ -25,7 +23,7 @@ Slot closing_horizon(const Window& window) {
         break;
       }
       if (shedding.keeps(group, sent)) latest = std::max(latest, closes);
-    }
+    });
   }
   return std::max(window.slots.end, slot_holding(latest + window.slack + copy_spacing) + 1);
 }

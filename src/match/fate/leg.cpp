@@ -109,7 +109,7 @@ Leg::Spread& Leg::spread_of(const Sighting& sent, const Sighting& arrival) {
 }
 
 void Leg::stretch_to(const PlainPacket& packet) {
-  spread_of(*packet.sent, *packet.arrival).include({{delay_of(packet), delay_of(packet)}, 0});
+  spread_of(packet.sent, packet.arrival).include({{delay_of(packet), delay_of(packet)}, 0});
 }
 
 void Leg::measure(SlotRange sent_in) {

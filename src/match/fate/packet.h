@@ -41,14 +41,16 @@ struct Packet {
 };
 
 /// The usual packet: the base rate kept it, it has no twin, and it was delivered well within the loss wait.
+/// It holds copies of its sightings, since the passes that follow would find a busy lane's groups cold each time.
 struct PlainPacket {
-  const Sighting* sent = nullptr;
-  const Sighting* arrival = nullptr;
-  FlowId flow = 0;
+  Sighting sent;
+  Sighting arrival;
+  FlowId flow;
 };
 
 /// On the axis, for a packet that has an arrival.
-Time delay_of(const auto& packet) { return packet.arrival->at() - packet.sent->at(); }
+inline Time delay_of(const Packet& packet) { return packet.arrival->at() - packet.sent->at(); }
+inline Time delay_of(const PlainPacket& packet) { return packet.arrival.at() - packet.sent.at(); }
 
 /// Digests with fewer leading zeros than this were shed by a probe, so the stages cannot be compared on them.
 struct Shedding {

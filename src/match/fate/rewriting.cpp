@@ -1,8 +1,8 @@
 #include "match/fate/rewriting.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
-#include <set>
 
 #include "match/fate/lone.h"
 
@@ -29,10 +29,10 @@ bool explained(std::span<const Sighting> sent, const Sighting& arrival, Time lea
   return sent.size() > node_count ? sent.front().at() <= arrival.at() + lead : std::ranges::any_of(sent, sent_it);
 }
 
-/// One end of a flow, which a NAT at the other end leaves alone.
-using End = std::tuple<Address, uint16_t, bool>;
+/// One end of a flow, which a NAT at the other end leaves alone: the flow with the rest blanked.
+using End = FlowKey;
 std::array<End, 2> ends_of(const FlowKey& flow) {
-  return {End{flow.src, flow.src_port, true}, {flow.dst, flow.dst_port, false}};
+  return {End{.src = flow.src, .src_port = flow.src_port}, End{.dst = flow.dst, .dst_port = flow.dst_port}};
 }
 
 struct FlowEvidence {
@@ -137,14 +137,16 @@ class Evidence {
 
   void relate_flows() {
     const Track& track = *window_.route.track;
-    std::set<End> broken_ends;
+    boost::unordered_flat_set<End> broken_ends;
     for (const auto& [id, flow] : flows_) {
+      bool broken = false;
       for (const Time sent : flow.missing) {
         const Run run = run_holding(flow, sent);
         if (run.length < long_run_ && !run.spared) ++short_run_packets_;
-        if (run.length >= long_run_ || !run.spared)
-          std::ranges::copy(ends_of(track.flow(id)), std::inserter(broken_ends, broken_ends.end()));
+        broken |= run.length >= long_run_ || !run.spared;
       }
+      if (!broken) continue;
+      for (const End& end : ends_of(track.flow(id))) broken_ends.insert(end);
     }
     for (const auto& [id, flow] : flows_) {
       if (flow.strangers == 0 || !flow.matched.empty()) continue;
@@ -167,7 +169,7 @@ class Evidence {
   size_t short_run_packets_ = 0;    // Missing, in runs that are short and not spared.
   size_t unmatched_strangers_ = 0;  // In flows of which no packet matched.
   size_t unrelated_strangers_ = 0;  // In new flows that share no end with a flow that broke off.
-  std::map<End, size_t> strangers_by_end_;
+  boost::unordered_flat_map<End, size_t> strangers_by_end_;
 };
 
 std::vector<Stranger> strangers_given(const Window& window, SlotRange seen_in, SlotRange sent_in, Time lead) {

@@ -71,6 +71,12 @@ struct Plan {
   return next_group_++;
 }
 
+/// Only a guess: it takes the first entry that the search would try.
+[[gnu::always_inline]] inline void GroupTable::prefetch_group_of(uint64_t key) const {
+  const GroupId id = index_[home_of(key, index_.size())] >> tag_bits;
+  if (id / page_size < pages_.size() && pages_[id / page_size].groups) prefetch(id);
+}
+
 [[gnu::always_inline]] inline GroupId GroupTable::find_or_add(uint64_t key, bool& is_new) {
   const uint32_t tag = tag_of(key);
   size_t place = home_of(key, index_.size());
@@ -143,14 +149,20 @@ std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Pla
   make_room(slice.records.size());
   thread_local Plan plan;
   plan.make(slice, batch);
-  // The index is cold each time, so its lines are all asked for before the first is needed.
-  for (const Plan::Step& step : plan.steps) __builtin_prefetch(&index_[home_of(step.key, index_.size())]);
+  // The index is cold each time, so its lines are asked for well before they are needed, and then the groups'.
+  const auto prefetch_entry = [&](size_t index) {
+    if (index < plan.steps.size()) __builtin_prefetch(&index_[home_of(plan.steps[index].key, index_.size())]);
+  };
+  for (size_t index = 0; index < 2 * fetch_ahead; ++index) prefetch_entry(index);
+  const bool outgrew_cache = slice.records.size() > 1024;
 
   std::vector<GroupId> ids(slice.records.size());
   size_t count = 0;
   for (size_t index = 0; index < ids.size(); ++index) {
     const batch::Record& record = slice.records[index];
     const Plan::Step step = plan.steps[index];
+    prefetch_entry(index + 2 * fetch_ahead);
+    if (outgrew_cache && index + fetch_ahead < ids.size()) prefetch_group_of(plan.steps[index + fetch_ahead].key);
     const Plan::Run& run = plan.runs[step.run];
     bool is_new = false;
     const GroupId id = find_or_add(step.key, is_new);

@@ -37,6 +37,14 @@ class GroupTable {
     __builtin_prefetch(&(*this)[id]);
     __builtin_prefetch(&(*this)[id].cells.back());
   }
+  template <typename Visit>
+  [[gnu::always_inline]] void for_each(std::span<const GroupId> ids, Visit&& visit) const {
+    for (const GroupId id : ids.first(std::min(ids.size(), fetch_ahead))) prefetch(id);
+    for (size_t index = 0; index < ids.size(); ++index) {
+      if (index + fetch_ahead < ids.size()) prefetch(ids[index + fetch_ahead]);
+      visit((*this)[ids[index]]);
+    }
+  }
   [[nodiscard]] const FlowTable& flows() const { return flows_; }
 
   /// Visits every group seen in `slots` that is not one packet, seen once at each stage, with no more than `scatter`.
@@ -54,6 +62,7 @@ class GroupTable {
 
  private:
   static constexpr uint32_t page_size = 32;
+  static constexpr size_t fetch_ahead = 24;
 
   struct Page {
     std::unique_ptr<std::array<Group, page_size>> groups;
@@ -66,6 +75,7 @@ class GroupTable {
   };
 
   void make_room(size_t groups);
+  void prefetch_group_of(uint64_t key) const;
   GroupId new_group();
   GroupId find_or_add(uint64_t key, bool& is_new);
   bool put(GroupId id, Stage stage, Sighting sighting);

@@ -75,11 +75,11 @@ class Tallier {
     size_t begin = 0;
     for (const size_t end : followed_.plain_run_ends) {
       const auto run = std::span(followed_.plain).first(end).subspan(std::exchange(begin, end));
-      if (run.front().sent->node != from_) continue;
+      if (run.front().sent.node != from_) continue;
       const size_t first = timed_.size();
       timed_.resize(first + run.size());
       Timed* next = &timed_[first];
-      for (const PlainPacket& packet : run) (next++)->flow = flows_.number(packet.flow, packet.sent->dscp);
+      for (const PlainPacket& packet : run) (next++)->flow = flows_.number(packet.flow, packet.sent.dscp);
       rows_.resize(flows_.size());
       count_plain_run(run, first);
     }
@@ -93,8 +93,8 @@ class Tallier {
     Timed* next = &timed_[first];
     RowSum path = path_;
     for (const PlainPacket& packet : run) {
-      const Sighting sent = *packet.sent;
-      const Sighting arrival = *packet.arrival;
+      const Sighting sent = packet.sent;
+      const Sighting arrival = packet.arrival;
       const Node to = arrival.node;
       if (stopwatches_[to] == nullptr) stopwatches_[to] = &timing_.stopwatch(from_, to);
       const auto delay_us = stopwatches_[to]->delay_us(stamp_of(sent), stamp_of(arrival));

@@ -103,7 +103,7 @@ clock::Crossing Timing::crossing(const Sighting& sent, const Sighting& arrival) 
 
 void Timing::solve(std::span<const PlainPacket> plain, std::span<const Packet> packets) {
   crossings_.reserve(crossings_.size() + plain.size() + packets.size());
-  for (const PlainPacket& packet : plain) crossings_.push_back(crossing(*packet.sent, *packet.arrival));
+  for (const PlainPacket& packet : plain) crossings_.push_back(crossing(packet.sent, packet.arrival));
   for (const Packet& packet : packets) {
     if (packet.arrival != nullptr) crossings_.push_back(crossing(*packet.sent, *packet.arrival));
   }
