@@ -43,6 +43,10 @@ peers.greet_with([this](Peer& peer) { peers_.send(peer, Notice{inventory_.list()
   on_input.listen(look);
   ledger.on_saved.listen(look);
   repeat(loop, 100ms, look);
+  // Only a write that succeeds clears the error, and a collector that reports one may be given nothing more to write.
+  repeat(loop, 1s, [this] {
+    if (write_error_) flush_.request();
+  });
 }
 
 void Intake::note_changes(const Notice& notice) {
@@ -193,7 +197,7 @@ void Intake::write(std::vector<store::Part> parts, Task done) {
 
 void Intake::flush() {
   if (writing_) return;
-  if (queue_.empty()) {
+  if (queue_.empty() && !write_error_) {
     for (const Task& caller : std::exchange(queue_callers_, {})) caller();
     return;
   }

@@ -47,6 +47,12 @@ void Keeper::check_generation() {
   memory_.intact = 0;
 }
 
+/// The placement on the disk may be older than the input beside it, which would then seem to be of no use.
+bool Keeper::knows_its_shards() const {
+  const auto is_synced = [](const Peer* peer) { return peer->reachable && peer->condition.synced; };
+  return the_.agreement.synced() || (!the_.peers.all().empty() && std::ranges::all_of(the_.peers.all(), is_synced));
+}
+
 void Keeper::keep() {
   const Agreement& agreement = the_.agreement;
   const Nanos now = the_.loop.steady_now();
@@ -55,8 +61,9 @@ void Keeper::keep() {
 
   drop_moved_shards();
   auto needs = std::make_shared<const store::Needs>(work_out_needs(*agreement.atlas(), the_.intake, the_.chains));
-  the_.intake.prune(needs->any);
-  the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);
+  const bool tidying = knows_its_shards();
+  if (tidying) the_.intake.prune(needs->any);
+  if (tidying) the_.roll.note_waits(memory_.waits, memory_.running_for, needs->any);
   for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
   memory_.intact = the_.duty.undoubted(memory_.intact) | the_.peers.condition().intact;
   memory_.losses_before = the_.duty.level_before();
@@ -70,10 +77,10 @@ void Keeper::keep() {
     uint64_t free_bytes = 0;
   };
   // Heads are saved before the input behind them is deleted. Even so, a full disk must be able to free itself.
-  const auto save_and_sweep = [this, needs, charter, memory = pack(format, memory_)] {
+  const auto save_and_sweep = [this, needs, tidying, charter, memory = pack(format, memory_)] {
     Outcome outcome{charter.empty() ? Result<>() : save_whole(the_.disk, charter_file, charter.view())};
     if (outcome.saved) outcome.saved = save_whole(the_.disk, memory_file, memory);
-    outcome.swept = the_.store.sweep(*needs);
+    if (tidying) outcome.swept = the_.store.sweep(*needs);
     outcome.free_bytes = the_.disk.free_bytes();
     return outcome;
   };

@@ -47,6 +47,7 @@ class Keeper {
 
  private:
   void check_generation();
+  [[nodiscard]] bool knows_its_shards() const;
   void keep();
   void drop_moved_shards();
   void maintain_archive();
