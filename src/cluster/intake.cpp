@@ -29,7 +29,7 @@ Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& led
       flush_(loop, sync_spacing, [this] { flush(); }),
       acknowledge_(loop, 3ms, [this] { acknowledge(); }) {
   for (const store::Holding& held : inventory_.list()) newest_slot_ = std::max(newest_slot_, held.slots.hull().end - 1);
-peers.greet_with([this](Peer& peer) { peers_.send(peer, Notice{inventory_.list(), {}}); });
+  peers.greet_with([this](Peer& peer) { peers_.send(peer, Notice{inventory_.list(), {}}); });
   peers.on<Delivery>([this](Peer&, Delivery delivery) { write(std::move(delivery.parts), {}); });
   peers.on<Notice>([this](Peer& peer, const Notice& notice) {
     for (const store::Holding& holding : notice.added) peer.inventory.add(holding);
@@ -98,13 +98,15 @@ Result<> Intake::admit(const batch::Report& report) const {
 void Intake::save(batch::Report report, Done done) {
   Result<> admitted = admit(report);
   const auto* batch = std::get_if<batch::Batch>(&report);
-  if (admitted && batch != nullptr && !deliver(*batch)) admitted = fail("the disks or links of {} and its peers are full", agreement_.self());
+  if (admitted && batch != nullptr && !deliver(*batch))
+    admitted = fail("the disks or links of {} and its peers are full", agreement_.self());
   if (!admitted) {
     ++counters_.batches_refused;
     return loop_.post([done = std::move(done), admitted = std::move(admitted)] { done(admitted); });
   }
   Awaited awaited{.since = loop_.steady_now(), .done = std::move(done)};
-  if (batch != nullptr) { awaited.probe = batch->header.probe;
+  if (batch != nullptr) {
+    awaited.probe = batch->header.probe;
     awaited.slot = batch->header.slot;
     awaited.records = batch->header.records;
   } else {
@@ -138,14 +140,18 @@ bool Intake::deliver(const batch::Batch& batch) {
 /// A disk that is nearly full still takes what fills holes in its input, or it could never finish and delete any.
 bool Intake::has_room_for(Slot slot) const {
   const store::Room room = store_.room();
-  return queue_bytes_ <= largest_queue_bytes && (room == store::Room::plenty || (room == store::Room::for_late_input && slot <= newest_slot_));
+  return queue_bytes_ <= largest_queue_bytes &&
+         (room == store::Room::plenty || (room == store::Room::for_late_input && slot <= newest_slot_));
 }
 
-std::optional<Error> Intake::disk_problem() const { return store_.room() != store::Room::plenty ? Error{"the disk is full"} : write_error_; }
+std::optional<Error> Intake::disk_problem() const {
+  return store_.room() != store::Room::plenty ? Error{"the disk is full"} : write_error_;
+}
 
 bool Intake::disks_are_failing() const {
-  return disk_problem() || !can_make_copies() ||
-         std::ranges::any_of(peers_.all(), [](const Peer* peer) { return peer->reachable && peer->condition.able != peer->shards; });
+  return disk_problem() || !can_make_copies() || std::ranges::any_of(peers_.all(), [](const Peer* peer) {
+           return peer->reachable && peer->condition.able != peer->shards;
+         });
 }
 
 ShardSet Intake::on_two_disks(const std::function<ShardSet(const store::Inventory&)>& holds) const {
@@ -162,7 +168,7 @@ ShardSet Intake::on_two_disks(const std::function<ShardSet(const store::Inventor
 void Intake::acknowledge() {
   const Nanos now = loop_.steady_now();
   const Nanos patience = disks_are_failing() ? longest_wait_while_failing : longest_wait;
-for (Awaited& awaited : std::exchange(awaited_, {})) {
+  for (Awaited& awaited : std::exchange(awaited_, {})) {
     const auto holds = [&](const store::Inventory& inventory) {
       return inventory.shards_at(awaited.probe, awaited.slot);
     };
@@ -221,7 +227,11 @@ void Intake::flush() {
           for (const store::Part& part : *parts)
             inventory_.add(notice.added.emplace_back(store::holding_of(part.id(), part.shards)));
           for (const store::Part& part : *parts) newest_slot_ = std::max(newest_slot_, part.id().slot);
-note_changes(notice); peers_.broadcast(std::move(notice)); on_input.raise(); } for (const Task& caller : callers) caller();
+          note_changes(notice);
+          peers_.broadcast(std::move(notice));
+          on_input.raise();
+        }
+        for (const Task& caller : callers) caller();
         if (!queue_.empty() || !queue_callers_.empty()) flush_.request();
       });
 }

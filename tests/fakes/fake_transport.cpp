@@ -39,8 +39,9 @@ class End : public std::enable_shared_from_this<End> {
   void close() {
     events = {};
     if (std::exchange(closed, true) || host == nullptr || host->lost_power) return;
+    const bool never_dialled = !outbox_.empty() && outbox_.front().kind == Kind::dial;
     outbox_.clear();
-    send({Kind::close, {}});
+    if (!never_dialled) send({Kind::close, {}});
   }
 
   void wake() {

@@ -1,5 +1,7 @@
 #include "simulation/audit.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "emulator/check/checker.h"
@@ -169,6 +171,7 @@ void check_against_truth(Stage& stage, const Groups& rows) {
     }
     score += checker.finish();
   }
+  for (const std::string& example : score.examples) spdlog::info(example);
   for (const auto& [fault, count] : score.faults) {
     const std::string name = boost::describe::enum_to_string(fault, "");
     const auto example = std::ranges::find_if(score.examples, [&](auto& text) { return text.starts_with(name); });
@@ -201,11 +204,14 @@ void check_against_receipts(Stage& stage, const Groups& rows) {
 
 void check_spools(Stage& stage, const Probes& probes) {
   for (const ProbeMachine& probe : probes) {
-    const RangeSet lost = probe.spooled() - stage.receipts.of(config::id_of(probe.name())).acknowledged;
+    const Receipts::Account& account = stage.receipts.of(config::id_of(probe.name()));
+    RangeSet lost = probe.spooled();
+    for (const batch::ClockEvidence& clock : account.acknowledged_clocks)
+      lost -= SlotRange{clock.start / 1ms, (clock.start + clock.length) / 1ms + 1};
     if (lost.empty()) continue;
-    stage.report(Promise::saved_survives,
-                 fmt::format("{} never delivered what it captured from {} to {}", probe.name(),
-                             run_time(start_of(lost.begin()->begin)), run_time(start_of(lost.begin()->end))));
+    const auto when = [&](int64_t stamp_ms) { return run_time(stamp_ms * 1ms - probe.tap().clock.offset); };
+    stage.report(Promise::saved_survives, fmt::format("{} never delivered what it captured from {} to {}", probe.name(),
+                                                      when(lost.begin()->begin), when(lost.begin()->end)));
   }
 }
 

@@ -1,8 +1,26 @@
 #include "simulation/collector_machine.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace sojourn::simulation {
+
+namespace {
+
+std::string describe(const config::Network& network, const batch::Report& report) {
+  if (const auto* gap = std::get_if<batch::Gap>(&report)) {
+    return fmt::format("{}'s gap from {} to {}: {}", network.probe(gap->probe)->name,
+                       run_time(start_of(gap->slots.begin)), run_time(start_of(gap->slots.end)), name_of(gap->reason));
+  }
+  const batch::Header& header = std::get<batch::Batch>(report).header;
+  return fmt::format("{}'s batch of {}: {} records, 1 in {}, settings {:04x}, axis error {} us, {} unhealthy ranges",
+                     network.probe(header.probe)->name, run_time(start_of(header.slot)), header.records,
+                     1 << header.one_in_log2, header.fingerprint & 0xffff, header.clock.axis_error / 1us,
+                     header.unhealthy.size());
+}
+
+}  // namespace
 
 class CollectorMachine::Process final : public Transport, public batch::ReportSink {
  public:
@@ -29,6 +47,8 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
   void save(batch::Report report, std::function<void(Result<>)> done) override {
     stage_.receipts.offer(report);
     std::function<void(Result<>)> answer = [this, report, done = std::move(done)](const Result<>& saved) {
+      if (spdlog::should_log(spdlog::level::trace))
+        spdlog::trace("{} {}", saved ? "acknowledges" : "refuses", describe(*stage_.network, report));
       if (saved) stage_.receipts.acknowledge(report);
       done(saved);
     };

@@ -5,7 +5,7 @@ namespace {
 
 constexpr packet::HashSecret secret{1, 2, 3};
 constexpr Nanos block_time = 100ms;
-/// From capture until a batch is surely on a healthy disk, with room for the error of the axis.
+/// From capture until a batch is surely on a healthy disk.
 constexpr Nanos time_to_spool = 1500ms;
 /// For a disk to finish the slow job that it had begun.
 constexpr Nanos time_to_recover = 4s;
@@ -42,8 +42,7 @@ Result<> ProbeMachine::launch(fakes::Host& host) {
                                      {stage_.network, name(), secret, stage_.members, kind_}, on_end);
   SOJOURN_TRY(started);
   probe_ = std::move(*started);
-  stopping_ = false;
-  spooling_from_ = world.now();
+  stopping_ = has_frames_ = false;
   host.schedule(dice_.between(1ms, block_time), [this] { capture(); });
   return {};
 }
@@ -63,7 +62,11 @@ void ProbeMachine::capture() {
   const packet::CaptureBlock block = take_frames();
   probe_->consume(block, {host()->steady_now(), host()->wall_now()});
   if (block.ended) return;
-  note_spooling();
+  // A stream begins with its first frame.
+  if (!has_frames_) spooling_from_ = world.now();
+  has_frames_ |= !block.frames.empty();
+  // A stream shows that time has passed only by its next frame.
+  if (!block.frames.empty()) note_spooling();
   host()->schedule(block_time, [this] { capture(); });
 }
 
@@ -73,7 +76,11 @@ void ProbeMachine::note_spooling() {
   if (now - std::exchange(captured_at_, now) > 2 * block_time)
     spooling_well_from_ = std::max(spooling_well_from_, now + time_to_spool);
   if (ailments != Ailments{.kept_down = ailments.kept_down}) spooling_well_from_ = now + time_to_recover;
-  if (now >= spooling_well_from_) spooled_.add({slot_at(spooling_from_ + time_to_spool), slot_at(now - time_to_spool)});
+  const auto stamp_at = [&](Nanos time) {
+    return stage_.plan.emulation->stamp(tap(), time - stage_.plan.traffic_begin()) / 1ms;
+  };
+  if (now >= spooling_well_from_)
+    spooled_.add({stamp_at(spooling_from_ + 2 * slot_length), stamp_at(now - time_to_spool)});
 }
 
 }  // namespace sojourn::simulation

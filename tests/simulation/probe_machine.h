@@ -17,7 +17,7 @@ class ProbeMachine final : public Machine {
   [[nodiscard]] const emulator::Tap& tap() const { return stage_.plan.emulation->taps()[tap_]; }
   /// Its capture is over, and all of it is acknowledged.
   [[nodiscard]] bool finished() const { return switched_off; }
-  /// The slots that it captured and had time to spool, on a disk that kept them. It owes a batch for each.
+  /// The stamps, in milliseconds, that it captured and had time to spool on a disk that kept them.
   [[nodiscard]] const RangeSet& spooled() const { return spooled_; }
 
   /// As SIGTERM does.
@@ -44,6 +44,7 @@ class ProbeMachine final : public Machine {
   std::unique_ptr<probe::Probe> probe_;
   Nanos captured_at_{};
   bool stopping_ = false;
+  bool has_frames_ = false;
   Nanos spooling_from_{};
   Nanos spooling_well_from_{};
   RangeSet spooled_;

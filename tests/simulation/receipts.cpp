@@ -18,6 +18,7 @@ void Receipts::acknowledge(const batch::Report& report) {
   if (batch == nullptr) return;
   const Slot slot = batch->header.slot;
   Account& account = accounts_[batch->header.probe];
+  account.acknowledged_clocks.push_back(batch->header.clock);
   if (account.acknowledged.contains(slot)) return;
   account.acknowledged.add(slot);
   const auto retired = retired_until_.find(batch->header.probe);

@@ -14,6 +14,7 @@ class Receipts {
   struct Account {
     std::map<Slot, batch::Batch> offered;
     RangeSet acknowledged;  ///< Batches.
+    std::vector<batch::ClockEvidence> acknowledged_clocks;
     RangeSet declared_gone;
     /// A gap was declared before the batch was acknowledged, or two runs offered it. Either outcome is right.
     RangeSet contested;

@@ -1,0 +1,79 @@
+#include "simulation/simulation.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/describe/enum_to_string.hpp>
+#include <thread>
+
+namespace sojourn::simulation {
+namespace {
+
+#ifdef SOJOURN_SANITIZED
+constexpr uint64_t seeds = 12;
+#else
+constexpr uint64_t seeds = 200;
+#endif
+
+class Simulation : public testing::Test {
+ protected:
+  Simulation() { spdlog::set_level(spdlog::level::off); }
+
+  const unsigned threads = std::thread::hardware_concurrency();
+};
+
+TEST_F(Simulation, KeepsEveryPromise) {
+  simulate_all(1, seeds, {}, threads, [](uint64_t seed, const Outcome& outcome) {
+    EXPECT_EQ(describe(seed, outcome), "") << "replay it with: simulate --verbose --seeds " << seed;
+    return true;
+  });
+}
+
+TEST_F(Simulation, ASeedReplaysARunAndItsFailure) {
+  for (const Bug bug : {Bug::none, Bug::count_a_resend}) {
+    const Options options{bug, {Trouble::blackout, Trouble::isolation, Trouble::probe_crash, Trouble::late_swaps}};
+    std::map<uint64_t, Outcome> outcomes;
+    simulate_all(1, 2, options, 2,
+                 [&](uint64_t seed, const Outcome& outcome) { return outcomes.emplace(seed, outcome).second; });
+    EXPECT_TRUE(simulate(2, options) == outcomes.at(2));
+    EXPECT_TRUE(simulate(1, options) == outcomes.at(1));
+    EXPECT_NE(outcomes.at(1).trace, outcomes.at(2).trace);
+    EXPECT_EQ(outcomes.at(1).broken.empty() && outcomes.at(2).broken.empty(), bug == Bug::none);
+  }
+}
+
+struct Planted {
+  Bug bug;
+  std::vector<Trouble> faults;
+  Promise broken;
+};
+
+class PlantedBug : public Simulation, public testing::WithParamInterface<Planted> {};
+
+TEST_P(PlantedBug, IsCaughtByItsChecker) {
+  const auto& [bug, faults, broken] = GetParam();
+  bool caught = false;
+  simulate_all(1, 50, {bug, faults}, 1, [&, broken = broken](uint64_t /*seed*/, const Outcome& outcome) {
+    caught = outcome.broken.contains(broken);
+    return !caught;
+  });
+  EXPECT_TRUE(caught);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, PlantedBug,
+    testing::Values(Planted{Bug::acknowledge_before_sync, {Trouble::blackout}, Promise::saved_survives},
+                    Planted{Bug::acknowledge_on_arrival, {Trouble::isolation}, Promise::saved_survives},
+                    Planted{
+                        Bug::spool_without_sync, {Trouble::probe_cut, Trouble::probe_crash}, Promise::saved_survives},
+                    Planted{Bug::serve_before_commit, {Trouble::collector_crash}, Promise::final_stays},
+                    Planted{Bug::assume_swaps_win, {Trouble::late_swaps}, Promise::progress},
+                    Planted{Bug::dawdle_over_swaps, {Trouble::slow_links}, Promise::final_in_time},
+                    Planted{Bug::overrate_links, {Trouble::probe_cut}, Promise::within_budget},
+                    Planted{Bug::ignore_health, {Trouble::probe_crash}, Promise::no_false_loss},
+                    Planted{Bug::count_a_resend, {Trouble::probe_cut}, Promise::counts_once},
+                    Planted{Bug::trust_clocks, {Trouble::wrong_clock}, Promise::bounds_hold}),
+    [](const auto& one) { return boost::describe::enum_to_string(one.param.bug, ""); });
+
+}  // namespace
+}  // namespace sojourn::simulation
