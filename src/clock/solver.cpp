@@ -8,9 +8,15 @@
 namespace sojourn::clock {
 namespace {
 
-/// A lane with this many crossings bounds its own hops, and needs only a few hop samples for its quieter pairs.
-constexpr size_t ample_crossings = 512;
-constexpr size_t thin_hop_depth = 2;
+/// A lane with many crossings within its sites bounds its own hops, and needs few hop samples for its quieter pairs.
+size_t hop_depth(std::span<const Timeline> timelines, std::span<const Crossing> crossings) {
+  constexpr ptrdiff_t ample = 384;
+  constexpr size_t thin_depth = 2;
+  const auto within_a_site = [&](const Crossing& crossing) {
+    return timelines[crossing.from].probe().site == timelines[crossing.to].probe().site;
+  };
+  return std::ranges::count_if(crossings, within_a_site) >= ample ? thin_depth : batch::most_hop_samples;
+}
 
 bool breaks_causality(const config::Network& network, std::span<const Timeline> timelines, const Crossing& crossing) {
   const Timeline& from = timelines[crossing.from];
@@ -59,9 +65,7 @@ struct Solution::State {
         anchors_sufficed(anchors_suffice(network, timelines, crossings)),
         traffic(anchors_sufficed ? Traffic()
                                  : summarise(timelines, second, crossings,
-                                             hop_crossings(timelines, crossings.size() >= ample_crossings
-                                                                          ? thin_hop_depth
-                                                                          : batch::most_hop_samples))),
+                                             hop_crossings(timelines, hop_depth(timelines, crossings)))),
         solved(consistent_graph(network, timelines, traffic)),
         timekeeper(network, second, timelines, traffic, solved),
         answers(probes.size() * probes.size()) {}

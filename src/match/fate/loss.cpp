@@ -21,7 +21,7 @@ bool undecided(const Packet& packet) { return packet.fate == Fate::missing || pa
 
 /// What lone packets say about the two ends' clocks.
 struct Agreement {
-  bool holds = true;
+  NodeSet doubted = 0;  // The near probes whose packets' waits the clocks may have cut short.
   /// On the far stage's axis, a packet that is delivered arrives within these times of leaving.
   DelayRange delays;
 };
@@ -29,6 +29,7 @@ struct Agreement {
 struct Witnesses {
   size_t timely = 0;
   size_t early = 0;  // Seen at the far stage long before the near one.
+  NodeSet early_at = 0;
   Time fastest = INT64_MAX;
   Time last_timely = INT64_MIN;
   Time last_untimely = INT64_MIN;
@@ -42,6 +43,7 @@ struct Witnesses {
           const bool too_early = delay < -window.slack - lie_tolerance;
           const bool untimely = too_early || delay > window.loss_wait;
           early += too_early ? 1 : 0;
+          early_at |= too_early ? only(seen.node) : 0;
           timely += untimely ? 0 : 1;
           fastest = std::min(fastest, delay);
           Time& last = untimely ? last_untimely : last_timely;
@@ -62,13 +64,15 @@ Agreement agreement_of(const Window& window) {
   }
   // A far clock that leads cuts the wait short, and shows in packets coming back. One that lags only needs room.
   const Time room = time_of(window.own_slots.begin - window.witness_slots().begin);
-  agreement.holds = !reverse.show_a_lie() && !(forward.show_a_lie() && -agreement.delays.least > room);
+  const NodeSet all = window.route.stages[window.from];
+  if (reverse.show_a_lie()) agreement.doubted = -reverse.fastest > room ? all : reverse.early_at;
+  if (forward.show_a_lie() && -agreement.delays.least > room) agreement.doubted = all;
   if (!window.assumed) return agreement;
 
   const Time last_timely = std::max(forward.last_timely, reverse.last_timely);
   const Time last_untimely = std::max(forward.last_untimely, reverse.last_untimely);
   const bool stepped_since = last_timely < time_of(window.own_slots.end) && last_untimely > last_timely;
-  agreement.holds &= forward.timely + reverse.timely > 0 && !stepped_since;
+  if (forward.timely + reverse.timely == 0 || stepped_since) agreement.doubted = all;
   // The far clock leads by no more than the fastest packet seems to take.
   if (forward.timely > 0) {
     agreement.delays = {std::min<Time>(forward.fastest - copy_spacing, 0),
@@ -184,7 +188,7 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   const auto caught = caught_missing(window);
   for_each_undecided([&](Packet& packet) { excuse(window, agreement, caught, packet); });
   for_each_undecided([&](Packet& packet) {
-    if (agreement.holds) {
+    if ((agreement.doubted & only(packet.sent->node)) == 0) {
       packet.fate = Fate::lost;
     } else {
       packet.give_up(Reason::clock_uncertain, window.route.stages[window.to]);
