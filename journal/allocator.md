@@ -1,0 +1,25 @@
+# The allocator
+
+**Problem.** A collector's profile had 15 to 21% in glibc's `malloc` and `free`. Batches and verdicts are allocated on one
+thread and freed on another, which glibc does slowly.
+
+**Options.** `matcher_bench`, with each library preloaded, one run each on a busy machine, in ns a record:
+
+| Allocator | Whole captures | Live |
+|---|---|---|
+| glibc | 271 | 887 |
+| mimalloc | 187 | 873 |
+| jemalloc | 184 | 670 |
+
+We link jemalloc (e700856).
+
+**A wrong guess.** The next profile, on separate machines, had 13% in page faults and zeroing, so we tried fewer arenas and
+huge pages: `MALLOC_CONF=narenas:2,oversize_threshold:0,thp:always`. A first run looked 9% better. Three alternating pairs
+of `sojourn bench --sites 8 --duration 14` did not bear that out.
+
+| Settings | Collectors' cores | Largest collector, MiB | Largest probe, MiB |
+|---|---|---|---|
+| Default | 0.83, 0.77, 0.83 | 251, 255, 255 | 31 |
+| Tuned | 0.79, 0.82, 0.94 | 240, 242, 236 | 37 |
+
+It saves 6% of a collector's memory and no time, so the defaults stay.
