@@ -25,7 +25,11 @@ Result<std::string> ClusterClient::get(const api::Target& target) {
   return body;
 }
 
-Result<api::Page> ClusterClient::get_page(const api::Target& target) { return get(target).and_then(api::parse_page); }
+Result<api::Page> ClusterClient::get_page(const api::Target& target) {
+  Result<api::Page> page = get(target).and_then(api::parse_page);
+  if (page && !page->unavailable.empty()) move_on();
+  return page;
+}
 
 Result<std::vector<results::Row>> ClusterClient::get_rows(const api::Target& target) {
   Result<std::vector<results::Row>> rows = read_pages(target);
@@ -42,10 +46,7 @@ Result<std::vector<results::Row>> ClusterClient::read_pages(const api::Target& t
     if (cursor) next.add("cursor", *cursor);
     Result<api::Page> page = get_page(next);
     SOJOURN_TRY(page);
-    if (!page->unavailable.empty()) {
-      move_on();
-      return fail("unavailable: {}", page->unavailable.front());
-    }
+    if (!page->unavailable.empty()) return fail("unavailable: {}", page->unavailable.front());
     std::ranges::move(page->rows, std::back_inserter(rows));
     cursor = page->next;
   } while (cursor);

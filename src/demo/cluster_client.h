@@ -8,7 +8,8 @@ namespace sojourn::demo {
 /// One for each collector.
 using Apis = std::vector<api::ClientSettings>;
 
-/// Stays with one collector, and moves to the next whenever a request fails. One thread at a time may use it.
+/// Stays with one collector, and moves to the next whenever a request fails or part of an answer is unavailable.
+/// One thread at a time may use it.
 class ClusterClient {
  public:
   /// Starts at the collector `first`, counted round `apis`.
