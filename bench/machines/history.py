@@ -112,8 +112,8 @@ def judge_answers(answers: list[Answer], lives: dict[Group, Life], start: int) -
                 yield rule, f"{where} {' '.join(group[1:])} {detail}"
 
 
-def judge_streams(answers: list[Answer], lives: dict[Group, Life]) -> Iterator[Violation]:
-    """Each stream must give every final group once. One that its collector could not finish is named as such."""
+def judge_streams(answers: list[Answer], lives: dict[Group, Life], start: int) -> Iterator[Violation]:
+    """Each stream must give every final group once, if its collector gave a whole answer well after it was final."""
     streams: dict[tuple[str, str], set[Group]] = defaultdict(set)
     for answer in answers:
         if answer.route == "stream":
@@ -127,14 +127,14 @@ def judge_streams(answers: list[Answer], lives: dict[Group, Life]) -> Iterator[V
     }
     for (api, site), given in streams.items():
         for group, life in lives.items():
-            belongs = (group.src_site, group.segment, group.kind) == (site, "wan", "path")
+            belongs = (group.src_site, group.segment, group.kind) == (site, "wan", "path") and group.time >= start
             if belongs and group not in given and life.final_at + PROMISED_S < last_whole.get((api, site), 0):
                 yield "stream_skipped", f"{api} {group}"
 
 
 def judge(answers: list[Answer], start: int, end: int) -> dict[str, list[str]]:
     lives = trace_lives(answers)
-    violations = [*judge_answers(answers, lives, start), *judge_streams(answers, lives)]
+    violations = [*judge_answers(answers, lives, start), *judge_streams(answers, lives, start)]
     followed = {answer.query["src_site"] for answer in answers if answer.route == "stream"}
     for group, life in lives.items():
         read_to_the_end = group.src_site in followed and (group.segment, group.kind) == ("wan", "path")
