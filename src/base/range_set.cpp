@@ -34,6 +34,12 @@ bool RangeSet::overlaps(Range range) const {
   return first_past(range.begin)->begin < range.end;
 }
 
+int64_t RangeSet::size() const {
+  int64_t values = 0;
+  for (const Range range : ranges_) values += range.end - range.begin;
+  return values;
+}
+
 RangeSet& RangeSet::operator|=(const RangeSet& other) {
   if (&other != this) {
     for (const Range range : other) add(range);

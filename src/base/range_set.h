@@ -28,6 +28,8 @@ class RangeSet {
   /// The ranges are in order, and neither empty nor touching.
   [[nodiscard]] auto begin() const { return ranges_.begin(); }
   [[nodiscard]] auto end() const { return ranges_.end(); }
+  /// How many values it holds.
+  [[nodiscard]] int64_t size() const;
   [[nodiscard]] size_t range_count() const { return ranges_.size(); }
 
   RangeSet& operator|=(const RangeSet& other);

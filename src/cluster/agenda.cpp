@@ -16,14 +16,27 @@ constexpr Nanos sweep_period = 1s;
 constexpr Second live_margin_seconds = 4;
 constexpr Second longest_lag_seconds = 60;
 constexpr Second seconds_per_hour = 3600;
+constexpr Nanos minute_closed_after = 10s;
+constexpr Nanos hour_closed_after = 5min;
 constexpr Second backlog_seconds = 10;
 constexpr Nanos backlog_quiet = 400ms;
 constexpr Nanos longest_gathering = 8s;
 constexpr size_t most_questions = 8192;
 
-Second hour_of(Second second) {
-  return std::chrono::seconds(std::chrono::floor<std::chrono::hours>(std::chrono::seconds(second))).count();
+Second round_down(Second second, Second step) { return second - (second % step + step) % step; }
+
+/// Enough for roll-ups to turn final, and no more, since a capture that is replayed later cannot add to final seconds.
+/// What follows the last batch is the likeliest to get one, so it is given time.
+RangeSet around(const RangeSet& near, Nanos quiet_for) {
+  const Second step = quiet_for > hour_closed_after ? seconds_per_hour : quiet_for > minute_closed_after ? 60 : 1;
+  const Second end = round_down(near.hull().end + step - 1, step);
+  RangeSet hours;
+  for (const SlotRange range : near)
+    hours.add({round_down(range.begin, seconds_per_hour),
+               std::min(round_down(range.end, seconds_per_hour) + seconds_per_hour, end)});
+  return hours;
 }
+
 SlotRange seconds_before(Second end) { return {earliest_slot, end}; }
 /// The first second that has not yet passed `checkpoint` when the probes have reported through `progress`.
 Second first_short_of(Slot checkpoint, Slot progress) { return second_of(progress - checkpoint); }
@@ -125,11 +138,8 @@ void Agenda::survey_lane(size_t index, const store::FinalRanges& final, Nanos no
   }
   const RangeSet complete = unfinished & low->complete & high->complete;
   lane.ripe = complete & near;
-  // Enough for the hour's roll-up. Any more would shut out an older capture that is replayed later.
-  lane.idle = {};
-  for (const SlotRange range : near)
-    lane.idle.add({hour_of(range.begin), std::min(hour_of(range.end) + seconds_per_hour, near.hull().end)});
-  lane.idle &= complete - near;
+  if (std::exchange(lane.near_end, near.hull().end) != near.hull().end) lane.near_end_at = now;
+  lane.idle = around(near, now - lane.near_end_at) & (complete - near);
   RangeSet changed = low->changed | high->changed;
   if (!lane.wide.empty()) changed |= lane.wide & (low->changed_widely | high->changed_widely);
   changed &= lane.open;
@@ -166,9 +176,7 @@ RangeSet Agenda::backlog_due(LaneState& lane, Nanos now) const {
   // Seconds that wait for another probe never ripen, but those well behind the newest input have all they will get.
   const SlotRange reach = atlas_->era_at(old.hull().end).reach(0, Reach::usual);
   old &= lane.ripe | RangeSet(seconds_before(old.hull().end - second_of(reach.end - reach.begin)));
-  Second count = 0;
-  for (const SlotRange range : old) count += range.end - range.begin;
-  if (count < backlog_seconds && now - lane.backlog_taken_at < longest_gathering) return {};
+  if (old.size() < backlog_seconds && now - lane.backlog_taken_at < longest_gathering) return {};
   lane.backlog_taken_at = now;
   return old;
 }

@@ -16,7 +16,7 @@ class Agenda {
   struct LaneState {
     RangeSet open;     ///< Has a batch in reach, and is not wholly final.
     RangeSet ripe;     ///< Open, with all of its usual reach there.
-    RangeSet idle;     ///< Lies in gaps of all the probes, with a batch later on. It has no rows, and is not final yet.
+    RangeSet idle;     ///< Lies in gaps of all the probes. It has no rows, and is not final yet.
     RangeSet stale;    ///< Input has come since it was judged.
     RangeSet due;      ///< To be judged as soon as may be.
     RangeSet in_hand;  ///< Being judged.
@@ -27,6 +27,8 @@ class Agenda {
     /// Seconds whose provisional rows may have been served before, and are not on the board. By results::RowKind.
     std::array<RangeSet, 2> unshown;
     Slot progress = earliest_slot;
+    Second near_end = earliest_slot;  ///< Of the seconds that have a batch in reach.
+    Nanos near_end_at{};
     Nanos backlog_grew_at{};
     Nanos backlog_taken_at{};
   };
@@ -52,8 +54,8 @@ class Agenda {
   /// Whether the second's loss wait is over, so that a reader is waiting for it.
   [[nodiscard]] bool is_urgent(Second second) const { return second < urgent_before_; }
   /// Judging has fallen behind the input.
-[[nodiscard]] bool lags() const { return lags_; }
-/// No live second that is still to be judged reads before this.
+  [[nodiscard]] bool lags() const { return lags_; }
+  /// No live second that is still to be judged reads before this.
   [[nodiscard]] Slot oldest_live_slot() const;
   [[nodiscard]] std::optional<Docket> take(SlotRange seconds, const store::FinalRanges& final);
   /// The oldest that can finish, or else the newest that cannot.
@@ -94,7 +96,7 @@ class Agenda {
   Second live_from_ = second_of(earliest_slot);
   Second urgent_before_ = second_of(earliest_slot);
   bool lags_ = false;
-Nanos swept_at_{};
+  Nanos swept_at_{};
   uint64_t gap_changes_seen_ = 0;
 };
 

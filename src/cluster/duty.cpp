@@ -118,17 +118,21 @@ void Duty::review() {
   if (agreement.can_commit()) could_commit_at_ = now;
   Condition condition{.intact = intact_ & held_,
                       .whole = whole_ & held_,
-                      .able = shop_.intake.disk_problem() ? 0 : caught_up_ & held_,
+                      .able = shop_.intake.disk_problem() ? 0 : caught_up_ & held_ & ~puller_.behind(),
                       .commits = agreement.synced() && now - could_commit_at_ < etcd_patience,
-                      .synced = agreement.synced()};
+                      .synced = agreement.synced(),
+                      .disk_fails = shop_.intake.disk_problem().has_value()};
   for (Shard shard = 0; shard < shard_count; ++shard) {
-    if (has(caught_up_ & held_, shard) && should_act(shard, condition.commits)) condition.acting |= only(shard);
+    if (has(caught_up_ & held_, shard) && should_act(shard, condition)) condition.acting |= only(shard);
   }
   review_losses(condition);
   condition.losses_before = losses_before_;
   condition.saved_level_before = saved_level_before_;
   peers_.set_condition(condition);
-  for (Shard shard = 0; shard < shard_count; ++shard) workers_[shard].set_acting(has(condition.acting, shard));
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    if (!workers_[shard].acting()) watches_[shard].acting_since = now;
+    workers_[shard].set_acting(has(condition.acting, shard));
+  }
 }
 
 void Duty::show_losses_before(Second second) {
@@ -156,8 +160,9 @@ void Duty::review_losses(const Condition& own) {
     level_before_ = std::max(level_before_, level_at(std::min(slot, shop_.intake.known_through())));
 }
 
-bool Duty::should_act(Shard shard, bool commits) {
-  const bool failing = shop_.intake.disk_problem().has_value();
+bool Duty::should_act(Shard shard, const Condition& own) {
+  const bool failing = !has(own.able, shard);
+  const Nanos now = shop_.loop.steady_now();
   bool passed_self = false;
   bool alone = !has(shop_.agreement.lone(), shard);
   int ahead = 0;
@@ -166,8 +171,12 @@ bool Duty::should_act(Shard shard, bool commits) {
     const Peer* peer = peers_.find(name);
     if (peer == nullptr || !peer->reachable) continue;
     alone = false;
-    if ((!passed_self || failing) && has(peer->condition.able, shard) && (peer->condition.commits || !commits)) ++ahead;
-if (!passed_self && failing && has(peer->condition.acting & ~peer->condition.able, shard)) ++ahead;
+    // One that has only just come back may not know yet how much it lacks.
+    const bool returning = !peer->is_steady(now) && watches_[shard].acting_since < peer->reachable_since;
+    if (returning && !failing && workers_[shard].acting()) continue;
+    if ((!passed_self || failing) && has(peer->condition.able, shard) && (peer->condition.commits || !own.commits))
+      ++ahead;
+    if (!passed_self && failing && has(peer->condition.acting & ~peer->condition.able, shard)) ++ahead;
   }
   // With no second disk nothing new can be judged. This is also how things look after a pause.
   if (alone) return workers_[shard].acting();

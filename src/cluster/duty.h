@@ -32,6 +32,7 @@ class Duty {
     Nanos looked_at{};
     std::optional<Nanos> ripe_since;
     Nanos stepping_in_until{};
+    Nanos acting_since{};
   };
 
   void follow_placement();
@@ -40,7 +41,7 @@ class Duty {
   [[nodiscard]] bool is_written_off(const Peer& peer) const;
   void review_disk();
   void review_losses(const Condition& own);
-  [[nodiscard]] bool should_act(Shard shard, bool commits);
+  [[nodiscard]] bool should_act(Shard shard, const Condition& own);
   [[nodiscard]] bool proposer_has_stalled(Shard shard, int ahead);
 
   Workshop shop_;

@@ -77,6 +77,20 @@ TEST(Faults, ACutOffCollectorNamesWhatItCannotVouchFor) {
   }
 }
 
+TEST(Faults, AReturningCollectorLeadsOnlyOnceItIsLevel) {
+  Running rig;
+  rig.isolate("c1", false);
+  rig.world.run_for(15s);
+  rig.servers["c1"].host->set_pool_delay(Pool::disk, 1500ms);
+  rig.world.heal_all();
+  rig.worst_time_to_final = {};
+  rig.world.run_for(2s);
+  EXPECT_EQ(rig.servers["c1"].collector->self().shards_led, 0U);
+  rig.servers["c1"].host->set_pool_delay(Pool::disk, 1ms);
+  rig.expect_everything_final();
+  EXPECT_LT(rig.worst_time_to_final, 4s);
+}
+
 TEST(Faults, WithoutEtcdSavingAndProvisionalRowsGoOn) {
   Running rig;
   rig.world.etcd().available = false;

@@ -150,7 +150,7 @@ std::optional<Error> Intake::disk_problem() const {
 
 bool Intake::disks_are_failing() const {
   return disk_problem() || !can_make_copies() || std::ranges::any_of(peers_.all(), [](const Peer* peer) {
-           return peer->reachable && peer->condition.able != peer->shards;
+           return peer->reachable && peer->condition.disk_fails;
          });
 }
 

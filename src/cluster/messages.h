@@ -29,6 +29,7 @@ struct Condition {
   ShardSet acting = 0;  ///< It matches, and has the provisional rows.
   bool commits = false;
   bool synced = false;
+  bool disk_fails = false;
   /// Provisional rows show losses only before this second. It moves only while etcd is away and every collector is
   /// level, since a loss that one of them shows must be shown by whichever is asked next.
   Second losses_before = earliest_slot;

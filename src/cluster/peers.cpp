@@ -62,8 +62,8 @@ struct Peers::Link : Peer {
   Stream control;
   Stream bulk;
   Nanos dialled{};
-int beats_since_dial = 0;
-int silent_beats = 0; // Since its echo last advanced. A busy peer's echoes come late, but they come.
+  int beats_since_dial = 0;
+  int silent_beats = 0;  // Since its echo last advanced. A busy peer's echoes come late, but they come.
 
   std::deque<std::unique_ptr<Connection>> unnamed;  // Their hello will say which they are.
   std::unique_ptr<Connection> bulk_in;
@@ -123,7 +123,9 @@ void Peers::set_condition(const Condition& condition) {
 }
 
 void Peers::tick() {
-beats_with_one_peer_ = std::ranges::count_if(members_, &Peer::reachable) == 1 ? std::min(beats_with_one_peer_ + 1, last_after_beats + 1) : 0;
+  beats_with_one_peer_ = std::ranges::count_if(members_, &Peer::reachable) == 1
+                             ? std::min(beats_with_one_peer_ + 1, last_after_beats + 1)
+                             : 0;
   for (auto& [name, link] : links_) {
     if (!link->address) refuse(*link, {});
     link->silent_beats = std::min(link->silent_beats + 1, redial_after_beats);
@@ -138,7 +140,7 @@ beats_with_one_peer_ = std::ranges::count_if(members_, &Peer::reachable) == 1 ? 
 
 void Peers::dial(Link& link) {
   link.dialled = loop_.steady_now();
-link.beats_since_dial = 0;
+  link.beats_since_dial = 0;
   for (const bool bulk : {false, true}) {
     Stream& stream = link.stream(bulk) = {transport_.connect({link.name, *link.address})};
     const auto on_close = [this, &link, &stream](const Error& error) {
@@ -289,9 +291,9 @@ void Peers::receive(Link& link, const Hello& hello) {
 void Peers::receive(Link& link, const Beat& beat) {
   link.last_beat = beat.sent;
   if (beat.echoed_session == session_ && beat.echoed > link.heard_through) {
-link.heard_through = beat.echoed;
-link.silent_beats = 0;
-}
+    link.heard_through = beat.echoed;
+    link.silent_beats = 0;
+  }
   if (beat.urgent) this->beat(link, false);
   const bool changed = std::exchange(link.condition, beat.condition) != beat.condition;
   judge_reach(link);
@@ -301,11 +303,13 @@ link.silent_beats = 0;
 
 void Peers::judge_reach(Link& link) {
   const Nanos now = loop_.steady_now();
-  const int patience = link.reachable && beats_with_one_peer_ > last_after_beats ? last_unreachable_after_beats : unreachable_after_beats;
-const bool reachable = link.control.open && link.bulk.open && link.in && link.bulk_in && link.heard_through != 0ns &&
+  const int patience = link.reachable && beats_with_one_peer_ > last_after_beats ? last_unreachable_after_beats
+                                                                                 : unreachable_after_beats;
+  const bool reachable = link.control.open && link.bulk.open && link.in && link.bulk_in && link.heard_through != 0ns &&
                          link.silent_beats < patience;
   if (reachable) link.reachable_at = now;
   if (std::exchange(link.reachable, reachable) == reachable) return;
+  link.reachable_since = now;
   spdlog::info("collector {} is {}", link.name, reachable ? "reachable" : "unreachable");
   std::vector<uint64_t> failed;
   for (const auto& [id, call] : calls_) {

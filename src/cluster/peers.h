@@ -14,11 +14,15 @@ struct Peer {
   ShardSet shards = 0;  ///< Those that it is a replica of.
   bool reachable = false;
   Nanos reachable_at{};  ///< The last time it was, or when this collector first knew of it.
+  Nanos reachable_since{};
   /// On our steady clock: everything that it had said by then has arrived.
   Nanos heard_through{};
   Condition condition;
   store::Inventory inventory;
   std::string problem;
+
+  /// Reachable for long enough that each side has found out what it missed.
+  [[nodiscard]] bool is_steady(Nanos now) const { return reachable && now - reachable_since > 1500ms; }
 };
 
 class Peers {
@@ -115,7 +119,7 @@ class Peers {
   uint64_t last_call_;
   Nanos last_beat_{};
   int beats_with_one_peer_ = 0;
-Condition condition_;
+  Condition condition_;
   std::map<std::string, std::unique_ptr<Link>> links_;
   std::vector<Peer*> members_;
   std::map<uint64_t, Call> calls_;

@@ -10,6 +10,7 @@ namespace {
 constexpr Nanos look_period = 150ms;
 /// While every link is up, what is lacking is more likely queued than lost, and pulling it would add to the load.
 constexpr int calm_periods = 5;
+constexpr int64_t behind_slots = 6;
 constexpr size_t most_parts_per_pull = 512;
 constexpr size_t largest_reply_bytes = 4 << 20;
 
@@ -84,8 +85,9 @@ Puller::Puller(Loop& loop, const Agreement& agreement, Peers& peers, Intake& int
     : loop_(loop), agreement_(agreement), peers_(peers), intake_(intake), chains_(chains), store_(store) {
   peers.serve<Pull>([this](const Pull& request, const Peers::Respond<Pull>& respond) { serve(request, respond); });
   repeat(loop, look_period, [this] {
-    const bool calm = peers_.condition().able == agreement_.held() && peers_.condition().intact == agreement_.held() &&
-                      std::ranges::all_of(peers_.all(), &Peer::reachable);
+    const bool calm =
+        peers_.condition().able == agreement_.held() && peers_.condition().intact == agreement_.held() &&
+        std::ranges::all_of(peers_.all(), [this](const Peer* peer) { return peer->is_steady(loop_.steady_now()); });
     if (calm && ++periods_ % calm_periods != 0) return;
     for (Peer* peer : peers_.all()) look(*peer);
   });
@@ -98,6 +100,15 @@ ShardSet Puller::caught_up(const Peer& peer, Nanos since) const {
     if (source->second.caught_up_to[shard] > since) shards |= only(shard);
   }
   return shards;
+}
+
+ShardSet Puller::behind() const {
+  ShardSet shards = 0;
+  for (const Peer* peer : peers_.all()) {
+    if (const auto source = sources_.find(peer->name); peer->reachable && source != sources_.end())
+      shards |= source->second.behind;
+  }
+  return shards & agreement_.held();
 }
 
 /// Where two runs offer one slot, the batch that reached two disks first stands, and the other is not spread.
@@ -173,7 +184,11 @@ void Puller::look(Peer& peer) {
   }
   overdue = keep_needed(std::move(overdue));
   ShardSet caught_up = shards & source.looked_for;
-  for (const store::Holding& holding : overdue) caught_up &= ~holding.shards;
+  for (const store::Holding& holding : overdue) {
+    caught_up &= ~holding.shards;
+    if (holding.slots.size() >= behind_slots) source.behind |= holding.shards;
+  }
+  source.behind &= ~caught_up;
   for (const Shard shard : each(caught_up)) source.caught_up_to[shard] = source.looked_at;
   source.looked_at = peer.heard_through;
   source.looked_for = shards;

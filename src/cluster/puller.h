@@ -18,6 +18,9 @@ class Puller {
   /// The held shards for which this disk has all that `peer` had at `since`.
   [[nodiscard]] ShardSet caught_up(const Peer& peer, Nanos since) const;
 
+  /// The held shards that lack so much of what a peer has that it should do the matching.
+  [[nodiscard]] ShardSet behind() const;
+
  private:
   struct Source {
     /// What was lacking at the last look. Only that is pulled, as anything newer is probably on its way.
@@ -25,6 +28,7 @@ class Puller {
     Nanos looked_at{};  ///< The peer's heard_through at that look.
     ShardSet looked_for = 0;
     std::array<Nanos, shard_count> caught_up_to{};
+    ShardSet behind = 0;
     bool pulling = false;
   };
 

@@ -110,7 +110,7 @@ batch::Batch Rig::batch_of(const std::string& name, Slot slot) const {
 void Rig::offer(const std::string& name, batch::Report report) {
   const auto* gap = std::get_if<batch::Gap>(&report);
   const Slot slot = gap != nullptr ? gap->slots.begin : std::get<batch::Batch>(report).header.slot;
-  probes[name].unacknowledged[{slot, ++reports_}] = {std::move(report), {}};
+  probes[name].unacknowledged[{slot, ++reports_}].first = std::move(report);
 }
 
 void Rig::go_live(const std::string& name) {

@@ -109,6 +109,13 @@ TEST(Saving, ReplaysOldFilesOneAfterAnotherAndASecondSetLater) {
   EXPECT_EQ(hours[0].state, State::final) << "the time before and between the files holds up a roll-up";
   rig.world.run_for(40s);
   EXPECT_EQ(rig.status("c1").oldest_unfinished, std::nullopt);
+  const auto last = rig.ask("c2", {.start = long_ago + 1059,
+                                   .end = long_ago + 1060,
+                                   .step = 60,
+                                   .segment = results::Segment::wan,
+                                   .state = State::final})
+                        .rows;
+  EXPECT_EQ(last.size(), 2U) << "the end of the last file holds up its minute";
   EXPECT_EQ(rig.servers["c2"].collector->self().input_bytes, 0U);
 }
 
