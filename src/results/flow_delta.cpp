@@ -47,14 +47,15 @@ unsigned write_address(uint8_t*& at, const Address& previous, const Address& add
   return masked;
 }
 
-void read_address(const uint8_t*& at, unsigned code, Address& address) {
+[[gnu::always_inline]] inline void read_address(const uint8_t*& at, unsigned code, Address& address) {
   if (code != masked) {
     const uint64_t kept = load<uint64_t>(&address[8]) & UINT64_MAX >> 16 * code;
     store(&address[8], kept | load<uint64_t>(at) << 32 << (32 - 16 * code));
     at += 2 * code;
     return;
   }
-  for (unsigned left = load<uint16_t>(std::exchange(at, at + 2)); left != 0; left &= left - 1) address[std::countr_zero(left)] = *at++;
+  for (unsigned left = load<uint16_t>(std::exchange(at, at + 2)); left != 0; left &= left - 1)
+    address[std::countr_zero(left)] = *at++;
 }
 
 template <typename T>

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-
 #include "results/figures_codec.h"
 #include "results/flow_delta.h"
 
@@ -74,8 +73,8 @@ class SheetWriter::TableWriter {
     if (flows_.view().empty()) return;
     ByteWriter sheet;
     sheet.reserve(flows_.view().size() + kinds_.size() * 24);
- put(sheet, rolled_up_);
- write_legend(sheet, kinds_, labels_);
+    put(sheet, rolled_up_);
+    write_legend(sheet, kinds_, labels_);
     sheet.raw(flows_.view());
     out_.push_back({name_, name_.table == Table::flows ? std::optional(outline_) : std::nullopt, sheet.take()});
     flows_.clear();
@@ -85,8 +84,6 @@ class SheetWriter::TableWriter {
   }
 
  private:
-  
-
   void end_flow() {
     if (flows_.view().empty()) outline_.first = flow_;
     write_flow_delta(flows_, outline_.last, flow_);
@@ -105,7 +102,7 @@ class SheetWriter::TableWriter {
   ByteWriter flows_;
   FlowKey flow_;
   ByteWriter rows_;  // Those of flow_.
- ByteWriter full_row_;
+  ByteWriter full_row_;
 };
 
 SheetWriter::SheetWriter(const SheetName& name, RowKind kind, const Labels& labels, std::vector<Sheet>& out)
@@ -135,13 +132,18 @@ SheetReader::SheetReader(SharedBytes bytes, Second time, Labels& labels, const L
   for (const Kind& kind : kinds_) wanted_.push_back(!wanted || wanted(labels[kind.terms.label]));
 }
 
-bool SheetReader::next_flow() {
+bool SheetReader::next_flow(const FlowKey& lowest) {
   in_.raw(rows_left());
-  if (in_.rest().empty()) return false;
-  read_flow_delta(in_, flow_);
-  const size_t size = in_.count();
-  after_rows_ = in_.rest().size() - size;
-  return !in_.failed();
+  while (!in_.rest().empty()) {
+    read_flow_delta(in_, flow_);
+    const size_t size = in_.count();
+    if (flow_ >= lowest) {
+      after_rows_ = in_.rest().size() - size;
+      return !in_.failed();
+    }
+    in_.raw(size);
+  }
+  return false;
 }
 
 bool SheetReader::next_row(Figures& figures) {

@@ -67,10 +67,10 @@ using LabelFilter = std::function<bool(const Label&)>;
 class SheetReader {
  public:
   /// Passes over the rows that `wanted`, if given, rejects.
- SheetReader(SharedBytes bytes, Second time, Labels& labels, const LabelFilter& wanted = {});
+  SheetReader(SharedBytes bytes, Second time, Labels& labels, const LabelFilter& wanted = {});
 
-  /// Moves to the next flow, past any rows of this one that were not read. False at the end.
-  [[nodiscard]] bool next_flow();
+  /// Moves to the next flow that is not before `lowest`, past any rows that were not read. False at the end.
+  [[nodiscard]] bool next_flow(const FlowKey& lowest = {});
   [[nodiscard]] const FlowKey& flow() const { return flow_; }
   /// Reads the flow's next row. False if it has no more.
   [[nodiscard]] bool next_row(Figures& figures);
@@ -85,7 +85,7 @@ class SheetReader {
   Second time_;
   bool rolled_up_ = false;
   Legend kinds_;
- boost::container::small_vector<bool, 16> wanted_;  ///< Beside the kinds.
+  boost::container::small_vector<bool, 16> wanted_;  ///< Beside the kinds.
   FlowKey flow_;
 };
 

@@ -56,11 +56,13 @@ class SheetMerger::Inputs {
 
   bool next_wanted_flow(SheetReader& reader) const {
     const std::span<const FlowKey> only = rules_.only_flows;
-    for (auto candidate = only.begin(); reader.next_flow();) {
+    for (const FlowKey* lowest = &rules_.first_flow; reader.next_flow(*lowest);) {
       const FlowKey& flow = reader.flow();
+      if (rules_.last_source && compare_addresses(flow.src, *rules_.last_source) > 0) return false;
       if (!only.empty()) {
-        if (*candidate < flow) candidate = std::lower_bound(candidate, only.end(), flow);
+        const auto candidate = std::ranges::lower_bound(only, flow);
         if (candidate == only.end()) return false;
+        lowest = &*candidate;
         if (*candidate != flow) continue;
       }
       if (!rules_.wants_flow || rules_.wants_flow(flow)) return true;

@@ -17,9 +17,11 @@ struct MergeRules {
   RowKind kind = RowKind::path;
   /// Adds up the rows of each flow, segment and `from`. Otherwise the sheets are of one second, and rows pass through.
   bool roll_up = false;
-  std::span<const FlowKey> only_flows; ///< In order. Empty to take all.
- std::function<bool(const FlowKey&)> wants_flow;  ///< Empty to take all.
-  LabelFilter wants_label;   ///< Empty to take all.
+  FlowKey first_flow;                              ///< Flows before it are passed over.
+  std::optional<Address> last_source;              ///< A sheet is read no further than this address.
+  std::span<const FlowKey> only_flows;             ///< In order. Empty to take all.
+  std::function<bool(const FlowKey&)> wants_flow;  ///< Empty to take all.
+  LabelFilter wants_label;                         ///< Empty to take all.
   size_t most_open_bytes = SIZE_MAX;               ///< The merge fails if it needs more at once.
 };
 

@@ -26,6 +26,24 @@ bool may_hold_flows(const Query& query, const results::Outline& outline) {
          });
 }
 
+Address last_address_of(const Prefix& prefix) {
+  Address last = prefix.address;
+  for (size_t bit = prefix.length; bit < 8 * last.size(); ++bit) last[bit / 8] |= 0x80U >> bit % 8;
+  return last;
+}
+
+/// The lowest and highest source address of any flow that the query wants, if it limits them.
+std::optional<std::pair<Address, Address>> sources_of(const Query& query) {
+  if (query.kind == RowKind::path) return std::nullopt;
+  std::optional<std::pair<Address, Address>> sources;
+  for (const config::FlowFilter& filter : query.flows) {
+    if (!filter.src) return std::nullopt;
+    const std::pair own(filter.src->address, last_address_of(*filter.src));
+    sources = sources ? std::pair(std::min(sources->first, own.first), std::max(sources->second, own.second)) : own;
+  }
+  return sources;
+}
+
 /// By segment: nothing if no verdict of it is provisional, or else the probes that those verdicts wait for.
 using Waits = std::array<std::optional<std::set<std::string>>, match::segment_count>;
 
@@ -88,8 +106,16 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     }
   }
 
-  results::MergeRules rules{.kind = asked.kind, .roll_up = rolls_up, .only_flows = selection.only_flows, .most_open_bytes = most_open_bytes};
-  rules.wants_flow = [&](const FlowKey& flow) { return (!selection.first_flow || flow >= *selection.first_flow) && wants_flow(asked, flow); };
+  results::MergeRules rules{.kind = asked.kind,
+                            .roll_up = rolls_up,
+                            .first_flow = selection.first_flow,
+                            .only_flows = selection.only_flows,
+                            .most_open_bytes = most_open_bytes};
+  if (const auto sources = sources_of(asked)) {
+    rules.first_flow = std::max(rules.first_flow, FlowKey{.src = sources->first});
+    rules.last_source = sources->second;
+  }
+  rules.wants_flow = [&](const FlowKey& flow) { return wants_flow(asked, flow); };
   rules.wants_label = [&](const results::Label& label) {
     return wants_entrance(asked, label.segment, labels_.probe(label.from)) &&
            (!asked.state || *asked.state == states[index_of(label.segment)]);
@@ -140,7 +166,7 @@ Result<results::Answer> list_rows(Scanner& scanner, const Scanner::Filter& filte
         });
         group = rest;
       }
-      const Scanner::Selection selection{.first_flow = place == 0 ? std::optional(resume->flow) : std::nullopt, .filter = filter};
+      const Scanner::Selection selection{.first_flow = place == 0 ? resume->flow : FlowKey{}, .filter = filter};
       SOJOURN_TRY(scanner.scan(walk, group, selection, [&](Row& row) {
         if (place == 0 && results::position_of(row) < *resume) return true;
         if (answer.rows.size() >= query.limit) {

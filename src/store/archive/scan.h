@@ -14,7 +14,7 @@ class Scanner {
 
   /// Narrows the query further. What is left empty takes all.
   struct Selection {
-    std::optional<FlowKey> first_flow;
+    FlowKey first_flow;
     std::span<const FlowKey> only_flows;  ///< In order.
     Filter filter;
   };
@@ -28,7 +28,7 @@ class Scanner {
   /// Skips what the query's sites and flows rule out, and the directions that `also`, if given, rejects.
   [[nodiscard]] Walk walk(Table table, std::function<bool(const Direction&)> also = {});
   /// `refs` are of one direction, in the walk's interval.
- [[nodiscard]] Result<> scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection,
+  [[nodiscard]] Result<> scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection,
                               const Visitor& visit);
 
  private:

@@ -19,6 +19,15 @@ bool is_done(const Walk::Opened& opened) {
   return opened.position == entries.size() || entries[opened.position].time >= opened.source->times.hull().end;
 }
 
+bool shows_loss(const Provisional& provisional) {
+  const auto has_loss = [](const match::Entry& entry) {
+    return std::ranges::any_of(entry.flows, [](const match::Tally& tally) { return tally.counts.lost > 0; });
+  };
+  return std::ranges::any_of(provisional.verdict->segments, [&](const match::SegmentVerdict& one) {
+    return (provisional.segments >> index_of(one.segment) & 1) != 0 && std::ranges::any_of(one.entries, has_loss);
+  });
+}
+
 }  // namespace
 
 uint32_t Directions::number_of(const Direction& direction) {
@@ -34,7 +43,15 @@ Walk::Walk(Reader& reader, Directions& directions, std::span<const Source> sourc
   std::ranges::stable_sort(waiting_, std::greater(), start_of);
 }
 
+/// Encoding a verdict costs far more than reading a stored sheet, and ranking by loss needs few of them.
+bool Walk::needs(const Provisional& provisional) const {
+  const match::Verdict& verdict = *provisional.verdict;
+  if (rules_.wants_direction && !rules_.wants_direction({verdict.src_site, verdict.dst_site})) return false;
+  return rules_.table != Table::losses || shows_loss(provisional);
+}
+
 Result<> Walk::open(const Source& source) {
+  if (source.provisional && !needs(*source.provisional)) return {};
   auto opened = std::make_unique<Opened>(Opened{.source = &source});
   const size_t table = index_of(rules_.table);
   if (source.provisional) {

@@ -83,6 +83,7 @@ class Walk {
  private:
   static constexpr uint32_t unwanted = UINT32_MAX;
 
+  [[nodiscard]] bool needs(const Provisional& provisional) const;
   Result<> open(const Source& source);
 
   void collect(Opened& opened);
