@@ -27,3 +27,17 @@ A far clock that leads makes packets look late, and nothing in that direction sh
 before they left, so loss needs the other direction's consent. Both directions come from the same probes' batches, so
 this waits for nothing more. I considered widening the wait by the size of the lie, and left it: the window would then
 depend on the packets and not only on headers, and the caller could not know how much to keep.
+
+## A NAT to an address of no site
+
+Every NAT in the emulator translated to an address inside the site. A second generator, written from the interface
+alone, used a public address, and all 7,974 packets of that direction read as lost: the far probe skips traffic from
+outside, so there were no strangers.
+
+| Option | Outcome |
+|---|---|
+| Report a sample of outside traffic in each batch | Not built. It changes the batch format, and Internet traffic to the same servers would turn a blackout into unknown. |
+| Count the frames that the far tap saw but did not keep | Not built. Any background traffic looks the same. |
+| Look for answers that arrive with no sender | Kept. No false loss with the NAT on the WAN, before the hand-off, or on IPv4 alone, at 1 in 1 and 1 in 16. Eight blackouts kept their counts. |
+
+Traffic that is never answered still cannot be told from a blackout.

@@ -158,6 +158,19 @@ TEST(Rewriting, ATunnelThatHidesBothEndsIsNotLoss) {
   EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 800}));
 }
 
+TEST(Rewriting, ANatToAnAddressOfNoSiteIsToldFromABlackoutByItsAnswers) {
+  for (const bool far_stage_sees_answers : {false, true}) {
+    Lab lab;
+    add_flow(lab, 1000, lose_all);
+    for (uint64_t n = 0; n < 800; ++n) {
+      const Bytes answer{.id = n, .backwards = true};
+      if (far_stage_sees_answers) lab.see("bh", n * 10ms + 20ms, answer);
+      lab.see("ah", n * 10ms + 40ms, answer);
+    }
+    EXPECT_EQ(lab.sum().counts, far_stage_sees_answers ? Counts{.lost = 800} : Counts{.unknown = 800});
+  }
+}
+
 TEST(Rewriting, ABriefSpellIsNotLoss) {
   Lab lab;
   add_flow(lab, 1000, [](Bytes bytes, uint64_t n) { return n / 5 == 70 ? translate(bytes, n) : bytes; });
