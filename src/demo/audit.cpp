@@ -121,7 +121,7 @@ Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_
     scores[route] = reading.run(&record, read_patience);
     if (reading.gave_up()) given_up = true;
   });
-  Score total = record.finish();
+  Score total = record.finish(seconds_of(emulation).end);
   for (const Score& score : scores) total += score;
   return total;
 }

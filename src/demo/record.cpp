@@ -36,9 +36,9 @@ void Record::report(emulator::Fault fault, const std::string& detail) {
   score_.report(fault, detail);
 }
 
-emulator::Score Record::finish() {
+emulator::Score Record::finish(Second end) {
   const std::scoped_lock lock(mutex_);
-  return score_ += history_.finish();
+  return score_ += history_.finish(end);
 }
 
 }  // namespace sojourn::demo

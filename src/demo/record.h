@@ -22,7 +22,8 @@ class Record {
   void confirm(std::span<const results::Row> rows);
   void report(emulator::Fault fault, const std::string& detail);
 
-  [[nodiscard]] emulator::Score finish();
+  /// The last reading covered the seconds before `end`.
+  [[nodiscard]] emulator::Score finish(Second end);
 
  private:
   std::mutex mutex_;

@@ -17,7 +17,9 @@ std::vector<std::string> case_names() {
 class Case : public testing::TestWithParam<std::string> {};
 
 TEST_P(Case, HasNoWrongAnswerAndDecidesEnough) {
-  const emulator::Scenario scenario = or_throw(emulator::load_scenario(GetParam()));
+  emulator::Scenario scenario = or_throw(emulator::load_scenario(GetParam()));
+  // A full scan or flood takes a minute under a sanitizer.
+  for (emulator::StreamRule& stream : scenario.stream) stream.per_second = std::min(stream.per_second, 5000.0);
   const emulator::Score score = or_throw(run_trial(scenario, 1));
   EXPECT_THAT(score.examples, testing::IsEmpty());
   EXPECT_GT(score.distinct, 500);

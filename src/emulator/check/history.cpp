@@ -26,6 +26,8 @@ void History::observe(const results::Row& row) {
   Seen& seen = entry->second;
   // Flow rows need not be read again.
   if (is_new) seen.confirmed = row.flow.has_value();
+  seen.time = row.time;
+  seen.has_packets = seen.has_packets || row.sent() > 0;
 
   const bool was_final = seen.final_hash != 0;
   // Readers race, so a provisional row with less loss may simply be an older one. The final row settles it.
@@ -50,11 +52,11 @@ void History::confirm(const results::Row& row) {
   }
 }
 
-Score History::finish() {
+Score History::finish(Second end) {
   for (const auto& [key, seen] : rows_) {
-    if (seen.confirmed) continue;
+    if (seen.confirmed || (seen.time >= end && !seen.has_packets)) continue;
     score_.report(seen.final_hash != 0 ? Fault::final_changed : Fault::loss_taken_back,
-                  "a row that was read once is gone");
+                  fmt::format("a row of second {} was read once, and is gone", seen.time));
   }
   return std::move(score_);
 }

@@ -15,13 +15,16 @@ class History {
   void observe(const results::Row& row);
   /// Takes a row of the last reading, which holds every row that is due and comes after all others.
   void confirm(const results::Row& row);
-  /// Also reports the path rows that were once final, or showed loss, and are not in the last reading.
-  [[nodiscard]] Score finish();
+  /// Also reports the path rows that were once final, or showed loss, and are not in the last reading. That reading
+  /// stopped at `end`, after which a blind probe may still have rows, but with no packets.
+  [[nodiscard]] Score finish(Second end = std::numeric_limits<Second>::max());
 
  private:
   struct Seen {
     uint64_t final_hash = 0;
+    Second time = 0;
     uint32_t most_lost = 0;
+    bool has_packets = false;
     bool confirmed = false;
   };
 
