@@ -57,3 +57,28 @@ when a capture is cut short, so packets bent to suit the full hash were no longe
 One fault a scenario seemed enough: on two seeds, 33 of the first 38 cases passed at once. Then 300 random mixes of three
 faults gave wrong answers in 28, of kinds that no single fault showed. One was a twin paired with the wrong copy, because
 the right one had passed a tap while it was dropping frames. Hence the mixed scenarios.
+
+The first full-size run seemed to show the relay taking 20 cores, though it has four threads. The collectors had
+stalled, the check waited on each of 1,560 routes in turn, and ten minutes of CPU time were divided by 15 s of traffic.
+The benchmark now states the span that it covers, gives a steady figure beside the total, and gives up on a silent cluster.
+The stall itself showed at a tenth of the load as well, which pointed at costs per lane and not per record.
+
+Readers first changed collector only when a request failed. One that is cut off from its peers still answers, naming
+what is unavailable, so time to final was that one collector's: a p99 of 17 s where the others had 4.
+
+## Where one machine runs out
+
+On 32 virtual cores at commit 85010c1, one run each:
+
+| Load | Generators | Relay | Probes | Collectors | Outcome |
+|---|---|---|---|---|---|
+| Reference, with a collector killed | 5.1 | 1.0 | 5.8 | 4.5 | Right, and on time |
+| Reference, every frame | 9.2 | 0.8 | 7.6 | 8.8 | 71 of 160 probes fell 128 MiB behind and were dropped |
+| 250 sites at 5% of their rate, 6 collectors | 5.2 | 7.8 | 13.2 | 8.3 | Most rows never became final |
+
+Generators cost twice what their own benchmark predicts: 40 threads wake every 10 ms, write to pipes, and share cores.
+With every frame, three sites alone kept up on 0.67 cores of generators and 0.78 of probes. Scaled to 40 sites and added to
+the collectors, that leaves almost nothing spare, so saturation is the likely cause; it was not confirmed by a profile at
+full size. A quarter of the generators' time is copying frames twice before the pipe, and writing pcap records in place
+is the next thing to try. Growth fails on the number of processes, connections and lanes long before records matter, so it
+needs separate machines.
