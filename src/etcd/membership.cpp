@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "etcd/gateway.h"
+#include "etcd/roll_call.h"
 
 namespace sojourn::etcd {
 namespace {
@@ -27,7 +28,8 @@ Endpoint peer_address(const Endpoint& client) { return {client.host, static_cast
 
 /// etcd listens only on literal addresses.
 Endpoint listening_address(const Endpoint& address) {
-  return {address.host.starts_with("127.") ? address.host : "0.0.0.0", address.port};
+  if (address.host.starts_with("127.")) return address;
+  return {address.host.find(':') == std::string::npos ? "0.0.0.0" : "::", address.port};
 }
 
 /// etcd refuses changes until its members have been connected for 5 s, and a promotion until the learner is level.
@@ -98,6 +100,20 @@ Roster others_of(const MemberSettings& settings) {
   return {others, io::credentials_of(settings.secrets, {Role::etcd, settings.name})};
 }
 
+/// The seats of the running cluster, or none if this member and most others are about to found one.
+Result<std::vector<Seat>> await_seats(const MemberSettings& settings, const Endpoint& address, const Roster& roster) {
+  std::vector<Member> others;
+  for (const Member& member : settings.members) {
+    if (member.name != settings.name) others.push_back({member.name, peer_address(member.address)});
+  }
+  std::vector<Seat> seats;
+  SOJOURN_TRY(hold_roll_call(settings.name, listening_address(peer_address(address)), others, [&] {
+    seats = roster.seats().value_or(std::vector<Seat>());
+    return !seats.empty();
+  }));
+  return seats;
+}
+
 /// Takes a learner's seat in place of any earlier one, and returns the members as etcd's --initial-cluster wants them.
 Result<std::vector<std::string>> join(const Roster& roster, const std::string& name, const std::string& peer_url) {
   std::vector<std::string> cluster;
@@ -158,7 +174,9 @@ Result<std::vector<std::string>> prepare_member(const MemberSettings& settings) 
     const auto is_founder_yet_to_run = [&](const Seat& seat) {
       return seat.peer_url == peer_url && !seat.has_run && !seat.learner;
     };
-    if (const auto seats = roster.seats(); seats && std::ranges::none_of(*seats, is_founder_yet_to_run)) {
+    const auto seats = await_seats(settings, self->address, roster);
+    SOJOURN_TRY(seats);
+    if (!seats->empty() && std::ranges::none_of(*seats, is_founder_yet_to_run)) {
       spdlog::info("{} has no data, so it joins the running etcd cluster as a learner", settings.name);
       auto joined = join(roster, settings.name, peer_url);
       if (!joined) return fail("cannot join etcd, which needs most of its members running: {}", joined.error().message);

@@ -19,7 +19,8 @@ struct MemberSettings {
   std::filesystem::path secrets;
 };
 
-/// The command that runs this member. With an empty data folder it first joins the cluster, if the others have one.
+/// The command that runs this member. With an empty data folder it first joins the others' cluster, or waits until most
+/// of them prove to be empty too.
 [[nodiscard]] Result<std::vector<std::string>> prepare_member(const MemberSettings& settings);
 
 /// Returns once the running member has a vote, promoting it if it is a learner.
