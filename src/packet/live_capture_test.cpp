@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <linux/if_packet.h>
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -103,6 +104,26 @@ TEST_F(LiveCapture, ALinkThatFlapsIsAnImpairmentAndCaptureResumes) {
     EXPECT_TRUE(impaired(went_down, Reason::link_down) && impaired(still_down, Reason::link_down));
     EXPECT_EQ(frames, 5);
   }
+}
+
+TEST_F(LiveCapture, TaggedFramesThatTheKernelHasNoUseForAreNotDrops) {
+  const Descriptor raw(socket(AF_PACKET, SOCK_RAW, 0));
+  const sockaddr_ll link{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex("lo"))};
+  const auto send_each_kind = [&] {
+    // Spanning tree, PPPoE, MPLS and a second tag, each behind a VLAN tag.
+    for (const uint16_t type : {0x0026, 0x8864, 0x8847, 0x8100}) {
+      std::array<uint16_t, 32> frame{0x0202, 2, 2, 0x0404, 4, 4, htons(0x8100), htons(7), htons(type), htons(9), 8};
+      ASSERT_GT(sendto(raw.get(), frame.data(), sizeof frame, 0, reinterpret_cast<const sockaddr*>(&link), sizeof link),
+                0);
+    }
+    read_through(now() + 50ms);
+  };
+  send_each_kind();
+  impairments.clear();
+  frames = 0;
+  send_each_kind();
+  EXPECT_EQ(frames, 4);
+  EXPECT_TRUE(impairments.empty()) << warnings;
 }
 
 TEST_F(LiveCapture, AMissingInterfaceIsNamedBesideThoseThereAre) {

@@ -14,8 +14,7 @@
 namespace sojourn::packet {
 namespace {
 
-/// The ring rides out a stall of 0.2 s or more at 2 Gb/s. On a quiet link each block closes by time, which makes it 2
-/// s.
+/// The ring rides out a stall of 0.2 s or more at 2 Gb/s, and of 2 s on a quiet link, where blocks close by time.
 constexpr uint32_t block_bytes = 256 << 10;
 constexpr uint32_t block_count = 256;
 constexpr uint32_t block_timeout_ms = 8;
@@ -29,6 +28,7 @@ constexpr uint32_t snap_bytes = 1600;
 constexpr uint32_t tcp_snap_bytes = 160;
 /// The MTU leaves out the Ethernet header, tags and labels.
 constexpr uint32_t longest_link_header = 64;
+constexpr size_t most_sinks = 32;
 
 constexpr uint16_t ethernet_link = 1;
 constexpr uint16_t raw_ip_link = 101;
@@ -36,6 +36,12 @@ constexpr uint16_t raw_ip_link = 101;
 template <typename T>
 bool set_option(const Descriptor& socket, int level, int name, const T& value) {
   return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
+/// `protocol` is in network order.
+bool bind_to(const Descriptor& socket, int interface_index, uint16_t protocol) {
+  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = protocol, .sll_ifindex = interface_index};
+  return bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
 /// A load past the end of a frame would drop it, so short frames are taken at once.
@@ -93,10 +99,20 @@ Result<Ring> Ring::open(const std::string& name, const LinkState& link, std::opt
 }
 
 bool Ring::attach(int interface_index) {
-  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = interface_index};
+  sinks_.clear();
   const packet_mreq everything{.mr_ifindex = interface_index, .mr_type = PACKET_MR_PROMISC};
   return set_option(socket_, SOL_PACKET, PACKET_ADD_MEMBERSHIP, everything) &&
-         bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+         bind_to(socket_, interface_index, htons(ETH_P_ALL));
+}
+
+void Ring::claim_protocol(const sockaddr_ll& origin) {
+  // Binding to ETH_P_ALL would make a second tap, and not a sink.
+  if (origin.sll_protocol == htons(ETH_P_ALL) || sinks_.size() == most_sinks || sinks_.contains(origin.sll_protocol))
+    return;
+  const Descriptor& sink = sinks_[origin.sll_protocol] = Descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  sock_filter take_nothing = BPF_STMT(BPF_RET | BPF_K, 0);
+  if (set_option(sink, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &take_nothing}))
+    std::ignore = bind_to(sink, origin.sll_ifindex, origin.sll_protocol);
 }
 
 tpacket_block_desc& Ring::block(uint64_t number) const {
@@ -140,6 +156,8 @@ void Ring::take(uint32_t mtu, std::vector<Frame>& frames) {
                         .wire_length = header.tp_len,
                         .link_type = link_type_,
                         .over_mtu = header.tp_len > uint64_t{mtu} + longest_link_header});
+      const auto& origin = *reinterpret_cast<const sockaddr_ll*>(at + TPACKET_ALIGN(sizeof header));
+      if (origin.sll_protocol != htons(ETH_P_IP)) claim_protocol(origin);
       at += header.tp_next_offset;
     }
   }

@@ -1,6 +1,7 @@
 // An AF_PACKET socket with a TPACKET_V3 ring, which the kernel fills a block at a time.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "packet/nic_clock.h"
 
 struct tpacket_block_desc;  // NOLINT(readability-identifier-naming): the kernel's name.
+struct sockaddr_ll;         // NOLINT(readability-identifier-naming)
 
 namespace sojourn::packet {
 
@@ -39,11 +41,15 @@ class Ring {
   Ring(Descriptor socket, std::shared_ptr<uint8_t> memory, uint16_t link_type, std::optional<NicClock> clock);
 
   [[nodiscard]] tpacket_block_desc& block(uint64_t number) const;
+  /// A frame that the ring has seen still counts in rx_dropped if it is tagged, or passes an ingress hook, and no
+  /// protocol then takes it. Spanning tree on a trunk would read as steady drops, so a socket takes each protocol.
+  void claim_protocol(const sockaddr_ll& origin);
 
   Descriptor socket_;
   std::shared_ptr<uint8_t> memory_;
   uint16_t link_type_;
   std::optional<NicClock> clock_;
+  std::map<uint16_t, Descriptor> sinks_;
   uint64_t released_ = 0;
   uint64_t taken_ = 0;
   bool was_drained_ = true;
