@@ -7,6 +7,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <csignal>
 #include <mutex>
 #include <random>
 
@@ -72,6 +73,7 @@ void EventLoop::stop() { state_->context.stop(); }
 void EventLoop::on_shutdown_signal(Task task) {
   state_->on_signal = std::move(task);
   if (state_->signals) return;
+  std::signal(SIGPIPE, SIG_IGN);  // A closed log must not end a service.
   state_->signals.emplace(state_->context, SIGINT, SIGTERM);
   state_->await_signal();
 }

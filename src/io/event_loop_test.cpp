@@ -39,6 +39,7 @@ TEST(EventLoop, HearsEveryShutdownSignal) {
   EventLoop loop(1);
   int heard = 0;
   loop.on_shutdown_signal([&] { ++heard == 1 ? void(std::raise(SIGINT)) : loop.stop(); });
+  std::raise(SIGPIPE);
   std::raise(SIGTERM);
   loop.run();
   EXPECT_EQ(heard, 2);

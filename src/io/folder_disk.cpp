@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <csignal>
 
 namespace sojourn::io {
 namespace {
@@ -179,6 +180,7 @@ class FolderDisk final : public Disk {
 
 Result<std::unique_ptr<Disk>> open_folder(const fs::path& folder) {
   if (folder.empty()) return fail("the data folder has no name");
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on file size is then a failed write, as a full disk is.
   const fs::path absolute = fs::absolute(folder);
   SOJOURN_TRY(create_folders_durably(absolute));
   // The folder itself is locked, so that emptying it cannot remove the lock.

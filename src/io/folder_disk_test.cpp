@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include <csignal>
-
 #include "io/scratch_folder_test.h"
 
 namespace sojourn::io {
@@ -57,7 +55,6 @@ TEST_F(FolderDiskTest, AFailedAppendLeavesTheOldSize) {
   rlimit usual{};
   ::getrlimit(RLIMIT_FSIZE, &usual);
   const rlimit tight{5, usual.rlim_max};
-  std::signal(SIGXFSZ, SIG_IGN);
   ::setrlimit(RLIMIT_FSIZE, &tight);
   const auto outcome = file->append(bytes_of("defgh"));
   ::setrlimit(RLIMIT_FSIZE, &usual);

@@ -52,11 +52,12 @@ Result<TlsContextSource> TlsContextSource::open(const Credentials& credentials) 
 
 TlsContext TlsContextSource::current() {
   if (const Versions versions = versions_on_disk(); versions != versions_) {
-    versions_ = versions;
+    // A failure is tried again, since a change of owner or the passing of time can mend it with the files as they are.
     if (auto renewed = make_tls_context(credentials_)) {
+      versions_ = versions;
       context_ = std::move(*renewed);
       spdlog::info("now using the renewed certificate {}", credentials_.certificate.string());
-    } else {
+    } else if (std::exchange(refused_, versions) != versions) {
       spdlog::warn("keeping the old certificate: {}", renewed.error().message);
     }
   }

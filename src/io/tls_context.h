@@ -27,6 +27,7 @@ class TlsContextSource {
 
   Credentials credentials_;
   Versions versions_{};
+  Versions refused_{};
   TlsContext context_;
 };
 

@@ -73,8 +73,11 @@ size_t TlsEngine::read(std::span<uint8_t> out) {
 }
 
 void TlsEngine::write(ByteView plain) {
+  if (plain.empty()) return;
+  if (++writes_ % writes_per_key == 0)
+    attempt([&] { return SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED); });
   size_t size = 0;
-  if (!plain.empty()) attempt([&] { return SSL_write_ex(tls_.get(), plain.data(), plain.size(), &size); });
+  attempt([&] { return SSL_write_ex(tls_.get(), plain.data(), plain.size(), &size); });
 }
 
 Result<Identity> TlsEngine::peer() const { return identity_in(*SSL_get0_peer_certificate(tls_.get())); }

@@ -19,6 +19,10 @@ class TlsEngine {
     bool distrust = false;  ///< One end refused the other's certificate.
   };
 
+  /// AES-GCM is safe for 2^24.5 records under one key (RFC 8446, 5.5), which a link between collectors passes in hours.
+  /// OpenSSL leaves the change of key to its caller.
+  static constexpr uint32_t writes_per_key = 1 << 16;
+
   TlsEngine(SSL_CTX* context, bool client);
   TlsEngine(const TlsEngine&) = delete;
 
@@ -44,6 +48,7 @@ class TlsEngine {
   std::unique_ptr<SSL, void (*)(SSL*)> tls_;
   ByteView input_;
   Bytes output_;
+  uint32_t writes_ = 0;
   std::optional<Failure> failure_;
 };
 

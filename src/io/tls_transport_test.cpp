@@ -6,9 +6,11 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
 #include <fstream>
+#include <set>
 
 #include "io/scratch_folder_test.h"
 #include "io/tls_context.h"
+#include "io/tls_engine.h"
 
 namespace sojourn::io {
 namespace {
@@ -167,6 +169,47 @@ TEST_F(TlsTransportTest, TurnsAwayAnExpiredCertificateUntilItIsRenewed) {
 TEST_F(TlsTransportTest, KeepsTheOldCertificateWhenTheNewIsDamaged) {
   std::ofstream(credentials_of(secrets, collector).certificate) << "not a certificate";
   EXPECT_EQ(try_echo(*open_probe()), std::nullopt);
+}
+
+TEST_F(TlsTransportTest, TakesUpARenewalThatBecomesReadableOnlyLater) {
+  const Credentials files = credentials_of(secrets, probe);
+  auto source = or_throw(TlsContextSource::open(files));
+  const TlsContext old = source.current();
+  or_throw(issue_certificate(secrets, probe, {}));
+  const fs::path renewed = scratch.path / "renewed";
+  const auto written = fs::last_write_time(files.certificate) + 1s;
+  fs::rename(files.certificate, renewed);
+  std::ofstream(files.certificate) << "unreadable, as it is before chown";
+  fs::last_write_time(files.certificate, written);
+  EXPECT_EQ(source.current(), old);
+
+  fs::rename(renewed, files.certificate);
+  fs::last_write_time(files.certificate, written);
+  EXPECT_NE(source.current(), old);
+}
+
+TEST_F(TlsTransportTest, ChangesItsKeyBeforeTheCipherWearsOut) {
+  const TlsContext context = or_throw(make_tls_context(credentials_of(secrets, probe)));
+  TlsEngine sender(context->native_handle(), true);
+  TlsEngine receiver(context->native_handle(), false);
+  Bytes wire;
+  const auto carry = [&](TlsEngine& from, TlsEngine& to) { to.feed(wire = std::exchange(from.output(), {})); };
+  for (int flight = 0; flight < 2; ++flight) {
+    std::ignore = sender.shake_hands();
+    carry(sender, receiver);
+    std::ignore = receiver.shake_hands();
+    carry(receiver, sender);
+  }
+  std::set<size_t> sizes_on_wire;
+  for (uint32_t write = 0; write < TlsEngine::writes_per_key + 2; ++write) {
+    const std::array<uint8_t, 1> sent{static_cast<uint8_t>(write)};
+    std::array<uint8_t, 1> received{};
+    sender.write(sent);
+    carry(sender, receiver);
+    sizes_on_wire.insert(wire.size());
+    ASSERT_TRUE(receiver.read(received) == 1 && received == sent);
+  }
+  EXPECT_EQ(sizes_on_wire.size(), 2) << "one write carries a key update as well";
 }
 
 TEST_F(TlsTransportTest, RefusesToStartUnderAnotherProbesCertificate) {

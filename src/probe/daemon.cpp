@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <csignal>
 #include <thread>
 
 #include "io/folder_disk.h"
@@ -69,8 +68,6 @@ Result<> run(io::EventLoop& loop, Disk& disk, Transport& transport, packet::Capt
 Result<> run_daemon(DaemonSettings settings) {
   ProbeSettings& probe = settings.probe;
   SOJOURN_TRY(check_settings(probe));
-  std::signal(SIGPIPE, SIG_IGN);  // A closed log must not end the measurement.
-  std::signal(SIGXFSZ, SIG_IGN);  // A limit on file size is a full disk.
   io::EventLoop loop(1);
   const auto transport = io::open_tls_transport(loop, settings.secrets, {Role::probe, probe.name});
   SOJOURN_TRY(transport);
