@@ -50,6 +50,7 @@ struct Window {
   Second end = last_second;
   /// If set, the window is this many seconds up to the newest results, and is not known yet.
   std::optional<Second> last;
+  Second least_age = 0;  ///< Such a window then ends at least this long ago.
 };
 
 /// Reads start, end and last. With none of them, the window is the last `usual_seconds`.

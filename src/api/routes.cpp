@@ -127,10 +127,11 @@ void Routes::with_window(Window window, results::Query query, std::function<void
     query.end = window.end;
     return next(std::move(query));
   }
-  cluster_.overview(
-      [this, last = *window.last, query = std::move(query), next = std::move(next)](const auto& overview) {
-        with_window({overview->newest() - last, overview->newest()}, query, next);
-      });
+  cluster_.overview([this, window, query = std::move(query), next = std::move(next)](const auto& overview) {
+    Second end = overview->newest();
+    if (window.least_age > 0) end = std::min<Second>(end, overview->status.now / 1s - window.least_age);
+    with_window({end - *window.last, end}, query, next);
+  });
 }
 
 Result<> Routes::rows(const Call& call, results::RowKind kind) {
@@ -237,7 +238,9 @@ Result<> Routes::report(const Call& call) {
   query.segment = query.segment.value_or(results::Segment::wan);
   query.step = 0;
   query.limit = no_limit;
-  const Window window = read_window(call.parameters, usual_report_window);
+  Window window = read_window(call.parameters, usual_report_window);
+  // A line that awaits any record is inconclusive, so the seconds that are merely young are left out.
+  window.least_age = (call.network->loss_wait + 8s) / 1s;
   const ReportForm form =
       report_forms.at(call.parameters.choice<size_t>("format", {"json", "csv", "html"}).value_or(0));
   SOJOURN_TRY(call.parameters.check());

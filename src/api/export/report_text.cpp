@@ -127,7 +127,7 @@ only if the far capture was healthy. <b>Delay</b> is one-way. The true 99th perc
 range under it, which allows for both clocks and for the histogram. <b>Coverage</b> is the share of sampled packets that
 were decided, times the share of seconds in which the sending probe could see.</p>
 <p>A threshold is <b>met</b> or <b>breached</b> only if the whole range lies on one side of it. Otherwise, or if coverage
-is too low to say that it was met, the outcome is <b>inconclusive</b>.</p>
+is too low to say that it was met, or some records are still awaited, the outcome is <b>inconclusive</b>.</p>
 )";
 
 }  // namespace

@@ -9,6 +9,9 @@ namespace {
 
 using Rows = std::vector<const results::Row*>;
 
+/// An outage that blinds the far tap is unknown and not lost, so a threshold with no floor on coverage would pass it.
+constexpr double usual_min_coverage_percent = 95;
+
 Outcome judge(const std::optional<Range>& truth, std::optional<double> limit) {
   if (!limit) return Outcome::no_threshold;
   if (truth && truth->high <= *limit) return Outcome::met;
@@ -68,7 +71,9 @@ void add_delays(ReportLine& line, const Rows& rows) {
 }
 
 void judge(ReportLine& line, bool answer_is_whole) {
-  const config::Sla& sla = line.thresholds;
+  config::Sla& sla = line.thresholds;
+  if (sla.max_loss_percent || sla.max_p99_delay)
+    sla.min_coverage_percent = sla.min_coverage_percent.value_or(usual_min_coverage_percent);
   line.loss = judge(line.loss_range_percent, sla.max_loss_percent);
   line.delay =
       judge(line.p99_delay_range_ms, sla.max_p99_delay ? std::optional(in_millis(*sla.max_p99_delay)) : std::nullopt);
@@ -78,7 +83,10 @@ void judge(ReportLine& line, bool answer_is_whole) {
     const bool covered = line.coverage_percent >= *sla.min_coverage_percent;
     line.outcome = std::max(line.outcome, covered ? Outcome::met : Outcome::inconclusive);
   }
-  if (!answer_is_whole && line.outcome != Outcome::no_threshold) line.outcome = Outcome::inconclusive;
+  if (answer_is_whole) return;
+  for (Outcome* outcome : {&line.loss, &line.delay, &line.outcome}) {
+    if (*outcome != Outcome::no_threshold) *outcome = Outcome::inconclusive;
+  }
 }
 
 using Groups = std::map<std::tuple<std::string, std::string, std::string>, Rows>;
@@ -117,7 +125,9 @@ SlaReport make_report(const results::Query& query, const results::Answer& answer
     if (sla != nullptr) line.thresholds = *sla;
     add_counts(line, rows);
     add_delays(line, rows);
-    judge(line, answer.unavailable.empty());
+    // Being provisional is not enough: so is any period with seconds in which no probe ran.
+    const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
+    judge(line, answer.unavailable.empty() && std::ranges::none_of(rows, is_awaited));
   }
   return report;
 }

@@ -51,6 +51,21 @@ TEST(SlaReport, CountsUnknownPacketsAndBlindSecondsAgainstCoverage) {
   EXPECT_EQ(line.outcome, Outcome::inconclusive);
 }
 
+TEST(SlaReport, NeedsCoverageThoughTheFileAsksForNone) {
+  results::Row row = good_row();
+  row.src_site = "=<b>";
+  EXPECT_EQ(report_of({{row}}).lines.at(0).outcome, Outcome::met);
+  row.unknown = row.delivered;
+  EXPECT_EQ(report_of({{row}}).lines.at(0).outcome, Outcome::inconclusive);
+}
+
+TEST(SlaReport, JudgesNothingWhileRecordsAreAwaited) {
+  for (const ReportLine& line : {line_of([](auto& row) { row.waiting_for = {"north-h1"}; }),
+                                 line_of([](auto& row) { row.pending = 1, row.lost = 5000; })}) {
+    EXPECT_THAT((std::array{line.loss, line.delay, line.outcome}), testing::Each(Outcome::inconclusive));
+  }
+}
+
 TEST(SlaReport, JoinsACarriersProbesWithoutInventingAPercentile) {
   results::Answer answer{{good_row("north-h1"), good_row("north-h2"), good_row("north-h3")}};
   answer.rows[2].delay->p99 = 30'000;
