@@ -2,6 +2,7 @@
 install(TARGETS sojourn)
 install(DIRECTORY deploy/systemd/ DESTINATION /lib/systemd/system PATTERN common EXCLUDE)
 install(FILES deploy/systemd/common/hardening.conf DESTINATION /lib/systemd/system/sojourn-.service.d)
+install(FILES deploy/debian/60-sojourn.rules DESTINATION /lib/udev/rules.d)
 install(DIRECTORY deploy/prometheus deploy/grafana DESTINATION share/sojourn)
 install(DIRECTORY docs/ DESTINATION share/doc/sojourn)
 install(FILES CHANGELOG.md DESTINATION share/doc/sojourn)
