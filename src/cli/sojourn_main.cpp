@@ -27,7 +27,9 @@ int main(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::Error& error) {
-    return app.exit(error);
+    const bool unknown_command =
+        error.get_exit_code() != 0 && app.get_subcommands().empty() && app.remaining_size() > 0;
+    return unknown_command ? app.exit(CLI::ExtrasError(app.remaining())) : app.exit(error);
   } catch (const std::exception& error) {
     fmt::print(stderr, "sojourn: {}\n", error.what());
     return 1;

@@ -158,6 +158,21 @@ def test_plan_refuses_a_load_that_cannot_fit_and_names_the_rate_that_would(alone
     assert done.returncode == 1 and "set one_in = 2" in done.stderr
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        ["check"],
+        ["up", "--dir", "unused"],
+        ["apply", "--dir", "unused"],
+        ["collector", "--name", "c1", "--data-dir", "unused", "--secrets", "unused", "--etcd", "127.0.0.1:1"],
+    ],
+)
+def test_a_link_too_thin_for_empty_batches_is_refused_everywhere(tmp_path, command):
+    (tmp_path / "thin.toml").write_text(NETWORK.replace('name = "west"', 'name = "west"\nlink_mbps = 1'))
+    done = sojourn(*command, "--config", "thin.toml", check=False, cwd=tmp_path)
+    assert done.returncode == 1 and "raise its link_mbps" in done.stderr
+
+
 def test_a_file_read_while_collectors_are_frozen_survives_a_kill_and_counts_once(tmp_path, start_cluster):
     cluster = start_cluster(NETWORK)
     west, metrics = write_capture(tmp_path / "west.pcap"), free_address()
