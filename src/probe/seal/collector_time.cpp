@@ -5,6 +5,8 @@ namespace {
 
 /// An estimate that no round trip has supported for this long gives way, and a dissent this old is forgotten.
 constexpr Nanos memory = 5s;
+/// A slower round trip was probably held up by an outage. A place on the axis is for good, so a better one is awaited.
+constexpr Nanos slow_half_trip = 400ms;
 
 }  // namespace
 
@@ -18,6 +20,10 @@ void CollectorTime::add(const RoundTrip& round_trip) {
     return;
   const Measured measured{{round_trip.collector_wall - round_trip.sent_steady - half, half + 1us},
                           round_trip.received_steady};
+  if (!best_ && half > slow_half_trip) {
+    first_slow_at_ = first_slow_at_.value_or(measured.at);
+    if (measured.at - *first_slow_at_ < memory) return;
+  }
   if (dissent_ && measured.at - dissent_->at > memory) dissent_.reset();
   const Offset known = best_ ? aged(*best_, measured.at) : measured.offset;
   const bool agrees = std::chrono::abs(known.offset - measured.offset.offset) <= known.error + measured.offset.error;
