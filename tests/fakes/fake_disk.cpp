@@ -1,11 +1,15 @@
 #include "fakes/fake_disk.h"
 
+#include <algorithm>
+
 namespace sojourn::fakes {
 namespace {
 
 struct Content {
   Bytes bytes;
   size_t synced = 0;
+  /// A sync of these bytes failed. They still read well, but no later sync writes them.
+  std::vector<std::pair<size_t, size_t>> never_written;
 };
 using Files = std::map<std::string, std::shared_ptr<Content>>;
 
@@ -15,6 +19,10 @@ void lose_unsynced(Content& content, std::mt19937_64& random) {
   content.bytes.resize(content.synced + kept);
   if (kept > 0 && random() % 2 == 0) content.bytes[content.synced + random() % kept] ^= 0x55;
   content.synced = content.bytes.size();
+  for (const auto& [begin, end] : std::exchange(content.never_written, {})) {
+    if (begin >= content.bytes.size() || random() % 2 == 0) continue;
+    std::ranges::fill(std::span(content.bytes).first(std::min(end, content.bytes.size())).subspan(begin), 0);
+  }
 }
 
 Files copy_of(const Files& files) {
@@ -60,7 +68,10 @@ class FakeDisk::FakeFile final : public File {
 
   Result<> sync() override {
     const auto lock = disk_->begin_change();
-    if (disk_->failing) return fail("Input/output error");
+    if (disk_->failing) {
+      content_->never_written.emplace_back(content_->synced, content_->bytes.size());
+      return fail("Input/output error");
+    }
     content_->synced = content_->bytes.size();
     return {};
   }
@@ -69,6 +80,7 @@ class FakeDisk::FakeFile final : public File {
     const auto lock = disk_->begin_change();
     content_->bytes.resize(size);
     content_->synced = std::min<size_t>(content_->synced, size);
+    for (auto& [begin, end] : content_->never_written) end = std::max(begin, std::min<size_t>(end, size));
     return {};
   }
 

@@ -19,7 +19,7 @@ class FakeDisk final : public Disk {
   void crash(std::mt19937_64& random);
   /// Appends fail once the files total this many bytes.
   void set_capacity(uint64_t bytes);
-  /// While set, every sync fails.
+  /// While set, every sync fails. What it was to write may be lost in a crash, whatever syncs succeed later.
   void set_failing(bool failing);
   /// Flips one byte of a random file.
   void damage(std::mt19937_64& random);

@@ -7,6 +7,7 @@ namespace sojourn::fakes {
 namespace {
 
 constexpr Nanos retransmit_after = 200ms;
+constexpr Nanos redial_after = 1s;
 /// Each end's part of a handshake. The dialler's leaves when the answer to its dial arrives.
 constexpr size_t handshake_bytes = 1500;
 
@@ -63,6 +64,11 @@ class End : public std::enable_shared_from_this<End> {
  private:
   [[nodiscard]] bool cut() const { return world.links[{self.name, peer.name}].cut; }
 
+  [[nodiscard]] FakeHost* machine_of(const Identity& identity) const {
+    const auto latest = world.latest_hosts.find(identity.name);
+    return latest == world.latest_hosts.end() ? nullptr : latest->second;
+  }
+
   void count_on_wire(size_t size) {
     wire_bytes += size;
     if (world.wire_watcher) world.wire_watcher(self.name, peer.name, size);
@@ -90,14 +96,16 @@ class End : public std::enable_shared_from_this<End> {
   /// Delivers the oldest item in flight, so that jitter cannot reorder them.
   void arrive() {
     if (cut()) return later(retransmit_after, &End::arrive);
+    const FakeHost* machine = machine_of(peer);
+    if (in_flight_.front().kind == Kind::dial && !closed && machine != nullptr && machine->lost_power)
+      return later(redial_after, &End::arrive);
     Item item = std::move(in_flight_.front());
     in_flight_.pop_front();
     if (const auto end = far.lock()) end->receive(std::move(item));
   }
 
   void receive(Item item) {
-    const auto latest = world.latest_hosts.find(self.name);
-    FakeHost* machine = latest == world.latest_hosts.end() ? nullptr : latest->second;
+    FakeHost* machine = machine_of(self);
     if (machine != nullptr && machine->lost_power) return;
     if (item.kind == Kind::dial && machine != nullptr && machine->on_accept) host = machine;
     if (host == nullptr || !host->alive) {

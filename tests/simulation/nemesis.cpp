@@ -264,7 +264,8 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
       if (world_.now() < stage_.plan.faults_end - 500ms) lose_data(Trouble::old_disk, machine), reimpose();
     });
   }
-  if (short_of_copies_ || stage_.members.size() < 2) return;
+  // Damage to what nobody reads is never repaired, and so stands as one lost copy.
+  if (short_of_copies_ || stage_.members.size() < (ever_damaged_ ? 3 : 2)) return;
   CollectorMachine* victim = &machine;
   if (trouble == Trouble::member_destroyed) {
     if (administrator_.is_changing_members() || collectors_.size() >= most_collectors) return;
@@ -276,7 +277,7 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
   short_of_copies_ = true;
   unsettled_at_ = world_.now();
   if (trouble == Trouble::damaged_disk) {
-    damage_is_latent_ = true;
+    damage_is_latent_ = ever_damaged_ = true;
     victim->disk().damage(world_.random());
     if (dice_.one_in(2)) crash(*victim, dice_.one_in(2));
   } else if (trouble == Trouble::member_destroyed) {
@@ -293,7 +294,7 @@ void Nemesis::change_members() {
   if (administrator_.is_changing_members() || collectors_.size() >= most_collectors) return;
   CollectorMachine* leaver = dice_.one_in(3) ? nullptr : administrator_.pick_leaver();
   const size_t members = stage_.members.size();
-  const bool add = leaver == nullptr ? members < most_members : members <= 2 || dice_.one_in(2);
+  const bool add = leaver == nullptr ? members < most_members : members <= (ever_damaged_ ? 3 : 2) || dice_.one_in(2);
   if (add || leaver != nullptr) administrator_.change_members(add, leaver);
 }
 

@@ -59,6 +59,7 @@ class Nemesis {
   bool short_of_copies_ = true;
   /// Damage shows only when it is read, so the cluster's word does not end it. A quiet spell does.
   bool damage_is_latent_ = false;
+  bool ever_damaged_ = false;
   bool recovering_etcd_ = false;
   Nanos unsettled_at_{};
   Nanos collector_crashed_at_{};

@@ -42,7 +42,7 @@ Result<> ProbeMachine::launch(fakes::Host& host) {
                                      {stage_.network, name(), secret, stage_.members, kind_}, on_end);
   SOJOURN_TRY(started);
   probe_ = std::move(*started);
-  stopping_ = has_frames_ = false;
+  stopping_ = has_frames_ = has_placed_ = false;
   host.schedule(dice_.between(1ms, block_time), [this] { capture(); });
   return {};
 }
@@ -76,6 +76,10 @@ void ProbeMachine::note_spooling() {
   if (now - std::exchange(captured_at_, now) > 2 * block_time)
     spooling_well_from_ = std::max(spooling_well_from_, now + time_to_spool);
   if (ailments != Ailments{.kept_down = ailments.kept_down}) spooling_well_from_ = now + time_to_recover;
+  // With no clock source, only this run can place its stamps, and only once it has heard a collector.
+  has_placed_ = has_placed_ || tap().clock.rule.source == emulator::Source::declared ||
+                probe_->view().uplink.reports_acknowledged > 0;
+  if (!has_placed_) spooling_well_from_ = std::max(spooling_well_from_, now + time_to_spool);
   const auto stamp_at = [&](Nanos time) {
     return stage_.plan.emulation->stamp(tap(), time - stage_.plan.traffic_begin()) / 1ms;
   };

@@ -45,6 +45,7 @@ class ProbeMachine final : public Machine {
   Nanos captured_at_{};
   bool stopping_ = false;
   bool has_frames_ = false;
+  bool has_placed_ = false;
   Nanos spooling_from_{};
   Nanos spooling_well_from_{};
   RangeSet spooled_;
