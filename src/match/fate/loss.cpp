@@ -188,7 +188,7 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   for (Stage stage = window.to + 1; stage < stage_count; ++stage) window.require(stage);
   const auto caught = caught_missing(window);
   for_each_undecided([&](Packet& packet) { excuse(window, agreement, caught, packet); });
-  if (agreement.holds) excuse_answered(window, window.slack + lie_tolerance, packets);
+  if (agreement.doubted == 0) excuse_answered(window, window.slack + lie_tolerance, packets);
   for_each_undecided([&](Packet& packet) {
     if ((agreement.doubted & only(packet.sent->node)) == 0) {
       packet.fate = Fate::lost;
