@@ -11,6 +11,9 @@ namespace sojourn::match {
 
 using FlowId = uint32_t;
 
+/// Starts fetching a cache line. GCC deletes a function that holds nothing but __builtin_prefetch, as free of effects.
+inline void prefetch_line(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
+
 /// Several sightings at one stage, in order of slot and node.
 using Crowd = boost::container::small_vector<Sighting, 2>;
 

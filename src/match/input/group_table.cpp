@@ -151,7 +151,7 @@ std::vector<GroupId> GroupTable::add(const batch::Slice& slice, Stage stage, Pla
   plan.make(slice, batch);
   // The index is cold each time, so its lines are asked for well before they are needed, and then the groups'.
   const auto prefetch_entry = [&](size_t index) {
-    if (index < plan.steps.size()) __builtin_prefetch(&index_[home_of(plan.steps[index].key, index_.size())]);
+    if (index < plan.steps.size()) prefetch_line(&index_[home_of(plan.steps[index].key, index_.size())]);
   };
   for (size_t index = 0; index < 2 * fetch_ahead; ++index) prefetch_entry(index);
   const bool outgrew_cache = slice.records.size() > 1024;

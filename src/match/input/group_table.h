@@ -34,8 +34,8 @@ class GroupTable {
   [[nodiscard]] const Group& operator[](GroupId id) const { return (*pages_[id / page_size].groups)[id % page_size]; }
   /// Starts fetching a group that will soon be read.
   void prefetch(GroupId id) const {
-    __builtin_prefetch(&(*this)[id]);
-    __builtin_prefetch(&(*this)[id].cells.back());
+    prefetch_line(&(*this)[id]);
+    prefetch_line(&(*this)[id].cells.back());
   }
   template <typename Visit>
   [[gnu::always_inline]] void for_each(std::span<const GroupId> ids, Visit&& visit) const {

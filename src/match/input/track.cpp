@@ -12,7 +12,7 @@ constexpr Second look_back_memory = 8;
 
 /// The hardware takes over after the first few lines.
 void prefetch(ByteView bytes) {
-  for (size_t at = 0; at < std::min<size_t>(bytes.size(), 2048); at += 64) __builtin_prefetch(&bytes[at]);
+  for (size_t at = 0; at < std::min<size_t>(bytes.size(), 2048); at += 64) prefetch_line(&bytes[at]);
 }
 
 std::span<Block> within(std::vector<Block>& blocks, SlotRange slots) {
