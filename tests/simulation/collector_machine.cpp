@@ -49,7 +49,7 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
     std::function<void(Result<>)> answer = [this, report, done = std::move(done)](const Result<>& saved) {
       if (spdlog::should_log(spdlog::level::trace))
         spdlog::trace("{} {}", saved ? "acknowledges" : "refuses", describe(*stage_.network, report));
-      if (saved) stage_.receipts.acknowledge(report);
+      if (saved) stage_.receipts.acknowledge(report, slot_at(stage_.world.now()));
       done(saved);
     };
     if (stage_.bug == Bug::acknowledge_on_arrival) std::exchange(answer, [](const Result<>&) {})({});

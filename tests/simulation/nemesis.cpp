@@ -113,6 +113,7 @@ void Nemesis::strike(Trouble trouble) {
     case Trouble::probe_disk_ailing:
     case Trouble::probe_disk_lost:
     case Trouble::retirement:
+    case Trouble::input_ends:
       return strike_probe(trouble, dice_.pick(probes_));
     case Trouble::member_change:
       return change_members();
@@ -168,7 +169,8 @@ void Nemesis::strike_probe(Trouble trouble, ProbeMachine& machine) {
     case Trouble::probe_crash:
       return crash(machine, dice_.one_in(2));
     case Trouble::probe_stop:
-      machine.stop();
+    case Trouble::input_ends:
+      trouble == Trouble::probe_stop ? machine.stop() : machine.end_input();
       return keep_down(machine);
     case Trouble::probe_pause:
       return pause(machine);

@@ -12,7 +12,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
     slow_work, failing_disk, full_disk, damaged_disk, old_disk, empty_disk,
     etcd_cut, etcd_outage, late_swaps, etcd_lost,
     probe_crash, probe_stop, probe_pause, probe_cut, probe_disk_ailing, probe_disk_lost,
-    member_change, member_destroyed, network_change, retirement)
+    member_change, member_destroyed, network_change, retirement, input_ends)
 // clang-format on
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that

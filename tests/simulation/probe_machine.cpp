@@ -57,6 +57,16 @@ void ProbeMachine::stop() {
   });
 }
 
+void ProbeMachine::end_input() {
+  if (host() == nullptr) return;
+  host()->post([this] {
+    if (std::exchange(stopping_, true)) return;
+    packet::CaptureBlock block = take_frames();
+    block.ended = true;
+    probe_->consume(block, {host()->steady_now(), host()->wall_now()});
+  });
+}
+
 void ProbeMachine::capture() {
   if (stopping_) return;
   const packet::CaptureBlock block = take_frames();

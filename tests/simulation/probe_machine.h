@@ -22,6 +22,8 @@ class ProbeMachine final : public Machine {
 
   /// As SIGTERM does.
   void stop();
+  /// As when tcpdump exits: the probe declares all later time unknown, and then comes back all the same.
+  void end_input();
   /// What its disk held may be gone.
   void excuse_the_past() {
     spooled_ = {};

@@ -5,7 +5,11 @@
 namespace sojourn::simulation {
 
 void Receipts::offer(const batch::Report& report) {
-  if (const auto* gap = std::get_if<batch::Gap>(&report)) return accounts_[gap->probe].declared_gone.add(gap->slots);
+  if (const auto* gap = std::get_if<batch::Gap>(&report)) {
+    Account& account = accounts_[gap->probe];
+    if (gap->slots.end == latest_slot) return void(account.endings.try_emplace(gap->incarnation, gap->slots));
+    return account.declared_gone.add(gap->slots);
+  }
   const auto& batch = std::get<batch::Batch>(report);
   Account& account = accounts_[batch.header.probe];
   const batch::Batch& first = account.offered.try_emplace(batch.header.slot, batch).first->second;
@@ -13,7 +17,7 @@ void Receipts::offer(const batch::Report& report) {
   if (first.header.incarnation != batch.header.incarnation) account.contested.add(batch.header.slot);
 }
 
-void Receipts::acknowledge(const batch::Report& report) {
+void Receipts::acknowledge(const batch::Report& report, Slot now) {
   const auto* batch = std::get_if<batch::Batch>(&report);
   if (batch == nullptr) return;
   const Slot slot = batch->header.slot;
@@ -21,6 +25,10 @@ void Receipts::acknowledge(const batch::Report& report) {
   account.acknowledged_clocks.push_back(batch->header.clock);
   if (account.acknowledged.contains(slot)) return;
   account.acknowledged.add(slot);
+  for (auto& [incarnation, slots] : account.endings) {
+    if (incarnation < batch->header.incarnation) slots.end = std::min(slots.end, now + 1);
+    if (slots.contains(slot)) account.contested.add(slot);
+  }
   const auto retired = retired_until_.find(batch->header.probe);
   if (account.declared_gone.contains(slot) || (retired != retired_until_.end() && slot < retired->second))
     account.contested.add(slot);

@@ -16,12 +16,14 @@ class Receipts {
     RangeSet acknowledged;  ///< Batches.
     std::vector<batch::ClockEvidence> acknowledged_clocks;
     RangeSet declared_gone;
+    /// Gaps that run to the end of the axis, by incarnation. Each holds until a later run is acknowledged.
+    std::map<uint64_t, SlotRange> endings;
     /// A gap was declared before the batch was acknowledged, or two runs offered it. Either outcome is right.
     RangeSet contested;
   };
 
   void offer(const batch::Report& report);
-  void acknowledge(const batch::Report& report);
+  void acknowledge(const batch::Report& report, Slot now);
   /// Until further notice, collectors may close whatever of the probe's they do not hold.
   void retire(config::ProbeId probe);
   /// From `slot` on, no retirement holds for a probe that runs.

@@ -1,0 +1,70 @@
+# The seeded simulation
+
+## The problem
+
+The cluster had its own random-fault test: scripted probes, one collector suffering at a time, three seeds. It passed,
+and so did the real-process tests. None of them overlapped faults, used the real probe, or had an oracle for what a row
+should be when a probe had been down. The first 500 seeds of this simulation failed 102 times. About half of those were
+the checker's own mistakes, and the rest came down to a handful of real faults, one of which lost acknowledged data with
+no machine failing at all.
+
+## Choosing the oracle
+
+| Option | For | Against |
+|---|---|---|
+| Run each seed twice, once with no faults, and compare | Simple to explain | Twice the cost, and says nothing once a probe has crashed, which is most runs |
+| The emulator's truth alone | Shares no logic with the product | "Unknown" is always allowed, so a cluster that drops a batch and closes its slot as a gap passes |
+| One matcher, fed every acknowledged batch | Exact, field for field, whatever happened to probes | Shares the matcher, and is silent on what a probe never sent |
+
+The first was not built. The other two are used together, with a third check that a probe delivers what it spooled. A
+witness between the report link and the collector records offers and acknowledgements, so no wire format is read. Where a
+gap or a retirement raced a batch, either outcome is right, and those seconds fall back on the truth alone.
+
+## What it found
+
+| Fault | How it showed | Cause |
+|---|---|---|
+| Acknowledged batches lost in a plain shard move | 2 of the first 500 seeds; 19 of 500 with only moves, probe cuts and lost spools armed | Each collector pruned its copy of a peer's inventory by its own needs. A shard that then moved to it seemed to have nothing to pull, and the old replicas deleted theirs. |
+| Acknowledged batches deleted at a restart | 1 of 2,500 | The placement on disk was older than the input, and the first sweep ran before etcd answered. |
+| A dead collector could never be replaced | With the next, about 1 seed in 60 | A survivor with a torn write had to catch up with every replica, the dead one too, and its shards could not move until it had. |
+| A newcomer founded a rival cluster | | It found etcd lost, was turned away by the members, and took their silence for absence. |
+| A collector stayed unable after one failed sync | 1 of 2,500 | Only a good write cleared the error, and with two collectors nothing more was written. |
+| A loss went back to pending | 1 of 2,000 | It was shown before the right to show it was on any disk. |
+| Provisional rows with loss vanished unnamed | 1 of 200 | A stand-in had shown them, and the preferred replica's judge lagged. |
+| A network file was backdated | 2 of 2,000 | Its first second came from one collector's clock. |
+| 1.3% of a link | 36 of 2,000 | Two handshakes fell in a window that had room for one. |
+| Delays from the wrong twin, false duplicates, a packet in no row | 11 of 2,000 | One of two identical packets passed while a tap was blind, or hashed under other keys. |
+| Captured time thrown away as a clock step | 1 of 400, with cuts and lost spools | The first round trip had been held up by an outage, and the axis was placed by it. |
+
+Every one is fixed. One is not: collectors that all crash while etcd is lost forget their newest heads. Saving each head
+before serving it would put a sync on the path to final, for a double fault, so `docs/testing.md` lists it as outside the
+model.
+
+## Wrong guesses
+
+- **The fake disk could not tear a write.** A job ran in one step, append and sync together, so a power loss between
+  steps found nothing unsynced. The disk now calls a hook before each change, and a crash freezes it there. Torn tails
+  are what exposed the replacement that hung.
+- **More faults do not find more.** With all kinds armed, the cluster is mostly down, and a shard never moves twice while
+  a second waits. Each seed therefore arms from all to a sixteenth of the kinds. Even so, narrowing by hand with
+  `--faults` raised the worst bug's rate ninefold, and found four more things that thousands of mixed seeds had not.
+- **One generator for everything** meant that any change to the product reshuffled every seed's faults, so a fix could
+  not be confirmed on the seed that failed. Each part now has dice of its own.
+- **The fakes were unfair in three ways.** A handshake left with the dial, abandoned dials all left when a cut healed,
+  and a dial to a machine without power was never retransmitted. The first two broke the budget and the third the 10 s,
+  where TCP would not. Mending them left the real budget fault standing.
+- **The checker was too strict in three ways.** It wanted a row from a probe that was down while nobody else saw its
+  lane; it allowed the axis a fixed 250 ms; and it told the reasons for a gap apart, though several can be true. The
+  second became a stricter check: each batch's true error must be within the error that it states.
+
+## Planting bugs
+
+Patches to a scratch copy would plant truer bugs, but they rot with every edit and need a build each. Wrappers around the
+disk, the registry and the report sink stay in the unit test, at about a second a bug. Two were instructive.
+Acknowledging before the sync gave almost no wrong row: in 23 of 100 seeds a second waited for ever, which is the design
+working. Taking every swap as won gave none either, since the rollback check stopped the cluster.
+
+## Cost
+
+A run is about 30 simulated seconds and 110,000 events, and takes about 0.35 CPU s on a busy machine, against an aim of
+0.2. The profile is flat, with the allocator on top and no other function over 5%, so nothing was tuned but the allocator.
