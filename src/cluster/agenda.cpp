@@ -65,11 +65,7 @@ void Agenda::survey(const Coverage& coverage, const store::FinalRanges& final, N
   }
   front = std::min(front, slot_at(wall_now));
   urgent_before_ = second_of(front - atlas_->era_at(second_of(front)).reach(0, Reach::usual).end) + 1;
-  // A second that is due stays live, so an overloaded collector works on in order, which is the cheapest way.
-  const Second usual_from = urgent_before_ - live_margin_seconds;
-  const Second waiting = next_live().value_or(usual_from);
-  lags_ = waiting < usual_from && waiting >= usual_from - longest_lag_seconds;
-  live_from_ = lags_ ? waiting : usual_from;
+  live_from_ = urgent_before_ - live_margin_seconds;
   for (auto& [id, site] : sites_) {
     site.progress = latest_slot;
     for (const auto& [probe, state] : site.probes) {
@@ -84,8 +80,12 @@ void Agenda::survey(const Coverage& coverage, const store::FinalRanges& final, N
     LaneState& lane = states_[index];
     const Slot progress = std::min(ends_[index][0]->progress, ends_[index][1]->progress);
     const RangeSet due = (live_due(lane, progress, wall_now, sweeping) | backlog_due(lane, vantage.now)) & lane.stale;
-    lane.due |= due;
+    make_due(index, due);
     lane.stale -= due;
+    if (const SlotRange too_late = seconds_before(live_from_ - longest_lag_seconds); lane.due.overlaps(too_late)) {
+      lane.backlog |= lane.due & too_late;
+      lane.due -= too_late;
+    }
   }
 }
 
@@ -132,8 +132,8 @@ void Agenda::survey_lane(size_t index, const store::FinalRanges& final, Nanos no
   if (RangeSet open = near & unfinished; open != lane.open) {
     lane.stale |= open - lane.open;
     lane.open = std::move(open);
-    for (RangeSet* set :
-         {&lane.due, &lane.judged, &lane.lossy, &lane.wide, &lane.shelved, &lane.unshown[0], &lane.unshown[1]})
+    for (RangeSet* set : {&lane.due, &lane.backlog, &lane.judged, &lane.lossy, &lane.wide, &lane.shelved,
+                          &lane.unshown[0], &lane.unshown[1]})
       *set &= lane.open;
   }
   const RangeSet complete = unfinished & low->complete & high->complete;
@@ -224,16 +224,28 @@ std::optional<Docket> Agenda::docket(std::span<const RangeSet> seconds, const st
   return docket;
 }
 
-std::optional<Docket> Agenda::take(SlotRange seconds, const store::FinalRanges& final) {
+void Agenda::make_due(size_t lane_index, const RangeSet& seconds) {
+  if (seconds.empty()) return;
+  LaneState& lane = states_[lane_index];
+  lane.due |= seconds - seconds_before(live_from_);
+  lane.backlog |= (seconds & seconds_before(live_from_)) - lane.due;
+}
+
+std::optional<Docket> Agenda::take_live(Second second, const store::FinalRanges& final) {
+  return take(&LaneState::due, {second, second + 1}, final);
+}
+
+std::optional<Docket> Agenda::take(RangeSet LaneState::*queue, SlotRange seconds, const store::FinalRanges& final) {
   std::vector<RangeSet> asked;
   asked.reserve(states_.size());
-  for (const LaneState& lane : states_) asked.push_back(lane.due & seconds);
+  for (const LaneState& lane : states_) asked.push_back(lane.*queue & seconds);
   auto taken = docket(asked, final);
   if (!taken) return taken;
   for (const Question& question : taken->questions) {
     LaneState& lane = states_[question.lane_index];
     const SlotRange second{question.second, question.second + 1};
     lane.due -= second;
+    lane.backlog -= second;
     lane.stale -= second;
     lane.judged.add(second);
     lane.in_hand.add(second);
@@ -244,17 +256,15 @@ std::optional<Docket> Agenda::take(SlotRange seconds, const store::FinalRanges& 
 std::optional<Second> Agenda::next_live() const {
   Second oldest = latest_slot;
   for (const LaneState& lane : states_) {
-    if (lane.due.overlaps({live_from_, oldest})) oldest = (lane.due & SlotRange{live_from_, oldest}).hull().begin;
+    if (!lane.due.empty()) oldest = std::min(oldest, lane.due.hull().begin);
   }
   return oldest == latest_slot ? std::nullopt : std::optional(oldest);
 }
 
 Slot Agenda::oldest_live_slot() const {
-  Second oldest = urgent_before_;
+  Second oldest = std::min(urgent_before_, next_live().value_or(urgent_before_));
   for (const LaneState& lane : states_) {
-    for (const RangeSet* set : {&lane.due, &lane.stale}) {
-      if (set->overlaps({live_from_, oldest})) oldest = (*set & SlotRange{live_from_, oldest}).hull().begin;
-    }
+    if (lane.stale.overlaps({live_from_, oldest})) oldest = (lane.stale & SlotRange{live_from_, oldest}).hull().begin;
   }
   return atlas_->era_at(oldest).reach(oldest, Reach::usual).begin;
 }
@@ -263,16 +273,13 @@ std::optional<Docket> Agenda::take_backlog(const store::FinalRanges& final) {
   RangeSet due;
   RangeSet ripe;
   for (const LaneState& lane : states_) {
-    if (lane.due.empty()) continue;
-    due |= lane.due;
-    ripe |= lane.due & lane.ripe;
+    if (lane.backlog.empty()) continue;
+    due |= lane.backlog;
+    ripe |= lane.backlog & lane.ripe;
   }
-  const SlotRange old = seconds_before(live_from_);
-  due &= old;
-  ripe &= old;
   if (due.empty()) return std::nullopt;
   const Second begin = ripe.empty() ? due.hull().end - backlog_seconds : ripe.hull().begin;
-  return take({begin, std::min(begin + backlog_seconds, live_from_)}, final);
+  return take(&LaneState::backlog, {begin, begin + backlog_seconds}, final);
 }
 
 std::vector<std::string> Agenda::lacking(size_t lane_index, Second second) const {

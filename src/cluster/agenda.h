@@ -18,7 +18,8 @@ class Agenda {
     RangeSet ripe;     ///< Open, with all of its usual reach there.
     RangeSet idle;     ///< Lies in gaps of all the probes. It has no rows, and is not final yet.
     RangeSet stale;    ///< Input has come since it was judged.
-    RangeSet due;      ///< To be judged as soon as may be.
+    RangeSet due;      ///< Came due while live. It stays so however late it gets, for working on in order is cheapest.
+    RangeSet backlog;  ///< Came due when it was old.
     RangeSet in_hand;  ///< Being judged.
     RangeSet judged;   ///< At least once.
     RangeSet lossy;    ///< Skips the early checkpoints that are left.
@@ -49,15 +50,16 @@ class Agenda {
   /// By lane.
   [[nodiscard]] std::map<config::Lane, RangeSet> idle_seconds(const store::FinalRanges& final) const;
 
+  void make_due(size_t lane_index, const RangeSet& seconds);
   /// The oldest live second that is due, if any is.
   [[nodiscard]] std::optional<Second> next_live() const;
   /// Whether the second's loss wait is over, so that a reader is waiting for it.
   [[nodiscard]] bool is_urgent(Second second) const { return second < urgent_before_; }
   /// Judging has fallen behind the input.
-  [[nodiscard]] bool lags() const { return lags_; }
+  [[nodiscard]] bool lags() const { return next_live().value_or(live_from_) < live_from_; }
   /// No live second that is still to be judged reads before this.
   [[nodiscard]] Slot oldest_live_slot() const;
-  [[nodiscard]] std::optional<Docket> take(SlotRange seconds, const store::FinalRanges& final);
+  [[nodiscard]] std::optional<Docket> take_live(Second second, const store::FinalRanges& final);
   /// The oldest that can finish, or else the newest that cannot.
   [[nodiscard]] std::optional<Docket> take_backlog(const store::FinalRanges& final);
   /// Asks `seconds`, by lane index, as far as they lie in the era of the first.
@@ -88,6 +90,9 @@ class Agenda {
   [[nodiscard]] RangeSet live_due(LaneState& lane, Slot progress, Nanos wall_now, bool sweeping) const;
   [[nodiscard]] RangeSet backlog_due(LaneState& lane, Nanos now) const;
 
+  [[nodiscard]] std::optional<Docket> take(RangeSet LaneState::*queue, SlotRange seconds,
+                                           const store::FinalRanges& final);
+
   AtlasPtr atlas_;
   Shard shard_;
   std::map<config::SiteId, SiteState> sites_;
@@ -95,7 +100,7 @@ class Agenda {
   std::vector<LaneState> states_;
   Second live_from_ = second_of(earliest_slot);
   Second urgent_before_ = second_of(earliest_slot);
-  bool lags_ = false;
+
   Nanos swept_at_{};
   uint64_t gap_changes_seen_ = 0;
 };

@@ -235,7 +235,7 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
                     Pool::disk, [this, shard, piece = std::move(*reply)] { return archive_.take(shard, piece); },
                     [this, finish](const Result<>& taken) {
                       if (!taken) spdlog::warn("cannot restore results: {}", taken.error().message);
-                      finish(taken ? 0ms : 1s);
+                      finish(taken ? 50ms : 1s);
                       on_advance.raise();
                     });
               });

@@ -32,6 +32,17 @@ bool waits_in_full(const match::Judgement& judgement, Second second) {
 
 }  // namespace
 
+void Bin::add(const match::Verdict* verdict) {
+  const std::scoped_lock lock(mutex_);
+  verdicts_.emplace_back(verdict);
+}
+
+void Bin::empty_out() {
+  decltype(verdicts_) taken;
+  const std::scoped_lock lock(mutex_);
+  taken.swap(verdicts_);
+}
+
 Findings Judge::hear(const Docket& docket, size_t budget_bytes) {
   if (network_ != docket.era.network) {
     matcher_.emplace(network_ = docket.era.network);
@@ -123,7 +134,11 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
   for (size_t direction = 0; direction < 2; ++direction) {
     match::Verdict& verdict = judgement.verdicts[direction];
     if (std::ranges::all_of(verdict.segments, [](const auto& segment) { return segment.entries.empty(); })) continue;
-    finding.verdicts[direction] = std::make_shared<const match::Verdict>(std::move(verdict));
+    finding.verdicts[direction] =
+        VerdictPtr(new match::Verdict(std::move(verdict)), [weak = bin_](const match::Verdict* dead) {
+          const std::shared_ptr<Bin> bin = weak.lock();
+          bin ? bin->add(dead) : delete dead;
+        });
   }
   return finding;
 }

@@ -1,6 +1,8 @@
 // Feeds a matcher from the input store and asks it for verdicts. This is the part that runs off the loop.
 #pragma once
 
+#include <mutex>
+
 #include "cluster/coverage.h"
 #include "match/matcher.h"
 
@@ -38,10 +40,23 @@ struct Findings {
   size_t bytes_read = 0;
 };
 
+/// Verdicts take long to free, and mostly die on the loop. They wait here for the next job. Any thread may call.
+class Bin {
+ public:
+  void add(const match::Verdict* verdict);
+  void empty_out();
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<const match::Verdict>> verdicts_;
+};
+
 /// Keeps what it has read for the next docket. One thread at a time may use it.
 class Judge {
  public:
-  Judge(store::InputStore& store, Shard shard) : store_(store), shard_(shard) {}
+  /// With no `bin`, its verdicts are freed where they die.
+  Judge(store::InputStore& store, Shard shard, std::weak_ptr<Bin> bin = {})
+      : store_(store), shard_(shard), bin_(std::move(bin)) {}
 
   /// Stops between two seconds once it has read `budget_bytes`, and twice what the first second took.
   [[nodiscard]] Findings hear(const Docket& docket, size_t budget_bytes);
@@ -56,6 +71,7 @@ class Judge {
 
   store::InputStore& store_;
   Shard shard_;
+  std::weak_ptr<Bin> bin_;
   config::NetworkPtr network_;
   std::optional<match::Matcher> matcher_;
   std::map<config::ProbeId, RangeSet> loaded_;

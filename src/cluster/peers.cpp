@@ -18,7 +18,8 @@ constexpr int last_after_beats = 15;
 constexpr int redial_after_beats = 35;
 constexpr size_t most_unnamed = 4;
 constexpr size_t look_at_queue_bytes = 1 << 20;
-constexpr size_t congested_bytes = 32 << 20;
+constexpr size_t strained_bytes = 8 << 20;
+constexpr size_t congested_bytes = 64 << 20;
 constexpr size_t largest_queue_bytes = 256 << 20;
 constexpr size_t largest_message_bytes = 256 << 20;
 
@@ -224,6 +225,14 @@ bool Peers::congested(const Peer& peer) const {
   const auto& link = static_cast<const Link&>(peer);
   return !link.bulk.open ||
          (link.bulk.queued_bytes > congested_bytes && link.bulk.out->queued_bytes() > congested_bytes);
+}
+
+bool Peers::strained() const {
+  return std::ranges::any_of(links_, [](const auto& entry) {
+    const Link& link = *entry.second;
+    return link.reachable && link.bulk.open && link.bulk.queued_bytes > strained_bytes &&
+           link.bulk.out->queued_bytes() > strained_bytes;
+  });
 }
 
 void Peers::accept(std::unique_ptr<Connection> connection) {

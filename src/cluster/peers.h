@@ -46,6 +46,8 @@ class Peers {
   void broadcast(Body body) { send(members_, std::move(body)); }
   /// So much is queued that data which the peer can fetch later should be left out.
   [[nodiscard]] bool congested(const Peer& peer) const;
+  /// A queue for a peer has begun to build up.
+  [[nodiscard]] bool strained() const;
   /// Asks every peer for an echo. Once its heard_through reaches the time returned, all that it knew now is known here.
   Nanos sound();
 

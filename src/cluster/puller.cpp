@@ -11,6 +11,7 @@ constexpr Nanos look_period = 150ms;
 /// While every link is up, what is lacking is more likely queued than lost, and pulling it would add to the load.
 constexpr int calm_periods = 5;
 constexpr int64_t behind_slots = 6;
+constexpr Nanos least_rest = 50ms;
 constexpr size_t most_parts_per_pull = 512;
 constexpr size_t largest_reply_bytes = 4 << 20;
 
@@ -205,15 +206,20 @@ void Puller::pull(Peer& peer, std::vector<store::Holding> wanted) {
   if (singles.empty()) return;
   sources_[peer.name].pulling = true;
   for (const store::Holding& single : singles) requested_.add(single);
-  peers_.call(peer, Pull{singles}, 5s, [this, &peer, singles](std::optional<Delivery> reply) {
-    const size_t got = reply ? reply->parts.size() : 0;
-    intake_.write(reply ? std::move(reply->parts) : std::vector<store::Part>(), [this, &peer, singles, got] {
-      for (const store::Holding& single : singles) requested_.remove(single);
-      sources_[peer.name].pulling = false;
-      const bool more = got < singles.size() || got >= most_parts_per_pull;
-      if (got > 0 && more && !intake_.disk_problem()) look(peer);
-    });
-  });
+  peers_.call(
+      peer, Pull{singles}, 5s, [this, &peer, singles, asked = loop_.steady_now()](std::optional<Delivery> reply) {
+        // The source is probably carrying this collector's share too, so it gets twice as long to itself.
+        const Nanos rest = std::clamp<Nanos>(2 * (loop_.steady_now() - asked), least_rest, 1s);
+        const size_t got = reply ? reply->parts.size() : 0;
+        intake_.write(reply ? std::move(reply->parts) : std::vector<store::Part>(), [this, &peer, singles, got, rest] {
+          for (const store::Holding& single : singles) requested_.remove(single);
+          const bool more = got > 0 && (got < singles.size() || got >= most_parts_per_pull);
+          loop_.schedule(more ? rest : 0ns, [this, &peer, more] {
+            sources_[peer.name].pulling = false;
+            if (more && !intake_.disk_problem()) look(peer);
+          });
+        });
+      });
 }
 
 void Puller::serve(const Pull& request, const Peers::Respond<Pull>& respond) {

@@ -50,7 +50,7 @@ void Worker::start_afresh() {
   agenda_.emplace(shop_.agreement.atlas(), shard_);
   board_ = {};
   blame_.clear();
-  live_judge_ = acting_ ? std::make_shared<Judge>(shop_.store, shard_) : nullptr;
+  live_judge_ = acting_ ? std::make_shared<Judge>(shop_.store, shard_, shop_.bin) : nullptr;
   judging_live_ = judging_backlog_ = false;
   warming_up_ = true;
   if (!acting_) return;
@@ -59,7 +59,7 @@ void Worker::start_afresh() {
   for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
     Agenda::LaneState& lane = agenda_->state(index);
     lane.unshown.fill(lane.open & past);
-    lane.due |= lane.open & past;
+    agenda_->make_due(index, lane.open & past);
   }
 }
 
@@ -96,8 +96,7 @@ void Worker::carry_on() {
   if (shop_.agreement.can_commit() && (advanced || now - unshelved_at_ > stuck_after)) {
     unshelved_at_ = now;
     for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
-      Agenda::LaneState& lane = agenda_->state(index);
-      lane.due |= std::exchange(lane.shelved, {});
+      agenda_->make_due(index, std::exchange(agenda_->state(index).shelved, {}));
     }
   }
   // Peers drop the slices of final lanes, so input is whole only for a replica that knows what is final.
@@ -110,7 +109,7 @@ void Worker::carry_on() {
     if (agenda_->lags()) shop_.overloaded_until = now + stuck_after;
     if (second && has_room(urgency)) {
       const Slot oldest = agenda_->oldest_live_slot();
-      judge(*agenda_->take({*second, *second + 1}, final()), urgency, oldest);
+      judge(*agenda_->take_live(*second, final()), urgency, oldest);
     }
   }
   if (!judging_backlog_ && has_room(Urgency::backlog) && !(board_.is_full() && committing())) {
@@ -133,8 +132,10 @@ void Worker::judge(Docket taken, Urgency urgency, Slot forget_before) {
   const auto docket = std::make_shared<const Docket>(std::move(taken));
   shop_.loop.compute(
       Pool::compute,
-      [&store = shop_.store, shard = shard_, judge = live ? live_judge_ : nullptr, docket, forget_before] {
-        if (!judge) return Judge(store, shard).hear(*docket, backlog_budget_bytes);
+      [&store = shop_.store, shard = shard_, judge = live ? live_judge_ : nullptr, bin = shop_.bin, docket,
+       forget_before] {
+        bin->empty_out();
+        if (!judge) return Judge(store, shard, bin).hear(*docket, backlog_budget_bytes);
         judge->forget_before(forget_before);
         return judge->hear(*docket, SIZE_MAX);
       },
@@ -160,7 +161,7 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
   for (const Question& question : docket.questions)
     agenda_->state(question.lane_index).in_hand -= SlotRange{question.second, question.second + 1};
   for (const Question& question : std::span(docket.questions).subspan(findings.findings.size())) {
-    agenda_->state(question.lane_index).due.add(question.second);
+    agenda_->make_due(question.lane_index, SlotRange{question.second, question.second + 1});
   }
   for (Finding& finding : findings.findings) {
     const Question& question = finding.question;
@@ -224,7 +225,7 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
     const RangeSet absent = (acting_ ? lane.unshown[static_cast<size_t>(query.kind)] : lane.open & past) & seconds;
     if (!concerns(query, agenda_->lanes()[index].lane)) continue;
     unshown[index] = absent;
-    if (acting_ && ((lane.stale | lane.due | lane.in_hand) - absent).overlaps(shown_with_losses))
+    if (acting_ && ((lane.stale | lane.due | lane.backlog | lane.in_hand) - absent).overlaps(shown_with_losses))
       provisional.incomplete |= only(shard_);
   }
   auto docket = agenda_->docket(unshown, final());

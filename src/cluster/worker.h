@@ -22,6 +22,7 @@ struct Workshop {
   size_t jobs = 0;
   size_t backlog_jobs = 0;
   Task on_room;
+  std::shared_ptr<Bin> bin = std::make_shared<Bin>();
   /// Live jobs have been slow. Stepping in for a peer would then only put two collectors to work on one shard.
   Nanos overloaded_until{};
 };
