@@ -28,13 +28,15 @@ it assumes that the network does not duplicate. With 5% duplication up to 200 ms
 wrong rows in two seeds. The order is now reversed, and once a lone packet is seen to arrive twice, no arrival that
 closely follows another proves anything. That scenario now has no wrong row, and 99.3% of all packets decided.
 
-The narrow range failed three times, each time through too few or stale witnesses:
+The narrow range failed four times, each time through too few or stale witnesses:
 
 - A queue growing by 200 ms a second moved a twin from the previous second out of range. Witnesses now come from half a
   second either side.
 - The range had a small margin below and a large one above, since delays have a floor. A queue that drained after the
   last witness gave a false loss. The margins are now equal.
 - Eight witnesses of one probe pair had all taken the slower carrier. Under 32, all pairs' witnesses are pooled.
+- A sample of 96 missed the 2% of packets that were far slower, and a slow twin then read as loss. The range now
+  includes the second's fastest and slowest packet.
 
 ## Copies or packets
 
@@ -55,6 +57,6 @@ unlike its neighbours' is unknown if a packet sent in the blind spell would have
 
 ## Where it stands
 
-`scenarios/mix.py` writes random mixes of three faults. Of its first form's 300 mixes, 28 had a wrong row before these
-rules and 2 after. What is left needs three coincidences, mostly a twin that takes longer than the loss wait and lands
-where a later twin was due. Nothing in the records tells those apart; `docs/matching.md` lists them as limits.
+`scenarios/mix.py` writes random mixes of three faults. With its forerunner, 28 of 300 mixes had a wrong row before these
+rules. At 90a24ef, 2 of 500 do. Both mixes have packets that take longer than the loss wait, and such a twin lands where a
+later twin or a copy could be. I found nothing in the records that tells those apart; `docs/matching.md` lists it as a limit.
