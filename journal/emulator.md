@@ -68,7 +68,7 @@ what is unavailable, so time to final was that one collector's: a p99 of 17 s wh
 
 ## Where one machine runs out
 
-On 32 virtual cores at commit 85010c1, one run each:
+Cores in use, of 32 virtual ones, at commit 85010c1, one run each:
 
 | Load | Generators | Relay | Probes | Collectors | Outcome |
 |---|---|---|---|---|---|
@@ -76,7 +76,7 @@ On 32 virtual cores at commit 85010c1, one run each:
 | Reference, every frame | 9.2 | 0.8 | 7.6 | 8.8 | 71 of 160 probes fell 128 MiB behind and were dropped |
 | 250 sites at 5% of their rate, 6 collectors | 5.2 | 7.8 | 13.2 | 8.3 | Most rows never became final |
 
-Generators cost twice what their own benchmark predicts: 40 threads wake every 10 ms, write to pipes, and share cores.
+Generators cost twice what their own benchmark predicts, probably because 40 threads wake every 10 ms, write to pipes, and share cores.
 With every frame, three sites alone kept up on 0.67 cores of generators and 0.78 of probes. Scaled to 40 sites and added to
 the collectors, that leaves almost nothing spare, so saturation is the likely cause; it was not confirmed by a profile at
 full size. A quarter of the generators' time is copying frames twice before the pipe, and writing pcap records in place
