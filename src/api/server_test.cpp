@@ -1,6 +1,7 @@
 #include "api/server.h"
 
 #include <gmock/gmock.h>
+#include <openssl/evp.h>
 
 #include <fstream>
 #include <thread>
@@ -8,6 +9,7 @@
 #include "api/client.h"
 #include "api/fake_service_test.h"
 #include "api/http/access.h"
+#include "io/certificate.h"
 #include "io/scratch_folder_test.h"
 #include "io/secrets.h"
 
@@ -53,6 +55,22 @@ TEST(Server, WillNotListenOffLoopbackForEveryone) {
   io::EventLoop loop(1);
   FakeService service(loop);
   EXPECT_THAT(Server::start(loop, service, {.address = {"0.0.0.0", 0}}).error().message, HasSubstr("--api-token-file"));
+}
+
+TEST(Server, RefusesAKeyOfAnotherTypeThanItsCertificate) {
+  const io::ScratchFolder folder;
+  const Identity identity{Role::collector, "c1"};
+  or_throw(io::create_secrets(folder.path));
+  or_throw(io::issue_certificate(folder.path, identity, {}));
+  Settings settings{{"127.0.0.1", 0}};
+  settings.certificate = io::credentials_of(folder.path, identity).certificate;
+  settings.key = folder.path / "other.key";
+  std::ofstream(settings.key) << io::to_pem(io::Key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), &EVP_PKEY_free));
+  io::EventLoop loop(1);
+  FakeService service(loop);
+  const auto server = Server::start(loop, service, settings);
+  ASSERT_FALSE(server);
+  EXPECT_THAT(server.error().message, HasSubstr("does not belong"));
 }
 
 TEST(Server, WithATokenSpeaksOnlyTls) {

@@ -31,7 +31,13 @@ Result<asio::ssl::context> load_tls(const TlsFiles& files) {
     asio::ssl::context context(asio::ssl::context::tls_server);
     SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
     context.use_certificate_chain_file(files.certificate);
+    // OpenSSL would otherwise ask the terminal for a pass phrase, and accept any key of another type.
+    SSL_CTX_set_default_passwd_cb(context.native_handle(), [](char*, int, int, void*) { return -1; });
     context.use_private_key_file(files.key, asio::ssl::context::pem);
+    if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
+      ERR_clear_error();
+      return fail("the key {} does not belong to the certificate {}", files.key.string(), files.certificate.string());
+    }
     return context;
   } catch (const boost::system::system_error& error) {
     return fail("the API cannot use the certificate {} with the key {}: {}", files.certificate.string(),
