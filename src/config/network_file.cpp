@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t longest_name = 63;
 constexpr size_t most_probes = 4096;
-constexpr size_t most_collectors = 64;
+constexpr size_t most_collectors = 48;
 constexpr size_t most_rules = 65'536;
 
 bool is_control(unsigned char c) { return c < 0x20 || c == 0x7f; }
