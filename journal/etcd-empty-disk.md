@@ -17,5 +17,18 @@ promotes the learner.
 running as a learner 4.0 s later; we put that down to etcd refusing changes until its members have been connected for
 5 s. A second member was killed 9 s after the restart and writes still succeeded, which shows that it had its vote.
 
-**What it does not cover.** An empty member that can reach no other member cannot tell a new cluster from a partition,
-and starts as a founder. The collectors' check for a head that has gone backwards is the defence there.
+**Silence is not a new cluster.** At first an empty member that reached no other started as a founder. We thought that
+this took a partition. It also happens whenever a whole cluster starts with one disk emptied, as on a second `up`: two
+tests of that case showed the member never getting a new identity.
+
+| Option | Verdict |
+|---|---|
+| A flag for founding | The command that restarts a member would differ from its first, and after losing all of etcd it would wait for ever |
+| Wait some seconds for the others | Slows every founding, and is still wrong if they take longer |
+| Empty members call each other on the peer port, and found only once most have said that they are empty | Taken |
+
+`up` took 1.1, 1.6 and 2.0 s with the roll call, against 1.8, 2.8 and 0.9 s without, alternately on a busy machine. The
+call is not authenticated: a stranger who reaches the port can cause only what used to happen unasked.
+
+**What it does not cover.** If most members lose their disks while the rest are down, they found a new etcd. The
+collectors see the heads go backwards, and wait for `sojourn recover`.
