@@ -11,8 +11,8 @@
 #include <random>
 #include <thread>
 
+#include "base/descriptor.h"
 #include "emulator/capture_writer.h"
-#include "packet/descriptor.h"
 #include "reference_tap.h"
 
 using namespace sojourn;
@@ -23,7 +23,7 @@ constexpr size_t tap = 0;
 constexpr int rounds = 5;
 
 struct CaptureFile {
-  packet::Descriptor memory{open(std::filesystem::temp_directory_path().c_str(), O_TMPFILE | O_RDWR, S_IRUSR)};
+  Descriptor memory{open(std::filesystem::temp_directory_path().c_str(), O_TMPFILE | O_RDWR, S_IRUSR)};
   std::string path = fmt::format("/proc/{}/fd/{}", getpid(), memory.get());
   uint64_t frames = 0;
   uint64_t bytes = 0;
@@ -50,7 +50,7 @@ CaptureFile write_capture(const bench::EmulatedTaps& taps, bool whole) {
     Bytes bytes;
     writer.append({.frames = frames}, bytes);
     if (write(file.memory.get(), bytes.data(), bytes.size()) != std::ssize(bytes))
-      throw std::runtime_error(packet::errno_text());
+      throw std::runtime_error(errno_text());
     file.frames += frames.size();
     file.bytes += bytes.size();
   }
@@ -77,11 +77,10 @@ double time_sojourn(const bench::EmulatedTaps& taps, const CaptureFile& file, ui
 
 /// Its reports go to a loopback socket, whose reader is not counted.
 double time_softflowd(const CaptureFile& file, uint32_t one_in) {
-  const packet::Descriptor sink(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const Descriptor sink(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
-  if (bind(sink.get(), reinterpret_cast<sockaddr*>(&address), size) != 0)
-    throw std::runtime_error(packet::errno_text());
+  if (bind(sink.get(), reinterpret_cast<sockaddr*>(&address), size) != 0) throw std::runtime_error(errno_text());
   getsockname(sink.get(), reinterpret_cast<sockaddr*>(&address), &size);
   const std::jthread reader([&](const std::stop_token& stop) {
     // Sleeping between sweeps spares softflowd the cost of waking a reader.

@@ -10,7 +10,7 @@
 #include <random>
 #include <thread>
 
-#include "packet/descriptor.h"
+#include "base/descriptor.h"
 #include "reference_tap.h"
 
 using namespace sojourn;
@@ -28,16 +28,16 @@ using Parts = std::array<iovec, 2>;
 
 void send_share(const std::string& interface, std::span<Parts> frames, size_t share,
                 std::chrono::steady_clock::time_point start) {
-  const packet::Descriptor out(socket(AF_PACKET, SOCK_RAW, 0));
+  const Descriptor out(socket(AF_PACKET, SOCK_RAW, 0));
   const sockaddr_ll address{.sll_family = AF_PACKET,
                             .sll_ifindex = static_cast<int>(if_nametoindex(interface.c_str()))};
   if (bind(out.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
-    throw std::runtime_error(packet::errno_text());
+    throw std::runtime_error(errno_text());
   std::array<mmsghdr, burst> messages{};
   for (size_t first = share * burst; first + burst <= frames.size(); first += senders * burst) {
     std::this_thread::sleep_until(start + first * Nanos(1s) / frames_per_second);
     for (size_t i = 0; i < burst; ++i) messages.at(i).msg_hdr = {.msg_iov = frames[first + i].data(), .msg_iovlen = 2};
-    if (sendmmsg(out.get(), messages.data(), burst, 0) != burst) throw std::runtime_error(packet::errno_text());
+    if (sendmmsg(out.get(), messages.data(), burst, 0) != burst) throw std::runtime_error(errno_text());
   }
 }
 

@@ -8,6 +8,8 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/descriptor.h"
+
 namespace sojourn::io {
 namespace {
 
@@ -17,23 +19,13 @@ auto fail_to(std::string_view verb, const fs::path& path, std::error_code error 
   return fail("cannot {} {}: {}", verb, path.string(), error.message());
 }
 
-class Descriptor {
- public:
-  Descriptor(const fs::path& path, int flags) : number_(::open(path.c_str(), flags | O_CLOEXEC, 0640)) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  ~Descriptor() {
-    if (number_ >= 0) ::close(number_);
-  }
-  [[nodiscard]] bool valid() const { return number_ >= 0; }
-  [[nodiscard]] int number() const { return number_; }
-
- private:
-  int number_;
-};
+Descriptor open_path(const fs::path& path, int flags) {
+  return Descriptor(::open(path.c_str(), flags | O_CLOEXEC, 0640));
+}
 
 Result<> sync_folder(const fs::path& folder) {
-  const Descriptor descriptor(folder, O_RDONLY | O_DIRECTORY);
-  if (!descriptor.valid() || ::fsync(descriptor.number()) != 0) return fail_to("sync", folder);
+  const Descriptor descriptor = open_path(folder, O_RDONLY | O_DIRECTORY);
+  if (!descriptor || ::fsync(descriptor.get()) != 0) return fail_to("sync", folder);
   return {};
 }
 
@@ -51,12 +43,12 @@ class FolderFile final : public File {
   FolderFile(fs::path path, Descriptor descriptor)
       : path_(std::move(path)),
         descriptor_(std::move(descriptor)),
-        size_(std::max<off_t>(::lseek(descriptor_.number(), 0, SEEK_END), 0)) {}
+        size_(std::max<off_t>(::lseek(descriptor_.get(), 0, SEEK_END), 0)) {}
 
   Result<> append(ByteView bytes) override {
     uint64_t end = size_;
     while (!bytes.empty()) {
-      const ssize_t written = ::pwrite(descriptor_.number(), bytes.data(), bytes.size(), static_cast<off_t>(end));
+      const ssize_t written = ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(end));
       if (written < 0 && errno == EINTR) continue;
       if (written < 0) {
         auto failure = fail_to("write", path_);
@@ -71,12 +63,12 @@ class FolderFile final : public File {
   }
 
   Result<> sync() override {
-    if (::fdatasync(descriptor_.number()) != 0) return fail_to("sync", path_);
+    if (::fdatasync(descriptor_.get()) != 0) return fail_to("sync", path_);
     return {};
   }
 
   Result<> truncate(uint64_t size) override {
-    if (::ftruncate(descriptor_.number(), static_cast<off_t>(size)) != 0) return fail_to("truncate", path_);
+    if (::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) return fail_to("truncate", path_);
     size_ = size;
     return {};
   }
@@ -86,7 +78,7 @@ class FolderFile final : public File {
     if (const uint64_t end = size_; offset > end || size > end - offset) return cut_short();
     Bytes bytes(size);
     for (size_t done = 0; done < size;) {
-      const ssize_t got = ::pread(descriptor_.number(), &bytes[done], size - done, static_cast<off_t>(offset + done));
+      const ssize_t got = ::pread(descriptor_.get(), &bytes[done], size - done, static_cast<off_t>(offset + done));
       if (got < 0 && errno == EINTR) continue;
       if (got < 0) return fail_to("read", path_);
       if (got == 0) return cut_short();
@@ -111,16 +103,16 @@ class FolderDisk final : public Disk {
     const fs::path path = folder_ / name;
     SOJOURN_TRY(create_folders_durably(path.parent_path()));
     SOJOURN_TRY(remove(name));  // Not truncated, so that readers of the old file keep its content.
-    Descriptor descriptor(path, O_RDWR | O_CREAT | O_EXCL);
-    if (!descriptor.valid()) return fail_to("create", path);
+    Descriptor descriptor = open_path(path, O_RDWR | O_CREAT | O_EXCL);
+    if (!descriptor) return fail_to("create", path);
     SOJOURN_TRY(sync_folder(path.parent_path()));
     return std::make_shared<FolderFile>(path, std::move(descriptor));
   }
 
   Result<std::shared_ptr<File>> open(const std::string& name) override {
     const fs::path path = folder_ / name;
-    Descriptor descriptor(path, O_RDWR);
-    if (!descriptor.valid()) return fail_to("open", path);
+    Descriptor descriptor = open_path(path, O_RDWR);
+    if (!descriptor) return fail_to("open", path);
     return std::make_shared<FolderFile>(path, std::move(descriptor));
   }
 
@@ -184,10 +176,10 @@ Result<std::unique_ptr<Disk>> open_folder(const fs::path& folder) {
   const fs::path absolute = fs::absolute(folder);
   SOJOURN_TRY(create_folders_durably(absolute));
   // The folder itself is locked, so that emptying it cannot remove the lock.
-  Descriptor lock(absolute, O_RDONLY | O_DIRECTORY);
-  if (!lock.valid()) return fail_to("open", absolute);
+  Descriptor lock = open_path(absolute, O_RDONLY | O_DIRECTORY);
+  if (!lock) return fail_to("open", absolute);
   if (::access(absolute.c_str(), W_OK) != 0) return fail_to("write to", absolute);
-  if (::flock(lock.number(), LOCK_EX | LOCK_NB) != 0) {
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return fail("{} is in use by another process", absolute.string());
     return fail_to("lock", absolute);
   }

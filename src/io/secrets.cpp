@@ -10,6 +10,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <fstream>
 
+#include "base/descriptor.h"
 #include "io/certificate.h"
 
 namespace sojourn::io {
@@ -43,15 +44,15 @@ Result<> replace_file(const fs::path& file, std::string_view text, mode_t mode) 
   fs::create_directories(file.parent_path(), error);
   if (error) return fail("cannot create {}: {}", file.parent_path().string(), error.message());
   std::string draft = file.string() + ".XXXXXX";
-  const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);
-  const bool good = descriptor >= 0 && ::write(descriptor, text.data(), text.size()) == std::ssize(text) &&
-                    ::fchmod(descriptor, mode) == 0 && ::fsync(descriptor) == 0 &&
-                    ::rename(draft.c_str(), file.c_str()) == 0;
-  error.assign(errno, std::generic_category());
-  if (descriptor >= 0) ::close(descriptor);
-  if (good) return {};
+  const Descriptor folder(::open(file.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Descriptor out(::mkostemp(draft.data(), O_CLOEXEC));
+  if (out && ::write(out.get(), text.data(), text.size()) == std::ssize(text) && ::fchmod(out.get(), mode) == 0 &&
+      ::fsync(out.get()) == 0 && ::rename(draft.c_str(), file.c_str()) == 0 && ::fsync(folder.get()) == 0) {
+    return {};
+  }
+  auto failure = fail("cannot write {}: {}", file.string(), errno_text());
   ::unlink(draft.c_str());
-  return fail("cannot write {}: {}", file.string(), error.message());
+  return failure;
 }
 
 Result<Key> read_or_create_key(const fs::path& file) {

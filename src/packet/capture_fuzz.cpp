@@ -4,8 +4,8 @@
 #include <cassert>
 #include <numeric>
 
+#include "base/descriptor.h"
 #include "packet/capture.h"
-#include "packet/descriptor.h"
 
 using namespace sojourn;
 using namespace sojourn::packet;

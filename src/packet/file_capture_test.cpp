@@ -4,7 +4,7 @@
 #include <sys/mman.h>
 #include <zlib.h>
 
-#include "packet/descriptor.h"
+#include "base/descriptor.h"
 #include "packet/test_frames.h"
 
 namespace sojourn::packet::test {

@@ -5,9 +5,9 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/descriptor.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "packet/descriptor.h"
 
 struct z_stream_s;  // NOLINT(readability-identifier-naming): zlib's name.
 

@@ -4,9 +4,9 @@
 
 #include <string>
 
+#include "base/descriptor.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "packet/descriptor.h"
 
 namespace sojourn::packet {
 

@@ -11,7 +11,7 @@
 
 #include "base/time.h"
 
-namespace sojourn::packet {
+namespace sojourn {
 
 /// Owns a file descriptor, or nothing if it is negative.
 class Descriptor {
@@ -43,4 +43,4 @@ class Descriptor {
 
 inline std::string errno_text() { return std::system_category().message(errno); }
 
-}  // namespace sojourn::packet
+}  // namespace sojourn
