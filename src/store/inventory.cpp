@@ -11,11 +11,9 @@ boost::container::small_vector<Shard, shard_count> each(ShardSet shards) {
 }
 
 Shard shard_of(config::Lane lane) {
-  // A grid, so that a site's lanes lie in one row and one column, and a shard reads the headers of few sites.
-  constexpr uint64_t rows = 6;
-  constexpr uint64_t columns = shard_count / rows;
-  const auto group = [](config::SiteId site, uint64_t groups) { return (uint64_t{site * 0x9e3779b1U} * groups) >> 32; };
-  return static_cast<Shard>(group(lane.low, rows) * columns + group(~lane.high * 0x85ebca6bU, columns));
+  // Site ids are hashes already, so one multiplication spreads the pair well.
+  const uint64_t mixed = ((uint64_t{lane.low} << 32) | lane.high) * 0x9e3779b97f4a7c15ULL;
+  return static_cast<Shard>(((mixed >> 32) * shard_count) >> 32);
 }
 
 void Inventory::add(const Holding& holding) {
