@@ -131,7 +131,10 @@ void Duty::review() {
   peers_.set_condition(condition);
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (!workers_[shard].acting()) watches_[shard].acting_since = now;
-    workers_[shard].set_acting(has(condition.acting, shard));
+    const auto& replicas = agreement.records()[shard].placement.replicas;
+    const bool first_standby = has(caught_up_ & held_, shard) && replicas.size() > 1 && replicas[1] == agreement.self();
+    workers_[shard].set_proposing(has(condition.acting, shard));
+    workers_[shard].set_acting(has(condition.acting, shard) || first_standby);
   }
 }
 
@@ -179,7 +182,7 @@ bool Duty::should_act(Shard shard, const Condition& own) {
     if (!passed_self && failing && has(peer->condition.acting & ~peer->condition.able, shard)) ++ahead;
   }
   // With no second disk nothing new can be judged. This is also how things look after a pause.
-  if (alone) return workers_[shard].acting();
+  if (alone) return has(peers_.condition().acting, shard);
   return ahead == 0 || (!failing && proposer_has_stalled(shard, ahead));
 }
 
@@ -188,7 +191,7 @@ bool Duty::proposer_has_stalled(Shard shard, int ahead) {
   const Nanos now = shop_.loop.steady_now();
   if (now < watch.stepping_in_until) return true;
   const uint64_t height = shop_.agreement.records()[shard].head.height;
-  if (std::exchange(watch.height, height) != height || !shop_.agreement.can_commit() || workers_[shard].acting()) {
+  if (std::exchange(watch.height, height) != height || !shop_.agreement.can_commit() || has(peers_.condition().acting, shard)) {
     watch.quiet_since = now;
     watch.ripe_since.reset();
   }
