@@ -131,10 +131,7 @@ void Duty::review() {
   peers_.set_condition(condition);
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (!workers_[shard].acting()) watches_[shard].acting_since = now;
-    const auto& replicas = agreement.records()[shard].placement.replicas;
-    const bool first_standby = has(caught_up_ & held_, shard) && replicas.size() > 1 && replicas[1] == agreement.self();
-    workers_[shard].set_proposing(has(condition.acting, shard));
-    workers_[shard].set_acting(has(condition.acting, shard) || first_standby);
+    workers_[shard].set_acting(has(condition.acting, shard));
   }
 }
 
@@ -182,7 +179,7 @@ bool Duty::should_act(Shard shard, const Condition& own) {
     if (!passed_self && failing && has(peer->condition.acting & ~peer->condition.able, shard)) ++ahead;
   }
   // With no second disk nothing new can be judged. This is also how things look after a pause.
-  if (alone) return has(peers_.condition().acting, shard);
+  if (alone) return workers_[shard].acting();
   return ahead == 0 || (!failing && proposer_has_stalled(shard, ahead));
 }
 
@@ -191,7 +188,7 @@ bool Duty::proposer_has_stalled(Shard shard, int ahead) {
   const Nanos now = shop_.loop.steady_now();
   if (now < watch.stepping_in_until) return true;
   const uint64_t height = shop_.agreement.records()[shard].head.height;
-  if (std::exchange(watch.height, height) != height || !shop_.agreement.can_commit() || has(peers_.condition().acting, shard)) {
+  if (std::exchange(watch.height, height) != height || !shop_.agreement.can_commit() || workers_[shard].acting()) {
     watch.quiet_since = now;
     watch.ripe_since.reset();
   }

@@ -192,7 +192,7 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
 
 void Worker::propose() {
   const Nanos now = shop_.loop.steady_now();
-  if (!may_propose_ || proposing_ || (now < next_proposal_ && !has_overdue_) || !shop_.agreement.can_commit()) return;
+  if (proposing_ || (now < next_proposal_ && !has_overdue_) || !shop_.agreement.can_commit()) return;
   auto idle = agenda_->idle_seconds(final());
   if (!board_.has_uncommitted() && idle.empty()) return;
   proposing_ = true;

@@ -40,9 +40,7 @@ class Worker {
   Worker(Workshop& workshop, Shard shard);
 
   [[nodiscard]] bool acting() const { return acting_; }
-  /// The first standby matches all along, and only does not propose.
-void set_proposing(bool proposing) { may_propose_ = proposing; }
-/// A standby keeps nothing in memory, and reads the input from disk when it steps in.
+  /// A standby keeps nothing in memory, and reads the input from disk when it steps in.
   void set_acting(bool acting);
   /// It has only just stepped in, and has not yet judged the live seconds.
   [[nodiscard]] bool warming_up() const { return acting_ && warming_up_; }
@@ -70,7 +68,6 @@ void set_proposing(bool proposing) { may_propose_ = proposing; }
   Workshop& shop_;
   Shard shard_;
   bool acting_ = false;
-bool may_propose_ = false;
   bool warming_up_ = false;
   uint64_t jobs_ = 0;
   uint64_t first_valid_job_ = 0;  // Earlier ones belong to an agenda that is gone.
