@@ -12,7 +12,6 @@ constexpr Nanos sync_spacing = 10ms;
 /// tries another collector by itself.
 constexpr Nanos longest_wait = 20s;
 constexpr Nanos longest_wait_while_failing = 1s;
-constexpr Nanos third_copy_after = 200ms;
 constexpr Nanos slow_write = 500ms;
 constexpr size_t largest_queue_bytes = 96 << 20;
 constexpr size_t strained_bytes = 32 << 20;
@@ -45,37 +44,11 @@ Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& led
   };
   on_input.listen(look);
   ledger.on_saved.listen(look);
-  repeat(loop, 50ms, look);
+  repeat(loop, 100ms, look);
   // Only a write that succeeds clears the error, and a collector that reports one may be given nothing more to write.
   repeat(loop, 1s, [this] {
     if (write_error_) flush_.request();
   });
-  repeat(loop, 100ms, [this] { choose_spared(); });
-  peers.on_change.listen([this] { choose_spared(); });
-}
-
-ShardSet Intake::spared(const std::string& collector) const {
-  const auto found = spared_.find(collector);
-  return found == spared_.end() ? 0 : found->second;
-}
-
-void Intake::choose_spared() {
-  spared_.clear();
-  const auto condition_of = [this](const std::string& name) {
-    const Peer* peer = peers_.find(name);
-    if (peer != nullptr) return peer->reachable && !peers_.congested(*peer) ? peer->condition : Condition();
-    return name == agreement_.self() ? peers_.condition() : Condition();
-  };
-  for (Shard shard = 0; shard < shard_count; ++shard) {
-    const std::vector<std::string>& replicas = agreement_.records()[shard].placement.replicas;
-    const auto is_healthy = [&](const std::string& name) {
-      const Condition condition = condition_of(name);
-      return condition.commits && has(condition.able & condition.intact, shard);
-    };
-    if (replicas.size() == replicas_per_shard && is_healthy(replicas[0]) && is_healthy(replicas[1]) &&
-        !has(condition_of(replicas[2]).acting, shard))
-      spared_[replicas[2]] |= only(shard);
-  }
 }
 
 void Intake::note_changes(const Notice& notice) {
@@ -133,7 +106,7 @@ Result<> Intake::admit(const batch::Report& report) const {
 void Intake::save(batch::Report report, Done done) {
   Result<> admitted = admit(report);
   const auto* batch = std::get_if<batch::Batch>(&report);
-  if (admitted && batch != nullptr && !deliver(*batch, false))
+  if (admitted && batch != nullptr && !deliver(*batch))
     admitted = fail("the disks or links of {} and its peers are full", agreement_.self());
   if (!admitted) {
     ++counters_.batches_refused;
@@ -144,7 +117,6 @@ void Intake::save(batch::Report report, Done done) {
     awaited.probe = batch->header.probe;
     awaited.slot = batch->header.slot;
     awaited.records = batch->header.records;
-    awaited.batch = *batch;
   } else {
     ledger_.add(awaited.gap.emplace(std::get<batch::Gap>(report)));
   }
@@ -153,14 +125,13 @@ void Intake::save(batch::Report report, Done done) {
 }
 
 /// A replica that has the slot gets nothing, be it a resend or another run's batch: the first to be saved stands.
-bool Intake::deliver(const batch::Batch& batch, bool to_spared) {
-  const auto due_to = [&](const std::string& name) { return to_spared ? spared(name) : ~spared(name); };
+bool Intake::deliver(const batch::Batch& batch) {
   const auto lacked_by = [&](ShardSet shards, const store::Inventory& inventory) {
     return shards & ~inventory.shards_at(batch.header.probe, batch.header.slot);
   };
   std::map<ShardSet, std::vector<Peer*>> addressees;
   for (Peer* peer : peers_.all()) {
-    const ShardSet shards = lacked_by(peer->shards & due_to(peer->name), peer->inventory);
+    const ShardSet shards = lacked_by(peer->shards, peer->inventory);
     if (shards != 0 && !peers_.congested(*peer)) addressees[shards].push_back(peer);
   }
   const auto will_hold = [&](const store::Inventory& inventory) {
@@ -170,8 +141,7 @@ bool Intake::deliver(const batch::Batch& batch, bool to_spared) {
   };
   if (on_two_disks(will_hold) != all_shards) return false;
   for (const auto& [shards, peers] : addressees) peers_.send(peers, Delivery{{store::cut_part(batch, shards)}});
-  if (const ShardSet shards = lacked_by(agreement_.held() & due_to(agreement_.self()), inventory_))
-    write({store::cut_part(batch, shards)}, {});
+  if (const ShardSet shards = lacked_by(agreement_.held(), inventory_)) write({store::cut_part(batch, shards)}, {});
   return true;
 }
 
@@ -219,8 +189,6 @@ void Intake::acknowledge() {
       awaited.done(fail("{} could not get the report onto two disks{}", agreement_.self(),
                         disk_problem() ? ": " + disk_problem()->message : ""));
     } else {
-      if (awaited.batch && now - awaited.since >= third_copy_after)
-        std::ignore = deliver(*std::exchange(awaited.batch, std::nullopt), true);
       awaited_.push_back(std::move(awaited));
     }
   }

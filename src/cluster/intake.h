@@ -29,9 +29,6 @@ class Intake {
 
   /// Enough replicas of every shard are in reach to acknowledge a report.
   [[nodiscard]] bool can_make_copies() const;
-  /// The shards in which `collector` is the third replica behind two healthy ones. Two copies are enough for input that
-  /// is dead in seconds, so it gets theirs only if they are slow, or fail, or the input has to wait.
-  [[nodiscard]] ShardSet spared(const std::string& collector) const;
   /// What is durable here.
   [[nodiscard]] const store::Inventory& inventory() const { return inventory_; }
   /// The slots of which this or any other collector is known to have held a batch.
@@ -44,7 +41,7 @@ class Intake {
   [[nodiscard]] Slot known_through() const;
   [[nodiscard]] uint64_t appends() const { return appends_; }
   /// Why new input cannot be saved here, if it cannot.
-  [[nodiscard]] std::optional<Error> disk_problem() const;
+[[nodiscard]] std::optional<Error> disk_problem() const;
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
   Signal on_input;  ///< This or a peer's inventory has changed.
@@ -57,16 +54,14 @@ class Intake {
     Slot slot = 0;
     uint32_t records = 0;
     Nanos since{};
-    std::optional<batch::Batch> batch;  ///< Until the spared replicas have been sent it too.
     Done done;
   };
 
   [[nodiscard]] Result<> admit(const batch::Report& report) const;
   /// Returns false if the batch cannot reach two disks now.
-  [[nodiscard]] bool deliver(const batch::Batch& batch, bool to_spared);
-  void choose_spared();
-  [[nodiscard]] bool has_room_for(Slot slot) const;
-  [[nodiscard]] bool disks_are_failing() const;
+[[nodiscard]] bool deliver(const batch::Batch& batch);
+[[nodiscard]] bool has_room_for(Slot slot) const;
+[[nodiscard]] bool disks_are_failing() const;
   [[nodiscard]] ShardSet on_two_disks(const std::function<ShardSet(const store::Inventory&)>& holds) const;
   void note_changes(const Notice& notice);
   void acknowledge();
@@ -79,7 +74,6 @@ class Intake {
   store::InputStore& store_;
   store::Inventory inventory_;
   std::vector<Awaited> awaited_;
-  std::map<std::string, ShardSet> spared_;
   std::map<config::ProbeId, uint64_t> changes_;
 
   std::vector<store::Part> queue_;
@@ -88,8 +82,8 @@ class Intake {
   size_t queue_bytes_ = 0;
   bool writing_ = false;
   uint64_t appends_ = 0;
-  Slot newest_slot_ = earliest_slot;  // On this disk.
-  std::optional<Error> write_error_;
+  Slot newest_slot_ = earliest_slot; // On this disk.
+std::optional<Error> write_error_;
   Counters counters_;
   Paced flush_;
   Paced acknowledge_;

@@ -12,7 +12,6 @@ constexpr Nanos look_period = 150ms;
 constexpr int calm_periods = 5;
 constexpr int64_t behind_slots = 6;
 constexpr Nanos least_rest = 50ms;
-constexpr Nanos third_copy_after = 2min;
 constexpr size_t most_parts_per_pull = 512;
 constexpr size_t largest_reply_bytes = 4 << 20;
 
@@ -136,28 +135,7 @@ std::vector<store::Holding> Puller::lacking_from(const Peer& peer, ShardSet shar
       if (!offered.slots.empty()) lacking.push_back(offered);
     }
   }
-  leave_to_others(lacking, peer);
   return lacking;
-}
-
-/// Where this replica is spared, recent input that both of the others hold is not lacking.
-void Puller::leave_to_others(std::vector<store::Holding>& lacking, const Peer& source) const {
-  const ShardSet spared = intake_.spared(agreement_.self());
-  const SlotRange recent{slot_at(loop_.wall_now() - third_copy_after), latest_slot};
-  for (store::Holding& holding : std::exchange(lacking, {})) {
-    for (const Peer* other : peers_.all()) {
-      const ShardSet shards = other == &source ? 0 : holding.shards & spared & source.shards & other->shards;
-      if (shards == 0) continue;
-      holding.shards &= ~shards;
-      const RangeSet slots = holding.slots -
-                             (other->inventory.slots(holding.probe, holding.incarnation, shards) & recent) -
-                             intake_.inventory().slots(holding.probe, holding.incarnation, shards);
-      if (!slots.empty()) lacking.push_back({holding.probe, holding.incarnation, shards, slots});
-    }
-    if (holding.shards != 0 &&
-        !(holding.slots -= intake_.inventory().slots(holding.probe, holding.incarnation, holding.shards)).empty())
-      lacking.push_back(std::move(holding));
-  }
 }
 
 /// Splits each holding by what its shards still need, and leaves out what this disk has for them.

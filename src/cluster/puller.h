@@ -33,7 +33,6 @@ class Puller {
   };
 
   [[nodiscard]] std::vector<store::Holding> lacking_from(const Peer& peer, ShardSet shards) const;
-  void leave_to_others(std::vector<store::Holding>& lacking, const Peer& source) const;
   [[nodiscard]] RangeSet held_twice_by_another_run(const store::Holding& offered) const;
   [[nodiscard]] std::vector<store::Holding> keep_needed(std::vector<store::Holding> holdings);
   void look(Peer& peer);
