@@ -21,18 +21,18 @@ cold each time, and a copy reads them in order. The hash table stays because it 
 grow with the loss wait or the number of calls, and forged digests cannot make it quadratic as easily.
 
 A third design, a small table for each second with the window streamed past it, was argued and not built. The search for
-strangers needs the whole window joined, and half of all busy seconds need that search.
+strangers needs the whole window joined, and every second with a missing packet needs that search.
 
 ## What mattered more than the join
 
 | Step | Why |
 |---|---|
-| 16-byte sightings in 80-byte groups, in pages that are freed whole | The first layout took 176 bytes a group, and undid every insertion when a slot expired |
-| A bit for each group seen exactly once at every stage | The searches for strangers, blind taps and echoes skip 97% of groups |
+| 16-byte sightings in 80-byte groups, in pages that are freed whole | The first layout had a small vector for each stage, and undid every insertion when a slot expired |
+| A bit for each group seen exactly once at every stage | The searches for strangers, blind taps and echoes skip such groups |
 | A short path for plain packets | Twins, copies and losses are judged apart |
 | Only the fastest and slowest packets shown to the clock solver, unless anchors are in doubt | It was given every packet |
 | [Early finality](when-to-finalize.md), and no provisional rows at later checkpoints | Each segment was judged four times |
-| jemalloc | glibc's allocator took 40% of `live`, in a heap fragmented by the load's making |
+| jemalloc | One run each: `batch` went from 271 to 184 ns, and `live` from 887 to 670. The baseline below uses glibc's allocator |
 
 On an idle machine, three alternating runs of each, with `live` running beside the comparison:
 
