@@ -1,0 +1,42 @@
+# What a reader may be shown
+
+Readers switch between collectors, so the promises about rows are promises about the whole cluster.
+
+## Final stays final
+
+A collector must know the newest heads before it answers. A linearizable read of etcd for each query would do, but then
+no etcd means no answer, and the design wants provisional rows to flow without it.
+
+Each collector tells its peers every head that it learns, ahead of any other message. So an echo from all of them proves
+that we know whatever any reader has been shown. That is one round trip on the LAN, shared by concurrent queries. etcd is
+asked only when some collector does not echo. With neither, the answer says so.
+
+The same echo confirms gaps. A batch that was acknowledged is on two of three disks, so once two intact replicas have
+echoed after a gap was learned, any batch behind it is known. I first planned to mirror each peer's gaps, and to number
+the beats. Putting the sender's clock in the beat made both needless, and also bounds how far an open-ended gap may reach
+after a pause.
+
+## A loss is never taken back
+
+Matching only input that is on two disks seemed enough, since any replica would then reach the same verdict. I added a
+400 ms delay before showing a loss, to cover the commit. In 80 seeded runs with random faults, about 30 still took a loss
+back. The next replica would reach the same verdict, but had not yet: it was paused, or still pulling.
+
+Three ways out:
+
+- Tell the peers each loss before showing it, and have them judge or decline. Exact, but a second protocol beside the
+  commit.
+- Never show a loss before it is final. Trivially right, and it costs some 30 ms, but operators would see no loss at all
+  while etcd is down.
+- The second, with one exception: while no collector can commit and all are up and level, they move a shared mark, and
+  losses before it are shown.
+
+The third was built, and 240 runs passed. The full simulation then found that the mark must be on every disk before it is
+used.
+
+## Rolled-up rows after a replay
+
+A probe that reads a file declares all later time unknown, so its last minute could turn final at once. But the next file
+may follow on, and final seconds cannot take it. Closing nothing left the minute provisional for ever. Closing everything
+dropped later replays without a word. The rest of the minute now closes after 10 s of quiet and the hour after 5 minutes,
+and time more than an hour's boundary away from any batch stays open.
