@@ -9,6 +9,8 @@ namespace {
 
 /// Drops are merged into fewer, longer ranges rather than exceed this.
 constexpr size_t most_foreseen_impairments = 1 << 20;
+/// The usual loss wait. Drops that a stream records within it still keep packets from counting as lost.
+constexpr Nanos late_drops = 2s;
 
 /// Turns an input into records, a buffer at a time.
 class RecordReader {
@@ -132,6 +134,7 @@ class FileCapture final : public CaptureSource {
         scout_->release(std::ranges::max(records_.frames, {}, &Frame::stamp).stamp, records_.impairments);
       }
     }
+    if (!scout_) warn_of_late_drops();
     for (std::string& warning : records_.warnings) warning = fmt::format("{}: {}", name_, warning);
     return CaptureBlock{.frames = records_.frames,
                         .impairments = records_.impairments,
@@ -143,10 +146,21 @@ class FileCapture final : public CaptureSource {
   [[nodiscard]] CaptureKind kind() const override { return scout_ ? CaptureKind::file : CaptureKind::stream; }
 
  private:
+  void warn_of_late_drops() {
+    for (const Impairment& drops : records_.impairments) {
+      if (drops.end - drops.begin <= late_drops || std::exchange(warned_of_late_drops_, true)) continue;
+      records_.warnings.push_back(fmt::format(
+          "its writer dropped frames at some time since Unix time {}, and said so only {} s later, so they may have "
+          "been counted as lost; capture with --interface, or read a file",
+          drops.begin / 1s, (drops.end - drops.begin) / 1s));
+    }
+  }
+
   std::string name_;
   RecordReader reader_;
   std::optional<DropScout> scout_;
   Records records_;
+  bool warned_of_late_drops_ = false;
 };
 
 }  // namespace

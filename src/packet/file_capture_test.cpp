@@ -172,6 +172,16 @@ TEST(CaptureFile, DropsRecordedAtTheEndAreKnownFromTheStart) {
   EXPECT_THAT(reading.frames_before_impairment, ElementsAre(0));
 }
 
+TEST(CaptureStream, SaysSoIfDropsAreRecordedTooLateToBeAllowedFor) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  write_all(Descriptor(ends[1]), section() + interface() + packet(1'000'000) + packet(9'000'000) + statistics(1));
+  const auto capture = open_descriptor(Descriptor(ends[0]));
+  Reading reading;
+  while (reading.add(capture->read(1s))) continue;
+  EXPECT_THAT(reading.warnings, HasSubstr("since Unix time 1, and said so only 8 s later"));
+}
+
 TEST(CaptureStream, NeverWaitsPastItsPatienceHoweverTheBytesCome) {
   const Bytes capture_bytes = section() + interface() + packet(1) + packet(2, counter(4, 1));
   for (const Bytes& bytes : {capture_bytes, gzip(capture_bytes)}) {
