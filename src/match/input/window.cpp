@@ -96,13 +96,18 @@ std::vector<Blindness> Window::blindness(Stage stage, SlotRange range) const {
 
 std::vector<Blindness> Window::blindness_to_twins(Stage stage) const {
   std::vector<Blindness> spans = blindness(stage, slots);
-  for_each_node(route.stages[stage], [&](Node node) {
-    const std::span<const Held> own = route.taps[node].holdings->batches(own_slots);
+  const auto compare = [&](Node node, Node with) {
+    const std::span<const Held> own = route.taps[with].holdings->batches(own_slots);
     if (own.empty()) return;
     for (const Held& held : route.taps[node].holdings->batches(slots)) {
       if (held.fingerprint == own.front().fingerprint && held.fingerprint == own.back().fingerprint) continue;
       note(spans, {time_of(held.slot), time_of(held.slot + 1), Reason::settings_differ, only(node)});
     }
+  };
+  for_each_node(route.stages[stage], [&](Node node) {
+    compare(node, node);
+    // An earlier stage is asked about this segment's twins, and sees only those that it hashes alike.
+    if (stage < from) for_each_node(route.stages[from], [&](Node entry) { compare(node, entry); });
   });
   return spans;
 }
