@@ -241,12 +241,19 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
               });
 }
 
+uint64_t Chains::drops(ShardSet shards) const {
+  uint64_t drops = 0;
+  for (const Shard shard : each(shards)) drops += drops_[shard];
+  return drops;
+}
+
 void Chains::drop(ShardSet shards) {
   for (const Shard shard : each(shards & kept_)) {
     Chain& chain = chains_[shard];
     if (chain.busy || !chain.staging.empty() || chain.backfill_at == Nanos::max()) continue;
     chain = {.busy = true};
     kept_ &= ~only(shard);
+    ++drops_[shard];
     loop_.compute(
         Pool::disk, [this, shard] { return archive_.drop(shard); },
         [this, shard](const Result<>& dropped) {

@@ -33,6 +33,8 @@ class Chains {
   /// Calls `done` once the blocks are durable, or cannot be.
   void stage(std::vector<results::Block> blocks, std::function<void(bool)> done);
   void drop(ShardSet shards);
+  /// Grows whenever one of `shards` is dropped.
+  [[nodiscard]] uint64_t drops(ShardSet shards) const;
 
   Signal on_advance;
 
@@ -63,6 +65,7 @@ class Chains {
   store::Archive& archive_;
   std::array<Chain, shard_count> chains_;
   ShardSet kept_ = 0;
+  std::array<uint64_t, shard_count> drops_{};
 
   std::vector<results::Block> queue_;
   std::vector<std::function<void(bool)>> queue_callers_;

@@ -49,7 +49,11 @@ const Ledger::Page* Ledger::page(config::ProbeId probe) const {
 
 void Ledger::hear(config::ProbeId probe, uint64_t incarnation) {
   const Runs& runs = pages_[probe].runs;
-  if (runs.contains(incarnation) && runs.at(incarnation).rank != 0) return;
+  if (const auto run = runs.find(incarnation); run != runs.end() && run->second.rank != 0) {
+    // A collector with an empty ledger and a slow clock ranks a new run below its forerunner.
+    const bool outranked = current_run(runs)->first < incarnation && run->second.endings.empty();
+    if (!outranked) return;
+  }
   const int64_t newest = runs.empty() ? 0 : current_run(runs)->second.rank;
   merge({{probe, {{incarnation, Run{.rank = std::max(newest + 1, loop_.wall_now().count())}}}}}, true);
 }
