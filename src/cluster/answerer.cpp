@@ -155,14 +155,16 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
     *provisional = {};
     return found;
   };
-  loop_.compute(Pool::read, answer,
-                [this, shards, declined, judges, drops = chains_.drops(shards), respond = std::move(waiting.respond)](results::Answer found) {
-                  --running_;
-                  judging_ &= !judges;
-                  // A shard that moved away during the read may have been read as empty.
-                  chains_.drops(shards) == drops ? respond({std::move(found), declined}) : respond({{}, declined | shards});
-                  if (!waiting_.empty()) serve_.request();
-                });
+  loop_.compute(
+      Pool::read, answer,
+      [this, shards, declined, judges, drops = chains_.drops(shards),
+       respond = std::move(waiting.respond)](results::Answer found) {
+        --running_;
+        judging_ &= !judges;
+        // A shard that moved away during the read may have been read as empty.
+        chains_.drops(shards) == drops ? respond({std::move(found), declined}) : respond({{}, declined | shards});
+        if (!waiting_.empty()) serve_.request();
+      });
   return true;
 }
 

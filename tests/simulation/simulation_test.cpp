@@ -19,14 +19,28 @@ class Simulation : public testing::Test {
  protected:
   Simulation() { spdlog::set_level(spdlog::level::off); }
 
-  const unsigned threads = std::thread::hardware_concurrency();
+  static void expect_promises_kept(uint64_t count, const std::vector<Trouble>& faults) {
+    std::string option;
+    for (const Trouble fault : faults)
+      option += fmt::format(" --faults {}", boost::describe::enum_to_string(fault, ""));
+    simulate_all(1, count, {.faults = faults}, std::thread::hardware_concurrency(),
+                 [&](uint64_t seed, const Outcome& outcome) {
+                   EXPECT_EQ(describe(seed, outcome), "") << "replay it with: simulate -v --seeds " << seed << option;
+                   return true;
+                 });
+  }
 };
 
-TEST_F(Simulation, KeepsEveryPromise) {
-  simulate_all(1, seeds, {}, threads, [](uint64_t seed, const Outcome& outcome) {
-    EXPECT_EQ(describe(seed, outcome), "") << "replay it with: simulate --verbose --seeds " << seed;
-    return true;
-  });
+TEST_F(Simulation, KeepsEveryPromise) { expect_promises_kept(seeds, {}); }
+
+// These mixes reach states that are rare when the seed chooses the faults.
+TEST_F(Simulation, KeepsEveryPromiseWhileShardsMove) {
+  expect_promises_kept(seeds / 4, {Trouble::member_change, Trouble::probe_cut});
+}
+
+TEST_F(Simulation, KeepsEveryPromiseWhileDisksAreLost) {
+  expect_promises_kept(seeds / 4,
+                       {Trouble::member_destroyed, Trouble::old_disk, Trouble::empty_disk, Trouble::blackout});
 }
 
 TEST_F(Simulation, ASeedReplaysARunAndItsFailure) {
