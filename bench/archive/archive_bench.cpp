@@ -22,6 +22,8 @@ using results::Shard;
 using samples::midnight;
 
 constexpr size_t blocks_a_second = 4;
+/// With the usual loss wait.
+constexpr Second provisional_seconds = 3;
 
 struct Options {
   std::string folder;
@@ -67,6 +69,7 @@ class Bench {
   void encode() {
     double cpu = 0;
     replay(*disk_, options_.scenario, options_.seed, options_.recorded_seconds, [&](const auto& verdicts) {
+      const auto number = static_cast<Second>(recording_.size());
       RecordedSecond& second = recording_.emplace_back();
       std::map<std::pair<Shard, size_t>, std::vector<const match::Verdict*>> blocks;
       for (const match::Verdict& verdict : verdicts) {
@@ -75,6 +78,7 @@ class Bench {
         if (options_.only_shard.value_or(shard) != shard) continue;
         blocks[{shard, (lane.low / 7 + lane.high / 7) % blocks_a_second}].push_back(&verdict);
         count(verdict, shard, second);
+        if (number < provisional_seconds) hold_as_provisional(verdict, number);
       }
       for (const auto& [key, some] : blocks) {
         SharedBytes body;
@@ -149,6 +153,14 @@ class Bench {
       time_query(fmt::format("worst 100, {}", name), worst,
                  [](const Answer& answer) { return answer.rows.size() == 100; });
     }
+    const Query live{.kind = RowKind::flow,
+                     .start = end + provisional_seconds - 60,
+                     .end = end + provisional_seconds,
+                     .step = 0,
+                     .segment = results::Segment::wan,
+                     .order = Order::loss,
+                     .limit = 100};
+    time_query("worst 100, loss, live", live, [](const Answer& answer) { return answer.rows.size() == 100; });
     Query flow{.kind = RowKind::flow,
                .start = midnight,
                .end = end,
@@ -195,6 +207,19 @@ class Bench {
     return sent;
   }
 
+  /// These follow the stored seconds. Only the oldest has waited long enough to show loss.
+  void hold_as_provisional(match::Verdict verdict, Second number) {
+    verdict.time = midnight + options_.seconds + number;
+    for (match::SegmentVerdict& one : verdict.segments) {
+      for (match::Entry& entry : one.entries) {
+        for (match::Tally& tally : entry.flows) {
+          if (number > 0) tally.counts.pending += std::exchange(tally.counts.lost, 0);
+        }
+      }
+    }
+    provisional_.push_back(std::move(verdict));
+  }
+
   void count(const match::Verdict& verdict, Shard shard, RecordedSecond& second) {
     for (const match::SegmentVerdict& one : verdict.segments) {
       for (const match::Entry& entry : one.entries) {
@@ -238,9 +263,14 @@ class Bench {
 
   [[nodiscard]] Answer all_pages(Query query) const {
     const std::vector<Shard> shards = archive_->shards();
+    // New pointers each time make the archive take them for new verdicts, as live ones are.
+    std::vector<std::shared_ptr<const match::Verdict>> provisional;
+    for (const match::Verdict& verdict : provisional_) {
+      if (verdict.time < query.end) provisional.emplace_back(&verdict, [](const match::Verdict*) {});
+    }
     Answer all;
     do {
-      Answer page = archive_->answer(query, shards, {});
+      Answer page = archive_->answer(query, shards, provisional);
       if (!page.unavailable.empty()) throw std::runtime_error(page.unavailable.front());
       std::ranges::move(page.rows, std::back_inserter(all.rows));
       query.cursor = page.next;
@@ -282,6 +312,7 @@ class Bench {
   Options options_;
   std::unique_ptr<Disk> disk_;
   std::vector<RecordedSecond> recording_;
+  std::vector<match::Verdict> provisional_;
   Sample sample_;
   std::unique_ptr<store::Archive> archive_;
 };

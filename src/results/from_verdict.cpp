@@ -23,22 +23,25 @@ void prefetch(const auto& items) {
   for (size_t at = 0; at < std::min(bytes.size(), most_bytes); at += line_bytes) __builtin_prefetch(&bytes[at]);
 }
 
-std::vector<uint32_t> in_order(const std::vector<FlowKey>& flows) {
-  std::vector<uint32_t> order(flows.size());
-  std::iota(order.begin(), order.end(), 0);
+std::vector<uint32_t> in_order(const std::vector<FlowKey>& flows, std::span<const uint32_t> only) {
+  std::vector<uint32_t> order(only.begin(), only.end());
+  if (only.empty()) {
+    order.resize(flows.size());
+    std::iota(order.begin(), order.end(), 0);
+  }
   boost::sort::pdqsort(order.begin(), order.end(), [&](uint32_t a, uint32_t b) { return flows[a] < flows[b]; });
   return order;
 }
 
-void write_flows(const match::Verdict& verdict, std::span<const Column> columns, Summariser& summariser,
-                 SheetWriter& writer) {
+void write_flows(const match::Verdict& verdict, std::span<const uint32_t> only, std::span<const Column> columns,
+                 Summariser& summariser, SheetWriter& writer) {
   std::vector<uint32_t> tallies(verdict.flows.size() * columns.size(), no_tally);
   for (size_t column = 0; column < columns.size(); ++column) {
     for (uint32_t index = 0; const match::Tally& tally : columns[column].entry->flows) {
       tallies[tally.flow * columns.size() + column] = index++;
     }
   }
-  for (const uint32_t flow : in_order(verdict.flows)) {
+  for (const uint32_t flow : in_order(verdict.flows, only)) {
     for (const uint32_t* index = &tallies[flow * columns.size()]; const Column& column : columns) {
       if (*index != no_tally) {
         const match::Tally& tally = column.entry->flows[*index];
@@ -79,13 +82,13 @@ void for_each_row(const match::Verdict& verdict, RowKind kind, State state, cons
 
 void write_sheets(const match::Verdict& verdict, RowKind kind,
                   const std::function<bool(const match::SegmentVerdict&)>& wanted, Labels& labels,
-                  std::vector<Sheet>& out) {
+                  std::vector<Sheet>& out, std::span<const uint32_t> only_flows) {
   Summariser summariser(labels);
   std::vector<Column> columns;
   for (const match::SegmentVerdict& segment : verdict.segments) {
     if (!wanted(segment)) continue;
     for (const match::Entry& entry : segment.entries) {
-      prefetch(entry.delays_us);
+      if (only_flows.empty()) prefetch(entry.delays_us);
       if (kind == RowKind::flow) prefetch(entry.flows);
       columns.push_back({&entry, summariser.terms_of(verdict, segment.segment, entry)});
     }
@@ -94,7 +97,7 @@ void write_sheets(const match::Verdict& verdict, RowKind kind,
 
   SheetWriter writer({verdict.time, verdict.src_site, verdict.dst_site}, kind, labels, out);
   if (kind == RowKind::flow) {
-    write_flows(verdict, columns, summariser, writer);
+    write_flows(verdict, only_flows, columns, summariser, writer);
   } else {
     for (const Column& column : columns) {
       const match::Tally& path = column.entry->path;

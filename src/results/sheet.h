@@ -89,10 +89,11 @@ class SheetReader {
   FlowKey flow_;
 };
 
-/// The sheets of one kind of row, for those of the verdict's segments that `wanted` accepts.
+/// The sheets of one kind of row, for those of the verdict's segments that `wanted` accepts. `only_flows` are distinct
+/// indices into the verdict's flows, or empty for all.
 void write_sheets(const match::Verdict& verdict, RowKind kind,
                   const std::function<bool(const match::SegmentVerdict&)>& wanted, Labels& labels,
-                  std::vector<Sheet>& out);
+                  std::vector<Sheet>& out, std::span<const uint32_t> only_flows = {});
 
 /// Visits the rows of a block's sheet, as final. A sheet of `losses` has none.
 [[nodiscard]] Result<> for_each_row(const Sheet& sheet, Labels& labels, const RowVisitor& visit);

@@ -28,6 +28,22 @@ RangeSet times_of_roll_ups(const Shelves& shelves, Tier tier, Range heights) {
   return times;
 }
 
+LooseSheets loose_sheets_of(const match::Verdict& verdict, RowKind kind, uint8_t segments,
+                            std::span<const uint32_t> only_flows) {
+  results::Labels labels;
+  std::vector<results::Sheet> sheets;
+  const auto is_open = [&](const match::SegmentVerdict& one) { return (segments >> index_of(one.segment) & 1) != 0; };
+  results::write_sheets(verdict, kind, is_open, labels, sheets, only_flows);
+  LooseSheets loose;
+  ByTable<ListingBuilder> builders;
+  for (const results::Sheet& sheet : sheets) {
+    builders[index_of(sheet.name.table)].add(sheet, 0, loose.sheets.size());
+    loose.sheets.push_back(sheet.bytes);
+  }
+  std::ranges::transform(builders, loose.listings.begin(), &ListingBuilder::finish);
+  return loose;
+}
+
 }  // namespace
 
 Grid::Grid(const Query& query)
@@ -53,20 +69,9 @@ std::shared_ptr<const LooseSheets> ProvisionalSheets::of(const std::shared_ptr<c
   const std::tuple key(verdict.get(), kind, segments);
   std::shared_ptr<const Kept> kept = kept_.find(key);
   if (!kept || kept->verdict.lock() != verdict) {
-    results::Labels labels;
-    std::vector<results::Sheet> sheets;
-    const auto is_open = [&](const match::SegmentVerdict& one) { return (segments >> index_of(one.segment) & 1) != 0; };
-    results::write_sheets(*verdict, kind, is_open, labels, sheets);
-    Kept made{.verdict = verdict};
-    ByTable<ListingBuilder> builders;
+    kept = std::make_shared<const Kept>(Kept{verdict, loose_sheets_of(*verdict, kind, segments, {})});
     size_t bytes = 1024;
-    for (const results::Sheet& sheet : sheets) {
-      builders[index_of(sheet.name.table)].add(sheet, 0, made.sheets.sheets.size());
-      made.sheets.sheets.push_back(sheet.bytes);
-      bytes += sheet.bytes.size() + sizeof sheet;
-    }
-    std::ranges::transform(builders, made.sheets.listings.begin(), &ListingBuilder::finish);
-    kept = std::make_shared<const Kept>(std::move(made));
+    for (const SharedBytes& sheet : kept->sheets.sheets) bytes += sheet.size() + sizeof(results::Sheet);
     kept_.put(key, kept, bytes);
   }
   return {kept, &kept->sheets};
@@ -199,8 +204,10 @@ void Plan::add_verdict(const std::shared_ptr<const match::Verdict>& verdict, Pro
       segments |= 1U << index_of(one.segment);
   }
   if (segments == 0) return;
-  const auto write = [&provisional_sheets, verdict, kind = query_.kind, segments] {
-    return provisional_sheets.of(verdict, kind, segments);
+  const auto write = [&provisional_sheets, verdict, kind = query_.kind,
+                      segments](std::span<const uint32_t> only_flows) {
+    if (only_flows.empty()) return provisional_sheets.of(verdict, kind, segments);
+    return std::make_shared<const LooseSheets>(loose_sheets_of(*verdict, kind, segments, only_flows));
   };
   parts_[known.part].push_back(
       {.times = Range{verdict->time, verdict->time + 1}, .provisional = Provisional{verdict, segments, write}});

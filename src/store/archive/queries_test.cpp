@@ -13,6 +13,14 @@ using testing::IsEmpty;
 
 constexpr std::array both_kinds{RowKind::path, RowKind::flow};
 
+void leave_losses_pending(match::Verdict& verdict) {
+  for (match::SegmentVerdict& segment : verdict.segments) {
+    for (match::Entry& entry : segment.entries) {
+      for (match::Tally& tally : entry.flows) tally.counts.pending += std::exchange(tally.counts.lost, 0);
+    }
+  }
+}
+
 /// Seconds become final out of order, and some are years old.
 class Queries : public testing::Test {
  protected:
@@ -205,6 +213,33 @@ TEST(Archive, AProvisionalRowGivesWayToItsFinalOne) {
   EXPECT_EQ(count(State::final, 1), 1);
   EXPECT_EQ(count(State::provisional, 1), others);
   EXPECT_EQ(count(State::provisional, 60), others + 1);
+}
+
+TEST(Archive, RankingCountsProvisionalSecondsWithAndWithoutLoss) {
+  Chains chains(9);
+  Replica replica;
+  for (Second second = 0; second < 3; ++second) replica.commit(chains.finalize({midnight + second}, 40));
+  std::ignore = chains.finalize({midnight + 3, midnight + 4}, 40);
+  std::vector<std::shared_ptr<const match::Verdict>> held;
+  for (match::Verdict verdict : chains.verdicts()) {
+    if (verdict.time < midnight + 3) continue;
+    if (verdict.time == midnight + 4) leave_losses_pending(verdict);
+    held.push_back(std::make_shared<const match::Verdict>(std::move(verdict)));
+  }
+  for (const uint32_t step : {1U, 0U}) {
+    Query query = everything(RowKind::flow, step);
+    query.limit = 100'000;
+    std::vector<Row> all = replica.archive->answer(query, both_shards, held).rows;
+    // Short of all rows with loss, so that none without is needed to fill the list.
+    query.limit = std::ranges::count_if(all, [](const Row& row) { return row.lost > 0; }) * 9 / 10;
+    for (const Order order : {Order::loss, Order::delay}) {
+      std::ranges::sort(all, [&](const Row& a, const Row& b) { return comes_first(order, a, b); });
+      query.order = order;
+      const std::vector<Row> worst = replica.archive->answer(query, both_shards, held).rows;
+      EXPECT_EQ(worst, std::vector(all.begin(), all.begin() + query.limit)) << step;
+      EXPECT_GT(std::ranges::count(worst, State::provisional, &Row::state), 0);
+    }
+  }
 }
 
 TEST(Archive, ABusyPathSpansManySheets) {

@@ -103,12 +103,15 @@ Result<> find_leaders(Scanner& scanner, Leaders& leaders) {
 
 Result<> read_leaders(Scanner& scanner, const Leaders& leaders, std::vector<Row>& rows) {
   std::map<Direction, std::map<Second, std::vector<FlowKey>>> wanted;
+  Scanner::Shortlist shortlist;
   for (const auto& [position, score] : leaders.scores()) {
-    wanted[{position.src_site, position.dst_site}][position.time].push_back(position.flow);
+    const Direction direction{position.src_site, position.dst_site};
+    wanted[direction][position.time].push_back(position.flow);
+    shortlist[direction].push_back(position.flow);
   }
+  for (auto& [direction, flows] : shortlist) std::ranges::sort(flows);
   if (wanted.empty()) return {};
-  Walk walk =
-      scanner.walk(results::table_of(scanner.query().kind), [&](const Direction& one) { return wanted.contains(one); });
+  Walk walk = scanner.walk(results::table_of(scanner.query().kind), &shortlist);
   return for_each_interval(walk, [&]() -> Result<> {
     for (const auto& group : walk.groups()) {
       const auto& by_time = wanted.at(scanner.direction_of(group.front()));
@@ -121,7 +124,7 @@ Result<> read_leaders(Scanner& scanner, const Leaders& leaders, std::vector<Row>
         const auto next = std::ranges::lower_bound(flows, ref.outline->first);
         return next != flows.end() && *next <= ref.outline->last;
       });
-      
+
       SOJOURN_TRY(scanner.scan(walk, refs, {.only_flows = flows}, [&](Row& row) {
         if (leaders.scores().contains(results::position_of(row))) rows.push_back(std::move(row));
         return true;

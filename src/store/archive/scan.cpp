@@ -75,16 +75,15 @@ bool wants_entrance(const Query& query, match::Segment segment, const std::strin
   return (!query.segment || *query.segment == segment) && (!query.from || *query.from == from);
 }
 
-Walk Scanner::walk(Table table, std::function<bool(const Direction&)> also) {
-  return {reader_, plan_.directions(), sources_,
-          Walk::Rules{
-              .table = table,
-              .interval_at = [this](Second time) { return plan_.grid().interval_at(time); },
-              .wants_direction =
-                  [this, also = std::move(also)](const Direction& direction) {
-                    return wants_direction(query(), direction) && (!also || also(direction));
-                  },
-              .wants_outline = [this](const results::Outline& outline) { return may_hold_flows(query(), outline); }}};
+Walk Scanner::walk(Table table, const Shortlist* only) {
+  Walk::Rules rules{.table = table};
+  rules.interval_at = [this](Second time) { return plan_.grid().interval_at(time); };
+  rules.wants_direction = [this, only](const Direction& direction) {
+    return wants_direction(query(), direction) && (only == nullptr || only->contains(direction));
+  };
+  rules.wants_outline = [this](const results::Outline& outline) { return may_hold_flows(query(), outline); };
+  if (only != nullptr) rules.only_flows = [only](const Direction& direction) { return std::span(only->at(direction)); };
+  return {reader_, plan_.directions(), sources_, std::move(rules)};
 }
 
 Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection, const Visitor& visit) {

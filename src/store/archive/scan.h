@@ -25,8 +25,11 @@ class Scanner {
   [[nodiscard]] const results::Query& query() const { return plan_.query(); }
   [[nodiscard]] const Direction& direction_of(const Walk::Ref& ref) { return plan_.directions()[ref.direction]; }
 
-  /// Skips what the query's sites and flows rule out, and the directions that `also`, if given, rejects.
-  [[nodiscard]] Walk walk(Table table, std::function<bool(const Direction&)> also = {});
+  /// The flows of each direction, in order.
+  using Shortlist = std::map<Direction, std::vector<FlowKey>>;
+
+  /// Skips what the query's sites and flows rule out, and what `only`, if given, lacks. It must outlive the walk.
+  [[nodiscard]] Walk walk(Table table, const Shortlist* only = nullptr);
   /// `refs` are of one direction, in the walk's interval.
   [[nodiscard]] Result<> scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection,
                               const Visitor& visit);

@@ -19,13 +19,27 @@ bool is_done(const Walk::Opened& opened) {
   return opened.position == entries.size() || entries[opened.position].time >= opened.source->times.hull().end;
 }
 
-bool shows_loss(const Provisional& provisional) {
-  const auto has_loss = [](const match::Entry& entry) {
-    return std::ranges::any_of(entry.flows, [](const match::Tally& tally) { return tally.counts.lost > 0; });
-  };
-  return std::ranges::any_of(provisional.verdict->segments, [&](const match::SegmentVerdict& one) {
-    return (provisional.segments >> index_of(one.segment) & 1) != 0 && std::ranges::any_of(one.entries, has_loss);
-  });
+std::vector<uint32_t> flows_with_loss(const Provisional& provisional) {
+  std::vector<uint32_t> indices;
+  for (const match::SegmentVerdict& one : provisional.verdict->segments) {
+    if ((provisional.segments >> index_of(one.segment) & 1) == 0) continue;
+    for (const match::Entry& entry : one.entries) {
+      for (const match::Tally& tally : entry.flows) {
+        if (tally.counts.lost > 0) indices.push_back(tally.flow);
+      }
+    }
+  }
+  std::ranges::sort(indices);
+  indices.erase(std::ranges::unique(indices).begin(), indices.end());
+  return indices;
+}
+
+std::vector<uint32_t> flows_among(const match::Verdict& verdict, std::span<const FlowKey> wanted) {
+  std::vector<uint32_t> indices;
+  for (uint32_t index = 0; index < verdict.flows.size(); ++index) {
+    if (std::ranges::binary_search(wanted, verdict.flows[index])) indices.push_back(index);
+  }
+  return indices;
 }
 
 }  // namespace
@@ -43,19 +57,25 @@ Walk::Walk(Reader& reader, Directions& directions, std::span<const Source> sourc
   std::ranges::stable_sort(waiting_, std::greater(), start_of);
 }
 
-/// Encoding a verdict costs far more than reading a stored sheet, and ranking by loss needs few of them.
-bool Walk::needs(const Provisional& provisional) const {
-  const match::Verdict& verdict = *provisional.verdict;
-  if (rules_.wants_direction && !rules_.wants_direction({verdict.src_site, verdict.dst_site})) return false;
-  return rules_.table != Table::losses || shows_loss(provisional);
+/// Encoding a verdict costs far more than reading a stored sheet, and a ranking needs few of its flows.
+std::shared_ptr<const LooseSheets> Walk::encode(const Provisional& provisional) const {
+  const Direction direction{provisional.verdict->src_site, provisional.verdict->dst_site};
+  if (rules_.wants_direction && !rules_.wants_direction(direction)) return nullptr;
+  if (rules_.table == Table::losses) {
+    const std::vector<uint32_t> flows = flows_with_loss(provisional);
+    return flows.empty() ? nullptr : provisional.write(flows);
+  }
+  if (rules_.table == Table::paths || !rules_.only_flows) return provisional.write({});
+  // One that has none of the flows is written whole, since its sheets still tell their rows what they wait for.
+  return provisional.write(flows_among(*provisional.verdict, rules_.only_flows(direction)));
 }
 
 Result<> Walk::open(const Source& source) {
-  if (source.provisional && !needs(*source.provisional)) return {};
   auto opened = std::make_unique<Opened>(Opened{.source = &source});
   const size_t table = index_of(rules_.table);
   if (source.provisional) {
-    opened->loose = source.provisional->write();
+    opened->loose = encode(*source.provisional);
+    if (!opened->loose) return {};
     opened->listing = ListingPtr(opened->loose, &opened->loose->listings[table]);
   } else if (source.block != nullptr) {
     opened->listing = ListingPtr(std::get<PagePtr>(source.holder), &source.block->listings[table]);

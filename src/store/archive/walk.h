@@ -20,7 +20,8 @@ struct LooseSheets {
 struct Provisional {
   std::shared_ptr<const match::Verdict> verdict;
   uint8_t segments = 0;  ///< One bit for each that is not final.
-  std::function<std::shared_ptr<const LooseSheets>()> write;
+  /// Takes indices into the verdict's flows, or none for all.
+  std::function<std::shared_ptr<const LooseSheets>(std::span<const uint32_t>)> write;
 };
 
 struct Source {
@@ -64,6 +65,8 @@ class Walk {
     std::function<Range(Second)> interval_at;
     std::function<bool(const Direction&)> wants_direction;       ///< Empty to take all.
     std::function<bool(const results::Outline&)> wants_outline;  ///< Empty to take all.
+    /// If given, the only flows of a direction that will be read, in order. Sheets may still hold others.
+    std::function<std::span<const FlowKey>(const Direction&)> only_flows;
   };
 
   /// All three must outlive the walk.
@@ -83,7 +86,8 @@ class Walk {
  private:
   static constexpr uint32_t unwanted = UINT32_MAX;
 
-  [[nodiscard]] bool needs(const Provisional& provisional) const;
+  /// Null if the walk needs nothing of it.
+  [[nodiscard]] std::shared_ptr<const LooseSheets> encode(const Provisional& provisional) const;
   Result<> open(const Source& source);
 
   void collect(Opened& opened);
