@@ -41,3 +41,14 @@ outside, so there were no strangers.
 | Look for answers that arrive with no sender | Kept. No false loss with the NAT on the WAN, before the hand-off, or on IPv4 alone, at 1 in 1 and 1 in 16. Eight blackouts kept their counts. |
 
 Traffic that is never answered still cannot be told from a blackout.
+
+## A last tap that is blind for a moment
+
+The same generator blinded the last tap for 20, 100 and 300 ms, too briefly for the probe to notice, and got 92, 378 and
+1,152 false losses over two segments. The answers that the tap missed prove it blind, so they now excuse the packets that
+were due in the same silence. The first version took any pause with two such answers for a silence. Answers later than
+the loss wait look unsent too, and turned up to 26 true losses in 2,701 into unknown. A silence must now also last 16
+median pauses.
+
+That left 2 in 728, with packets 5 s late, and no false loss at 1 in 1. At 1 in 16 the 20 ms spell is too short to
+tell, and still gives 6.

@@ -170,6 +170,14 @@ def test_a_blind_tap_is_not_loss(probe, one_in, tmp_path):
     assert totals["doubted"] > 0
 
 
+def test_a_last_tap_that_is_blind_too_briefly_to_notice_is_not_loss(tmp_path):
+    world = World(TWO_TAPS)
+    world.taps["b-h1"].blind = lambda time: T0 + 2300 * MS < time < T0 + 2500 * MS
+    add_traffic(world, loss=0)
+    verdict = judge(world, analyze(world, tmp_path))
+    assert verdict.totals["lost"] == 0 and verdict.reasons["tap_missed_packets b-h1"] > 0
+
+
 @pytest.mark.parametrize("both_ways", [True, False])
 @pytest.mark.parametrize("offset", [3 * S, -7200 * S])
 def test_a_site_whose_clocks_are_far_off_and_drift(offset, both_ways, tmp_path):

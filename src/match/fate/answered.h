@@ -1,15 +1,14 @@
-// Tells loss from a NAT or a tunnel whose outside address belongs to no site.
+// What traffic in the other direction says about missing packets.
 //
-// The far stage keeps no record of such packets, so they leave no strangers there. But they are answered, and the
-// answers reach the near stage although the far stage has no record of those either. No outage does that.
+// An answer that reaches the near stage must have passed the far one. If that has no record of it, the far stage was
+// blind without knowing it, or saw the packet under an address of no site, as behind a NAT. No outage does that.
 #pragma once
 
 #include "match/fate/packet.h"
 
 namespace sojourn::match {
 
-/// Makes unknown the missing packets between hosts that get such answers, and of which nothing matches either way.
-/// If nothing matches between any hosts, one answer speaks for all. An answer may arrive up to `lead` before it left.
+/// Makes unknown the missing packets that such answers put in doubt. An answer may arrive up to `lead` before it left.
 void excuse_answered(const Window& window, Time lead, std::span<Packet> packets);
 
 }  // namespace sojourn::match

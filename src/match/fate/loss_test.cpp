@@ -77,6 +77,21 @@ TEST(Loss, ATapCaughtMissingPacketsDoesNotVouch) {
   EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::tap_missed_packets, "bh"}));
 }
 
+TEST(Loss, ALastTapThatIsBrieflyBlindIsShownUpByTheAnswersThatItMissed) {
+  Lab lab;
+  const auto far_sees = [&](Nanos time, Bytes bytes) {
+    if (time < 3200ms || time >= 3400ms) lab.see("bh", time, bytes);
+  };
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.see("ah", n * 10ms, {n});
+    if (n != 380) far_sees(n * 10ms + 20ms, {n});
+    far_sees(n * 10ms + 3ms, {.id = n, .backwards = true});
+    lab.see("ah", n * 10ms + 33ms, {.id = n, .backwards = true});
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 779, .lost = 1, .unknown = 20}));
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::tap_missed_packets, "bh"}));
+}
+
 TEST(Loss, OtherSettingsDoNotVouch) {
   Lab lab;
   lab.see("ah", 0s, {1});
