@@ -1,5 +1,7 @@
 #include "io/event_loop.h"
 
+#include <unistd.h>
+
 #include <array>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -14,6 +16,17 @@
 namespace sojourn::io {
 
 namespace asio = boost::asio;
+
+namespace {
+
+/// On a busy machine the loop must still answer in time, or peers take it for dead and their retries add to the load.
+/// Linux keeps a nice value for each thread.
+void give_way_to_the_loop() {
+  constexpr int steps = 5;  // A third of the loop's share of a core.
+  [[maybe_unused]] thread_local const int niceness = nice(steps);
+}
+
+}  // namespace
 
 struct EventLoop::State {
   explicit State(unsigned threads) : threads_per_pool(threads) {
@@ -92,7 +105,8 @@ void EventLoop::schedule(Nanos delay, Task task) {
 }
 
 void EventLoop::offload(Pool pool, Task work, Task done) {
-  asio::post(state_->pool(pool), [this, work = std::move(work), done = std::move(done)]() mutable {
+  asio::post(state_->pool(pool), [this, pool, work = std::move(work), done = std::move(done)]() mutable {
+    if (pool != Pool::disk) give_way_to_the_loop();
     work();
     work = nullptr;  // So that `done`, on the loop, holds the last reference to anything that the two share.
     if (done) post(std::move(done));
