@@ -45,6 +45,36 @@ which there is a small table. A second pass reads only the winners. Loss is the 
 are the busiest, and each has a full sheet in each of 60 seconds. Reading those from the page cache is now most of the
 time, and every collector does it for its own top 100. Agreeing on the winners between the passes would cut that to a third.
 
+### Provisional seconds
+
+Ranking by loss took 280 ms in `archive_bench`, but 723 ms at p99 on a cluster. One difference was that the benchmark had no
+provisional seconds. A live minute ends in three, and the ranking encoded every flow of them into sheets in order to read
+100. The benchmark now has that case, as `worst 100, loss, live`.
+
+These are CPU milliseconds on one thread for the whole load, as medians of 11, in three alternating rounds on a busy machine.
+All three versions gave the same rows.
+
+| What is encoded | Commit | Rounds |
+|---|---|---|
+| Every provisional verdict | f14f8c2 | 365, 378, 338 |
+| Only those that show loss or lie on a winner's path | 9ce399a | 237, 225, 219 |
+| Only their flows with loss, and then only the winners | 555ed02 | 146, 146, 179 |
+
+A verdict that holds none of its path's winners is still encoded whole, since a row learns what it waits for from the sheets
+that it was read from. Ranking by delay or variation also still encodes everything, to learn the peaks. The cluster was not
+timed again.
+
+### Stored seconds: no gain
+
+With no provisional seconds the same commits change nothing: 150, 146 and 194 ms before, and 148, 146 and 192 ms after. The
+first pass makes 32,000 reads of about 100 bytes, and the second makes 5,000 that add up to 75 MB. The kernel takes over two
+fifths of the time. The 10 s matrix is alike: 82, 88 and 110 ms, from 15,600 reads, with a quarter in the kernel, a quarter in
+sketches and an eighth in legends. It misses its 50 ms on one thread. The same binary ranged from 62 to 129 ms with the machine's load.
+
+A cache of sheets was not built. The benchmark repeats one query, so a cache would flatter it, while a reader's first query
+would gain nothing. The remedy is in the format: a block's path sheets, and its loss sheets, should lie side by side under one legend,
+so that one read fetches them all.
+
 ## What the tests found
 
 - One damaged sheet made the whole answer empty, and hid a second damaged file from repair. A failing shard is now named
@@ -62,6 +92,10 @@ the row final without closing them would let a final row change.
 
 The whole load's day would take 1.3 TB, so one quiet shard's was stored: 21,000 records/s, 8 GB, 1,398 files, all in the
 page cache (`archive_bench --recorded-seconds 30 --only-shard 23 --seconds 86400`). Start-up took 18 ms. One flow's day
-took 21 ms by minute, but 1.7 s by second, because that reads 86,400 sheets and 1,350 listings of every direction. Listings
-by direction would be the next thing to try. A quiet shard also stores more for each record, 4.7 bytes against 3.8 for the
+took 21 ms by minute, but 1.7 s by second, because that reads 86,400 sheets and 1,350 listings of every direction. Since
+9ce399a a sheet is read no further than the query's last source address, and the flows before its first are passed over in
+one tight loop. With the day in a memory file system, and old and new sharing one core, the median fell from 1,164, 1,105 and
+1,173 CPU ms to 938, 841 and 913, with equal rows. The slowest runs took 1,055 to 1,363 ms, so a p99 of 1 s is still missed. Run one after the other, the pairs were 1,221 and 920,
+1,246 and 1,177, and 1,364 and 1,280. A sixth of what is left
+is decoding listings, and listings by direction would be the next thing to try. A quiet shard also stores more for each record, 4.7 bytes against 3.8 for the
 whole load, since its sheets are small.

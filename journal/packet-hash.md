@@ -49,9 +49,32 @@ file that is truncated under the reader into SIGBUS. We kept `read()`. The buffe
 prefetching in the pcap parser made no difference.
 
 The profile is now 37% parsing and hashing (about 300 instructions a packet, with no hot spot), 27% the kernel's copy, 18%
-slicing and encoding, 8% the pcap parser and 7% kept packets. Next I would try NH on 32-bit lanes with AVX-512's masked
-loads, beside a portable version with equal results. The benchmark is kind to softflowd: its sink polls, so it never pays
-for waking a reader.
+slicing and encoding, 8% the pcap parser and 7% kept packets. The benchmark is kind to softflowd: its sink polls, so it never pays for waking a reader.
+
+### A second round, of which nothing was kept
+
+Runs of one binary differed by a third, which hid everything. So old and new ran at the same time, pinned to one core, and
+were compared by CPU time: identical work then agreed within about 1%. Each figure is one such round's gain, on the benchmark's
+file of 4.7 M frames. All but the last trial gave the same slices, byte for byte.
+
+| Trial | Gain, % | Why it was dropped |
+|---|---|---|
+| Sorting frames by family, protocol and length, so that each loop knows its layout | 0, 1, 0 | The sorting cost what the loops saved |
+| Compiling the sampler for AVX2 and BMI2 | 0, 0, 0 | |
+| One AVX-512 masked load for the payload's words | 3, 7, 4 | It needs a second copy of the invariant, and a choice at run time |
+| Hashing first, and looking up the sites of kept frames only | 4, 5, 6 | `off_lane` would no longer be counted exactly |
+| A pcap loop for each byte order, with errors outside it | 0, -2, -1 | |
+| The same with prefetching | -3, -1, -4 | |
+| Looking up 64 flows at a time, to overlap their cache misses | 3, 2, -1, 1 | Too near the noise |
+| A branchless sort of the flows | 0, -1, -1, -1 | |
+| **No hash at all**, as a bound | 25, 21, 25 | |
+
+I expected the hash to be the way to 8 times softflowd. The last row shows that it is not: a free hash would take the ratio from
+4.4 to about 5.4. Reading the file and doing nothing else took 33 to 38 ns a frame, while the goal allows about 52 ns in all, and the
+whole path took 115 to 138 ns on that busy machine. The goal therefore needs both the copy gone and the rest nearly halved. The copy
+belongs to files and pipes: a live ring is read in place.
+
+The machine was overloaded throughout, so each core had a busy sibling. An idle one may rank the small gains differently.
 
 ## Live capture
 

@@ -1,7 +1,6 @@
 // packets_bench [SCENARIO [whole]]: packets for each CPU second from a pcap file in memory to sealed batches, beside
 // softflowd's PSAMP mode on the same file. Frames are cut after 64 bytes of payload, unless `whole` is given.
-// The file is made in TMPDIR, and read from the page cache. Needs `softflowd` on the PATH (Debian's package of that
-// name).
+// The file is made in TMPDIR, and read from the page cache. Needs `softflowd` on the PATH.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <spawn.h>
