@@ -28,7 +28,13 @@ Coverage::Vantage Coverage::vantage(Shard shard) const {
   }
   std::ranges::sort(intact, std::greater());
   vantage.sure_through = std::max(all, intact.size() >= 2 ? intact[1] : 0ns);
-  vantage.sure_slot = slot_at(loop_.wall_now() - (vantage.now - vantage.sure_through));
+  // One fast clock must not close time that is yet to come, so the other replicas or a probe must bear it out.
+  Nanos wall = loop_.wall_now();
+  for (const Peer* peer : vantage.others) {
+    if (peer->reachable)
+      wall = std::min(wall, std::max(vantage.now + peer->steady_to_wall, start_of(intake_.newest_slot())));
+  }
+  vantage.sure_slot = slot_at(wall - (vantage.now - vantage.sure_through));
   return vantage;
 }
 
@@ -67,7 +73,8 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
 RangeSet Coverage::paused_slots(const Vantage& vantage, const Runs& runs) const {
   const Ledger::Comeback& comeback = ledger_.last_comeback();
   const Nanos since = vantage.now - comeback.at;
-  if (runs.size() >= comeback.runs || since >= replay_comeback_grace || current_run(runs)->second.endings.empty()) return {};
+  if (runs.size() >= comeback.runs || since >= replay_comeback_grace || current_run(runs)->second.endings.empty())
+    return {};
   return SlotRange{earliest_slot, since < live_comeback_grace ? latest_slot : vantage.sure_slot - live_slots};
 }
 
@@ -86,20 +93,24 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
     if (usable.fleeting) return;
     const auto& [incarnation, run] = *current_run(page->runs);
     // A run on an empty disk accounts for all of time, and may yet send batches where earlier runs had none.
-    const bool from_scratch = std::ranges::any_of(run.gaps, [](const auto& gaps) { return gaps.second.contains(earliest_slot); });
+    const bool from_scratch =
+        std::ranges::any_of(run.gaps, [](const auto& gaps) { return gaps.second.contains(earliest_slot); });
     RangeSet paused = paused_slots(vantage, page->runs);
     // The edges of what it has already sent need not wait.
     if (!paused.empty()) {
       const SlotRange reach = agreement_.atlas()->eras().back().reach(0, Reach::usual);
-      for (const SlotRange sent : usable.batches) paused -= SlotRange{sent.begin + reach.begin - slots_per_second, sent.end + reach.end};
+      for (const SlotRange sent : usable.batches)
+        paused -= SlotRange{sent.begin + reach.begin - slots_per_second, sent.end + reach.end};
     }
     for (const auto& [declarer, declared] : page->runs) {
       if (from_scratch && declarer != incarnation) continue;
-      for (const auto& [reason, slots] : declared.gaps) close(slots.contains(earliest_slot) ? slots - (paused & *slots.begin()) : slots, declarer, reason);
+      for (const auto& [reason, slots] : declared.gaps)
+        close(slots.contains(earliest_slot) ? slots - (paused & *slots.begin()) : slots, declarer, reason);
     }
     usable.fleeting = !run.endings.empty();
-// Only time that has passed can be closed, for the probe may run again at any moment.
-    for (const auto& [reason, from] : run.endings) close(RangeSet({from, vantage.sure_slot}) - paused, incarnation, reason);
+    // Only time that has passed can be closed, for the probe may run again at any moment.
+    for (const auto& [reason, from] : run.endings)
+      close(RangeSet({from, vantage.sure_slot}) - paused, incarnation, reason);
   }
   if (const auto since = roll_.retired_since(probe); since && *since <= vantage.sure_through) {
     usable.fleeting = true;

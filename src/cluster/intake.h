@@ -39,9 +39,11 @@ class Intake {
   [[nodiscard]] const uint64_t& changes(config::ProbeId probe) { return changes_[probe]; }
   /// Just past the newest of those, for any probe.
   [[nodiscard]] Slot known_through() const;
+  /// On this disk.
+  [[nodiscard]] Slot newest_slot() const { return newest_slot_; }
   [[nodiscard]] uint64_t appends() const { return appends_; }
   /// Why new input cannot be saved here, if it cannot.
-[[nodiscard]] std::optional<Error> disk_problem() const;
+  [[nodiscard]] std::optional<Error> disk_problem() const;
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
   Signal on_input;  ///< This or a peer's inventory has changed.
@@ -59,9 +61,9 @@ class Intake {
 
   [[nodiscard]] Result<> admit(const batch::Report& report) const;
   /// Returns false if the batch cannot reach two disks now.
-[[nodiscard]] bool deliver(const batch::Batch& batch);
-[[nodiscard]] bool has_room_for(Slot slot) const;
-[[nodiscard]] bool disks_are_failing() const;
+  [[nodiscard]] bool deliver(const batch::Batch& batch);
+  [[nodiscard]] bool has_room_for(Slot slot) const;
+  [[nodiscard]] bool disks_are_failing() const;
   [[nodiscard]] ShardSet on_two_disks(const std::function<ShardSet(const store::Inventory&)>& holds) const;
   void note_changes(const Notice& notice);
   void acknowledge();
@@ -82,8 +84,8 @@ class Intake {
   size_t queue_bytes_ = 0;
   bool writing_ = false;
   uint64_t appends_ = 0;
-  Slot newest_slot_ = earliest_slot; // On this disk.
-std::optional<Error> write_error_;
+  Slot newest_slot_ = earliest_slot;  // On this disk.
+  std::optional<Error> write_error_;
   Counters counters_;
   Paced flush_;
   Paced acknowledge_;

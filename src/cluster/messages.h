@@ -45,6 +45,7 @@ struct Beat {
   Nanos echoed{};
   bool urgent = false;  ///< Echo this at once.
   Condition condition;
+  Nanos wall{};  ///< The sender's Unix time.
 };
 
 /// Changes to what the sender holds durably. This is also how a delivery is acknowledged.

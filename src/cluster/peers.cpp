@@ -172,7 +172,7 @@ void Peers::greet(Link& link, bool bulk) {
 
 void Peers::beat(Link& link, bool urgent) {
   last_beat_ = std::max(last_beat_ + 1ns, loop_.steady_now());
-  send(link, Beat{last_beat_, link.session, link.last_beat, urgent, condition_});
+  send(link, Beat{last_beat_, link.session, link.last_beat, urgent, condition_, loop_.wall_now()});
 }
 
 Nanos Peers::sound() {
@@ -299,6 +299,7 @@ void Peers::receive(Link& link, const Hello& hello) {
 
 void Peers::receive(Link& link, const Beat& beat) {
   link.last_beat = beat.sent;
+  link.steady_to_wall = beat.wall - loop_.steady_now();
   if (beat.echoed_session == session_ && beat.echoed > link.heard_through) {
     link.heard_through = beat.echoed;
     link.silent_beats = 0;

@@ -17,6 +17,7 @@ struct Peer {
   Nanos reachable_since{};
   /// On our steady clock: everything that it had said by then has arrived.
   Nanos heard_through{};
+  Nanos steady_to_wall{};  ///< Its Unix time is at least our steady clock plus this.
   Condition condition;
   store::Inventory inventory;
   std::string problem;

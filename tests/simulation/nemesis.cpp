@@ -69,6 +69,9 @@ void Nemesis::reimpose() {
   world_.etcd().timeout_chance = 0;
   lay_links();
   for (const Spell& spell : spells_) spell.impose();
+  const auto fast =
+      std::ranges::count_if(collectors_, [](const Machine& one) { return one.ailments.clock_offset > 0ns; });
+  if (fast >= std::min(stage_.plan.founders, 2)) stage_.receipts.allow_for_fast_clocks();
 }
 
 Nanos Nemesis::draw_spell() {

@@ -26,7 +26,8 @@ void Receipts::acknowledge(const batch::Report& report, Slot now) {
   if (account.acknowledged.contains(slot)) return;
   account.acknowledged.add(slot);
   for (auto& [incarnation, slots] : account.endings) {
-    if (incarnation < batch->header.incarnation) slots.end = std::min(slots.end, now + 1);
+    if (incarnation < batch->header.incarnation)
+      slots.end = std::min(slots.end, now + (fast_clocks_ ? 8 * slots_per_second : 1));
     if (slots.contains(slot)) account.contested.add(slot);
   }
   const auto retired = retired_until_.find(batch->header.probe);
