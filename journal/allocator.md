@@ -22,4 +22,14 @@ of `sojourn bench --sites 8 --duration 14` did not bear that out.
 | Default | 0.83, 0.77, 0.83 | 251, 255, 255 | 31 |
 | Tuned | 0.79, 0.82, 0.94 | 240, 242, 236 | 37 |
 
-It saves 6% of a collector's memory and no time, so the defaults stay.
+It saves 6% of a collector's memory and no time, so huge pages stayed off.
+
+**Catch-up told another story.** Memory rose by two thirds while a backlog was matched, and halving the backlog jobs changed
+nothing. It was freed memory, kept by each thread's arena. Runs of `sojourn bench --sites 12 --fraction 0.5 --duration 42
+--cut-sites 3 --cut-at 12 --cut-for 14`, side by side:
+
+| Settings | Collectors' cores | Largest collector before the cut ends, MiB | At its peak |
+|---|---|---|---|
+| Default | 1.15, 1.16, 1.08 | 224, 227, 222 | 357, 408, 353 |
+| `narenas:2,dirty_decay_ms:1500` (kept) | 1.09, 1.09 | 194, 192 | 257, 273 |
+| Nothing kept at all | 1.52 | 190 | 278 |

@@ -10,6 +10,12 @@
 #include "io/tls_transport.h"
 #include "probe/uplink/budget.h"
 
+// jemalloc reads this at the start. Jobs wander among threads, and by default each thread's arena would keep what its
+// last large job freed for ten seconds.
+extern "C" {
+const char* malloc_conf = "narenas:2,dirty_decay_ms:1500";
+}
+
 namespace sojourn::cli {
 namespace {
 
