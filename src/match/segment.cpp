@@ -33,7 +33,8 @@ std::vector<Blindness> blindness_at_entry(Window& window) {
   const NodeSet near = window.route.stages[window.from];
   if (!is_active(window) || !is_capturing(window)) return {};
   std::vector<Blindness> blind = window.blindness(window.from, window.own_slots);
-  if (blind.empty() && !has_records(window, window.from, window.own_slots) &&
+  // Records that are only late say nothing against the tap.
+  if (blind.empty() && window.require(window.from) && !has_records(window, window.from, window.own_slots) &&
       window.blindness(window.from, window.slots).empty() &&
       !find_strangers(window, window.own_slots, window.slack).empty()) {
     blind.push_back({time_of(window.own_slots.begin), time_of(window.own_slots.end), Reason::tap_missed_packets, near});

@@ -182,6 +182,7 @@ TEST(Waiting, AnEntryWhoseRecordsAreLateHasARowThatNamesIt) {
   const SegmentVerdict& wan = judgement.verdicts.at(Lab::direction()).segments.at(0);
   EXPECT_THAT(wan.waiting_for, ElementsAre("ah"));
   EXPECT_EQ(wan.entries.at(0).from, "ah");
+  EXPECT_THAT(wan.entries.at(0).circumstances.at(0).unknown_because, testing::IsEmpty());
   ASSERT_EQ(judgement.awaited.size(), 1);
   EXPECT_EQ(judgement.awaited[0].first, config::id_of("ah"));
 }
