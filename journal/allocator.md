@@ -33,3 +33,7 @@ nothing. It was freed memory, kept by each thread's arena. Runs of `sojourn benc
 | Default | 1.15, 1.16, 1.08 | 224, 227, 222 | 357, 408, 353 |
 | `narenas:2,dirty_decay_ms:1500` (kept) | 1.09, 1.09 | 194, 192 | 257, 273 |
 | Nothing kept at all | 1.52 | 190 | 278 |
+
+It is not free. In three side-by-side runs of `sojourn bench --sites 16 --duration 16`, collectors took 2.13, 2.19 and 2.36
+cores against 2.08, 2.09 and 2.16, and 380 to 390 MiB against 426 to 441. Two pairs at 20 sites cost 15% and 3%. We pay
+that for staying further under 1 GiB.
