@@ -44,6 +44,29 @@ times faster. For seconds with nothing unmatched it was 0.58 to 0.61 s against 0
 allowance in one burst would win most of that back, but four such bursts are 1 ms of queue on a 2 Gb/s link, five times
 the error that we promise, so we did not build it.
 
+## A thin link, and a test that had been made easier
+
+The catch-up test was first written for a 200 Mb/s link. It failed, and was moved to 400 Mb/s with twice the load, as if
+that were the same case. A review found that it is not. At 200 Mb/s the 1% held, but live batches lagged by 686 ms against
+a limit of 500, and only about 83% had arrived when the time ran out.
+
+We suspected pings, statuses and chunk headers. The arithmetic pointed elsewhere: a probe's 100 ms hold 6,250 bytes there,
+and 1,700 of them were kept for a handshake, against 120 for upkeep. That left a pace of 50% of the share.
+
+The probe decides when it dials, so it needs that room only then. With a backlog it now hurries at the rate that leaves no
+such room (75% here), and slows down for a whole window before any dial. While it has a good standby it does not dial a
+dead collector either, since it would not go back to it before the backlog is sent. The hurried rate stops at 80% of the
+share, so the reference link keeps its margin and behaves as before. Shedding and `plan` still use the slower rate.
+
+Both cases are now in the test, with the same limits. In simulated time:
+
+| Link | Live lag, first probe | Caught up after | Busiest 100 ms |
+|---|---|---|---|
+| 200 Mb/s | 227 ms | 41.6 s | 0.853% |
+| 400 Mb/s | 228 ms | 30.1 s | 0.883% |
+
+We have not measured hurrying over real TCP.
+
 ## Over real TCP
 
 `bench/report_rate.py --duration 85`: one site at the reference load behind a 2 Gb/s token bucket, 0.1% loss each way, a

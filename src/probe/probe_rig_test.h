@@ -133,7 +133,8 @@ class TestProbe {
 
 class ProbeRig : public testing::Test {
  protected:
-  static constexpr double link_mbps = 400;
+  static constexpr double usual_link_mbps = 400;
+  static constexpr const char* declared_clock = "{ source = 'declared', max_error_us = 25 }";
 
   explicit ProbeRig(uint64_t seed = 1) : world(seed) {
     spdlog::set_level(std::getenv("SPDLOG_LEVEL") != nullptr ? spdlog::level::debug : spdlog::level::off);
@@ -149,12 +150,12 @@ class ProbeRig : public testing::Test {
   }
 
   /// Site "a" has the probes p0 to p3.
-  static std::string network_text(int one_in = 1,
-                                  const std::string& clock = "{ source = 'declared', max_error_us = 25 }") {
+  static std::string network_text(int one_in = 1, const std::string& clock = declared_clock,
+                                  double mbps = usual_link_mbps) {
     std::string text = fmt::format(
         "[sampling]\none_in = {}\n[[site]]\nname = 'a'\nprefixes = ['10.1.0.0/16']\nlink_mbps = {}\n"
         "[[site]]\nname = 'b'\nprefixes = ['10.2.0.0/16']\n",
-        one_in, link_mbps);
+        one_in, mbps);
     for (int number = 0; number < 4; ++number) {
       text += fmt::format("[[probe]]\nname = 'p{}'\nsite = 'a'\nposition = 'edge'\nclock = {}\n", number, clock);
     }
@@ -202,6 +203,7 @@ class ProbeRig : public testing::Test {
   std::map<config::ProbeId, Received> received;
   std::map<std::string, std::unique_ptr<TestCollector>> collectors;
   std::deque<TestProbe> probes;
+  double link_mbps = usual_link_mbps;
   double peak_percent = 0;  ///< Of the link, in the busiest 100 ms.
 
  private:

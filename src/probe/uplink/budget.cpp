@@ -22,6 +22,8 @@ constexpr double upkeep_bytes_per_second = 1200;
 /// A hello, pings and a dial do not wait for the pacer, and may leave beside a handshake.
 constexpr double unpaced_bytes = 400;
 constexpr double live_part = 0.92;
+/// On a fast link a handshake's room is small, and worth more as a margin than as speed.
+constexpr double most_hurried_part = 0.8;
 /// Collectors at different sites pass each other two copies of a report, each about twice its size on the report link.
 constexpr double copying_factor = 4;
 
@@ -54,8 +56,10 @@ Budget budget_of(const config::Network& network, const config::Site& site) {
 
   // A window can hold the pacer's rate for its length and for the slack, one chunk on top, and a handshake.
   const double burst_bytes = chunk_cost + handshake_bytes + unpaced_bytes;
-  budget.paced_rate = std::max(window_bytes - burst_bytes, window_bytes / 2) /
-                      Seconds(budget_window + timer_slack + jitter_allowance).count();
+  const double window_seconds = Seconds(budget_window + timer_slack + jitter_allowance).count();
+  budget.paced_rate = std::max(window_bytes - burst_bytes, window_bytes / 2) / window_seconds;
+  const double rate_without_handshake = (window_bytes - burst_bytes + handshake_bytes) / window_seconds;
+  budget.hurried_rate = std::max(budget.paced_rate, std::min(rate_without_handshake, budget.share * most_hurried_part));
   budget.report_rate =
       std::max(budget.paced_rate - upkeep_bytes_per_second, 0.0) * static_cast<double>(budget.chunk_bytes) / chunk_cost;
   budget.batch_bytes = static_cast<size_t>(budget.report_rate * live_part / slots_per_second);

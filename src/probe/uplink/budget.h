@@ -8,7 +8,7 @@ namespace sojourn::probe {
 /// Reports stay under this part of a measured link in every window of this length.
 inline constexpr double link_fraction = 0.01;
 inline constexpr Nanos budget_window = 100ms;
-/// A handshake leaves when the collector answers rather than when the pacer allows, so each window keeps room for one.
+/// A handshake leaves when the collector answers rather than when the pacer allows, so windows near a dial keep room.
 inline constexpr double handshake_bytes = 1700;
 
 /// Rates are in bytes a second.
@@ -16,6 +16,8 @@ struct Budget {
   double share = 0;        ///< On the wire. The shares of the probes on a link sum to its 1%.
   double paced_rate = 0;   ///< On the wire. Less than the share, by the bursts that a window may hold on top.
   double report_rate = 0;  ///< What headers and pings leave of that for reports.
+  /// On the wire, for a backlog while no handshake can leave. Above the paced rate only on a thin link.
+  double hurried_rate = 0;
   size_t chunk_bytes = 0;
   size_t batch_bytes = 0;  ///< A larger live batch sheds sampling, so that there is always room to catch up.
 };

@@ -49,7 +49,6 @@ Uplink::Uplink(Loop& loop, Transport& transport, Outbox& outbox, std::string pro
 
 void Uplink::configure(const std::vector<Member>& collectors, const Budget& budget) {
   budget_ = budget;
-  pacer_.set_rate(budget.paced_rate);
   contacts_.remove_if([&](Contact& contact) {
     const bool gone = std::ranges::find(collectors, contact.member) == collectors.end();
     if (gone) hang_up(contact);
@@ -60,9 +59,7 @@ void Uplink::configure(const std::vector<Member>& collectors, const Budget& budg
     contacts_.push_back({.member = member, .rank = rank_of(probe_, member.name)});
   }
   contacts_.sort([](const Contact& a, const Contact& b) { return a.rank < b.rank; });
-  for (Contact& contact : contacts_) {
-    if (contact.client) contact.client->connection().limit_rate(budget_.paced_rate * kernel_rate_part);
-  }
+  set_pace(hurried_);
   if (!tick_timer_) tick_timer_ = loop_.after(0ns, [this] { tick(); });
 }
 
@@ -165,7 +162,28 @@ void Uplink::keep_two_connected() {
     if ((contact.ready() || contact.failed_dials == 0) && contact.shunned_until <= now) ++promising;
   }
   const bool window_is_free = now - shook_hands_at_ >= budget_window && pacer_.wait(now) < budget_window;
-  if (next != nullptr && dials_left > 0 && window_is_free) dial(*next);
+  // With a good standby, a dial could only find a preferred collector, which is not used until the backlog is sent.
+  const bool hurry = has_reason_to_hurry();
+  if (const Contact* other = standby(); hurry && other != nullptr && other->shunned_until <= now) next = nullptr;
+  const bool no_handshake =
+      next == nullptr && now - shook_hands_at_ >= budget_window && std::ranges::none_of(contacts_, &Contact::dialling);
+  if (hurried_ != (hurry && no_handshake)) set_pace(!hurried_);
+  if (next != nullptr && dials_left > 0 && window_is_free && now - slowed_at_ >= budget_window) dial(*next);
+}
+
+bool Uplink::has_reason_to_hurry() const {
+  return budget_.hurried_rate > budget_.paced_rate && active_ != nullptr &&
+         outbox_.unacknowledged_batches() > most_batches_when_calm;
+}
+
+/// Hurrying spends the room that is kept for a handshake, so the next dial must wait a whole window after it.
+void Uplink::set_pace(bool hurried) {
+  if (std::exchange(hurried_, hurried) && !hurried) slowed_at_ = loop_.steady_now();
+  const double rate = hurried ? budget_.hurried_rate : budget_.paced_rate;
+  pacer_.set_rate(rate);
+  for (Contact& contact : contacts_) {
+    if (contact.client) contact.client->connection().limit_rate(rate * kernel_rate_part);
+  }
 }
 
 void Uplink::dial(Contact& contact) {

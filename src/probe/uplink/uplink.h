@@ -48,6 +48,8 @@ class Uplink {
   void judge(Contact& contact);
   [[nodiscard]] bool in_use(const Contact& contact) const;
   void keep_two_connected();
+  [[nodiscard]] bool has_reason_to_hurry() const;
+  void set_pace(bool hurried);
   void choose_active();
   void dial(Contact& contact);
   void hang_up(Contact& contact);
@@ -77,6 +79,8 @@ class Uplink {
   UplinkCounts counts_;
   uint64_t directory_digest_ = 0;  // Held, or asked for.
   bool ever_ready_ = false;
+  bool hurried_ = false;
+  Nanos slowed_at_{};  // When it last stopped hurrying.
   Nanos receipt_patience_;
   Nanos impatient_at_{};    // When patience last ran out.
   Nanos shook_hands_at_{};  // The last handshake left no later than this.

@@ -112,18 +112,20 @@ TEST_F(UplinkTest, APausedProbeBlamesNoCollector) {
   EXPECT_EQ(probe.probe->view().uplink.failovers, 0);
 }
 
-class BudgetTest : public ProbeRig {
+/// The parameter is the link's speed in Mb/s.
+class BudgetTest : public ProbeRig, public testing::WithParamInterface<size_t> {
  protected:
   BudgetTest() {
+    link_mbps = static_cast<double>(GetParam());
     for (int count = 0; count < 4; ++count) {
-      set_delay(add_probe(), 40ms);
-      probes.back().packets_per_second = 5000;  // Of its share, about what the reference load takes.
+      set_delay(add_probe(network_text(1, declared_clock, link_mbps)), 40ms);
+      probes.back().packets_per_second = GetParam() * 25 / 2;  // Of its share, about what the reference load takes.
       probes.back().boot();
     }
   }
 };
 
-TEST_F(BudgetTest, ASiteCatchesUpLiveFirstAndWithinOnePercentDespiteAFailover) {
+TEST_P(BudgetTest, ASiteCatchesUpLiveFirstAndWithinOnePercentDespiteAFailover) {
   world.run_for(5s);
   for (const TestProbe& probe : probes) set_cut(probe, true);
   world.run_for(30s);
@@ -145,7 +147,7 @@ TEST_F(BudgetTest, ASiteCatchesUpLiveFirstAndWithinOnePercentDespiteAFailover) {
   EXPECT_THAT(peak_percent, testing::AllOf(testing::Gt(0.7), testing::Lt(1)));
 }
 
-TEST_F(BudgetTest, AFailoverDuringCatchUpLeavesNoHoleInLiveTime) {
+TEST_P(BudgetTest, AFailoverDuringCatchUpLeavesNoHoleInLiveTime) {
   TestProbe& probe = probes.front();
   for (TestProbe& sibling : probes) sibling.packets_per_second *= &sibling == &probe ? 1 : 0;
   set_delay(probe, 300ms);
@@ -160,14 +162,16 @@ TEST_F(BudgetTest, AFailoverDuringCatchUpLeavesNoHoleInLiveTime) {
   EXPECT_LT(worst_lag(probe, frozen - 3s, frozen + 5s), 3s);
 }
 
-TEST_F(BudgetTest, TrafficBeyondTheShareIsShedAndNeverPilesUp) {
+TEST_P(BudgetTest, TrafficBeyondTheShareIsShedAndNeverPilesUp) {
   TestProbe& probe = probes.front();
-  probe.packets_per_second = 20'000;
+  probe.packets_per_second *= 4;
   world.run_for(15s);
   EXPECT_TRUE(current(probe));
   EXPECT_GT(from(probe).status.shed_bits, 0);
   EXPECT_LT(peak_percent, 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(Links, BudgetTest, testing::Values(200, 400));
 
 }  // namespace
 }  // namespace sojourn::probe
