@@ -14,12 +14,19 @@ std::vector<std::string> case_names() {
   return names;
 }
 
+emulator::Scenario load_case(const std::string& name) {
+  emulator::Scenario scenario = or_throw(emulator::load_scenario(name));
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  // A full scan or flood takes a minute under a sanitizer.
+  for (emulator::StreamRule& stream : scenario.stream) stream.per_second = std::min(stream.per_second, 5000.0);
+#endif
+  return scenario;
+}
+
 class Case : public testing::TestWithParam<std::string> {};
 
 TEST_P(Case, HasNoWrongAnswerAndDecidesEnough) {
-  emulator::Scenario scenario = or_throw(emulator::load_scenario(GetParam()));
-  // A full scan or flood takes a minute under a sanitizer.
-  for (emulator::StreamRule& stream : scenario.stream) stream.per_second = std::min(stream.per_second, 5000.0);
+  const emulator::Scenario scenario = load_case(GetParam());
   const emulator::Score score = or_throw(run_trial(scenario, 1));
   EXPECT_THAT(score.examples, testing::IsEmpty());
   EXPECT_GT(score.distinct, 500);
