@@ -12,7 +12,7 @@ struct Errand {
   Loop& loop;
   Transport& transport;
   std::vector<Member> collectors;
-  SharedBytes request;
+  Order order;
   Nanos patience;
   std::function<void(const std::string&)> progress;
   std::function<void(Result<std::string>)> done;
@@ -23,6 +23,7 @@ struct Errand {
   size_t distrusted = 0;
   size_t tries_past_deadline = 0;  // Dead collectors may have used up the time of one that would answer.
   uint64_t attempt = 0;
+  bool unanswered = false;
   std::string stage;
   std::string cause;
   std::unique_ptr<Connection> connection;
@@ -37,18 +38,24 @@ struct Errand {
       conclude({Outcome::Kind::try_another, {}});
     };
     connection = transport.connect(collector);
-    connection->start({.on_message =
+    unanswered = false;
+    connection->start({.on_open = [this] { unanswered = true; },
+                       .on_message =
                            [this](const SharedBytes& bytes) {
+                             unanswered = false;
                              const auto outcome = unpack<Outcome>(admin_format, bytes);
                              conclude(outcome ? *outcome : Outcome{Outcome::Kind::refused, outcome.error().message});
                            },
                        .on_close = [unreached](const Error& error) { unreached(error.message); },
                        .largest_message = largest_reply_bytes});
-    connection->send(request);
+    connection->send(pack(admin_format, order));
     loop.schedule(reply_limit, [self = itself.lock(), unreached] { unreached("no answer"); });
   }
 
   void conclude(const Outcome& outcome) {
+    // A collector that did not answer may have taken the order all the same.
+    if (auto* change = std::get_if<order::ChangeMembers>(&order))
+      change->resumed |= outcome.kind == Outcome::Kind::under_way || unanswered;
     ++attempt;
     connection = nullptr;
     if (outcome.kind == Outcome::Kind::done) return done(outcome.message);
@@ -71,8 +78,8 @@ struct Errand {
 
 void give_order(Loop& loop, Transport& transport, std::vector<Member> collectors, const Order& order, Nanos patience,
                 std::function<void(const std::string&)> progress, std::function<void(Result<std::string>)> done) {
-  const auto errand = std::make_shared<Errand>(Errand{loop, transport, std::move(collectors), pack(admin_format, order),
-                                                      patience, std::move(progress), std::move(done)});
+  const auto errand = std::make_shared<Errand>(
+      Errand{loop, transport, std::move(collectors), order, patience, std::move(progress), std::move(done)});
   errand->itself = errand;
   errand->deadline = loop.steady_now() + patience;
   errand->ask();

@@ -22,6 +22,7 @@ struct Retire {
 struct ChangeMembers {
   std::optional<Member> add;
   std::optional<std::string> remove;
+  bool resumed = false;  ///< It was under way, so `remove` may be gone already.
 };
 /// Writes what the collectors know over an etcd that was lost or rolled back.
 struct Recover {

@@ -155,6 +155,7 @@ TEST(Changes, AddsReplacesAndRemovesCollectorsUnderLoad) {
   EXPECT_EQ(or_throw(rig.order(order::ChangeMembers{{}, "c4"})), "The collectors are c5.");
   rig.crash("c4", true);
   EXPECT_FALSE(rig.order(order::ChangeMembers{{}, "c5"}));
+  EXPECT_THAT(rig.order(order::ChangeMembers{{}, "c9"}).error().message, HasSubstr("no collector named"));
   rig.expect_everything_final();
 }
 

@@ -139,6 +139,8 @@ Result<bool> Steward::change_seats(Charter& charter, const order::ChangeMembers&
         "add-collector {0}=HOST:PORT`",
         order.add->name);
   }
+  if (order.remove && !order.resumed && charter.seat(*order.remove) == nullptr)
+    return fail("the cluster has no collector named \"{}\"", *order.remove);
   if (order.add) {
     Seat* seat = seat_of(order.add->name);
     if (seat == nullptr && charter.seats.size() >= most_collectors)
