@@ -135,6 +135,16 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
   if (wants_provisional(waiting.request.query)) {
     for (const Shard shard : each(shards)) duty_.worker(shard).collect(waiting.request.query, *provisional);
     provisional->incomplete |= shards & ~peers_.condition().acting & ~peers_.condition().able;
+    // A collector that is out of reach may already show losses up to the level that all have saved.
+    const Second saved = peers_.condition().saved_level_before;
+    const results::Query& query = waiting.request.query;
+    if (!std::ranges::all_of(peers_.all(), &Peer::reachable)) {
+      const SlotRange contested{std::max(losses_before, query.start), std::min(saved, query.end)};
+      const auto is_contested = [&](const VerdictPtr& verdict) { return contested.contains(verdict->time); };
+      if (!contested.empty() &&
+          (!provisional->dockets.empty() || std::ranges::any_of(provisional->verdicts, is_contested)))
+        provisional->incomplete |= shards;
+    }
   }
   if (judging_ && !provisional->dockets.empty()) {
     if (loop_.steady_now() - waiting.since < longest_wait_to_judge) return false;

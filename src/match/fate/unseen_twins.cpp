@@ -20,9 +20,26 @@ DelayRange usual_range(const Window& window, std::vector<Time>& delays) {
   return {low - (high - low) / 2 - least_margin, high + 2 * (high - low) + least_margin};
 }
 
+/// If both stages went blind in between, the packet may have arrived unseen, and this be a twin that left unseen.
+void distrust_pairs_across_blindness(Window& window, std::span<const Blindness> blind, std::span<Packet> packets) {
+  const std::vector<Blindness> far = window.blindness(window.to, window.slots);
+  for (Packet& packet : packets) {
+    if (far.empty() || !is_timed(packet)) continue;
+    const auto in_between = [&](const Blindness& span) {
+      return span.touches(packet.sent->at(), packet.arrival->at());
+    };
+    const auto span = std::ranges::find_if(blind, in_between);
+    if (span == blind.end() || std::ranges::none_of(far, in_between)) continue;
+    packet.give_up(span->reason, span->nodes);
+    packet.arrival = nullptr;
+    packet.duplicates = 0;
+  }
+}
+
 }  // namespace
 
 void distrust_odd_delays(Window& window, std::span<const Blindness> blind, std::span<Packet> packets) {
+  distrust_pairs_across_blindness(window, blind, packets);
   std::map<NodeSet, std::vector<Time>> delays;
   for (const Packet& packet : packets) {
     if (is_timed(packet)) delays[ends_of(packet)].push_back(delay_of(packet));

@@ -60,6 +60,8 @@ void Uplink::configure(const std::vector<Member>& collectors, const Budget& budg
   }
   contacts_.sort([](const Contact& a, const Contact& b) { return a.rank < b.rank; });
   set_pace(hurried_);
+  // On a thin link the last run's handshake may have filled this window.
+  if (!tick_timer_ && budget.share * budget_window / 1s < 4 * handshake_bytes) shook_hands_at_ = loop_.steady_now();
   if (!tick_timer_) tick_timer_ = loop_.after(0ns, [this] { tick(); });
 }
 
