@@ -175,11 +175,13 @@ ShardSet Intake::on_two_disks(const std::function<ShardSet(const store::Inventor
 
 void Intake::acknowledge() {
   const Nanos now = loop_.steady_now();
-  const Nanos patience = disks_are_failing() ? longest_wait_while_failing : longest_wait;
+  const bool failing = disks_are_failing();
   for (Awaited& awaited : std::exchange(awaited_, {})) {
     const auto holds = [&](const store::Inventory& inventory) {
       return inventory.shards_at(awaited.probe, awaited.slot);
     };
+    awaited.met_failure |= failing;
+    const Nanos patience = awaited.met_failure ? longest_wait_while_failing : longest_wait;
     if (awaited.gap ? ledger_.is_on_two_disks(*awaited.gap) : on_two_disks(holds) == all_shards) {
       counters_.batches_saved += awaited.gap ? 0 : 1;
       counters_.records_received += awaited.records;

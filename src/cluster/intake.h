@@ -57,6 +57,7 @@ class Intake {
     uint32_t records = 0;
     Nanos since{};
     Done done;
+    bool met_failure = false;  // Its parts may have been dropped, even if the disks are well again.
   };
 
   [[nodiscard]] Result<> admit(const batch::Report& report) const;

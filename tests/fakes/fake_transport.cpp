@@ -7,7 +7,8 @@ namespace sojourn::fakes {
 namespace {
 
 constexpr Nanos retransmit_after = 200ms;
-constexpr Nanos redial_after = 1s;
+/// For a machine without power, which answers with a reset once it is back.
+constexpr Nanos probe_again_after = 1s;
 /// Each end's part of a handshake. The dialler's leaves when the answer to its dial arrives.
 constexpr size_t handshake_bytes = 1500;
 
@@ -97,8 +98,7 @@ class End : public std::enable_shared_from_this<End> {
   void arrive() {
     if (cut()) return later(retransmit_after, &End::arrive);
     const FakeHost* machine = machine_of(peer);
-    if (in_flight_.front().kind == Kind::dial && !closed && machine != nullptr && machine->lost_power)
-      return later(redial_after, &End::arrive);
+    if (!closed && machine != nullptr && machine->lost_power) return later(probe_again_after, &End::arrive);
     Item item = std::move(in_flight_.front());
     in_flight_.pop_front();
     if (const auto end = far.lock()) end->receive(std::move(item));
