@@ -93,8 +93,9 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
     if (usable.fleeting) return;
     const auto& [incarnation, run] = *current_run(page->runs);
     // A run on an empty disk accounts for all of time, and may yet send batches where earlier runs had none.
-    const bool from_scratch =
-        std::ranges::any_of(run.gaps, [](const auto& gaps) { return gaps.second.contains(earliest_slot); });
+    // One that has merely lost such a gap from its spool may still pass on the gaps of earlier runs.
+    const auto opening = run.gaps.find(Reason::not_capturing);
+    const bool from_scratch = opening != run.gaps.end() && opening->second.contains(earliest_slot);
     RangeSet paused = paused_slots(vantage, page->runs);
     // The edges of what it has already sent need not wait.
     if (!paused.empty()) {
