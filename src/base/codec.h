@@ -169,7 +169,7 @@ template <typename T>
 void put(ByteWriter& out, const T& value) {
   using namespace codec_detail;
   if constexpr (is_fixed<T>) {
- out.fixed(value);
+    out.fixed(value);
   } else if constexpr (std::is_enum_v<T> || std::is_unsigned_v<T>) {
     out.varint(static_cast<uint64_t>(value));
   } else if constexpr (std::is_integral_v<T>) {

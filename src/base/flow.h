@@ -53,7 +53,8 @@ struct FlowKey {
   std::strong_ordering operator<=>(const FlowKey& other) const {
     if (const auto order = compare_addresses(src, other.src); order != 0) return order;
     if (const auto order = compare_addresses(dst, other.dst); order != 0) return order;
-    return std::tie(src_port, dst_port, proto, dscp) <=> std::tie(other.src_port, other.dst_port, other.proto, other.dscp);
+    return std::tie(src_port, dst_port, proto, dscp) <=>
+           std::tie(other.src_port, other.dst_port, other.proto, other.dscp);
   }
 };
 

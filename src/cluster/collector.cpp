@@ -28,7 +28,9 @@ Charter draft_charter(const CollectorSettings& settings) {
 
 class Node final : public Collector {
  public:
-  Node(Loop& loop, Disk& disk, Transport& transport, std::unique_ptr<Agreement> agreement, Opened opened, unsigned cores) : loop_(loop),
+  Node(Loop& loop, Disk& disk, Transport& transport, std::unique_ptr<Agreement> agreement, Opened opened,
+       unsigned cores)
+      : loop_(loop),
         store_(std::move(opened.input.store)),
         archive_(std::move(opened.archive)),
         agreement_(std::move(agreement)),
@@ -40,8 +42,8 @@ class Node final : public Collector {
         puller_(loop, *agreement_, peers_, intake_, chains_, *store_),
         coverage_(loop, *agreement_, peers_, intake_, ledger_, roll_),
         proposer_(loop, *agreement_, peers_, chains_),
-        duty_({loop, *agreement_, chains_, coverage_, intake_, *store_, proposer_, std::clamp(cores, 3U, 7U) - 1}, *agreement_, peers_, chains_,
-              ledger_, puller_),
+        duty_({loop, *agreement_, chains_, coverage_, intake_, *store_, proposer_, std::clamp(cores, 3U, 7U) - 1},
+              *agreement_, peers_, chains_, ledger_, puller_),
         keeper_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, duty_},
                 std::move(opened.recalled.memory)),
         answerer_(loop, *agreement_, peers_, chains_, duty_, *store_, *archive_),

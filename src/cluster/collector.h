@@ -12,7 +12,7 @@ struct CollectorSettings {
   /// These two found the cluster if the registry has none. After that the registry's members and network count.
   std::vector<Member> founders;
   config::NetworkPtr network;
-unsigned cores = 8; ///< Matching leaves one of them to the loop.
+  unsigned cores = 8;  ///< Matching leaves one of them to the loop.
 };
 
 /// Use only on the loop's thread. Stop the loop before destroying it.

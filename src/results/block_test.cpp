@@ -38,7 +38,8 @@ TEST(Block, AnyChangeOfMeaningChangesTheHashAndCrashesNoReader) {
     Bytes changed = body;
     changed[at] ^= static_cast<uint8_t>(1 + random() % 255);
     EXPECT_TRUE(hash_of_body(changed) != hash_of_body(body) || body_of(or_throw(sheets_of(changed))) == body);
-    for (const RowKind kind : {RowKind::path, RowKind::flow}) std::ignore = for_each_row(changed, kind, [](const Row&) {});
+    for (const RowKind kind : {RowKind::path, RowKind::flow})
+      std::ignore = for_each_row(changed, kind, [](const Row&) {});
     changed.resize(at);
     EXPECT_TRUE(at == 0 || !sheets_of(changed));
   }
@@ -49,12 +50,13 @@ TEST(Sketch, IsAFunctionOfItsValuesAlone) {
   for (int round = 0; round < 200; ++round) {
     const uint64_t spread = uint64_t{1} << random() % 24;
     std::vector<int32_t> values(1 + random() % (round % 10 == 0 ? 9000 : 300));
-    std::ranges::generate(values, [&] { return static_cast<int32_t>(random() % (random() % 40 == 0 ? 50 * spread : spread)) - 100; });
+    std::ranges::generate(
+        values, [&] { return static_cast<int32_t>(random() % (random() % 40 == 0 ? 50 * spread : spread)) - 100; });
     Sketch pieces;
     Sketch piece;
     for (std::span rest(values); !rest.empty();) {
       const size_t size = 1 + random() % std::min<size_t>(rest.size(), 90);
-      
+
       piece.assign(rest.first(size), 32);
       pieces.add(piece);
       if (random() % 30 == 0) pieces.settle(32);
@@ -70,7 +72,8 @@ TEST(Sketch, IsAFunctionOfItsValuesAlone) {
     pieces.read(in, 7);
     EXPECT_EQ(pieces.error(), whole.error());
     EXPECT_EQ(pieces.mean_tenths(), whole.mean_tenths());
-    for (unsigned percent = 1; percent <= 100; ++percent) ASSERT_EQ(pieces.percentile(percent), whole.percentile(percent));
+    for (unsigned percent = 1; percent <= 100; ++percent)
+      ASSERT_EQ(pieces.percentile(percent), whole.percentile(percent));
     EXPECT_LE(std::abs(whole.percentile(99) - values[rank_of(99, values.size())]), whole.error());
   }
 }

@@ -54,12 +54,13 @@ class Audit {
   using Claims = std::map<Position, Claim>;
   /// One kind of row in one direction.
   struct Path {
-    std::map<std::pair<Second, uint32_t>, Claims> intervals;  ///< By time and length.
+    std::map<std::pair<Second, uint32_t>, Claims> intervals;                ///< By time and length.
     std::map<Second, std::map<std::pair<uint64_t, size_t>, Sheet>> sheets;  ///< By time, then place in the chain.
   };
   using PathKey = std::tuple<Table, std::string, std::string>;
 
-  static Result<> check(const PathKey& key, const Path& path, Second time, uint32_t seconds, std::vector<Finding>& findings);
+  static Result<> check(const PathKey& key, const Path& path, Second time, uint32_t seconds,
+                        std::vector<Finding>& findings);
 
   size_t rows_ = 0;
   std::map<RowKind, Scope> scopes_;

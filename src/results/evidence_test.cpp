@@ -21,7 +21,12 @@ class Auditing : public testing::Test {
   }
 
   void export_rows(RowKind kind, uint32_t step) {
-    const Query query{.kind = kind, .start = samples::midnight + 10, .end = samples::midnight + 20, .step = step, .src_site = "north", .dst_site = "ops"};
+    const Query query{.kind = kind,
+                      .start = samples::midnight + 10,
+                      .end = samples::midnight + 20,
+                      .step = step,
+                      .src_site = "north",
+                      .dst_site = "ops"};
     for (const Row& row : replica.read(query).rows) append_json(lines.emplace_back(), row);
   }
 
@@ -29,8 +34,15 @@ class Auditing : public testing::Test {
     Audit audit;
     for (size_t line = 0; line < lines.size(); ++line) SOJOURN_TRY(audit.add_row(line + 1, lines[line]));
     for (const auto& [kind, scope] : audit.scopes()) {
-      const Query query{.kind = kind, .start = scope.start, .end = scope.end, .src_site = scope.src_site, .dst_site = scope.dst_site, .after = Heights(), .evidence = true};
-      EvidencePage page = or_throw(decode_evidence(encode_evidence({replica.archive->answer(query, samples::both_shards, {}).evidence})));
+      const Query query{.kind = kind,
+                        .start = scope.start,
+                        .end = scope.end,
+                        .src_site = scope.src_site,
+                        .dst_site = scope.dst_site,
+                        .after = Heights(),
+                        .evidence = true};
+      EvidencePage page = or_throw(
+          decode_evidence(encode_evidence({replica.archive->answer(query, samples::both_shards, {}).evidence})));
       if (tamper) tamper(page.blocks);
       for (const Evidence& block : page.blocks) SOJOURN_TRY(audit.add_evidence(block));
     }

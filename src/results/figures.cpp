@@ -6,7 +6,9 @@
 namespace sojourn::results {
 namespace {
 
-constexpr size_t most_buckets(RowKind kind) { return kind == RowKind::path ? most_sketch_buckets : most_sketch_buckets / 2; }
+constexpr size_t most_buckets(RowKind kind) {
+  return kind == RowKind::path ? most_sketch_buckets : most_sketch_buckets / 2;
+}
 
 /// The mean is printed to a tenth of a microsecond.
 constexpr uint64_t mean_rounding_ns = 50;
@@ -27,7 +29,7 @@ struct Percentiles {
 };
 
 Percentiles percentiles_of(const Figures& figures) {
- if (figures.delay.count() <= 2) return {figures.delay.min(), figures.delay.max()};
+  if (figures.delay.count() <= 2) return {figures.delay.min(), figures.delay.max()};
   if (!figures.rolled_up && figures.delay.error() > 0) return {figures.p50, figures.p99};
   return {figures.delay.percentile(50), figures.delay.percentile(99)};
 }
@@ -127,7 +129,8 @@ std::vector<Terms> Summariser::terms_of(const match::Verdict& verdict, Segment s
     label.to.clear();
     label.unknown_because.clear();
     for (const std::string& probe : given.to) label.to.push_back(labels_.number_of(probe));
-    for (const auto& [reason, probe] : given.unknown_because) label.unknown_because.emplace_back(reason, labels_.number_of(probe));
+    for (const auto& [reason, probe] : given.unknown_because)
+      label.unknown_because.emplace_back(reason, labels_.number_of(probe));
     terms.push_back({.label = labels_.intern(label),
                      .one_in = given.one_in,
                      .loss_wait_ms = verdict.loss_wait_ms,
@@ -160,7 +163,7 @@ const Figures& Summariser::summarise(const match::Entry& entry, const match::Tal
   }
   figures_.delay.assign(delays, most_buckets(kind));
   if (figures_.delay.error() == 0) return figures_;
- figures_.p50 = figures_.delay.exact_percentile(50, delays, scratch_);
+  figures_.p50 = figures_.delay.exact_percentile(50, delays, scratch_);
   figures_.p99 = figures_.delay.exact_percentile(99, delays, scratch_);
   return figures_;
 }
@@ -177,11 +180,12 @@ void fill_names(Row& row, LabelId id, const Labels& labels) {
   row.to.clear();
   for (const ProbeNumber probe : label.to) row.to.push_back(labels.probe(probe));
   row.unknown_because.clear();
-  for (const auto& [reason, probe] : label.unknown_because) row.unknown_because.push_back({reason, labels.probe(probe)});
-  }
+  for (const auto& [reason, probe] : label.unknown_because)
+    row.unknown_because.push_back({reason, labels.probe(probe)});
+}
 
 void fill_numbers(Row& row, const Figures& figures) {
- row.one_in = figures.terms.one_in;
+  row.one_in = figures.terms.one_in;
   row.loss_wait_ms = figures.terms.loss_wait_ms;
   row.delivered = figures.delivered;
   row.lost = figures.lost;
@@ -193,7 +197,7 @@ void fill_numbers(Row& row, const Figures& figures) {
 
   const bool timed = (figures.rolled_up ? figures.variation : figures.delay).count() > 0;
   const Percentiles percentiles = percentiles_of(figures);
- row.delay = timed ? std::optional(delay_of(figures, percentiles)) : std::nullopt;
+  row.delay = timed ? std::optional(delay_of(figures, percentiles)) : std::nullopt;
   row.variation = timed ? std::optional(variation_of(figures, percentiles)) : std::nullopt;
   row.worst_second = figures.rolled_up && figures.lost > 0 ? std::optional(figures.worst_second) : std::nullopt;
 }

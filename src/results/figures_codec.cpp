@@ -9,8 +9,13 @@ using Counts = std::array<uint64_t, 7>;
 uint64_t timed_of(const Figures& figures) { return (figures.rolled_up ? figures.variation : figures.delay).count(); }
 
 void write_counts(ByteWriter& out, const Figures& figures) {
-  const Counts counts{figures.delivered - timed_of(figures), figures.lost,           figures.unknown,      figures.pending,
-                      figures.duplicates,                    figures.active_seconds, figures.blind_seconds};
+  const Counts counts{figures.delivered - timed_of(figures),
+                      figures.lost,
+                      figures.unknown,
+                      figures.pending,
+                      figures.duplicates,
+                      figures.active_seconds,
+                      figures.blind_seconds};
   unsigned present = 0;
   for (size_t i = 0; i < counts.size(); ++i) present |= (counts[i] != 0 ? 1U : 0U) << i;
   out.varint(present);

@@ -11,7 +11,9 @@ void make_set(auto& items, const auto& key_of) {
   items.erase(std::unique(items.begin(), items.end()), items.end());
 }
 
-uint32_t entrance_of(const Label& label) { return label.from * match::segment_count + static_cast<uint32_t>(label.segment); }
+uint32_t entrance_of(const Label& label) {
+  return label.from * match::segment_count + static_cast<uint32_t>(label.segment);
+}
 
 }  // namespace
 
@@ -20,7 +22,8 @@ size_t hash_value(const Label& label) {
   constexpr size_t radix = 0x100003;
   size_t hash = entrance_of(label);
   for (const ProbeNumber probe : label.to) hash = hash * radix + probe + 1;
-  for (const auto& [reason, probe] : label.unknown_because) hash = (hash * radix + probe) * radix + static_cast<size_t>(reason);
+  for (const auto& [reason, probe] : label.unknown_because)
+    hash = (hash * radix + probe) * radix + static_cast<size_t>(reason);
   return hash;
 }
 
@@ -35,7 +38,8 @@ LabelId Labels::intern(Label& label) {
   // Only sorted labels are kept, so one that is found needs no sorting.
   if (const auto found = ids_.find(label); found != ids_.end()) return found->second;
   make_set(label.to, [&](ProbeNumber number) { return std::string_view(probe(number)); });
-  make_set(label.unknown_because, [&](const auto& cause) { return std::pair(cause.first, std::string_view(probe(cause.second))); });
+  make_set(label.unknown_because,
+           [&](const auto& cause) { return std::pair(cause.first, std::string_view(probe(cause.second))); });
   const auto [found, is_new] = ids_.try_emplace(label, static_cast<LabelId>(labels_.size()));
   if (is_new) {
     const bool blind = std::ranges::any_of(label.unknown_because, [&](const auto& cause) {

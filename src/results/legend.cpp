@@ -76,7 +76,8 @@ void read_legend(ByteReader& in, Legend& legend, Labels& labels) {
     label.segment = static_cast<match::Segment>(start % match::segment_count);
     label.from = read_probe(in, known, name, labels);
     label.to.clear();
-    for (uint64_t count = start >> flag_bits; count > 0 && !in.failed(); --count) label.to.push_back(read_probe(in, known, name, labels));
+    for (uint64_t count = start >> flag_bits; count > 0 && !in.failed(); --count)
+      label.to.push_back(read_probe(in, known, name, labels));
     label.unknown_because.clear();
     for (size_t count = (start & has_causes) != 0 ? in.count() : 0; count > 0; --count) {
       const auto reason = static_cast<Reason>(in.varint());

@@ -13,7 +13,8 @@ using testing::HasSubstr;
 match::Verdict verdict_with(std::vector<int32_t> delays_us, std::optional<Nanos> error) {
   const auto timed = static_cast<uint32_t>(delays_us.size());
   const match::Tally tally{.counts = {.delivered = timed, .lost = 3}, .timed = timed};
-  const match::Circumstances given{.to = {"ops-h2"}, .one_in = 16, .delay_error = error, .variation_error = 4us, .basis = batch::Basis::anchor};
+  const match::Circumstances given{
+      .to = {"ops-h2"}, .one_in = 16, .delay_error = error, .variation_error = 4us, .basis = batch::Basis::anchor};
   const match::Entry entry{"north-h2", tally, {tally}, {given}, std::move(delays_us)};
   const FlowKey flow{*parse_address("10.2.0.7"), *parse_address("2001:db8::9"), 4991, 4992, 17, 46};
   return {1767225604, "north", "ops", 2000, {flow}, {{.segment = Segment::wan, .settled = true, .entries = {entry}}}};
@@ -49,7 +50,9 @@ TEST(Row, PercentilesAreExactNearestRanksAtEverySize) {
   for (const int32_t spread : {1, 50, 3000, 1'000'000, INT32_MAX}) {
     for (const size_t count : {1, 2, 32, 33, 64, 65, 100, 101, 200, 5000}) {
       std::vector<int32_t> delays(count);
-      std::ranges::generate(delays, [&] { return static_cast<int32_t>(random() % spread / (random() % 50 == 0 ? 1 : 100)) - spread / 200; });
+      std::ranges::generate(delays, [&] {
+        return static_cast<int32_t>(random() % spread / (random() % 50 == 0 ? 1 : 100)) - spread / 200;
+      });
       const match::Verdict verdict = verdict_with(delays, 1us);
       std::ranges::sort(delays);
       for (const RowKind kind : {RowKind::path, RowKind::flow}) {
@@ -65,12 +68,16 @@ TEST(Row, PercentilesAreExactNearestRanksAtEverySize) {
 
 TEST(Row, NoFiniteBoundGivesNullFiguresAndKeepsVariation) {
   const std::string json = text_of(only_row(verdict_with({-5, 7}, std::nullopt)), TextFormat::jsonl);
-  EXPECT_THAT(json, HasSubstr(R"({"count":2,"min":null,"mean":null,"p50":null,"p99":null,"max":null,"error_bound":null,"degraded":true)"));
+  EXPECT_THAT(
+      json,
+      HasSubstr(
+          R"({"count":2,"min":null,"mean":null,"p50":null,"p99":null,"max":null,"error_bound":null,"degraded":true)"));
   EXPECT_THAT(json, HasSubstr(R"("variation_us":{"p50":0.0,"p99":12.0)"));
 }
 
 TEST(Row, NoTimedPacketGivesNoDelay) {
-  EXPECT_THAT(text_of(only_row(verdict_with({}, 1us)), TextFormat::jsonl), HasSubstr(R"("delay_us":null,"variation_us":null)"));
+  EXPECT_THAT(text_of(only_row(verdict_with({}, 1us)), TextFormat::jsonl),
+              HasSubstr(R"("delay_us":null,"variation_us":null)"));
 }
 
 TEST(Row, IsDegradedOnlyAboveTwoHundredMicroseconds) {
@@ -79,7 +86,8 @@ TEST(Row, IsDegradedOnlyAboveTwoHundredMicroseconds) {
 }
 
 TEST(Row, ASmallNegativeMeanKeepsItsSign) {
-  EXPECT_THAT(text_of(only_row(verdict_with({-1, 0, 0}, 5us)), TextFormat::jsonl), HasSubstr(R"("min":-1.0,"mean":-0.3)"));
+  EXPECT_THAT(text_of(only_row(verdict_with({-1, 0, 0}, 5us)), TextFormat::jsonl),
+              HasSubstr(R"("min":-1.0,"mean":-0.3)"));
 }
 
 TEST(Row, EveryRowSurvivesJsonAndFillsEveryCsvColumn) {
@@ -89,7 +97,8 @@ TEST(Row, EveryRowSurvivesJsonAndFillsEveryCsvColumn) {
   for (const RowKind kind : {RowKind::path, RowKind::flow}) {
     for (const uint32_t step : {1, 60}) {
       for (Row& row : replica.read(samples::everything(kind, step)).rows) {
-        EXPECT_EQ(std::ranges::count(text_of(row, TextFormat::csv), ','), std::ranges::count(heading(TextFormat::csv), ','));
+        EXPECT_EQ(std::ranges::count(text_of(row, TextFormat::csv), ','),
+                  std::ranges::count(heading(TextFormat::csv), ','));
         row.src_site = "S\xc3\xa3o \"P\"\\\n";
         EXPECT_EQ(or_throw(row_from_json(boost::json::parse(text_of(row, TextFormat::jsonl)))), row);
       }
@@ -98,7 +107,8 @@ TEST(Row, EveryRowSurvivesJsonAndFillsEveryCsvColumn) {
 }
 
 TEST(Row, BadJsonNamesTheField) {
-  EXPECT_THAT(row_from_json(boost::json::parse(R"({"time":1,"seconds":-1})")).error().message, HasSubstr("\"seconds\""));
+  EXPECT_THAT(row_from_json(boost::json::parse(R"({"time":1,"seconds":-1})")).error().message,
+              HasSubstr("\"seconds\""));
   EXPECT_FALSE(row_from_json(boost::json::parse("[]")));
 }
 

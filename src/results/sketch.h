@@ -51,7 +51,8 @@ class Sketch {
   [[nodiscard]] int64_t percentile(unsigned percent) const;
   [[nodiscard]] int64_t error() const { return (int64_t{1} << shift_) / 2; }
   /// For a sketch with buckets. `values` are those given to assign().
-  [[nodiscard]] int64_t exact_percentile(unsigned percent, std::span<const int32_t> values, std::vector<int32_t>& scratch) const;
+  [[nodiscard]] int64_t exact_percentile(unsigned percent, std::span<const int32_t> values,
+                                         std::vector<int32_t>& scratch) const;
 
   /// Values near `base` take the least room.
   void write(ByteWriter& out, int64_t base) const;

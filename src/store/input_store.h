@@ -68,8 +68,8 @@ class InputStore {
   /// Deletes what is not needed, sooner or later. Call about once a second.
   [[nodiscard]] virtual Result<> sweep(const Needs& needs) = 0;
   /// As of the last append() or sweep(). Does not block.
-[[nodiscard]] virtual Room room() const = 0;
-/// Does not block.
+  [[nodiscard]] virtual Room room() const = 0;
+  /// Does not block.
   [[nodiscard]] virtual uint64_t stored_bytes() const = 0;
 };
 

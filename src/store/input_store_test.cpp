@@ -18,7 +18,9 @@ Part part_at(Slot slot, ShardSet shards = all_shards) {
   return cut_part(batch, shards);
 }
 
-Needs needs_of(config::SiteId peer, SlotRange slots) { return {{{config::Lane::between(own_site, peer), slots}}, slots, UINT64_MAX}; }
+Needs needs_of(config::SiteId peer, SlotRange slots) {
+  return {{{config::Lane::between(own_site, peer), slots}}, slots, UINT64_MAX};
+}
 
 class InputStoreTest : public testing::Test {
  protected:
@@ -110,7 +112,7 @@ TEST_F(InputStoreTest, LeavesRoomForResults) {
   Slot slot = 0;
   for (Part part = part_at(slot); opened.store->append({&part, 1});) part = part_at(++slot);
   EXPECT_GT(disk.free_bytes(), capacity / 20);
-EXPECT_EQ(opened.store->room(), Room::none);
+  EXPECT_EQ(opened.store->room(), Room::none);
   EXPECT_EQ(load(slot - 1).batch, part_at(slot - 1).batch);
 }
 

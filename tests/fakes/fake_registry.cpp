@@ -38,12 +38,14 @@ void call(FakeHost& host, Nanos extra_delay, std::function<T()> serve, std::func
     if (*waiting) std::exchange(*waiting, nullptr)(std::move(result));
   };
   host.schedule(request_timeout, [answer] { answer(fail("etcd did not answer in time")); });
-  world.schedule(nullptr, world.transit_time(name, etcd_name) + extra_delay, [&world, &host, &name, serve, answer, build = world.etcd.build] {
-    if (!world.etcd.available || world.etcd.build != build || world.links[{name, etcd_name}].cut) return;
-    T value = serve();
-    if (world.links[{etcd_name, name}].cut) return;
-    host.schedule(world.transit_time(etcd_name, name), [answer, value = std::move(value)] { answer(value); });
-  });
+  world.schedule(nullptr, world.transit_time(name, etcd_name) + extra_delay,
+                 [&world, &host, &name, serve, answer, build = world.etcd.build] {
+                   if (!world.etcd.available || world.etcd.build != build || world.links[{name, etcd_name}].cut) return;
+                   T value = serve();
+                   if (world.links[{etcd_name, name}].cut) return;
+                   host.schedule(world.transit_time(etcd_name, name),
+                                 [answer, value = std::move(value)] { answer(value); });
+                 });
 }
 
 }  // namespace

@@ -77,14 +77,17 @@ void History::observe(const std::string& collector, const results::Query& query,
     const bool was_final = group.final_at.has_value();
     // An answer that names the lane may be behind, but even then a final row must be the final row.
     check_group(key, group, std::move(rows), is_named(answer, key) ? Nanos::min() : asked_at,
-                [&, &key = key](Promise promise, const std::string& what) { stage_.report(promise, where(key) + ": " + what); });
+                [&, &key = key](Promise promise, const std::string& what) {
+                  stage_.report(promise, where(key) + ": " + what);
+                });
     if (!was_final && group.final_at) final_at_.try_emplace(key, *group.final_at);
   }
 }
 
 std::optional<Promise> History::broken_by_absence(const Known& known, const results::Query& query, Nanos asked_at) {
   if (known.final_at && *known.final_at < asked_at && query.state != State::provisional) return Promise::final_stays;
-  const bool showed_loss = std::ranges::any_of(known.losses, [&](const auto& loss) { return loss.second.at < asked_at; });
+  const bool showed_loss =
+      std::ranges::any_of(known.losses, [&](const auto& loss) { return loss.second.at < asked_at; });
   return showed_loss && !query.state ? std::optional(Promise::no_false_loss) : std::nullopt;
 }
 
@@ -120,7 +123,8 @@ void History::check_group(const GroupKey& key, Known& known, std::vector<Row> ro
 
 void History::observe_roll_up(const std::string& collector, const results::Answer& answer) {
   for (const Row& row : answer.rows) {
-    if (row.state == State::final) roll_ups_.emplace_back(fmt::format("{} at {}", collector, run_time(stage_.world.now())), row);
+    if (row.state == State::final)
+      roll_ups_.emplace_back(fmt::format("{} at {}", collector, run_time(stage_.world.now())), row);
   }
 }
 
@@ -139,7 +143,8 @@ void History::check_roll_ups() {
       }
     }
     if (rest.delivered != 0 || rest.lost != 0 || rest.unknown != 0)
-      stage_.report(Promise::final_stays, fmt::format("{} gave what is not the sum of its seconds: {}", where, json_of(sum)));
+      stage_.report(Promise::final_stays,
+                    fmt::format("{} gave what is not the sum of its seconds: {}", where, json_of(sum)));
   }
   stage_.outcome.counts["final roll-ups checked"] += roll_ups_.size();
 }

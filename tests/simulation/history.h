@@ -29,7 +29,8 @@ class History {
   explicit History(Stage& stage) : stage_(stage) {}
 
   /// `query` is for single seconds, filtered by no more than sites, segment and state. `answer` has all of its pages.
-  void observe(const std::string& collector, const results::Query& query, Nanos asked_at, const results::Answer& answer);
+  void observe(const std::string& collector, const results::Query& query, Nanos asked_at,
+               const results::Answer& answer);
   /// For a query with a step. Its final rows are checked once all seconds are known.
   void observe_roll_up(const std::string& collector, const results::Answer& answer);
   /// Call after observing the last reading.
@@ -54,7 +55,8 @@ class History {
   /// The rows must bear out whatever was read before `binding_before`.
   void check_group(const GroupKey& key, Known& known, std::vector<results::Row> rows, Nanos binding_before,
                    const Complain& complain);
-  [[nodiscard]] static std::optional<Promise> broken_by_absence(const Known& known, const results::Query& query, Nanos asked_at);
+  [[nodiscard]] static std::optional<Promise> broken_by_absence(const Known& known, const results::Query& query,
+                                                                Nanos asked_at);
 
   Stage& stage_;
   std::array<std::map<GroupKey, Known>, 2> known_;  // By RowKind.

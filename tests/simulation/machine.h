@@ -13,7 +13,7 @@ struct Ailments {
   bool failing_disk = false;
   std::optional<uint64_t> disk_capacity;
   std::array<Nanos, 3> pool_delays{2ms, 2ms, 2ms};  ///< By Pool.
-  Nanos clock_offset{};  ///< Collectors only: a probe's clock is the emulation's.
+  Nanos clock_offset{};                             ///< Collectors only: a probe's clock is the emulation's.
 
   [[nodiscard]] Nanos& delay_of(Pool pool) { return pool_delays.at(static_cast<size_t>(pool)); }
   bool operator==(const Ailments&) const = default;

@@ -17,8 +17,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Promise, uint8_t,
 // clang-format on
 
 struct Outcome {
-  std::map<Promise, std::string> broken;  ///< With the first evidence for each.
-  uint64_t trace = 0;                     ///< A hash of every message's time and size, and every row that was read.
+  std::map<Promise, std::string> broken;   ///< With the first evidence for each.
+  uint64_t trace = 0;                      ///< A hash of every message's time and size, and every row that was read.
   std::map<std::string, uint64_t> counts;  ///< What happened and what was checked, by name.
 
   bool operator==(const Outcome&) const = default;

@@ -71,7 +71,6 @@ class Plan {
   [[nodiscard]] const Standing& standing(uint32_t direction);
 
  private:
-  
   void add_files(const History& history, std::vector<Source>& sources) const;
   RangeSet note_gaps(Reader& reader, const History& history);
   void add_verdict(const std::shared_ptr<const match::Verdict>& verdict, ProvisionalSheets& provisional_sheets);

@@ -113,7 +113,7 @@ std::vector<Shard> Staging::shards() const {
 void Staging::forget(Shard shard, const RangeSet& heights) {
   const std::lock_guard lock(mutex_);
   const auto first_at = [&](int64_t height) { return staged_.lower_bound({shard, static_cast<uint64_t>(height), {}}); };
- for (const Range& range : heights) {
+  for (const Range& range : heights) {
     staged_.erase(first_at(range.begin), first_at(range.end));
   }
 }
