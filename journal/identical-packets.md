@@ -58,5 +58,14 @@ unlike its neighbours' is unknown if a packet sent in the blind spell would have
 ## Where it stands
 
 `scenarios/mix.py` writes random mixes of three faults. With its forerunner, 28 of 300 mixes had a wrong row before these
-rules. At 90a24ef, 2 of 500 do. Both mixes have packets that take longer than the loss wait, and such a twin lands where a
-later twin or a copy could be. I found nothing in the records that tells those apart; `docs/matching.md` lists it as a limit.
+rules. At 90a24ef, 2 of 500 did. Both mixes have packets that take longer than the loss wait, so I blamed those, and
+thought that nothing in the records could tell them apart. Half of that was wrong, and so was the conclusion:
+
+- In one, an overdue heartbeat landed where a lost one was due. Lone packets were just as late, and that is evidence. An
+  arrival that an earlier sender explains at their delay now proves nothing. That mix went from 98.2% decided to 95.6%.
+- In the other, no packet involved was late. I first made later segments look 4 s further back before calling a repeat a
+  copy. That mends a real case, which has a test, but the mix stayed wrong. Printing the sightings showed that a copy made
+  by the network had taken the twin's sender, which left the twin looking spare. Such a spare is now unknown.
+
+With the same 500 mixes at 1 in 16 and one seed, none has a wrong row. The rules were fitted to those two, so this is no
+estimate for fresh mixes. These rules changed no figure of the built-in scenarios.

@@ -17,25 +17,35 @@ bool has_records(const Window& window, Stage stage, SlotRange slots) {
                              [](const Block& block) { return block.damaged || !block.groups.empty(); });
 }
 
-bool is_active(const Window& window) {
-  return has_records(window, window.from, window.slots) || has_records(window, window.to, window.slots);
+bool has_traffic(const Window& window) {
+  for (Stage stage = 0; stage < stage_count; ++stage) {
+    if (has_records(window, stage, window.slots)) return true;
+  }
+  return false;
 }
 
 bool is_capturing(const Window& window) {
   bool found = false;
-  for_each_node(window.route.stages[window.from] | window.route.stages[window.to],
-                [&](Node node) { found |= !window.route.taps[node].holdings->batches(window.own_slots).empty(); });
+  for (const NodeSet nodes : window.route.stages) {
+    for_each_node(nodes,
+                  [&](Node node) { found |= !window.route.taps[node].holdings->batches(window.own_slots).empty(); });
+  }
   return found;
 }
 
 /// When the near stage was blind during the second, by its own word or as the far stage's records show.
 std::vector<Blindness> blindness_at_entry(Window& window) {
   const NodeSet near = window.route.stages[window.from];
-  if (!is_active(window) || !is_capturing(window)) return {};
   std::vector<Blindness> blind = window.blindness(window.from, window.own_slots);
+  if (!blind.empty()) {
+    // Any stage can show that the path is in use, so only all of them together can show that it is not.
+    if (has_traffic(window) && is_capturing(window)) return blind;
+    for (Stage stage = 0; stage < stage_count; ++stage) window.require(stage);
+    return {};
+  }
   // Records that are only late say nothing against the tap.
-  if (blind.empty() && window.require(window.from) && !has_records(window, window.from, window.own_slots) &&
-      window.blindness(window.from, window.slots).empty() &&
+  if (has_records(window, window.to, window.own_slots) && window.require(window.from) &&
+      !has_records(window, window.from, window.own_slots) && window.blindness(window.from, window.slots).empty() &&
       !find_strangers(window, window.own_slots, window.slack).empty()) {
     blind.push_back({time_of(window.own_slots.begin), time_of(window.own_slots.end), Reason::tap_missed_packets, near});
   }
@@ -82,7 +92,7 @@ class SegmentJudge {
     for_each_node(window.lacking(), [&](Node node) {
       judgement.awaited.emplace_back(route_.taps[node].probe->id, window.first_lacking(node));
       const bool is_entry = (route_.stages[ends_.from] & only(node)) != 0;
-      if (is_entry && window.first_lacking(node) < window.own_slots.end && has_traffic()) entries |= only(node);
+      if (is_entry && window.first_lacking(node) < window.own_slots.end && has_traffic(window)) entries |= only(node);
     });
     if (!judgement.verdict.settled) judgement.verdict.waiting_for = late_probes(window);
     if (is_pointless()) return judgement;
@@ -131,13 +141,6 @@ class SegmentJudge {
 
   [[nodiscard]] bool is_pointless() const { return !provisional_ && window_->lacking() != 0; }
   [[nodiscard]] SlotRange full_slots() const { return full_window(second_, window_->loss_wait, window_->slack); }
-
-  [[nodiscard]] bool has_traffic() const {
-    for (Stage stage = 0; stage < stage_count; ++stage) {
-      if (has_records(*window_, stage, window_->slots)) return true;
-    }
-    return false;
-  }
 
   const Route& route_;
   SegmentEnds ends_;

@@ -187,6 +187,30 @@ TEST(Waiting, AnEntryWhoseRecordsAreLateHasARowThatNamesIt) {
   EXPECT_EQ(judgement.awaited[0].first, config::id_of("ah"));
 }
 
+TEST(Waiting, ASiteWhoseInputHasEndedGetsBlindRowsWhileItsPeerSeesTraffic) {
+  Lab lab({"ae", "ah", "bh", "be"});
+  lab.see("bh", 8500ms, {1});
+  lab.see("bh", 8500ms, {.id = 2, .backwards = true});
+  Matcher matcher(lab.network);
+  for (const char* probe : {"ae", "ah"})
+    matcher.add(batch::Gap{.probe = config::id_of(probe), .slots = slots, .reason = Reason::retired});
+  EXPECT_FALSE(Lab::judge(matcher, 8, Segment::egress).segments.at(0).settled);
+
+  for (const batch::Batch& batch : lab.batches()) {
+    if (batch.header.site == config::id_of("b")) matcher.add(batch);
+  }
+  const auto expect_blind = [&](int direction, Segment segment, const std::string& probe) {
+    const Judgement judgement = matcher.judge(Lab::lane(), start + 8, segment_bit(direction, segment));
+    EXPECT_EQ(judgement.settled, segment_bit(direction, segment));
+    const Entry& entry = judgement.verdicts.at(direction).segments.at(0).entries.at(0);
+    EXPECT_EQ(entry.path.counts, Counts{});
+    EXPECT_THAT(entry.circumstances.at(0).unknown_because, ElementsAre(Cause{Reason::retired, probe}));
+  };
+  expect_blind(Lab::direction(), Segment::egress, "ae");
+  expect_blind(1 - Lab::direction(), Segment::ingress, "ah");
+  EXPECT_THAT(Lab::judge(matcher, 15, Segment::egress).segments.at(0).entries, IsEmpty());
+}
+
 TEST(Waiting, ABatchBeatsAGapAndAnEmptyGapRetractsOne) {
   Lab lab;
   lab.see("ah", 0s, {1});

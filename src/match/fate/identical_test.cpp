@@ -138,6 +138,29 @@ TEST(Identical, ASlowPacketNearBlindnessIsDoubtedOnlyIfTheTapMissedOthers) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
 }
 
+TEST(Identical, AnOverdueHeartbeatDoesNotPassForALaterOneThatWasLost) {
+  Lab lab;
+  lab.add_background();
+  lab.cross(2600ms, 2320ms, {2, 77});
+  for (int beat = -50; beat < 150; ++beat) {
+    lab.see("ah", beat * 100ms, {1});
+    if (beat != 45) lab.see("bh", beat * 100ms + (beat == 22 ? 2320500us : 20500us), {1});
+  }
+  const Sum sum = lab.sum(Segment::wan, 1000, 4, 5);
+  EXPECT_EQ(sum.counts, (Counts{.unknown = 10}));
+  EXPECT_THAT(sum.delays_us, IsEmpty());
+  EXPECT_EQ(lab.sum(Segment::wan, 1000, 6, 7).counts, Counts{10});
+}
+
+TEST(Identical, AnOverdueTwinIsNoCopyInALaterSegment) {
+  Lab lab({"ah", "bh", "be"});
+  lab.cross(2700ms, 2500ms, {1});
+  lab.see("be", 5201ms, {1});
+  lab.cross(4300ms, 20ms, {1});
+  lab.see("be", 4321ms, {1});
+  EXPECT_EQ(lab.sum(Segment::ingress, 1000, 5, 6).counts, (Counts{.unknown = 1}));
+}
+
 TEST(Identical, DigestsThatDifferOnlyInTheirLastBitsAreDifferentPackets) {
   Lab lab;
   lab.cross(1s, 20ms, {1});
@@ -173,6 +196,24 @@ TEST(Copies, TapsThatDoubleEverythingCountOnce) {
     EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 99, .lost = 1, .duplicates = 199}));
     EXPECT_THAT(lab.sum().delays_us, all_near(99, 20'000));
   }
+}
+
+TEST(Copies, OneThatTakesATwinsSenderDoesNotMakeTheTwinACopy) {
+  Lab lab({"ah", "bh", "be"});
+  for (uint64_t n = 2; n < 8; ++n) lab.cross(3s + n * 100ms, 220ms, {n, 9});
+  lab.cross(3680ms, 220ms, {1});
+  lab.see("bh", 3900100us, {1});
+  lab.cross(3860ms, 220ms, {1});
+  for (const Nanos seen : {3901000us, 3901100us, 4081000us}) lab.see("be", seen, {1});
+  EXPECT_EQ(lab.sum(Segment::ingress, 1000, 4, 5).counts, (Counts{.unknown = 1}));
+}
+
+TEST(Copies, ATwinThatIsFasterThanItsNeighboursIsNoCopy) {
+  Lab lab;
+  lab.add_background();
+  for (const Nanos sent : {3500ms, 3700ms}) lab.cross(sent, 20ms, {1});
+  lab.cross(3900ms, 10ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 2, .unknown = 1}));
 }
 
 TEST(Copies, TheNetworksCopyIsADuplicateInEveryLaterSegment) {

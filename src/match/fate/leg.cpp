@@ -83,6 +83,24 @@ Leg::Leg(const Window& window, Stage from, Stage to)
            std::min(window.own_slots.end + neighbouring_slots, window.slots.end)});
   if (spread_between(~NodeSet{0}).packets < ample_witnesses) measure(window.witness_slots());
   listen_for_echoes();
+  look_for_overdue_packets();
+}
+
+void Leg::look_for_overdue_packets() {
+  const SlotRange seen_in{window_.own_slots.begin, window_.slots.end};
+  const Scatter timely{window_.loss_wait / slot_time - 1, any_scatter.reversal};
+  const Time spread = copy_spacing + window_.slack;
+  Spread overdue;
+  window_.route.track->groups().for_each_irregular(seen_in, timely, [&](const Group& group) {
+    const Sighting* arrival = lone_sighting(group.within(to_, window_.slots), spread);
+    if (arrival == nullptr || !seen_in.contains(arrival->slot)) return;
+    const Sighting* sent = lone_sighting(group.within(from_, window_.slots), spread);
+    if (sent != nullptr && same_bytes(*sent, *arrival) && arrival->at() - sent->at() > rules_.possible.most)
+      overdue.include(arrival->at() - sent->at());
+  });
+  if (overdue.packets == 0) return;
+  const Time margin = overdue.range.most - overdue.range.least + copy_spacing;
+  rules_.overdue = {std::max(overdue.range.least - margin, rules_.possible.most + 1), overdue.range.most + margin};
 }
 
 void Leg::listen_for_echoes() {

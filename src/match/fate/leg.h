@@ -36,6 +36,7 @@ class Leg {
   Spread& spread_of(const Sighting& sent, const Sighting& arrival);
   void measure(SlotRange sent_in);
   void listen_for_echoes();
+  void look_for_overdue_packets();
   [[nodiscard]] Spread spread_between(NodeSet nodes) const;
   void pair_by_time(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
                     const Spread& spread, Pairing& pairing);

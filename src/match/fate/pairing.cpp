@@ -79,9 +79,17 @@ class Pairer {
                          arrival.at - delays_.least < rules_.senders_known_until;
       const bool left_bunched = last_bunched != none && last_bunched >= first;
       const bool may_be_echo = !facts_.empty() && arrival.at - arrivals_[facts_.size() - 1].at < rules_.echo;
-      facts_.push_back({first, end, known,
-                        known && !may_be_echo && !arrival.unclear && (!arrival.doubtful || left_bunched), may_be_echo});
+      const bool is_packet = !may_be_echo && !arrival.unclear && (!arrival.doubtful || left_bunched);
+      facts_.push_back({first, end, known, known && is_packet && !may_be_overdue(arrival), may_be_echo});
     }
+  }
+
+  [[nodiscard]] bool may_be_overdue(const Passage& arrival) const {
+    if (!rules_.overdue) return false;
+    const Time earliest = arrival.at - rules_.overdue->most;
+    const auto sender = std::ranges::lower_bound(senders_, earliest, {}, &Passage::at);
+    return earliest < rules_.senders_known_from ||
+           (sender != senders_.end() && sender->at <= arrival.at - rules_.overdue->least);
   }
 
   void find_spare_arrivals() {
@@ -184,17 +192,20 @@ class Pairer {
     const Time first_unpaired = paired < senders_.size() ? senders_[paired].at : time_of(latest_slot);
 
     uint32_t owner = none;
+    bool usurped = false;  // What may be a copy has taken a sender, and may leave a real packet looking spare.
     for (size_t index = 0; index < facts_.size(); ++index) {
       const Arrival& facts = facts_[index];
       const Passage& arrival = arrivals_[index];
       const bool is_spare = facts.owner == none;
       if (!is_spare) owner = facts.owner;
+      usurped |= !is_spare && !facts.proves && (arrival.doubtful || facts.may_be_echo);
       Pairing::Arrival& kind = pairing_.arrivals[index];
       if (facts.may_be_echo || (arrival.doubtful && (is_spare || !facts.proves))) kind = Pairing::Arrival::unclear;
       if (owner == none) continue;
       if (is_spare && facts.sender_known && may_repeat(arrival, senders_[owner])) {
-        const bool may_be_late = first_unpaired + delays_.least <= arrival.at;
-        kind = may_be_late || may_have_unseen_sender(arrival) ? Pairing::Arrival::unclear : Pairing::Arrival::copy;
+        const Time least_delay = arrival.doubtful ? delays_.least : rules_.possible.least;
+        const bool may_be_packet = first_unpaired + least_delay <= arrival.at || (usurped && !arrival.doubtful);
+        kind = may_be_packet || may_have_unseen_sender(arrival) ? Pairing::Arrival::unclear : Pairing::Arrival::copy;
       }
       if (!is_spare || kind == Pairing::Arrival::copy) credit(owner, index);
     }

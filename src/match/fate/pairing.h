@@ -23,6 +23,8 @@ struct PairingRules {
   Time likely_delay = 0;
   /// The network has been seen to repeat packets up to this much later.
   Time echo = 0;
+  /// Other packets have been seen to take this long, which is more than `possible` allows.
+  std::optional<DelayRange> overdue;
   /// Senders in these slots are judged, in one row for each probe.
   SlotRange judged;
 };

@@ -189,7 +189,7 @@ std::vector<Stranger> strangers_given(const Window& window, SlotRange seen_in, S
 }  // namespace
 
 std::vector<Stranger> find_strangers(Window& window, SlotRange seen_in, Time lead) {
-  if (strangers_given(window, seen_in, window.slots, lead).empty() || !window.require_deep()) return {};
+  if (strangers_given(window, seen_in, window.slots, lead).empty() || !window.require_deep(window.from)) return {};
   return strangers_given(window, seen_in, window.deep_slots(), lead);
 }
 

@@ -109,24 +109,30 @@ Time TwinFollower::drop_copies_made_upstream(const Group& group, const Sighting&
     const auto sightings = group.within(stage, window_.slots);
     if (sightings.empty() || is_flood(sightings) || !shedding(stage).keeps(group, kind)) continue;
     find_passages(sightings, kind, habits(stage), others_);
-    return drop_copies(leg(stage, window_.from).pair(others_, senders_, window_.slots));
+    return drop_copies(leg(stage, window_.from).pair(others_, senders_, window_.slots), group, stage);
   }
   for (Passage& sender : senders_) sender.unclear |= has_upstream() && sender.doubtful;
   return 0;
 }
 
-Time TwinFollower::drop_copies(const Pairing& upstream) {
+/// Whether a stage saw the group's bytes before the window, so that a packet too slow for it may be arriving now.
+bool TwinFollower::passed_earlier(const Group& group, Stage stage) {
+  return window_.require_deep(stage) && !group.within(stage, {window_.deep_slots().begin, window_.slots.begin}).empty();
+}
+
+Time TwinFollower::drop_copies(const Pairing& upstream, const Group& group, Stage stage) {
   Time echo = 0;
   size_t kept = 0;
   for (size_t index = 0; index < senders_.size(); ++index) {
     const Passage sender = senders_[index];
-    if (upstream.arrivals[index] == Pairing::Arrival::copy) {
+    // Close copies are common and a late packet hardly ever falls among them, so they are spared the deep slots.
+    if (upstream.arrivals[index] == Pairing::Arrival::copy && (sender.doubtful || !passed_earlier(group, stage))) {
       echo = std::max(echo, sender.at - senders_[kept - 1].at + copy_spacing);
       if (share_a_row(std::span(senders_).first(kept))) senders_[kept - 1].copies += 1 + sender.copies;
       continue;
     }
     senders_[kept] = sender;
-    senders_[kept++].unclear |= upstream.arrivals[index] == Pairing::Arrival::unclear;
+    senders_[kept++].unclear |= upstream.arrivals[index] != Pairing::Arrival::packet;
   }
   senders_.resize(kept);
   return echo;

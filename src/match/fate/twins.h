@@ -23,7 +23,8 @@ class TwinFollower {
   void follow_kind(const Group& group, const Sighting& kind);
   void add_packets(const Group& group, const Pairing& pairing);
   Time drop_copies_made_upstream(const Group& group, const Sighting& kind);
-  Time drop_copies(const Pairing& upstream);
+  bool passed_earlier(const Group& group, Stage stage);
+  Time drop_copies(const Pairing& upstream, const Group& group, Stage stage);
   void look_further(const Group& group, const Sighting& kind, std::span<Packet> packets);
   [[nodiscard]] bool has_upstream() const;
   const Shedding& shedding(Stage stage);

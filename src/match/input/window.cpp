@@ -118,8 +118,8 @@ uint8_t Window::one_in_log2(Node node) const {
   return std::ranges::max_element(batches, {}, &Held::one_in_log2)->one_in_log2;
 }
 
-bool Window::require_deep() {
-  require(route.stages[from], deep_slots());
+bool Window::require_deep(Stage stage) {
+  require(route.stages[stage], deep_slots());
   must_join_deep = !route.track->is_joined(second, deep_slots());
   return !must_join_deep;
 }

@@ -57,8 +57,8 @@ class Window {
   /// Whether these probes' slots are all held. Those that are not are noted as lacking.
   bool require(NodeSet nodes, SlotRange wanted);
   bool require(Stage stage) { return require(route.stages[stage], slots); }
-  /// Requires the near stage's deep slots. False if they are not joined: the attempt must then be made again.
-  bool require_deep();
+  /// Requires a stage's deep slots. False if they are not joined: the attempt must then be made again.
+  bool require_deep(Stage stage);
   [[nodiscard]] NodeSet lacking() const { return lacking_; }
   [[nodiscard]] Slot first_lacking(Node node) const { return first_lacking_[node]; }
 
