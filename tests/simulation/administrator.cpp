@@ -21,6 +21,12 @@ std::string draw_network_text(const Plan& plan, Dice& dice) {
   return text;
 }
 
+/// An order that timed out may have been carried out, and the operator then expects its leaver to be gone.
+cluster::Order resumed(cluster::Order order) {
+  if (auto* change = std::get_if<cluster::order::ChangeMembers>(&order)) change->resumed = true;
+  return order;
+}
+
 }  // namespace
 
 void Administrator::give(const std::string& title, const cluster::Order& order, const Task& done) {
@@ -34,7 +40,7 @@ void Administrator::attempt(const std::string& title, const cluster::Order& orde
   cluster::give_order(host_, host_, stage_.members, order, patience, progress,
                       [this, title, order, done](const Result<std::string>& outcome) {
                         spdlog::info("{}: {}", title, outcome ? *outcome : outcome.error().message);
-                        if (!outcome) return host_.schedule(500ms, [=, this] { attempt(title, order, done); });
+                        if (!outcome) return host_.schedule(500ms, [=, this] { attempt(title, resumed(order), done); });
                         pending_.erase(pending_.find(title));
                         done();
                       });
