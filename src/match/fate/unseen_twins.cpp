@@ -22,7 +22,11 @@ DelayRange usual_range(const Window& window, std::vector<Time>& delays) {
 
 /// If both stages went blind in between, the packet may have arrived unseen, and this be a twin that left unseen.
 void distrust_pairs_across_blindness(Window& window, std::span<const Blindness> blind, std::span<Packet> packets) {
-  const std::vector<Blindness> far = window.blindness(window.to, window.slots);
+  std::vector<Blindness> far = window.blindness(window.to, window.slots);
+  // Two captures of a short exchange look just like that: the near one ends before the far one has begun.
+  std::erase_if(far, [&](const Blindness& span) {
+    return span.reason == Reason::not_capturing && span.begin <= time_of(window.slots.begin);
+  });
   for (Packet& packet : packets) {
     if (far.empty() || !is_timed(packet)) continue;
     const auto in_between = [&](const Blindness& span) {
