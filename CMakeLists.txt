@@ -16,7 +16,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fstack-protec
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow$<SEMICOLON>-Wno-restrict>)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(SOJOURN_SANITIZE)
-  add_compile_options(-O1 -fsanitize=${SOJOURN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # The plain build gives the warnings. Under a sanitizer g++ adds megabytes of false ones from Boost.
+  add_compile_options(-w -O1 -fsanitize=${SOJOURN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${SOJOURN_SANITIZE})
 endif()
 if(SOJOURN_FUZZ)
