@@ -35,8 +35,15 @@ gap or a retirement raced a batch, either outcome is right, and those seconds fa
 | 1.3% of a link | 36 of 2,000 | Two handshakes fell in a window that had room for one. |
 | Delays from the wrong twin, false duplicates, a packet in no row | 11 of 2,000 | One of two identical packets passed while a tap was blind, or hashed under other keys. |
 | Captured time thrown away as a clock step | 1 of 400, with cuts and lost spools | The first round trip had been held up by an outage, and the axis was placed by it. |
+| Final rows missing, and nothing named | 1 of 3,000 | A shard was dropped while a slow read of it waited. |
+| Seconds that never turned final | 1 of 3,000, and 1 of 10,000 | A probe's runs were ranked by a slow clock, or a spool that had lost its ledger looked like an empty disk. Either way, gaps were ignored. |
+| Acknowledged batches in no row | 3 of 600, with ended streams and wrong clocks | A fast clock closed seconds that were yet to come. |
 
-Every one is fixed. One is not: collectors that all crash while etcd is lost forget their newest heads. Saving each head
+All of these are fixed, the twins only in part. Three runs of 10,000 seeds failed 20, 22 and 9 times; 13 of the 22 were
+the simulated operator meeting a new refusal. The last run was at 8bb6a7e, and `docs/testing.md` lists its nine. In it,
+14.6 million rows equalled the fault-free matcher's, and 21% of lane seconds had no such reference.
+
+One more is left on purpose: collectors that all crash while etcd is lost forget their newest heads. Saving each head
 before serving it would put a sync on the path to final, for a double fault, so `docs/testing.md` lists it as outside the
 model.
 
@@ -66,5 +73,5 @@ working. Taking every swap as won gave none either, since the rollback check sto
 
 ## Cost
 
-A run is about 30 simulated seconds and 110,000 events, and takes about 0.35 CPU s on a busy machine, against an aim of
-0.2. The profile is flat, with the allocator on top and no other function over 5%, so nothing was tuned but the allocator.
+A run is about 28 simulated seconds and 96,000 events. The 10,000 took 135 s on 32 cores, or 0.41 CPU s each, against an
+aim of 0.2. The profile is flat, with the allocator on top and no function over 5%, so nothing was tuned but the allocator.
