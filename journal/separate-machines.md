@@ -12,7 +12,7 @@ the history. Five or more for the 160 probes, at round trips of 5, 80, 160 and 3
 
 - The machines' network is a tunnel that takes 1 to 1.7 of a collector's 8 cores, and carries about 1.5 Gb/s. Its packets
   are up to 60,000 bytes, so header costs and the harm of loss are understated.
-- Speed varies between machines, and each case ran once. Read the figures as what happened, not as a distribution.
+- Speed varies between machines, and most cases ran once. Read the figures as what happened, not as a distribution.
 - Flow rows are compared with the truth for the last 2 s of a run, and path rows throughout.
 
 ## What we chose
@@ -63,7 +63,7 @@ mixed with the previous run's processes, and count for nothing.
 ## The last round
 
 Times to final are from the history, at whichever collector had the rows first. The 50 readers lose up to 4 s more on a
-collector that has gone silent: their worst was 8.4 s. "Right" means no wrong answer against the truth, and no violation
+collector that has gone silent: 8.4 s at worst under one collector's fault. "Right" means no wrong answer against the truth, and no violation
 in the history.
 
 | Fault | Commit | Time to final in the next 30 s | Also | Right |
@@ -78,6 +78,7 @@ in the history.
 | One site cut off for 30 s | 0466dae | Other paths p99 3.2 s | Live seconds 3.1 s, backlog in 32 s, memory 1.1 times | Yes |
 | Ten sites cut off for 30 s | 04d73ae | Live seconds up to 5.5 s after the return | Backlog in under 57 s. **Memory 1.5 times**; the goal is 1.25. | Yes |
 | Killed for 35 s, then power loss on another 5 s into its catch-up | 0466dae | **Max 54 s** | 3.2 GiB | History, but for lateness |
+| The same twice more, waiting longer so that the comparison with the truth could finish | 04d73ae | **Max 23 s and 50 s**. The first kill alone: p99 3.7 and 3.2 s, max 4.5 s | c2d2487 had reached 6.1 s, once | Yes, but late |
 
 The lone site's interface never sent more than 17.8 Mb/s in 100 ms in this round, against a limit of 20. Earlier builds
 reached 18.6.
