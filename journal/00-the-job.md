@@ -41,6 +41,7 @@ with every flow key in every batch, and always waited out the loss wait.
 | Wrong answers | 2,032 delays outside their bound, 8 false duplicates, 6 falsely degraded, 3 missing rows |
 
 So the baseline ran, and its small demo was right, but at real rates it broke promises. We tagged it before running this.
+On an idle machine its peak report rate was 0.95%, and two runs had 13 and 1,673 wrong answers.
 
 **It could not carry the reference load.** On an idle 32-core machine, `sojourn bench --duration 15` at its near ancestor
 918b825 kept 19 cores busy and had not ended after 70 s, in three runs of three. At a quarter of the load, the tag itself
