@@ -5,7 +5,7 @@
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace sojourn;
   using namespace sojourn::results;
-  const SharedBytes bytes(Bytes(data, data + size));
+  SharedBytes bytes(Bytes(data, data + size));
   std::vector<LazySheet> sheets(2, {.load = [&] { return bytes; }});
   for (const bool roll_up : {false, true}) {
     Labels labels;
