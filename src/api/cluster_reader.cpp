@@ -5,7 +5,10 @@
 namespace sojourn::api {
 namespace {
 
-constexpr size_t most_running_of_a_kind = 8;
+/// A queue starts no query while its turns may hold this many rows, which take over 1 KiB each until they are sent.
+constexpr size_t most_rows_of_a_kind = 80'000;
+/// Queries with a higher limit have a row for each path, and are far smaller than it.
+constexpr uint32_t largest_page_rows = 50'000;
 constexpr Second oldest_live_end = 30;
 
 }  // namespace
@@ -57,13 +60,8 @@ void ClusterReader::query(results::Query query, Answered done) {
   });
 }
 
-void ClusterReader::queue_query(results::Query query, const Reply& reader, Answered done) {
-  share_query("", std::move(query), reader,
-              [done = std::move(done)](results::Answer answer, const auto&) { done(std::move(answer)); });
-}
-
 void ClusterReader::share_query(std::string key, results::Query query, const Reply& reader, Respond respond) {
-  Queue& queue = queues_.at(static_cast<size_t>(query.kind));
+  Queue& queue = queues_.at(cluster::is_survey(query) ? 2 : static_cast<size_t>(query.kind));
   const auto same = key.empty() ? queue.waiting.end() : std::ranges::find(queue.waiting, key, &Waiting::key);
   if (same != queue.waiting.end()) {
     same->readers.push_back(reader);
@@ -74,27 +72,40 @@ void ClusterReader::share_query(std::string key, results::Query query, const Rep
 }
 
 void ClusterReader::start_queued(Queue& queue) {
-  for (auto next = queue.waiting.begin(); next != queue.waiting.end();) {
-    std::erase_if(next->readers, std::mem_fn(&Reply::abandoned));
-    const bool has_room =
-        queue.running.size() < most_running_of_a_kind && (next->key.empty() || !queue.running.contains(next->key));
-    if (!has_room && !next->readers.empty()) {
+  for (auto next = queue.waiting.begin();
+       next != queue.waiting.end() && queue.turns < queue.most_turns && queue.rows < most_rows_of_a_kind;) {
+    if (!next->key.empty() && queue.running.contains(next->key)) {
       ++next;
       continue;
     }
     Waiting waiting = std::move(*next);
     next = queue.waiting.erase(next);
-    if (waiting.readers.empty()) continue;
-    query(std::move(waiting.query),
-          [this, &queue, place = queue.running.insert(std::move(waiting.key)), readers = std::move(waiting.readers),
-           respond = std::move(waiting.respond)](results::Answer answer) {
-            queue.running.erase(place);
-            respond(std::move(answer), [readers](const Response& response) {
-              for (const Reply& reader : readers) reader(response);
-            });
-            start_queued(queue);
-          });
+    std::erase_if(waiting.readers, std::mem_fn(&Reply::abandoned));
+    if (!waiting.readers.empty()) start(queue, std::move(waiting));
   }
+}
+
+void ClusterReader::start(Queue& queue, Waiting waiting) {
+  const size_t rows = std::min(waiting.query.limit, largest_page_rows);
+  ++queue.turns;
+  queue.rows += rows;
+  const auto end_turn = [&loop = loop_, alive = std::weak_ptr(alive_), &queue, rows](void*) {
+    if (alive.expired()) return;
+    loop.post([self = *alive.lock(), &queue, rows] {
+      --queue.turns;
+      queue.rows -= rows;
+      self->start_queued(queue);
+    });
+  };
+  query(std::move(waiting.query), [this, &queue, end_turn, place = queue.running.insert(std::move(waiting.key)),
+                                   readers = std::move(waiting.readers),
+                                   respond = std::move(waiting.respond)](results::Answer answer) {
+    queue.running.erase(place);
+    respond(std::move(answer), [readers, turn = std::shared_ptr<void>(nullptr, end_turn)](const Response& response) {
+      for (const Reply& reader : readers) reader(response);
+    });
+    start_queued(queue);
+  });
 }
 
 void ClusterReader::query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Answered done,
@@ -109,7 +120,9 @@ void ClusterReader::query_all_pages(const results::Query& query, const std::opti
     query.cursor = std::move(page.next);
     query_all_pages(query, reader, std::move(done), std::move(all));
   };
-  reader ? queue_query(query, *reader, std::move(on_page)) : this->query(query, std::move(on_page));
+  reader ? queue_query(query, *reader,
+                       [on_page = std::move(on_page)](results::Answer page, const auto&) { on_page(std::move(page)); })
+         : this->query(query, std::move(on_page));
 }
 
 void ClusterReader::self(std::function<void(cluster::CollectorView)> done) {

@@ -32,8 +32,11 @@ class ClusterReader {
 
   /// Starts at once, so it is for queries that readers share.
   void query(results::Query query, Answered done);
-  /// For one reader: waits its turn among queries of its kind, and is dropped if `reader` has gone by then.
-  void queue_query(results::Query query, const Reply& reader, Answered done);
+  /// Waits its turn among queries of its kind, and is dropped if `reader` has gone by then. The turn lasts until the
+  /// function that `respond` is given has been destroyed, so answers cannot pile up before they are rendered.
+  void queue_query(results::Query query, const Reply& reader, Respond respond) {
+    share_query("", std::move(query), reader, std::move(respond));
+  }
   /// Like queue_query(), for readers who poll. Those with the same `key` who come while its query runs wait together,
   /// and then share one query and one response. So none gets an answer from before it asked.
   void share_query(std::string key, results::Query query, const Reply& reader, Respond respond);
@@ -56,11 +59,15 @@ class ClusterReader {
     Respond respond;
   };
   struct Queue {
+    size_t most_turns = 0;
     std::list<Waiting> waiting;
-    std::multiset<std::string> running;  ///< Their keys.
+    std::multiset<std::string> running;  ///< The keys of those that the cluster has not answered.
+    size_t turns = 0;
+    size_t rows = 0;  ///< The most that those turns may hold.
   };
 
   void start_queued(Queue& queue);
+  void start(Queue& queue, Waiting waiting);
   /// Wraps `done` so that the service may call it on its own thread.
   template <typename T>
   std::function<void(T)> back_here(std::function<void(T)> done);
@@ -68,7 +75,10 @@ class ClusterReader {
   Loop& loop_;
   Loop& service_loop_;
   cluster::Service& service_;
-  std::array<Queue, 2> queues_;  ///< By kind of row, so that scans of flows do not hold up paths.
+  /// For paths, flows and surveys, so that none holds up a quicker kind.
+  std::array<Queue, 3> queues_{{{8}, {8}, {2}}};
+  /// A turn may end as the loop's unfinished work is destroyed, after this reader.
+  std::shared_ptr<ClusterReader*> alive_ = std::make_shared<ClusterReader*>(this);
   SharedAnswer<config::NetworkPtr> network_;
   SharedAnswer<std::shared_ptr<const Overview>> overview_;
 };

@@ -97,15 +97,16 @@ void FinalStream::ask_cluster(const ReaderPtr& reader) {
   results::Query query = reader->query;
   query.after = *reader->place;
   if (place_) query.through = *place_;
-  cluster_.queue_query(std::move(query), reader->reply, [this, reader, advances = advances_](results::Answer answer) {
+  auto respond = [this, reader, advances = advances_](results::Answer answer, std::function<void(Response)> send) {
     const bool moved = *std::exchange(reader->place, place_at(answer.heights)) != answer.heights;
     reader->unavailable = answer.unavailable;
     if (answer.rows.empty())
       return !reader->overdue && (moved || advances != advances_) ? advance(reader) : park(reader);
     loop_.compute(
         Pool::read, [answer = std::move(answer), next = reader->cursor()] { return write_page(answer, next); },
-        [reply = reader->reply](std::string body) { reply(make_response(json_type, std::move(body))); });
-  });
+        [send = std::move(send)](std::string body) { send(make_response(json_type, std::move(body))); });
+  };
+  cluster_.queue_query(std::move(query), reader->reply, std::move(respond));
 }
 
 void FinalStream::park(const ReaderPtr& reader) {

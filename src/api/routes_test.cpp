@@ -207,6 +207,29 @@ TEST(Routes, KeepGreedyReadersFromTheClusterAndFromOtherReaders) {
   EXPECT_LE(rig.service.queries.size(), 17);
 }
 
+TEST(Routes, KeepLongRankingsFromHoldingUpFlows) {
+  Rig rig;
+  rig.service.latency = 10s;
+  std::vector<std::shared_ptr<Reply::Sink>> greedy;
+  greedy.reserve(200);
+  for (int i = 0; i < 200; ++i)
+    greedy.push_back(rig.send(fmt::format("/api/v1/flows?start={}&end=9000&order=loss", i), [](const Response&) {}));
+  rig.world.run_for(1s);
+  EXPECT_EQ(rig.service.queries.size(), 2);
+  rig.service.latency = 2ms;
+  rig.get("/api/v1/flows?start=0");
+  EXPECT_LT(rig.world.now() - fakes::World::start, 2s);
+}
+
+TEST(Routes, AskForFewLargePagesAtATime) {
+  Rig rig;
+  rig.service.latency = 10s;
+  std::vector<std::shared_ptr<Reply::Sink>> greedy(300);
+  for (auto& sink : greedy) sink = rig.send("/api/v1/stream?kind=flow&start=0&limit=50000", [](const Response&) {});
+  rig.world.run_for(1s);
+  EXPECT_EQ(std::ranges::count(rig.service.queries, 50'000U, &results::Query::limit), 2);
+}
+
 TEST(Routes, AreHealthyOnlyWhenReady) {
   Rig rig;
   EXPECT_EQ(rig.get("/healthz").status, 200);

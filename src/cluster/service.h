@@ -68,6 +68,13 @@ struct Status {
   std::vector<std::string> problems;
 };
 
+/// Whether it sums or ranks a long period, all in one page. That can take many seconds.
+[[nodiscard]] inline bool is_survey(const results::Query& query) {
+  constexpr Second longest_glance = 600;
+  return !query.after && (query.step == 0 || query.order != results::Order::time) &&
+         query.end - longest_glance > query.start;
+}
+
 /// Called on the loop.
 struct CommitEvents {
   /// Some shard, held here or not, has a new head.

@@ -1,5 +1,6 @@
 #include "api/http/listener.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -25,6 +26,9 @@ constexpr std::array<std::pair<const char*, const char*>, 4> usual_headers{{
     {"Referrer-Policy", "no-referrer"},
     {"X-Content-Type-Options", "nosniff"},
 }};
+
+/// A reader that only shut its sending side looks as if it had left, so work that starts this soon is done regardless.
+constexpr Nanos half_close_grace = 250ms;
 
 Result<asio::ssl::context> load_tls(const TlsFiles& files) {
   try {
@@ -167,7 +171,16 @@ class Session : public std::enable_shared_from_this<Session> {
     deadline_->async_wait([reply = Reply(sink_)](beast::error_code cancelled) {
       if (!cancelled) reply(error_response(504, "the cluster did not answer in time; ask for less, or try again"));
     });
-    listener_.handler(request, Reply(sink_));
+    listener_.handler(request, Reply(sink_, [this] { return has_left(); }));
+  }
+
+  /// Nothing reads the socket while an answer is worked out, so the kernel has to be asked.
+  bool has_left() {
+    if (listener_.loop.steady_now() - since_ < half_close_grace) return false;
+    pollfd socket{.fd = tcp_.socket().native_handle(), .events = POLLRDHUP};
+    if (::poll(&socket, 1, 0) <= 0) return false;
+    close();
+    return true;
   }
 
   void write(Response response) {

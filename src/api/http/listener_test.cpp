@@ -46,14 +46,19 @@ class RawReader {
 class ListenerTest : public testing::Test {
  protected:
   void start(ListenerLimits limits = {}) {
-    listener = or_throw(Listener::open(loop, {"127.0.0.1", 0}, {}, limits, [](const Request& request, Reply reply) {
+    listener = or_throw(Listener::open(loop, {"127.0.0.1", 0}, {}, limits, [this](const Request& request, Reply reply) {
       if (request.path == "/never") return;
+      if (request.path == "/slow") return loop.schedule(400ms, [this, reply] { note_and_answer(reply); });
       std::string echo = request.path == "/large" ? std::string(large_answer, 'x') : request.path;
       for (const auto& [name, value] : request.parameters) echo += fmt::format("[{}={}]", name, value);
       reply(make_response("text/plain", echo));
     }));
     port = listener->port();
     thread = std::thread([this] { loop.run(); });
+  }
+  void note_and_answer(const Reply& reply) {
+    ++(reply.abandoned() ? abandoned : awaited);
+    reply(make_response("text/plain", "late"));
   }
   void TearDown() override {
     loop.post([this] { loop.stop(); });
@@ -66,7 +71,18 @@ class ListenerTest : public testing::Test {
   std::unique_ptr<Listener> listener;
   uint16_t port = 0;
   std::thread thread;
+  std::atomic<int> abandoned = 0;
+  std::atomic<int> awaited = 0;
 };
+
+TEST_F(ListenerTest, KnowsWhichReadersHaveLeft) {
+  start();
+  for (int i = 0; i < 3; ++i) RawReader(port, "GET /slow HTTP/1.1\r\nHost: x\r\n\r\n");
+  EXPECT_EQ(client().get("/slow").value(), "late");
+  while (abandoned + awaited < 4) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(abandoned, 3);
+  EXPECT_EQ(awaited, 1);
+}
 
 TEST_F(ListenerTest, CarriesAnyTextInAParameter) {
   start();

@@ -38,16 +38,19 @@ class Reply {
  public:
   using Sink = std::function<void(Response)>;
 
-  explicit Reply(const std::shared_ptr<Sink>& sink) : sink_(sink) {}
+  /// `has_left` is called only while `sink` lives.
+  explicit Reply(const std::shared_ptr<Sink>& sink, std::function<bool()> has_left = {})
+      : sink_(sink), has_left_(std::move(has_left)) {}
 
   void operator()(Response response) const {
     if (const auto sink = sink_.lock()) (*sink)(std::move(response));
   }
   /// Nobody waits any longer, so the work may be skipped.
-  [[nodiscard]] bool abandoned() const { return sink_.expired(); }
+  [[nodiscard]] bool abandoned() const { return sink_.expired() || (has_left_ && has_left_()); }
 
  private:
   std::weak_ptr<Sink> sink_;
+  std::function<bool()> has_left_;
 };
 
 using Handler = std::function<void(const Request&, Reply)>;

@@ -74,12 +74,6 @@ std::string describe_lanes(const Atlas& atlas, std::vector<config::Lane> lanes, 
 
 }  // namespace
 
-bool is_survey(const results::Query& query) {
-  constexpr Second longest_glance = 600;
-  return !query.after && (query.step == 0 || query.order != results::Order::time) &&
-         query.end - longest_glance > query.start;
-}
-
 std::string describe_shards(const Atlas& atlas, ShardSet shards, const results::Query& query) {
   std::vector<config::Lane> lanes;
   for (const Shard shard : each(shards))
@@ -193,7 +187,7 @@ Nanos Answerer::patience(const Waiting& waiting, ShardSet behind) const {
 /// it is matched for the reader, which for all lanes costs several times as much as the ranking.
 results::Query Answerer::provisional_part(results::Query query) const {
   if (query.kind == results::RowKind::flow && query.order != results::Order::time && !query.state) {
-    const Second in_loss_wait = (loop_.wall_now() - agreement_.atlas()->newest()->loss_wait) / 1s - 1;
+    const Second in_loss_wait = (peers_.wall_now() - agreement_.atlas()->newest()->loss_wait) / 1s - 1;
     query.end = std::max(query.start, std::min(query.end, in_loss_wait));
   }
   return query;

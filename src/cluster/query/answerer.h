@@ -91,9 +91,6 @@ class Answerer {
 
 inline constexpr Format answer_format{"another collector's answer", 1};
 
-/// Whether it sums or ranks a long period, all in one page. That can take many seconds.
-[[nodiscard]] bool is_survey(const results::Query& query);
-
 /// Names shards in an answer's `unavailable` by the paths that they hold, first those that the query asks about.
 [[nodiscard]] std::string describe_shards(const Atlas& atlas, ShardSet shards, const results::Query& query);
 
