@@ -24,7 +24,10 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t,
     tap_missed_packets, // A later stage saw packets that this stage did not.
     packets_rewritten,
     clock_uncertain,
-    identical_packets)
+    identical_packets,
+    frames_unreadable,  // The tap saw frames under a tag, link type or tunnel that it cannot read.
+    ttl_expired,        // It left with so few hops to live that it may have expired on the way, as in a traceroute.
+    address_moved)      // Its destination answers from somewhere other than its site in the network file.
 // clang-format on
 
 inline const char* name_of(Reason reason) { return boost::describe::enum_to_string(reason, "unknown"); }
