@@ -20,6 +20,10 @@ def test_the_package_runs_the_main_job_from_anywhere(tmp_path):
     assert len(list(units.glob("sojourn-*@.service"))) == 3
     assert "PrivateDevices" not in (units / "sojourn-.service.d/hardening.conf").read_text(), "it hides /dev/ptp*"
     assert (root / "lib/udev/rules.d/60-sojourn.rules").exists()
+    assert b"udevadm trigger" in subprocess.check_output(["dpkg-deb", "--info", package, "postinst"])
+    assert "systemd-time-wait-sync" in (units / "time-sync-sojourn.service").read_text()
+    for unit in ("sojourn-probe@.service", "sojourn-collector@.service"):
+        assert "Wants=time-sync-sojourn.service\nAfter=time-sync-sojourn.service" in (units / unit).read_text()
     assert b"systemctl stop" in subprocess.check_output(["dpkg-deb", "--info", package, "prerm"])
 
     demo = [root / "usr/bin/sojourn", "demo", "--sites", "2", "--duration", "3"]
