@@ -24,7 +24,14 @@ void run(const Options& options) {
   const config::NetworkPtr network = or_throw(config::load_network(options.config));
   or_throw(probe::check_budgets(*network));
   spare_users_network(options.dir, *network, "ports");
-  const auto cluster = or_throw(launch::LocalCluster::start(options.config, options.dir, options.collectors));
+  bool stopped = false;
+  const auto must_stop = [&] {
+    const timespec at_once{};
+    return stopped = stopped || sigtimedwait(&stop_signals, nullptr, &at_once) > 0;
+  };
+  auto started = launch::LocalCluster::start(options.config, options.dir, options.collectors, must_stop);
+  if (stopped) return;
+  const auto cluster = or_throw(std::move(started));
   or_throw(cluster->publish());
   for (const launch::Process& collector : cluster->collectors())
     fmt::print("{} serves {}\n", collector.name, collector.api);

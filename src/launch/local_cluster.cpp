@@ -60,6 +60,7 @@ struct LocalCluster::State {
     for (bool told = false;; std::this_thread::sleep_for(20ms)) {
       const Result<> outcome = attempt();
       if (outcome) return {};
+      if (must_stop()) return fail("stopped while waiting for {}", name);
       for (const auto& [child_name, child] : children) {
         if (!child.running()) return fail(failure_of(child_name, "stopped"));
       }
@@ -75,6 +76,9 @@ struct LocalCluster::State {
     const Child child({program(), command, "--config", layout.network_file(), "--secrets", layout.secrets(),
                        "--collector", collector.name + "=" + collector.address},
                       layout.log_of(command), -1);
+    for (; child.running(); std::this_thread::sleep_for(20ms)) {
+      if (must_stop()) return fail("stopped while waiting for {}", command);
+    }
     if (!child.succeeds()) return fail(failure_of(command, "failed"));
     return {};
   }
@@ -82,12 +86,14 @@ struct LocalCluster::State {
   std::unique_ptr<Disk> lock;
   std::shared_ptr<void> ports;
   Layout layout;
+  std::function<bool()> must_stop;
   std::map<std::string, Child> children;
 };
 
 Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem::path& network_file,
                                                           const std::filesystem::path& folder,
-                                                          std::optional<int> collectors) {
+                                                          std::optional<int> collectors,
+                                                          std::function<bool()> must_stop) {
   const auto network = config::load_network(network_file);
   SOJOURN_TRY(network);
   const std::filesystem::path home = std::filesystem::weakly_canonical(std::filesystem::absolute(folder));
@@ -95,13 +101,13 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem:
   SOJOURN_TRY(lock);
   std::filesystem::remove(Layout{home}.cluster_file());
   const bool resuming = std::filesystem::exists(home / "ports");
-  const auto ports = claim_ports(home / "ports", collectors);
+  const auto ports = claim_ports(home / "ports", collectors, must_stop);
   SOJOURN_TRY(ports);
   auto layout = lay_out(**network, home, ports->ports);
   SOJOURN_TRY(layout);
 
-  std::unique_ptr<LocalCluster> cluster(
-      new LocalCluster(std::make_unique<State>(State{std::move(*lock), ports->hold, std::move(*layout)})));
+  std::unique_ptr<LocalCluster> cluster(new LocalCluster(
+      std::make_unique<State>(State{std::move(*lock), ports->hold, std::move(*layout), std::move(must_stop)})));
   State& state = *cluster->state_;
   const bool founding = std::ranges::none_of(state.layout.etcd, has_data);
   const bool etcd_lost = founding && std::ranges::any_of(state.layout.collectors, has_data);

@@ -24,9 +24,9 @@ struct Process {
 class LocalCluster {
  public:
   /// Returns once every collector is ready. Resumes a folder that was used before.
-  [[nodiscard]] static Result<std::unique_ptr<LocalCluster>> start(const std::filesystem::path& network_file,
-                                                                   const std::filesystem::path& folder,
-                                                                   std::optional<int> collectors);
+  [[nodiscard]] static Result<std::unique_ptr<LocalCluster>> start(
+      const std::filesystem::path& network_file, const std::filesystem::path& folder, std::optional<int> collectors,
+      std::function<bool()> must_stop = [] { return false; });
   ~LocalCluster();
 
   /// Starts a probe with `--read -`, and returns the writing end of its input, which the caller closes. It

@@ -49,13 +49,13 @@ class Hold {
 };
 
 /// After `up` was killed its processes follow it, but each keeps its ports until the disk has finished its last sync.
-Result<> take_again(Hold& hold, size_t first, size_t count) {
+Result<> take_again(Hold& hold, size_t first, size_t count, const std::function<bool()>& must_stop) {
   const auto began = std::chrono::steady_clock::now();
   for (bool told = false;; std::this_thread::sleep_for(20ms)) {
     const auto port = hold.take(first, count);
     if (!port) return {};
     const auto waited = std::chrono::steady_clock::now() - began;
-    if (waited > longest_exit)
+    if (waited > longest_exit || must_stop())
       return fail("port {} is in use, and this cluster needs it; stop the process that listens there", *port);
     if (waited > usual_exit && !std::exchange(told, true)) spdlog::warn("waiting for port {}, which is in use", *port);
   }
@@ -73,7 +73,8 @@ Result<size_t> choose_first_port(Hold& hold, size_t count) {
 
 }  // namespace
 
-Result<PortClaim> claim_ports(const std::filesystem::path& file, std::optional<size_t> wanted) {
+Result<PortClaim> claim_ports(const std::filesystem::path& file, std::optional<size_t> wanted,
+                              const std::function<bool()>& must_stop) {
   constexpr size_t usual_collectors = 3;
   size_t first = 0;
   size_t collectors_before = 0;
@@ -86,7 +87,7 @@ Result<PortClaim> claim_ports(const std::filesystem::path& file, std::optional<s
       return fail("{} holds a cluster of {} collectors; resume it with --collectors {}", file.parent_path().string(),
                   collectors_before, collectors_before);
     }
-    SOJOURN_TRY(take_again(*hold, first, count));
+    SOJOURN_TRY(take_again(*hold, first, count, must_stop));
   } else {
     const auto chosen = choose_first_port(*hold, count);
     SOJOURN_TRY(chosen);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -24,6 +25,7 @@ struct PortClaim {
 
 /// Reads `file`, or else chooses ports and writes it. Fails if one of them is in use. Unless `wanted`
 /// says how many collectors there are, it is as many as before, or three.
-[[nodiscard]] Result<PortClaim> claim_ports(const std::filesystem::path& file, std::optional<size_t> wanted);
+[[nodiscard]] Result<PortClaim> claim_ports(const std::filesystem::path& file, std::optional<size_t> wanted,
+                                            const std::function<bool()>& must_stop);
 
 }  // namespace sojourn::launch
