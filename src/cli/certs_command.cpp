@@ -67,9 +67,17 @@ void run(const Options& options) {
   if (founding) fmt::print("Made a new authority. Its certificates work with none that were issued before.\n");
   std::map<Role, int> issued;
   for (const auto& [holder, hosts] : holders) {
+    const io::Credentials files = io::credentials_of(options.secrets, holder);
+    if (exists(files.certificate) && !exists(files.key) && holder.role != Role::etcd) {
+      fmt::print("Replaced the key of {} {}. Each collector shuts out the old one once it has its new bundle.\n",
+                 io::name_of(holder.role), holder.name);
+    }
     or_throw(io::issue_certificate(options.secrets, holder, hosts, std::chrono::days(options.days)));
-    if (!options.bundles.empty()) write_bundle(options, holder);
     ++issued[holder.role];
+  }
+  // Only now is the list of keys complete.
+  for (const auto& [holder, hosts] : holders) {
+    if (!options.bundles.empty()) write_bundle(options, holder);
   }
   fmt::print(
       "Issued certificates for {} days in {}: {} probes, {} collectors, {} etcd members and the administrator.\n",

@@ -11,6 +11,7 @@
 
 #include "base/descriptor.h"
 #include "io/certificate.h"
+#include "io/issued_keys.h"
 #include "io/replace_file.h"
 
 namespace sojourn::io {
@@ -93,6 +94,7 @@ Credentials etcd_client_credentials(const fs::path& secrets, const std::string& 
 std::vector<fs::path> files_needed_by(const fs::path& secrets, const Identity& identity) {
   const Credentials own = credentials_of(secrets, identity);
   std::vector<fs::path> files{own.authority, own.certificate, own.key};
+  if (identity.role != Role::etcd) files.push_back(issued_keys_file(secrets));
   if (identity.role == Role::probe) files.push_back(hash_secret_file(secrets));
   if (identity.role == Role::collector) {
     const Credentials for_etcd = etcd_client_credentials(secrets, identity.name);
@@ -142,7 +144,13 @@ Result<> issue_certificate(const fs::path& secrets, const Identity& identity, co
     if (!holds_only(host, "._-:*")) return fail("\"{}\" is neither a host name nor an IP address", host);
   }
   Subject subject{std::string(name_of(identity.role)), identity.name, hosts, lifetime};
-  SOJOURN_TRY(issue(credentials_of(secrets, identity), subject));
+  const Credentials files = credentials_of(secrets, identity);
+  // The list lacks the keys of a folder that is older than it.
+  if (const auto old = read_certificate(files.certificate)) SOJOURN_TRY(note_issued_key(secrets, **old));
+  SOJOURN_TRY(issue(files, subject));
+  const auto issued = read_certificate(files.certificate);
+  SOJOURN_TRY(issued);
+  SOJOURN_TRY(note_issued_key(secrets, **issued));
   if (identity.role != Role::collector) return {};
   subject.hosts.clear();
   return issue(etcd_client_credentials(secrets, identity.name), subject);

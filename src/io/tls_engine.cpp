@@ -80,7 +80,8 @@ void TlsEngine::write(ByteView plain) {
   attempt([&] { return SSL_write_ex(tls_.get(), plain.data(), plain.size(), &size); });
 }
 
-Result<Identity> TlsEngine::peer() const { return identity_in(*SSL_get0_peer_certificate(tls_.get())); }
+Result<Identity> TlsEngine::peer() const { return identity_in(peer_certificate()); }
+const X509& TlsEngine::peer_certificate() const { return *SSL_get0_peer_certificate(tls_.get()); }
 
 void TlsEngine::note_failure() {
   const unsigned long error = ERR_peek_last_error();

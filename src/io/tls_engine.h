@@ -39,6 +39,7 @@ class TlsEngine {
   [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
   /// After the handshake.
   [[nodiscard]] Result<Identity> peer() const;
+  [[nodiscard]] const X509& peer_certificate() const;
 
  private:
   static const BIO_METHOD* buffers();

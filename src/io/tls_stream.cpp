@@ -17,6 +17,8 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 constexpr Nanos handshake_limit = 10s;
+constexpr Nanos key_check_period = 3s;
+constexpr const char* key_was_replaced = "its key has been replaced by a newer one";
 /// The kernel does not pace a connection's first segments. Where a handshake is over what the rate limit allows in this
 /// time, it goes in pieces this far apart.
 constexpr Nanos trickle_gap = 110ms;
@@ -39,16 +41,21 @@ auto TlsStream::then(Step step) {
   };
 }
 
-TlsStream::TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, bool paced)
+TlsStream::TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, bool paced,
+                     std::shared_ptr<ReplacedKeys> replaced)
     : socket_(std::move(unopened)),
       tls_(std::make_unique<TlsEngine>(context->native_handle(), true)),
+      replaced_(std::move(replaced)),
       timer_(socket_.get_executor()),
       target_(collector.address),
       peer_{Role::collector, collector.name},
       paced_(paced) {}
 
-TlsStream::TlsStream(Tcp::socket accepted, std::unique_ptr<TlsEngine> tls)
-    : socket_(std::move(accepted)), tls_(std::move(tls)), timer_(socket_.get_executor()) {}
+TlsStream::TlsStream(Tcp::socket accepted, std::unique_ptr<TlsEngine> tls, std::shared_ptr<ReplacedKeys> replaced)
+    : socket_(std::move(accepted)),
+      tls_(std::move(tls)),
+      replaced_(std::move(replaced)),
+      timer_(socket_.get_executor()) {}
 
 void TlsStream::accept(std::function<void(Result<>)> done) {
   on_handshake_ = std::move(done);
@@ -62,7 +69,7 @@ std::shared_ptr<TlsStream> TlsStream::move_to(asio::io_context& context) {
   error_code already_gone;  // The first read reports that.
   std::ignore = socket.assign(ipv6_ ? Tcp::v6() : Tcp::v4(), socket_.release(already_gone), already_gone);
   std::ignore = socket.non_blocking(true, already_gone);
-  auto moved = std::make_shared<TlsStream>(std::move(socket), std::move(tls_));
+  auto moved = std::make_shared<TlsStream>(std::move(socket), std::move(tls_), replaced_);
   moved->peer_ = peer_;
   moved->ipv6_ = ipv6_;
   moved->open_ = true;
@@ -145,7 +152,7 @@ void TlsStream::trickle(size_t piece_bytes, bool last_flight) {
 
 void TlsStream::identify_peer() {
   timer_.cancel();
-  const auto proved = tls_->peer();
+  const auto proved = replaced_->contains(tls_->peer_certificate()) ? fail(Error{key_was_replaced}) : tls_->peer();
   distrusted_ = !proved || (target_ && *proved != peer_);
   if (!proved) return end_with(proved.error().message);
   if (distrusted_) {
@@ -161,8 +168,18 @@ void TlsStream::identify_peer() {
 void TlsStream::begin_messages() {
   if (const auto events = events_; events->on_open) events->on_open();
   if (closed_) return;
+  watch_peers_key();
   flush();
   deliver_messages();
+}
+
+/// Whoever stole a key would otherwise just keep its connection open.
+void TlsStream::watch_peers_key() {
+  timer_.expires_after(key_check_period);
+  timer_.async_wait(then([this] {
+    distrusted_ = replaced_->contains(tls_->peer_certificate());
+    distrusted_ ? end_with(key_was_replaced) : watch_peers_key();
+  }));
 }
 
 void TlsStream::read_on() {

@@ -6,6 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 
+#include "io/issued_keys.h"
 #include "io/tls_context.h"
 #include "io/tls_engine.h"
 
@@ -17,9 +18,10 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   using Tcp = boost::asio::ip::tcp;
 
   /// The client's end, which connects once started.
-  TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, bool paced);
+  TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, bool paced,
+            std::shared_ptr<ReplacedKeys> replaced);
   /// The server's end.
-  TlsStream(Tcp::socket accepted, std::unique_ptr<TlsEngine> tls);
+  TlsStream(Tcp::socket accepted, std::unique_ptr<TlsEngine> tls, std::shared_ptr<ReplacedKeys> replaced);
 
   /// Begins the server's handshake. `done` is called once, unless the stream is closed first.
   void accept(std::function<void(Result<>)> done);
@@ -54,6 +56,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void trickle(size_t piece_bytes, bool last_flight);
   void identify_peer();
   void begin_messages();
+  void watch_peers_key();
 
   void receive();
   void take_received(size_t size);
@@ -68,7 +71,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
 
   Tcp::socket socket_;
   std::unique_ptr<TlsEngine> tls_;
-  boost::asio::steady_timer timer_;  // For the handshake's deadline.
+  std::shared_ptr<ReplacedKeys> replaced_;
+  boost::asio::steady_timer timer_;  // For the handshake's deadline, and then the checks of the peer's key.
   std::optional<Endpoint> target_;   // Set at the client's end.
   std::function<void(Result<>)> on_handshake_;
   std::shared_ptr<const ConnectionEvents> events_;  // Shared, so that an event may close the stream.

@@ -47,11 +47,13 @@ class Listener : public std::enable_shared_from_this<Listener> {
  public:
   using OnAccept = std::function<void(std::unique_ptr<Connection>)>;
 
-  Listener(EventLoop& home, SideLoops loops, TlsContextSource contexts, OnAccept on_accept)
+  Listener(EventLoop& home, SideLoops loops, TlsContextSource contexts, std::shared_ptr<ReplacedKeys> replaced,
+           OnAccept on_accept)
       : home_(home),
         loop_(*loops.handshakes),
         sides_(loops),
         contexts_(std::move(contexts)),
+        replaced_(std::move(replaced)),
         on_accept_(std::move(on_accept)),
         acceptor_(loop_.context()) {}
   ~Listener() {
@@ -90,7 +92,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
     error_code already_gone;
     const auto from = socket.remote_endpoint(already_gone).address();
     const auto stream = std::make_shared<TlsStream>(
-        std::move(socket), std::make_unique<TlsEngine>(contexts_.current()->native_handle(), false));
+        std::move(socket), std::make_unique<TlsEngine>(contexts_.current()->native_handle(), false), replaced_);
     handshakes_[++accepted_] = stream;
     stream->accept([this, number = accepted_, from](Result<> outcome) {
       auto finished = std::move(handshakes_.extract(number).mapped());
@@ -118,6 +120,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
   EventLoop& loop_;
   SideLoops sides_;
   TlsContextSource contexts_;
+  std::shared_ptr<ReplacedKeys> replaced_;
   OnAccept on_accept_;
   Tcp::acceptor acceptor_;
   std::map<uint64_t, std::shared_ptr<TlsStream>> handshakes_;  // By order of arrival.
@@ -136,18 +139,24 @@ void raise_open_file_limit() {
 
 class TlsTransport final : public Transport {
  public:
-  TlsTransport(EventLoop& loop, SideLoops sides, TlsContextSource contexts, Role role)
-      : loop_(loop), sides_(sides), contexts_(std::move(contexts)), role_(role) {}
+  TlsTransport(EventLoop& loop, SideLoops sides, TlsContextSource contexts, const std::filesystem::path& secrets,
+               Role role)
+      : loop_(loop),
+        sides_(sides),
+        contexts_(std::move(contexts)),
+        replaced_(std::make_shared<ReplacedKeys>(secrets)),
+        role_(role) {}
 
   std::unique_ptr<Connection> connect(const Member& collector) override {
     auto stream = std::make_shared<TlsStream>(Tcp::socket(sides_.collectors->context()), contexts_.current(), collector,
-                                              role_ == Role::probe);
+                                              role_ == Role::probe, replaced_);
     return connection_of(std::move(stream), loop_, *sides_.collectors);
   }
 
   Result<> listen(const Endpoint& address, std::function<void(std::unique_ptr<Connection>)> on_accept) override {
     raise_open_file_limit();
-    return listeners_.emplace_back(std::make_shared<Listener>(loop_, sides_, contexts_, std::move(on_accept)))
+    return listeners_
+        .emplace_back(std::make_shared<Listener>(loop_, sides_, contexts_, replaced_, std::move(on_accept)))
         ->open(address);
   }
 
@@ -155,6 +164,7 @@ class TlsTransport final : public Transport {
   EventLoop& loop_;
   SideLoops sides_;
   TlsContextSource contexts_;
+  std::shared_ptr<ReplacedKeys> replaced_;
   Role role_;
   std::vector<std::shared_ptr<Listener>> listeners_;
 };
@@ -172,7 +182,7 @@ Result<std::unique_ptr<Transport>> open_tls_transport(EventLoop& loop, const std
   }
   for (EventLoop** side : {&sides.handshakes, &sides.probes, &sides.collectors})
     *side = *side != nullptr ? *side : &loop;
-  return std::make_unique<TlsTransport>(loop, sides, std::move(*contexts), self.role);
+  return std::make_unique<TlsTransport>(loop, sides, std::move(*contexts), secrets, self.role);
 }
 
 }  // namespace sojourn::io

@@ -11,6 +11,7 @@
 #include <set>
 #include <thread>
 
+#include "io/issued_keys.h"
 #include "io/scratch_folder_test.h"
 #include "io/tls_context.h"
 #include "io/tls_engine.h"
@@ -268,6 +269,25 @@ TEST_F(TlsTransportTest, TurnsAwayAnExpiredCertificateUntilItIsRenewed) {
 
   or_throw(issue_certificate(secrets, probe, {}));
   EXPECT_EQ(try_echo(*transport), std::nullopt);
+}
+
+TEST_F(TlsTransportTest, ShutsOutAReplacedKeyButNotARenewedOne) {
+  const fs::path stolen = scratch.path / "stolen";
+  fs::copy(secrets, stolen, fs::copy_options::recursive);
+  const auto thief = or_throw(open_tls_transport(loop, stolen, probe));
+  or_throw(issue_certificate(secrets, probe, {}));
+  EXPECT_EQ(try_echo(*thief), std::nullopt);
+
+  Client connected;
+  connect(connected, *thief);
+  connected.connection->send(Bytes(1));
+  ASSERT_TRUE(run_until([&] { return !connected.received.empty(); }));
+  fs::remove(issued_keys_file(secrets));  // As in a folder that is older than the list.
+  fs::remove(credentials_of(secrets, probe).key);
+  or_throw(issue_certificate(secrets, probe, {}));
+  EXPECT_TRUE(run_until([&] { return connected.closed.has_value(); }));
+  EXPECT_NE(try_echo(*thief), std::nullopt);
+  EXPECT_EQ(try_echo(*open_probe()), std::nullopt);
 }
 
 TEST_F(TlsTransportTest, KeepsTheOldCertificateWhenTheNewIsDamaged) {
