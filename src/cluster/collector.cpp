@@ -1,6 +1,7 @@
 #include "cluster/collector.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/record_file.h"
 #include "cluster/charter/steward.h"
@@ -84,7 +85,8 @@ class Node final : public Collector {
   }
 
   void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) override {
-    if (agreement_->atlas()->probe(probe) == nullptr) return;
+    // A probe that was removed must not keep its last seconds waiting.
+    if (!was_listed(probe, slot_at(peers_.wall_now()))) return;
     ledger_.hear(probe, incarnation);
     roll_.hear(probe, status);
   }
@@ -127,10 +129,26 @@ class Node final : public Collector {
   }
 
  private:
-  void save_gap(const batch::Gap& gap, Intake::Done done) { intake_.save(gap, std::move(done)); }
+  /// Whether any network file that has the probe reads this slot or a later one.
+  [[nodiscard]] bool was_listed(config::ProbeId probe, Slot slot) const {
+    return std::ranges::any_of(agreement_->atlas()->eras() | std::views::reverse, [&](const Era& era) {
+      return era.network->probe(probe) != nullptr && slot < era.reach(era.seconds.end - 1, Reach::widest).end;
+    });
+  }
+
+  void refuse_unlisted(Intake::Done done) {
+    loop_.post([done = std::move(done)] {
+      done(fail("the cluster's network file does not have this probe; add it and run `sojourn apply`"));
+    });
+  }
+
+  void save_gap(const batch::Gap& gap, Intake::Done done) {
+    was_listed(gap.probe, gap.slots.begin) ? intake_.save(gap, std::move(done)) : refuse_unlisted(std::move(done));
+  }
 
   void save_batch(const Arrival& arrival, Intake::Done done) {
     const store::BatchId& id = arrival.parcel.id;
+    if (!was_listed(id.probe, id.slot)) return refuse_unlisted(std::move(done));
     if (const config::Probe* probe = is_too_late(arrival) ? agreement_->atlas()->probe(id.probe) : nullptr) {
       overview_.note_batch_too_late();
       porter_.tell_too_late(probe->name, id.slot);
@@ -167,7 +185,7 @@ class Node final : public Collector {
         directory_->revisions.back().version == directory.revisions.back().version)
       return;
     directory_ = std::make_shared<const batch::Directory>(std::move(directory));
-    porter_.publish(directory_);
+    porter_.publish(directory_, agreement_->atlas()->newest());
   }
 
   Loop& loop_;

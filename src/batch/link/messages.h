@@ -46,7 +46,7 @@ using ProbeMessage = std::variant<Hello, Ping, Chunk, DirectoryRequest, Lateness
 /// Answers the oldest unanswered ping.
 struct Pong {
   Nanos wall{};
-  uint64_t directory_digest = 0;  ///< 0 while the collector has no directory.
+  uint64_t directory_digest = 0;  ///< 0 while the collector has no directory for this probe.
   uint64_t directory_bytes = 0;
 };
 

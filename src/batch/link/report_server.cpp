@@ -122,11 +122,13 @@ class Session : public std::enable_shared_from_this<Session> {
     }
     PublishedDirectory& directory = shared_.directory;
     directory.refresh(shared_.sink);
-    for (; unanswered_pings_ > 0 && connection_; --unanswered_pings_)
-      reply(pack(link_format, CollectorMessage(Pong{shared_.wall_now(), directory.digest, directory.message.size()})));
+    Pong pong{shared_.wall_now()};
+    if (shared_.sink.lists(probe_)) pong = {pong.wall, directory.digest, directory.message.size()};
+    for (; unanswered_pings_ > 0 && connection_; --unanswered_pings_) reply(pack(link_format, CollectorMessage(pong)));
   }
 
   void handle(const DirectoryRequest& /*request*/) {
+    if (!shared_.sink.lists(probe_)) return expel("it is not in the network file");
     if (!shared_.directory.message.empty()) reply(shared_.directory.message);
   }
 

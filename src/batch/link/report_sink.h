@@ -48,6 +48,8 @@ class ReportSink {
   [[nodiscard]] virtual Nanos agreed_time(Nanos /*steady_now*/, Nanos wall_now) const { return wall_now; }
   /// Pongs wait until it does, because the place that a probe gives a batch is for good.
   [[nodiscard]] virtual bool knows_time() const { return true; }
+  /// Whether the probe may have the directory.
+  [[nodiscard]] virtual bool lists(config::ProbeId /*probe*/) const { return true; }
   /// Points to a new object whenever the content changes.
   [[nodiscard]] virtual std::shared_ptr<const Directory> directory() const = 0;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/charter/balance.h"
+#include "cluster/charter/charter_keys.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -12,13 +13,12 @@ namespace {
 constexpr Format format{"a value in etcd", 1};
 constexpr Nanos poll_period = 500ms;
 constexpr Nanos retry_period = 50ms;
-/// etcd refuses requests of 1.5 MiB.
-constexpr size_t largest_charter_bytes = 1 << 20;
+/// etcd takes 128 operations in a request.
+constexpr size_t most_writes = 100;
 
 // The small values lie under one prefix, which is read often. The charter is read only when its stamp changes.
 const std::string state_prefix = "state/";
 const std::string stamp_key = "state/stamp";
-const std::string charter_key = "charter";
 std::string record_key(Shard shard) { return fmt::format("state/shard/{:02}", shard); }
 std::string generation_key(const std::string& collector) { return "state/disk/" + collector; }
 
@@ -158,8 +158,7 @@ void Agreement::digest(const Registry::Entries& entries, const ShardRecords& kno
 void Agreement::read_charter(Done done) {
   registry_.read(charter_key, [this, done = std::move(done)](Result<Registry::Entries> entries) {
     if (!entries) return done(fail("cannot reach etcd: {}", entries.error().message));
-    const ByteView value = bytes_of((*entries)[charter_key]);
-    done(learn_charter(Bytes(value.begin(), value.end())));
+    done(learn_charter(join_charter(*entries)));
   });
 }
 
@@ -200,15 +199,35 @@ void Agreement::swap(std::vector<Change> changes, uint64_t charter_version,
 
 void Agreement::write_charter(const Charter& charter, Swap swap, std::function<void(Result<bool>)> done) {
   const SharedBytes encoded = encode_charter(charter);
-  if (encoded.size() > largest_charter_bytes)
-    return done(fail("the network file and its past versions are too large for etcd"));
+  Registry::Entries parts = split_charter(encoded.view());
   swap.writes[stamp_key] = value_of(Stamp{charter.cluster, charter.version});
-  swap.writes[charter_key] = std::string(text_of(encoded.view()));
-  registry_.swap({std::move(swap)}, [this, encoded, done = std::move(done)](Result<std::vector<bool>> took) {
+  swap.writes[charter_key] = std::move(parts.extract(charter_key).mapped());
+  auto learn = [this, encoded, done = std::move(done)](const Result<bool>& took) {
     if (!took)
       return done(fail("etcd did not answer, so the change may or may not have been made: {}", took.error().message));
-    if (!took->front()) return done(false);
+    if (!*took) return done(false);
     done(learn_charter(encoded).map([] { return true; }));
+  };
+  if (parts.empty() && split_charter(encoded_charter_.view()).size() == 1) return write_parts({}, swap, learn);
+  // Whoever else is writing parts now will fail to swap if this swap lands, so all that are there can go with it.
+  registry_.read(charter_key + "/", [this, parts, swap, learn](const Result<Registry::Entries>& present) mutable {
+    if (!present) return learn(fail(present.error()));
+    for (const auto& [key, value] : *present) {
+      if (!parts.contains(key) && swap.writes.size() < most_writes) swap.writes[key] = std::nullopt;
+    }
+    write_parts(std::move(parts), std::move(swap), learn);
+  });
+}
+
+void Agreement::write_parts(Registry::Entries parts, Swap last, std::function<void(Result<bool>)> done) {
+  const bool is_last = parts.empty();
+  Swap next = is_last ? last : Swap{last.expected, {*parts.begin()}};
+  if (!is_last) parts.erase(parts.begin());
+  registry_.swap({std::move(next)}, [this, is_last, parts = std::move(parts), last = std::move(last),
+                                     done = std::move(done)](const Result<std::vector<bool>>& took) mutable {
+    if (!took) return done(fail(took.error()));
+    is_last || !took->front() ? done(static_cast<bool>(took->front()))
+                              : write_parts(std::move(parts), std::move(last), std::move(done));
   });
 }
 

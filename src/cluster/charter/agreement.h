@@ -73,6 +73,8 @@ class Agreement {
   void read_charter(Done done);
   void write_everything(const Charter& charter, const ShardRecords& records, Done done);
   void write_charter(const Charter& charter, Swap swap, std::function<void(Result<bool>)> done);
+  /// Makes `last` once every part is written. Each is written only while what `last` expects holds.
+  void write_parts(Registry::Entries parts, Swap last, std::function<void(Result<bool>)> done);
   void note_reach(bool reached);
 
   Loop& loop_;

@@ -7,18 +7,35 @@
 namespace sojourn::cluster {
 namespace {
 constexpr Format format{"the cluster's charter", 1};
+/// Every collector holds each revision parsed, and etcd must hand over the whole charter within a second.
+constexpr size_t most_plain_bytes = 16 * config::largest_file_bytes;
+constexpr size_t most_encoded_bytes = 3 * config::largest_file_bytes;
+/// The one in force, and the one to come.
+constexpr size_t fewest_revisions = 2;
+
+Bytes compress(const Bytes& plain) {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), &ZSTD_freeCCtx);
+  // The usual window is shorter than a large revision, and would miss that the next one repeats it.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_enableLongDistanceMatching, 1);
+  Bytes packed(ZSTD_compressBound(plain.size()));
+  packed.resize(ZSTD_compress2(context.get(), packed.data(), packed.size(), plain.data(), plain.size()));
+  return packed;
 }
+
+}  // namespace
 
 const Seat* Charter::seat(const std::string& name) const {
   const auto found = std::ranges::find(seats, name, [](const Seat& seat) { return seat.member.name; });
   return found == seats.end() ? nullptr : &*found;
 }
 
-Bytes encode_charter(const Charter& charter) {
-  const Bytes plain = pack(format, charter);
-  Bytes packed(ZSTD_compressBound(plain.size()));
-  packed.resize(ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), ZSTD_CLEVEL_DEFAULT));
-  return packed;
+Bytes encode_charter(Charter charter) {
+  for (;; charter.revisions.erase(charter.revisions.begin())) {
+    const Bytes plain = pack(format, charter);
+    const bool needs_all = charter.revisions.size() <= fewest_revisions;
+    if (plain.size() > most_plain_bytes && !needs_all) continue;
+    if (Bytes packed = compress(plain); packed.size() <= most_encoded_bytes || needs_all) return packed;
+  }
 }
 
 Result<Charter> decode_charter(ByteView bytes) {

@@ -33,8 +33,8 @@ struct Charter {
   [[nodiscard]] const Seat* seat(const std::string& name) const;
 };
 
-/// Compressed, since revisions mostly repeat each other.
-[[nodiscard]] Bytes encode_charter(const Charter& charter);
+/// Compressed, since revisions mostly repeat each other. Leaves out the oldest revisions if they are too large.
+[[nodiscard]] Bytes encode_charter(Charter charter);
 [[nodiscard]] Result<Charter> decode_charter(ByteView bytes);
 
 struct Head {

@@ -37,8 +37,11 @@ void Porter::tell_too_late(std::string probe, Slot slot) {
   front_.post([this, probe = std::move(probe), slot] { server_.tell_too_late(probe, slot); });
 }
 
-void Porter::publish(std::shared_ptr<const batch::Directory> directory) {
-  front_.post([this, directory = std::move(directory)] { directory_ = directory; });
+void Porter::publish(std::shared_ptr<const batch::Directory> directory, config::NetworkPtr newest) {
+  front_.post([this, directory = std::move(directory), newest = std::move(newest)] {
+    directory_ = directory;
+    newest_ = newest;
+  });
 }
 
 void Porter::save(batch::Report report, std::function<void(Result<>)> done) {

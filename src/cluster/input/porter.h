@@ -25,12 +25,13 @@ class Porter final : private batch::ReportSink {
   /// Any thread may call these.
   void brief(bool strained, const ClockVote& clock_vote);
   void tell_too_late(std::string probe, Slot slot);
-  void publish(std::shared_ptr<const batch::Directory> directory);
+  void publish(std::shared_ptr<const batch::Directory> directory, config::NetworkPtr newest);
 
  private:
   void save(batch::Report report, std::function<void(Result<>)> done) override;
   void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) override;
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return directory_; }
+  [[nodiscard]] bool lists(config::ProbeId probe) const override { return newest_ && newest_->probe(probe) != nullptr; }
   [[nodiscard]] bool strained() const override;
   [[nodiscard]] Nanos agreed_time(Nanos steady_now, Nanos wall_now) const override;
   [[nodiscard]] bool knows_time() const override;
@@ -46,6 +47,7 @@ class Porter final : private batch::ReportSink {
   bool strained_ = false;
   ClockVote clock_vote_;
   std::shared_ptr<const batch::Directory> directory_;
+  config::NetworkPtr newest_;
   batch::ReportServer server_;
 };
 

@@ -1,0 +1,75 @@
+// Network files at the size limit, which no single request to etcd can carry, and files that drop a probe.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "cluster/charter/charter.h"
+#include "cluster/charter/charter_keys.h"
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+/// Comments of random letters, which compress far worse than prefixes and are quicker to parse.
+std::string large_file(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::string text = network_text(2);
+  while (text.size() < config::largest_file_bytes - 100)
+    text += fmt::format("# {:x}{:x}{:x}\n", random(), random(), random());
+  return text;
+}
+
+size_t bytes_in(const Registry::Entries& entries) {
+  size_t bytes = 0;
+  for (const auto& [key, value] : entries) bytes += value.size();
+  return bytes;
+}
+
+TEST(LargeFiles, AreAppliedAgainAndAgainAndLeaveNothingBehindInEtcd) {
+  Rig rig(1, 3, 2);
+  rig.all_go_live();
+  for (uint64_t version = 2; version < 9; ++version) {
+    ASSERT_TRUE(rig.order(order::Apply{"large.toml", large_file(version)}));
+    rig.world.run_for(4s);
+    for (const auto& [key, value] : rig.world.etcd().entries) EXPECT_LE(value.size(), 1 << 20) << key;
+    EXPECT_LT(bytes_in(rig.world.etcd().entries), 13 << 20);
+  }
+  for (const char* name : {"c2", "c3"}) rig.crash(name, false);
+  rig.crash("c1", true);
+  rig.fit_new_disk("c1");
+  rig.start("c1");
+  rig.world.run_for(2s);
+  EXPECT_TRUE(rig.servers["c1"].collector->network()->text == large_file(8)) << "from etcd alone";
+}
+
+TEST(LargeFiles, ThatRepeatEachOtherAreAllKept) {
+  Charter charter;
+  for (uint64_t version = 1; version < 12; ++version)
+    charter.revisions.push_back({version, 0, fmt::format("# {}\n", version) + large_file(1)});
+  const Bytes encoded = encode_charter(charter);
+  EXPECT_LT(encoded.size(), 3 << 20);
+  EXPECT_EQ(or_throw(decode_charter(join_charter(split_charter(encoded)))).revisions.size(), 11U);
+}
+
+TEST(RemovedProbe, DeliversWhatItCapturedWhileListedAndNothingLater) {
+  Rig rig(1, 3, 3);
+  rig.all_go_live();
+  rig.world.run_for(3s);
+  const Second begin = rig.now();
+  rig.probes["s2-e"].cut = true;
+  ASSERT_TRUE(rig.order(order::Apply{"fewer.toml", network_text(2)}));
+  const Second removed = rig.servers["c1"].collector->directory()->revisions.back().in_force_from;
+  rig.world.run_for(20s);
+  rig.probes["s2-e"].cut = false;
+  EXPECT_EQ(rig.await_final("c2", begin, removed, 10s), "");
+
+  std::optional<Result<>> receipt;
+  rig.servers["c1"].collector->save(rig.batch_of("s2-e", first_slot_of(rig.now() - 1)),
+                                    [&](Result<> given) { receipt = given; });
+  rig.world.run_for(1s);
+  ASSERT_FALSE(receipt.value());
+  EXPECT_THAT(receipt->error().message, testing::HasSubstr("does not have this probe"));
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
