@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/blame.h"
 #include "clock/site_memo.h"
 #include "match/segment.h"
 
@@ -265,7 +266,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
           judge_segment(route, segment, second, unsettled == Unsettled::rows, progress, witnesses, flows);
       if (!judged.verdict.settled) judgement.settled &= ~segment_bit(direction, segment);
       judgement.awaited.insert(judgement.awaited.end(), judged.awaited.begin(), judged.awaited.end());
-      if (judgement.clock_blame[direction].empty()) judgement.clock_blame[direction] = std::move(judged.clock_blame);
+      add_blame(judgement.clock_blame[direction], judged.clock_blame);
       verdict = std::move(judged.verdict);
     }
   }
