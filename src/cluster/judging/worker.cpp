@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/blame.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -189,10 +191,10 @@ void Worker::note(const Docket& docket, Findings findings, uint64_t job) {
     const match::SegmentSet done = final().at(question.lane, question.second);
     if (done == match::all_segments) continue;
     finding.settled &= ~done;
-    for (int direction = 0; direction < 2; ++direction) {
-      std::string& blame = finding.clock_blame[direction];
-      if (!blame.empty() && finding.settled != 0)
-        blame_[{question.lane_index, direction}] = {std::exchange(blame, {}), now};
+    for (int direction = 0; direction < 2 && finding.settled != 0; ++direction) {
+      const std::string blame = std::exchange(finding.clock_blame[direction], {});
+      for (const std::string_view fault : faults_in(blame))
+        blame_[{question.lane_index, direction}][kind_of_fault(fault)] = {std::string(fault), now};
     }
     tray_.add(finding, job);
     if (question.needs_rows) board_.post(std::move(finding), job);
@@ -313,11 +315,16 @@ void Worker::describe(Digest& digest) const {
                                                         : "the backlog is being matched";
     digest.holdups.push_back({atlas.site_name(lane.low), atlas.site_name(lane.high), since, std::move(lacking), why});
   }
-  for (const auto& [path, blame] : blame_) {
-    if (shop_.loop.steady_now() - blame.second > blame_lasts || digest.degraded.size() >= most_listed) continue;
+  for (const auto& [path, faults] : blame_) {
+    if (digest.degraded.size() >= most_listed) break;
+    std::string blame;
+    for (const auto& [kind, fault] : faults) {
+      if (shop_.loop.steady_now() - fault.second <= blame_lasts) add_blame(blame, fault.first);
+    }
+    if (blame.empty()) continue;
     const auto [low, high] = agenda_->lanes()[path.first].lane;
     digest.degraded.push_back(
-        {atlas.site_name(path.second == 0 ? low : high), atlas.site_name(path.second == 0 ? high : low), blame.first});
+        {atlas.site_name(path.second == 0 ? low : high), atlas.site_name(path.second == 0 ? high : low), blame});
   }
 }
 

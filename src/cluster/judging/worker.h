@@ -124,7 +124,8 @@ class Worker {
   Nanos waiting_since_{};  // For a commit.
   Nanos unshelved_at_{};
   Nanos trimmed_at_{};
-  std::map<std::pair<uint32_t, int>, std::pair<std::string, Nanos>> blame_;  // By lane index and direction.
+  // By lane index and direction, then by kind of fault: segments settle apart, and each has its own clocks.
+  std::map<std::pair<uint32_t, int>, std::map<std::string, std::pair<std::string, Nanos>>> blame_;
 };
 
 }  // namespace sojourn::cluster
