@@ -340,6 +340,44 @@ TEST(Saving, AFullDiskRefusesAndLosesNothing) {
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 10s), "");
 }
 
+TEST_P(AnySize, RefusesSoonWhatABriefFailureOfTheDisksDropped) {
+  Rig rig(8, GetParam(), 2);
+  Collector& collector = *rig.servers["c1"].collector;
+  for (Slot slot = 0; slot < 40; slot += 2) {
+    bool answered = false;
+    for (auto& [name, server] : rig.servers) server.disk->set_failing(true);
+    collector.save(rig.batch_of("s0-h", slot), [&answered](const Result<>&) { answered = true; });
+    rig.world.run_for(5ms);
+    for (auto& [name, server] : rig.servers) server.disk->set_failing(false);
+    collector.save(rig.batch_of("s0-h", slot + 1), [](const Result<>&) {});
+    const bool in_time = rig.world.run_until([&] { return answered; }, 1500ms);
+    ASSERT_TRUE(rig.world.run_until([&] { return answered; }, 30s));
+    EXPECT_TRUE(in_time) << slot;
+    rig.world.run_for(7ms);
+  }
+}
+
+TEST(Saving, TheGapsOfHundredsOfRestartsAllCountOnceTheOtherSiteReports) {
+  Rig rig(8, 3, 2);
+  rig.all_go_live();
+  rig.world.run_for(2s);
+  const Second begin = rig.now();
+  rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = true;
+  Rig::Probe& restarting = rig.probes["s0-h"];
+  restarting.live = false;
+  Slot slot = slot_at(rig.world.now()) - 1;
+  for (int restart = 0; restart < 200; ++restart, slot += 2) {
+    rig.world.run_for(2 * slot_length);
+    rig.offer("s0-h", batch::Gap{config::id_of("s0-h"), {slot, slot + 1}, ++restarting.incarnation});
+    rig.offer("s0-h", rig.batch_of("s0-h", slot + 1));
+  }
+  rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = false;
+  rig.world.run_for(20s);
+  const results::Answer answer = rig.paths("c2", begin, begin + 90);
+  EXPECT_EQ(answer.rows.size(), 2U * 90);
+  EXPECT_EQ(std::ranges::count(answer.rows, State::provisional, &results::Row::state), 0);
+}
+
 TEST(Saving, DisksFilledByAnOutageStillTakeTheBacklogThatFreesThem) {
   Rig rig(8, 3, 2);
   rig.all_go_live();

@@ -47,6 +47,7 @@ Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& led
   on_input.listen(look);
   ledger.on_saved.listen(look);
   repeat(loop, 100ms, look);
+  peers.on_change.listen([this] { note_any_failure(); });
   // Only a write that succeeds clears the error, and a collector that reports one may be given nothing more to write.
   repeat(loop, 1s, [this] {
     if (write_error_) flush_.request();
@@ -123,7 +124,8 @@ void Intake::save(const Arrival& arrival, Done done) {
   if (admitted && !deliver(arrival.parcel))
     admitted = fail("the disks or links of {} and its peers are full", agreement_.self());
   if (!admitted) return refuse(admitted.error(), std::move(done));
-  awaited_.push_back({std::nullopt, id.probe, id.slot, arrival.records, loop_.steady_now(), std::move(done)});
+  awaited_.push_back(
+      {std::nullopt, id.probe, id.slot, arrival.records, loop_.steady_now(), std::move(done), disks_are_failing()});
   if (unwritten_.shards_at(id.probe, id.slot) == 0) acknowledge_.request();
 }
 
@@ -179,12 +181,24 @@ bool Intake::disks_are_failing() const {
          });
 }
 
+/// A failure may be over before anyone looks, and its reports would then wait as if they were merely queued.
+void Intake::note_any_failure() {
+  if (!disks_are_failing()) return;
+  for (Awaited& awaited : awaited_) awaited.met_failure = true;
+}
+
+void Intake::announce_failure() {
+  note_any_failure();
+  Condition condition = peers_.condition();
+  condition.disk_fails = true;
+  peers_.set_condition(condition);
+}
+
 void Intake::acknowledge() {
   const Nanos now = loop_.steady_now();
-  const bool failing = disks_are_failing();
+  note_any_failure();
   for (Awaited& awaited : std::exchange(awaited_, {})) {
     const auto holds = [&](const Peer* peer) { return shards_at(peer, awaited.probe, awaited.slot); };
-    awaited.met_failure |= failing;
     const Nanos patience = awaited.met_failure ? longest_wait_while_failing : longest_wait;
     if (awaited.gap ? ledger_.is_on_two_disks(*awaited.gap) : on_two_disks(holds) == all_shards) {
       counters_.batches_saved += awaited.gap ? 0 : 1;
@@ -201,6 +215,7 @@ void Intake::acknowledge() {
 }
 
 void Intake::write(std::vector<store::Parcel> parcels, Task done) {
+  if (store_.room() != store::Room::plenty) announce_failure();
   for (store::Parcel& parcel : parcels) {
     const store::BatchId& id = parcel.id;
     const auto holds = [&](const store::Inventory& inventory) {
@@ -249,7 +264,7 @@ void Intake::note_written(const std::vector<store::Parcel>& parcels, const Resul
   for (const store::Parcel& parcel : queue_) unwritten_.add(store::holding_of(parcel.id, parcel.shards));
   if (!outcome && !write_error_) spdlog::error("cannot save input: {}", outcome.error().message);
   write_error_ = outcome ? std::nullopt : std::optional(outcome.error());
-  if (!outcome) return;
+  if (!outcome) return announce_failure();
   Notice notice;
   notice.added.reserve(parcels.size());
   for (const store::Parcel& parcel : parcels) {

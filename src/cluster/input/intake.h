@@ -83,6 +83,9 @@ class Intake {
   /// `holds` takes a peer, or null for this collector.
   [[nodiscard]] ShardSet on_two_disks(const auto& holds) const;
   void note_changes(const Notice& notice);
+  void note_any_failure();
+  /// This disk has dropped some parts, or is about to.
+  void announce_failure();
   void acknowledge();
   void flush();
   void note_written(const std::vector<store::Parcel>& parcels, const Result<>& outcome);

@@ -24,7 +24,8 @@ using Runs = std::map<uint64_t, Run>;
 using Book = std::map<config::ProbeId, Runs>;
 
 [[nodiscard]] Runs runs_of(const batch::Gap& gap);
-/// Forgets the oldest runs and gaps beyond a limit, which can cost a wait but never a wrong answer.
+/// Beyond a limit the oldest runs become one, which keeps their gaps. A gap is forgotten only if more follow it than
+/// fit in six hours, which can cost a wait but never a wrong answer.
 [[nodiscard]] Runs merged(Runs into, const Runs& more);
 /// The run that was heard last, or end().
 [[nodiscard]] Runs::const_iterator current_run(const Runs& runs);

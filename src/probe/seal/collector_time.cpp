@@ -20,10 +20,9 @@ void CollectorTime::add(const RoundTrip& round_trip) {
     return;
   const Measured measured{{round_trip.collector_wall - round_trip.sent_steady - half, half + 1us},
                           round_trip.received_steady};
-  if (!best_ && half > slow_half_trip) {
-    first_slow_at_ = first_slow_at_.value_or(measured.at);
-    if (measured.at - *first_slow_at_ < memory) return;
-  }
+  const bool slow = half > slow_half_trip;
+  first_slow_at_ = slow ? std::optional(first_slow_at_.value_or(measured.at)) : std::nullopt;
+  if (slow && measured.at - *first_slow_at_ < memory) return;
   if (dissent_ && measured.at - dissent_->at > memory) dissent_.reset();
   const Offset known = best_ ? aged(*best_, measured.at) : measured.offset;
   const bool agrees = std::chrono::abs(known.offset - measured.offset.offset) <= known.error + measured.offset.error;
@@ -33,6 +32,12 @@ void CollectorTime::add(const RoundTrip& round_trip) {
   }
   last_agreed_ = measured.at;
   if (!agrees || measured.offset.error <= known.error) best_ = measured;
+  if (agrees || !slow) return;
+  // A held-up trip's truth lies near one end. Its middle could be seconds off, and a step back on the axis skips
+  // frames.
+  const auto [middle, error] = measured.offset;
+  const Nanos nearest = std::clamp(known.offset, middle - error, middle + error);
+  best_->offset = {nearest, error + std::chrono::abs(nearest - middle)};
 }
 
 std::optional<Offset> CollectorTime::from_steady(Nanos steady) const {

@@ -30,7 +30,7 @@ class CollectorTime {
 
   double drift_ppm_;
   std::optional<Measured> best_;
-  std::optional<Nanos> first_slow_at_;
+  std::optional<Nanos> first_slow_at_;  // Of the latest round trips, if they were slow.
   Nanos last_agreed_{};
   std::optional<Measured> dissent_;
 };
