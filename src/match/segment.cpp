@@ -80,10 +80,11 @@ std::vector<std::string> late_probes(const Window& window) {
 
 class SegmentJudge {
  public:
-  SegmentJudge(const Route& route, SegmentEnds ends, Second second, bool provisional, Progress& progress,
+  SegmentJudge(const Route& route, Segment segment, Second second, bool provisional, Progress& progress,
                WitnessMemo& witnesses)
       : route_(route),
-        ends_(ends),
+        segment_(segment),
+        ends_(*ends_of(route.track->stages(), segment)),
         second_(second),
         provisional_(provisional),
         progress_(progress),
@@ -152,6 +153,7 @@ class SegmentJudge {
   /// Whether both stages are held up to `horizon`.
   bool open_window(Slot horizon) {
     Window& window = window_.emplace(route_, ends_.from, ends_.to, second_, horizon);
+    window.segment = segment_;
     const Slot end = std::max(horizon, full_slots().end);
     const auto begin = [&](Depth track) {
       return (deep_ & track) != 0 ? window.deep_slots().begin : window.slots.begin;
@@ -178,6 +180,7 @@ class SegmentJudge {
   [[nodiscard]] SlotRange full_slots() const { return full_window(second_, window_->loss_wait, window_->slack); }
 
   const Route& route_;
+  Segment segment_;
   SegmentEnds ends_;
   Second second_;
   bool provisional_;
@@ -214,9 +217,7 @@ std::optional<SegmentEnds> ends_of(StageSet stages, Segment segment) {
 
 SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, bool provisional, Progress& progress,
                                WitnessMemo& witnesses, FlowIndex& flows) {
-  SegmentJudgement judgement =
-      SegmentJudge(route, *ends_of(route.track->stages(), segment), second, provisional, progress, witnesses)
-          .run(flows);
+  SegmentJudgement judgement = SegmentJudge(route, segment, second, provisional, progress, witnesses).run(flows);
   judgement.verdict.segment = segment;
   return judgement;
 }

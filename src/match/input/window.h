@@ -9,6 +9,7 @@
 #include "clock/timeline.h"
 #include "match/input/holdings.h"
 #include "match/input/track.h"
+#include "match/verdict.h"
 
 namespace sojourn::match {
 
@@ -95,6 +96,7 @@ class Window {
   const Second second;
   const SlotRange own_slots;  ///< The second's.
   const Time loss_wait;
+  Segment segment = Segment::wan;  ///< Two may have the same stages.
   SlotRange slots;
   Time slack = 0;        ///< A delay read off the axis is true to within this.
   bool assumed = false;  ///< Nothing vouches for the slack.
