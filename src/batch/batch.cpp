@@ -7,7 +7,7 @@
 namespace sojourn::batch {
 namespace {
 
-constexpr Format report_format{"a report", 2};
+constexpr Format report_format{"a report", 3};
 
 bool is_named(Reason reason) { return boost::describe::enum_to_string(reason, nullptr) != nullptr; }
 bool is_named(Direction direction) { return direction <= Direction::inbound; }
@@ -63,14 +63,25 @@ Result<> check(const Gap& gap) {
   return {};
 }
 
-/// Version 1, which spools and collectors' disks may still hold, lacks the header's outside ends.
-Result<Report> unpack_first_version(const SharedBytes& bytes) {
+void get_earlier(ByteReader& in, auto& field) { get(in, field); }
+void get_earlier(ByteReader& in, std::vector<HopSample>& hops) {
+  hops.resize(in.count());
+  for (HopSample& hop : hops) {
+    get(in, hop.digest);
+    get(in, hop.offset_us);
+    get(in, hop.direction);
+  }
+}
+
+/// Spools and collectors' disks may still hold earlier versions. Each later one added a field to the end of the header.
+Result<Report> unpack_earlier_version(const SharedBytes& bytes) {
   ByteReader in(bytes);
-  in.raw(sizeof report_format.version);
-  if (in.varint() != Report(Batch{}).index()) return unpack<Report>({report_format.name, 1}, bytes);
+  const auto version = in.fixed<uint8_t>();
+  if (in.varint() != Report(Batch{}).index()) return unpack<Report>({report_format.name, version}, bytes);
+  const size_t fields = boost::pfr::tuple_size_v<Header> - (report_format.version - version);
   Batch batch;
-  boost::pfr::for_each_field(batch.header, [&](auto& field) {
-    if (static_cast<void*>(&field) != &batch.header.outside) get(in, field);
+  boost::pfr::for_each_field(batch.header, [&](auto& field, size_t index) {
+    if (index < fields) get_earlier(in, field);
   });
   get(in, batch.slices);
   if (in.failed() || !in.rest().empty()) return fail("{} is damaged or cut short", report_format.name);
@@ -86,8 +97,8 @@ Result<> check_report(const Report& report) {
 }
 
 Result<Report> decode_report(const SharedBytes& bytes) {
-  const bool is_old = !bytes.empty() && bytes.view().front() == 1;
-  auto report = is_old ? unpack_first_version(bytes) : unpack<Report>(report_format, bytes);
+  const bool is_old = !bytes.empty() && bytes.view().front() >= 1 && bytes.view().front() < report_format.version;
+  auto report = is_old ? unpack_earlier_version(bytes) : unpack<Report>(report_format, bytes);
   SOJOURN_TRY(report);
   SOJOURN_TRY(check_report(*report));
   return report;

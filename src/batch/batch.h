@@ -58,12 +58,15 @@ struct Unhealthy {
   bool operator==(const Unhealthy&) const = default;
 };
 
-/// One of the few unrepeated records with the smallest digests across all lanes. A site's probes pick the same ones,
-/// which bounds the hops between them even where a lane is quiet.
+/// One of the few smallest digests of a direction across all lanes, with none left out between them. A site's probes
+/// pick the same ones, which bounds the hops between them even where a lane is quiet, and shows what one of them
+/// missed.
 struct HopSample {
   uint64_t digest = 0;
   uint32_t offset_us = 0;
   Direction direction = Direction::outbound;
+  uint16_t source = 0;    ///< source_tag(), or 0 in a report of version 1 or 2, which also leaves out repeated digests.
+  bool repeated = false;  ///< The digest has or lately had another record, so it times nothing.
 
   bool operator==(const HopSample&) const = default;
 };
@@ -97,6 +100,8 @@ struct Header {
   uint32_t records = 0;          ///< In all slices.
   uint32_t doubled_records = 0;  ///< Those with copies folded in: most of them, on a tap that doubles everything.
   OutsideTraffic outside;
+  /// A direction with no slice carried no packet. False if the budget had no room to count them all.
+  bool counts_every_direction = false;
 
   bool operator==(const Header&) const = default;
 };

@@ -28,6 +28,7 @@ class Maker {
     for (uint32_t record = 0; record < made.records.size(); record += 1 + random_() % 500) {
       if (rarely(1) == 1) made.floods.push_back({record, static_cast<uint32_t>(random_()) >> random_() % 32});
     }
+    made.evidence = evidence();
     return made;
   }
 
@@ -52,6 +53,21 @@ class Maker {
  private:
   uint8_t rarely(int most) { return random_() % 4 == 0 ? random_() % (most + 1) : 0; }
 
+  Evidence evidence() {
+    Evidence made{.omits_pieces = rarely(1) == 1};
+    if (rarely(1) == 0) made.traffic = {random_() >> 40, random_() >> 30};
+    if (rarely(1) == 0) made.most_hops = rarely(30);
+    if (rarely(1) == 1) made.witness_zero_bits = rarely(32);
+    const auto word = [&] { return static_cast<uint32_t>(random_()); };
+    for (int left = rarely(8); left > 0; --left) {
+      made.witnesses.push_back(
+          {word(), word() % 126 * witness_step_us, static_cast<uint16_t>(word()), rarely(UINT8_MAX), rarely(1) == 1});
+    }
+    for (int left = rarely(2); left > 0; --left) made.incomplete.push_back({word(), word(), word()});
+    for (int left = rarely(2); left > 0; --left) made.pieces.push_back({word(), word(), word()});
+    return made;
+  }
+
   void add_run(Slice& slice, bool wide) {
     FlowRun run{.first = static_cast<uint32_t>(slice.records.size()),
                 .count = 1 + static_cast<uint32_t>(random_() % (1 << rarely(9)))};
@@ -73,7 +89,8 @@ class Maker {
                                .offset_us = offset,
                                .check = static_cast<uint16_t>(run.has_checks ? random_() : 0),
                                .copies = rarely(UINT8_MAX),
-                               .watch_only = rarely(1) == 1});
+                               .watch_only = rarely(1) == 1,
+                               .hop_limit = rarely(30)});
     }
     slice.runs.push_back(run);
   }
@@ -113,7 +130,7 @@ TEST(SliceCodec, EveryCutAndAnotherVersionAreRefused) {
     for (size_t size = 0; size < bytes.size(); ++size) ASSERT_FALSE(decode_slice(ByteView(bytes).first(size), decoded));
     bytes[0] = 9;
     EXPECT_EQ(decode_slice(bytes, decoded).error().message,
-              "a slice has format version 9, but this release reads version 2");
+              "a slice has format version 9, but this release reads versions 2 to 3");
   }
 }
 
@@ -181,34 +198,12 @@ TEST(Wire, ReproducesMoreHostsAndServicesThanItRemembers) {
   }
 }
 
-TEST(Wire, SendsAVersionThatOlderCollectorsRefuseAndReadsTheirs) {
-  const Report report = Gap{1, {5, 9}, 7, Reason::not_capturing};
-  Bytes bytes = or_throw(WireEncoder().encode(report));
-  EXPECT_EQ(bytes[0], 4);
-  bytes[0] = 3;
-  EXPECT_EQ(or_throw(WireDecoder().decode(SharedBytes(Bytes(bytes)))), report);
-  bytes[0] = 5;
+TEST(Wire, RefusesAnotherVersion) {
+  Bytes bytes = or_throw(WireEncoder().encode(Gap{1, {5, 9}, 7, Reason::not_capturing}));
+  EXPECT_EQ(bytes[0], 5);
+  bytes[0] = 4;
   EXPECT_EQ(WireDecoder().decode(SharedBytes(Bytes(bytes))).error().message,
-            "a report came in wire format 5, but this release reads versions 2 to 4; upgrade collectors before probes");
-}
-
-TEST(Wire, StillReadsVersionTwo) {
-  const FlowKey flow{*parse_address("10.1.0.0"), *parse_address("10.2.0.0")};
-  const Bytes slice = encode_slice({.runs = {{.flow = flow, .count = 1, .digest_bits = 46}}, .records = {{}}});
-  const ByteView front = ByteView(slice).subspan(1, slice.size() - 1 - 14);
-  Bytes memory;
-  BitWriter keys(memory);
-  keys.code(0);
-  for (const uint8_t byte : ByteView(slice).last(14)) byte == 0 ? keys.bits(0, 1) : keys.bits(byte << 1 | 1, 9);
-  ByteWriter out;
-  out.fixed(uint8_t{2});
-  out.sized(encode_report(Batch{}));
-  out.varint(front.size() << 4 | 2 | 8);
-  out.fixed(config::SiteId{5});
-  out.raw(front);
-  out.sized(keys.view());
-  EXPECT_TRUE(or_throw(WireDecoder().decode(out.take())) ==
-              Report(Batch{.slices = {{5, Direction::outbound, Bytes(slice)}}}));
+            "a report came in wire format 4, but this release reads version 5; run one release throughout");
 }
 
 TEST(Wire, AKeyCrossesOnce) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "batch/evidence.h"
 #include "packet/sampler.h"
 
 namespace sojourn::batch {
@@ -23,6 +24,7 @@ struct Record {
   uint16_t check = 0;      ///< Meaningful if the run has checks.
   uint8_t copies = 0;      ///< Extra copies folded in.
   bool watch_only = false;
+  uint8_t hop_limit = 0;  ///< Given only if it is packet::low_hop_limit or less.
 
   bool operator==(const Record&) const = default;
 };
@@ -59,6 +61,7 @@ struct Slice {
   std::vector<FlowRun> runs;
   std::vector<Record> records;
   std::vector<Flood> floods;
+  Evidence evidence;
 
   bool operator==(const Slice&) const = default;
 };

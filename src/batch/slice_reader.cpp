@@ -22,6 +22,8 @@ constexpr auto zeros_in_bytes = [] {
   return table;
 }();
 
+bool is_readable(uint8_t version) { return oldest_slice_version <= version && version <= slice_version; }
+
 bool holds_short_addresses(const uint8_t* long_key) {
   return std::memcmp(long_key, ipv4_prefix.data(), ipv4_start) == 0 &&
          std::memcmp(long_key + offsetof(FlowKey, dst), ipv4_prefix.data(), ipv4_start) == 0;
@@ -66,7 +68,11 @@ Slice slice_of(const SliceView& view, Slice slice) {
       record.watch_only = watch_only;
     }
   }
+  for (const auto& [records, hop_limit] : view.short_lived) {
+    for (uint32_t record = records.begin; record < records.end; ++record) slice.records[record].hop_limit = hop_limit;
+  }
   slice.floods.assign(view.floods.begin(), view.floods.end());
+  slice.evidence = view.evidence;
   return slice;
 }
 
@@ -84,10 +90,11 @@ class SliceReader::Pass {
         run_of_(room_for(memory.run_of_, columns.size() / sizeof(uint64_t))) {
     memory.stretches_.clear();
     memory.marked_.clear();
+    memory.short_lived_.clear();
     std::ranges::fill(run_of_, 0);
   }
 
-  std::optional<SliceView> read() {
+  std::optional<SliceView> read(bool has_hop_limits) {
     SliceView view{.digest_bits = digest_bits_};
     view.shed_bits = shape_.number(most_shed_bits);
     view.watch_shed_bits = shape_.number(most_shed_bits);
@@ -100,7 +107,8 @@ class SliceReader::Pass {
       return std::nullopt;
     view.stretches = memory_.stretches_;
     view.run_of = run_of_ = run_of_.first(count_);
-    view.marked = read_marks();
+    view.marked = read_marks(has_hop_limits);
+    view.short_lived = memory_.short_lived_;
     view.floods = read_floods();
     const std::span<uint64_t> digests = room_for(memory_.digests_, count_);
     const std::span<uint32_t> offsets_us = room_for(memory_.offsets_us_, count_);
@@ -182,11 +190,13 @@ class SliceReader::Pass {
     return size == columns_.size();
   }
 
-  std::span<const MarkedRecords> read_marks() {
+  std::span<const MarkedRecords> read_marks(bool has_hop_limits) {
     for (uint32_t record = 0; record < count_ && !shape_.failed();) {
       const uint32_t end = record + read_stretch(count_ - record);
       const uint32_t style = shape_.number(UINT8_MAX << 1 | 1);
       if (style != 0) memory_.marked_.push_back({{record, end}, static_cast<uint8_t>(style >> 1), (style & 1) != 0});
+      const uint8_t hop_limit = has_hop_limits ? shape_.number(UINT8_MAX) : 0;
+      if (hop_limit != 0) memory_.short_lived_.push_back({{record, end}, hop_limit});
       record = end;
     }
     return memory_.marked_;
@@ -293,13 +303,18 @@ class SliceReader::Pass {
 };
 
 std::optional<SliceView> SliceReader::read(ByteView bytes) {
-  if (bytes.empty() || bytes[0] != slice_version) return std::nullopt;
+  if (bytes.empty() || !is_readable(bytes[0])) return std::nullopt;
   const auto front = SliceFront::read(bytes.subspan(1));
   if (!front || front->rest.size() < front->bytes_of_keys()) return std::nullopt;
   ByteReader in(front->rest.first(front->rest.size() - front->bytes_of_keys()));
   const ByteView shape = in.sized();
+  const bool is_old = bytes[0] == oldest_slice_version;
+  Evidence evidence;
+  if (!is_old) read_evidence(in, evidence);
   if (in.failed()) return std::nullopt;
-  return Pass(*this, *front, shape, in.rest(), front->rest.last(front->bytes_of_keys())).read();
+  auto view = Pass(*this, *front, shape, in.rest(), front->rest.last(front->bytes_of_keys())).read(!is_old);
+  if (view) view->evidence = std::move(evidence);
+  return view;
 }
 
 std::optional<SliceFront> SliceFront::read(ByteView after_version) {
@@ -314,8 +329,9 @@ std::optional<SliceFront> SliceFront::read(ByteView after_version) {
 }
 
 Result<> decode_slice(ByteView bytes, Slice& out) {
-  if (!bytes.empty() && bytes[0] != slice_version) {
-    return fail("a slice has format version {}, but this release reads version {}", bytes[0], slice_version);
+  if (!bytes.empty() && !is_readable(bytes[0])) {
+    return fail("a slice has format version {}, but this release reads versions {} to {}", bytes[0],
+                oldest_slice_version, slice_version);
   }
   SliceReader reader;
   const std::optional<SliceView> view = reader.read(bytes);

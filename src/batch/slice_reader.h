@@ -44,6 +44,12 @@ struct MarkedRecords {
   bool watch_only = false;
 };
 
+/// Consecutive records with one low hop limit.
+struct ShortLived {
+  IndexRange records;
+  uint8_t hop_limit = 0;
+};
+
 /// As in Slice, except that a run's times have not been checked for order.
 struct SliceView {
   uint8_t shed_bits = 0;
@@ -59,13 +65,16 @@ struct SliceView {
   std::span<const uint32_t> offsets_us;
 
   std::span<const MarkedRecords> marked;
+  std::span<const ShortLived> short_lived;
   std::span<const Flood> floods;
+  Evidence evidence;
 };
 
 /// Keeps its memory from one slice to the next.
 class SliceReader {
  public:
-  /// Nothing if the slice is damaged or of another version. The view lasts as long as `bytes`, and until the next call.
+  /// Nothing if the slice is damaged or of an unknown version. The view lasts as long as `bytes`, and until the next
+  /// call.
   [[nodiscard]] std::optional<SliceView> read(ByteView bytes);
 
  private:
@@ -79,6 +88,7 @@ class SliceReader {
   std::vector<uint64_t> digests_;
   std::vector<uint32_t> offsets_us_;
   std::vector<MarkedRecords> marked_;
+  std::vector<ShortLived> short_lived_;
   std::vector<Flood> floods_;
 };
 

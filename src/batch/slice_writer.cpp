@@ -50,10 +50,11 @@ class SliceWriter {
     const ByteView shape_bytes = write_records(write_shape(BitWriter(shape_memory)), column_memory.data());
     write_keys(column_memory.data() + columns);
     ByteWriter out;
-    out.reserve(16 + number_bytes.size() + shape_bytes.size() + rest);
+    out.reserve(32 + number_bytes.size() + shape_bytes.size() + rest);
     out.fixed(slice_version);
     out.sized(number_bytes);
     out.sized(shape_bytes);
+    write_evidence(out, slice_.evidence);
     out.raw(ByteView(column_memory).first(rest));
     return out.take();
   }
@@ -99,8 +100,13 @@ class SliceWriter {
       out.code(digest_bits);
       for (const Run& entry : runs) out.code(entry.run->count - 1);
     });
-    const auto record_style = [](const Record& record) { return record.copies << 1 | (record.watch_only ? 1 : 0); };
-    write_stretches(out, std::span(slice_.records), record_style, [&](int style, auto) { out.code(style); });
+    const auto record_style = [](const Record& record) {
+      return std::pair(record.copies << 1 | (record.watch_only ? 1 : 0), record.hop_limit);
+    };
+    write_stretches(out, std::span(slice_.records), record_style, [&](const auto& style, auto) {
+      out.code(style.first);
+      out.code(style.second);
+    });
 
     out.code(slice_.floods.size());
     for (const Flood& flood : slice_.floods) {

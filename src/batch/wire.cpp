@@ -7,10 +7,7 @@
 namespace sojourn::batch {
 namespace {
 
-constexpr uint8_t wire_version = 4;
-/// The oldest that is read. Probes of release 0.1.0 send it, and code new keys in another way. Version 3, of 0.2.0, is
-/// coded like version 4, but a collector of that release would misread what newer slices say.
-constexpr uint8_t plain_keys_version = 2;
+constexpr uint8_t wire_version = 5;
 
 /// The low bits of the number that starts each slice. The rest is the length of its front.
 enum SliceFlag : uint8_t { inbound = 1, names_peer = 2, verbatim = 4, has_new_keys = 8 };
@@ -28,17 +25,6 @@ uint64_t read_numbers(BitReader& in, uint32_t count, std::vector<uint32_t>& numb
     number = std::min<uint64_t>(next - 1, most_flow_numbers);
   }
   return next;
-}
-
-/// One bit for each byte says whether it is as in `previous`.
-void read_plain_key(BitReader& in, std::span<uint8_t> key, const uint8_t* previous) {
-  for (uint8_t& byte : key) {
-    const uint64_t bits = in.peek();
-    const bool differs = (bits & 1) != 0;
-    byte = differs ? bits >> 1 : *previous;
-    ++previous;
-    in.skip(differs ? 9 : 1);
-  }
 }
 
 }  // namespace
@@ -202,11 +188,7 @@ struct WireDecoder::State {
       for (const uint32_t number : left.first(known))
         std::memcpy(std::exchange(key, key + size), table + number * size, size);
       if (known == left.size()) break;
-      if (version == plain_keys_version) {
-        read_plain_key(*arrival.new_keys, {key, size}, key == at ? blank_key.data() : key - size);
-      } else {
-        coder.read(*arrival.new_keys, {arrival.peer, arrival.direction, Family}, key);
-      }
+      coder.read(*arrival.new_keys, {arrival.peer, arrival.direction, Family}, key);
       if (left[known] < most_flow_numbers) std::memcpy(table + left[known] * size, key, size);
       key += size;
       left = left.subspan(known + 1);
@@ -215,7 +197,6 @@ struct WireDecoder::State {
     return !arrival.new_keys || !arrival.new_keys->failed();
   }
 
-  uint8_t version = wire_version;
   FlowDictionary dictionary;
   KeyCoder coder;
   std::vector<Arrival> arrivals;
@@ -229,11 +210,9 @@ WireDecoder::~WireDecoder() = default;
 
 Result<Report> WireDecoder::decode(const SharedBytes& bytes) {
   ByteReader in(bytes);
-  const uint8_t version = state_->version = in.fixed<uint8_t>();
-  if (!in.failed() && (version < plain_keys_version || version > wire_version)) {
-    return fail(
-        "a report came in wire format {}, but this release reads versions {} to {}; upgrade collectors before probes",
-        version, plain_keys_version, wire_version);
+  if (const auto version = in.fixed<uint8_t>(); !in.failed() && version != wire_version) {
+    return fail("a report came in wire format {}, but this release reads version {}; run one release throughout",
+                version, wire_version);
   }
   auto report = decode_report(in.shared());
   SOJOURN_TRY(report);

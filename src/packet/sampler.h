@@ -17,6 +17,9 @@ using HashSecret = std::array<uint8_t, 32>;
 /// Seen from the probe's site.
 enum class Direction : uint8_t { outbound, inbound };
 
+/// A packet with no more hops to live than this may be a traceroute's. Hosts begin with 32 or more.
+inline constexpr uint8_t low_hop_limit = 30;
+
 struct Sample {
   Nanos stamp{};
   uint64_t digest = 0;
