@@ -39,6 +39,10 @@ void add_scenarios_command(CLI::App& app) {
       ->allow_extra_args(false)
       ->capture_default_str();
   command->add_option("--threads", table.threads, "How many runs at once")->check(CLI::Range(1, 1024));
+  command->add_option("--examples", table.examples, "How many wrong answers to show under each line")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  command->add_flag("--only-failures", table.only_failures, "Leave out the lines that pass");
   command->callback([options] { run(*options); });
 }
 

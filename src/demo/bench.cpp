@@ -187,9 +187,10 @@ Result<> run_bench(const RunSettings& settings) {
   const emulator::Score score = audit(emulation, apis, record, settings.flow_seconds);
   if (abandoned()) return fail("interrupted");
   fmt::print("{}{}", score.summary(), figures);
-  if (score.wrong() == 0) return {};
+  const Result<> outcome = score.outcome();
+  if (outcome) return {};
   run.keep_folder();
-  return fail("wrong answers: {}; the logs are in {}", score.fault_list(), run.folder().string());
+  return fail("{}; the logs are in {}", outcome.error().message, run.folder().string());
 }
 
 }  // namespace sojourn::demo

@@ -88,7 +88,7 @@ Result<> run_demo(const RunSettings& settings) {
   const emulator::Score score = audit(emulation, apis, record, settings.flow_seconds);
   if (abandoned()) return fail("interrupted");
   fmt::print("\n{}", score.summary());
-  if (score.wrong() == 0) return {};
+  if (score.outcome()) return {};
   run.keep_folder();
   return fail("the final rows differ from the truth; the logs are in {}", run.folder().string());
 }

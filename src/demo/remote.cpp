@@ -88,8 +88,7 @@ Result<> run_check(const emulator::EmulationPtr& emulation, const CheckSettings&
   const ReadFigures reads = readers.stop();
   const emulator::Score score = audit(*emulation, settings.apis, record, settings.flow_seconds);
   fmt::print("{}{}{}", score.summary(), describe_reads(*emulation, reads), describe_time_to_final(*emulation, reads));
-  if (score.wrong() > 0) return fail("wrong answers: {}", score.fault_list());
-  return {};
+  return score.outcome();
 }
 
 }  // namespace sojourn::demo

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "analyze/analysis.h"
 #include "demo/parallel.h"
@@ -16,32 +17,59 @@ namespace {
 using emulator::Scenario;
 using emulator::Score;
 
-constexpr size_t examples_shown = 3;
+/// The runs of one scenario at one sampling rate.
+struct Line {
+  Scenario scenario;
+  std::vector<Result<Score>> outcomes;
+  uint64_t unfinished = 0;
+};
 
-/// Prints the line, and returns whether the scenario passed.
-bool report(const Scenario& scenario, std::span<const Result<Score>> outcomes, uint64_t first_seed) {
+struct Sums {
+  Score score;
+  uint64_t runs = 0;
+  uint64_t wrong_runs = 0;
+  uint64_t short_runs = 0;
+  size_t failed_lines = 0;
+};
+
+double percent(uint64_t part, uint64_t whole) {
+  return whole == 0 ? 100 : 100 * static_cast<double>(part) / static_cast<double>(whole);
+}
+
+void report(const Line& line, const TrialTable& table, Sums& sums) {
+  const Scenario& scenario = line.scenario;
   Score total;
-  std::vector<std::string> notes;
-  uint64_t seed = first_seed;
-  for (const Result<Score>& outcome : outcomes) {
+  std::vector<std::string> wrongs;
+  std::vector<std::string> shortfalls;
+  uint64_t seed = table.first_seed;
+  for (const Result<Score>& outcome : line.outcomes) {
+    const auto note = [&](std::vector<std::string>& notes, const std::vector<std::string>& texts) {
+      for (const std::string& text : texts) {
+        if (notes.size() < table.examples) notes.push_back(fmt::format("    seed {}: {}\n", seed, text));
+      }
+    };
+    note(wrongs, outcome ? outcome->examples : std::vector{outcome.error().message});
+    if (outcome) note(shortfalls, outcome->shortfalls);
     if (outcome) total += *outcome;
-    for (const std::string& note : outcome ? outcome->examples : std::vector{outcome.error().message}) {
-      if (notes.size() < examples_shown) notes.push_back(fmt::format("    seed {}: {}\n", seed, note));
-    }
+    ++sums.runs;
+    sums.wrong_runs += !outcome || outcome->wrong() > 0 ? 1 : 0;
+    sums.short_runs += outcome && outcome->short_paths > 0 ? 1 : 0;
     ++seed;
   }
+  sums.score += total;
   const bool decided_enough = total.distinct_decided_share() >= scenario.least_decided_share;
-  const auto percent = [](uint64_t part, uint64_t whole) {
-    return 100 * static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(whole, 1));
-  };
-  fmt::print("{:<24} {:>4} {:>10} {:>6} {:>8.3f}% {:>8.3f}% {:>6.1f}% {:>9.2f}% {:>6.1f}% {:>7.1f}%{}{}\n{}",
-             scenario.name, scenario.one_in, total.packets, total.wrong(), 100 * total.decided_share(),
-             100 * total.distinct_decided_share(), 100 * scenario.least_decided_share,
-             percent(total.lost, total.truly_lost), percent(total.timed, total.delivered),
-             percent(total.degraded_path_rows, total.path_rows), decided_enough ? "" : "  TOO FEW DECIDED",
-             total.wrong() == 0 ? "" : "  WRONG: " + total.fault_list(), fmt::join(notes, ""));
+  const bool failed = !decided_enough || !wrongs.empty() || !shortfalls.empty();
+  sums.failed_lines += failed ? 1 : 0;
+  if (!failed && table.only_failures) return;
+  const emulator::Dues& dues = total.dues;
+  fmt::print(
+      "{:<24} {:>4} {:>10} {:>6} {:>8.3f}% {:>8.3f}% {:>6.1f}% {:>9.2f}% {:>7.2f}% {:>5} {:>6.1f}% {:>7.1f}%{}{}\n{}{}",
+      scenario.name, scenario.one_in, total.packets, total.wrong(), 100 * total.decided_share(),
+      100 * total.distinct_decided_share(), 100 * scenario.least_decided_share, percent(total.lost, total.truly_lost),
+      percent(dues.losses - dues.hidden_losses, dues.losses), total.short_paths, percent(total.timed, total.delivered),
+      percent(total.degraded_path_rows, total.path_rows), decided_enough ? "" : "  TOO FEW DECIDED",
+      total.wrong() == 0 ? "" : "  WRONG: " + total.fault_list(), fmt::join(wrongs, ""), fmt::join(shortfalls, ""));
   std::fflush(stdout);
-  return decided_enough && notes.empty();
 }
 
 }  // namespace
@@ -70,19 +98,32 @@ Result<Score> run_trial(const Scenario& scenario, uint64_t seed) {
 }
 
 Result<> run_trials(const TrialTable& table) {
-  fmt::print("{:<24} {:>4} {:>10} {:>6} {:>9} {:>9} {:>7} {:>10} {:>7} {:>8}\n", "scenario", "1 in", "packets", "wrong",
-             "decided", "distinct", "goal", "loss found", "timed", "degraded");
-  size_t failed = 0;
-  for (Scenario scenario : table.scenarios) {
+  fmt::print("{:<24} {:>4} {:>10} {:>6} {:>9} {:>9} {:>7} {:>10} {:>8} {:>5} {:>7} {:>8}\n", "scenario", "1 in",
+             "packets", "wrong", "decided", "distinct", "goal", "loss found", "of owed", "short", "timed", "degraded");
+  std::vector<Line> lines;
+  for (const Scenario& scenario : table.scenarios) {
     for (const uint32_t one_in : table.sampling) {
-      scenario.one_in = one_in;
-      std::vector<Result<Score>> outcomes(table.seeds);
-      for_each_in_parallel(table.seeds, table.threads,
-                           [&](size_t index) { outcomes[index] = run_trial(scenario, table.first_seed + index); });
-      if (!report(scenario, outcomes, table.first_seed)) ++failed;
+      lines.push_back({scenario, std::vector<Result<Score>>(table.seeds), table.seeds});
+      lines.back().scenario.one_in = one_in;
     }
   }
-  if (failed > 0) return fail("{} of {} lines failed", failed, table.scenarios.size() * table.sampling.size());
+  std::mutex mutex;
+  size_t printed = 0;
+  Sums sums;
+  for_each_in_parallel(lines.size() * table.seeds, table.threads, [&](size_t run) {
+    Line& line = lines[run / table.seeds];
+    line.outcomes[run % table.seeds] = run_trial(line.scenario, table.first_seed + run % table.seeds);
+    const std::scoped_lock lock(mutex);
+    --line.unfinished;
+    for (; printed < lines.size() && lines[printed].unfinished == 0; ++printed) report(lines[printed], table, sums);
+  });
+  const emulator::Dues& dues = sums.score.dues;
+  fmt::print("{} runs: {} with a wrong row, {} with a path short of its goals ({} of {} paths)\n", sums.runs,
+             sums.wrong_runs, sums.short_runs, sums.score.short_paths, sums.score.paths);
+  fmt::print("of what was owed: {:.3f}% of {} losses found, {:.4f}% of {} packets decided\n",
+             percent(dues.losses - dues.hidden_losses, dues.losses), dues.losses,
+             percent(dues.packets - dues.undecided, dues.packets), dues.packets);
+  if (sums.failed_lines > 0) return fail("{} of {} lines failed", sums.failed_lines, lines.size());
   return {};
 }
 

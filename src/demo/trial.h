@@ -15,10 +15,12 @@ struct TrialTable {
   uint64_t first_seed = 1;
   uint64_t seeds = 20;
   size_t threads = 1;
+  size_t examples = 3;  ///< Of wrong answers, and of paths that fell short, under each line.
+  bool only_failures = false;
 };
 
-/// Prints a line for each scenario and sampling rate, and examples of wrong answers. Fails if there was one, or if a
-/// scenario decided less than its file asks for.
+/// Prints a line for each scenario and sampling rate, and examples of wrong answers. Fails if there was one, if a path
+/// fell short of its dues, or if a scenario decided less than its file asks for.
 [[nodiscard]] Result<> run_trials(const TrialTable& table);
 
 }  // namespace sojourn::demo

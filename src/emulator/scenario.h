@@ -41,6 +41,12 @@ struct Window {
     return every_s > 0 ? std::fmod(in_seconds(time), every_s) : in_seconds(time);
   }
   [[nodiscard]] bool covers(Nanos time) const { return from_s <= wound_back(time) && wound_back(time) < until_s; }
+  /// Whether it covers any moment from `begin_s` to `end_s`.
+  [[nodiscard]] bool overlaps(double begin_s, double end_s) const {
+    const double rounds_s =
+        every_s > 0 && begin_s >= until_s ? (std::floor((begin_s - until_s) / every_s) + 1) * every_s : 0;
+    return from_s + rounds_s <= end_s && begin_s < until_s + rounds_s;
+  }
 };
 
 struct Sites {

@@ -107,9 +107,7 @@ class Journey {
       packet_.duplicated_from = stage;
       packet_.duplicate_after = from_millis(rule.duplicate_after_ms * chance_.between(0.1, 1));
     }
-    const bool rewrites =
-        rule.rewrite == Rewrite::sequence ? sent.flow.proto == proto_tcp : rule.rewrite != Rewrite::none;
-    if (rewrites && packet_.rewrite == Rewrite::none) {
+    if (rewrites(rule, sent.flow) && packet_.rewrite == Rewrite::none) {
       packet_.rewrite = rule.rewrite;
       packet_.rewritten_from = stage;
       if (packet_.is_public_at(stage)) packet_.keep_rewritten = Keep::no;
@@ -182,7 +180,8 @@ class TickMaker {
       Packet packet{.sent = stream_datagram(rule, flow_key, number),
                     .keep = luck * scenario_.one_in < 1 ? Keep::at_base_rate : Keep::for_watch,
                     .watched = rule.watch_one_in > 0,
-                    .identical = rule.run > 1 || (rule.cycle > 0 && !rule.tail_differs)};
+                    .identical = rule.run > 1 || (rule.cycle > 0 && !rule.tail_differs),
+                    .same_hash = rule.cycle > 0};
       for (uint32_t copy = 0; copy < rule.run; ++copy) {
         packet.key = key_of(stream_key, repeat_draw, number, copy);
         send(packet, departure + from_millis(copy * rule.run_gap_ms), flow_key);
@@ -280,6 +279,10 @@ void make_packets(const Emulation& emulation, const Route& route, Tick tick, std
   TickMaker maker(emulation.scenario(), route, tick, out);
   maker.make_flows();
   for (size_t index = 0; index < route.streams.size(); ++index) maker.make_stream(route.streams[index], index);
+}
+
+bool rewrites(const PathRule& rule, const FlowKey& flow) {
+  return rule.rewrite == Rewrite::sequence ? flow.proto == proto_tcp : rule.rewrite != Rewrite::none;
 }
 
 Datagram datagram_at(const Route& route, const Packet& packet, int stage) {

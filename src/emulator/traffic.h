@@ -46,6 +46,7 @@ struct Packet {
   bool watched = false;
   bool stands_for_unkept = true;  ///< Its flow's packets that sampling does not keep are not made apart.
   bool identical = false;         ///< Another packet has the same bytes.
+  bool same_hash = false;         ///< Another has the same hashed bytes.
 
   [[nodiscard]] Keep keep_at(int stage) const { return stage >= rewritten_from ? keep_rewritten : keep; }
   /// Taps see such a packet, but it is on no lane.
@@ -54,6 +55,9 @@ struct Packet {
 
 /// Appends the packets that the route's source starts in `tick`. None passes a tap before the tick begins.
 void make_packets(const Emulation& emulation, const Route& route, Tick tick, std::vector<Packet>& out);
+
+/// Whether the rule changes the hashed bytes of the flow's packets.
+[[nodiscard]] bool rewrites(const PathRule& rule, const FlowKey& flow);
 
 /// The packet as it looks at a stage.
 [[nodiscard]] Datagram datagram_at(const Route& route, const Packet& packet, int stage);

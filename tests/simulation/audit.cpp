@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "emulator/check/checker.h"
 #include "match/matcher.h"
@@ -15,15 +16,20 @@ using results::Row;
 
 constexpr Nanos promised_time_to_final = 10s;
 
+/// The matcher does not pass these checks yet, so they are only counted unless this variable is set.
+bool gates_open_checks() { return std::getenv("SOJOURN_OPEN_CHECKS") != nullptr; }
+
 Promise promise_broken_by(Fault fault) {
   switch (fault) {
     case Fault::false_loss:
     case Fault::missed_loss:
     case Fault::unknown_without_cause:
+    case Fault::false_cause:
       return Promise::no_false_loss;
     case Fault::double_count:
     case Fault::false_duplicates:
     case Fault::extra_row:
+    case Fault::rows_disagree:
       return Promise::counts_once;
     case Fault::short_count:
     case Fault::missing_row:
@@ -130,26 +136,41 @@ Nanos check_axis(Stage& stage) {
   return largest;
 }
 
-/// The matcher gives a blind probe an empty row that says so, but only while other probes show the lane to be active.
-/// Where the probe truly was blind, or sampling may have kept nothing, no row is as right as that one.
-void add_rows_of_blind_probes(Stage& stage, const emulator::Route& route, Second second, Slot margin,
-                              std::vector<Row>& rows) {
-  const SlotRange slots{first_slot_of(second) - margin, first_slot_of(second + 1) + margin};
-  const bool sparse =
-      stage.receipts.sampled_sparsely().overlaps(match::reach(*stage.plan.network, second, margin * slot_length));
-  for (const emulator::SegmentEnds& ends : emulator::segments_of(route)) {
-    for (const size_t tap : route.stages[ends.near_stage]) {
-      const std::string& from = stage.plan.emulation->taps()[tap].name;
-      const auto is_its = [&](const Row& row) { return row.segment == ends.segment && row.from == from; };
-      if (std::ranges::any_of(rows, is_its) || (!sparse && stage.receipts.vouches(config::id_of(from), slots)))
-        continue;
-      rows.push_back({.time = second,
-                      .state = results::State::final,
-                      .segment = ends.segment,
-                      .from = from,
-                      .unknown_because = {{Reason::not_capturing, from}}});
+/// When each probe's batches did not all count, as seen on the report links. What a batch says of its own health plays
+/// no part.
+emulator::Mishaps mishaps_of(Stage& stage) {
+  const Plan& plan = stage.plan;
+  const SlotRange run{first_slot_of(plan.seconds().begin - 60), first_slot_of(plan.seconds().end + 60)};
+  const auto windows_of = [&](const RangeSet& slots) {
+    std::vector<emulator::Window> windows;
+    for (const SlotRange range : slots) {
+      windows.push_back({emulator::in_seconds(start_of(range.begin) - plan.traffic_begin()),
+                         emulator::in_seconds(start_of(range.end) - plan.traffic_begin())});
     }
+    return windows;
+  };
+  emulator::Mishaps mishaps{.thinned = windows_of(stage.receipts.sampled_sparsely())};
+  std::map<Slot, std::set<uint64_t>> fingerprints;
+  for (size_t tap = 0; tap < plan.emulation->taps().size(); ++tap) {
+    const Receipts::Account& account = stage.receipts.of(config::id_of(plan.emulation->taps()[tap].name));
+    RangeSet absent = (RangeSet(run) - account.acknowledged) | account.contested;
+    // A run begins and ends partway through a batch.
+    for (const auto& [slot, batch] : account.offered) {
+      const auto is_same_run = [&, &batch = batch](Slot other) {
+        return account.offered.contains(other) &&
+               account.offered.at(other).header.incarnation == batch.header.incarnation;
+      };
+      if (!is_same_run(slot - 1) || !is_same_run(slot + 1)) absent.add(slot);
+      for (const Slot near : {slot, slot + 1}) fingerprints[near].insert(batch.header.fingerprint);
+    }
+    mishaps.absences[tap] = windows_of(absent);
   }
+  RangeSet unsettled;
+  for (const auto& [slot, in_use] : fingerprints) {
+    if (in_use.size() > 1) unsettled.add(slot);
+  }
+  mishaps.unsettled = windows_of(unsettled);
+  return mishaps;
 }
 
 }  // namespace
@@ -161,6 +182,7 @@ void check_against_truth(Stage& stage, const Groups& rows) {
   scenario.axis_tolerance_ms = emulator::in_seconds(axis_tolerance) * 1e3;
   const auto same_run = or_throw(emulator::Emulation::create(scenario, plan.emulation_seed, plan.emulation->start()));
   const emulator::Emulation& emulation = *same_run;
+  const emulator::Mishaps mishaps = mishaps_of(stage);
   emulator::Score score;
   for (const emulator::Route& route : emulation.routes()) {
     std::map<Second, std::vector<Row>> seconds;
@@ -168,20 +190,23 @@ void check_against_truth(Stage& stage, const Groups& rows) {
       if (key.src_site == emulator::site_name(route.src) && key.dst_site == emulator::site_name(route.dst))
         std::ranges::copy(members, std::back_inserter(seconds[key.time]));
     }
-    emulator::RouteChecker checker(emulation, route);
-    for (Second second = plan.seconds().begin; second < plan.seconds().end; ++second) {
-      add_rows_of_blind_probes(stage, route, second, plan.skewed_clocks ? axis_tolerance / slot_length + 1 : 0,
-                               seconds[second]);
+    emulator::RouteChecker checker(emulation, route, 0, mishaps);
+    for (Second second = plan.seconds().begin; second < plan.seconds().end; ++second)
       checker.check(second, seconds[second]);
-    }
     score += checker.finish();
   }
   for (const std::string& example : score.examples) spdlog::info(example);
   for (const auto& [fault, count] : score.faults) {
     const std::string name = boost::describe::enum_to_string(fault, "");
+    if ((fault == Fault::false_cause || fault == Fault::rows_disagree) && !gates_open_checks()) {
+      stage.outcome.counts["not gated yet: " + name] += count;
+      continue;
+    }
     const auto example = std::ranges::find_if(score.examples, [&](auto& text) { return text.starts_with(name); });
     stage.report(promise_broken_by(fault), example != score.examples.end() ? *example : name);
   }
+  stage.outcome.counts["not gated yet: paths short of their goals"] += score.short_paths;
+  if (gates_open_checks() && score.short_paths > 0) stage.report(Promise::no_false_loss, score.shortfalls.front());
   stage.outcome.counts["packets"] += score.packets;
   stage.outcome.counts["packets delivered"] += score.delivered;
   stage.outcome.counts["packets lost"] += score.lost;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <valarray>
 
 #include "results/row_text.h"
 
@@ -19,19 +20,18 @@ std::string json_of(const Row& row) {
   return text;
 }
 
-/// Whether the row says that its own probe may not have reported all that it saw.
-bool admits_blindness(const Row& row, uint32_t base_one_in) {
-  return row.one_in > base_one_in || std::ranges::any_of(row.unknown_because, [&](const match::Cause& cause) {
-           return cause.probe == row.from && cause.reason <= Reason::settings_differ;
-         });
-}
-
-bool is_true_to_its_word(const Tap& tap) {
-  const ClockRule& rule = tap.clock.rule;
-  return rule.source == Source::declared && rule.offset_ms == 0 && rule.drift_ppm == 0 && rule.step_ms == 0;
+Doubts doubts_among(std::span<const Passage> passages) {
+  Doubts doubts;
+  for (const Passage& passage : passages) {
+    doubts.twins =
+        doubts.twins || passage.identical || passage.same_hash || passage.near_copies + passage.far_copies > 0;
+    doubts.borderline = doubts.borderline || passage.borderline;
+  }
+  return doubts;
 }
 
 bool has_loose_edges(const Emulation& emulation, const Route& route) {
+  if (std::ranges::any_of(route.rules, [](const PathRule& rule) { return rule.duplicate_after_ms > 0; })) return true;
   return std::ranges::any_of(emulation.taps(), [&](const Tap& tap) {
     return (tap.site == route.src || tap.site == route.dst) &&
            (tap.clock.rule.source != Source::declared || std::ranges::any_of(tap.rules, &TapRule::sees_siblings));
@@ -40,10 +40,10 @@ bool has_loose_edges(const Emulation& emulation, const Route& route) {
 
 }  // namespace
 
-RouteChecker::RouteChecker(const Emulation& emulation, const Route& route, Second flows_from)
+RouteChecker::RouteChecker(const Emulation& emulation, const Route& route, Second flows_from, const Mishaps& mishaps)
     : emulation_(emulation),
       route_(route),
-      truth_(emulation, route),
+      truth_(emulation, route, mishaps),
       second_(seconds_of(emulation).begin),
       flows_from_(flows_from),
       total_flows_(flows_from <= second_ && has_loose_edges(emulation, route)) {}
@@ -67,13 +67,15 @@ void RouteChecker::check_next(std::span<const Row> rows) {
     Totals& totals = totals_[static_cast<size_t>(ends.segment)];
     std::vector<Cells> cells(near_taps.size());
     for (const Passage& passage : passages[static_cast<size_t>(ends.segment)]) expect(passage, cells, totals);
+    const Doubts doubts = doubts_among(passages[static_cast<size_t>(ends.segment)]);
     for (const Row& row : rows) {
       if (row.segment != ends.segment) continue;
       place(row, ends, cells, totals);
+      judge_causes(row, ends, doubts);
       ++placed;
     }
     for (size_t ordinal = 0; ordinal < cells.size(); ++ordinal) {
-      judge(cells[ordinal], ends, emulation_.taps()[near_taps[ordinal]], totals);
+      judge(cells[ordinal], ends, near_taps[ordinal], totals);
     }
   }
   if (placed < rows.size())
@@ -125,9 +127,49 @@ void RouteChecker::place(const Row& row, const SegmentEnds& ends, std::vector<Ce
   if (has_good_clocks(emulation_.taps()[*from], ends)) score_.report(Fault::good_clocks_degraded, json_of(row));
 }
 
-void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, const Tap& from, Totals& totals) {
-  const bool may_fall_short =
-      cells.path.row != nullptr && admits_blindness(*cells.path.row, emulation_.scenario().one_in);
+void RouteChecker::judge_causes(const Row& row, const SegmentEnds& ends, Doubts doubts) {
+  for (const match::Cause& cause : row.unknown_because) {
+    if (truth_.troubles().bear_out(cause, row, ends, doubts)) continue;
+    score_.report(Fault::false_cause, fmt::format("{} s in, {} at {} is untrue: {}", second_ - emulation_.start(),
+                                                  name_of(cause.reason), cause.probe, json_of(row)));
+  }
+}
+
+/// With no watch, a path row is the sum of its flow rows.
+void RouteChecker::judge_agreement(const Cells& cells) {
+  const bool watched = std::ranges::any_of(emulation_.scenario().stream, &StreamRule::watch_one_in);
+  if (cells.path.row == nullptr || second_ < flows_from_ || watched) return;
+  const auto counts_of = [](const Row& row) {
+    return std::valarray<uint64_t>{row.delivered, row.lost, row.unknown, row.duplicates,
+                                   row.delay ? row.delay->count : 0};
+  };
+  std::valarray<uint64_t> sums = counts_of({});
+  for (const auto& [flow, cell] : cells.flows) {
+    if (cell.row != nullptr) sums += counts_of(*cell.row);
+  }
+  if (std::ranges::equal(sums, counts_of(*cells.path.row))) return;
+  score_.report(
+      Fault::rows_disagree,
+      fmt::format("{} s in, the flow rows have {} delivered, {} lost, {} unknown, {} duplicates, {} timed: {}",
+                  second_ - emulation_.start(), sums[0], sums[1], sums[2], sums[3], sums[4], json_of(*cells.path.row)));
+}
+
+/// A row may leave packets out if it sampled less, or if its probe truly withheld records and the row says so. No row
+/// at all is right only where nothing that reached the collectors shows that the path was in use.
+bool RouteChecker::may_fall_short(const Cell& path, size_t from) const {
+  const Troubles& troubles = truth_.troubles();
+  if (path.row == nullptr)
+    return troubles.is_thinned(second_) || (troubles.may_withhold(from, second_) && !path.truth.is_witnessed());
+  const Row& row = *path.row;
+  const bool owns_up = std::ranges::count(row.unknown_because, row.from, &match::Cause::probe) > 0;
+  return row.one_in > emulation_.scenario().one_in || (owns_up && troubles.may_withhold(from, second_));
+}
+
+void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals) {
+  const bool may_fall_short = this->may_fall_short(cells.path, from);
+  const bool shed = truth_.troubles().is_thinned(second_) ||
+                    (cells.path.row != nullptr && cells.path.row->one_in > emulation_.scenario().one_in);
+  totals.shed = totals.shed || shed;
   totals.may_fall_short = totals.may_fall_short || may_fall_short;
   const auto judge_cell = [&](Cell& cell, const FlowKey* flow) {
     Claim claim;
@@ -135,15 +177,18 @@ void RouteChecker::judge(Cells& cells, const SegmentEnds& ends, const Tap& from,
     std::optional<Fault> fault = cell.truth.judge_counts(claim, may_fall_short);
     if (!fault && cell.row != nullptr) fault = cell.truth.judge_delays(*cell.row);
     if (fault) {
-      const std::string row = cell.row != nullptr
-                                  ? json_of(*cell.row)
-                                  : fmt::format("{} from {} at {}", name_row(ends.segment, flow), from.name, second_);
+      const std::string row = cell.row != nullptr ? json_of(*cell.row)
+                                                  : fmt::format("{} from {} at {}", name_row(ends.segment, flow),
+                                                                emulation_.taps()[from].name, second_);
       score_.report(*fault, fmt::format("{} s in, {}: {}", second_ - emulation_.start(), cell.truth.describe(), row));
     }
-    if (flow != nullptr) score_.distinct_undecided += cell.truth.distinct_undecided(claim);
+    if (flow == nullptr) return;
+    score_.distinct_undecided += cell.truth.distinct_undecided(claim);
+    if (!shed) totals.dues += cell.truth.dues(claim);
   };
   judge_cell(cells.path, nullptr);
   for (auto& [flow, cell] : cells.flows) judge_cell(cell, &flow);
+  judge_agreement(cells);
 }
 
 Score RouteChecker::finish() {
@@ -159,7 +204,12 @@ Score RouteChecker::finish() {
       }
     };
     judge_total(totals.path, nullptr);
-    for (const auto& [flow, total] : totals.flows) judge_total(total, &flow);
+    Dues dues;
+    for (const auto& [flow, total] : totals.flows) {
+      judge_total(total, &flow);
+      dues += total.truth.dues(total.claim);
+    }
+    score_.add_path(name_row(ends.segment, nullptr), total_flows_ && !totals.shed ? dues : totals.dues);
   }
   return std::move(score_);
 }

@@ -11,7 +11,7 @@ namespace sojourn::emulator {
 class RouteChecker {
  public:
   /// `emulation` must outlive this. Flow rows are expected only from the second `flows_from` on.
-  RouteChecker(const Emulation& emulation, const Route& route, Second flows_from = 0);
+  RouteChecker(const Emulation& emulation, const Route& route, Second flows_from = 0, const Mishaps& mishaps = {});
 
   /// `rows` are all of the route's path and flow rows for `second`. Give seconds in order. One that is skipped had no
   /// rows.
@@ -36,13 +36,18 @@ class RouteChecker {
   struct Totals {
     Total path;
     boost::unordered_flat_map<FlowKey, Total> flows;
+    Dues dues;  ///< From each second's flow rows. The flows' totals replace it where they are kept.
     bool may_fall_short = false;
+    bool shed = false;
   };
 
   void check_next(std::span<const results::Row> rows);
   void expect(const Passage& passage, std::vector<Cells>& cells, Totals& totals);
   void place(const results::Row& row, const SegmentEnds& ends, std::vector<Cells>& cells, Totals& totals);
-  void judge(Cells& cells, const SegmentEnds& ends, const Tap& from, Totals& totals);
+  void judge(Cells& cells, const SegmentEnds& ends, size_t from, Totals& totals);
+  void judge_causes(const results::Row& row, const SegmentEnds& ends, Doubts doubts);
+  void judge_agreement(const Cells& cells);
+  [[nodiscard]] bool may_fall_short(const Cell& path, size_t from) const;
   [[nodiscard]] bool has_good_clocks(const Tap& from, const SegmentEnds& ends) const;
   [[nodiscard]] std::string name_row(Segment segment, const FlowKey* flow) const;
 

@@ -14,6 +14,12 @@ namespace {
 using results::Row;
 using testing::Contains;
 using testing::Key;
+using testing::Not;
+
+constexpr std::string_view blind_tap = R"(
+  seconds = 14
+  traffic = { loss_share = 0.05 }
+  tap = [{ probe = "ops-h1", from_s = 2, until_s = 3, missed_share = 0.1, declared = true }])";
 
 void set_delays(Row& row, std::vector<double>& delays) {
   if (delays.empty()) return;
@@ -34,8 +40,8 @@ void set_delays(Row& row, std::vector<double>& delays) {
 class Checking : public testing::Test {
  protected:
   /// Makes the right rows for the first route, with each packet in the earliest or the latest second that it may be in.
-  void start(const std::string& scenario, Second Passage::*second_of = &Passage::first) {
-    emulation = or_throw(Emulation::create(or_throw(load_scenario(scenario)), 1));
+  void start(const Scenario& scenario, Second Passage::*second_of = &Passage::first) {
+    emulation = or_throw(Emulation::create(scenario, 1));
     const Route& route = emulation->routes().front();
     std::map<std::tuple<Second, Segment, std::string, std::optional<FlowKey>>, std::pair<Row, std::vector<double>>>
         cells;
@@ -64,8 +70,29 @@ class Checking : public testing::Test {
     }
   }
 
+  void start(const std::string& name, Second Passage::*second_of = &Passage::first) {
+    start(or_throw(load_scenario(name)), second_of);
+  }
+
+  /// Calls up to `most` of the WAN's losses in one second unknown, in their flow rows and path rows.
+  void hedge(Second second, const match::Cause& cause, size_t most) {
+    const auto is_lossy = [&](const Row& row) {
+      return row.time == second && row.segment == Segment::wan && row.lost > 0;
+    };
+    for (Row& flow_row : rows) {
+      if (!is_lossy(flow_row) || !flow_row.flow) continue;
+      for (Row& row : rows) {
+        if (&row != &flow_row && (!is_lossy(row) || row.flow || row.from != flow_row.from)) continue;
+        --row.lost;
+        ++row.unknown;
+        row.unknown_because = {cause};
+      }
+      if (--most == 0) return;
+    }
+  }
+
   Score score() {
-    RouteChecker checker(*emulation, emulation->routes().front());
+    RouteChecker checker(*emulation, emulation->routes().front(), 0, mishaps);
     std::map<Second, std::vector<Row>> by_second;
     for (const Row& row : rows) by_second[row.time].push_back(row);
     for (const auto& [second, own] : by_second) checker.check(second, own);
@@ -81,6 +108,7 @@ class Checking : public testing::Test {
   }
 
   EmulationPtr emulation;
+  Mishaps mishaps;
   std::vector<Row> rows;
 };
 
@@ -115,6 +143,11 @@ TEST_F(Checking, EachPlantedFaultIsCaughtInPathRowsAndFlowRows) {
       {Fault::delay_outside_bound, [](Row& row) { ++row.delay->count; }},
       {Fault::variation_outside_bound, [](Row& row) { row.variation->p99 += 1.1; }},
       {Fault::unknown_without_cause, [](Row& row) { --row.lost, ++row.unknown; }},
+      {Fault::false_cause,
+       [](Row& row) {
+         row.unknown_because = {{Reason::packets_rewritten, "ops-h1"}};
+       }},
+      {Fault::rows_disagree, [](Row& row) { --row.delay->count; }},
       {Fault::not_final, [](Row& row) { row.state = results::State::provisional; }},
   };
   start("plain");
@@ -135,18 +168,52 @@ TEST_F(Checking, GoodClocksMayNotBeDegraded) {
   EXPECT_EQ(score().fault_list(), "1 good_clocks_degraded");
 }
 
-TEST_F(Checking, UnknownIsNotWrongButIsNotDecided) {
-  start("plain");
-  for (const bool of_flow : {false, true}) {
-    Row& row = lossy_row(of_flow);
-    --row.lost;
-    ++row.unknown;
-    row.unknown_because = {{Reason::clock_uncertain, "ops-h1"}};
-  }
+TEST_F(Checking, UnknownForATrueReasonIsNotWrongButIsNotDecided) {
+  start(or_throw(parse_scenario(blind_tap, "blind")));
+  hedge(emulation->start() + 2, {Reason::capture_drops, "ops-h1"}, 1);
   const Score hedged = score();
-  EXPECT_EQ(hedged.wrong(), 0);
+  EXPECT_TRUE(hedged.outcome());
   EXPECT_EQ(hedged.distinct_undecided, 1);
   EXPECT_EQ(hedged.delivered + hedged.lost + 1, hedged.packets);
+}
+
+TEST_F(Checking, ACauseNeedsTheRightReasonProbeAndTime) {
+  const std::vector<std::pair<Second, match::Cause>> excuses{
+      {2, {Reason::capture_drops, "ops-h2"}},      {2, {Reason::capture_drops, "north-h1"}},
+      {2, {Reason::capture_drops, "ops-e1"}},      {2, {Reason::tap_silent, "ops-h1"}},
+      {2, {Reason::tap_missed_packets, "ops-h2"}}, {2, {Reason::packets_rewritten, "ops-h1"}},
+      {2, {Reason::clock_uncertain, "ops-h1"}},    {2, {Reason::identical_packets, "north-h1"}},
+      {12, {Reason::capture_drops, "ops-h1"}}};
+  for (const auto& [second, cause] : excuses) {
+    start(or_throw(parse_scenario(blind_tap, "blind")));
+    hedge(emulation->start() + second, cause, 1);
+    EXPECT_EQ(score().fault_list(), "2 false_cause") << name_of(cause.reason) << " at " << cause.probe;
+  }
+}
+
+TEST_F(Checking, LossThatIsCalledUnknownUnderHealthyTapsFallsShort) {
+  start(or_throw(parse_scenario(blind_tap, "blind")));
+  hedge(emulation->start() + 7, {Reason::capture_drops, "ops-h1"}, SIZE_MAX);
+  const Score hedged = score();
+  EXPECT_EQ(hedged.wrong(), 0);
+  EXPECT_THAT(hedged.shortfalls, testing::ElementsAre(testing::ContainsRegex("north to ops, wan: .* losses hidden")));
+  EXPECT_FALSE(hedged.outcome());
+}
+
+TEST_F(Checking, ARowMayLeavePacketsOutOnlyIfItsProbeTrulyWithheldThem) {
+  start("plain");
+  Row& row = lossy_row(false);
+  --row.lost;
+  row.unknown_because = {{Reason::not_capturing, row.from}};
+  EXPECT_THAT(score().faults, Contains(Key(Fault::short_count)));
+
+  const auto second = static_cast<double>(row.time - emulation->start());
+  const size_t tap = std::ranges::find(emulation->taps(), row.from, &Tap::name) - emulation->taps().begin();
+  mishaps.absences[tap] = {{second, second + 0.25}};
+  EXPECT_THAT(score().faults, Not(Contains(Key(Fault::short_count))));
+
+  std::erase_if(rows, [gone = row](const Row& one) { return one.time == gone.time && one.from == gone.from; });
+  EXPECT_THAT(score().faults, Contains(Key(Fault::missing_row))) << "other probes saw that the path was in use";
 }
 
 TEST_F(Checking, TotalsCatchWhatLooseEdgesLetThrough) {
@@ -156,8 +223,8 @@ TEST_F(Checking, TotalsCatchWhatLooseEdgesLetThrough) {
   });
   ++row.delivered;
   const Score counted_twice = score();
-  ASSERT_EQ(counted_twice.fault_list(), "1 double_count");
-  EXPECT_THAT(counted_twice.examples.front(), testing::HasSubstr("over the whole run"));
+  ASSERT_EQ(counted_twice.fault_list(), "1 double_count, 1 rows_disagree");
+  EXPECT_THAT(counted_twice.examples.back(), testing::HasSubstr("double_count: over the whole run"));
 }
 
 std::string faults_of(const std::vector<Row>& readings, const std::vector<Row>& last_reading) {

@@ -59,6 +59,10 @@ void Expectation::count(const Passage& passage, bool sure) {
   identical_ += passage.identical ? 1 : 0;
   near_copies_ += passage.near_copies;
   far_copies_ += passage.far_copies;
+  measurable_ += sure && passage.measurable ? 1 : 0;
+  measurable_lost_ += sure && passage.measurable && !passage.delivered ? 1 : 0;
+  copies_of_twins_ += passage.identical ? passage.near_copies : 0;
+  witnessed_ = witnessed_ || passage.witnessed;
 }
 
 void Expectation::add(const Passage& passage, bool sure) {
@@ -104,6 +108,16 @@ std::optional<Fault> Expectation::judge_delays(const results::Row& row) {
 uint64_t Expectation::distinct_undecided(const Claim& claim) const {
   const uint64_t left_out = excess(sure_delivered_ + sure_lost_, claim.sent());
   return excess(claim.undecided + left_out, identical_ + near_copies_);
+}
+
+Dues Expectation::dues(const Claim& claim) const {
+  const uint64_t possible = possible_delivered_ + possible_lost_;
+  return {.packets = measurable_,
+          .undecided = excess(measurable_, claim.delivered + claim.lost),
+          .losses = measurable_lost_,
+          .hidden_losses = excess(measurable_lost_, claim.lost),
+          .copies = near_copies_ - copies_of_twins_,
+          .copies_in_sent = excess(claim.sent(), possible + copies_of_twins_)};
 }
 
 std::string Expectation::describe() const {

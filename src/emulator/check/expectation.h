@@ -25,13 +25,17 @@ class Expectation {
   /// Also keeps its delay.
   void add(const Passage& passage, bool sure);
 
-  /// `may_fall_short` is for a row that says its own probe was blind, or sampled less.
+  /// `may_fall_short` is for a row whose own probe withheld records and says so, or that sampled less.
   [[nodiscard]] std::optional<Fault> judge_counts(const Claim& claim, bool may_fall_short) const;
   [[nodiscard]] std::optional<Fault> judge_delays(const results::Row& row);
 
   /// Packets with no twin that the claim leaves undecided or leaves out. Twins and copies are taken to be the
   /// undecided ones first.
   [[nodiscard]] uint64_t distinct_undecided(const Claim& claim) const;
+  /// Packets that are owed no fate are taken to be the undecided ones first.
+  [[nodiscard]] Dues dues(const Claim& claim) const;
+  /// Whether any probe that was not absent saw one of the packets.
+  [[nodiscard]] bool is_witnessed() const { return witnessed_; }
   [[nodiscard]] std::string describe() const;
 
  private:
@@ -42,6 +46,10 @@ class Expectation {
   uint64_t identical_ = 0;
   uint64_t near_copies_ = 0;
   uint64_t far_copies_ = 0;
+  uint64_t measurable_ = 0;
+  uint64_t measurable_lost_ = 0;
+  uint64_t copies_of_twins_ = 0;
+  bool witnessed_ = false;
   boost::container::small_vector<double, 2> delays_us_;
 };
 

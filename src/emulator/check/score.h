@@ -1,4 +1,4 @@
-// The two measures of a run: wrong answers, and the share of packets decided.
+// The measures of a run: wrong answers, and how much of each path was decided.
 #pragma once
 
 #include <boost/describe/enum.hpp>
@@ -6,6 +6,8 @@
 #include <map>
 #include <string>
 #include <vector>
+
+#include "base/result.h"
 
 namespace sojourn::emulator {
 
@@ -22,10 +24,27 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Fault, uint8_t,
     variation_outside_bound,
     good_clocks_degraded,
     unknown_without_cause,
+    false_cause,
+    rows_disagree,
     not_final,
     final_changed,
     loss_taken_back)
 // clang-format on
+
+/// What a right answer owes a path, and how much of it the rows did not give. A packet is owed a fate if it has no
+/// identical twin, its taps were healthy, and nothing rewrote it.
+struct Dues {
+  uint64_t packets = 0;
+  uint64_t undecided = 0;
+  uint64_t losses = 0;
+  uint64_t hidden_losses = 0;
+  uint64_t copies = 0;
+  uint64_t copies_in_sent = 0;
+
+  Dues& operator+=(const Dues& other);
+  /// Empty if 99.9% of the packets were decided, 99% of the losses found and 99% of the copies kept out of `sent`.
+  [[nodiscard]] std::string shortfall() const;
+};
 
 /// A packet counts once for each segment that it enters.
 struct Score {
@@ -42,13 +61,22 @@ struct Score {
   uint64_t distinct = 0;
   uint64_t distinct_undecided = 0;
 
+  /// A path is one segment of one direction.
+  Dues dues;
+  uint64_t paths = 0;
+  uint64_t short_paths = 0;
+  std::vector<std::string> shortfalls;  ///< The first few.
+
   std::map<Fault, uint64_t> faults;
   std::vector<std::string> examples;  ///< The first few of each fault.
 
   void report(Fault fault, const std::string& detail);
+  void add_path(const std::string& name, const Dues& path);
   Score& operator+=(const Score& other);
 
   [[nodiscard]] uint64_t wrong() const;
+  /// Fails if an answer was wrong, or a path fell short of its dues.
+  [[nodiscard]] Result<> outcome() const;
   [[nodiscard]] double decided_share() const;
   [[nodiscard]] double distinct_decided_share() const;
   /// Such as "2 false_loss, 1 missing_row", or "none".

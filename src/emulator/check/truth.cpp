@@ -45,8 +45,12 @@ std::vector<SegmentEnds> segments_of(const Route& route) {
   return segments;
 }
 
-RouteTruth::RouteTruth(const Emulation& emulation, const Route& route)
-    : emulation_(emulation), route_(route), segments_(segments_of(route)) {}
+RouteTruth::RouteTruth(const Emulation& emulation, const Route& route, const Mishaps& mishaps)
+    : emulation_(emulation),
+      route_(route),
+      troubles_(emulation, route, mishaps),
+      has_absences_(!mishaps.absences.empty()),
+      segments_(segments_of(route)) {}
 
 Passages RouteTruth::take(Second second) {
   const Nanos horizon = std::chrono::seconds(second + 1 - emulation_.start()) + widest_shift(emulation_);
@@ -90,13 +94,28 @@ void RouteTruth::file(const Packet& packet, const SegmentEnds& ends) {
   passage.flow = datagram_at(route_, packet, ends.near_stage).flow;
   passage.near_copies = static_cast<uint8_t>(near_frames - 1);
   passage.far_copies = static_cast<uint8_t>(std::max(0, far_frames - 1));
-  passage.delivered = left != never && left - entered <= std::chrono::milliseconds(emulation_.scenario().loss_wait_ms);
+  const Nanos loss_wait = std::chrono::milliseconds(emulation_.scenario().loss_wait_ms);
+  passage.delivered = left != never && left - entered <= loss_wait;
+  passage.borderline = left != never && left - entered > loss_wait / 4 &&
+                       std::chrono::abs(left - entered - loss_wait) <= troubles_.clock_doubt(ends);
+  passage.measurable = !packet.identical && !passage.borderline && troubles_.leave_measurable(packet, ends);
+  passage.witnessed = !has_absences_ || is_witnessed(packet);
   passage.identical = packet.identical;
+  passage.same_hash = packet.same_hash;
   passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;
   if (passage.delivered && far_frames > 0) passage.delay = left - entered;
   for (Second second = passage.first; second <= passage.last; ++second) {
     seconds_[second][static_cast<size_t>(ends.segment)].push_back(passage);
   }
+}
+
+bool RouteTruth::is_witnessed(const Packet& packet) const {
+  for (int stage = 0; stage < stage_count; ++stage) {
+    for (const size_t tap : route_.stages[stage]) {
+      if (sight(emulation_.taps()[tap], packet, stage).seen && !troubles_.is_absent(tap, packet.at[stage])) return true;
+    }
+  }
+  return false;
 }
 
 SecondRange seconds_of(const Emulation& emulation) {

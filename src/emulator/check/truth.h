@@ -3,18 +3,11 @@
 
 #include <map>
 
-#include "emulator/traffic.h"
-#include "results/row.h"
+#include "emulator/check/troubles.h"
 
 namespace sojourn::emulator {
 
 using results::Segment;
-
-struct SegmentEnds {
-  Segment segment;
-  int near_stage;
-  int far_stage;
-};
 
 /// The segments that exist on the route.
 [[nodiscard]] std::vector<SegmentEnds> segments_of(const Route& route);
@@ -27,8 +20,12 @@ struct Passage {
   uint8_t far_copies = 0;
   bool delivered = false;  ///< It reached the far stage within the loss wait, seen or not.
   bool identical = false;
+  bool same_hash = false;  ///< It differs from others only beyond the hashed bytes.
   bool watch_only = false;
   bool may_be_absent = false;  ///< It was seen only inside a merged frame.
+  bool measurable = false;     ///< Nothing keeps a right answer from deciding it.
+  bool borderline = false;     ///< The clocks cannot tell whether it was in time.
+  bool witnessed = true;       ///< A probe that was not absent saw it, at any stage.
   /// A right answer may put it in any one of these seconds. There are several only where the clock is not declared.
   Second first = 0;
   Second last = 0;
@@ -41,16 +38,21 @@ using Passages = std::array<std::vector<Passage>, match::segment_count>;
 class RouteTruth {
  public:
   /// `emulation` must outlive this.
-  RouteTruth(const Emulation& emulation, const Route& route);
+  RouteTruth(const Emulation& emulation, const Route& route, const Mishaps& mishaps = {});
+
+  [[nodiscard]] const Troubles& troubles() const { return troubles_; }
 
   /// Every passage that may belong to `second`. Ask for seconds in order.
   [[nodiscard]] Passages take(Second second);
 
  private:
   void file(const Packet& packet, const SegmentEnds& ends);
+  [[nodiscard]] bool is_witnessed(const Packet& packet) const;
 
   const Emulation& emulation_;
   const Route& route_;
+  Troubles troubles_;
+  bool has_absences_;
   std::vector<SegmentEnds> segments_;
   Tick next_tick_ = 0;
   std::vector<Packet> packets_;

@@ -1,0 +1,183 @@
+#include "emulator/check/troubles.h"
+
+#include <algorithm>
+
+namespace sojourn::emulator {
+namespace {
+
+/// A caught tap may be distrusted for about a second around its misses, and batches cut time into quarters of one.
+constexpr double distrust_s = 1.5;
+/// A verdict may look this much further back than the loss wait, for a twin or a slow packet's departure.
+constexpr double look_back_s = 4;
+/// Without a common clock, a delay is known only as well as the fastest packets' is, which take up to this long.
+constexpr Nanos unanchored_doubt = 700ms;
+
+Window around_step(const ClockRule& rule) {
+  const double size_s = std::abs(rule.step_ms) / 1e3;
+  return {rule.step_at_s - size_s, rule.step_at_s + size_s};
+}
+
+}  // namespace
+
+bool is_true_to_its_word(const Tap& tap) {
+  const ClockRule& rule = tap.clock.rule;
+  return rule.source == Source::declared && rule.offset_ms == 0 && rule.drift_ppm == 0 && rule.step_ms == 0;
+}
+
+Troubles::Troubles(const Emulation& emulation, const Route& route, const Mishaps& mishaps)
+    : emulation_(emulation),
+      route_(route),
+      loss_wait_s_(emulation.scenario().loss_wait_ms / 1e3),
+      thinned_(mishaps.thinned) {
+  for (const std::vector<size_t>& stage : route.stages) {
+    for (const size_t tap : stage) {
+      std::vector<Spell>& spells = spells_[tap] = spells_of(emulation.taps()[tap]);
+      if (mishaps.absences.contains(tap)) {
+        for (const Window& window : mishaps.absences.at(tap)) spells.push_back({Kind::absence, window});
+      }
+      for (const Window& window : mishaps.unsettled) spells.push_back({Kind::other_settings, window});
+      any_spell_ = any_spell_ || !spells.empty();
+    }
+  }
+  if (has_doubtful_clocks()) axis_error_s_ = emulation.scenario().axis_tolerance_ms / 1e3;
+}
+
+std::vector<Troubles::Spell> Troubles::spells_of(const Tap& tap) const {
+  std::vector<Spell> spells;
+  for (const TapRule& rule : tap.rules) {
+    if (rule.declared) spells.push_back({Kind::drops, rule});
+    if (rule.missed_share > 0) spells.push_back({rule.missed_share == 1 ? Kind::silence : Kind::misses, rule});
+    if (rule.offload) spells.push_back({Kind::offload, rule});
+  }
+  if (tap.framing.snap_length < FramingRule().snap_length) spells.push_back({Kind::cut_short, {}});
+  if (tap.clock.rule.step_ms != 0) spells.push_back({Kind::clock_step, around_step(tap.clock.rule)});
+  if (tap.clock.rule.source == Source::declared && !is_true_to_its_word(tap)) spells.push_back({Kind::false_clock, {}});
+  // With no steady frames, a capture begins and ends with the traffic, and falls silent with it.
+  if (!emulation_.scenario().traffic.chatter) spells.push_back({Kind::idleness, {}});
+  return spells;
+}
+
+Troubles::Span Troubles::around(Second second, double before_s, double after_s) const {
+  const auto from_s = static_cast<double>(second - emulation_.start());
+  return {from_s - before_s - axis_error_s_, from_s + 1 + after_s + axis_error_s_};
+}
+
+bool Troubles::has(size_t tap, std::initializer_list<Kind> kinds, Span span) const {
+  return std::ranges::any_of(spells_.at(tap), [&](const Spell& spell) {
+    return std::ranges::count(kinds, spell.kind) > 0 && spell.window.overlaps(span.from_s, span.until_s);
+  });
+}
+
+bool Troubles::has_any(size_t tap, Span span) const {
+  return std::ranges::any_of(spells_.at(tap),
+                             [&](const Spell& spell) { return spell.window.overlaps(span.from_s, span.until_s); });
+}
+
+bool Troubles::rewrites(const SegmentEnds& ends, Span span, const FlowKey* flow) const {
+  return std::ranges::any_of(route_.rules, [&](const PathRule& rule) {
+    const int hop = static_cast<int>(rule.hop);
+    return rule.rewrite != Rewrite::none && ends.near_stage <= hop && hop < ends.far_stage &&
+           rule.overlaps(span.from_s, span.until_s) && (flow == nullptr || emulator::rewrites(rule, *flow));
+  });
+}
+
+/// Other packets show that a stage missed some, but not always which of its taps did. So a healthy tap may be named
+/// beside its guilty partner, though never alone.
+bool Troubles::was_caught(int stage, const results::Row& row, Span span) const {
+  return std::ranges::any_of(route_.stages[stage], [&](size_t tap) {
+    const std::string& name = emulation_.taps()[tap].name;
+    return std::ranges::count(row.unknown_because, name, &match::Cause::probe) > 0 &&
+           has(tap, {Kind::misses, Kind::silence, Kind::offload, Kind::cut_short, Kind::clock_step, Kind::absence},
+               span);
+  });
+}
+
+bool Troubles::has_doubtful_clocks() const {
+  return !std::ranges::all_of(spells_, [&](auto& tap) { return is_true_to_its_word(emulation_.taps()[tap.first]); });
+}
+
+bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, const SegmentEnds& ends,
+                        Doubts doubts) const {
+  const auto is_named = [&](size_t tap) { return emulation_.taps()[tap].name == cause.probe; };
+  const int stage = std::ranges::any_of(route_.stages[ends.near_stage], is_named) ? ends.near_stage : ends.far_stage;
+  const auto named = std::ranges::find_if(route_.stages[stage], is_named);
+  if (named == route_.stages[stage].end()) return false;
+  const size_t tap = *named;
+  const Span span = around(row.time, loss_wait_s_ + look_back_s, loss_wait_s_ + distrust_s);
+  const Span wait = around(row.time, loss_wait_s_, loss_wait_s_);
+  const bool beyond_capture =
+      wait.from_s <= in_seconds(Emulation::capture_begin) || wait.until_s >= in_seconds(emulation_.capture_end());
+  switch (cause.reason) {
+    case Reason::capture_drops:
+      return has(tap, {Kind::drops}, span);
+    case Reason::offload:
+      return has(tap, {Kind::offload}, span);
+    case Reason::frames_cut_short:
+      return has(tap, {Kind::cut_short}, span);
+    case Reason::not_capturing:
+      return beyond_capture || has(tap, {Kind::absence, Kind::idleness}, span);
+    case Reason::spool_lost:
+    case Reason::retired:
+    case Reason::never_reported:
+      return has(tap, {Kind::absence}, span);
+    case Reason::clock_step:
+      return has(tap, {Kind::clock_step, Kind::absence}, span);
+    case Reason::tap_silent:
+      // A step forward leaves the same hole in a tap's stamps.
+      return has(tap, {Kind::silence, Kind::idleness}, span) ||
+             (emulation_.taps()[tap].clock.rule.step_ms > 0 && has(tap, {Kind::clock_step}, span));
+    case Reason::over_budget:
+      return row.one_in > emulation_.scenario().one_in || is_thinned(row.time);
+    case Reason::tap_missed_packets:
+      return was_caught(stage, row, span);
+    case Reason::packets_rewritten:
+      return rewrites(ends, span, nullptr);
+    case Reason::clock_uncertain:
+      return doubts.borderline || has_doubtful_clocks();
+    case Reason::identical_packets:
+      return doubts.twins;
+    case Reason::settings_differ:
+      return has(tap, {Kind::other_settings}, span);
+    case Reason::link_down:
+      return false;
+    default:
+      return has_any(tap, span);
+  }
+}
+
+bool Troubles::may_withhold(size_t tap, Second second) const {
+  return has(tap, {Kind::cut_short, Kind::clock_step, Kind::absence}, around(second, 0, 0));
+}
+
+bool Troubles::is_absent(size_t tap, Nanos time) const {
+  return has(tap, {Kind::absence}, around(emulation_.start() + time / 1s, 1, 1));
+}
+
+bool Troubles::is_thinned(Second second) const {
+  const Span span = around(second, loss_wait_s_ + look_back_s, loss_wait_s_ + distrust_s);
+  return std::ranges::any_of(thinned_,
+                             [&](const Window& window) { return window.overlaps(span.from_s, span.until_s); });
+}
+
+bool Troubles::leave_measurable(const Packet& packet, const SegmentEnds& ends) const {
+  const double entered_s = in_seconds(packet.at[ends.near_stage]);
+  const double margin_s = loss_wait_s_ + distrust_s + axis_error_s_;
+  const Span span{entered_s - margin_s, entered_s + margin_s};
+  if (rewrites(ends, span, &packet.sent.flow)) return false;
+  const auto is_troubled = [&](size_t tap) { return has_any(tap, span); };
+  return !any_spell_ || (std::ranges::none_of(route_.stages[ends.near_stage], is_troubled) &&
+                         std::ranges::none_of(route_.stages[ends.far_stage], is_troubled));
+}
+
+Nanos Troubles::clock_doubt(const SegmentEnds& ends) const {
+  if (axis_error_s_ > 0) return unanchored_doubt;
+  double largest_us = 0;
+  for (const int stage : {ends.near_stage, ends.far_stage}) {
+    for (const size_t tap : route_.stages[stage])
+      largest_us = std::max(largest_us, emulation_.taps()[tap].clock.rule.max_error_us);
+  }
+  // Each of two clocks may be off by its error, and a verdict must allow for as much again, and for rounding.
+  return from_millis(4 * largest_us / 1e3) + 5us;
+}
+
+}  // namespace sojourn::emulator

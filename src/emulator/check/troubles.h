@@ -1,0 +1,93 @@
+// What was truly wrong at a route's taps and on its hops, and when. It decides which of a row's excuses hold, and
+// which packets a right answer must decide.
+#pragma once
+
+#include <map>
+
+#include "emulator/traffic.h"
+#include "results/row.h"
+
+namespace sojourn::emulator {
+
+struct SegmentEnds {
+  results::Segment segment;
+  int near_stage;
+  int far_stage;
+};
+
+/// Faults that the scenario does not play, such as those of a simulated cluster.
+struct Mishaps {
+  /// For each tap by its index, when its probe's records may not have reached the collectors.
+  std::map<size_t, std::vector<Window>> absences;
+  /// When some probe kept fewer packets than the network file asks for.
+  std::vector<Window> thinned;
+  /// When the probes did not all run the same settings.
+  std::vector<Window> unsettled;
+};
+
+/// What the packets that entered a segment in one second were like.
+struct Doubts {
+  bool twins = false;       ///< Some were identical, or had copies.
+  bool borderline = false;  ///< One took so nearly the loss wait that the clocks cannot tell.
+};
+
+class Troubles {
+ public:
+  /// `emulation` must outlive this.
+  Troubles(const Emulation& emulation, const Route& route, const Mishaps& mishaps);
+
+  /// Whether the row's `cause` names something that did happen, near enough to the row's second to bear on it.
+  [[nodiscard]] bool bear_out(const match::Cause& cause, const results::Row& row, const SegmentEnds& ends,
+                              Doubts doubts) const;
+  /// Whether the tap's probe may have no record of some frames that the tap captured in `second`.
+  [[nodiscard]] bool may_withhold(size_t tap, Second second) const;
+  [[nodiscard]] bool is_absent(size_t tap, Nanos time) const;
+  [[nodiscard]] bool is_thinned(Second second) const;
+  /// Both stages' taps are healthy around the packet's time, and nothing between them rewrites its flow.
+  [[nodiscard]] bool leave_measurable(const Packet& packet, const SegmentEnds& ends) const;
+  /// How nearly a packet may take the loss wait before the stages' clocks cannot tell whether it was in time.
+  [[nodiscard]] Nanos clock_doubt(const SegmentEnds& ends) const;
+
+ private:
+  enum class Kind : uint8_t {
+    drops,
+    misses,
+    silence,
+    offload,
+    cut_short,
+    clock_step,
+    false_clock,
+    absence,
+    other_settings,
+    idleness
+  };
+  struct Spell {
+    Kind kind;
+    Window window;
+  };
+  struct Span {
+    double from_s;
+    double until_s;
+  };
+
+  [[nodiscard]] std::vector<Spell> spells_of(const Tap& tap) const;
+  [[nodiscard]] Span around(Second second, double before_s, double after_s) const;
+  [[nodiscard]] bool has(size_t tap, std::initializer_list<Kind> kinds, Span span) const;
+  [[nodiscard]] bool has_any(size_t tap, Span span) const;
+  [[nodiscard]] bool rewrites(const SegmentEnds& ends, Span span, const FlowKey* flow) const;
+  [[nodiscard]] bool was_caught(int stage, const results::Row& row, Span span) const;
+  [[nodiscard]] bool has_doubtful_clocks() const;
+
+  const Emulation& emulation_;
+  const Route& route_;
+  double loss_wait_s_;
+  /// How far from true time the two sites' probes may place a packet.
+  double axis_error_s_ = 0;
+  std::map<size_t, std::vector<Spell>> spells_;
+  std::vector<Window> thinned_;
+  bool any_spell_ = false;
+};
+
+[[nodiscard]] bool is_true_to_its_word(const Tap& tap);
+
+}  // namespace sojourn::emulator
