@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/blame.h"
 #include "base/scratch.h"
 #include "base/vectors.h"
 
@@ -122,9 +123,7 @@ class Tallier {
     if (!write_rows(sum_all ? std::span<const PlainFlow>() : std::span(plain_->flows.data(), plain_->flows.size())))
       return std::nullopt;
     entry_.path.counts = path_.counts;
-    for_each_node(timed_to, [&](Node to) {
-      if (clock_blame.empty()) clock_blame = timing_.bound(from_, to).blame;
-    });
+    for_each_node(timed_to, [&](Node to) { add_blame(clock_blame, timing_.bound(from_, to).blame); });
     return std::move(entry_);
   }
 

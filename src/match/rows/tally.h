@@ -9,7 +9,7 @@
 namespace sojourn::match {
 
 /// The rows of the packets that entered at `from`, whose own blindness during the second is `blind`. A packet that is
-/// not yet delivered, lost or unknown counts as pending. `clock_blame` is set if it is empty and a bound is degraded.
+/// not yet delivered, lost or unknown counts as pending. `clock_blame` gains the faults behind degraded bounds.
 [[nodiscard]] Entry tally_entry(const Window& window, Node from, const Followed& followed, const Timing& timing,
                                 std::span<const Blindness> blind, FlowIndex& flows, std::string& clock_blame);
 
