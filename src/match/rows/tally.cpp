@@ -224,28 +224,25 @@ class Tallier {
     return 1U << (known - causes_.begin());
   }
 
-  /// The probes to which delays have a finite bound, unless that is all to which there are delays.
+  /// The probes to which delays have a finite bound, if there are delays both with and without one.
   [[nodiscard]] std::optional<NodeSet> bounded_if_not_all() const {
     NodeSet all = path_.situation.timed_to;
     for (const Packet& packet : followed_.packets)
       all |= packet.sent->node == from_ && packet.delay_us ? only(packet.arrival->node) : 0;
     NodeSet bounded = 0;
     for_each_node(all, [&](Node to) { bounded |= timing_.bound(from_, to).delay_error ? only(to) : 0; });
-    return bounded == all ? std::nullopt : std::optional(bounded);
+    return bounded == all || bounded == 0 ? std::nullopt : std::optional(bounded);
   }
 
-  /// Delays to a probe whose clock has no finite bound cannot share a row with delays to any other probe.
+  /// Delays with no finite bound would rob the path's others of theirs. Flows drop them too, so that the rows agree.
   void drop_incomparable_delays(NodeSet bounded) {
-    const auto narrow = [&](NodeSet& to) { to = (to & bounded) != 0 ? to & bounded : to & -to; };
-    narrow(path_.situation.timed_to);
-    for (Timed& timed : timed_) {
-      if ((path_.situation.timed_to & timed.to) == 0) timed.to |= only(from_);
-      if (timed.row == no_row) continue;
-      NodeSet& kept = sums_[timed.row].situation.timed_to;
-      narrow(kept);
-      if ((kept & timed.to) == 0) --sums_[std::exchange(timed.row, no_row)].timed;
-    }
-    shares_delays_ = false;
+    path_.situation.timed_to &= bounded;
+    for (RowSum& sum : sums_) sum.situation.timed_to &= bounded;
+    std::erase_if(timed_, [&](const Timed& timed) {
+      const bool dropped = (timed.to & bounded) == 0;
+      if (dropped && timed.row != no_row) --sums_[timed.row].timed;
+      return dropped;
+    });
   }
 
   /// Each flow's delays lie together. The path's are those same ones, unless it has other packets than its flows.
@@ -347,7 +344,11 @@ class Tallier {
       circumstances.basis = std::max(circumstances.basis, bound.basis);
     });
     // The fastest packet may have left by another probe, so the offset between two clocks no longer cancels.
-    if (std::popcount(situation.timed_to) > 1) circumstances.variation_error = 2 * *circumstances.delay_error;
+    if (std::popcount(situation.timed_to) > 1) {
+      circumstances.variation_error = circumstances.delay_error
+                                          ? 2 * *circumstances.delay_error
+                                          : timing_.variation_error_across(from_, situation.timed_to);
+    }
 
     std::vector<Cause>& causes = circumstances.unknown_because;
     for (size_t index = 0; index < causes_.size(); ++index) {

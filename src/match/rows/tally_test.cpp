@@ -63,6 +63,29 @@ TEST(Tallies, RowsAreExactForEveryNumberOfPackets) {
   }
 }
 
+TEST(Tallies, APathTimesAsManyPacketsAsItsFlowsThoughTheSendersClockRunsFree) {
+  Lab lab({"ah", "bh1", "bh2"});
+  for (uint64_t id = 0; id < 400; ++id) {
+    const Bytes bytes{.id = id, .src_port = static_cast<uint16_t>(id % 2)};
+    lab.see("ah", id * 10ms, bytes);
+    lab.see(id % 2 == 0 ? "bh1" : "bh2", id * 10ms + (id % 2 == 0 ? 20ms : 35ms), bytes);
+  }
+  lab.tamper("ah", [](batch::Batch& batch) {
+    batch.header.clock.anchor.reset();
+    batch.header.clock.axis_error = 150ms;
+  });
+  Matcher matcher = lab.matcher();
+  const Entry entry = Lab::judge(matcher, 2).segments.at(0).entries.at(0);
+  Sum path;
+  path.add(entry, entry.path);
+  ASSERT_EQ(path.delays_us.size(), 100);
+  EXPECT_EQ(entry.flows.at(0).timed + entry.flows.at(1).timed, 100);
+  const Circumstances& circumstances = entry.circumstances.at(entry.path.circumstances);
+  EXPECT_EQ(circumstances.delay_error, std::nullopt);
+  EXPECT_LT(circumstances.variation_error, 2ms);
+  EXPECT_NEAR(path.delays_us.back() - path.delays_us.front(), 15'000, 2);
+}
+
 TEST(Tallies, PacketsThatArriveInAnUntimedSlotAreCountedAndNotTimed) {
   Lab lab;
   for (uint64_t id = 0; id < 90; ++id)

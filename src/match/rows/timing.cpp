@@ -1,7 +1,6 @@
 #include "match/rows/timing.h"
 
 #include <algorithm>
-#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "clock/site_memo.h"
@@ -86,12 +85,84 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(
     add_crossings(followed.plain);
     solve(followed.packets);
   }
+  if (!solution_->anchors_sufficed()) align_unbounded_delays(followed);
   for (Packet& packet : followed.packets) {
     if (packet.arrival == nullptr) continue;
     packet.delay_us =
         stopwatch(packet.sent->node, packet.arrival->node).delay_us(stamp_of(*packet.sent), stamp_of(*packet.arrival));
   }
   decide_borderline(followed);
+}
+
+Timing::Fastest Timing::fastest_delays(const Followed& followed) const {
+  Fastest fastest;
+  const auto note = [&](const Place& sent, const Place& arrival) {
+    const auto delay = stopwatch(sent.node, arrival.node).delay_us(stamp_of(sent), stamp_of(arrival));
+    if (!delay) return;
+    int32_t& least = fastest.try_emplace({sent.node, arrival.node}, *delay).first->second;
+    least = std::min(least, *delay);
+  };
+  for (const PlainPacket& packet : followed.plain.extremes()) note(packet.sent, packet.arrival);
+  for (const Packet& packet : followed.packets) {
+    if (packet.arrival != nullptr) note(*packet.sent, *packet.arrival);
+  }
+  return fastest;
+}
+
+/// Moves each such stopwatch into line with the first from the same probe.
+void Timing::align_unbounded_delays(const Followed& followed) {
+  std::optional<std::pair<std::pair<Node, Node>, int32_t>> first;
+  for (const auto& [ends, fastest_us] : fastest_delays(followed)) {
+    const auto [from, to] = ends;
+    if (bound(from, to).delay_error) continue;
+    if (!first || first->first.first != from) first = {ends, fastest_us};
+    // With nothing to tie the far clocks, the fastest packets are taken to be equal. Both were within the loss wait.
+    const Shift shift = to == first->first.second
+                            ? Shift()
+                            : shift_between(from, first->first.second, to)
+                                  .value_or(Shift{int64_t{first->second} - fastest_us, Micros(window_.loss_wait)});
+    const clock::Stopwatch own = stopwatch(from, to);
+    Aligned& aligned = aligned_.emplace_front(Aligned{from, to, shift.error, *own.arrival, own});
+    for (clock::Ruler::Line& line : aligned.arrival.lines) line.start += shift.us << clock::Ruler::fraction_bits;
+    aligned.stopwatch.arrival = &aligned.arrival;
+    for (int32_t* limit : {&aligned.stopwatch.least_us, &aligned.stopwatch.most_us})
+      *limit = static_cast<int32_t>(std::clamp<int64_t>(*limit + shift.us, INT32_MIN, INT32_MAX));
+  }
+}
+
+/// Takes one stamp of each probe, in the middle of the second. The two far ones are a known time apart, so the two
+/// delays from the near one must differ by that.
+std::optional<Timing::Shift> Timing::shift_between(Node from, Node first, Node to) const {
+  const auto elapsed = [&](Node earlier, Node later) -> std::optional<int64_t> {
+    const clock::Stopwatch& watch = solution_->stopwatch(places_[earlier], places_[later]);
+    const clock::Stamp middle{window_.own_slots.begin + slots_per_second / 2, 0};
+    const auto left = watch.departure->read(middle);
+    const auto arrived = watch.arrival->read(middle);
+    return left && arrived ? std::optional(*arrived - *left) : std::nullopt;
+  };
+  const auto tie = bound(first, to).delay_error;
+  const auto [to_first, between, direct] = std::array{elapsed(from, first), elapsed(first, to), elapsed(from, to)};
+  if (!tie || !to_first || !between || !direct) return std::nullopt;
+  // Each pair's bound covers drift among its own packets. This covers it from those stamps to any of them.
+  double drift_ppm = 0;
+  for (const Node node : {from, first, to}) {
+    const clock::Timeline& timeline = timelines_[places_[node]];
+    drift_ppm += timeline.stands_alone() ? 0 : timeline.probe().clock.max_drift_ppm;
+  }
+  const auto span = static_cast<double>(window_.end() - time_of(window_.own_slots.begin));
+  return Shift{(*to_first + *between - *direct) >> clock::Ruler::fraction_bits,
+               *tie + Micros(static_cast<int64_t>(2e-6 * drift_ppm * span) + 2)};
+}
+
+Nanos Timing::variation_error_across(Node from, NodeSet to) const {
+  Nanos error{};
+  for (const Aligned& aligned : aligned_) {
+    if (aligned.from != from || (to & only(aligned.to)) == 0) continue;
+    error += aligned.error + bound(from, aligned.to).variation_error;
+    to &= ~only(aligned.to);
+  }
+  // The stopwatch took neither the fastest nor the slowest packet to these, so they were not moved.
+  return to == 0 ? error : error + Micros(window_.loss_wait + 2 * window_.slack);
 }
 
 void Timing::include(Stage stage) {
@@ -160,17 +231,7 @@ void Timing::solve(std::span<const Packet> packets) {
 void Timing::decide_borderline(Followed& followed) const {
   if (std::ranges::find(followed.packets, Fate::borderline, &Packet::fate) == followed.packets.end()) return;
   // With no finite bound, a delay is still known to exceed the fastest one between the same two clocks.
-  boost::container::flat_map<std::pair<Node, Node>, int32_t> fastest;
-  const auto note = [&](const Place& sent, const Place& arrival) {
-    const auto delay = stopwatch(sent.node, arrival.node).delay_us(stamp_of(sent), stamp_of(arrival));
-    if (!delay) return;
-    int32_t& least = fastest.try_emplace({sent.node, arrival.node}, *delay).first->second;
-    least = std::min(least, *delay);
-  };
-  for (const PlainPacket& packet : followed.plain.extremes()) note(packet.sent, packet.arrival);
-  for (const Packet& packet : followed.packets) {
-    if (packet.arrival != nullptr) note(*packet.sent, *packet.arrival);
-  }
+  const Fastest fastest = fastest_delays(followed);
   for (Packet& packet : followed.packets) {
     if (packet.fate != Fate::borderline) continue;
     const clock::PairBound& pair = bound(packet.sent->node, packet.arrival->node);

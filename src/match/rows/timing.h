@@ -1,6 +1,9 @@
 // Gives a segment's packets their delays, through the clock solver.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <forward_list>
+
 #include "clock/solver.h"
 #include "match/fate/follow.h"
 #include "match/rows/witness_memo.h"
@@ -17,11 +20,34 @@ class Timing {
   [[nodiscard]] const clock::PairBound& bound(Node from, Node to) const {
     return solution_->bound(places_[from], places_[to]);
   }
+  /// The error of variation in a row whose delays are to several probes, and have no finite bound.
+  [[nodiscard]] Nanos variation_error_across(Node from, NodeSet to) const;
   [[nodiscard]] const clock::Stopwatch& stopwatch(Node from, Node to) const {
+    for (const Aligned& aligned : aligned_) {
+      if (aligned.from == from && aligned.to == to) return aligned.stopwatch;
+    }
     return solution_->stopwatch(places_[from], places_[to]);
   }
 
  private:
+  /// A stopwatch with no finite bound, moved so that it is off by as much as the others from the same probe.
+  struct Aligned {
+    Node from = 0;
+    Node to = 0;
+    Nanos error{};  ///< Of that move.
+    clock::Ruler arrival;
+    clock::Stopwatch stopwatch;
+  };
+
+  struct Shift {
+    int64_t us = 0;
+    Nanos error{};
+  };
+  using Fastest = boost::container::flat_map<std::pair<Node, Node>, int32_t>;
+
+  void align_unbounded_delays(const Followed& followed);
+  [[nodiscard]] std::optional<Shift> shift_between(Node from, Node first, Node to) const;
+  [[nodiscard]] Fastest fastest_delays(const Followed& followed) const;
   void include(Stage stage);
   void add_witnesses(Stage from, Stage to, size_t most);
   void add_witnesses_from_sites();
@@ -37,6 +63,7 @@ class Timing {
   boost::container::small_vector<clock::Timeline, 8> timelines_;
   std::vector<clock::Crossing> crossings_;
   std::optional<clock::Solution> solution_;
+  std::forward_list<Aligned> aligned_;
 };
 
 }  // namespace sojourn::match
