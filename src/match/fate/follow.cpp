@@ -18,14 +18,43 @@ class Follower {
     pick_out_plain_packets(blocks, {-window_.slack - 1, blind ? INT64_MIN : patience_.longest_timely_delay()});
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
-    for (const Group* group : others_) {
-      if (!follow_lone(*group)) twins_.follow(*group);
-    }
+    if (window_.segment == Segment::wan) follow_each_carriers_copy();
+    for (const Group* group : others_) follow(*group);
     followed_.open = patience_.open();
     return std::move(followed_);
   }
 
  private:
+  void follow(const Group& group) {
+    if (!follow_lone(group)) twins_.follow(group);
+  }
+
+  void follow_each_carriers_copy() {
+    if (std::has_single_bit(window_.route.stages[window_.from])) return;
+    Carriers carriers(window_);
+    std::erase_if(others_, [&](const Group* group) { return carriers.split(*group, followed_.shares); });
+    // Such packets are not plain, and may be all that shows a carrier's delays.
+    if (followed_.shares.size() >= Spread::fewest) add_witnesses();
+    for (const Share& share : followed_.shares) {
+      const size_t first = followed_.packets.size();
+      if (!share.group.within(window_.from, window_.own_slots).empty()) follow(share.group);
+      for (Packet& packet : std::span(followed_.packets).subspan(first)) {
+        if (packet.fate == Fate::missing) packet.fate = share.if_unseen;
+      }
+    }
+  }
+
+  void add_witnesses() {
+    // Odd, so as not to meet the same one of two carriers every time.
+    const size_t step = followed_.shares.size() / (4 * Spread::ample) | 1;
+    for (size_t index = 0; const Share& share : followed_.shares) {
+      const auto near = share.group.within(window_.from, window_.slots);
+      const auto far = share.group.within(window_.to, window_.slots);
+      if (index++ % step == 0 && near.size() == 1 && far.size() == 1)
+        survey_.segment().neighbours().add(share.group, near[0], far[0]);
+    }
+  }
+
   /// A range of delays that leaves out the plain packets whose delay is grossly odd, if there are any.
   std::optional<DelayRange> without_outliers() {
     Spread usual;
@@ -46,11 +75,10 @@ class Follower {
   }
 
   void pick_out_plain_packets(std::span<const Block> blocks, DelayRange delays) {
-    NodeSet doubling = 0;
-    for (const Block& block : blocks) doubling |= block.has_copies && doubles(block.node) ? only(block.node) : 0;
+    const auto copies = std::ranges::any_of(blocks, &Block::has_copies) ? near_copies() : ExtraFrames();
     others_.clear();
     others_.reserve(records_in(blocks) / 16 + 8);
-    followed_.plain.pick(window_, {delays, patience_.closed_before(), doubling, followed_.shedding}, others_);
+    followed_.plain.pick(window_, {delays, patience_.closed_before(), copies, followed_.shedding}, others_);
   }
 
   /// For one packet that arrived, perhaps seen by several probes of a stage. False if it is anything else.
@@ -65,7 +93,7 @@ class Follower {
 
     Packet packet{.sent = sent, .arrival = arrival, .group = &group, .fate = Fate::delivered};
     for (const Sighting& sighting : near) {
-      if (sighting.copies > 1 || (sighting.copies == 1 && !doubles(sighting.node))) return false;
+      if (sighting.copies > 0 && sighting.copies > near_copies()[sighting.node]) return false;
       packet.duplicates += sighting.copies + (&sighting != sent ? 1 : 0);
     }
     for (const Sighting& sighting : far) {
@@ -86,7 +114,7 @@ class Follower {
     return alike ? lone_sighting(sightings, habits.spread) : nullptr;
   }
 
-  bool doubles(Node near) { return (survey_.habits(window_.from).doubling & only(near)) != 0; }
+  const ExtraFrames& near_copies() { return survey_.habits(window_.from).copies; }
 
   Window& window_;
   const Track& track_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/fate/plain.h"
+#include "match/fate/twins/carriers.h"
 
 namespace sojourn::match {
 
@@ -9,6 +10,7 @@ namespace sojourn::match {
 struct Followed {
   PlainPackets plain;
   std::vector<Packet> packets;  ///< All the others.
+  std::list<Share> shares;      ///< Some of those point into these.
   Shedding shedding;
   /// Later slots could still change a packet's fate.
   bool open = false;

@@ -67,25 +67,11 @@ Time Custom::oddness(Time delay) const {
 }
 
 Neighbours::Neighbours(const Window& window, const Stretch& stretch, Time slowest, const Spells& blind)
-    : far_blind_(window.blindness(window.stage_of(stretch.track, stretch.to), window.slots)) {
-  const auto witness = [&](const Group& group, const Sighting& sent, const Sighting& arrival) {
-    const Time delay = arrival.at() - sent.at();
-    if (arrival.slot < window.witness_slots().begin || delay > slowest) return;
-    if (follows_a_missed_twin(blind, sent.at(), arrival.at(), window.slack)) return;
-    Hop& hop = hop_of(sent, arrival);
-    // Faster ones would have arrived unseen, so this one says nothing of the least delay.
-    const auto hid_faster_ones = [&](const Blindness& span) {
-      return span.nodes == only(arrival.node) && span.end <= arrival.at() && is_long(span);
-    };
-    const bool survived = far_blind_.find(sent.at(), arrival.at(), hid_faster_ones) != nullptr;
-    hop.spread.include({{delay, delay}, survived ? 0U : 1U});
-    if (survived) return;
-    // Packets that are lost just before such a spell, and sent again in it after the same timeout, would all agree.
-    const auto hides_many = [&](const Blindness& span) { return span.begin > sent.at() && is_long(span); };
-    if (blind.find(sent.at(), arrival.at(), hides_many) != nullptr) return;
-    if (std::ranges::count(hop.witnesses, group.flow, &Witness::flow) == 0) hop.first_of_each_flow.push_back(&group);
-    hop.witnesses.push_back({delay, group.flow});
-  };
+    : window_(window),
+      slowest_(slowest),
+      blind_(blind),
+      far_blind_(window.blindness(window.stage_of(stretch.track, stretch.to), window.slots)) {
+  const auto witness = std::bind_front(&Neighbours::add, this);
   sent_in_ = {window.own_slots.begin - neighbouring_slots,
               std::min(window.own_slots.end + neighbouring_slots, window.slots.end)};
   for_each_lone_group(stretch, sent_in_, most_witnesses, witness);
@@ -95,6 +81,25 @@ Neighbours::Neighbours(const Window& window, const Stretch& stretch, Time slowes
   // The path is quiet, or most of its packets have twins.
   sent_in_ = window.witness_slots();
   for_each_lone_group(stretch, sent_in_, most_witnesses * (Spread::ample / (found + 1)), witness);
+}
+
+void Neighbours::add(const Group& group, const Sighting& sent, const Sighting& arrival) {
+  const Time delay = arrival.at() - sent.at();
+  if (arrival.slot < window_.witness_slots().begin || delay > slowest_) return;
+  if (follows_a_missed_twin(blind_, sent.at(), arrival.at(), window_.slack)) return;
+  Hop& hop = hop_of(sent, arrival);
+  // Faster ones would have arrived unseen, so this one says nothing of the least delay.
+  const auto hid_faster_ones = [&](const Blindness& span) {
+    return span.nodes == only(arrival.node) && span.end <= arrival.at() && is_long(span);
+  };
+  const bool survived = far_blind_.find(sent.at(), arrival.at(), hid_faster_ones) != nullptr;
+  hop.spread.include({{delay, delay}, survived ? 0U : 1U});
+  if (survived) return;
+  // Packets that are lost just before such a spell, and sent again in it after the same timeout, would all agree.
+  const auto hides_many = [&](const Blindness& span) { return span.begin > sent.at() && is_long(span); };
+  if (blind_.find(sent.at(), arrival.at(), hides_many) != nullptr) return;
+  if (std::ranges::count(hop.witnesses, group.flow, &Witness::flow) == 0) hop.first_of_each_flow.push_back(&group);
+  hop.witnesses.push_back({delay, group.flow});
 }
 
 Neighbours::Hop& Neighbours::hop_of(const Place& sent, const Place& arrival) {

@@ -64,6 +64,8 @@ class Neighbours {
   /// Leaves out packets slower than `slowest`. `blind` is when the first stage may have let a twin pass.
   Neighbours(const Window& window, const Stretch& stretch, Time slowest, const Spells& blind);
 
+  /// One more, before any question is asked.
+  void add(const Group& group, const Sighting& sent, const Sighting& arrival);
   /// Widens the spread, whose sample may have missed this packet.
   void stretch_to(const PlainPacket& packet);
 
@@ -91,6 +93,9 @@ class Neighbours {
 
   Hop& hop_of(const Place& sent, const Place& arrival);
 
+  const Window& window_;
+  Time slowest_;
+  const Spells& blind_;
   Spells far_blind_;
   SlotRange sent_in_;
   std::vector<Hop> hops_;

@@ -10,6 +10,9 @@ struct DelayRange {
   Time most = 0;
 };
 
+/// For each probe.
+using ExtraFrames = std::array<uint8_t, node_count>;
+
 inline constexpr uint8_t tcp = 6;
 inline constexpr uint8_t udp = 17;
 

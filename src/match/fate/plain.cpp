@@ -49,7 +49,7 @@ class EntryPicker {
   EntryPicker(const Window& window, const PlainRules& rules, Node node, PlainTrip* trips, Scratch& scratch,
               std::vector<const Group*>& others)
       : window_(window),
-        test_{rules, window.slots.begin, window.one_in_log2(node), rules.doubling >> node & 1},
+        test_{rules, window.slots.begin, window.one_in_log2(node), rules.copies[node]},
         others_(others),
         scratch_(scratch),
         trips_(trips),

@@ -12,7 +12,7 @@ namespace sojourn::match {
 struct PlainRules {
   DelayRange delays;
   Time closed_before = 0;
-  NodeSet doubling = 0;  ///< A packet may have one copy at these near probes.
+  ExtraFrames copies{};  ///< A packet may have so many at each near probe.
   Shedding shedding;
 };
 

@@ -1,4 +1,6 @@
 // Copies of one packet, made by a tap or by the network.
+#include <random>
+
 #include "match/fate/twins/delays_test.h"
 
 namespace sojourn::match::lab {
@@ -202,6 +204,93 @@ TEST(Copies, TheNetworksCopyIsADuplicateInEveryLaterSegment) {
   EXPECT_EQ(lab.sum(Segment::wan).counts, (Counts{.delivered = 100, .duplicates = 1}));
   EXPECT_THAT(lab.sum(Segment::wan).delays_us, all_near(100, 20'000));
   EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.delivered = 100, .duplicates = 2}));
+}
+
+TEST(Copies, OneThatTrailsByFarIsADuplicateInIngressToo) {
+  for (const auto& [delay, trail] : {std::pair(20ms, 400ms), {300ms, 400ms}, {800ms, 400ms}, {300ms, 900ms}}) {
+    for (const auto& [gap, one_in] : {std::pair(10ms, 1), {10ms, 10}, {400ms, 2}}) {
+      for (const Nanos captured_until : {8s + delay + trail + 100ms, 20'000ms}) {
+        SCOPED_TRACE(fmt::format("{} {} {} {} {}", delay / 1ms, trail / 1ms, gap / 1ms, one_in, captured_until / 1ms));
+        Lab lab({"ae", "ah", "bh", "be"});
+        for (const char* probe : {"ae", "ah", "bh", "be"}) {
+          lab.blind(probe, -30s, 0s, Reason::not_capturing);
+          lab.blind(probe, captured_until, 30s, Reason::not_capturing);
+        }
+        uint32_t packets = 0;
+        uint32_t copies = 0;
+        for (Nanos sent = 1ms; sent < 8s; sent += gap, ++packets) {
+          lab.see("ae", sent - 50us, {packets});
+          lab.cross(sent, delay, {packets});
+          lab.see("be", sent + delay + 50us, {packets});
+          if (packets % one_in != 0) continue;
+          lab.see("bh", sent + delay + trail, {packets});
+          lab.see("be", sent + delay + trail + 50us, {packets});
+          ++copies;
+        }
+        // The first few may be twins of packets from before the capture.
+        const uint32_t proven = lab.sum(Segment::wan).counts.duplicates;
+        EXPECT_GE(proven, gap == 10ms ? copies * 3 / 4 : 2);
+        const Counts ingress = lab.sum(Segment::ingress).counts;
+        EXPECT_EQ(ingress.delivered, packets);
+        EXPECT_LE(ingress.sent(), packets + copies - proven);
+      }
+    }
+  }
+}
+
+TEST(Copies, ADoublingTapThatOverrunsStillCountsEachPacketOnce) {
+  for (const uint64_t dropped_in_ten : {1, 3, 5, 8}) {
+    for (const bool both_ends : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} {}", dropped_in_ten, both_ends));
+      Lab lab;
+      lab.blind("ah", 2s, 7s);
+      if (both_ends) lab.blind("bh", 2s, 7100ms);
+      std::mt19937_64 random(dropped_in_ten);
+      const auto frames_at = [&](const char* probe, Nanos time, uint64_t id, bool overruns) {
+        uint32_t frames = 0;
+        for (const Nanos copy : {0us, 10us}) {
+          if (overruns && random() % 10 < dropped_in_ten) continue;
+          lab.see(probe, time + copy, {id, static_cast<uint16_t>(id % 20)});
+          ++frames;
+        }
+        return frames;
+      };
+      uint32_t seen = 0;
+      for (uint64_t n = 0; n < 1600; ++n) {
+        const Nanos sent = n * 5ms + 1ms;
+        const bool overruns = sent > 2s && sent < 7s;
+        seen += frames_at("ah", sent, n, overruns) > 0 ? 1 : 0;
+        frames_at("bh", sent + 20ms, n, overruns && both_ends);
+      }
+      EXPECT_EQ(lab.sum().counts.sent(), seen);
+      EXPECT_EQ(lab.sum().counts.lost, 0);
+    }
+  }
+}
+
+TEST(Copies, TapsThatSeeEveryFrameSeveralTimesCountItOnce) {
+  for (const auto& [near, far] : {std::pair(3U, 3U), {4U, 3U}, {2U, 5U}, {3U, 2U}}) {
+    for (const Nanos gap : {2ms, 10ms}) {
+      Lab lab;
+      for (uint64_t n = 0; n < 60; ++n) {
+        const Nanos sent = 2s + n * gap - 7us;
+        for (uint32_t copy = 0; copy < near; ++copy) lab.see("ah", sent + copy * 5us, {n});
+        for (uint32_t copy = 0; copy < far && n % 20 != 7; ++copy) lab.see("bh", sent + 20ms + copy * 5us, {n});
+      }
+      const uint32_t duplicates = 60 * (near - 1) + 57 * (far - 1);
+      EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 57, .lost = 3, .duplicates = duplicates})) << near << far;
+      EXPECT_THAT(lab.sum().delays_us, all_near(57, 20'000));
+    }
+  }
+}
+
+TEST(Copies, RunsOfThreeAreNoCopiesWhileOtherPacketsComeAlone) {
+  Lab lab;
+  for (uint64_t n = 0; n < 600; ++n) {
+    for (int frame = 0; frame < 3; ++frame) lab.cross(n * 10ms + frame * 50us + 1ms, 20ms, {n});
+    if (n % 50 == 0) lab.cross(n * 10ms + 5ms, 20ms, {1000 + n, 9});
+  }
+  EXPECT_EQ(lab.flow().counts.sent(), 1800);
 }
 
 TEST(Copies, ATwinInTheNextSecondIsNotTakenForTheCopyThatPrecedesIt) {

@@ -1,13 +1,16 @@
 #include "match/fate/twins/habits.h"
 
 #include <algorithm>
+#include <boost/container/flat_map.hpp>
 
 #include "match/fate/lone.h"
+#include "match/fate/spells.h"
 
 namespace sojourn::match {
 namespace {
 
 constexpr size_t most_votes = 32;
+constexpr size_t many_votes = 512;
 /// So many packets show a tap's habit without help from its other lanes.
 constexpr uint32_t convincing_votes = 4;
 /// Identical packets sprayed over a stage's probes look mirrored too, but are far rarer than one packet in this many.
@@ -18,15 +21,17 @@ constexpr size_t copied_share = 16;
 constexpr size_t convincing_copies = 8;
 constexpr size_t copies_for_each_exception = 3;
 
-struct DoublingVotes {
-  std::array<uint32_t, node_count> doubled{};
-  std::array<uint32_t, node_count> single{};
+/// A tap that drops frames leaves fewer copies of many packets. So many of those count as one against its habit.
+constexpr uint32_t overruns_for_a_vote = 16;
+constexpr size_t most_frames = 8;
 
-  /// `is_a_run` is asked only if other probes saw the same bytes.
-  void count(std::span<const Sighting> sightings, const Block& block, const std::predicate auto& is_a_run) {
-    const Sighting& own = *std::ranges::find_if(sightings, [&](const Sighting& sighting) {
-      return sighting.slot == block.slot && sighting.node == block.node;
-    });
+/// How many frames one probe has of each packet.
+struct FrameVotes {
+  std::array<uint32_t, most_frames + 2> frames{};  ///< By their number. The last is for what no tap's copies explain.
+  std::array<uint32_t, most_frames + 2> while_dropping{};
+  std::array<uint32_t, most_frames + 2> apart{};
+
+  void count(std::span<const Sighting> sightings, const Sighting& own, bool dropping) {
     uint32_t close_records = 0;
     uint32_t close = 0;
     uint32_t run = 0;
@@ -37,11 +42,26 @@ struct DoublingVotes {
       close += apart <= side_by_side ? 1 + sighting.copies : 0;
       close_records += apart <= side_by_side ? 1 : 0;
     }
-    const auto elsewhere = [&](const Sighting& sighting) { return sighting.node != own.node; };
-    if (close == 2 && run == 2)
-      ++(std::ranges::any_of(sightings, elsewhere) && is_a_run() ? single : doubled)[own.node];
     // A probe folds a flood into pairs too, but they follow one another.
-    if (close % 2 == 1 || run % 2 == 1 || close_records > 2) ++single[own.node];
+    if (close_records > 2) return void(++frames.back());
+    if (close > most_frames) return;
+    ++frames[close];
+    if (dropping) ++while_dropping[close];
+    // Twins that are stamped apart must not win for want of a vote against them.
+    if (close < run || (dropping && close_records > 1)) ++apart[close];
+  }
+
+  /// For and against a habit of `count` frames. Twins have a multiple of it.
+  [[nodiscard]] std::pair<uint32_t, uint32_t> tally(size_t count) const {
+    uint32_t against = frames.back();
+    uint32_t overruns = 0;
+    for (size_t other = 1; other <= most_frames; ++other) {
+      if (other % count == 0) continue;
+      const uint32_t excused = other < count ? while_dropping[other] : 0;
+      against += frames[other] - excused;
+      overruns += excused;
+    }
+    return {frames[count] - apart[count], against + overruns / overruns_for_a_vote};
   }
 };
 
@@ -71,6 +91,66 @@ bool was_a_run_before(Window& window, const Group& group, Stage stage) {
   return false;
 }
 
+/// Whether nearly all of a stage's records have copies, on all its lanes. A slot's edge may split one off.
+bool copies_every_frame(const Window& window, Stage stage) {
+  uint64_t records = 0;
+  uint64_t copied = 0;
+  uint64_t overrun = 0;
+  for_each_node(window.route.stages[stage], [&](Node node) {
+    for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+      records += held.header->records;
+      copied += held.header->doubled_records;
+      if (std::ranges::count(held.header->unhealthy, Reason::capture_drops, &batch::Unhealthy::reason) > 0)
+        overrun += held.header->records - held.header->doubled_records;
+    }
+  });
+  return copied >= copied_share && copied_share * (records - copied - overrun) <= records;
+}
+
+ExtraFrames copies_made_at(Window& window, Stage stage) {
+  const Track& track = *window.route.track;
+  const Spells blind(window.blindness(stage, window.slots));
+  boost::container::flat_map<Node, FrameVotes> votes;
+  const auto vote = [&](const Group& group, const Block& block) {
+    const SlotRange around{std::max(block.slot - 1, window.slots.begin), std::min(block.slot + 2, window.slots.end)};
+    const auto seen = group.within(stage, around);
+    const Sighting& own = *std::ranges::find_if(
+        seen, [&](const Sighting& sighting) { return sighting.slot == block.slot && sighting.node == block.node; });
+    const bool shared = std::ranges::any_of(seen, [&](const Sighting& other) { return other.node != own.node; });
+    if (shared && own.copies == 1 && was_a_run_before(window, group, stage)) return void(++votes[own.node].frames[1]);
+    const auto overruns = [&](const Blindness& span) {
+      return span.nodes == only(own.node) && span.reason == Reason::capture_drops;
+    };
+    votes[own.node].count(seen, own, blind.find(own.at(), own.at(), overruns) != nullptr);
+  };
+  for_each_voter(window, stage, vote);
+  const auto is_in_doubt = [&](const auto& probe) {
+    const auto& [frames, dropping] = std::tie(probe.second.frames, probe.second.while_dropping);
+    return (dropping[1] > 0 && std::ranges::any_of(track.blocks(stage, window.own_slots), &Block::has_copies)) ||
+           frames[1] + frames[2] == 0;
+  };
+  if (std::ranges::any_of(votes, is_in_doubt)) {
+    votes.clear();
+    for_each_sample(track.blocks(stage, window.slots), many_votes, vote);
+  }
+  ExtraFrames copies{};
+  for_each_node(window.route.stages[stage], [&](Node node) {
+    const auto [doubled, single] = votes[node].tally(2);
+    if (doubled >= 2 * single + (doubles_other_lanes(window, node) ? 0 : convincing_votes)) copies[node] = 1;
+  });
+  // Runs of identical acknowledgements look the same, so both of the segment's stages must show nothing else.
+  for (size_t count = 3; count <= most_frames; ++count) {
+    const auto shows_another = [&](const auto& probe) { return probe.second.tally(count).second > 0; };
+    if (std::ranges::any_of(votes, shows_another)) continue;
+    for (const auto& [node, vote] : votes) {
+      if (vote.tally(count).first >= convincing_votes && copies_every_frame(window, window.from) &&
+          copies_every_frame(window, window.to) && copies_every_frame(window, stage))
+        copies[node] = count - 1;
+    }
+  }
+  return copies;
+}
+
 Lag lag_of(const Window& window, Stage stage, const Group& group) {
   const auto node_of = [](const Sighting& sighting) -> Node { return sighting.node; };
   const auto [low, high] = std::ranges::minmax(group.within(stage, window.slots), {}, node_of);
@@ -90,9 +170,7 @@ std::vector<const Group*> with_a_steady_lag(const Window& window, Stage stage, s
 
 /// The sampled packets that passed several of the stage's probes, if that is its habit. Otherwise none.
 std::vector<const Group*> mirrored_packets(Window& window, Stage stage, const Habits& habits) {
-  const auto is_one_frame = [&](const Sighting& sighting) {
-    return sighting.copies <= (habits.doubling >> sighting.node & 1);
-  };
+  const auto is_one_frame = [&](const Sighting& sighting) { return sighting.copies <= habits.copies[sighting.node]; };
   std::vector<const Group*> mirrored;
   size_t all = 0;
   for_each_voter(window, stage, [&](const Group& group, const Block&) {
@@ -141,16 +219,7 @@ Habits habits_of(Window& window, Stage stage) {
   const Time at_once = in_micros(batch::fold_window) + doubt;
   Habits habits{.spread = copy_spacing + doubt};
   if (at_once <= side_by_side) habits.at_once = at_once;
-  DoublingVotes votes;
-  for_each_voter(window, stage, [&](const Group& group, const Block& block) {
-    const SlotRange around{std::max(block.slot - 1, window.slots.begin), std::min(block.slot + 2, window.slots.end)};
-    votes.count(group.within(stage, around), block, [&] { return was_a_run_before(window, group, stage); });
-  });
-  for_each_node(window.route.stages[stage], [&](Node node) {
-    if (votes.doubled[node] < 2 * votes.single[node]) return;
-    const bool convinced = votes.doubled[node] >= 2 * votes.single[node] + convincing_votes;
-    if (convinced || doubles_other_lanes(window, node)) habits.doubling |= only(node);
-  });
+  habits.copies = copies_made_at(window, stage);
   Time widest = 0;
   const std::vector<const Group*> mirrored = mirrored_packets(window, stage, habits);
   if (!habits.at_once) {
@@ -181,7 +250,7 @@ NodeSet probes_that_copy(const Window& window, const Habits& far) {
       const auto sent = group.within(window.from, window.slots);
       if (sent.size() > 1 || sent[0].copies == 0) return;
       const Sighting* arrival = lone_sighting(group.within(window.to, window.slots), far.mirrored ? far.spread : -1);
-      ++(arrival != nullptr && arrival->copies <= (far.doubling >> arrival->node & 1) ? vote.copied : vote.exceptions);
+      ++(arrival != nullptr && arrival->copies <= far.copies[arrival->node] ? vote.copied : vote.exceptions);
     });
   }
   NodeSet copying = 0;

@@ -1,7 +1,7 @@
 // How a stage's taps treat ordinary packets, which tells their copies from identical packets.
 #pragma once
 
-#include "match/input/window.h"
+#include "match/fate/packet.h"
 
 namespace sojourn::match {
 
@@ -26,7 +26,7 @@ struct Lag {
 };
 
 struct Habits {
-  NodeSet doubling = 0;   ///< Probes that see every packet twice.
+  ExtraFrames copies{};   ///< How many each probe makes of every packet.
   bool mirrored = false;  ///< Packets often pass more than one of its probes.
   Time spread = 0;        ///< Two probes' sightings of one packet are no further apart.
   Time mirror_gap = 0;    ///< The same, as far as mirrored packets show.

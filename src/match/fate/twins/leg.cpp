@@ -147,7 +147,10 @@ const Pairing& Leg::pair(const Group& group, std::span<const Passage> senders, s
   const auto seen_early = [&](std::span<const Passage> passages) {
     return !passages.empty() && passages.front().at < time_of(window_.witness_slots().begin);
   };
-  rules.senders_known_from = seen_early(senders) || seen_early(arrivals) ? window_.begin() : INT64_MIN;
+  rules.senders_known_from = (senders.size() > 1 && seen_early(senders)) ||
+                                     (seen_early(arrivals) && (senders.size() != 1 || arrivals[0].at < senders[0].at))
+                                 ? window_.begin()
+                                 : INT64_MIN;
 
   const Rivals::Contest contest = rivals_.contest(senders, arrivals, rules, custom);
   doubt_ = contest.doubt;

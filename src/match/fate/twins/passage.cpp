@@ -33,7 +33,7 @@ class PassageFinder {
       const bool may_mirror = !same_probe && habits_.mirrored && apart <= habits_.mirror_gap;
       const bool is_unusual = may_mirror && habits_.is_unusual({sighting, *earlier.sighting});
       unclear |= is_unusual;
-      if (same_probe ? (awaiting_copy_[index] & node) != 0 : may_mirror && !is_unusual) original = index;
+      if (same_probe ? copies_due_[index][sighting.node] > 0 : may_mirror && !is_unusual) original = index;
       if (original == index && same_probe) break;
     }
     if (original == passages_.size()) {
@@ -43,18 +43,18 @@ class PassageFinder {
                            .doubtful = doubtful,
                            .unclear = unclear,
                            .folded = folded});
-      awaiting_copy_.push_back(node & habits_.doubling);
+      copies_due_.push_back(habits_.copies);
       return;
     }
+    if ((passages_[original].seen_by & node) != 0) --copies_due_[original][sighting.node];
     passages_[original].seen_by |= node;
     ++passages_[original].copies;
-    awaiting_copy_[original] ^= node & habits_.doubling;
   }
 
  private:
   const Habits& habits_;
   std::vector<Passage>& passages_;
-  boost::container::small_vector<NodeSet, 16> awaiting_copy_;  // For each passage, the probes yet to double it.
+  boost::container::small_vector<ExtraFrames, 16> copies_due_;  // For each passage.
 };
 
 }  // namespace

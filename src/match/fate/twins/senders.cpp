@@ -13,7 +13,7 @@ bool are_mirror_images(const Habits& habits, std::span<const Passage> senders) {
 bool are_one_taps_copies(Survey& survey, const Habits& habits, std::span<const Passage> senders) {
   const NodeSet probe = senders[0].seen_by;
   return nodes_of(senders) == probe && senders.back().at - senders[0].at <= in_micros(batch::fold_window) &&
-         (habits.doubling & probe) == 0 && (survey.copying_probes() & probe) != 0;
+         habits.copies[senders[0].sighting->node] == 0 && (survey.copying_probes() & probe) != 0;
 }
 
 /// No earlier stage can tell the first one's copies from packets, so the far stage is asked.

@@ -42,7 +42,7 @@ void TwinFollower::count_flood(const Group& group, std::span<const Sighting> own
   for (const Sighting& sighting : own) {
     if (near.mirrored && sighting.node != own.front().node) continue;
     const uint32_t frames = 1 + sighting.copies + window_.route.track->unrecorded(sighting);
-    const uint32_t copies = (near.doubling & only(sighting.node)) != 0 ? frames / 2 : 0;
+    const uint32_t copies = frames * near.copies[sighting.node] / (near.copies[sighting.node] + 1);
     packets_.push_back({.sent = &sighting, .group = &group, .count = frames - copies, .duplicates = copies});
     packets_.back().give_up(Reason::identical_packets, only(sighting.node));
   }
@@ -128,7 +128,7 @@ void TwinFollower::contest(Packet& packet) {
   // Where the near tap dropped frames, a far copy may be a twin of which it has no record.
   const bool may_be_two = !doubt && packet.arrival->copies > packet.sent->copies &&
                           segment.may_have_missed_a_twin_of(*packet.sent) &&
-                          (survey_.habits(window_.to).doubling & only(packet.arrival->node)) == 0;
+                          survey_.habits(window_.to).copies[packet.arrival->node] == 0;
   if (may_be_two) packet.duplicates -= packet.arrival->copies;
   if (may_be_two || (!doubt && segment.may_have_missed_the_first_copy(*packet.sent, *packet.arrival))) {
     packet.arrival = nullptr;

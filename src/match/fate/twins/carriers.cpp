@@ -1,0 +1,149 @@
+#include "match/fate/twins/carriers.h"
+
+#include "match/fate/lone.h"
+#include "match/fate/spells.h"
+
+namespace sojourn::match {
+namespace {
+
+constexpr size_t most_votes = 96;
+/// So many packets that all fare alike are no coincidence of twins.
+constexpr size_t convincing_votes = 8;
+/// Two taps' views of one frame keep their distance this well, from one frame to the next.
+constexpr Time steady_lag = 100;
+
+/// How long after the group's lowest probe the highest one saw it.
+Time lag_of(std::span<const Sighting> sightings) {
+  const auto [low, high] = std::ranges::minmax(sightings, {}, [](const Sighting& seen) -> Node { return seen.node; });
+  return high.at() - low.at();
+}
+
+}  // namespace
+
+/// By packets that each probe saw once at most, in both directions.
+struct Carriers::Votes {
+  size_t all = 0;
+  size_t astray = 0;  ///< Seen to arrive on a carrier by which they did not leave.
+  size_t apart = 0;   ///< Arrived twice, each copy at a delay of its own.
+  size_t alike = 0;   ///< Arrived twice, as two taps would see one frame.
+  size_t halved = 0;  ///< Left twice and arrived once.
+  Set halved_by = 0;
+  Set working = 0;    ///< Something arrived by these.
+  Set exclusive = 0;  ///< Their frames have passed the near site unseen by any other carrier's tap.
+};
+
+Carriers::Carriers(const Window& window) : window_(window) {
+  const Route& route = window.route;
+  const NodeSet near = route.stages[window.from];
+  const NodeSet far = route.stages[window.to];
+  for_each_node(near, [&](Node first) {
+    const std::string& name = route.taps[first].probe->carrier;
+    if (name.empty() || carrier_of_[first] != 0) return;
+    NodeSet taps = 0;
+    for_each_node(near | far, [&](Node node) { taps |= route.taps[node].probe->carrier == name ? only(node) : 0; });
+    for_each_node(taps, [&](Node node) { carrier_of_[node] = only(first); });
+    if ((taps & far) == 0) unmatched_ |= only(first);
+  });
+}
+
+/// 0 if any of them is on none.
+Carriers::Set Carriers::carriers_of(std::span<const Sighting> sightings) const {
+  Set carriers = 0;
+  for (const Sighting& sighting : sightings) {
+    if (carrier_of_[sighting.node] == 0) return 0;
+    carriers |= carrier_of_[sighting.node];
+  }
+  return carriers;
+}
+
+void Carriers::vote(bool forward, Votes& votes) const {
+  const Stretch way = (forward ? forward_stretch : reverse_stretch)(window_, window_.from, window_.to);
+  const Spells entry_blind(window_.blindness(forward ? window_.from : window_.to, window_.slots));
+  const Spells exit_blind(window_.blindness(forward ? window_.to : window_.from, window_.slots));
+  const SlotRange sent_in{window_.witness_slots().begin, window_.own_slots.end};
+  std::optional<Time> last_change;
+  for_each_sample(way.track.blocks(way.from, sent_in), most_votes, [&](const Group& group, const Block& block) {
+    const auto near = group.within(way.from, way.slots);
+    const auto far = group.within(way.to, way.slots);
+    const Sighting* sent = lone_sighting(near, copy_spacing + way.slack);
+    const Sighting* arrival = lone_sighting(far, window_.loss_wait);
+    if (sent == nullptr || arrival == nullptr || sent->node != block.node || !way.shedding.keeps(group, *sent)) return;
+    const Set left = carriers_of(near);
+    const Set came = carriers_of(far);
+    const auto saw_all = [&](const Spells& blind, Time at) { return !blind.find(at - way.slack, at + way.slack); };
+    const bool entry_saw_all = saw_all(entry_blind, sent->at());
+    const bool exit_saw_all = saw_all(exit_blind, arrival->at()) && arrival->at() + way.slack < window_.end();
+    if (left == 0 || came == 0) return;
+    ++votes.all;
+    votes.working |= came;
+    const Set at_near_site = forward ? left : came;
+    if (std::has_single_bit(at_near_site) && (forward ? entry_saw_all : exit_saw_all)) votes.exclusive |= at_near_site;
+    const bool is_astray = entry_saw_all && (came & ~left) != 0;
+    if (is_astray) {
+      ++votes.astray;
+    } else if (!std::has_single_bit(came)) {
+      const Time change = std::abs(lag_of(far)) - std::abs(lag_of(near));
+      const bool jitters = left == came && std::abs(change - last_change.value_or(change)) > steady_lag;
+      const bool is_apart = jitters || std::abs(change) > 2 * way.slack + steady_lag;
+      ++(is_apart ? votes.apart : left == came ? votes.alike : votes.astray);
+      last_change = change;
+    } else if (!std::has_single_bit(left) && exit_saw_all && forward) {
+      ++votes.halved;
+      votes.halved_by |= came;
+    }
+  });
+}
+
+Carriers::Taps Carriers::survey() {
+  Votes votes;
+  vote(true, votes);
+  vote(false, votes);
+  exclusive_ = votes.exclusive;
+  if (votes.astray * convincing_votes > votes.all) return Taps::overlapping;
+  if (votes.alike > 0 && votes.alike >= votes.apart) return votes.halved > 0 ? Taps::separate : Taps::overlapping;
+  if (votes.astray > votes.apart) return Taps::overlapping;
+  if (votes.apart > 0) return Taps::separate;
+  if (votes.halved < convincing_votes || (votes.halved_by & ~votes.exclusive) == 0) return Taps::unclear;
+  // A carrier that delivers nothing is down, if the file is right. One that works would have delivered some copies.
+  return std::has_single_bit(votes.working) ? Taps::separate : Taps::overlapping;
+}
+
+bool Carriers::split(const Group& group, std::list<Share>& shares) {
+  const auto near = group.within(window_.from, window_.slots);
+  const auto far = group.within(window_.to, window_.slots);
+  const Set left = carriers_of(near);
+  const Set came = carriers_of(far);
+  if (left == 0 || std::has_single_bit(left | came) || (left & unmatched_) != 0 || (came == 0 && !far.empty()))
+    return false;
+  if (!taps_) taps_ = survey();
+  const bool halved = lone_sighting(near, copy_spacing + window_.slack) != nullptr && far.size() < near.size();
+  const bool separate = taps_ == Taps::separate || ((halved && came != 0 ? came : left | came) & ~exclusive_) == 0;
+  if (taps_ == Taps::overlapping || (!separate && !halved)) return false;
+  // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
+  const bool strayed = (came & ~left) != 0;
+  if (strayed && window_.blindness(window_.from, window_.slots).empty()) return false;
+  for_each_node(left, [&](Node first) {
+    const bool may_be_image = !separate && (came != 0 || first != std::countr_zero(left));
+    add_share(group, only(first), strayed || may_be_image ? Fate::unknown : Fate::missing, shares);
+  });
+  return true;
+}
+
+void Carriers::add_share(const Group& group, Set carrier, Fate if_unseen, std::list<Share>& shares) const {
+  Share& share = shares.emplace_back(Share{.group = group, .if_unseen = if_unseen});
+  const StageSet earlier = (1U << window_.from) - 1;
+  share.group.sole &= earlier;
+  share.group.crowded &= earlier;
+  share.group.ordinary = false;
+  for (const Stage stage : {window_.from, window_.to}) {
+    Crowd& crowd = share.crowds[stage == window_.from ? 0 : 1];
+    // As far back as a verdict may ask. It reads only what it has required.
+    std::ranges::copy_if(group.within(stage, window_.deep_slots()), std::back_inserter(crowd),
+                         [&](const Sighting& sighting) { return carrier_of_[sighting.node] == carrier; });
+    if (crowd.empty()) continue;
+    share.group.cells[stage].crowd = &crowd;
+    share.group.crowded |= 1U << stage;
+  }
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,122 @@
+// Packets that are sent over two named carriers, and taps that only seem to show that.
+#include "match/fate/twins/delays_test.h"
+
+namespace sojourn::match::lab {
+namespace {
+
+/// Each hand-off is on the carrier that its last letter names.
+Lab with_carriers(const std::vector<std::string>& probes = {"ae", "ahR", "ahB", "bhR", "bhB", "be"}) {
+  Lab lab(probes);
+  auto network = std::make_shared<config::Network>(*lab.network);
+  for (config::Probe& probe : network->probes) probe.carrier = probe.name.substr(2);
+  lab.network = network;
+  return lab;
+}
+
+/// A copy with no delay is dropped on its way.
+void replicate(Lab& lab, Nanos sent, const Bytes& bytes, std::optional<Nanos> red, std::optional<Nanos> blue) {
+  const bool has_edges = lab.network->probes.size() > 4;
+  if (has_edges) lab.see("ae", sent - 50us, bytes);
+  for (const auto& [carrier, delay] : {std::pair("R", red), {"B", blue}}) {
+    lab.see(std::string("ah") + carrier, sent, bytes);
+    if (delay) lab.see(std::string("bh") + carrier, sent + *delay, bytes);
+    if (delay && has_edges) lab.see("be", sent + *delay + 50us, bytes);
+  }
+}
+
+std::optional<Nanos> unless(bool dropped, Nanos delay) { return dropped ? std::nullopt : std::optional(delay); }
+
+Sum wan_from(const Lab& lab, const std::string& probe) {
+  Matcher matcher = lab.matcher();
+  Sum sum;
+  for (Second second = 0; second < 10; ++second) {
+    const Verdict verdict = Lab::judge(matcher, second);
+    for (const Entry& entry : verdict.segments.at(0).entries) {
+      if (entry.from == probe) sum.add(entry, entry.path);
+    }
+  }
+  return sum;
+}
+
+TEST(Carriers, EachRowHasItsOwnCopysFateAndDelay) {
+  for (const Nanos red : {25ms, 10ms, 300ms}) {
+    for (const Nanos gap : {10ms, 200ms}) {
+      SCOPED_TRACE(fmt::format("{} {}", red / 1ms, gap / 1ms));
+      Lab lab = with_carriers();
+      const uint32_t packets = 8s / gap;
+      for (uint64_t n = 0; n < packets; ++n) replicate(lab, n * gap + 1ms, {n}, unless(n % 5 == 1, red), 10ms);
+      const uint32_t both = packets * 4 / 5;
+      EXPECT_EQ(wan_from(lab, "ahR").counts, (Counts{both, packets - both}));
+      EXPECT_THAT(wan_from(lab, "ahR").delays_us, all_near(both, red / 1us));
+      EXPECT_EQ(wan_from(lab, "ahB").counts, Counts{packets});
+      EXPECT_THAT(wan_from(lab, "ahB").delays_us, all_near(packets, 10'000));
+      for (const Segment segment : {Segment::egress, Segment::ingress, Segment::end_to_end}) {
+        EXPECT_EQ(lab.sum(segment).counts.sent(), packets) << static_cast<int>(segment);
+        EXPECT_EQ(lab.sum(segment).counts.delivered, packets) << static_cast<int>(segment);
+      }
+      EXPECT_THAT(lab.sum(Segment::end_to_end).delays_us, all_near(packets, 10'100));
+    }
+  }
+}
+
+TEST(Carriers, EndToEndCountsThePacketOnceThoughItHasTheSameStages) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  for (uint64_t n = 0; n < 800; ++n)
+    replicate(lab, n * 10ms + 1ms, {n}, unless(n % 5 == 1, 25ms), unless(n % 100 == 1, 10ms));
+  EXPECT_EQ(wan_from(lab, "ahR").counts, (Counts{640, 160}));
+  EXPECT_EQ(wan_from(lab, "ahB").counts, (Counts{792, 8}));
+  EXPECT_EQ(lab.sum(Segment::end_to_end).counts, (Counts{.delivered = 792, .lost = 8, .duplicates = 800 + 640}));
+}
+
+TEST(Carriers, OneThatIsDownLosesEveryCopy) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, {}, 10ms);
+  EXPECT_EQ(wan_from(lab, "ahR").counts, (Counts{.lost = 800}));
+  EXPECT_EQ(wan_from(lab, "ahB").counts, Counts{800});
+}
+
+TEST(Carriers, TwinsAreToldApartOnEach) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {10 + n, 9}, 25ms, 10ms);
+  replicate(lab, 3500ms, {1}, {}, 10ms);
+  replicate(lab, 3700ms, {1}, 25ms, 10ms);
+  EXPECT_EQ(wan_from(lab, "ahR").counts, (Counts{801, 1}));
+  EXPECT_THAT(wan_from(lab, "ahR").delays_us, all_near(801, 25'000));
+  EXPECT_THAT(wan_from(lab, "ahB").delays_us, all_near(802, 10'000));
+}
+
+TEST(Carriers, TheOtherCopyDeliversNothingWhileItsNearTapIsBlind) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  lab.blind("ahB", 0s, 20s);
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.see("ahR", n * 10ms, {n});
+    lab.see("bhB", n * 10ms + 10ms, {n});
+    if (n % 5 != 1) lab.see("bhR", n * 10ms + 25ms, {n});
+  }
+  EXPECT_EQ(wan_from(lab, "ahR").counts, (Counts{.delivered = 640, .unknown = 160}));
+  EXPECT_THAT(wan_from(lab, "ahR").delays_us, all_near(640, 25'000));
+}
+
+TEST(Carriers, ATapThatSeesTheOtherOnesFramesCausesNoLoss) {
+  for (const bool has_answers : {false, true}) {
+    Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+    for (uint64_t n = 0; n < 800; ++n) {
+      replicate(lab, n * 10ms, {n}, {}, 10ms);
+      const Bytes other{.id = 1000 + n, .src_port = 9, .backwards = has_answers};
+      lab.see(has_answers ? "bhB" : "ahR", n * 10ms, other);
+      lab.see(has_answers ? "ahB" : "bhR", n * 10ms + 25ms, other);
+      if (has_answers) lab.see("ahR", n * 10ms + 25ms, other);
+    }
+    EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 800, .duplicates = 800}));
+  }
+}
+
+TEST(Carriers, WithNothingToTellByTheSecondCopyIsUnknown) {
+  Lab lab = with_carriers();
+  replicate(lab, 3s, {1}, {}, 10ms);
+  EXPECT_EQ(wan_from(lab, "ahR").counts, (Counts{.unknown = 1}));
+  EXPECT_EQ(wan_from(lab, "ahB").counts, Counts{1});
+}
+
+}  // namespace
+}  // namespace sojourn::match::lab
