@@ -5,13 +5,22 @@ namespace sojourn::analyze {
 Result<> Lookout::check(const Capture& capture, const packet::CaptureBlock& block, const packet::FrameCounts& before,
                         const packet::FrameCounts& after) {
   frames_ += block.frames.size();
-  const uint16_t held = after.cut_short > before.cut_short ? packet::transport_bytes_held(block.frames) : UINT16_MAX;
+  // A slice that seems long enough may end in a broker's trailer, and the sampler does not notice that.
+  constexpr size_t spot_check = 128;
+  const size_t checked =
+      after.cut_short > before.cut_short ? block.frames.size() : std::min(block.frames.size(), spot_check);
+  const uint16_t held = packet::transport_bytes_held(block.frames.first(checked));
   const std::scoped_lock lock(mutex_);
   if (held < (cut_ ? cut_->transport_bytes : hashed_transport_bytes_)) cut_ = {capture.label, held};
   if (cut_) return fail("{} has frames that are cut short", cut_->label);
   warnings_.insert(warnings_.end(), block.warnings.begin(), block.warnings.end());
   if (block.ended) warn_about(capture, after);
   return {};
+}
+
+void Lookout::warn(const Capture& capture, std::span<const std::string> warnings) {
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& text : warnings) warnings_.push_back(fmt::format("{}: {}", capture.label, text));
 }
 
 void Lookout::warn_about(const Capture& capture, const packet::FrameCounts& counts) {

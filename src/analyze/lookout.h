@@ -24,6 +24,8 @@ class Lookout {
   [[nodiscard]] Result<> check(const Capture& capture, const packet::CaptureBlock& block,
                                const packet::FrameCounts& before, const packet::FrameCounts& after);
 
+  void warn(const Capture& capture, std::span<const std::string> warnings);
+
   [[nodiscard]] std::optional<Cut> cut() const;
   [[nodiscard]] std::vector<std::string> take_warnings();
   [[nodiscard]] uint64_t frames() const { return frames_; }

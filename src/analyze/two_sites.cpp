@@ -8,16 +8,16 @@
 
 #include "analyze/survey.h"
 #include "batch/slice.h"
+#include "packet/blind_spots.h"
 #include "packet/invariant.h"
-#include "packet/layers.h"
 
 namespace sojourn::analyze {
 namespace {
 
 constexpr size_t most_sightings = 500'000;
 constexpr size_t most_hosts = 50'000;
-/// Few enough for the shortest snap length in use, and enough to reach sequence numbers.
-constexpr uint32_t compared_bytes = 20;
+/// Few enough for the usual snap lengths, and enough to reach sequence numbers.
+constexpr uint32_t telling_bytes = 20;
 
 using Hosts = std::pair<Address, Address>;
 
@@ -28,14 +28,23 @@ struct Sighting {
 };
 using Sightings = boost::unordered_flat_map<uint64_t, Sighting>;
 
-uint64_t hash_of(const packet::IpPacket& found) {
+uint64_t hash_of(const packet::IpPacket& found, uint32_t compared_bytes) {
   const packet::Invariant words = packet::invariant_of(found, std::min(found.held, compared_bytes));
   size_t hash = boost::hash_value(words.head);
   boost::hash_range(hash, words.body.begin(), words.body.end());
   return hash;
 }
 
-Result<Sightings> sight(const Capture& capture) {
+/// Multicast and broadcast reach taps that their sender's other packets never pass.
+bool is_to_group(const packet::Frame& frame, const packet::Layers& layers) {
+  const packet::IpPacket& found = layers.innermost();
+  const bool may_be_broadcast = !found.ipv6 && (found.dst[3] & 3) == 3;
+  const bool is_to_all =
+      frame.link_type == packet::link::ethernet && packet::load<uint32_t>(frame.bytes.data()) == UINT32_MAX;
+  return found.is_multicast() || (may_be_broadcast && is_to_all);
+}
+
+Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes) {
   Sightings sightings;
   uint64_t largest_hash = UINT64_MAX;
   packet::Layers layers;
@@ -43,7 +52,8 @@ Result<Sightings> sight(const Capture& capture) {
     for (const packet::Frame& frame : block.frames) {
       if (layers.read_outermost(frame) != packet::Found::ip) continue;
       layers.open_tunnels([](const packet::IpPacket&) {});
-      const uint64_t hash = hash_of(layers.innermost());
+      if (is_to_group(frame, layers)) continue;
+      const uint64_t hash = hash_of(layers.innermost(), compared_bytes);
       if (hash > largest_hash) continue;
       const FlowKey flow = layers.innermost().flow();
       const auto [first, is_new] = sightings.try_emplace(hash, Sighting{{flow.src, flow.dst}, frame.stamp});
@@ -72,6 +82,32 @@ Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
   return leads;
 }
 
+Result<Leads> leads_between(const Capture& a, const Capture& b) {
+  // Frames that are cut very short hold fewer.
+  for (const uint32_t compared_bytes : {telling_bytes, packet::fewest_hashed_bytes}) {
+    const auto at_a = sight(a, compared_bytes);
+    SOJOURN_TRY(at_a);
+    const auto at_b = sight(b, compared_bytes);
+    SOJOURN_TRY(at_b);
+    if (Leads leads = leads_of(*at_a, *at_b); !leads.empty()) return leads;
+  }
+  for (const Capture* capture : {&a, &b}) {
+    SOJOURN_TRY(read_through(*capture, [&](const packet::CaptureBlock& block) -> Result<> {
+      for (const packet::Frame& frame : block.frames) {
+        if (const auto obstacle = packet::obstacle_in(frame)) {
+          return fail("{} and {} have no packet in common that can be read: {} has frames with {}", a.label, b.label,
+                      capture->label, packet::name_of(*obstacle));
+        }
+      }
+      return {};
+    }));
+  }
+  return fail(
+      "{} and {} have no packet in common: they cover different traffic, it is all multicast, or something between "
+      "them rewrites it",
+      a.label, b.label);
+}
+
 Nanos median(const std::vector<Nanos>& sorted) { return sorted[sorted.size() / 2]; }
 
 /// Packets from a to b have leads above this, and those from b to a have leads below it.
@@ -96,20 +132,11 @@ Nanos dividing_lead(const Leads& leads) {
 }  // namespace
 
 Result<config::NetworkPtr> infer_two_sites(const Capture& a, const Capture& b, std::optional<double> clock_error_us) {
-  const auto at_a = sight(a);
-  SOJOURN_TRY(at_a);
-  const auto at_b = sight(b);
-  SOJOURN_TRY(at_b);
-  const Leads leads = leads_of(*at_a, *at_b);
-  if (leads.empty()) {
-    return fail(
-        "{} and {} have no packet in common: they cover different traffic, or something between them rewrites it",
-        a.label, b.label);
-  }
-
-  const Nanos divide = dividing_lead(leads);
+  const auto leads = leads_between(a, b);
+  SOJOURN_TRY(leads);
+  const Nanos divide = dividing_lead(*leads);
   std::map<Address, int64_t> votes_for_a;
-  for (const auto& [hosts, values] : leads) {
+  for (const auto& [hosts, values] : *leads) {
     const int64_t votes = median(values) >= divide ? std::ssize(values) : -std::ssize(values);
     votes_for_a[hosts.first] += votes;
     votes_for_a[hosts.second] -= votes;

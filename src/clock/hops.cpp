@@ -40,6 +40,7 @@ void for_each_hop_sample(const Timeline& timeline, size_t depth, Visit&& visit) 
     if (header == nullptr) continue;
     std::array<size_t, 2> taken{};
     for (const batch::HopSample& sample : header->hop_samples) {
+      if (sample.repeated) continue;
       const bool wanted = taken[sample.direction == batch::Direction::outbound ? 0 : 1]++ < depth;
       if (wanted && !may_follow_a_missed_twin(*header, sample.offset_us)) visit(slot, sample);
       if (taken[0] >= depth && taken[1] >= depth) break;

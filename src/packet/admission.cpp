@@ -7,9 +7,6 @@ namespace {
 constexpr uint32_t longest_unmerged = 16 * 1024;
 /// Bad frames closer together than this share one impairment.
 constexpr Nanos impairment_gap = 10ms;
-/// Of an address's first byte.
-constexpr uint8_t first_ipv4_multicast = 224;
-constexpr uint8_t first_ipv6_multicast = 255;
 
 bool is_encrypted(const FlowKey& flow) {
   const auto uses = [&](uint16_t port) { return flow.src_port == port || flow.dst_port == port; };
@@ -54,21 +51,23 @@ bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
       carrier = &inner;
     }
   });
+  if (layers_.outermost().proto == protocol::gre)
+    blind_spots_.follow_mirror(layers_.outermost(), layers_.innermost(), frame.stamp, out);
   if (hidden) return refuse(frame, Found::cut_short, out);
 
   const IpPacket& packet = layers_.innermost();
   const auto rate = route.is_lane_of(home_) ? rates_.one_in_log2(*carrier) : std::nullopt;
   if (route.is_outside()) note_outside(*carrier, route, frame.stamp, out);
-  if (!rate) return skip(counts_.off_lane);
+  if (!rate) return refuse_off_lane(frame, *carrier, route, out);
   if (packet.fragment == Fragment::later) return skip(counts_.later_fragments);
   if (frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged) {
     impair(out.impairments, frame.stamp, Reason::offload);
     return skip(counts_.merged);
   }
   if (packet.held < std::min(packet.length, hashed_limit_)) {
-    // A mirror may cut what it wraps. Otherwise a frame that the capture holds whole was damaged on the wire.
+    // A mirror may cut what it wraps. Otherwise a frame that the capture holds whole was sliced or damaged.
     const bool cut = layers_.is_tunnel() || frame.bytes.size() < frame.wire_length;
-    return refuse(frame, cut ? Found::cut_short : Found::malformed, out);
+    return refuse(frame, cut ? Found::cut_short : Found::ends_early, out);
   }
   sighting = {&packet, carrier, route, *rate};
   return true;
@@ -94,7 +93,7 @@ void Admission::note_if_large(Nanos stamp, const Sighting& sighting, Sampled& ou
 }
 
 void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) const {
-  if (packet.dst[0] >= (packet.ipv6 ? first_ipv6_multicast : first_ipv4_multicast)) return;
+  if (packet.is_multicast()) return;
   const FlowKey flow = packet.flow();
   if (is_encrypted(flow)) out.outside_frames.push_back({stamp, hidden_end});
   // What the site itself sends to the outside is no other site's packet in disguise.
@@ -103,7 +102,25 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
         {stamp, end_of(flow, route.src == SiteTable::no_site ? Side::destination : Side::source)});
 }
 
+bool Admission::refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out) {
+  if (route.crosses()) return skip(counts_.off_lane);
+  if (layers_.end() == Found::encrypted) return refuse(frame, Found::encrypted, out);
+  const bool is_unknown_tunnel = blind_spots_.has_time_to_search(carrier, frame.stamp) &&
+                                 blind_spots_.is_unknown_tunnel(layers_, frame.stamp, out);
+  if (is_unknown_tunnel || (layers_.end() == Found::unknown && blind_spots_.may_hide_packet(frame, layers_, out)))
+    return refuse_unreadable(frame, out);
+  return skip(counts_.off_lane);
+}
+
+bool Admission::refuse_unreadable(const Frame& frame, Sampled& out) {
+  impair(out.impairments, frame.stamp, Reason::frames_unreadable);
+  return skip(counts_.not_ip);
+}
+
 bool Admission::refuse(const Frame& frame, Found found, Sampled& out) {
+  if (found == Found::unknown && blind_spots_.may_hide_packet(frame, layers_, out))
+    return refuse_unreadable(frame, out);
+  if (found == Found::ends_early) found = blind_spots_.is_sliced(frame, out) ? Found::cut_short : Found::malformed;
   if (found == Found::malformed) return skip(counts_.malformed);
   if (found == Found::cut_short) {
     impair(out.impairments, frame.stamp, Reason::frames_cut_short);

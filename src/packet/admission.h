@@ -2,6 +2,7 @@
 // tap.
 #pragma once
 
+#include "packet/blind_spots.h"
 #include "packet/flow_rates.h"
 #include "packet/invariant.h"
 #include "packet/layers.h"
@@ -44,6 +45,7 @@ class Admission {
       note_if_due(route, frame.stamp, out);
       return Fate::hashed;
     }
+    if (!route.crosses() && blind_spots_.has_time_to_search(carrier, frame.stamp)) return Fate::unusual;
     if (route.is_outside()) on_outside(route);
     ++counts_.off_lane;
     return Fate::skipped;
@@ -73,10 +75,13 @@ class Admission {
 
   [[nodiscard]] const FlowRates& rates() const { return rates_; }
   [[nodiscard]] uint32_t hashed_limit() const { return hashed_limit_; }
+  [[nodiscard]] BlindSpots& blind_spots() { return blind_spots_; }
   [[nodiscard]] FrameCounts& counts() { return counts_; }
 
  private:
   bool refuse(const Frame& frame, Found found, Sampled& out);
+  bool refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out);
+  bool refuse_unreadable(const Frame& frame, Sampled& out);
 
   [[gnu::always_inline]] void note_if_due(Way way, Nanos stamp, Sampled& out) {
     // A stamp that runs backwards wraps round, and so is due too.
@@ -95,6 +100,7 @@ class Admission {
   FlowRates rates_;
   SiteTable::Index home_;
   QuickLanes quick_lanes_;
+  BlindSpots blind_spots_{sites_, home_};
   uint32_t hashed_limit_;
   FrameCounts counts_;
   Layers layers_;

@@ -1,7 +1,9 @@
 #include "packet/dissect.h"
 
 #include <bit>
+#include <utility>
 
+#include "packet/erf.h"
 #include "packet/ip_header.h"
 
 namespace sojourn::packet {
@@ -9,6 +11,25 @@ namespace {
 
 constexpr uint32_t pppoe_bytes = 6;
 constexpr uint32_t udp_bytes = 8;
+/// With a check sequence. It has no room for an encrypted packet.
+constexpr uint32_t least_ethernet_payload = 50;
+
+namespace gre_flag {
+constexpr uint16_t checksum = 0x8000;
+constexpr uint16_t routed = 0x4000;
+constexpr uint16_t key = 0x2000;
+constexpr uint16_t sequence = 0x1000;
+constexpr uint16_t pptp_ack = 0x0080;
+}  // namespace gre_flag
+
+/// Where the GRE header's fields that `flags` announce end.
+uint32_t gre_bytes(uint16_t flags) {
+  return 4 + 4 * std::popcount<uint16_t>(
+                     flags & (gre_flag::checksum | gre_flag::key | gre_flag::sequence | gre_flag::pptp_ack));
+}
+
+void note(Obstacle obstacle, IpPacket& out) { out.obstacle = obstacle; }
+void note(Obstacle /*obstacle*/, IpStart& /*out*/) {}
 
 Found arrive(bool ipv6, Rest rest, IpPacket& out) { return ipv6 ? read_ipv6(rest, out) : read_ipv4(rest, out); }
 
@@ -21,7 +42,7 @@ Found arrive(bool ipv6, Rest rest, IpStart& out) {
 template <typename Out>
 class Walker {
  public:
-  explicit Walker(Out& out) : out_(out) {}
+  explicit Walker(Out& out, int steps = 16) : out_(out), steps_left_(steps) {}
 
   [[gnu::always_inline]] Found frame(uint16_t link_type, Rest rest) {
     switch (__builtin_expect(link_type, link::ethernet)) {
@@ -43,13 +64,20 @@ class Walker {
       case link::cisco_hdlc:
         return typed(rest, 2, 4);
       case link::cooked:
+        if (rest.held > 1) may_conceal_ = !is_to_group(rest.at[1]);
         return typed(rest, 14, 16);
       case link::cooked2:
+        if (rest.held > 10) may_conceal_ = !is_to_group(rest.at[10]);
         return typed(rest, 0, 20);
       case link::mpls:
         return mpls(rest);
+      case link::erf:
+        return erf_record(rest);
+      case link::nflog:
+        return nflog(rest);
       default:
-        return Found::not_ip;
+        return std::ranges::count(link::without_ip, link_type) > 0 ? Found::not_ip
+                                                                   : unknown(Obstacle::link_type, link_type);
     }
   }
 
@@ -74,7 +102,18 @@ class Walker {
   }
 
  private:
-  [[gnu::always_inline]] Found ethernet(Rest rest) { return typed(rest, ethernet_bytes - 2, ethernet_bytes); }
+  /// Of a packet type in a cooked header: broadcast or multicast.
+  static bool is_to_group(uint8_t packet_type) { return packet_type == 1 || packet_type == 2; }
+
+  Found unknown(Obstacle::Kind kind, uint16_t number) {
+    note({kind, may_conceal_ && !guessing_, number}, out_);
+    return Found::unknown;
+  }
+
+  [[gnu::always_inline]] Found ethernet(Rest rest) {
+    if (rest.held > 0) may_conceal_ = (rest.at[0] & 1) == 0;
+    return typed(rest, ethernet_bytes - 2, ethernet_bytes);
+  }
 
   /// A header of `size` bytes with an EtherType at `type_at`.
   [[gnu::always_inline]] Found typed(Rest rest, uint32_t type_at, uint32_t size) {
@@ -93,11 +132,25 @@ class Walker {
       case ethertype::vlan:
       case ethertype::service_vlan:
       case ethertype::old_service_vlan:
+      case ethertype::other_old_service_vlan:
         return typed(rest, 2, 4);
       case ethertype::vn_tag:
+      case ethertype::hsr:
+      case ethertype::redundancy_tag:
         return typed(rest, 4, 6);
       case ethertype::port_extender:
+      case ethertype::cisco_time_tag:
         return typed(rest, 6, 8);
+      case ethertype::cisco_metadata:
+        return rest.held < 2 || load_be16(rest.at) == 0x0101 ? typed(rest, 6, 8) : unknown(Obstacle::ether_type, type);
+      case ethertype::arista:
+        return arista(rest);
+      case ethertype::fabric_path:
+        return ethernet(rest.after(2));
+      case ethertype::trill:
+        return rest.held < 2 ? rest.lacking(2) : ethernet(rest.after(6 + 4 * (load_be16(rest.at) >> 6 & 0x1f)));
+      case ethertype::service_header:
+        return service_header(rest);
       case ethertype::backbone:
         return ethernet(rest.after(4));
       case ethertype::bridged:
@@ -112,8 +165,79 @@ class Walker {
       case ethertype::macsec:
         return macsec(rest);
       default:
-        return type <= ethertype::longest_llc ? snap(rest) : Found::not_ip;
+        if (type <= ethertype::longest_llc) return snap(rest);
+        if (std::ranges::count(ethertype::without_ip, type) > 0) return Found::not_ip;
+        may_conceal_ &= rest.wire > least_ethernet_payload;
+        return unknown(Obstacle::ether_type, type);
     }
+  }
+
+  /// A subtype, a version that gives the stamp's width, the stamp, and the frame's own type.
+  Found arista(Rest rest) {
+    if (rest.held < 4) return rest.lacking(4);
+    const int width = rest.at[3] >> 4;
+    if (load_be16(rest.at) != 1 || (width != 1 && width != 2)) return unknown(Obstacle::ether_type, ethertype::arista);
+    return width == 1 ? typed(rest, 12, 14) : typed(rest, 10, 12);
+  }
+
+  /// NSH, of RFC 8300.
+  Found service_header(Rest rest) {
+    if (rest.held < 4) return rest.lacking(4);
+    const Rest carried = rest.after(4 * (rest.at[1] & 0x3f));
+    return numbered_payload(rest.at[3], carried, {Obstacle::ether_type, false, ethertype::service_header});
+  }
+
+  /// NSH and VXLAN-GPE number what they carry alike.
+  Found numbered_payload(uint8_t next, Rest rest, Obstacle otherwise) {
+    constexpr std::array types{ethertype::bridged, ethertype::service_header, ethertype::mpls};
+    if (next == 1 || next == 2) return either_ip(rest);
+    return next >= 3 && next < 3 + types.size() ? payload(types.at(next - 3), rest)
+                                                : unknown(otherwise.kind, otherwise.number);
+  }
+
+  Found erf_record(Rest rest) {
+    if (rest.held < erf::header_bytes) return rest.lacking(erf::header_bytes);
+    const uint8_t* header = rest.at;
+    rest = rest.after(erf::header_bytes);
+    for (uint8_t last = header[erf::type_at]; (last & erf::extension_follows) != 0;
+         rest = rest.after(erf::extension_bytes)) {
+      if (rest.held == 0) return rest.lacking(1);
+      last = rest.at[0];
+    }
+    const auto framed = [&](Rest frame) {
+      return Rest{frame.at, frame.held, std::max<uint32_t>(frame.held, load_be16(header + erf::wire_length_at))};
+    };
+    switch (const uint8_t type = header[erf::type_at] & ~erf::extension_follows) {
+      case erf::ethernet:
+      case erf::coloured_ethernet:
+      case erf::steered_ethernet:
+      case erf::hashed_ethernet:
+        return ethernet(framed(rest.after(2)));
+      case erf::hdlc:
+        return rest.held > 0 && rest.at[0] == 0xff ? ppp(framed(rest)) : typed(framed(rest), 2, 4);
+      case erf::ipv4:
+      case erf::ipv6:
+        return either_ip(framed(rest));
+      case erf::metadata:
+      case erf::padding:
+        return Found::not_ip;
+      default:
+        return unknown(Obstacle::erf_type, type);
+    }
+  }
+
+  /// Attributes in the writer's byte order, which their small types give away. One of them is the packet.
+  Found nflog(Rest rest) {
+    constexpr uint8_t payload_attribute = 9;
+    for (rest = rest.after(4); rest.held >= 4;) {
+      const bool big_endian = (rest.at[2] & 0x3f) == 0 && (rest.at[3] & 0x3f) != 0;
+      const uint32_t size = big_endian ? load_be16(rest.at) : load<uint16_t>(rest.at);
+      if (size < 4) return Found::malformed;
+      if (rest.at[big_endian ? 3 : 2] == payload_attribute)
+        return either_ip(Rest{rest.at, std::min(rest.held, size), size}.after(4));
+      rest = rest.after((size + 3) & ~3U);
+    }
+    return Found::cut_short;  // The rule logged no payload, or the snap length left none.
   }
 
   Found either_ip(Rest rest) {
@@ -124,7 +248,10 @@ class Walker {
 
   Found snap(Rest rest) {
     constexpr std::array<uint8_t, 6> start{0xaa, 0xaa, 0x03, 0, 0, 0};
-    if (!std::equal(rest.at, rest.at + std::min<size_t>(rest.held, start.size()), start.begin())) return Found::not_ip;
+    if (!std::equal(rest.at, rest.at + std::min<size_t>(rest.held, start.size()), start.begin())) {
+      may_conceal_ = false;  // Spanning tree, IS-IS, CDP and the like.
+      return unknown(Obstacle::llc, 0);
+    }
     return typed(rest, start.size(), start.size() + 2);
   }
 
@@ -137,14 +264,15 @@ class Walker {
   }
 
   Found ppp(Rest rest) {
-    enum Protocol : uint16_t { ipv4 = 0x21, ipv6 = 0x57, labelled = 0x281 };
+    enum Protocol : uint16_t { ipv4 = 0x21, ipv6 = 0x57, labelled = 0x281, osi = 0x23, first_control = 0x8000 };
     if (rest.held >= 2 && load_be16(rest.at) == 0xff03) rest = rest.after(2);
     if (rest.held < 2) return rest.lacking(2);
     const bool compressed = (rest.at[0] & 1) != 0;
     const uint16_t carried = compressed ? rest.at[0] : load_be16(rest.at);
     rest = rest.after(compressed ? 1 : 2);
     if (carried == ipv4 || carried == ipv6) return either_ip(rest);
-    return carried == labelled ? mpls(rest) : Found::not_ip;
+    if (carried == labelled) return mpls(rest);
+    return carried == osi || carried >= first_control ? Found::not_ip : unknown(Obstacle::ppp_protocol, carried);
   }
 
   /// Labels do not say what they carry, and a pseudowire's first address can look like an IP header or a control word.
@@ -153,22 +281,42 @@ class Walker {
       if (rest.held < 4) return rest.lacking(4);
       bottom = (rest.at[2] & 1) != 0;
     }
-    if (fills_frame(rest)) return either_ip(rest);
+    if (is_labelled_ip(rest) && (!guessing_ || looks_like_ip(rest))) return either_ip(rest);
+    return pseudowire(rest);
+  }
+
+  /// Takes the reading that leads to a sound IP header, and failing that one that leads anywhere.
+  [[gnu::noinline]] Found pseudowire(Rest rest) {
     const bool control_word = rest.held > 0 && rest.at[0] >> 4 == 0;
-    const Found after_word = control_word ? ethernet(rest.after(4)) : Found::not_ip;
-    if (after_word == Found::ip || after_word == Found::cut_short) return after_word;
-    const Found bare = ethernet(rest);
-    return bare == Found::ip || bare == Found::cut_short ? bare : either_ip(rest);
+    if (control_word && is_frame_of_ip(rest.after(4))) return ethernet(rest.after(4));
+    if (is_frame_of_ip(rest)) return ethernet(rest);
+    if (looks_like_ip(rest) || (!guessing_ && fills_frame(rest))) return either_ip(rest);
+    const auto leads_anywhere = [](Found found) {
+      return found == Found::ip || found == Found::cut_short || found == Found::ends_early || found == Found::encrypted;
+    };
+    const bool was_guessing = std::exchange(guessing_, true);
+    if (was_guessing && rest.held == rest.wire) return unknown(Obstacle::labels, 0);
+    if (const Found found = control_word ? ethernet(rest.after(4)) : Found::not_ip; leads_anywhere(found)) return found;
+    if (const Found found = ethernet(rest); leads_anywhere(found)) return found;
+    // Too little of an IP header is held to judge it.
+    const Found found = rest.held < ipv6_header_bytes ? either_ip(rest) : Found::not_ip;
+    return found == Found::cut_short || found == Found::ends_early ? found : unknown(Obstacle::labels, 0);
+  }
+
+  [[nodiscard]] bool is_frame_of_ip(Rest rest) const {
+    constexpr int most_steps = 4;  // Trials within trials must not multiply.
+    IpStart start;
+    Walker<IpStart>(start, std::min(steps_left_, most_steps)).frame(link::ethernet, rest);
+    return start.header != nullptr && looks_like_ip(rest.after(start.header - rest.at));
   }
 
   Found gre(Rest rest) {
-    enum Flag : uint16_t { checksum = 0x8000, routed = 0x4000, key = 0x2000, sequence = 0x1000, pptp_ack = 0x0080 };
     if (rest.held < 4) return rest.lacking(4);
     const uint16_t flags = load_be16(rest.at);
     const uint16_t type = load_be16(rest.at + 2);
-    if ((flags & routed) != 0) return Found::not_ip;
-    rest = rest.after(4 + 4 * std::popcount<uint16_t>(flags & (checksum | key | sequence | pptp_ack)));
-    if (type == ethertype::erspan) return ethernet(rest.after((flags & sequence) != 0 ? 8 : 0));
+    if ((flags & gre_flag::routed) != 0) return unknown(Obstacle::ip_protocol, protocol::gre);
+    rest = rest.after(gre_bytes(flags));
+    if (type == ethertype::erspan) return ethernet(rest.after((flags & gre_flag::sequence) != 0 ? 8 : 0));
     return type == ethertype::erspan3 ? erspan3(rest) : payload(type, rest);
   }
 
@@ -185,6 +333,7 @@ class Walker {
     if (rest.held < 4) return Found::not_ip;
     const uint16_t destination = load_be16(rest.at + 2);
     if (!port::is_tunnel(rest.at + 2)) return Found::not_ip;
+    guessing_ = true;
     rest = rest.after(udp_bytes);
     if (rest.held < tunnel_bytes) return rest.lacking(tunnel_bytes);
     // Any program may use these ports, so the fixed bits of each header are checked too.
@@ -195,7 +344,7 @@ class Walker {
         return (flags & 0x7f) == 0x08 ? ethernet(rest.after(tunnel_bytes)) : Found::not_ip;
       case port::vxlan_gpe:
         if ((flags & 0xfc) != 0x0c) return Found::not_ip;
-        return rest.at[3] == 3 ? ethernet(rest.after(tunnel_bytes)) : either_ip(rest.after(tunnel_bytes));
+        return numbered_payload(rest.at[3], rest.after(tunnel_bytes), {Obstacle::udp_port, false, destination});
       case port::geneve:
         return flags >> 6 == 0 ? typed(rest, 2, tunnel_bytes + 4 * flags) : Found::not_ip;
       case port::mpls:
@@ -204,9 +353,20 @@ class Walker {
         return gre(rest);
       case port::gtp_user:
         return flags >> 3 == 0b00110 && rest.at[1] == 0xff ? gtp(rest) : Found::not_ip;
+      case port::tzsp:
+        // Version 1, a frame that was received or sent, Ethernet.
+        return (load_be32(rest.at) & ~0x10000U) == 0x01000001 ? tzsp(rest.after(4)) : Found::not_ip;
       default:
         return Found::not_ip;
     }
+  }
+
+  Found tzsp(Rest tags) {
+    enum Tag : uint8_t { padding = 0, end = 1 };
+    for (; tags.held >= 2; tags = tags.after(tags.at[0] == padding ? 1 : 2 + tags.at[1])) {
+      if (tags.at[0] == end) return ethernet(tags.after(1));
+    }
+    return tags.lacking(2);
   }
 
   Found gtp(Rest rest) {
@@ -223,7 +383,9 @@ class Walker {
   }
 
   Out& out_;
-  int steps_left_ = 16;
+  int steps_left_;
+  bool may_conceal_ = true;  // Packets between two hosts go to no group address.
+  bool guessing_ = false;    // Nothing has said for sure that these bytes are headers at all.
 };
 
 }  // namespace
@@ -241,10 +403,25 @@ void locate_tunnelled(uint8_t proto, const uint8_t* transport, uint32_t held, ui
   Walker(out).tunnel(proto, {transport, held, length});
 }
 
+std::optional<Numbering> numbering_of(const IpPacket& tunnel) {
+  if (tunnel.proto != protocol::gre || tunnel.fragment == Fragment::later || tunnel.held < 4) return std::nullopt;
+  const uint16_t flags = load_be16(tunnel.transport);
+  const uint16_t type = load_be16(tunnel.transport + 2);
+  const uint32_t end = gre_bytes(flags);
+  // PPTP has a length in its key, and is no mirror.
+  if ((flags & gre_flag::sequence) == 0 || type == ethertype::ppp || tunnel.held < end + 4) return std::nullopt;
+  const bool is_erspan = type == ethertype::erspan || type == ethertype::erspan3;
+  return Numbering{.number = load_be32(tunnel.transport + end - 4),
+                   .key = (flags & gre_flag::key) != 0 ? load_be32(tunnel.transport + end - 8) : 0,
+                   .session = static_cast<uint16_t>(is_erspan ? load_be16(tunnel.transport + end + 2) & 0x3ff : 0),
+                   .is_erspan = is_erspan};
+}
+
 bool is_known_link_type(uint16_t link_type) {
   // Every known type needs at least a byte before it can say that a frame is not IP.
   IpPacket unused;
-  return Walker(unused).frame(link_type, {}) != Found::not_ip;
+  const Found found = Walker(unused).frame(link_type, {});
+  return found != Found::not_ip && found != Found::unknown;
 }
 
 }  // namespace sojourn::packet

@@ -17,23 +17,36 @@ T load(const uint8_t* at) {
   return value;
 }
 inline uint16_t load_be16(const uint8_t* at) { return __builtin_bswap16(load<uint16_t>(at)); }
+inline uint32_t load_be32(const uint8_t* at) { return __builtin_bswap32(load<uint32_t>(at)); }
 
 enum class Fragment : uint8_t { whole, first, later };
+
+/// A header that is not read.
+struct Obstacle {
+  enum Kind : uint8_t { link_type, erf_type, ether_type, llc, ppp_protocol, labels, udp_port, ip_protocol };
+
+  Kind kind = link_type;
+  bool may_conceal = false;  ///< What follows may be a packet even if it shows no IP header, as when it is encrypted.
+  uint16_t number = 0;
+};
 
 /// Points into its frame.
 struct IpPacket {
   const uint8_t* src = nullptr;
-  const uint8_t* dst = nullptr;        ///< The final destination, where a routing header names one.
-  const uint8_t* transport = nullptr;  ///< Past options, extension headers and AH.
-  uint32_t length = 0;                 ///< From `transport` on, by the IP header. Padding and trailers lie beyond it.
-  uint32_t held = 0;                   ///< How much of `length` the capture holds.
-  uint16_t id = 0;                     ///< Zero for IPv6.
+  const uint8_t* dst = nullptr;              ///< The final destination, where a routing header names one.
+  const uint8_t* transport = nullptr;        ///< Past options, extension headers and AH.
+  const uint8_t* fragment_header = nullptr;  ///< Set only for a fragment of IPv6.
+  uint32_t length = 0;  ///< From `transport` on, by the IP header. Padding and trailers lie beyond it.
+  uint32_t held = 0;    ///< How much of `length` the capture holds.
+  uint16_t id = 0;      ///< Zero for IPv6.
   uint8_t proto = 0;
   uint8_t dscp = 0;
   bool ipv6 = false;
   bool unsized = false;  ///< Its length field is zero, which only segmentation offload produces.
   Fragment fragment = Fragment::whole;
+  Obstacle obstacle;  ///< Only with Found::unknown, and then nothing else is set.
 
+  [[nodiscard]] bool is_multicast() const { return dst[0] >= (ipv6 ? 255 : 224); }
   [[nodiscard]] bool has_ports() const {
     return held >= 4 && fragment != Fragment::later &&
            (proto == protocol::tcp || proto == protocol::udp || proto == protocol::sctp || proto == protocol::dccp ||
@@ -68,9 +81,11 @@ struct IpPacket {
 enum class Found : uint8_t {
   ip,
   not_ip,
+  unknown,  ///< A header that is not read, and that IP may follow.
   malformed,
-  cut_short,  ///< The capture ends before any addresses.
-  encrypted,  ///< MACsec.
+  ends_early,  ///< The capture holds the whole frame, and it ends inside a header.
+  cut_short,   ///< The capture ends before any addresses.
+  encrypted,   ///< MACsec.
 };
 
 /// Tunnels nested deeper than this are taken as payload.
@@ -80,6 +95,16 @@ inline constexpr int deepest_tunnel = 4;
 [[nodiscard]] Found find_packet(const Frame& frame, IpPacket& out);
 /// The packet that `outer` carries, if it is a tunnel.
 [[nodiscard]] Found find_tunnelled(const IpPacket& outer, IpPacket& out);
+
+/// Where a GRE packet stands in its sender's sequence.
+struct Numbering {
+  uint32_t number = 0;
+  uint32_t key = 0;
+  uint16_t session = 0;  ///< ERSPAN's.
+  bool is_erspan = false;
+};
+/// Nothing unless `tunnel` is GRE with a sequence number.
+[[nodiscard]] std::optional<Numbering> numbering_of(const IpPacket& tunnel);
 
 /// An IP header that has not been read yet.
 struct IpStart {

@@ -1,6 +1,7 @@
 // Any bytes as a frame. The first three choose the link type, how much was cut off, and how much is hashed.
 #include <cassert>
 
+#include "packet/blind_spots.h"
 #include "packet/test_frames.h"
 
 using namespace sojourn;
@@ -27,7 +28,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static std::array samplers{sampler_hashing(UINT16_MAX), sampler_hashing(13)};
   static std::array quick{sampler_hashing(UINT16_MAX), sampler_hashing(13)};
   static std::array general{sampler_hashing(UINT16_MAX, Vectors::none), sampler_hashing(13, Vectors::none)};
-  constexpr std::array<uint16_t, 10> link_types{1, 0, 9, 51, 101, 104, 113, 219, 276, 999};
+  constexpr std::array<uint16_t, 12> link_types{1, 0, 9, 51, 101, 104, 113, 219, 276, 999, 197, 239};
   if (size < 3) return 0;
   const Bytes bytes(data + 3, data + size);
   const std::array frames{Frame{.bytes = bytes,
@@ -37,7 +38,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Sampled out;
   samplers[choice].sample(frames, out);
   assert(test::outcome_of(quick[choice], frames) == test::outcome_of(general[choice], frames));
-  assert(out.samples.size() + out.impairments.size() <= 1);
+  assert(out.samples.size() + out.impairments.size() <= 2);  // A mirror's numbers may have skipped as well.
+  std::ignore = obstacle_in(frames[0]);
   assert(transport_bytes_held(frames) >= 8);
   return 0;
 }

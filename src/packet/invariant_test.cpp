@@ -61,6 +61,20 @@ std::map<std::string, Wrapping> ethernet_wrappings() {
           {"old QinQ", behind("9100 0001 8100 0002")},
           {"VN-Tag", behind("8926 00000000")},
           {"802.1BR", behind("893f 000000000000")},
+          {"Cisco time tag", behind("8988 000102030405")},
+          {"Cisco security tag", behind("8909 0101 0001 0064")},
+          {"Arista stamp", behind("d28b 0001 0010 0001020304050607")},
+          {"short Arista stamp", behind("d28b 0001 0120 000102030405 8100 0002")},
+          {"HSR", behind("892f 00000001")},
+          {"TRILL", [](const Bytes& ip) { return macs() + hex("22f3 0020 00010002") + ethernet(ip); }},
+          {"FabricPath", [](const Bytes& ip) { return macs() + hex("8903 0060") + ethernet(ip); }},
+          {"NSH", [](const Bytes& ip) { return macs() + hex("894f 0fc2 0203 000001ff") + ethernet(ip); }},
+          {"TZSP", [=](const Bytes& ip) { return in_udp(37008, hex("0100 0001 00 0a0155 01") + ethernet(ip)); }},
+          {"pseudowire to a MAC like IPv6 of the right length",
+           [=](const Bytes& ip) {
+             return labels + hex("6c000000") + be16(std::max<size_t>(ip.size(), 40) - 26) + hex("020000000002") +
+                    type_of(ip) + ip;
+           }},
           {"LLC SNAP", behind("0100 aaaa03000000")},
           {"MACsec in clear", behind("88e5 2000 00000001 0000000000000001")},
           {"MAC in MAC", [](const Bytes& ip) { return macs() + hex("88e7 00000001") + ethernet(ip); }},
@@ -101,7 +115,8 @@ TEST_F(Invariance, EveryEncapsulationGivesTheSameSample) {
     const Sample bare = sample_of(frame_of(ethernet(ip)));
     const auto expect_same = [&](const std::string& name, const Bytes& bytes, uint16_t link_type) {
       SCOPED_TRACE(name);
-      const Sample wrapped = sample_of(frame_of(bytes, link_type));
+      Sample wrapped;
+      ASSERT_NO_THROW(wrapped = sample_of(frame_of(bytes, link_type)));
       EXPECT_EQ(std::tie(wrapped.digest, wrapped.flow, wrapped.check), std::tie(bare.digest, bare.flow, bare.check));
     };
     for (const auto& [name, wrap] : ethernet_wrappings()) expect_same(name, wrap(ip), 1);
@@ -111,6 +126,8 @@ TEST_F(Invariance, EveryEncapsulationGivesTheSameSample) {
     expect_same("PPP", ppp + ip, 9);
     expect_same("PPP in HDLC", hex("ff03") + ppp + ip, 50);
     expect_same("Cisco HDLC", hex("0f00") + type_of(ip) + ip, 104);
+    expect_same("ERF", Bytes(8) + hex("8204 0000 0000") + be16(14 + ip.size()) + Bytes(10) + ethernet(ip), 197);
+    expect_same("NFLOG", hex("02000000 0005 000a 00000000") + be16(4 + ip.size()) + be16(9) + ip, 239);
     expect_same("cooked", Bytes(14) + type_of(ip) + ip, 113);
     expect_same("cooked 2", type_of(ip) + Bytes(18) + ip, 276);
   }

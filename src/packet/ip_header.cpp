@@ -33,8 +33,10 @@ void follow_route(const uint8_t* header, uint32_t size, IpPacket& packet) {
       break;
     }
     if (packet.proto == protocol::routing) follow_route(header, size, packet);
-    if (packet.proto == protocol::fragmentation)
+    if (packet.proto == protocol::fragmentation) {
       packet.fragment = fragment_of(load_be16(header + 2) >> 3, (header[3] & 1) != 0);
+      packet.fragment_header = header;
+    }
     packet.proto = header[0];
     packet.transport += size;
     packet.length -= size;
@@ -43,7 +45,38 @@ void follow_route(const uint8_t* header, uint32_t size, IpPacket& packet) {
   return Found::ip;
 }
 
+bool looks_like_ipv4(Rest rest) {
+  const uint32_t header_bytes = (rest.at[0] & 0xf) * 4;
+  const uint32_t length = load_be16(rest.at + 2);
+  if (header_bytes < ipv4_header_bytes || header_bytes > std::min(rest.held, length)) return false;
+  // Offload leaves the checksum blank on the machine that sends.
+  if (header_bytes == ipv4_header_bytes && (length == rest.wire || load<uint16_t>(rest.at + 10) == 0)) return true;
+  uint32_t sum = 0;
+  for (uint32_t at = 0; at < header_bytes; at += 2) sum += load<uint16_t>(rest.at + at);
+  return sum % UINT16_MAX == 0;
+}
+
+/// It has no checksum, so three of four signs must do: its length, its next header, and each address.
+bool looks_like_ipv6(Rest rest) {
+  constexpr uint32_t longest_jumbo = 9216;
+  constexpr std::array usual{protocol::tcp, protocol::udp, protocol::icmp6, protocol::esp, protocol::sctp};
+  const auto is_allocated = [](uint8_t first) { return (first >= 0x20 && first <= 0x2c) || first >= 0xfc; };
+  const uint32_t length = ipv6_header_bytes + load_be16(rest.at + 4);
+  const bool has_usual_next = std::ranges::count(usual, rest.at[6]) +
+                                  std::ranges::count(protocol::tunnels, rest.at[6]) +
+                                  std::ranges::count(protocol::extensions, rest.at[6]) >
+                              0;
+  const int signs =
+      int{length == rest.wire} + int{has_usual_next} + int{is_allocated(rest.at[8])} + int{is_allocated(rest.at[24])};
+  return length <= longest_jumbo && signs >= 3;
+}
+
 }  // namespace
+
+bool looks_like_ip(Rest rest) {
+  if (rest.held >= ipv4_header_bytes && rest.at[0] >> 4 == 4) return looks_like_ipv4(rest);
+  return rest.held >= ipv6_header_bytes && rest.at[0] >> 4 == 6 && looks_like_ipv6(rest);
+}
 
 Found read_ipv4(Rest rest, IpPacket& out) {
   const Found found = read_base_header<false>(rest, out);

@@ -24,7 +24,7 @@ struct Rest {
     return {at + taken, held - taken, wire - std::min(bytes, wire)};
   }
   /// Why fewer than `bytes` are held.
-  [[nodiscard]] Found lacking(uint32_t bytes) const { return bytes <= wire ? Found::cut_short : Found::malformed; }
+  [[nodiscard]] Found lacking(uint32_t bytes) const { return bytes <= wire ? Found::cut_short : Found::ends_early; }
 };
 
 inline constexpr uint32_t ipv4_header_bytes = 20;
@@ -39,6 +39,17 @@ inline constexpr uint32_t ipv6_header_bytes = 40;
   if (rest.at[0] >> 4 == 6) length = ipv6_header_bytes + load_be16(rest.at + 4);
   return length >= ipv4_header_bytes && length <= rest.wire && rest.wire - length <= longest_trailer;
 }
+
+/// Whether what follows MPLS labels is plainly IP. A pseudowire's first address can pass for a header that fills the
+/// frame, but then an EtherType stands where the source address should.
+[[gnu::always_inline]] inline bool is_labelled_ip(Rest rest) {
+  if (rest.held < ethernet_bytes || !fills_frame(rest)) return false;
+  const uint16_t type = load_be16(rest.at + ethernet_bytes - 2);
+  return type != ethertype::ipv4 && (type < ethertype::vlan || type > ethertype::other_old_service_vlan);
+}
+
+/// Whether an IP header starts here, on its own evidence. Random bytes pass about once in a million tries.
+[[nodiscard]] bool looks_like_ip(Rest rest);
 
 inline Fragment fragment_of(uint32_t offset, bool more_follow) {
   if (offset != 0) return Fragment::later;

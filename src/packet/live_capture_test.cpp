@@ -54,11 +54,11 @@ class LiveCapture : public testing::Test {
   }
 
   /// Makes "tap0", always with the same index. It lasts as long as the result, and receives what is written to that.
-  [[nodiscard]] Descriptor make_tap(int flags) const {
+  [[nodiscard]] Descriptor make_tap(int flags, bool names_protocol = false) const {
     Descriptor tap(open("/dev/net/tun", O_RDWR));
     const int index = 77;
     ifreq request{.ifr_ifrn = {"tap0"}};
-    request.ifr_flags = static_cast<int16_t>(flags | IFF_NO_PI);
+    request.ifr_flags = static_cast<int16_t>(flags | (names_protocol ? 0 : IFF_NO_PI));
     EXPECT_EQ(ioctl(tap.get(), TUNSETIFINDEX, &index), 0) << errno_text();
     EXPECT_EQ(ioctl(tap.get(), TUNSETIFF, &request), 0) << errno_text();
     set_link(true, request);
@@ -206,6 +206,22 @@ TEST_F(LiveTap, OnlyTcpIsCutShortWhereverTheKernelKeepsItsHeaders) {
     for (const uint8_t proto : {IPPROTO_TCP, IPPROTO_UDP}) receive(tap, {header, carrying(proto)});
     EXPECT_THAT(long_frames, ElementsAre(std::pair(160, false), std::pair(header.size() + 1000, false))) << flags;
   }
+}
+
+TEST_F(LiveTap, LabelsAreReadOnALinkWithNoHeader) {
+  const Descriptor tap = make_tap(IFF_TUN, true);
+  capture = or_throw(open_interface("tap0"));
+  Sampler sampler(test::settings_at("a"));
+  Sampled sampled;
+  for (const char* front : {"0000 0800", "0000 8847 00020140", "0000 8abc 0000"}) {
+    const Bytes frame = hex(front) + carrying(IPPROTO_UDP);
+    ASSERT_EQ(write(tap.get(), frame.data(), frame.size()), frame.size()) << errno_text();
+  }
+  for (const Nanos end = now() + 20s; sampled.warnings.empty() && now() < end;)
+    sampler.sample(or_throw(capture->read(10ms)).frames, sampled);
+  ASSERT_EQ(sampled.samples.size(), 2);
+  EXPECT_EQ(sampled.samples[0].digest, sampled.samples[1].digest);
+  EXPECT_THAT(sampled.warnings, ElementsAre(testing::HasSubstr("EtherType 0x8abc")));
 }
 
 TEST_F(LiveTap, SegmentsMergedIntoAFrameWithinTheMtuAreKnownAsMerged) {

@@ -11,6 +11,7 @@ namespace ethertype {
 inline constexpr uint16_t longest_llc = 1500;
 inline constexpr uint16_t ipv4 = 0x0800;
 inline constexpr uint16_t erspan3 = 0x22eb;
+inline constexpr uint16_t trill = 0x22f3;
 inline constexpr uint16_t bridged = 0x6558;
 inline constexpr uint16_t vlan = 0x8100;
 inline constexpr uint16_t ipv6 = 0x86dd;
@@ -22,9 +23,30 @@ inline constexpr uint16_t service_vlan = 0x88a8;
 inline constexpr uint16_t erspan = 0x88be;
 inline constexpr uint16_t macsec = 0x88e5;
 inline constexpr uint16_t backbone = 0x88e7;
+inline constexpr uint16_t fabric_path = 0x8903;
+inline constexpr uint16_t cisco_metadata = 0x8909;
 inline constexpr uint16_t vn_tag = 0x8926;
+inline constexpr uint16_t hsr = 0x892f;
 inline constexpr uint16_t port_extender = 0x893f;
+inline constexpr uint16_t service_header = 0x894f;
+inline constexpr uint16_t cisco_time_tag = 0x8988;
 inline constexpr uint16_t old_service_vlan = 0x9100;
+inline constexpr uint16_t other_old_service_vlan = 0x9200;
+inline constexpr uint16_t arista = 0xd28b;
+inline constexpr uint16_t redundancy_tag = 0xf1c1;
+
+/// Those that carry no IP, whatever their size and address.
+inline constexpr auto without_ip = std::to_array<uint16_t>({
+    0x0806, 0x8035, 0x0842, 0x2001,                          // ARP, RARP, wake-on-LAN, NHRP
+    0x2000, 0x88cc, 0x88d9, 0x893a, 0x8863, 0x8940,          // CDP, LLDP, LLTD, IEEE 1905, PPPoE discovery, ECP
+    0x8808, 0x8809, 0x888e, 0x88ee, 0x8902, 0x9000,          // Pause, LACP and link OAM, EAPOL, E-LMI, CFM, keepalives
+    0x22ea, 0x88e3, 0x88f5, 0x88f6, 0x88fb,                  // SRP, MRP, MVRP, MMRP, PRP supervision
+    0x22f4, 0xfefe, 0x88f7, 0x88f8, 0x887b, 0x88e1,          // IS-IS (two), PTP, NC-SI, HomePlug (two)
+    0x88a2, 0x8906, 0x8914, 0x8915,                          // ATA, Fibre Channel (two) and RDMA over Ethernet
+    0x8892, 0x88a4, 0x88ab, 0x88cd, 0x22f0, 0xaefe,          // PROFINET, EtherCAT, Powerlink, Sercos, AVTP, eCPRI
+    0x88b8, 0x88b9, 0x88ba,                                  // IEC 61850
+    0x6001, 0x6002, 0x6003, 0x6004, 0x809b, 0x80f3, 0x8137,  // DEC, AppleTalk, IPX
+});
 }  // namespace ethertype
 
 namespace link {
@@ -38,10 +60,15 @@ inline constexpr uint16_t raw = 101;
 inline constexpr uint16_t cisco_hdlc = 104;
 inline constexpr uint16_t openbsd_loopback = 108;
 inline constexpr uint16_t cooked = 113;
+inline constexpr uint16_t erf = 197;
 inline constexpr uint16_t mpls = 219;
 inline constexpr uint16_t ipv4 = 228;
 inline constexpr uint16_t ipv6 = 229;
+inline constexpr uint16_t nflog = 239;
 inline constexpr uint16_t cooked2 = 276;
+
+/// Bluetooth, USB, CAN, D-Bus and netlink, which a capture of all of a machine's interfaces may include.
+inline constexpr auto without_ip = std::to_array<uint16_t>({187, 201, 254, 189, 220, 249, 227, 231, 253});
 }  // namespace link
 
 inline constexpr uint32_t ethernet_bytes = 14;
@@ -83,8 +110,9 @@ inline constexpr uint16_t vxlan_gpe = 4790;
 inline constexpr uint16_t geneve = 6081;
 inline constexpr uint16_t mpls = 6635;
 inline constexpr uint16_t linux_vxlan = 8472;
+inline constexpr uint16_t tzsp = 37008;
 
-inline constexpr std::array tunnels{gtp_user, gre, vxlan, vxlan_gpe, geneve, mpls, linux_vxlan};
+inline constexpr std::array tunnels{gtp_user, gre, vxlan, vxlan_gpe, geneve, mpls, linux_vxlan, tzsp};
 /// The high byte of each of those, by its low byte. Other entries equal no byte.
 inline constexpr std::array<uint16_t, 256> tunnel_high_bytes = [] {
   std::array<uint16_t, 256> high_bytes{};

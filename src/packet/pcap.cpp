@@ -1,16 +1,18 @@
 #include "packet/pcap.h"
 
+#include "packet/erf.h"
+
 namespace sojourn::packet {
 namespace {
 
 constexpr size_t file_header_bytes = 24;
-constexpr size_t record_header_bytes = 16;
 /// Above the largest frame that BIG TCP makes. A tight limit catches damage that would pass for a cut-off file.
 constexpr uint32_t longest_frame = 1 << 20;
 
 class PcapParser final : public FormatParser {
  public:
-  PcapParser(ByteOrder order, Nanos tick) : order_(order), tick_(tick) {}
+  PcapParser(ByteOrder order, Nanos tick, size_t record_header_bytes)
+      : order_(order), tick_(tick), record_header_bytes_(record_header_bytes) {}
 
   Result<> parse(ByteView& bytes, Records& out) override {
     if (!link_type_) {
@@ -19,13 +21,24 @@ class PcapParser final : public FormatParser {
       out.snap_length = order_.u32(&bytes[16]);
       bytes = bytes.subspan(file_header_bytes);
     }
-    return order_.swapped ? parse_frames<true>(bytes, out) : parse_frames<false>(bytes, out);
+    const size_t known = out.frames.size();
+    Result<> parsed = order_.swapped ? parse_frames<true>(bytes, out) : parse_frames<false>(bytes, out);
+    if (link_type_ == link::erf) note_card_drops(std::span(out.frames).subspan(known), out);
+    return parsed;
   }
 
   [[nodiscard]] bool has_read_header() const override { return link_type_.has_value(); }
-  [[nodiscard]] bool records_drops_late() const override { return false; }
+  [[nodiscard]] bool records_drops_late() const override { return link_type_ == link::erf; }
 
  private:
+  void note_card_drops(std::span<const Frame> frames, Records& out) {
+    for (const Frame& frame : frames) {
+      const Nanos previous = std::exchange(last_stamp_, frame.stamp).value_or(frame.stamp);
+      if (erf::losses_before(frame.bytes) > 0)
+        out.impairments.push_back({std::min(previous, frame.stamp), std::max(previous, frame.stamp)});
+    }
+  }
+
   template <bool Swapped>
   Result<> parse_frames(ByteView& bytes, Records& out) const {
     constexpr ByteOrder order{Swapped};
@@ -33,6 +46,7 @@ class PcapParser final : public FormatParser {
     const int64_t tick_ns = tick_.count();
     const auto ticks_per_second = static_cast<uint32_t>(1s / tick_);
     const uint16_t link_type = *link_type_;
+    const size_t record_header_bytes = record_header_bytes_;
     const uint8_t* at = bytes.data();
     const uint8_t* const end = at + bytes.size();
     while (at + record_header_bytes <= end) {
@@ -71,13 +85,15 @@ class PcapParser final : public FormatParser {
 
   ByteOrder order_;
   Nanos tick_;
+  size_t record_header_bytes_;
+  std::optional<Nanos> last_stamp_;
   std::optional<uint16_t> link_type_;
 };
 
 }  // namespace
 
-std::unique_ptr<FormatParser> make_pcap_parser(ByteOrder order, Nanos tick) {
-  return std::make_unique<PcapParser>(order, tick);
+std::unique_ptr<FormatParser> make_pcap_parser(ByteOrder order, Nanos tick, size_t record_header_bytes) {
+  return std::make_unique<PcapParser>(order, tick, record_header_bytes);
 }
 
 }  // namespace sojourn::packet

@@ -27,10 +27,12 @@ struct ByteOrder {
   __builtin_prefetch(at + lookahead_bytes + 64);
 }
 
-inline constexpr const char* known_link_types = "Ethernet, PPP, Cisco HDLC, raw IP, loopback or Linux cooked";
+inline constexpr const char* known_link_types =
+    "Ethernet, PPP, Cisco HDLC, raw IP, loopback, Linux cooked, NFLOG or ERF";
 
 /// `tick` is the unit of a stamp's fraction.
-[[nodiscard]] std::unique_ptr<FormatParser> make_pcap_parser(ByteOrder order, Nanos tick);
+[[nodiscard]] std::unique_ptr<FormatParser> make_pcap_parser(ByteOrder order, Nanos tick,
+                                                             size_t record_header_bytes = 16);
 [[nodiscard]] std::unique_ptr<FormatParser> make_pcapng_parser();
 
 }  // namespace sojourn::packet

@@ -1,4 +1,5 @@
 #include "packet/drop_counts.h"
+#include "packet/erf.h"
 #include "packet/pcap.h"
 
 namespace sojourn::packet {
@@ -25,8 +26,6 @@ using Wide = __int128;
 /// What pcapng calls an interface.
 struct Source {
   uint16_t link_type = 0;
-  bool readable = false;
-  bool warned = false;
   uint64_t ticks_per_second = 1'000'000;
   uint64_t nanos_per_tick = 1000;  ///< Zero if that is not a whole number.
   int64_t offset_seconds = 0;
@@ -73,7 +72,8 @@ class PcapngParser final : public FormatParser {
     const uint32_t index = load<uint32_t>(&bytes[8]);
     if (index >= interfaces_.size() || drops_until_next_frame_) return;
     Source& source = interfaces_[index];
-    if (!source.last_stamp || !source.readable || source.nanos_per_tick == 0 || source.offset_seconds != 0) return;
+    if (!source.last_stamp || source.link_type == link::erf || source.nanos_per_tick == 0 || source.offset_seconds != 0)
+      return;
     // Locals, because the compiler must assume that storing a frame can change anything else.
     const uint64_t nanos_per_tick = source.nanos_per_tick;
     const uint16_t link_type = source.link_type;
@@ -155,11 +155,11 @@ class PcapngParser final : public FormatParser {
     for (int left = exponent & 0x7f; left > 0; --left) source.ticks_per_second *= binary ? 2 : 10;
     source.nanos_per_tick =
         std::nano::den % source.ticks_per_second == 0 ? std::nano::den / source.ticks_per_second : 0;
-    source.readable = is_known_link_type(source.link_type);
-    has_readable_interface_ |= source.readable;
+    const bool readable = is_known_link_type(source.link_type);
+    has_readable_interface_ |= readable;
     interfaces_.push_back(source);
-    if (source.readable) out.stamp_unit = std::max(out.stamp_unit, Nanos(std::nano::den / source.ticks_per_second));
-    if (const uint32_t snap = order_.u32(&body[4]); snap != 0 && source.readable) {
+    if (readable) out.stamp_unit = std::max(out.stamp_unit, Nanos(std::nano::den / source.ticks_per_second));
+    if (const uint32_t snap = order_.u32(&body[4]); snap != 0 && readable) {
       out.snap_length = out.snap_length == 0 ? snap : std::min(out.snap_length, snap);
     }
     return {};
@@ -173,10 +173,15 @@ class PcapngParser final : public FormatParser {
     if (index >= interfaces_.size()) return undeclared(index);
     if (held > body.size() - packet_header_bytes) return too_short();
     Source& source = interfaces_[index];
-    if (!source.readable) SOJOURN_TRY(excuse_link_type(source, out));
+    // A capture with nothing readable would pass for a tap that saw no traffic.
+    if (!has_readable_interface_)
+      return fail("its link type, {}, is not supported; capture {}", source.link_type, known_link_types);
+    if (!source.last_stamp && std::ranges::count(link::without_ip, source.link_type) > 0)
+      out.warnings.push_back(fmt::format("frames of link type {} hold no IP, and are skipped", source.link_type));
 
-    // Some writers let a stamp before 1970 wrap around.
-    const Wide ticks = static_cast<int64_t>(uint64_t{order_.u32(&body[4])} << 32 | order_.u32(&body[8]));
+    // Some writers let a stamp before 1970 wrap around. Only a unit under a nanosecond needs the top bit.
+    const uint64_t field = uint64_t{order_.u32(&body[4])} << 32 | order_.u32(&body[8]);
+    const Wide ticks = source.ticks_per_second > std::nano::den ? Wide{field} : Wide{static_cast<int64_t>(field)};
     const Wide nanos =
         Wide{source.offset_seconds} * std::nano::den +
         (source.nanos_per_tick != 0 ? ticks * source.nanos_per_tick : ticks * std::nano::den / source.ticks_per_second);
@@ -190,6 +195,8 @@ class PcapngParser final : public FormatParser {
     for_each_option(body.subspan(packet_header_bytes + padded(held)), [&](uint16_t code, ByteView value) {
       if (code == drop_count_option && value.size() == 8) drops = order_.u64(value.data());
     });
+    if (drops == 0 && source.link_type == link::erf)
+      drops = erf::losses_before(body.subspan(packet_header_bytes, held));
     advance_to(stamp, out);
     if (drops > 0) impair(source.last_stamp.value_or(*first_stamp_), stamp, out);
     source.drops_placed += drops;
@@ -198,18 +205,6 @@ class PcapngParser final : public FormatParser {
                           .bytes = body.subspan(packet_header_bytes, held),
                           .wire_length = std::max(held, order_.u32(&body[16])),
                           .link_type = source.link_type});
-    return {};
-  }
-
-  /// A capture with nothing readable would pass for a tap that saw no traffic.
-  Result<> excuse_link_type(Source& source, Records& out) const {
-    if (!has_readable_interface_) {
-      return fail("its link type, {}, is not supported; capture {}", source.link_type, known_link_types);
-    }
-    if (!std::exchange(source.warned, true)) {
-      out.warnings.push_back(
-          fmt::format("frames of link type {} are not supported, and are skipped", source.link_type));
-    }
     return {};
   }
 

@@ -7,7 +7,9 @@
 #include <sys/mman.h>
 
 #include <atomic>
+#include <cstring>
 
+#include "packet/numbers.h"
 #include "packet/packet_socket.h"
 
 namespace sojourn::packet {
@@ -32,9 +34,6 @@ constexpr uint32_t merged_tcp_status = 1 << 8;
 /// PACKET_VNET_HDR puts a virtio_net_hdr before each frame. Its second byte is not 0 if any protocol was merged.
 constexpr ptrdiff_t merging_kind_at = -9;
 
-constexpr uint16_t ethernet_link = 1;
-constexpr uint16_t raw_ip_link = 101;
-
 /// A load that fails drops the frame, and nothing counts it. So short frames are taken at once, and offsets are from
 /// the start of the frame: before April 2025, one from SKF_NET_OFF fails where a driver keeps the IP header in a page.
 std::array<sock_filter, 11> snap_filter(bool ethernet) {
@@ -53,6 +52,17 @@ std::array<sock_filter, 11> snap_filter(bool ethernet) {
 bool is_whole(const tpacket3_hdr& header, size_t record_bytes) {
   const size_t used = size_t{header.tp_mac} + header.tp_snaplen;
   return header.tp_mac >= TPACKET3_HDRLEN && used <= record_bytes && record_bytes - used < TPACKET_ALIGNMENT;
+}
+
+/// Without its link header, only the kernel's word says what a frame is. That goes into a cooked header, in the 16
+/// bytes that the kernel leaves free before the frame.
+void cook(const sockaddr_ll& origin, uint8_t* bytes, Frame& frame) {
+  const std::array<uint16_t, 8> cooked{htons(origin.sll_pkttype), htons(origin.sll_hatype), 0, 0, 0, 0, 0,
+                                       origin.sll_protocol};
+  std::memcpy(bytes - sizeof cooked, cooked.data(), sizeof cooked);
+  frame.bytes = {bytes - sizeof cooked, frame.bytes.size() + sizeof cooked};
+  frame.wire_length += sizeof cooked;
+  frame.link_type = link::cooked;
 }
 
 std::atomic_ref<uint32_t> status_of(tpacket_block_desc& block) { return std::atomic_ref(block.hdr.bh1.block_status); }
@@ -98,7 +108,7 @@ Result<Ring> Ring::open(const std::string& name, const LinkState& link, std::opt
       !bind_to(packets, link.index, htons(ETH_P_ALL))) {
     return fail("cannot capture on {}: {}", name, errno_text());
   }
-  return Ring(std::move(packets), std::move(memory), ethernet ? ethernet_link : raw_ip_link, std::move(clock));
+  return Ring(std::move(packets), std::move(memory), ethernet ? link::ethernet : link::raw, std::move(clock));
 }
 
 int Ring::interface_index() const {
@@ -131,21 +141,25 @@ void Ring::wait(Nanos patience) const {
   if (!has_ready_block()) std::ignore = socket_.wait_readable(patience);
 }
 
-inline bool Ring::add_frame(const tpacket3_hdr& header, uint32_t mtu, std::vector<Frame>& frames) {
-  const auto* record = reinterpret_cast<const uint8_t*>(&header);
+inline bool Ring::add_frame(tpacket3_hdr& header, uint32_t mtu, std::vector<Frame>& frames) {
+  auto* record = reinterpret_cast<uint8_t*>(&header);
   const auto& origin = *reinterpret_cast<const sockaddr_ll*>(record + TPACKET_ALIGN(sizeof header));
   if (origin.sll_protocol != htons(ETH_P_IP)) sinks_.claim(origin);
   std::optional<Nanos> stamp = header.tp_sec * 1s + header.tp_nsec * 1ns;
   if ((header.tp_status & TP_STATUS_TS_RAW_HARDWARE) != 0) stamp = clock_line_.to_system(*stamp);
   if (!stamp) return false;
-  const uint8_t* bytes = record + header.tp_mac;
+  uint8_t* bytes = record + header.tp_mac;
   const bool marked =
-      link_type_ == ethernet_link ? bytes[merging_kind_at] != 0 : (header.tp_status & merged_tcp_status) != 0;
+      link_type_ == link::ethernet ? bytes[merging_kind_at] != 0 : (header.tp_status & merged_tcp_status) != 0;
   frames.push_back({.stamp = *stamp,
                     .bytes = {bytes, header.tp_snaplen},
                     .wire_length = header.tp_len,
                     .link_type = link_type_,
-                    .merged = marked || header.tp_len > uint64_t{mtu} + longest_link_header});
+                    .merged = marked || header.tp_len > uint64_t{mtu} + longest_link_header,
+                    .own = origin.sll_pkttype == PACKET_OUTGOING || origin.sll_pkttype == PACKET_HOST});
+  if (link_type_ == link::raw && origin.sll_protocol != htons(ETH_P_IP) &&
+      ntohs(origin.sll_protocol) >= ETH_P_802_3_MIN)
+    cook(origin, bytes, frames.back());
   return true;
 }
 

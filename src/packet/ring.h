@@ -42,7 +42,7 @@ class Ring {
 
   [[nodiscard]] tpacket_block_desc& block(uint64_t number) const;
   /// False if its stamp cannot be converted.
-  [[nodiscard]] bool add_frame(const tpacket3_hdr& header, uint32_t mtu, std::vector<Frame>& frames);
+  [[nodiscard]] bool add_frame(tpacket3_hdr& header, uint32_t mtu, std::vector<Frame>& frames);
 
   Descriptor socket_;
   std::shared_ptr<uint8_t> memory_;

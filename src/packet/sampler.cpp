@@ -116,6 +116,8 @@ struct Sampler::State {
     const auto on_outside = [&](Route route) { admission.note_outside(tunnel, route, frame.stamp, out); };
     const Fate fate = admission.is_carrier(packet) ? admission.admit_ordinary(packet, frame, out, on_outside)
                                                    : admission.admit_ordinary(tunnel, frame, out, on_outside);
+    if (tunnel.proto == protocol::gre && fate != Fate::unusual)
+      admission.blind_spots().follow_mirror(tunnel, packet, frame.stamp, out);
     if (fate == Fate::hashed) [[likely]]
       Shortcut::set(selection, row, plain_packet<Ipv6>(start), recipe);
     return fate;
@@ -233,15 +235,18 @@ std::optional<uint16_t> transport_bytes_within(uint32_t snap_length) {
 
 uint16_t transport_bytes_held(std::span<const Frame> frames) {
   uint16_t least = UINT16_MAX;
+  size_t sliced_bytes = 0;
   Layers layers;
   for (const Frame& frame : frames) {
     if (layers.read_outermost(frame) != Found::ip || layers.open_tunnels([](const IpPacket&) {})) continue;
-    if (frame.bytes.size() >= frame.wire_length && !layers.is_tunnel()) continue;
     const IpPacket& packet = layers.innermost();
-    if (packet.fragment != Fragment::later && packet.held >= fewest_hashed_bytes &&
-        packet.held < std::min(packet.length, most_hashed_bytes)) {
-      least = std::min<uint16_t>(least, packet.held);
-    }
+    if (packet.fragment == Fragment::later || packet.held < fewest_hashed_bytes || packet.held == packet.length)
+      continue;
+    // Slicing repeats its length, and damage does not.
+    const bool is_whole = frame.bytes.size() >= frame.wire_length && !layers.is_tunnel();
+    if (is_whole && std::exchange(sliced_bytes, frame.bytes.size()) != frame.bytes.size()) continue;
+    const uint32_t trusted = trusted_bytes(frame, layers);
+    if (trusted < std::min(packet.length, most_hashed_bytes)) least = std::min<uint16_t>(least, trusted);
   }
   return least;
 }

@@ -72,6 +72,7 @@ struct Sampled {
   std::vector<Impairment> impairments;  ///< From frames that were merged, encrypted or cut short.
   std::vector<LaneFrame> lane_frames;
   std::vector<OutsideFrame> outside_frames;
+  std::vector<std::string> warnings;  ///< About frames that cannot be read. Each comes at most once a minute.
 };
 
 /// One thread at a time may use a sampler.

@@ -55,7 +55,7 @@ class EthernetFront {
       bottom = (at_[ethernet_bytes + 2] & 1) != 0;
     }
     const Rest rest = Rest::of(frame).after(start().header - frame.bytes.data());
-    if (fills_frame(rest)) type_ = __builtin_bswap16(rest.at[0] >> 4 == 6 ? ethertype::ipv6 : ethertype::ipv4);
+    if (is_labelled_ip(rest)) type_ = __builtin_bswap16(rest.at[0] >> 4 == 6 ? ethertype::ipv6 : ethertype::ipv4);
   }
 
   const uint8_t* at_;

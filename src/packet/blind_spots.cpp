@@ -1,0 +1,191 @@
+#include "packet/blind_spots.h"
+
+#include "packet/invariant.h"
+#include "packet/ip_header.h"
+
+namespace sojourn::packet {
+namespace {
+
+/// How far into a frame an IP header is looked for: past an unknown header, and a tunnel's or two.
+constexpr uint32_t deepest_in_frame = 256;
+/// Short of where sFlow quotes its first packet.
+constexpr uint32_t deepest_in_tunnel = 96;
+constexpr int searches_a_period = 32;
+/// Ethernet's least frame, with no check sequence. No switch forwards a shorter one.
+constexpr size_t least_frame_bytes = 60;
+constexpr size_t most_sessions = 4096;
+/// A number that is this little behind belongs to a copy or a straggler. Any other step back is a restart.
+constexpr uint32_t most_overtaken = 4096;
+constexpr Nanos longest_overtaking = 10ms;
+constexpr size_t most_topics = 16;
+constexpr Nanos warning_period = 1min;
+/// Beyond those of obstacles.
+enum Topic : uint32_t { slicing = 1U << 24, mirror_drops };
+
+/// Calls `is_wanted` with each packet that seems to start in the first `depth` bytes, until it says yes.
+bool search(Rest rest, uint32_t depth, auto is_wanted) {
+  for (uint32_t offset = 0; offset < depth && offset + ipv4_header_bytes <= rest.held; ++offset) {
+    if ((rest.at[offset] & 0xd0) != 0x40) continue;  // Versions 4 and 6.
+    const Rest start = rest.after(offset);
+    if (!looks_like_ip(start)) continue;
+    IpPacket packet;
+    const Found found = start.at[0] >> 4 == 6 ? read_ipv6(start, packet) : read_ipv4(start, packet);
+    if (found == Found::ip && is_wanted(packet, start)) return true;
+  }
+  return false;
+}
+
+Rest payload_of(const IpPacket& packet) { return {packet.transport, packet.held, packet.length}; }
+
+/// Whether `outer` ends with a packet that `is_wanted`. ICMP errors only quote theirs.
+bool carries(const IpPacket& outer, auto is_wanted) {
+  if (outer.proto == protocol::tcp || outer.proto == protocol::icmp || outer.proto == protocol::icmp6) return false;
+  return outer.fragment != Fragment::later &&
+         search(payload_of(outer), deepest_in_tunnel, [&](const IpPacket& inner, Rest start) {
+           return (outer.fragment == Fragment::first || fills_frame(start)) && is_wanted(inner);
+         });
+}
+
+Obstacle as_obstacle(const IpPacket& tunnel) {
+  return tunnel.proto == protocol::udp ? Obstacle{Obstacle::udp_port, false, tunnel.dst_port()}
+                                       : Obstacle{Obstacle::ip_protocol, false, tunnel.proto};
+}
+
+}  // namespace
+
+std::string name_of(Obstacle obstacle) {
+  switch (obstacle.kind) {
+    case Obstacle::link_type:
+      return fmt::format("link type {}", obstacle.number);
+    case Obstacle::erf_type:
+      return fmt::format("ERF record type {}", obstacle.number);
+    case Obstacle::ether_type:
+      return fmt::format("EtherType {:#06x}", obstacle.number);
+    case Obstacle::llc:
+      return "an 802.2 LLC header";
+    case Obstacle::ppp_protocol:
+      return fmt::format("PPP protocol {:#06x}", obstacle.number);
+    case Obstacle::labels:
+      return "an unknown header beneath MPLS labels";
+    case Obstacle::udp_port:
+      return fmt::format("a tunnel to UDP port {}", obstacle.number);
+    case Obstacle::ip_protocol:
+      return fmt::format("a tunnel of IP protocol {}", obstacle.number);
+  }
+  return {};
+}
+
+std::optional<Obstacle> obstacle_in(const Frame& frame) {
+  const auto any = [](const auto&...) { return true; };
+  Layers layers;
+  const bool is_ip = layers.read_outermost(frame) == Found::ip;
+  if (is_ip) layers.open_tunnels([](const IpPacket&) {});
+  if (layers.end() == Found::encrypted) return Obstacle{Obstacle::ether_type, true, ethertype::macsec};
+  const Rest rest = is_ip ? payload_of(layers.innermost()) : Rest::of(frame);
+  if (layers.end() == Found::unknown && (layers.obstacle().may_conceal || search(rest, deepest_in_frame, any)))
+    return layers.obstacle();
+  return is_ip && carries(layers.innermost(), any) ? std::optional(as_obstacle(layers.innermost())) : std::nullopt;
+}
+
+uint32_t trusted_bytes(const Frame& frame, const Layers& layers) {
+  constexpr uint32_t longest_trailer = 24;
+  constexpr uint32_t check_sequence_bytes = 4;
+  constexpr uint32_t telling_bytes = 20;  // With fewer, TCP's acknowledgements start to look alike.
+  const uint32_t held = layers.innermost().held;
+  if (frame.bytes.size() < frame.wire_length) return held;
+  if (held >= telling_bytes + check_sequence_bytes)
+    return std::max(held, telling_bytes + longest_trailer) - longest_trailer;
+  return std::max(held - check_sequence_bytes, fewest_hashed_bytes);
+}
+
+bool BlindSpots::may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out) {
+  const Obstacle obstacle = layers.obstacle();
+  // A packet that plainly stays in its site accounts for the frame. Any other may be a lane's, rewritten or encrypted.
+  std::optional<bool> stays_local;
+  const bool shows_lane = search(layers.has_packet() ? payload_of(layers.innermost()) : Rest::of(frame),
+                                 deepest_in_frame, [&](const IpPacket& packet, Rest /*start*/) {
+                                   const Route route = route_of(packet);
+                                   const bool is_local =
+                                       packet.is_multicast() || (route.src == home_ && route.dst == home_);
+                                   stays_local = stays_local.value_or(true) && is_local;
+                                   return route.is_lane_of(home_);
+                                 });
+  if (!shows_lane && (!obstacle.may_conceal || stays_local.value_or(false))) return false;
+  warn_of(obstacle, frame.stamp, out);
+  return true;
+}
+
+bool BlindSpots::is_unknown_tunnel(const Layers& layers, Nanos stamp, Sampled& out) {
+  if (is_due(stamp, searching_since_, search_period)) {
+    searching_since_ = stamp;
+    searches_left_ = searches_a_period;
+  }
+  --searches_left_;
+  if (layers.end() == Found::unknown) return false;  // may_hide_packet() names it better.
+  const IpPacket& packet = layers.innermost();
+  if (!carries(packet, [&](const IpPacket& inner) { return route_of(inner).is_lane_of(home_); })) return false;
+  warn_of(as_obstacle(packet), stamp, out);
+  return true;
+}
+
+bool BlindSpots::is_sliced(const Frame& frame, Sampled& out) {
+  const size_t bytes = frame.bytes.size();
+  // A runt is damage, unless the one before it had the very same length.
+  if (bytes < least_frame_bytes && std::exchange(last_runt_bytes_, bytes) != bytes) return false;
+  if (may_warn(slicing, frame.stamp)) {
+    out.warnings.push_back(fmt::format(
+        "frames arrive sliced to {} bytes, so missing packets are unknown; let the mirror or broker pass 256", bytes));
+  }
+  return true;
+}
+
+void BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out) {
+  const std::optional<Numbering> numbering = numbering_of(tunnel);
+  if (!numbering) return;
+  const FlowKey ends = tunnel.flow();
+  const SessionKey key{std::bit_cast<std::array<uint64_t, 4>>(std::array{ends.src, ends.dst}), numbering->key,
+                       numbering->session};
+  if (sessions_.size() == most_sessions && !sessions_.contains(key)) sessions_.clear();
+  Session& session = sessions_.try_emplace(key, Session{numbering->number, stamp}).first->second;
+  if (!session.is_mirror) {
+    // What a tunnel on the path lacks was lost there. It carries one direction of a lane, where a mirror has both.
+    const Route route = route_of(inner);
+    session.has_outbound |= route.is_lane_of(home_) && route.src == home_;
+    session.has_inbound |= route.is_lane_of(home_) && route.dst == home_;
+    session.is_mirror =
+        (session.has_outbound && session.has_inbound) || (numbering->is_erspan && !route_of(tunnel).crosses());
+  }
+  const bool is_straggler = session.number - numbering->number - 1 < most_overtaken &&
+                            (stamp < session.stamp || !is_due(stamp, session.stamp, longest_overtaking));
+  if (is_straggler) return;
+  if (session.is_mirror && numbering->number - session.number > 1) {
+    out.impairments.push_back({std::min(session.stamp, stamp), std::max(session.stamp, stamp), Reason::capture_drops});
+    if (may_warn(mirror_drops, stamp)) {
+      out.warnings.push_back(fmt::format(
+          "the mirror from {} drops frames, as its GRE sequence numbers show, so missing packets are unknown",
+          format_address(ends.src)));
+    }
+  }
+  session.number = numbering->number;
+  session.stamp = stamp;
+}
+
+bool BlindSpots::may_warn(uint32_t topic, Nanos stamp) {
+  if (const auto last = warned_at_.find(topic); last != warned_at_.end()) {
+    if (stamp < last->second || !is_due(stamp, last->second, warning_period)) return false;
+  } else if (warned_at_.size() == most_topics) {
+    return false;
+  }
+  warned_at_[topic] = stamp;
+  return true;
+}
+
+void BlindSpots::warn_of(Obstacle obstacle, Nanos stamp, Sampled& out) {
+  if (!may_warn(uint32_t{obstacle.kind} << 16 | obstacle.number, stamp)) return;
+  out.warnings.push_back(
+      fmt::format("frames with {} cannot be read, so missing packets are unknown; strip that header before the tap, or "
+                  "tap elsewhere",
+                  name_of(obstacle)));
+}
+
+}  // namespace sojourn::packet

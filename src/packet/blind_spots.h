@@ -1,0 +1,79 @@
+// A tap vouches only for what it can read. A frame with a header that it does not know, one that a broker sliced, and
+// one that a mirror dropped may each have been any packet. Most frames that are not IP hide none, though, and must not
+// blind it. This tells the two kinds apart, and words the warnings (docs/frames.md, journal/unreadable-frames.md).
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "packet/layers.h"
+#include "packet/sampler.h"
+#include "packet/site_table.h"
+
+namespace sojourn::packet {
+
+/// Such as "EtherType 0x1234".
+[[nodiscard]] std::string name_of(Obstacle obstacle);
+/// What keeps an IP packet in this frame from being read, if anything does. It asks for no network file.
+[[nodiscard]] std::optional<Obstacle> obstacle_in(const Frame& frame);
+
+/// How many bytes of the innermost packet, which is cut short, are surely its own: a broker that slices may add a
+/// trailer.
+[[nodiscard]] uint32_t trusted_bytes(const Frame& frame, const Layers& layers);
+
+/// For one tap. Its methods append to the warnings of `out`.
+class BlindSpots {
+ public:
+  /// `sites` must outlive it.
+  BlindSpots(const SiteTable& sites, SiteTable::Index home) : sites_(sites), home_(home) {}
+
+  /// Whether a frame that was read as far as `layers.obstacle()` may be a packet on a lane.
+  [[nodiscard]] bool may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out);
+
+  /// Any protocol but TCP may be a tunnel that is not known. Only so many packets a millisecond are searched.
+  [[nodiscard, gnu::always_inline]] bool has_time_to_search(const IpPacket& carrier, Nanos stamp) const {
+    return carrier.proto != protocol::tcp && (searches_left_ > 0 || is_due(stamp, searching_since_, search_period));
+  }
+  /// Whether a packet that is on no lane holds one that is. Call only if there is time to search.
+  [[nodiscard]] bool is_unknown_tunnel(const Layers& layers, Nanos stamp, Sampled& out);
+
+  /// Whether a frame that ends before its packet does was cut on its way to the tap, and not on the path.
+  [[nodiscard]] bool is_sliced(const Frame& frame, Sampled& out);
+
+  /// Call with each outermost GRE packet, and the innermost packet in it. Impairs `out` where a mirror's numbers skip.
+  void follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out);
+
+ private:
+  static constexpr Nanos search_period = 1ms;
+
+  /// One sender's numbered GRE packets.
+  struct Session {
+    uint32_t number = 0;
+    Nanos stamp{};
+    bool is_mirror = false;
+    bool has_outbound = false;
+    bool has_inbound = false;
+  };
+  using SessionKey = std::tuple<std::array<uint64_t, 4>, uint32_t, uint16_t>;  // Addresses, GRE key, ERSPAN session.
+
+  /// A stamp that runs backwards wraps round, and so is due too.
+  static bool is_due(Nanos stamp, Nanos since, Nanos period) {
+    return static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(since.count()) >=
+           static_cast<uint64_t>(period.count());
+  }
+  [[nodiscard]] Route route_of(const IpPacket& packet) const {
+    return {sites_.find(packet.src, packet.ipv6), sites_.find(packet.dst, packet.ipv6)};
+  }
+  bool may_warn(uint32_t topic, Nanos stamp);
+  void warn_of(Obstacle obstacle, Nanos stamp, Sampled& out);
+
+  const SiteTable& sites_;
+  SiteTable::Index home_;
+  int searches_left_ = 0;
+  Nanos searching_since_ = Nanos::min();
+  size_t last_runt_bytes_ = 0;
+  std::map<SessionKey, Session> sessions_;
+  std::map<uint32_t, Nanos> warned_at_;
+};
+
+}  // namespace sojourn::packet

@@ -1,0 +1,142 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "packet/numbers.h"
+#include "packet/test_frames.h"
+
+namespace sojourn::packet::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// Frames are 1 ms apart. The quick and the general way must agree.
+Sampled sample(const std::vector<Bytes>& frames, uint16_t link_type = link::ethernet) {
+  std::vector<Frame> stamped;
+  for (const Bytes& bytes : frames) {
+    Frame frame = frame_of(bytes, link_type);
+    frame.stamp += std::ssize(stamped) * 1ms;
+    stamped.push_back(frame);
+  }
+  SamplerSettings settings = settings_at("a");
+  Sampled out;
+  Sampler(settings).sample(stamped, out);
+  Sampler quick(settings);
+  settings.vectors = Vectors::none;
+  Sampler general(settings);
+  EXPECT_EQ(outcome_of(quick, stamped), outcome_of(general, stamped));
+  return out;
+}
+
+Bytes noise(size_t size, uint32_t seed = 1) {
+  std::mt19937 random(seed);
+  Bytes bytes(size);
+  std::ranges::generate(bytes, std::ref(random));
+  return bytes;
+}
+
+Bytes to_group() { return hex("0180c200000e 020000000002"); }
+
+void expect_blind(const Bytes& frame, const std::string& named, uint16_t link_type = link::ethernet) {
+  SCOPED_TRACE(named);
+  const Sampled out = sample({frame, frame}, link_type);
+  ASSERT_EQ(out.impairments.size(), 1);
+  EXPECT_EQ(out.impairments[0].reason, Reason::frames_unreadable);
+  EXPECT_THAT(out.warnings, ElementsAre(HasSubstr(named)));
+}
+
+TEST(BlindSpots, AHeaderThatIsNotReadBlindsTheTapAndIsNamed) {
+  for (const Bytes& ip : {ipv4(17, udp({})), ipv4(6, tcp(counting(900))), ipv6(17, udp(counting(30)))}) {
+    const Bytes tagged = hex("8abc 0102030405") + type_of(ip) + ip;
+    expect_blind(macs() + tagged, "EtherType 0x8abc");
+    expect_blind(to_group() + hex("8100 0001") + tagged, "EtherType 0x8abc");
+    expect_blind(macs() + hex("d28b 0002 0010") + Bytes(16) + ip, "EtherType 0xd28b");
+    expect_blind(hex("01000c000000 00000c000001 0100 aaaa03 00000c 0002 0000 0000") + ethernet(ip), "LLC");
+    expect_blind(macs() + hex("8847 00020140 00000000 0021") + ip, "MPLS");
+    expect_blind(hex("003d c0000001 0021") + ip, "PPP protocol 0x003d", link::ppp);
+    expect_blind(Bytes(24) + ip, "link type 147", 147);
+    expect_blind(ethernet(carrier(47, hex("0000 88be") + macs() + tagged)), "EtherType 0x8abc");
+    expect_blind(ethernet(carrier(47, hex("0000 883e 00000000") + ip)), "EtherType 0x883e");
+    expect_blind(ethernet(carrier(17, udp(Bytes(12) + ethernet(ip), 7932))), "UDP port 7932");
+    expect_blind(ethernet(carrier(115, Bytes(8) + ethernet(ip))), "IP protocol 115");
+  }
+  expect_blind(macs() + hex("8abc") + noise(200), "EtherType 0x8abc");
+  expect_blind(macs() + hex("8abc 0000") + carrier(50, noise(200)), "EtherType 0x8abc");
+}
+
+TEST(BlindSpots, FramesThatHideNoPacketLeaveTheTapHealthy) {
+  const Bytes lost = ipv4(17, udp(counting(20)));
+  std::vector<Bytes> frames{to_group() + hex("0027 424203") + Bytes(43),
+                            to_group() + hex("0100 aaaa03 00000c 2000") + noise(248),
+                            to_group() + hex("8abc") + noise(400),
+                            macs() + hex("8abc") + noise(46),
+                            macs() + hex("8abc 0000") + Ip{.dst = "10.1.0.2"}(6, tcp(counting(99))),
+                            macs() + hex("8864 1100 0001 000a c021") + Bytes(80),
+                            macs() + hex("8847 0000d140 10000007") + Bytes(80),
+                            macs() + hex("8847 00020140 00000000") + macs() + hex("0806") + Bytes(46),
+                            ethernet(Ip{"192.0.2.1", "10.1.0.1"}(1, hex("0b000000 00000000") + lost)),
+                            ethernet(carrier(17, udp(Bytes(92) + ethernet(lost), 6343)))};
+  for (const uint16_t type : ethertype::without_ip) frames.push_back(macs() + be16(type) + noise(300, type));
+  for (uint32_t seed = 0; seed < 2000; ++seed)
+    frames.push_back(
+        ethernet(carrier(17, udp(noise(seed % 300, seed), port::tunnels.at(seed % port::tunnels.size())))));
+  const Sampled out = sample(frames);
+  EXPECT_THAT(out.impairments, IsEmpty());
+  EXPECT_THAT(out.warnings, IsEmpty());
+  EXPECT_THAT(sample({noise(99)}, 189).impairments, IsEmpty());
+}
+
+TEST(BlindSpots, OrdinaryTrafficToATunnelsPortIsMeasured) {
+  std::vector<Bytes> frames;
+  for (uint32_t seed = 0; seed < 4000; ++seed)
+    frames.push_back(ethernet(ipv4(17, udp(noise(seed % 300, seed), port::tunnels.at(seed % port::tunnels.size())))));
+  const Sampled out = sample(frames);
+  EXPECT_EQ(out.samples.size(), frames.size());
+  EXPECT_THAT(out.impairments, IsEmpty());
+}
+
+TEST(BlindSpots, NoSliceOfAFramePassesUnnoticed) {
+  for (const Bytes& whole : {ethernet(ipv4(6, tcp(counting(200)))), ethernet(ipv6(17, udp(counting(200)))),
+                             macs() + hex("8847 00020140") + ethernet(ipv6(6, tcp(counting(200))))}) {
+    for (size_t length = 14; length < 160; ++length) {
+      const Bytes sliced(whole.begin(), whole.begin() + length);
+      const Sampled out = sample({sliced, sliced});
+      if (out.samples.empty()) {
+        ASSERT_EQ(out.impairments.size(), 1) << length;
+        EXPECT_THAT(out.warnings, ElementsAre(HasSubstr(fmt::format("sliced to {} bytes", length))));
+      } else {
+        EXPECT_EQ(out.samples[0].digest, sample({whole}).samples.at(0).digest) << length;
+      }
+    }
+  }
+}
+
+Bytes numbered(uint32_t number, const Bytes& ip, const char* type = "88be", uint16_t session = 1) {
+  const Bytes erspan = type == std::string_view("88be") ? be16(0x1000) + be16(session) + be32(0) : Bytes();
+  return ethernet(carrier(47, hex("1000") + hex(type) + be32(number) + erspan + ethernet(ip)));
+}
+
+TEST(BlindSpots, AMirrorsMissingNumbersAreCaptureDrops) {
+  const Bytes ip = ipv4(17, udp(counting(9)));
+  const Sampled out = sample({numbered(UINT32_MAX, ip), numbered(0, ip), numbered(70, ip, "88be", 2), numbered(1, ip),
+                              numbered(1, ip), numbered(71, ip, "88be", 2), numbered(3, ip), numbered(4, ip)});
+  ASSERT_EQ(out.impairments.size(), 1);
+  EXPECT_EQ(std::tuple(out.impairments[0].begin, out.impairments[0].end, out.impairments[0].reason),
+            std::tuple(1004ms, 1006ms, Reason::capture_drops));
+  EXPECT_THAT(out.warnings, ElementsAre(HasSubstr("192.0.2.1")));
+}
+
+TEST(BlindSpots, PlainGreIsAMirrorOnlyIfItCarriesBothDirections) {
+  const Bytes out = ipv4(17, udp(counting(9)));
+  const Bytes back = Ip{ipv4.dst, ipv4.src}(17, udp(counting(9)));
+  EXPECT_THAT(sample({numbered(1, back, "6558"), numbered(2, back, "6558"), numbered(5, back, "6558")}).impairments,
+              IsEmpty());
+  EXPECT_EQ(sample({numbered(1, out, "6558"), numbered(2, back, "6558"), numbered(5, back, "6558")}).impairments.size(),
+            1);
+}
+
+}  // namespace
+}  // namespace sojourn::packet::test
