@@ -102,7 +102,7 @@ void add_admin_command(CLI::App& app) {
       add("replace-collector", "Put a new collector in the place of another, alive or dead", change_members);
   replace->add_option("OLD", options->removed, "The name of the one that goes")->required();
   replace->add_option("NEW", options->added, "NAME=HOST:PORT of the one that comes")->required();
-  add("recover", "Rebuild an etcd that was lost or rolled back, from the collectors", recover)
+  add("recover", "Resume after a loss: rebuild etcd, and name and write off results that no collector holds", recover)
       ->add_flag("--without-one", options->without_one, "Go ahead though one collector is gone for good");
 }
 

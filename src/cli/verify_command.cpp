@@ -5,6 +5,7 @@
 
 #include "cli/reading.h"
 #include "results/evidence.h"
+#include "store/final_ranges.h"
 
 namespace sojourn::cli {
 namespace {
@@ -76,6 +77,13 @@ void save_evidence(const std::filesystem::path& path, const std::vector<SharedBy
   }
 }
 
+void add_evidence(Audit& audit, const results::Evidence& block) {
+  or_throw(audit.add_evidence(block));
+  const auto final = or_throw(store::FinalRanges::decode(block.header.final_ranges.view()));
+  for (const store::WriteOff& lost : final.write_offs)
+    audit.bridge(block.header.shard, lost.hole.heights, lost.hole.parent);
+}
+
 void run(const Options& options) {
   Audit audit;
   if (options.rows == "-") {
@@ -88,7 +96,7 @@ void run(const Options& options) {
   std::set<std::string> unavailable;
   for (const SharedBytes& bytes : pages) {
     const results::EvidencePage page = or_throw(results::decode_evidence(bytes));
-    for (const results::Evidence& block : page.blocks) or_throw(audit.add_evidence(block));
+    for (const results::Evidence& block : page.blocks) add_evidence(audit, block);
     unavailable.insert(page.unavailable.begin(), page.unavailable.end());
   }
 

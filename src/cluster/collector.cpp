@@ -53,7 +53,8 @@ class Node final : public Collector {
                 std::move(opened.recalled.memory)),
         answerer_(loop, *agreement_, peers_, chains_, duty_, *store_, *archive_),
         gatherer_(loop, *agreement_, peers_, answerer_),
-        steward_(loop, *agreement_, peers_, intake_, chains_),
+        recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_}),
+        steward_(loop, *agreement_, peers_, intake_, chains_, recovery_),
         overview_({loop, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, proposer_, duty_, keeper_}),
         porter_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop,
                 {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),
@@ -204,6 +205,7 @@ class Node final : public Collector {
   Keeper keeper_;
   Answerer answerer_;
   Gatherer gatherer_;
+  Recovery recovery_;
   Steward steward_;
   Overview overview_;
   std::shared_ptr<const batch::Directory> directory_;

@@ -445,6 +445,24 @@ TEST(Changes, AppliesANewSiteFromALaterSecond) {
   EXPECT_EQ(rig.fault_in("c3", rig.begin, in_force), "");
 }
 
+TEST(Changes, AVersionForPastTimeNeverLandsAfterRowsOfThatTimeAreFinal) {
+  constexpr Second long_ago = 1'400'000'000;
+  for (Nanos delay = 0ms; delay < 1s; delay += 100ms) {
+    Rig rig(1, 3, 2);
+    rig.world.link("c1", fakes::etcd_name).delay = 700ms;
+    rig.world.schedule(1s + delay, [&rig] {
+      for (const auto& [name, probe] : rig.probes) rig.replay(name, long_ago, long_ago + 2);
+    });
+    rig.world.run_for(500ms);
+    ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(2) + "[matching]\nloss_wait_ms = 1000\n"}));
+    rig.world.run_for(5s);
+    const Second from = rig.servers["c2"].collector->directory()->revisions.back().in_force_from;
+    const std::vector<results::Row> rows = rig.paths("c2", long_ago, long_ago + 2).rows;
+    EXPECT_EQ(rows.size(), 4U);
+    for (const results::Row& row : rows) EXPECT_EQ(row.loss_wait_ms, row.time < from ? 2000U : 1000U) << delay / 1ms;
+  }
+}
+
 /// One collector suffers at a time, as the fault model allows, while etcd and the probes' links misbehave throughout.
 void misbehave(Running& rig) {
   auto& random = rig.world.random();

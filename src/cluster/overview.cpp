@@ -79,6 +79,12 @@ Digest Overview::digest() const {
     problems.emplace_back("finds etcd rolled back or lost, so nothing turns final; run `sojourn recover`");
   if (the_.agreement.charter().seat(the_.agreement.self()) == nullptr)
     problems.emplace_back("is not a member; run `sojourn add-collector`");
+  if (const ShardSet bereft = the_.chains.bereft()) {
+    problems.push_back(
+        fmt::format("finds that no collector holds some final results of {} shards; put the disks back, or "
+                    "run `sojourn recover` to go on without them",
+                    std::popcount(bereft)));
+  }
   if (certificate_warning_) problems.push_back("warns that " + *certificate_warning_);
   if (the_.intake.disk_problem()) problems.push_back("cannot save input: " + the_.intake.disk_problem()->message);
   if (the_.chains.disk_problem()) problems.push_back("cannot save results: " + the_.chains.disk_problem()->message);

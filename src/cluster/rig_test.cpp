@@ -156,15 +156,17 @@ void Rig::send(const std::string& name, Probe& probe) {
   Collector* collector = server.collector.get();
   size_t sent = 0;
   bool timed_out = false;
+  batch::ProbeStatus status;
+  status.oldest_unacknowledged = probe.unacknowledged.begin()->first.first;
   for (auto& [key, waiting] : probe.unacknowledged) {
     if (probe.lag > 0 && key.first + probe.lag >= next_slot_) break;
     const bool is_live = key.first + 1 == next_slot_;
     if (waiting.second > world.now() || (++sent > most_per_tick && !is_live)) continue;
     timed_out |= std::exchange(waiting.second, world.now() + 1500ms) != 0ns;
-    server.host->post([&probe, collector, key = key, report = waiting.first, id = config::id_of(name),
+    server.host->post([&probe, collector, status, key = key, report = waiting.first, id = config::id_of(name),
                        run = probe.incarnation, target = probe.target] {
       if (run != probe.incarnation) return;
-      collector->hear(id, run, {});
+      collector->hear(id, run, status);
       collector->save(report, [&probe, key, target](const Result<>& saved) {
         if (saved) return void(probe.unacknowledged.erase(key));
         if (probe.unacknowledged.contains(key)) probe.unacknowledged[key].second = {};

@@ -144,9 +144,16 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
   return {};
 }
 
+bool Audit::is_bridged(Shard shard, uint64_t height, const Hash& hash, uint64_t next) const {
+  const auto bridge = bridges_.find({shard, height + 1});
+  return bridge != bridges_.end() && bridge->second.second == hash && next <= bridge->second.first;
+}
+
 Result<std::vector<Audit::Finding>> Audit::findings() const {
   for (const auto& [shard, chain] : chains_) {
     for (auto parent = chain.begin(), child = std::next(parent); child != chain.end(); ++parent, ++child) {
+      if (child->first > parent->first + 1 && is_bridged(shard, parent->first, parent->second.first, child->first))
+        continue;
       if (child->first != parent->first + 1 || child->second.second != parent->second.first) {
         return fail("the chain of shard {} is broken between blocks {} and {}", shard, parent->first, child->first);
       }

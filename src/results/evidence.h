@@ -40,6 +40,11 @@ class Audit {
 
   /// Fails if a block is not what its hashes say.
   [[nodiscard]] Result<> add_evidence(const Evidence& evidence);
+  /// A block has said that these heights were lost, and what came before them. The chain then holds across them.
+  void bridge(Shard shard, SlotRange heights, const Hash& parent) {
+    bridges_[{shard, heights.begin}] = {heights.end, parent};
+  }
+
   /// For each shard, the last block shown. Its hash commits to all that came before.
   [[nodiscard]] std::map<Shard, std::pair<uint64_t, Hash>> heads() const;
 
@@ -62,7 +67,11 @@ class Audit {
   static Result<> check(const PathKey& key, const Path& path, Second time, uint32_t seconds,
                         std::vector<Finding>& findings);
 
+  /// Whether lost heights are all that lies between these blocks.
+  [[nodiscard]] bool is_bridged(Shard shard, uint64_t height, const Hash& hash, uint64_t next) const;
+
   size_t rows_ = 0;
+  std::map<std::pair<Shard, uint64_t>, std::pair<uint64_t, Hash>> bridges_;  ///< By first height: the end and parent.
   std::map<RowKind, Scope> scopes_;
   std::map<PathKey, Path> paths_;
   std::vector<Finding> findings_;

@@ -5,7 +5,9 @@
 namespace sojourn::store {
 namespace {
 constexpr Format format{"a block's final ranges", 1};
-}
+/// The same, and then the write-offs. A shard with none keeps to version 1, so that earlier releases read its blocks.
+constexpr Format format_with_write_offs{format.name, 2};
+}  // namespace
 
 FinalRanges::Seconds& FinalRanges::seconds_of(config::Lane lane) {
   const auto place = std::ranges::lower_bound(lanes_, lane);
@@ -73,11 +75,21 @@ Second FinalRanges::end() const {
   return end;
 }
 
+RangeSet FinalRanges::gained_since(const FinalRanges& before) const {
+  RangeSet gained;
+  for (size_t index = 0; index < lanes_.size(); ++index) {
+    gained |= seconds_[index].wholly - before.seconds(lanes_[index]);
+    for (const auto& [segments, seconds] : seconds_[index].partly)
+      gained |= seconds - before.seconds(lanes_[index], segments);
+  }
+  return gained;
+}
+
 Bytes FinalRanges::encode() const {
   constexpr size_t usual_bytes_for_a_lane = 32;
   ByteWriter out;
   out.reserve(lanes_.size() * usual_bytes_for_a_lane);
-  out.fixed(format.version);
+  out.fixed(write_offs.empty() ? format.version : format_with_write_offs.version);
   out.varint(lanes_.size());
   for (size_t index = 0; index < lanes_.size(); ++index) {
     const Seconds& held = seconds_[index];
@@ -86,14 +98,23 @@ Bytes FinalRanges::encode() const {
     for (const auto& set : held.partly) put(out, set);
     if (!held.wholly.empty()) put(out, std::pair(match::all_segments, held.wholly));
   }
+  if (!write_offs.empty()) put(out, write_offs);
   return out.take();
 }
 
 Result<FinalRanges> FinalRanges::decode(ByteView bytes) {
   using Sets = std::vector<std::pair<match::SegmentSet, RangeSet>>;
-  auto lanes = unpack<std::vector<std::pair<config::Lane, Sets>>>(format, bytes);
-  SOJOURN_TRY(lanes);
+  using Lanes = std::vector<std::pair<config::Lane, Sets>>;
+  using Both = std::pair<Lanes, std::vector<WriteOff>>;
   FinalRanges ranges;
+  const auto keep_write_offs = [&ranges](Both both) {
+    ranges.write_offs = std::move(both.second);
+    return std::move(both.first);
+  };
+  auto lanes = !bytes.empty() && bytes[0] == format.version
+                   ? unpack<Lanes>(format, bytes)
+                   : unpack<Both>(format_with_write_offs, bytes).map(keep_write_offs);
+  SOJOURN_TRY(lanes);
   ranges.lanes_.reserve(lanes->size());
   ranges.seconds_.reserve(lanes->size());
   for (auto& [lane, sets] : *lanes) {

@@ -5,8 +5,23 @@
 
 #include "base/range_set.h"
 #include "match/matcher.h"
+#include "results/block.h"
 
 namespace sojourn::store {
+
+/// Committed blocks that are not held.
+struct Hole {
+  SlotRange heights;
+  RangeSet seconds;        ///< Every second that they may have made final.
+  results::Hash parent{};  ///< Of the first of them. Zeros if that is not known.
+};
+
+/// A hole that no collector could fill. Nobody waits for it any more, and answers name its seconds.
+struct WriteOff {
+  Hole hole;
+  /// Later seconds may have turned final again, so a block that has any of them can never come back.
+  Second closed_before = earliest_slot;
+};
 
 class FinalRanges {
  public:
@@ -23,8 +38,13 @@ class FinalRanges {
   /// Just past the latest second that is final in any lane.
   [[nodiscard]] Second end() const;
 
+  /// The seconds in which some lane has more that is final than it had `before`.
+  [[nodiscard]] RangeSet gained_since(const FinalRanges& before) const;
+
   [[nodiscard]] Bytes encode() const;
   [[nodiscard]] static Result<FinalRanges> decode(ByteView bytes);
+
+  std::vector<WriteOff> write_offs;  ///< Oldest first.
 
  private:
   /// A second is in one set at most.

@@ -24,7 +24,8 @@ struct ChangeMembers {
   std::optional<std::string> remove;
   bool resumed = false;  ///< It was under way, so `remove` may be gone already.
 };
-/// Writes what the collectors know over an etcd that was lost or rolled back.
+/// Writes what the collectors know over an etcd that was lost or rolled back, and writes off the results that none
+/// holds.
 struct Recover {
   bool without_one = false;  ///< Even if one collector is out of reach.
 };

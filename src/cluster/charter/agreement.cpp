@@ -262,17 +262,19 @@ void Agreement::restore(ShardRecords records, Done done) {
   write_everything(charter, records, std::move(done));
 }
 
-void Agreement::amend(std::function<Result<bool>(Charter&)> edit, Done done, int tries) {
-  refresh([this, edit = std::move(edit), done = std::move(done), tries](const Result<>& current) {
+void Agreement::amend(std::function<Result<bool>(Charter&)> edit, Done done, Premise premise, int tries) {
+  refresh([this, edit = std::move(edit), done = std::move(done), premise, tries](const Result<>& current) {
     if (!current) return done(current);
     Charter charter = charter_;
     const Result<bool> changed = edit(charter);
     if (!changed || !*changed) return done(changed.map([](bool) {}));
     ++charter.version;
-    const Swap swap{{{stamp_key, value_of(Stamp{charter_.cluster, charter_.version})}}, {}};
-    write_charter(charter, swap, [this, edit, done, tries](const Result<bool>& took) {
+    Swap swap{{{stamp_key, value_of(Stamp{charter_.cluster, charter_.version})}}, {}};
+    for (const Shard shard : each(premise == Premise::charter ? 0 : all_shards))
+      swap.expected[record_key(shard)] = value_of(records_[shard]);
+    write_charter(charter, swap, [this, edit, done, premise, tries](const Result<bool>& took) {
       if (!took || *took) return done(took.map([](bool) {}));
-      tries > 1 ? amend(edit, done, tries - 1) : done(fail("other changes kept coming first; try again"));
+      tries > 1 ? amend(edit, done, premise, tries - 1) : done(fail("other changes kept coming first; try again"));
     });
   });
 }

@@ -54,8 +54,10 @@ class Agreement {
     ShardRecord next;
   };
   void swap(std::vector<Change> changes, uint64_t charter_version, std::function<void(Result<ShardSet>)> done);
+  /// What an edit rests on, and so must not change before it lands.
+  enum class Premise : uint8_t { charter, charter_and_heads };
   /// `edit` says whether it changed anything. It may be called again if another change comes first.
-  void amend(std::function<Result<bool>(Charter&)> edit, Done done, int tries = 5);
+  void amend(std::function<Result<bool>(Charter&)> edit, Done done, Premise premise = Premise::charter, int tries = 5);
   /// Succeeds once no swap that was begun before the call can land, and this copy has those that did.
   void fence(Done done);
   /// Writes this charter and `records` over a registry that was rolled back or lost.

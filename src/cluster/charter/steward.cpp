@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/commit/salvage.h"
-
 namespace sojourn::cluster {
 namespace {
 
@@ -23,8 +21,15 @@ constexpr Nanos founders_awaited = 2s;
 
 }  // namespace
 
-Steward::Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Chains& chains)
-    : loop_(loop), agreement_(agreement), peers_(peers), intake_(intake), chains_(chains), started_(loop.steady_now()) {
+Steward::Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Chains& chains,
+                 Recovery& recovery)
+    : loop_(loop),
+      agreement_(agreement),
+      peers_(peers),
+      intake_(intake),
+      chains_(chains),
+      recovery_(recovery),
+      started_(loop.steady_now()) {
   agreement.on_reach.listen([this] { found_if_vacant(); });
   repeat(loop, 250ms, [this] { balance(); });
 }
@@ -58,7 +63,8 @@ void Steward::serve(std::unique_ptr<Connection> connection) {
 }
 
 /// A refusal by `edit` is final, but trouble with etcd may be this collector's alone.
-void Steward::amend(std::function<Result<bool>(Charter&)> edit, std::function<Outcome()> outcome, const Reply& reply) {
+void Steward::amend(std::function<Result<bool>(Charter&)> edit, std::function<Outcome()> outcome, const Reply& reply,
+                    Agreement::Premise premise) {
   const auto refused = std::make_shared<bool>(false);
   agreement_.amend(
       [refused, edit = std::move(edit)](Charter& charter) {
@@ -66,7 +72,8 @@ void Steward::amend(std::function<Result<bool>(Charter&)> edit, std::function<Ou
       },
       [refused, outcome = std::move(outcome), reply](const Result<>& amended) {
         reply(amended ? outcome() : Outcome{*refused ? Kind::refused : Kind::try_another, amended.error().message});
-      });
+      },
+      premise);
 }
 
 /// A cluster that has only replayed old captures, or seen nothing, uses the new file for whatever it is given next.
@@ -109,7 +116,9 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
     return Outcome{Kind::done, fmt::format("Version {} of the network file is in force{}.", revision.version,
                                            wait > 0 ? fmt::format(" in {} s", wait) : "")};
   };
-  amend(edit, outcome, reply);
+  // A version for time that has passed must not land after some of that time has turned final under the old one.
+  const bool backdated = first_second_of_revision() <= second_of(slot_at(peers_.wall_now()));
+  amend(edit, outcome, reply, backdated ? Agreement::Premise::charter_and_heads : Agreement::Premise::charter);
 }
 
 void Steward::carry_out(const order::Retire& order, const Reply& reply) {
@@ -189,49 +198,7 @@ void Steward::carry_out(const order::ChangeMembers& order, const Reply& reply) {
         [this, order] { return progress_of(order); }, reply);
 }
 
-void Steward::carry_out(const order::Recover& order, const Reply& reply) {
-  const Nanos sounded_at = peers_.sound();
-  // Every head that was ever served is known to some collector, and an echo brings all that its sender knows.
-  loop_.schedule(1s, [this, order, reply, sounded_at] {
-    agreement_.refresh([this, order, reply, sounded_at](const Result<>& current) {
-      if (current) return reply({Kind::done, "etcd has everything that the collectors know."});
-      if (!agreement_.reaches_etcd() || !agreement_.rolled_back())
-        return reply({Kind::try_another, current.error().message});
-      std::vector<std::string> silent;
-      std::vector<Peer*> heard;
-      for (Peer* peer : peers_.all()) {
-        peer->heard_through < sounded_at ? silent.push_back(peer->name) : heard.push_back(peer);
-      }
-      if (silent.size() > (order.without_one ? 1 : 0)) {
-        return reply({Kind::try_another, fmt::format("{} cannot be reached, and may know of newer results. Start every "
-                                                     "collector; if one is gone for good, add --without-one",
-                                                     fmt::join(silent, " and "))});
-      }
-      restore(std::move(heard), chains_.staged(all_shards), reply);
-    });
-  });
-}
-
-void Steward::restore(std::vector<Peer*> unasked, std::vector<StagedBlock> staged, const Reply& reply) {
-  if (unasked.empty()) {
-    ShardRecords records = agreement_.records();
-    const bool all_remember = agreement_.synced() && std::ranges::all_of(peers_.all(), [](const Peer* peer) {
-                                return peer->reachable && peer->condition.synced;
-                              });
-    for (const auto& [shard, record] : salvage_heads(records, staged, all_remember)) records[shard] = record;
-    return agreement_.restore(records, [reply](const Result<>& restored) {
-      reply(restored ? Outcome{Kind::done, "etcd is restored from the collectors."}
-                     : Outcome{Kind::try_another, restored.error().message});
-    });
-  }
-  Peer& peer = *unasked.back();
-  unasked.pop_back();
-  peers_.call(peer, ListStaged{}, 2s, [=, this, &peer](const std::optional<ListStaged::Reply>& more) mutable {
-    if (!more) return reply({Kind::try_another, peer.name + " did not answer"});
-    staged.insert(staged.end(), more->begin(), more->end());
-    restore(std::move(unasked), std::move(staged), reply);
-  });
-}
+void Steward::carry_out(const order::Recover& order, const Reply& reply) { recovery_.carry_out(order, reply); }
 
 std::vector<Candidate> Steward::candidates() const {
   std::vector<Candidate> candidates;

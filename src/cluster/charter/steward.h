@@ -5,12 +5,14 @@
 #include "cluster/charter/balance.h"
 #include "cluster/commit/chains.h"
 #include "cluster/input/intake.h"
+#include "cluster/recovery/recovery.h"
 
 namespace sojourn::cluster {
 
 class Steward {
  public:
-  Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Chains& chains);
+  Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Chains& chains,
+          Recovery& recovery);
 
   /// `connection` has not been started, and its peer is an administrator.
   void serve(std::unique_ptr<Connection> connection);
@@ -22,9 +24,8 @@ class Steward {
   void carry_out(const order::Retire& order, const Reply& reply);
   void carry_out(const order::ChangeMembers& order, const Reply& reply);
   void carry_out(const order::Recover& order, const Reply& reply);
-  /// Asks `unasked` in turn for their staged blocks, then writes the newest heads to etcd.
-  void restore(std::vector<Peer*> unasked, std::vector<StagedBlock> staged, const Reply& reply);
-  void amend(std::function<Result<bool>(Charter&)> edit, std::function<Outcome()> outcome, const Reply& reply);
+  void amend(std::function<Result<bool>(Charter&)> edit, std::function<Outcome()> outcome, const Reply& reply,
+             Agreement::Premise premise = Agreement::Premise::charter);
   [[nodiscard]] Second first_second_of_revision() const;
   [[nodiscard]] Result<bool> change_seats(Charter& charter, const order::ChangeMembers& order) const;
   [[nodiscard]] Outcome progress_of(const order::ChangeMembers& order) const;
@@ -38,6 +39,7 @@ class Steward {
   Peers& peers_;
   const Intake& intake_;
   const Chains& chains_;
+  Recovery& recovery_;
   Nanos started_;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;
   uint64_t last_connection_ = 0;

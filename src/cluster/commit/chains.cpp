@@ -194,14 +194,20 @@ void Chains::retry_later(Shard shard) {
 }
 
 void Chains::fetch(Shard shard, Head head) {
-  Peer* source = next_source(shard);
+  auto& [sought, asked] = chains_[shard].sought_in_vain;
+  if (std::exchange(sought, head) != head) asked.clear();
+  Peer* source = next_source(shard, asked);
   if (source == nullptr) return retry_later(shard);
   peers_.call(*source, FetchBlock{shard, head}, fetch_limit,
-              [this, shard, head](std::optional<FetchBlock::Reply> reply) {
+              [this, shard, head, source](std::optional<FetchBlock::Reply> reply) {
+                if (reply && !*reply) chains_[shard].sought_in_vain.second.insert(source->name);
                 if (!reply || !*reply || results::hash_of((*reply)->header) != head.hash) return retry_later(shard);
                 // Later heads may have come meanwhile, and chasing them could go on for ever.
                 adopt(std::move(**reply), [this, shard](Result<Tip> tip) {
-                  if (!tip) return retry_later(shard);
+                  if (!tip) {
+                    disk_problem_ = disk_problem_.value_or(tip.error());
+                    return retry_later(shard);
+                  }
                   chains_[shard].tip = std::move(*tip);
                   chains_[shard].busy = false;
                   advance_.request();
@@ -231,6 +237,19 @@ ShardSet Chains::whole() const {
   return shards;
 }
 
+ShardSet Chains::bereft() const {
+  ShardSet shards = 0;
+  for (const Shard shard : each(agreement_.held())) {
+    const auto& [sought, asked] = chains_[shard].sought_in_vain;
+    const auto lacks_it = [&asked = asked](const Peer* peer) { return asked.contains(peer->name); };
+    const bool is_bereft =
+        is_current(shard) ? !archive_.lacking_blocks(shard).empty() && nobody_has_more(shard)
+                          : sought == agreement_.records()[shard].head && std::ranges::all_of(peers_.all(), lacks_it);
+    if (is_bereft) shards |= only(shard);
+  }
+  return shards;
+}
+
 /// A collector that has handed the shard on deletes its copy once the replicas are whole, so it must be asked first.
 bool Chains::nobody_has_more(Shard shard) const {
   return std::ranges::all_of(peers_.all(), [&](const Peer* peer) {
@@ -249,8 +268,7 @@ void Chains::verify_shrunk_shards() {
   }
 }
 
-Peer* Chains::next_source_of_history(Shard shard) {
-  const std::set<std::string>& asked = chains_[shard].asked_in_vain;
+Peer* Chains::next_source(Shard shard, const std::set<std::string>& asked) {
   Peer* source = next_source(shard);
   if (source == nullptr || !asked.contains(source->name)) return source;
   const auto other = std::ranges::find_if(
@@ -264,7 +282,8 @@ void Chains::backfill() {
     if (backfills_ >= most_backfills || loop_.steady_now() < chain.backfill_at) continue;
     if (!archive_.lacking(shard)) chain.asked_in_vain.clear();
     auto wanted = archive_.wanted(shard);
-    if (Peer* source = wanted ? next_source_of_history(shard) : nullptr) backfill(shard, *source, std::move(*wanted));
+    if (Peer* source = wanted ? next_source(shard, chain.asked_in_vain) : nullptr)
+      backfill(shard, *source, std::move(*wanted));
   }
 }
 

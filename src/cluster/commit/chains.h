@@ -26,6 +26,8 @@ class Chains {
   }
   /// The held shards whose history has no hole that another collector could fill, and is not under suspicion.
   [[nodiscard]] ShardSet whole() const;
+  /// The held shards that lack blocks which no collector has either, and that have not been written off.
+  [[nodiscard]] ShardSet bereft() const;
   /// The held shards, and those that have moved away but whose new replicas are still catching up.
   [[nodiscard]] ShardSet kept() const { return kept_; }
   [[nodiscard]] const std::optional<Error>& disk_problem() const { return disk_problem_; }
@@ -52,7 +54,8 @@ class Chains {
     bool busy = false;
     uint64_t turn = 0;  ///< Picks the peer to ask next.
     Nanos backfill_at{};
-    std::set<std::string> asked_in_vain;
+    std::set<std::string> asked_in_vain;                    ///< For history.
+    std::pair<Head, std::set<std::string>> sought_in_vain;  ///< A head that is not here, and who lacks it too.
   };
 
   using Parents = std::map<uint64_t, results::Hash>;
@@ -65,7 +68,7 @@ class Chains {
   void adopt(results::Block block, std::function<void(Result<Tip>)> done);
   void retry_later(Shard shard);
   [[nodiscard]] Peer* next_source(Shard shard);
-  [[nodiscard]] Peer* next_source_of_history(Shard shard);
+  [[nodiscard]] Peer* next_source(Shard shard, const std::set<std::string>& asked);
   [[nodiscard]] bool nobody_has_more(Shard shard) const;
   void verify_shrunk_shards();
   void backfill();

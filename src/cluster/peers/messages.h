@@ -130,6 +130,18 @@ struct ListStaged {
   ShardSet shards = all_shards;
 };
 
+/// What one disk holds of one shard's chain.
+struct Stock {
+  std::optional<results::BlockHeader> tip;
+  std::vector<results::BlockHeader> staged;
+  std::vector<store::Hole> holes;
+};
+
+/// For `recover`. It covers every shard, held or not.
+struct TakeStock {
+  using Reply = std::map<Shard, Stock>;
+};
+
 /// The news that precedes it holds the heads that the answer must reach.
 struct ShardQuery {
   struct Reply {
@@ -144,7 +156,7 @@ struct ShardQuery {
 
 using Body = std::variant<Hello, News, Beat, Notice, LedgerNews, Delivery, Digest, Pull, Stage, Stage::Reply,
                           FetchBlock, FetchBlock::Reply, FetchHistory, FetchHistory::Reply, ShardQuery,
-                          ShardQuery::Reply, ListStaged, ListStaged::Reply>;
+                          ShardQuery::Reply, ListStaged, ListStaged::Reply, TakeStock, TakeStock::Reply>;
 
 struct Message {
   uint64_t call = 0;  ///< Pairs a request with its reply. 0 in other messages.

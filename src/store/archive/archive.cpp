@@ -104,6 +104,9 @@ std::map<uint64_t, Hash> Archive::State::missing_parents(Shard shard) {
   std::map<uint64_t, Hash> parents;
   for (const Range& hole : history->lacking(Tier::seconds)) {
     if (const auto child = library.reader().block_at(*history, hole.end)) parents[hole.end - 1] = child->header.parent;
+    for (const WriteOff& write_off : history->write_offs()) {
+      if (write_off.hole.heights.begin == hole.end) parents[hole.end - 1] = write_off.hole.parent;
+    }
   }
   return parents;
 }
@@ -291,6 +294,26 @@ std::vector<Shard> Archive::shards() const {
 std::optional<Bytes> Archive::lacking(Shard shard) const { return state_->backfiller.request(shard, false); }
 
 std::optional<Bytes> Archive::wanted(Shard shard) const { return state_->backfiller.request(shard, true); }
+
+RangeSet Archive::lacking_blocks(Shard shard) const { return state_->library.history(shard)->lacking(Tier::seconds); }
+
+std::vector<Hole> Archive::holes(Shard shard) const {
+  const HistoryPtr history = state_->library.history(shard);
+  const RangeSet held = history->blocks();
+  const auto final_at = [&](int64_t height, const FinalRanges& otherwise) {
+    if (!held.contains(height)) return otherwise;
+    const auto decode = [](const Block& block) { return FinalRanges::decode(block.header.final_ranges.view()); };
+    return state_->library.reader().block_at(*history, height).and_then(decode).value_or(otherwise);
+  };
+  std::vector<Hole> holes;
+  for (const Range& heights : history->lacking(Tier::seconds)) {
+    const int64_t below = heights.begin - 1;
+    holes.push_back(
+        {heights, final_at(heights.end, history->tip->final_ranges).gained_since(final_at(below, {})),
+         held.contains(below) ? state_->library.reader().hash_at(*history, below).value_or(Hash{}) : Hash{}});
+  }
+  return holes;
+}
 
 std::map<uint64_t, results::Hash> Archive::missing_parents(Shard shard) const { return state_->missing_parents(shard); }
 

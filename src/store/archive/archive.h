@@ -61,8 +61,13 @@ class Archive {
   /// Nothing if the shard's history up to the tip is whole; otherwise what to pass to another replica's give(). Damage
   /// that a read met shows here after the next maintain(). Does not block.
   [[nodiscard]] std::optional<Bytes> lacking(Shard shard) const;
-  /// Like lacking(), but also asks for a roll-up that maintain() is leaving to another replica. Does not block.
+  /// Like lacking(), but also asks for what has been written off, and for a roll-up that maintain() is leaving to
+  /// another replica. Does not block.
   [[nodiscard]] std::optional<Bytes> wanted(Shard shard) const;
+  /// The heights of the blocks among what is lacking. Does not block.
+  [[nodiscard]] RangeSet lacking_blocks(Shard shard) const;
+  /// The same, with their seconds.
+  [[nodiscard]] std::vector<Hole> holes(Shard shard) const;
   /// By height, the newest block of each hole whose child is held. Where it is only staged, find() has it and give()
   /// does not.
   [[nodiscard]] std::map<uint64_t, results::Hash> missing_parents(Shard shard) const;

@@ -1,5 +1,8 @@
 #include "store/archive/history.h"
 
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
 namespace sojourn::store {
 namespace {
 
@@ -61,7 +64,51 @@ RangeSet History::blocks() const {
 RangeSet History::lacking(Tier tier) const {
   const RangeSet needed =
       tier == Tier::seconds ? RangeSet({1, height() + 1}) - blocks() : shelves->expired[index_of(tier) - 1].heights;
-  return needed - shelves->accounted(tier);
+  RangeSet lacking = needed - shelves->accounted(tier);
+  if (tier != Tier::seconds) return lacking;
+  for (const WriteOff& write_off : write_offs()) lacking -= write_off.hole.heights;
+  return lacking;
+}
+
+std::span<const WriteOff> History::write_offs() const {
+  return tip ? tip->final_ranges.write_offs : std::span<const WriteOff>();
+}
+
+RangeSet History::lost() const {
+  RangeSet heights;
+  for (const WriteOff& write_off : write_offs()) heights.add(write_off.hole.heights);
+  return heights.empty() ? heights : heights - blocks() - shelves->accounted(Tier::seconds);
+}
+
+RangeSet History::lost_seconds(Range heights) const {
+  const RangeSet gone = lost() & heights;
+  RangeSet seconds;
+  for (const WriteOff& write_off : write_offs()) {
+    if (gone.overlaps(write_off.hole.heights)) seconds |= write_off.hole.seconds;
+  }
+  return seconds;
+}
+
+RangeSet History::seconds_lost_for_good() const {
+  RangeSet seconds;
+  for (const WriteOff& write_off : write_offs())
+    seconds |= lost_seconds(write_off.hole.heights) & Range{earliest_slot, write_off.closed_before};
+  return seconds;
+}
+
+std::string describe_period(const RangeSet& seconds) {
+  constexpr size_t most_named = 3;
+  const auto utc = [](Second second) { return fmt::format("{:%F %T}", fmt::gmtime(second)); };
+  std::vector<std::string> periods;
+  for (const Range range : seconds.range_count() > most_named ? RangeSet(seconds.hull()) : seconds) {
+    periods.push_back(range.begin <= 0 ? "before " + utc(range.end)
+                                       : fmt::format("from {} until {}", utc(range.begin), utc(range.end)));
+  }
+  return fmt::format("{} UTC", fmt::join(periods, " and "));
+}
+
+std::string lost_results(Shard shard, const RangeSet& seconds) {
+  return fmt::format("shard {} has lost the results that it had {}", shard, describe_period(seconds));
 }
 
 bool History::outruns_tip() const {

@@ -52,8 +52,15 @@ struct History {
   [[nodiscard]] PagePtr page_at(int64_t height) const;
   /// The heights of the blocks in pages and packs.
   [[nodiscard]] RangeSet blocks() const;
-  /// What another replica must supply. A roll-up that can still be made here is not lacking.
+  /// What another replica must supply. A roll-up that can still be made here is not lacking, nor is a write-off.
   [[nodiscard]] RangeSet lacking(Tier tier) const;
+  [[nodiscard]] std::span<const WriteOff> write_offs() const;
+  /// The heights that have been written off, and have not turned up since.
+  [[nodiscard]] RangeSet lost() const;
+  /// The seconds of those of `heights`.
+  [[nodiscard]] RangeSet lost_seconds(Range heights = {1, latest_slot}) const;
+  /// Those that no block can make final again.
+  [[nodiscard]] RangeSet seconds_lost_for_good() const;
   /// Damage took the newest blocks, but not what was made from them.
   [[nodiscard]] bool outruns_tip() const;
   [[nodiscard]] uint64_t bytes() const;
@@ -61,6 +68,11 @@ struct History {
   /// Changes a copy of the shelves.
   void change_shelves(const std::function<void(Shelves&)>& change);
 };
+
+/// Such as "from 2027-01-06 11:00:00 until 2027-01-06 11:05:00 UTC". The set is not empty.
+[[nodiscard]] std::string describe_period(const RangeSet& seconds);
+/// For an answer's `unavailable`.
+[[nodiscard]] std::string lost_results(Shard shard, const RangeSet& seconds);
 
 using HistoryPtr = std::shared_ptr<const History>;
 

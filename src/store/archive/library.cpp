@@ -17,6 +17,20 @@ void coarsen(RangeSet& times) {
   }
 }
 
+/// A block that was written off may turn up again, and is welcome unless its seconds would then count twice.
+Result<> check_write_offs(const Tip& newer, const Tip& older) {
+  for (const WriteOff& write_off : newer.final_ranges.write_offs) {
+    if (write_off.hole.heights.contains(static_cast<int64_t>(older.header.height)) &&
+        older.final_ranges.end() > write_off.closed_before) {
+      return fail(
+          "block {} of shard {} was written off, and its seconds may have been judged again since; empty the "
+          "data folder that holds it",
+          older.header.height, older.header.shard);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const Tip>> tip_of(const results::BlockHeader& header) {
@@ -71,6 +85,9 @@ Result<> Library::add_block(const Block& block) {
   if (before->blocks().contains(height) || before->shelves->accounted(Tier::seconds).contains(height)) return {};
   const auto tip = height > before->height() ? tip_of(block.header) : before->tip;
   SOJOURN_TRY(tip);
+  if (before->tip && height > before->height()) SOJOURN_TRY(check_write_offs(**tip, *before->tip));
+  if (before->lost().contains(height))
+    SOJOURN_TRY(tip_of(block.header).and_then([&](const auto& older) { return check_write_offs(**tip, *older); }));
 
   const PagePtr existing = before->page_at(height);
   auto page = existing ? *existing : Page::create(disk_, before->shard, aligned_around(height, layout_.page_blocks));

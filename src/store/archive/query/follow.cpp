@@ -30,6 +30,9 @@ class Follower {
     for (const Range& hole : history.lacking(Tier::seconds)) {
       if (times.begin < end_of_times_in(reader_, history, hole)) heights.add(hole);
     }
+    for (const Range& hole : history.lost()) {
+      if (history.lost_seconds(hole).overlaps(times)) heights.add(hole);
+    }
     for (const PackPtr& pack : history.shelves->packs_during(Tier::seconds, times)) heights.add(pack->heights);
     for (const auto& [first, page] : history.pages) {
       for (const Page::Held& one : page->blocks) {
@@ -52,6 +55,12 @@ class Follower {
       if (expired.times.overlaps(period()))
         answer_.unavailable.emplace_back("seconds past their retention have expired");
       done = std::min(last, (expired.heights & Range{height, last + 1}).begin()->end - 1);
+      return true;
+    }
+    if (const RangeSet lost = history.lost() & Range{height, last + 1}; lost.contains(height)) {
+      if (const RangeSet seconds = history.lost_seconds(*lost.begin()) & period(); !seconds.empty())
+        answer_.unavailable.push_back(lost_results(history.shard, seconds));
+      done = lost.begin()->end - 1;
       return true;
     }
     const PagePtr page = history.page_at(height);

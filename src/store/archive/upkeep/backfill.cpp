@@ -158,6 +158,7 @@ std::optional<Bytes> Backfiller::request(Shard shard, bool with_wish) const {
   for (const Tier tier : all_tiers) {
     if (const RangeSet heights = history->lacking(tier); !heights.empty()) want.heights[tier] = heights;
   }
+  if (const RangeSet lost = history->lost(); with_wish && !lost.empty()) want.heights[Tier::seconds] |= lost;
   const std::lock_guard lock(mutex_);
   if (const auto found = wishes_.find(shard);
       with_wish && found != wishes_.end() && !pack_with(*history->shelves, found->second)) {

@@ -1,4 +1,4 @@
-#include "cluster/commit/salvage.h"
+#include "cluster/recovery/salvage.h"
 
 #include <gtest/gtest.h>
 

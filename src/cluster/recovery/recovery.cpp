@@ -1,0 +1,244 @@
+#include "cluster/recovery/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/recovery/salvage.h"
+#include "store/archive/history.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using Kind = Outcome::Kind;
+
+constexpr Nanos echo_wait = 1s;
+constexpr Nanos call_limit = 2s;
+/// Probes tell which of their reports are gone, and dial a collector that has come back within this time.
+constexpr Nanos probes_awaited = 10s;
+/// A cluster that is restored from a backup cannot know how high its chains had grown. It skips more heights than a
+/// year adds, so that no follower's cursor lies beyond its new blocks.
+constexpr uint64_t heights_skipped_by_a_restore = uint64_t{1} << 27;
+
+/// The staged blocks are listed first, so that one which is committed meanwhile is not missed.
+TakeStock::Reply stock_of(const store::Archive& archive) {
+  TakeStock::Reply stocks;
+  for (const Shard shard : archive.shards()) {
+    Stock& stock = stocks[shard];
+    stock.staged = archive.staged(shard);
+    if (const auto tip = archive.tip(shard)) stock.tip = tip->header;
+    stock.holes = archive.holes(shard);
+  }
+  return stocks;
+}
+
+/// Only a backup has blocks that were never placed.
+bool come_from_a_backup(const ShardRecords& records) {
+  return std::ranges::all_of(records, [](const ShardRecord& record) { return record.placement.replicas.empty(); }) &&
+         std::ranges::any_of(records, [](const ShardRecord& record) { return record.head.height > 0; });
+}
+
+std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
+  constexpr size_t most_named = 12;
+  RangeSet seconds;
+  std::vector<std::string> lanes;
+  for (const Bridge& bridge : bridges) {
+    if (bridge.seconds.empty()) continue;
+    seconds |= bridge.seconds;
+    for (const auto& [lane, life] : atlas.lanes(bridge.block.header.shard))
+      lanes.push_back(fmt::format("{} <-> {}", atlas.site_name(lane.low), atlas.site_name(lane.high)));
+  }
+  if (seconds.empty())
+    return fmt::format("The newest blocks of {} shards are gone. Their input is not, so they are made again.",
+                       bridges.size());
+  std::ranges::sort(lanes);
+  if (const size_t count = lanes.size(); count > most_named) {
+    lanes.resize(most_named);
+    lanes.push_back(fmt::format("and {} more site pairs", count - most_named));
+  }
+  return fmt::format("Any results {} are gone, for {}. Answers name the hole, and measuring goes on.",
+                     store::describe_period(seconds), fmt::join(lanes, ", "));
+}
+
+}  // namespace
+
+Recovery::Recovery(const Parts& parts) : the_(parts), started_(parts.loop.steady_now()) {
+  the_.peers.serve<TakeStock>([this](TakeStock, const Peers::Respond<TakeStock>& respond) {
+    the_.loop.compute(
+        Pool::disk, [this] { return stock_of(the_.archive); }, respond);
+  });
+}
+
+void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
+  const Nanos sounded_at = the_.peers.sound();
+  // Every head that was ever served is known to some collector, and an echo brings all that its sender knows.
+  the_.loop.schedule(echo_wait, [this, order, reply, sounded_at] {
+    the_.agreement.refresh([this, order, reply, sounded_at](const Result<>& current) {
+      if (!current && (!the_.agreement.reaches_etcd() || !the_.agreement.rolled_back()))
+        return reply({Kind::try_another, current.error().message});
+      const auto attempt = std::make_shared<Attempt>(Attempt{reply});
+      std::vector<std::string> silent;
+      for (Peer* peer : the_.peers.all())
+        peer->heard_through < sounded_at ? silent.push_back(peer->name) : attempt->heard.push_back(peer);
+      if (silent.size() > (order.without_one ? 1 : 0)) {
+        attempt->objection = {Kind::try_another,
+                              fmt::format("{} cannot be reached, and may know of newer results. Start every "
+                                          "collector; if one is gone for good, add --without-one",
+                                          fmt::join(silent, " and "))};
+      }
+      current ? take_stock(attempt) : restore_etcd(attempt);
+    });
+  });
+}
+
+template <typename Request>
+void Recovery::ask_all(const AttemptPtr& attempt, const Request& request, std::vector<typename Request::Reply> replies,
+                       std::function<void(std::vector<typename Request::Reply>)> done) {
+  if (replies.size() == attempt->heard.size()) return done(std::move(replies));
+  Peer& peer = *attempt->heard[replies.size()];
+  the_.peers.call(peer, request, call_limit, [=, this, &peer](std::optional<typename Request::Reply> reply) mutable {
+    if (!reply) return attempt->reply({Kind::try_another, peer.name + " did not answer"});
+    replies.push_back(std::move(*reply));
+    ask_all(attempt, request, std::move(replies), std::move(done));
+  });
+}
+
+void Recovery::restore_etcd(const AttemptPtr& attempt) {
+  if (attempt->objection) return attempt->reply(*attempt->objection);
+  ask_all(
+      attempt, ListStaged{}, {},
+      [this, attempt, staged = the_.chains.staged(all_shards)](const std::vector<ListStaged::Reply>& replies) mutable {
+        for (const ListStaged::Reply& more : replies) staged.insert(staged.end(), more.begin(), more.end());
+        write_heads(attempt, staged);
+      });
+}
+
+void Recovery::write_heads(const AttemptPtr& attempt, std::span<const StagedBlock> staged) {
+  Agreement& agreement = the_.agreement;
+  ShardRecords records = agreement.records();
+  const bool all_remember = agreement.synced() && std::ranges::all_of(the_.peers.all(), [](const Peer* peer) {
+                              return peer->reachable && peer->condition.synced;
+                            });
+  for (const auto& [shard, record] : salvage_heads(records, staged, all_remember)) records[shard] = record;
+  for (const Shard shard : each(come_from_a_backup(records) ? all_shards : 0)) {
+    Head& head = records[shard].head;
+    if (head.height > 0 || !agreement.atlas()->lanes(shard).empty())
+      head = {head.height + heights_skipped_by_a_restore};
+  }
+  agreement.restore(records, [this, attempt](const Result<>& restored) {
+    if (!restored) return attempt->reply({Kind::try_another, restored.error().message});
+    deeds_.emplace_back("etcd is restored from the collectors.");
+    take_stock(attempt);
+  });
+}
+
+void Recovery::take_stock(const AttemptPtr& attempt) {
+  attempt->records = the_.agreement.records();
+  const auto add = [attempt](TakeStock::Reply stocks) {
+    for (auto& [shard, stock] : stocks) {
+      if (shard < shard_count) attempt->stocks[shard].push_back(std::move(stock));
+    }
+  };
+  the_.loop.compute(
+      Pool::disk, [this] { return stock_of(the_.archive); },
+      [this, attempt, add](TakeStock::Reply own) {
+        add(std::move(own));
+        ask_all(attempt, TakeStock{}, {}, [this, attempt, add](std::vector<TakeStock::Reply> replies) {
+          for (TakeStock::Reply& stocks : replies) add(std::move(stocks));
+          write_off(attempt);
+        });
+      });
+}
+
+Aftermath Recovery::aftermath() const {
+  const Slot now = slot_at(the_.peers.wall_now());
+  Aftermath aftermath;
+  bool any_heard = false;
+  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
+    const Roll::Heard* heard = the_.roll.heard(probe.id);
+    if (heard == nullptr) continue;
+    any_heard = true;
+    const RangeSet known = the_.intake.known_slots(probe.id);
+    const Slot owed_from = heard->status.oldest_unacknowledged.value_or(known.empty() ? now : known.hull().end);
+    RangeSet lost = RangeSet({earliest_slot, owed_from}) - known;
+    RangeSet opening;
+    const Ledger::Page* page = the_.ledger.page(probe.id);
+    for (const auto& [incarnation, run] : page != nullptr ? page->runs : Runs()) {
+      for (const auto& [reason, slots] : run.gaps) {
+        if (slots.contains(earliest_slot)) opening |= lost & *slots.begin();
+        lost -= slots;
+      }
+    }
+    aftermath.lost_slots |= lost;
+    aftermath.forgotten_slots |= lost | opening;
+  }
+  if (!any_heard) aftermath.forgotten_slots = SlotRange{earliest_slot, now};
+  return aftermath;
+}
+
+bool Recovery::awaits_probes() const {
+  const auto is_heard = [this](const config::Probe& probe) { return the_.roll.heard(probe.id) != nullptr; };
+  return the_.loop.steady_now() - started_ < probes_awaited &&
+         !std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard);
+}
+
+ShardSet Recovery::searched() const {
+  ShardSet shards = the_.peers.condition().whole | ~the_.agreement.held();
+  for (const Peer* peer : the_.peers.all()) shards &= peer->condition.whole | ~peer->shards;
+  return shards;
+}
+
+void Recovery::write_off(const AttemptPtr& attempt) {
+  const Aftermath found = aftermath();
+  std::vector<Bridge> bridges;
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    auto bridge = plan_bridge(shard, attempt->records[shard].head, attempt->stocks[shard], has(searched(), shard),
+                              *the_.agreement.atlas(), found);
+    if (!bridge) return attempt->reply({Kind::refused, bridge.error().message});
+    if (*bridge) bridges.push_back(std::move(**bridge));
+  }
+  if (bridges.empty()) {
+    if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
+    return attempt->reply({Kind::done, fmt::to_string(fmt::join(std::exchange(deeds_, {}), "\n"))});
+  }
+  if (attempt->objection) return attempt->reply(*attempt->objection);
+  if (awaits_probes()) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
+  std::vector<results::Block> blocks;
+  std::ranges::transform(bridges, std::back_inserter(blocks), &Bridge::block);
+  // Each replica takes the blocks of its own shards.
+  ask_all(attempt, Stage{blocks}, {}, [=, this](const std::vector<Stage::Reply>& replies) mutable {
+    std::erase_if(blocks, [&](const results::Block& block) { return !has(the_.agreement.held(), block.header.shard); });
+    const bool holds_none = blocks.empty();
+    the_.chains.stage(std::move(blocks), [=, this](bool staged) {
+      ShardSet unstaged = staged || holds_none ? 0 : the_.agreement.held();
+      for (size_t index = 0; index < replies.size(); ++index)
+        unstaged |= attempt->heard[index]->shards & ~replies[index].staged;
+      commit(attempt, bridges, unstaged);
+    });
+  });
+}
+
+void Recovery::commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged) {
+  std::vector<Agreement::Change> changes;
+  for (const Bridge& bridge : bridges) {
+    const results::BlockHeader& header = bridge.block.header;
+    const Placement& placement = attempt->records[header.shard].placement;
+    if (has(unstaged, header.shard)) continue;
+    changes.push_back({header.shard,
+                       {{header.height - 1, header.parent}, placement},
+                       {{header.height, results::hash_of(header)}, placement}});
+  }
+  if (changes.empty())
+    return attempt->reply({Kind::try_another, "some collector could not save the record of the loss"});
+  the_.agreement.swap(std::move(changes), the_.agreement.charter().version, [=, this](const Result<ShardSet>& won) {
+    if (!won) return attempt->reply({Kind::try_another, won.error().message});
+    std::vector<Bridge> committed;
+    std::ranges::copy_if(bridges, std::back_inserter(committed),
+                         [&](const Bridge& bridge) { return has(*won, bridge.block.header.shard); });
+    if (!committed.empty()) spdlog::error(deeds_.emplace_back(describe(committed, *the_.agreement.atlas())));
+    // The next attempt finds what is left, if anything is.
+    attempt->reply({Kind::under_way, "Writing off what no collector holds."});
+  });
+}
+
+}  // namespace sojourn::cluster

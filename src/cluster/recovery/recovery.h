@@ -1,0 +1,62 @@
+// Carries out `recover`: gives a lost etcd what the collectors know, then writes off what no collector holds.
+#pragma once
+
+#include "cluster/charter/admin.h"
+#include "cluster/commit/chains.h"
+#include "cluster/input/intake.h"
+#include "cluster/input/roll.h"
+#include "cluster/recovery/write_off.h"
+
+namespace sojourn::cluster {
+
+class Recovery {
+ public:
+  using Reply = std::function<void(Outcome)>;
+
+  struct Parts {
+    Loop& loop;
+    Agreement& agreement;
+    Peers& peers;
+    Chains& chains;
+    const store::Archive& archive;
+    const Intake& intake;
+    const Ledger& ledger;
+    const Roll& roll;
+  };
+
+  explicit Recovery(const Parts& parts);
+
+  void carry_out(const order::Recover& order, const Reply& reply);
+
+ private:
+  /// One order, as far as it has got.
+  struct Attempt {
+    Reply reply;
+    std::vector<Peer*> heard;
+    std::optional<Outcome> objection;  ///< To any change, while a collector that may know more is out of reach.
+    ShardRecords records;
+    std::array<std::vector<Stock>, shard_count> stocks;
+  };
+  using AttemptPtr = std::shared_ptr<Attempt>;
+
+  void restore_etcd(const AttemptPtr& attempt);
+  void write_heads(const AttemptPtr& attempt, std::span<const StagedBlock> staged);
+  void take_stock(const AttemptPtr& attempt);
+  void write_off(const AttemptPtr& attempt);
+  /// `unstaged` are the shards whose bridge some replica in reach has not saved.
+  void commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged);
+  /// Calls `done` with the replies of all that were heard, or else tells the administrator who failed.
+  template <typename Request>
+  void ask_all(const AttemptPtr& attempt, const Request& request, std::vector<typename Request::Reply> replies,
+               std::function<void(std::vector<typename Request::Reply>)> done);
+  [[nodiscard]] Aftermath aftermath() const;
+  [[nodiscard]] bool awaits_probes() const;
+  /// The shards whose replicas have all looked everywhere for what they lack.
+  [[nodiscard]] ShardSet searched() const;
+
+  Parts the_;
+  Nanos started_;
+  std::vector<std::string> deeds_;  // What it has done and not yet told, since an order may take several attempts.
+};
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,203 @@
+// Going on after losses that the fault model does not cover.
+#include <gmock/gmock.h>
+
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+/// A verdict may read this far back, so these seconds after a loss go with it.
+constexpr Second widest_look_back = 22;
+
+using Disks = std::map<std::string, std::unique_ptr<fakes::FakeDisk>>;
+
+struct Disaster : Rig {
+  explicit Disaster(int collectors, uint64_t seed = 1) : Rig(seed, collectors, 3) {
+    all_go_live();
+    world.run_for(12s);
+  }
+
+  Disks copy_disks() {
+    Disks copies;
+    for (const auto& [name, server] : servers) copies[name] = server.disk->clone();
+    return copies;
+  }
+
+  /// A collector that `disks` leaves out gets an empty one.
+  void swap_disks(Disks disks, Nanos outage) {
+    for (const auto& [name, server] : servers) crash(name, false);
+    world.run_for(outage);
+    for (auto& [name, server] : servers) {
+      server.disk = disks.contains(name) ? std::move(disks[name]) : std::make_unique<fakes::FakeDisk>();
+      start(name);
+    }
+  }
+
+  /// Follows the chains from their start, as the stream of final rows does.
+  results::Answer follow(const std::string& name) {
+    return ask(name, {.start = begin, .end = latest_slot, .limit = 1'000'000, .after = results::Heights()});
+  }
+
+  void expect_to_measure_from(Second second) {
+    EXPECT_TRUE(await_settled(20s));
+    const Second end = std::max(now(), second) + 2;
+    for (const auto& [name, server] : servers) {
+      EXPECT_EQ(await_final(name, second, end, 40s), "") << name;
+      EXPECT_THAT(status(name).problems, IsEmpty());
+      const std::vector<results::Row> rows = follow(name).rows;
+      EXPECT_GE(std::ranges::max(rows, {}, &results::Row::time).time, end - 1);
+      std::set<results::Position> positions;
+      for (const results::Row& row : rows) EXPECT_TRUE(positions.insert(results::position_of(row)).second) << row.time;
+    }
+  }
+
+  void expect_nothing_waits() { EXPECT_GT(status("c1").oldest_unfinished.value_or(now()), now() - 6); }
+
+  Second begin = rig_start + 2;
+};
+
+class AfterAllDisks : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Collectors, AfterAllDisks, testing::Values(1, 2, 3, 4));
+
+TEST_P(AfterAllDisks, AreEmptiedRecoverNamesTheLossAndKeepsWhatProbesSpooled) {
+  Disaster rig(GetParam());
+  const Second lost_at = rig.now();
+  rig.swap_disks({}, 30s);
+  rig.world.run_for(3s);
+  EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("run `sojourn recover`")));
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})),
+              testing::ContainsRegex("before 2026-01-01 00:00:.. UTC are gone, for s. <-> s."));
+  rig.expect_to_measure_from(lost_at + widest_look_back);
+  rig.expect_nothing_waits();
+  EXPECT_THAT(rig.paths("c1", rig.begin, lost_at).unavailable, Contains(HasSubstr("has lost the results")));
+  EXPECT_THAT(rig.follow("c1").unavailable, Contains(HasSubstr("has lost the results")));
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("has everything"));
+}
+
+TEST_P(AfterAllDisks, GoBackToCopiesTheirRowsStayAndNoSecondTurnsFinalTwice) {
+  Disaster rig(GetParam());
+  const Second copied_at = rig.now();
+  Disks copies = rig.copy_disks();
+  rig.world.run_for(20s);
+  const Second lost_at = rig.now();
+  rig.swap_disks(std::move(copies), 2s);
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  rig.expect_to_measure_from(lost_at + widest_look_back);
+  rig.expect_nothing_waits();
+  EXPECT_EQ(rig.fault_in("c1", rig.begin, copied_at - 4), "");
+  const results::Answer hole = rig.paths("c1", copied_at, lost_at);
+  EXPECT_THAT(hole.rows, IsEmpty());
+  EXPECT_THAT(hole.unavailable, Not(IsEmpty()));
+  const results::Answer summary = rig.ask("c1", {.start = rig.begin, .end = lost_at, .step = 0});
+  EXPECT_THAT(summary.rows, Not(IsEmpty()));
+  EXPECT_THAT(summary.unavailable, Not(IsEmpty()));
+}
+
+TEST(Recovery, ADiskThatTurnsUpLaterFillsTheHole) {
+  Disaster rig(3);
+  const Second lost_at = rig.now();
+  Disks unmounted = rig.copy_disks();
+  rig.swap_disks({}, 2s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.expect_to_measure_from(lost_at + widest_look_back);
+  rig.crash("c2", false);
+  rig.servers["c2"].disk = std::move(unmounted["c2"]);
+  rig.start("c2");
+  rig.world.run_for(20s);
+  rig.crash("c2", false);
+  EXPECT_EQ(rig.paths("c1", rig.begin, lost_at - 4).rows.size(), 6U * (lost_at - 4 - rig.begin));
+}
+
+/// Leaves c1 with the only copy of the newest blocks, as when `recover` has just adopted them, and then takes its disk.
+Disks lose_the_newest_blocks(Disaster& rig) {
+  rig.world.etcd().available = false;
+  rig.world.run_for(6s);
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  rig.world.run_for(1s);
+  Disks older = rig.copy_disks();
+  for (auto& [name, disk] : older) {
+    for (const FileInfo& file : or_throw(disk->list("results/staged/"))) or_throw(disk->remove(file.name));
+  }
+  older.erase("c1");
+  rig.world.etcd().available = true;
+  rig.world.run_for(3s);
+  Disks newer = rig.copy_disks();
+  rig.swap_disks(std::move(older), 0s);
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  return newer;
+}
+
+TEST(Recovery, LostBlocksWhoseInputIsThereAreMadeAgainAndCannotComeBackToCountTwice) {
+  Disaster rig(3);
+  Disks newer = lose_the_newest_blocks(rig);
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("made again"));
+  rig.expect_to_measure_from(rig.begin);
+  rig.crash("c1", false);
+  rig.servers["c1"].disk = std::move(newer["c1"]);
+  rig.start("c1");
+  const auto complains = [&] {
+    rig.world.run_for(130ms);
+    return testing::Value(rig.status("c1").problems, Contains(HasSubstr("empty the data folder")));
+  };
+  bool complained = false;
+  for (int look = 0; look < 40; ++look) complained |= complains();
+  EXPECT_TRUE(complained);
+  for (const char* name : {"c1", "c2", "c3"}) EXPECT_EQ(rig.fault_in(name, rig.begin, rig.now() - 5), "") << name;
+}
+
+TEST(Recovery, NothingIsWrittenOffWhileACollectorIsAway) {
+  Disaster rig(3);
+  Disks disks = rig.copy_disks();
+  disks.erase("c1");
+  disks.erase("c2");
+  rig.swap_disks(std::move(disks), 0s);
+  rig.crash("c3", false);
+  EXPECT_THAT(rig.order(order::Recover{}).error().message, HasSubstr("c3 cannot be reached"));
+  rig.start("c3");
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), Not(HasSubstr("Any results")));
+  EXPECT_EQ(rig.await_final("c1", rig.begin, rig.begin + 5, 10s), "");
+}
+
+TEST(Recovery, ProbesThatComeAfterTheWriteOffKeepTheirSpools) {
+  Disaster rig(3);
+  const Second lost_at = rig.now();
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  rig.swap_disks({}, 30s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  const Second recovered_at = rig.now();
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  rig.world.run_for(10s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.expect_to_measure_from(recovered_at + 1);
+  rig.expect_nothing_waits();
+  EXPECT_EQ(rig.paths("c1", lost_at + widest_look_back, recovered_at).rows.size(),
+            6U * (recovered_at - lost_at - widest_look_back));
+}
+
+TEST(Recovery, AHoleBelowTheHeadStopsTheStreamOnlyUntilItIsWrittenOff) {
+  Disaster rig(1);
+  rig.world.run_for(40s);
+  Disks disks = rig.copy_disks();
+  for (const FileInfo& file : or_throw(disks["c1"]->list("results/"))) {
+    if (file.name.find("page_") == std::string::npos) continue;
+    Bytes bytes = or_throw(or_throw(disks["c1"]->open(file.name))->read(0, file.size));
+    bytes[bytes.size() / 4] ^= 1;
+    or_throw(or_throw(disks["c1"]->create(file.name))->append(bytes));
+  }
+  const Second damaged_at = rig.now();
+  rig.swap_disks(std::move(disks), 0s);
+  rig.world.run_for(5s);
+  EXPECT_LT(std::ranges::max(rig.follow("c1").rows, {}, &results::Row::time).time, damaged_at - 10);
+  EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("run `sojourn recover`")));
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  rig.expect_to_measure_from(damaged_at - 20);
+  EXPECT_EQ(rig.fault_in("c1", rig.begin, rig.begin + 3), "");
+}
+
+}  // namespace
+}  // namespace sojourn::cluster

@@ -1,0 +1,138 @@
+#include "cluster/recovery/write_off.h"
+
+#include <algorithm>
+#include <set>
+
+namespace sojourn::cluster {
+namespace {
+
+using results::BlockHeader;
+using store::FinalRanges;
+
+int64_t height_of(const BlockHeader& header) { return static_cast<int64_t>(header.height); }
+
+/// The newest block that is held and is known to have been committed. Null if there is none.
+const BlockHeader* newest_kept(const Head& head, std::span<const Stock> stocks) {
+  // A proposal builds only on a block that has won.
+  std::set<results::Hash> winners{head.hash};
+  for (const Stock& stock : stocks) {
+    for (const BlockHeader& staged : stock.staged) winners.insert(staged.parent);
+  }
+  const BlockHeader* newest = nullptr;
+  const auto consider = [&](const BlockHeader& header) {
+    if (newest == nullptr || header.height > newest->height) newest = &header;
+  };
+  for (const Stock& stock : stocks) {
+    if (stock.tip) consider(*stock.tip);
+    for (const BlockHeader& staged : stock.staged) {
+      if (winners.contains(results::hash_of(staged))) consider(staged);
+    }
+  }
+  return newest;
+}
+
+void write_off_holes(FinalRanges& final, int64_t height, std::span<const Stock> stocks, RangeSet& named) {
+  RangeSet missing = SlotRange{1, height};
+  for (const store::WriteOff& earlier : final.write_offs) missing -= earlier.hole.heights;
+  for (const Stock& stock : stocks) {
+    RangeSet held = SlotRange{1, stock.tip ? height_of(*stock.tip) + 1 : 1};
+    for (const store::Hole& hole : stock.holes) held -= hole.heights;
+    missing -= held;
+  }
+  for (const SlotRange heights : missing) {
+    RangeSet seconds = final.gained_since({});
+    results::Hash parent{};
+    for (const Stock& stock : stocks) {
+      for (const store::Hole& hole : stock.holes) {
+        if (!RangeSet(hole.heights).contains(heights)) continue;
+        seconds &= hole.seconds;
+        if (hole.heights.begin == heights.begin) parent = std::max(parent, hole.parent);
+      }
+    }
+    named |= seconds;
+    final.write_offs.push_back({{heights, std::move(seconds), parent}, latest_slot});
+  }
+}
+
+/// Those of `seconds` that are not final in some lane.
+RangeSet open_among(const RangeSet& seconds, std::span<const LaneLife> lanes, const FinalRanges& final) {
+  RangeSet open;
+  for (const auto& [lane, life] : lanes) open |= (seconds & life) - final.seconds(lane);
+  return open;
+}
+
+/// Makes them final with no rows, and returns those that were open.
+RangeSet close(const RangeSet& seconds, std::span<const LaneLife> lanes, FinalRanges& final) {
+  RangeSet open = open_among(seconds, lanes, final);
+  for (const auto& [lane, life] : lanes) final.add(lane, open & life);
+  return open;
+}
+
+RangeSet up_to_last_of(const RangeSet& seconds) {
+  return seconds.empty() ? RangeSet() : SlotRange{second_of(earliest_slot), seconds.hull().end};
+}
+
+RangeSet seconds_of(const RangeSet& slots) {
+  RangeSet seconds;
+  for (const SlotRange range : slots) seconds.add({second_of(range.begin), second_of(range.end - 1) + 1});
+  return seconds;
+}
+
+/// Seconds whose input is gone are closed. Those whose input is all there, or yet to come, are judged as usual.
+store::WriteOff write_off_head(store::Hole hole, std::span<const LaneLife> lanes, const Atlas& atlas,
+                               const Aftermath& aftermath, FinalRanges& final) {
+  const RangeSet kept = final.gained_since({});
+  // A loss that ends before the first final second is only the time before the cluster began.
+  const auto through_last_open = [&](const RangeSet& seconds) {
+    const RangeSet open = open_among(seconds, lanes, final);
+    return !kept.empty() && open.hull().end <= kept.hull().begin ? RangeSet() : up_to_last_of(open);
+  };
+  const RangeSet closing = through_last_open(atlas.readers(aftermath.lost_slots, Reach::widest));
+  hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
+  hole.seconds |= close(closing, lanes, final);
+  return {std::move(hole), closing.empty() ? earliest_slot : closing.hull().end};
+}
+
+/// Probes that were not heard at the write-off can show only now which of their slots went with it.
+RangeSet close_the_rest(std::span<const LaneLife> lanes, const Atlas& atlas, const Aftermath& aftermath,
+                        FinalRanges& final) {
+  RangeSet closed;
+  for (size_t index = 0; index < final.write_offs.size(); ++index) {
+    const RangeSet named = final.write_offs[index].hole.seconds;
+    if (named.empty() || named.hull().end <= final.write_offs[index].closed_before) continue;
+    const RangeSet slots = aftermath.lost_slots & SlotRange{earliest_slot, first_slot_of(named.hull().end)};
+    const RangeSet seconds = close(atlas.readers(slots, Reach::widest), lanes, final);
+    final.write_offs[index].hole.seconds |= seconds;
+    closed |= seconds;
+  }
+  return closed;
+}
+
+}  // namespace
+
+Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::span<const Stock> stocks, bool searched,
+                                          const Atlas& atlas, const Aftermath& aftermath) {
+  if (head.height == 0) return std::nullopt;
+  const BlockHeader* kept = newest_kept(head, stocks);
+  auto final = kept != nullptr ? FinalRanges::decode(kept->final_ranges.view()) : FinalRanges();
+  SOJOURN_TRY(final);
+  const int64_t height = kept != nullptr ? height_of(*kept) : 0;
+  // A block is built on the newest that is known. If the head has moved on since, its swap fails.
+  const Head base = height > static_cast<int64_t>(head.height) ? Head{kept->height, results::hash_of(*kept)} : head;
+  const size_t earlier_write_offs = final->write_offs.size();
+  RangeSet named;
+  if (const SlotRange heights{height + 1, static_cast<int64_t>(base.height) + 1}; !heights.empty()) {
+    const store::Hole hole{heights, {}, kept != nullptr ? results::hash_of(*kept) : results::Hash{}};
+    store::WriteOff write_off = write_off_head(hole, atlas.lanes(shard), atlas, aftermath, *final);
+    named = write_off.hole.seconds;
+    final->write_offs.push_back(std::move(write_off));
+  } else {
+    named = close_the_rest(atlas.lanes(shard), atlas, aftermath, *final);
+    if (searched) write_off_holes(*final, height, stocks, named);
+  }
+  if (named.empty() && final->write_offs.size() == earlier_write_offs) return std::nullopt;
+  const SharedBytes body = results::body_of({});
+  return Bridge{{{shard, base.height + 1, base.hash, results::hash_of_body(body), final->encode()}, body}, named};
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,30 @@
+// Carries a shard's chain on across blocks that no collector holds (docs/cluster.md).
+//
+// Moving the head back would reuse heights and make seconds final twice, and neither readers nor replicas could tell.
+// So the chain moves on instead, by a block with no rows whose final ranges record what is gone.
+#pragma once
+
+#include "cluster/charter/atlas.h"
+#include "cluster/peers/messages.h"
+
+namespace sojourn::cluster {
+
+/// What the collectors' input says about when the loss was.
+struct Aftermath {
+  /// Slots that no collector holds and that their probe will not send: it saw them acknowledged.
+  RangeSet lost_slots;
+  /// The same, and the time before each probe's first run that is known. No later second can have been final.
+  RangeSet forgotten_slots;
+};
+
+struct Bridge {
+  results::Block block;
+  RangeSet seconds;  ///< Those that it adds to what answers name as lost.
+};
+
+/// `stocks` come from every collector, and were taken after `head` was known. Holes below a head that is held are
+/// written off only if the replicas have `searched` for them. Nothing if the shard needs nothing.
+[[nodiscard]] Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::span<const Stock> stocks,
+                                                        bool searched, const Atlas& atlas, const Aftermath& aftermath);
+
+}  // namespace sojourn::cluster
