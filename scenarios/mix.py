@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Writes scenario files that each mix three random faults, for `sojourn scenarios FOLDER/*.toml --seeds 1`."""
+"""Writes scenario files that each mix three random faults, for `sojourn scenarios FOLDER/*.toml --seeds 1`.
+
+Each has a seed of its own. Add `--one-in 0` to run each at its own sampling rate only, which is four times as fast.
+"""
 
 import argparse
 import json
@@ -8,54 +11,108 @@ from pathlib import Path
 from random import Random
 
 SITES = ["north", "ops", "south"]
+HOPS = ["wan", "wan", "egress", "ingress"]
 Keys = dict[str, object]
+Faults = list[Callable[[], str]]
 
 
 def table(heading: str, **keys: object) -> str:
     return f"\n{heading}\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
 
 
-def faults(chance: Random) -> list[Callable[[], str]]:
-    """Each leaves evidence. A tap that misses packets unawares, with no stage behind it, would leave none."""
+def window(chance: Random) -> Keys:
+    start = round(chance.uniform(0, 6), 2)
+    return {"from_s": start, "until_s": round(start + chance.uniform(0.3, 4), 2)}
+
+
+def sometimes(chance: Random) -> Keys:
+    return window(chance) if chance.random() < 0.6 else {}
+
+
+def path_faults(chance: Random) -> Faults:
     pick = chance.choice
-
-    def window() -> Keys:
-        start = round(chance.uniform(0, 6), 2)
-        return {"from_s": start, "until_s": round(start + chance.uniform(0.3, 4), 2)}
-
-    def sometimes() -> Keys:
-        return window() if chance.random() < 0.6 else {}
 
     def path(**keys: object) -> str:
         return table("[[path]]", src=pick([*SITES, "*"]), **keys)
 
-    def tap(**keys: object) -> str:
-        return table("[[tap]]", probe=f"{pick(SITES)}-{pick(['*', 'e*', 'h*', 'e1', 'h1', 'h2'])}", **keys)
+    def rewriting(**keys: object) -> str:
+        return path(hop=pick(["egress", "wan"]), rewrite=pick(["nat", "ipsec", "sequence", "public_nat"]), **keys)
 
-    def free_clocks() -> str:
-        probes = pick(["ops-*", "!(north-*)", "south-e*", "ops-h*"])
-        return table("[[clock]]", probe=probes, source="none", offset_ms=pick([3, 4000, 1e7]), drift_ppm=100)
+    def two_carriers() -> str:
+        slower = path(carrier=pick([1, 2]), delay_ms=pick([0, 15, 150]), loss_share=pick([0, 0.2]))
+        return path(both_carriers=True, host_share=pick([0.3, 1])) + slower
 
-    hops = ["wan", "wan", "egress", "ingress"]
     return [
-        lambda: path(hop=pick(hops), loss_share=1, **window()),
-        lambda: path(hop=pick(hops), loss_share=0.2, burst_ms=30, **sometimes()),
-        lambda: path(queue_ms=300, **window()),
-        lambda: path(share=0.03, delay_ms=2300, **sometimes()),
-        lambda: path(share=0.05, duplicate_after_ms=pick([0.1, 5]), **sometimes()),
-        lambda: path(share=pick([0.5, 1]), fail_over=True, **sometimes()),
+        lambda: path(hop=pick(HOPS), loss_share=1, **window(chance)),
+        lambda: path(hop=pick(HOPS), loss_share=0.2, burst_ms=30, **sometimes(chance)),
+        lambda: path(queue_ms=300, **window(chance)),
+        lambda: path(share=0.03, delay_ms=2300, **sometimes(chance)),
+        lambda: path(share=0.05, duplicate_after_ms=pick([0.1, 5, 400]), **sometimes(chance)),
+        lambda: path(share=pick([0.5, 1]), fail_over=True, **sometimes(chance)),
         lambda: path(share=pick([0.002, 0.03]), delay_ms=1500, jitter_ms=pick([1000, 3000])),
-        lambda: path(share=pick([0.02, 1]), jitter_ms=pick([5, 80, 600]), **sometimes()),
-        lambda: path(delay_ms=pick([10, 30, 200]), **window()),
-        lambda: path(hop=pick(["egress", "wan"]), rewrite=pick(["nat", "ipsec", "sequence", "public_nat"])),
-        lambda: path(remark=True, fragment=True),
-        lambda: tap(doubled=True),
+        lambda: path(share=pick([0.001, 0.01]), delay_ms=6000, jitter_ms=6000),
+        lambda: path(share=pick([0.02, 1]), jitter_ms=pick([5, 80, 600]), **sometimes(chance)),
+        lambda: path(delay_ms=pick([10, 30, 200]), **window(chance)),
+        rewriting,
+        lambda: rewriting(host_share=pick([0.1, 0.5])) + path(loss_share=1, **window(chance)),
+        lambda: path(remark=True, fragment=True, torn_share=pick([0, 0.05, 1])),
+        two_carriers,
+    ]
+
+
+def tap_faults(chance: Random) -> Faults:
+    """Each leaves evidence. A tap that misses packets unawares, with no stage behind it, might leave none."""
+    pick = chance.choice
+
+    def probes() -> str:
+        return f"{pick(SITES)}-{pick(['*', 'e*', 'h*', 'e1', 'h1', 'h2'])}"
+
+    def tap(**keys: object) -> str:
+        return table("[[tap]]", probe=probes(), **keys)
+
+    def overrun() -> str:
+        probe = probes()
+        drops = table("[[tap]]", probe=probe, missed_share=0.3, each_copy=True, declared=True, **window(chance))
+        return table("[[tap]]", probe=probe, doubled=True) + drops
+
+    def unreadable() -> str:
+        disguise = pick(["tag", "link_type"])
+        return tap(missed_share=pick([0.1, 1]), disguise=disguise, inbound_only=pick([True, False]), **window(chance))
+
+    def free_clocks(**keys: object) -> str:
+        probe = pick(["ops-*", "!(north-*)", "south-e*", "ops-h*"])
+        return table("[[clock]]", probe=probe, source="none", offset_ms=pick([3, 4000, 1e7]), drift_ppm=100, **keys)
+
+    return [
+        lambda: tap(copies=pick([2, 2, 3])),
+        overrun,
         lambda: tap(sees_siblings=True),
-        lambda: tap(missed_share=pick([0.1, 1]), declared=True, **window()),
+        lambda: tap(missed_share=pick([0.1, 1]), declared=True, **window(chance)),
+        unreadable,
         free_clocks,
-        lambda: table("[[stream]]", per_second=pick([1, 10, 100]), cycle=pick([1, 16])),
-        lambda: table("[[stream]]", per_second=100, run=3, run_gap_ms=pick([0.05, 2])),
-        lambda: table("[[stream]]", per_second=20, watch_one_in=1, dst_port=7009),
+        lambda: free_clocks(slew_ppm=pick([83333, -83333, 500]), slew_at_s=chance.randrange(6), slew_for_s=0.9),
+    ]
+
+
+def stream_faults(chance: Random) -> Faults:
+    pick = chance.choice
+
+    def stream(**keys: object) -> str:
+        return table("[[stream]]", **keys)
+
+    def moved() -> str:
+        at = round(chance.uniform(0, 6), 2)
+        return stream(per_second=pick([50, 400]), flows=pick([1, 12]), answered=True, moved_to="south", moved_at_s=at)
+
+    return [
+        lambda: stream(per_second=pick([1, 10, 100]), cycle=pick([1, 16])),
+        lambda: stream(per_second=100, run=3, run_gap_ms=pick([0.05, 2])),
+        lambda: stream(per_second=20, watch_one_in=1, dst_port=7009),
+        lambda: stream(per_second=pick([10, 100]), least_ttl=1, most_ttl=pick([3, 12, 30]), dst_port=33434),
+        lambda: stream(per_second=pick([1, 10]), stray=True, scan=pick([True, False])),
+        lambda: stream(per_second=pick([1, 20]), to_router=True, answered=True),
+        lambda: stream(per_second=100, fragmented=True) + table("[[path]]", hop=pick(HOPS), torn_share=pick([0.1, 1])),
+        moved,
     ]
 
 
@@ -63,20 +120,26 @@ def mix(number: int) -> str:
     chance = Random(number)
     pick = chance.choice
     edges, handoffs = pick([(2, 2)] * 4 + [(1, 1), (1, 0), (0, 2), (1, 2)])
-    rate = pick([40, 400, 4000, 4000, 20000])
+    one_in, rate = pick([(1, 40), (1, 400), (1, 400), (1, 2000), (16, 40), (16, 400), (16, 4000), (16, 20000)])
+    chatter = pick([True, True, False])
     traffic = table(
         "[traffic]",
         packets_per_second=rate,
-        unkept_apart=rate < 1000,
         flows=pick([12, 300, 5000]),
         loss_share=pick([0, 0.001, 0.02, 0.1]),
         identical_share=pick([0, 0.02, 0.2]),
         most_repeat_ms=pick([400, 400, 3000]),
         retransmitted_share=pick([0, 0.5]),
-        chatter=pick([True, True, False]),
+        chatter=chatter,
     )
-    rules = "".join(fault() for fault in chance.sample(faults(chance), 3))
-    return "least_decided_share = 0\n" + table("[sites]", edges=edges, handoffs=handoffs) + traffic + rules
+    faults = path_faults(chance) + tap_faults(chance) + stream_faults(chance)
+    if chatter:
+        # Only steady frames that stop can show that a mirror is gone.
+        probe = f"{pick(SITES)}-{pick(['e1', 'h1', 'h*'])}"
+        faults.append(lambda: table("[[tap]]", probe=probe, missed_share=1, lldp_gap_s=1, **window(chance)))
+    rules = "".join(fault() for fault in chance.sample(faults, 3))
+    top = table("", seed=number % 10**8, one_in=one_in, least_decided_share=0).lstrip()
+    return top + table("[sites]", edges=edges, handoffs=handoffs) + traffic + rules
 
 
 def main() -> None:

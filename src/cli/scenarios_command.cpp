@@ -35,7 +35,7 @@ void add_scenarios_command(CLI::App& app) {
   command->add_flag("--list", options->list, "Only say what each scenario is");
   command->add_option("--seeds", table.seeds, "How many seeds")->check(CLI::Range(1, 100'000))->capture_default_str();
   command->add_option("--seed", table.first_seed, "The first seed")->capture_default_str();
-  command->add_option("--one-in", table.sampling, "A sampling rate (repeat for more)")
+  command->add_option("--one-in", table.sampling, "A sampling rate, or 0 for the scenario's own (repeat for more)")
       ->allow_extra_args(false)
       ->capture_default_str();
   command->add_option("--threads", table.threads, "How many runs at once")->check(CLI::Range(1, 1024));

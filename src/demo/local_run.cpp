@@ -64,7 +64,7 @@ Result<> LocalRun::launch(int collectors) {
                 (folder_ / name).string());
   }
   std::ofstream(folder_ / "emulated.toml") << (*network)->text;
-  auto cluster = launch::LocalCluster::start(folder_ / "emulated.toml", folder_, collectors);
+  auto cluster = launch::LocalCluster::start(folder_ / "emulated.toml", folder_, collectors, abandoned);
   SOJOURN_TRY(cluster);
   cluster_ = std::move(*cluster);
   const auto secret = io::load_hash_secret(cluster_->secrets());

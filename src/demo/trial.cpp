@@ -104,7 +104,7 @@ Result<> run_trials(const TrialTable& table) {
   for (const Scenario& scenario : table.scenarios) {
     for (const uint32_t one_in : table.sampling) {
       lines.push_back({scenario, std::vector<Result<Score>>(table.seeds), table.seeds});
-      lines.back().scenario.one_in = one_in;
+      if (one_in > 0) lines.back().scenario.one_in = one_in;
     }
   }
   std::mutex mutex;

@@ -11,7 +11,7 @@ namespace sojourn::demo {
 
 struct TrialTable {
   std::vector<emulator::Scenario> scenarios;
-  std::vector<uint32_t> sampling{1, 16};
+  std::vector<uint32_t> sampling{1, 16};  ///< 0 is each scenario's own rate.
   uint64_t first_seed = 1;
   uint64_t seeds = 20;
   size_t threads = 1;

@@ -6,7 +6,7 @@
 
 namespace sojourn::emulator {
 
-/// Writes pcap, or pcapng for a tap that declares drops, which pcap cannot record.
+/// Writes pcap, or pcapng for a tap that declares drops or has two link types, which pcap cannot record.
 class CaptureWriter {
  public:
   explicit CaptureWriter(const Tap& tap);
@@ -24,6 +24,7 @@ class CaptureWriter {
 
   uint16_t link_type_;
   uint32_t snap_length_;
+  bool two_interfaces_;
   bool next_generation_;
   bool started_ = false;
   std::vector<packet::Impairment> drops_;  ///< Those that no frame has closed yet.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 #include <numeric>
+#include <ranges>
 
 #include "emulator/chance.h"
 
@@ -16,6 +17,7 @@ using config::Position;
 constexpr uint32_t most_sites = 255;  // One /16 each, out of 10.0.0.0/8.
 constexpr uint32_t most_taps_per_stage = 8;
 constexpr uint32_t sparsest_sampling = 1024;  // Sparser, and some packet would have no nonce that gets it kept.
+constexpr uint32_t most_copies = 4;
 constexpr double least_chatter_gap_ms = 0.001;
 
 enum Draw : uint8_t { clock_draw, link_draw, weight_draw, lane_draw, route_draw };
@@ -45,6 +47,8 @@ Result<> check_names(const Scenario& scenario) {
   };
   for (const auto end : {&PathRule::src, &PathRule::dst}) check(scenario.path, end, sites);
   for (const auto end : {&StreamRule::src, &StreamRule::dst}) check(scenario.stream, end, sites);
+  auto moves = scenario.stream | std::views::filter([](const StreamRule& rule) { return !rule.moved_to.empty(); });
+  check(std::vector(moves.begin(), moves.end()), &StreamRule::moved_to, sites);
   check(scenario.tap, &TapRule::probe, probes);
   check(scenario.framing, &FramingRule::probe, probes);
   check(scenario.clock, &ClockRule::probe, probes);
@@ -75,12 +79,24 @@ Result<> check_limits(const Scenario& scenario) {
   }
   for (const TapRule& rule : scenario.tap) {
     if (rule.declared && rule.every_s > 0) return fail("declared drops cannot take `every_s`");
+    if (rule.copies == 0 || rule.copies > most_copies) return fail("`copies` must be from 1 to {}", most_copies);
+    if (rule.lldp_gap_s > 0 && rule.lldp_gap_s * 1e3 < least_chatter_gap_ms) return fail("`lldp_gap_s` is too short");
   }
   for (const StreamRule& rule : scenario.stream) {
     if (rule.per_second <= 0 || rule.watch_one_in > scenario.one_in || rule.dst_port > UINT16_MAX) {
       return fail("a stream needs a rate above 0, a valid port, and no watch sparser than `one_in`");
     }
+    if (rule.flows == 0) return fail("a stream needs at least one flow");
+    const uint32_t most_ttl = rule.most_ttl > 0 ? rule.most_ttl : rule.least_ttl;
+    if (rule.least_ttl == 0 || rule.least_ttl > most_ttl || most_ttl > UINT8_MAX)
+      return fail("a stream's TTL must climb from `least_ttl` to `most_ttl`, within 1 to 255");
   }
+  const auto needs_ethernet = [](const TapRule& rule) { return rule.lldp_gap_s > 0 || rule.disguise == Disguise::tag; };
+  const auto lacks_ethernet = [](const FramingRule& rule) {
+    return rule.wrap == Wrap::raw_ip || rule.wrap == Wrap::linux_cooked;
+  };
+  if (std::ranges::any_of(scenario.tap, needs_ethernet) && std::ranges::any_of(scenario.framing, lacks_ethernet))
+    return fail("LLDP and a tag as `disguise` need taps with Ethernet frames");
   return check_names(scenario);
 }
 
@@ -170,6 +186,7 @@ Nanos longest_journey(const Scenario& scenario) {
   if (traffic.identical_share + traffic.retransmitted_share > 0) millis += traffic.most_repeat_ms;
   for (const PathRule& rule : scenario.path)
     millis += rule.delay_ms + rule.jitter_ms + rule.queue_ms + rule.duplicate_after_ms;
+  if (std::ranges::any_of(scenario.stream, &StreamRule::answered)) millis *= 2;
   for (const StreamRule& rule : scenario.stream) millis += (rule.run - 1) * rule.run_gap_ms;
   return from_millis(millis);
 }
@@ -190,15 +207,25 @@ std::string site_name(size_t site) {
   return site < names.size() ? names[site] : fmt::format("site{:03}", site + 1);
 }
 
+std::optional<size_t> new_home(const Scenario& scenario, const Route& route, const StreamRule& stream) {
+  for (size_t site = 0; site < scenario.sites.count && !stream.moved_to.empty(); ++site) {
+    if (site != route.src && site != route.dst && name_matches(stream.moved_to, site_name(site))) return site;
+  }
+  return {};
+}
+
 Nanos Clock::error_at(Nanos time) const {
   const double seconds = in_seconds(time);
   const double drifting = rule.source == Source::none ? seconds : std::max(0.0, seconds - rule.lost_at_s);
-  return offset + from_seconds(drift * drifting) + (seconds >= rule.step_at_s ? from_millis(rule.step_ms) : 0ns);
+  const double slewed = rule.slew_ppm / 1e6 * std::clamp(seconds - rule.slew_at_s, 0.0, rule.slew_for_s);
+  return offset + from_seconds(drift * drifting + slewed) +
+         (seconds >= rule.step_at_s ? from_millis(rule.step_ms) : 0ns);
 }
 
 Result<std::shared_ptr<Emulation>> Emulation::create(Scenario scenario, uint64_t seed, Second start) {
   if (const Result<> limits = check_limits(scenario); !limits)
     return fail("{}: {}", scenario.name, limits.error().message);
+  if (scenario.seed != 0) seed = key_of(seed, scenario.seed);
   return std::shared_ptr<Emulation>(new Emulation(std::move(scenario), seed, start));
 }
 
@@ -232,6 +259,24 @@ Emulation::Emulation(Scenario scenario, uint64_t seed, Second start)
       for (size_t tap : sites_[dst].taps) route.stages[taps_[tap].position == Position::edge ? 3 : 2].push_back(tap);
     }
   }
+  link_routes();
+}
+
+void Emulation::link_routes() {
+  for (size_t index = 0; index < routes_.size(); ++index) {
+    Route& route = routes_[index];
+    for (const size_t other : sites_[route.dst].routes) {
+      if (routes_[other].dst == route.src) route.reverse = other;
+    }
+    for (const StreamRule& stream : route.streams) {
+      const std::optional<size_t> home = new_home(scenario_, route, stream);
+      if (!home) continue;
+      std::vector<size_t>& guests = sites_[*home].guest_routes;
+      for (const size_t guest : {index, route.reverse.value_or(index)}) {
+        if (std::ranges::count(guests, guest) == 0) guests.push_back(guest);
+      }
+    }
+  }
 }
 
 Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock_folder) const {
@@ -253,6 +298,7 @@ Result<config::NetworkPtr> Emulation::network(const std::filesystem::path& clock
     text += fmt::format("\n[[watch]]\nname = \"port-{0}\"\ndst_port = {0}\none_in = {1}\n", stream.dst_port,
                         stream.watch_one_in);
   }
+  if (!scenario_.network.empty()) text += "\n" + scenario_.network;
   return config::parse_network(std::move(text), "the network of " + scenario_.name);
 }
 

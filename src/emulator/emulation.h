@@ -43,7 +43,8 @@ struct Tap {
 struct Site {
   std::string name;
   std::vector<size_t> taps;
-  std::vector<size_t> routes;  ///< To it and from it.
+  std::vector<size_t> routes;        ///< To it and from it.
+  std::vector<size_t> guest_routes;  ///< Between other sites, to or from a subnet that has moved here.
   Nanos report_round_trip{};
 };
 
@@ -58,6 +59,7 @@ struct Route {
   std::array<std::vector<size_t>, stage_count> stages;  ///< Taps, by ordinal. A stage may have none.
   std::vector<PathRule> rules;
   std::vector<StreamRule> streams;
+  std::optional<size_t> reverse;  ///< The route that replies take.
 };
 
 /// Any thread may use an emulation.
@@ -92,6 +94,7 @@ class Emulation {
 
  private:
   Emulation(Scenario scenario, uint64_t seed, Second start);
+  void link_routes();
 
   Scenario scenario_;
   Second start_;
@@ -105,6 +108,9 @@ class Emulation {
 using EmulationPtr = std::shared_ptr<const Emulation>;
 
 [[nodiscard]] std::string site_name(size_t site);
+
+/// The third site to which the stream's destinations move, if the run has it.
+[[nodiscard]] std::optional<size_t> new_home(const Scenario& scenario, const Route& route, const StreamRule& stream);
 
 /// An address in one of the site's two prefixes.
 [[nodiscard]] Address host_address(size_t site, uint16_t host, bool ipv6);

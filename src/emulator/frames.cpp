@@ -11,11 +11,13 @@ using U16 = uint16_t;
 using U32 = uint32_t;
 
 constexpr size_t captured_payload = 64;
-constexpr size_t first_fragment_length = 552;
+constexpr std::array<size_t, FrameBytes::fragment_count> fragment_offsets{0, 552, 808};
 constexpr size_t merged_payload_length = 20'000;
 constexpr size_t least_ethernet_length = 60;
 constexpr U16 type_ipv4 = 0x0800;
 constexpr U16 type_ipv6 = 0x86dd;
+constexpr U16 type_experimental = 0x88b5;
+constexpr U16 type_lldp = 0x88cc;
 constexpr U8 proto_gre = 47;
 constexpr U8 congestion_mark = 3;
 
@@ -64,29 +66,47 @@ void FrameBytes::copy_with_nonce(uint16_t nonce, uint8_t* to) const {
   if (nonce_at_ + sizeof(U32) <= end_) store(to + (nonce_at_ - begin_), beside_complement(nonce));
 }
 
-FrameBytes::FrameBytes(const Datagram& datagram, const FramingRule& framing, Piece piece) {
+FrameBytes::FrameBytes(const Datagram& datagram, const FramingRule& framing, int fragment, Disguise disguise) {
   add_transport(datagram, !framing.unfinished_checksums);
   const bool ipv6 = !is_ipv4(datagram.flow.src);
-  U16 fragment_field = 0;
-  if (datagram.fragmented && piece == Piece::first) {
-    uncaptured_ = first_fragment_length - (end_ - begin_);
-    fragment_field = ipv6 ? 1 : 0x2000;
-  } else if (datagram.fragmented) {
-    uncaptured_ = wire_length() - first_fragment_length - captured_payload;
-    begin_ = payload_at;
-    fragment_field = ipv6 ? first_fragment_length : first_fragment_length / 8;
-  }
+  const U16 fragment_field = datagram.fragmented ? cut_to_fragment(fragment, ipv6) : 0;
   if (ipv6) {
     add_ipv6_header(datagram, fragment_field);
   } else {
     add_ipv4_header(datagram, fragment_field);
   }
-  wrap(framing.wrap, ipv6);
+  if (disguise != Disguise::none) prepend(U32{0x00170a0b}, U16{0x0c0d}, ipv6 ? type_ipv6 : type_ipv4);
+  if (disguise == Disguise::tag) add_ethernet_header(type_experimental);
+  if (disguise == Disguise::none) wrap(framing.wrap, ipv6);
   if (framing.trailer) add_trailer();
-  if (const size_t held = end_ - begin_; held > framing.snap_length) {
-    uncaptured_ += held - framing.snap_length;
-    end_ = begin_ + framing.snap_length;
-  }
+  if (end_ - begin_ > framing.snap_length || framing.sliced) cut_to_snap_length(framing);
+}
+
+FrameBytes FrameBytes::lldp() {
+  FrameBytes frame;
+  std::memset(&frame.bytes_[payload_at], 0, captured_payload);
+  frame.end_ += 26;
+  // Chassis, port and time to live.
+  frame.prepend(U16{0x0207}, U8{4}, U16{0x0200}, U32{9}, U16{0x0405}, U8{5}, U32{0x65746830}, U16{0x0602}, U16{120});
+  frame.prepend(U16{0x0180}, U32{0xc200000e}, U16{0x0200}, U32{9}, type_lldp);
+  return frame;
+}
+
+uint16_t FrameBytes::cut_to_fragment(int fragment, bool ipv6) {
+  const size_t offset = fragment_offsets[fragment];
+  const bool more = fragment + 1 < fragment_count;
+  const size_t length = (more ? fragment_offsets[fragment + 1] : wire_length()) - offset;
+  if (fragment > 0) begin_ = payload_at;
+  uncaptured_ = length - (end_ - begin_);
+  return static_cast<U16>(ipv6 ? offset | (more ? 1 : 0) : offset / 8 | (more ? 0x2000 : 0));
+}
+
+void FrameBytes::cut_to_snap_length(const FramingRule& framing) {
+  const size_t length = wire_length();
+  const size_t end = std::min({begin_ + framing.snap_length, begin_ + length, bytes_.size()});
+  if (end > end_) std::memset(&bytes_[end_], 0, end - end_);
+  end_ = end;
+  uncaptured_ = framing.sliced ? 0 : length - (end_ - begin_);
 }
 
 /// The payload is a counter and then zeros, which is as hard on a hash as real telemetry is.
@@ -111,7 +131,8 @@ void FrameBytes::add_transport(const Datagram& datagram, bool finish) {
     prepend(U32{0x1001}, static_cast<U32>(datagram.identity));
   } else {
     covers_addresses = !is_ipv4(flow.src);
-    prepend(covers_addresses ? U8{128} : U8{8}, U8{0}, U16{0}, static_cast<U32>(datagram.identity));
+    const U8 type = covers_addresses ? (datagram.is_reply ? 129 : 128) : (datagram.is_reply ? 0 : 8);
+    prepend(type, U8{0}, U16{0}, static_cast<U32>(datagram.identity));
   }
   set_nonce(datagram.nonce);
   if (flow.proto == proto_esp) return;
@@ -147,8 +168,7 @@ void FrameBytes::add_ipv4_header(const Datagram& datagram, uint16_t fragment_fie
   const auto id = static_cast<U16>((flow.dst[15] & 1) != 0 ? datagram.identity >> 8 : 0);
   prepend(static_cast<U8>(0x40 | header_length / 4),
           static_cast<U8>(flow.dscp << 2 | (datagram.remarked ? congestion_mark : 0)),
-          static_cast<U16>(wire_length() + 12), id, fragment_field, static_cast<U8>(64 - datagram.hops), flow.proto,
-          U16{0});
+          static_cast<U16>(wire_length() + 12), id, fragment_field, datagram.ttl, flow.proto, U16{0});
   finish_checksum(10, header_length, 0);
 }
 
@@ -167,8 +187,7 @@ void FrameBytes::add_ipv6_header(const Datagram& datagram, uint16_t fragment_fie
   prepend_bytes(flow.dst);
   prepend_bytes(flow.src);
   const U32 marks = datagram.remarked ? U32{congestion_mark} << 20 | 0xbeef : flow.src_port;
-  prepend(U32{6} << 28 | U32{flow.dscp} << 22 | marks, payload_length, next_header,
-          static_cast<U8>(64 - datagram.hops));
+  prepend(U32{6} << 28 | U32{flow.dscp} << 22 | marks, payload_length, next_header, datagram.ttl);
 }
 
 void FrameBytes::add_ethernet_header(uint16_t type) { prepend(U16{0x0200}, U32{2}, U16{0x0200}, U32{1}, type); }

@@ -9,10 +9,13 @@ namespace sojourn::emulator {
 /// One captured frame. Headers are written from the inside out, each in front of the last.
 class FrameBytes {
  public:
-  /// The second piece is what follows the first fragment of a fragmented datagram.
-  enum class Piece : uint8_t { first, second };
+  static constexpr int fragment_count = 3;
 
-  FrameBytes(const Datagram& datagram, const FramingRule& framing, Piece piece = Piece::first);
+  /// `fragment` counts from 0, and matters only for a fragmented datagram.
+  FrameBytes(const Datagram& datagram, const FramingRule& framing, int fragment = 0,
+             Disguise disguise = Disguise::none);
+  /// What a host says of itself to its switch.
+  [[nodiscard]] static FrameBytes lldp();
 
   [[nodiscard]] ByteView captured() const { return {&bytes_[begin_], end_ - begin_}; }
   [[nodiscard]] uint32_t wire_length() const { return static_cast<uint32_t>(end_ - begin_ + uncaptured_); }
@@ -22,6 +25,11 @@ class FrameBytes {
   void copy_with_nonce(uint16_t nonce, uint8_t* to) const;
 
  private:
+  FrameBytes() = default;
+
+  /// Returns the IP header's field for it.
+  uint16_t cut_to_fragment(int fragment, bool ipv6);
+  void cut_to_snap_length(const FramingRule& framing);
   void add_transport(const Datagram& datagram, bool finish_checksum);
   void add_tcp_header(const Datagram& datagram);
   void add_ipv4_header(const Datagram& datagram, uint16_t fragment_field);
@@ -46,6 +54,8 @@ class FrameBytes {
   size_t uncaptured_ = 0;
   size_t nonce_at_ = payload_at;
 };
+
+inline constexpr uint16_t experimental_link_type = 147;
 
 /// The LINKTYPE_ number of a tap's frames.
 [[nodiscard]] uint16_t link_type_of(const FramingRule& framing);

@@ -23,18 +23,22 @@ BOOST_DESCRIBE_STRUCT(Traffic, (),
                        unkept_apart, chatter, chatter_gap_ms))
 BOOST_DESCRIBE_STRUCT(PathRule, (Window),
                       (src, dst, hop, carrier, share, loss_share, burst_ms, delay_ms, jitter_ms, queue_ms,
-                       duplicate_after_ms, fail_over, remark, fragment, rewrite))
-BOOST_DESCRIBE_STRUCT(TapRule, (Window), (probe, missed_share, declared, doubled, sees_siblings, offload))
-BOOST_DESCRIBE_STRUCT(FramingRule, (), (probe, wrap, trailer, unfinished_checksums, snap_length))
+                       duplicate_after_ms, fail_over, remark, fragment, rewrite, host_share, torn_share, both_carriers))
+BOOST_DESCRIBE_STRUCT(TapRule, (Window),
+                      (probe, missed_share, declared, doubled, sees_siblings, offload, copies, each_copy, inbound_only,
+                       disguise, lldp_gap_s))
+BOOST_DESCRIBE_STRUCT(FramingRule, (), (probe, wrap, trailer, unfinished_checksums, snap_length, sliced))
 BOOST_DESCRIBE_STRUCT(ClockRule, (),
-                      (probe, source, max_error_us, offset_ms, drift_ppm, step_at_s, step_ms, lost_at_s, story))
+                      (probe, source, max_error_us, offset_ms, drift_ppm, step_at_s, step_ms, lost_at_s, story,
+                       slew_ppm, slew_at_s, slew_for_s))
 BOOST_DESCRIBE_STRUCT(StreamRule, (Window),
-                      (src, dst, per_second, dst_port, cycle, run, run_gap_ms, tail_differs, scan, watch_one_in))
+                      (src, dst, per_second, dst_port, cycle, run, run_gap_ms, tail_differs, scan, watch_one_in, flows,
+                       fragmented, least_ttl, most_ttl, answered, to_router, stray, moved_to, moved_at_s))
 BOOST_DESCRIBE_STRUCT(CutRule, (Window), (probe))
 BOOST_DESCRIBE_STRUCT(KillRule, (Window), (collector))
 BOOST_DESCRIBE_STRUCT(Scenario, (),
-                      (about, seconds, one_in, loss_wait_ms, least_decided_share, axis_tolerance_ms, sites, traffic,
-                       path, tap, framing, clock, stream, cut, kill))
+                      (about, seed, seconds, one_in, loss_wait_ms, least_decided_share, axis_tolerance_ms, network,
+                       sites, traffic, path, tap, framing, clock, stream, cut, kill))
 
 namespace {
 
@@ -52,7 +56,7 @@ auto mistake(const toml::node& node, std::string_view key, std::string_view reme
 }
 
 Result<> read(const toml::node& node, std::string_view key, double& out) {
-  const double least = key == "step_ms" ? -largest_number : 0;
+  const double least = key == "step_ms" || key == "slew_ppm" ? -largest_number : 0;
   const double most = key.ends_with("share") ? 1 : largest_number;
   const auto number = node.value<double>();
   if (!number || !(least <= *number && *number <= most)) {

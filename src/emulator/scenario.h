@@ -24,6 +24,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Hop, uint8_t, egress, wan, ingress)
 /// The last two use public addresses, which belong to no site.
 BOOST_DEFINE_FIXED_ENUM_CLASS(Rewrite, uint8_t, none, nat, sequence, ipsec, public_nat, public_ipsec)
 BOOST_DEFINE_FIXED_ENUM_CLASS(Source, uint8_t, declared, file, none)
+/// What a tap gets in place of a frame: an EtherType or a link type that is reserved for experiments.
+BOOST_DEFINE_FIXED_ENUM_CLASS(Disguise, uint8_t, none, tag, link_type)
 // clang-format off
 BOOST_DEFINE_FIXED_ENUM_CLASS(Wrap, uint8_t,
     ethernet, raw_ip, linux_cooked, vlan, qinq, mpls, pppoe, ip_in_ip, gre, vxlan, geneve, erspan)
@@ -74,7 +76,7 @@ struct Traffic {
   double most_repeat_ms = 400;
   bool one_way = false;       ///< Sites send only to later sites.
   bool every_frame = false;   ///< Taps also see the packets that sampling does not keep.
-  bool unkept_apart = false;  ///< They see those too, each with a time and fate of its own. It suits only thin traffic.
+  bool unkept_apart = false;  ///< They see those too, each with a time and fate of its own, as on all thin routes.
   bool chatter = true;        ///< Taps see local frames too, so that captures outlast the traffic.
   double chatter_gap_ms = 10;
 };
@@ -96,6 +98,9 @@ struct PathRule : Window {
   bool remark = false;     ///< DSCP, ECN, flow label, MSS, window, and IP options or extension headers change.
   bool fragment = false;
   Rewrite rewrite = Rewrite::none;
+  double host_share = 1;       ///< The rule holds for this share of the source site's hosts.
+  double torn_share = 0;       ///< Of fragmented datagrams, those that lose one of their later fragments.
+  bool both_carriers = false;  ///< A copy of each packet takes the next carrier, and both go on to the far edge.
 };
 
 struct TapRule : Window {
@@ -103,8 +108,16 @@ struct TapRule : Window {
   double missed_share = 0;  ///< At 1 the tap is wholly silent.
   bool declared = false;    ///< The capture reports drops.
   bool doubled = false;
-  bool sees_siblings = false;  ///< Also sees what the stage's other probes see.
-  bool offload = false;        ///< TCP packets are merged.
+  bool sees_siblings = false;          ///< Also sees what the stage's other probes see.
+  bool offload = false;                ///< TCP packets are merged.
+  uint32_t copies = 1;                 ///< Of each frame. `doubled` is the same as 2.
+  bool each_copy = false;              ///< Each copy is missed on its own, as when a doubling mirror overruns.
+  bool inbound_only = false;           ///< The rule holds only for packets from other sites.
+  Disguise disguise = Disguise::none;  ///< Missed frames do reach the probe, in this form.
+  double lldp_gap_s = 0;               ///< If not 0, the probe's own host sends LLDP, whether or not the mirror works.
+
+  /// It takes every frame, the local ones too.
+  [[nodiscard]] bool is_total() const { return missed_share == 1 && !inbound_only; }
 };
 
 /// How a tap's frames look. The last rule that names a probe applies.
@@ -114,6 +127,7 @@ struct FramingRule {
   bool trailer = false;  ///< Padding that is not zero, and a frame check sequence.
   bool unfinished_checksums = false;
   uint32_t snap_length = 65535;
+  bool sliced = false;  ///< A broker cut the frames to `snap_length`, so the capture takes them for whole ones.
 };
 
 /// The last rule that names a probe applies. Each probe draws half to all of the offset and drift, with either sign.
@@ -127,6 +141,9 @@ struct ClockRule {
   double step_ms = 0;
   double lost_at_s = 0;  ///< The drift starts here, and a `file` source is no longer refreshed.
   std::string story;
+  double slew_ppm = 0;  ///< The clock runs this much faster for `slew_for_s`, as when a daemon corrects it.
+  double slew_at_s = 0;
+  double slew_for_s = 1;
 };
 
 /// One more flow in each direction that matches, sent at even intervals.
@@ -141,6 +158,15 @@ struct StreamRule : Window {
   bool tail_differs = false;  ///< Packets differ beyond the hashed bytes, and so in their checksums.
   bool scan = false;          ///< Each packet opens a new flow.
   uint32_t watch_one_in = 0;  ///< If not 0, the network file watches the port.
+  uint32_t flows = 1;         ///< Packets take turns among this many flows.
+  bool fragmented = false;    ///< The source sends each datagram as three fragments.
+  uint32_t least_ttl = 64;    ///< A packet needs 2 to reach its hand-off, 9 the far one, and 10 the far edge.
+  uint32_t most_ttl = 0;  ///< If not 0, the TTL climbs to this and starts again, and the port climbs too: a traceroute.
+  bool answered = false;  ///< Each packet that arrives gets a reply.
+  bool to_router = false;  ///< They are pings to the far site's router, which lies between its hand-offs and edges.
+  bool stray = false;      ///< They reach the far site without passing any tap of their own.
+  std::string moved_to;    ///< From `moved_at_s` on, the destinations' subnet is at this site.
+  double moved_at_s = 0;
 };
 
 /// Cuts probes off from the collectors.
@@ -156,12 +182,14 @@ struct KillRule : Window {
 struct Scenario {
   std::string name;
   std::string about;
+  uint32_t seed = 0;  ///< Mixed into the run's seed, so that scenarios that run together differ in their packets.
   double seconds = 8;
   uint32_t one_in = 16;
   uint32_t loss_wait_ms = 2000;
   double least_decided_share = 0.999;  ///< Of distinct packets.
   /// How far from true time a probe with no clock source may place a packet.
   double axis_tolerance_ms = 250;
+  std::string network;  ///< Added to the end of the network file.
   Sites sites;
   Traffic traffic;
   std::vector<PathRule> path;

@@ -17,9 +17,11 @@ Datagram chatter(size_t site, Nanos time) {
           .identity = static_cast<uint64_t>(time.count())};
 }
 
-bool is_silent(const Tap& tap, Nanos time) {
-  return std::ranges::any_of(tap.rules,
-                             [&](const TapRule& rule) { return rule.missed_share == 1 && rule.covers(time); });
+/// Calls `visit` with each multiple of `gap` since the capture began, from `from` up to `until`.
+template <typename Visit>
+void for_each_beat(Nanos from, Nanos until, Nanos gap, const Visit& visit) {
+  const Nanos first = Emulation::capture_begin + (from - Emulation::capture_begin + gap - 1ns) / gap * gap;
+  for (Nanos time = first; time < until; time += gap) visit(time);
 }
 
 /// What `analyze` will hash, which is no more than the shortest snap length leaves.
@@ -31,7 +33,8 @@ uint16_t transport_bytes_held(const Emulation& emulation) {
   for (const FramingRule& framing : emulation.scenario().framing) {
     const FrameBytes bytes(longest, framing);
     const packet::Frame frame{{}, bytes.captured(), bytes.wire_length(), link_type_of(framing)};
-    held = std::min(held, packet::transport_bytes_held({&frame, 1}));
+    // One sliced frame alone looks like a damaged one.
+    held = std::min(held, packet::transport_bytes_held(std::array{frame, frame}));
   }
   return held;
 }
@@ -60,12 +63,15 @@ class TapCapture final : public packet::CaptureSource {
 
 SiteFeed::SiteFeed(EmulationPtr emulation, const config::NetworkPtr& network, const packet::HashSecret& secret,
                    const std::vector<size_t>& taps)
-    : emulation_(std::move(emulation)),
-      site_(emulation_->taps()[taps.front()].site),
-      nonces_({.network = network,
-               .site = config::id_of(emulation_->sites()[site_].name),
-               .secret = secret,
-               .hashed_transport_bytes = transport_bytes_held(*emulation_)}) {
+    : emulation_(std::move(emulation)), site_(emulation_->taps()[taps.front()].site) {
+  const auto take_view_of = [&, held = transport_bytes_held(*emulation_)](size_t site) {
+    nonces_.try_emplace(site, packet::SamplerSettings{.network = network,
+                                                      .site = config::id_of(emulation_->sites()[site].name),
+                                                      .secret = secret,
+                                                      .hashed_transport_bytes = held});
+  };
+  take_view_of(site_);
+  for (const size_t route : emulation_->sites()[site_].guest_routes) take_view_of(emulation_->routes()[route].src);
   for (size_t tap : taps) queues_[tap];
 }
 
@@ -104,25 +110,32 @@ Result<packet::CaptureBlock> SiteFeed::take(size_t tap_index, Nanos until) {
 }
 
 Result<> SiteFeed::make_tick() {
-  for (size_t route_index : emulation_->sites()[site_].routes) {
-    const Route& route = emulation_->routes()[route_index];
-    const auto stage_of = [&](const Tap& tap) {
-      const int from_edge = tap.position == config::Position::edge ? 0 : 1;
-      return route.src == site_ ? from_edge : stage_count - 1 - from_edge;
-    };
-    packets_.clear();
-    make_packets(*emulation_, route, next_tick_, packets_);
-    if (queues_.size() == 1) {
-      const Tap& tap = emulation_->taps()[queues_.begin()->first];
-      std::erase_if(packets_, [&](const Packet& packet) { return !sight(tap, packet, stage_of(tap)).captured; });
-    }
-    SOJOURN_TRY(nonces_.settle(route, packets_));
-    for (auto& [tap_index, queue] : queues_) {
-      const Tap& tap = emulation_->taps()[tap_index];
-      for (const Packet& packet : packets_) enqueue(route, packet, stage_of(tap), tap, queue);
-    }
+  const Site& site = emulation_->sites()[site_];
+  for (const std::vector<size_t>* routes : {&site.routes, &site.guest_routes}) {
+    for (const size_t route : *routes) SOJOURN_TRY(make_route(emulation_->routes()[route]));
   }
   ++next_tick_;
+  return {};
+}
+
+Result<> SiteFeed::make_route(const Route& route) {
+  const bool is_guest = route.src != site_ && route.dst != site_;
+  const auto stage_of = [&](const Tap& tap, const Packet& packet) {
+    const int from_edge = tap.position == config::Position::edge ? 0 : 1;
+    return route.src == site_ || (is_guest && packet.bypasses(0)) ? from_edge : stage_count - 1 - from_edge;
+  };
+  packets_.clear();
+  make_packets(*emulation_, route, next_tick_, packets_);
+  if (is_guest) std::erase_if(packets_, [&](const Packet& packet) { return packet.guest_of != site_; });
+  if (queues_.size() == 1) {
+    const Tap& tap = emulation_->taps()[queues_.begin()->first];
+    std::erase_if(packets_, [&](const Packet& packet) { return !sight(tap, packet, stage_of(tap, packet)).captured; });
+  }
+  SOJOURN_TRY(nonces_.at(is_guest ? route.src : site_).settle(route, packets_));
+  for (auto& [tap_index, queue] : queues_) {
+    const Tap& tap = emulation_->taps()[tap_index];
+    for (const Packet& packet : packets_) enqueue(route, packet, stage_of(tap, packet), tap, queue);
+  }
   return {};
 }
 
@@ -133,16 +146,17 @@ void SiteFeed::enqueue(const Route& route, const Packet& packet, int stage, cons
   const bool every_frame =
       packet.is_public_at(stage) || (emulation_->scenario().traffic.every_frame && packet.rewrite == Rewrite::none);
   Passing passing{
-      .time = packet.at[stage],
       .datagram = datagram_at(route, packet, stage),
-      .with_unkept = every_frame && packet.stands_for_unkept && !packet.watched && packet.keep == Keep::at_base_rate};
+      .with_unkept = every_frame && packet.stands_for_unkept && !packet.watched && packet.keep == Keep::at_base_rate,
+      .disguise = sighting.disguise};
   passing.datagram.merged = sighting.merged;
-  for (int copy = 0; copy < (stage >= packet.duplicated_from ? 2 : 1); ++copy) {
-    queue.add(passing);
-    records_ += sighting.seen && !packet.is_public_at(stage) ? 1 : 0;
-    if (sighting.doubled_after > 0ns)
-      queue.add({passing.time + sighting.doubled_after, passing.datagram, passing.with_unkept});
-    passing.time += packet.duplicate_after;
+  for (int duplicate = 0; duplicate < (stage >= packet.duplicated_from ? 2 : 1); ++duplicate) {
+    records_ += sighting.seen && !packet.is_public_at(stage) && !packet.bypasses(stage) ? 1 : 0;
+    for (int copy = 0; copy < sighting.copies; ++copy) {
+      passing.time =
+          packet.at[stage] + duplicate * packet.duplicate_after + sighting.late_by + copy * sighting.doubled_after;
+      queue.add(passing);
+    }
   }
 }
 
@@ -166,38 +180,58 @@ void SiteFeed::collect_due(const Tap& tap, Queue& queue, Nanos until) {
     ++queue.first_tick;
   }
 
-  const Nanos chatter_interval = from_millis(emulation_->scenario().traffic.chatter_gap_ms);
-  const Nanos into_capture = queue.taken_until - Emulation::capture_begin;
-  const Nanos first_chatter =
-      Emulation::capture_begin + (into_capture + chatter_interval - 1ns) / chatter_interval * chatter_interval;
-  for (Nanos time = first_chatter; time < until; time += chatter_interval) {
-    if (emulation_->scenario().traffic.chatter && !is_silent(tap, time)) due_.push_back({time, chatter(site_, time)});
-  }
+  add_local_frames(tap, queue.taken_until, until);
   std::ranges::sort(due_, {},
                     [](const Passing& passing) { return std::pair(passing.time, passing.datagram.identity); });
   queue.taken_until = until;
 }
 
-void SiteFeed::capture(const Tap& tap, Queue& queue, const Passing& passing) {
-  const Datagram& datagram = passing.datagram;
-  FrameBytes frame(datagram, tap.framing);
-  if (passing.with_unkept) {
-    const Nanos gap = std::min(passing.time - queue.last_frame, Nanos(1ms)) / (datagram.nonce + 1);
-    add_unkept(tap, emulation_->stamp(tap, passing.time), gap, frame, datagram.nonce);
+void SiteFeed::add_local_frames(const Tap& tap, Nanos from, Nanos until) {
+  const Traffic& traffic = emulation_->scenario().traffic;
+  for_each_beat(from, traffic.chatter ? until : from, from_millis(traffic.chatter_gap_ms), [&](Nanos time) {
+    Passing passing{time, chatter(site_, time)};
+    for (const TapRule& rule : tap.rules) {
+      if (!rule.is_total() || !rule.covers(time)) continue;
+      if (rule.disguise == Disguise::none) return;
+      passing.disguise = rule.disguise;
+    }
+    due_.push_back(passing);
+  });
+  for (const TapRule& rule : tap.rules) {
+    if (rule.lldp_gap_s == 0) continue;
+    for_each_beat(from, until, from_seconds(rule.lldp_gap_s),
+                  [&](Nanos time) { due_.push_back({.time = time, .is_lldp = true}); });
   }
-  add_frame(tap, passing.time, frame);
-  if (datagram.fragmented) add_frame(tap, passing.time, FrameBytes(datagram, tap.framing, FrameBytes::Piece::second));
+}
+
+void SiteFeed::capture(const Tap& tap, Queue& queue, const Passing& passing) {
+  if (passing.is_lldp) return add_frame(tap, passing, FrameBytes::lldp());
+  const Datagram& datagram = passing.datagram;
+  const FrameBytes frame(datagram, tap.framing, 0, passing.disguise);
+  if (passing.with_unkept)
+    add_unkept(tap, passing, std::min(passing.time - queue.last_frame, Nanos(1ms)) / (datagram.nonce + 1), frame);
+  add_frame(tap, passing, frame);
+  for (int fragment = 1; datagram.fragmented && fragment < FrameBytes::fragment_count; ++fragment) {
+    if (fragment != datagram.missing_fragment)
+      add_frame(tap, passing, FrameBytes(datagram, tap.framing, fragment, passing.disguise));
+  }
   queue.last_frame = passing.time;
 }
 
-void SiteFeed::add_unkept(const Tap& tap, Nanos until, Nanos gap, const FrameBytes& frame, uint16_t count) {
+void SiteFeed::add_unkept(const Tap& tap, const Passing& passing, Nanos gap, const FrameBytes& frame) {
   const size_t size = frame.captured().size();
-  const uint16_t link_type = link_type_of(tap.framing);
+  const uint16_t count = passing.datagram.nonce;
+  const uint16_t type = link_type(tap, passing);
+  const Nanos until = emulation_->stamp(tap, passing.time);
   uint8_t* at = make_room(count * size);
   for (uint16_t nonce = 0; nonce < count; ++nonce, at += size) {
     frame.copy_with_nonce(nonce, at);
-    frames_.emplace_back(until - gap * (count - nonce), ByteView(at, size), frame.wire_length(), link_type);
+    frames_.emplace_back(until - gap * (count - nonce), ByteView(at, size), frame.wire_length(), type);
   }
+}
+
+uint16_t SiteFeed::link_type(const Tap& tap, const Passing& passing) {
+  return passing.disguise == Disguise::link_type ? experimental_link_type : link_type_of(tap.framing);
 }
 
 uint8_t* SiteFeed::make_room(size_t size) {
@@ -205,10 +239,10 @@ uint8_t* SiteFeed::make_room(size_t size) {
   return bytes_.data() + std::exchange(bytes_used_, bytes_used_ + size);
 }
 
-void SiteFeed::add_frame(const Tap& tap, Nanos time, const FrameBytes& frame) {
+void SiteFeed::add_frame(const Tap& tap, const Passing& passing, const FrameBytes& frame) {
   const ByteView captured = frame.captured();
   std::copy(captured.begin(), captured.end(), make_room(captured.size()));
-  frames_.emplace_back(emulation_->stamp(tap, time), captured, frame.wire_length(), link_type_of(tap.framing));
+  frames_.emplace_back(emulation_->stamp(tap, passing.time), captured, frame.wire_length(), link_type(tap, passing));
 }
 
 std::unique_ptr<packet::CaptureSource> open_tap(EmulationPtr emulation, const config::NetworkPtr& network,

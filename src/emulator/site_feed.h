@@ -27,6 +27,8 @@ class SiteFeed {
     Nanos time;
     Datagram datagram;
     bool with_unkept = false;  ///< Every smaller nonce gives a packet that is not kept.
+    bool is_lldp = false;
+    Disguise disguise = Disguise::none;
   };
   struct Queue {
     std::deque<std::vector<Passing>> ticks;
@@ -38,17 +40,21 @@ class SiteFeed {
   };
 
   [[nodiscard]] Result<> make_tick();
+  [[nodiscard]] Result<> make_route(const Route& route);
   void enqueue(const Route& route, const Packet& packet, int stage, const Tap& tap, Queue& queue);
   void collect_due(const Tap& tap, Queue& queue, Nanos until);
+  void add_local_frames(const Tap& tap, Nanos from, Nanos until);
   void capture(const Tap& tap, Queue& queue, const Passing& passing);
-  /// The variants of `frame` with the first `count` nonces.
-  void add_unkept(const Tap& tap, Nanos until, Nanos gap, const FrameBytes& frame, uint16_t count);
+  /// The variants of `frame` with the nonces below its own.
+  void add_unkept(const Tap& tap, const Passing& passing, Nanos gap, const FrameBytes& frame);
   [[nodiscard]] uint8_t* make_room(size_t size);
-  void add_frame(const Tap& tap, Nanos time, const FrameBytes& frame);
+  void add_frame(const Tap& tap, const Passing& passing, const FrameBytes& frame);
+  [[nodiscard]] static uint16_t link_type(const Tap& tap, const Passing& passing);
 
   EmulationPtr emulation_;
   size_t site_;
-  NonceSearch nonces_;
+  /// By the site whose view they take: this one's, and for each of its guest routes the source's.
+  std::map<size_t, NonceSearch> nonces_;
   std::map<size_t, Queue> queues_;
   Tick next_tick_ = 0;
   uint64_t records_ = 0;

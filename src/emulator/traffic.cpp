@@ -8,9 +8,28 @@
 namespace sojourn::emulator {
 namespace {
 
-enum Draw : uint8_t { tick_draw, flow_draw, stream_draw, repeat_draw, burst_draw, tap_draw };
+enum Draw : uint8_t {
+  tick_draw,
+  flow_draw,
+  stream_draw,
+  repeat_draw,
+  burst_draw,
+  tap_draw,
+  host_draw,
+  copy_draw,
+  reply_draw
+};
 
 constexpr uint16_t gateway_host = 1;
+constexpr uint16_t router_host = 254;
+constexpr uint16_t moving_subnet = 200 << 8;
+/// A route or stream of up to this many packets a second also has those that sampling does not keep.
+constexpr double thin_rate = 1000;
+constexpr std::array<uint8_t, stage_count> hops_to{0, 1, 8, 9};
+constexpr uint8_t source_edge = 0b0001;
+constexpr uint8_t source_site = 0b0011;
+constexpr uint8_t far_site = 0b1100;
+constexpr uint8_t far_edge = 0b1000;
 constexpr uint16_t telemetry_length = 1115;  // A CCSDS transfer frame.
 
 /// A flow's fields all follow from its key. Hosts talk to a few servers, from ports that look random.
@@ -28,10 +47,14 @@ FlowKey flow_of(const Route& route, uint64_t key, double ipv6_share) {
                .proto = service == 4 || service == 5 ? proto_udp : proto_tcp,
                .dscp = classes[(bits >> 44) & 7]};
   if ((bits >> 57) == 0) {
-    flow.proto = ipv6 ? 58 : 1;
+    flow.proto = ipv6 ? 58 : proto_icmp;
     flow.src_port = flow.dst_port = 0;
   }
   return flow;
+}
+
+bool picks(const PathRule& rule, const FlowKey& flow) {
+  return rule.host_share == 1 || Chance(key_of(host_draw, flow.src[14], flow.src[15])).happens(rule.host_share);
 }
 
 /// Gives a packet its way through the network.
@@ -43,6 +66,9 @@ class Journey {
   void travel(Nanos departure, uint64_t flow_key) {
     choose_taps(departure, flow_key);
     packet_.at = {departure, never, never, never};
+    if (packet_.sent.ttl <= hops_to.back())
+      packet_.expired_from =
+          static_cast<uint8_t>(std::ranges::lower_bound(hops_to, packet_.sent.ttl) - hops_to.begin());
     for (int hop = 0; hop < stage_count - 1; ++hop) {
       const Nanos entered = packet_.at[hop];
       constexpr std::array loss_by_hop{0.1, 0.8, 0.1};
@@ -54,7 +80,7 @@ class Journey {
         delay += extra_delay(rule, entered);
         alter(rule, static_cast<uint8_t>(hop + 1));
       }
-      if (lost) return;
+      if (lost || hop + 1 >= packet_.expired_from) return;
       packet_.at[hop + 1] = entered + delay;
     }
   }
@@ -69,11 +95,13 @@ class Journey {
     carrier_ = pick(0, carriers);
     const auto fails_over = [&](const PathRule& rule) { return rule.fail_over && applies(rule, departure); };
     if (std::ranges::any_of(route_.rules, fails_over)) carrier_ = (carrier_ + 1) % carriers;
+    if (packet_.is_second_copy) carrier_ = (packet_.via[1] + 1) % carriers;
     packet_.via = {pick(16, route_.stages[0].size()), carrier_, carrier_, pick(32, route_.stages[3].size())};
   }
 
   bool applies(const PathRule& rule, Nanos time) {
-    return rule.covers(time) && (rule.carrier == 0 || rule.carrier == carrier_ + 1U) && chance_.happens(rule.share);
+    return rule.covers(time) && (rule.carrier == 0 || rule.carrier == carrier_ + 1U) &&
+           picks(rule, packet_.sent.flow) && chance_.happens(rule.share);
   }
 
   /// A floor, a queue that swells and ebbs, and jitter that reorders close neighbours.
@@ -103,6 +131,8 @@ class Journey {
     const Datagram& sent = packet_.sent;
     if (rule.remark) packet_.remarked_from = std::min(packet_.remarked_from, stage);
     if (rule.fragment && sent.payload_length > 1000) packet_.fragmented_from = std::min(packet_.fragmented_from, stage);
+    if (packet_.fragmented_from <= stage && packet_.torn_from == stage_count && chance_.happens(rule.torn_share))
+      packet_.torn_from = stage;
     if (rule.duplicate_after_ms > 0 && packet_.duplicated_from == stage_count) {
       packet_.duplicated_from = stage;
       packet_.duplicate_after = from_millis(rule.duplicate_after_ms * chance_.between(0.1, 1));
@@ -120,6 +150,120 @@ class Journey {
   Chance chance_;
   uint8_t carrier_ = 0;
 };
+
+/// The packets of one stream, by number.
+class Stream {
+ public:
+  Stream(const Scenario& scenario, const Route& route, size_t index)
+      : scenario_(scenario),
+        route_(route),
+        rule_(route.streams[index]),
+        key_(key_of(route.key, stream_draw, index)),
+        phase_(Chance(key_).unit()),
+        new_home_(new_home(scenario, route, rule_)) {}
+
+  [[nodiscard]] const StreamRule& rule() const { return rule_; }
+  [[nodiscard]] uint64_t key() const { return key_; }
+  [[nodiscard]] int64_t first_at(Nanos time) const {
+    return static_cast<int64_t>(std::ceil(in_seconds(time) * rule_.per_second - phase_));
+  }
+  [[nodiscard]] Nanos departure(int64_t number) const {
+    return from_seconds((static_cast<double>(number) + phase_) / rule_.per_second);
+  }
+  [[nodiscard]] uint64_t flow_key(int64_t number) const {
+    if (rule_.scan) return key_of(key_, flow_draw, number);
+    return rule_.flows > 1 ? key_of(key_, flow_draw, number % rule_.flows) : key_;
+  }
+
+  /// Draws whether sampling keeps the packet. False if it does not, and the stream is too fast to make those.
+  [[nodiscard]] bool sample(Packet& packet, Chance chance) const {
+    if (rule_.cycle > 0) return true;
+    const double luck = chance.unit();
+    const bool thin = rule_.per_second <= thin_rate;
+    if (luck * scenario_.one_in >= 1)
+      packet.keep = packet.watched && luck * rule_.watch_one_in < 1 ? Keep::for_watch : Keep::no;
+    const bool kept_afresh = packet.watched || !thin ? packet.keep != Keep::no : chance.unit() * scenario_.one_in < 1;
+    if (!kept_afresh) packet.keep_rewritten = Keep::no;
+    packet.stands_for_unkept = !thin;
+    return thin || packet.keep != Keep::no;
+  }
+
+  [[nodiscard]] Packet packet(int64_t number) const {
+    Packet packet{.sent = datagram(number),
+                  .key = key_of(key_, repeat_draw, number, 0),
+                  .fragmented_from = static_cast<uint8_t>(rule_.fragmented ? 0 : stage_count),
+                  .watched = rule_.watch_one_in > 0 && !rule_.to_router && rule_.most_ttl == 0,
+                  .identical = rule_.run > 1 || (rule_.cycle > 0 && !rule_.tail_differs),
+                  .same_hash = rule_.cycle > 0,
+                  .stray = rule_.stray};
+    if (rule_.stray) {
+      packet.bypassed = source_site;
+    } else if (rule_.to_router) {
+      packet.bypassed = far_edge;
+    } else if (new_home_ && in_seconds(departure(number)) >= rule_.moved_at_s) {
+      packet.bypassed = far_site;
+      packet.guest_of = static_cast<uint8_t>(*new_home_);
+    }
+    return packet;
+  }
+
+ private:
+  [[nodiscard]] Datagram datagram(int64_t number) const {
+    const bool bare_tcp = (rule_.scan || rule_.run > 1) && !rule_.fragmented;
+    const bool ipv4_only = rule_.to_router || !rule_.moved_to.empty();
+    const uint64_t flow_key = this->flow_key(number);
+    Datagram datagram{.flow = flow_of(route_, flow_key, ipv4_only ? 0 : scenario_.traffic.ipv6_share),
+                      .payload_length = bare_tcp ? uint16_t{0} : telemetry_length,
+                      .identity = static_cast<uint64_t>(rule_.cycle > 0 ? number % rule_.cycle : number),
+                      .tail = static_cast<uint16_t>(rule_.tail_differs ? 1 + number % 0xfffe : 0),
+                      .ttl = static_cast<uint8_t>(rule_.least_ttl),
+                      .syn = rule_.scan && bare_tcp};
+    FlowKey& flow = datagram.flow;
+    flow.proto = bare_tcp ? proto_tcp : proto_udp;
+    flow.src_port = std::max<uint16_t>(flow.src_port, 1024);
+    flow.dst_port = static_cast<uint16_t>(rule_.dst_port);
+    if (rule_.scan) flow.dst = host_address(route_.dst, static_cast<uint16_t>(flow_key), !is_ipv4(flow.src));
+    if (!rule_.moved_to.empty()) flow.dst = host_address(route_.dst, moving_subnet | flow.dst[15], false);
+    if (rule_.fragmented) {
+      // A host that fragments gives each datagram an ID of its own.
+      flow.dst[15] |= 1;
+      datagram.identity <<= 8;
+    }
+    if (rule_.most_ttl > 0) {
+      const int64_t step = number % (rule_.most_ttl - rule_.least_ttl + 1);
+      datagram.ttl += step;
+      flow.dst_port += step;
+    }
+    if (rule_.to_router) {
+      flow = {.src = flow.src, .dst = host_address(route_.dst, router_host, false), .proto = proto_icmp};
+      datagram.payload_length = 56;
+    }
+    return datagram;
+  }
+
+  const Scenario& scenario_;
+  const Route& route_;
+  const StreamRule& rule_;
+  uint64_t key_;
+  double phase_;
+  std::optional<size_t> new_home_;
+};
+
+Packet reply_to(const Packet& request) {
+  Packet reply{.sent = request.sent,
+               .key = key_of(request.key, reply_draw),
+               .guest_of = request.guest_of,
+               .identical = request.identical || request.same_hash,
+               .same_hash = request.same_hash};
+  FlowKey& flow = reply.sent.flow;
+  std::swap(flow.src, flow.dst);
+  std::swap(flow.src_port, flow.dst_port);
+  reply.sent.ttl = usual_ttl;
+  reply.sent.is_reply = true;
+  for (int stage = 0; stage < stage_count; ++stage)
+    reply.bypassed |= request.bypasses(stage) ? 1U << (stage_count - 1 - stage) : 0;
+  return reply;
+}
 
 class TickMaker {
  public:
@@ -147,46 +291,46 @@ class TickMaker {
         if (luck >= 1) packet.keep = Keep::no;
         if (luck >= both && luck < 1) packet.keep_rewritten = Keep::no;
       }
+      const size_t first = out_.size();
       const auto [flow_key, departure] = send_usual(packet);
-      const bool resent = out_.back().at.back() == never && packet.sent.flow.proto == proto_tcp &&
+      const bool resent = out_[first].at.back() == never && packet.sent.flow.proto == proto_tcp &&
                           chance_.happens(scenario_.traffic.retransmitted_share);
       if (resent || chance_.happens(repeated / (1 - repeated))) {
-        out_.back().identical = packet.identical = true;
+        out_[first].identical = out_.back().identical = packet.identical = true;
         packet.key = key_of(packet.key, repeat_draw);
         const double gap_ms = chance_.log_between(scenario_.traffic.least_repeat_ms, scenario_.traffic.most_repeat_ms);
         send(packet, departure + from_millis(gap_ms), flow_key);
       }
     }
-    if (!scenario_.traffic.unkept_apart) return;
+    if (!unkept_apart_) return;
     for (uint64_t left = chance_.rounded(kept * (scenario_.one_in - either) * swing); left > 0; --left) {
       Packet packet{.key = chance_.bits(), .keep = Keep::no, .keep_rewritten = Keep::no};
       send_usual(packet);
     }
   }
 
-  void make_stream(const StreamRule& rule, size_t index) {
-    const uint64_t stream_key = key_of(route_.key, stream_draw, index);
-    const double phase = Chance(stream_key).unit();
-    const auto first_at = [&](Nanos time) {
-      return static_cast<int64_t>(std::ceil(in_seconds(time) * rule.per_second - phase));
-    };
-    const uint32_t one_in = rule.watch_one_in > 0 ? rule.watch_one_in : scenario_.one_in;
-    for (int64_t number = first_at(begin_); number < first_at(begin_ + tick_length); ++number) {
-      const Nanos departure = std::max(begin_, from_seconds((static_cast<double>(number) + phase) / rule.per_second));
-      const double luck = rule.cycle > 0 ? 0 : Chance(key_of(stream_key, number)).unit();
-      if (!rule.covers(departure) || luck * one_in >= 1) continue;
-
-      const uint64_t flow_key = rule.scan ? key_of(stream_key, flow_draw, number) : stream_key;
-      Packet packet{.sent = stream_datagram(rule, flow_key, number),
-                    .keep = luck * scenario_.one_in < 1 ? Keep::at_base_rate : Keep::for_watch,
-                    .watched = rule.watch_one_in > 0,
-                    .identical = rule.run > 1 || (rule.cycle > 0 && !rule.tail_differs),
-                    .same_hash = rule.cycle > 0};
+  void make_stream(const Stream& stream) {
+    const StreamRule& rule = stream.rule();
+    for_each_due(stream, [&](int64_t number, Nanos departure) {
+      Packet packet = stream.packet(number);
+      if (!stream.sample(packet, Chance(key_of(stream.key(), number)))) return;
       for (uint32_t copy = 0; copy < rule.run; ++copy) {
-        packet.key = key_of(stream_key, repeat_draw, number, copy);
-        send(packet, departure + from_millis(copy * rule.run_gap_ms), flow_key);
+        packet.key = key_of(stream.key(), repeat_draw, number, copy);
+        send(packet, departure + from_millis(copy * rule.run_gap_ms), stream.flow_key(number));
       }
-    }
+    });
+  }
+
+  /// To the packets that `stream` starts in this tick on `back`, the opposite route.
+  void make_replies(const Route& back, const Stream& stream) {
+    for_each_due(stream, [&](int64_t number, Nanos departure) {
+      Packet request = stream.packet(number);
+      Packet reply = reply_to(request);
+      Journey(scenario_, back, request).travel(departure, stream.flow_key(number));
+      if (request.at.back() != never && request.torn_from == stage_count &&
+          stream.sample(reply, Chance(key_of(reply.key, reply_draw))))
+        send(reply, request.at.back() + 200us, stream.flow_key(number));
+    });
   }
 
  private:
@@ -194,7 +338,7 @@ class TickMaker {
   std::pair<uint64_t, Nanos> send_usual(Packet& packet) {
     const uint64_t flow_key = flow_key_of(static_cast<uint64_t>(std::exp(chance_.unit() * log_flows_)));
     packet.sent = usual_datagram(flow_key, packet.key);
-    packet.stands_for_unkept = !scenario_.traffic.unkept_apart;
+    packet.stands_for_unkept = !unkept_apart_;
     const Nanos departure = begin_ + from_seconds(in_seconds(tick_length) * chance_.unit());
     send(packet, departure, flow_key);
     return {flow_key, departure};
@@ -218,28 +362,43 @@ class TickMaker {
     return datagram;
   }
 
-  [[nodiscard]] Datagram stream_datagram(const StreamRule& rule, uint64_t flow_key, int64_t number) const {
-    const bool bare_tcp = rule.scan || rule.run > 1;
-    Datagram datagram{.flow = flow_of(route_, flow_key, scenario_.traffic.ipv6_share),
-                      .payload_length = bare_tcp ? uint16_t{0} : telemetry_length,
-                      .identity = static_cast<uint64_t>(rule.cycle > 0 ? number % rule.cycle : number),
-                      .tail = static_cast<uint16_t>(rule.tail_differs ? 1 + number % 0xfffe : 0),
-                      .syn = rule.scan};
-    FlowKey& flow = datagram.flow;
-    flow.proto = bare_tcp ? proto_tcp : proto_udp;
-    flow.src_port = std::max<uint16_t>(flow.src_port, 1024);
-    flow.dst_port = static_cast<uint16_t>(rule.dst_port);
-    if (rule.scan) flow.dst = host_address(route_.dst, static_cast<uint16_t>(flow_key), !is_ipv4(flow.src));
-    return datagram;
+  template <typename Visit>
+  void for_each_due(const Stream& stream, const Visit& visit) const {
+    for (int64_t number = stream.first_at(begin_); number < stream.first_at(begin_ + tick_length); ++number) {
+      const Nanos departure = std::max(begin_, stream.departure(number));
+      if (stream.rule().covers(departure)) visit(number, departure);
+    }
   }
 
   void send(const Packet& packet, Nanos departure, uint64_t flow_key) {
     Journey(scenario_, route_, out_.emplace_back(packet)).travel(departure, flow_key);
+    const auto copies_it = [&](const PathRule& rule) {
+      return rule.both_carriers && rule.covers(departure) && picks(rule, packet.sent.flow) &&
+             Chance(key_of(packet.key, copy_draw, 0)).happens(rule.share);
+    };
+    if (std::ranges::any_of(route_.rules, copies_it) && route_.carrier_delays.size() > 1 && packet.bypassed == 0)
+      send_second_copy(packet, departure, flow_key);
+  }
+
+  void send_second_copy(Packet copy, Nanos departure, uint64_t flow_key) {
+    Packet& first = out_.back();
+    copy.key = key_of(copy.key, copy_draw, 1);
+    copy.via = first.via;
+    copy.bypassed = source_edge;
+    copy.is_second_copy = true;
+    Journey(scenario_, route_, copy).travel(departure, flow_key);
+    // Both need the same nonce, and so the same looks, even if one was lost before it met the rewriting.
+    const auto [from, to] = first.rewrite != Rewrite::none ? std::pair(&first, &copy) : std::pair(&copy, &first);
+    to->rewrite = from->rewrite;
+    to->rewritten_from = from->rewritten_from;
+    to->keep_rewritten = from->keep_rewritten;
+    out_.push_back(copy);
   }
 
   const Scenario& scenario_;
   const Route& route_;
   double log_flows_ = std::log(route_.flows + 1.0);
+  bool unkept_apart_ = scenario_.traffic.unkept_apart || route_.packets_per_second <= thin_rate;
   Nanos begin_;
   Chance chance_;
   std::vector<Packet>& out_;
@@ -272,22 +431,38 @@ void rewrite(const Route& route, Rewrite kind, Datagram& datagram) {
   }
 }
 
+void miss_copies(Sighting& sighting, double missed_share, Chance& chance) {
+  uint8_t left = 0;
+  for (uint8_t copy = 0; copy < sighting.copies; ++copy) {
+    if (!chance.happens(missed_share)) ++left;
+    if (left == 0) sighting.late_by += sighting.doubled_after;
+  }
+  sighting.copies = left;
+}
+
 }  // namespace
 
 void make_packets(const Emulation& emulation, const Route& route, Tick tick, std::vector<Packet>& out) {
   if (tick < 0 || tick * tick_length >= emulation.traffic_end()) return;
   TickMaker maker(emulation.scenario(), route, tick, out);
   maker.make_flows();
-  for (size_t index = 0; index < route.streams.size(); ++index) maker.make_stream(route.streams[index], index);
+  for (size_t index = 0; index < route.streams.size(); ++index) maker.make_stream({emulation.scenario(), route, index});
+  if (!route.reverse) return;
+  const Route& back = emulation.routes()[*route.reverse];
+  for (size_t index = 0; index < back.streams.size(); ++index) {
+    if (back.streams[index].answered) maker.make_replies(back, {emulation.scenario(), back, index});
+  }
 }
 
 bool rewrites(const PathRule& rule, const FlowKey& flow) {
-  return rule.rewrite == Rewrite::sequence ? flow.proto == proto_tcp : rule.rewrite != Rewrite::none;
+  return (rule.rewrite == Rewrite::sequence ? flow.proto == proto_tcp : rule.rewrite != Rewrite::none) &&
+         picks(rule, flow);
 }
 
 Datagram datagram_at(const Route& route, const Packet& packet, int stage) {
   Datagram datagram = packet.sent;
-  datagram.hops = static_cast<uint8_t>(stage < 2 ? stage : stage + 6);
+  datagram.ttl -= std::min<uint8_t>(hops_to[stage], datagram.ttl - 1);
+  if (stage >= packet.torn_from) datagram.missing_fragment = 1 + (packet.key & 1);
   datagram.fragmented = stage >= packet.fragmented_from;
   if (stage >= packet.rewritten_from) rewrite(route, packet.rewrite, datagram);
   if (stage >= packet.remarked_from) {
@@ -301,20 +476,27 @@ Sighting sight(const Tap& tap, const Packet& packet, int stage) {
   const Nanos time = packet.at[stage];
   Sighting sighting{.captured = packet.via[stage] == tap.ordinal,
                     .seen = packet.keep_at(stage) != Keep::no || packet.is_public_at(stage)};
-  bool missed = time == never;
-  for (size_t index = 0; index < tap.rules.size() && !missed; ++index) {
+  if (time == never || packet.bypasses(stage) != (tap.site == packet.guest_of)) return {};
+  for (size_t index = 0; index < tap.rules.size(); ++index) {
     const TapRule& rule = tap.rules[index];
-    if (!rule.covers(time)) continue;
+    if (!rule.covers(time) || (rule.inbound_only && stage < 2)) continue;
     Chance chance(key_of(packet.key, tap_draw, stage, tap.ordinal, index));
     sighting.captured = sighting.captured || rule.sees_siblings;
-    missed = chance.happens(rule.missed_share);
-    if (rule.doubled) sighting.doubled_after = from_millis(chance.between(0.002, 0.02));
+    const bool missed = !rule.each_copy && chance.happens(rule.missed_share);
+    if (missed && rule.disguise == Disguise::none) return {};
+    if (missed) sighting.disguise = rule.disguise;
+    if (rule.doubled || rule.copies > 1) {
+      sighting.copies = static_cast<uint8_t>(std::max(2U, rule.copies));
+      sighting.doubled_after = from_millis(chance.between(0.002, 0.02));
+    }
+    if (rule.each_copy) miss_copies(sighting, rule.missed_share, chance);
     if (rule.offload && packet.sent.flow.proto == proto_tcp && packet.sent.payload_length > 1000) {
       sighting.merged = true;
-      missed = missed || chance.happens(0.75);
+      if (chance.happens(0.75)) return {};
     }
   }
-  return sighting.captured && !missed ? sighting : Sighting{};
+  sighting.seen = sighting.seen && sighting.disguise == Disguise::none;
+  return sighting.captured && sighting.copies > 0 ? sighting : Sighting{};
 }
 
 }  // namespace sojourn::emulator

@@ -8,6 +8,10 @@ namespace sojourn::emulator {
 
 inline constexpr Nanos never = Nanos::max();
 
+inline constexpr uint8_t usual_ttl = 64;
+inline constexpr uint8_t no_site = UINT8_MAX;
+
+inline constexpr uint8_t proto_icmp = 1;
 inline constexpr uint8_t proto_tcp = 6;
 inline constexpr uint8_t proto_udp = 17;
 inline constexpr uint8_t proto_esp = 50;
@@ -19,7 +23,9 @@ struct Datagram {
   uint64_t identity = 0;  ///< Within a flow, equal identities give equal hashed bytes.
   uint16_t nonce = 0;
   uint16_t tail = 0;  ///< The sum of the payload beyond what taps capture.
-  uint8_t hops = 0;
+  uint8_t ttl = usual_ttl;
+  uint8_t missing_fragment = 0;  ///< If not 0, that one of its three fragments, counted from 0, is gone.
+  bool is_reply = false;
   bool syn = false;
   bool remarked = false;
   bool fragmented = false;
@@ -38,6 +44,11 @@ struct Packet {
   uint8_t fragmented_from = stage_count;
   uint8_t rewritten_from = stage_count;
   uint8_t duplicated_from = stage_count;
+  uint8_t torn_from = stage_count;
+  uint8_t expired_from = stage_count;
+  /// A bit for each stage at which it passes none of its route's taps. It passes those of `guest_of` there, if any.
+  uint8_t bypassed = 0;
+  uint8_t guest_of = no_site;
   Nanos duplicate_after{};
   Rewrite rewrite = Rewrite::none;
   /// A rewrite changes the hash, so sampling decides anew behind it.
@@ -47,8 +58,11 @@ struct Packet {
   bool stands_for_unkept = true;  ///< Its flow's packets that sampling does not keep are not made apart.
   bool identical = false;         ///< Another packet has the same bytes.
   bool same_hash = false;         ///< Another has the same hashed bytes.
+  bool is_second_copy = false;    ///< It is the packet before it in the list, on another carrier.
+  bool stray = false;
 
   [[nodiscard]] Keep keep_at(int stage) const { return stage >= rewritten_from ? keep_rewritten : keep; }
+  [[nodiscard]] bool bypasses(int stage) const { return (bypassed >> stage & 1) != 0; }
   /// Taps see such a packet, but it is on no lane.
   [[nodiscard]] bool is_public_at(int stage) const { return stage >= rewritten_from && rewrite >= Rewrite::public_nat; }
 };
@@ -65,9 +79,12 @@ void make_packets(const Emulation& emulation, const Route& route, Tick tick, std
 /// What one tap makes of one packet.
 struct Sighting {
   bool captured = false;
-  bool seen = false;      ///< Captured, and kept or counted as outside traffic.
-  bool merged = false;    ///< Seen only as the head of a merged frame.
-  Nanos doubled_after{};  ///< If not 0, the tap repeats the frame this much later.
+  bool seen = false;    ///< Captured, and kept or counted as outside traffic.
+  bool merged = false;  ///< Seen only as the head of a merged frame.
+  uint8_t copies = 1;
+  Disguise disguise = Disguise::none;  ///< If it has one, it is captured but not seen.
+  Nanos late_by{};                     ///< Where the tap missed its own first copies.
+  Nanos doubled_after{};               ///< The gap between the tap's copies, if it has several.
 };
 
 [[nodiscard]] Sighting sight(const Tap& tap, const Packet& packet, int stage);

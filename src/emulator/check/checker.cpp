@@ -26,12 +26,16 @@ Doubts doubts_among(std::span<const Passage> passages) {
     doubts.twins =
         doubts.twins || passage.identical || passage.same_hash || passage.near_copies + passage.far_copies > 0;
     doubts.borderline = doubts.borderline || passage.borderline;
+    doubts.short_lived = doubts.short_lived || passage.short_lived;
+    doubts.bypassed = doubts.bypassed || passage.bypassed;
   }
   return doubts;
 }
 
 bool has_loose_edges(const Emulation& emulation, const Route& route) {
-  if (std::ranges::any_of(route.rules, [](const PathRule& rule) { return rule.duplicate_after_ms > 0; })) return true;
+  if (std::ranges::any_of(route.rules,
+                          [](const PathRule& rule) { return rule.duplicate_after_ms > 0 || rule.both_carriers; }))
+    return true;
   return std::ranges::any_of(emulation.taps(), [&](const Tap& tap) {
     return (tap.site == route.src || tap.site == route.dst) &&
            (tap.clock.rule.source != Source::declared || std::ranges::any_of(tap.rules, &TapRule::sees_siblings));
@@ -93,9 +97,10 @@ void RouteChecker::expect(const Passage& passage, std::vector<Cells>& cells, Tot
   }
   if (passage.first != second_) return;
   if (total_flows_) totals.flows[passage.flow].truth.count(passage, !passage.may_be_absent);
+  if (!passage.watch_only) totals.path.truth.count(passage, !passage.may_be_absent);
+  if (passage.expired) return;
   if (with_flows && !passage.identical) ++score_.distinct;
   if (passage.watch_only) return;
-  totals.path.truth.count(passage, !passage.may_be_absent);
   ++score_.packets;
   if (!passage.delivered) ++score_.truly_lost;
 }
@@ -209,7 +214,11 @@ Score RouteChecker::finish() {
       judge_total(total, &flow);
       dues += total.truth.dues(total.claim);
     }
-    score_.add_path(name_row(ends.segment, nullptr), total_flows_ && !totals.shed ? dues : totals.dues);
+    if (!total_flows_ || totals.shed) dues = totals.dues;
+    // Each stray may excuse one loss.
+    const uint64_t excused = crosses_wan(ends) ? std::min({truth_.strays(), dues.hidden_losses, dues.undecided}) : 0;
+    for (uint64_t* count : {&dues.packets, &dues.undecided, &dues.losses, &dues.hidden_losses}) *count -= excused;
+    score_.add_path(name_row(ends.segment, nullptr), dues);
   }
   return std::move(score_);
 }

@@ -54,8 +54,8 @@ void Claim::add(const results::Row& row) {
 }
 
 void Expectation::count(const Passage& passage, bool sure) {
-  ++(passage.delivered ? possible_delivered_ : possible_lost_);
-  if (sure) ++(passage.delivered ? sure_delivered_ : sure_lost_);
+  ++(passage.expired ? expired_ : passage.delivered ? possible_delivered_ : possible_lost_);
+  if (sure && !passage.expired) ++(passage.delivered ? sure_delivered_ : sure_lost_);
   identical_ += passage.identical ? 1 : 0;
   near_copies_ += passage.near_copies;
   far_copies_ += passage.far_copies;
@@ -72,10 +72,11 @@ void Expectation::add(const Passage& passage, bool sure) {
 
 std::optional<Fault> Expectation::judge_counts(const Claim& claim, bool may_fall_short) const {
   const uint64_t possible = possible_delivered_ + possible_lost_;
-  if (claim.sent() > 0 && possible == 0) return Fault::extra_row;
+  if (claim.sent() > 0 && possible + expired_ == 0) return Fault::extra_row;
   if (claim.lost > possible_lost_) return Fault::false_loss;
   // A copy that cannot be told from a second packet may be called unknown, but never delivered or lost.
-  if (claim.delivered + claim.lost > possible || claim.sent() > possible + near_copies_) return Fault::double_count;
+  if (claim.delivered + claim.lost > possible || claim.sent() > possible + expired_ + near_copies_)
+    return Fault::double_count;
   if (claim.delivered > possible_delivered_) return Fault::missed_loss;
   if (claim.duplicates > near_copies_ + far_copies_) return Fault::false_duplicates;
   if (may_fall_short) return {};
@@ -107,7 +108,7 @@ std::optional<Fault> Expectation::judge_delays(const results::Row& row) {
 
 uint64_t Expectation::distinct_undecided(const Claim& claim) const {
   const uint64_t left_out = excess(sure_delivered_ + sure_lost_, claim.sent());
-  return excess(claim.undecided + left_out, identical_ + near_copies_);
+  return excess(claim.undecided + left_out, identical_ + expired_ + near_copies_);
 }
 
 Dues Expectation::dues(const Claim& claim) const {
@@ -117,7 +118,7 @@ Dues Expectation::dues(const Claim& claim) const {
           .losses = measurable_lost_,
           .hidden_losses = excess(measurable_lost_, claim.lost),
           .copies = near_copies_ - copies_of_twins_,
-          .copies_in_sent = excess(claim.sent(), possible + copies_of_twins_)};
+          .copies_in_sent = excess(claim.sent(), possible + expired_ + copies_of_twins_)};
 }
 
 std::string Expectation::describe() const {
@@ -127,6 +128,7 @@ std::string Expectation::describe() const {
   std::string text = fmt::format("truly {} delivered, {} lost, {} identical, {}+{} copies",
                                  range(sure_delivered_, possible_delivered_), range(sure_lost_, possible_lost_),
                                  identical_, near_copies_, far_copies_);
+  if (expired_ > 0) text += fmt::format(", {} expired", expired_);
   if (delays_us_.empty()) return text;
   const auto [least, most] = std::ranges::minmax(delays_us_);
   return text + fmt::format(", {} delays of {:.1f} to {:.1f} us", delays_us_.size(), least, most);

@@ -21,7 +21,8 @@ Window around_step(const ClockRule& rule) {
 
 bool is_true_to_its_word(const Tap& tap) {
   const ClockRule& rule = tap.clock.rule;
-  return rule.source == Source::declared && rule.offset_ms == 0 && rule.drift_ppm == 0 && rule.step_ms == 0;
+  return rule.source == Source::declared && rule.offset_ms == 0 && rule.drift_ppm == 0 && rule.step_ms == 0 &&
+         rule.slew_ppm == 0;
 }
 
 Troubles::Troubles(const Emulation& emulation, const Route& route, const Mishaps& mishaps)
@@ -46,11 +47,14 @@ std::vector<Troubles::Spell> Troubles::spells_of(const Tap& tap) const {
   std::vector<Spell> spells;
   for (const TapRule& rule : tap.rules) {
     if (rule.declared) spells.push_back({Kind::drops, rule});
-    if (rule.missed_share > 0) spells.push_back({rule.missed_share == 1 ? Kind::silence : Kind::misses, rule});
+    if (rule.disguise != Disguise::none) spells.push_back({Kind::disguise, rule});
+    if (rule.missed_share > 0) spells.push_back({rule.is_total() ? Kind::silence : Kind::misses, rule});
     if (rule.offload) spells.push_back({Kind::offload, rule});
   }
   if (tap.framing.snap_length < FramingRule().snap_length) spells.push_back({Kind::cut_short, {}});
   if (tap.clock.rule.step_ms != 0) spells.push_back({Kind::clock_step, around_step(tap.clock.rule)});
+  if (const ClockRule& rule = tap.clock.rule; rule.slew_ppm != 0)
+    spells.push_back({Kind::clock_step, {rule.slew_at_s, rule.slew_at_s + rule.slew_for_s}});
   if (tap.clock.rule.source == Source::declared && !is_true_to_its_word(tap)) spells.push_back({Kind::false_clock, {}});
   // With no steady frames, a capture begins and ends with the traffic, and falls silent with it.
   if (!emulation_.scenario().traffic.chatter) spells.push_back({Kind::idleness, {}});
@@ -79,6 +83,13 @@ bool Troubles::rewrites(const SegmentEnds& ends, Span span, const FlowKey* flow)
     return rule.rewrite != Rewrite::none && ends.near_stage <= hop && hop < ends.far_stage &&
            rule.overlaps(span.from_s, span.until_s) && (flow == nullptr || emulator::rewrites(rule, *flow));
   });
+}
+
+/// Nothing tells a stray from a missing packet that was rewritten.
+bool Troubles::has_strays(const SegmentEnds& ends, Span span) const {
+  return crosses_wan(ends) && std::ranges::any_of(route_.streams, [&](const StreamRule& rule) {
+           return rule.stray && rule.overlaps(span.from_s, span.until_s);
+         });
 }
 
 /// Other packets show that a stage missed some, but not always which of its taps did. So a healthy tap may be named
@@ -131,17 +142,21 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
     case Reason::tap_missed_packets:
       return was_caught(stage, row, span);
     case Reason::packets_rewritten:
-      return rewrites(ends, span, nullptr);
+      return rewrites(ends, span, nullptr) || has_strays(ends, span);
     case Reason::clock_uncertain:
       return doubts.borderline || has_doubtful_clocks();
     case Reason::identical_packets:
       return doubts.twins;
     case Reason::settings_differ:
       return has(tap, {Kind::other_settings}, span);
-    case Reason::link_down:
-      return false;
+    case Reason::frames_unreadable:
+      return has(tap, {Kind::disguise, Kind::cut_short}, span);
+    case Reason::ttl_expired:
+      return doubts.short_lived;
+    case Reason::address_moved:
+      return doubts.bypassed;
     default:
-      return has_any(tap, span);
+      return false;
   }
 }
 
@@ -159,11 +174,11 @@ bool Troubles::is_thinned(Second second) const {
                              [&](const Window& window) { return window.overlaps(span.from_s, span.until_s); });
 }
 
-bool Troubles::leave_measurable(const Packet& packet, const SegmentEnds& ends) const {
-  const double entered_s = in_seconds(packet.at[ends.near_stage]);
+bool Troubles::leave_measurable(const FlowKey& flow, Nanos entered, const SegmentEnds& ends) const {
+  const double entered_s = in_seconds(entered);
   const double margin_s = loss_wait_s_ + distrust_s + axis_error_s_;
   const Span span{entered_s - margin_s, entered_s + margin_s};
-  if (rewrites(ends, span, &packet.sent.flow)) return false;
+  if (rewrites(ends, span, &flow)) return false;
   const auto is_troubled = [&](size_t tap) { return has_any(tap, span); };
   return !any_spell_ || (std::ranges::none_of(route_.stages[ends.near_stage], is_troubled) &&
                          std::ranges::none_of(route_.stages[ends.far_stage], is_troubled));

@@ -15,6 +15,8 @@ struct SegmentEnds {
   int far_stage;
 };
 
+[[nodiscard]] inline bool crosses_wan(const SegmentEnds& ends) { return ends.near_stage < 2 && ends.far_stage >= 2; }
+
 /// Faults that the scenario does not play, such as those of a simulated cluster.
 struct Mishaps {
   /// For each tap by its index, when its probe's records may not have reached the collectors.
@@ -29,6 +31,8 @@ struct Mishaps {
 struct Doubts {
   bool twins = false;       ///< Some were identical, or had copies.
   bool borderline = false;  ///< One took so nearly the loss wait that the clocks cannot tell.
+  bool short_lived = false;
+  bool bypassed = false;
 };
 
 class Troubles {
@@ -43,8 +47,8 @@ class Troubles {
   [[nodiscard]] bool may_withhold(size_t tap, Second second) const;
   [[nodiscard]] bool is_absent(size_t tap, Nanos time) const;
   [[nodiscard]] bool is_thinned(Second second) const;
-  /// Both stages' taps are healthy around the packet's time, and nothing between them rewrites its flow.
-  [[nodiscard]] bool leave_measurable(const Packet& packet, const SegmentEnds& ends) const;
+  /// Both stages' taps are healthy around that time, and nothing between them rewrites the flow.
+  [[nodiscard]] bool leave_measurable(const FlowKey& flow, Nanos entered, const SegmentEnds& ends) const;
   /// How nearly a packet may take the loss wait before the stages' clocks cannot tell whether it was in time.
   [[nodiscard]] Nanos clock_doubt(const SegmentEnds& ends) const;
 
@@ -55,6 +59,7 @@ class Troubles {
     silence,
     offload,
     cut_short,
+    disguise,
     clock_step,
     false_clock,
     absence,
@@ -75,6 +80,7 @@ class Troubles {
   [[nodiscard]] bool has(size_t tap, std::initializer_list<Kind> kinds, Span span) const;
   [[nodiscard]] bool has_any(size_t tap, Span span) const;
   [[nodiscard]] bool rewrites(const SegmentEnds& ends, Span span, const FlowKey* flow) const;
+  [[nodiscard]] bool has_strays(const SegmentEnds& ends, Span span) const;
   [[nodiscard]] bool was_caught(int stage, const results::Row& row, Span span) const;
   [[nodiscard]] bool has_doubtful_clocks() const;
 

@@ -5,6 +5,9 @@
 namespace sojourn::emulator {
 namespace {
 
+/// Paths of the Internet are shorter than this.
+constexpr uint8_t ample_ttl = 41;
+
 Second second_at(Nanos unix_time) { return std::chrono::floor<std::chrono::seconds>(unix_time).count(); }
 
 /// How far from true time a packet's place on the axis can be, whatever its tap's clock.
@@ -31,7 +34,7 @@ std::pair<Second, Second> possible_seconds(const Emulation& emulation, const Tap
 
 int frames_of(const Sighting& sighting, const Packet& packet, int stage) {
   if (!sighting.seen) return 0;
-  return (sighting.doubled_after > 0ns ? 2 : 1) * (stage >= packet.duplicated_from ? 2 : 1);
+  return sighting.copies * (stage >= packet.duplicated_from ? 2 : 1);
 }
 
 }  // namespace
@@ -52,13 +55,29 @@ RouteTruth::RouteTruth(const Emulation& emulation, const Route& route, const Mis
       has_absences_(!mishaps.absences.empty()),
       segments_(segments_of(route)) {}
 
+uint64_t RouteTruth::strays() const {
+  const uint32_t one_in = emulation_.scenario().one_in;
+  return std::max(kept_strays_, (strays_ + one_in - 1) / one_in);
+}
+
 Passages RouteTruth::take(Second second) {
   const Nanos horizon = std::chrono::seconds(second + 1 - emulation_.start()) + widest_shift(emulation_);
   for (; next_tick_ * tick_length < horizon; ++next_tick_) {
     packets_.clear();
     make_packets(emulation_, route_, next_tick_, packets_);
-    for (const Packet& packet : packets_) {
-      for (const SegmentEnds& ends : segments_) file(packet, ends);
+    for (size_t index = 0; index < packets_.size(); ++index) {
+      const Packet& packet = packets_[index];
+      strays_ += packet.stray ? 1 : 0;
+      kept_strays_ += packet.stray && packet.keep_at(2) != Keep::no ? 1 : 0;
+      const bool is_copied = index + 1 < packets_.size() && packets_[index + 1].is_second_copy;
+      for (const SegmentEnds& ends : segments_) {
+        // Each carrier answers for its own copy.
+        if (ends.segment == Segment::wan) {
+          file({&packet, 1}, ends);
+        } else if (!packet.is_second_copy) {
+          file({&packet, is_copied ? 2U : 1U}, ends);
+        }
+      }
     }
   }
   Passages passages = std::move(seconds_[second]);
@@ -66,44 +85,69 @@ Passages RouteTruth::take(Second second) {
   return passages;
 }
 
-void RouteTruth::file(const Packet& packet, const SegmentEnds& ends) {
-  if (packet.is_public_at(ends.near_stage)) return;
-  const Nanos entered = packet.at[ends.near_stage];
-  Passage passage{.first = std::numeric_limits<Second>::max(), .last = std::numeric_limits<Second>::min()};
-  int near_frames = 0;
-  for (size_t index : route_.stages[ends.near_stage]) {
-    const Tap& tap = emulation_.taps()[index];
-    const Sighting sighting = sight(tap, packet, ends.near_stage);
-    if (!sighting.seen) continue;
-    near_frames += frames_of(sighting, packet, ends.near_stage);
-    const auto [first, last] = possible_seconds(emulation_, tap, entered);
-    passage.first = std::min(passage.first, first);
-    // A copy that nothing tells from a packet is unknown in its own second.
-    const Nanos copy_after = ends.near_stage >= packet.duplicated_from ? packet.duplicate_after : 0ns;
-    passage.last = std::max({passage.last, last, possible_seconds(emulation_, tap, entered + copy_after).second});
-    passage.from |= 1U << tap.ordinal;
-    passage.may_be_absent = passage.may_be_absent || sighting.merged;
+Nanos RouteTruth::enter(std::span<const Packet> copies, int stage, Passage& passage) const {
+  Nanos entered = never;
+  int frames = 0;
+  for (const Packet& packet : copies) {
+    for (size_t index : route_.stages[stage]) {
+      const Tap& tap = emulation_.taps()[index];
+      const Sighting sighting = sight(tap, packet, stage);
+      if (!sighting.seen) continue;
+      frames += frames_of(sighting, packet, stage);
+      const Nanos time = packet.at[stage] + sighting.late_by;
+      entered = std::min(entered, time);
+      const auto [first, last] = possible_seconds(emulation_, tap, time);
+      passage.first = std::min(passage.first, first);
+      // A copy that nothing tells from a packet is unknown in its own second.
+      const Nanos copy_after = stage >= packet.duplicated_from ? packet.duplicate_after : 0ns;
+      passage.last = std::max({passage.last, last, possible_seconds(emulation_, tap, time + copy_after).second});
+      passage.from |= 1U << tap.ordinal;
+      passage.may_be_absent = passage.may_be_absent || sighting.merged;
+    }
   }
-  if (near_frames == 0) return;
+  passage.near_copies = static_cast<uint8_t>(frames - 1);
+  return entered;
+}
 
-  int far_frames = 0;
-  for (size_t index : route_.stages[ends.far_stage]) {
-    far_frames += frames_of(sight(emulation_.taps()[index], packet, ends.far_stage), packet, ends.far_stage);
+void RouteTruth::leave(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered, Passage& passage) const {
+  Nanos left = never;
+  Nanos seen = never;
+  int frames = 0;
+  for (const Packet& packet : copies) {
+    const bool is_torn = ends.near_stage < packet.torn_from && packet.torn_from <= ends.far_stage;
+    if (!is_torn) left = std::min(left, packet.at[ends.far_stage]);
+    for (size_t index : route_.stages[ends.far_stage]) {
+      const Sighting sighting = sight(emulation_.taps()[index], packet, ends.far_stage);
+      frames += frames_of(sighting, packet, ends.far_stage);
+      if (sighting.seen) seen = std::min(seen, packet.at[ends.far_stage] + sighting.late_by);
+    }
   }
-  const Nanos left = packet.at[ends.far_stage];
-  passage.flow = datagram_at(route_, packet, ends.near_stage).flow;
-  passage.near_copies = static_cast<uint8_t>(near_frames - 1);
-  passage.far_copies = static_cast<uint8_t>(std::max(0, far_frames - 1));
   const Nanos loss_wait = std::chrono::milliseconds(emulation_.scenario().loss_wait_ms);
+  passage.far_copies = static_cast<uint8_t>(std::max(0, frames - 1));
   passage.delivered = left != never && left - entered <= loss_wait;
   passage.borderline = left != never && left - entered > loss_wait / 4 &&
                        std::chrono::abs(left - entered - loss_wait) <= troubles_.clock_doubt(ends);
-  passage.measurable = !packet.identical && !passage.borderline && troubles_.leave_measurable(packet, ends);
-  passage.witnessed = !has_absences_ || is_witnessed(packet);
+  if (passage.delivered && seen != never) passage.delay = seen - entered;
+}
+
+void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
+  const Packet& packet = copies.front();
+  if (packet.is_public_at(ends.near_stage)) return;
+  Passage passage{.first = std::numeric_limits<Second>::max(), .last = std::numeric_limits<Second>::min()};
+  const Nanos entered = enter(copies, ends.near_stage, passage);
+  if (entered == never) return;
+  leave(copies, ends, entered, passage);
+  passage.flow = datagram_at(route_, packet, ends.near_stage).flow;
+  passage.expired = packet.expired_from <= ends.far_stage;
+  passage.short_lived = packet.sent.ttl < ample_ttl;
+  passage.bypassed = packet.bypasses(ends.far_stage);
   passage.identical = packet.identical;
-  passage.same_hash = packet.same_hash;
+  passage.same_hash = packet.same_hash || packet.is_second_copy;
   passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;
-  if (passage.delivered && far_frames > 0) passage.delay = left - entered;
+  passage.measurable = !packet.identical && !passage.borderline && !passage.bypassed &&
+                       (passage.delivered || !passage.short_lived) &&
+                       troubles_.leave_measurable(packet.sent.flow, entered, ends);
+  passage.witnessed = !has_absences_ || is_witnessed(packet);
   for (Second second = passage.first; second <= passage.last; ++second) {
     seconds_[second][static_cast<size_t>(ends.segment)].push_back(passage);
   }

@@ -18,7 +18,10 @@ struct Passage {
   uint8_t from = 0;         ///< A bit for the ordinal of each near tap that saw it.
   uint8_t near_copies = 0;  ///< Sightings at the near stage beyond the first.
   uint8_t far_copies = 0;
-  bool delivered = false;  ///< It reached the far stage within the loss wait, seen or not.
+  bool delivered = false;    ///< It reached the far stage within the loss wait, seen or not.
+  bool expired = false;      ///< Its TTL could not take it that far, so it is neither delivered nor lost.
+  bool short_lived = false;  ///< It left with a TTL that a long path might use up.
+  bool bypassed = false;     ///< Its way leads past none of the far stage's taps.
   bool identical = false;
   bool same_hash = false;  ///< It differs from others only beyond the hashed bytes.
   bool watch_only = false;
@@ -42,11 +45,18 @@ class RouteTruth {
 
   [[nodiscard]] const Troubles& troubles() const { return troubles_; }
 
+  /// How many sampled packets the strays so far could stand for, if they were rewritten ones.
+  [[nodiscard]] uint64_t strays() const;
+
   /// Every passage that may belong to `second`. Ask for seconds in order.
   [[nodiscard]] Passages take(Second second);
 
  private:
-  void file(const Packet& packet, const SegmentEnds& ends);
+  /// `copies` are those of one packet, on different carriers.
+  void file(std::span<const Packet> copies, const SegmentEnds& ends);
+  /// Fills in what the near stage saw. Returns when it first did, or `never`.
+  [[nodiscard]] Nanos enter(std::span<const Packet> copies, int stage, Passage& passage) const;
+  void leave(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered, Passage& passage) const;
   [[nodiscard]] bool is_witnessed(const Packet& packet) const;
 
   const Emulation& emulation_;
@@ -55,6 +65,8 @@ class RouteTruth {
   bool has_absences_;
   std::vector<SegmentEnds> segments_;
   Tick next_tick_ = 0;
+  uint64_t strays_ = 0;
+  uint64_t kept_strays_ = 0;
   std::vector<Packet> packets_;
   std::map<Second, Passages> seconds_;
 };
