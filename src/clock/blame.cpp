@@ -50,13 +50,25 @@ std::string blame_unanchored(const config::Network& network, std::span<const Tim
                      neighbour->probe().name, end.error, remedy);
 }
 
+bool is_lent_time(std::span<const Timeline> timelines, const Timeline& borrower) {
+  return std::ranges::any_of(timelines, [&](const Timeline& other) {
+    return other.probe().site == borrower.probe().site && other.has_anchors();
+  });
+}
+
 std::string blame_end(const config::Network& network, std::span<const Timeline> timelines, const Graph& graph,
                       const End& end) {
   const Timeline& timeline = timelines[end.node];
   const std::string& name = timeline.probe().name;
-  if (graph.hidden_step(end.node) > 0) {
-    return fmt::format("a clock at or next to {} stepped by about {:.0f} µs: use a source that slews", name,
-                       graph.hidden_step(end.node));
+  if (const Us size = graph.hidden_step(end.node); size > 0 && graph.surely_moved(end.node)) {
+    return fmt::format("a clock at or next to {} stepped, or slewed fast, by about {:.0f} µs: give it a steady source",
+                       name, size);
+  }
+  if (graph.hidden_step(end.node) > 0 && is_lent_time(timelines, timeline)) {
+    return fmt::format(
+        "one direction's delay at {} jumped by about {:.0f} µs, and nothing shows that a queue did it and not its "
+        "clock: give it a source",
+        name, graph.hidden_step(end.node));
   }
   if (!timeline.has_anchors()) return blame_unanchored(network, timelines, end);
   if (timeline.probe().clock.source == config::ClockSource::declared) {

@@ -53,6 +53,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     limits.emplace_back(pair, limits_of(pair, crossed));
   }
   const std::vector<std::optional<Step>> steps = sift_and_find_steps(limits);
+  clear_of_slews(traffic, steps, limits);
   for (size_t node = 0; node < steps.size(); ++node) {
     if (!pinned(node)) clear_of(steps[node], node, traffic, limits);
   }
@@ -128,20 +129,45 @@ std::optional<Step> Graph::jump_of(Node node, const Limits& limits) const {
   return clearest;
 }
 
-std::optional<Step> Graph::step_of(Node node, const Limits& limits) const {
-  std::optional<Step> clearest;
+template <typename Visit>
+void Graph::for_each_round_trip(Node node, const Limits& limits, Visit visit) const {
   for (size_t other = 0; other <= true_time(); ++other) {
     std::array<boost::container::small_vector<std::span<const Limit>, 8>, 2> legs;
     for (const auto& [pair, found] : limits) {
       if (pair.second == node && vertex_of(pair.first) == other) legs[1].emplace_back(found);
       if (pair.first == node && vertex_of(pair.second) == other) legs[0].emplace_back(found);
     }
-    if (legs[0].empty() || legs[1].empty()) continue;
-    const std::optional<Step> step = find_step({legs[0].data(), legs[0].size()}, {legs[1].data(), legs[1].size()},
-                                               freedom_between(node, other).drift);
-    if (step && (!clearest || step->evidence > clearest->evidence)) clearest = step;
+    if (!legs[0].empty() && !legs[1].empty())
+      visit(other, LimitLists(legs[0].data(), legs[0].size()), LimitLists(legs[1].data(), legs[1].size()));
   }
+}
+
+std::optional<Step> Graph::step_of(Node node, const Limits& limits) const {
+  std::optional<Step> clearest;
+  for_each_round_trip(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
+    const std::optional<Step> step = find_step(outward, inward, freedom_between(node, other).drift);
+    if (step && (!clearest || step->evidence > clearest->evidence)) clearest = step;
+  });
   return clearest;
+}
+
+void Graph::clear_of_slews(const Traffic& traffic, const std::vector<std::optional<Step>>& steps, Limits& limits) {
+  std::vector<std::tuple<Node, size_t, Slews>> found;
+  for (size_t node = 0; node < timelines_.size(); ++node) {
+    // An interface's stamps are on the raw crystal, which never slews.
+    if (pinned(node) || timelines_[node].lateness() > 0) continue;
+    const Span used = span_in_use(node, timelines_, traffic);
+    for_each_round_trip(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
+      found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
+    });
+  }
+  for (const auto& [node, other, slews] : found) {
+    if (steps[node]) hidden_steps_[node] = std::max(hidden_steps_[node], slews.size);
+    for (auto& [pair, held] : limits) {
+      if (pair.first == node && vertex_of(pair.second) == other) keep_clear_of(slews, &Limit::sent, held);
+      if (pair.second == node && vertex_of(pair.first) == other) keep_clear_of(slews, &Limit::received, held);
+    }
+  }
 }
 
 std::vector<std::optional<Step>> Graph::sift_and_find_steps(Limits& limits) const {
@@ -154,14 +180,18 @@ std::vector<std::optional<Step>> Graph::sift_and_find_steps(Limits& limits) cons
   for (auto& [pair, found] : limits) sift(pair, found);
   for (size_t node = 0; node < steps.size(); ++node) {
     const std::optional<Step> step = pinned(node) ? std::nullopt : step_of(node, limits);
-    if (step && (!steps[node] || step->evidence > steps[node]->evidence)) steps[node] = step;
+    if (!step) continue;
+    // The two searches may have found one and the same.
+    if (steps[node] && step->evidence > steps[node]->evidence / 2) steps[node]->shown_both_ways = true;
+    if (!steps[node] || step->evidence > steps[node]->evidence) steps[node] = step;
   }
   return steps;
 }
 
 void Graph::clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits) {
   const Span used = span_in_use(node, timelines_, traffic);
-  if (step && step->within(used)) hidden_steps_[node] = step->size;
+  surely_moved_[node] = step && step->shown_both_ways;
+  if (step && step->within(used)) hidden_steps_[node] = std::max(hidden_steps_[node], step->size);
   for (auto& [pair, found] : limits) {
     if (pair.first != node && pair.second != node) continue;
     Us Limit::*const clock = pair.first == node ? &Limit::sent : &Limit::received;

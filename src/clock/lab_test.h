@@ -23,6 +23,8 @@ class Lab {
     double step_at = 0;
     double step = 0;
     bool step_noticed = false;
+    double slew = 0;  ///< A fraction, by which it runs fast for `slew_for` from `step_at` on.
+    double slew_for = 0;
   };
 
   struct Link {
@@ -132,7 +134,8 @@ class Lab {
     double stall_phase;
 
     [[nodiscard]] double reading(double time) const {
-      return time + offset + skew * time + bend * time * time + (time >= tap.step_at ? tap.step : 0);
+      return time + offset + skew * time + bend * time * time + (time >= tap.step_at ? tap.step : 0) +
+             tap.slew * std::clamp(time - tap.step_at, 0.0, tap.slew_for);
     }
     [[nodiscard]] double time_of(double value) const {
       double time = value - offset;

@@ -375,6 +375,26 @@ TEST(Steps, OneDirectionAloneShowsALargeOne) {
   }
 }
 
+TEST(Slews, TheTruthIsWithinTheBoundWhereverOneBeginsAndEnds) {
+  int bounded = 0;
+  for (int seed = 0; seed < 400; ++seed) {
+    Lab lab(seed);
+    const Lab::Tap slewing{.step_at = lab.uniform(-4e6, 3.5e6),
+                           .slew = (seed % 8 < 4 ? 1 : -1) * (seed % 3 == 0 ? 0.01 : 1.0 / 12),
+                           .slew_for = std::exp(lab.uniform(std::log(1e5), std::log(1e7)))};
+    const Lab::Tap other = seed % 4 < 2 ? disciplined : free_running;
+    lab.add(seed % 2 == 0 ? slewing : other);
+    lab.add(seed % 2 == 0 ? other : slewing);
+    lab.link({0, 1, 12'000, 200});
+    lab.link({1, 0, 12'000, seed % 5 == 0 ? 3.0 : 200.0});
+    lab.run();
+    const Lab::Score score = lab.score(0, 1);
+    EXPECT_EQ(score.outside_bound, 0) << "seed " << seed << " at " << slewing.step_at << " for " << slewing.slew_for;
+    bounded += score.bound.delay_error ? 1 : 0;
+  }
+  EXPECT_GT(bounded, 300);
+}
+
 TEST(Steps, AChangeOfRouteIsNoStepWhenOtherTrafficShowsNone) {
   const auto build = [](Lab& lab) {
     for (const Lab::Tap& tap : {free_running, disciplined, disciplined}) lab.add(tap);

@@ -13,6 +13,8 @@ constexpr Us least_step = 20;
 /// After a step back, the clock reads the same twice for this long at most. Larger steps show in a probe's own stamps.
 constexpr Us longest_overlap = 100'000;
 constexpr Us blind_end = 150'000;
+/// A slew that only one direction can show must stand clear of a LAN's queues.
+constexpr Us least_slew = 200;
 constexpr size_t plenty_of_limits = 64;
 
 struct Lowest {
@@ -62,6 +64,8 @@ class Floors {
     return {after.lead - before.lead, std::abs(after.lead - before.lead) - drift * (after.time - before.time)};
   }
 
+  [[nodiscard]] bool surrounds(size_t part) const { return before_[part] != parts && after_[part] != parts; }
+
   /// Whether a step that is over within `extra` + 1 parts could show in this direction.
   [[nodiscard]] bool may_show_step(size_t extra, double drift) const {
     Us most = 0;
@@ -92,7 +96,7 @@ size_t include_all(LimitLists lists, Span& window) {
 /// Looks for a step that is over within `extra` + 1 parts.
 Step likeliest_step(const Floors& out, const Floors& in, size_t extra, Span window, double drift) {
   std::array<Us, parts> evidence{};
-  Step step;
+  Step step{.shown_both_ways = true};
   Us round_trip = 0;
   for (size_t part = 0; part + extra < parts; ++part) {
     const Shift leaving = out.shift_across(part, part + extra, drift);
@@ -142,6 +146,48 @@ void keep_clear_of(const Step& step, Span used, Us Limit::*clock, std::vector<Li
   std::erase_if(limits, [&](const Limit& limit) {
     return keep_earlier ? limit.*clock >= step.when.low : limit.*clock <= step.when.high;
   });
+}
+
+Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used) {
+  Span window;
+  include_all<&Limit::sent>(outward, window);
+  include_all<&Limit::received>(inward, window);
+  if (window.width() <= 0) return {};
+  Floors out;
+  Floors in;
+  out.fill<&Limit::sent>(outward, window);
+  in.fill<&Limit::received>(inward, window);
+  Slews slews;
+  const Us part_width = window.width() / parts;
+  for (size_t part = 0; part < parts; ++part) {
+    const Shift leaving = out.shift_across(part, part, drift);
+    const Shift arriving = in.shift_across(part, part, drift);
+    // A direction that lacks packets on one side clears nothing.
+    const bool out_knows = out.surrounds(part);
+    const bool in_knows = in.surrounds(part);
+    const Us least = out_knows && in_knows ? least_step : least_slew;
+    if ((out_knows && leaving.unexplained < least) || (in_knows && arriving.unexplained < least)) continue;
+    if (leaving.rise * arriving.rise > 0 || (!out_knows && !in_knows)) continue;
+    const Us middle = window.low + part_width * (static_cast<double>(part) + 0.5);
+    const Span when{middle - 1.5 * part_width, middle + 1.5 * part_width};
+    const bool gains = arriving.rise > leaving.rise;
+    Us& from = gains ? slews.gains_from : slews.loses_from;
+    Us& until = gains ? slews.gains_until : slews.loses_until;
+    if (when.high >= used.low) from = std::min(from, when.low);
+    if (when.low <= used.high) until = std::max(until, when.high);
+    if (!out_knows || !in_knows || when.high < used.low || when.low > used.high) continue;
+    // Its start and end drown in the queues, or lie beyond the traffic.
+    from = std::min(from, used.low);
+    until = std::max(until, used.high);
+    slews.size = std::max({slews.size, std::abs(leaving.rise), std::abs(arriving.rise)});
+  }
+  return slews;
+}
+
+void keep_clear_of(const Slews& slews, Us Limit::*clock, std::vector<Limit>& limits) {
+  const Span kept =
+      clock == &Limit::sent ? Span{slews.loses_until, slews.gains_from} : Span{slews.gains_until, slews.loses_from};
+  std::erase_if(limits, [&](const Limit& limit) { return limit.*clock < kept.low || limit.*clock > kept.high; });
 }
 
 void trim_ends(Span used, Us Limit::*clock, std::vector<Limit>& limits) {

@@ -15,6 +15,7 @@ struct Step {
   Us evidence = 0;  ///< The part of its size that both directions show, and that drift cannot account for.
   Us size = 0;      ///< It was no larger than this.
   bool forward = false;
+  bool shown_both_ways = false;  ///< Otherwise a queue or a new route would look the same.
 
   [[nodiscard]] bool within(Span span) const { return when.low <= span.high && when.high >= span.low; }
 };
@@ -27,6 +28,22 @@ using LimitLists = std::span<const std::span<const Limit>>;
 
 /// Keeps the limits that hold throughout `used`. `clock` is the end of each limit at which the step was made.
 void keep_clear_of(const Step& step, Span used, Us Limit::*clock, std::vector<Limit>& limits);
+
+/// When one clock may have gained on the other, or lost to it, faster than their drift allows. On the clock under
+/// suspicion.
+struct Slews {
+  Us gains_from = unbounded;    ///< The first such time after the start of `used`.
+  Us gains_until = -unbounded;  ///< The last before its end.
+  Us loses_from = unbounded;
+  Us loses_until = -unbounded;
+  Us size = 0;  ///< The most that either direction moved, if both show a movement within `used`.
+};
+
+/// A slew is a step with no one instant, so every instant is suspect that the traffic does not clear.
+[[nodiscard]] Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used);
+/// Keeps the limits that hold throughout `used`: the direction that seems to speed up keeps those from before the slew,
+/// and the other those from after it.
+void keep_clear_of(const Slews& slews, Us Limit::*clock, std::vector<Limit>& limits);
 
 /// A step at the very end of the evidence has no far side to be seen against, so limits from there are dropped, if
 /// they are outside `used` and can be spared.

@@ -7,6 +7,7 @@ import os
 import struct
 from collections import Counter
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from frames import CaptureFormat
@@ -124,3 +125,11 @@ def test_one_capture_is_not_compared_with_itself(tmp_path):
     (tmp_path / "far.pcap").symlink_to("north-h1.pcap")
     done = sojourn("analyze", tmp_path / "north-h1.pcap", tmp_path / "far.pcap", check=False)
     assert done.returncode == 1 and "give one from each end" in done.stderr
+
+
+def test_a_queue_in_both_directions_is_not_called_a_step():
+    folder = Path(__file__).parent / "captures"
+    run = sojourn("analyze", "--format", "jsonl", folder / "queue-near.pcap", folder / "queue-far.pcap")
+    rows = [row for row in map(json.loads, run.stdout.splitlines()) if row["segment"] == "wan"]
+    assert counts(rows, "a") == counts(rows, "b") == (100, 100, 0, 0)
+    assert "step" not in run.stderr
