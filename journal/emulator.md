@@ -104,3 +104,42 @@ and lent to the pipe with `vmsplice` (be5c041). Only `--every-frame` does that, 
 
 Growth fails on the number of processes, connections and lanes long before records matter, so it
 needs separate machines.
+
+## Checking excuses as well as answers
+
+0.3.0 passed all 53 cases, and still hid over half of a path's loss when one stray a second reached the far tap. The checker
+had three holes. Loss found was printed and never gated. Any reason in `unknown_because` was accepted, and a row that named its own
+probe could leave out any number of packets. The simulation even added such rows where the product had given none.
+
+| Way to gate loss found | Outcome |
+|---|---|
+| A floor in each scenario file, as for the share decided | Not built. Someone must guess it, a mix has nobody to guess, and a blind tap on one path buys slack on all the others. |
+| One share over all paths and seeds | Hides the thin paths. On 0.3.0's matcher it read 99.990% of 2.0 M owed losses, while 33 of 4,816 paths fell short. |
+| **The truth marks each packet as owed a fate or not, and each path of each run must meet the goals** | Chosen. It needs no number in a scenario, so it holds for mixes, the demo and the simulation too. |
+
+Rows give counts, not packets, so within a flow's row the packets that are owed nothing are taken to be the unknown ones first.
+That can miss a hidden loss in a flow that has twins, but it never accuses wrongly.
+
+On the same matcher, at two seeds, the new checks failed 36 of the 106 lines that had passed:
+
+| Check | What it found |
+|---|---|
+| `false_cause` | `packets_rewritten` wherever the *near* tap had been blind, and `tap_missed_packets` at healthy taps behind NAT. Each fault was given the other's name. |
+| `rows_disagree` | Under free-running clocks a path row timed fewer packets than its flow rows |
+| Goals for each path | UDP loss was hidden wherever TCP was rewritten |
+| A short row must have a true reason | In 2 seeds of the simulation, a probe that had just started said `settings_differ` and dropped records, though no setting had changed |
+
+In the simulation, a probe's absence is read from the report links: slots that were never acknowledged, and the first and last batch of
+each run. Using the batches' own health would have been believing the witness again.
+
+Some first findings were the checker's. A step forward leaves the same hole in a tap's stamps as a silence, so `tap_silent` is accepted for it.
+A stray cannot be told from a missing packet that was rewritten, so each excuses one. A packet's third copy can fall in the next second.
+Sliced frames gave 6,154 wrong answers at 1 in 16, by the same mistake as mixed snap lengths once had: one sliced frame looks like a damaged one,
+so the nonce search, which showed the product only one, hashed more bytes than `analyze` did.
+
+## Cheaper mixes
+
+A mix cost 1.9 CPU seconds, most of it in the fifth that ran 20,000 packets a second at 1 in 1. The profile was flat, with the emulator and
+the checker at about half, so caching frames could not have given more than a factor of two. Each mix now draws its sampling rate together with its
+packet rate, and costs 0.19 s. `sojourn scenarios` also ran only the seeds of one line in parallel, which for mixes meant one thread.
+What this gives up is paths of over 1,000 samples a second, which the cases cover.

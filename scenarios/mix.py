@@ -61,7 +61,7 @@ def path_faults(chance: Random) -> Faults:
 
 
 def tap_faults(chance: Random) -> Faults:
-    """Each leaves evidence. A tap that misses packets unawares, with no stage behind it, might leave none."""
+    """Each leaves evidence, however thin the traffic is."""
     pick = chance.choice
 
     def probes() -> str:
@@ -89,6 +89,7 @@ def tap_faults(chance: Random) -> Faults:
         lambda: tap(sees_siblings=True),
         lambda: tap(missed_share=pick([0.1, 1]), declared=True, **window(chance)),
         unreadable,
+        lambda: table("[[framing]]", probe=probes(), snap_length=pick([96, 128]), sliced=True),
         free_clocks,
         lambda: free_clocks(slew_ppm=pick([83333, -83333, 500]), slew_at_s=chance.randrange(6), slew_for_s=0.9),
     ]
@@ -133,9 +134,13 @@ def mix(number: int) -> str:
         chatter=chatter,
     )
     faults = path_faults(chance) + tap_faults(chance) + stream_faults(chance)
+    probe = f"{pick(SITES)}-{pick(['e1', 'h1', 'h*'])}"
+    if rate >= 400 * one_in:
+        # Only many packets coming back can show that a last tap leaks.
+        start = round(chance.uniform(0, 5), 2)
+        faults.append(lambda: table("[[tap]]", probe=probe, missed_share=0.15, from_s=start, until_s=start + 2))
     if chatter:
         # Only steady frames that stop can show that a mirror is gone.
-        probe = f"{pick(SITES)}-{pick(['e1', 'h1', 'h*'])}"
         faults.append(lambda: table("[[tap]]", probe=probe, missed_share=1, lldp_gap_s=1, **window(chance)))
     rules = "".join(fault() for fault in chance.sample(faults, 3))
     top = table("", seed=number % 10**8, one_in=one_in, least_decided_share=0).lstrip()

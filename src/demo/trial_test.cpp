@@ -10,9 +10,9 @@ namespace {
 
 /// The product fails these, as `sojourn scenarios` reports.
 const std::set<std::string_view> failing_cases{
-    "clock-slew",       "leaky-mirror",          "lost-mirror",  "moved-subnet", "outage-beside-nat",
-    "overrun-doubling", "oversubscribed-mirror", "router-pings", "strays",       "thin-paths",
-    "three-copies",     "torn-fragments",        "traceroute",   "unknown-tag",  "very-late-packets"};
+    "leaky-mirror",          "lost-mirror",  "moved-subnet", "outage-beside-nat", "overrun-doubling",
+    "oversubscribed-mirror", "router-pings", "strays",       "thin-paths",        "three-copies",
+    "torn-fragments",        "traceroute",   "unknown-tag",  "very-late-packets"};
 
 std::vector<std::string> case_names() {
   std::vector<std::string> names;
@@ -33,12 +33,20 @@ emulator::Scenario load_case(const std::string& name) {
 
 /// These have false causes, rows that disagree or paths short of their goals, which `sojourn scenarios` reports.
 const std::set<std::string> open_cases{
-    "blackout-bad-clocks", "blind-handoff", "blind-site",       "clock-contradicted",
-    "clock-small-step",    "clock-steps",   "clocks-hours-off", "clocks-seconds-off",
-    "declared-drops",      "ipsec",         "leaky-edge",       "nat",
-    "no-clocks",           "offload",       "one-way",          "public-nat",
-    "sequence-rewriting",  "silent-edge",   "thin-rewriting",   "twins-past-a-blind-tap",
-    "twins-without-clocks"};
+    "blind-handoff",
+    "blind-site",
+    "clock-contradicted",
+    "clock-steps",
+    "declared-drops",
+    "ipsec",
+    "leaky-edge",
+    "nat",
+    "offload",
+    "sequence-rewriting",
+    "silent-edge",
+    "thin-rewriting",
+    "twins-past-a-blind-tap",
+};
 
 class Case : public testing::TestWithParam<std::string> {};
 

@@ -50,8 +50,10 @@ struct Rig {
         packets.clear();
         for (Tick tick = 0; tick * tick_length < emulation->traffic_end(); ++tick)
           make_packets(*emulation, route, tick, packets);
-        seen += std::ranges::count_if(
-            packets, [&](const Packet& packet) { return sight(emulation->taps()[tap], packet, stage).seen; });
+        for (const Packet& packet : packets) {
+          const Sighting sighting = sight(emulation->taps()[tap], packet, stage);
+          seen += sighting.seen ? sighting.copies : 0;
+        }
       }
     }
     return seen;
@@ -77,7 +79,8 @@ TEST(SiteFeed, ACaptureDependsOnTheSeedAloneNotOnHowItIsTaken) {
 }
 
 TEST(SiteFeed, SamplersKeepExactlyThePlannedPackets) {
-  for (const char* name : {"encapsulation", "headers", "fragments", "nat", "ipsec", "watch-list"}) {
+  for (const char* name : {"encapsulation", "headers", "fragments", "nat", "ipsec", "watch-list", "two-carriers",
+                           "torn-fragments", "router-pings", "strays", "three-copies", "outage-beside-nat"}) {
     const Rig rig(short_run_of(name));
     for (size_t tap = 0; tap < rig.emulation->taps().size(); ++tap) {
       packet::Sampled sampled;
@@ -97,6 +100,45 @@ TEST(SiteFeed, EveryFrameAddsThePacketsThatAreNotKept) {
   const packet::FrameCounts counts = rig.sample(2, *open_tap(rig.emulation, rig.network, rig.secret, 2), sampled);
   EXPECT_EQ(counts.kept, rig.planned_for(2));
   EXPECT_NEAR(static_cast<double>(counts.seen) / static_cast<double>(counts.kept), 17, 2.5);
+}
+
+TEST(SiteFeed, AThinRouteHasItsUnkeptPacketsWhateverTheScenarioSays) {
+  Scenario scenario = short_run_of("one-stage");
+  scenario.traffic = {.packets_per_second = 1000, .chatter = false};
+  const Rig rig(scenario);
+  packet::Sampled sampled;
+  const packet::FrameCounts counts = rig.sample(0, *open_tap(rig.emulation, rig.network, rig.secret, 0), sampled);
+  EXPECT_EQ(counts.kept, rig.planned_for(0));
+  EXPECT_NEAR(static_cast<double>(counts.seen) / static_cast<double>(counts.kept), 16, 2);
+}
+
+TEST(SiteFeed, AMovedSubnetsPacketsAndRepliesPassTheTapsOfItsNewSite) {
+  const Scenario scenario = or_throw(parse_scenario(R"(
+    one_in = 1
+    sites = { edges = 1, handoffs = 0 }
+    traffic = { packets_per_second = 0, loss_share = 0, chatter = false }
+    stream = [{ per_second = 50, answered = true, moved_to = "south", moved_at_s = 2 }])",
+                                                    "moved"));
+  const Rig rig(scenario);
+  std::vector<uint64_t> frames;
+  for (size_t tap = 0; tap < 3; ++tap) {
+    packet::Sampled sampled;
+    frames.push_back(rig.sample(tap, *open_tap(rig.emulation, rig.network, rig.secret, tap), sampled).seen);
+  }
+  EXPECT_THAT(frames, testing::ElementsAre(800, 200, 600));
+}
+
+TEST(CaptureWriter, FramesOfASecondLinkTypeReadBackAsSuch) {
+  const Rig rig(or_throw(load_scenario("unread-link-type")));
+  const std::string path = testing::TempDir() + fmt::format("two-interfaces-{}", getpid());
+  std::ofstream(path, std::ios::binary) << text_of(rig.capture({2}, 100ms));
+  packet::Sampled sampled;
+  const packet::FrameCounts direct = rig.sample(2, *open_tap(rig.emulation, rig.network, rig.secret, 2), sampled);
+  const packet::FrameCounts from_file = rig.sample(2, *or_throw(packet::open_capture(path)), sampled);
+  EXPECT_EQ(from_file.seen, direct.seen);
+  EXPECT_FALSE(sampled.impairments.empty());
+  EXPECT_EQ(from_file.kept, rig.planned_for(2));
+  std::filesystem::remove(path);
 }
 
 TEST(CaptureWriter, FilesReadBackWithTheirPacketsAndDeclaredDrops) {

@@ -149,7 +149,8 @@ emulator::Mishaps mishaps_of(Stage& stage) {
     }
     return windows;
   };
-  emulator::Mishaps mishaps{.thinned = windows_of(stage.receipts.sampled_sparsely())};
+  emulator::Mishaps mishaps{.thinned = windows_of(stage.receipts.sampled_sparsely()),
+                            .wrong_time_given = plan.largest_skew() > 0ns};
   std::map<Slot, std::set<uint64_t>> fingerprints;
   for (size_t tap = 0; tap < plan.emulation->taps().size(); ++tap) {
     const Receipts::Account& account = stage.receipts.of(config::id_of(plan.emulation->taps()[tap].name));

@@ -13,6 +13,7 @@ namespace {
 
 using results::Row;
 using testing::Contains;
+using testing::ElementsAre;
 using testing::Key;
 using testing::Not;
 
@@ -214,6 +215,49 @@ TEST_F(Checking, ARowMayLeavePacketsOutOnlyIfItsProbeTrulyWithheldThem) {
 
   std::erase_if(rows, [gone = row](const Row& one) { return one.time == gone.time && one.from == gone.from; });
   EXPECT_THAT(score().faults, Contains(Key(Fault::missing_row))) << "other probes saw that the path was in use";
+}
+
+/// Each segment's packets on the only route of a small network, with how many are lost, expired and measurable.
+std::map<Segment, std::array<int, 4>> fates_under(const std::string& rules) {
+  const std::string text =
+      "one_in = 1\nsites = { count = 2 }\ntraffic = { packets_per_second = 0, loss_share = 0 }\n" + rules;
+  const EmulationPtr emulation = or_throw(Emulation::create(or_throw(parse_scenario(text, "small")), 1));
+  RouteTruth truth(*emulation, emulation->routes().front());
+  std::map<Segment, std::array<int, 4>> fates;
+  for (Second second = seconds_of(*emulation).begin; second < seconds_of(*emulation).end; ++second) {
+    const Passages passages = truth.take(second);
+    for (const SegmentEnds& ends : segments_of(emulation->routes().front())) {
+      for (const Passage& one : passages[static_cast<size_t>(ends.segment)]) {
+        const std::array<bool, 4> counts{true, !one.delivered && !one.expired, one.expired, one.measurable};
+        for (size_t at = 0; at < counts.size(); ++at)
+          fates[ends.segment][at] += one.first == second && counts[at] ? 1 : 0;
+      }
+    }
+  }
+  return fates;
+}
+
+TEST(Truth, EachCarrierAnswersForItsOwnCopyAndOtherSegmentsForThePacket) {
+  auto fates =
+      fates_under("stream = [{per_second = 10}]\npath = [{both_carriers = true}, {carrier = 1, loss_share = 1}]");
+  EXPECT_THAT(fates[Segment::wan], ElementsAre(160, 80, 0, 160));
+  for (const Segment segment : {Segment::egress, Segment::ingress, Segment::end_to_end})
+    EXPECT_THAT(fates[segment], ElementsAre(80, 0, 0, 80));
+}
+
+TEST(Truth, ATornDatagramIsLostOnlyWhereItLostItsFragment) {
+  auto fates = fates_under("stream = [{per_second = 10, fragmented = true}]\npath = [{torn_share = 1}]");
+  for (const Segment segment : {Segment::wan, Segment::end_to_end})
+    EXPECT_THAT(fates[segment], ElementsAre(80, 80, 0, 80));
+  for (const Segment segment : {Segment::egress, Segment::ingress})
+    EXPECT_THAT(fates[segment], ElementsAre(80, 0, 0, 80));
+}
+
+TEST(Truth, APacketWhoseTtlRunsOutIsNotLost) {
+  auto fates = fates_under("stream = [{per_second = 10, least_ttl = 1, most_ttl = 10}]");
+  EXPECT_THAT(fates[Segment::egress], ElementsAre(80, 0, 8, 72));
+  EXPECT_THAT(fates[Segment::wan], ElementsAre(72, 0, 56, 16));
+  EXPECT_THAT(fates[Segment::ingress], ElementsAre(16, 0, 8, 8));
 }
 
 TEST_F(Checking, TotalsCatchWhatLooseEdgesLetThrough) {

@@ -37,6 +37,8 @@ Troubles::Troubles(const Emulation& emulation, const Route& route, const Mishaps
         for (const Window& window : mishaps.absences.at(tap)) spells.push_back({Kind::absence, window});
       }
       for (const Window& window : mishaps.unsettled) spells.push_back({Kind::other_settings, window});
+      if (mishaps.wrong_time_given && emulation.taps()[tap].clock.rule.source == Source::none)
+        spells.push_back({Kind::false_clock, {}});
       any_spell_ = any_spell_ || !spells.empty();
     }
   }
@@ -161,7 +163,7 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
 }
 
 bool Troubles::may_withhold(size_t tap, Second second) const {
-  return has(tap, {Kind::cut_short, Kind::clock_step, Kind::absence}, around(second, 0, 0));
+  return has(tap, {Kind::cut_short, Kind::clock_step, Kind::absence, Kind::other_settings}, around(second, 0, 0));
 }
 
 bool Troubles::is_absent(size_t tap, Nanos time) const {

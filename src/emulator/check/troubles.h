@@ -25,6 +25,8 @@ struct Mishaps {
   std::vector<Window> thinned;
   /// When the probes did not all run the same settings.
   std::vector<Window> unsettled;
+  /// The collectors, from which a probe with no clock source takes its time, had wrong clocks.
+  bool wrong_time_given = false;
 };
 
 /// What the packets that entered a segment in one second were like.

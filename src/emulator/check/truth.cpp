@@ -99,7 +99,8 @@ Nanos RouteTruth::enter(std::span<const Packet> copies, int stage, Passage& pass
       const auto [first, last] = possible_seconds(emulation_, tap, time);
       passage.first = std::min(passage.first, first);
       // A copy that nothing tells from a packet is unknown in its own second.
-      const Nanos copy_after = stage >= packet.duplicated_from ? packet.duplicate_after : 0ns;
+      const Nanos copy_after = (stage >= packet.duplicated_from ? packet.duplicate_after : 0ns) +
+                               (sighting.copies - 1) * sighting.doubled_after;
       passage.last = std::max({passage.last, last, possible_seconds(emulation_, tap, time + copy_after).second});
       passage.from |= 1U << tap.ordinal;
       passage.may_be_absent = passage.may_be_absent || sighting.merged;
