@@ -307,14 +307,15 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
   std::vector<Alignment> alignments(timelines.size());
   std::vector<size_t> waiting;
   Chart chart;
+  bool is_adrift = false;  // All that are tied to the first have been placed.
   const auto settle = [&](size_t index, Alignment alignment) {
     chart.add(timelines[index].landmarks, alignment);
     alignments[index] = std::move(alignment);
   };
 
   for (size_t index = 0; index < timelines.size(); ++index) {
-    if (timelines[index].declared) {
-      settle(index, {Stretch{}});
+    if (timelines[index].declared || timelines[index].placed) {
+      settle(index, timelines[index].placed.value_or(Alignment{Stretch{}}));
     } else {
       waiting.push_back(index);
     }
@@ -324,10 +325,12 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
       const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
       if (meetings.empty()) return false;
       settle(index, with_outer_setback(cut_into_stretches(meetings), meetings, timelines[index].setback));
+      if (is_adrift) on_adrift(index);
       return true;
     });
     if (settled == 0) {
-      if (!chart.empty() && !timelines[waiting.front()].landmarks.empty()) on_adrift(waiting.front());
+      is_adrift = !chart.empty();
+      if (is_adrift && !timelines[waiting.front()].landmarks.empty()) on_adrift(waiting.front());
       settle(waiting.front(), {Stretch{}});
       waiting.erase(waiting.begin());
     }

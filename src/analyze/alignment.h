@@ -24,10 +24,12 @@ struct Timeline {
   bool declared = false;  ///< Its stamps are never moved.
   std::span<const Landmark> landmarks;
   std::optional<Setback> setback;
+  Nanos declared_error{};
+  std::optional<Alignment> placed;  ///< By an earlier call, and not to be moved again.
 };
 
 /// With no declared clock in reach, the first timeline stands for true time. `on_adrift` gets the index of any other
-/// that has landmarks, and keeps its stamps only because nothing ties it to those placed before it.
+/// that has landmarks, and that nothing ties to those placed first. It keeps its stamps, or follows another such.
 [[nodiscard]] std::vector<Alignment> align(
     std::span<const Timeline> timelines, const std::function<void(size_t)>& on_adrift = [](size_t) {});
 

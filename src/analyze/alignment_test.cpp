@@ -63,7 +63,7 @@ TEST(Alignment, NamesACaptureThatNothingPlaces) {
   std::vector<size_t> adrift;
   const auto placed = align(std::vector<Timeline>{{false, sent}, {false, {}}, {false, rewritten}, {false, passed_on}},
                             [&](size_t index) { adrift.push_back(index); });
-  EXPECT_EQ(adrift, std::vector<size_t>{2});
+  EXPECT_EQ(adrift, (std::vector<size_t>{2, 3}));
   EXPECT_EQ(placed[2], Alignment{{}});
 }
 

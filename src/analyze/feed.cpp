@@ -50,6 +50,11 @@ Result<Feed::Reports> Feed::seal_some() {
     if (alignment_.size() == 1) SOJOURN_TRY(lookout_.check(capture_, *block, before, sealer_.counts()));
     frames_read_ += block->frames.size();
     ended_ = block->ended;
+    if (ended_ && sealer_.frames_too_late() > 0) {
+      lookout_.warn(capture_, std::array{fmt::format(
+                                  "{} frames lie too far out of order, and are left out; sort the file with reordercap",
+                                  sealer_.frames_too_late())});
+    }
   }
   return reports;
 }
@@ -58,7 +63,7 @@ Result<Feed::Reports> Feed::seal_some() {
 void Feed::consume(const packet::CaptureBlock& block, Reports& out) {
   if (alignment_ == Alignment{Stretch{}}) {
     sealer_.consume(block, {});
-    return collect(out);
+    return collect(out, false);
   }
   const auto index_of = [&](uint64_t frame) {
     return std::clamp(frame, frames_read_, frames_read_ + block.frames.size()) - frames_read_;
@@ -78,8 +83,12 @@ void Feed::consume(const packet::CaptureBlock& block, Reports& out) {
     // as far beyond it.
     if (const Nanos sealed = start_of(settings_.resume_at); stretch_ > 0 && !frames.empty() && frames[0].stamp < sealed)
       impairments.push_back({sealed, sealed + (sealed - frames[0].stamp), Reason::clock_step});
-    sealer_.consume({.frames = frames, .impairments = impairments, .ended = block.ended || stretch_ends}, {});
-    collect(out);
+    sealer_.consume({.frames = frames,
+                     .impairments = impairments,
+                     .ended = block.ended || stretch_ends,
+                     .stamp_unit = block.stamp_unit},
+                    {});
+    collect(out, stretch_ends);
     if (!stretch_ends) return;
 
     if (const auto* gap = std::get_if<batch::Gap>(&out.back()); gap != nullptr && gap->slots.end == latest_slot) {
@@ -87,14 +96,23 @@ void Feed::consume(const packet::CaptureBlock& block, Reports& out) {
       out.pop_back();
     }
     ++settings_.incarnation;
+    has_sealed_ = false;
     sealer_ = probe::Sealer(settings_);
   }
 }
 
-void Feed::collect(Reports& out) {
+void Feed::collect(Reports& out, bool stretch_ends) {
   for (probe::Sealed& sealed : sealer_.take()) {
     auto* gap = std::get_if<batch::Gap>(&sealed.report);
     if (gap != nullptr && stretch_ > 0 && gap->slots.begin == settings_.resume_at) gap->reason = Reason::clock_step;
+    if (auto* batch = std::get_if<batch::Batch>(&sealed.report)) {
+      // The sealer takes the ends of a stretch for the ends of the capture.
+      const bool is_first = !std::exchange(has_sealed_, true);
+      for (batch::Unhealthy& part : batch->header.unhealthy) {
+        const bool is_at_step = is_first && part.begin_us == 0 ? stretch_ > 0 : stretch_ends;
+        if (is_at_step && part.reason == Reason::not_capturing) part.reason = Reason::clock_step;
+      }
+    }
     out.push_back(std::move(sealed.report));
   }
 }

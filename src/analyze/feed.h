@@ -26,7 +26,7 @@ class Feed {
 
   Result<Reports> seal_some();
   void consume(const packet::CaptureBlock& block, Reports& out);
-  void collect(Reports& out);
+  void collect(Reports& out, bool stretch_ends);
 
   // The sealing thread's, while `ahead_` is running.
   const Capture& capture_;
@@ -36,6 +36,7 @@ class Feed {
   Alignment alignment_;
   size_t stretch_ = 0;
   probe::Sealer sealer_;
+  bool has_sealed_ = false;  // A batch of this stretch.
   uint64_t frames_read_ = 0;
   bool ended_ = false;
 

@@ -2,8 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container_hash/hash.hpp>
 
 #include "batch/slice.h"
+#include "packet/invariant.h"
+#include "packet/layers.h"
+#include "packet/site_table.h"
 #include "probe/seal/capture_clock.h"
 
 namespace sojourn::analyze {
@@ -27,6 +31,32 @@ void drop_repeats(std::vector<Landmark>& landmarks) {
   }
   std::ranges::sort(unique, {}, &Landmark::frame);
   landmarks = std::move(unique);
+}
+
+/// Keeps those with the smallest digests, so that all captures keep the same ones.
+void thin_out(std::vector<Landmark>& landmarks, size_t most, uint64_t& largest_digest) {
+  while (landmarks.size() > most && largest_digest > 0) {
+    largest_digest /= 2;
+    std::erase_if(landmarks, [&](const Landmark& mark) { return mark.digest > largest_digest; });
+  }
+}
+
+const packet::IpPacket* innermost_of(const packet::Frame& frame, packet::Layers& layers) {
+  if (layers.read_outermost(frame) != packet::Found::ip) return nullptr;
+  layers.open_tunnels([](const packet::IpPacket&) {});
+  return &layers.innermost();
+}
+
+/// Nothing if the packet has too little data to be told from others.
+std::optional<uint64_t> digest_of_data(const packet::IpPacket& found, uint32_t hashed_bytes) {
+  constexpr uint32_t fewest_data_bytes = 8;
+  const uint32_t start = packet::shape_of(found.proto).bytes;
+  const uint32_t end = std::min({found.length, hashed_bytes, packet::most_hashed_bytes});
+  if (found.fragment == packet::Fragment::later || found.held < end || end < start + fewest_data_bytes)
+    return std::nullopt;
+  size_t hash = boost::hash_range(found.transport + start, found.transport + end);
+  boost::hash_combine(hash, found.id);
+  return hash;
 }
 
 /// Asks for two frames on each side, so that one wrong stamp is no setback.
@@ -72,6 +102,8 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
   SetbackFinder setbacks;
   uint64_t largest_digest = UINT64_MAX;
   uint64_t frames_before = 0;
+  packet::Layers layers;
+  Survey found;
 
   SOJOURN_TRY(read_through(capture, [&](const packet::CaptureBlock& block) {
     const packet::FrameCounts before = sampler.counts();
@@ -81,18 +113,53 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
     for (const packet::Sample& sample : sampled.samples) {
       while (frame + 1 < block.frames.size() && block.frames[frame].stamp != sample.stamp) ++frame;
       if (sample.digest > largest_digest) continue;
-      landmarks.push_back({sample.digest, frames_before + frame, sample.stamp, stage_of(position, sample.direction)});
+      // Another frame may have the same stamp.
+      const packet::IpPacket* seen = innermost_of(block.frames[frame], layers);
+      landmarks.push_back({sample.digest, frames_before + frame, sample.stamp, stage_of(position, sample.direction),
+                           seen != nullptr && seen->flow() == sample.flow ? seen->hop_limit() : uint8_t{0}});
     }
     for (const packet::Frame& one : block.frames) setbacks.add(one.stamp);
-    frames_before += block.frames.size();
-    while (landmarks.size() > most_landmarks && largest_digest > 0) {
-      largest_digest /= 2;
-      std::erase_if(landmarks, [&](const Landmark& mark) { return mark.digest > largest_digest; });
+    if (!block.frames.empty()) {
+      if (frames_before == 0) found.first = probe::tamed(block.frames.front().stamp);
+      found.last = probe::tamed(block.frames.back().stamp);
     }
+    frames_before += block.frames.size();
+    thin_out(landmarks, most_landmarks, largest_digest);
     return lookout.check(capture, block, before, sampler.counts());
   }));
   drop_repeats(landmarks);
-  return Survey{std::move(landmarks), setbacks.only()};
+  found.landmarks = std::move(landmarks);
+  found.setback = setbacks.only();
+  return found;
+}
+
+Result<std::vector<Landmark>> survey_data(const Capture& capture, const packet::SamplerSettings& settings,
+                                          size_t most_landmarks) {
+  const config::Network& network = *settings.network;
+  const config::Position position = network.probe(capture.probe)->position;
+  const packet::SiteTable sites(network);
+  const packet::SiteTable::Index home =
+      std::ranges::find(network.sites, settings.site, &config::Site::id) - network.sites.begin();
+  packet::Layers layers;
+  std::vector<Landmark> landmarks;
+  uint64_t largest_digest = UINT64_MAX;
+  uint64_t frames = 0;
+  SOJOURN_TRY(read_through(capture, [&](const packet::CaptureBlock& block) {
+    for (const packet::Frame& frame : block.frames) {
+      const uint64_t place = frames++;
+      const packet::IpPacket* seen = innermost_of(frame, layers);
+      if (seen == nullptr || seen->is_multicast()) continue;
+      const bool leaves = sites.find(seen->src, seen->ipv6) == home;
+      const std::optional<uint64_t> digest = digest_of_data(*seen, settings.hashed_transport_bytes);
+      if (leaves == (sites.find(seen->dst, seen->ipv6) == home) || !digest || *digest > largest_digest) continue;
+      landmarks.push_back({*digest, place, probe::tamed(frame.stamp),
+                           stage_of(position, leaves ? packet::Direction::outbound : packet::Direction::inbound)});
+    }
+    thin_out(landmarks, most_landmarks, largest_digest);
+    return Result<>();
+  }));
+  drop_repeats(landmarks);
+  return landmarks;
 }
 
 }  // namespace sojourn::analyze

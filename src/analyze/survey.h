@@ -10,7 +10,8 @@ struct Landmark {
   uint64_t digest = 0;
   uint64_t frame = 0;  ///< Its place in the file, which unlike its stamp survives a step of the clock.
   Nanos stamp{};
-  uint8_t stage = 0;  ///< 0 to 3, along the packet's way.
+  uint8_t stage = 0;      ///< 0 to 3, along the packet's way.
+  uint8_t hop_limit = 0;  ///< 0 if it is not known.
 };
 
 /// Queues move a delay by less than this on most paths. Drift and steps within it are left to the solver.
@@ -25,11 +26,18 @@ struct Setback {
 struct Survey {
   std::vector<Landmark> landmarks;  ///< In order of frame.
   std::optional<Setback> setback;   ///< Unset if there are several: such a file is more likely out of order.
+  Nanos first{};                    ///< The first and last frames' stamps.
+  Nanos last{};
 };
 
 /// Keeps the landmarks with the smallest digests, up to `most_landmarks`, so that all captures keep the same ones.
 [[nodiscard]] Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& settings,
                                     size_t most_landmarks, Lookout& lookout);
+
+/// Landmarks from all packets that enter or leave the probe's site, sampled or not, by their data alone. Translation of
+/// addresses, ports and sequence numbers leaves those as they are.
+[[nodiscard]] Result<std::vector<Landmark>> survey_data(const Capture& capture, const packet::SamplerSettings& settings,
+                                                        size_t most_landmarks);
 
 /// Reads a capture to its end, or until `visit` fails.
 [[nodiscard]] Result<> read_through(const Capture& capture,

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "analyze/panel.h"
+#include "clock/blame.h"
 
 namespace sojourn::analyze {
 namespace {
@@ -16,8 +17,12 @@ Slot first_slot(const batch::Report& report) {
 class Sweep {
  public:
   Sweep(const config::NetworkPtr& network, std::deque<Feed>& feeds, const Listener& listener,
-        size_t slice_bytes_a_second)
-      : network_(*network), feeds_(feeds), listener_(listener), panel_(network, slice_bytes_a_second) {}
+        const std::function<Result<>()>& on_contradiction, size_t slice_bytes_a_second)
+      : network_(*network),
+        feeds_(feeds),
+        listener_(listener),
+        on_contradiction_(on_contradiction),
+        panel_(network, slice_bytes_a_second) {}
 
   Result<> run(std::span<const config::ProbeId> absent, Second& first_unjudged) {
     for (const config::ProbeId probe : absent) panel_.add(batch::Gap{probe, {earliest_slot, latest_slot}});
@@ -87,6 +92,7 @@ class Sweep {
       for (size_t direction = 0; direction < 2; ++direction) {
         match::Verdict& verdict = judgement.verdicts.at(direction);
         const std::string& blame = judgement.clock_blame.at(direction);
+        if (resists_timing(verdict) || blame.starts_with(clock::contradiction_blamed)) SOJOURN_TRY(on_contradiction_());
         if (!blame.empty() && degraded_.emplace(lane, direction).second) {
           listener_.on_warning(
               fmt::format("delay from {} to {} is degraded: {}", verdict.src_site, verdict.dst_site, blame));
@@ -97,12 +103,29 @@ class Sweep {
     return {};
   }
 
+  /// Whether packets cross a segment on which none has been timed yet.
+  bool resists_timing(const match::Verdict& verdict) {
+    bool resists = false;
+    for (const match::SegmentVerdict& segment : verdict.segments) {
+      for (const match::Entry& entry : segment.entries) {
+        const std::tuple key(entry.from, verdict.src_site, verdict.dst_site, segment.segment);
+        if (entry.path.timed > 0) timed_.insert(key);
+        const bool doubts_clock = std::ranges::count(entry.circumstances.at(entry.path.circumstances).unknown_because,
+                                                     Reason::clock_uncertain, &match::Cause::reason) > 0;
+        resists |= (entry.path.counts.delivered > 0 || doubts_clock) && !timed_.contains(key);
+      }
+    }
+    return resists;
+  }
+
   const config::Network& network_;
   std::deque<Feed>& feeds_;
   const Listener& listener_;
+  const std::function<Result<>()>& on_contradiction_;
   Panel panel_;
   std::map<Second, std::set<config::Lane>> lanes_by_second_;  // Has an entry for each held second with a batch.
   std::set<std::pair<config::Lane, size_t>> degraded_;
+  std::set<std::tuple<std::string, std::string, std::string, match::Segment>> timed_;
   Nanos axis_error_{};
   uint64_t frames_ = 0;
 };
@@ -110,13 +133,13 @@ class Sweep {
 }  // namespace
 
 Result<> sweep(const config::NetworkPtr& network, std::deque<Feed>& feeds, std::span<const config::ProbeId> absent,
-               const Listener& listener, Second& first_unjudged) {
+               const Listener& listener, const std::function<Result<>()>& on_contradiction, Second& first_unjudged) {
   size_t slice_bytes_a_second = 0;
   for (Feed& feed : feeds) {
     SOJOURN_TRY(feed.peek());
     slice_bytes_a_second += feed.slice_bytes_a_second();
   }
-  return Sweep(network, feeds, listener, slice_bytes_a_second).run(absent, first_unjudged);
+  return Sweep(network, feeds, listener, on_contradiction, slice_bytes_a_second).run(absent, first_unjudged);
 }
 
 }  // namespace sojourn::analyze

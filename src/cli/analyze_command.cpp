@@ -1,6 +1,8 @@
 #include <CLI/CLI.hpp>
+#include <future>
 
 #include "analyze/capture_file.h"
+#include "analyze/file_order.h"
 #include "analyze/printer.h"
 #include "analyze/two_sites.h"
 #include "cli/reading.h"
@@ -60,14 +62,32 @@ Result<Input> input_from_config(const Options& options) {
     const config::Probe* probe = input.network->probe(config::id_of(name));
     if (probe == nullptr || probe->name != name)
       return fail("{} has no probe named \"{}\"", options.config.string(), name);
-    if (std::ranges::count(input.captures, probe->id, &analyze::Capture::probe) > 0) {
-      return fail("probe {} is given two captures; join them first, as with mergecap", name);
-    }
+    if (std::ranges::count(options.named_captures, named) > 1) return fail("--capture {} is given twice", named);
     auto capture = analyze::capture_from(named.substr(equals + 1), probe->id);
     SOJOURN_TRY(capture);
     input.captures.push_back(std::move(*capture));
   }
   return input;
+}
+
+/// Makes one capture of each probe's files.
+Result<Input> with_files_in_order(const Input& input) {
+  std::vector<std::future<Result<analyze::Capture>>> orderings;
+  for (const analyze::Capture& first : input.captures) {
+    if (&first != &*std::ranges::find(input.captures, first.probe, &analyze::Capture::probe)) continue;
+    std::vector<analyze::Capture> files;
+    std::ranges::copy_if(input.captures, std::back_inserter(files),
+                         [&](const analyze::Capture& file) { return file.probe == first.probe; });
+    const bool is_declared = input.network->probe(first.probe)->clock.source == config::ClockSource::declared;
+    orderings.push_back(std::async(std::launch::async, analyze::in_order, std::move(files), is_declared));
+  }
+  Input ordered{input.network};
+  for (auto& ordering : orderings) {
+    auto capture = ordering.get();
+    SOJOURN_TRY(capture);
+    ordered.captures.push_back(std::move(*capture));
+  }
+  return ordered;
 }
 
 /// A line on standard error now and then, once a run has proved long.
@@ -80,7 +100,8 @@ auto progress_printer() {
 }
 
 void run(const Options& options) {
-  const Input input = or_throw(options.pair.empty() ? input_from_config(options) : input_from_pair(options));
+  const Input files = or_throw(options.pair.empty() ? input_from_config(options) : input_from_pair(options));
+  const Input input = or_throw(with_files_in_order(files));
   // A fixed secret keeps the same packets on every run.
   const packet::HashSecret secret =
       options.secrets.empty() ? packet::HashSecret{} : or_throw(io::load_hash_secret(options.secrets));
@@ -97,7 +118,10 @@ void add_analyze_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand("analyze", "Measure delay and loss between capture files, with no cluster");
   CLI::Option* config = command->add_option("--config", options->config, "The network file");
-  command->add_option("--capture", options->named_captures, "PROBE=FILE: pcap or pcapng, plain or gzip")->needs(config);
+  command
+      ->add_option("--capture", options->named_captures,
+                   "PROBE=FILE: pcap or pcapng, plain or gzip. A probe may have several.")
+      ->needs(config);
   CLI::Option* pair =
       command->add_option("captures", options->pair, "Two captures of one path, in place of a network file")
           ->expected(2)

@@ -26,7 +26,7 @@ std::string blame_contradiction(std::span<const Timeline> timelines, const Consi
   if (doubts.rates.any()) {
     suspects.push_back("for a step, or drift beyond max_drift_ppm, at " + names_of(timelines, doubts.rates));
   }
-  return fmt::format("packets seem to arrive {:.0f} µs sooner than they can: check {}", solved.contradiction,
+  return fmt::format("{} {:.0f} µs sooner than they can: check {}", contradiction_blamed, solved.contradiction,
                      fmt::join(suspects, ", and "));
 }
 

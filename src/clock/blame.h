@@ -7,6 +7,9 @@
 
 namespace sojourn::clock {
 
+/// How the blame for a contradiction begins.
+inline constexpr std::string_view contradiction_blamed = "packets seem to arrive";
+
 /// One end of a path, and how well its stamps could be placed on true time.
 struct End {
   Node node = 0;

@@ -46,6 +46,8 @@ struct IpPacket {
   Fragment fragment = Fragment::whole;
   Obstacle obstacle;  ///< Only with Found::unknown, and then nothing else is set.
 
+  /// The TTL. Options and routing headers never move `src`.
+  [[nodiscard]] uint8_t hop_limit() const { return src[ipv6 ? -1 : -4]; }
   [[nodiscard]] bool is_multicast() const { return dst[0] >= (ipv6 ? 255 : 224); }
   [[nodiscard]] bool has_ports() const {
     return held >= 4 && fragment != Fragment::later &&

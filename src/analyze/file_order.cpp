@@ -1,0 +1,157 @@
+#include "analyze/file_order.h"
+
+#include <algorithm>
+#include <list>
+
+#include "analyze/pieces.h"
+
+namespace sojourn::analyze {
+namespace {
+
+struct Part {
+  Capture file;
+  Piece piece;
+};
+
+/// What to read, and the time for which no file of some interface is there. Both are in order of their start.
+struct Plan {
+  std::vector<Part> parts;
+  std::vector<packet::Impairment> holes;
+  std::vector<std::string> warnings;
+};
+
+Plan plan_for(std::vector<Part> parts) {
+  std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.piece.first; });
+  Plan plan{.parts = std::move(parts)};
+  const auto add_hole = [&](Nanos begin, Nanos end, const Part& part, std::string_view where) {
+    plan.holes.push_back({begin, end, Reason::not_capturing});
+    if (end - begin >= 1s)
+      plan.warnings.push_back(fmt::format("{}: no file covers the {} s {} it, so they are unknown", part.file.label,
+                                          (end - begin) / 1s, where));
+  };
+  std::vector<const Part*> latest;  // Of each interface.
+  Nanos end = Nanos::min();
+  for (const Part& part : plan.parts) {
+    end = std::max(end, part.piece.last);
+    const auto before =
+        std::ranges::find_if(latest, [&](const Part* other) { return other->piece.ends_before(part.piece); });
+    if (before == latest.end()) {
+      if (!latest.empty()) add_hole(plan.parts.front().piece.first, part.piece.first, part, "before");
+      latest.push_back(&part);
+      continue;
+    }
+    if (!(*before)->piece.leads_to(part.piece)) add_hole((*before)->piece.last, part.piece.first, part, "before");
+    *before = &part;
+  }
+  for (const Part* part : latest) {
+    if (part->piece.last < end) add_hole(part->piece.last, end, *part, "after");
+  }
+  std::ranges::sort(plan.holes, {}, &packet::Impairment::begin);
+  return plan;
+}
+
+/// Opens each part only when its time comes, since a ring may have thousands.
+class MergedSource final : public packet::CaptureSource {
+ public:
+  explicit MergedSource(std::shared_ptr<const Plan> plan)
+      : plan_(std::move(plan)), parts_(plan_->parts), holes_(plan_->holes) {}
+
+  Result<packet::CaptureBlock> read(Nanos patience) override {
+    frames_.clear();
+    impairments_.clear();
+    warnings_ = parts_.size() == plan_->parts.size() ? plan_->warnings : std::vector<std::string>();
+    for (Reader& reader : readers_) SOJOURN_TRY(refill(reader, patience));
+    readers_.remove_if([](const Reader& reader) { return reader.frames.empty(); });
+    for (; !parts_.empty() && parts_.front().piece.first <= horizon(); parts_ = parts_.subspan(1)) {
+      auto source = parts_.front().file.open();
+      SOJOURN_TRY(source);
+      SOJOURN_TRY(refill(readers_.emplace_back(Reader{parts_.front().piece, std::move(*source)}), patience));
+    }
+    const Nanos until = horizon();
+    for (Reader& reader : readers_) take(reader, until);
+    for (; !holes_.empty() && holes_.front().begin <= until; holes_ = holes_.subspan(1))
+      impairments_.push_back(holes_.front());
+    return packet::CaptureBlock{.frames = frames_,
+                                .impairments = impairments_,
+                                .warnings = warnings_,
+                                .ended = readers_.empty(),
+                                .stamp_unit = stamp_unit_};
+  }
+
+  [[nodiscard]] packet::CaptureKind kind() const override { return packet::CaptureKind::file; }
+
+ private:
+  struct Reader {
+    Piece piece;
+    std::unique_ptr<packet::CaptureSource> source;
+    std::span<const packet::Frame>
+        frames;  ///< Read and not yet delivered. Empty after refill() once the piece has ended.
+    uint64_t frames_read = 0;
+  };
+
+  Result<> refill(Reader& reader, Nanos patience) {
+    const Piece& piece = reader.piece;
+    while (reader.frames.empty() && reader.frames_read < piece.end_frame) {
+      const auto block = reader.source->read(patience);
+      SOJOURN_TRY(block);
+      const uint64_t before = std::exchange(reader.frames_read, reader.frames_read + block->frames.size());
+      const auto index_of = [&](uint64_t frame) { return std::clamp(frame, before, reader.frames_read) - before; };
+      reader.frames = block->frames.first(index_of(piece.end_frame)).subspan(index_of(piece.first_frame));
+      for (const packet::Impairment& any : block->impairments) {
+        if (any.end >= piece.first && any.begin <= piece.last)
+          impairments_.push_back({std::max(any.begin, piece.first), any.end, any.reason});
+      }
+      warnings_.insert(warnings_.end(), block->warnings.begin(), block->warnings.end());
+      stamp_unit_ = std::max(stamp_unit_, block->stamp_unit);
+      if (block->ended) break;
+    }
+    return {};
+  }
+
+  /// Every open part has been read up to here.
+  [[nodiscard]] Nanos horizon() const {
+    Nanos until = Nanos::max();
+    for (const Reader& reader : readers_) {
+      if (!reader.frames.empty()) until = std::min(until, reader.frames.back().stamp);
+    }
+    return until;
+  }
+
+  void take(Reader& reader, Nanos until) {
+    // From the back, so that the part that set the horizon gives all of its frames, even if some are out of order.
+    auto end = reader.frames.end();
+    while (end != reader.frames.begin() && std::prev(end)->stamp > until) --end;
+    const auto known = std::ssize(frames_);
+    frames_.insert(frames_.end(), reader.frames.begin(), end);
+    reader.frames = {end, reader.frames.end()};
+    if (known > 0) std::ranges::stable_sort(frames_, {}, &packet::Frame::stamp);
+  }
+
+  std::shared_ptr<const Plan> plan_;
+  std::span<const Part> parts_;  // Those not opened yet.
+  std::span<const packet::Impairment> holes_;
+  std::list<Reader> readers_;
+  std::vector<packet::Frame> frames_;
+  std::vector<packet::Impairment> impairments_;
+  std::vector<std::string> warnings_;
+  Nanos stamp_unit_{};
+};
+
+}  // namespace
+
+Result<Capture> in_order(std::span<const Capture> files, bool clock_is_declared) {
+  std::vector<Part> parts;
+  for (const Capture& file : files) {
+    const auto pieces = pieces_of(file, clock_is_declared);
+    SOJOURN_TRY(pieces);
+    for (const Piece& piece : *pieces) parts.push_back({file, piece});
+  }
+  if (parts.size() <= 1) return parts.empty() ? files.front() : parts.front().file;
+  const auto plan = std::make_shared<const Plan>(plan_for(std::move(parts)));
+  const std::string more = files.size() > 1 ? fmt::format(" and {} more", files.size() - 1) : "";
+  return Capture{
+      files.front().probe, files.front().label + more,
+      [plan]() -> Result<std::unique_ptr<packet::CaptureSource>> { return std::make_unique<MergedSource>(plan); }};
+}
+
+}  // namespace sojourn::analyze

@@ -1,0 +1,13 @@
+// The files of a capture ring are often given, or joined, in the order of their names and not of their stamps. The
+// sealer waits only seconds for a late frame, so they are put in order first.
+#pragma once
+
+#include "analyze/analysis.h"
+
+namespace sojourn::analyze {
+
+/// One probe's files as one capture, in order of stamp. It reads each file once. Files that overlap are taken for
+/// separate interfaces, and the capture vouches only for the time that all of those cover.
+[[nodiscard]] Result<Capture> in_order(std::span<const Capture> files, bool clock_is_declared);
+
+}  // namespace sojourn::analyze

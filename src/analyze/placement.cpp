@@ -1,0 +1,135 @@
+#include "analyze/placement.h"
+
+#include <algorithm>
+#include <future>
+
+#include "analyze/swaps.h"
+
+namespace sojourn::analyze {
+namespace {
+
+constexpr size_t most_landmarks_in_all = 2'000'000;
+/// Captures that were started or stopped together do so within this, on clocks that agree.
+constexpr Nanos together = 1s;
+
+}  // namespace
+
+packet::SamplerSettings settings_for(const Capture& capture, packet::SamplerSettings sampling) {
+  sampling.site = sampling.network->probe(capture.probe)->site;
+  return sampling;
+}
+
+Result<std::vector<Alignment>> Placement::align_captures() {
+  const auto is_declared = [&](const Capture& capture) {
+    return probe_of(capture).clock.source == config::ClockSource::declared;
+  };
+  if (std::ranges::all_of(captures_, is_declared)) return std::vector<Alignment>(captures_.size(), {Stretch{}});
+  SOJOURN_TRY(refuse_swaps());
+  for (const std::string& warning : lookout_.take_warnings()) listener_.on_warning(warning);
+  std::vector<size_t> adrift;
+  const auto note_adrift = [&](size_t index) { adrift.push_back(index); };
+  std::vector<Alignment> alignments = align(timelines(), note_adrift);
+  if (!adrift.empty()) {
+    std::vector<Timeline> again = timelines();
+    for (size_t i = 0; i < again.size(); ++i) {
+      if (std::ranges::count(adrift, i) == 0 && !again[i].landmarks.empty()) again[i].placed = alignments[i];
+    }
+    SOJOURN_TRY(add_landmarks_of_data());
+    for (size_t i = 0; i < again.size(); ++i) again[i].landmarks = surveys_[i].landmarks;
+    adrift.clear();
+    alignments = align(again, note_adrift);
+    SOJOURN_TRY(judge_adrift(adrift, alignments));
+  }
+  for (size_t i = 0; i < captures_.size(); ++i) warn_of_moves(captures_[i], alignments[i]);
+  return alignments;
+}
+
+Result<> Placement::refuse_swaps() {
+  if (!surveys_.empty()) return {};
+  surveys_.resize(captures_.size());
+  SOJOURN_TRY(read_all([&](size_t i) {
+    return survey(captures_[i], settings_for(captures_[i], sampling_), most_landmarks_in_all / captures_.size(),
+                  lookout_)
+        .map([&](Survey found) { surveys_[i] = std::move(found); });
+  }));
+  const auto swapped = find_swapped(timelines());
+  if (!swapped) return {};
+  const Capture& one = captures_[swapped->first];
+  const Capture& other = captures_[swapped->second];
+  return fail(
+      "the captures seem to be swapped: between {} (given for {}) and {} (given for {}), packets arrive before they "
+      "leave. Check each --capture, and the sites' prefixes and the probes' positions",
+      one.label, probe_of(one).name, other.label, probe_of(other).name);
+}
+
+std::vector<Timeline> Placement::timelines() const {
+  std::vector<Timeline> timelines;
+  for (size_t i = 0; i < captures_.size(); ++i) {
+    const config::ClockSettings& clock = probe_of(captures_[i]).clock;
+    const bool is_declared = clock.source == config::ClockSource::declared;
+    timelines.push_back({is_declared, surveys_[i].landmarks, surveys_[i].setback, is_declared ? clock.max_error : 0ns});
+  }
+  return timelines;
+}
+
+Result<> Placement::read_all(const std::function<Result<>(size_t)>& read) const {
+  std::vector<std::future<Result<>>> readings;
+  readings.reserve(captures_.size());
+  for (size_t i = 0; i < captures_.size(); ++i) readings.push_back(std::async(std::launch::async, read, i));
+  for (std::future<Result<>>& reading : readings) {
+    while (reading.wait_for(200ms) != std::future_status::ready) {
+      if (listener_.on_progress) listener_.on_progress("reading", lookout_.frames());
+    }
+    SOJOURN_TRY(reading.get());
+  }
+  return {};
+}
+
+Result<> Placement::add_landmarks_of_data() {
+  return read_all([&](size_t i) {
+    return survey_data(captures_[i], settings_for(captures_[i], sampling_), most_landmarks_in_all / captures_.size())
+        .map([&](const std::vector<Landmark>& more) {
+          std::vector<Landmark>& landmarks = surveys_[i].landmarks;
+          landmarks.insert(landmarks.end(), more.begin(), more.end());
+          std::ranges::stable_sort(landmarks, {}, &Landmark::frame);
+        });
+  });
+}
+
+/// All that is left to go by is when the captures begin and end.
+Result<> Placement::judge_adrift(const std::vector<size_t>& adrift, const std::vector<Alignment>& alignments) const {
+  const auto ends_of = [&](size_t i) {
+    return std::pair(surveys_[i].first + alignments[i].front().shift, surveys_[i].last + alignments[i].back().shift);
+  };
+  for (const size_t lone : adrift) {
+    bool coincides = false;
+    for (size_t i = 0; i < captures_.size(); ++i) {
+      coincides |= std::ranges::count(adrift, i) == 0 && (abs(ends_of(i).first - ends_of(lone).first) < together ||
+                                                          abs(ends_of(i).second - ends_of(lone).second) < together);
+    }
+    const Capture& capture = captures_[lone];
+    if (!coincides) {
+      return fail(
+          "{}: nothing places it in time: it shares no packet with the other captures, and starts and ends at other "
+          "times. If its stamps are right, declare the clock of {}, as in clock = {{ source = \"declared\", "
+          "max_error_us = 50000 }}; otherwise correct them with `editcap -t`",
+          capture.label, probe_of(capture).name);
+    }
+    listener_.on_warning(fmt::format(
+        "{}: no shared packet ties its clock to the others', so its rows follow its own stamps", capture.label));
+  }
+  return {};
+}
+
+void Placement::warn_of_moves(const Capture& capture, const Alignment& alignment) const {
+  if (alignment.front().shift != 0ns) {
+    listener_.on_warning(
+        fmt::format("{}: its clock is about {:+.2f} s from the others', so its packets were moved by as much",
+                    capture.label, -std::chrono::duration<double>(alignment.front().shift).count()));
+  }
+  if (alignment.size() > 1)
+    listener_.on_warning(
+        fmt::format("{}: its clock stepped or drifted far, {} times", capture.label, alignment.size() - 1));
+}
+
+}  // namespace sojourn::analyze

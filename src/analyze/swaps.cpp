@@ -1,0 +1,88 @@
+#include "analyze/swaps.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+namespace sojourn::analyze {
+namespace {
+
+constexpr size_t fewest_witnesses = 3;
+constexpr size_t most_landmarks = 200'000;
+/// Stamps that are coarse, late, or declared this loosely can turn a LAN's round trip negative.
+constexpr Nanos stamp_doubt = 1ms;
+/// Ten times a usual crystal's, so that two packets far apart in time say nothing.
+constexpr int64_t drift_divisor = 1000;
+
+/// A packet that two captures hold, in the direction that their probes' places give it.
+struct Trip {
+  Nanos stamp{};  ///< In the capture with the lower index.
+  Nanos delay{};
+  bool hop_limit_rose = false;
+};
+/// From the capture with the lower index, and to it.
+using Trips = std::array<std::vector<Trip>, 2>;
+
+std::map<std::pair<size_t, size_t>, Trips> trips_between(std::span<const Timeline> timelines) {
+  size_t all = 0;
+  for (const Timeline& timeline : timelines) all += timeline.landmarks.size();
+  std::vector<std::pair<const Landmark*, size_t>> marks;
+  for (size_t index = 0; index < timelines.size(); ++index) {
+    for (const Landmark& mark : timelines[index].landmarks) {
+      if (mark.digest % (1 + all / most_landmarks) == 0) marks.emplace_back(&mark, index);
+    }
+  }
+  std::ranges::sort(marks, {}, [](const auto& entry) { return std::pair(entry.first->digest, entry.second); });
+  std::map<std::pair<size_t, size_t>, Trips> trips;
+  for (auto one = marks.begin(); one != marks.end(); ++one) {
+    for (auto other = one + 1; other != marks.end() && other->first->digest == one->first->digest; ++other) {
+      if (one->first->stage == other->first->stage) continue;
+      const bool leaves = one->first->stage < other->first->stage;
+      const Landmark& sent = leaves ? *one->first : *other->first;
+      const Landmark& arrived = leaves ? *other->first : *one->first;
+      trips[{one->second, other->second}]
+          .at(leaves ? 0 : 1)
+          .push_back({one->first->stamp, arrived.stamp - sent.stamp,
+                      sent.hop_limit > 0 && arrived.hop_limit > sent.hop_limit});
+    }
+  }
+  return trips;
+}
+
+/// A few may be twins, or lie across a step.
+bool is_nearly_all(size_t some, size_t all) { return some >= fewest_witnesses && 10 * some >= 9 * all; }
+
+bool run_backwards(Trips trips, Nanos doubt) {
+  std::ranges::sort(trips, std::greater(), &std::vector<Trip>::size);
+  auto& [many, few] = trips;
+  const bool hop_limits_rise = is_nearly_all(std::ranges::count(many, true, &Trip::hop_limit_rose), many.size());
+  if (few.size() < fewest_witnesses) {
+    // A firewall may raise hop limits, and a wrong clock may make one direction negative. Both together are a swap.
+    const auto is_negative = [](const Trip& trip) { return trip.delay < 0ns; };
+    return hop_limits_rise && is_nearly_all(std::ranges::count_if(many, is_negative), many.size());
+  }
+  std::ranges::sort(many, {}, &Trip::stamp);
+  const auto is_impossible = [&](const Trip& trip) {
+    const Trip& back = *std::ranges::lower_bound(many.begin(), many.end() - 1, trip.stamp, {}, &Trip::stamp);
+    return trip.delay + back.delay < (hop_limits_rise ? 0ns : -doubt - abs(back.stamp - trip.stamp) / drift_divisor);
+  };
+  return is_nearly_all(std::ranges::count_if(few, is_impossible), few.size());
+}
+
+}  // namespace
+
+std::optional<std::pair<size_t, size_t>> find_swapped(std::span<const Timeline> timelines) {
+  std::optional<std::pair<size_t, size_t>> swapped;
+  size_t most_trips = 0;
+  for (const auto& [pair, trips] : trips_between(timelines)) {
+    const size_t count = trips[0].size() + trips[1].size();
+    const Nanos doubt =
+        stamp_doubt + 2 * (timelines[pair.first].declared_error + timelines[pair.second].declared_error);
+    if (count <= most_trips || !run_backwards(trips, doubt)) continue;
+    most_trips = count;
+    swapped = pair;
+  }
+  return swapped;
+}
+
+}  // namespace sojourn::analyze
