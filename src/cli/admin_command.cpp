@@ -1,9 +1,7 @@
 // The commands that change a running cluster. They differ only in the order that they give.
 #include <CLI/CLI.hpp>
 
-#include "cli/named_cluster.h"
-#include "cluster/charter/admin.h"
-#include "io/tls_transport.h"
+#include "cli/administrator.h"
 #include "probe/uplink/budget.h"
 
 namespace sojourn::cli {
@@ -14,50 +12,22 @@ namespace order = cluster::order;
 constexpr Nanos patience = 15s;
 
 struct Options {
-  std::filesystem::path dir;
-  std::filesystem::path secrets;
-  std::filesystem::path config;
-  std::vector<std::string> collectors;
+  Administrator administrator;
   std::vector<std::string> probes;
   std::string added;
   std::string removed;
   bool without_one = false;
 };
 
-std::vector<Member> collectors_of(const Options& options) {
-  std::vector<Member> collectors = members_in(options.collectors);
-  if (collectors.empty() && !options.dir.empty()) collectors = local_collectors(options.dir).members;
-  if (collectors.empty() && !options.config.empty())
-    collectors = collectors_in({}, or_throw(config::load_network(options.config)));
-  if (collectors.empty() || (options.dir.empty() && options.secrets.empty())) {
-    throw std::runtime_error(
-        "say which cluster: --dir DIR, or --secrets with --collector NAME=HOST:PORT or a --config that lists the "
-        "collectors");
-  }
-  return collectors;
-}
-
 void give(const Options& options, const cluster::Order& order) {
-  const std::vector<Member> collectors = collectors_of(options);
-  io::EventLoop loop(1);
-  const auto secrets = options.secrets.empty() ? options.dir / "secrets" : options.secrets;
-  const auto transport = or_throw(io::open_tls_transport(loop, secrets, {Role::admin, "admin"}));
-  Result<std::string> outcome;
-  cluster::give_order(
-      loop, *transport, collectors, order, patience,
-      [](const std::string& stage) { fmt::print(stderr, "{}\n", stage); },
-      [&](Result<std::string> ended) {
-        outcome = std::move(ended);
-        loop.stop();
-      });
-  loop.run();
-  fmt::print("{}\n", or_throw(outcome));
+  const Administrator& administrator = options.administrator;
+  fmt::print("{}\n", or_throw(administrator.give(administrator.members(), order, patience)));
 }
 
 void apply(const Options& options) {
-  const config::NetworkPtr network = or_throw(config::load_network(options.config));
+  const config::NetworkPtr network = or_throw(config::load_network(options.administrator.config));
   or_throw(probe::check_budgets(*network));
-  give(options, order::Apply{options.config.string(), network->text});
+  give(options, order::Apply{options.administrator.config.string(), network->text});
 }
 
 void retire(const Options& options) {
@@ -79,12 +49,7 @@ void add_admin_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   const auto add = [&](const std::string& name, const std::string& description, void (*run)(const Options&)) {
     CLI::App* command = app.add_subcommand(name, description);
-    command->add_option("--dir", options->dir, "The folder of `sojourn up`");
-    command->add_option("--secrets", options->secrets, "The folder with the administrator's certificate");
-    command
-        ->add_option("--collector", options->collectors, "NAME=HOST:PORT of a collector to ask [default: the file's]")
-        ->allow_extra_args(false);
-    command->add_option("--config", options->config, "The network file");
+    options->administrator.add_options(*command);
     command->callback([options, run] { run(*options); });
     return command;
   };

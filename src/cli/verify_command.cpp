@@ -4,6 +4,8 @@
 #include <set>
 
 #include "cli/reading.h"
+#include "cluster/backup/backup.h"
+#include "io/folder_disk.h"
 #include "results/evidence.h"
 #include "store/final_ranges.h"
 
@@ -22,6 +24,7 @@ struct Options {
   std::string rows;
   std::filesystem::path evidence;
   std::filesystem::path save_evidence;
+  std::filesystem::path backup;
 };
 
 std::ifstream open_input(const std::filesystem::path& path) {
@@ -64,6 +67,27 @@ std::vector<SharedBytes> fetch_evidence(const ApiOptions& api, const Audit& audi
   return pages;
 }
 
+std::vector<SharedBytes> read_evidence(const std::filesystem::path& backup, const Audit& audit) {
+  const auto folder = or_throw(io::open_folder(backup));
+  const auto archive = or_throw(cluster::open_backup(*folder));
+  std::vector<SharedBytes> pages;
+  for (const auto& [kind, scope] : audit.scopes()) {
+    results::Query query{.kind = kind,
+                         .start = scope.start,
+                         .end = scope.end,
+                         .src_site = scope.src_site,
+                         .dst_site = scope.dst_site,
+                         .after = results::Heights(),
+                         .evidence = true};
+    for (bool moved = true; moved;) {
+      results::Answer answer = archive->answer(query, archive->shards(), {});
+      moved = std::exchange(query.after, answer.heights) != answer.heights;
+      pages.emplace_back(results::encode_evidence({std::move(answer.evidence), std::move(answer.unavailable)}));
+    }
+  }
+  return pages;
+}
+
 std::vector<SharedBytes> load_evidence(const std::filesystem::path& path) {
   std::ifstream file = open_input(path);
   const SharedBytes bytes(Bytes(std::istreambuf_iterator<char>(file), {}));
@@ -92,7 +116,9 @@ void run(const Options& options) {
     std::ifstream file = open_input(options.rows);
     read_export(file, options.rows, audit);
   }
-  const auto pages = options.evidence.empty() ? fetch_evidence(options.api, audit) : load_evidence(options.evidence);
+  const auto pages = !options.evidence.empty() ? load_evidence(options.evidence)
+                     : !options.backup.empty() ? read_evidence(options.backup, audit)
+                                               : fetch_evidence(options.api, audit);
   std::set<std::string> unavailable;
   for (const SharedBytes& bytes : pages) {
     const results::EvidencePage page = or_throw(results::decode_evidence(bytes));
@@ -125,7 +151,11 @@ void add_verify_command(CLI::App& app) {
   add_api_options(command, options->api);
   auto* save =
       command.add_option("--save-evidence", options->save_evidence, "Keep the blocks that prove the rows in this file");
-  command.add_option("--evidence", options->evidence, "Check against a saved file, with no cluster")->excludes(save);
+  auto* backup =
+      command.add_option("--backup", options->backup, "Check against the folder of `sojourn backup`, with no cluster")
+          ->check(CLI::ExistingDirectory);
+  command.add_option("--evidence", options->evidence, "Check against a saved file, with no cluster")
+      ->excludes(save, backup);
   command.callback([options] { run(*options); });
 }
 

@@ -213,8 +213,8 @@ class Node final : public Collector {
   Porter porter_;
 };
 
-Result<Opened> open_disk(Disk& disk, const std::string& name) {
-  auto recalled = recall(disk, name);
+Result<Opened> open_disk(Disk& disk, const std::string& name, const std::vector<Seat>& founders) {
+  auto recalled = recall(disk, name, founders);
   SOJOURN_TRY(recalled);
   auto input = store::InputStore::open(disk);
   SOJOURN_TRY(input);
@@ -236,7 +236,7 @@ Result<std::unique_ptr<Collector>> Collector::start(Loop& loop, Disk& disk, Tran
   if (twin != draft.seats.end()) return fail("collector {} is listed twice", twin->member.name);
   const auto atlas = Atlas::draw(draft.revisions, nullptr);
   SOJOURN_TRY(atlas);
-  auto opened = open_disk(disk, settings.self.name);
+  auto opened = open_disk(disk, settings.self.name, draft.seats);
   SOJOURN_TRY(opened);
 
   auto agreement = std::make_unique<Agreement>(loop, registry, settings.self.name, std::move(draft), *atlas);

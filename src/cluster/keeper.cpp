@@ -15,11 +15,30 @@ const std::string charter_file = "charter";
 constexpr Nanos period = 1s;
 constexpr Nanos hurried_period = 50ms;
 
+Result<std::optional<SharedBytes>> load_charter(Disk& disk, const std::vector<Seat>& founders) {
+  auto encoded = load_whole(disk, charter_file);
+  if (!encoded || !*encoded) return encoded;
+  auto charter = decode_charter((*encoded)->view());
+  if (!charter || !charter->seats.empty()) return encoded;
+  charter->seats = founders;
+  return SharedBytes(encode_charter(std::move(*charter)));
+}
+
 }  // namespace
 
-Result<Recalled> recall(Disk& disk, const std::string& name) {
+Result<> finish_restoring(Disk& disk, Charter charter) {
+  // The new machines may have other names and addresses. If etcd has survived, its charter is newer and counts instead.
+  charter.seats.clear();
+  charter.version = 1;
+  SOJOURN_TRY(save_whole(disk, restoring_file, encode_charter(std::move(charter))));
+  return disk.rename(restoring_file, charter_file);
+}
+
+Result<Recalled> recall(Disk& disk, const std::string& name, const std::vector<Seat>& founders) {
+  if (const auto unfinished = disk.list(restoring_file); unfinished && !unfinished->empty())
+    return fail("this data folder holds only part of a backup; run `sojourn restore` again, or empty it");
   const auto memory = load_whole(disk, memory_file);
-  const auto charter = load_whole(disk, charter_file);
+  const auto charter = load_charter(disk, founders);
   if (!memory || !charter) {
     spdlog::warn("{}; the other collectors will make up for it", (memory ? charter.error() : memory.error()).message);
     return Recalled{{.name = name}, charter ? charter->value_or(SharedBytes()) : SharedBytes()};

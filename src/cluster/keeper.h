@@ -22,8 +22,14 @@ struct Recalled {
   SharedBytes charter;  ///< Empty on a new disk.
 };
 
-/// Blocks. Refuses another collector's disk. Damage counts as an empty disk that is not intact.
-[[nodiscard]] Result<Recalled> recall(Disk& disk, const std::string& name);
+/// Blocks. Refuses another collector's disk. Damage counts as an empty disk that is not intact. A disk that was
+/// restored from a backup has no members of its own, and takes `founders`.
+[[nodiscard]] Result<Recalled> recall(Disk& disk, const std::string& name, const std::vector<Seat>& founders);
+
+/// No collector starts on a disk that has this file.
+inline const std::string restoring_file = "restoring";
+/// Gives a disk that holds a backup's results its charter, and lets a collector start on it.
+[[nodiscard]] Result<> finish_restoring(Disk& disk, Charter charter);
 
 class Keeper {
  public:

@@ -19,7 +19,7 @@ void add_option(Process& process, const std::string& option, const std::string& 
 }
 
 Process process_of(const Layout& layout, const std::string& role, const std::string& name) {
-  Process process{.name = name, .data_dir = layout.folder / "data" / (role + "-" + name), .command = {program(), role}};
+  Process process{.name = name, .data_dir = layout.data_of(role, name), .command = {program(), role}};
   add_option(process, "--name", name);
   add_option(process, "--data-dir", process.data_dir);
   add_option(process, "--secrets", layout.secrets());

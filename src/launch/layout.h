@@ -15,6 +15,9 @@ struct Layout {
   [[nodiscard]] std::filesystem::path secrets() const { return folder / "secrets"; }
   [[nodiscard]] std::filesystem::path network_file() const { return folder / "network.toml"; }
   [[nodiscard]] std::filesystem::path cluster_file() const { return folder / "cluster.json"; }
+  [[nodiscard]] std::filesystem::path data_of(const std::string& role, const std::string& name) const {
+    return folder / "data" / (role + "-" + name);
+  }
   [[nodiscard]] std::filesystem::path log_of(const std::string& name) const {
     return folder / "logs" / (name + ".log");
   }

@@ -36,6 +36,13 @@ Result<> readiness_of(const Process& collector) {
   return {};
 }
 
+bool has_lost_results(const Process& collector) {
+  auto client = api::Client::open({.url = collector.api, .timeout = 2s});
+  if (!client) return false;
+  const auto status = client->get("/api/v1/status");
+  return status && status->find("no collector holds") != std::string::npos;
+}
+
 bool has_data(const Process& process) { return !std::filesystem::is_empty(process.data_dir); }
 
 }  // namespace
@@ -80,7 +87,17 @@ struct LocalCluster::State {
       if (must_stop()) return fail("stopped while waiting for {}", command);
     }
     if (!child.succeeds()) return fail(failure_of(command, "failed"));
+    if (command == "recover") spdlog::warn(last_line_of(layout.log_of(command)));
     return {};
+  }
+
+  /// Without cluster.json the operator could not give the order that such a cluster waits for.
+  Result<> await_ready(const Process& collector) {
+    return await(collector.name, [&]() -> Result<> {
+      if (Result<> ready = readiness_of(collector); ready || !has_lost_results(collector)) return ready;
+      SOJOURN_TRY(order("recover"));
+      return readiness_of(collector);
+    });
   }
 
   std::unique_ptr<Disk> lock;
@@ -117,8 +134,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem:
     spdlog::warn("every etcd member's folder is empty; rebuilding etcd from the collectors");
     SOJOURN_TRY(state.await("recover", [&] { return state.order("recover"); }));
   }
-  for (const Process& collector : state.layout.collectors)
-    SOJOURN_TRY(state.await(collector.name, [&] { return readiness_of(collector); }));
+  for (const Process& collector : state.layout.collectors) SOJOURN_TRY(state.await_ready(collector));
   // A founder that is late needs both others to let it in, so until then no member can be spared.
   for (const Process& member : state.layout.etcd) {
     const auto has_started = [&] { return !founding || has_data(member) ? Result<>() : fail("it has not started"); };

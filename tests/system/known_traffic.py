@@ -68,14 +68,14 @@ def datagram(src, dst, dst_port, number):
     return struct.pack("!BBHHHBBH", 0x45, 46 << 2, 20 + len(udp), number, 0, 64, 17, 0) + addresses + udp
 
 
-def capture(at_ops):
+def capture(at_ops, start=START):
     """An IPv4 flow to port 7001 that loses every tenth packet, and an IPv6 flow that loses none.
 
     Local traffic keeps both taps busy for some seconds before and after.
     """
     frames = []
     for tick in range(-5 * PER_SECOND, (SECONDS + 5) * PER_SECOND):
-        micros = START * 10**6 + tick * 10**6 // PER_SECOND + 1000
+        micros = start * 10**6 + tick * 10**6 // PER_SECOND + 1000
         frames.append((micros, datagram("192.0.2.1", "192.0.2.2", 9, tick % 65536)))
         if 0 <= tick < SECONDS * PER_SECOND:
             micros += DELAY_US if at_ops else 0
@@ -88,14 +88,14 @@ def capture(at_ops):
     return struct.pack("<IHHIIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101) + b"".join(records)
 
 
-def play(cluster):
+def play(cluster, start=START):
     """Returns once all of the traffic is final."""
     probes = []
     for name in ("north-h1", "ops-h1"):
         file = cluster.dir.parent / f"{name}.pcap"
-        file.write_bytes(capture(at_ops=name == "ops-h1"))
+        file.write_bytes(capture(at_ops=name == "ops-h1", start=start))
         probes.append(cluster.run(name, "--read", file))
     assert [probe.wait(60) for probe in probes] == [0, 0]
-    window = {"start": START, "end": START + SECONDS, "state": "final", "segment": "wan", "src_site": NORTH}
+    window = {"start": start, "end": start + SECONDS, "state": "final", "segment": "wan", "src_site": NORTH}
     for collector in range(len(cluster.collectors)):
         wait_for(lambda: len(cluster.rows(collector=collector, **window)) == SECONDS)

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Nanos reply_limit = 4s;
 constexpr Nanos pause = 250ms;
-constexpr size_t largest_reply_bytes = 1 << 20;
+constexpr size_t largest_reply_bytes = 256 << 20;
 
 /// Kept alive by its pending time-out.
 struct Errand {
@@ -49,7 +49,9 @@ struct Errand {
                        .on_close = [unreached](const Error& error) { unreached(error.message); },
                        .largest_message = largest_reply_bytes});
     connection->send(pack(admin_format, order));
-    loop.schedule(reply_limit, [self = itself.lock(), unreached] { unreached("no answer"); });
+    const bool is_bulky = std::holds_alternative<FetchBlock>(order) || std::holds_alternative<FetchHistory>(order);
+    loop.schedule(is_bulky ? longest_order : reply_limit,
+                  [self = itself.lock(), unreached] { unreached("no answer"); });
   }
 
   void conclude(const Outcome& outcome) {

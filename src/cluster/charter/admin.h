@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/loop.h"
 #include "base/transport.h"
+#include "cluster/peers/messages.h"
 
 namespace sojourn::cluster {
 
@@ -29,11 +30,19 @@ struct ChangeMembers {
 struct Recover {
   bool without_one = false;  ///< Even if one collector is out of reach.
 };
+/// For a backup, which then fetches blocks and history as a replica does.
+struct ReadState {
+  struct Reply {
+    SharedBytes charter;
+    std::map<Shard, Head> heads;
+  };
+};
 
 }  // namespace order
 
 /// Every order may be repeated without harm.
-using Order = std::variant<order::Apply, order::Retire, order::ChangeMembers, order::Recover>;
+using Order = std::variant<order::Apply, order::Retire, order::ChangeMembers, order::Recover, order::ReadState,
+                           FetchBlock, FetchHistory>;
 
 struct Outcome {
   enum class Kind : uint8_t {
@@ -43,8 +52,11 @@ struct Outcome {
     try_another,
   };
   Kind kind = Kind::done;
-  std::string message;
+  std::string message;  ///< For an order that has a Reply, that is packed here once it is done.
 };
+
+/// For a piece of history to cross a slow link.
+inline constexpr Nanos longest_order = 60s;
 
 inline constexpr Format admin_format{"an administrator's message", 1};
 

@@ -10,7 +10,8 @@ namespace {
 using Kind = Outcome::Kind;
 
 constexpr size_t most_connections = 64;
-constexpr Nanos connection_lasts = 10s;
+/// While a collector is strained, a backup waits this long for each piece.
+constexpr Nanos backup_rest = 1s;
 /// Long enough for every connected probe to hear of a revision before it counts.
 constexpr Second revision_lead_seconds = 3;
 constexpr Second replay_age_seconds = 24 * 3600;
@@ -18,6 +19,11 @@ constexpr Second replay_age_seconds = 24 * 3600;
 constexpr Nanos absent_after = 60s;
 /// A founder that remembers a cluster shows it at once, and then an empty etcd is a lost one.
 constexpr Nanos founders_awaited = 2s;
+
+template <typename Reply>
+Outcome outcome_of(const Reply& reply) {
+  return {Kind::done, std::string(text_of(pack(admin_format, reply)))};
+}
 
 }  // namespace
 
@@ -59,7 +65,7 @@ void Steward::serve(std::unique_ptr<Connection> connection) {
       ->start({.on_message = on_message,
                .on_close = [this, id](const Error&) { connections_.erase(id); },
                .largest_message = 2 * config::largest_file_bytes});
-  loop_.schedule(connection_lasts, [this, id] { connections_.erase(id); });
+  loop_.schedule(longest_order, [this, id] { connections_.erase(id); });
 }
 
 /// A refusal by `edit` is final, but trouble with etcd may be this collector's alone.
@@ -199,6 +205,26 @@ void Steward::carry_out(const order::ChangeMembers& order, const Reply& reply) {
 }
 
 void Steward::carry_out(const order::Recover& order, const Reply& reply) { recovery_.carry_out(order, reply); }
+
+void Steward::carry_out(const order::ReadState& /*order*/, const Reply& reply) {
+  // Without etcd, the newest heads are among what the collectors know.
+  agreement_.refresh([this, reply](const Result<>&) {
+    if (!agreement_.founded()) return reply({Kind::try_another, agreement_.self() + " has not joined the cluster yet"});
+    order::ReadState::Reply state{agreement_.encoded_charter()};
+    for (Shard shard = 0; shard < shard_count; ++shard) state.heads[shard] = agreement_.records()[shard].head;
+    reply(outcome_of(state));
+  });
+}
+
+void Steward::carry_out(const FetchBlock& order, const Reply& reply) {
+  chains_.give(order, [reply](const FetchBlock::Reply& block) { reply(outcome_of(block)); });
+}
+
+void Steward::carry_out(const FetchHistory& order, const Reply& reply) {
+  loop_.schedule(is_any_strained(peers_) ? backup_rest : 0ns, [this, order, reply] {
+    chains_.give(order, [reply](const FetchHistory::Reply& piece) { reply(outcome_of(piece)); });
+  });
+}
 
 std::vector<Candidate> Steward::candidates() const {
   std::vector<Candidate> candidates;

@@ -24,6 +24,9 @@ class Steward {
   void carry_out(const order::Retire& order, const Reply& reply);
   void carry_out(const order::ChangeMembers& order, const Reply& reply);
   void carry_out(const order::Recover& order, const Reply& reply);
+  void carry_out(const order::ReadState& order, const Reply& reply);
+  void carry_out(const FetchBlock& order, const Reply& reply);
+  void carry_out(const FetchHistory& order, const Reply& reply);
   void amend(std::function<Result<bool>(Charter&)> edit, std::function<Outcome()> outcome, const Reply& reply,
              Agreement::Premise premise = Agreement::Premise::charter);
   [[nodiscard]] Second first_second_of_revision() const;

@@ -76,21 +76,25 @@ void Chains::serve_peers() {
   peers_.serve<ListStaged>([this](const ListStaged& request, const Peers::Respond<ListStaged>& respond) {
     respond(staged(request.shards));
   });
-  peers_.serve<FetchBlock>([this](const FetchBlock& request, const Peers::Respond<FetchBlock>& respond) {
-    if (request.shard >= shard_count) return respond(std::nullopt);
-    loop_.compute(
-        Pool::disk, [this, request] { return archive_.find(request.shard, request.head.height, request.head.hash); },
-        respond);
-  });
-  peers_.serve<FetchHistory>([this](const FetchHistory& request, const Peers::Respond<FetchHistory>& respond) {
-    if (request.shard >= shard_count) return respond({});
-    const auto give = [this, request] {
-      auto piece =
-          archive_.give(request.shard, request.lacking, std::min<size_t>(request.about_bytes, most_backfill_bytes));
-      return piece ? std::optional(std::move(*piece)) : std::nullopt;
-    };
-    loop_.compute(Pool::disk, give, respond);  // Readers must not hold up a repair.
-  });
+  peers_.serve<FetchBlock>([this](const FetchBlock& request, const auto& respond) { give(request, respond); });
+  peers_.serve<FetchHistory>([this](const FetchHistory& request, const auto& respond) { give(request, respond); });
+}
+
+void Chains::give(const FetchBlock& request, const Peers::Respond<FetchBlock>& respond) const {
+  if (request.shard >= shard_count) return respond(std::nullopt);
+  loop_.compute(
+      Pool::disk, [this, request] { return archive_.find(request.shard, request.head.height, request.head.hash); },
+      respond);
+}
+
+void Chains::give(const FetchHistory& request, const Peers::Respond<FetchHistory>& respond) const {
+  if (request.shard >= shard_count) return respond({});
+  const auto read = [this, request] {
+    auto piece =
+        archive_.give(request.shard, request.lacking, std::min<size_t>(request.about_bytes, most_backfill_bytes));
+    return piece ? std::optional(std::move(*piece)) : std::nullopt;
+  };
+  loop_.compute(Pool::disk, read, respond);  // Readers must not hold up a repair.
 }
 
 void Chains::stage(std::vector<results::Block> blocks, std::function<void(bool)> done) {

@@ -35,6 +35,9 @@ class Chains {
   /// Calls `done` once the blocks are durable, or cannot be.
   void stage(std::vector<results::Block> blocks, std::function<void(bool)> done);
   [[nodiscard]] std::vector<StagedBlock> staged(ShardSet shards) const;
+  /// To another collector, or to a backup.
+  void give(const FetchBlock& request, const Peers::Respond<FetchBlock>& respond) const;
+  void give(const FetchHistory& request, const Peers::Respond<FetchHistory>& respond) const;
   void drop(ShardSet shards);
   /// Grows whenever one of `shards` is dropped.
   [[nodiscard]] uint64_t drops(ShardSet shards) const;

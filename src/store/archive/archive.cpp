@@ -52,6 +52,7 @@ struct Archive::State {
   void sweep_caches();
   Result<> repair();
   Result<> seal();
+  Result<> checkpoint_if_due();
   Result<> checkpoint();
   std::optional<Recipe> own_recipe(const History& history, bool is_followed);
   std::vector<Recipe> own_recipes(std::span<const Shard> followed);
@@ -160,11 +161,14 @@ Result<> Archive::State::seal() {
   return {};
 }
 
-Result<> Archive::State::checkpoint() {
+Result<> Archive::State::checkpoint_if_due() {
   // The log is a second copy, which in a young archive would be a large share of it.
   const bool is_large = staging.bytes() > std::min(checkpoint_bytes, stored_bytes() / 16);
   const bool is_due = clock >= last_checkpoint + (is_large ? 4 : checkpoint_seconds);
-  if (!is_due || staging.bytes() == 0) return {};
+  return is_due && staging.bytes() > 0 ? checkpoint() : Result<>();
+}
+
+Result<> Archive::State::checkpoint() {
   last_checkpoint = clock;
   for (const HistoryPtr& history : library.histories()) staging.forget(history->shard, decided_heights(*history));
   return staging.checkpoint([&]() -> Result<> {
@@ -297,6 +301,10 @@ std::optional<Bytes> Archive::wanted(Shard shard) const { return state_->backfil
 
 RangeSet Archive::lacking_blocks(Shard shard) const { return state_->library.history(shard)->lacking(Tier::seconds); }
 
+RangeSet Archive::expired_blocks(Shard shard) const {
+  return state_->library.history(shard)->shelves->expired[index_of(Tier::seconds)].heights;
+}
+
 std::vector<Hole> Archive::holes(Shard shard) const {
   const HistoryPtr history = state_->library.history(shard);
   const RangeSet held = history->blocks();
@@ -367,10 +375,15 @@ Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, s
   state.over_cap = over_cap.value_or(true);
   state.scrubber.work(state.clock, state.stored_bytes());
   for (const Result<>& outcome :
-       {state.library.mark_version(), state.repair(), state.seal(), state.checkpoint(), state.roll_up(followed)})
+       {state.library.mark_version(), state.repair(), state.seal(), state.checkpoint_if_due(), state.roll_up(followed)})
     SOJOURN_TRY(outcome);
   SOJOURN_TRY(over_cap);
   return {};
+}
+
+Result<> Archive::sync() {
+  const std::lock_guard lock(state_->upkeep);
+  return state_->checkpoint();
 }
 
 uint64_t Archive::stored_bytes() const { return state_->stored_bytes(); }

@@ -68,6 +68,8 @@ class Archive {
   [[nodiscard]] RangeSet lacking_blocks(Shard shard) const;
   /// The same, with their seconds.
   [[nodiscard]] std::vector<Hole> holes(Shard shard) const;
+  /// Does not block.
+  [[nodiscard]] RangeSet expired_blocks(Shard shard) const;
   /// By height, the newest block of each hole whose child is held. Where it is only staged, find() has it and give()
   /// does not.
   [[nodiscard]] std::map<uint64_t, results::Hash> missing_parents(Shard shard) const;
@@ -96,6 +98,8 @@ class Archive {
   /// making it, so those of `followed` are left to another replica for a while, and wanted() asks for them.
   [[nodiscard]] Result<> maintain(Nanos wall_now, const config::Retention& retention,
                                   std::span<const Shard> followed = {});
+  /// Makes every commit durable as a commit, which maintain() does only now and then.
+  [[nodiscard]] Result<> sync();
   /// Does not block.
   [[nodiscard]] uint64_t stored_bytes() const;
 

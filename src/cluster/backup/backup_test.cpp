@@ -1,0 +1,179 @@
+#include "cluster/backup/backup.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct Saved : Rig {
+  explicit Saved(int collectors = 3, uint64_t seed = 1) : Rig(seed, collectors, 3) {
+    all_go_live();
+    world.run_for(10s);
+  }
+
+  /// Each answer takes simulated time, so the cluster works on meanwhile.
+  Result<BackupSummary> save(bool rereads = false, int answers = INT_MAX) {
+    const auto ask = [&](const Member& collector, const Order& order) -> Result<std::string> {
+      if (--answers < 0) return fail("the link is down");
+      std::optional<Result<std::string>> outcome;
+      give_order(admin, admin, {collector}, order, 0s, {},
+                 [&](Result<std::string> ended) { outcome = std::move(ended); });
+      world.run_until([&] { return outcome.has_value(); }, 5min);
+      return *outcome;
+    };
+    return back_up(folder, std::vector<Member>{{"c2", {"host", 1}}}, ask, rereads);
+  }
+
+  /// Every disk goes, and then the first `restored` collectors get the backup.
+  void lose_all(size_t restored, bool with_etcd) {
+    for (const auto& [name, server] : servers) crash(name, true);
+    if (with_etcd) world.etcd().entries.clear();
+    world.run_for(5s);
+    for (size_t count = 0; auto& [name, server] : servers) {
+      fit_new_disk(name);
+      if (count++ < restored) warnings = or_throw(restore(folder, *server.disk)).warnings;
+      start(name);
+    }
+  }
+
+  std::vector<results::Row> final_rows(results::RowKind kind, Second end, uint32_t step = 1) {
+    return ask("c1", {.kind = kind,
+                      .start = rig_start,
+                      .end = end,
+                      .step = step,
+                      .state = results::State::final,
+                      .limit = 1'000'000})
+        .rows;
+  }
+
+  void expect_to_measure() {
+    EXPECT_TRUE(await_settled(20s));
+    const Second from = now() + 22;
+    EXPECT_EQ(await_final("c1", from, from + 2, 40s), "");
+    EXPECT_THAT(status("c1").problems, IsEmpty());
+  }
+
+  fakes::FakeDisk folder;
+  fakes::Host& admin = world.boot({Role::admin, "backup"});
+  std::vector<std::string> warnings;
+};
+
+struct Loss {
+  int collectors;
+  size_t restored;
+  bool with_etcd;
+};
+
+class WholeCluster : public testing::TestWithParam<Loss> {};
+INSTANTIATE_TEST_SUITE_P(Losses, WholeCluster,
+                         testing::Values(Loss{3, 3, true}, Loss{3, 3, false}, Loss{4, 1, true}, Loss{4, 1, false}));
+
+TEST_P(WholeCluster, ComesBackWithEveryRowAndSettingOfItsBackup) {
+  Saved rig(GetParam().collectors);
+  ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(3) + "# the second version\n"}));
+  const Second end = rig.now() - 4;
+  const auto paths = rig.final_rows(results::RowKind::path, end);
+  const auto flows = rig.final_rows(results::RowKind::flow, end);
+  ASSERT_GT(flows.size(), 100U);
+  ASSERT_TRUE(rig.save());
+  rig.world.run_for(10s);
+  const results::Query stream{.start = rig_start, .end = latest_slot, .limit = 1'000'000, .after = results::Heights()};
+  results::Query follower = stream;
+  follower.after = rig.ask("c1", stream).heights;
+  const Second lost_at = rig.now();
+
+  rig.lose_all(GetParam().restored, GetParam().with_etcd);
+  EXPECT_THAT(rig.warnings, IsEmpty());
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  rig.expect_to_measure();
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == paths);
+  EXPECT_TRUE(rig.final_rows(results::RowKind::flow, end) == flows);
+  EXPECT_THAT(rig.paths("c1", lost_at - 5, lost_at).unavailable, Contains(HasSubstr("has lost the results")));
+  EXPECT_EQ(rig.status("c1").network_version, 2U);
+  // A follower from before the loss misses none of the new rows.
+  const auto is_new = [&](const results::Row& row) { return row.time >= lost_at && row.time < rig.now() - 5; };
+  const auto followed = rig.ask("c1", follower).rows;
+  const auto all = rig.ask("c1", stream).rows;
+  EXPECT_EQ(std::ranges::count_if(followed, is_new), std::ranges::count_if(all, is_new));
+  EXPECT_TRUE(rig.save()) << "the same folder serves on";
+}
+
+TEST(Backup, CopiesOnlyWhatIsNewAndKeepsPacksAndRollUps) {
+  Saved rig(2);
+  rig.world.run_for(290s);
+  const uint64_t first = or_throw(rig.save()).bytes_copied;
+  EXPECT_THAT(or_throw(rig.folder.list("")), Contains(testing::Field(&FileInfo::name, HasSubstr("/minutes_"))));
+  const auto minutes = rig.final_rows(results::RowKind::path, rig_start + 240, 60);
+  rig.world.run_for(3s);
+  EXPECT_LT(or_throw(rig.save()).bytes_copied, first / 20);
+  rig.folder.crash(rig.world.random());
+  rig.lose_all(2, true);
+  EXPECT_THAT(rig.warnings, IsEmpty());
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  ASSERT_TRUE(rig.await_settled(20s));
+  EXPECT_EQ(minutes.size(), 4U * 6 * 4);
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, rig_start + 240, 60) == minutes);
+}
+
+TEST(Backup, GoesOnWithACollectorDownAndResumesAfterAnInterruption) {
+  Saved rig;
+  rig.crash("c1", false);
+  EXPECT_THAT(rig.save(false, 4).error().message, HasSubstr("the link is down"));
+  fakes::FakeDisk unfinished;
+  EXPECT_THAT(or_throw(restore(rig.folder, unfinished)).warnings, Contains(HasSubstr("never finished")));
+  ASSERT_TRUE(rig.save());
+  fakes::FakeDisk whole;
+  EXPECT_THAT(or_throw(restore(rig.folder, whole)).warnings, IsEmpty());
+}
+
+TEST(Backup, DamageIsNamedByARestoreAndMendedByARereading) {
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  const FileInfo page = or_throw(rig.folder.list("results/")).front();
+  Bytes bytes = or_throw(or_throw(rig.folder.open(page.name))->read(0, page.size));
+  bytes[bytes.size() / 2] ^= 1;
+  or_throw(or_throw(rig.folder.create(page.name))->append(bytes));
+  fakes::FakeDisk damaged;
+  EXPECT_THAT(or_throw(restore(rig.folder, damaged)).warnings, Contains(HasSubstr("damaged")));
+  ASSERT_TRUE(rig.save(true));
+  fakes::FakeDisk mended;
+  EXPECT_THAT(or_throw(restore(rig.folder, mended)).warnings, IsEmpty());
+}
+
+TEST(Backup, RefusesFoldersThatAreNotItsOwn) {
+  Saved rig;
+  fakes::FakeDisk empty;
+  EXPECT_THAT(restore(rig.folder, empty).error().message, HasSubstr("holds no backup"));
+  or_throw(rig.folder.create("thesis.txt"));
+  EXPECT_THAT(rig.save().error().message, HasSubstr("thesis.txt"));
+  or_throw(rig.folder.remove("thesis.txt"));
+  ASSERT_TRUE(rig.save());
+  EXPECT_THAT(restore(rig.folder, *rig.servers["c1"].disk).error().message, HasSubstr("only into an empty one"));
+  rig.lose_all(0, true);
+  rig.world.run_for(5s);
+  EXPECT_THAT(rig.save().error().message, HasSubstr("another cluster's backup"));
+}
+
+TEST(Backup, NoCollectorStartsOnHalfARestoreAndASecondTryFinishesIt) {
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  rig.crash("c1", false);
+  rig.fit_new_disk("c1");
+  fakes::FakeDisk& disk = *rig.servers["c1"].disk;
+  disk.set_capacity(rig.folder.used_bytes() / 2);
+  ASSERT_FALSE(restore(rig.folder, disk));
+  disk.set_capacity(uint64_t{1} << 40);
+  EXPECT_THAT([&] { rig.start("c1"); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("sojourn restore")));
+  ASSERT_TRUE(restore(rig.folder, disk));
+  rig.start("c1");
+  rig.expect_to_measure();
+}
+
+}  // namespace
+}  // namespace sojourn::cluster

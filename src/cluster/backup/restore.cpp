@@ -1,0 +1,81 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/record_file.h"
+#include "cluster/backup/folder.h"
+#include "cluster/keeper.h"
+#include "store/salvaged.h"
+
+namespace sojourn::cluster {
+namespace {
+
+/// Sectors that cannot be read become zeros, which the reading through then finds.
+Result<> copy_file(Disk& from, Disk& to, const FileInfo& info) {
+  constexpr uint64_t piece_bytes = 4 << 20;
+  const auto source = from.open(info.name);
+  SOJOURN_TRY(source);
+  const auto copy = to.create(info.name);
+  SOJOURN_TRY(copy);
+  const store::Salvaged salvaged(**source);
+  for (uint64_t at = 0; at < info.size; at += piece_bytes) {
+    const auto bytes = salvaged.read(at, std::min(piece_bytes, info.size - at));
+    SOJOURN_TRY(bytes);
+    SOJOURN_TRY((*copy)->append(*bytes));
+  }
+  return (*copy)->sync();
+}
+
+/// What an interrupted restore left may go, and nothing else.
+Result<> clear(Disk& data_folder) {
+  const auto files = data_folder.list("");
+  SOJOURN_TRY(files);
+  if (!files->empty() && std::ranges::count(*files, restoring_file, &FileInfo::name) == 0)
+    return fail("the data folder holds {}; restore only into an empty one", files->front().name);
+  SOJOURN_TRY(data_folder.create(restoring_file));
+  for (const FileInfo& file : *files) {
+    if (file.name != restoring_file) SOJOURN_TRY(data_folder.remove(file.name));
+  }
+  return {};
+}
+
+Result<BackupSummary> check_copy(Disk& data_folder, const Manifest& manifest) {
+  const auto opened = store::Archive::open(data_folder);
+  SOJOURN_TRY(opened);
+  store::Archive& archive = **opened;
+  SOJOURN_TRY(read_through(archive));
+  BackupSummary summary{archive.newest_row(), archive.stored_bytes(), archive.stored_bytes()};
+  std::vector<Shard> incomplete;
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    const Head head = manifest.heads.contains(shard) ? manifest.heads.at(shard) : Head();
+    // A run that was interrupted has left newer blocks than the manifest knows.
+    const bool is_newer = archive.tip(shard) && archive.tip(shard)->header.height > head.height;
+    const bool has_head = is_newer || head.height == 0 || archive.find(shard, head.height, head.hash);
+    if (!has_head || archive.lacking(shard)) incomplete.push_back(shard);
+  }
+  if (manifest.heads.empty()) summary.warnings.emplace_back("the backup was never finished");
+  if (!incomplete.empty()) {
+    summary.warnings.push_back(fmt::format("the backup is damaged or unfinished in shards {}; the rest is restored",
+                                           fmt::join(incomplete, ", ")));
+  }
+  return summary;
+}
+
+}  // namespace
+
+Result<BackupSummary> restore(Disk& backup, Disk& data_folder) {
+  const auto manifest = load_manifest(backup);
+  SOJOURN_TRY(manifest);
+  auto charter = decode_charter(manifest->charter.view());
+  SOJOURN_TRY(charter);
+  const auto files = backup.list("results/");
+  SOJOURN_TRY(files);
+  SOJOURN_TRY(clear(data_folder));
+  for (const FileInfo& file : *files) SOJOURN_TRY(copy_file(backup, data_folder, file));
+  auto summary = check_copy(data_folder, *manifest);
+  SOJOURN_TRY(summary);
+  SOJOURN_TRY(finish_restoring(data_folder, std::move(*charter)));
+  return summary;
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,102 @@
+"""The loss of every collector's disk, or of the whole cluster, with and without a backup."""
+
+import json
+import shutil
+import signal
+import stat
+
+import pytest
+from harness import sojourn, wait_for
+from known_traffic import NETWORK, NORTH, SECONDS, START, play
+
+LATER = START + 7200
+
+
+def export(cluster, start=START, collector=0):
+    window = {"start": start, "end": start + SECONDS, "state": "final", "collector": collector}
+    return cluster.rows("paths", **window) + cluster.rows("flows", **window)
+
+
+def verify(rows, file, *source):
+    file.write_text("".join(json.dumps(row, ensure_ascii=False, separators=(",", ":")) + "\n" for row in rows))
+    return sojourn("verify", file, *source, check=False)
+
+
+def expect_to_measure(cluster):
+    play(cluster, LATER)
+    rows = cluster.rows(start=LATER, end=LATER + SECONDS, segment="wan", src_site=NORTH)
+    assert [(row["delivered"], row["lost"], row["unknown"]) for row in rows] == [(95, 5, 0)] * SECONDS
+
+
+def test_the_whole_cluster_comes_back_from_its_backup(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK)
+    backup = tmp_path / "backup"
+    play(cluster, START - 7200)
+    sojourn("backup", "--to", backup, "--dir", cluster.dir)
+    play(cluster)
+    sojourn("backup", "--to", backup, "--dir", cluster.dir, "--reread")
+    assert stat.S_IMODE(backup.stat().st_mode) == 0o700
+    saved = export(cluster, START - 7200) + export(cluster)
+    assert len(saved) > 6 * SECONDS
+    cluster.stop()
+    shutil.rmtree(cluster.dir)
+
+    rows = tmp_path / "rows.jsonl"
+    assert f"All {len(saved)} rows match" in verify(saved, rows, "--backup", backup).stdout
+    assert "1 of 1 rows do not match" in verify([{**saved[0], "lost": 77}], rows, "--backup", backup).stderr
+
+    sojourn("restore", "--from", backup, "--dir", cluster.dir)
+    cluster.start()
+    for collector in range(3):
+        assert export(cluster, START - 7200, collector) + export(cluster, START, collector) == saved
+    expect_to_measure(cluster)
+    across_the_hole = verify(saved + export(cluster, LATER), rows, "--dir", cluster.dir)
+    assert across_the_hole.returncode == 0, across_the_hole.stderr
+    assert "in use" in sojourn("restore", "--from", backup, "--dir", cluster.dir, check=False).stderr
+    sojourn("backup", "--to", backup, "--dir", cluster.dir)
+    assert verify(saved + export(cluster, LATER), rows, "--backup", backup).returncode == 0
+
+
+@pytest.mark.parametrize("copies", [False, True])
+def test_recover_resumes_after_every_disk_has_gone_back(start_cluster, tmp_path, copies):
+    cluster = start_cluster(NETWORK)
+    play(cluster, START - 7200)
+    kept = export(cluster, START - 7200) if copies else []
+    for collector in cluster.collectors if copies else []:
+        cluster.signal(collector["name"], signal.SIGSTOP)
+        shutil.copytree(collector["data_dir"], tmp_path / collector["name"])
+        cluster.signal(collector["name"], signal.SIGCONT)
+    play(cluster)
+    cluster.stop_and_keep_ports()
+    for collector in cluster.collectors:
+        shutil.rmtree(collector["data_dir"])
+        if copies:
+            shutil.copytree(tmp_path / collector["name"], collector["data_dir"])
+    for process in cluster.etcd + cluster.collectors:
+        cluster.run(process["name"])
+
+    def problems():
+        try:
+            return " ".join(cluster.get("status")["problems"])
+        except OSError:
+            return ""
+
+    wait_for(lambda: "run `sojourn recover`" in problems())
+    named = ["--secrets", cluster.dir / "secrets", "--collector", "c1=" + cluster.process("c1")["address"]]
+    said = sojourn("recover", *named).stdout
+    assert "are gone" in said and NORTH in said
+    wait_for(lambda: all(collector["ready"] for collector in cluster.get("status")["collectors"]))
+    hole = cluster.get("paths", start=START, end=START + SECONDS)
+    assert not hole["rows"] and "has lost the results" in hole["unavailable"][0]
+    assert export(cluster, START - 7200) == kept
+    expect_to_measure(cluster)
+
+
+def test_up_resumes_on_emptied_collectors(start_cluster):
+    cluster = start_cluster(NETWORK, collectors=1)
+    play(cluster)
+    cluster.stop()
+    shutil.rmtree(cluster.process("c1")["data_dir"])
+    cluster.start()
+    assert "has lost the results" in cluster.get("paths", start=START, end=START + SECONDS)["unavailable"][0]
+    expect_to_measure(cluster)
