@@ -463,6 +463,34 @@ TEST(Changes, AVersionForPastTimeNeverLandsAfterRowsOfThatTimeAreFinal) {
   }
 }
 
+TEST(Changes, ACutOffCollectorWithASlowClockDoesNotDateAVersion) {
+  Running rig;
+  rig.isolate("c1", false);
+  rig.world.run_for(5s);
+  rig.servers["c1"].host->set_clock_offset(-24h);
+  rig.world.run_for(10s);
+  const Second ordered_in = rig.now();
+  ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(4) + "# changed\n"}));
+  rig.world.run_for(1s);
+  EXPECT_GT(rig.servers["c2"].collector->directory()->revisions.back().in_force_from, ordered_in);
+}
+
+TEST(Faults, ALoneClockThatStepsAheadClosesNoTimeThatIsYetToCome) {
+  Running rig(1, 1, 2);
+  for (auto& [name, probe] : rig.probes) {
+    probe.live = false;
+    rig.offer(name, batch::Gap{config::id_of(name), {slot_at(rig.world.now()) - 1, latest_slot}, probe.incarnation});
+  }
+  rig.servers["c1"].host->set_clock_offset(18h);
+  std::ignore = rig.ask("c1", {.start = rig.begin, .end = rig.now(), .step = 60});
+  rig.world.run_for(2s);
+  rig.servers["c1"].host->set_clock_offset(0h);
+  rig.all_go_live();
+  rig.begin = rig.now() + 1;
+  rig.world.run_for(10s);
+  rig.expect_everything_final();
+}
+
 /// One collector suffers at a time, as the fault model allows, while etcd and the probes' links misbehave throughout.
 void misbehave(Running& rig) {
   auto& random = rig.world.random();

@@ -102,6 +102,10 @@ Second Steward::first_second_of_revision() const {
 void Steward::carry_out(const order::Apply& order, const Reply& reply) {
   if (const auto parsed = config::parse_network(order.text, order.file_name); !parsed)
     return reply({Kind::refused, parsed.error().message});
+  // The others may be at work without it, and its clock alone could date the version before seconds that are final.
+  const size_t present = std::ranges::count_if(peers_.all(), &Peer::reachable) + 1;
+  if (2 * present < peers_.all().size() + 1)
+    return reply({Kind::try_another, agreement_.self() + " reaches too few collectors to date a new version"});
   const auto changed = std::make_shared<bool>(false);
   const auto edit = [this, changed, text = order.text](Charter& charter) {
     auto& revisions = charter.revisions;

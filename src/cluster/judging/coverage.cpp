@@ -132,7 +132,7 @@ Coverage::Vantage Coverage::vantage(Shard shard) const {
   std::ranges::sort(intact, std::greater());
   vantage.sure_through = std::max(all, intact.size() >= 2 ? intact[1] : 0ns);
   // One fast clock must not close time that is yet to come, so the other replicas or a probe must bear it out.
-  Nanos wall = peers_.wall_now();
+  Nanos wall = step_guard_.sure_time(vantage.now, peers_.wall_now(), intake_.newest_slot());
   for (const Peer* peer : vantage.others) {
     if (peer->reachable)
       wall = std::min(wall, std::max(vantage.now + peer->steady_to_wall, start_of(intake_.newest_slot())));

@@ -5,6 +5,7 @@
 #include "cluster/input/intake.h"
 #include "cluster/input/roll.h"
 #include "cluster/judging/frameless.h"
+#include "cluster/judging/step_guard.h"
 
 namespace sojourn::cluster {
 
@@ -84,6 +85,7 @@ class Coverage {
   const Roll& roll_;
   AtlasPtr atlas_;
   FramelessStreams frameless_;
+  mutable StepGuard step_guard_;
   mutable boost::unordered_flat_map<config::SiteId, std::vector<View>> views_;
   boost::unordered_flat_map<config::ProbeId, boost::container::small_vector<Place, 1>> places_;
   std::vector<std::pair<bool, ShardSet>> peer_standings_;  // Whether each is in reach, and where it is intact.
