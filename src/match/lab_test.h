@@ -15,7 +15,7 @@ namespace sojourn::match::lab {
 /// A test's times count from this second.
 inline constexpr Second start = 1'767'225'600;
 /// Every probe has a batch for each of these slots.
-inline constexpr SlotRange slots{first_slot_of(start - 22), first_slot_of(start + 20)};
+inline constexpr SlotRange slots{first_slot_of(start - 30), first_slot_of(start + 20)};
 
 /// A packet from site a to site b. Two with the same members have identical bytes.
 struct Bytes {
@@ -27,6 +27,7 @@ struct Bytes {
   bool watch_only = false;
   uint8_t host = 1;  ///< At site a.
   uint8_t dscp = 0;
+  uint8_t server = 1;  ///< The host at site b.
 
   [[nodiscard]] uint64_t digest() const {
     const uint64_t mixed = (id + 1) * 0x9e3779b97f4a7c15;
@@ -71,6 +72,7 @@ class Lab {
     FlowKey flow{or_throw(parse_address("10.1.0.1")), or_throw(parse_address("10.2.0.1")), bytes.src_port,
                  bytes.dst_port, 6};
     flow.src.back() = bytes.host;
+    flow.dst.back() = bytes.server;
     flow.dscp = bytes.dscp;
     if (bytes.backwards) std::swap(flow.src, flow.dst);
     const bool outbound = (probe[0] == 'a') != bytes.backwards;

@@ -34,8 +34,10 @@ struct Judgement {
   std::array<std::string, 2> clock_blame;
 };
 
-/// Every slot that a verdict on `second` can read, given the largest axis error of its probes around that second.
+/// The slots that a verdict on `second` can read, given the largest axis error of its probes around that second.
 [[nodiscard]] SlotRange reach(const config::Network& network, Second second, Nanos axis_error);
+/// To tell very late packets from strangers, a rare verdict reads back to here, if that is further.
+[[nodiscard]] Slot earliest_read(const config::Network& network, Second second);
 
 /// Gives again the bytes of a slice that was added. If it cannot, the matcher and its current judgement are void.
 using Reread = std::function<SharedBytes(const batch::Header&, config::SiteId peer, batch::Direction)>;

@@ -3,18 +3,12 @@
 #include <algorithm>
 
 #include "match/fate/loss/loss.h"
-#include "match/fate/strangers.h"
 
 namespace sojourn::match {
 namespace {
 
 /// A probe is named as late once another probe of its lane is this many slots ahead of it.
 constexpr Slot late_after_slots = 2;
-
-bool has_records(const Window& window, Stage stage, SlotRange slots) {
-  return std::ranges::any_of(window.route.track->blocks(stage, slots),
-                             [](const Block& block) { return block.damaged || !block.groups.empty(); });
-}
 
 /// A blind probe goes on sending empty slices for the paths that were in use when it last could see.
 bool has_traffic(const Window& window) {
@@ -35,7 +29,6 @@ bool is_capturing(const Window& window) {
 
 /// When the near stage was blind during the second, by its own word or as the far stage's records show.
 std::vector<Blindness> blindness_at_entry(Window& window) {
-  const NodeSet near = window.route.stages[window.from];
   std::vector<Blindness> blind = window.blindness(window.from, window.own_slots);
   if (!blind.empty()) {
     // Any stage can show that the path is in use, so only all of them together can show that it is not.
@@ -43,18 +36,7 @@ std::vector<Blindness> blindness_at_entry(Window& window) {
     for (Stage stage = 0; stage < stage_count; ++stage) window.require(stage);
     return {};
   }
-  if (!window.require(window.from) || !window.require(window.to)) return {};
-  const Stretch stretch = forward_stretch(window, window.from, window.to);
-  const Time begin = time_of(window.own_slots.begin);
-  const Time end = time_of(window.own_slots.end);
-  if (has_records(window, window.from, window.own_slots)) {
-    blind = Strangers(window, stretch, {window.own_slots.begin, window.slots.end}, window.slack).misses();
-    std::erase_if(blind, [&](const Blindness& miss) { return !miss.touches(begin, end - 1); });
-  } else if (has_records(window, window.to, window.own_slots) && window.blindness(window.from, window.slots).empty() &&
-             !Strangers(window, stretch, window.own_slots, window.slack).confirmed().empty()) {
-    blind.push_back({begin, end, Reason::tap_missed_packets, near});
-  }
-  return blind;
+  return window.require(window.from) && window.require(window.to) ? misses_at_entry(window) : blind;
 }
 
 std::vector<std::string> late_probes(const Window& window) {
@@ -91,7 +73,9 @@ class SegmentJudge {
         witnesses_(witnesses) {}
 
   SegmentJudgement run(FlowIndex& flows) {
-    while (!attempt()) deep_ |= window_->must_join_deep;
+    while (!attempt()) {
+      for (const size_t track : {0, 1}) memory_[track] = std::max(memory_[track], window_->memory_required[track]);
+    }
     Window& window = *window_;
     SegmentJudgement judgement{.verdict = {.settled = window.lacking() == 0}};
     NodeSet entries = 0;
@@ -125,7 +109,7 @@ class SegmentJudge {
     blind_ = blindness_at_entry(*window_);
     timing_.emplace(*window_, followed_, witnesses_);
     if (window_->lacking() == 0) decide_losses(*window_, followed_.packets);
-    return window_->must_join_deep == 0;
+    return !window_->must_join_deep;
   }
 
   /// The horizons tried depend only on the input before the last of them, so the verdict is the same whenever it is
@@ -141,10 +125,10 @@ class SegmentJudge {
     }
     for (; !is_pointless(); extended = true) {
       followed_ = follow_packets(*window_);
-      if (!held || !followed_.open || window_->must_join_deep != 0) return;
+      if (!held || !followed_.open || window_->must_join_deep) return;
       const Slot next = std::max(window_->slots.end + 1, extended ? full_slots().end - 1 : earliest_slot);
       certain &= window_->lacking() == 0;
-      const SlotRange read = window_->required_deep ? window_->deep_slots() : window_->slots;
+      const SlotRange read = window_->deep_slots(std::ranges::max(window_->memory_required));
       if (certain) progress_ = {next, std::min(progress_.read_from, read.begin), {}};
       held = open_window(next);
     }
@@ -155,11 +139,8 @@ class SegmentJudge {
     Window& window = window_.emplace(route_, ends_.from, ends_.to, second_, horizon);
     window.segment = segment_;
     const Slot end = std::max(horizon, full_slots().end);
-    const auto begin = [&](Depth track) {
-      return (deep_ & track) != 0 ? window.deep_slots().begin : window.slots.begin;
-    };
-    route_.track->join(second_, {begin(deep_forward), end});
-    route_.reverse->join(second_, {begin(deep_reverse), window.slots.end});
+    route_.track->join(second_, {window.deep_slots(memory_[0]).begin, end});
+    route_.reverse->join(second_, window.deep_slots(memory_[1]));
     window.require(ends_.from);
     window.require(ends_.to);
     return window.lacking() == 0;
@@ -186,7 +167,7 @@ class SegmentJudge {
   bool provisional_;
   Progress& progress_;
   WitnessMemo& witnesses_;
-  Depth deep_ = 0;
+  std::array<Time, 2> memory_{};  // How far before the window each track is joined.
   std::optional<Window> window_;
   Followed followed_;
   std::vector<Blindness> blind_;

@@ -90,6 +90,8 @@ TEST(Stages, ABlindEntryGetsARowThatSaysSo) {
 TEST(Stages, AnEntryThatIsBlindUndeclaredIsShownUpByTheFarStage) {
   Lab lab;
   lab.see("bh", 1500ms, {1});
+  EXPECT_THAT(lab.sum().causes, IsEmpty());
+  for (uint64_t n = 2; n < 10; ++n) lab.see("bh", 800ms + n * 100ms, {n});
   EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::tap_missed_packets, "ah"}));
 }
 

@@ -21,6 +21,7 @@ struct Block {
   bool has_large_datagram = false;
   GroupList groups;  ///< Each once.
   SharedBytes encoded;
+  batch::Evidence evidence;
 };
 
 inline size_t records_in(std::span<const Block> blocks) {

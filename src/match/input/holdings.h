@@ -24,6 +24,12 @@ struct AxisError {
   void include(AxisError other) { *this = {std::max(largest, other.largest), assumed || other.assumed}; }
 };
 
+/// A hop sample that the site's other stage lacks (hop_audit.h).
+struct Unshared {
+  batch::HopSample sample;
+  uint32_t source_at = 0;  ///< A bit for the position of each of that stage's probes that lists the same host.
+};
+
 /// A batch's header, beside what every verdict asks of it.
 struct Held {
   Slot slot = 0;
@@ -34,6 +40,8 @@ struct Held {
   uint8_t one_in_log2 = 0;
   uint64_t fingerprint = 0;
   std::shared_ptr<const batch::Header> header;
+  /// Once worked out from batches, which never change. Every lane of the site needs the same.
+  mutable std::shared_ptr<const std::vector<Unshared>> unshared;
 };
 
 class Holdings {

@@ -95,6 +95,7 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   block.watch_shed_bits = slice->watch_shed_bits;
   block.largest_segment = slice->largest_segment;
   block.has_large_datagram = slice->has_large_datagram;
+  block.evidence = slice->evidence;
   may_be_shed_ |= block.watch_shed_bits != 0;
   for (const batch::Flood& flood : slice->floods) {
     const uint32_t tail = slice->digests[flood.record] & low_bits(tail_bits);

@@ -2,8 +2,14 @@
 
 #include <algorithm>
 
+#include "match/matcher.h"
+
 namespace sojourn::match {
 namespace {
+
+/// It must lie within the reach at the largest axis error, which is what collectors keep.
+constexpr Time longest_late_memory = 12'000'000;
+static_assert(longest_late_memory <= late_memory + 4 * most_axis_error);
 
 void note(std::vector<Blindness>& spans, const Blindness& span) {
   if (!spans.empty()) {
@@ -116,13 +122,22 @@ uint8_t Window::one_in_log2(Node node) const {
   return std::ranges::max_element(batches, {}, &Held::one_in_log2)->one_in_log2;
 }
 
-bool Window::require_deep(const Track& track, Stage stage) {
-  required_deep = true;
+Slot earliest_read(const config::Network& network, Second second) {
+  return full_window(second, in_micros(network.loss_wait), 0).begin - longest_late_memory / slot_time;
+}
+
+Time Window::longest_memory() const {
+  return std::max(late_memory, begin() - time_of(earliest_read(*route.network, second)));
+}
+
+bool Window::require_deep(const Track& track, Stage stage, Time memory) {
   const bool forward = &track == route.track;
-  require(route.stages[stage_of(track, stage)], deep_slots());
-  if ((forward ? route.track : route.reverse)->is_joined(second, deep_slots())) return true;
-  must_join_deep |= forward ? deep_forward : deep_reverse;
-  return false;
+  Time& required = memory_required[forward ? 0 : 1];
+  required = std::max(required, memory);
+  require(route.stages[stage_of(track, stage)], deep_slots(memory));
+  const bool joined = (forward ? route.track : route.reverse)->is_joined(second, deep_slots(memory));
+  must_join_deep |= !joined;
+  return joined;
 }
 
 }  // namespace sojourn::match

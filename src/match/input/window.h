@@ -49,11 +49,6 @@ struct Blindness {
   [[nodiscard]] bool touches(Time from, Time to) const { return begin <= to && from < end; }
 };
 
-/// The tracks of a route whose deep slots are joined.
-using Depth = uint8_t;
-inline constexpr Depth deep_forward = 1;
-inline constexpr Depth deep_reverse = 2;
-
 class Window {
  public:
   /// Reads up to `horizon`, and back far enough to hold the sender of any arrival in the second.
@@ -64,7 +59,7 @@ class Window {
   bool require(Stage stage) { return require(route.stages[stage], slots); }
   /// Requires the deep slots of a stage of either track. False if they are not joined: the attempt must then be made
   /// again.
-  bool require_deep(const Track& track, Stage stage);
+  bool require_deep(const Track& track, Stage stage, Time memory = late_memory);
   [[nodiscard]] NodeSet lacking() const { return lacking_; }
   [[nodiscard]] Slot first_lacking(Node node) const { return first_lacking_[node]; }
 
@@ -87,8 +82,12 @@ class Window {
   [[nodiscard]] Time end() const { return time_of(slots.end); }
   /// The window less its first part, where a packet that seems alone may have had a twin just before.
   [[nodiscard]] SlotRange witness_slots() const { return {(slots.begin + own_slots.begin + 1) >> 1, slots.end}; }
-  /// The window with late_memory added.
-  [[nodiscard]] SlotRange deep_slots() const { return {slots.begin - late_memory / slot_time, slots.end}; }
+  [[nodiscard]] SlotRange deep_slots(Time memory = late_memory) const {
+    return {slots.begin - memory / slot_time, slots.end};
+  }
+
+  /// The memory that reaches the earliest slot that any verdict on this second reads.
+  [[nodiscard]] Time longest_memory() const;
 
   const Route& route;
   const Stage from;
@@ -98,10 +97,10 @@ class Window {
   const Time loss_wait;
   Segment segment = Segment::wan;  ///< Two may have the same stages.
   SlotRange slots;
-  Time slack = 0;        ///< A delay read off the axis is true to within this.
-  bool assumed = false;  ///< Nothing vouches for the slack.
-  Depth must_join_deep = 0;
-  bool required_deep = false;
+  Time slack = 0;                         ///< A delay read off the axis is true to within this.
+  bool assumed = false;                   ///< Nothing vouches for the slack.
+  std::array<Time, 2> memory_required{};  ///< Of the route's track, and of the reverse.
+  bool must_join_deep = false;
 
  private:
   NodeSet lacking_ = 0;

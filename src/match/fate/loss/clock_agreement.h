@@ -16,6 +16,8 @@ struct ClockAgreement {
   /// On the far stage's axis, a packet that is delivered arrives within these times of leaving.
   DelayRange delays;
   Time likely_delay = 0;  ///< Well above the sample's slowest packet, and huge if it has none.
+  Time back_lead = 0;     ///< How long before they left the packets that come back may seem to arrive.
+  bool may_lie = false;   ///< Strangers may be packets that a clock has misplaced.
   size_t crossed = 0;     ///< The packets of the sample that matched in the segment's own direction.
 };
 

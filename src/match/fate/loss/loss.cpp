@@ -4,51 +4,23 @@
 #include <boost/container/flat_map.hpp>
 
 #include "match/fate/loss/answered.h"
+#include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/detour.h"
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/rewriting.h"
+#include "match/fate/loss/unproven.h"
 #include "match/fate/spells.h"
 #include "match/fate/strangers.h"
 
 namespace sojourn::match {
 namespace {
 
-/// A tap that missed one packet is taken to have been blind for this long on either side of it.
-constexpr Time caught_margin = 100'000;
+/// Strangers are looked for from this many slots before the second, unless the direction is thin.
+constexpr Slot lead_slots = 2;
+constexpr size_t records_of_a_busy_path = 16;
 
 bool undecided(const Packet& packet) { return packet.fate == Fate::missing || packet.fate == Fate::late; }
-
-/// When the far stage missed packets that the near stage and a later one both saw.
-std::vector<Blindness> caught_missing(const Window& window) {
-  const Route& route = window.route;
-  std::vector<Blindness> spans;
-  if (std::all_of(route.stages.begin() + window.to + 1, route.stages.end(), std::logical_not())) return spans;
-  const Shedding shedding(*route.track, {window.to}, window.slots);
-  const Time spread = copy_spacing + window.slack;
-  const SlotRange sent_in{window.own_slots.begin - 1, window.slots.end};
-  route.track->groups().for_each_irregular(
-      sent_in, {sent_in.begin - window.slots.begin, spread}, [&](const Group& group) {
-        if (!group.within(window.to, window.slots).empty()) return;
-        const Sighting* sent = lone_sighting(group.within(window.from, window.slots), spread);
-        if (sent == nullptr || !sent_in.contains(sent->slot) || !shedding.keeps(group, *sent)) return;
-        for (Stage stage = window.to + 1; stage < stage_count; ++stage) {
-          const Sighting* later = lone_sighting(
-              group.within(stage, {std::max<Slot>(sent->slot - 1, window.slots.begin), window.slots.end}), spread);
-          if (later == nullptr || !same_bytes(*sent, *later) || later->at() + spread >= window.end()) continue;
-          spans.push_back({sent->at() - caught_margin, later->at() + caught_margin, Reason::tap_missed_packets,
-                           route.stages[window.to]});
-          return;
-        }
-      });
-  std::ranges::sort(spans, {}, &Blindness::begin);
-  std::vector<Blindness> merged;
-  for (const Blindness& span : spans) {
-    if (merged.empty() || merged.back().end < span.begin) merged.push_back(span);
-    merged.back().end = std::max(merged.back().end, span.end);
-  }
-  return merged;
-}
 
 /// When the far stage's probes ran settings other than `fingerprint`.
 std::vector<Blindness> other_settings(const Window& window, uint64_t fingerprint) {
@@ -146,7 +118,81 @@ class Suspects {
   std::span<Packet> packets_;
 };
 
+/// Widens misses to all the time for which their taps cannot be trusted.
+std::vector<Blindness> spells_around(std::vector<Blindness> misses) {
+  for (Blindness& miss : misses) miss = {miss.begin - distrust, miss.end + distrust, miss.reason, miss.nodes};
+  return misses;
+}
+
+/// Of the flows that get through at all, and less a few for chance.
+double share_missing(const Ledger& ledger) {
+  size_t missing = 0;
+  for (const Account& account : ledger.accounts()) missing += account.trail.matched.empty() ? 0 : account.trail.missing;
+  return static_cast<double>(missing - std::min(missing, like_numbers)) /
+         static_cast<double>(ledger.matched() + missing + 1);
+}
+
+/// Excuses what other packets account for, in either direction.
+void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspects& suspects,
+                    std::span<Packet> packets) {
+  const Stretch forth = forward_stretch(window, window.from, window.to);
+  const Stretch back = reverse_stretch(window, window.from, window.to);
+  const Time lead = std::max(window.slack, -agreement.delays.least);
+  std::optional<Ledger> ledger;
+  const auto forward = [&]() -> Ledger& { return ledger ? *ledger : ledger.emplace(window, forth, lead); };
+
+  const size_t sent = records_in(forth.track.blocks(window.from, window.own_slots));
+  const bool thin = std::min(agreement.crossed, sent) < records_of_a_busy_path;
+  const Slot since = thin ? window.slots.begin : std::max(window.own_slots.begin - lead_slots, window.slots.begin);
+  if (Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead)) {
+    std::vector<Blindness> troubles = window.blindness_to_twins(window.from);
+    std::erase_if(troubles, [](const Blindness& span) { return span.reason == Reason::not_capturing; });
+    if (troubles.empty()) troubles = misses_in(forth, forward(), 0);
+    excuse_rewritten(window, forward(), troubles.empty() ? nullptr : troubles.data(),
+                     agreement.may_lie ? Reason::clock_uncertain : Reason::packets_rewritten, packets);
+  }
+  excuse_unproven(window, forward, packets);
+  excuse_gone_outside(window, packets);
+  excuse_detoured(window, packets);
+  if (!suspects.any()) return;
+  suspects.excuse(spells_around(misses_within_site(window)));
+  excuse_pings(window, packets);
+
+  const Time back_lead = std::max(window.slack, agreement.back_lead);
+  if (agreement.doubted != 0 || !suspects.any() ||
+      !Ledger::may_have_strangers(window, back, window.witness_slots(), back_lead))
+    return;
+  const Ledger answers(window, back, back_lead);
+  if (answers.strangers().empty()) return;
+  std::vector<Blindness> misses = misses_in(back, answers, share_missing(forward()));
+  std::erase_if(misses, [](const Blindness& miss) { return miss.reason == Reason::offload; });
+  suspects.excuse(spells_around(std::move(misses)));
+  excuse_answered(window, forward(), answers, packets);
+}
+
 }  // namespace
+
+std::vector<Blindness> misses_at_entry(Window& window) {
+  const Stretch stretch = forward_stretch(window, window.from, window.to);
+  if (Strangers(window, stretch, {window.own_slots.begin, window.slots.end}, window.slack).seem_none()) return {};
+  // Where a clock lies, every packet seems to arrive before it left.
+  const Time lead = std::max(window.slack, -agreement_of(window).delays.least);
+  const Ledger ledger(window, stretch, lead);
+  const Time begin = time_of(window.own_slots.begin);
+  const Time end = time_of(window.own_slots.end);
+  std::vector<Blindness> misses = misses_in(stretch, ledger, 0);
+  std::erase_if(misses, [&](const Blindness& miss) { return !miss.touches(begin, end - 1); });
+  // A stage that sees nothing of a path's steady traffic has no flow that it otherwise sees.
+  const auto is_traffic = [](const Loose& one) { return one.hidden_by == nullptr && !one.account->is_icmp(); };
+  const auto is_busy = [&](Time from) {
+    const size_t strangers =
+        std::ranges::count_if(between(ledger.strangers(), from, from + (end - begin) / 2 - 1), is_traffic);
+    return 2 * strangers >= more_than_strays + ledger.missing().size();
+  };
+  if (stretch.track.blocks(window.from, window.own_slots).empty() && is_busy(begin) && is_busy((begin + end) / 2))
+    misses.push_back({begin, end, Reason::tap_missed_packets, window.route.stages[window.from]});
+  return misses;
+}
 
 void decide_losses(Window& window, std::span<Packet> packets) {
   if (std::ranges::none_of(packets, undecided)) return;
@@ -168,21 +214,7 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   });
   if (!suspects.any()) return;
 
-  // What other packets say.
-  excuse_rewritten(window, std::max(window.slack, -agreement.delays.least), agreement.crossed, packets);
-  excuse_gone_outside(window, packets);
-  excuse_detoured(window, packets);
-  for (Stage stage = window.to + 1; stage < stage_count; ++stage) window.require(stage);
-  suspects.excuse(caught_missing(window));
-  if (agreement.doubted == 0 && suspects.any()) {
-    const Strangers answers(window, reverse_stretch(window, window.from, window.to), window.witness_slots(),
-                            window.slack);
-    excuse_answered(window, answers, packets);
-    std::vector<Blindness> misses = answers.misses();
-    std::erase_if(misses, [](const Blindness& miss) { return miss.reason == Reason::offload; });
-    suspects.excuse(spells_around(misses));
-  }
-
+  weigh_evidence(window, agreement, suspects, packets);
   suspects.for_each([&](Packet& packet) {
     if ((agreement.doubted & only(packet.sent->node)) == 0) {
       packet.fate = Fate::lost;

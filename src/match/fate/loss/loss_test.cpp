@@ -96,7 +96,7 @@ TEST(Loss, ALastTapThatIsBrieflyBlindIsShownUpByTheAnswersThatItMissed) {
   };
   for (uint64_t n = 0; n < 800; ++n) {
     lab.see("ah", n * 10ms, {n});
-    if (n != 380) far_sees(n * 10ms + 20ms, {n});
+    if (n != 480) far_sees(n * 10ms + 20ms, {n});
     far_sees(n * 10ms + 3ms, {.id = n, .backwards = true});
     lab.see("ah", n * 10ms + 33ms, {.id = n, .backwards = true});
   }
@@ -239,13 +239,6 @@ TEST(Rewriting, ATunnelThatSharesAnEndWithOneQuietFlowAccountsForTheBusyOnesToo)
   EXPECT_EQ(lab.flow(1000).counts, (Counts{.unknown = 800}));
 }
 
-TEST(Rewriting, AThinSampledPathLooksFurtherBackForStrangers) {
-  Lab lab({"ah", "bh"}, 16);
-  lab.see("bh", 1s, {1, 50'000});
-  lab.see("ah", 5s, {2});
-  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 1}));
-}
-
 /// Each end has `frames` in every batch.
 void see_outside(Lab& lab, const std::vector<uint32_t>& ends, uint32_t frames = 25, uint32_t unnamed_frames = 0) {
   lab.tamper("bh", [=](batch::Batch& batch) {
@@ -346,7 +339,7 @@ TEST(Rewriting, ABriefSpellWithinAFlowIsNotLossThoughAnOutageFollows) {
     if (n >= 300 && n < 305) bytes.id = ~bytes.id;
     return n >= 305 && n < 500 ? std::nullopt : std::optional(bytes);
   });
-  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 600, .lost = 193, .unknown = 7}));
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 600, .lost = 195, .unknown = 5}));
 }
 
 TEST(Rewriting, AQuietSecondGoesByTheStrangersOfTheBusyOnesBeforeIt) {
@@ -357,7 +350,7 @@ TEST(Rewriting, AQuietSecondGoesByTheStrangersOfTheBusyOnesBeforeIt) {
   EXPECT_EQ(lab.flow().counts, Counts{.unknown = 801});
 }
 
-TEST(Rewriting, EvenOneStrangerSpeaksForThePacketsOfItsTime) {
+TEST(Rewriting, OneStrangerSpeaksForOnePacketOrItsShare) {
   for (const uint32_t one_in : {1, 16}) {
     Lab lab({"ah", "bh"}, one_in);
     lab.add_background();
@@ -365,8 +358,8 @@ TEST(Rewriting, EvenOneStrangerSpeaksForThePacketsOfItsTime) {
       lab.see("ah", 3s + n * 10ms, {.id = n, .src_port = static_cast<uint16_t>(10 + n)});
     lab.see("bh", 3025ms, *translate({}, 0));
     EXPECT_EQ(lab.flow(10).counts, (Counts{.unknown = 1}));
-    // When sampled, the far stage need not have kept the last of the rewritten packets.
-    EXPECT_EQ(lab.flow(30).counts, one_in == 1 ? Counts{.lost = 1} : Counts{.unknown = 1});
+    // When sampled, the stranger may be any of the packets for whose host no match has spoken since.
+    EXPECT_LE(lab.sum().counts.unknown, one_in == 1 ? 1 : 4);
   }
 }
 

@@ -1,218 +1,294 @@
 #include "match/fate/loss/rewriting.h"
 
-#include <algorithm>
 #include <cmath>
-
-#include "match/fate/loss/unproven.h"
-#include "match/fate/strangers.h"
 
 namespace sojourn::match {
 namespace {
 
-/// Rewritten packets are sampled afresh, so strangers need only be one to this many missing packets.
-constexpr size_t like_numbers = 4;
-/// And a difference is not believed unless it is this many standard deviations of that sampling.
-constexpr double deviations = 5;
-/// A flow that was rewritten for this many packets in a row has surely left strangers of its own.
-constexpr size_t long_sampled_run = 28;
-constexpr size_t long_unsampled_run = 8;
-constexpr size_t more_than_strays = 3;
-constexpr size_t crossings_of_a_busy_path = 16;
-/// Strangers are looked for from this many slots before the second.
-constexpr Slot lead_slots = 2;
-/// Rewriting may go on for this long after the last stranger that was sampled.
-constexpr Time sampling_lull = 1'000'000;
+/// The two ends sample rewritten packets independently. This many in a row all but surely leave strangers.
+constexpr size_t long_run = 32;
+/// And this many may be missing beyond like numbers, by chance.
+constexpr size_t sampling_luck = 12;
 
-/// One end of a flow, which a NAT at the other end leaves alone: the flow with the rest blanked.
-using End = FlowKey;
-std::array<End, 2> ends_of(const FlowKey& flow) {
-  return {End{.src = flow.src, .src_port = flow.src_port}, End{.dst = flow.dst, .dst_port = flow.dst_port}};
+/// The closest packets to a missing one that got through unchanged while strangers were arriving.
+enum class Alibi : uint8_t { none, path, host, flow };
+
+struct Stray : Loose {
+  bool settled = false;
+  bool may_be_tunnel = true;
+};
+
+struct Suspect : Loose {
+  Packet* packet = nullptr;
+  Alibi alibi = Alibi::none;  // In the pool at hand.
+  bool settled = false;       // A stranger is spent on it.
+};
+
+/// Strangers, and the missing packets that they could be. Both are in order of time.
+struct Pool {
+  std::vector<Stray*> strays;
+  std::vector<Suspect*> suspects;
+  size_t joined = 0;  // More strangers, which are none of them.
+};
+
+template <typename Loose>
+size_t count_between(const std::vector<Loose*>& packets, Time from, Time to) {
+  return std::ranges::upper_bound(packets, to, {}, &Loose::at) -
+         std::ranges::lower_bound(packets, from, {}, &Loose::at);
 }
 
-/// Such a flow can hide any other, whatever ends it shares.
-bool may_be_tunnel(const FlowKey& flow) {
-  constexpr uint8_t icmp = 1;
-  constexpr uint8_t icmp_v6 = 58;
-  return flow.src_port == 0 && flow.dst_port == 0 && flow.proto != icmp && flow.proto != icmp_v6;
-}
+size_t noise_in(size_t count) { return static_cast<size_t>(4 * std::sqrt(count)); }
 
-/// When some strangers arrived, at the latest.
-struct Arrivals {
-  Time first = time_of(latest_slot);
-  Time last = time_of(earliest_slot);
-
-  void include(Time at) { *this = {std::min(first, at), std::max(last, at)}; }
-};
-
-struct FlowEvidence {
-  std::vector<Time> matched;  // When its packets left, in order.
-  std::vector<Time> missing;
-  size_t strangers = 0;
-  Arrivals arrivals;
-};
-
-/// Consecutive missing packets of one flow.
-struct Run {
-  size_t length = 0;
-  bool spared = false;  // The flow got through before it and after it, and while other flows were being rewritten.
-};
-
-class Evidence {
+class Weighing {
  public:
-  Evidence(const Window& window, std::span<const Stranger> strangers, Slot since, Time lead) : window_(window) {
-    gather_flows(since, lead);
-    const auto blind = window.blindness_to_twins(window.from);
-    for (const Stranger& stranger : strangers) {
-      FlowEvidence& flow = flows_[stranger.group->flow];
-      const Time at = stranger.sighting->at();
-      const auto hides_sender = [&](const Blindness& span) {
-        return span.touches(at - slowest_ - copy_spacing, at + window.slack);
-      };
-      if (!flow.matched.empty() && std::ranges::any_of(blind, hides_sender)) continue;
-      ++flow.strangers;
-      flow.arrivals.include(at + window.slack);
-      if (flow.matched.empty()) unmatched_arrivals_.include(at + window.slack);
-      seen_by_ |= only(stranger.sighting->node);
+  Weighing(const Window& window, Ledger& ledger, const Blindness* trouble, Reason reason, std::span<Packet> packets)
+      : window_(window),
+        trouble_(trouble),
+        reason_(reason),
+        delays_(ledger.delays()),
+        hosts_(ledger, by_host),
+        kinds_(ledger, by_kind) {
+    const bool edits_tcp = shows_tcp_edited(ledger);
+    boost::unordered_flat_map<const Account*, size_t> strangers;
+    for (const Loose& stranger : ledger.strangers()) ++strangers[stranger.account];
+    for (const Loose& stranger : ledger.strangers()) {
+      const Account& flow = *stranger.account;
+      // A flow that is known at the near stage is no disguise for another.
+      const bool joined = stranger.hidden_by != nullptr || strangers[&flow] > like_numbers * flow.trail.missing;
+      if (flow.trail.matched.empty() || !joined) {
+        strays_.push_back({stranger, false, !flow.is_icmp() && !(flow.is_tcp() && edits_tcp)});
+      } else if (stranger.hidden_by == nullptr) {
+        ++joined_;
+      }
     }
-    relate_flows();
+    std::vector<Suspect> own;
+    for (Packet& packet : packets) {
+      if (packet.fate == Fate::missing)
+        own.push_back({{packet.sent->at(), &ledger.account_of(packet.group->flow)}, &packet});
+    }
+    const auto place = [](const Loose& packet) { return std::pair(packet.at, packet.account->name); };
+    std::ranges::sort(own, {}, place);
+    suspects_ = own;
+    for (const Loose& missing : ledger.missing()) {
+      if (!std::ranges::binary_search(own, place(missing), {}, place)) suspects_.push_back({missing});
+    }
+    std::ranges::stable_sort(suspects_, {}, [](auto& one) { return std::pair(one.at, hash_value(one.account->flow)); });
+    drop_outages(Trails(ledger, all_together).at(0));
+
+    size_t loners = 0;
+    for (const Account& account : ledger.accounts()) loners += hosts_.of(account).matched.size() == 1 ? 1 : 0;
+    const auto is_cut_off = [&](const Suspect& one) { return hosts_.of(*one.account).matched.empty(); };
+    loners_get_through_ = loners >= like_numbers * like_numbers * std::ranges::count_if(suspects_, is_cut_off);
   }
 
-  [[nodiscard]] NodeSet seen_by() const { return seen_by_; }
-
-  [[nodiscard]] bool may_be_rewritten(const Packet& packet) const {
-    const FlowEvidence& flow = flows_.at(packet.group->flow);
-    // An outage can follow rewriting and outnumber its strangers, which still account for the packets of their time.
-    const auto account_for = [&](size_t strangers, size_t missing, Arrivals arrivals) {
-      const Time sent = packet.sent->at();
-      const bool coincide =
-          arrivals.first - window_.loss_wait <= sent && sent <= arrivals.last + (sampled_ ? sampling_lull : 0);
-      return alike(strangers, missing) || (coincide && strangers > 0);
-    };
-    if (account_for(flow.strangers, flow.missing.size(), flow.arrivals) || (flow.strangers > 0 && flow.matched.empty()))
-      return true;
-    const Run run = run_holding(flow, packet.sent->at());
-    if (run.length < long_run_)
-      return !run.spared && account_for(unmatched_strangers_, short_run_packets_, unmatched_arrivals_);
-    size_t related = unrelated_strangers_;
-    for (const End& end : ends_of(window_.route.track->flow(packet.group->flow))) {
-      if (const auto found = strangers_by_end_.find(end); found != strangers_by_end_.end()) related += found->second;
-    }
-    return account_for(related, run.length, unmatched_arrivals_);
+  void run() {
+    weigh_pools([](const Account& flow) { return flow.name + 1; });
+    weigh_pools([](const Account& flow) { return flow.server; });
+    weigh_pools([](const Account& flow) { return flow.has_addresses ? end_of(flow.flow, packet::Side::source) : 0; });
+    weigh_pools([](const Account& flow) { return flow.flow.proto + 1; }, joined_);
+    for (Stray& stray : strays_) stray.settled |= !stray.may_be_tunnel;
+    weigh_pools([](const Account&) { return 1; }, joined_);
+    if (!sampled_) return;
+    weigh_totals([](const Stray& stray) { return stray.account->is_tcp(); }, &Account::is_tcp);
+    weigh_totals(&Stray::may_be_tunnel, [](const Account&) { return true; });
   }
 
  private:
-  [[nodiscard]] bool alike(size_t strangers, size_t missing) const {
-    if (strangers == 0 || strangers * like_numbers >= missing) return strangers > 0;
-    return sampled_ && static_cast<double>(missing - strangers) < deviations * std::sqrt(missing + strangers);
+  static uint64_t by_kind(const Account& account) { return account.is_tcp() ? 1 : 0; }
+
+  /// Strangers come all the time, and then for a while neither they nor any other packet: what left then is lost.
+  void drop_outages(const Trail& all) {
+    if (strays_.empty()) return;
+    std::vector<Time> arrivals = all.matched;
+    for (const Stray& stray : strays_)
+      arrivals.insert(arrivals.end(), {stray.at - delays_.most, stray.at - delays_.least});
+    std::ranges::sort(arrivals);
+    // At its edges a few may have passed in disguise. So many in a row do once in a thousand times.
+    const auto disguised = static_cast<double>(strays_.size()) / static_cast<double>(arrivals.size());
+    const auto edge = static_cast<ptrdiff_t>(std::ceil(std::log(1e-3) / std::log(disguised)));
+    std::vector<Suspect> kept;
+    for (auto first = suspects_.begin(); first != suspects_.end();) {
+      const auto next = std::ranges::upper_bound(arrivals, first->at);
+      const auto end = next == arrivals.end()
+                           ? suspects_.end()
+                           : std::ranges::lower_bound(first, suspects_.end(), *next, {}, &Suspect::at);
+      const bool is_outage = std::cmp_greater_equal(end - first, long_run) && all.matched_before(first->at) &&
+                             all.matched_after(end[-1].at) &&
+                             between(strays_, window_.begin(), first->at).size() >= more_than_strays;
+      kept.insert(kept.end(), first, is_outage ? first + edge : end);
+      if (is_outage) kept.insert(kept.end(), end - edge, end);
+      first = end;
+    }
+    suspects_ = std::move(kept);
   }
 
-  void gather_flows(Slot since, Time lead) {
-    const Track& track = *window_.route.track;
-    const SlotRange slots = window_.slots;
-    const Shedding shedding(track, {window_.to}, slots);
-    for (const Block& block : track.blocks(window_.from, slots)) {
-      for (const Group* member : block.groups) {
-        const Group& group = *member;
-        const Sighting& sent = group.within(window_.from, {block.slot, block.slot + 1}).front();
-        const auto seen = group.within(window_.to, {std::max(slot_holding(sent.at() - lead), slots.begin), slots.end});
-        FlowEvidence& flow = flows_[group.flow];
-        if (!seen.empty()) {
-          flow.matched.push_back(sent.at());
-          slowest_ = std::max(slowest_, std::min(seen.front().at() - sent.at(), window_.loss_wait));
-        } else if (block.slot >= since && sent.node == block.node && shedding.keeps(group, sent)) {
-          flow.missing.push_back(sent.at());
-        }
+  /// One pool for each key but 0.
+  void weigh_pools(auto key, size_t joined = 0) {
+    boost::unordered_flat_map<uint64_t, Pool> pools;
+    for (Stray& stray : strays_) {
+      if (!stray.settled && key(*stray.account) != 0) pools[key(*stray.account)].strays.push_back(&stray);
+    }
+    for (Suspect& suspect : suspects_) {
+      const auto pool = suspect.settled ? pools.end() : pools.find(key(*suspect.account));
+      if (pool != pools.end()) pool->second.suspects.push_back(&suspect);
+    }
+    for (auto& [name, pool] : pools) {
+      pool.joined = joined;
+      const std::vector<Suspect*> hidden = hidden_among(pool);
+      const bool balances = !hidden.empty() && pool.strays.size() <= hidden.size() + noise_in(hidden.size());
+      for (Suspect* suspect : hidden) {
+        excuse(*suspect, nearest(pool, *suspect));
+        suspect->settled = balances;
       }
-    }
-    // Packets of later seconds that are still on their way are not missing.
-    const Time in_flight = std::max(window_.end() - slowest_ - window_.slack, time_of(window_.own_slots.end));
-    for (auto& [id, flow] : flows_) {
-      std::erase_if(flow.missing, [&](Time sent) { return sent >= in_flight; });
-      std::ranges::sort(flow.matched);
-      std::ranges::sort(flow.missing);
+      for (Stray* stray : pool.strays) stray->settled = balances;
+      if (!balances && !is_native(pool)) pair_off(pool);
     }
   }
 
-  [[nodiscard]] Run run_holding(const FlowEvidence& flow, Time sent) const {
-    const auto after = std::ranges::upper_bound(flow.matched, sent);
-    const bool has_before = after != flow.matched.begin();
-    const bool has_after = after != flow.matched.end();
-    const auto begin = has_before ? std::ranges::lower_bound(flow.missing, after[-1]) : flow.missing.begin();
-    const auto end = has_after ? std::ranges::lower_bound(flow.missing, *after) : flow.missing.end();
-    const Time longest_trip = 2 * window_.slack + std::max(slowest_, usual_longest_delay);
-    const auto during = [&](Time matched) {
-      return unmatched_arrivals_.first <= matched && matched + longest_trip <= unmatched_arrivals_.last;
+  /// A small pool may have no stranger by chance, so the whole path speaks for the flows that lost few packets.
+  void weigh_totals(auto is_stray, auto is_suspect) {
+    Pool pool{.joined = joined_};
+    for (Stray& stray : strays_) {
+      if (std::invoke(is_stray, stray)) pool.strays.push_back(&stray);
+    }
+    for (Suspect& suspect : suspects_) {
+      if (std::invoke(is_suspect, *suspect.account)) pool.suspects.push_back(&suspect);
+    }
+    const std::vector<Suspect*> hidden = hidden_among(pool);
+    boost::unordered_flat_map<const Account*, size_t> runs;
+    for (const Suspect* suspect : hidden) ++runs[suspect->account];
+    for (const Suspect* suspect : hidden) {
+      if (runs[suspect->account] < long_run) excuse(*suspect, nearest(pool, *suspect));
+    }
+  }
+
+  void excuse(const Suspect& suspect, const Stray& by) const {
+    if (suspect.packet == nullptr || suspect.packet->fate != Fate::missing) return;
+    const Blindness* cause = by.hidden_by != nullptr || suspect.alibi == Alibi::none ? by.hidden_by : trouble_;
+    suspect.packet->give_up(cause != nullptr ? cause->reason : reason_,
+                            cause != nullptr ? cause->nodes : only(by.node));
+  }
+
+  [[nodiscard]] const Stray& nearest(const Pool& pool, const Suspect& suspect) const {
+    return **std::ranges::lower_bound(pool.strays.begin(), pool.strays.end() - 1, suspect.at + delays_.least, {},
+                                      &Stray::at);
+  }
+
+  /// With so few packets missing, the strangers are traffic that joined the path between the stages.
+  static bool is_native(const Pool& pool) {
+    const size_t strangers = std::ranges::count(pool.strays, nullptr, &Stray::hidden_by);
+    return strangers + pool.joined > 2 * pool.suspects.size() + sampling_luck;
+  }
+
+  [[nodiscard]] Alibi alibi_of(const Suspect& suspect, const Pool& pool) const {
+    const Time from = std::min(suspect.at, pool.strays.front()->at + window_.slack);
+    const Time to = std::max(suspect.at, pool.strays.back()->at - due(Alibi::path).most);
+    const auto crossed = [&](const Trail& trail) { return trail.matched_within(from, to) > 0; };
+    const Trail& flow = suspect.account->trail;
+    if (crossed(flow)) return Alibi::flow;
+    // A host may have translated flows beside its others, and ordinary loss seldom takes all of several packets.
+    const Trail& host = hosts_.of(*suspect.account);
+    if (crossed(host) ? flow.missing < 2 || !flow.matched.empty() : loners_get_through_ && host.missing < 2)
+      return Alibi::host;
+    const auto crossed_about = [&](const Trail& trail) {
+      return trail.matched_within(from - delays_.most - moment, std::max(to, pool.strays.back()->at) + moment) > 0;
     };
-    return {static_cast<size_t>(end - begin), has_before && has_after && (during(after[-1]) || during(*after))};
+    return crossed_about(kinds_.of(*suspect.account)) || crossed_about(kinds_.at(1)) ? Alibi::path : Alibi::none;
   }
 
-  void relate_flows() {
-    const Track& track = *window_.route.track;
-    boost::unordered_flat_map<End, size_t> missing_by_end;  // Of the flows that broke off.
-    for (const auto& [id, flow] : flows_) {
-      bool broken = false;
-      for (const Time sent : flow.missing) {
-        const Run run = run_holding(flow, sent);
-        if (run.length < long_run_ && !run.spared) ++short_run_packets_;
-        broken |= run.length >= long_run_ || !run.spared;
+  /// How long after it left a packet may have arrived in disguise, perhaps by a slower way than the others.
+  [[nodiscard]] DelayRange due(Alibi alibi) const {
+    const Time least = std::min(delays_.least, -window_.slack) - batch::witness_step_us;
+    if (alibi == Alibi::none) return {least, window_.loss_wait + window_.slack};
+    return {least, std::min(std::max(2 * delays_.most, usual_longest_delay), window_.loss_wait) + window_.slack};
+  }
+
+  /// The suspects that come in like numbers with the strangers. Those with the weakest alibi have the first claim.
+  [[nodiscard]] std::vector<Suspect*> hidden_among(const Pool& pool) const {
+    std::vector<Suspect*> hidden;
+    if (pool.strays.empty()) return hidden;
+    for (Suspect* suspect : pool.suspects) suspect->alibi = alibi_of(*suspect, pool);
+    const bool native = is_native(pool);
+    const size_t claimed = std::ranges::count_if(
+        pool.suspects, [](const Suspect* suspect) { return suspect->alibi < Alibi::flow || suspect->settled; });
+    const bool to_spare = pool.strays.size() >= claimed + more_than_strays + (sampled_ ? noise_in(2 * claimed) : 0);
+    for (const Alibi alibi : {Alibi::none, Alibi::path, Alibi::host, Alibi::flow}) {
+      if (alibi == Alibi::flow && !to_spare) break;
+      std::vector<Suspect*> rivals = pool.suspects;
+      std::erase_if(rivals, [&](const Suspect* suspect) { return suspect->alibi > alibi; });
+      for (size_t index = 0; index < rivals.size(); ++index) {
+        const Trail& flow = rivals[index]->account->trail;
+        const bool cut_off = alibi == Alibi::none || (flow.matched.empty() && flow.missing > 2);
+        if (rivals[index]->alibi == alibi && (cut_off || !native) && is_alike(pool.strays, rivals, index))
+          hidden.push_back(rivals[index]);
       }
-      if (!broken) continue;
-      for (const End& end : ends_of(track.flow(id))) missing_by_end[end] += flow.missing.size();
     }
-    for (const auto& [id, flow] : flows_) {
-      if (flow.strangers == 0 || !flow.matched.empty()) continue;
-      unmatched_strangers_ += flow.strangers;
-      if (!flow.missing.empty()) continue;
-      for (const End& end : ends_of(track.flow(id))) strangers_by_end_[end] += flow.strangers;
-    }
-    for (const auto& [id, flow] : flows_) {
-      if (flow.strangers == 0 || !flow.matched.empty()) continue;
-      const auto accounts_for_it = [&](const End& end) {
-        const auto broken = missing_by_end.find(end);
-        const auto related = strangers_by_end_.find(end);
-        const size_t strangers = std::max(flow.strangers, related != strangers_by_end_.end() ? related->second : 0);
-        return broken != missing_by_end.end() && strangers <= 2 * broken->second + more_than_strays;
-      };
-      if (may_be_tunnel(track.flow(id)) || std::ranges::none_of(ends_of(track.flow(id)), accounts_for_it))
-        unrelated_strangers_ += flow.strangers;
+    return hidden;
+  }
+
+  /// Rewriting begins and ends, and so do outages. So either side of the packet will do, or the whole window.
+  [[nodiscard]] bool is_alike(const std::vector<Stray*>& strays, const std::vector<Suspect*>& rivals,
+                              size_t index) const {
+    const Alibi alibi = rivals[index]->alibi;
+    const Time at = rivals[index]->at;
+    const auto [least, most] = due(alibi);
+    const Time earlier = index >= long_run ? rivals[index - long_run]->at : window_.begin();
+    const Time later = index + long_run < rivals.size() ? rivals[index + long_run]->at : window_.end();
+    if (count_between(strays, (sampled_ ? earlier : at) + least, (sampled_ ? later : at) + most) == 0) return false;
+
+    const auto holds = [&](Time from, Time to, bool whole) {
+      const size_t strangers = count_between(strays, from + least, to + most);
+      const size_t missing = count_between(rivals, from, to);
+      const bool lucky = sampled_ && (alibi == Alibi::none || (alibi == Alibi::path && whole));
+      if (sampled_ && whole && missing <= strangers) return true;
+      if (strangers == 0 || (strangers < more_than_strays && !lucky && alibi != Alibi::none)) return false;
+      // Where nothing gets through unchanged, nothing says how much is really lost.
+      const size_t each = like_numbers * (alibi == Alibi::none && strangers >= more_than_strays ? like_numbers : 1);
+      return missing <= each * strangers + (lucky ? sampling_luck : 0);
+    };
+    return holds(std::min(earlier, at - most), at, false) || holds(at, std::max(later, at + most), false) ||
+           holds(window_.begin(), window_.end(), true);
+  }
+
+  /// Spends each stranger on the last packet that left in time to be it.
+  void pair_off(const Pool& pool) const {
+    for (const Alibi alibi : {Alibi::none, Alibi::path, Alibi::host, Alibi::flow}) {
+      const Time most = alibi < Alibi::host ? due(Alibi::none).most : delays_.most + copy_spacing;
+      std::vector<Suspect*> waiting;
+      auto next = pool.suspects.begin();
+      for (Stray* stray : pool.strays) {
+        for (; next != pool.suspects.end() && (*next)->at <= stray->at - delays_.least + jitter; ++next) {
+          if ((*next)->alibi == alibi) waiting.push_back(*next);
+        }
+        if (stray->settled || waiting.empty() || waiting.back()->at < stray->at - most) continue;
+        stray->settled = waiting.back()->settled = true;
+        excuse(*waiting.back(), *stray);
+        waiting.pop_back();
+      }
     }
   }
+
+  static constexpr Time jitter = 500;
+  static constexpr Time moment = 50'000;
 
   const Window& window_;
-  bool sampled_ = window_.route.network->one_in > 1;
-  size_t long_run_ = sampled_ ? long_sampled_run : long_unsampled_run;
-  boost::unordered_flat_map<FlowId, FlowEvidence> flows_;
-  Time slowest_ = 0;
-  Arrivals unmatched_arrivals_;  // In flows of which no packet matched.
-  NodeSet seen_by_ = 0;
-  size_t short_run_packets_ = 0;    // Missing, in runs that are short and not spared.
-  size_t unmatched_strangers_ = 0;  // In flows of which no packet matched.
-  size_t unrelated_strangers_ = 0;  // In such flows, if too few packets are missing at either of their ends.
-  boost::unordered_flat_map<End, size_t> strangers_by_end_;
+  const Blindness* trouble_;
+  Reason reason_;
+  const bool sampled_ = window_.route.network->one_in > 1;
+  DelayRange delays_;
+  Trails hosts_;
+  Trails kinds_;
+  bool loners_get_through_ = false;  // Nearly all hosts that send one packet do, so the rest may have ordinary loss.
+  size_t joined_ = 0;
+  std::vector<Stray> strays_;
+  std::vector<Suspect> suspects_;
 };
 
 }  // namespace
 
-void excuse_rewritten(Window& window, Time lead, size_t crossed, std::span<Packet> packets) {
-  const Stretch stretch = forward_stretch(window, window.from, window.to);
-  // A thin path needs all the evidence that there is. The far stage samples rewritten packets afresh, so it may have
-  // kept none for seconds.
-  const bool sampled = window.route.network->one_in > 1;
-  Slot since = std::max(window.own_slots.begin - lead_slots, window.slots.begin);
-  const size_t sent = records_in(stretch.track.blocks(window.from, window.own_slots));
-  if (crossed == 0 || (sampled && std::min(crossed, sent) < crossings_of_a_busy_path)) since = window.slots.begin;
-  if (crossed == 0 && sampled && records_in(stretch.track.blocks(window.from, window.slots)) < long_sampled_run &&
-      window.require_deep(stretch.track, window.to))
-    since = window.deep_slots().begin + (window.own_slots.begin - window.witness_slots().begin);
-  const auto strangers = Strangers(window, stretch, {since, window.slots.end}, lead).confirmed();
-  if (!strangers.empty()) {
-    const Evidence evidence(window, strangers, since, lead);
-    const Reason reason = window.assumed && crossed == 0 ? Reason::clock_uncertain : Reason::packets_rewritten;
-    for (Packet& packet : packets) {
-      if (packet.fate == Fate::missing && evidence.may_be_rewritten(packet)) packet.give_up(reason, evidence.seen_by());
-    }
-  }
-  if (sampled) excuse_unproven(window, since, packets);
+void excuse_rewritten(const Window& window, Ledger& ledger, const Blindness* trouble, Reason reason,
+                      std::span<Packet> packets) {
+  if (!ledger.strangers().empty()) Weighing(window, ledger, trouble, reason, packets).run();
 }
 
 }  // namespace sojourn::match

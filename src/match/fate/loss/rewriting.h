@@ -1,16 +1,17 @@
 // Tells loss from rewriting.
 //
-// Loss leaves unmatched records at the near stage only. A NAT, a tunnel or a firewall that changes hashed bytes leaves
-// about as many at the far stage, and so do clocks that are further apart than believed. A path can carry both kinds
-// at once, so the comparison is made flow by flow as far as the flows can be related.
+// A NAT, a tunnel or a firewall that changes hashed bytes leaves a stranger for each packet that it hides. So strangers
+// are set against the missing packets that they could be, closest kin first. Where the two come in like numbers, nobody
+// can say which is which, and all are unknown. Any other stranger accounts for one packet at most.
 #pragma once
 
-#include "match/fate/packet.h"
+#include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
 
-/// Makes unknown the missing packets that may have arrived as strangers. On the axis, a packet may arrive up to `lead`
-/// before it left. `crossed` is how many matched, of a sample of 32 or more.
-void excuse_rewritten(Window& window, Time lead, size_t crossed, std::span<Packet> packets);
+/// Makes unknown the missing packets that may have arrived as strangers. That is for `reason`, unless the near stage
+/// had some `trouble`, which may be why they are strangers.
+void excuse_rewritten(const Window& window, Ledger& ledger, const Blindness* trouble, Reason reason,
+                      std::span<Packet> packets);
 
 }  // namespace sojourn::match

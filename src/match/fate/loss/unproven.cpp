@@ -1,7 +1,5 @@
 #include "match/fate/loss/unproven.h"
 
-#include <algorithm>
-
 #include "match/fate/spells.h"
 
 namespace sojourn::match {
@@ -10,83 +8,58 @@ namespace {
 /// A rewrite leaves this many packets missing and no stranger under once in 100,000 times.
 constexpr size_t enough_for_a_stranger = 16;
 
-/// Some devices rewrite TCP alone, but none spares it. So only TCP speaks for TCP, and any packet for the rest.
-class Kind {
- public:
-  Kind(const Window& window, bool only_tcp) : window_(window), track_(*window.route.track), only_tcp_(only_tcp) {}
-
-  [[nodiscard]] bool is_suspect(const Packet& packet) const {
-    return packet.fate == Fate::missing && is_tcp(*packet.group) == only_tcp_ && had_frames(due_slots(*packet.sent));
+/// Of the slots in which a packet was due: how many there are, and in how many the far stage lists only some packets.
+std::pair<Slot, Slot> unlisted_slots(const Window& window, Time sent) {
+  const Slot first = slot_holding(sent - window.slack - in_micros(packet::lane_frame_gap));
+  const Slot last = slot_holding(sent + window.slack + usual_longest_delay);
+  const SlotRange due{std::max(first, window.slots.begin), std::min(last + 1, window.slots.end)};
+  Slot unlisted = 0;
+  for (Slot slot = due.begin; slot < due.end; ++slot) {
+    const auto lists_some = [](const Block& block) { return block.evidence.witness_zero_bits != 0; };
+    unlisted += std::ranges::any_of(window.route.track->blocks(window.to, {slot, slot + 1}), lists_some) ? 1 : 0;
   }
+  return {due.end - due.begin, unlisted};
+}
 
-  [[nodiscard]] bool has_a_match(SlotRange slots) const {
-    return std::ranges::any_of(track_.blocks(window_.to, slots), [&](const Block& block) {
+/// Some devices rewrite TCP alone, but none spares it. So only TCP speaks for TCP, and any packet for the rest.
+void excuse_kind(Window& window, bool only_tcp, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+  const Track& track = *window.route.track;
+  const auto speaks = [&](const FlowKey& flow) { return !only_tcp || flow.proto == tcp; };
+  const auto has_a_match = [&](SlotRange slots) {
+    return std::ranges::any_of(track.blocks(window.to, slots), [&](const Block& block) {
       return std::ranges::any_of(block.groups, [&](const Group* group) {
-        return !group->within(window_.from, slots).empty() && holds(*group);
+        return !group->within(window.from, slots).empty() && speaks(track.flow(group->flow));
       });
     });
+  };
+  const auto is_suspect = [&](const Packet& packet) {
+    return packet.fate == Fate::missing && (track.flow(packet.group->flow).proto == tcp) == only_tcp &&
+           unlisted_slots(window, packet.sent->at()).second > 0;
+  };
+  if (has_a_match(window.slots) || std::ranges::none_of(packets, is_suspect)) return;
+  const auto crossed = [&](const Account& account) { return speaks(account.flow) && !account.trail.matched.empty(); };
+  // At the edge of an outage, most missing packets really are lost.
+  const Spells blind(window.blindness(window.to, window.slots));
+  const auto could_show = [&](const Loose& packet) {
+    const auto [due, unlisted] = unlisted_slots(window, packet.at);
+    return speaks(packet.account->flow) && unlisted == due &&
+           blind.find(packet.at, packet.at + usual_longest_delay) == nullptr;
+  };
+  if (std::ranges::any_of(ledger().accounts(), crossed) ||
+      std::cmp_greater_equal(std::ranges::count_if(ledger().missing(), could_show), enough_for_a_stranger) ||
+      !window.require_deep(track, window.from) || !window.require_deep(track, window.to) ||
+      has_a_match(window.deep_slots()))
+    return;
+  for (Packet& packet : packets) {
+    if (is_suspect(packet)) packet.give_up(Reason::packets_rewritten, window.route.stages[window.to]);
   }
-
-  /// Of a kind that has no match. Twins are kept or passed over together, so they count once.
-  [[nodiscard]] bool would_leave_a_stranger(SlotRange sent_in) const {
-    const Spells blind(window_.blindness(window_.to, window_.slots));
-    size_t missing = 0;
-    for (const Block& block : track_.blocks(window_.from, sent_in)) {
-      for (const Group* group : block.groups) {
-        const Sighting& sent = group->within(window_.from, sent_in).front();
-        const bool is_first = sent.slot == block.slot && sent.node == block.node;
-        if (!is_first || sent.watch_only || !holds(*group) || !had_frames_throughout(due_slots(sent))) continue;
-        missing += blind.find(sent.at(), sent.at() + usual_longest_delay) == nullptr ? 1 : 0;
-        if (missing == enough_for_a_stranger) return true;
-      }
-    }
-    return false;
-  }
-
- private:
-  [[nodiscard]] bool is_tcp(const Group& group) const { return track_.flow(group.flow).proto == tcp; }
-  [[nodiscard]] bool holds(const Group& group) const { return !only_tcp_ || is_tcp(group); }
-
-  /// Where the far stage would have noted the packet's frame.
-  [[nodiscard]] SlotRange due_slots(const Sighting& sent) const {
-    const Slot first = slot_holding(sent.at() - window_.slack - in_micros(packet::lane_frame_gap));
-    const Slot last = slot_holding(sent.at() + window_.slack + usual_longest_delay);
-    return {std::max(first, window_.slots.begin), std::min(last + 1, window_.slots.end)};
-  }
-
-  /// A probe gives a slice, even an empty one, for a slot in which it saw frames.
-  [[nodiscard]] bool had_frames(SlotRange slots) const { return !track_.blocks(window_.to, slots).empty(); }
-
-  /// At the edge of an outage, most missing packets really are lost.
-  [[nodiscard]] bool had_frames_throughout(SlotRange slots) const {
-    for (Slot slot = slots.begin; slot < slots.end; ++slot) {
-      if (!had_frames({slot, slot + 1})) return false;
-    }
-    return true;
-  }
-
-  const Window& window_;
-  const Track& track_;
-  bool only_tcp_;
-};
+}
 
 }  // namespace
 
-void excuse_unproven(Window& window, Slot since, std::span<Packet> packets) {
-  for (const bool only_tcp : {true, false}) {
-    const Kind kind(window, only_tcp);
-    const auto is_suspect = [&](const Packet& packet) { return kind.is_suspect(packet); };
-    if (std::ranges::none_of(packets, is_suspect) || kind.has_a_match(window.slots) ||
-        kind.would_leave_a_stranger({std::max(since, window.slots.begin), window.slots.end}))
-      continue;
-    const Track& track = *window.route.track;
-    if (!window.require_deep(track, window.from) || !window.require_deep(track, window.to) ||
-        kind.has_a_match(window.deep_slots()))
-      continue;
-    for (Packet& packet : packets) {
-      if (is_suspect(packet)) packet.give_up(Reason::packets_rewritten, window.route.stages[window.to]);
-    }
-  }
+void excuse_unproven(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+  if (window.route.network->one_in == 1) return;
+  for (const bool only_tcp : {true, false}) excuse_kind(window, only_tcp, ledger, packets);
 }
 
 }  // namespace sojourn::match

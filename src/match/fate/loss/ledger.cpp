@@ -1,0 +1,208 @@
+#include "match/fate/loss/ledger.h"
+
+#include "match/fate/strangers.h"
+
+namespace sojourn::match {
+namespace {
+
+/// With more records than this, flows would share tags, and witnesses would add little.
+constexpr size_t most_quiet_records = 512;
+constexpr uint64_t first_untagged_name = 1 << 16;
+
+bool is_quiet(const Stretch& stretch) {
+  const auto near = stretch.track.blocks(stretch.from, stretch.slots);
+  const auto far = stretch.track.blocks(stretch.to, stretch.slots);
+  const auto has_witnesses = [](const Block& block) { return !block.evidence.witnesses.empty(); };
+  return records_in(near) + records_in(far) <= most_quiet_records && std::ranges::any_of(far, has_witnesses);
+}
+
+/// Both stages list every witness whose id is below this.
+uint64_t bar_of(const Stretch& stretch) {
+  uint64_t bar = uint64_t{1} << 32;
+  for (const Stage stage : {stretch.from, stretch.to}) {
+    for (const Block& block : stretch.track.blocks(stage, stretch.slots))
+      bar = std::min(bar, uint64_t{1} << 32 >> block.evidence.witness_zero_bits.value_or(33));
+  }
+  return bar;
+}
+
+struct Seen {
+  const batch::Witness* witness;
+  Time at;
+  Node node;
+};
+using Witnesses = boost::unordered_flat_map<std::pair<uint32_t, uint16_t>, Seen>;
+
+/// The first sighting of each.
+Witnesses witnesses_at(const Track& track, Stage stage, SlotRange slots) {
+  Witnesses witnesses;
+  for (const Block& block : track.blocks(stage, slots)) {
+    for (const batch::Witness& witness : block.evidence.witnesses)
+      witnesses.try_emplace({witness.id, witness.flow}, &witness, time_of(block.slot) + witness.offset_us, block.node);
+  }
+  return witnesses;
+}
+
+/// The far witnesses that no near one in `sent_in` accounts for.
+std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in) {
+  const Witnesses sent = witnesses_at(stretch.track, stretch.from, sent_in);
+  const uint64_t bar = bar_of(stretch);
+  // One that comes as the window begins left before it, perhaps unlisted. As it ends, one may seem not to have left.
+  const SlotRange seen_in{stretch.slots.begin + 3, slot_holding(time_of(sent_in.end) - stretch.slack - copy_spacing)};
+  std::vector<Seen> strangers;
+  for (const auto& [id, seen] : witnesses_at(stretch.track, stretch.to, seen_in)) {
+    if (id.first < bar && !sent.contains(id)) strangers.push_back(seen);
+  }
+  return strangers;
+}
+
+void put_in_order(std::vector<Loose>& packets) {
+  std::ranges::sort(packets, {}, [](const Loose& packet) {
+    return std::tuple(packet.at, packet.node, hash_value(packet.account->flow), packet.account->server);
+  });
+}
+
+}  // namespace
+
+bool Ledger::may_have_strangers(Window& window, const Stretch& stretch, SlotRange seen_in, Time lead) {
+  return !Strangers(window, stretch, seen_in, lead).seem_none() ||
+         (is_quiet(stretch) && !strange_witnesses(stretch, stretch.slots).empty());
+}
+
+Ledger::Ledger(Window& window, const Stretch& stretch, Time lead)
+    : window_(window), stretch_(stretch), quiet_(is_quiet(stretch)) {
+  enter_records(lead);
+  if (quiet_) enter_witnesses();
+  close();
+}
+
+Account& Ledger::open(FlowId flow) {
+  const uint64_t name = quiet_ ? tagged_name(stretch_.track.flow(flow)) : first_untagged_name + flow;
+  Account*& account = by_name_[name];
+  if (account != nullptr) return *account;
+  const FlowKey& key = stretch_.track.flow(flow);
+  const uint32_t server = quiet_ ? batch::server_tag(key) : end_of(key, packet::Side::destination);
+  return *(account = &accounts_.emplace_back(key, true, name, server));
+}
+
+Account& Ledger::open(const batch::Witness& witness) {
+  Account*& account = by_name_[witness.flow];
+  if (account != nullptr) return *account;
+  const FlowKey key{.proto = witness.is_tcp ? tcp : udp};
+  return *(account = &accounts_.emplace_back(key, false, witness.flow, witness.server));
+}
+
+void Ledger::enter(Account& account, Time sent, Node node, std::optional<Time> arrived, bool counts_if_missing) {
+  if (!arrived) {
+    if (counts_if_missing) missing_.push_back({sent, &account, node});
+    return;
+  }
+  ++matched_;
+  account.trail.matched.push_back(sent);
+  account.trail.nodes |= only(node);
+  const Time delay = *arrived - sent;
+  if (delay <= window_.loss_wait) delays_ = {std::min(delays_.least, delay), std::max(delays_.most, delay)};
+}
+
+/// Reading far back is dear, and a path with a middlebox or a talkative router would do so for ever. Late packets are
+/// few, and come from ordinary flows.
+bool Ledger::may_be_late(std::span<const Account* const> strangers) const {
+  constexpr size_t few = 64;
+  if (strangers.size() > std::max(few, matched_ / like_numbers)) return false;
+  boost::unordered_flat_map<uint64_t, size_t> by_host;
+  for (const Account* account : strangers) ++by_host[account->host()];
+  return std::ranges::any_of(strangers, [&](const Account* account) {
+    return !account->trail.matched.empty() || by_host[account->host()] == 1 || matched_ == 0;
+  });
+}
+
+void Ledger::enter_records(Time lead) {
+  const SlotRange slots = stretch_.slots;
+  for (const Block& block : stretch_.track.blocks(stretch_.from, slots)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const Sighting& sent = group.within(stretch_.from, {block.slot, block.slot + 1}).front();
+      if (sent.node != block.node) return;
+      const auto seen = group.within(stretch_.to, slots);
+      const auto arrival = std::ranges::find_if(seen, [&](auto& far) { return far.at() >= sent.at() - lead; });
+      enter(open(group.flow), sent.at(), sent.node, arrival != seen.end() ? std::optional(arrival->at()) : std::nullopt,
+            stretch_.shedding.keeps(group, sent));
+    });
+  }
+  const Strangers seeming(window_, stretch_, slots, lead);
+  std::vector<Stranger> strangers = seeming.confirmed();
+  std::vector<const Account*> accounts;
+  for (const Stranger& stranger : strangers) accounts.push_back(&open(stranger.group->flow));
+  if (may_be_late(accounts)) strangers = seeming.confirmed(window_.longest_memory());
+  for (const auto& [group, sighting] : strangers) {
+    // Other probes' sightings are copies.
+    if (sighting->node == group->within(stretch_.to, slots).front().node)
+      strangers_.push_back({sighting->at(), &open(group->flow), static_cast<Node>(sighting->node)});
+  }
+}
+
+void Ledger::enter_witnesses() {
+  const Witnesses arrived = witnesses_at(stretch_.track, stretch_.to, stretch_.slots);
+  const uint64_t bar = bar_of(stretch_);
+  for (const auto& [id, sent] : witnesses_at(stretch_.track, stretch_.from, stretch_.slots)) {
+    const auto far = arrived.find(id);
+    enter(open(*sent.witness), sent.at, sent.node, far != arrived.end() ? std::optional(far->second.at) : std::nullopt,
+          id.first < bar);
+  }
+  std::vector<const Account*> accounts;
+  for (const Seen& seen : strange_witnesses(stretch_, stretch_.slots)) accounts.push_back(&open(*seen.witness));
+  if (accounts.empty()) return;
+  const Time memory = may_be_late(accounts) ? window_.longest_memory() : late_memory;
+  if (!window_.require_deep(stretch_.track, stretch_.from, memory)) return;
+  for (const Seen& seen : strange_witnesses(stretch_, window_.deep_slots(memory)))
+    strangers_.push_back({seen.at, &open(*seen.witness), seen.node});
+}
+
+void Ledger::close() {
+  const bool timed = delays_.least <= delays_.most;
+  if (!timed) delays_ = {-window_.slack, window_.loss_wait + window_.slack};
+  // Packets of later seconds that are still on their way are not missing.
+  const Time in_flight = window_.end() - (timed ? delays_.most : 0) - window_.slack;
+  std::erase_if(missing_,
+                [&](const Loose& packet) { return packet.at >= std::max(in_flight, time_of(window_.own_slots.end)); });
+  for (const Loose& packet : missing_) ++by_name_.at(packet.account->name)->trail.missing;
+  for (Account& account : accounts_) std::ranges::sort(account.trail.matched);
+  put_in_order(missing_);
+  put_in_order(strangers_);
+
+  blind_ = Spells(window_.blindness_to_twins(window_.stage_of(stretch_.track, stretch_.from)));
+  for (Loose& stranger : strangers_) {
+    // A slow packet may have left well before the capture began.
+    const auto hides_sender = [&](const Blindness& span) {
+      return span.end > stranger.at - delays_.most - copy_spacing || span.begin <= window_.begin();
+    };
+    const Time latest = stranger.at - std::min(delays_.least, -window_.slack) + batch::witness_step_us;
+    stranger.hidden_by = blind_.find(stranger.at - window_.loss_wait - window_.slack, latest, hides_sender);
+  }
+}
+
+Trails::Trails(const Ledger& ledger, Key key) : key_(key) {
+  for (const Account& account : ledger.accounts()) {
+    Trail& trail = trails_[key(account)];
+    trail.matched.insert(trail.matched.end(), account.trail.matched.begin(), account.trail.matched.end());
+    trail.missing += account.trail.missing;
+    trail.nodes |= account.trail.nodes;
+  }
+  for (auto& [name, trail] : trails_) std::ranges::sort(trail.matched);
+}
+
+bool shows_tcp_edited(const Ledger& ledger) {
+  const Trails hosts(ledger, by_host);
+  const size_t in_place = std::ranges::count_if(ledger.strangers(), [&](const Loose& stranger) {
+    const Trail& host = hosts.of(*stranger.account);
+    return stranger.account->is_tcp() && host.missing > host.matched.size();
+  });
+  return in_place * like_numbers >= ledger.strangers().size();
+}
+
+const Trail& Trails::at(uint64_t key) const {
+  static const Trail none;
+  const auto found = trails_.find(key);
+  return found != trails_.end() ? found->second : none;
+}
+
+}  // namespace sojourn::match

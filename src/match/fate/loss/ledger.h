@@ -1,0 +1,129 @@
+// The account of one stretch over the window: what crossed, what went missing, and what came from nowhere. Packets are
+// conserved, so every reason for a missing packet other than loss shows as some pattern in these three.
+#pragma once
+
+#include <deque>
+
+#include "match/fate/lone.h"
+#include "match/fate/spells.h"
+
+namespace sojourn::match {
+
+/// Fewer strangers than this in a window may be strays: a router's own packets, or very late ones.
+inline constexpr size_t more_than_strays = 6;
+/// What one end counts is like what the other does if it is within this factor, since there is real loss as well.
+inline constexpr size_t like_numbers = 4;
+/// A packet that cannot be timed is taken to need no longer than this, or twice as long as those that can.
+inline constexpr Time usual_longest_delay = 400'000;
+
+/// How some packets fared.
+struct Trail {
+  std::vector<Time> matched;  ///< When they left, in order.
+  size_t missing = 0;
+  NodeSet nodes = 0;  ///< Where the matched ones left.
+
+  [[nodiscard]] size_t matched_within(Time from, Time to) const {
+    return std::max(std::ranges::upper_bound(matched, to) - std::ranges::lower_bound(matched, from), ptrdiff_t{0});
+  }
+  [[nodiscard]] bool matched_before(Time time) const { return !matched.empty() && matched.front() < time; }
+  [[nodiscard]] bool matched_after(Time time) const { return !matched.empty() && matched.back() > time; }
+};
+
+struct Account {
+  FlowKey flow;  ///< For a flow that has only witnesses, just the protocol.
+  bool has_addresses = false;
+  uint64_t name = 0;    ///< Differs from flow to flow.
+  uint32_t server = 0;  ///< The destination's end, which a NAT of the source leaves alone.
+  Trail trail;
+
+  [[nodiscard]] bool is_tcp() const { return flow.proto == tcp; }
+  [[nodiscard]] bool is_icmp() const { return flow.proto == 1 || flow.proto == 58; }
+  /// Some devices rewrite TCP alone, so a host's other packets say nothing of it.
+  [[nodiscard]] uint64_t host() const {
+    return has_addresses ? boost::hash_value(std::pair(flow.src, is_tcp())) : name;
+  }
+};
+
+/// A packet that only one of the two stages saw.
+struct Loose {
+  Time at = 0;
+  const Account* account = nullptr;
+  Node node = 0;
+  /// For a stranger, a spell in which the first stage says that it was blind, and so may have missed it leaving.
+  const Blindness* hidden_by = nullptr;
+};
+
+class Ledger {
+ public:
+  /// Reads every record of the first stage. If there are strangers, its deep slots are required. On the axis, a packet
+  /// may arrive up to `lead` before it left.
+  Ledger(Window& window, const Stretch& stretch, Time lead);
+  Ledger(const Ledger&) = delete;
+  Ledger& operator=(const Ledger&) = delete;
+
+  /// False if a ledger would have no stranger in `seen_in`. It costs far less.
+  [[nodiscard]] static bool may_have_strangers(Window& window, const Stretch& stretch, SlotRange seen_in, Time lead);
+
+  [[nodiscard]] const std::deque<Account>& accounts() const { return accounts_; }
+  [[nodiscard]] const Account& account_of(FlowId flow) { return open(flow); }
+  /// What its account would be called, if the direction is quiet. Otherwise a name that no account has.
+  [[nodiscard]] static uint64_t tagged_name(const FlowKey& flow) { return batch::flow_tag(flow); }
+  [[nodiscard]] size_t matched() const { return matched_; }
+  // Both in order of time.
+  [[nodiscard]] std::span<const Loose> missing() const { return missing_; }
+  [[nodiscard]] std::span<const Loose> strangers() const { return strangers_; }
+  /// Of the packets that matched within the loss wait, or all that is possible if none did.
+  [[nodiscard]] DelayRange delays() const { return delays_; }
+
+ private:
+  Account& open(FlowId flow);
+  Account& open(const batch::Witness& witness);
+  void enter(Account& account, Time sent, Node node, std::optional<Time> arrived, bool counts_if_missing);
+  void enter_records(Time lead);
+  void enter_witnesses();
+  [[nodiscard]] bool may_be_late(std::span<const Account* const> strangers) const;
+  void close();
+
+  Window& window_;
+  Stretch stretch_;
+  bool quiet_;  // Witnesses are entered too, and so flows go by their tags.
+  Spells blind_;
+  std::deque<Account> accounts_;
+  boost::unordered_flat_map<uint64_t, Account*> by_name_;
+  size_t matched_ = 0;
+  std::vector<Loose> missing_;
+  std::vector<Loose> strangers_;
+  DelayRange delays_{INT64_MAX, INT64_MIN};
+};
+
+/// A ledger's trails, summed over the flows that have the same key.
+class Trails {
+ public:
+  using Key = uint64_t (*)(const Account&);
+
+  Trails(const Ledger& ledger, Key key);
+
+  [[nodiscard]] const Trail& at(uint64_t key) const;
+  [[nodiscard]] const Trail& of(const Account& account) const { return at(key_(account)); }
+
+ private:
+  Key key_;
+  boost::unordered_flat_map<uint64_t, Trail> trails_;
+};
+
+inline uint64_t by_host(const Account& account) { return account.host(); }
+inline uint64_t all_together(const Account& /*account*/) { return 0; }
+
+/// Whether the strangers come from hosts whose own TCP packets go missing: something edits them and keeps the
+/// addresses.
+[[nodiscard]] bool shows_tcp_edited(const Ledger& ledger);
+
+/// Of some packets in order of time, those from `from` to `to`.
+template <typename Range>
+auto between(Range&& packets, Time from, Time to) {
+  const auto at = [](const auto& packet) { return packet.at; };
+  const auto first = std::ranges::lower_bound(packets, from, {}, at);
+  return std::span(first, std::ranges::upper_bound(first, packets.end(), to, {}, at));
+}
+
+}  // namespace sojourn::match
