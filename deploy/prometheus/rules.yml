@@ -2,68 +2,153 @@
 groups:
   - name: sojourn-paths
     rules:
-      # end_to_end is left out, because it would repeat the alert of the segment to blame.
+      # increase() counts from a series' first sample, and a path's series often begins with the very burst that matters.
+      # So a series that is under 5 minutes old counts whole, unless it is only Prometheus that has just met it.
+      - record: instance:sojourn_newly_scraped:bool
+        expr: sojourn_collector_uptime_seconds > 600 unless sojourn_collector_uptime_seconds offset 5m
       - record: path:sojourn_lost_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier)
-          (increase(sojourn_path_lost_packets_total{segment!="end_to_end"}[5m]))
-      - record: path:sojourn_decided_packets:increase5m
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_lost_packets_total unless sojourn_path_lost_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_lost_packets_total[5m]))
+      - record: path:sojourn_delivered_packets:increase5m
         expr: >
-          path:sojourn_lost_packets:increase5m
-          + sum by (src_site, dst_site, segment, carrier) (increase(sojourn_path_delivered_packets_total[5m]))
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_delivered_packets_total unless sojourn_path_delivered_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_delivered_packets_total[5m]))
       - record: path:sojourn_unknown_packets:increase5m
         expr: >
-          sum by (src_site, dst_site, segment, carrier)
-          (increase(sojourn_path_unknown_packets_total{segment!="end_to_end"}[5m]))
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_unknown_packets_total unless sojourn_path_unknown_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_unknown_packets_total[5m]))
+      - record: path:sojourn_estimated_lost_packets:increase5m
+        expr: >
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_estimated_lost_packets_total unless sojourn_path_estimated_lost_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_estimated_lost_packets_total[5m]))
+      - record: path:sojourn_estimated_delivered_packets:increase5m
+        expr: >
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_estimated_delivered_packets_total unless sojourn_path_estimated_delivered_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_estimated_delivered_packets_total[5m]))
+      - record: path:sojourn_slow_packets:increase5m
+        expr: >
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_slow_packets_total unless sojourn_path_slow_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_slow_packets_total[5m]))
+      - record: path:sojourn_bounded_packets:increase5m
+        expr: >
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_bounded_packets_total unless sojourn_path_bounded_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_bounded_packets_total[5m]))
+      - record: path:sojourn_unavailable_seconds:increase5m
+        expr: >
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_unavailable_seconds_total unless sojourn_path_unavailable_seconds_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_unavailable_seconds_total[5m]))
+      - record: path:sojourn_decided_packets:increase5m
+        expr: path:sojourn_lost_packets:increase5m + path:sojourn_delivered_packets:increase5m
+      - record: path:sojourn_sent_packets:increase5m
+        expr: >
+          path:sojourn_decided_packets:increase5m + path:sojourn_unknown_packets:increase5m
+          or path:sojourn_decided_packets:increase5m
+      # Collectors up to 0.3.0 give only counts of samples.
+      - record: path:sojourn_weighed_lost:increase5m
+        expr: path:sojourn_estimated_lost_packets:increase5m or path:sojourn_lost_packets:increase5m
+      - record: path:sojourn_weighed_decided:increase5m
+        expr: >
+          path:sojourn_estimated_lost_packets:increase5m + path:sojourn_estimated_delivered_packets:increase5m
+          or path:sojourn_decided_packets:increase5m
+      # end_to_end answers only for loss that no other segment shows, such as that inside a tunnel.
+      - record: path:sojourn_loss:ratio5m
+        expr: >
+          (
+            clamp_min(
+              path:sojourn_weighed_lost:increase5m{segment="end_to_end"} - on (src_site, dst_site) group_left
+                sum by (src_site, dst_site) (path:sojourn_weighed_lost:increase5m{segment!="end_to_end"}), 0)
+            or path:sojourn_weighed_lost:increase5m
+          ) / (path:sojourn_weighed_decided:increase5m > 0)
       # The threshold from the network file, or else 1%.
       - record: path:sojourn_max_loss:ratio
         expr: >
           max by (src_site, dst_site, segment, carrier) (last_over_time(sojourn_path_max_loss_ratio[10m]))
+          or (
+            path:sojourn_decided_packets:increase5m{segment="end_to_end"} * 0 + on (src_site, dst_site) group_left
+              max by (src_site, dst_site) (last_over_time(sojourn_path_max_loss_ratio[10m]))
+          )
           or (path:sojourn_decided_packets:increase5m * 0 + 0.01)
       - record: site:sojourn_probe_trouble:bool
         expr: min by (site) (max by (site, probe) (sojourn_cluster_probe_reporting)) == 0
           or min by (site) (min_over_time(sojourn_cluster_probe_capture_healthy[5m])) == 0
 
-      # The second half keeps the alert until packets show that the loss has ended. Unknown and silence do not.
-      # Its last part is for a large network, where a path that has no packets of its own is back in its pool.
-      - alert: SojournPathLoss
+      # Senders back off in an outage and lose few packets, so its time counts too.
+      - record: path:sojourn_lossy:bool
+        expr: >
+          (path:sojourn_loss:ratio5m > path:sojourn_max_loss:ratio and path:sojourn_lost_packets:increase5m >= 10)
+          or (path:sojourn_unavailable_seconds:increase5m >= 5) / 300 > path:sojourn_max_loss:ratio
+      - record: path:sojourn_mended:bool
+        expr: >
+          path:sojourn_loss:ratio5m <= path:sojourn_max_loss:ratio / 2
+          and path:sojourn_decided_packets:increase5m >= 20
+          and path:sojourn_unknown_packets:increase5m < path:sojourn_decided_packets:increase5m / 10
+      - record: path:sojourn_loss_alert:bool
+        expr: max by (src_site, dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+      # Traffic has left a path that has no packets while another carrier or the path's pool has some, or that has had
+      # none for half an hour. A silence that is the monitor's own fault does not count.
+      - record: path:sojourn_deserted:bool
         expr: >
           (
-            path:sojourn_lost_packets:increase5m / path:sojourn_decided_packets:increase5m
-              > path:sojourn_max_loss:ratio
-            and path:sojourn_lost_packets:increase5m >= 10
-          ) or (
-            max by (src_site, dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
-            unless (
-              path:sojourn_lost_packets:increase5m / path:sojourn_decided_packets:increase5m
-                <= path:sojourn_max_loss:ratio / 2
-              and path:sojourn_decided_packets:increase5m >= 20
-              and path:sojourn_unknown_packets:increase5m < path:sojourn_decided_packets:increase5m / 10
-            )
-            unless (
-              max by (src_site, dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss"})
+            (path:sojourn_loss_alert:bool unless path:sojourn_sent_packets:increase5m > 0) and (
+              path:sojourn_loss_alert:bool
+                and on (src_site, dst_site, segment) path:sojourn_decided_packets:increase5m > 0
+              or path:sojourn_loss_alert:bool
                 and on (src_site, segment, carrier) path:sojourn_decided_packets:increase5m{dst_site=""} > 0
-                unless path:sojourn_decided_packets:increase5m + path:sojourn_unknown_packets:increase5m > 0
+              or path:sojourn_loss_alert:bool unless max_over_time(path:sojourn_sent_packets:increase5m[25m]) > 0
             )
           )
+          unless on (src_site) label_replace(site:sojourn_probe_trouble:bool, "src_site", "$1", "site", "(.*)")
+          unless on (dst_site) label_replace(site:sojourn_probe_trouble:bool, "dst_site", "$1", "site", "(.*)")
+          unless on () (absent(sojourn_collector_ready == 1) and absent(path:sojourn_sent_packets:increase5m))
+          unless on () max(sojourn_collector_reaches_etcd) == 0
+
+      # It lasts until packets show that the loss has ended, or traffic has left. Unknown packets show neither.
+      - alert: SojournPathLoss
+        expr: >
+          path:sojourn_lossy:bool
+          or (path:sojourn_loss_alert:bool unless path:sojourn_mended:bool unless path:sojourn_deserted:bool)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Loss from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }} in the {{ $labels.segment }} segment"
+          summary: >-
+            Loss from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }} in the {{ $labels.segment }}
+            segment{{ with $labels.carrier }}, on {{ . }}{{ end }}
 
       # The 99th percentile is above the threshold exactly when over 1% of packets are.
       - alert: SojournPathDelay
         expr: >
-          sum by (src_site, dst_site, carrier) (increase(sojourn_path_slow_packets_total[5m]))
-            / (sum by (src_site, dst_site, carrier) (increase(sojourn_path_bounded_packets_total[5m])) >= 100) > 0.01
+          sum without (segment) (
+            path:sojourn_slow_packets:increase5m / (path:sojourn_bounded_packets:increase5m >= 100) > 0.01
+            unless path:sojourn_delivered_packets:increase5m < 100)
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Delay from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }} is above its threshold"
+          summary: >-
+            Delay from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }}{{ with $labels.carrier }}
+            on {{ . }}{{ end }} is above its threshold
 
+      # end_to_end would repeat the alert of another segment.
       - alert: SojournPathUnknown
         expr: >
-          (path:sojourn_unknown_packets:increase5m >= 100) > path:sojourn_decided_packets:increase5m / 4
+          (path:sojourn_unknown_packets:increase5m{segment!="end_to_end"} >= 100)
+            > path:sojourn_decided_packets:increase5m / 4
           unless on (src_site) label_replace(site:sojourn_probe_trouble:bool, "src_site", "$1", "site", "(.*)")
           unless on (dst_site) label_replace(site:sojourn_probe_trouble:bool, "dst_site", "$1", "site", "(.*)")
         for: 10m

@@ -132,3 +132,100 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, collector: c1}
             exp_annotations: {summary: A certificate of c1 expires within 30 days}
+
+  - name: a series that begins with its burst fires, unless Prometheus has only just met an old collector
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}', values: _x10 400x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}', values: _x10 600+100x10}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}', values: _x10 0x10}
+      - {series: 'sojourn_collector_uptime_seconds{instance="c1"}', values: 9000+60x20}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="wan",instance="c2"}', values: _x10 400x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="wan",instance="c2"}', values: _x10 600+100x10}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="c",segment="wan",instance="c2"}', values: _x10 0x10}
+      - {series: 'sojourn_collector_uptime_seconds{instance="c2"}', values: _x10 9000+60x10}
+    promql_expr_test:
+      - expr: count by (dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{dst_site="b",segment="wan"}', value: 1}
+
+  - name: a loss alert names its carrier, and ends once traffic has left it
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+50x10 500x60}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+950x10 9500x60}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0x70}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Red"}', values: 0x70}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Red"}', values: 0x10 0+1000x60}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Red"}', values: 0x70}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: 0+50x10 500x60}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: 0+950x10 9500x60}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{dst_site="c",segment="wan",carrier="Blue"}', value: 1}
+      - expr: count by (dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+        eval_time: 45m
+        exp_samples: []
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: c, segment: wan, carrier: Blue}
+            exp_annotations: {summary: 'Loss from a to c in the wan segment, on Blue'}
+
+  - name: a dead probe's silence does not end a loss alert
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+50x10 500x60}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+950x10 9500x60}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x70}
+      - {series: 'sojourn_cluster_probe_reporting{probe="b1",site="b"}', values: 1x10 0x60}
+    promql_expr_test:
+      - expr: count by (dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{dst_site="b",segment="wan"}', value: 1}
+
+  - name: end_to_end fires only for loss that no other segment shows
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0x70}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0+50x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0+1950x10}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0x70}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: 0+50x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: 0+950x10}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="c",segment="wan",carrier="Blue"}', values: 0x70}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="end_to_end"}', values: 0+50x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="end_to_end"}', values: 0+950x10}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="c",segment="end_to_end"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{dst_site="b",segment="end_to_end"}', value: 1}
+          - {labels: '{dst_site="c",segment="wan",carrier="Blue"}', value: 1}
+
+  - name: samples are weighed by their rate, and an outage counts by its time
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+20x10}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+1170x10}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x70}
+      - {series: 'sojourn_path_estimated_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+20x10}
+      - {series: 'sojourn_path_estimated_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+3980x10}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="wan"}', values: 0x7 7x3}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="wan"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="c",segment="wan"}', values: 0x70}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="c",segment="wan"}', values: 0x7 13x3}
+    promql_expr_test:
+      - expr: count by (dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{dst_site="c",segment="wan"}', value: 1}

@@ -47,7 +47,7 @@ struct Mesh {
                  *overview.network);
   }
 
-  [[nodiscard]] SlaReport report() const { return make_report(query, answer, *overview.network); }
+  [[nodiscard]] SlaReport report() const { return make_report({query, {}, {{0, overview.network}}}, answer); }
 
   results::Query query{.segment = results::Segment::wan};
   results::Answer answer;
@@ -65,7 +65,7 @@ const bool registered = [] {
       {"paths", [](const Mesh& mesh) { return write_page(mesh.answer, {}); }},
       {"matrix", [](const Mesh& mesh) { return matrix_json(mesh.query, mesh.answer, *mesh.overview.network); }},
       {"status", [](const Mesh& mesh) { return status_json(mesh.overview.status); }},
-      {"metrics", [](const Mesh& mesh) { return metrics_text(mesh.overview, mesh.counters.series()); }},
+      {"metrics", [](const Mesh& mesh) { return metrics_text(mesh.overview, mesh.counters.series(), 1s); }},
       {"report_csv", [](const Mesh& mesh) { return report_csv(mesh.report()); }},
       {"report_html", [](const Mesh& mesh) { return report_html(mesh.report()); }}};
   for (const auto& [name, write] : answers) {

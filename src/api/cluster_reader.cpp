@@ -40,9 +40,11 @@ ClusterReader::ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& s
     : loop_(loop),
       service_loop_(service_loop),
       service_(service),
-      network_(loop, 250ms, 1s,
+      history_(loop, 250ms, 1s,
                [this](auto done) {
-                 service_loop_.post([this, done = back_here(std::move(done))] { done(service_.network()); });
+                 service_loop_.post([this, done = back_here(std::move(done))] {
+                   done(std::make_shared<const config::History>(service_.history()));
+                 });
                }),
       overview_(loop, 250ms, 250ms, std::bind_front(&ClusterReader::fresh_overview, this)) {}
 

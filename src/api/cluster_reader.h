@@ -11,6 +11,8 @@
 
 namespace sojourn::api {
 
+using HistoryPtr = std::shared_ptr<const config::History>;
+
 struct Overview {
   cluster::Status status;
   cluster::CollectorView self;
@@ -46,7 +48,7 @@ class ClusterReader {
                        results::Answer so_far = {});
 
   void self(std::function<void(cluster::CollectorView)> done);
-  void network(SharedAnswer<config::NetworkPtr>::Done done) { network_.get(std::move(done)); }
+  void history(SharedAnswer<HistoryPtr>::Done done) { history_.get(std::move(done)); }
   void overview(SharedAnswer<std::shared_ptr<const Overview>>::Done done) { overview_.get(std::move(done)); }
   /// Made after this call, where overview() may give one from a moment ago.
   void fresh_overview(std::function<void(std::shared_ptr<const Overview>)> done);
@@ -79,7 +81,7 @@ class ClusterReader {
   std::array<Queue, 3> queues_{{{8}, {8}, {2}}};
   /// A turn may end as the loop's unfinished work is destroyed, after this reader.
   std::shared_ptr<ClusterReader*> alive_ = std::make_shared<ClusterReader*>(this);
-  SharedAnswer<config::NetworkPtr> network_;
+  SharedAnswer<HistoryPtr> history_;
   SharedAnswer<std::shared_ptr<const Overview>> overview_;
 };
 

@@ -49,6 +49,7 @@ class FakeService final : public cluster::Service {
   void status(std::function<void(cluster::Status)> done) override { done(state); }
   [[nodiscard]] cluster::CollectorView self() const override { return view; }
   [[nodiscard]] config::NetworkPtr network() const override { return network_; }
+  [[nodiscard]] config::History history() const override { return {{0, network_}}; }
   void watch_commits(cluster::CommitEvents given) override { events = std::move(given); }
 
   Nanos latency = 2ms;

@@ -108,8 +108,14 @@ void add_path(Exposition& out, const PathCounters::Series& path, const config::N
   add("path_delivered_packets_total", "Sampled packets finally delivered.", totals.delivered);
   add("path_lost_packets_total", "Sampled packets finally lost.", totals.lost);
   add("path_unknown_packets_total", "Sampled packets whose fate is unknown.", totals.unknown);
+  add("path_estimated_delivered_packets_total", "All packets delivered: samples weighed by their rate.",
+      totals.estimated_delivered);
+  add("path_estimated_lost_packets_total", "All packets lost: samples weighed by their rate.", totals.estimated_lost);
+  add("path_estimated_unknown_packets_total", "All packets of unknown fate: samples weighed by their rate.",
+      totals.estimated_unknown);
   if (path.segment != results::Segment::wan) return;
-  add("path_timed_packets_total", "Packets with a measured delay.", totals.timed);
+  add("path_unavailable_seconds_total", "The time in outages.", totals.unavailable_seconds);
+  add("path_timed_packets_total", "Packets with a measured delay, weighed by their rate.", totals.timed);
   add("path_variation_seconds_total", "Timed packets' delay above their second's minimum.", totals.variation_us / 1e6);
   add("path_degraded_packets_total", "Timed packets whose error bound exceeds 200 microseconds.", totals.degraded);
   add("path_bounded_packets_total", "Timed packets with a finite error bound.", totals.bounded);
@@ -126,8 +132,10 @@ void add_path(Exposition& out, const PathCounters::Series& path, const config::N
 
 }  // namespace
 
-std::string metrics_text(const Overview& overview, std::vector<PathCounters::Series> paths) {
+std::string metrics_text(const Overview& overview, std::vector<PathCounters::Series> paths, Nanos uptime) {
   Exposition out;
+  out.add("collector_uptime_seconds", "For how long its counters have run.", {{"collector", overview.self.name}},
+          in_seconds(uptime));
   add_collector(out, overview.self);
   add_cluster(out, overview.status);
   for (const cluster::ProbeView& probe : overview.status.probes) add_probe(out, probe);

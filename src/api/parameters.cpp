@@ -6,6 +6,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "config/history.h"
+
 namespace sojourn::api {
 namespace {
 
@@ -174,16 +176,35 @@ results::Query read_filters(Parameters& parameters, results::RowKind kind, const
   return query;
 }
 
-Result<> check_names(const results::Query& query, const config::Network& network) {
-  for (const auto& [parameter, name] : {std::pair("src_site", query.src_site), std::pair("dst_site", query.dst_site)}) {
-    if (name && network.site(config::id_of(*name)) == nullptr) {
-      return fail("{}: the network file has no site named \"{}\"", parameter, *name);
-    }
+Result<> check_names(const results::Query& query, const config::History& history,
+                     const std::optional<std::string>& carrier) {
+  const auto never = [&](const auto& has) {
+    return std::ranges::none_of(history, [&](const config::Version& version) { return has(*version.network); });
+  };
+  for (const auto& named : {std::pair("src_site", query.src_site), std::pair("dst_site", query.dst_site)}) {
+    const std::optional<std::string>& name = named.second;
+    if (name && never([&](const config::Network& network) { return network.site(config::id_of(*name)); }))
+      return fail("{}: the network file has no site named \"{}\"", named.first, *name);
   }
-  if (query.from && network.probe(config::id_of(*query.from)) == nullptr) {
+  if (query.from && never([&](const config::Network& network) { return network.probe(config::id_of(*query.from)); }))
     return fail("from: the network file has no probe named \"{}\"", *query.from);
-  }
+  const auto has_carrier = [&](const config::Network& network) {
+    return !carrier->empty() && std::ranges::count(network.probes, *carrier, &config::Probe::carrier) > 0;
+  };
+  if (carrier && never(has_carrier))
+    return fail("carrier: no probe in the network file has carrier = \"{}\"", *carrier);
   return {};
+}
+
+std::vector<std::string> renamings(const results::Query& query, const config::History& history) {
+  std::vector<std::string> notes;
+  for (const auto& site : {query.src_site, query.dst_site}) {
+    if (!site) continue;
+    for (const std::string& name : config::former_names(history, *site, query.start, query.end))
+      notes.push_back(
+          fmt::format(R"(site "{}" was named "{}" in this period; its rows of that time keep that name)", *site, name));
+  }
+  return notes;
 }
 
 }  // namespace sojourn::api

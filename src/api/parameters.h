@@ -59,7 +59,10 @@ struct Window {
 /// Reads the parameters that choose rows: sites, segment and probe, and for flows their addresses and so on.
 [[nodiscard]] results::Query read_filters(Parameters& parameters, results::RowKind kind,
                                           const config::Network& network);
-/// Fails if the query names a site or probe that the network lacks.
-[[nodiscard]] Result<> check_names(const results::Query& query, const config::Network& network);
+/// Fails if the query names a site or probe, or this is a carrier, that no version of the network file has.
+[[nodiscard]] Result<> check_names(const results::Query& query, const config::History& history,
+                                   const std::optional<std::string>& carrier = {});
+/// For `unavailable`: the other names under which the query's sites have rows in its window.
+[[nodiscard]] std::vector<std::string> renamings(const results::Query& query, const config::History& history);
 
 }  // namespace sojourn::api

@@ -1,5 +1,7 @@
 #include "api/path_counters.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/pfr/core.hpp>
 
@@ -24,19 +26,20 @@ void add_delays(Totals& totals, const match::Entry& entry, const config::Sla* sl
     sum += delay;
     least = std::min(least, delay);
   }
-  totals.timed = delays.size();
-  totals.variation_us = static_cast<double>(sum - std::ssize(delays) * least);
+  const match::Circumstances& given = entry.circumstances.at(entry.path.circumstances);
+  totals.timed = delays.size() * given.one_in;
+  totals.variation_us = static_cast<double>(sum - std::ssize(delays) * least) * given.one_in;
 
-  const std::optional<Nanos> error = entry.circumstances.at(entry.path.circumstances).delay_error;
-  if (!error || *error > clock::degraded_above) totals.degraded = delays.size();
+  const std::optional<Nanos> error = given.delay_error;
+  if (!error || *error > clock::degraded_above) totals.degraded = totals.timed;
   // Prometheus would take a sum that falls for a restart.
   if (!error || sum < 0) return;
-  totals.bounded = delays.size();
-  totals.delay_us = static_cast<double>(sum);
-  totals.error_us = static_cast<double>(delays.size()) * in_micros(*error);
+  totals.bounded = totals.timed;
+  totals.delay_us = static_cast<double>(sum) * given.one_in;
+  totals.error_us = static_cast<double>(totals.bounded) * in_micros(*error);
   if (sla == nullptr || !sla->max_p99_delay) return;
   const int64_t limit_us = (*sla->max_p99_delay + *error) / 1us;
-  totals.slow = std::ranges::count_if(delays, [&](int32_t delay) { return delay > limit_us; });
+  totals.slow = std::ranges::count_if(delays, [&](int32_t delay) { return delay > limit_us; }) * given.one_in;
 }
 
 void add_to(Totals& totals, const Totals& more) {
@@ -45,14 +48,15 @@ void add_to(Totals& totals, const Totals& more) {
 
 }  // namespace
 
-bool PathCounters::is_troubled(const Key& key, Second time, const Totals& added, const config::Sla* sla) {
+bool PathCounters::is_troubled(const Key& key, Second time, const Totals& added, uint32_t one_in,
+                               const config::Sla* sla) {
   const auto debt = [](uint64_t bad, uint64_t all, double alerting_share) {
     return static_cast<double>(bad) - static_cast<double>(all) * alerting_share / 2;
   };
   const uint64_t decided = added.delivered + added.lost;
   const double max_loss = (sla != nullptr ? sla->max_loss_percent : std::nullopt).value_or(1) / 100;
-  const Debts more{debt(added.lost, decided, max_loss), debt(added.unknown, decided + added.unknown, 0.2),
-                   debt(added.slow, added.bounded, 0.01)};
+  const Debts more{added.unavailable_seconds > 0 ? troubling_debt : debt(added.lost, decided, max_loss),
+                   debt(added.unknown, decided + added.unknown, 0.2), debt(added.slow, added.bounded, 0.01) / one_in};
   if (std::ranges::max(more) > 0 || debts_.contains(key)) {
     Debts& debts = debts_[key];
     for (size_t i = 0; i < debts.size(); ++i) debts[i] = std::clamp(debts[i] + more[i], 0.0, troubling_debt);
@@ -71,31 +75,61 @@ void PathCounters::pool_calm_paths(Second time) {
     if (calm) series_.erase(path.first);
     return calm;
   });
+  boost::unordered::erase_if(recent_, [&](const auto& path) { return time - path.second.last_failed > calm_after; });
+}
+
+uint64_t PathCounters::newly_unavailable(Recent& recent, Second time, const match::Counts& counts) {
+  if (std::abs(time - recent.last_failed) > results::longest_silence + 1) {
+    recent.timeline.clear();
+    recent.last_failed = time;
+    recent.counted = 0;
+  }
+  recent.timeline.add(time, {counts.sent(), counts.delivered, counts.lost});
+  if (!results::is_outage(counts.lost, counts.sent())) return 0;
+  recent.last_failed = time;
+  recent.timeline.settle();
+  const uint64_t total = std::max(recent.counted, recent.timeline.availability(time + 1).unavailable);
+  return total - std::exchange(recent.counted, total);
 }
 
 void PathCounters::add(const match::Verdict& verdict, const config::Network& network) {
   if (verdict.time >= next_sweep_) pool_calm_paths(verdict.time);
-  const config::SiteId src = config::id_of(verdict.src_site);
-  const config::SiteId dst = config::id_of(verdict.dst_site);
   for (const match::SegmentVerdict& segment : verdict.segments) {
     if (!segment.settled) continue;
-    for (const match::Entry& entry : segment.entries) {
-      const std::string carrier = network.carrier_of(entry.from);
-      const config::Sla* sla = network.sla(src, dst, carrier);
-      const match::Counts& counts = entry.path.counts;
-      Totals added{counts.delivered, counts.lost, counts.unknown};
-      if (segment.segment == match::Segment::wan) add_delays(added, entry, sla);
-
-      Key key{src, dst, segment.segment, config::id_of(carrier)};
-      const bool pooled = network.sites.size() > most_sites_unpooled &&
-                          !(sla != nullptr && sla->src_site && sla->dst_site) &&
-                          !is_troubled(key, verdict.time, added, sla);
-      if (pooled) std::get<1>(key) = src;
-      const auto [found, is_new] = series_.try_emplace(key);
-      if (is_new) found->second = {verdict.src_site, pooled ? "" : verdict.dst_site, segment.segment, carrier};
-      add_to(found->second.totals, added);
-    }
+    for (const match::Entry& entry : segment.entries) add(verdict, segment.segment, entry, network);
   }
+}
+
+void PathCounters::add(const match::Verdict& verdict, match::Segment segment, const match::Entry& entry,
+                       const config::Network& network) {
+  const config::SiteId src = config::id_of(verdict.src_site);
+  const config::SiteId dst = config::id_of(verdict.dst_site);
+  const std::string carrier = entry.other_carriers.empty()
+                                  ? entry.carrier
+                                  : fmt::format("{} + {}", entry.carrier, fmt::join(entry.other_carriers, " + "));
+  const config::Sla* sla = network.sla(src, dst, carrier);
+  const match::Counts& counts = entry.path.counts;
+  const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
+  Totals added{counts.delivered,
+               counts.lost,
+               counts.unknown,
+               uint64_t{counts.delivered} * one_in,
+               uint64_t{counts.lost} * one_in,
+               uint64_t{counts.unknown} * one_in};
+  if (segment == match::Segment::wan) {
+    add_delays(added, entry, sla);
+    added.unavailable_seconds =
+        newly_unavailable(recent_[{src, dst, segment, config::id_of(entry.from)}], verdict.time, counts);
+  }
+
+  Key key{src, dst, segment, config::id_of(carrier)};
+  const bool pooled = network.sites.size() > most_sites_unpooled &&
+                      !(sla != nullptr && sla->src_site && sla->dst_site) &&
+                      !is_troubled(key, verdict.time, added, one_in, sla);
+  if (pooled) std::get<1>(key) = src;
+  const auto [found, is_new] = series_.try_emplace(key);
+  if (is_new) found->second = {verdict.src_site, pooled ? "" : verdict.dst_site, segment, carrier};
+  add_to(found->second.totals, added);
 }
 
 std::vector<PathCounters::Series> PathCounters::series() const {

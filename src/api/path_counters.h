@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "match/verdict.h"
+#include "results/timeline.h"
 
 namespace sojourn::api {
 
@@ -16,11 +17,14 @@ class PathCounters {
   static constexpr size_t most_sites_unpooled = 50;
   static constexpr size_t most_troubled_paths = 5000;
 
-  /// Those about delay are kept for the wan segment only.
+  /// The first three count samples, and the others weigh each by its rate. Those from `timed` on are for wan only.
   struct Totals {
     uint64_t delivered = 0;
     uint64_t lost = 0;
     uint64_t unknown = 0;
+    uint64_t estimated_delivered = 0;
+    uint64_t estimated_lost = 0;
+    uint64_t estimated_unknown = 0;
     uint64_t timed = 0;
     uint64_t degraded = 0;
     uint64_t slow = 0;     ///< Certainly above the path's threshold for delay.
@@ -28,13 +32,14 @@ class PathCounters {
     double delay_us = 0;
     double error_us = 0;
     double variation_us = 0;
+    uint64_t unavailable_seconds = 0;
   };
 
   struct Series {
     std::string src_site;
     std::string dst_site;  ///< Empty in a pool.
     match::Segment segment{};
-    std::string carrier;
+    std::string carrier;  ///< Such as "Red + Blue" if the path crosses several.
     Totals totals;
   };
 
@@ -49,12 +54,25 @@ class PathCounters {
   /// Lost, unknown and slow packets beyond half of what would raise an alert. Good packets pay them off.
   using Debts = std::array<double, 3>;
 
-  [[nodiscard]] bool is_troubled(const Key& key, Second time, const Totals& added, const config::Sla* sla);
+  /// One probe's latest seconds on one path.
+  struct Recent {
+    results::Timeline timeline;
+    Second last_failed = 0;  ///< Or when the timeline began.
+    uint64_t counted = 0;    ///< Its unavailable seconds so far.
+  };
+
+  void add(const match::Verdict& verdict, match::Segment segment, const match::Entry& entry,
+           const config::Network& network);
+  /// How many seconds this one shows to have been unavailable.
+  [[nodiscard]] static uint64_t newly_unavailable(Recent& recent, Second time, const match::Counts& counts);
+  [[nodiscard]] bool is_troubled(const Key& key, Second time, const Totals& added, uint32_t one_in,
+                                 const config::Sla* sla);
   void pool_calm_paths(Second time);
 
   boost::unordered_flat_map<Key, Series> series_;
   boost::unordered_flat_map<Key, Debts> debts_;
   boost::unordered_flat_map<Key, Second> troubled_at_;
+  boost::unordered_flat_map<Key, Recent> recent_;  ///< With the probe in place of the carrier.
   Second next_sweep_ = 0;
 };
 

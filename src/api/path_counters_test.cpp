@@ -21,7 +21,8 @@ class Pooling : public testing::Test {
   }
 
   void add(Second time, const std::string& dst_site, uint32_t lost) {
-    const match::Entry entry{.from = "p0", .path = {.counts = {.delivered = 1000 - lost, .lost = lost}}};
+    const match::Entry entry{
+        .from = "p0", .path = {.counts = {.delivered = 1000 - lost, .lost = lost}}, .circumstances = {{}}};
     counters.add(
         {.time = time, .src_site = "s0", .dst_site = dst_site, .segments = {{.settled = true, .entries = {entry}}}},
         *network);

@@ -15,8 +15,6 @@ constexpr uint32_t evidence_blocks = 1000;
 constexpr Second usual_rows_window = 60;
 constexpr Second usual_matrix_window = 10;
 constexpr Second usual_report_window = 86'400;
-/// For answers with a row for each path and probe, which the size of the network bounds.
-constexpr uint32_t no_limit = INT32_MAX;
 constexpr size_t most_matrices = 64;
 constexpr double matrix_busy_share = 0.25;
 /// A page of up to this many rows does not queue behind large ones.
@@ -86,13 +84,18 @@ void Routes::render(std::string_view content_type, Write write, std::function<vo
 
 Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service)
     : loop_(loop),
+      started_(service_loop.steady_now()),
       cluster_(loop, service_loop, service),
       stream_(loop, cluster_),
       status_(loop, 100ms, [this] { answer_status(); }),
       metrics_(loop, 250ms, 250ms, [this](auto done) {
         cluster_.overview([this, done](const auto& overview) {
           render(
-              metrics_type, [overview, paths = counters_.series()] { return metrics_text(*overview, paths); }, done);
+              metrics_type,
+              [overview, paths = counters_.series(), uptime = loop_.steady_now() - started_] {
+                return metrics_text(*overview, paths, uptime);
+              },
+              done);
         });
       }) {
   service.watch_commits({.on_final = [this] { loop_.post([this] { stream_.wake(); }); },
@@ -118,10 +121,11 @@ void Routes::handle(const Request& request, const Reply& reply) {
         file ? *file
              : error_response(404, fmt::format("there is no {}; /api/v1/openapi.json lists the routes", request.path)));
   }
-  cluster_.network([this, route = found->second, request, reply](const config::NetworkPtr& network) {
+  cluster_.history([this, route = found->second, request, reply](const HistoryPtr& history) {
+    const config::NetworkPtr& network = history->back().network;
     if (!network) return reply(error_response(503, "this collector is still starting"));
     Parameters parameters(request);
-    const Result<> accepted = (this->*route)({parameters, network, reply});
+    const Result<> accepted = (this->*route)({parameters, network, history, reply});
     if (!accepted) reply(error_response(400, accepted.error().message));
   });
 }
@@ -156,20 +160,27 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
   if (query.step == 0) SOJOURN_TRY(check_one_row(window));
 
   // A name that has left the network file still has its history, so it is a mistake only if nothing is found.
-  const Result<> names = resumed ? Result<>() : check_names(query, *call.network);
-  with_window(window, std::move(query), [this, open_ended, resumed, names, reply = call.reply](results::Query query) {
-    if (open_ended && !resumed && query.step != 0) query.end = last_second;
-    const Cursor place{query.start, query.end};
-    auto respond = [this, names, place](results::Answer answer, std::function<void(Response)> send) {
-      if (!names && answer.rows.empty() && answer.next.empty()) return send(error_response(400, names.error().message));
-      const auto next = answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
-      const Pool pool = answer.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
-      auto write = [answer = std::move(answer), next] { return make_response(json_type, write_page(answer, next)); };
-      loop_.compute(pool, std::move(write), std::move(send));
-    };
-    std::string key(text_of(pack({"a query", 1}, query)));
-    cluster_.share_query(std::move(key), std::move(query), reply, std::move(respond));
-  });
+  const Result<> names = resumed ? Result<>() : check_names(query, *call.history);
+  with_window(window, std::move(query),
+              [this, open_ended, resumed, names, history = call.history, reply = call.reply](results::Query query) {
+                if (open_ended && !resumed && query.step != 0) query.end = last_second;
+                const Cursor place{query.start, query.end};
+                auto respond = [this, names, place, notes = renamings(query, *history)](
+                                   results::Answer answer, std::function<void(Response)> send) {
+                  answer.unavailable.insert(answer.unavailable.end(), notes.begin(), notes.end());
+                  if (!names && answer.rows.empty() && answer.next.empty())
+                    return send(error_response(400, names.error().message));
+                  const auto next =
+                      answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
+                  const Pool pool = answer.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
+                  auto write = [answer = std::move(answer), next] {
+                    return make_response(json_type, write_page(answer, next));
+                  };
+                  loop_.compute(pool, std::move(write), std::move(send));
+                };
+                std::string key(text_of(pack({"a query", 1}, query)));
+                cluster_.share_query(std::move(key), std::move(query), reply, std::move(respond));
+              });
   return {};
 }
 
@@ -182,7 +193,7 @@ Result<> Routes::stream(const Call& call) {
   query.after.emplace();
   read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
-  SOJOURN_TRY(check_names(query, *call.network));
+  SOJOURN_TRY(check_names(query, *call.history));
   with_window(window, std::move(query), [this, window, wait, reply = call.reply](results::Query query) {
     if (window.last) query.end = last_second;
     stream_.read(std::move(query), wait, reply);
@@ -230,12 +241,15 @@ Result<> Routes::matrix(const Call& call) {
 }
 
 void Routes::fetch_matrix(Window window, results::Segment segment, const std::function<void(Response)>& done) {
-  with_window(window, {.step = 0, .segment = segment, .limit = no_limit}, [this, done](results::Query query) {
+  const results::Query cells{
+      .step = 0, .segment = segment, .limit = results::no_limit, .with_egress = segment == results::Segment::wan};
+  with_window(window, cells, [this, done](results::Query query) {
     cluster_.query_all_pages(query, std::nullopt, [this, query, done](results::Answer answer) {
       auto rows = std::make_shared<const results::Answer>(std::move(answer));
-      cluster_.network([this, query, rows, done](const config::NetworkPtr& network) {
+      cluster_.history([this, query, rows, done](const HistoryPtr& history) {
         render(
-            json_type, [query, rows, network] { return matrix_json(query, *rows, *network); }, done);
+            json_type, [query, rows, network = history->back().network] { return matrix_json(query, *rows, *network); },
+            done);
       });
     });
   });
@@ -245,14 +259,13 @@ Result<> Routes::report(const Call& call) {
   results::Query query = read_filters(call.parameters, results::RowKind::path, *call.network);
   query.segment = query.segment.value_or(results::Segment::wan);
   query.step = 0;
-  query.limit = no_limit;
+  const auto carrier = call.parameters.text("carrier");
   Window window = read_window(call.parameters, usual_report_window);
   // A line that awaits any record is inconclusive, so the seconds that are merely young are left out.
   window.least_age = (call.network->loss_wait + 8s) / 1s;
   const ReportForm form =
       report_forms.at(call.parameters.choice<size_t>("format", {"json", "csv", "html"}).value_or(0));
   SOJOURN_TRY(call.parameters.check());
-  SOJOURN_TRY(check_names(query, *call.network));
   SOJOURN_TRY(check_one_row(window));
   const auto send = [reply = call.reply](Response response) {
     // The page carries its own style, so that it can be saved as one file.
@@ -260,12 +273,16 @@ Result<> Routes::report(const Call& call) {
                                   "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
     reply(std::move(response));
   };
-  with_window(window, query, [this, form, send, network = call.network, reply = call.reply](results::Query query) {
-    cluster_.query_all_pages(query, reply, [this, form, send, network, query](results::Answer answer) {
-      auto write = [form, query, network, answer = std::move(answer)] {
-        return form.write(make_report(query, answer, *network));
+  with_window(window, query, [this, form, send, carrier, history = call.history, reply = call.reply](auto asked) {
+    const ReportRequest request{std::move(asked), carrier, *history};
+    cluster_.query_all_pages(rows_for(request), reply, [this, form, send, request](results::Answer answer) {
+      auto write = [form, request, answer = std::move(answer)] {
+        const SlaReport report = make_report(request, answer);
+        const Result<> names = check_names(request.query, request.history, request.carrier);
+        if (!names && report.lines.empty()) return error_response(400, names.error().message);
+        return make_response(form.content_type, form.write(report));
       };
-      render(form.content_type, std::move(write), send);
+      loop_.compute(Pool::read, std::move(write), send);
     });
   });
   return {};

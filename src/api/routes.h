@@ -20,6 +20,7 @@ class Routes {
   struct Call {
     Parameters& parameters;
     const config::NetworkPtr& network;
+    const HistoryPtr& history;
     const Reply& reply;
   };
   /// A route that fails has not replied, and its error is the reader's mistake.
@@ -47,6 +48,7 @@ class Routes {
   void render(std::string_view content_type, Write write, std::function<void(Response)> done);
 
   Loop& loop_;
+  Nanos started_;
   ClusterReader cluster_;
   FinalStream stream_;
   PathCounters counters_;

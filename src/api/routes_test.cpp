@@ -190,7 +190,8 @@ TEST(Routes, ShareOneMatrixAndShowTheWorstCarrier) {
   rig.service.answer.rows[1].delay = {.count = 10, .p50 = 300, .p99 = 400, .error_bound = 250};
   rig.service.answer.rows[1].lost = 3;
   for (int reader = 0; reader < 50; ++reader) {
-    EXPECT_THAT(*rig.get("/api/v1/matrix").body, HasSubstr(R"("cells":[[1,2,23,3,0,0,300,900,null,250,4]])"));
+    EXPECT_THAT(*rig.get("/api/v1/matrix").body,
+                HasSubstr(R"("cells":[[1,2,23,3,0,0,300,900,null,250,4,0.130435,0.130435,0.130435,23,23,0,0,null]])"));
   }
   EXPECT_EQ(rig.service.queries.size(), 1);
 }
@@ -242,7 +243,8 @@ TEST(Routes, CountOnlyTheSettledSegmentsOfOwnCommits) {
   const match::Entry entry{.from = "north-h1",
                            .path = {.counts = {.delivered = 3, .lost = 2}, .timed = 3},
                            .circumstances = {{.delay_error = 50us}},
-                           .delays_us = {10'000, 20'040, 30'000}};
+                           .delays_us = {10'000, 20'040, 30'000},
+                           .carrier = "Blue"};
   const match::Verdict verdict{
       .src_site = "north",
       .dst_site = "ops",

@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "api/json_values.h"
+#include "results/row_sum.h"
 
 namespace sojourn::api {
 namespace {
@@ -92,14 +93,16 @@ struct Cell {
   static constexpr unsigned partly_unknown = 2;
   static constexpr unsigned degraded = 4;
 
-  uint64_t sent = 0;
-  uint64_t lost = 0;
-  uint64_t unknown = 0;
-  uint64_t pending = 0;
+  /// Below this share, unseen packets may be the chance of where seconds begin.
+  static constexpr double notable_unseen = 0.01;
+
+  results::RowSum sum;
   std::optional<double> delay_p50;
   std::optional<double> delay_p99;
   std::optional<double> variation_p99;
   std::optional<double> error_bound;
+  std::optional<double> percentile_error;
+  std::optional<double> variation_error;
   unsigned flags = 0;
 
   /// Percentiles cannot be merged, so a cell shows its worst carrier's.
@@ -107,21 +110,35 @@ struct Cell {
     const auto raise = [](std::optional<double>& worst, double value) {
       worst = std::max(worst.value_or(value), value);
     };
-    sent += row.sent();
-    lost += row.lost;
-    unknown += row.unknown;
-    pending += row.pending;
+    sum.add(row);
     if (row.state == results::State::provisional) flags |= provisional;
     if (!row.unknown_because.empty()) flags |= partly_unknown;
-    if (row.variation) raise(variation_p99, row.variation->p99);
+    if (row.variation) {
+      raise(variation_p99, row.variation->p99);
+      raise(variation_error, row.variation->error_bound + row.variation->percentile_error.value_or(0));
+    }
     if (!row.delay) return;
     if (row.delay->degraded()) flags |= degraded;
     if (!row.delay->error_bound) return;
     raise(delay_p50, row.delay->p50);
     raise(delay_p99, row.delay->p99);
     raise(error_bound, *row.delay->error_bound);
+    raise(percentile_error, row.delay->percentile_error.value_or(0));
+  }
+
+  void add_unseen(uint64_t packets) {
+    sum.add_unseen(packets);
+    if (sum.unseen_share() >= notable_unseen) flags |= partly_unknown;
   }
 };
+
+/// The share lost, and the two ends of its range.
+std::array<std::string, 3> loss_figures(const results::RowSum& sum) {
+  const auto text = [](double share) { return fmt::format("{:.6g}", share); };
+  const auto share = sum.loss();
+  const auto range = sum.loss_range();
+  return {share ? text(*share) : "null", range ? text(range->low) : "null", range ? text(range->high) : "null"};
+}
 
 }  // namespace
 
@@ -191,7 +208,8 @@ std::string network_json(const config::Network& network) {
                         {"carrier", or_null(sla.carrier)},
                         {"max_loss_percent", or_null(sla.max_loss_percent)},
                         {"max_p99_delay_ms", or_null(sla.max_p99_delay, in_millis)},
-                        {"min_coverage_percent", or_null(sla.min_coverage_percent)}};
+                        {"min_coverage_percent", or_null(sla.min_coverage_percent)},
+                        {"min_availability_percent", or_null(sla.min_availability_percent)}};
   };
   return write_json(json::object{{"one_in", network.one_in},
                                  {"loss_wait_ms", network.loss_wait / 1ms},
@@ -212,18 +230,35 @@ std::string matrix_json(const results::Query& query, const results::Answer& answ
   };
   for (const config::Site& site : by_name(network.sites)) index_of(site.name);
   std::map<std::pair<size_t, size_t>, Cell> cells;
-  for (const results::Row& row : answer.rows) cells[{index_of(row.src_site), index_of(row.dst_site)}].add(row);
+  results::RowSum total;
+  for (const results::Row& row : answer.rows) {
+    if (row.segment != query.segment) continue;
+    cells[{index_of(row.src_site), index_of(row.dst_site)}].add(row);
+    total.add(row);
+  }
+  for (const auto& [direction, packets] :
+       query.with_egress ? results::unseen_by_wan(answer.rows) : std::map<results::Direction, uint64_t>()) {
+    cells[{index_of(direction.first), index_of(direction.second)}].add_unseen(packets);
+    total.add_unseen(packets);
+  }
 
+  const auto [loss, low, high] = loss_figures(total);
   std::string body = fmt::format(
-      R"({{"start":{},"end":{},"segment":"{}","sites":{},"unavailable":{},"columns":["src","dst","sent","lost",)"
-      R"("unknown","pending","delay_p50_us","delay_p99_us","variation_p99_us","error_bound_us","flags"],"cells":[)",
+      R"({{"start":{},"end":{},"segment":"{}","sites":{},"unavailable":{},"total":{{"sent":{},"lost":{},"unknown":{},)"
+      R"("pending":{},"loss":{},"loss_low":{},"loss_high":{}}},"columns":["src","dst","sent","lost","unknown",)"
+      R"("pending","delay_p50_us","delay_p99_us","variation_p99_us","error_bound_us","flags","loss","loss_low",)"
+      R"("loss_high","estimated","estimated_decided","unseen","percentile_error_us","variation_error_us"],"cells":[)",
       query.start, query.end, results::name_of(*query.segment), json::serialize(sites),
-      json::serialize(json::value_from(answer.unavailable)));
-  const auto figure = [](std::optional<double> value) { return value ? fmt::format("{}", *value) : "null"; };
+      json::serialize(json::value_from(answer.unavailable)), total.sent(), total.lost, total.unknown, total.pending,
+      loss, low, high);
+  const auto figure = [](std::optional<double> value) { return value ? fmt::format("{:.12g}", *value) : "null"; };
   for (const auto& [path, cell] : cells) {
-    body += fmt::format("{}[{},{},{},{},{},{},{},{},{},{},{}]", body.back() == '[' ? "" : ",", path.first, path.second,
-                        cell.sent, cell.lost, cell.unknown, cell.pending, figure(cell.delay_p50),
-                        figure(cell.delay_p99), figure(cell.variation_p99), figure(cell.error_bound), cell.flags);
+    const results::RowSum& sum = cell.sum;
+    body += fmt::format("{}[{},{},{},{},{},{},{},{},{},{},{},{},{},{},{:.3g},{},{}]", body.back() == '[' ? "" : ",",
+                        path.first, path.second, sum.sent(), sum.lost, sum.unknown, sum.pending, figure(cell.delay_p50),
+                        figure(cell.delay_p99), figure(cell.variation_p99), figure(cell.error_bound), cell.flags,
+                        fmt::join(loss_figures(sum), ","), sum.packets.sent(), sum.packets.lost + sum.packets.delivered,
+                        sum.unseen_share(), figure(cell.percentile_error), figure(cell.variation_error));
   }
   return body + "]}";
 }

@@ -119,6 +119,11 @@ class Node final : public Collector {
   [[nodiscard]] CollectorView self() const override { return overview_.self(); }
 
   [[nodiscard]] config::NetworkPtr network() const override { return agreement_->atlas()->newest(); }
+  [[nodiscard]] config::History history() const override {
+    config::History history;
+    for (const Era& era : agreement_->atlas()->eras()) history.push_back({era.seconds.begin, era.network});
+    return history;
+  }
 
   void note_certificate(Second expires, std::optional<std::string> warning) override {
     overview_.note_certificate(expires, std::move(warning));

@@ -94,6 +94,8 @@ class Service {
   [[nodiscard]] virtual CollectorView self() const = 0;
   /// The newest version.
   [[nodiscard]] virtual config::NetworkPtr network() const = 0;
+  /// Every version that the cluster still keeps.
+  [[nodiscard]] virtual config::History history() const = 0;
   /// Replaces the one listener.
   virtual void watch_commits(CommitEvents events) = 0;
 };

@@ -123,6 +123,7 @@ struct Sla {
   std::optional<double> max_loss_percent;
   std::optional<Nanos> max_p99_delay;
   std::optional<double> min_coverage_percent;
+  std::optional<double> min_availability_percent;
 };
 
 struct Network {
@@ -159,5 +160,13 @@ struct Revision {
   Second in_force_from = 0;
   std::string text;
 };
+
+/// One version of the network file, as read. It is in force until the next one's `since`.
+struct Version {
+  Second since = 0;
+  NetworkPtr network;
+};
+/// Oldest first, and never empty. The first also stands for all time before it.
+using History = std::vector<Version>;
 
 }  // namespace sojourn::config

@@ -290,14 +290,16 @@ class NetworkReader {
   }
 
   void read_slas() {
-    for (const Section& section : top_.tables(
-             "sla", most_rules,
-             {"src_site", "dst_site", "carrier", "max_loss_percent", "max_p99_delay_ms", "min_coverage_percent"})) {
+    for (const Section& section :
+         top_.tables("sla", most_rules,
+                     {"src_site", "dst_site", "carrier", "max_loss_percent", "max_p99_delay_ms", "min_coverage_percent",
+                      "min_availability_percent"})) {
       Sla sla{.src_site = sites_.refer(section, "src_site"),
               .dst_site = sites_.refer(section, "dst_site"),
               .carrier = read_label(section, "carrier"),
               .max_loss_percent = section.number("max_loss_percent", 0, 100),
-              .min_coverage_percent = section.number("min_coverage_percent", 0, 100)};
+              .min_coverage_percent = section.number("min_coverage_percent", 0, 100),
+              .min_availability_percent = section.number("min_availability_percent", 0, 100)};
       if (const auto delay = section.number("max_p99_delay_ms", 0, 60'000)) sla.max_p99_delay = scaled(*delay, 1ms);
       if (sla.carrier && std::ranges::find(network_.probes, *sla.carrier, &Probe::carrier) == network_.probes.end()) {
         section.refuse("carrier", "no probe has carrier = \"{}\"; add that to its hand-off probes", *sla.carrier);

@@ -4,6 +4,7 @@
 
 #include "base/blame.h"
 #include "clock/site_memo.h"
+#include "match/carriers.h"
 #include "match/segment.h"
 
 namespace sojourn::match {
@@ -269,6 +270,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
       add_blame(judgement.clock_blame[direction], judged.clock_blame);
       verdict = std::move(judged.verdict);
     }
+    name_carriers(judgement.verdicts[direction], network);
   }
   input->note_judged(open, judgement.settled == wanted, network.loss_wait);
   std::ranges::sort(judgement.awaited);

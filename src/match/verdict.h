@@ -60,6 +60,9 @@ struct Entry {
   std::vector<Tally> flows;
   std::vector<Circumstances> circumstances;
   std::vector<int32_t> delays_us;
+  /// The names that they had in this second. Only a segment that is a circuit has any.
+  std::string carrier;
+  std::vector<std::string> other_carriers;  ///< In order. The path crosses these too.
 
   bool operator==(const Entry&) const = default;
 };

@@ -44,10 +44,32 @@ std::optional<std::string> difference(const json::value& truth, const json::valu
               : std::optional(fmt::format("{} is {}, but the chain has {}", name, text(claim), text(truth)));
 }
 
+json::value json_of(const Row& row) {
+  std::string text;
+  append_json(text, row);
+  return json::parse(text);
+}
+
+/// Availability is not claimed by a row that was drawn from roll-ups of 0.3.0.
 std::optional<std::string> difference(const Row& truth, const std::string& claim) {
   std::string text;
   append_json(text, truth);
-  return text == claim ? std::nullopt : difference(json::parse(text), json::parse(claim), "");
+  if (text == claim) return std::nullopt;
+  json::value expected = json::parse(text);
+  const json::value claimed = json::parse(claim);
+  if (!claimed.as_object().contains("availability")) expected.as_object().erase("availability");
+  return difference(expected, claimed, "");
+}
+
+/// Whether the claim is what 0.3.0 made of the same samples, or what is now made of its roll-ups. `truth` is unweighed.
+bool is_older_form(Row truth, const std::string& claim) {
+  if (!difference(truth, claim)) return true;
+  truth.availability.reset();
+  if (truth.delay) truth.delay->p99_range.reset();
+  json::value expected = json_of(truth);
+  truth.unknown = 0;
+  expected.as_object()["loss_interval"] = json_of(truth).at("loss_interval");
+  return !difference(expected, json::parse(claim), "");
 }
 
 }  // namespace
@@ -111,8 +133,10 @@ std::map<Shard, std::pair<uint64_t, Hash>> Audit::heads() const {
 Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds,
                       std::vector<Finding>& findings) {
   std::vector<LazySheet> sheets;
+  bool is_old = false;
   for (auto at = path.sheets.lower_bound(time); at != path.sheets.lower_bound(time + seconds); ++at) {
     for (const auto& [place, sheet] : at->second) {
+      is_old |= predates_weights(sheet.bytes.view());
       sheets.push_back({at->first, sheet.outline.value_or(Outline{}).first, [&bytes = sheet.bytes] { return bytes; }});
     }
   }
@@ -125,19 +149,29 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
           .src_site = std::get<1>(key),
           .dst_site = std::get<2>(key)};
   Labels labels;
-  const auto compare = [&](const FlowKey& flow, std::span<const Figures* const> rows) {
-    if (kind == RowKind::flow) row.flow = flow;
-    for (const Figures* figures : rows) {
-      fill_row(row, *figures, labels);
-      const auto claim = claims.find(position_of(row));
-      if (claim == claims.end()) continue;
-      found_lines.insert(claim->second.line);
-      if (auto problem = difference(row, claim->second.json))
-        findings.push_back({claim->second.line, std::move(*problem)});
-    }
-    return true;
+  const auto for_each_claim = [&](bool weighs, const std::function<void(const Claim&)>& visit) {
+    const auto visit_rows = [&](const FlowKey& flow, std::span<const Figures* const> rows) {
+      if (kind == RowKind::flow) row.flow = flow;
+      for (const Figures* figures : rows) {
+        fill_row(row, *figures, labels);
+        if (const auto claim = claims.find(position_of(row)); claim != claims.end()) visit(claim->second);
+      }
+      return true;
+    };
+    return SheetMerger(labels).merge(sheets, {.kind = kind, .roll_up = seconds > 1, .weighs = weighs}, visit_rows);
   };
-  SOJOURN_TRY(SheetMerger(labels).merge(sheets, {.kind = kind, .roll_up = seconds > 1}, compare));
+  std::map<size_t, std::string> problems;
+  SOJOURN_TRY(for_each_claim(true, [&](const Claim& claim) {
+    found_lines.insert(claim.line);
+    if (auto problem = difference(row, claim.json)) problems[claim.line] = std::move(*problem);
+  }));
+  // An older release cannot have exported rows of newer sheets.
+  if (!problems.empty() && is_old) {
+    SOJOURN_TRY(for_each_claim(false, [&](const Claim& claim) {
+      if (problems.contains(claim.line) && is_older_form(row, claim.json)) problems.erase(claim.line);
+    }));
+  }
+  for (auto& [line, problem] : problems) findings.push_back({line, std::move(problem)});
   for (const auto& [position, claim] : claims) {
     if (!found_lines.contains(claim.line)) findings.push_back({claim.line, "the evidence holds no such row"});
   }

@@ -1,6 +1,7 @@
 #include "results/figures.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 namespace sojourn::results {
@@ -33,6 +34,59 @@ void take_worst(Terms& terms, const Terms& more, Labels& labels) {
   terms.delay_error_ns = std::max(terms.delay_error_ns, more.delay_error_ns);
 }
 
+Mixture mixture_of(const Figures& figures) {
+  if (figures.mixture) return *figures.mixture;
+  const uint64_t bounded = figures.terms.unbounded ? 0 : figures.delay.count();
+  const Estimates samples{figures.delivered, figures.lost, figures.unknown, figures.pending, bounded};
+  return {samples.weighed(figures.terms.one_in), figures.timed_samples(), bounded};
+}
+
+bool has_other_rate(const Figures& total, const Terms& more) {
+  return total.terms.one_in != more.one_in && total.terms.one_in != 0;
+}
+
+/// From counts of samples to counts of all packets.
+void weigh(Figures& figures) {
+  if (figures.mixture) return;
+  figures.mixture = mixture_of(figures);
+  figures.delay.scale(figures.terms.one_in);
+  if (figures.rolled_up) figures.variation.scale(figures.terms.one_in);
+}
+
+/// Both are weighed, or neither.
+void add_sketches(Figures& total, const Figures& part) {
+  if (!part.terms.unbounded) total.delay.add(part.delay);
+  part.rolled_up ? total.variation.add(part.variation) : total.variation.add_above_minimum(part.delay);
+}
+
+void add_weighed(Figures& total, const Figures& part) {
+  thread_local Figures weighed;
+  weigh(weighed = part);
+  weigh(total);
+  add_sketches(total, weighed);
+  const Mixture more = mixture_of(weighed);
+  Mixture sum = mixture_of(total);
+  sum.packets += more.packets;
+  total.mixture = {sum.packets, sum.timed_samples + more.timed_samples, sum.bounded_samples + more.bounded_samples};
+}
+
+/// Open packets may all have been the fastest or the slowest, and so may those with no finite bound.
+Bounds p99_range_of(const Figures& figures, double error) {
+  const Sketch& sketch = figures.delay;
+  const uint64_t weight = figures.mixture ? 1 : std::max<uint32_t>(figures.terms.one_in, 1);
+  const uint64_t open = mixture_of(figures).packets.open() / weight + figures.variation.count() - sketch.count();
+  const uint64_t all = sketch.count() + open;
+  const Bounds shares = ranks_of(0.99, all * weight, figures.terms.one_in);
+  // The product may come out a hair above a whole number.
+  const auto rank_at = [&](double share) { return std::ceil(share * static_cast<double>(all) - 1e-6) - 1; };
+  const auto value_at = [&](double rank) { return static_cast<double>(sketch.at_rank(static_cast<uint64_t>(rank))); };
+  const double lowest = rank_at(shares.low) - static_cast<double>(open);
+  const double highest = rank_at(shares.high);
+  const double longest = std::max(figures.terms.loss_wait_ms * 1000.0, static_cast<double>(sketch.max()));
+  return {lowest < 0 ? 0 : value_at(lowest) - error,
+          (highest < static_cast<double>(sketch.count()) ? value_at(highest) : longest) + error};
+}
+
 struct Percentiles {
   int64_t p50 = 0;
   int64_t p99 = 0;
@@ -46,9 +100,10 @@ Percentiles percentiles_of(const Figures& figures) {
 
 Delay delay_of(const Figures& figures, Percentiles percentiles) {
   const Sketch& sketch = figures.delay;
-  Delay delay{.count = sketch.count(), .basis = figures.terms.basis};
+  Delay delay{.count = figures.mixture ? figures.mixture->bounded_samples : sketch.count(),
+              .basis = figures.terms.basis};
   if (figures.terms.unbounded || sketch.count() == 0) {
-    if (figures.rolled_up) delay.count = figures.variation.count();
+    if (figures.rolled_up) delay.count = figures.timed_samples();
     return delay;
   }
   delay.min = static_cast<double>(sketch.min());
@@ -59,7 +114,9 @@ Delay delay_of(const Figures& figures, Percentiles percentiles) {
   delay.error_bound = rounded_up_us(figures.terms.delay_error_ns + mean_rounding_ns);
   if (figures.rolled_up) {
     delay.percentile_error = static_cast<double>(sketch.error());
-    delay.unbounded = figures.variation.count() - sketch.count();
+    delay.unbounded = figures.timed_samples() - delay.count;
+    if (figures.active_seconds > 0)
+      delay.p99_range = p99_range_of(figures, std::ceil(*delay.error_bound + *delay.percentile_error));
   }
   return delay;
 }
@@ -89,9 +146,16 @@ void Figures::start_roll_up(LabelId label) {
   variation_blur = variation_max = 0;
   worst_second = {};
   active_seconds = blind_seconds = 0;
+  timeline.clear();
+  mixture.reset();
 }
 
 void Figures::add_plain(const Terms& more, std::span<const int64_t> delays, uint32_t copies, Labels& labels) {
+  if (mixture || has_other_rate(*this, more)) [[unlikely]] {
+    Figures part{.terms = more, .delivered = delays.size(), .duplicates = delays.size() * copies};
+    part.delay.assign_list(delays);
+    return add(part, 0, labels);
+  }
   take_worst(terms, more, labels);
   int64_t least = delays.front();
   int64_t most = least;
@@ -107,13 +171,8 @@ void Figures::add_plain(const Terms& more, std::span<const int64_t> delays, uint
 }
 
 void Figures::add(const Figures& part, Second time, Labels& labels) {
+  mixture || part.mixture || has_other_rate(*this, part.terms) ? add_weighed(*this, part) : add_sketches(*this, part);
   take_worst(terms, part.terms, labels);
-  if (!part.terms.unbounded) delay.add(part.delay);
-  if (part.rolled_up) {
-    variation.add(part.variation);
-  } else {
-    variation.add_above_minimum(part.delay);
-  }
   variation_blur = std::max(variation_blur, part.rolled_up ? part.variation_blur : part.delay.error());
   variation_max = std::max(variation_max, part.highest_variation());
 
@@ -121,8 +180,6 @@ void Figures::add(const Figures& part, Second time, Labels& labels) {
     const WorstSecond candidate = part.rolled_up ? part.worst_second : WorstSecond{time, part.sent(), part.lost};
     if (is_worse(candidate, worst_second)) worst_second = candidate;
   }
-  active_seconds += part.rolled_up ? part.active_seconds : 1;
-  blind_seconds += part.rolled_up ? part.blind_seconds : static_cast<uint32_t>(labels.is_blind(part.terms.label));
   delivered += part.delivered;
   lost += part.lost;
   unknown += part.unknown;
@@ -130,12 +187,19 @@ void Figures::add(const Figures& part, Second time, Labels& labels) {
   duplicates += part.duplicates;
 }
 
+void Figures::add_time(const Figures& part, Second time, const Labels& labels) {
+  const bool blind = labels.is_blind(part.terms.label);
+  active_seconds += part.rolled_up ? part.active_seconds : 1;
+  blind_seconds += part.rolled_up ? part.blind_seconds : static_cast<uint32_t>(blind);
+  part.rolled_up ? timeline.add(part.timeline) : timeline.add(time, {part.sent(), part.delivered, part.lost, blind});
+}
+
 void Figures::settle(RowKind kind) {
   delay.settle(most_buckets(kind));
   variation.settle(most_buckets(kind));
   terms.unbounded = delay.count() == 0 && variation.count() > 0;
   if (terms.unbounded) terms.basis = batch::Basis::traffic;
-  if (kind == RowKind::flow) active_seconds = blind_seconds = 0;
+  timeline.settle();
 }
 
 int32_t delay_peak(const Figures& figures) {
@@ -151,6 +215,8 @@ std::vector<Terms> Summariser::terms_of(const match::Verdict& verdict, Segment s
   std::vector<Terms> terms;
   terms.reserve(entry.circumstances.size());
   Label label{.segment = segment, .from = labels_.number_of(entry.from)};
+  if (!entry.carrier.empty()) label.carrier = labels_.number_of(entry.carrier);
+  for (const std::string& carrier : entry.other_carriers) label.other_carriers.push_back(labels_.number_of(carrier));
   for (const match::Circumstances& given : entry.circumstances) {
     label.to.clear();
     label.unknown_because.clear();
@@ -208,6 +274,9 @@ void fill_names(Row& row, LabelId id, const Labels& labels) {
   row.unknown_because.clear();
   for (const auto& [reason, probe] : label.unknown_because)
     row.unknown_because.push_back({reason, labels.probe(probe)});
+  row.carrier = labels.carrier_of(id);
+  row.other_carriers.clear();
+  for (const ProbeNumber carrier : label.other_carriers) row.other_carriers.push_back(labels.probe(carrier));
 }
 
 void fill_numbers(Row& row, const Figures& figures) {
@@ -220,8 +289,11 @@ void fill_numbers(Row& row, const Figures& figures) {
   row.duplicates = figures.duplicates;
   row.active_seconds = figures.rolled_up ? figures.active_seconds : 0;
   row.blind_seconds = figures.rolled_up ? figures.blind_seconds : 0;
+  row.availability.reset();
+  if (row.active_seconds > 0) row.availability = figures.timeline.availability(row.time + row.seconds);
+  row.estimated = figures.mixture ? std::optional(figures.mixture->packets) : std::nullopt;
 
-  const bool timed = (figures.rolled_up ? figures.variation : figures.delay).count() > 0;
+  const bool timed = figures.timed_samples() > 0;
   const Percentiles percentiles = percentiles_of(figures);
   row.delay = timed ? std::optional(delay_of(figures, percentiles)) : std::nullopt;
   row.variation = timed ? std::optional(variation_of(figures, percentiles)) : std::nullopt;

@@ -21,6 +21,13 @@ struct Terms {
   bool operator==(const Terms&) const = default;
 };
 
+/// What a roll-up needs once its seconds differ in rate. Its sketches then count all packets, and not samples.
+struct Mixture {
+  Estimates packets;
+  uint64_t timed_samples = 0;
+  uint64_t bounded_samples = 0;
+};
+
 struct Figures {
   Terms terms;
   uint64_t delivered = 0;
@@ -40,16 +47,24 @@ struct Figures {
   int64_t variation_blur = 0;  ///< How far the values put into `variation` can be off.
   int64_t variation_max = 0;
   WorstSecond worst_second;     ///< Meaningful if `lost` is not 0.
-  uint32_t active_seconds = 0;  ///< This and the next are kept for paths only.
+  uint32_t active_seconds = 0;  ///< This and the next two are kept for paths only.
   uint32_t blind_seconds = 0;
+  Timeline timeline;
+  std::optional<Mixture> mixture;
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
   [[nodiscard]] int64_t highest_variation() const { return rolled_up ? variation_max : delay.max() - delay.min(); }
+
+  [[nodiscard]] uint64_t timed_samples() const {
+    return mixture ? mixture->timed_samples : (rolled_up ? variation : delay).count();
+  }
 
   /// Becomes an empty roll-up, keeping its memory.
   void start_roll_up(LabelId label);
   /// `part` has the same entrance, and starts at `time`. The order of parts makes no difference.
   void add(const Figures& part, Second time, Labels& labels);
+  /// What a path keeps beyond that.
+  void add_time(const Figures& part, Second time, const Labels& labels);
   /// The same for a flow's second in which every packet was delivered and timed, and had `copies` duplicates.
   void add_plain(const Terms& more, std::span<const int64_t> delays, uint32_t copies, Labels& labels);
   /// Call after the last add().
@@ -77,9 +92,9 @@ class Summariser {
   std::vector<int32_t> scratch_;
 };
 
-/// Sets the segment, `from`, `to` and unknown_because.
+/// Sets the segment, `from`, `to`, the carriers and unknown_because.
 void fill_names(Row& row, LabelId label, const Labels& labels);
-/// Sets the counts, the figures and the settings.
+/// Sets the counts, the figures and the settings. The row's time and seconds must be set already.
 void fill_numbers(Row& row, const Figures& figures);
 /// Sets all of `row` but its time, seconds, state, sites, flow and waiting_for.
 void fill_row(Row& row, const Figures& figures, const Labels& labels);

@@ -1,6 +1,7 @@
 #include "results/labels.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace sojourn::results {
 namespace {
@@ -24,7 +25,8 @@ size_t hash_value(const Label& label) {
   for (const ProbeNumber probe : label.to) hash = hash * radix + probe + 1;
   for (const auto& [reason, probe] : label.unknown_because)
     hash = (hash * radix + probe) * radix + static_cast<size_t>(reason);
-  return hash;
+  for (const ProbeNumber carrier : label.other_carriers) hash = hash * radix + carrier + 1;
+  return hash * radix + label.carrier;
 }
 
 ProbeNumber Labels::number_of(std::string_view probe) {
@@ -37,7 +39,9 @@ ProbeNumber Labels::number_of(std::string_view probe) {
 LabelId Labels::intern(Label& label) {
   // Only sorted labels are kept, so one that is found needs no sorting.
   if (const auto found = ids_.find(label); found != ids_.end()) return found->second;
-  make_set(label.to, [&](ProbeNumber number) { return std::string_view(probe(number)); });
+  const auto name_of = [&](ProbeNumber number) { return std::string_view(probe(number)); };
+  make_set(label.to, name_of);
+  make_set(label.other_carriers, name_of);
   make_set(label.unknown_because,
            [&](const auto& cause) { return std::pair(cause.first, std::string_view(probe(cause.second))); });
   const auto [found, is_new] = ids_.try_emplace(label, static_cast<LabelId>(labels_.size()));
@@ -46,7 +50,7 @@ LabelId Labels::intern(Label& label) {
       return cause.second == label.from && cause.first != Reason::identical_packets;
     });
     labels_.push_back(label);
-    facts_.push_back({entrance_of(label), blind});
+    facts_.push_back({entrance_of(label), label.carrier, blind});
   }
   return found->second;
 }
@@ -68,6 +72,12 @@ LabelId Labels::join_different(LabelId a, LabelId b) {
     Label both = labels_[a];
     for (const ProbeNumber probe : labels_[b].to) both.to.push_back(probe);
     for (const auto& cause : labels_[b].unknown_because) both.unknown_because.push_back(cause);
+    for (const ProbeNumber carrier : labels_[b].other_carriers) both.other_carriers.push_back(carrier);
+    if (both.carrier != labels_[b].carrier) {
+      for (const ProbeNumber carrier : {std::exchange(both.carrier, no_carrier), labels_[b].carrier}) {
+        if (carrier != no_carrier) both.other_carriers.push_back(carrier);
+      }
+    }
     joined->second = intern(both);
   }
   return joined->second;

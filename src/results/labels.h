@@ -9,13 +9,17 @@
 
 namespace sojourn::results {
 
+/// Carriers' names are numbered along with the probes'.
 using ProbeNumber = uint32_t;
+inline constexpr ProbeNumber no_carrier = UINT32_MAX;
 
 struct Label {
   match::Segment segment = match::Segment::wan;
   ProbeNumber from = 0;
   boost::container::small_vector<ProbeNumber, 2> to;
   boost::container::small_vector<std::pair<Reason, ProbeNumber>, 1> unknown_because;
+  ProbeNumber carrier = no_carrier;
+  boost::container::small_vector<ProbeNumber, 1> other_carriers;
 
   bool operator==(const Label&) const = default;
 };
@@ -29,10 +33,14 @@ class Labels {
  public:
   [[nodiscard]] ProbeNumber number_of(std::string_view probe);
   [[nodiscard]] const std::string& probe(ProbeNumber number) const { return probes_[number]; }
+  [[nodiscard]] std::string_view carrier_of(LabelId id) const {
+    const ProbeNumber carrier = labels_[id].carrier;
+    return carrier == no_carrier ? std::string_view() : probe(carrier);
+  }
 
   /// Sorts the label's lists by name, and drops repeats.
   [[nodiscard]] LabelId intern(Label& label);
-  /// The union of two labels of one entrance.
+  /// The union of two labels of one entrance. If their carriers differ, both are among the others.
   [[nodiscard]] LabelId join(LabelId a, LabelId b) { return a == b ? a : join_different(a, b); }
 
   /// The labels that a sheet spells this way, or null. Both results are valid until the next keep_spelling().
@@ -43,12 +51,15 @@ class Labels {
   /// Equal for labels with the same segment and `from`, which can thus belong to one row. It is `from` times the number
   /// of segments, plus the segment.
   [[nodiscard]] uint32_t entrance(LabelId id) const { return facts_[id].entrance; }
+  /// Equal for labels with the same entrance and carrier.
+  [[nodiscard]] uint64_t circuit(LabelId id) const { return uint64_t{facts_[id].carrier} << 32 | entrance(id); }
   /// Whether `from` itself was at fault, so that packets may have gone uncounted.
   [[nodiscard]] bool is_blind(LabelId id) const { return facts_[id].blind; }
 
  private:
   struct Facts {
     uint32_t entrance = 0;
+    ProbeNumber carrier = no_carrier;
     bool blind = false;
   };
 

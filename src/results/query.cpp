@@ -91,6 +91,10 @@ Result<Position> resume_position(const Query& query) {
   return page_start(query).map([](Cursor cursor) { return std::move(cursor.position); });
 }
 
+Segments segments_of(const Query& query) {
+  return query.segment ? only(*query.segment) | (query.with_egress ? only(Segment::egress) : 0) : every_segment;
+}
+
 std::function<bool(config::Lane)> lane_filter(const Query& query) {
   const auto id_of = [](const std::optional<std::string>& site) {
     return site ? std::optional(config::id_of(*site)) : std::nullopt;

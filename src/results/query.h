@@ -30,6 +30,9 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
+/// For answers with a row for each path and probe, which the size of the network bounds.
+inline constexpr uint32_t no_limit = INT32_MAX;
+
 struct Query {
   RowKind kind = RowKind::path;
   Second start = 0;
@@ -59,6 +62,9 @@ struct Query {
   /// order, this asks for the answer's `leaders` in place of its rows.
   bool scouts = false;
   std::vector<Position> leaders;  ///< If there are any, a ranking reads these rows and looks for no others.
+  /// A rolled-up row is split where its `from` changed carrier. The parts have one key, so `limit` must not bind.
+  bool by_carrier = false;
+  bool with_egress = false;  ///< Beside the rows of `segment`, for unseen_by_wan().
 };
 
 /// A row that is among the worst. The higher its score, the worse.
@@ -94,6 +100,8 @@ struct Cursor {
 /// Where the query's page begins.
 [[nodiscard]] Result<Cursor> page_start(const Query& query);
 [[nodiscard]] Result<Position> resume_position(const Query& query);
+
+[[nodiscard]] Segments segments_of(const Query& query);
 
 /// Tells whether a lane has the sites that the query names.
 [[nodiscard]] std::function<bool(config::Lane)> lane_filter(const Query& query);

@@ -1,7 +1,6 @@
 #include "results/row.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace sojourn::results {
 namespace {
@@ -28,15 +27,5 @@ const char* name_of(State state) { return name_in(state_names, state); }
 const char* name_of(batch::Basis basis) { return name_in(basis_names, basis); }
 std::optional<Segment> segment_named(std::string_view name) { return value_in<Segment>(segment_names, name); }
 std::optional<State> state_named(std::string_view name) { return value_in<State>(state_names, name); }
-
-std::optional<LossInterval> loss_interval(uint64_t lost, uint64_t delivered) {
-  if (lost == 0 && delivered == 0) return std::nullopt;
-  constexpr double z = 1.96;
-  const auto losses = static_cast<double>(lost);
-  const auto decided = losses + static_cast<double>(delivered);
-  const double centre = (losses + z * z / 2) / (decided + z * z);
-  const double reach = z * std::sqrt(losses * (decided - losses) / decided + z * z / 4) / (decided + z * z);
-  return LossInterval{lost == 0 ? 0 : centre - reach, delivered == 0 ? 1 : centre + reach};
-}
 
 }  // namespace sojourn::results

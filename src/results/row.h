@@ -5,6 +5,8 @@
 
 #include "clock/solver.h"
 #include "match/verdict.h"
+#include "results/estimates.h"
+#include "results/timeline.h"
 
 namespace sojourn::results {
 
@@ -27,6 +29,8 @@ struct Delay {
   batch::Basis basis = batch::Basis::traffic;
   std::optional<double> percentile_error;  ///< Set in rolled-up rows.
   uint64_t unbounded = 0;  ///< In a rolled-up row: timed packets left out because they had no finite bound.
+  /// In a rolled-up path row: where the p99 of all packets lies, given clocks, histogram, sampling and open packets.
+  std::optional<Bounds> p99_range;
 
   [[nodiscard]] bool degraded() const { return !error_bound || *error_bound > degraded_above_us; }
   bool operator==(const Delay&) const = default;
@@ -77,19 +81,18 @@ struct Row {
   /// In a rolled-up path row: the seconds that had a row, and those in which `from` may have missed packets.
   uint32_t active_seconds = 0;
   uint32_t blind_seconds = 0;
+  std::optional<Availability> availability;  ///< Set in a rolled-up path row.
+  std::optional<Estimates> estimated;        ///< Set in a rolled-up row whose seconds had different rates.
+  std::string carrier;                       ///< As in match::Entry. Empty if it changed during the row.
+  std::vector<std::string> other_carriers;
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
+  [[nodiscard]] Estimates estimates() const {
+    const uint64_t timed = delay && delay->error_bound ? delay->count : 0;
+    return estimated ? *estimated : Estimates{delivered, lost, unknown, pending, timed}.weighed(one_in);
+  }
   bool operator==(const Row&) const = default;
 };
-
-/// Where the share of all packets that was lost probably lies, given the sample.
-struct LossInterval {
-  double low = 0;
-  double high = 0;
-};
-
-/// Wilson's 95% interval. Nothing if no packet was decided.
-[[nodiscard]] std::optional<LossInterval> loss_interval(uint64_t lost, uint64_t delivered);
 
 [[nodiscard]] const char* name_of(Segment segment);
 [[nodiscard]] const char* name_of(State state);

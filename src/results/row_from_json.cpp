@@ -70,7 +70,21 @@ FlowKey read_flow(const Fields& in) {
           .dscp = in.get<uint8_t>("dscp")};
 }
 
+Estimates read_estimates(const Fields& in) {
+  return {in.get<uint64_t>("delivered"), in.get<uint64_t>("lost"),  in.get<uint64_t>("unknown"),
+          in.get<uint64_t>("pending"),   in.get<uint64_t>("timed"), in.get<uint64_t>("squares")};
+}
+
+Availability read_availability(const Fields& in) {
+  return {.available = in.get<uint64_t>("available_seconds"),
+          .unavailable = in.get<uint64_t>("unavailable_seconds"),
+          .suspect = in.get<uint64_t>("suspect_seconds"),
+          .unknown = in.get<uint64_t>("unknown_seconds"),
+          .outages = in.get<uint64_t>("outages")};
+}
+
 Delay read_delay(const Fields& in) {
+  const auto range = in.maybe<std::array<double, 2>>("p99_range");
   return {.count = in.get<uint64_t>("count"),
           .min = in.maybe<double>("min").value_or(0),
           .mean = in.maybe<double>("mean").value_or(0),
@@ -80,7 +94,8 @@ Delay read_delay(const Fields& in) {
           .error_bound = in.maybe<double>("error_bound"),
           .basis = in.parsed("basis", basis_named),
           .percentile_error = in.maybe<double>("percentile_error"),
-          .unbounded = in.maybe<uint64_t>("unbounded").value_or(0)};
+          .unbounded = in.maybe<uint64_t>("unbounded").value_or(0),
+          .p99_range = range ? std::optional(Bounds{range->front(), range->back()}) : std::nullopt};
 }
 
 Row read_row(const Fields& in) {
@@ -101,7 +116,11 @@ Row read_row(const Fields& in) {
           .duplicates = in.get<uint64_t>("duplicates"),
           .waiting_for = in.get<std::vector<std::string>>("waiting_for"),
           .active_seconds = in.maybe<uint32_t>("active_seconds").value_or(0),
-          .blind_seconds = in.maybe<uint32_t>("blind_seconds").value_or(0)};
+          .blind_seconds = in.maybe<uint32_t>("blind_seconds").value_or(0),
+          .carrier = in.maybe<std::string>("carrier").value_or(""),
+          .other_carriers = in.maybe<std::vector<std::string>>("other_carriers").value_or(std::vector<std::string>())};
+  if (in.has("estimated")) row.estimated = read_estimates(in.inner("estimated"));
+  if (in.has("availability")) row.availability = read_availability(in.inner("availability"));
   if (in.has("flow")) row.flow = read_flow(in.inner("flow"));
   if (in.has("delay_us")) row.delay = read_delay(in.inner("delay_us"));
   if (in.has("variation_us")) {

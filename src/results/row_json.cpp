@@ -11,10 +11,11 @@ namespace {
 
 /// At least the length of the row's JSON.
 size_t room_for(const Row& row) {
-  constexpr size_t without_names = 2048;
+  constexpr size_t without_names = 3072;
   constexpr size_t around_a_name = 96;
   constexpr size_t longest_escape = 6;
-  size_t letters = row.src_site.size() + row.dst_site.size() + row.from.size();
+  size_t letters = row.src_site.size() + row.dst_site.size() + row.from.size() + row.carrier.size();
+  for (const std::string& carrier : row.other_carriers) letters += carrier.size() + 1;
   for (const std::string& probe : row.to) letters += probe.size();
   for (const std::string& probe : row.waiting_for) letters += probe.size();
   for (const match::Cause& cause : row.unknown_because) letters += cause.probe.size();
@@ -109,6 +110,26 @@ void write_flow(JsonWriter& out, const std::optional<FlowKey>& flow) {
   last_text.assign(start, static_cast<size_t>(out.end() - start));
 }
 
+void write_estimates(JsonWriter& out, const Estimates& packets) {
+  out.integer(R"(,"estimated":{"sent":)", packets.sent());
+  out.integer(R"(,"delivered":)", packets.delivered);
+  out.integer(R"(,"lost":)", packets.lost);
+  out.integer(R"(,"unknown":)", packets.unknown);
+  out.integer(R"(,"pending":)", packets.pending);
+  out.integer(R"(,"timed":)", packets.timed);
+  out.integer(R"(,"squares":)", packets.squares);
+  out.text("}");
+}
+
+void write_availability(JsonWriter& out, const Availability& time) {
+  out.integer(R"(,"availability":{"available_seconds":)", time.available);
+  out.integer(R"(,"unavailable_seconds":)", time.unavailable);
+  out.integer(R"(,"suspect_seconds":)", time.suspect);
+  out.integer(R"(,"unknown_seconds":)", time.unknown);
+  out.integer(R"(,"outages":)", time.outages);
+  out.text("}");
+}
+
 void write_counts(JsonWriter& out, const Row& row) {
   out.integer(R"(,"sent":)", row.sent());
   out.integer(R"(,"delivered":)", row.delivered);
@@ -116,11 +137,12 @@ void write_counts(JsonWriter& out, const Row& row) {
   out.integer(R"(,"unknown":)", row.unknown);
   out.integer(R"(,"pending":)", row.pending);
   out.integer(R"(,"duplicates":)", row.duplicates);
-  const auto interval = loss_interval(row.lost, row.delivered);
-  if (!interval) return out.text(R"(,"loss_interval":null)");
-  out.millionths(R"(,"loss_interval":[)", static_cast<uint32_t>(interval->low * 1e6));
-  const auto high = static_cast<uint32_t>(interval->high * 1e6);
-  out.millionths(",", high + (high < interval->high * 1e6 ? 1 : 0));
+  if (row.estimated) write_estimates(out, *row.estimated);
+  if (row.lost + row.delivered == 0) return out.text(R"(,"loss_interval":null)");
+  const Bounds interval = loss_of_all(row.estimates(), row.one_in);
+  out.millionths(R"(,"loss_interval":[)", static_cast<uint32_t>(interval.low * 1e6));
+  const auto high = static_cast<uint32_t>(interval.high * 1e6);
+  out.millionths(",", high + (high < interval.high * 1e6 ? 1 : 0));
   out.text("]");
 }
 
@@ -138,6 +160,11 @@ void write_delay(JsonWriter& out, const std::optional<Delay>& delay, bool rolled
   out.string(R"(,"basis":)", name_of(delay->basis));
   if (rolled_up) out.tenths(R"(,"percentile_error":)", delay->percentile_error);
   if (delay->unbounded > 0) out.integer(R"(,"unbounded":)", delay->unbounded);
+  if (delay->p99_range) {
+    out.tenths(R"(,"p99_range":[)", delay->p99_range->low);
+    out.tenths(",", delay->p99_range->high);
+    out.text("]");
+  }
   out.text("}");
 }
 
@@ -160,6 +187,8 @@ void write_row(JsonWriter& out, const Row& row) {
   out.string(R"(,"segment":)", name_of(row.segment));
   out.string(R"(,"from":)", row.from);
   out.strings(R"(,"to":)", row.to);
+  if (!row.carrier.empty()) out.string(R"(,"carrier":)", row.carrier);
+  if (!row.other_carriers.empty()) out.strings(R"(,"other_carriers":)", row.other_carriers);
   write_flow(out, row.flow);
   out.integer(R"(,"one_in":)", row.one_in);
   out.integer(R"(,"loss_wait_ms":)", row.loss_wait_ms);
@@ -170,6 +199,7 @@ void write_row(JsonWriter& out, const Row& row) {
     out.integer(R"(,"active_seconds":)", row.active_seconds);
     out.integer(R"(,"blind_seconds":)", row.blind_seconds);
   }
+  if (row.availability && row.availability->unrecorded == 0) write_availability(out, *row.availability);
   if (row.worst_second) {
     out.integer(R"(,"worst_second":{"time":)", row.worst_second->time);
     out.integer(R"(,"sent":)", row.worst_second->sent);

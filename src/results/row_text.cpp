@@ -10,7 +10,8 @@ constexpr std::string_view csv_heading =
     "time,seconds,state,src_site,dst_site,segment,from,to,src,dst,proto,src_port,dst_port,dscp,one_in,loss_wait_ms,"
     "sent,delivered,lost,unknown,pending,duplicates,delay_count,delay_min_us,delay_mean_us,delay_p50_us,delay_p99_us,"
     "delay_max_us,delay_error_bound_us,degraded,basis,percentile_error_us,variation_p50_us,variation_p99_us,"
-    "variation_max_us,variation_error_bound_us,worst_second_time,worst_second_lost,unknown_because,waiting_for\n";
+    "variation_max_us,variation_error_bound_us,worst_second_time,worst_second_lost,unknown_because,waiting_for,"
+    "carrier,other_carriers,estimated_sent,estimated_delivered,estimated_lost,estimated_unknown,unavailable_seconds\n";
 
 constexpr std::string_view table_line =
     "{:<19}  {:<11}  {:<24}  {:<10}  {:<12} {:>8} {:>6} {:>8} {:>7} {:>9} {:>9} {:>8} {:>8}  {}";
@@ -55,12 +56,18 @@ void append_csv(std::string& out, const Row& row) {
   }
   out += row.worst_second ? fmt::format("{},{},", row.worst_second->time, row.worst_second->lost) : ",,";
   fmt::format_to(to_out, "{},{}", csv_cell(causes_of(row)), csv_cell(fmt::to_string(fmt::join(row.waiting_for, " "))));
+  const Estimates packets = row.estimates();
+  fmt::format_to(to_out, ",{},{},{},{},{},{},", csv_cell(row.carrier),
+                 csv_cell(fmt::to_string(fmt::join(row.other_carriers, " + "))), packets.sent(), packets.delivered,
+                 packets.lost, packets.unknown);
+  if (row.availability) out += std::to_string(row.availability->unavailable);
 }
 
 /// Never rounds real loss to none, nor some delivery to none.
 std::string loss_percent_of(const Row& row) {
-  if (row.lost + row.delivered == 0) return "-";
-  const double percent = 100 * static_cast<double>(row.lost) / static_cast<double>(row.lost + row.delivered);
+  const auto share = loss_share(row.estimates());
+  if (!share) return "-";
+  const double percent = 100 * *share;
   if (row.lost > 0 && percent < 0.001) return "<0.001%";
   if (row.delivered > 0 && percent > 99.999) return ">99.999%";
   return fmt::format("{:.3f}%", percent);
@@ -81,6 +88,8 @@ std::string notes_of(const Row& row) {
                                 flow->dscp == 0 ? "" : fmt::format(" dscp {}", flow->dscp)));
   }
   if (row.seconds > 1) notes.push_back(fmt::format("over {} s", row.seconds));
+  if (row.availability && row.availability->unavailable > 0)
+    notes.push_back(fmt::format("unavailable for {} s", row.availability->unavailable));
   if (row.delay && row.delay->degraded()) notes.emplace_back(row.delay->error_bound ? "degraded" : "no clock bound");
   if (row.pending > 0) notes.push_back(fmt::format("{} pending", row.pending));
   if (!row.unknown_because.empty()) notes.push_back(causes_of(row));

@@ -57,6 +57,9 @@ struct Sheet {
 /// Those that a sheet may have rows of. It reads only the first byte.
 [[nodiscard]] Segments segments_in(ByteView sheet);
 
+/// Whether it was written by a release that did not weigh samples. It too reads only the first byte.
+[[nodiscard]] bool predates_weights(ByteView sheet);
+
 /// Checks all but its bytes, which are checked as they are read.
 [[nodiscard]] bool is_well_formed(const Sheet& sheet);
 

@@ -91,6 +91,15 @@ void Sketch::settle(size_t most_buckets) {
   values_.clear();
 }
 
+void Sketch::scale(uint64_t weight) {
+  if (count_ == 0) return;
+  absorb<int64_t>(values_, most_sketch_buckets);
+  values_.clear();
+  for (Bucket& bucket : buckets_) bucket.count *= weight;
+  bucket_sum_ *= weight;
+  count_ *= weight;
+}
+
 template <typename Value>
 void Sketch::absorb(std::span<const Value> values, size_t most_buckets) {
   bucket_sum_ += std::accumulate(values.begin(), values.end(), int64_t{0});
@@ -205,16 +214,16 @@ int64_t Sketch::mean_tenths() const {
   return min_ * 10 + static_cast<int64_t>((above_min * 10 + count_ / 2) / count_);
 }
 
-std::pair<const Sketch::Bucket*, uint64_t> Sketch::locate(unsigned percent) const {
-  uint64_t rank = rank_of(percent, count_);
+std::pair<const Sketch::Bucket*, uint64_t> Sketch::locate(uint64_t rank) const {
   const Bucket* bucket = buckets_.data();
   for (; rank >= bucket->count && bucket != &buckets_.back(); ++bucket) rank -= bucket->count;
   return {bucket, rank};
 }
 
-int64_t Sketch::percentile(unsigned percent) const {
-  if (has_buckets()) return middle_of(*locate(percent).first);
-  const uint64_t rank = rank_of(percent, count_);
+int64_t Sketch::percentile(unsigned percent) const { return at_rank(rank_of(percent, count_)); }
+
+int64_t Sketch::at_rank(uint64_t rank) const {
+  if (has_buckets()) return middle_of(*locate(rank).first);
   if (count_ == 0 || rank == count_ - 1) return max_;
   if (rank == 0) return min_;
   std::array<int64_t, most_sketch_buckets> copy;
@@ -224,7 +233,7 @@ int64_t Sketch::percentile(unsigned percent) const {
 int64_t Sketch::exact_percentile(unsigned percent, std::span<const int32_t> values,
                                  std::vector<int32_t>& scratch) const {
   if (rank_of(percent, count_) == count_ - 1) return max_;
-  const auto [bucket, rank] = locate(percent);
+  const auto [bucket, rank] = locate(rank_of(percent, count_));
   scratch.resize(bucket->count + 1);
   const int64_t index = bucket->index;
   size_t kept = 0;

@@ -55,6 +55,8 @@ class Sketch {
   /// Adds how far each of `other`'s values lies above its minimum, give or take other.error().
   void add_above_minimum(const Sketch& other);
   void settle(size_t most_buckets);
+  /// Counts each value `weight` times.
+  void scale(uint64_t weight);
 
   [[nodiscard]] uint64_t count() const { return count_; }
   [[nodiscard]] int64_t min() const { return min_; }
@@ -66,6 +68,8 @@ class Sketch {
   [[nodiscard]] int64_t mean_tenths() const;
   /// Nearest rank, give or take error().
   [[nodiscard]] int64_t percentile(unsigned percent) const;
+  /// The same by a position among the sorted values, from 0.
+  [[nodiscard]] int64_t at_rank(uint64_t rank) const;
   [[nodiscard]] int64_t error() const { return (int64_t{1} << shift_) / 2; }
   /// For a sketch with buckets. `values` are those given to assign().
   [[nodiscard]] int64_t exact_percentile(unsigned percent, std::span<const int32_t> values,
@@ -83,8 +87,8 @@ class Sketch {
   __extension__ using Sum = __int128;
 
   [[nodiscard]] int64_t middle_of(const Bucket& bucket) const;
-  /// The bucket that holds a percentile, and the percentile's rank within it.
-  [[nodiscard]] std::pair<const Bucket*, uint64_t> locate(unsigned percent) const;
+  /// The bucket that holds a rank, and the rank within it.
+  [[nodiscard]] std::pair<const Bucket*, uint64_t> locate(uint64_t rank) const;
   void add_totals(uint64_t count, int64_t min, int64_t max) {
     constexpr size_t most_unsettled = 1024;
     min_ = count_ == 0 ? min : std::min(min_, min);

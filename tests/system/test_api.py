@@ -210,7 +210,7 @@ def test_tshark_reads_the_ipfix_export(cluster, tmp_path):
         numbers = [int.from_bytes(value) for value in raw]
         assert numbers[:3] == [45, 5, 0]
         assert b" ".join(raw[3:7]).decode() == f"{NORTH} ops wan north-h1"
-        assert numbers[8:13] == [DELAY_US, DELAY_US, DELAY_US, 45 * DELAY_US, 45]
+        assert numbers[8:13] == [DELAY_US, DELAY_US, DELAY_US, 50 * DELAY_US, 45]
     fields = ["-T", "fields", "-e", "cflow.template_ipfix_field_type"]
     assert b",530,531,532,533" in subprocess.check_output(["tshark", "-r", tmp_path / "flows.ipfix", *fields])
 

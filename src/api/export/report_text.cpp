@@ -13,21 +13,23 @@
 namespace sojourn::api {
 namespace {
 
+std::string crossed(const ReportLine& line) { return fmt::to_string(fmt::join(line.other_carriers, " + ")); }
+
 /// The columns of both JSON and CSV.
 json::object fields_of(const ReportLine& line) {
   const auto figure = [](double value) { return std::stod(fmt::format("{:.9g}", value)); };
-  const auto low = [&](Range range) { return figure(range.low); };
-  const auto high = [&](Range range) { return figure(range.high); };
+  const auto low = [&](Bounds range) { return figure(range.low); };
+  const auto high = [&](Bounds range) { return figure(range.high); };
   return {{"src_site", line.src_site},
           {"dst_site", line.dst_site},
           {"carrier", or_null(line.carrier)},
           {"from", fmt::to_string(fmt::join(line.from, " "))},
           {"state", line.provisional ? "provisional" : "final"},
           {"outcome", name_of(line.outcome)},
-          {"sent", line.sent},
-          {"delivered", line.delivered},
-          {"lost", line.lost},
-          {"unknown", line.unknown},
+          {"sent", line.sum.sent()},
+          {"delivered", line.sum.delivered},
+          {"lost", line.sum.lost},
+          {"unknown", line.sum.unknown},
           {"loss_percent", or_null(line.loss_percent, figure)},
           {"loss_low_percent", or_null(line.loss_range_percent, low)},
           {"loss_high_percent", or_null(line.loss_range_percent, high)},
@@ -46,7 +48,17 @@ json::object fields_of(const ReportLine& line) {
           {"active_seconds", line.active_seconds},
           {"blind_seconds", line.blind_seconds},
           {"coverage_percent", figure(line.coverage_percent)},
-          {"min_coverage_percent", or_null(line.thresholds.min_coverage_percent)}};
+          {"min_coverage_percent", or_null(line.thresholds.min_coverage_percent)},
+          {"other_carriers", or_null(crossed(line))},
+          {"unseen_percent", figure(100 * line.sum.unseen_share())},
+          {"availability_percent", or_null(line.availability_percent, figure)},
+          {"availability_low_percent", or_null(line.availability_range_percent, low)},
+          {"availability_high_percent", or_null(line.availability_range_percent, high)},
+          {"min_availability_percent", or_null(line.thresholds.min_availability_percent)},
+          {"availability_outcome", name_of(line.availability)},
+          {"unavailable_seconds", line.time.unavailable},
+          {"suspect_seconds", line.time.suspect},
+          {"outages", line.time.outages}};
 }
 
 std::string escape(std::string_view text) {
@@ -71,10 +83,11 @@ std::string limit_cell(std::optional<double> limit, std::string_view unit, Outco
 
 std::string loss_cells(const ReportLine& line) {
   const std::string limit = limit_cell(line.thresholds.max_loss_percent, "%", line.loss);
-  if (!line.loss_percent) return cell(line.sent == 0 ? "no samples" : "unknown") + limit;
+  if (!line.loss_percent || !line.loss_range_percent)
+    return cell(line.loss_range_percent ? "unknown" : "no samples") + limit;
   const auto [low, high] = *line.loss_range_percent;
   return cell(fmt::format("{:.4g}%", *line.loss_percent),
-              fmt::format("{} of {}{}{}", line.lost, line.lost + line.delivered,
+              fmt::format("{} of {} samples{}{}", line.sum.lost, line.sum.lost + line.sum.delivered,
                           low == high ? "" : fmt::format("<br>{:.3g} to {:.3g}%", low, high),
                           line.worst_second ? "<br>worst " + utc(line.worst_second->time) : "")) +
          limit;
@@ -93,21 +106,46 @@ std::string delay_cells(const ReportLine& line) {
          limit;
 }
 
-std::string table_row(const ReportLine& line) {
+/// Never rounds a share up to the whole.
+std::string percent_down(double percent) { return fmt::format("{:.3f}%", std::floor(percent * 1000 + 1e-6) / 1000); }
+
+std::string availability_cells(const ReportLine& line) {
+  const auto& least = line.thresholds.min_availability_percent;
+  const std::string limit = least || line.availability == Outcome::no_threshold
+                                ? limit_cell(least, "%", line.availability)
+                                : cell("none", name_of(line.availability));
+  if (!line.availability_percent || !line.availability_range_percent)
+    return cell(line.availability_range_percent ? "unknown" : "no samples") + limit;
+  const auto [low, high] = *line.availability_range_percent;
+  std::vector<std::string> notes;
+  if (low != high) notes.push_back(fmt::format("{} to {:.3f}%", percent_down(low), std::ceil(high * 1000) / 1000));
+  if (line.time.outages > 0)
+    notes.push_back(fmt::format("down for {} s; outages: {}", line.time.unavailable, line.time.outages));
+  return cell(percent_down(*line.availability_percent), fmt::to_string(fmt::join(notes, "<br>"))) + limit;
+}
+
+std::string coverage_cell(const ReportLine& line) {
   const auto& least = line.thresholds.min_coverage_percent;
-  return fmt::format("<tr class=\"{}\"><th>{} &rarr; {}</th><th>{}<small>{}</small></th>{}{}{}{}</tr>\n",
-                     name_of(line.outcome), escape(line.src_site), escape(line.dst_site), escape(line.carrier),
-                     escape(fmt::to_string(fmt::join(line.from, ", "))), loss_cells(line), delay_cells(line),
-                     cell(fmt::format("{:.2f}%", std::floor(line.coverage_percent * 100) / 100),
-                          fmt::format("{} s with traffic{}", line.active_seconds,
-                                      least ? fmt::format("<br>needs {:g}%", *least) : "")),
+  const double unseen = 100 * line.sum.unseen_share();
+  return cell(percent_down(line.coverage_percent),
+              fmt::format("{} s with traffic{}{}", line.active_seconds,
+                          unseen > 0 ? fmt::format("<br>{:.3g}% not seen at a hand-off", unseen) : "",
+                          least ? fmt::format("<br>needs {:g}%", *least) : ""));
+}
+
+std::string table_row(const ReportLine& line) {
+  const std::string path =
+      line.src_site.empty() ? "Total" : fmt::format("{} &rarr; {}", escape(line.src_site), escape(line.dst_site));
+  return fmt::format("<tr class=\"{}\"><th>{}</th><th>{}<small>{}</small></th>{}{}{}{}{}</tr>\n", name_of(line.outcome),
+                     path, escape(line.carrier + crossed(line)), escape(fmt::to_string(fmt::join(line.from, ", "))),
+                     loss_cells(line), delay_cells(line), availability_cells(line), coverage_cell(line),
                      cell(line.outcome == Outcome::no_threshold ? "no thresholds" : name_of(line.outcome),
                           line.provisional ? "provisional" : ""));
 }
 
 constexpr std::string_view page_style = R"(
 @page { size: landscape; margin: 12mm }
-body { font: 13px/1.4 system-ui, sans-serif; color: #16202a; max-width: 1100px; margin: 2em auto; padding: 0 1em }
+body { font: 13px/1.4 system-ui, sans-serif; color: #16202a; max-width: 1250px; margin: 2em auto; padding: 0 1em }
 h1 { font-size: 22px; margin: 0 }
 table { border-collapse: collapse; width: 100%; margin: 1.5em 0; font-variant-numeric: tabular-nums }
 th, td { padding: 5px 8px; border-bottom: 1px solid #ccd3da; text-align: right; vertical-align: top }
@@ -121,13 +159,17 @@ small { display: block; color: #55616d; font-weight: normal }
 )";
 
 constexpr std::string_view page_method = R"(<h2>Method</h2>
-<p>The figures come from real traffic, seen at both ends of the segment. <b>Loss</b> is the share of decided, sampled
-packets that did not arrive, with its 95% confidence interval unless every packet was sampled. A packet counts as lost
-only if the far capture was healthy. <b>Delay</b> is one-way. The true 99th percentile of the timed packets lies in the
-range under it, which allows for both clocks and for the histogram. <b>Coverage</b> is the share of sampled packets that
-were decided, times the share of seconds in which the sending probe could see.</p>
+<p>The figures come from real traffic, seen at both ends of the segment. Each sample is weighed by its sampling rate.
+<b>Loss</b> is the share of decided packets that did not arrive. A packet counts as lost only if the far capture was
+healthy. The range runs from no unknown packet lost to all of them, widened to 95% confidence unless every packet was
+sampled. <b>Delay</b> is one-way. The range of its 99th percentile allows for both clocks, the histogram, sampling and
+unknown packets. <b>Availability</b> is the share of the time with traffic that was outside outages. An outage loses over
+three quarters of each second's packets, and at least three samples. Senders fall silent in it, so the range runs from the last
+delivery before it to the first after it. <b>Coverage</b> is the share of packets that were decided, times the share of
+seconds in which the sending probe could see. A path that crosses several carriers names them all.</p>
 <p>A threshold is <b>met</b> or <b>breached</b> only if the whole range lies on one side of it. Otherwise, or if coverage
-is too low to say that it was met, or some records are still awaited, the outcome is <b>inconclusive</b>.</p>
+is too low to say that it was met, or some records are still awaited, the outcome is <b>inconclusive</b>. So it is if
+availability has no limit, and outages may have taken more of the time than the limit on loss allows of the packets.</p>
 )";
 
 }  // namespace
@@ -135,11 +177,13 @@ is too low to say that it was met, or some records are still awaited, the outcom
 std::string report_json(const SlaReport& report) {
   json::array lines;
   for (const ReportLine& line : report.lines) lines.emplace_back(fields_of(line));
-  return write_json(json::object{{"start", report.start},
-                                 {"end", report.end},
-                                 {"segment", results::name_of(report.segment)},
-                                 {"lines", std::move(lines)},
-                                 {"unavailable", json::value_from(report.unavailable)}});
+  json::object whole{{"start", report.start},
+                     {"end", report.end},
+                     {"segment", results::name_of(report.segment)},
+                     {"lines", std::move(lines)},
+                     {"unavailable", json::value_from(report.unavailable)}};
+  if (report.total) whole.insert({{"total", fields_of(*report.total)}, {"shared_paths", report.shared_paths}});
+  return write_json(whole);
 }
 
 std::string report_csv(const SlaReport& report) {
@@ -150,16 +194,18 @@ std::string report_csv(const SlaReport& report) {
   const std::string period =
       fmt::format("{},{},{}", utc(report.start), utc(report.end), results::name_of(report.segment));
   // A heading alone would say that there was no traffic.
-  if (report.lines.empty() && !unavailable.empty())
+  if (report.lines.empty() && !report.total && !unavailable.empty())
     text += fmt::format("{}{},{}\n", period, std::string(fields_of({}).size(), ','), unavailable);
-  for (const ReportLine& line : report.lines) {
+  const auto add_line = [&](const ReportLine& line) {
     text += period;
     for (const auto& [name, value] : fields_of(line)) {
       text += ',';
       if (!value.is_null()) text += value.is_string() ? results::csv_cell(value.get_string()) : write_json(value);
     }
     text += fmt::format(",{}\n", unavailable);
-  }
+  };
+  std::ranges::for_each(report.lines, add_line);
+  if (report.total) add_line(*report.total);
   return text;
 }
 
@@ -174,14 +220,18 @@ std::string report_html(const SlaReport& report) {
   for (const std::string& gap : report.unavailable) {
     page += fmt::format("<p class=\"warning\">This report is incomplete: {}</p>\n", escape(gap));
   }
+  if (report.shared_paths > 0)
+    page += fmt::format("<p>Paths left out because they also cross another carrier: {}.</p>\n", report.shared_paths);
   page +=
       "<table>\n<thead><tr><th>Path</th><th>Carrier</th><th>Loss</th><th>Limit</th><th>Mean delay</th>"
-      "<th>99th percentile</th><th>Limit</th><th>Coverage</th><th>Outcome</th></tr></thead>\n";
+      "<th>99th percentile</th><th>Limit</th><th>Availability</th><th>Limit</th>"
+      "<th>Coverage</th><th>Outcome</th></tr></thead>\n";
   std::vector<const ReportLine*> worst_first;
   worst_first.reserve(report.lines.size());
   for (const ReportLine& line : report.lines) worst_first.push_back(&line);
   std::ranges::stable_sort(worst_first, std::greater(), &ReportLine::outcome);
   for (const ReportLine* line : worst_first) page += table_row(*line);
+  if (report.total) page += table_row(*report.total);
   return fmt::format("{}</table>\n{}<p><small>Sojourn {}</small></p>\n</html>\n", page, page_method, SOJOURN_VERSION);
 }
 

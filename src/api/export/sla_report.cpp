@@ -1,108 +1,164 @@
+// Which rows make which line, under which names and thresholds.
 #include "api/export/sla_report.h"
 
 #include <algorithm>
 
-#include "api/json_values.h"
+#include "api/export/report_line.h"
+#include "config/history.h"
+#include "match/carriers.h"
 
 namespace sojourn::api {
 namespace {
 
+using config::id_of;
+using Names = std::vector<std::string>;
 using Rows = std::vector<const results::Row*>;
 
-/// An outage that blinds the far tap is unknown and not lost, so a threshold with no floor on coverage would pass it.
-constexpr double usual_min_coverage_percent = 95;
+struct LineKey {
+  std::string src_site;
+  std::string dst_site;
+  std::string carrier;
+  Names other_carriers;
 
-Outcome judge(const std::optional<Range>& truth, std::optional<double> limit) {
-  if (!limit) return Outcome::no_threshold;
-  if (truth && truth->high <= *limit) return Outcome::met;
-  return truth && truth->low > *limit ? Outcome::breached : Outcome::inconclusive;
+  auto operator<=>(const LineKey&) const = default;
+};
+
+/// The site under each of its names in the period. Empty for any site.
+Names names_of(const std::optional<std::string>& site, const ReportRequest& request) {
+  if (!site) return {};
+  Names names = config::former_names(request.history, *site, request.query.start, request.query.end);
+  names.push_back(*site);
+  return names;
 }
 
-double percent(uint64_t part, uint64_t whole) { return 100 * static_cast<double>(part) / static_cast<double>(whole); }
+bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) > 0; }
 
-void add_counts(ReportLine& line, const Rows& rows) {
-  for (const results::Row* row : rows) {
-    line.from.push_back(row->from);
-    line.provisional |= row->state == results::State::provisional;
-    line.sent += row->sent();
-    line.delivered += row->delivered;
-    line.lost += row->lost;
-    line.unknown += row->unknown;
-    line.active_seconds += row->active_seconds;
-    line.blind_seconds += row->blind_seconds;
-    if (row->worst_second && (!line.worst_second || row->worst_second->lost > line.worst_second->lost)) {
-      line.worst_second = row->worst_second;
+class Reporter {
+ public:
+  Reporter(const ReportRequest& request, const results::Answer& answer)
+      : request_(request),
+        query_(request.query),
+        answer_(answer),
+        versions_(config::versions_during(request.history, query_.start, query_.end)),
+        sources_(names_of(query_.src_site, request)),
+        destinations_(names_of(query_.dst_site, request)),
+        unseen_(results::unseen_by_wan(answer.rows)) {}
+
+  SlaReport run() && {
+    for (const results::Row& row : answer_.rows) {
+      if (row.segment == query_.segment && query_.from.value_or(row.from) == row.from)
+        groups_[key_of(row)].push_back(&row);
+    }
+    if (!query_.from) add_silent_paths();
+    SlaReport report{query_.start, query_.end, query_.segment.value(), {}, answer_.unavailable};
+    Rows all;
+    for (const auto& [key, rows] : groups_) {
+      if (!wants_sites(key)) continue;
+      const auto& carrier = request_.carrier;
+      if (carrier && key.carrier != *carrier && !has(key.other_carriers, *carrier)) continue;
+      if (carrier && !key.other_carriers.empty()) {
+        ++report.shared_paths;
+        continue;
+      }
+      report.lines.push_back(line_of(key, rows));
+      all.insert(all.end(), rows.begin(), rows.end());
+    }
+    if (request_.carrier) report.total = total_of(report.lines, all);
+    return report;
+  }
+
+ private:
+  [[nodiscard]] bool wants_sites(const LineKey& key) const {
+    return (sources_.empty() || has(sources_, key.src_site)) &&
+           (destinations_.empty() || has(destinations_, key.dst_site));
+  }
+
+  /// Rows of 0.3.0 name no carrier, and take those of the network file that was in force.
+  [[nodiscard]] LineKey key_of(const results::Row& row) const {
+    match::CarrierNames carriers{row.carrier, row.other_carriers};
+    for (const config::Version& version : row.carrier.empty() ? versions_ : versions_.first(0)) {
+      if (version.network->probe(id_of(row.from)) == nullptr) continue;
+      match::CarrierNames then = match::carriers_of(*version.network, row.segment, row.from, row.dst_site, row.to);
+      if (then.own.empty()) return {row.src_site, row.dst_site};
+      if (carriers.own.empty()) carriers = std::move(then);
+    }
+    return {row.src_site, row.dst_site, std::move(carriers.own), std::move(carriers.others)};
+  }
+
+  /// A path is listed though it has no row, if it had traffic that `wan` could not see or has thresholds of its own.
+  void add_silent_paths() {
+    for (const auto& [direction, packets] : unseen_) add_if_absent({direction.first, direction.second});
+    const config::Network& then = *versions_.back().network;
+    for (const config::Network* network : {&then, request_.history.back().network.get()}) {
+      for (const config::Sla& sla : network->slas) {
+        if (!sla.src_site || !sla.dst_site) continue;
+        const std::string carrier = sla.carrier.value_or("");
+        if (config::has_path(then, *sla.src_site, *sla.dst_site, carrier) &&
+            &config::newest_with(request_.history, *sla.src_site, *sla.dst_site, carrier) == network) {
+          add_if_absent({network->site(*sla.src_site)->name, network->site(*sla.dst_site)->name, carrier});
+        }
+      }
     }
   }
-  const auto interval = results::loss_interval(line.lost, line.delivered);
-  if (!interval) return;
-  const uint64_t decided = line.lost + line.delivered;
-  line.loss_percent = percent(line.lost, decided);
-  const bool all_sampled = std::ranges::all_of(rows, [](const results::Row* row) { return row->one_in == 1; });
-  line.loss_range_percent =
-      all_sampled ? Range{*line.loss_percent, *line.loss_percent} : Range{100 * interval->low, 100 * interval->high};
-  // Packets that passed a blind probe were never counted, so the share that was decided cannot show them.
-  const double sighted = line.active_seconds == 0 ? 1 : 1 - percent(line.blind_seconds, line.active_seconds) / 100;
-  line.coverage_percent = percent(decided, line.sent) * sighted;
-}
 
-void add_delays(ReportLine& line, const Rows& rows) {
-  uint64_t count = 0;
-  double sum_ms = 0;
-  bool all_bounded = true;
-  for (const results::Row* row : rows) {
-    if (!row->delay) continue;
-    const results::Delay& delay = *row->delay;
-    line.degraded |= delay.degraded();
-    all_bounded &= delay.error_bound && delay.unbounded == 0;
-    if (!delay.error_bound) continue;
-    count += delay.count;
-    sum_ms += delay.mean / 1000 * static_cast<double>(delay.count);
-    const double p99 = delay.p99 / 1000;
-    line.p99_delay_ms = std::max(line.p99_delay_ms.value_or(p99), p99);
-    line.delay_error_ms = std::max(line.delay_error_ms.value_or(0), *delay.error_bound / 1000);
-    // The percentile of several probes' packets together lies between the least and the greatest of their own.
-    const double error = (*delay.error_bound + delay.percentile_error.value_or(0)) / 1000;
-    const Range so_far = line.p99_delay_range_ms.value_or(Range{p99, p99});
-    line.p99_delay_range_ms = {std::min(so_far.low, p99 - error), std::max(so_far.high, p99 + error)};
+  /// With no carrier, any line of the two sites will do.
+  void add_if_absent(const LineKey& key) {
+    const auto next = groups_.lower_bound(key);
+    const bool is_listed = next != groups_.end() && next->first.src_site == key.src_site &&
+                           next->first.dst_site == key.dst_site &&
+                           (key.carrier.empty() || next->first.carrier == key.carrier);
+    if (!is_listed) groups_.try_emplace(key);
   }
-  if (count > 0) line.mean_delay_ms = sum_ms / static_cast<double>(count);
-  if (!all_bounded) line.p99_delay_range_ms.reset();
-}
 
-void judge(ReportLine& line, bool answer_is_whole) {
-  config::Sla& sla = line.thresholds;
-  if (sla.max_loss_percent || sla.max_p99_delay)
-    sla.min_coverage_percent = sla.min_coverage_percent.value_or(usual_min_coverage_percent);
-  line.loss = judge(line.loss_range_percent, sla.max_loss_percent);
-  line.delay =
-      judge(line.p99_delay_range_ms, sla.max_p99_delay ? std::optional(in_millis(*sla.max_p99_delay)) : std::nullopt);
-  line.outcome = std::max(line.loss, line.delay);
-  // Poor coverage is the monitor's fault and not the carrier's, so it is never a breach.
-  if (sla.min_coverage_percent) {
-    const bool covered = line.coverage_percent >= *sla.min_coverage_percent;
-    line.outcome = std::max(line.outcome, covered ? Outcome::met : Outcome::inconclusive);
+  [[nodiscard]] const config::Sla* sla_of(const LineKey& key, std::string_view carrier) const {
+    const config::SiteId src = id_of(key.src_site);
+    const config::SiteId dst = id_of(key.dst_site);
+    return config::newest_with(request_.history, src, dst, key.carrier).sla(src, dst, carrier);
   }
-  if (answer_is_whole) return;
-  for (Outcome* outcome : {&line.loss, &line.delay, &line.outcome}) {
-    if (*outcome != Outcome::no_threshold) *outcome = Outcome::inconclusive;
-  }
-}
 
-using Groups = std::map<std::tuple<std::string, std::string, std::string>, Rows>;
+  [[nodiscard]] ReportLine line_of(const LineKey& key, const Rows& rows) const {
+    ReportLine line{key.src_site, key.dst_site, key.carrier, key.other_carriers};
+    if (!key.other_carriers.empty())
+      line.other_carriers.insert(line.other_carriers.begin(), std::exchange(line.carrier, ""));
+    // A path that meets one carrier's limits clears that carrier. One that does not says nothing about it.
+    const config::Sla* sla = sla_of(key, line.carrier);
+    const bool is_borrowed = sla == nullptr;
+    for (const std::string& carrier : line.other_carriers) sla = sla != nullptr ? sla : sla_of(key, carrier);
+    if (sla != nullptr) line.thresholds = *sla;
 
-/// A path that has thresholds of its own is listed even if nothing was seen on it.
-void add_silent_paths(Groups& groups, const results::Query& query, const config::Network& network) {
-  for (const config::Sla& sla : network.slas) {
-    if (!sla.src_site || !sla.dst_site || query.from) continue;
-    const std::string& src = network.site(*sla.src_site)->name;
-    const std::string& dst = network.site(*sla.dst_site)->name;
-    if (query.src_site.value_or(src) != src || query.dst_site.value_or(dst) != dst) continue;
-    const auto next = groups.lower_bound({src, dst, ""});
-    const bool seen = next != groups.end() && std::get<0>(next->first) == src && std::get<1>(next->first) == dst;
-    if (sla.carrier || !seen) groups.try_emplace({src, dst, sla.carrier.value_or("")});
+    const auto unseen = unseen_.find({key.src_site, key.dst_site});
+    add_figures(line, rows, unseen == unseen_.end() ? 0 : unseen->second);
+    // Being provisional is not enough: so is any period with seconds in which no probe ran.
+    const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
+    const bool is_whole = answer_.unavailable.empty() && std::ranges::none_of(rows, is_awaited);
+    judge(line, is_whole ? Outcome::met : Outcome::inconclusive,
+          is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
+    return line;
   }
-}
+
+  /// Paths have their own thresholds, so its outcomes are the worst of theirs.
+  [[nodiscard]] ReportLine total_of(std::span<const ReportLine> lines, const Rows& rows) const {
+    ReportLine total{.carrier = request_.carrier.value()};
+    uint64_t unseen = 0;
+    for (const ReportLine& line : lines) {
+      unseen += line.sum.unseen;
+      for (const auto check : {&ReportLine::loss, &ReportLine::delay, &ReportLine::availability, &ReportLine::outcome})
+        total.*check = std::max(total.*check, line.*check);
+    }
+    add_figures(total, rows, unseen);
+    total.from.clear();
+    return total;
+  }
+
+  const ReportRequest& request_;
+  const results::Query& query_;
+  const results::Answer& answer_;
+  std::span<const config::Version> versions_;
+  Names sources_;
+  Names destinations_;
+  std::map<results::Direction, uint64_t> unseen_;
+  std::map<LineKey, Rows> groups_;
+};
 
 }  // namespace
 
@@ -110,26 +166,22 @@ const char* name_of(Outcome outcome) {
   return std::array{"no_threshold", "met", "inconclusive", "breached"}.at(static_cast<size_t>(outcome));
 }
 
-SlaReport make_report(const results::Query& query, const results::Answer& answer, const config::Network& network) {
-  Groups groups;
-  for (const results::Row& row : answer.rows) {
-    groups[{row.src_site, row.dst_site, network.carrier_of(row.from)}].push_back(&row);
+results::Query rows_for(const ReportRequest& request) {
+  results::Query query = request.query;
+  query.step = 0;
+  query.limit = results::no_limit;
+  query.by_carrier = true;
+  query.with_egress = query.segment == results::Segment::wan;
+  // What one probe could not see shows only against all of them.
+  query.from.reset();
+  for (auto* site : {&query.src_site, &query.dst_site}) {
+    if (names_of(*site, request).size() > 1) site->reset();
   }
-  add_silent_paths(groups, query, network);
+  return query;
+}
 
-  SlaReport report{query.start, query.end, *query.segment, {}, answer.unavailable};
-  for (const auto& [path, rows] : groups) {
-    ReportLine& line = report.lines.emplace_back();
-    std::tie(line.src_site, line.dst_site, line.carrier) = path;
-    const config::Sla* sla = network.sla(config::id_of(line.src_site), config::id_of(line.dst_site), line.carrier);
-    if (sla != nullptr) line.thresholds = *sla;
-    add_counts(line, rows);
-    add_delays(line, rows);
-    // Being provisional is not enough: so is any period with seconds in which no probe ran.
-    const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
-    judge(line, answer.unavailable.empty() && std::ranges::none_of(rows, is_awaited));
-  }
-  return report;
+SlaReport make_report(const ReportRequest& request, const results::Answer& answer) {
+  return Reporter(request, answer).run();
 }
 
 }  // namespace sojourn::api

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "results/query.h"
+#include "results/row_sum.h"
 
 namespace sojourn::api {
 
@@ -12,36 +13,34 @@ namespace sojourn::api {
 enum class Outcome : uint8_t { no_threshold, met, inconclusive, breached };
 [[nodiscard]] const char* name_of(Outcome outcome);
 
-/// Where a true value lies.
-struct Range {
-  double low = 0;
-  double high = 0;
-};
+using results::Bounds;
 
 struct ReportLine {
   std::string src_site;
   std::string dst_site;
   std::string carrier;
+  std::vector<std::string> other_carriers;  ///< All those of a path that crosses several. `carrier` is then empty.
   std::vector<std::string> from;
   bool provisional = false;
-  uint64_t sent = 0;
-  uint64_t delivered = 0;
-  uint64_t lost = 0;
-  uint64_t unknown = 0;
-  uint64_t active_seconds = 0;  ///< This and the next are summed over the probes in `from`.
+  results::RowSum sum;
+  uint64_t active_seconds = 0;  ///< This and the next two are summed over the probes in `from`.
   uint64_t blind_seconds = 0;
+  results::Availability time;
   std::optional<results::WorstSecond> worst_second;
   std::optional<double> loss_percent;
-  std::optional<Range> loss_range_percent;  ///< 95% confidence. A single point if every packet was sampled.
+  std::optional<Bounds> loss_range_percent;
+  std::optional<double> availability_percent;
+  std::optional<Bounds> availability_range_percent;
   std::optional<double> mean_delay_ms;
-  std::optional<double> p99_delay_ms;       ///< The worst among the probes in `from`.
-  std::optional<Range> p99_delay_range_ms;  ///< Unset also if some delays had no bound.
+  std::optional<double> p99_delay_ms;        ///< The worst among the probes in `from`.
+  std::optional<Bounds> p99_delay_range_ms;  ///< Unset also if some delays had no bound.
   std::optional<double> delay_error_ms;
   bool degraded = false;
   double coverage_percent = 0;
   config::Sla thresholds;
   Outcome loss = Outcome::no_threshold;
   Outcome delay = Outcome::no_threshold;
+  Outcome availability = Outcome::no_threshold;
   Outcome outcome = Outcome::no_threshold;
 };
 
@@ -51,11 +50,19 @@ struct SlaReport {
   results::Segment segment{};
   std::vector<ReportLine> lines;  ///< In order of sites and carrier.
   std::vector<std::string> unavailable;
+  std::optional<ReportLine> total;  ///< In a report for one carrier.
+  size_t shared_paths = 0;          ///< Lines that such a report leaves out, since they cross another carrier too.
 };
 
-/// `answer` has one path row for each direction and probe, over the query's whole window and of its one segment.
-[[nodiscard]] SlaReport make_report(const results::Query& query, const results::Answer& answer,
-                                    const config::Network& network);
+struct ReportRequest {
+  results::Query query;  ///< Its window, its segment, and any sites and `from`.
+  std::optional<std::string> carrier;
+  config::History history;
+};
+
+/// For the rows that the report is made from.
+[[nodiscard]] results::Query rows_for(const ReportRequest& request);
+[[nodiscard]] SlaReport make_report(const ReportRequest& request, const results::Answer& answer);
 
 [[nodiscard]] std::string report_json(const SlaReport& report);
 [[nodiscard]] std::string report_csv(const SlaReport& report);

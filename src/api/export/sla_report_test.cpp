@@ -20,7 +20,7 @@ results::Row good_row(const std::string& from = "north-h1") {
 }
 
 SlaReport report_of(results::Answer answer) {
-  return make_report({.end = 1000, .segment = results::Segment::wan}, answer, *test_network());
+  return make_report({{.end = 1000, .segment = results::Segment::wan}, {}, {{0, test_network()}}}, answer);
 }
 
 ReportLine line_of(const std::function<void(results::Row&)>& change) {
@@ -47,8 +47,10 @@ TEST(SlaReport, JudgesDelayOnlyBeyondTheDoubtOfClocks) {
 TEST(SlaReport, CountsUnknownPacketsAndBlindSecondsAgainstCoverage) {
   const ReportLine line = line_of([](auto& row) { row.unknown = 25'000, row.blind_seconds = 500; });
   EXPECT_DOUBLE_EQ(line.coverage_percent, 40);
-  EXPECT_EQ(line.loss, Outcome::met);
-  EXPECT_EQ(line.outcome, Outcome::inconclusive);
+  EXPECT_EQ(line.loss, Outcome::inconclusive);
+  const ReportLine blind = line_of([](auto& row) { row.blind_seconds = 500; });
+  EXPECT_EQ(blind.loss, Outcome::met);
+  EXPECT_EQ(blind.outcome, Outcome::inconclusive);
 }
 
 TEST(SlaReport, NeedsCoverageThoughTheFileAsksForNone) {
@@ -71,7 +73,7 @@ TEST(SlaReport, JoinsACarriersProbesWithoutInventingAPercentile) {
   answer.rows[2].delay->p99 = 30'000;
   const ReportLine red = report_of(answer).lines.at(2);
   EXPECT_EQ(red.carrier, "Red");
-  EXPECT_EQ(red.sent, 200'000);
+  EXPECT_EQ(red.sum.sent(), 200'000);
   EXPECT_DOUBLE_EQ(red.p99_delay_range_ms->low, 9.85);
   EXPECT_DOUBLE_EQ(red.p99_delay_range_ms->high, 30.15);
   EXPECT_EQ(red.delay, Outcome::inconclusive);

@@ -3,13 +3,12 @@
 namespace sojourn::results {
 namespace {
 
-/// A full row has those of its counts that are not 0, after a bit for each.
+/// A full row has those of its counts that are not 0, after a bit for each and then these.
 using Counts = std::array<uint64_t, 7>;
+enum Extra : uint16_t { has_timeline = 1 << Counts().size(), has_mixture = has_timeline << 1 };
 
-uint64_t timed_of(const Figures& figures) { return (figures.rolled_up ? figures.variation : figures.delay).count(); }
-
-void write_counts(ByteWriter& out, const Figures& figures) {
-  const Counts counts{figures.delivered - timed_of(figures),
+void write_counts(ByteWriter& out, const Figures& figures, Second time) {
+  const Counts counts{figures.delivered - figures.timed_samples(),
                       figures.lost,
                       figures.unknown,
                       figures.pending,
@@ -18,12 +17,14 @@ void write_counts(ByteWriter& out, const Figures& figures) {
                       figures.blind_seconds};
   unsigned present = 0;
   for (size_t i = 0; i < counts.size(); ++i) present |= (counts[i] != 0 ? 1U : 0U) << i;
-  out.varint(present);
+  out.varint(present | (figures.active_seconds > 0 ? has_timeline : 0) | (figures.mixture ? has_mixture : 0));
   for (; present != 0; present &= present - 1) out.varint(counts[std::countr_zero(present)]);
+  if (figures.active_seconds > 0) figures.timeline.write(out, time);
+  if (figures.mixture) put(out, *figures.mixture);
 }
 
 void set_counts(Figures& figures, const Counts& counts) {
-  figures.delivered = timed_of(figures) + counts[0];
+  figures.delivered = figures.timed_samples() + counts[0];
   figures.lost = counts[1];
   figures.unknown = counts[2];
   figures.pending = counts[3];
@@ -40,7 +41,8 @@ Form form_of(const Figures& figures) {
   const uint64_t timed = figures.delay.count();
   const bool regular = (figures.lost | figures.unknown | figures.pending | figures.duplicates) == 0 &&
                        figures.delivered == timed && !figures.delay.has_buckets() &&
-                       (!figures.rolled_up || (figures.variation.count() == timed && figures.active_seconds == 0));
+                       (!figures.rolled_up || (figures.variation.count() == timed && figures.active_seconds == 0)) &&
+                       !figures.mixture;
   if (!regular) return Form::full;
   return timed == 1 ? Form::one_packet : Form::few;
 }
@@ -51,7 +53,7 @@ void write_figures(ByteWriter& out, const Figures& figures, Form form, Second ti
   if (figures.rolled_up) figures.variation.write(out);
   if (form == Form::few) return;
 
-  write_counts(out, figures);
+  write_counts(out, figures, time);
   if (figures.rolled_up) {
     out.varint(figures.variation_blur);
     if (figures.variation_blur > 0) out.varint(figures.variation_max);
@@ -73,12 +75,19 @@ void read_figures(ByteReader& in, Figures& figures, Form form, int64_t base, Sec
   }
   figures.variation_blur = 0;
   figures.variation_max = figures.variation.max();
-  if (form != Form::full) return set_counts(figures, {});
+  figures.mixture.reset();
+  if (form != Form::full) {
+    figures.timeline.clear();
+    return set_counts(figures, {});
+  }
 
   Counts counts{};
-  for (uint64_t present = in.varint() % (1U << counts.size()); present != 0; present &= present - 1) {
+  const uint64_t contents = in.varint();
+  for (uint64_t present = contents % has_timeline; present != 0; present &= present - 1) {
     counts[std::countr_zero(present)] = in.varint();
   }
+  (contents & has_timeline) != 0 ? figures.timeline.read(in, time) : figures.timeline.clear(counts[5]);
+  if ((contents & has_mixture) != 0) figures.rolled_up ? get(in, figures.mixture.emplace()) : in.reject();
   set_counts(figures, counts);
   if (figures.rolled_up) {
     figures.variation_blur = read_offset(in);

@@ -9,16 +9,17 @@ namespace {
 
 using Probes = boost::container::small_vector<ProbeNumber, 16>;
 
-constexpr unsigned newest_version = 2;
+constexpr unsigned newest_version = 3;
 
-/// A sheet's first byte has these flags, and from version 2 on its segments above them.
-enum Start : uint8_t { is_rolled_up = 1, is_second_version = 2 };
+/// A sheet's first byte has these flags, and from version 2 on its segments above the first two. Version 3 sets both
+/// flags of versions.
+enum Start : uint8_t { is_rolled_up = 1, is_second_version = 2, is_third_version = 64 };
 constexpr unsigned start_flag_bits = 2;
 
 /// A label starts with a number: the segment in its lowest two bits, then these, then how many probes are in `to`. In
-/// version 2 the last two flags have moved to the kinds.
-enum Flag : uint8_t { has_causes = 4, new_settings = 8, new_bounds = 16 };
-constexpr unsigned flag_bits_of(unsigned version) { return version == 1 ? 5 : 3; }
+/// version 2 the last two flags have moved to the kinds, and version 3 has one for carriers.
+enum Flag : uint8_t { has_causes = 4, new_settings = 8, new_bounds = 16, has_carriers = 8 };
+constexpr unsigned flag_bits_of(unsigned version) { return version == 1 ? 5 : version == 2 ? 3 : 4; }
 
 auto settings_of(auto& terms) { return std::tie(terms.one_in, terms.loss_wait_ms, terms.basis, terms.unbounded); }
 auto bounds_of(auto& terms) { return std::tie(terms.delay_error_ns, terms.variation_error_ns); }
@@ -48,8 +49,10 @@ ProbeNumber read_probe(ByteReader& in, Probes& known, std::string& name, Labels&
 }
 
 void write_label(ByteWriter& out, const Label& label, Probes& known, const Labels& labels) {
-  out.varint(label.to.size() << flag_bits_of(newest_version) | (label.unknown_because.empty() ? 0 : has_causes) |
-             static_cast<unsigned>(label.segment));
+  const bool has_own = label.carrier != no_carrier;
+  const size_t carriers = 2 * label.other_carriers.size() + (has_own ? 1 : 0);
+  out.varint(label.to.size() << flag_bits_of(newest_version) | (carriers == 0 ? 0 : has_carriers) |
+             (label.unknown_because.empty() ? 0 : has_causes) | static_cast<unsigned>(label.segment));
   write_probe(out, label.from, known, labels);
   for (const ProbeNumber probe : label.to) write_probe(out, probe, known, labels);
   if (!label.unknown_because.empty()) out.varint(label.unknown_because.size());
@@ -57,6 +60,9 @@ void write_label(ByteWriter& out, const Label& label, Probes& known, const Label
     put(out, reason);
     write_probe(out, probe, known, labels);
   }
+  if (carriers > 0) out.varint(carriers);
+  if (has_own) write_probe(out, label.carrier, known, labels);
+  for (const ProbeNumber carrier : label.other_carriers) write_probe(out, carrier, known, labels);
 }
 
 class LabelReader {
@@ -74,6 +80,10 @@ class LabelReader {
       const auto reason = static_cast<Reason>(in.varint());
       label_.unknown_because.emplace_back(reason, probe(in));
     }
+    const uint64_t carriers = version_ >= 3 && (start & has_carriers) != 0 ? in.varint() : 0;
+    label_.carrier = carriers % 2 != 0 ? probe(in) : no_carrier;
+    label_.other_carriers.clear();
+    for (uint64_t count = carriers / 2; count > 0 && !in.failed(); --count) label_.other_carriers.push_back(probe(in));
     return labels_.intern(label_);
   }
 
@@ -104,12 +114,14 @@ void read_first_version(ByteReader& in, Legend& legend, Labels& labels) {
   }
 }
 
-/// A direction's names are the same from one second to the next, so each spelling is parsed once.
-std::span<const LabelId> read_names(ByteReader& in, Labels& labels) {
-  const ByteView spelling = in.sized();
+/// A direction's names are the same from one second to the next, so each spelling is parsed once. A spelling begins at
+/// the start of `sheet`, so that it includes the version.
+std::span<const LabelId> read_names(ByteReader& in, ByteView sheet, unsigned version, Labels& labels) {
+  ByteReader names(in.sized());
+  if (in.failed()) return {};
+  const ByteView spelling = sheet.first(sheet.size() - in.rest().size());
   if (const auto* known = labels.spelt(text_of(spelling))) return *known;
-  ByteReader names(spelling);
-  LabelReader reader(labels, newest_version);
+  LabelReader reader(labels, version);
   std::vector<LabelId> ids;
   while (!names.rest().empty()) ids.push_back(reader.read(names, names.varint()));
   if (!names.failed()) return labels.keep_spelling(text_of(spelling), std::move(ids));
@@ -130,6 +142,7 @@ auto kinds_by_label(const Legend& legend, const Labels& labels) {
     const Label& b = labels[other->terms.label];
     if (a.segment != b.segment) return a.segment < b.segment;
     if (a.from != b.from) return name(a.from) < name(b.from);
+    if (a.carrier != b.carrier) return labels.carrier_of(one->terms.label) < labels.carrier_of(other->terms.label);
     return std::ranges::lexicographical_compare(a.to, b.to, {}, name, name);
   });
   return kinds;
@@ -157,11 +170,14 @@ Segments segments_in(ByteView sheet) {
   return tells ? sheet.front() >> start_flag_bits & every_segment : every_segment;
 }
 
+bool predates_weights(ByteView sheet) { return !sheet.empty() && (sheet.front() & is_third_version) == 0; }
+
 void write_legend(ByteWriter& out, const Legend& legend, const Labels& labels) {
   const auto by_label = kinds_by_label(legend, labels);
   unsigned segments = 0;
   for (const Kind* kind : by_label) segments |= only(labels[kind->terms.label].segment);
-  out.varint(segments << start_flag_bits | is_second_version | (legend.rolled_up ? is_rolled_up : 0));
+  out.varint(segments << start_flag_bits | is_second_version | is_third_version |
+             (legend.rolled_up ? is_rolled_up : 0));
   thread_local ByteWriter names;
   names.clear();
   Probes known;
@@ -195,14 +211,16 @@ void write_legend(ByteWriter& out, const Legend& legend, const Labels& labels) {
 }
 
 unsigned read_legend(ByteReader& in, Legend& legend, Labels& labels) {
+  const ByteView sheet = in.rest();
   const uint64_t start = in.varint();
   legend.rolled_up = (start & is_rolled_up) != 0;
   if (start < is_second_version) {
     read_first_version(in, legend, labels);
     return 1;
   }
-  if ((start & is_second_version) == 0 || start >> start_flag_bits > every_segment) in.reject();
-  const std::span<const LabelId> names = read_names(in, labels);
+  if ((start & is_second_version) == 0 || start >= 2 * uint64_t{is_third_version}) in.reject();
+  const unsigned version = (start & is_third_version) != 0 ? 3 : 2;
+  const std::span<const LabelId> names = read_names(in, sheet, version, labels);
   const size_t shapes = in.count();
   boost::container::small_vector<Scale, 16> scales(names.size());
   for (Scale& scale : std::span(scales.data(), shapes == 0 ? 0 : scales.size()))
@@ -220,7 +238,7 @@ unsigned read_legend(ByteReader& in, Legend& legend, Labels& labels) {
     legend.kinds.push_back({terms, scales[code / 4]});
   }
   read_shapes(in, legend, shapes);
-  return newest_version;
+  return version;
 }
 
 }  // namespace sojourn::results

@@ -96,6 +96,7 @@ void PlainFlow::fill(Figures& figures, size_t row, const Legend& legend) const {
   figures.duplicates = packets * shape->rows[row].copies;
   figures.lost = figures.unknown = figures.pending = 0;
   figures.active_seconds = figures.blind_seconds = 0;
+  figures.mixture.reset();
   figures.delay.assign_list(std::span(delays[row]).first(packets));
   if (!legend.rolled_up) return;
   packets > 1 ? figures.variation.assign_list(std::span(variations[row]).first(packets))

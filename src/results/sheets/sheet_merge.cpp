@@ -114,26 +114,29 @@ Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules&
 }
 
 void SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules) {
-  if (rules.roll_up && reader.read_plain_second(plain_)) {
+  if (rules.roll_up && rules.weighs && reader.read_plain_second(plain_)) {
     for (size_t row = 0; const auto& [kind, copies] : plain_.shape->rows) {
       const auto delays = std::span(plain_.delays[row++]).first(plain_.packets);
       if (const Terms* terms = reader.terms_of(kind))
-        total_for(terms->label).add_plain(*terms, delays, copies, labels_);
+        total_for(terms->label, rules).add_plain(*terms, delays, copies, labels_);
     }
     return;
   }
   for (Figures* row = nullptr; reader.next_row(*(row = rules.roll_up ? &read_ : &spare_row()), plain_);) {
     if (sheet.losses_pending) row->pending += std::exchange(row->lost, 0);
     if (rules.roll_up) {
-      total_for(row->terms.label).add(*row, sheet.time, labels_);
+      Figures& total = total_for(row->terms.label, rules);
+      if (!rules.weighs) total.terms.one_in = row->terms.one_in = std::max(total.terms.one_in, row->terms.one_in);
+      total.add(*row, sheet.time, labels_);
+      if (rules.kind == RowKind::path) total.add_time(*row, sheet.time, labels_);
     } else {
       ++used_;
     }
   }
 }
 
-Figures& SheetMerger::total_for(LabelId label) {
-  const uint32_t entrance = labels_.entrance(label);
+Figures& SheetMerger::total_for(LabelId label, const MergeRules& rules) {
+  const uint64_t entrance = rules.by_carrier ? labels_.circuit(label) : labels_.entrance(label);
   for (size_t index = 0; index < used_; ++index) {
     if (entrances_[index] == entrance) return *rows_[index];
   }
@@ -155,6 +158,7 @@ bool SheetMerger::visit_rows(const FlowKey& flow, const MergeRules& rules, const
   const auto comes_first = [&](const Figures* one, const Figures* other) {
     const uint32_t a = labels_.entrance(one->terms.label);
     const uint32_t b = labels_.entrance(other->terms.label);
+    if (a == b) return labels_.carrier_of(one->terms.label) < labels_.carrier_of(other->terms.label);
     constexpr uint32_t segments = match::segment_count;
     return a % segments != b % segments ? a % segments < b % segments
                                         : labels_.probe(a / segments) < labels_.probe(b / segments);

@@ -18,6 +18,9 @@ struct MergeRules {
   RowKind kind = RowKind::path;
   /// Adds up the rows of each flow, segment and `from`. Otherwise the sheets are of one second, and rows pass through.
   bool roll_up = false;
+  bool by_carrier = false;  ///< A roll-up keeps apart the seconds in which `from` had different carriers.
+  /// Off, seconds of every rate count alike, which is wrong. It is for checking rows that 0.3.0 exported.
+  bool weighs = true;
   FlowKey first_flow;                              ///< Flows before it are passed over.
   std::optional<Address> last_source;              ///< A sheet is read no further than this address.
   std::span<const FlowKey> only_flows;             ///< In order. Empty to take all.
@@ -29,7 +32,7 @@ struct MergeRules {
 /// One thread at a time may use it. It keeps its memory from one merge to the next.
 class SheetMerger {
  public:
-  /// Is given all of a flow's rows, in order of segment and `from`. Returns whether to go on.
+  /// Is given all of a flow's rows, in order of segment, `from` and carrier. Returns whether to go on.
   using Visitor = std::function<bool(const FlowKey&, std::span<const Figures* const>)>;
 
   explicit SheetMerger(Labels& labels) : labels_(labels) {}
@@ -41,7 +44,7 @@ class SheetMerger {
   class Inputs;
 
   void take_rows(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules);
-  Figures& total_for(LabelId label);
+  Figures& total_for(LabelId label, const MergeRules& rules);
   Figures& spare_row();
   bool visit_rows(const FlowKey& flow, const MergeRules& rules, const Visitor& visit);
 
@@ -50,7 +53,7 @@ class SheetMerger {
   Figures read_;
   std::deque<Figures> kept_;
   std::vector<Figures*> rows_;       ///< The first `used_` belong to the current flow.
-  std::vector<uint32_t> entrances_;  ///< Beside those, in a roll-up.
+  std::vector<uint64_t> entrances_;  ///< Beside those, in a roll-up.
   size_t used_ = 0;
 };
 

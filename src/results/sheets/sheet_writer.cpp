@@ -62,7 +62,8 @@ bool SheetWriter::add_plain(const FlowKey& flow, std::span<const Figures* const>
   for (size_t row = 0; row < rows.size(); ++row) {
     const Figures& figures = *rows[row];
     const auto copies = copies_in(figures, figures.delay.count(), packets);
-    if (!copies || !is_narrow_list(figures.delay) || !is_narrow_list(figures.variation)) return false;
+    if (!copies || figures.mixture || !is_narrow_list(figures.delay) || !is_narrow_list(figures.variation))
+      return false;
     shape[row] = {rows_.kind_of(figures.terms), *copies};
     for (size_t packet = 0; packet < packets; ++packet, ++size) {
       delays[size] = static_cast<int32_t>(figures.delay.list()[packet]);

@@ -1,7 +1,9 @@
 // Files written by a release must give the same rows for ever. Never make such a fixture again: add another.
 #include <gmock/gmock.h>
 
+#include <boost/json.hpp>
 #include <fstream>
+#include <sstream>
 
 #include "base/codec.h"
 #include "results/row_text.h"
@@ -33,11 +35,45 @@ std::string sampled_rows(const samples::Replica& replica) {
   return text;
 }
 
+/// What releases up to 0.3.0 printed of a row, less what they got wrong: they weighed no sample, and left unknown
+/// packets out of the interval. `row` is today's, and `old` theirs.
+void keep_what_both_have(boost::json::object& row, boost::json::object& old) {
+  const bool weighed = row.erase("estimated") > 0;
+  row.erase("availability");
+  if (auto* delay = row.at("delay_us").if_object()) delay->erase("p99_range");
+  for (boost::json::object* one : {&row, &old}) {
+    if (weighed || one->at("unknown") != 0) one->erase("loss_interval");
+    for (const char* name : {"delay_us", "variation_us"}) {
+      auto* figures = weighed ? one->at(name).if_object() : nullptr;
+      if (figures == nullptr) continue;
+      for (const char* figure : {"mean", "p50", "p99"}) figures->erase(figure);
+    }
+  }
+}
+
+void expect_rows_of(const std::string& fixture, const samples::Replica& replica) {
+  std::istringstream rows(sampled_rows(replica));
+  std::ifstream stored(fixture + ".rows");
+  for (std::string line, old_line; std::getline(stored, old_line);) {
+    ASSERT_TRUE(std::getline(rows, line));
+    if (fixture >= "tests/fixtures/archive-v3" || !line.starts_with('{')) {
+      EXPECT_EQ(line, old_line);
+      continue;
+    }
+    boost::json::object row = boost::json::parse(line).as_object();
+    boost::json::object old = boost::json::parse(old_line).as_object();
+    keep_what_both_have(row, old);
+    EXPECT_EQ(row, old);
+  }
+}
+
 using Files = std::map<std::string, Bytes>;
 constexpr Format fixture_format{"the fixture", 1};
 
 class ArchiveFormat : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(, ArchiveFormat, testing::Values("tests/fixtures/archive-v1", "tests/fixtures/archive-v2"));
+INSTANTIATE_TEST_SUITE_P(, ArchiveFormat,
+                         testing::Values("tests/fixtures/archive-v1", "tests/fixtures/archive-v2",
+                                         "tests/fixtures/archive-v3"));
 
 TEST(ArchiveFixture, DISABLED_WriteFixture) {
   samples::Replica replica;
@@ -55,8 +91,8 @@ TEST(ArchiveFixture, DISABLED_WriteFixture) {
   Files files;
   for (const FileInfo& file : or_throw(replica.disk->list("")))
     files[file.name] = or_throw(or_throw(replica.disk->open(file.name))->read(0, file.size));
-  std::ofstream("tests/fixtures/archive-v2.files", std::ios::binary) << text_of(pack(fixture_format, files));
-  std::ofstream("tests/fixtures/archive-v2.rows") << sampled_rows(replica);
+  std::ofstream("tests/fixtures/archive-v3.files", std::ios::binary) << text_of(pack(fixture_format, files));
+  std::ofstream("tests/fixtures/archive-v3.rows") << sampled_rows(replica);
 }
 
 TEST_P(ArchiveFormat, ReadsWhole) {
@@ -65,7 +101,7 @@ TEST_P(ArchiveFormat, ReadsWhole) {
     or_throw(or_throw(replica.disk->create(name))->append(bytes));
   }
   replica.reopen();
-  EXPECT_EQ(sampled_rows(replica), text_of(content_of(GetParam() + ".rows")));
+  expect_rows_of(GetParam(), replica);
   EXPECT_FALSE(replica.archive->lacking(0));
 
   const results::BlockHeader next = replica.archive->staged(0).at(0);
@@ -81,7 +117,7 @@ TEST_P(ArchiveFormat, ReadsWhole) {
   copy.commit(std::array{*replica.archive->find(0, tip.height, hash_of(tip))});
   copy.backfill_from(replica);
   copy.maintain();
-  EXPECT_EQ(sampled_rows(copy), text_of(content_of(GetParam() + ".rows")));
+  expect_rows_of(GetParam(), copy);
 }
 
 }  // namespace

@@ -222,7 +222,7 @@ void Plan::add_verdict(const std::shared_ptr<const match::Verdict>& verdict, boo
       directions_.number_of(id_of(verdict->src_site, verdict->dst_site), {verdict->src_site, verdict->dst_site}));
   uint8_t segments = 0;
   for (const match::SegmentVerdict& one : verdict->segments) {
-    const bool wanted = !query_.segment || *query_.segment == one.segment;
+    const bool wanted = (segments_of(query_) & results::only(one.segment)) != 0;
     if (wanted && !known.final_seconds[index_of(one.segment)].contains(verdict->time))
       segments |= 1U << index_of(one.segment);
   }

@@ -39,14 +39,29 @@ class Queries : public testing::Test {
     }
   }
 
-  /// The delays behind a row, straight from the verdicts: those with a bound, and each above its second's minimum.
-  [[nodiscard]] std::pair<std::vector<double>, std::vector<double>> truth_of(const Row& row) const {
-    std::vector<double> delays;
-    std::vector<double> variations;
+  struct Truth {
+    std::vector<double> delays;      ///< Those with a bound.
+    std::vector<double> variations;  ///< Each above its second's minimum.
+    size_t samples = 0;
+    Estimates packets;
+  };
+
+  /// Straight from the verdicts. Each sample is there as many times as it has weight.
+  [[nodiscard]] Truth truth_of(const Row& row) const {
+    Truth truth;
     const auto take = [&](const match::Entry& entry, const match::Tally& tally) {
       const auto timed = std::span(entry.delays_us).subspan(tally.first_delay, tally.timed);
-      if (entry.circumstances[tally.circumstances].delay_error) delays.insert(delays.end(), timed.begin(), timed.end());
-      for (const int32_t delay : timed) variations.push_back(delay - std::ranges::min(timed));
+      const match::Circumstances& given = entry.circumstances[tally.circumstances];
+      const int32_t least = timed.empty() ? 0 : std::ranges::min(timed);
+      for (const int32_t delay : timed) {
+        if (given.delay_error) truth.delays.insert(truth.delays.end(), given.one_in, delay);
+        truth.variations.insert(truth.variations.end(), given.one_in, delay - least);
+      }
+      truth.samples += timed.size();
+      const match::Counts& counts = tally.counts;
+      truth.packets +=
+          Estimates{counts.delivered, counts.lost, counts.unknown, 0, given.delay_error ? tally.timed : 0}.weighed(
+              given.one_in);
     };
     for (const match::Verdict& verdict : chains.verdicts()) {
       if (verdict.time < row.time || verdict.time >= row.time + row.seconds || verdict.src_site != row.src_site ||
@@ -61,20 +76,21 @@ class Queries : public testing::Test {
         }
       }
     }
-    std::ranges::sort(delays);
-    std::ranges::sort(variations);
-    return {delays, variations};
+    std::ranges::sort(truth.delays);
+    std::ranges::sort(truth.variations);
+    return truth;
   }
 
   void check_figures(const Row& row) const {
-    const auto [delays, variations] = truth_of(row);
+    const auto [delays, variations, samples, packets] = truth_of(row);
+    EXPECT_EQ(row.estimates(), packets);
     ASSERT_EQ(row.variation.has_value(), !variations.empty());
     if (variations.empty()) return;
     EXPECT_EQ(row.variation->max, variations.back());
     EXPECT_NEAR(row.variation->p50, variations[rank_of(50, variations.size())], *row.variation->percentile_error);
     EXPECT_NEAR(row.variation->p99, variations[rank_of(99, variations.size())], *row.variation->percentile_error);
     ASSERT_EQ(row.delay->error_bound.has_value(), !delays.empty());
-    EXPECT_EQ(row.delay->count + row.delay->unbounded, variations.size());
+    EXPECT_EQ(row.delay->count + row.delay->unbounded, samples);
     if (delays.empty()) return;
     EXPECT_EQ(row.delay->min, delays.front());
     EXPECT_EQ(row.delay->max, delays.back());

@@ -71,12 +71,8 @@ bool wants_flow(const Query& query, const FlowKey& flow) {
          (query.flows.empty() || std::ranges::any_of(query.flows, matches));
 }
 
-results::Segments segments_of(const Query& query) {
-  return query.segment ? results::only(*query.segment) : results::every_segment;
-}
-
 bool wants_entrance(const Query& query, match::Segment segment, const std::string& from) {
-  return (!query.segment || *query.segment == segment) && (!query.from || *query.from == from);
+  return (segments_of(query) & results::only(segment)) != 0 && (!query.from || *query.from == from);
 }
 
 Walk Scanner::walk(Table table, const Shortlist* only) {
@@ -120,6 +116,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
 
   results::MergeRules rules{.kind = asked.kind,
                             .roll_up = rolls_up,
+                            .by_carrier = asked.by_carrier,
                             .first_flow = selection.first_flow,
                             .only_flows = selection.only_flows,
                             .most_open_bytes = most_open_bytes};

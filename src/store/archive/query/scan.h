@@ -46,7 +46,6 @@ class Scanner {
 };
 
 [[nodiscard]] bool wants_flow(const results::Query& query, const FlowKey& flow);
-[[nodiscard]] results::Segments segments_of(const results::Query& query);
 [[nodiscard]] bool wants_entrance(const results::Query& query, match::Segment segment, const std::string& from);
 
 /// One page, in order of time, of the rows that `filter` accepts.

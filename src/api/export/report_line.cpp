@@ -1,0 +1,146 @@
+#include "api/export/report_line.h"
+
+#include <algorithm>
+
+#include "api/json_values.h"
+
+namespace sojourn::api {
+namespace {
+
+using Rows = std::span<const results::Row* const>;
+
+/// An outage that blinds the far tap is unknown and not lost, so a threshold with no floor on coverage would pass it.
+constexpr double usual_min_coverage_percent = 95;
+/// What a limit on the 99th percentile lets through.
+constexpr double slow_percent = 1;
+
+double percent(uint64_t part, uint64_t whole) { return 100 * static_cast<double>(part) / static_cast<double>(whole); }
+
+void add_counts(ReportLine& line, Rows rows, uint64_t unseen) {
+  for (const results::Row* row : rows) {
+    if (std::ranges::count(line.from, row->from) == 0) line.from.push_back(row->from);
+    line.provisional |= row->state == results::State::provisional;
+    line.sum.add(*row);
+    line.active_seconds += row->active_seconds;
+    line.blind_seconds += row->blind_seconds;
+    if (row->worst_second && (!line.worst_second || row->worst_second->lost > line.worst_second->lost)) {
+      line.worst_second = row->worst_second;
+    }
+  }
+  line.sum.add_unseen(unseen);
+  const results::Estimates& packets = line.sum.packets;
+  if (const auto range = line.sum.loss_range()) line.loss_range_percent = {100 * range->low, 100 * range->high};
+  const uint64_t decided = packets.lost + packets.delivered;
+  if (decided == 0) return;
+  line.loss_percent = percent(packets.lost, decided);
+  // So that rounding cannot carry an exact share past a limit that it equals.
+  if (line.sum.coarsest == 1)
+    line.loss_range_percent = {percent(packets.lost, packets.sent()),
+                               percent(packets.sent() - packets.delivered, packets.sent())};
+  // Packets that passed a blind probe were never counted, so the share that was decided cannot show them.
+  const double sighted = line.active_seconds == 0 ? 1 : 1 - percent(line.blind_seconds, line.active_seconds) / 100;
+  line.coverage_percent = percent(decided, packets.sent()) * sighted;
+}
+
+/// Of a roll-up that kept no timeline, only the worst second tells whether there may have been an outage.
+results::Availability availability_of(const results::Row& row) {
+  results::Availability time = row.availability.value_or(results::Availability());
+  const bool had_an_outage = row.worst_second && results::is_outage(row.worst_second->lost, row.worst_second->sent);
+  (had_an_outage ? time.suspect : time.unknown) += std::exchange(time.unrecorded, 0);
+  return time;
+}
+
+void add_time(ReportLine& line, Rows rows) {
+  results::Availability& time = line.time;
+  for (const results::Row* row : rows) time += availability_of(*row);
+  if (time.available + time.unavailable > 0)
+    line.availability_percent = percent(time.available, time.available + time.unavailable);
+  if (const uint64_t all = time.seconds(); all > 0)
+    line.availability_range_percent = {percent(time.available, all), percent(all - time.unavailable, all)};
+}
+
+Bounds p99_range_ms(const results::Delay& delay) {
+  const double error = delay.error_bound.value_or(0) + delay.percentile_error.value_or(0);
+  const Bounds range = delay.p99_range.value_or(Bounds{delay.p99 - error, delay.p99 + error});
+  return {range.low / 1000, range.high / 1000};
+}
+
+void add_delays(ReportLine& line, Rows rows) {
+  double sum_ms = 0;
+  double longest_ms = 0;
+  uint64_t unplaced = line.sum.unseen;  // Open packets that no row's range allows for.
+  bool all_bounded = true;
+  for (const results::Row* row : rows) {
+    longest_ms = std::max<double>(longest_ms, row->loss_wait_ms);
+    if (!row->delay || !row->delay->p99_range) unplaced += row->estimates().open();
+    if (!row->delay) continue;
+    const results::Delay& delay = *row->delay;
+    line.degraded |= delay.degraded();
+    all_bounded &= delay.error_bound && delay.unbounded == 0;
+    if (!delay.error_bound) continue;
+    sum_ms += delay.mean / 1000 * static_cast<double>(row->estimates().timed);
+    line.p99_delay_ms = std::max(line.p99_delay_ms.value_or(delay.p99 / 1000), delay.p99 / 1000);
+    line.delay_error_ms = std::max(line.delay_error_ms.value_or(0), *delay.error_bound / 1000);
+    // The percentile of several probes' packets together lies between the least and the greatest of their own.
+    const Bounds own = p99_range_ms(delay);
+    const Bounds so_far = line.p99_delay_range_ms.value_or(own);
+    line.p99_delay_range_ms = {std::min(so_far.low, own.low), std::max(so_far.high, own.high)};
+  }
+  const uint64_t timed = line.sum.packets.timed;
+  if (timed > 0) line.mean_delay_ms = sum_ms / static_cast<double>(timed);
+  if (!all_bounded) line.p99_delay_range_ms.reset();
+  if (auto& range = line.p99_delay_range_ms; range && percent(unplaced, timed + unplaced) > slow_percent)
+    *range = {0, std::max(range->high, longest_ms)};
+}
+
+Outcome at_most(const std::optional<Bounds>& truth, std::optional<double> limit) {
+  if (!limit) return Outcome::no_threshold;
+  if (truth && truth->high <= *limit) return Outcome::met;
+  return truth && truth->low > *limit ? Outcome::breached : Outcome::inconclusive;
+}
+
+Outcome at_least(const std::optional<Bounds>& truth, std::optional<double> limit) {
+  return at_most(truth ? std::optional(Bounds{-truth->high, -truth->low}) : std::nullopt,
+                 limit ? std::optional(-*limit) : std::nullopt);
+}
+
+/// Had senders kept sending, an outage would have lost its share of the packets. With no limit of its own it breaks
+/// none, but the others are then not shown to be met.
+Outcome judge_time(const ReportLine& line) {
+  const config::Sla& sla = line.thresholds;
+  if (sla.min_availability_percent) return at_least(line.availability_range_percent, sla.min_availability_percent);
+  const uint64_t down = line.time.unavailable + line.time.suspect;
+  const bool has_limits = sla.max_loss_percent || sla.max_p99_delay;
+  return has_limits && down > 0 && percent(down, line.time.seconds()) > sla.max_loss_percent.value_or(slow_percent)
+             ? Outcome::inconclusive
+             : Outcome::no_threshold;
+}
+
+}  // namespace
+
+void add_figures(ReportLine& line, Rows rows, uint64_t unseen) {
+  add_counts(line, rows, unseen);
+  add_time(line, rows);
+  add_delays(line, rows);
+}
+
+void judge(ReportLine& line, Outcome best, Outcome worst) {
+  config::Sla& sla = line.thresholds;
+  if (sla.max_loss_percent || sla.max_p99_delay || sla.min_availability_percent)
+    sla.min_coverage_percent = sla.min_coverage_percent.value_or(usual_min_coverage_percent);
+  line.loss = at_most(line.loss_range_percent, sla.max_loss_percent);
+  line.delay =
+      at_most(line.p99_delay_range_ms, sla.max_p99_delay ? std::optional(in_millis(*sla.max_p99_delay)) : std::nullopt);
+  line.availability = judge_time(line);
+  line.outcome = std::max({line.loss, line.delay, line.availability});
+  // Poor coverage is the monitor's fault and not the carrier's, so it is never a breach.
+  if (sla.min_coverage_percent) {
+    const bool covered = line.coverage_percent >= *sla.min_coverage_percent;
+    line.outcome = std::max(line.outcome, covered ? Outcome::met : Outcome::inconclusive);
+  }
+  for (Outcome* outcome : {&line.loss, &line.delay, &line.availability, &line.outcome}) {
+    if (*outcome != Outcome::no_threshold) *outcome = std::clamp(*outcome, best, worst);
+  }
+}
+
+}  // namespace sojourn::api

@@ -1,0 +1,14 @@
+// One line of an SLA report: the figures of its rows, and how they stand against its thresholds.
+#pragma once
+
+#include "api/export/sla_report.h"
+
+namespace sojourn::api {
+
+/// `unseen` is as in results::RowSum.
+void add_figures(ReportLine& line, std::span<const results::Row* const> rows, uint64_t unseen);
+
+/// Sets the outcomes from `line.thresholds`. None is worse than `worst`, and none but no_threshold better than `best`.
+void judge(ReportLine& line, Outcome best, Outcome worst);
+
+}  // namespace sojourn::api

@@ -1,0 +1,26 @@
+// What the network file said in the past. A period is shown under the names that it had.
+#pragma once
+
+#include <span>
+
+#include "config/network.h"
+
+namespace sojourn::config {
+
+/// Those in force at some time from `start` to `end`. There is always one.
+[[nodiscard]] std::span<const Version> versions_during(const History& history, Second start, Second end);
+
+/// The names, other than its own, under which the site was measured from `start` to `end`. A site of an older version
+/// is the same if its name is gone from the first version that has this one, and they share a prefix or a probe.
+[[nodiscard]] std::vector<std::string> former_names(const History& history, std::string_view site, Second start,
+                                                    Second end);
+
+/// Whether it has both sites and, unless it is empty, that carrier at the source.
+[[nodiscard]] bool has_path(const Network& network, SiteId src_site, SiteId dst_site, std::string_view carrier);
+
+/// The newest version that has the path, or else the newest of all. Thresholds are taken from it, so that a new limit
+/// can be held against past months, and a renaming does not take the old limit away.
+[[nodiscard]] const Network& newest_with(const History& history, SiteId src_site, SiteId dst_site,
+                                         std::string_view carrier);
+
+}  // namespace sojourn::config

@@ -1,0 +1,64 @@
+#include "results/estimates.h"
+
+#include <algorithm>
+#include <boost/pfr/core.hpp>
+#include <cmath>
+
+namespace sojourn::results {
+namespace {
+
+constexpr double z = 1.96;
+
+double share_of(uint64_t part, uint64_t whole) { return static_cast<double>(part) / static_cast<double>(whole); }
+
+/// One end of Wilson's interval, as if each sample had stood for `weight` packets. `side` is -1 or 1.
+double wilson(uint64_t part, uint64_t whole, double weight, double side) {
+  const double hits = static_cast<double>(part) / weight;
+  const double trials = static_cast<double>(whole) / weight;
+  const double centre = (hits + z * z / 2) / (trials + z * z);
+  return centre + side * (z * std::sqrt(hits * (trials - hits) / trials + z * z / 4) / (trials + z * z));
+}
+
+}  // namespace
+
+Estimates& Estimates::operator+=(const Estimates& more) {
+  boost::pfr::for_each_field(*this, [&](uint64_t& field, auto index) { field += boost::pfr::get<index>(more); });
+  return *this;
+}
+
+std::optional<double> loss_share(const Estimates& packets) {
+  const uint64_t decided = packets.lost + packets.delivered;
+  return decided == 0 ? std::nullopt : std::optional(share_of(packets.lost, decided));
+}
+
+Bounds loss_of_samples(const Estimates& packets) {
+  return {share_of(packets.lost, packets.sent()), share_of(packets.lost + packets.open(), packets.sent())};
+}
+
+// The error of an estimate goes with the weight of the samples that were lost, not with that of the average sample. A
+// few losses may also have escaped the coarsest seconds altogether. At one rate, both weights below are that rate.
+Bounds loss_of_all(const Estimates& packets, uint32_t coarsest) {
+  const double most = std::max<uint32_t>(coarsest, 1);
+  const auto squares = static_cast<double>(packets.squares);
+  const uint64_t missing = packets.lost + packets.open();
+  Bounds bounds{0, 1};
+  if (packets.lost > 0) {
+    const double weight = std::clamp(squares / static_cast<double>(packets.lost), 1.0, most);
+    bounds.low = wilson(packets.lost, packets.sent(), weight, -1);
+  }
+  if (packets.delivered > 0) {
+    constexpr double escaped = 4;
+    const double weight = (squares + escaped * most * most) / (static_cast<double>(missing) + escaped * most);
+    bounds.high = wilson(missing, packets.sent(), weight, 1);
+  }
+  return bounds;
+}
+
+Bounds ranks_of(double share, uint64_t packets, uint32_t coarsest) {
+  if (coarsest <= 1) return {share, share};
+  const double samples = share_of(packets, coarsest);
+  const double reach = z * std::sqrt(share * (1 - share) / samples) + 0.5 / samples;
+  return {share - reach, share + reach};
+}
+
+}  // namespace sojourn::results

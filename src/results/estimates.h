@@ -1,0 +1,49 @@
+// What the samples say about all packets. Every share, in a row, a report, the matrix or an export, is worked out here,
+// so that they agree (docs/results.md#shares-and-ranges).
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace sojourn::results {
+
+/// Counts of all packets: each sample stands for as many as its `one_in`.
+struct Estimates {
+  uint64_t delivered = 0;
+  uint64_t lost = 0;
+  uint64_t unknown = 0;
+  uint64_t pending = 0;
+  uint64_t timed = 0;    ///< Those behind the figures of delay.
+  uint64_t squares = 0;  ///< Of the weights of the samples that were not delivered. The range's width follows from it.
+
+  [[nodiscard]] uint64_t sent() const { return delivered + lost + open(); }
+  [[nodiscard]] uint64_t open() const { return unknown + pending; }
+  /// Takes these for counts of samples that were all kept at one rate.
+  [[nodiscard]] Estimates weighed(uint64_t one_in) const {
+    return {delivered * one_in, lost * one_in,  unknown * one_in,
+            pending * one_in,   timed * one_in, (lost + open()) * one_in * one_in};
+  }
+  Estimates& operator+=(const Estimates& more);
+  bool operator==(const Estimates&) const = default;
+};
+
+/// Where a true value lies.
+struct Bounds {
+  double low = 0;
+  double high = 0;
+
+  bool operator==(const Bounds&) const = default;
+};
+
+/// The share of decided packets that was lost. Nothing if none was decided.
+[[nodiscard]] std::optional<double> loss_share(const Estimates& packets);
+
+/// From the share lost if no open packet was, to that if all were. There must be packets.
+[[nodiscard]] Bounds loss_of_samples(const Estimates& packets);
+/// The same, with each end widened to Wilson's 95% interval. `coarsest` is the largest weight of any sample.
+[[nodiscard]] Bounds loss_of_all(const Estimates& packets, uint32_t coarsest);
+
+/// The shares of `packets` between which their percentile at `share` lies, with 95% confidence. They may pass 0 and 1.
+[[nodiscard]] Bounds ranks_of(double share, uint64_t packets, uint32_t coarsest);
+
+}  // namespace sojourn::results

@@ -1,0 +1,186 @@
+#include "results/timeline.h"
+
+#include <algorithm>
+
+#include "base/bits.h"
+
+namespace sojourn::results {
+namespace {
+
+constexpr Second minute = 60;
+constexpr uint64_t whole_minute = low_bits(minute);
+
+/// Chance seldom loses this many samples in a row.
+constexpr uint64_t least_proof = 3;
+
+int64_t minute_of(Second time) { return time / minute - (time % minute < 0 ? 1 : 0); }
+
+/// How a run of minutes is written.
+enum Form : uint8_t { all_good, good_or_silent, troubled, forms };
+
+/// Is shown the seconds that are not silent, in order.
+class Reckoner {
+ public:
+  void good(Second begin, Second end) {
+    pass_silence(begin);
+    ailing_ = counted_ = after_unclear_ = false;
+    sum_.available += end - begin;
+    reached_ = end;
+  }
+
+  void unclear(Second time) {
+    pass_silence(time);
+    after_unclear_ = true;
+    ++sum_.unknown;
+    reached_ = time + 1;
+  }
+
+  void failed(Second time, bool proven) {
+    if (!run_ || silence_before(time) > longest_silence) {
+      const Second lead =
+          ailing_ || after_unclear_ || silence_before(time) > longest_silence ? 0 : silence_before(time);
+      pass_silence(time - lead);
+      run_ = {.begin = time, .lead = lead};
+    }
+    run_->proof += proven ? least_proof : 1;
+    ailing_ = true;
+    reached_ = time + 1;
+  }
+
+  Availability finish(Second end) {
+    if (ailing_) pass_silence(end);
+    return sum_;
+  }
+
+ private:
+  /// Failed seconds with only silence between them.
+  struct Run {
+    Second begin = 0;
+    Second lead = 0;  ///< The silence since the last good second.
+    uint64_t proof = 0;
+  };
+
+  [[nodiscard]] Second silence_before(Second time) const { return std::max<Second>(time - reached_.value_or(time), 0); }
+
+  void pass_silence(Second until) {
+    if (const auto run = std::exchange(run_, {})) {
+      const bool is_proven = run->proof >= least_proof;
+      (is_proven ? sum_.unavailable : sum_.suspect) += reached_.value_or(run->begin) - run->begin;
+      (is_proven ? sum_.suspect : sum_.available) += run->lead;
+      if (is_proven && !std::exchange(counted_, true)) ++sum_.outages;
+    }
+    // Only a delivery shows that a path has come back.
+    if (const Second silence = silence_before(until); ailing_ || silence <= longest_silence)
+      (ailing_ ? sum_.suspect : after_unclear_ ? sum_.unknown : sum_.available) += silence;
+  }
+
+  Availability sum_;
+  std::optional<Second> reached_;
+  std::optional<Run> run_;
+  // Since the last good second:
+  bool ailing_ = false;
+  bool after_unclear_ = false;
+  bool counted_ = false;
+};
+
+}  // namespace
+
+Availability& Availability::operator+=(const Availability& more) {
+  boost::pfr::for_each_field(*this, [&](uint64_t& field, auto index) { field += boost::pfr::get<index>(more); });
+  return *this;
+}
+
+void Timeline::add(Second time, const Fates& fates) {
+  if (fates.sent == 0 && !fates.blind) return;
+  Minutes one{.first = minute_of(time)};
+  const uint64_t bit = uint64_t{1} << (time - one.first * minute);
+  if (is_outage(fates.lost, fates.sent)) {
+    one.failed = bit;
+    one.proven = fates.lost >= least_proof ? bit : 0;
+  } else {
+    (fates.sent == 0 || is_outage(fates.sent - fates.delivered, fates.sent) ? one.unclear : one.good) = bit;
+  }
+  append(one);
+}
+
+void Timeline::add(const Timeline& other) {
+  for (const Minutes& more : other.minutes_) append(more);
+  unrecorded_ += other.unrecorded_;
+}
+
+void Timeline::append(const Minutes& more) {
+  if (minutes_.empty() || minutes_.back().first != more.first) {
+    minutes_.push_back(more);
+  } else {
+    Minutes& last = minutes_.back();
+    last.good |= more.good;
+    last.unclear |= more.unclear;
+    last.failed |= more.failed;
+    last.proven |= more.proven;
+  }
+  if (minutes_.size() < 2) return;
+  Minutes& before = minutes_[minutes_.size() - 2];
+  const Minutes& last = minutes_.back();
+  if ((before.good & last.good) != whole_minute || before.first + before.count != last.first) return;
+  before.count += last.count;
+  minutes_.pop_back();
+}
+
+void Timeline::settle() {
+  if (std::ranges::is_sorted(minutes_, {}, &Minutes::first)) return;
+  std::ranges::sort(minutes_, {}, &Minutes::first);
+  for (const Minutes& more : std::exchange(minutes_, {})) append(more);
+}
+
+Availability Timeline::availability(Second end) const {
+  Reckoner reckoner;
+  for (const Minutes& run : minutes_) {
+    const Second start = run.first * minute;
+    if ((run.unclear | run.failed) == 0) {
+      reckoner.good(start + std::countr_zero(run.good), start + (run.count - 1) * minute + std::bit_width(run.good));
+      continue;
+    }
+    for (uint64_t left = run.good | run.unclear | run.failed; left != 0; left &= left - 1) {
+      const Second time = start + std::countr_zero(left);
+      const uint64_t bit = left & -left;
+      if ((run.failed & bit) != 0) {
+        reckoner.failed(time, (run.proven & bit) != 0);
+      } else {
+        (run.good & bit) != 0 ? reckoner.good(time, time + 1) : reckoner.unclear(time);
+      }
+    }
+  }
+  Availability sum = reckoner.finish(end);
+  sum.unrecorded = unrecorded_;
+  return sum;
+}
+
+void Timeline::write(ByteWriter& out, Second time) const {
+  out.varint(unrecorded_);
+  out.varint(minutes_.size());
+  for (int64_t next = minute_of(time); const Minutes& run : minutes_) {
+    const Form form = run.good == whole_minute ? all_good : (run.unclear | run.failed) == 0 ? good_or_silent : troubled;
+    out.varint((run.first - std::exchange(next, run.first + run.count)) * forms + form);
+    out.varint(form == all_good ? run.count - 1 : run.good);
+    if (form == troubled) put(out, std::array{run.unclear, run.failed, run.proven});
+  }
+}
+
+void Timeline::read(ByteReader& in, Second time) {
+  constexpr uint64_t most_minutes = 1 << 20;
+  clear(static_cast<uint32_t>(in.varint()));
+  int64_t next = minute_of(time);
+  for (size_t left = in.count(); left > 0 && !in.failed(); --left) {
+    const uint64_t code = in.varint();
+    const auto mask = [&] { return in.varint() & whole_minute; };
+    Minutes run{.first = next + static_cast<int64_t>(code / forms % most_minutes)};
+    if (code % forms == all_good) run.count += static_cast<int64_t>(in.varint() % most_minutes);
+    run.good = code % forms == all_good ? whole_minute : mask();
+    if (code % forms == troubled) run = {run.first, 1, run.good, mask(), mask(), mask()};
+    if ((run.good | run.unclear | run.failed) == 0) return in.reject();
+    minutes_.push_back(run);
+    next = run.first + run.count;
+  }
+}
+
+}  // namespace sojourn::results

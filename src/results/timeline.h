@@ -1,0 +1,79 @@
+// In which seconds a path worked.
+//
+// Senders fall silent in an outage, so a share of packets hides it: a path that is dead for half a minute may lose
+// seven. As in ITU-T Y.1540, time is unavailable when the share lost in it passes a threshold. But here nobody sends on
+// a schedule, so a silent second must take its state from the seconds around it, and those may lie in another roll-up.
+// A roll-up therefore keeps each second's state, a few bits, and only the finished row counts seconds.
+#pragma once
+
+#include <vector>
+
+#include "base/codec.h"
+#include "base/time.h"
+
+namespace sojourn::results {
+
+/// A state lasts through a silence of up to TCP's longest wait between two tries. Beyond it there is no traffic.
+inline constexpr Second longest_silence = 120;
+
+/// For one second's samples.
+constexpr bool is_outage(uint64_t lost, uint64_t sent) { return 4 * lost > 3 * sent; }
+
+/// In seconds. Those with no traffic near them are in none of these.
+struct Availability {
+  uint64_t available = 0;
+  uint64_t unavailable = 0;
+  uint64_t suspect = 0;     ///< Lone losses, and the silence around an outage or after a loss.
+  uint64_t unknown = 0;     ///< The taps could not tell.
+  uint64_t unrecorded = 0;  ///< They had rows, in roll-ups from before timelines were kept.
+  uint64_t outages = 0;
+
+  [[nodiscard]] uint64_t seconds() const { return available + unavailable + suspect + unknown + unrecorded; }
+  Availability& operator+=(const Availability& more);
+  bool operator==(const Availability&) const = default;
+};
+
+/// Parts may come in any order. After adding, call settle() before reading or writing it.
+class Timeline {
+ public:
+  /// Counts of one second's samples.
+  struct Fates {
+    uint64_t sent = 0;
+    uint64_t delivered = 0;
+    uint64_t lost = 0;
+    bool blind = false;  ///< The entry probe may have missed packets.
+  };
+
+  void clear(uint64_t unrecorded_seconds = 0) {
+    minutes_.clear();
+    unrecorded_ = unrecorded_seconds;
+  }
+  void add(Second time, const Fates& fates);
+  void add(const Timeline& other);
+  void settle();
+
+  /// `end` is that of the row's interval.
+  [[nodiscard]] Availability availability(Second end) const;
+
+  /// `time` is the sheet's.
+  void write(ByteWriter& out, Second time) const;
+  void read(ByteReader& in, Second time);
+
+ private:
+  /// Each mask has a bit for each second.
+  struct Minutes {
+    int64_t first = 0;
+    int64_t count = 1;  ///< More only if every second of them is good.
+    uint64_t good = 0;
+    uint64_t unclear = 0;
+    uint64_t failed = 0;
+    uint64_t proven = 0;  ///< Those of the failed that lost enough to be an outage by themselves.
+  };
+
+  void append(const Minutes& more);
+
+  std::vector<Minutes> minutes_;
+  uint64_t unrecorded_ = 0;
+};
+
+}  // namespace sojourn::results
