@@ -88,7 +88,12 @@ class Reporter {
   /// A path is listed though it has no row, if it had traffic that `wan` could not see or has thresholds of its own.
   void add_silent_paths() {
     for (const auto& [direction, packets] : unseen_) add_if_absent({direction.first, direction.second});
-    const config::Network& then = *versions_.back().network;
+    // If a name changed during the period, a path that seems silent may be listed under its old one.
+    const bool names_changed = std::ranges::any_of(groups_, [&](const auto& group) {
+      const LineKey& key = group.first;
+      return !config::has_path(*versions_.back().network, id_of(key.src_site), id_of(key.dst_site), key.carrier);
+    });
+    const config::Network& then = *(names_changed ? versions_.front() : versions_.back()).network;
     for (const config::Network* network : {&then, request_.history.back().network.get()}) {
       for (const config::Sla& sla : network->slas) {
         if (!sla.src_site || !sla.dst_site) continue;

@@ -1,0 +1,244 @@
+"""Cases in which right rows once became a wrong verdict, each played through a cluster from capture files."""
+
+import csv
+import struct
+from collections import defaultdict
+
+import pytest
+from frames import CaptureFormat, Packet, ethernet, ip
+from harness import ROOT, Cluster, kept_only_on_failure, sojourn, wait_for
+from known_traffic import START
+
+MINUTE = {"start": START, "end": START + 60}
+CLOCK = 'clock = {source = "declared", max_error_us = 5}'
+
+# Each case has two sites of its own, NAME-a and NAME-b. These are their probes, and each one's carrier.
+CASES = {
+    "dark": {"a": {"h1": "Blue"}, "b": {"h1": "Blue", "h2": "Red"}},
+    "dead": {"a": {"h1": "Blue"}, "b": {"h1": "Blue"}},
+    "strict": {"a": {"h1": "Blue"}, "b": {"h1": "Blue"}},
+    "idle": {"a": {"h1": "Blue"}, "b": {"h1": "Blue"}},
+    "hub": {"a": {"h1": "Red"}, "b": {"h1": "Blue"}},
+    "tunnel": {"a": {"e1": None, "h1": "Blue"}, "b": {"e1": None, "h1": "Blue"}},
+    "plain": {"a": {"e1": None, "h1": "Green"}, "b": {"e1": None, "h1": "Green"}},
+}
+SLAS = """sla = [{max_loss_percent = 1, max_p99_delay_ms = 50},
+       {src_site = "strict-a", min_availability_percent = 99.9},
+       {src_site = "idle-a", min_availability_percent = 99.9}]
+"""
+
+
+def network_of(cases, slas, one_in=1):
+    text = f"sampling.one_in = {one_in}\nmatching.loss_wait_ms = 500\n{slas}"
+    for number, (case, sites) in enumerate(cases.items()):
+        for end, probes in sites.items():
+            text += f'[[site]]\nname = "{case}-{end}"\nprefixes = "10.{2 * number + (end == "b")}.0.0/16"\n'
+            for probe, carrier in probes.items():
+                position = "edge" if probe.startswith("e") else "handoff"
+                text += f'[[probe]]\nname = "{case}-{end}-{probe}"\nsite = "{case}-{end}"\nposition = "{position}"\n'
+                text += f'{CLOCK}\ncarrier = "{carrier}"\n' if carrier else f"{CLOCK}\n"
+    return text
+
+
+class Traffic:
+    """What each tap sees. Local traffic keeps it busy, from before the period until after it."""
+
+    def __init__(self, cases):
+        self.cases = cases
+        self.frames = defaultdict(list)
+        self.serial = 0
+
+    def see(self, probe, time, packet):
+        self.frames[probe].append((round(time * 10**6) * 1000, ethernet(ip(packet))))
+
+    def packet(self, case, port=7001):
+        net = 2 * list(self.cases).index(case)
+        self.serial += 1
+        payload = struct.pack("!Q", self.serial)
+        return Packet(
+            f"10.{net}.0.{port % 256}", f"10.{net + 1}.0.9", 17, 5000, port, payload, ip_id=self.serial % 2**16
+        )
+
+    def send(self, case, time, lost=False, delay=0.02):
+        packet = self.packet(case)
+        for end, probes in self.cases[case].items():
+            for probe in [] if end == "b" and lost else probes.keys() - {"h2"}:
+                inside = 0.0001 if probe.startswith("e") else 0
+                self.see(f"{case}-{end}-{probe}", time - inside if end == "a" else time + delay + inside, packet)
+
+    def play(self, cluster, begin, end):
+        running = []
+        for probe in cluster.probes:
+            name = probe["name"]
+            for tick in range(50 * (begin - 3), 50 * (begin - 2 if name.endswith("h2") else end + 3)):
+                self.see(name, tick / 50, Packet("192.0.2.1", "192.0.2.2", payload=struct.pack("!q", tick)))
+            form = CaptureFormat()
+            file = cluster.dir.parent / f"{name}.pcap"
+            records = (form.record(START * 10**9 + stamp, frame) for stamp, frame in sorted(self.frames[name]))
+            file.write_bytes(form.header() + b"".join(records))
+            running.append(cluster.run(name, "--read", file))
+        assert {probe.wait(120) for probe in running} == {0}
+        wait_for(lambda: cluster.get("status")["oldest_unfinished"] is None)
+        period = {"start": START + begin, "end": START + end}
+        wait_for(lambda: {line["state"] for line in cluster.get("report", **period)["lines"]} == {"final"})
+
+
+def through_a_tunnel(traffic, time, lost):
+    """WireGuard between each edge and its hand-off, with outer addresses in no site."""
+    inner = traffic.packet("tunnel", port=7002)
+    outer = Packet("198.51.100.1", "203.0.113.1", 17, 51820, 51820, b"\4\0\0\0" + 7 * inner.payload + b"four")
+    traffic.see("tunnel-a-e1", time - 0.0001, inner)
+    traffic.see("tunnel-a-h1", time, outer)
+    if not lost:
+        traffic.see("tunnel-b-h1", time + 0.02, outer)
+        traffic.see("tunnel-b-e1", time + 0.0201, inner)
+
+
+def traffic_of_the_cases():
+    traffic = Traffic(CASES)
+    for tick in range(6000):
+        time = tick / 100 + 0.005
+        traffic.send("dark", time, lost=tick % 100 in (10, 40, 70))
+        traffic.send("hub", time, lost=tick % 20 == 10)
+        traffic.send("plain", time)
+        traffic.send("tunnel", time)
+        through_a_tunnel(traffic, time + 0.002, lost=tick % 20 == 10)
+        for case in () if 20 <= time < 44 else ("dead", "strict", "idle"):
+            traffic.send(case, time)
+    for case in ("dead", "strict"):
+        for tries in range(7):
+            traffic.send(case, 20.005 + 0.2 * (2**tries - 1), lost=True)
+    return traffic
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, request):
+    folder = tmp_path_factory.mktemp("report")
+    cluster = Cluster(folder, network_of(CASES, SLAS), 1)
+    with kept_only_on_failure(folder, request.session):
+        try:
+            cluster.start()
+            traffic_of_the_cases().play(cluster, 0, 60)
+            yield cluster
+        finally:
+            cluster.stop()
+
+
+def line_of(cluster, case, period=MINUTE):
+    (line,) = cluster.get("report", src_site=f"{case}-a", **period)["lines"]
+    return line
+
+
+def cell_of(cluster, case, period=MINUTE):
+    matrix = cluster.get("matrix", **period)
+    (cell,) = (cell for cell in matrix["cells"] if matrix["sites"][cell[0]] == f"{case}-a")
+    return dict(zip(matrix["columns"], cell, strict=True))
+
+
+def row_of(cluster, case, period=MINUTE):
+    (row,) = cluster.rows(src_site=f"{case}-a", segment="wan", step="all", **period)
+    return row
+
+
+def test_a_healthy_path_is_met(cluster):
+    line = line_of(cluster, "plain")
+    assert (line["outcome"], line["loss_high_percent"], line["coverage_percent"]) == ("met", 0, 100)
+    assert (line["availability_low_percent"], line["unseen_percent"], line["carrier"]) == (100, 0, "Green")
+
+
+def test_a_range_runs_from_no_unknown_packet_lost_to_all(cluster):
+    line = line_of(cluster, "dark")
+    assert (line["lost"], line["unknown"], line["outcome"]) == (0, 180, "inconclusive")
+    assert (line["loss_low_percent"], line["loss_high_percent"]) == (0, 3)
+    assert (cell_of(cluster, "dark")["loss_low"], cell_of(cluster, "dark")["loss_high"]) == (0, 0.03)
+    low, high = row_of(cluster, "dark")["loss_interval"]
+    assert low == 0 and 0.03 <= high < 0.04
+
+
+def test_an_outage_counts_by_its_time_though_senders_back_off(cluster):
+    for case, outcome in (("dead", "inconclusive"), ("strict", "breached")):
+        line = line_of(cluster, case)
+        assert (line["lost"], line["outages"], line["outcome"]) == (7, 1, outcome)
+        assert (line["unavailable_seconds"], line["suspect_seconds"], line["availability_low_percent"]) == (13, 11, 60)
+    assert line_of(cluster, "dead", {"start": 0, "end": 2**32 - 1})["outcome"] == "inconclusive"
+    assert (line_of(cluster, "idle")["outcome"], line_of(cluster, "idle")["availability_low_percent"]) == ("met", 100)
+
+
+def test_no_carrier_is_blamed_alone_for_a_path_that_crosses_two(cluster):
+    line = line_of(cluster, "hub")
+    assert (line["carrier"], line["other_carriers"], line["loss_percent"]) == (None, "Red + Blue", 5)
+    assert (row_of(cluster, "hub")["carrier"], row_of(cluster, "hub")["other_carriers"]) == ("Red", ["Blue"])
+    red = cluster.get("report", carrier="Red", **MINUTE)
+    assert (red["lines"], red["shared_paths"]) == ([], 1)
+
+
+def test_wan_says_that_it_cannot_see_into_a_tunnel(cluster):
+    line = line_of(cluster, "tunnel")
+    assert (line["lost"], line["outcome"]) == (0, "inconclusive")
+    assert line["unseen_percent"] == pytest.approx(50, abs=2) and line["coverage_percent"] < 52
+    assert line["loss_high_percent"] > 2.5
+    assert cell_of(cluster, "tunnel")["flags"] & 2
+    lost = {row["segment"]: row["lost"] for row in cluster.rows(src_site="tunnel-a", step="all", **MINUTE)}
+    assert lost == {"egress": 0, "wan": 0, "ingress": 0, "end_to_end": 300}
+
+
+def test_a_carriers_report_shows_no_other(cluster):
+    command = ("report", "--dir", cluster.dir, "--start", START, "--end", START + 60, "--carrier")
+    *lines, total = csv.DictReader(sojourn(*command, "Blue").stdout.splitlines())
+    assert [line["src_site"] for line in lines] == ["dark-a", "dead-a", "idle-a", "strict-a", "tunnel-a"]
+    assert int(total["sent"]) == sum(int(line["sent"]) for line in lines)
+    assert (total["src_site"], total["unavailable_seconds"], total["outcome"]) == ("", "26", "breached")
+    page = sojourn(*command, "Blue", "--format", "html").stdout
+    assert "Blue" in page and "Red" not in page and "Green" not in page
+    assert 'carrier = "Bleu"' in sojourn(*command, "Bleu", check=False).stderr
+
+
+RATES = {"rates": {"a": {"h1": "Blue"}, "b": {"h1": "Blue"}}}
+BLUE_SLA = 'sla = [{src_site = "rates-a", dst_site = "rates-b", carrier = "Blue", max_loss_percent = 0.01}]\n'
+TWO_MINUTES = {"start": START, "end": START + 120}
+
+
+def apply(cluster, network):
+    cluster.config.write_text(network)
+    sojourn("apply", "--dir", cluster.dir, "--config", cluster.config)
+
+
+def play_two_rates(cluster):
+    """2% loss and 30 ms for 10 s at 1 in 1, and later no loss and 20 ms for 30 s at 1 in 16."""
+    for begin, end, one_in in ((0, 10, 1), (60, 90, 16)):
+        apply(cluster, network_of(RATES, BLUE_SLA, one_in))
+        traffic = Traffic(RATES)
+        for tick in range(1000 * begin, 1000 * end):
+            traffic.send("rates", tick / 1000 + 0.0005, one_in == 1 and tick % 50 == 25, 0.03 if one_in == 1 else 0.02)
+        # The second capture begins where the first ended, or the time between them would stay provisional.
+        traffic.play(cluster, min(begin, 16), end)
+
+
+def test_samples_are_weighed_and_a_period_keeps_its_names(start_cluster):
+    cluster = start_cluster(network_of(RATES, BLUE_SLA), 1)
+    play_two_rates(cluster)
+    line, row, cell = (read(cluster, "rates", TWO_MINUTES) for read in (line_of, row_of, cell_of))
+    assert line["loss_percent"] == pytest.approx(0.5, rel=0.1) and line["lost"] == 200
+    assert line["loss_low_percent"] < 0.5 < line["loss_high_percent"] < 0.7
+    assert 100 * cell["loss"] == pytest.approx(line["loss_percent"], rel=1e-5)
+    assert row["delay_us"]["p50"] == 20_000 and line["mean_delay_ms"] == pytest.approx(22.5, abs=0.3)
+    period = ("--dir", cluster.dir, "--start", START, "--end", START + 120)
+    assert f"{line['loss_percent']:.3f}%" in sojourn("paths", *period, "--step", "all").stdout
+
+    before = cluster.get("report", **TWO_MINUTES)
+    assert (line["carrier"], line["outcome"]) == ("Blue", "breached")
+    network = network_of(RATES, BLUE_SLA)
+    for old, new in (("Blue", "Azure"), ("rates-a-h1", "another"), ("rates-a", "renamed")):
+        apply(cluster, network := network.replace(old, new))
+        wait_for(lambda: new in str(cluster.get("network")))
+        assert cluster.get("report", **TWO_MINUTES) == before
+    for asked in ({"src_site": "rates-a"}, {"src_site": "renamed"}, {"carrier": "Blue"}, {"from": "rates-a-h1"}):
+        assert cluster.get("report", **TWO_MINUTES, **asked)["lines"] == before["lines"]
+    assert 'was named "rates-a"' in cluster.get("paths", src_site="renamed", **TWO_MINUTES)["unavailable"][0]
+
+
+def test_rows_that_an_older_release_exported_still_verify(tmp_path):
+    rows, evidence = (ROOT / "tests/fixtures" / name for name in ("evidence-v2.rows", "evidence-v2.blocks"))
+    sojourn("verify", rows, "--evidence", evidence)
+    (tmp_path / "forged").write_text(rows.read_text().replace('"lost":200', '"lost":201'))
+    assert sojourn("verify", tmp_path / "forged", "--evidence", evidence, check=False).returncode == 1
