@@ -51,5 +51,20 @@ TEST_F(Pooling, OnlyNamedAndTroubledPathsAreCountedApartAndNoPacketTwice) {
   EXPECT_THAT(sent_to(), ElementsAre(Pair("", 17'000), Pair("s1", 10'000)));
 }
 
+TEST_F(Pooling, AnOutageCountsByItsTimeAndTakesItsPathOutOfThePool) {
+  const auto add_second = [&](Second time, match::Counts counts) {
+    const match::Entry entry{.from = "p0", .path = {.counts = counts}, .circumstances = {{.one_in = 16}}};
+    counters.add({time, "s0", "s2", 0, {}, {{.settled = true, .entries = {entry}}}}, *network);
+  };
+  add_second(1000, {.delivered = 100});
+  for (const Second time : {1001, 1002, 1004, 1008, 1016}) add_second(time, {.lost = 1});
+  add_second(1025, {.delivered = 100});
+  add_second(1026, {.lost = 1});
+  const std::vector<PathCounters::Series> all = counters.series();
+  const PathCounters::Totals own = std::ranges::find(all, "s2", &PathCounters::Series::dst_site)->totals;
+  EXPECT_EQ(own.unavailable_seconds, 16);
+  EXPECT_EQ(own.estimated_delivered, 1600);
+}
+
 }  // namespace
 }  // namespace sojourn::api

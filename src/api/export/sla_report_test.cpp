@@ -96,6 +96,47 @@ TEST(SlaReport, WithNoLineTheCsvStillNamesWhatWasOutOfReach) {
   EXPECT_EQ(std::ranges::count(text.substr(second_line), ','), std::ranges::count(text.substr(0, second_line), ','));
 }
 
+TEST(SlaReport, DoubtsAnOldRollUpWhoseWorstSecondWasAnOutage) {
+  const auto outcome = [](uint64_t sent_in_worst_second) {
+    return line_of([&](auto& row) {
+             row.availability = {.unrecorded = 1000};
+             row.worst_second = {.sent = sent_in_worst_second, .lost = row.lost = 3};
+           })
+        .outcome;
+  };
+  EXPECT_EQ(outcome(100), Outcome::met);
+  EXPECT_EQ(outcome(3), Outcome::inconclusive);
+}
+
+config::NetworkPtr network_with(std::string_view near, std::string_view far) {
+  return or_throw(config::parse_network(fmt::format(R"(
+site = [{{name = "north", prefixes = "10.2.0.0/16"}}, {{name = "ops", prefixes = "10.1.0.0/16"}}]
+probe = [{{name = "north-h1", site = "north", position = "handoff", carrier = "{0}"}},
+         {{name = "ops-h1", site = "ops", position = "handoff", carrier = "{1}"}}]
+sla = [{{carrier = "{0}", max_loss_percent = 1}}])",
+                                                    near, far),
+                                        "test"));
+}
+
+ReportLine lossy_line(const config::History& history) {
+  results::Row row = good_row();
+  row.lost = 5000;
+  return make_report({{.end = 1000, .segment = results::Segment::wan}, {}, history}, {{row}}).lines.at(0);
+}
+
+TEST(SlaReport, ARowWithNoCarrierOfItsOwnTakesTheNameAndLimitsOfItsTime) {
+  const ReportLine line = lossy_line({{0, network_with("Red", "Red")}, {2000, network_with("Pink", "Pink")}});
+  EXPECT_EQ(line.carrier, "Red");
+  EXPECT_EQ(line.outcome, Outcome::breached);
+}
+
+TEST(SlaReport, APathThatCrossesTwoCarriersBreachesNeithersLimits) {
+  const ReportLine line = lossy_line({{0, network_with("Red", "Blue")}});
+  EXPECT_EQ(line.carrier, "");
+  EXPECT_THAT(line.other_carriers, testing::ElementsAre("Red", "Blue"));
+  EXPECT_EQ(line.outcome, Outcome::inconclusive);
+}
+
 TEST(SlaReport, KeepsNamesAsText) {
   const SlaReport report = report_of({});
   EXPECT_THAT(report_csv(report), HasSubstr(R"(,"'=<b>",)"));

@@ -1,0 +1,76 @@
+#include "results/timeline.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace sojourn::results {
+namespace {
+
+constexpr Second start = 1'767'225'590;
+
+/// A letter a second: g is good, 1 to 9 are that many lost of as many, ? is unknown, b is blind, and a dot is silence.
+Timeline::Fates fates_of(char letter) {
+  if (letter == 'g') return {.sent = 10, .delivered = 9, .lost = 1};
+  if (letter == '?') return {.sent = 10, .delivered = 2};
+  if (letter == '.' || letter == 'b') return {.blind = letter == 'b'};
+  const auto lost = static_cast<uint64_t>(letter - '0');
+  return {.sent = lost, .lost = lost};
+}
+
+Availability availability_of(std::string_view seconds) {
+  Timeline timeline;
+  for (Second time = start; const char letter : seconds) timeline.add(time++, fates_of(letter));
+  timeline.settle();
+  return timeline.availability(start + std::ssize(seconds));
+}
+
+TEST(Timeline, AnOutageLastsThroughTheSilenceOfSendersThatBackOff) {
+  EXPECT_EQ(availability_of("ggg31.1..1.....1...........ggg"),
+            (Availability{.available = 6, .unavailable = 13, .suspect = 11, .outages = 1}));
+  EXPECT_EQ(availability_of("g..9g9..."), (Availability{.available = 2, .unavailable = 2, .suspect = 5, .outages = 2}));
+}
+
+TEST(Timeline, LoneLossesOnAThinPathAreNoOutage) {
+  EXPECT_EQ(availability_of("g..1.g.1.1g"), (Availability{.available = 6, .suspect = 5}));
+}
+
+TEST(Timeline, WhatTheTapsCouldNotTellIsNeitherUpNorDown) {
+  EXPECT_EQ(availability_of("g??.bg"), (Availability{.available = 2, .unknown = 4}));
+  EXPECT_EQ(availability_of("9??9g"), (Availability{.available = 1, .unavailable = 2, .unknown = 2, .outages = 1}));
+}
+
+TEST(Timeline, ALongSilenceIsNoTrafficUnlessLossBeganIt) {
+  const std::string night(30'000, '.');
+  EXPECT_EQ(availability_of(night + "gg" + night + "g" + night), (Availability{.available = 3}));
+  EXPECT_EQ(availability_of("g9" + night + "9g"),
+            (Availability{.available = 2, .unavailable = 2, .suspect = 30'000, .outages = 1}));
+}
+
+TEST(Timeline, ReadsTheSameHoweverItsSecondsWereSplitAndStored) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 200; ++round) {
+    std::string seconds;
+    while (seconds.size() < 1000)
+      seconds.append(1 + random() % (random() % 4 == 0 ? 300 : 4), "ggg..14?b"[random() % 9]);
+    std::array<Timeline, 3> parts;
+    for (size_t at = 0, part = 0; at < seconds.size(); ++at) {
+      if (random() % 100 == 0) part = random() % parts.size();
+      parts.at(part).add(start + static_cast<Second>(at), fates_of(seconds[at]));
+    }
+    Timeline whole;
+    for (Timeline& part : parts) {
+      ByteWriter out;
+      part.write(out, start);
+      ByteReader in(out.view());
+      part.read(in, start);
+      ASSERT_TRUE(!in.failed() && in.rest().empty());
+      whole.add(part);
+    }
+    whole.settle();
+    ASSERT_EQ(whole.availability(start + std::ssize(seconds)), availability_of(seconds)) << seconds;
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::results
