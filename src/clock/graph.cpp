@@ -44,7 +44,7 @@ Us min_delay_between(const config::Network& network, const Timeline& from, const
 
 Graph::Graph(const config::Network& network, std::span<const Timeline> timelines, const Traffic& traffic,
              const Doubts& doubts)
-    : timelines_(timelines), doubts_(doubts), hidden_steps_(timelines.size()) {
+    : timelines_(timelines), doubts_(doubts), hidden_steps_(timelines.size()), blurs_(timelines.size()) {
   Limits limits;
   limits.reserve(traffic.size());
   edges_.reserve(traffic.size());
@@ -53,7 +53,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     limits.emplace_back(pair, limits_of(pair, crossed));
   }
   const std::vector<std::optional<Step>> steps = sift_and_find_steps(limits);
-  clear_of_slews(traffic, steps, limits);
+  clear_of_slews(traffic, limits);
   for (size_t node = 0; node < steps.size(); ++node) {
     if (!pinned(node)) clear_of(steps[node], node, traffic, limits);
   }
@@ -130,39 +130,59 @@ std::optional<Step> Graph::jump_of(Node node, const Limits& limits) const {
 }
 
 template <typename Visit>
-void Graph::for_each_round_trip(Node node, const Limits& limits, Visit visit) const {
+void Graph::for_each_peer(Node node, const Limits& limits, Visit visit) const {
   for (size_t other = 0; other <= true_time(); ++other) {
     std::array<boost::container::small_vector<std::span<const Limit>, 8>, 2> legs;
     for (const auto& [pair, found] : limits) {
       if (pair.second == node && vertex_of(pair.first) == other) legs[1].emplace_back(found);
       if (pair.first == node && vertex_of(pair.second) == other) legs[0].emplace_back(found);
     }
-    if (!legs[0].empty() && !legs[1].empty())
+    if (!legs[0].empty() || !legs[1].empty())
       visit(other, LimitLists(legs[0].data(), legs[0].size()), LimitLists(legs[1].data(), legs[1].size()));
   }
 }
 
 std::optional<Step> Graph::step_of(Node node, const Limits& limits) const {
   std::optional<Step> clearest;
-  for_each_round_trip(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
+  for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
     const std::optional<Step> step = find_step(outward, inward, freedom_between(node, other).drift);
     if (step && (!clearest || step->evidence > clearest->evidence)) clearest = step;
   });
   return clearest;
 }
 
-void Graph::clear_of_slews(const Traffic& traffic, const std::vector<std::optional<Step>>& steps, Limits& limits) {
+Span Graph::span_in_use_at_site(Node node, const Traffic& traffic, const Limits& limits) const {
+  Span used = span_in_use(node, timelines_, traffic);
+  for (const auto& [pair, found] : limits) {
+    const Node neighbour = pair.first == node ? pair.second : pair.first;
+    if ((pair.first != node && pair.second != node) || pinned(neighbour) || !share_site(node, neighbour)) continue;
+    const Span theirs = span_in_use(neighbour, timelines_, traffic);
+    if (theirs.empty() || found.empty()) continue;
+    const Us lead = std::ranges::min(found, {}, &Limit::lead).lead();
+    for (const Us end : {theirs.low, theirs.high}) used.include(pair.second == node ? end + lead : end - lead);
+  }
+  return used;
+}
+
+void Graph::clear_of_slews(const Traffic& traffic, Limits& limits) {
   std::vector<std::tuple<Node, size_t, Slews>> found;
   for (size_t node = 0; node < timelines_.size(); ++node) {
     // An interface's stamps are on the raw crystal, which never slews.
     if (pinned(node) || timelines_[node].lateness() > 0) continue;
-    const Span used = span_in_use(node, timelines_, traffic);
-    for_each_round_trip(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
+    const Span used = span_in_use_at_site(node, traffic, limits);
+    for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
       found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
     });
   }
   for (const auto& [node, other, slews] : found) {
-    if (steps[node]) hidden_steps_[node] = std::max(hidden_steps_[node], slews.size);
+    for (size_t moved = 0; moved < timelines_.size() && slews.size > 0; ++moved) {
+      // A site's free clocks may be one machine's, and only one of them may show it.
+      const bool is_remote = other == true_time() || !share_site(node, other);
+      if (moved != node && !(is_remote && share_site(node, moved) && !pinned(moved))) continue;
+      hidden_steps_[moved] = std::max(hidden_steps_[moved], slews.size);
+      blurs_[moved] = std::max(blurs_[moved], slews.blur);
+      surely_moved_.set(moved);
+    }
     for (auto& [pair, held] : limits) {
       if (pair.first == node && vertex_of(pair.second) == other) keep_clear_of(slews, &Limit::sent, held);
       if (pair.second == node && vertex_of(pair.first) == other) keep_clear_of(slews, &Limit::received, held);
@@ -190,7 +210,7 @@ std::vector<std::optional<Step>> Graph::sift_and_find_steps(Limits& limits) cons
 
 void Graph::clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits) {
   const Span used = span_in_use(node, timelines_, traffic);
-  surely_moved_[node] = step && step->shown_both_ways;
+  if (step && step->shown_both_ways) surely_moved_.set(node);
   if (step && step->within(used)) hidden_steps_[node] = std::max(hidden_steps_[node], step->size);
   for (auto& [pair, found] : limits) {
     if (pair.first != node && pair.second != node) continue;

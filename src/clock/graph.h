@@ -38,6 +38,8 @@ class Graph {
   [[nodiscard]] Freedom freedom_between(size_t a, size_t b) const;
   /// The size of a step that the probe's clock may have made unnoticed while the second's packets passed.
   [[nodiscard]] Us hidden_step(Node node) const { return hidden_steps_[node]; }
+  /// What a slew near the second adds to the error of the probe's stamps.
+  [[nodiscard]] Us slew(Node node) const { return blurs_[node]; }
   /// Whether both directions show that step.
   [[nodiscard]] bool surely_moved(Node node) const { return surely_moved_[node]; }
 
@@ -58,14 +60,19 @@ class Graph {
 
   [[nodiscard]] size_t vertex_of(Node node) const { return pinned(node) ? true_time() : node; }
   [[nodiscard]] std::vector<Limit> limits_of(Pair pair, const PairTraffic& traffic) const;
-  /// Calls `visit` with each other vertex that has traffic both ways with `node`, and with the limits to and from it.
+  /// Calls `visit` with each other vertex that has traffic with `node`, and with the limits to and from it.
   template <typename Visit>
-  void for_each_round_trip(Node node, const Limits& limits, Visit visit) const;
+  void for_each_peer(Node node, const Limits& limits, Visit visit) const;
   [[nodiscard]] std::optional<Step> step_of(Node node, const Limits& limits) const;
   [[nodiscard]] std::optional<Step> jump_of(Node node, const Limits& limits) const;
   void sift(Pair pair, std::vector<Limit>& limits) const;
   [[nodiscard]] std::vector<std::optional<Step>> sift_and_find_steps(Limits& limits) const;
-  void clear_of_slews(const Traffic& traffic, const std::vector<std::optional<Step>>& steps, Limits& limits);
+  [[nodiscard]] bool share_site(Node a, Node b) const {
+    return timelines_[a].probe().site == timelines_[b].probe().site;
+  }
+  /// Its free neighbours take their time through it, so their packets count too.
+  [[nodiscard]] Span span_in_use_at_site(Node node, const Traffic& traffic, const Limits& limits) const;
+  void clear_of_slews(const Traffic& traffic, Limits& limits);
   void clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits);
   void add_anchor_edges(Node node);
 
@@ -73,6 +80,7 @@ class Graph {
   Doubts doubts_;
   std::vector<Edge> edges_;
   std::vector<Us> hidden_steps_;
+  std::vector<Us> blurs_;
   NodeSet surely_moved_;
   Us pinned_contradiction_ = 0;
 };

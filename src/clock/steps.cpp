@@ -15,6 +15,8 @@ constexpr Us longest_overlap = 100'000;
 constexpr Us blind_end = 150'000;
 /// A slew that only one direction can show must stand clear of a LAN's queues.
 constexpr Us least_slew = 200;
+/// The most that chrony can be set to.
+constexpr double fastest_slew = 0.1;
 constexpr size_t plenty_of_limits = 64;
 
 struct Lowest {
@@ -121,6 +123,41 @@ Step likeliest_step(const Floors& out, const Floors& in, size_t extra, Span wind
   return step;
 }
 
+/// A slew that makes one direction's leads fall, and the other's rise. Raises the sizes of `all` if both show it.
+Slew find_slew(const Floors& falling, const Floors& rising, Span window, double drift, Span used, Slews& all) {
+  const Us part_width = window.width() / parts;
+  Slew slew;
+  Span shown;
+  Us moved = 0;
+  for (size_t part = 0; part < parts; ++part) {
+    const Shift fall = falling.shift_across(part, part, drift);
+    const Shift rise = rising.shift_across(part, part, drift);
+    moved = std::max({moved, -fall.rise, rise.rise});
+    // A direction that lacks packets on one side clears nothing.
+    const bool both = falling.surrounds(part) && rising.surrounds(part);
+    const Us least = both ? least_step : least_slew;
+    const bool falls = fall.rise < 0 && fall.unexplained >= least;
+    const bool rises = rise.rise > 0 && rise.unexplained >= least;
+    if (both ? !falls || !rises : !falls && !rises) continue;
+    const Us start = window.low + part_width * static_cast<double>(part);
+    // It may take a part more for the second direction to show it.
+    const Span when{start - (both ? part_width : 0), start + (both ? 2 : 1) * part_width};
+    if (when.high >= used.low) slew.from = std::min(slew.from, when.low);
+    if (when.low <= used.high) slew.until = when.high;
+    if (!both) continue;
+    shown.include(when.low);
+    shown.include(when.high);
+  }
+  if (shown.empty()) return slew;
+  // A step shows in one place. The start and end of a slew pass for drift, or lie where one direction has no packets.
+  const bool is_step = shown.width() <= longest_overlap + 6 * part_width;
+  if (is_step && (shown.low > used.high || shown.high < used.low)) return slew;
+  const Us size = moved + std::min(moved, 2 * part_width * fastest_slew);
+  all.size = std::max(all.size, size);
+  if (!is_step) all.blur = std::max(all.blur, size);
+  return {std::min(slew.from, used.low), std::max(slew.until, used.high)};
+}
+
 }  // namespace
 
 std::optional<Step> find_step(LimitLists outward, LimitLists inward, double drift) {
@@ -158,35 +195,14 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used)
   out.fill<&Limit::sent>(outward, window);
   in.fill<&Limit::received>(inward, window);
   Slews slews;
-  const Us part_width = window.width() / parts;
-  for (size_t part = 0; part < parts; ++part) {
-    const Shift leaving = out.shift_across(part, part, drift);
-    const Shift arriving = in.shift_across(part, part, drift);
-    // A direction that lacks packets on one side clears nothing.
-    const bool out_knows = out.surrounds(part);
-    const bool in_knows = in.surrounds(part);
-    const Us least = out_knows && in_knows ? least_step : least_slew;
-    if ((out_knows && leaving.unexplained < least) || (in_knows && arriving.unexplained < least)) continue;
-    if (leaving.rise * arriving.rise > 0 || (!out_knows && !in_knows)) continue;
-    const Us middle = window.low + part_width * (static_cast<double>(part) + 0.5);
-    const Span when{middle - 1.5 * part_width, middle + 1.5 * part_width};
-    const bool gains = arriving.rise > leaving.rise;
-    Us& from = gains ? slews.gains_from : slews.loses_from;
-    Us& until = gains ? slews.gains_until : slews.loses_until;
-    if (when.high >= used.low) from = std::min(from, when.low);
-    if (when.low <= used.high) until = std::max(until, when.high);
-    if (!out_knows || !in_knows || when.high < used.low || when.low > used.high) continue;
-    // Its start and end drown in the queues, or lie beyond the traffic.
-    from = std::min(from, used.low);
-    until = std::max(until, used.high);
-    slews.size = std::max({slews.size, std::abs(leaving.rise), std::abs(arriving.rise)});
-  }
+  slews.fast = find_slew(out, in, window, drift, used, slews);
+  slews.slow = find_slew(in, out, window, drift, used, slews);
   return slews;
 }
 
 void keep_clear_of(const Slews& slews, Us Limit::*clock, std::vector<Limit>& limits) {
   const Span kept =
-      clock == &Limit::sent ? Span{slews.loses_until, slews.gains_from} : Span{slews.gains_until, slews.loses_from};
+      clock == &Limit::sent ? Span{slews.slow.until, slews.fast.from} : Span{slews.fast.until, slews.slow.from};
   std::erase_if(limits, [&](const Limit& limit) { return limit.*clock < kept.low || limit.*clock > kept.high; });
 }
 

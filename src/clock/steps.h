@@ -29,20 +29,24 @@ using LimitLists = std::span<const std::span<const Limit>>;
 /// Keeps the limits that hold throughout `used`. `clock` is the end of each limit at which the step was made.
 void keep_clear_of(const Step& step, Span used, Us Limit::*clock, std::vector<Limit>& limits);
 
-/// When one clock may have gained on the other, or lost to it, faster than their drift allows. On the clock under
-/// suspicion.
-struct Slews {
-  Us gains_from = unbounded;    ///< The first such time after the start of `used`.
-  Us gains_until = -unbounded;  ///< The last before its end.
-  Us loses_from = unbounded;
-  Us loses_until = -unbounded;
-  Us size = 0;  ///< The most that either direction moved, if both show a movement within `used`.
+/// When the clock under suspicion may have run fast, or slow, beyond its drift.
+struct Slew {
+  Us from = unbounded;    ///< The first such time after the start of the span in use.
+  Us until = -unbounded;  ///< The last before its end.
 };
 
-/// A slew is a step with no one instant, so every instant is suspect that the traffic does not clear.
+struct Slews {
+  Slew fast;
+  Slew slow;
+  Us size = 0;  ///< How far it moved, if both directions show that it may have within the span in use.
+  Us blur = 0;  ///< The same, unless it moved at one instant: how far it may be from any line through the limits.
+};
+
+/// A slew is a step with no one instant, so every instant is suspect that the traffic does not clear. Either list may
+/// be empty.
 [[nodiscard]] Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used);
-/// Keeps the limits that hold throughout `used`: the direction that seems to speed up keeps those from before the slew,
-/// and the other those from after it.
+/// Keeps the limits that hold throughout the span in use: the direction that seems to speed up keeps those from before
+/// the slew, and the other those from after it.
 void keep_clear_of(const Slews& slews, Us Limit::*clock, std::vector<Limit>& limits);
 
 /// A step at the very end of the evidence has no far side to be seen against, so limits from there are dropped, if

@@ -73,7 +73,7 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
                     std::max(at_first.high, at_last.high - tilt) + bow + 1};
   const double slope = span.width() > 0 ? tilt / span.width() : 0;
   return {.ruler = timeline.by_line((std::isfinite(offset.width()) ? offset.middle() : 0) - slope * span.low, slope),
-          .error = offset.width() / 2,
+          .error = offset.width() / 2 + graph.slew(node),
           .wobble = std::max(tilt - change.low, change.high - tilt) + 2 * bow + blur + graph.hidden_step(node),
           .basis = std::max({first.low_basis, first.high_basis, last.low_basis, last.high_basis})};
 }
@@ -94,7 +94,8 @@ Timekeeper::Method Timekeeper::on_arrival_clock(Node from, Node to, const Passag
   const Placement* departure = keep(place_on(to, from, passage.departures));
   const Us blur = far.lateness() + 1;
   const Us wobble = blur + far.drift() * passage.leads.width() + solved_.graph.hidden_step(to);
-  const Placement* arrival = keep({far.by_line(0.5 - far.lateness() / 2, 0), blur / 2, wobble, Basis::anchor});
+  const Placement* arrival =
+      keep({far.by_line(0.5 - far.lateness() / 2, 0), blur / 2 + solved_.graph.slew(to), wobble, Basis::anchor});
   if (departure->error == unbounded) return {departure, arrival};
   const Us longest =
       passage.leads.high - correction(departure->ruler, timelines_[from], passage.departures) + departure->error;

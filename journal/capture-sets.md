@@ -1,0 +1,26 @@
+# Captures in the wrong order, swapped or adrift
+
+**Problem.** Each of these gave exit status 0 and wrong rows: a ring's files joined by name (half the packets dropped), two captures under each other's
+probe (no loss), and a capture behind a NAT whose clock was 4 s off (2,129 wrong rows in one mix).
+
+## Order
+
+| Option | Outcome |
+|---|---|
+| Notice the setback while matching, and start again | Costs nothing, but rows for the hole have been printed by then. A long file could only be refused. |
+| Sort all frames in a temporary file | Needs as much disk again, and would hide a clock that was set back |
+| Read the stamps first, cut the file into pieces, and merge them | Chosen. On 56 MB of captures the extra reading is within the noise: 0.19 s of user time before and after. |
+
+A setback alone does not give the pieces, since files 1, 3, 2 have their first joint in a forward leap. So any long pause in which another piece starts is a joint too.
+A clock that was set back covers some time twice, or leaves a long hole, and such a file stays whole for the alignment to follow.
+
+## Swaps
+
+Negative delays alone may be a clock that lies, which has its own answer. No offset makes a round trip negative, and none raises a TTL. The check needs landmarks,
+which a run with declared clocks does not gather, so it runs at the first sign of trouble. We expected that sign to be the solver's contradiction. But when the solver
+drops both clocks it times nothing and blames nobody, so the sign is also a segment that delivers packets and has never timed one.
+
+## Adrift
+
+Translation leaves a packet's data alone, so a second survey hashes only that, for every packet and not just the sampled ones. The mix then has no wrong row.
+Encryption leaves nothing. Refusing every such capture would turn away the usual case of right clocks that nobody declared, so one that starts or ends with the others keeps its stamps.

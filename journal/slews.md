@@ -1,0 +1,34 @@
+# Clocks that slew
+
+**Problem.** A clock with no source that slewed at 83,333 ppm gave 92.9 ± 3.6 ms for a true 12 ms. The solver took the ramp for a step at its
+middle, and kept limits from inside the ramp as if they lay on one side of it.
+
+We generated captures of two sites in which one hand-off slews at 500 to 83,333 ppm for 0.1 to 12 s, with 1 to 300 packets a second each way,
+and held every packet's delay against its bound.
+
+| Change, each on top of the last | Runs with a delay outside its bound | Of those, at 20,000 ppm or more |
+|---|---|---|
+| None | 99 of 300 | 87 |
+| The direction that speeds up keeps only limits from before the first suspect instant, and the other from after the last | 13 of 300 | 6 |
+| A slew that both directions show within the second is taken to fill it | 14 of 600 | 0 |
+| Keep the slowest limit where none would be left | 16 of 600 | 7, so taken out again |
+| A slew anywhere in the window adds its size to the bound | 10 of 600 | 0 |
+
+An instant is suspect if one direction's floor falls across it and the other's rises, or has no packets to say. That needs no estimate of when
+the slew began, which is what the search for steps had got wrong. With no slew, 94.4% of packets had a finite bound where 95.3% had had
+one, and the bounds were 1.4% wider. The runs that still fail move the clock by 1.5 ms or less, or have one packet a second, and miss by under 0.7 ms.
+
+**Other options.** Allowing every free clock 100,000 ppm is sound, but puts 50 ms on every bound. Dropping the clock whenever a slew is suspected
+also drops its variation, for every queue that drains while the other direction is idle.
+
+**Wrong guesses.** We thought that only the clock that shows a slew needed care. In the emulator a site's edge and hand-off slew together, only the hand-off
+has traffic both ways with another site, and the edge's delays were off by the whole 75 ms. A slew seen across the WAN now counts for all of the
+site's free clocks, and one-way legs are sifted too. We also tried raising a slewed capture's axis error in `analyze`, against false `tap_missed_packets`.
+It changed none of them in 12 runs, and was taken out.
+
+**What cannot be seen.** Two ends that slew alike show nothing in their own lane, and 500 ppm for a second hides in a WAN's jitter. Variation is then off by the slew.
+
+## A queue is not a step
+
+One burst that waited 0.7 s in both directions was reported as a step of 1.03 s. Within that second's window a step really would give the same
+packets, so the bound must stay wide. Only the claim was wrong: a step is now named only if both directions show it.
