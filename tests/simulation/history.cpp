@@ -57,6 +57,7 @@ std::string difference(std::span<const Row> a, std::span<const Row> b) {
 
 void History::observe(const std::string& collector, const results::Query& query, Nanos asked_at,
                       const results::Answer& answer) {
+  if (stage_.plan.mode == Mode::disaster && asked_at >= stage_.plan.disaster_at) forget_early_losses();
   auto& known = known_.at(static_cast<size_t>(query.kind));
   const auto where = [&](const GroupKey& key) {
     return fmt::format("{}, asked at {} for {}", collector, run_time(asked_at), describe(key));
@@ -81,6 +82,14 @@ void History::observe(const std::string& collector, const results::Query& query,
                   stage_.report(promise, where(key) + ": " + what);
                 });
     if (!was_final && group.final_at) final_at_.try_emplace(key, *group.final_at);
+  }
+}
+
+/// The input behind a provisional loss may have gone with the disks.
+void History::forget_early_losses() {
+  if (std::exchange(has_forgotten_, true)) return;
+  for (auto& groups : known_) {
+    for (auto& [key, known] : groups) known.losses.clear();
   }
 }
 
@@ -131,6 +140,7 @@ void History::observe_roll_up(const std::string& collector, const results::Answe
 void History::check_roll_ups() {
   const auto& paths = known_.at(static_cast<size_t>(results::RowKind::path));
   for (const auto& [where, sum] : roll_ups_) {
+    if (sum.time < stage_.plan.whole_from) continue;
     Row rest = sum;
     for (Second second = sum.time; second < sum.time + sum.seconds; ++second) {
       const auto known = paths.find({second, sum.src_site, sum.dst_site, sum.segment});

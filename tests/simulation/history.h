@@ -58,7 +58,10 @@ class History {
   [[nodiscard]] static std::optional<Promise> broken_by_absence(const Known& known, const results::Query& query,
                                                                 Nanos asked_at);
 
+  void forget_early_losses();
+
   Stage& stage_;
+  bool has_forgotten_ = false;
   std::array<std::map<GroupKey, Known>, 2> known_;  // By RowKind.
   std::map<GroupKey, Nanos> final_at_;
   std::vector<std::pair<std::string, results::Row>> roll_ups_;

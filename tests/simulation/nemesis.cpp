@@ -21,6 +21,7 @@ Nemesis::Nemesis(Stage& stage, Collectors& collectors, Probes& probes, Administr
     : stage_(stage), collectors_(collectors), probes_(probes), administrator_(administrator) {
   lay_links();
   stage.repeat([this] { return schedule_.between(1ms, 2 * tick_period); }, [this] { tick(); });
+  if (stage.plan.mode == Mode::disaster) plan_disaster();
 }
 
 std::vector<std::string> Nemesis::collector_names() const {
@@ -304,6 +305,27 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
     victim->fit(trouble == Trouble::old_disk ? std::move(backup) : std::make_unique<fakes::FakeDisk>());
     keep_down(*victim);
   }
+}
+
+void Nemesis::plan_disaster() {
+  const Plan& plan = stage_.plan;
+  const auto at = [this](Nanos time, Task task) { world_.schedule(time - world_.now(), std::move(task)); };
+  at(plan.copied_at, [this] {
+    const bool none = dice_.one_in(3);
+    for (const CollectorMachine& machine : collectors_)
+      backups_[machine.name()] = none || dice_.one_in(4) ? std::make_unique<fakes::FakeDisk>() : machine.disk().clone();
+  });
+  at(plan.disaster_at, [this] {
+    spdlog::info("* every collector's disk is emptied or put back");
+    for (CollectorMachine& machine : collectors_) {
+      machine.fit(std::move(backups_[machine.name()]));
+      keep_down(machine);
+    }
+    reimpose();
+    administrator_.recover([] {});
+  });
+  // As the runbook says, for the probes that were not heard the first time.
+  at(plan.faults_end + 15s, [this] { administrator_.recover([] {}); });
 }
 
 void Nemesis::change_members() {

@@ -36,6 +36,7 @@ class Nemesis {
   void pause(Machine& machine);
   void ail_disk(Trouble trouble, Machine& machine);
   void lose_data(Trouble trouble, CollectorMachine& machine);
+  void plan_disaster();
   void change_members();
   void watch_repair();
 

@@ -17,6 +17,9 @@ using emulator::in_seconds;
 constexpr size_t trouble_count = boost::mp11::mp_size<boost::describe::describe_enumerators<Trouble>>::value;
 constexpr Nanos traffic_begin = fakes::World::start - emulator::Emulation::capture_begin;
 
+/// A verdict may read this far back, so these seconds after a loss go with it.
+constexpr Second seconds_written_off = 22;
+
 emulator::Window draw_window(Dice& dice, double seconds) {
   const double from_s = in_seconds(dice.between(0s, emulator::from_seconds(seconds)));
   return {from_s, from_s + in_seconds(dice.between(100ms, 2s))};
@@ -109,6 +112,21 @@ Plan draw_skewed_collectors(Dice& dice) {
   return plan;
 }
 
+Plan draw_disaster(Dice& dice) {
+  using enum Trouble;
+  Plan plan{.mode = Mode::disaster, .founders = dice.choose({1, 2, 3, 3, 3, 4, 5}), .skewed_clocks = dice.one_in(4)};
+  plan.armed = draw_some(dice, {collector_crash, blackout, collector_pause, isolation, slow_links, slow_work,
+                                failing_disk, etcd_outage, late_swaps, probe_crash, probe_cut});
+  plan.mean_gap = dice.choose<Nanos>({1s, 3s});
+  plan.longest_spell = 4s;
+  plan.faults_begin = fakes::World::start + 3s;
+  plan.copied_at = plan.faults_begin + dice.between(0s, 10s);
+  plan.disaster_at = plan.copied_at + dice.between(3s, 8s);
+  plan.faults_end = plan.disaster_at + dice.between(1s, 16s);
+  plan.whole_from = plan.faults_end / 1s + seconds_written_off;
+  return plan;
+}
+
 /// Enough probes and records that they, and not the collectors' beats, are most of the work.
 void make_busy(emulator::Scenario& scenario) {
   scenario.sites.count = 6;
@@ -121,14 +139,15 @@ void make_busy(emulator::Scenario& scenario) {
 }  // namespace
 
 Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
-  Plan plan = mode == Mode::mixed    ? draw_mixed_faults(dice)
-              : mode == Mode::single ? draw_single_faults(dice)
-              : mode == Mode::skewed ? draw_skewed_collectors(dice)
-                                     : draw_overloading_faults(dice);
+  Plan plan = mode == Mode::mixed      ? draw_mixed_faults(dice)
+              : mode == Mode::single   ? draw_single_faults(dice)
+              : mode == Mode::disaster ? draw_disaster(dice)
+              : mode == Mode::skewed   ? draw_skewed_collectors(dice)
+                                       : draw_overloading_faults(dice);
   if (!chosen.empty()) plan.armed = chosen;
-  plan.deadline = plan.faults_end + (mode == Mode::overload ? 80s : 40s);
+  plan.deadline = plan.faults_end + (mode == Mode::overload || mode == Mode::disaster ? 80s : 40s);
   // A cluster that catches up only once the traffic stops must not pass.
-  const Nanos calm_traffic = mode == Mode::overload ? 15s : 2s;
+  const Nanos calm_traffic = mode == Mode::overload ? 15s : mode == Mode::disaster ? seconds_written_off * 1s : 2s;
   const double seconds = in_seconds(plan.faults_end + time_to_calm + calm_traffic - traffic_begin);
   emulator::Scenario scenario = draw_scenario(dice, seconds, plan.skewed_clocks);
   if (mode == Mode::overload) make_busy(scenario);
@@ -147,7 +166,7 @@ Nanos Plan::largest_skew() const {
 SlotRange Plan::seconds() const {
   const emulator::SecondRange range = emulator::seconds_of(*emulation);
   const Second skew = std::chrono::ceil<std::chrono::seconds>(largest_skew()).count();
-  return {range.begin - 4 - skew, range.end + 1 + skew};
+  return {std::max(range.begin - 4 - skew, is_audited ? whole_from : earliest_slot), range.end + 1 + skew};
 }
 
 std::string Plan::describe() const {

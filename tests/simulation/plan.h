@@ -18,7 +18,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `single`: one collector suffers at a time, and every second must be final in time throughout.
 /// `overload`: work takes time, and two of the three collectors can only just carry the load.
 /// `skewed`: the founders' clocks are wrong throughout, and some probes take the axis from them.
-BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed)
+/// `disaster`: among other faults, every collector's disk is emptied or put back from a copy at once.
+BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.
@@ -64,7 +65,13 @@ struct Plan {
   Nanos longest_spell{};
   Nanos faults_begin{};
   Nanos faults_end{};
-  Nanos deadline{};  ///< For everything to be repaired, carried out and final.
+  /// In `disaster`, when the disks are copied and when they are lost.
+  Nanos copied_at{};
+  Nanos disaster_at{};
+  /// Earlier seconds may have been written off, so their rows are held only to what readers have seen.
+  Second whole_from = earliest_slot;
+  bool is_audited = false;  ///< The run is over, and seconds() leaves those out.
+  Nanos deadline{};         ///< For everything to be repaired, carried out and final.
 
   [[nodiscard]] Nanos traffic_begin() const { return std::chrono::seconds(emulation->start()); }
   [[nodiscard]] Nanos largest_skew() const;

@@ -103,7 +103,8 @@ class Run {
       if (std::string lack = read_everything(machine); !lack.empty()) return machine.name() + " " + lack;
     }
     for (const auto& [key, at] : history_.final_at()) {
-      if (!readers_.streamed().contains(key)) return "the stream of final rows lacks " + simulation::describe(key);
+      if (key.time >= stage_.plan.whole_from && !readers_.streamed().contains(key))
+        return "the stream of final rows lacks " + simulation::describe(key);
     }
     return {};
   }
@@ -116,6 +117,10 @@ class Run {
       readers_.ask(machine, {.kind = kind, .start = seconds.begin, .end = seconds.end},
                    [answer](results::Answer given) { *answer = std::move(given); });
       if (!run_until([&] { return answer->has_value(); }, time_to_answer)) return "does not answer";
+      if (stage_.plan.mode == Mode::disaster) {
+        std::erase_if((*answer)->unavailable,
+                      [](const std::string& lack) { return lack.find("has lost") != std::string::npos; });
+      }
       if (!(*answer)->unavailable.empty()) return "lacks " + (*answer)->unavailable.front();
       for (results::Row& row : (*answer)->rows) {
         if (row.state == results::State::provisional) {
@@ -131,10 +136,13 @@ class Run {
   }
 
   void audit() {
+    stage_.plan.is_audited = true;
+    std::erase_if(rows_, [this](const results::Row& row) { return row.time < stage_.plan.whole_from; });
     const Groups rows = group(std::move(rows_));
     history_.check_roll_ups();
     check_against_receipts(stage_, rows);
-    check_against_truth(stage_, rows);
+    // That check needs the whole run. The other modes hold the matcher that gives the reference to the truth.
+    if (stage_.plan.mode != Mode::disaster) check_against_truth(stage_, rows);
     check_spools(stage_, probes_);
     check_time_to_final(stage_, history_);
   }

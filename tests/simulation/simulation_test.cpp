@@ -55,6 +55,8 @@ TEST_F(Simulation, KeepsEveryPromiseWhileCollectorsClocksAreWrong) {
   expect_promises_kept(seeds / 4, {}, Mode::skewed);
 }
 
+TEST_F(Simulation, GoesOnAfterEveryDiskIsLost) { expect_promises_kept(seeds / 10, {}, Mode::disaster); }
+
 TEST_F(Simulation, ASeedReplaysARunAndItsFailure) {
   for (const Bug bug : {Bug::none, Bug::count_a_resend}) {
     const Options options{bug, {Trouble::blackout, Trouble::isolation, Trouble::probe_crash, Trouble::late_swaps}};

@@ -30,7 +30,7 @@ struct Stage {
 
   fakes::World world;
   Dice dice;  ///< To be split as the run is set up.
-  const Plan plan;
+  Plan plan;
   const Bug bug;
   BatchBender bender;
   const config::NetworkPtr network = bend_network(bug, plan.network);  ///< As processes are given it.

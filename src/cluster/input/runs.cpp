@@ -8,8 +8,6 @@ namespace {
 constexpr size_t most_runs = 64;
 /// As many as fit in the time for which a probe keeps its reports.
 constexpr size_t most_gaps_per_run = 6h / slot_length / 2;
-/// Stands for all runs that are too old to be told apart. No probe has this incarnation.
-constexpr uint64_t earlier_runs = 0;
 
 auto order_of(const Runs::value_type& run) { return std::pair(run.second.rank, run.first); }
 

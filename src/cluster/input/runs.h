@@ -19,6 +19,10 @@ struct Run {
   bool operator==(const Run&) const = default;
 };
 
+/// Stands for all runs that are too old to be told apart, and holds the gaps that `recover` declares. No probe has this
+/// incarnation.
+inline constexpr uint64_t earlier_runs = 0;
+
 /// By incarnation.
 using Runs = std::map<uint64_t, Run>;
 using Book = std::map<config::ProbeId, Runs>;

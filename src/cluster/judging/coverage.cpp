@@ -224,9 +224,9 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
     // Earlier runs' openings pause in any case: a run that has only said hello may yet account for all of time.
     const bool may_come_back = !run.endings.empty() && page->runs.size() < ledger_.last_comeback().runs;
     for (const auto& [declarer, declared] : page->runs) {
-      if (from_scratch && declarer != incarnation) continue;
       for (const auto& [reason, slots] : declared.gaps) {
-        if (reason == batch::frameless_reason) continue;
+        const bool is_given_up = declarer == earlier_runs && reason == Reason::never_reported;  // By `recover`.
+        if (!is_given_up && (reason == batch::frameless_reason || (from_scratch && declarer != incarnation))) continue;
         const bool pauses = slots.contains(earliest_slot) && (may_come_back || declarer != incarnation);
         close(pauses ? slots - (paused & *slots.begin()) : slots, declarer, reason);
       }

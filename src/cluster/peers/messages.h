@@ -139,7 +139,10 @@ struct Stock {
 
 /// For `recover`. It covers every shard, held or not.
 struct TakeStock {
-  using Reply = std::map<Shard, Stock>;
+  struct Reply {
+    std::map<Shard, Stock> stocks;
+    RangeSet needed;  ///< The slots that its open seconds read.
+  };
 };
 
 /// The news that precedes it holds the heads that the answer must reach.

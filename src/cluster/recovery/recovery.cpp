@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/input/needs.h"
 #include "cluster/recovery/salvage.h"
 #include "store/archive/history.h"
 
@@ -16,13 +17,15 @@ constexpr Nanos echo_wait = 1s;
 constexpr Nanos call_limit = 2s;
 /// Probes tell which of their reports are gone, and dial a collector that has come back within this time.
 constexpr Nanos probes_awaited = 10s;
+constexpr Nanos status_lasts = 3s;
+constexpr Nanos second_look_after = 4s;
 /// A cluster that is restored from a backup cannot know how high its chains had grown. It skips more heights than a
 /// year adds, so that no follower's cursor lies beyond its new blocks.
 constexpr uint64_t heights_skipped_by_a_restore = uint64_t{1} << 27;
 
 /// The staged blocks are listed first, so that one which is committed meanwhile is not missed.
-TakeStock::Reply stock_of(const store::Archive& archive) {
-  TakeStock::Reply stocks;
+std::map<Shard, Stock> stock_of(const store::Archive& archive) {
+  std::map<Shard, Stock> stocks;
   for (const Shard shard : archive.shards()) {
     Stock& stock = stocks[shard];
     stock.staged = archive.staged(shard);
@@ -63,10 +66,17 @@ std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
 }  // namespace
 
 Recovery::Recovery(const Parts& parts) : the_(parts), started_(parts.loop.steady_now()) {
-  the_.peers.serve<TakeStock>([this](TakeStock, const Peers::Respond<TakeStock>& respond) {
-    the_.loop.compute(
-        Pool::disk, [this] { return stock_of(the_.archive); }, respond);
-  });
+  the_.peers.serve<TakeStock>([this](TakeStock, const Peers::Respond<TakeStock>& respond) { take_own_stock(respond); });
+}
+
+void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
+  RangeSet needed = work_out_needs(*the_.agreement.atlas(), the_.intake, the_.chains).any;
+  the_.loop.compute(
+      Pool::disk,
+      [this, needed = std::move(needed)] {
+        return TakeStock::Reply{stock_of(the_.archive), needed};
+      },
+      respond);
 }
 
 void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
@@ -134,46 +144,52 @@ void Recovery::write_heads(const AttemptPtr& attempt, std::span<const StagedBloc
 
 void Recovery::take_stock(const AttemptPtr& attempt) {
   attempt->records = the_.agreement.records();
-  const auto add = [attempt](TakeStock::Reply stocks) {
-    for (auto& [shard, stock] : stocks) {
+  const auto add = [attempt](TakeStock::Reply reply) {
+    attempt->needed |= reply.needed;
+    for (auto& [shard, stock] : reply.stocks) {
       if (shard < shard_count) attempt->stocks[shard].push_back(std::move(stock));
     }
   };
-  the_.loop.compute(
-      Pool::disk, [this] { return stock_of(the_.archive); },
-      [this, attempt, add](TakeStock::Reply own) {
-        add(std::move(own));
-        ask_all(attempt, TakeStock{}, {}, [this, attempt, add](std::vector<TakeStock::Reply> replies) {
-          for (TakeStock::Reply& stocks : replies) add(std::move(stocks));
-          write_off(attempt);
-        });
-      });
+  take_own_stock([this, attempt, add](TakeStock::Reply own) {
+    add(std::move(own));
+    ask_all(attempt, TakeStock{}, {}, [this, attempt, add](std::vector<TakeStock::Reply> replies) {
+      for (TakeStock::Reply& stocks : replies) add(std::move(stocks));
+      write_off(attempt);
+    });
+  });
 }
 
-Aftermath Recovery::aftermath() const {
+std::map<config::ProbeId, Aftermath> Recovery::aftermath_by_probe() const {
   const Slot now = slot_at(the_.peers.wall_now());
-  Aftermath aftermath;
-  bool any_heard = false;
+  std::map<config::ProbeId, Aftermath> found;
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
     const Roll::Heard* heard = the_.roll.heard(probe.id);
     if (heard == nullptr) continue;
-    any_heard = true;
     const RangeSet known = the_.intake.known_slots(probe.id);
     const Slot owed_from = heard->status.oldest_unacknowledged.value_or(known.empty() ? now : known.hull().end);
-    RangeSet lost = RangeSet({earliest_slot, owed_from}) - known;
-    RangeSet opening;
+    const RangeSet missing = RangeSet({earliest_slot, owed_from}) - known;
+    auto& [lost, forgotten] = found[probe.id] = {missing, {}};
     const Ledger::Page* page = the_.ledger.page(probe.id);
     for (const auto& [incarnation, run] : page != nullptr ? page->runs : Runs()) {
       for (const auto& [reason, slots] : run.gaps) {
-        if (slots.contains(earliest_slot)) opening |= lost & *slots.begin();
+        if (slots.contains(earliest_slot)) forgotten |= missing & *slots.begin();
         lost -= slots;
       }
     }
-    aftermath.lost_slots |= lost;
-    aftermath.forgotten_slots |= lost | opening;
+    forgotten |= lost;
   }
-  if (!any_heard) aftermath.forgotten_slots = SlotRange{earliest_slot, now};
-  return aftermath;
+  return found;
+}
+
+Aftermath Recovery::aftermath() const {
+  const auto by_probe = aftermath_by_probe();
+  if (by_probe.empty()) return {{}, SlotRange{earliest_slot, slot_at(the_.peers.wall_now())}};
+  Aftermath all;
+  for (const auto& [probe, one] : by_probe) {
+    all.lost_slots |= one.lost_slots;
+    all.forgotten_slots |= one.forgotten_slots;
+  }
+  return all;
 }
 
 bool Recovery::awaits_probes() const {
@@ -197,10 +213,7 @@ void Recovery::write_off(const AttemptPtr& attempt) {
     if (!bridge) return attempt->reply({Kind::refused, bridge.error().message});
     if (*bridge) bridges.push_back(std::move(**bridge));
   }
-  if (bridges.empty()) {
-    if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
-    return attempt->reply({Kind::done, fmt::to_string(fmt::join(std::exchange(deeds_, {}), "\n"))});
-  }
+  if (bridges.empty()) return give_up_input(attempt);
   if (attempt->objection) return attempt->reply(*attempt->objection);
   if (awaits_probes()) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   std::vector<results::Block> blocks;
@@ -216,6 +229,39 @@ void Recovery::write_off(const AttemptPtr& attempt) {
       commit(attempt, bridges, unstaged);
     });
   });
+}
+
+/// Where no block went with the input, its seconds were never final, and can turn so as unknown.
+void Recovery::give_up_input(const AttemptPtr& attempt) {
+  const Nanos now = the_.loop.steady_now();
+  std::map<config::ProbeId, RangeSet> lost;
+  for (auto& [probe, found] : aftermath_by_probe()) {
+    const bool is_awaited = !(found.lost_slots & attempt->needed).empty();
+    if (is_awaited && !attempt->objection && now - the_.roll.heard(probe)->at < status_lasts)
+      lost[probe] = std::move(found.lost_slots);
+  }
+  if (lost.empty()) {
+    if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
+    return attempt->reply({Kind::done, fmt::to_string(fmt::join(std::exchange(deeds_, {}), "\n"))});
+  }
+  // A report that is on its way also looks lost, but not for long.
+  if (!first_look_ || now - first_look_->at > 2 * second_look_after) first_look_ = {now, lost};
+  if (now - first_look_->at >= second_look_after) {
+    RangeSet seconds;
+    for (const auto& [probe, slots] : lost) {
+      for (const SlotRange range : slots & first_look_->lost[probe]) {
+        the_.ledger.add({probe, range, earlier_runs, Reason::never_reported});
+        seconds |= seconds_of(attempt->needed & range);
+      }
+    }
+    first_look_.reset();
+    if (!seconds.empty()) {
+      spdlog::error(
+          deeds_.emplace_back(fmt::format("Some acknowledged reports {} are gone. Their rows turn final as unknown.",
+                                          store::describe_period(seconds))));
+    }
+  }
+  attempt->reply({Kind::under_way, "Looking for reports that rows wait for."});
 }
 
 void Recovery::commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged) {

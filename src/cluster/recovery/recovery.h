@@ -20,7 +20,7 @@ class Recovery {
     Chains& chains;
     const store::Archive& archive;
     const Intake& intake;
-    const Ledger& ledger;
+    Ledger& ledger;
     const Roll& roll;
   };
 
@@ -36,19 +36,28 @@ class Recovery {
     std::optional<Outcome> objection;  ///< To any change, while a collector that may know more is out of reach.
     ShardRecords records;
     std::array<std::vector<Stock>, shard_count> stocks;
+    RangeSet needed;  ///< The slots that open seconds read.
+  };
+  struct Look {
+    Nanos at{};
+    std::map<config::ProbeId, RangeSet> lost;
   };
   using AttemptPtr = std::shared_ptr<Attempt>;
 
   void restore_etcd(const AttemptPtr& attempt);
   void write_heads(const AttemptPtr& attempt, std::span<const StagedBlock> staged);
   void take_stock(const AttemptPtr& attempt);
+  void take_own_stock(const Peers::Respond<TakeStock>& respond) const;
   void write_off(const AttemptPtr& attempt);
+  void give_up_input(const AttemptPtr& attempt);
   /// `unstaged` are the shards whose bridge some replica in reach has not saved.
   void commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged);
   /// Calls `done` with the replies of all that were heard, or else tells the administrator who failed.
   template <typename Request>
   void ask_all(const AttemptPtr& attempt, const Request& request, std::vector<typename Request::Reply> replies,
                std::function<void(std::vector<typename Request::Reply>)> done);
+  /// Of the probes that have been heard.
+  [[nodiscard]] std::map<config::ProbeId, Aftermath> aftermath_by_probe() const;
   [[nodiscard]] Aftermath aftermath() const;
   [[nodiscard]] bool awaits_probes() const;
   /// The shards whose replicas have all looked everywhere for what they lack.
@@ -56,6 +65,7 @@ class Recovery {
 
   Parts the_;
   Nanos started_;
+  std::optional<Look> first_look_;
   std::vector<std::string> deeds_;  // What it has done and not yet told, since an order may take several attempts.
 };
 

@@ -150,6 +150,35 @@ TEST(Recovery, LostBlocksWhoseInputIsThereAreMadeAgainAndCannotComeBackToCountTw
   for (const char* name : {"c1", "c2", "c3"}) EXPECT_EQ(rig.fault_in(name, rig.begin, rig.now() - 5), "") << name;
 }
 
+TEST(Recovery, RowsWhoseInputIsGoneTurnFinalAsUnknownWhereNoBlockIs) {
+  Disaster rig(3);
+  rig.world.etcd().available = false;
+  rig.world.run_for(2s);
+  const Second copied_at = rig.now();
+  Disks copies = rig.copy_disks();
+  rig.world.run_for(4s);
+  rig.swap_disks(std::move(copies), 1s);
+  rig.world.etcd().available = true;
+  rig.world.run_for(5s);
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("turn final as unknown"));
+  rig.expect_to_measure_from(copied_at + 12);
+  rig.expect_nothing_waits();
+  const std::vector<results::Row> rows = rig.paths("c1", copied_at + 1, copied_at + 3).rows;
+  EXPECT_EQ(rows.size(), 12U);
+  for (const results::Row& row : rows) EXPECT_TRUE(row.lost == 0 && !row.unknown_because.empty());
+}
+
+TEST(Recovery, CostsAHealthyClusterNothingWhileABacklogDrains) {
+  Disaster rig(3);
+  rig.world.run_for(60s);
+  for (const char* name : {"s1-e", "s1-h"}) rig.probes[name].cut = true;
+  rig.world.run_for(30s);
+  rig.probes["s1-e"].cut = false;
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("has everything"));
+  rig.probes["s1-h"].cut = false;
+  rig.expect_to_measure_from(rig.begin);
+}
+
 TEST(Recovery, NothingIsWrittenOffWhileACollectorIsAway) {
   Disaster rig(3);
   Disks disks = rig.copy_disks();

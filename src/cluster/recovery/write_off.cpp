@@ -72,12 +72,6 @@ RangeSet up_to_last_of(const RangeSet& seconds) {
   return seconds.empty() ? RangeSet() : SlotRange{second_of(earliest_slot), seconds.hull().end};
 }
 
-RangeSet seconds_of(const RangeSet& slots) {
-  RangeSet seconds;
-  for (const SlotRange range : slots) seconds.add({second_of(range.begin), second_of(range.end - 1) + 1});
-  return seconds;
-}
-
 /// Seconds whose input is gone are closed. Those whose input is all there, or yet to come, are judged as usual.
 store::WriteOff write_off_head(store::Hole hole, std::span<const LaneLife> lanes, const Atlas& atlas,
                                const Aftermath& aftermath, FinalRanges& final) {
@@ -109,6 +103,12 @@ RangeSet close_the_rest(std::span<const LaneLife> lanes, const Atlas& atlas, con
 }
 
 }  // namespace
+
+RangeSet seconds_of(const RangeSet& slots) {
+  RangeSet seconds;
+  for (const SlotRange range : slots) seconds.add({second_of(range.begin), second_of(range.end - 1) + 1});
+  return seconds;
+}
 
 Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::span<const Stock> stocks, bool searched,
                                           const Atlas& atlas, const Aftermath& aftermath) {

@@ -17,6 +17,9 @@ struct Aftermath {
   RangeSet forgotten_slots;
 };
 
+/// Those that any of `slots` lies in.
+[[nodiscard]] RangeSet seconds_of(const RangeSet& slots);
+
 struct Bridge {
   results::Block block;
   RangeSet seconds;  ///< Those that it adds to what answers name as lost.
