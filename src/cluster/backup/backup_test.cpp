@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/rig_test.h"
+#include "fakes/fixture.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -173,6 +174,30 @@ TEST(Backup, NoCollectorStartsOnHalfARestoreAndASecondTryFinishesIt) {
   ASSERT_TRUE(restore(rig.folder, disk));
   rig.start("c1");
   rig.expect_to_measure();
+}
+
+/// It has rows on both sides of a write-off.
+TEST(BackupFormat, DISABLED_WriteFixture) {
+  Saved rig(2);
+  ASSERT_TRUE(rig.save());
+  rig.lose_all(2, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.expect_to_measure();
+  ASSERT_TRUE(rig.save());
+  fakes::save_fixture("backup-v1", rig.folder);
+}
+
+TEST(BackupFormat, AReleasedBackupIsRestored) {
+  Saved rig(2, 2);
+  rig.world.run_for(60s);
+  fakes::load_fixture("backup-v1", rig.folder);
+  rig.lose_all(2, true);
+  EXPECT_THAT(rig.warnings, IsEmpty());
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  ASSERT_TRUE(rig.await_settled(10s));
+  EXPECT_EQ(rig.fault_in("c1", rig_start + 2, rig_start + 6), "");
+  EXPECT_THAT(rig.fault_in("c1", rig_start + 12, rig_start + 14), HasSubstr("has lost the results"));
+  EXPECT_EQ(rig.fault_in("c1", rig_start + 35, rig_start + 37), "");
 }
 
 }  // namespace

@@ -256,9 +256,9 @@ void Recovery::give_up_input(const AttemptPtr& attempt) {
     }
     first_look_.reset();
     if (!seconds.empty()) {
-      spdlog::error(
-          deeds_.emplace_back(fmt::format("Some acknowledged reports {} are gone. Their rows turn final as unknown.",
-                                          store::describe_period(seconds))));
+      spdlog::error(deeds_.emplace_back(
+          fmt::format("Some acknowledged reports {} are gone. Rows that waited for them turn final as unknown.",
+                      store::describe_period(seconds))));
     }
   }
   attempt->reply({Kind::under_way, "Looking for reports that rows wait for."});

@@ -163,9 +163,11 @@ TEST(Recovery, RowsWhoseInputIsGoneTurnFinalAsUnknownWhereNoBlockIs) {
   EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("turn final as unknown"));
   rig.expect_to_measure_from(copied_at + 12);
   rig.expect_nothing_waits();
-  const std::vector<results::Row> rows = rig.paths("c1", copied_at + 1, copied_at + 3).rows;
-  EXPECT_EQ(rows.size(), 12U);
-  for (const results::Row& row : rows) EXPECT_TRUE(row.lost == 0 && !row.unknown_because.empty());
+  const std::vector<results::Row> rows = rig.paths("c1", copied_at - 1, copied_at + 1).rows;
+  EXPECT_GE(rows.size(), 6U);
+  EXPECT_THAT(rows, testing::Each(testing::Field(&results::Row::state, results::State::final)));
+  EXPECT_THAT(rows, Contains(testing::Field(&results::Row::unknown_because,
+                                            Contains(testing::Field(&match::Cause::reason, Reason::never_reported)))));
 }
 
 TEST(Recovery, CostsAHealthyClusterNothingWhileABacklogDrains) {

@@ -1,0 +1,62 @@
+# Going on after results are lost
+
+## The problem
+
+etcd holds each shard's head, and replicas may build only on that block. With every collector emptied or put back from a snapshot,
+nobody had it. Health checks failed for good, probes' batches were still acknowledged, and `recover` said that etcd had everything.
+A disk lost just after `recover` ended the same way. Reading the code showed two more dead ends: any hole below the head stopped
+the stream of final rows for ever, and kept a replica from counting as whole while a dead peer had not been asked about it.
+
+## Options for the chain
+
+| Option | For | Against |
+|---|---|---|
+| Move the head back | No new format | Heads only rise, which is how a rollback of etcd is detected. Heights are reused, so a follower's cursor skips rows. Seconds turn final twice. |
+| Fill the heights with empty blocks | No hole anywhere | At one block a second or more, a year is over 31 million blocks a shard. |
+| Mark the heights as expired | Readers know that case | Expiry works on whole pages and books, so it would take surviving rows along. The message would be false. |
+| **Move on by a block that records the hole** | Followers, evidence and backups carry on, and the record is in the hash chain | Final ranges need a second version. The page on each side of a hole is never sealed. |
+
+## Which seconds
+
+Nobody knows which seconds the lost blocks had. Closing everything up to the present is safe, but throws away what probes spooled
+during the outage, which may be 6 hours. Probes do know: a slot before their oldest unacknowledged one, which no collector holds,
+went with the disks. So seconds close through the last that can read such a slot, 21 s later with the default loss wait. I had
+guessed 16 s. With no probe heard nothing is closed, or a cluster that replays captures could never take another.
+
+A first design had replicas drop any block that had been written off. An operator whose disks were merely unmounted would then have
+destroyed them by mounting them again. Now such blocks are welcome, unless their final ranges reach past what was closed.
+
+## What the simulation added
+
+The `disaster` mode loses every disk amid other faults. With only the write-off, 10 of its first 300 seeds never finished. In the one
+that I traced, etcd had been away since the copies were made, so no head had moved, but acknowledged input was gone and rows would have waited
+6 hours. `recover` now declares such slots a gap. It looks twice, 4 s apart, since a report on its way also looks lost. Two rules
+for probes' own gaps then hid the new one: 18 of 500 seeds still failed, then 22 of 600 with one rule mended, and none of 600 with both.
+
+## Backup
+
+| Option | Against |
+|---|---|
+| Copy a data folder | Not online, and with over three collectors no folder has every shard |
+| Save the stream of final rows | Loses the blocks, and with them the evidence |
+| **An archive that fills itself as a replica does** | Needs the administrator's certificate |
+
+The last reuses backfill, so it is incremental and checks each block, with no new code for either. In the unit test a run 3 s after
+one of 300 s copies under a twentieth of its bytes.
+
+Restoring into a running cluster was dropped: probes report within a second of its start, and its chains then begin again at height 1.
+
+## Three failures in 20,000 seeds, and two more
+
+| Seed | Cause | Change |
+|---|---|---|
+| 4212124 | A pong waited through a probe's 6 s pause. It just missed the old estimate, and its midpoint moved the axis by 3.2 s. The step skipped frames. | Slow round trips count only after 5 s of nothing else, and move the estimate no further than they prove. |
+| 4225476 | `apply` saw an unused cluster and dated its file for all of time. A second turned final before the swap landed. | A backdated version's swap also compares the heads. |
+| 4227473 | A sync failed and the next succeeded between two looks, so the dropped batches waited 20 s as if queued. | A failure marks what waits, and is announced, as it happens. |
+| 5004208 | A lone collector's clock stepped 18 hours ahead, and it closed the rest of the minute for probes whose input had ended. | After a step, only time that batches bear out is closed. |
+| 5005679 | A cut-off collector with a slow clock dated a file before seconds that were final. | Half of the members must be in reach. |
+
+The seeds replay on 870588f. Each has a test that needs no seed.
+
+A probe's 65th run made the ledger forget the first run's gaps, and rows beside them waited 6 hours. A higher limit would only have moved that.
+Old runs now fold into one, which keeps their gaps.
