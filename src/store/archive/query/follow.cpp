@@ -175,10 +175,12 @@ Result<Answer> follow_blocks(Reader& reader, const Query& query, std::span<const
     const int64_t last = query.evidence ? heights.end - 1 : history->height();
     lasts.push_back(std::min(last, height_in(query.through, history->shard).value_or(last)));
   }
-  // The shards take turns, so that a busy one cannot hold the others back.
+  // The shards take turns, so that a busy one cannot hold the others back. A page may end within the first round.
+  std::ranges::stable_sort(turns, std::greater(), [&](size_t index) { return lasts[index] - done[index]; });
   while (!turns.empty() && !follower.is_full()) {
     std::vector<size_t> again;
     for (const size_t index : turns) {
+      if (follower.is_full()) break;
       const auto moved = follower.step(*histories[index], done[index], lasts[index]);
       SOJOURN_TRY(moved);
       if (*moved) again.push_back(index);
