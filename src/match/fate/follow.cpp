@@ -39,7 +39,11 @@ class Follower {
       const size_t first = followed_.packets.size();
       if (!share.group.within(window_.from, window_.own_slots).empty()) follow(share.group);
       for (Packet& packet : std::span(followed_.packets).subspan(first)) {
-        if (packet.fate == Fate::missing) packet.fate = share.if_unseen;
+        if (packet.fate == Fate::pending ||
+            !(share.may_be_an_image || (share.may_have_strayed && packet.fate == Fate::missing)))
+          continue;
+        packet = {.sent = packet.sent, .group = packet.group, .count = packet.count};
+        packet.give_up(Reason::identical_packets, only(packet.sent->node));
       }
     }
   }

@@ -111,7 +111,7 @@ class Tallier {
     for (const Packet& packet : followed_.packets) {
       if (packet.sent->node == from_) count(packet);
     }
-    const NodeSet timed_to = path_.situation.timed_to;
+
     if (const std::optional<NodeSet> bounded = bounded_if_not_all()) {
       if (!sum_all) return std::nullopt;
       drop_incomparable_delays(*bounded);
@@ -123,7 +123,7 @@ class Tallier {
     if (!write_rows(sum_all ? std::span<const PlainFlow>() : std::span(plain_->flows.data(), plain_->flows.size())))
       return std::nullopt;
     entry_.path.counts = path_.counts;
-    for_each_node(timed_to, [&](Node to) { add_blame(clock_blame, timing_.bound(from_, to).blame); });
+    for_each_node(plain_->to | arrived_at_, [&](Node to) { add_blame(clock_blame, timing_.bound(from_, to).blame); });
     return std::move(entry_);
   }
 
@@ -196,6 +196,7 @@ class Tallier {
       count(packet, sum);
     }
     if (!sent.watch_only) count(packet, path_);
+    if (packet.arrival != nullptr) arrived_at_ |= only(packet.arrival->node);
     if (packet.fate != Fate::delivered || !packet.delay_us) return;
     timed_.push_back({*packet.delay_us, row, only(packet.arrival->node) | (sent.watch_only ? only(from_) : 0)});
     if (row != no_row) ++sums_[row].timed;
@@ -373,6 +374,7 @@ class Tallier {
   uint32_t plain_one_in_log2_;
   std::vector<std::pair<Reason, NodeSet>> causes_;
   uint32_t blind_causes_ = 0;
+  NodeSet arrived_at_ = 0;  // Their clocks may be to blame, even if that left nothing timed.
   RowSum path_;
   bool shares_delays_ = true;
   boost::container::small_vector<Situation, 8> situations_;

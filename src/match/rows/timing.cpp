@@ -88,10 +88,32 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(
   if (!solution_->anchors_sufficed()) align_unbounded_delays(followed);
   for (Packet& packet : followed.packets) {
     if (packet.arrival == nullptr) continue;
+    if (!solution_->anchors_sufficed()) packet.arrival = first_arrival(packet);
     packet.delay_us =
         stopwatch(packet.sent->node, packet.arrival->node).delay_us(stamp_of(*packet.sent), stamp_of(*packet.arrival));
   }
   decide_borderline(followed);
+}
+
+/// Its sightings at the far stage, if several probes there saw it, and no twin.
+std::span<const Sighting> Timing::copies_of(const Packet& packet) const {
+  if (std::has_single_bit(packet.to) || packet.group->within(window_.from, window_.slots).size() > 1) return {};
+  const auto far = packet.group->within(window_.to, window_.slots);
+  return lone_sighting(far, copy_spacing + window_.slack) == packet.arrival ? far : std::span<const Sighting>();
+}
+
+/// The axis cannot tell which of two copies came first. The one that can have been fastest has a bound that holds for
+/// both.
+const Sighting* Timing::first_arrival(const Packet& packet) const {
+  const Sighting* first = packet.arrival;
+  Time least = INT64_MAX;
+  for (const Sighting& copy : copies_of(packet)) {
+    const auto delay = stopwatch(packet.sent->node, copy.node).delay_us(stamp_of(*packet.sent), stamp_of(copy));
+    const auto error = bound(packet.sent->node, copy.node).delay_error;
+    if (!delay || !error) return packet.arrival;
+    if (*delay - in_micros(*error) < least) std::tie(first, least) = std::pair(&copy, *delay - in_micros(*error));
+  }
+  return first;
 }
 
 Timing::Fastest Timing::fastest_delays(const Followed& followed) const {
@@ -222,7 +244,9 @@ void Timing::add_crossings(const PlainPackets& plain) {
 
 void Timing::solve(std::span<const Packet> packets) {
   for (const Packet& packet : packets) {
-    if (packet.arrival != nullptr) add_crossing(*packet.sent, *packet.arrival);
+    if (packet.arrival == nullptr) continue;
+    add_crossing(*packet.sent, *packet.arrival);
+    for (const Sighting& copy : copies_of(packet)) add_crossing(*packet.sent, copy);
   }
   solution_.emplace(*window_.route.network, window_.second, std::span(timelines_.data(), timelines_.size()),
                     crossings_);

@@ -45,6 +45,8 @@ class Timing {
   };
   using Fastest = boost::container::flat_map<std::pair<Node, Node>, int32_t>;
 
+  [[nodiscard]] std::span<const Sighting> copies_of(const Packet& packet) const;
+  [[nodiscard]] const Sighting* first_arrival(const Packet& packet) const;
   void align_unbounded_delays(const Followed& followed);
   [[nodiscard]] std::optional<Shift> shift_between(Node from, Node first, Node to) const;
   [[nodiscard]] Fastest fastest_delays(const Followed& followed) const;

@@ -2,6 +2,7 @@
 
 #include "match/fate/lone.h"
 #include "match/fate/spells.h"
+#include "match/fate/twins/habits.h"
 
 namespace sojourn::match {
 namespace {
@@ -28,8 +29,8 @@ struct Carriers::Votes {
   size_t alike = 0;   ///< Arrived twice, as two taps would see one frame.
   size_t halved = 0;  ///< Left twice and arrived once.
   Set halved_by = 0;
-  Set working = 0;    ///< Something arrived by these.
-  Set exclusive = 0;  ///< Their frames have passed the near site unseen by any other carrier's tap.
+  Set working = 0;  ///< Something arrived by these.
+  std::array<Set, 2> exclusive{};
 };
 
 Carriers::Carriers(const Window& window) : window_(window) {
@@ -73,19 +74,29 @@ void Carriers::vote(bool forward, Votes& votes) const {
     const auto saw_all = [&](const Spells& blind, Time at) { return !blind.find(at - way.slack, at + way.slack); };
     const bool entry_saw_all = saw_all(entry_blind, sent->at());
     const bool exit_saw_all = saw_all(exit_blind, arrival->at()) && arrival->at() + way.slack < window_.end();
-    if (left == 0 || came == 0) return;
+    // A run that is sprayed over two carriers proves nothing about them.
+    const auto is_a_run = [&](const Sighting& seen) {
+      return seen.copies > 0 && !doubles_other_lanes(window_, seen.node);
+    };
+    if (left == 0 || came == 0 || std::ranges::any_of(near, is_a_run) || std::ranges::any_of(far, is_a_run)) return;
     ++votes.all;
     votes.working |= came;
-    const Set at_near_site = forward ? left : came;
-    if (std::has_single_bit(at_near_site) && (forward ? entry_saw_all : exit_saw_all)) votes.exclusive |= at_near_site;
+    if (std::has_single_bit(left) && entry_saw_all) votes.exclusive[forward ? 0 : 1] |= left;
+    if (std::has_single_bit(came) && exit_saw_all) votes.exclusive[forward ? 1 : 0] |= came;
     const bool is_astray = entry_saw_all && (came & ~left) != 0;
     if (is_astray) {
       ++votes.astray;
     } else if (!std::has_single_bit(came)) {
       const Time change = std::abs(lag_of(far)) - std::abs(lag_of(near));
-      const bool jitters = left == came && std::abs(change - last_change.value_or(change)) > steady_lag;
-      const bool is_apart = jitters || std::abs(change) > 2 * way.slack + steady_lag;
-      ++(is_apart ? votes.apart : left == came ? votes.alike : votes.astray);
+      const bool is_one_frame_at_near = std::abs(lag_of(near)) <= 2 * way.slack + steady_lag;
+      const bool jitters =
+          left == came && is_one_frame_at_near && std::abs(change - last_change.value_or(change)) > steady_lag;
+      if (jitters || change > 2 * way.slack) {
+        ++votes.apart;
+      } else if (last_change || 2 * way.slack <= side_by_side) {
+        // Under loose clocks only the next packet can show that.
+        ++(left == came ? votes.alike : votes.astray);
+      }
       last_change = change;
     } else if (!std::has_single_bit(left) && exit_saw_all && forward) {
       ++votes.halved;
@@ -100,10 +111,10 @@ Carriers::Taps Carriers::survey() {
   vote(false, votes);
   exclusive_ = votes.exclusive;
   if (votes.astray * convincing_votes > votes.all) return Taps::overlapping;
-  if (votes.alike > 0 && votes.alike >= votes.apart) return votes.halved > 0 ? Taps::separate : Taps::overlapping;
+  if (votes.alike > convincing_votes * votes.apart / 2) return votes.halved > 0 ? Taps::separate : Taps::overlapping;
   if (votes.astray > votes.apart) return Taps::overlapping;
   if (votes.apart > 0) return Taps::separate;
-  if (votes.halved < convincing_votes || (votes.halved_by & ~votes.exclusive) == 0) return Taps::unclear;
+  if (votes.halved < convincing_votes || (votes.halved_by & ~exclusive_[0]) == 0) return Taps::unclear;
   // A carrier that delivers nothing is down, if the file is right. One that works would have delivered some copies.
   return std::has_single_bit(votes.working) ? Taps::separate : Taps::overlapping;
 }
@@ -116,21 +127,26 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   if (left == 0 || std::has_single_bit(left | came) || (left & unmatched_) != 0 || (came == 0 && !far.empty()))
     return false;
   if (!taps_) taps_ = survey();
-  const bool halved = lone_sighting(near, copy_spacing + window_.slack) != nullptr && far.size() < near.size();
-  const bool separate = taps_ == Taps::separate || ((halved && came != 0 ? came : left | came) & ~exclusive_) == 0;
-  if (taps_ == Taps::overlapping || (!separate && !halved)) return false;
+  const bool is_one_packet = lone_sighting(near, copy_spacing + window_.slack) != nullptr && far.size() <= near.size();
+  const bool halved = is_one_packet && std::has_single_bit(came);
+  const bool separate = taps_ == Taps::separate ||
+                        (halved ? came & ~exclusive_[0] : (left | came) & ~(exclusive_[0] & exclusive_[1])) == 0;
+  if (taps_ == Taps::overlapping || (!separate && !is_one_packet)) return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
   if (strayed && window_.blindness(window_.from, window_.slots).empty()) return false;
+  // Of what may be one packet, the copy that counts is the first that arrived, if any did.
+  const Node counted = std::countr_zero((came & left) != 0 ? came & left : left);
   for_each_node(left, [&](Node first) {
-    const bool may_be_image = !separate && (came != 0 || first != std::countr_zero(left));
-    add_share(group, only(first), strayed || may_be_image ? Fate::unknown : Fate::missing, shares);
+    add_share(group, only(first), shares);
+    shares.back().may_be_an_image = !separate && first != counted;
+    shares.back().may_have_strayed = strayed;
   });
   return true;
 }
 
-void Carriers::add_share(const Group& group, Set carrier, Fate if_unseen, std::list<Share>& shares) const {
-  Share& share = shares.emplace_back(Share{.group = group, .if_unseen = if_unseen});
+void Carriers::add_share(const Group& group, Set carrier, std::list<Share>& shares) const {
+  Share& share = shares.emplace_back(Share{.group = group});
   const StageSet earlier = (1U << window_.from) - 1;
   share.group.sole &= earlier;
   share.group.crowded &= earlier;

@@ -15,8 +15,8 @@ namespace sojourn::match {
 struct Share {
   Group group{};
   std::array<Crowd, 2> crowds;
-  /// What the far stage's silence about it means. Its arrival may not be recognisable as its own.
-  Fate if_unseen = Fate::missing;
+  bool may_be_an_image = false;   ///< Its tap may only have seen another carrier's frame.
+  bool may_have_strayed = false;  ///< Another carrier has an arrival that may be its own.
 };
 
 class Carriers {
@@ -35,13 +35,14 @@ class Carriers {
   [[nodiscard]] Set carriers_of(std::span<const Sighting> sightings) const;
   [[nodiscard]] Taps survey();
   void vote(bool forward, Votes& votes) const;
-  void add_share(const Group& group, Set carrier, Fate if_unseen, std::list<Share>& shares) const;
+  void add_share(const Group& group, Set carrier, std::list<Share>& shares) const;
 
   const Window& window_;
   std::array<Set, node_count> carrier_of_{};  // 0 for a probe that is on none of them.
   Set unmatched_ = 0;                         // No far probe has their names.
   std::optional<Taps> taps_;
-  Set exclusive_ = 0;
+  // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.
+  std::array<Set, 2> exclusive_{};
 };
 
 }  // namespace sojourn::match

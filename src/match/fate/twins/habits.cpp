@@ -1,7 +1,7 @@
 #include "match/fate/twins/habits.h"
 
 #include <algorithm>
-#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include "match/fate/lone.h"
 #include "match/fate/spells.h"
@@ -25,43 +25,58 @@ constexpr size_t copies_for_each_exception = 3;
 constexpr uint32_t overruns_for_a_vote = 16;
 constexpr size_t most_frames = 8;
 
-/// How many frames one probe has of each packet.
-struct FrameVotes {
-  std::array<uint32_t, most_frames + 2> frames{};  ///< By their number. The last is for what no tap's copies explain.
-  std::array<uint32_t, most_frames + 2> while_dropping{};
-  std::array<uint32_t, most_frames + 2> apart{};
+/// So many flows do not all send runs of one length.
+constexpr size_t convincing_flows = 4;
 
-  void count(std::span<const Sighting> sightings, const Sighting& own, bool dropping) {
-    uint32_t close_records = 0;
-    uint32_t close = 0;
-    uint32_t run = 0;
+/// How many frames one probe has of a packet.
+struct FrameVote {
+  Node node = 0;
+  FlowId flow = 0;
+  uint32_t frames = 0;    ///< Side by side. 0 if no tap's copies would look like them.
+  bool in_a_run = false;  ///< More follow closely.
+  bool folded = true;
+  bool dropping = false;
+  bool arrives_once = false;
+
+  void count(std::span<const Sighting> sightings, const Sighting& own) {
+    uint32_t records = 0;
     for (const Sighting& sighting : sightings) {
       const Time apart = std::abs(sighting.at() - own.at());
       if (sighting.node != own.node || apart > copy_spacing || checks_differ(sighting, own)) continue;
-      run += 1 + sighting.copies;
-      close += apart <= side_by_side ? 1 + sighting.copies : 0;
-      close_records += apart <= side_by_side ? 1 : 0;
+      in_a_run |= apart > side_by_side;
+      if (apart > side_by_side) continue;
+      frames += 1 + sighting.copies;
+      folded &= apart <= in_micros(batch::fold_window);
+      ++records;
     }
     // A probe folds a flood into pairs too, but they follow one another.
-    if (close_records > 2) return void(++frames.back());
-    if (close > most_frames) return;
-    ++frames[close];
-    if (dropping) ++while_dropping[close];
-    // Twins that are stamped apart must not win for want of a vote against them.
-    if (close < run || (dropping && close_records > 1)) ++apart[close];
+    if (records > 2) frames = 0;
   }
+};
 
-  /// For and against a habit of `count` frames. Twins have a multiple of it.
-  [[nodiscard]] std::pair<uint32_t, uint32_t> tally(size_t count) const {
-    uint32_t against = frames.back();
+/// For and against a habit of `frames` for each packet. Twins have a multiple of that, and abstain.
+struct Ballot {
+  uint32_t ayes = 0;
+  uint32_t noes = 0;
+  uint32_t apart = 0;
+  uint32_t arrive_once = 0;
+  boost::container::flat_set<FlowId> flows;
+
+  Ballot(std::span<const FrameVote> votes, NodeSet nodes, uint32_t frames) {
     uint32_t overruns = 0;
-    for (size_t other = 1; other <= most_frames; ++other) {
-      if (other % count == 0) continue;
-      const uint32_t excused = other < count ? while_dropping[other] : 0;
-      against += frames[other] - excused;
-      overruns += excused;
+    for (const FrameVote& vote : votes) {
+      if ((nodes & only(vote.node)) == 0) continue;
+      if (vote.frames == 0 || vote.frames % frames != 0)
+        ++(vote.dropping && vote.frames > 0 && vote.frames < frames ? overruns : noes);
+      // Twins that are stamped apart must not win for want of a vote against them.
+      if (vote.frames != frames || vote.in_a_run || (vote.dropping && !vote.folded)) continue;
+      ++ayes;
+      apart += vote.folded ? 0 : 1;
+      arrive_once += vote.arrives_once ? 1 : 0;
+      if (flows.size() < convincing_flows) flows.insert(vote.flow);
     }
-    return {frames[count] - apart[count], against + overruns / overruns_for_a_vote};
+    // One flow's runs must not win that way either.
+    noes += flows.size() < convincing_flows ? overruns / 3 : overruns / overruns_for_a_vote;
   }
 };
 
@@ -107,48 +122,61 @@ bool copies_every_frame(const Window& window, Stage stage) {
   return copied >= copied_share && copied_share * (records - copied - overrun) <= records;
 }
 
-ExtraFrames copies_made_at(Window& window, Stage stage) {
+std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
   const Track& track = *window.route.track;
   const Spells blind(window.blindness(stage, window.slots));
-  boost::container::flat_map<Node, FrameVotes> votes;
-  const auto vote = [&](const Group& group, const Block& block) {
+  std::vector<FrameVote> votes;
+  const auto cast = [&](const Group& group, const Block& block) {
     const SlotRange around{std::max(block.slot - 1, window.slots.begin), std::min(block.slot + 2, window.slots.end)};
     const auto seen = group.within(stage, around);
     const Sighting& own = *std::ranges::find_if(
         seen, [&](const Sighting& sighting) { return sighting.slot == block.slot && sighting.node == block.node; });
-    const bool shared = std::ranges::any_of(seen, [&](const Sighting& other) { return other.node != own.node; });
-    if (shared && own.copies == 1 && was_a_run_before(window, group, stage)) return void(++votes[own.node].frames[1]);
     const auto overruns = [&](const Blindness& span) {
       return span.nodes == only(own.node) && span.reason == Reason::capture_drops;
     };
-    votes[own.node].count(seen, own, blind.find(own.at(), own.at(), overruns) != nullptr);
+    const auto far = group.within(window.to, window.slots);
+    FrameVote& vote = votes.emplace_back(FrameVote{.node = block.node,
+                                                   .flow = group.flow,
+                                                   .dropping = blind.find(own.at(), own.at(), overruns) != nullptr,
+                                                   .arrives_once = far.size() == 1 && far[0].copies == 0});
+    vote.count(seen, own);
+    const bool shared = std::ranges::any_of(seen, [&](const Sighting& other) { return other.node != own.node; });
+    if (vote.frames == 2 && shared && was_a_run_before(window, group, stage)) vote.frames = 0;
   };
-  for_each_voter(window, stage, vote);
-  const auto is_in_doubt = [&](const auto& probe) {
-    const auto& [frames, dropping] = std::tie(probe.second.frames, probe.second.while_dropping);
-    return (dropping[1] > 0 && std::ranges::any_of(track.blocks(stage, window.own_slots), &Block::has_copies)) ||
-           frames[1] + frames[2] == 0;
-  };
-  if (std::ranges::any_of(votes, is_in_doubt)) {
+  votes.reserve(2 * most_votes);
+  for_each_voter(window, stage, cast);
+  // Rare habits need more votes, and so does a tap whose drops leave few copies.
+  const auto is_unusual = [](const FrameVote& vote) { return vote.frames > 2 || vote.dropping; };
+  if (4 * std::ranges::count_if(votes, is_unusual) > std::ssize(votes) &&
+      std::ranges::any_of(track.blocks(stage, window.slots), &Block::has_copies)) {
     votes.clear();
-    for_each_sample(track.blocks(stage, window.slots), many_votes, vote);
+    for_each_sample(track.blocks(stage, window.slots), many_votes, cast);
   }
-  ExtraFrames copies{};
-  for_each_node(window.route.stages[stage], [&](Node node) {
-    const auto [doubled, single] = votes[node].tally(2);
-    if (doubled >= 2 * single + (doubles_other_lanes(window, node) ? 0 : convincing_votes)) copies[node] = 1;
-  });
-  // Runs of identical acknowledgements look the same, so both of the segment's stages must show nothing else.
-  for (size_t count = 3; count <= most_frames; ++count) {
-    const auto shows_another = [&](const auto& probe) { return probe.second.tally(count).second > 0; };
-    if (std::ranges::any_of(votes, shows_another)) continue;
-    for (const auto& [node, vote] : votes) {
-      if (vote.tally(count).first >= convincing_votes && copies_every_frame(window, window.from) &&
-          copies_every_frame(window, window.to) && copies_every_frame(window, stage))
-        copies[node] = count - 1;
+  return votes;
+}
+
+void learn_copying(Window& window, Stage stage, Habits& habits) {
+  const std::vector<FrameVote> votes = frame_votes(window, stage);
+  const NodeSet all = window.route.stages[stage];
+  habits.copy_gap = in_micros(batch::fold_window);
+  for_each_node(all, [&](Node node) {
+    const Ballot twice(votes, only(node), 2);
+    if (twice.ayes >= 2 * twice.noes + (doubles_other_lanes(window, node) ? 0 : convincing_votes))
+      habits.copies[node] = 1;
+    if (habits.copies[node] > 0 && 2 * twice.apart > twice.ayes) habits.copy_gap = copy_spacing;
+    for (uint32_t frames = 3;
+         frames <= most_frames && std::ranges::any_of(votes, [](auto& vote) { return vote.frames > 2; }); ++frames) {
+      const Ballot own(votes, only(node), frames);
+      if (own.ayes < convincing_votes || own.ayes < copied_share * own.noes) continue;
+      // A flow's runs of identical acknowledgements look the same, unless the far stage has them only once, or no
+      // packet at either end comes alone.
+      if (own.flows.size() == convincing_flows ||
+          (own.ayes >= convincing_copies && 4 * own.arrive_once > 3 * own.ayes) ||
+          (Ballot(votes, all, frames).noes == 0 && copies_every_frame(window, stage) &&
+           copies_every_frame(window, window.from) && copies_every_frame(window, window.to)))
+        habits.copies[node] = frames - 1;
     }
-  }
-  return copies;
+  });
 }
 
 Lag lag_of(const Window& window, Stage stage, const Group& group) {
@@ -219,7 +247,7 @@ Habits habits_of(Window& window, Stage stage) {
   const Time at_once = in_micros(batch::fold_window) + doubt;
   Habits habits{.spread = copy_spacing + doubt};
   if (at_once <= side_by_side) habits.at_once = at_once;
-  habits.copies = copies_made_at(window, stage);
+  learn_copying(window, stage, habits);
   Time widest = 0;
   const std::vector<const Group*> mirrored = mirrored_packets(window, stage, habits);
   if (!habits.at_once) {

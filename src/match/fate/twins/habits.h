@@ -27,6 +27,7 @@ struct Lag {
 
 struct Habits {
   ExtraFrames copies{};   ///< How many each probe makes of every packet.
+  Time copy_gap = 0;      ///< They follow their packets no later than this.
   bool mirrored = false;  ///< Packets often pass more than one of its probes.
   Time spread = 0;        ///< Two probes' sightings of one packet are no further apart.
   Time mirror_gap = 0;    ///< The same, as far as mirrored packets show.

@@ -1,13 +1,12 @@
-// What the times of identical packets at two stages prove.
+// What the times of identical packets at two stages prove: one assignment problem.
 //
 // Pairing each arrival with the nearest sender would time the wrong copy, and dropping repeats would hide the very
 // packets that were lost. So an arrival may belong to any sender within a range of delays, and only what holds for
-// every largest pairing is claimed. A row delivered at least as many packets as the largest pairing shrinks by without
-// the row's senders, and at most as many as those senders could get alone.
+// every largest pairing is claimed. An arrival that may be a copy, or a wildcard's, is optional: it can stand in the
+// way of a loss, but proves no delivery. A row delivered at least as many packets as the largest pairing of the other
+// arrivals shrinks by without the row's senders, and at most as many as those senders could get alone.
 #pragma once
 
-#include "match/fate/packet.h"
-#include "match/fate/spells.h"
 #include "match/fate/twins/passage.h"
 
 namespace sojourn::match {
@@ -16,22 +15,15 @@ struct PairingRules {
   DelayRange delays;
   /// No delivered packet took another time. If `delays` ends sooner, it is only what other packets took.
   DelayRange possible;
-  /// Every sender between these two instants is among those given.
-  Time senders_known_from = 0;
-  Time senders_known_until = 0;
-  /// When the sending stage was blind. A spare arrival up to `likely_delay` later may be a packet of its own.
-  const Spells* blind = nullptr;
-  Time likely_delay = 0;
+  /// Every sender between these two instants is among those given, unless an arrival is marked otherwise.
+  Time senders_known_from = INT64_MIN;
+  Time senders_known_until = INT64_MAX;
   /// The network has been seen to repeat packets up to this much later.
   Time echo = 0;
-  /// Other packets have been seen to take this long, which is more than `possible` allows.
-  std::optional<DelayRange> overdue;
   /// Senders in these slots are judged, in one row for each probe.
   SlotRange judged;
   /// A longer delay may be past the loss wait, which only the clock solver can tell.
   Time timely = INT64_MAX;
-  /// Any spare arrival may have had a sender that is not given.
-  bool unseen_senders = false;
 };
 
 struct Pairing {
@@ -49,7 +41,7 @@ struct Pairing {
   enum class Arrival : uint8_t {
     packet,
     copy,     ///< It repeats an earlier one, and no sender is left for it.
-    unclear,  ///< No sender was found for it, but it may have had one.
+    unclear,  ///< It may be either.
   };
 
   std::vector<Sender> senders;
@@ -58,9 +50,6 @@ struct Pairing {
 
 /// Whether a copy of any of these can be counted under the last of them.
 [[nodiscard]] bool share_a_row(std::span<const Passage> passages);
-
-/// Whether some arrival was found to be a copy, and trails its packet by too much to be a tap's.
-[[nodiscard]] bool has_late_copy(const Pairing& pairing, std::span<const Passage> arrivals);
 
 /// Both lists are in order of time. Takes linear time for each row.
 void pair_up(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,

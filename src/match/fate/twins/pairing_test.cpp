@@ -33,7 +33,7 @@ struct Case {
     }
     for (const Time at : times(6)) arrivals.push_back({.at = at + 7});
     const Time most = random() % 1'500'000;
-    rules = {{0, most}, {0, most}, INT64_MIN, INT64_MAX, {}, most, 0, {}, {2, 6}};
+    rules = {.delays = {0, most}, .possible = {0, most}, .judged = {2, 6}};
   }
 
   /// Each is a list of every sender's arrival.

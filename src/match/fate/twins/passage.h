@@ -13,11 +13,14 @@ struct Passage {
   Time at = 0;
   const Sighting* sighting = nullptr;
   NodeSet seen_by = 0;
-  uint32_t copies = 0;     ///< Sightings that are known to be copies of it.
-  bool doubtful = false;   ///< It may be a copy of the passage before it.
-  bool unclear = false;    ///< Nothing can tell it from a copy.
-  bool folded = false;     ///< It has no stamp of its own, and passed within the fold window after `at`.
-  bool contested = false;  ///< As an arrival: a sender that is not known, or too early to pair, may explain it.
+  uint32_t copies = 0;    ///< Sightings that are known to be copies of it.
+  bool doubtful = false;  ///< It may be a copy of the passage before it.
+  bool unclear = false;   ///< Nothing can tell it from a copy.
+  bool folded = false;    ///< It has no stamp of its own, and passed within the fold window after `at`.
+  // As an arrival:
+  bool odd = false;        ///< Neighbours show the usual delays, and no sender is left for it at one of those.
+  bool shaded = false;     ///< A wildcard could have sent it, so it is no copy for sure.
+  bool contested = false;  ///< A wildcard explains it as well as a known sender does.
 };
 
 /// The same bytes this many times are a stream, and more of them are to be expected.
@@ -35,6 +38,13 @@ inline NodeSet seeing_all(std::span<const Passage> passages) {
   NodeSet nodes = ~NodeSet{0};
   for (const Passage& passage : passages) nodes &= passage.seen_by;
   return nodes;
+}
+
+inline Time shortest_gap(std::span<const Passage> passages) {
+  Time gap = INT64_MAX;
+  for (size_t index = 1; index < passages.size(); ++index)
+    gap = std::min(gap, passages[index].at - passages[index - 1].at);
+  return gap;
 }
 
 /// Whether a stage's sightings of a group are too many to pair.

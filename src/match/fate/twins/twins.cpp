@@ -55,7 +55,10 @@ void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
   const Pairing& pairing = segment.pair(group, senders_, arrivals_, window_.own_slots, echo);
 
   // Where the network repeats a packet some time later, the copies of others may be yet to come.
-  if (has_late_copy(pairing, arrivals_)) patience_.await_the_whole_wait();
+  for (size_t index = 0; index < arrivals_.size(); ++index) {
+    if (pairing.arrivals[index] == Pairing::Arrival::copy && !arrivals_[index].unclear)
+      patience_.await_the_whole_wait();
+  }
   const size_t first = packets_.size();
   add_packets(group, pairing);
   const std::span added = std::span(packets_).subspan(first);
@@ -68,6 +71,9 @@ void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
 }
 
 void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
+  // Where the near tap dropped frames, what is left of a close run cannot be sorted into packets and copies.
+  const bool is_torn = std::ranges::any_of(arrivals_, &Passage::shaded) &&
+                       (arrivals_.size() > senders_.size() || std::ranges::any_of(senders_, &Passage::unclear));
   Time last_stand_in = 0;
   for (size_t index = 0; index < senders_.size(); ++index) {
     if (pairing.senders[index].stands_in) last_stand_in = senders_[index].at;
@@ -82,7 +88,7 @@ void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
                                                   .arrival = timed ? arrivals_[result.arrival].sighting : nullptr,
                                                   .group = &group,
                                                   .to = result.to,
-                                                  .duplicates = sender.copies + result.duplicates,
+                                                  .duplicates = is_torn ? 0 : sender.copies + result.duplicates,
                                                   .fate = fate,
                                                   .stands_in = result.stands_in,
                                                   .blamed = only(sender.sighting->node)});
@@ -124,12 +130,13 @@ void TwinFollower::look_further(const Group& group, const Sighting& kind, std::s
 
 void TwinFollower::contest(Packet& packet) {
   Leg& segment = survey_.segment();
-  const std::optional<Doubt> doubt = segment.contest(*packet.group, *packet.sent, *packet.arrival);
+  Passage arrival{.at = packet.arrival->at(), .sighting = packet.arrival};
+  std::optional<Doubt> doubt = segment.contest(*packet.group, *packet.sent, arrival);
+  if (!arrival.contested) doubt.reset();
   // Where the near tap dropped frames, a far copy may be a twin of which it has no record.
-  const bool may_be_two = !doubt && packet.arrival->copies > packet.sent->copies &&
-                          segment.may_have_missed_a_twin_of(*packet.sent) &&
+  const bool may_be_two = !doubt && arrival.shaded && packet.arrival->copies > packet.sent->copies &&
                           survey_.habits(window_.to).copies[packet.arrival->node] == 0;
-  if (may_be_two) packet.duplicates -= packet.arrival->copies;
+  if (may_be_two) packet.duplicates = 0;
   if (may_be_two || (!doubt && segment.may_have_missed_the_first_copy(*packet.sent, *packet.arrival))) {
     packet.arrival = nullptr;
     if (packet.fate == Fate::borderline) packet.give_up(Reason::clock_uncertain, packet.to);

@@ -10,7 +10,7 @@ using testing::Ge;
 using testing::IsEmpty;
 using testing::Le;
 
-TEST(Rivals, ATwinThatTheNearTapMissedIsNoCopyAndLendsNoDelay) {
+TEST(Wildcards, ATwinThatTheNearTapMissedIsNoCopyAndLendsNoDelay) {
   const auto other_settings = [](batch::Batch& batch) {
     batch.header.fingerprint = batch.header.slot < first_slot_of(start + 3) ? 1 : 0;
   };
@@ -30,7 +30,7 @@ TEST(Rivals, ATwinThatTheNearTapMissedIsNoCopyAndLendsNoDelay) {
   }
 }
 
-TEST(Rivals, ASlowPacketNearBlindnessIsDoubtedOnlyIfTheTapMissedOthers) {
+TEST(Wildcards, ASlowPacketNearBlindnessIsDoubtedOnlyIfTheTapMissedOthers) {
   Lab lab;
   lab.add_background();
   lab.cross(7900ms, 500ms, {1});
@@ -40,7 +40,7 @@ TEST(Rivals, ASlowPacketNearBlindnessIsDoubtedOnlyIfTheTapMissedOthers) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
 }
 
-TEST(Rivals, ARestartHidesTwinsThoughTheTapIsBlindAgainLater) {
+TEST(Wildcards, ARestartHidesTwinsThoughTheTapIsBlindAgainLater) {
   for (const Reason later : {Reason::not_capturing, Reason::capture_drops}) {
     Lab lab;
     for (uint64_t n = 0; n < 8; ++n) lab.cross(2200ms + n * 100ms, 12ms + n * 10us, {10 + n, 9});
@@ -52,7 +52,7 @@ TEST(Rivals, ARestartHidesTwinsThoughTheTapIsBlindAgainLater) {
   }
 }
 
-TEST(Rivals, AFewNeighboursShowThatAnArrivalIsAMissedTwins) {
+TEST(Wildcards, AFewNeighboursShowThatAnArrivalIsAMissedTwins) {
   for (const Nanos arrived : {3400ms, 3480ms}) {
     Lab lab;
     for (uint64_t n = 0; n < 3; ++n) lab.cross(2200ms + n * 300ms, 150ms + n * 100us, {10 + n, 9});
@@ -64,7 +64,7 @@ TEST(Rivals, AFewNeighboursShowThatAnArrivalIsAMissedTwins) {
   }
 }
 
-TEST(Rivals, RetransmissionsInABlindSpellDoNotVouchForEachOther) {
+TEST(Wildcards, RetransmissionsInABlindSpellDoNotVouchForEachOther) {
   Lab lab;
   for (uint64_t n = 0; n < 100; ++n) {
     const Nanos sent = 3s + n * 5ms;
@@ -75,7 +75,7 @@ TEST(Rivals, RetransmissionsInABlindSpellDoNotVouchForEachOther) {
   EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 80, .unknown = 20}));
 }
 
-TEST(Rivals, ALateTwinFromDropsBeforeTheWindowIsNoCopy) {
+TEST(Wildcards, ALateTwinFromDropsBeforeTheWindowIsNoCopy) {
   Lab lab;
   lab.add_background();
   lab.blind("ah", 1s, 2s);
@@ -84,7 +84,7 @@ TEST(Rivals, ALateTwinFromDropsBeforeTheWindowIsNoCopy) {
   EXPECT_EQ(lab.flow().counts.duplicates, 0);
 }
 
-TEST(Rivals, ACycleThatPassedABlindTapDoesNotVouchForItself) {
+TEST(Wildcards, ACycleThatPassedABlindTapDoesNotVouchForItself) {
   Lab lab;
   for (uint64_t n = 0; n < 16; ++n) {
     lab.see("ah", 3s + n * 50ms, {n});
@@ -95,7 +95,7 @@ TEST(Rivals, ACycleThatPassedABlindTapDoesNotVouchForItself) {
   EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 14, .unknown = 2}));
 }
 
-TEST(Rivals, ArrivalsFromABlindSpellDoNotMakeUpForAStreamsEarlierLoss) {
+TEST(Wildcards, ArrivalsFromABlindSpellDoNotMakeUpForAStreamsEarlierLoss) {
   Lab lab;
   lab.add_background();
   for (uint64_t n = 0; n < 40; ++n) lab.cross(3s + n * 20ms, 20ms + n * 100us, {10 + n, 9});
@@ -108,7 +108,7 @@ TEST(Rivals, ArrivalsFromABlindSpellDoNotMakeUpForAStreamsEarlierLoss) {
   EXPECT_THAT(lab.flow().counts.delivered, AllOf(Ge(180), Le(189)));
 }
 
-TEST(Rivals, AUsualDelayProvesNothingAmongCloseTwinsThatATapDrops) {
+TEST(Wildcards, AUsualDelayProvesNothingAmongCloseTwinsThatATapDrops) {
   Lab lab;
   for (uint64_t n = 0; n < 800; ++n) lab.cross(n * 10ms + 3ms, 20ms + n % 11 * 4ms, {10 + n, 9});
   lab.blind("ah", 3400ms, 3600ms);
@@ -119,7 +119,7 @@ TEST(Rivals, AUsualDelayProvesNothingAmongCloseTwinsThatATapDrops) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
 }
 
-TEST(Rivals, AMissedTwinThatSeemsToArriveEarlyTakesNobodysSender) {
+TEST(Wildcards, AMissedTwinThatSeemsToArriveEarlyTakesNobodysSender) {
   Lab lab;
   lab.add_background();
   lab.blind("ah", 2500ms, 2900ms);
@@ -130,7 +130,7 @@ TEST(Rivals, AMissedTwinThatSeemsToArriveEarlyTakesNobodysSender) {
   EXPECT_EQ(lab.flow().counts, Counts{1});
 }
 
-TEST(Rivals, ACapturesStartDoubtsAHeartbeatButNotRetransmissionsThatBackOff) {
+TEST(Wildcards, ACapturesStartDoubtsAHeartbeatButNotRetransmissionsThatBackOff) {
   for (const Nanos last : {3400ms, 3600ms}) {
     Lab lab;
     lab.blind("ah", -30s, 3s, Reason::not_capturing);
@@ -139,7 +139,7 @@ TEST(Rivals, ACapturesStartDoubtsAHeartbeatButNotRetransmissionsThatBackOff) {
   }
 }
 
-TEST(Rivals, WhyASlotHasNoBatchMakesNoDifference) {
+TEST(Wildcards, WhyASlotHasNoBatchMakesNoDifference) {
   Lab lab({"ah", "ah2", "bh", "bh2"});
   lab.add_background();
   lab.cross(3500ms, 300ms, {1});
@@ -153,7 +153,7 @@ TEST(Rivals, WhyASlotHasNoBatchMakesNoDifference) {
   }
 }
 
-TEST(Rivals, TheOnlyOverduePacketIsNotTakenForItsTwin) {
+TEST(Wildcards, TheOnlyOverduePacketIsNotTakenForItsTwin) {
   Lab within_the_window;
   within_the_window.add_background();
   within_the_window.cross(3s, 2500ms, {1});
@@ -170,7 +170,7 @@ TEST(Rivals, TheOnlyOverduePacketIsNotTakenForItsTwin) {
   }
 }
 
-TEST(Rivals, AnOverdueHeartbeatDoesNotPassForALaterOneThatWasLost) {
+TEST(Wildcards, AnOverdueHeartbeatDoesNotPassForALaterOneThatWasLost) {
   Lab lab;
   lab.add_background();
   lab.cross(2600ms, 2320ms, {2, 77});
@@ -184,7 +184,7 @@ TEST(Rivals, AnOverdueHeartbeatDoesNotPassForALaterOneThatWasLost) {
   EXPECT_EQ(lab.sum(Segment::wan, 1000, 6, 7).counts, Counts{10});
 }
 
-TEST(Rivals, AnOverdueTwinIsNoCopyInALaterSegment) {
+TEST(Wildcards, AnOverdueTwinIsNoCopyInALaterSegment) {
   Lab lab({"ah", "bh", "be"});
   lab.cross(2700ms, 2500ms, {1});
   lab.see("be", 5201ms, {1});
@@ -193,7 +193,7 @@ TEST(Rivals, AnOverdueTwinIsNoCopyInALaterSegment) {
   EXPECT_EQ(lab.sum(Segment::ingress, 1000, 5, 6).counts, (Counts{.unknown = 1}));
 }
 
-TEST(Rivals, WhereThereAreTwinsOneMayFollowTheEndOfTheCapture) {
+TEST(Wildcards, WhereThereAreTwinsOneMayFollowTheEndOfTheCapture) {
   Lab lab;
   lab.add_background();
   for (const Nanos sent : {6100ms, 6300ms}) lab.cross(sent, 20ms, {2, 7});
@@ -203,7 +203,7 @@ TEST(Rivals, WhereThereAreTwinsOneMayFollowTheEndOfTheCapture) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
 }
 
-TEST(Rivals, PacketsThatOutlastAFarTapsBlindnessDoNotSetTheUsualDelay) {
+TEST(Wildcards, PacketsThatOutlastAFarTapsBlindnessDoNotSetTheUsualDelay) {
   for (const uint64_t slow : {2, 50}) {
     Lab lab;
     lab.blind("bh", 2s, 4400ms);
@@ -214,13 +214,13 @@ TEST(Rivals, PacketsThatOutlastAFarTapsBlindnessDoNotSetTheUsualDelay) {
   }
 }
 
-TEST(Rivals, AnOverdueAckIsNotTakenForTheLastOfItsRun) {
+TEST(Wildcards, AnOverdueAckIsNotTakenForTheLastOfItsRun) {
   Lab lab;
   for (int n = 0; n < 5; ++n) lab.cross(3s + n * 8ms, n == 2 ? 2005ms : 5ms, {1});
   EXPECT_LE(lab.flow().counts.delivered, 4);
 }
 
-TEST(Rivals, AHeartbeatThatStraysIsNotTimedWhereItFitsByChance) {
+TEST(Wildcards, AHeartbeatThatStraysIsNotTimedWhereItFitsByChance) {
   Lab lab;
   for (uint64_t n = 0; n < 12; ++n) lab.cross(2s + n * 100ms, 180ms, {10 + n, 9});
   for (int n = 0; n < 500; ++n) {
@@ -231,7 +231,7 @@ TEST(Rivals, AHeartbeatThatStraysIsNotTimedWhereItFitsByChance) {
   EXPECT_LE(lab.sum(Segment::wan, 1000, 3, 4).delays_us.size(), 42);
 }
 
-TEST(Rivals, AMissedTwinMayHaveTakenAnotherCarrier) {
+TEST(Wildcards, AMissedTwinMayHaveTakenAnotherCarrier) {
   Lab lab({"ah", "bh", "bh2"});
   for (uint64_t n = 0; n < 180; ++n) {
     lab.cross(1s + n * 10ms, 180ms, {10 + n, 9});
@@ -243,14 +243,14 @@ TEST(Rivals, AMissedTwinMayHaveTakenAnotherCarrier) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
 }
 
-TEST(Rivals, AnArrivalLongBeforeItsOnlySenderIsAnEarlierTwins) {
+TEST(Wildcards, AnArrivalLongBeforeItsOnlySenderIsAnEarlierTwins) {
   Lab lab;
   lab.cross(4307ms, 1866ms, {1});
   lab.see("ah", 7036ms, {1});
   EXPECT_EQ(lab.sum(Segment::wan, 1000, 7, 8).counts.delivered, 0);
 }
 
-TEST(Rivals, TwinsThatOvertakeEachOtherDoNotHideThatOneIsOverdue) {
+TEST(Wildcards, TwinsThatOvertakeEachOtherDoNotHideThatOneIsOverdue) {
   for (const Nanos slowest : {800ms, 1900ms}) {
     Lab lab;
     for (uint64_t n = 0; n < 400; ++n) lab.cross(n * 20ms, 220ms + n % 29 * (slowest - 220ms) / 28, {10 + n, 9});
@@ -260,7 +260,7 @@ TEST(Rivals, TwinsThatOvertakeEachOtherDoNotHideThatOneIsOverdue) {
   }
 }
 
-TEST(Rivals, AnOddDelayIsNotGivenToOneOfTwoTwins) {
+TEST(Wildcards, AnOddDelayIsNotGivenToOneOfTwoTwins) {
   Lab lab;
   for (uint64_t n = 0; n < 800; ++n) lab.cross(n * 10ms + 3ms, n % 3 == 0 ? 262ms : 236ms, {10 + n, 9});
   lab.see("ah", 3456ms, {1});
@@ -268,7 +268,7 @@ TEST(Rivals, AnOddDelayIsNotGivenToOneOfTwoTwins) {
   EXPECT_THAT(lab.flow().delays_us, Each(Le(207'001)));
 }
 
-TEST(Rivals, AQueueThatDrainedEarlierDoesNotMakeUpForAHeartbeatsLoss) {
+TEST(Wildcards, AQueueThatDrainedEarlierDoesNotMakeUpForAHeartbeatsLoss) {
   Lab lab;
   const auto delay_at = [](Nanos sent) { return 170ms + std::clamp<Nanos>((2700ms - sent) / 4, 0ms, 300ms); };
   for (uint64_t n = 0; n < 800; ++n) lab.cross(n * 10ms + 3ms, delay_at(n * 10ms + 3ms) + n % 11 * 500us, {10 + n, 9});
@@ -279,7 +279,7 @@ TEST(Rivals, AQueueThatDrainedEarlierDoesNotMakeUpForAHeartbeatsLoss) {
   EXPECT_LE(lab.sum(Segment::wan, 1000, 3, 4).counts.delivered, 90);
 }
 
-TEST(Rivals, AWayThatNoNeighbourTookIsAsOddAsADelay) {
+TEST(Wildcards, AWayThatNoNeighbourTookIsAsOddAsADelay) {
   Lab lab({"ah", "ah2", "bh", "bh2"});
   for (uint64_t n = 0; n < 600; ++n) {
     lab.cross(n * 10ms, 232ms, {10 + n, 9});
@@ -293,7 +293,7 @@ TEST(Rivals, AWayThatNoNeighbourTookIsAsOddAsADelay) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
 }
 
-TEST(Rivals, OneOfTwoSlowTwinsIsNotTimedAsTheOther) {
+TEST(Wildcards, OneOfTwoSlowTwinsIsNotTimedAsTheOther) {
   Lab lab;
   lab.add_background();
   lab.cross(3413ms, 64ms, {1});
@@ -301,7 +301,7 @@ TEST(Rivals, OneOfTwoSlowTwinsIsNotTimedAsTheOther) {
   EXPECT_THAT(lab.flow().delays_us, Each(Ge(63'999)));
 }
 
-TEST(Rivals, ASlowBeatIsNotLostForLandingWhenAnOverdueOneWasDue) {
+TEST(Wildcards, ASlowBeatIsNotLostForLandingWhenAnOverdueOneWasDue) {
   Lab lab;
   lab.add_background();
   lab.cross(2600ms, 2320ms, {2, 77});
@@ -310,7 +310,7 @@ TEST(Rivals, ASlowBeatIsNotLostForLandingWhenAnOverdueOneWasDue) {
   EXPECT_EQ(lab.sum(Segment::wan, 1000, 3, 4).counts.lost, 0);
 }
 
-TEST(Rivals, ARunOnAFasterCarrierIsNotTimedOnePacketOff) {
+TEST(Wildcards, ARunOnAFasterCarrierIsNotTimedOnePacketOff) {
   Lab lab;
   for (uint64_t n = 0; n < 800; ++n) lab.cross(n * 10ms + 3ms, 8550us + n % 11 * 20us, {10 + n, 9});
   lab.cross(3500ms, 6200us, {1});
@@ -319,7 +319,7 @@ TEST(Rivals, ARunOnAFasterCarrierIsNotTimedOnePacketOff) {
   EXPECT_THAT(lab.flow().delays_us, Each(Le(7'201)));
 }
 
-TEST(Rivals, OneVeryLatePacketDoesNotRuleOutOthersJustPastTheWait) {
+TEST(Wildcards, OneVeryLatePacketDoesNotRuleOutOthersJustPastTheWait) {
   Lab lab;
   for (uint64_t n = 0; n < 400; ++n) lab.cross(n * 20ms, 7ms + n % 29 * 64ms, {10 + n, 9});
   lab.cross(2500ms, 2400ms, {2, 77});
@@ -328,14 +328,14 @@ TEST(Rivals, OneVeryLatePacketDoesNotRuleOutOthersJustPastTheWait) {
   EXPECT_LE(lab.flow().counts.delivered, 1);
 }
 
-TEST(Rivals, AnOverduePacketThatItsTwinOvertookIsNotDelivered) {
+TEST(Wildcards, AnOverduePacketThatItsTwinOvertookIsNotDelivered) {
   Lab lab;
   lab.cross(1300ms, 2340ms, {1});
   lab.cross(2900ms, 40ms, {1});
   EXPECT_EQ(lab.sum(Segment::wan, 1000, 1, 2).counts, (Counts{.unknown = 1}));
 }
 
-TEST(Rivals, NorIsOneAmongPacketsWhoseDelaysVaryWidely) {
+TEST(Wildcards, NorIsOneAmongPacketsWhoseDelaysVaryWidely) {
   Lab lab;
   for (uint64_t n = 0; n < 800; ++n) lab.cross(n * 10ms, 23ms + n * 7 % 30 * 20ms, {10 + n, 9});
   lab.cross(1180ms, 2085ms, {1});
@@ -343,7 +343,7 @@ TEST(Rivals, NorIsOneAmongPacketsWhoseDelaysVaryWidely) {
   EXPECT_EQ(lab.sum(Segment::wan, 1000, 1, 2).counts.delivered, 0);
 }
 
-TEST(Rivals, ASlowBeatThatLandsInAnOutageIsNeitherLostNorAnotherBeat) {
+TEST(Wildcards, ASlowBeatThatLandsInAnOutageIsNeitherLostNorAnotherBeat) {
   Lab lab;
   for (uint64_t n = 0; n < 370; ++n) lab.cross(n * 10ms + 3ms, 20ms + n % 11 * 100us, {10 + n, 9});
   for (int beat = 0; beat < 800; ++beat) {
@@ -355,7 +355,7 @@ TEST(Rivals, ASlowBeatThatLandsInAnOutageIsNeitherLostNorAnotherBeat) {
   EXPECT_EQ(lab.sum(Segment::wan, 1000, 5, 8).counts, (Counts{.lost = 300}));
 }
 
-TEST(Rivals, ARunThatIsSprayedOverTwoCarriersHasNoRhythm) {
+TEST(Wildcards, ARunThatIsSprayedOverTwoCarriersHasNoRhythm) {
   Lab lab({"ae", "ah", "ah2", "bh", "bh2"});
   for (const Nanos sent : {3102ms, 3104ms, 3106ms}) lab.see("ae", sent - 50us, {1});
   lab.see("ah2", 3102ms, {1});
@@ -370,7 +370,7 @@ TEST(Rivals, ARunThatIsSprayedOverTwoCarriersHasNoRhythm) {
   EXPECT_LE(entries.at(1).path.counts.delivered, 1);
 }
 
-TEST(Rivals, TwinsThatPassedABlindEdgeDoNotDiscreditItsClock) {
+TEST(Wildcards, TwinsThatPassedABlindEdgeDoNotDiscreditItsClock) {
   Lab lab({"ae", "ah", "bh"});
   lab.blind("ae", 1s, 2900ms);
   for (uint64_t n = 0; n < 8; ++n) {
@@ -386,7 +386,7 @@ TEST(Rivals, TwinsThatPassedABlindEdgeDoNotDiscreditItsClock) {
   EXPECT_LE(entry.circumstances.at(entry.path.circumstances).delay_error.value_or(1s), 60us);
 }
 
-TEST(Rivals, AHeartbeatOnACarrierThatNoNeighbourTookIsNotTimedOneBeatOff) {
+TEST(Wildcards, AHeartbeatOnACarrierThatNoNeighbourTookIsNotTimedOneBeatOff) {
   for (const std::string carrier : {"", "2"}) {
     Lab lab({"ae", "ah", "ah2", "bh", "bh2", "be"});
     const auto cross = [&](Nanos sent, Nanos delay, const std::string& way, const Bytes& bytes) {
@@ -407,7 +407,7 @@ TEST(Rivals, AHeartbeatOnACarrierThatNoNeighbourTookIsNotTimedOneBeatOff) {
   }
 }
 
-TEST(Rivals, NorIsOneThatFailsOverToItsNeighboursCarrierLater) {
+TEST(Wildcards, NorIsOneThatFailsOverToItsNeighboursCarrierLater) {
   Lab lab({"ah", "ah2", "bh", "bh2"});
   for (uint64_t n = 0; n < 800; ++n) lab.cross(n * 10ms + 3ms, 227ms + n % 11 * 200us, {10 + n, 9});
   for (int beat = 0; beat < 800; ++beat) {
@@ -418,7 +418,7 @@ TEST(Rivals, NorIsOneThatFailsOverToItsNeighboursCarrierLater) {
   EXPECT_THAT(lab.sum(Segment::wan, 1000, 3, 4).delays_us, Each(Ge(297'999)));
 }
 
-TEST(Rivals, TheCopyOfATwinDoesNotDeliverTheLostOneBeforeIt) {
+TEST(Wildcards, TheCopyOfATwinDoesNotDeliverTheLostOneBeforeIt) {
   Lab lab;
   for (uint64_t n = 0; n < 6; ++n) lab.cross(3s + n * 100ms, 20ms + n * 100us, {10 + n, 9});
   lab.see("ah", 3824ms, {1});
@@ -427,7 +427,7 @@ TEST(Rivals, TheCopyOfATwinDoesNotDeliverTheLostOneBeforeIt) {
   EXPECT_LE(lab.flow().counts.delivered, 1);
 }
 
-TEST(Rivals, NorDoesACopyThatBothTapsSaw) {
+TEST(Wildcards, NorDoesACopyThatBothTapsSaw) {
   Lab lab({"ae", "ah", "bh"});
   lab.see("ah", 3886ms, {1});
   lab.cross(3919ms, 1ms, {1});
@@ -435,7 +435,7 @@ TEST(Rivals, NorDoesACopyThatBothTapsSaw) {
   EXPECT_LE(lab.flow().counts.delivered, 1);
 }
 
-TEST(Rivals, ATwinIsNotTimedByAnOverdueOneThatLandsFirst) {
+TEST(Wildcards, ATwinIsNotTimedByAnOverdueOneThatLandsFirst) {
   Lab lab;
   for (uint64_t n = 0; n < 800; ++n) lab.cross(n * 10ms, 64ms + n * 7 % 30 * 10ms, {10 + n, 9});
   lab.cross(3282ms, 2076ms, {1});
@@ -443,7 +443,7 @@ TEST(Rivals, ATwinIsNotTimedByAnOverdueOneThatLandsFirst) {
   EXPECT_THAT(lab.flow().delays_us, Each(Ge(331'999)));
 }
 
-TEST(Rivals, ATwinThatADrainingQueueSpedUpIsNotTakenForTheLostOne) {
+TEST(Wildcards, ATwinThatADrainingQueueSpedUpIsNotTakenForTheLostOne) {
   Lab lab;
   const auto delay_at = [](Nanos sent) { return std::max<Nanos>(550ms - abs(sent - 3470ms) * 3 / 10, 250ms); };
   for (uint64_t n = 0; n < 80; ++n) {
@@ -455,7 +455,7 @@ TEST(Rivals, ATwinThatADrainingQueueSpedUpIsNotTakenForTheLostOne) {
   EXPECT_EQ(lab.sum(Segment::wan, 1000, 3, 4).counts.delivered, 0);
 }
 
-TEST(Rivals, APacketIsNotLostWhileItsImageAtAnotherProbeArrives) {
+TEST(Wildcards, APacketIsNotLostWhileItsImageAtAnotherProbeArrives) {
   Lab lab({"ah", "ah2", "bh"});
   for (uint64_t n = 0; n < 800; ++n) {
     lab.see("ah2", n * 10ms, {10 + n, 9});
@@ -469,7 +469,7 @@ TEST(Rivals, APacketIsNotLostWhileItsImageAtAnotherProbeArrives) {
   EXPECT_EQ(lab.flow().counts.lost, 0);
 }
 
-TEST(Rivals, TwinsThatPassedABlindTapDoNotAgreeOnANegativeDelay) {
+TEST(Wildcards, TwinsThatPassedABlindTapDoNotAgreeOnANegativeDelay) {
   Lab lab;
   lab.blind("ah", 0s, 3400ms);
   for (uint64_t n = 0; n < 6; ++n) lab.cross(3500ms + n * 80ms, -600ms - n * 50ms, {10 + n, 9});

@@ -1,6 +1,7 @@
-#include "match/fate/twins/strays.h"
+#include "match/fate/twins/network_habits.h"
 
 #include "match/fate/neighbours.h"
+#include "match/fate/twins/habits.h"
 
 namespace sojourn::match {
 namespace {
@@ -24,7 +25,7 @@ Time gap_of_a_surplus(std::span<const Sighting> seen, size_t packets) {
 
 size_t packets_among(const Window& window, std::span<const Sighting> sent) {
   const auto packets_in = [&](const Sighting& sighting) -> size_t {
-    return sighting.copies == 1 && doubles_other_lanes(window, sighting.node) ? 1 : 1 + sighting.copies;
+    return sighting.copies > 0 && doubles_other_lanes(window, sighting.node) ? 1 : 1 + sighting.copies;
   };
   if (lone_sighting(sent, in_micros(batch::fold_window) + window.slack) != nullptr) return packets_in(sent[0]);
   size_t packets = 0;
@@ -34,7 +35,7 @@ size_t packets_among(const Window& window, std::span<const Sighting> sent) {
 
 }  // namespace
 
-Time longest_echo(const Window& window, Stage from, Stage to, const PairingRules& rules) {
+Time longest_echo(const Window& window, Stage from, Stage to, DelayRange possible, bool blind) {
   const SlotRange sent_in = slots_to_sample(window, *window.route.track, from, enough_for_echoes);
   Time longest = 0;
   window.route.track->groups().for_each_irregular(sent_in, any_scatter, [&](const Group& group) {
@@ -42,17 +43,17 @@ Time longest_echo(const Window& window, Stage from, Stage to, const PairingRules
     const auto sent = group.within(from, window.slots);
     const auto seen = group.within(to, window.slots);
     if (sent.empty() || seen.size() < 2 || !sent_in.contains(sent[0].slot) ||
-        seen[0].at() < sent[0].at() + rules.delays.least || !same_bytes(seen.front(), seen.back()))
+        seen[0].at() < sent[0].at() + possible.least || !same_bytes(seen.front(), seen.back()))
       return;
     // A stream that passed a blind tap has a surplus for that reason.
-    if (!rules.blind->empty() && std::abs(sent.back().at() - sent.front().at()) > copy_spacing) return;
+    if (blind && std::abs(sent.back().at() - sent.front().at()) > copy_spacing) return;
     longest = std::max(longest, gap_of_a_surplus(seen, packets_among(window, sent)));
   });
   // A few examples rarely include the longest.
   return longest > 0 ? std::max(2 * longest, side_by_side) : 0;
 }
 
-std::optional<DelayRange> overdue_delays(const Window& window, Stage from, Stage to, const PairingRules& rules) {
+std::optional<DelayRange> overdue_delays(const Window& window, Stage from, Stage to, DelayRange possible) {
   const SlotRange seen_in{window.own_slots.begin, window.slots.end};
   const Scatter timely{window.loss_wait / slot_time - 1, any_scatter.reversal};
   const Time spread = copy_spacing + window.slack;
@@ -61,12 +62,12 @@ std::optional<DelayRange> overdue_delays(const Window& window, Stage from, Stage
     const Sighting* arrival = lone_sighting(group.within(to, window.slots), spread);
     if (arrival == nullptr || !seen_in.contains(arrival->slot)) return;
     const Sighting* sent = lone_sighting(group.within(from, window.slots), spread);
-    if (sent != nullptr && same_bytes(*sent, *arrival) && arrival->at() - sent->at() > rules.possible.most)
+    if (sent != nullptr && same_bytes(*sent, *arrival) && arrival->at() - sent->at() > possible.most)
       overdue.include(arrival->at() - sent->at());
   });
   if (overdue.packets == 0) return std::nullopt;
   const Time margin = overdue.width() + copy_spacing;
-  return DelayRange{std::max(overdue.range.least - margin, rules.possible.most + 1), overdue.range.most + margin};
+  return DelayRange{std::max(overdue.range.least - margin, possible.most + 1), overdue.range.most + margin};
 }
 
 }  // namespace sojourn::match

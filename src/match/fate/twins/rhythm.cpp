@@ -1,0 +1,70 @@
+#include "match/fate/twins/rhythm.h"
+
+namespace sojourn::match {
+namespace {
+
+/// Candidate delays times arrivals. It bounds the work, and allows about 150 packets a second.
+constexpr size_t most_steps = 1 << 18;
+/// An uneven rhythm fits one delay far better than the others.
+constexpr Time worse_fit = 4;
+constexpr Time stamp_noise = 50;
+
+/// The delays of the arrivals, if each has a sender within `room` of `delay`. Sets `skips` if several senders in a row
+/// then have no arrival.
+std::optional<Spread> fit(std::span<const Passage> senders, std::span<const Passage> arrivals,
+                          const PairingRules& rules, Time delay, Time room, bool& skips) {
+  Spread delays;
+  bool skipped = false;
+  auto next = senders.begin();
+  for (const Passage& arrival : arrivals) {
+    // Every delay is tried on the same arrivals, or an outlier would count against the true one alone.
+    if (arrival.at - rules.timely - room < rules.senders_known_from ||
+        arrival.at - rules.possible.least + room >= rules.senders_known_until)
+      continue;
+    const auto from = next;
+    while (next != senders.end() && next->at < arrival.at - delay - room) ++next;
+    const bool fits = next != senders.end() && next->at <= arrival.at - delay + room;
+    if (!fits && !arrival.contested) return std::nullopt;
+    if (!fits) continue;
+    skipped |= delays.packets > 0 && next - from > 1;
+    if (!arrival.contested) delays.include(arrival.at - next->at);
+    ++next;
+  }
+  if (delays.packets < 2 || delays.width() > room || delays.range.most > rules.timely) return std::nullopt;
+  skips |= skipped;
+  return delays;
+}
+
+}  // namespace
+
+std::vector<Spread> steady_delays(std::span<const Passage> senders, std::span<const Passage> arrivals,
+                                  const PairingRules& rules) {
+  const auto anchor = std::ranges::find_if(arrivals, [&](const Passage& arrival) {
+    return arrival.at >= time_of(rules.judged.begin) && !arrival.contested;
+  });
+  const auto after = std::ranges::lower_bound(senders, time_of(rules.judged.end), {}, &Passage::at);
+  // Carriers differ in delay, and a few packets that took several can keep a beat by chance.
+  const bool one_way = senders.size() >= fewest_in_a_rhythm || (seeing_all(senders) != 0 && seeing_all(arrivals) != 0);
+  if (senders.size() < fewest_in_a_stream || !one_way || anchor == arrivals.end() || after == senders.begin() ||
+      after[-1].at + rules.possible.most >= rules.senders_known_until ||
+      std::ranges::any_of(senders, &Passage::unclear) || std::ranges::any_of(arrivals, &Passage::unclear))
+    return {};
+  const std::span candidates(std::ranges::lower_bound(senders, anchor->at - rules.timely, {}, &Passage::at),
+                             std::ranges::upper_bound(senders, anchor->at - rules.possible.least, {}, &Passage::at));
+  if (candidates.size() * arrivals.size() > most_steps) return {};
+  const Time room = std::min(copy_spacing, shortest_gap(senders) / 2);
+  std::vector<Spread> found;
+  bool skips = false;
+  for (const Passage& sender : candidates) {
+    if (const auto delays = fit(senders, arrivals, rules, anchor->at - sender.at, room, skips))
+      found.push_back(*delays);
+  }
+  // A change to a slower route looks like a burst of loss, and a burst that ends on a faster one like a shorter burst.
+  if (found.empty() || skips) return {};
+  const Spread best = std::ranges::min(found, {}, &Spread::width);
+  if (best.packets >= fewest_in_a_rhythm)
+    std::erase_if(found, [&](const Spread& delays) { return delays.width() > worse_fit * best.width() + stamp_noise; });
+  return found;
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,187 @@
+#include "match/fate/twins/wildcards.h"
+
+#include "match/fate/strangers.h"
+
+namespace sojourn::match {
+namespace {
+
+constexpr size_t most_retransmissions = 6;
+constexpr size_t most_between_strays = 8;
+
+/// A slot with no batch can have any of these reasons, by the order of events, so they must all count alike.
+bool is_absence(Reason reason) {
+  using enum Reason;
+  return reason == not_capturing || reason == spool_lost || reason == retired || reason == never_reported ||
+         reason == clock_step;
+}
+
+/// Whether frames surely went unrecorded.
+bool drops_frames(const Blindness& span) { return !is_absence(span.reason) && span.reason != Reason::tap_silent; }
+
+std::optional<Doubt> doubt_of(const Blindness* span) {
+  return span != nullptr ? std::optional(Doubt{span->reason, span->nodes}) : std::nullopt;
+}
+
+/// How many of the senders would have arrived at `arrived` with one of these delays.
+ptrdiff_t senders_at(std::span<const Passage> senders, Time arrived, DelayRange delays) {
+  return std::ranges::upper_bound(senders, arrived - delays.least, {}, &Passage::at) -
+         std::ranges::lower_bound(senders, arrived - delays.most, {}, &Passage::at);
+}
+
+/// An arrival is odd if no sender is left for it at a usual delay. Returns whether one is grossly so.
+bool mark_the_odd(std::span<const Passage> senders, std::span<Passage> arrivals, const Custom& custom) {
+  const DelayRange hull = custom.hull();
+  bool gross = false;
+  auto next = senders.begin();
+  for (Passage& arrival : arrivals) {
+    const auto fits = [&](DelayRange delays) { return senders_at(senders, arrival.at, delays) > 0; };
+    while (next != senders.end() && next->at < arrival.at - hull.most) ++next;
+    arrival.odd =
+        next == senders.end() || next->at > arrival.at - hull.least || std::ranges::none_of(custom.ranges(), fits);
+    if (!arrival.odd) ++next;
+    gross |= arrival.odd && std::ranges::none_of(custom.ranges(), [&](DelayRange delays) {
+               return fits({delays.least - gross_oddness, delays.most + gross_oddness});
+             });
+  }
+  return gross;
+}
+
+/// Where a stream strays from the usual delays, or is cut off, an arrival that fits them may do so by chance.
+void contest_chance_fits(std::span<const Passage> senders, std::span<Passage> arrivals, DelayRange usual, Time end) {
+  const auto unanswered = [&](Time after, Time before) {
+    return senders_at(senders, 0, {usual.most - before + 1, usual.least - after - 1});
+  };
+  std::optional<size_t> last_odd;
+  bool skips = false;
+  for (size_t index = 0; index < arrivals.size(); ++index) {
+    const Time at = arrivals[index].at;
+    const ptrdiff_t before = unanswered(index > 0 ? arrivals[index - 1].at : senders.front().at, at);
+    const ptrdiff_t after = unanswered(at, index + 1 < arrivals.size() ? arrivals[index + 1].at : end);
+    arrivals[index].contested |= std::cmp_greater_equal(std::min(before, after), fewest_in_a_rhythm);
+    skips |= before > 0 || after > 0;
+  }
+  for (size_t index = 0; index < arrivals.size() && skips; ++index) {
+    if (!arrivals[index].odd) continue;
+    if (last_odd && index - *last_odd <= most_between_strays) {
+      for (Passage& arrival : arrivals.first(index).subspan(*last_odd + 1)) arrival.contested = true;
+    }
+    last_odd = index;
+  }
+}
+
+/// A few retransmissions, each later than the last, are no stream.
+bool back_off(std::span<const Passage> senders) {
+  if (senders.size() > most_retransmissions) return false;
+  Spread gaps;
+  for (size_t index = 1; index < senders.size(); ++index) gaps.include(senders[index].at - senders[index - 1].at);
+  return gaps.packets > 0 && 2 * gaps.range.most > 3 * gaps.range.least;
+}
+
+}  // namespace
+
+Wildcards::Wildcards(Window& window, Stage from, Stage to)
+    : window_(window), from_(from), to_(to), blind_(window.blindness_to_twins(from)) {}
+
+std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage> senders, std::span<Passage> arrivals,
+                                     const PairingRules& rules, const Customs& customs) {
+  const Custom& custom = customs.own;
+  const Custom& by_any_way = customs.by_any_way;
+  const bool gross = custom.empty()
+                         ? !arrivals.empty() && arrivals[0].at + window_.slack + gross_oddness < senders[0].at
+                         : mark_the_odd(senders, arrivals, custom);
+  const bool is_endless = rules.senders_known_from != INT64_MIN;
+  const bool has_spare = std::ranges::count(arrivals, false, &Passage::unclear) > std::ssize(senders);
+  std::optional<Doubt> doubt;
+  if (!is_endless && (gross || has_spare)) {
+    // That a packet which seems alone has a twin, and one far past the loss wait at that, is one surprise too many.
+    const bool seems_alone = senders.size() == 1 && arrivals.size() == 1;
+    doubt = out_of_sight(
+        group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
+  }
+  const bool unseen = is_endless || doubt;
+  // A long stream that is odd throughout has taken another carrier.
+  const bool odd_means_unseen = unseen && senders.size() < fewest_in_a_rhythm;
+  const bool is_stream = std::max(senders.size(), arrivals.size()) >= fewest_in_a_stream;
+  const bool goes_on = is_stream && (!custom.empty() || !back_off(senders));
+  const NodeSet ways = nodes_of(senders);
+  // A wildcard may have taken any carrier.
+  DelayRange likely{-window_.slack, window_.loss_wait};
+  if (!custom.empty()) likely = custom.hull();
+  if (!custom.empty() && !by_any_way.empty())
+    likely = {std::min(likely.least, by_any_way.hull().least), std::max(likely.most, by_any_way.hull().most)};
+
+  for (Passage& arrival : arrivals) {
+    const auto explains = [&](const Blindness& span) {
+      const bool on_its_way = (span.nodes & ways) != 0;
+      if (goes_on && on_its_way) return true;
+      if (custom.empty()) return let_packets_pass(span);
+      if (arrival.odd || customs.is_an_odd_way) return closest_twins() != INT64_MAX || let_packets_pass(span);
+      return on_its_way && closest_twins() <= custom.hull().most - custom.hull().least && let_packets_pass(span);
+    };
+    const Blindness* span = blind_.find(arrival.at - likely.most, arrival.at - likely.least, explains);
+    const ptrdiff_t left = senders_at(senders, arrival.at, {rules.possible.least, INT32_MAX});
+    if (span != nullptr && (left > 0 || arrivals.size() == 1)) doubt = doubt_of(span);
+    // With no neighbours to go by, only a delay that is nearer the loss wait than zero is odd, or one below zero.
+    const bool is_odd = custom.empty()
+                            ? senders_at(senders, arrival.at, {-window_.slack - gross_oddness, rules.timely / 2}) == 0
+                            : arrival.odd;
+    const bool has_rival = senders.front().at < arrival.at - rules.timely || (arrivals.size() == 1 && left > 1);
+    const bool may_be_overdue =
+        overdue && senders.size() > 1 &&
+        (arrival.at - overdue->most < rules.senders_known_from || senders_at(senders, arrival.at, *overdue) > 0);
+    arrival.contested =
+        span != nullptr || may_be_overdue || (is_odd && (odd_means_unseen || (has_rival && senders.size() > 1)));
+    arrival.shaded =
+        unseen || arrival.contested ||
+        blind_.find(arrival.at - 2 * std::abs(likely.most) - copy_spacing, arrival.at + window_.slack) != nullptr;
+  }
+  if (is_stream && !custom.empty()) contest_chance_fits(senders, arrivals, custom.hull(), window_.end());
+  return doubt;
+}
+
+Time Wildcards::closest_twins() {
+  if (closest_twins_) return *closest_twins_;
+  Time closest = INT64_MAX;
+  window_.route.track->groups().for_each_irregular(window_.slots, any_scatter, [&](const Group& group) {
+    const auto sent = group.within(from_, window_.slots);
+    for (size_t index = 1; index < sent.size(); ++index) {
+      const Time apart = std::abs(sent[index].at() - sent[index - 1].at());
+      // Closer ones are a tap's copies, split by a slot's edge.
+      if (sent[index].node == sent[index - 1].node && apart > in_micros(batch::fold_window))
+        closest = std::min(closest, apart);
+    }
+  });
+  return closest_twins_.emplace(closest);
+}
+
+/// A capture often ends, or falls silent, just because the traffic does. Only strangers show otherwise.
+bool Wildcards::let_packets_pass(const Blindness& span) {
+  const auto lasts_to = [&](Time edge) {
+    const auto alike = [&](const Blindness& other) { return other.nodes == span.nodes && !drops_frames(other); };
+    // One absence may be told in several spans, each with its own reason.
+    for (const Blindness* part = &span; part != nullptr;) {
+      if (part->touches(edge, edge)) return true;
+      const Time next = edge < part->begin ? part->begin - 1 : part->end;
+      part = blind_.find(next, next, alike);
+    }
+    return false;
+  };
+  if (drops_frames(span) || (is_absence(span.reason) && !lasts_to(window_.begin()) && !lasts_to(window_.end() - 1)))
+    return true;
+  if (!has_strangers_) {
+    const Stretch stretch = forward_stretch(window_, from_, to_);
+    has_strangers_ = !Strangers(window_, stretch, window_.witness_slots(), window_.slack).confirmed().empty();
+  }
+  return *has_strangers_;
+}
+
+/// Whether the group's bytes left before the window, or the first stage has dropped frames `since` then.
+std::optional<Doubt> Wildcards::out_of_sight(const Group& group, Time since) {
+  if (!window_.require_deep(*window_.route.track, from_)) return std::nullopt;
+  const auto earlier = group.within(from_, {window_.deep_slots().begin, window_.slots.begin});
+  if (!earlier.empty()) return Doubt{Reason::identical_packets, only(earlier.back().node)};
+  if (!deep_blind_) deep_blind_.emplace(window_.blindness(from_, window_.deep_slots()));
+  return doubt_of(deep_blind_->find(since, window_.end(), drops_frames));
+}
+
+}  // namespace sojourn::match
