@@ -67,6 +67,36 @@ struct Hop {
 
 bool is_edge(const Timeline* timeline) { return timeline->probe().position == config::Position::edge; }
 
+/// Whether a hand-off's inbound samples show this digest, or are too full to, around a slot.
+bool may_have_passed(const Timeline& handoff, uint64_t digest, Slot around) {
+  for (Slot slot = around - 1; slot <= around + 1; ++slot) {
+    const batch::Header* header = handoff.header(slot);
+    size_t smaller = 0;
+    for (size_t index = 0; header != nullptr && index < header->hop_samples.size(); ++index) {
+      const batch::HopSample& sample = header->hop_samples[index];
+      if (sample.direction == batch::Direction::outbound) continue;
+      if (sample.digest == digest) return true;
+      smaller += sample.digest < digest ? 1 : 0;
+    }
+    if (slot == around && smaller >= batch::most_hop_samples / 2) return true;
+  }
+  return false;
+}
+
+/// Whether two hand-offs have an inbound sample in common.
+bool has_inbound_copies(Site site) {
+  std::vector<std::pair<uint64_t, const Timeline*>> seen;
+  for (const Timeline* timeline : site) {
+    if (is_edge(timeline)) continue;
+    for_each_hop_sample(*timeline, batch::most_hop_samples, [&](Slot, const batch::HopSample& sample) {
+      if (sample.direction == batch::Direction::inbound) seen.emplace_back(sample.digest, timeline);
+    });
+  }
+  std::ranges::sort(seen);
+  const auto shared = [](const auto& a, const auto& b) { return a.first == b.first && a.second != b.second; };
+  return std::ranges::adjacent_find(seen, shared) != seen.end();
+}
+
 std::vector<Crossing> join(Site site, size_t depth) {
   size_t most = 0;
   for (const Timeline* timeline : site) {
@@ -100,6 +130,7 @@ std::vector<Crossing> join(Site site, size_t depth) {
       });
     }
   }
+  const bool has_copies = depth > 1 && has_inbound_copies(site);
   std::vector<Crossing> joined;
   joined.reserve(hops.size());
   for (const Hop& hop : std::span(hops).subspan(1)) {
@@ -107,6 +138,12 @@ std::vector<Crossing> join(Site site, size_t depth) {
     const auto& [edge, handoff, at_edge, at_handoff] = hop.crossing;
     const bool outbound = hop.direction == batch::Direction::outbound;
     const Crossing crossing = outbound ? hop.crossing : Crossing{handoff, edge, at_handoff, at_edge};
+    // Where packets come over two carriers, the edge may have the other one's copy.
+    const auto may_have_brought_it = [&](const Timeline* other) {
+      return !is_edge(other) && other != site[hop.crossing.to] &&
+             may_have_passed(*other, hop.digest, hop.crossing.sent.slot);
+    };
+    if (has_copies && !outbound && std::ranges::any_of(site, may_have_brought_it)) continue;
     if (!arrived_unseen(site, crossing)) joined.push_back(crossing);
   }
   return joined;
