@@ -7,9 +7,9 @@ probe (no loss), and a capture behind a NAT whose clock was 4 s off (2,129 wrong
 
 | Option | Outcome |
 |---|---|
-| Notice the setback while matching, and start again | Costs nothing, but rows for the hole have been printed by then. A long file could only be refused. |
 | Sort all frames in a temporary file | Needs as much disk again, and would hide a clock that was set back |
-| Read the stamps first, cut the file into pieces, and merge them | Chosen. On 56 MB of captures the extra reading is within the noise: 0.19 s of user time before and after. |
+| Read every file's stamps first, cut it into pieces, and merge them | Always right. It seemed free on 56 MB at 1 in 16, but at a low sampling rate it took 51 to 65 ns a frame. |
+| The same for several files. For a lone one, only once its stamps run back, and then start again | Chosen. If rows have been printed by then, it refuses. |
 
 A setback alone does not give the pieces, since files 1, 3, 2 have their first joint in a forward leap. So any long pause in which another piece starts is a joint too.
 A clock that was set back covers some time twice, or leaves a long hole, and such a file stays whole for the alignment to follow.

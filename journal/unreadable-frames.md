@@ -18,7 +18,7 @@ addresses make a chance hit all but impossible, so the same search serves for LL
 see through encryption. So a unicast frame of an unknown type, with room for an encrypted packet, blinds the tap even with no header
 in sight. The list of control protocols matters only for those.
 
-Unknown tunnels hide among off-lane packets, which the sampler skips in a few instructions. Searching at most 32 a millisecond bounds
+Unknown tunnels hide among off-lane packets, which the sampler skips in a few instructions. Searching at most 40 in 10 ms bounds
 the cost and sees thin traffic whole. sFlow quotes its first IP header 114 bytes into the datagram, so that search stops at 96.
 
 ## Slices

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "analyze/pieces.h"
+#include "probe/seal/capture_clock.h"
 
 namespace sojourn::analyze {
 namespace {
@@ -137,7 +138,55 @@ class MergedSource final : public packet::CaptureSource {
   Nanos stamp_unit_{};
 };
 
+/// Passes a source's blocks on, and calls `on_setback` before the first in which its stamps run back far.
+class WatchedSource final : public packet::CaptureSource {
+ public:
+  WatchedSource(std::unique_ptr<packet::CaptureSource> source, std::function<Result<>()> on_setback)
+      : source_(std::move(source)), on_setback_(std::move(on_setback)) {}
+
+  Result<packet::CaptureBlock> read(Nanos patience) override {
+    auto block = source_->read(patience);
+    if (!block || !on_setback_) return block;
+    Nanos previous = last_;
+    Nanos furthest{};
+    for (const packet::Frame& frame : block->frames) {
+      if (frame.stamp < previous) [[unlikely]]
+        furthest = std::max(furthest, probe::tamed(previous) - probe::tamed(frame.stamp));
+      previous = frame.stamp;
+    }
+    last_ = previous;
+    if (furthest > least_setback) SOJOURN_TRY(std::exchange(on_setback_, {})());
+    return block;
+  }
+
+  [[nodiscard]] packet::CaptureKind kind() const override { return source_->kind(); }
+
+ private:
+  std::unique_ptr<packet::CaptureSource> source_;
+  std::function<Result<>()> on_setback_;
+  Nanos last_ = Nanos::min();
+};
+
 }  // namespace
+
+Capture presumed_in_order(const Capture& file, bool clock_is_declared, std::atomic<bool>& is_out_of_order) {
+  const auto on_setback = [file, clock_is_declared, &is_out_of_order]() -> Result<> {
+    const auto pieces = pieces_of(file, clock_is_declared);
+    SOJOURN_TRY(pieces);
+    if (pieces->size() <= 1) return {};
+    is_out_of_order = true;
+    return fail(
+        "{}: it was joined from {} pieces that are out of order, so the rows so far may be wrong; give each file with "
+        "its own --capture, or sort this one with reordercap",
+        file.label, pieces->size());
+  };
+  const auto open = [file, on_setback]() -> Result<std::unique_ptr<packet::CaptureSource>> {
+    auto source = file.open();
+    SOJOURN_TRY(source);
+    return std::make_unique<WatchedSource>(std::move(*source), on_setback);
+  };
+  return {file.probe, file.label, open};
+}
 
 Result<Capture> in_order(std::span<const Capture> files, bool clock_is_declared) {
   std::vector<Part> parts;

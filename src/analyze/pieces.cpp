@@ -12,9 +12,7 @@ namespace {
 constexpr size_t most_pieces = 1024;
 /// Fewer may be wrong stamps, or thin traffic on both sides of a step that happens to interleave.
 constexpr uint64_t fewest_frames = 8;
-/// The sealer sorts frames that are no later than this, in any file.
-constexpr Nanos least_setback = most_wander;
-/// And none that is later than this.
+/// The sealer sorts no frame that is later than this.
 constexpr Nanos hopeless_setback = 30s;
 
 /// From the frame before `frame` to that one.

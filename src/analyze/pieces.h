@@ -5,6 +5,9 @@
 
 namespace sojourn::analyze {
 
+/// The sealer sorts frames that are no later than this, in any file.
+inline constexpr Nanos least_setback = 400ms;
+
 /// Consecutive frames of one file.
 struct Piece {
   uint64_t first_frame = 0;

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 #include <future>
+#include <set>
 
 #include "analyze/capture_file.h"
 #include "analyze/file_order.h"
@@ -70,8 +71,9 @@ Result<Input> input_from_config(const Options& options) {
   return input;
 }
 
-/// Makes one capture of each probe's files.
-Result<Input> with_files_in_order(const Input& input) {
+/// Makes one capture of each probe's files. Lone files are presumed to be in order, until `is_out_of_order` says that
+/// one is not.
+Result<Input> with_files_in_order(const Input& input, std::atomic<bool>& is_out_of_order) {
   std::vector<std::future<Result<analyze::Capture>>> orderings;
   for (const analyze::Capture& first : input.captures) {
     if (&first != &*std::ranges::find(input.captures, first.probe, &analyze::Capture::probe)) continue;
@@ -79,7 +81,11 @@ Result<Input> with_files_in_order(const Input& input) {
     std::ranges::copy_if(input.captures, std::back_inserter(files),
                          [&](const analyze::Capture& file) { return file.probe == first.probe; });
     const bool is_declared = input.network->probe(first.probe)->clock.source == config::ClockSource::declared;
-    orderings.push_back(std::async(std::launch::async, analyze::in_order, std::move(files), is_declared));
+    orderings.push_back(
+        std::async(std::launch::async, [files, is_declared, &is_out_of_order]() -> Result<analyze::Capture> {
+          if (files.size() > 1 || is_out_of_order) return analyze::in_order(files, is_declared);
+          return analyze::presumed_in_order(files.front(), is_declared, is_out_of_order);
+        }));
   }
   Input ordered{input.network};
   for (auto& ordering : orderings) {
@@ -101,14 +107,26 @@ auto progress_printer() {
 
 void run(const Options& options) {
   const Input files = or_throw(options.pair.empty() ? input_from_config(options) : input_from_pair(options));
-  const Input input = or_throw(with_files_in_order(files));
   // A fixed secret keeps the same packets on every run.
   const packet::HashSecret secret =
       options.secrets.empty() ? packet::HashSecret{} : or_throw(io::load_hash_secret(options.secrets));
   analyze::Printer printer(stdout, row_choices.at(options.rows), options.format);
-  const auto on_verdict = [&](match::Verdict verdict) { printer.print(std::move(verdict)); };
-  const auto on_warning = [](const std::string& warning) { fmt::print(stderr, "warning: {}\n", warning); };
-  or_throw(analyze::run(input.network, secret, input.captures, {on_verdict, on_warning, progress_printer()}));
+  bool has_rows = false;
+  const auto on_verdict = [&](match::Verdict verdict) {
+    has_rows = true;
+    printer.print(std::move(verdict));
+  };
+  std::set<std::string> warned;
+  const auto on_warning = [&](const std::string& warning) {
+    if (warned.insert(warning).second) fmt::print(stderr, "warning: {}\n", warning);
+  };
+  std::atomic<bool> is_out_of_order = false;
+  const auto attempt = [&] {
+    const Input input = or_throw(with_files_in_order(files, is_out_of_order));
+    return analyze::run(input.network, secret, input.captures, {on_verdict, on_warning, progress_printer()});
+  };
+  const Result<> outcome = attempt();
+  or_throw(is_out_of_order && !has_rows ? attempt() : outcome);
   or_throw(printer.finish());
 }
 

@@ -1,5 +1,7 @@
 #include "packet/blind_spots.h"
 
+#include <bit>
+
 #include "packet/invariant.h"
 #include "packet/ip_header.h"
 
@@ -10,7 +12,7 @@ namespace {
 constexpr uint32_t deepest_in_frame = 256;
 /// Short of where sFlow quotes its first packet.
 constexpr uint32_t deepest_in_tunnel = 96;
-constexpr int searches_a_period = 32;
+constexpr int searches_a_period = 40;
 /// Ethernet's least frame, with no check sequence. No switch forwards a shorter one.
 constexpr size_t least_frame_bytes = 60;
 constexpr size_t most_sessions = 4096;
@@ -49,6 +51,15 @@ bool carries(const IpPacket& outer, auto is_wanted) {
 Obstacle as_obstacle(const IpPacket& tunnel) {
   return tunnel.proto == protocol::udp ? Obstacle{Obstacle::udp_port, false, tunnel.dst_port()}
                                        : Obstacle{Obstacle::ip_protocol, false, tunnel.proto};
+}
+
+uint64_t session_of(const IpPacket& tunnel, const Numbering& numbering) {
+  constexpr uint64_t odd = 0x9e3779b97f4a7c15;
+  uint64_t hash = uint64_t{numbering.key} << 16 | numbering.session;
+  for (size_t at = 0; at < (tunnel.ipv6 ? sizeof(Address) : 4); at += 4)
+    hash =
+        std::rotl(hash * odd, 32) ^ (uint64_t{load<uint32_t>(tunnel.src + at)} << 32 | load<uint32_t>(tunnel.dst + at));
+  return hash;
 }
 
 }  // namespace
@@ -142,9 +153,7 @@ bool BlindSpots::is_sliced(const Frame& frame, Sampled& out) {
 void BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out) {
   const std::optional<Numbering> numbering = numbering_of(tunnel);
   if (!numbering) return;
-  const FlowKey ends = tunnel.flow();
-  const SessionKey key{std::bit_cast<std::array<uint64_t, 4>>(std::array{ends.src, ends.dst}), numbering->key,
-                       numbering->session};
+  const uint64_t key = session_of(tunnel, *numbering);
   if (sessions_.size() == most_sessions && !sessions_.contains(key)) sessions_.clear();
   Session& session = sessions_.try_emplace(key, Session{numbering->number, stamp}).first->second;
   if (!session.is_mirror) {
@@ -163,7 +172,7 @@ void BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
     if (may_warn(mirror_drops, stamp)) {
       out.warnings.push_back(fmt::format(
           "the mirror from {} drops frames, as its GRE sequence numbers show, so missing packets are unknown",
-          format_address(ends.src)));
+          format_address(tunnel.flow().src)));
     }
   }
   session.number = numbering->number;

@@ -3,8 +3,8 @@
 // blind it. This tells the two kinds apart, and words the warnings (docs/frames.md, journal/unreadable-frames.md).
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
-#include <tuple>
 
 #include "packet/layers.h"
 #include "packet/sampler.h"
@@ -30,7 +30,7 @@ class BlindSpots {
   /// Whether a frame that was read as far as `layers.obstacle()` may be a packet on a lane.
   [[nodiscard]] bool may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out);
 
-  /// Any protocol but TCP may be a tunnel that is not known. Only so many packets a millisecond are searched.
+  /// Any protocol but TCP may be a tunnel that is not known. Only so many packets a second are searched.
   [[nodiscard, gnu::always_inline]] bool has_time_to_search(const IpPacket& carrier, Nanos stamp) const {
     return carrier.proto != protocol::tcp && (searches_left_ > 0 || is_due(stamp, searching_since_, search_period));
   }
@@ -44,7 +44,7 @@ class BlindSpots {
   void follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out);
 
  private:
-  static constexpr Nanos search_period = 1ms;
+  static constexpr Nanos search_period = 10ms;
 
   /// One sender's numbered GRE packets.
   struct Session {
@@ -54,7 +54,6 @@ class BlindSpots {
     bool has_outbound = false;
     bool has_inbound = false;
   };
-  using SessionKey = std::tuple<std::array<uint64_t, 4>, uint32_t, uint16_t>;  // Addresses, GRE key, ERSPAN session.
 
   /// A stamp that runs backwards wraps round, and so is due too.
   static bool is_due(Nanos stamp, Nanos since, Nanos period) {
@@ -72,7 +71,7 @@ class BlindSpots {
   int searches_left_ = 0;
   Nanos searching_since_ = Nanos::min();
   size_t last_runt_bytes_ = 0;
-  std::map<SessionKey, Session> sessions_;
+  boost::unordered_flat_map<uint64_t, Session> sessions_;  // By a hash of addresses, GRE key and ERSPAN session.
   std::map<uint32_t, Nanos> warned_at_;
 };
 

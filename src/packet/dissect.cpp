@@ -288,6 +288,8 @@ class Walker {
   /// Takes the reading that leads to a sound IP header, and failing that one that leads anywhere.
   [[gnu::noinline]] Found pseudowire(Rest rest) {
     const bool control_word = rest.held > 0 && rest.at[0] >> 4 == 0;
+    if (control_word && is_plain_frame(rest.after(4))) return ethernet(rest.after(4));
+    if (is_plain_frame(rest)) return ethernet(rest);
     if (control_word && is_frame_of_ip(rest.after(4))) return ethernet(rest.after(4));
     if (is_frame_of_ip(rest)) return ethernet(rest);
     if (looks_like_ip(rest) || (!guessing_ && fills_frame(rest))) return either_ip(rest);
@@ -301,6 +303,13 @@ class Walker {
     // Too little of an IP header is held to judge it.
     const Found found = rest.held < ipv6_header_bytes ? either_ip(rest) : Found::not_ip;
     return found == Found::cut_short || found == Found::ends_early ? found : unknown(Obstacle::labels, 0);
+  }
+
+  /// The usual case, which needs no trial.
+  [[gnu::always_inline]] static bool is_plain_frame(Rest rest) {
+    if (rest.held < ethernet_bytes) return false;
+    const uint16_t type = load_be16(rest.at + ethernet_bytes - 2);
+    return (type == ethertype::ipv4 || type == ethertype::ipv6) && fills_frame(rest.after(ethernet_bytes));
   }
 
   [[nodiscard]] bool is_frame_of_ip(Rest rest) const {

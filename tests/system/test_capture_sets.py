@@ -120,3 +120,12 @@ def test_a_capture_that_nothing_places_is_refused_unless_it_ran_with_the_others(
     run = sojourn("analyze", *world.write(tmp_path), check=False)
     assert run.returncode == (offset != 0)
     assert ("nothing places it in time" if offset else "no shared packet") in run.stderr
+
+
+def test_disorder_that_shows_only_after_rows_were_printed_is_refused(tmp_path):
+    world = traffic(100)
+    world.chatter(T0, T0 + 100 * S, gap=MS // 2)
+    files = ring(world.taps["b-h1"], 10)
+    joined = b"".join(files[:1] + files[2:] + files[1:2])
+    run = sojourn("analyze", *with_files(world, tmp_path, "b-h1", [joined]), check=False)
+    assert run.returncode == 1 and "out of order" in run.stderr
