@@ -1,115 +1,227 @@
-"""The console in headless Chromium, against a running demo. Set SCREENSHOTS to a folder to keep pictures."""
+"""The console in a browser, against running clusters: live traffic, and probes and collectors that fail."""
 
+import contextlib
 import json
 import os
-import shutil
+import re
 import signal
 import subprocess
-from pathlib import Path
+import time
+import urllib.request
 
 import pytest
+from browser import Page, chromium
 from harness import SOJOURN, sojourn, wait_for
 from known_traffic import NETWORK, play
-from selenium import webdriver
-from selenium.common.exceptions import StaleElementReferenceException
-from selenium.webdriver.chrome.service import Service
-from selenium.webdriver.common.by import By
-from selenium.webdriver.support.wait import WebDriverWait
+from selenium.webdriver.common.keys import Keys
 
-CHROMIUM_FLAGS = """--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
-    --disable-component-update --disable-sync --window-size=1500,1100""".split()
+# An edge with a bad clock comes first on every path from south, but is no end of the WAN.
+FAULTS = """
+seconds = 10_000
+sites.count = 3
+traffic = {packets_per_second = 48000, flows = 9000}
+clock = [{probe = "south-e1", max_error_us = 700}, {probe = "south-h2", max_error_us = 900}]
+path = [{src = "north", dst = "ops", carrier = 1, from_s = 1, until_s = 5, loss_share = 0.3}]
+cut = [{probe = "ops-h1", from_s = 8}]
+"""
 
 
-@pytest.fixture
-def collector(tmp_path):
-    demo = subprocess.Popen([SOJOURN, "demo", "--dir", tmp_path / "demo"], stdout=subprocess.DEVNULL)
+@contextlib.contextmanager
+def demo(folder, *options):
+    process = subprocess.Popen([SOJOURN, "demo", "--dir", folder, *options], stdout=subprocess.DEVNULL)
     try:
-        cluster_file = tmp_path / "demo" / "cluster.json"
-        wait_for(cluster_file.exists, 120)
-        yield json.loads(cluster_file.read_text())["collectors"][0]
+        wait_for((folder / "cluster.json").exists, 120)
+        yield json.loads((folder / "cluster.json").read_text())["collectors"]
     finally:
-        demo.send_signal(signal.SIGINT)
-        demo.wait(120)
-
-
-class Page:
-    def __init__(self, driver):
-        self.driver = driver
-
-    def until(self, selector, action):
-        """Retries, because the page redraws itself every second."""
-        wait = WebDriverWait(self.driver, 90, 0.2, [StaleElementReferenceException])
-        return wait.until(lambda driver: action(driver.find_element(By.CSS_SELECTOR, selector)), selector)
-
-    def text(self, selector, containing=""):
-        return self.until(selector, lambda element: containing in element.text and element.text)
-
-    def click(self, selector):
-        self.until(selector, lambda element: element.click() or True)
-
-    def keep_picture(self, name):
-        if folder := os.environ.get("SCREENSHOTS"):
-            self.driver.save_screenshot(str(Path(folder) / f"{name}.png"))
+        # The second signal skips the check of the rows, which would wait for what these tests have cut off.
+        while process.poll() is None:
+            process.send_signal(signal.SIGINT)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(2)
 
 
 @pytest.fixture
 def page():
-    options = webdriver.ChromeOptions()
-    for flag in CHROMIUM_FLAGS + ["--no-sandbox"] * (os.geteuid() == 0):
-        options.add_argument(flag)
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with chromium() as driver:
         yield Page(driver)
 
 
-def test_three_clicks_lead_from_a_loss_burst_to_its_carrier_and_a_flow(collector, page):
-    page.driver.get(collector["api"])
-    page.text(".pulse", "Live from c1")
-    page.text(".tile.alarm", "Paths losing")
-    page.text("tbody tr:has(.heat-3, .heat-4)")
-    page.keep_picture("overview")
+def get(api, route):
+    with urllib.request.urlopen(f"{api}/api/v1/{route}", timeout=30) as reply:
+        return json.load(reply)
 
-    page.click("tbody tr a")
-    assert " lost " in page.text(".finding")
-    page.text(".entry.alarm")
-    page.until(".uplot canvas", lambda canvas: canvas.is_displayed())
-    page.keep_picture("path")
 
-    page.click(".finding a")
-    flow = page.text("tbody tr a", "→")
-    assert " to " in page.text("tbody tr td:nth-child(5)"), "a confidence interval"
-    page.keep_picture("flows")
+def test_three_clicks_lead_from_a_loss_burst_to_its_carrier_and_a_flow(tmp_path, page):
+    with demo(tmp_path / "demo") as (collector, *_):
+        page.driver.get(collector["api"])
+        page.text(".pulse", "Live from c1")
+        page.text(".tile.alarm", "Paths losing")
+        page.text("#worst tbody tr:has(.heat-3, .heat-4)")
+        page.keep_picture("overview")
 
-    page.click("tbody tr a")
-    assert "95% interval" in page.text(".card h2", "Loss ")
-    assert page.text("h1").split()[0] == flow.split()[0]
-    page.keep_picture("flow")
+        page.click("#worst tbody tr a")
+        assert "carrier-a lost " in page.text(".finding")
+        page.text(".entry.alarm")
+        page.until(".uplot canvas", lambda canvas: canvas.is_displayed())
+        page.keep_picture("path")
 
-    title = page.text("h1")
-    page.driver.refresh()
-    assert page.text("h1") == title, "the URL holds the view"
+        page.click(".finding a")
+        flow = page.text("#flows tbody tr a", "→")
+        assert " to " in page.column("#flows", "Loss range")[0], "a confidence interval"
+        page.keep_picture("flows")
 
-    page.click(".top a[href^='#/fleet']")
-    assert page.text(".card:last-child tbody").count("b/s") >= 16
-    page.keep_picture("fleet")
-    assert [entry for entry in page.driver.get_log("browser") if entry["level"] == "SEVERE"] == []
+        page.click("#flows tbody tr a")
+        assert re.search(r"range [\d.]+% to [\d.]+%", page.text("#segments .wan .entry.alarm"))
+        assert page.text("h1").split()[0] == flow.split()[0]
+        page.keep_picture("flow")
 
-    page.driver.get(collector["api"] + "/#/flows?host=<b>bold")
-    assert "<b>bold" in page.text(".notice")
+        title = page.text("h1")
+        page.driver.refresh()
+        assert page.text("h1") == title, "the URL holds the view"
 
-    os.kill(collector["pid"], signal.SIGKILL)
-    page.text(".pulse", "Stale")
-    with subprocess.Popen(collector["command"]) as restarted:
-        try:
-            page.text(".pulse", "Live from c1")
-        finally:
-            restarted.terminate()
+        page.click(".top a[href^='#/fleet']")
+        assert page.text("#probes tbody").count("b/s") >= 16
+        page.keep_picture("fleet")
+        assert page.errors() == []
+
+        page.driver.get(collector["api"] + "/#/flows?host=<b>bold")
+        assert "<b>bold" in page.text(".notice")
+
+        os.kill(collector["pid"], signal.SIGKILL)
+        page.text(".pulse", "Stale")
+        with subprocess.Popen(collector["command"]) as restarted:
+            try:
+                page.text(".pulse", "Live from c1")
+            finally:
+                restarted.terminate()
+
+
+@pytest.fixture(scope="class")
+def ailing(tmp_path_factory):
+    """The collectors of a demo, and the second since which ops-h1 has held up more rows than they keep in memory."""
+    folder = tmp_path_factory.mktemp("ailing")
+    (folder / "faults.toml").write_text(FAULTS)
+    with demo(folder / "demo", "--scenario", folder / "faults.toml") as collectors:
+
+        def held_up_since():
+            api = collectors[0]["api"]
+            ranking = get(api, "flows?last=600&step=all&order=loss&limit=1&segment=wan&src_site=north&dst_site=ops")
+            status = get(api, "status")
+            since = [holdup["since"] for holdup in status["holdups"] if holdup["waiting_for"] == ["ops-h1"]]
+            return (
+                ranking["unavailable"]
+                and not ranking["rows"]
+                and since
+                and status["time"] > min(since) + 15
+                and min(since)
+            )
+
+        yield collectors, wait_for(held_up_since, 180)
+
+
+class TestWithFaults:
+    def test_a_dead_probe_hides_none_of_its_sites_final_flows(self, ailing, page):
+        (collector, *_), since = ailing
+        page.open(collector["api"], "flows", src_site="north", dst_site="ops", segment="wan", range=600)
+        assert int(page.column("#flows", "Samples lost")[0]) >= 5
+        assert "waiting for ops-h1" in page.text(".notice.late")
+
+        page.open(collector["api"], "flows", segment="wan", range=5, end=since + 10, **{"from": "ops-h1"})
+        assert "No sampled packet" not in page.text("#flows .empty", "waiting for ops-h1")
+
+    def test_a_flow_behind_a_dead_probe_is_awaited(self, ailing, page):
+        (collector, *_), since = ailing
+        page.open(collector["api"], "flows", segment="wan", order="delay", range=600, **{"from": "ops-h1"})
+        page.click("#flows a.flow")
+        page.type("#history .chart", Keys.END)
+        assert page.text("#history tbody", "not yet: waiting for ops-h1")
+
+    def test_notices_are_about_the_period_shown(self, ailing, page):
+        (collector, *_), since = ailing
+        page.open(collector["api"], "path", src_site="north", dst_site="ops", range=60, end=since)
+        page.text("#history")
+        assert page.texts(".notice.late") == []
+        page.open(collector["api"], range=60, end=since)
+        page.text("#worst tbody")
+        assert page.texts(".notice.late, #probes") == []
+        page.open(collector["api"], "path", src_site="north", dst_site="south", range=60, end=since - 3600)
+        page.text(".route", "no samples")
+        assert page.texts(".notice") == []
+
+    def test_a_degraded_segment_names_only_its_own_clocks(self, ailing, page):
+        (collector, *_), _ = ailing
+        page.open(collector["api"], "path", src_site="south", dst_site="north")
+        assert "south-e1" not in page.text(".notice.degraded", "south-h2 declares an error of 900 µs")
+        page.click(".choice a[href*='end_to_end']")
+        assert "south-h2" not in page.text(".notice.degraded", "south-e1 declares an error of 700 µs")
+
+    @pytest.mark.parametrize("length", [60, 3600, 86400])
+    def test_a_held_period_is_over_and_final(self, ailing, page, length):
+        (collector, *_), _ = ailing
+        page.open(collector["api"], "path", src_site="north", dst_site="south", range=length)
+        page.click("#hold")
+        held = time.time()
+        page.text("#hold", "Held")
+        page.text("[aria-busy=false] .route")
+        assert int(page.settings()["end"]) <= held - 3
+        assert page.texts(".strip .provisional") == []
+
+    def test_refreshes_and_lists_leave_the_focus_where_it_is(self, ailing, page):
+        (collector, *_), _ = ailing
+        page.open(collector["api"], "flows")
+        page.type("#src_site", Keys.DOWN)
+        page.text("#flows tbody", "north →")
+        page.press(Keys.DOWN)
+        page.text("#flows tbody .under", "ops →")
+        assert page.has_focus("#src_site")
+
+        page.open(collector["api"])
+        page.text("#worst tbody")
+        page.type("#matrix canvas", Keys.TAB)
+        paths, period = page.texts("#worst tbody a"), page.text("#period")
+        page.until("#period", lambda button: button.text[-12:] > period[-12:] or button.text[:10] > period[:10])
+        assert page.has_focus("#worst tbody a") and page.texts("#worst tbody a") == paths
+
+    def test_fleet_gives_each_cause_once_and_a_frozen_collector_shows_as_stale(self, ailing, page):
+        (first, _, third), _ = ailing
+        page.open(first["api"], "fleet")
+        with frozen(third):
+            page.text("#troubles", "Collector c3")
+            page.text("#troubles", "south-e1")
+            collector, probe, clock = page.texts(".trouble")
+            assert "replace-collector c3" in collector
+            assert "ops-h1 has been silent" in probe and "sojourn retire ops-h1" in probe
+            assert "Bad clock at south" in clock and "south-h2" in clock
+            assert page.column("#collectors", "Collector")[0] == "c3"
+            names, states = page.column("#probes", "Probe"), page.column("#probes", "State")
+            assert [name.split()[0] for name in names[:3]] == ["ops-h1", "south-e1", "south-h2"]
+            assert states[1:4] == ["▲ bad clock", "▲ bad clock", "● ok"]
+            page.keep_picture("troubles")
+
+        with frozen(first):
+            began = time.monotonic()
+            page.text(".pulse", "Stale")
+            assert time.monotonic() - began < 5
+            page.click(".top a[href^='#/overview']")
+            page.text("#worst .empty")
+            assert "no samples" not in " ".join(page.texts(".empty, .tile")).lower()
+        page.text(".pulse", "Live from c1")
+
+
+@contextlib.contextmanager
+def frozen(collector):
+    os.kill(collector["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(collector["pid"], signal.SIGCONT)
 
 
 def test_a_retired_probe_is_not_counted_as_healthy(start_cluster, page):
     cluster = start_cluster(NETWORK, collectors=1)
     sojourn("retire", "ops-h1", "--dir", cluster.dir)
     page.driver.get(cluster.collectors[0]["api"])
-    assert "0 of 2" in page.text(".tile:nth-child(4)", "not north-h1; 1 retired")
+    assert "0 of 2" in page.text("#probes", "not north-h1; 1 retired")
 
 
 def test_the_report_link_leaves_the_window_to_the_collector(start_cluster, page):
@@ -118,5 +230,6 @@ def test_the_report_link_leaves_the_window_to_the_collector(start_cluster, page)
     play(cluster)
     page.driver.get(cluster.collectors[0]["api"])
     page.click(".top a[href*='report']")
+    page.click("#reports tr:last-child a")
     page.text("body", "Breached: 1")
-    assert page.driver.current_url.endswith("/report?format=html")
+    assert page.driver.current_url.endswith("/report?last=86400&format=html")

@@ -12,14 +12,30 @@ export interface Flow {
   dscp: number;
 }
 
-export interface Counts {
+type Figure = number | null;
+
+/** Counts are of samples. The range is for all packets, and allows for those that are unknown or pending. */
+export interface Losses {
   sent: number;
   lost: number;
   unknown: number;
   pending: number;
+  /** Where samples were taken at different rates: the share of all packets that was lost, or what it is made of. */
+  loss?: Figure;
+  estimated?: { lost: number; delivered: number };
+  loss_interval?: [number, number] | null;
 }
 
-export interface Row extends Counts {
+/** In microseconds. A percentile can be off by both errors together. */
+export interface Spread {
+  p50: Figure;
+  p99: Figure;
+  max: Figure;
+  error_bound: Figure;
+  percentile_error?: Figure;
+}
+
+export interface Row extends Losses {
   time: number;
   seconds: number;
   state: "provisional" | "final";
@@ -28,10 +44,14 @@ export interface Row extends Counts {
   segment: Segment;
   from: string;
   to: string[];
+  carrier?: string;
+  other_carriers?: string[];
   flow: Flow | null;
   one_in: number;
-  delay_us: { p50: number | null; p99: number | null; error_bound: number | null; degraded: boolean } | null;
-  variation_us: { p99: number } | null;
+  delay_us: (Spread & { degraded: boolean; basis: string }) | null;
+  variation_us: Spread | null;
+  availability?: { unavailable_seconds: number };
+  worst_second?: { time: number; sent: number; lost: number };
   unknown_because: { reason: string; probe: string }[];
   waiting_for: string[];
 }
@@ -42,12 +62,13 @@ export interface Page {
   unavailable: string[];
 }
 
-type Figure = number | null;
 export interface Matrix {
   start: number;
   end: number;
   sites: string[];
-  cells: [number, number, number, number, number, number, Figure, Figure, Figure, Figure, number][];
+  columns: string[];
+  cells: Figure[][];
+  total: Losses;
   unavailable: string[];
 }
 
@@ -65,7 +86,9 @@ export interface ProbeStatus {
   state: "ok" | "unhealthy" | "silent" | "never_heard" | "retired";
   collector: string | null;
   silent_seconds: Figure;
+  reported_through: Figure;
   unhealthy: string | null;
+  warnings?: string[];
   frames: { seen: number };
   clock: { error_us: Figure; problem: string | null };
   spool: { bytes: number; cap_bytes: number; unacknowledged_batches: number };
@@ -91,6 +114,7 @@ export interface Status {
   network_version: number;
   newest_final: Figure;
   newest_row: Figure;
+  oldest_unfinished: Figure;
   probes: ProbeStatus[];
   collectors: CollectorStatus[];
   holdups: { site: string; other_site: string; since: number; waiting_for: string[]; why: string }[];
@@ -109,24 +133,25 @@ export function urlOf(route: string, parameters: Parameters = {}): string {
   return `api/v1/${route}?${queryOf(parameters)}`;
 }
 
-/** The collector understood the request and turned it down. */
+/** Asking again would not help: the collector understood the request and turned it down. */
 export class Refusal extends Error {}
 
-export async function get<Answer>(route: string, parameters: Parameters = {}): Promise<Answer> {
-  // Ranking a long period is slow, and asking again would only add to the work.
-  const patienceMs = parameters.order ? 65_000 : 15_000;
-  const reply = await fetch(urlOf(route, parameters), { signal: AbortSignal.timeout(patienceMs) });
+/** Summing or ranking a long period is slow, and asking again would only add to the work. */
+const patienceMs = (route: string) => (route === "status" || route === "network" ? 10_000 : 65_000);
+
+export async function get<Answer>(route: string, parameters: Parameters, cancel: AbortSignal): Promise<Answer> {
+  const signal = AbortSignal.any([cancel, AbortSignal.timeout(patienceMs(route))]);
+  const reply = await fetch(urlOf(route, parameters), { signal });
   if (reply.status === 400) throw new Refusal((await reply.json()).error);
   if (!reply.ok) throw new Error(`the collector answered ${reply.status}`);
   return reply.json();
 }
 
 /** All the pages of an answer, as one. */
-export async function getRows(route: "paths" | "flows", parameters: Parameters): Promise<Page> {
-  const page = await get<Page>(route, parameters);
+export async function getRows(route: "paths" | "flows", parameters: Parameters, cancel: AbortSignal): Promise<Page> {
+  const page = await get<Page>(route, parameters, cancel);
   if (page.next === null) return page;
-  const rest = await getRows(route, { ...parameters, cursor: page.next });
-  return joinPages([page, rest]);
+  return joinPages([page, await getRows(route, { ...parameters, cursor: page.next }, cancel)]);
 }
 
 export function joinPages(pages: Page[]): Page {

@@ -1,17 +1,39 @@
-// Numbers and names as an operator reads them.
-import type { Counts, Flow, Network, Row, Status } from "./api";
+// Numbers and names as an operator reads them. Shares, ranges and errors are the API's: nothing here adds rows up.
+import type { Losses, Row, Spread } from "./api";
 
 export const count = (value: number): string => value.toLocaleString("en-US");
+
+export const counted = (value: number, noun: string): string => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 
 const threeDigits = (value: number): string => String(Number(value.toPrecision(3)));
 
 /** Three significant digits, so that real loss never reads as 0, nor partial loss as 100. */
 export const percent = (share: number): string => `${threeDigits(share < 1 ? Math.min(share * 100, 99.9) : 100)}%`;
 
+/** The last digit of a duration as printed, in microseconds. */
+const grainOf = (us: number) => (Math.abs(us) < 1000 ? 1 : Math.abs(us) < 100_000 ? 10 : 100);
+
 export function duration(us: number | null | undefined): string {
   if (us === null || us === undefined) return "–";
-  if (Math.abs(us) < 1000) return `${Math.round(us)} µs`;
-  return `${(us / 1000).toFixed(Math.abs(us) < 100_000 ? 2 : 1)} ms`;
+  return grainOf(us) === 1 ? `${Math.round(us)} µs` : `${(us / 1000).toFixed(grainOf(us) === 10 ? 2 : 1)} ms`;
+}
+
+/** A time and how far off it can be, in microseconds. */
+export interface Measure {
+  us: number;
+  error: number;
+}
+
+export function measureOf(spread: Spread | null | undefined, figure: "p50" | "p99" | "max"): Measure | null {
+  const { [figure]: us = null, error_bound = null, percentile_error = 0 } = spread ?? {};
+  if (us === null || error_bound === null) return null;
+  return { us, error: error_bound + (figure === "max" ? 0 : (percentile_error ?? 0)) };
+}
+
+/** Takes in what printing the time rounds away, and is itself rounded up. */
+export function errorText({ us, error }: Measure): string {
+  const whole = error + grainOf(us) / 2;
+  return `± ${duration(Math.ceil(whole / grainOf(whole)) * grainOf(whole))}`;
 }
 
 export function scaled(value: number, unit: string): string {
@@ -19,63 +41,82 @@ export function scaled(value: number, unit: string): string {
   return `${threeDigits(value / 1000 ** power)} ${["", "k", "M", "G", "T"][power]}${unit}`;
 }
 
-export const clockTime = (seconds: number): string => new Date(seconds * 1000).toISOString().slice(11, 19);
-export const dateTime = (seconds: number): string =>
-  `${new Date(seconds * 1000).toISOString().slice(0, 10)} ${clockTime(seconds)} UTC`;
+export function lengthText(seconds: number): string {
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  return seconds < 172_800 ? `${Math.round(seconds / 360) / 10} h` : `${Math.round(seconds / 8640) / 10} days`;
+}
+
+export const isoTime = (seconds: number): string => new Date(seconds * 1000).toISOString().slice(0, 19);
+export const date = (seconds: number): string => isoTime(seconds).slice(0, 10);
+export const clockTime = (seconds: number): string => isoTime(seconds).slice(11);
+export const dateTime = (seconds: number): string => `${date(seconds)} ${clockTime(seconds)} UTC`;
+
+export function spanText({ start, end }: { start: number; end: number }): string {
+  return `${date(start)} ${clockTime(start)} to ${date(end) === date(start) ? `${clockTime(end)} UTC` : dateTime(end)}`;
+}
 
 export const words = (name: string): string => name.replaceAll("_", " ");
 
-export const decided = (counts: Counts): number => counts.sent - counts.unknown - counts.pending;
+export const some = (names: string[], most = 4): string =>
+  names.slice(0, most).join(", ") + (names.length > most ? ` and ${count(names.length - most)} more` : "");
 
-/** Null, and not 0%, if no packet has been decided, or if none is lost so far but pending ones may be. */
-export const lossShare = (counts: Counts): number | null =>
-  decided(counts) > 0 && (counts.lost > 0 || counts.pending === 0) ? counts.lost / decided(counts) : null;
+export const decided = (losses: Losses): number => losses.sent - losses.unknown - losses.pending;
 
-export function lossText(counts: Counts): string {
-  const share = lossShare(counts);
-  if (share !== null) return `${percent(share)} (${count(counts.lost)} of ${count(decided(counts))})`;
-  if (counts.pending > 0) return `${count(counts.pending)} of ${count(counts.sent)} pending`;
-  return counts.sent === 0 ? "no samples" : "undecided";
+/** The loss that stands out from the background. */
+export const notableLoss = 0.003;
+
+/** Null, and not 0%, where packets that are pending or unknown could turn a quiet figure into a notable one. */
+export function lossShare(losses: Losses): number | null {
+  const { sent, lost, unknown, pending, loss, estimated } = losses;
+  if (decided(losses) === 0 || (lost === 0 && pending > 0)) return null;
+  const share = loss ?? (estimated ? estimated.lost / (estimated.lost + estimated.delivered) : lost / decided(losses));
+  return share <= notableLoss && unknown > notableLoss * sent ? null : share;
 }
 
-/** Wilson's 95% interval for the loss among all packets, from the sampled ones. */
-export function lossInterval(row: Row): string {
-  const share = lossShare(row);
-  if (share === null) return "–";
-  if (row.one_in === 1) return "exact";
-  const spread = 1.96 ** 2 / decided(row);
-  const middle = (share + spread / 2) / (1 + spread);
-  const half = Math.sqrt(spread * share * (1 - share) + spread ** 2 / 4) / (1 + spread);
-  return `${percent(share === 0 ? 0 : middle - half)} to ${percent(middle + half)}`;
+/** Rounded outwards, so that it still holds what the API's does. */
+export function rangeText({ loss_interval }: Losses): string {
+  if (!loss_interval) return "–";
+  const outwards = (share: number, round: (value: number) => number) => {
+    const grain = 10 ** (Math.floor(Math.log10(share || 1)) - 2);
+    return percent(round(Number((share / grain).toFixed(6))) * grain);
+  };
+  const [low, high] = loss_interval;
+  return low === high ? "exact" : `${outwards(low, Math.floor)} to ${outwards(high, Math.ceil)}`;
 }
 
-export function total(rows: Counts[]): Counts {
-  const sum = (field: keyof Counts) => rows.reduce((before, row) => before + row[field], 0);
-  return { sent: sum("sent"), lost: sum("lost"), unknown: sum("unknown"), pending: sum("pending") };
+export function shareText(losses: Losses): string {
+  const share = lossShare(losses);
+  if (share !== null) return percent(share);
+  if (losses.pending > 0) return "not yet known";
+  return decided(losses) > 0 && losses.loss_interval ? rangeText(losses) : "not known";
 }
 
-const protocols: Record<number, string> = { 1: "ICMP", 6: "TCP", 17: "UDP", 47: "GRE", 50: "ESP", 58: "ICMPv6" };
-
-export function flowName(flow: Flow): string {
-  const end = (address: string, port: number) =>
-    port === 0 ? address : `${address.includes(":") ? `[${address}]` : address}:${port}`;
-  const protocol = protocols[flow.proto] ?? `protocol ${flow.proto}`;
-  return `${protocol} ${end(flow.src, flow.src_port)} → ${end(flow.dst, flow.dst_port)}`;
+/** The counts behind a share. Its base comes first, and what that leaves out follows. */
+export function countsText(losses: Losses): string {
+  const { lost, unknown, pending } = losses;
+  const parts = [
+    decided(losses) > 0 && `${count(lost)} of ${count(decided(losses))}`,
+    unknown > 0 && `${count(unknown)} unknown`,
+    pending > 0 && `${count(pending)} pending`,
+  ];
+  return parts.filter(Boolean).join(", ") || "the tap was blind";
 }
 
-export const carrierOf = (network: Network, probe: string): string | undefined =>
-  network.probes.find(({ name }) => name === probe)?.carrier ?? undefined;
+export const segmentNames = { egress: "Egress", wan: "WAN", ingress: "Ingress", end_to_end: "End to end" };
 
-export function entryName(network: Network, probe: string): string {
-  const carrier = carrierOf(network, probe);
-  return carrier ? `${carrier} (${probe})` : probe;
-}
+/** Under the names that they had then. No carrier is named alone for a path that crosses two. */
+export const carriersOf = ({ carrier, other_carriers = [] }: Row): string =>
+  [carrier ?? [], other_carriers].flat().join(" + ");
 
-export const causeOf = ({ why, waiting_for }: Status["holdups"][number]): string =>
-  waiting_for.length > 0 ? `waiting for ${waiting_for.join(", ")}` : why;
+export const entryName = (row: Row): string => (carriersOf(row) ? `${carriersOf(row)} (${row.from})` : row.from);
+
+export const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 export function groupBy<Item>(items: Item[], keyOf: (item: Item) => string): [string, Item[]][] {
   const groups = new Map<string, Item[]>();
   for (const item of items) groups.get(keyOf(item))?.push(item) ?? groups.set(keyOf(item), [item]);
-  return [...groups].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  return [...groups].sort(([a], [b]) => byName(a, b));
 }
+
+export const distinct = <Item>(items: Item[]): Item[] => [...new Set(items)];

@@ -3,38 +3,49 @@ import { Refusal } from "./api";
 
 export interface Live<Data> {
   data?: Data;
+  /** The answer to the question before, until this one's comes or fails. */
+  earlier?: Data;
   /** When `data` arrived, in milliseconds. */
   received?: number;
   error?: Error;
 }
 
 /**
- * Loads again `everyMs` after each answer, for as long as the view is shown. A failure keeps the last data. A new `key`
- * is another question, so it drops them.
+ * Loads again `everyMs` after each answer, for as long as the view is shown. A failure keeps the last data, and so does
+ * an answer that is over `lateMs` in coming. A new `key` is another question.
  */
-export function useLive<Data>(key: string, everyMs: number, load: () => Promise<Data>): Live<Data> {
+export function useLive<Data>(
+  key: string,
+  everyMs: number,
+  load: (cancel: AbortSignal) => Promise<Data>,
+  lateMs?: number,
+): Live<Data> {
   const [live, setLive] = useState<Live<Data> & { key: string }>({ key });
-  const latestLoad = useRef(load);
-  latestLoad.current = load;
+  const latest = useRef({ load, everyMs });
+  latest.current = { load, everyMs };
 
   useEffect(() => {
-    let shown = true;
+    const leaving = new AbortController();
     let timer: number | undefined;
+    const note = (news: Live<Data>) => setLive((before) => ({ ...(before.key === key ? before : { key }), ...news }));
     const refresh = async () => {
-      const outcome = await latestLoad.current().then(
+      if (lateMs) timer = setTimeout(() => note({ error: new Error("the collector is not answering") }), lateMs);
+      const outcome = await latest.current.load(leaving.signal).then(
         (data) => ({ data, received: Date.now(), error: undefined }),
         (error: Error) => ({ error }),
       );
-      if (!shown) return;
-      setLive((before) => ({ ...(before.key === key ? before : { key }), ...outcome }));
-      if (!(outcome.error instanceof Refusal)) timer = setTimeout(refresh, outcome.error ? 1000 : everyMs);
+      if (leaving.signal.aborted) return;
+      clearTimeout(timer);
+      note(outcome);
+      if (outcome.error instanceof Refusal) return;
+      timer = setTimeout(refresh, outcome.error ? 1000 : latest.current.everyMs);
     };
     refresh();
     return () => {
-      shown = false;
+      leaving.abort();
       clearTimeout(timer);
     };
-  }, [key, everyMs]);
+  }, [key, lateMs]);
 
-  return live.key === key ? live : {};
+  return live.key === key ? live : { earlier: live.data };
 }

@@ -1,6 +1,6 @@
 // The matrix's cells, and the scales on which they are coloured and ranked.
-import type { Counts, Matrix, Row } from "./api";
-import { duration, lossShare, percent } from "./figures";
+import type { Losses, Matrix, Row } from "./api";
+import { type Measure, duration, lossShare, notableLoss, percent } from "./figures";
 
 export interface Marks {
   provisional: boolean;
@@ -16,30 +16,38 @@ export function marksOf(row: Row): Marks {
   };
 }
 
-export interface Path extends Counts {
+export interface Path extends Losses {
   src: string;
   dst: string;
-  p50: number | null;
-  p99: number | null;
-  variation: number | null;
-  bound: number | null;
+  median: Measure | null;
+  variation: Measure | null;
+  /** The share of the path's packets that passed no hand-off, as in a tunnel. */
+  unseen: number;
   marks: Marks;
 }
 
-export function pathsOf({ sites, cells }: Matrix): Path[] {
-  return cells.map(([src, dst, sent, lost, unknown, pending, p50, p99, variation, bound, flags]) => ({
-    src: sites[src] ?? "",
-    dst: sites[dst] ?? "",
-    sent,
-    lost,
-    unknown,
-    pending,
-    p50,
-    p99,
-    variation,
-    bound,
-    marks: { provisional: (flags & 1) !== 0, unknown: (flags & 2) !== 0, degraded: (flags & 4) !== 0 },
-  }));
+export function pathsOf({ sites, columns, cells }: Matrix): Path[] {
+  const places = new Map(columns.map((column, place) => [column, place]));
+  return cells.map((cell) => {
+    const figure = (column: string) => cell[places.get(column) ?? -1] ?? null;
+    const whole = (column: string) => figure(column) ?? 0;
+    const measure = (column: string, error: number) => (figure(column) === null ? null : { us: whole(column), error });
+    const flags = whole("flags");
+    return {
+      src: sites[whole("src")] ?? "",
+      dst: sites[whole("dst")] ?? "",
+      sent: whole("sent"),
+      lost: whole("lost"),
+      unknown: whole("unknown"),
+      pending: whole("pending"),
+      loss: figure("loss"),
+      loss_interval: figure("loss_low") === null ? null : [whole("loss_low"), whole("loss_high")],
+      median: measure("delay_p50_us", whole("error_bound_us") + whole("percentile_error_us")),
+      variation: measure("variation_p99_us", whole("variation_error_us")),
+      unseen: whole("unseen"),
+      marks: { provisional: (flags & 1) !== 0, unknown: (flags & 2) !== 0, degraded: (flags & 4) !== 0 },
+    };
+  });
 }
 
 export interface Metric {
@@ -48,16 +56,50 @@ export interface Metric {
   /** A value above the nth of these takes the colour of level n + 1. */
   levels: number[];
   colours: string;
+  /** What the worst paths are ranked by, and the words for it. */
+  rank: (path: Path) => number;
+  rankedBy: string;
+  /** The headings in their list, and the one that shows the rank. */
+  columns: string[];
+  sortedBy: string;
 }
 
 const shortDuration = (us: number) => (us >= 1000 ? `${Number((us / 1000).toPrecision(3))} ms` : duration(us));
 
-export const loss: Metric = { of: lossShare, text: percent, levels: [0, 0.003, 0.01, 0.05], colours: "heat" };
-
-export const metrics: Record<string, Metric> = {
-  loss,
-  delay: { of: (path) => path.p50, text: shortDuration, levels: [10e3, 50e3, 100e3, 200e3], colours: "depth" },
-  variation: { of: (path) => path.variation, text: shortDuration, levels: [2e3, 5e3, 20e3, 50e3], colours: "heat" },
+export const loss: Metric = {
+  of: lossShare,
+  text: percent,
+  levels: [0, notableLoss, 0.01, 0.05],
+  colours: "heat",
+  // One loss in a few samples is weaker evidence than many in thousands.
+  rank: (path) => path.loss_interval?.[0] ?? -1,
+  rankedBy: "the low end of the loss range",
+  columns: ["Loss", "Loss range", "Median delay"],
+  sortedBy: "Loss range",
 };
+
+const delay: Metric = {
+  of: (path) => path.median?.us ?? null,
+  text: shortDuration,
+  levels: [10e3, 50e3, 100e3, 200e3],
+  colours: "depth",
+  rank: (path) => path.median?.us ?? -1,
+  rankedBy: "median delay",
+  columns: ["Median delay", "p99 variation", "Loss"],
+  sortedBy: "Median delay",
+};
+
+const variation: Metric = {
+  of: (path) => path.variation?.us ?? null,
+  text: shortDuration,
+  levels: [2e3, 5e3, 20e3, 50e3],
+  colours: "heat",
+  rank: (path) => path.variation?.us ?? -1,
+  rankedBy: "p99 variation",
+  columns: ["p99 variation", "Median delay", "Loss"],
+  sortedBy: "p99 variation",
+};
+
+export const metrics = new Map(Object.entries({ loss, delay, variation }));
 
 export const levelOf = (metric: Metric, value: number): number => metric.levels.filter((level) => value > level).length;

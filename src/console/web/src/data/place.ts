@@ -1,6 +1,7 @@
 // The whole view lives in the URL's fragment, so any screen can be pasted into a ticket.
 import { useEffect, useState } from "preact/hooks";
 import { type Network, type Parameters, type Status, queryOf } from "./api";
+import type { Period } from "./period";
 
 export type Settings = Partial<Record<string, string>>;
 
@@ -13,7 +14,11 @@ export interface ViewProps {
   place: Place;
   network: Network;
   status: Status;
+  period: Period;
 }
+
+export const pick = (settings: Settings, names: string[]): Settings =>
+  Object.fromEntries(names.map((name) => [name, settings[name]]));
 
 export function linkTo(view: string, settings: Parameters = {}): string {
   return `#/${view}?${queryOf(settings)}`;
@@ -25,6 +30,8 @@ export function linkWith(place: Place, changes: Parameters): string {
 
 export function go(link: string): void {
   location.hash = link;
+  // The browser's own event comes later: after the tap that left a filter's box has followed a link without it.
+  dispatchEvent(new Event("hashchange"));
 }
 
 export function usePlace(): Place {
@@ -32,41 +39,10 @@ export function usePlace(): Place {
   useEffect(() => {
     const follow = () => setHash(location.hash);
     addEventListener("hashchange", follow);
+    follow();
     return () => removeEventListener("hashchange", follow);
   }, []);
-  const [path = "", query] = hash.split("?");
-  return { view: path.slice(2) || "overview", settings: Object.fromEntries(new URLSearchParams(query)) };
-}
-
-export const ranges: Record<string, string> = {
-  60: "1 min",
-  300: "5 min",
-  3600: "1 hour",
-  86400: "1 day",
-  2592000: "30 days",
-  34214400: "13 months",
-};
-
-export interface Period {
-  start: number;
-  end: number;
-  step: number;
-}
-
-/** The collector's clock, not the browser's; or the end of the data, where those are old, as after a replayed file. */
-export function presentOf(status: Status): number {
-  const now = Math.floor(status.time);
-  const { newest_final, newest_row } = status;
-  return newest_final !== null && now - newest_final > 3600 ? (newest_row ?? newest_final) + 1 : now;
-}
-
-export function periodOf({ place, status }: ViewProps, usualRange: number): Period {
-  const range = Number(place.settings.range) || usualRange;
-  const end = Number(place.settings.end) || presentOf(status);
-  const step = [1, 10, 60, 300, 3600].find((seconds) => range / seconds <= 720) ?? 86400;
-  return { start: Math.max(0, Math.floor((end - range) / step) * step), end: Math.ceil(end / step) * step, step };
-}
-
-export function refreshMs(period: Period): number {
-  return Math.min(period.step * 1000, 30_000);
+  const [path = "", ...query] = hash.split("?");
+  const settings = Object.fromEntries(new URLSearchParams(query.join("?")));
+  return { view: path.slice(2) || "overview", settings };
 }

@@ -1,14 +1,14 @@
 // Small pieces that every view uses.
 import type { ComponentChildren } from "preact";
-import { type Counts, Refusal } from "../data/api";
-import { clockTime, dateTime, duration, lossShare, lossText } from "../data/figures";
+import { type Losses, Refusal } from "../data/api";
+import { type Measure, clockTime, countsText, duration, errorText, lossShare, shareText } from "../data/figures";
 import type { Live } from "../data/live";
 import { type Marks, levelOf, loss } from "../data/paths";
-import { type Period, type Place, linkWith, ranges } from "../data/place";
+import { type Place, linkWith } from "../data/place";
 
-export function Card(props: { title: string; note?: ComponentChildren; children: ComponentChildren }) {
+export function Card(props: { title: string; id?: string; note?: ComponentChildren; children: ComponentChildren }) {
   return (
-    <section class="card">
+    <section class="card" id={props.id}>
       <header>
         <h2>{props.title}</h2>
         <span class="quiet">{props.note}</span>
@@ -18,30 +18,11 @@ export function Card(props: { title: string; note?: ComponentChildren; children:
   );
 }
 
-export function Table(props: { columns: string[]; empty: string; children: ComponentChildren[] }) {
-  if (props.children.length === 0) return <p class="empty">{props.empty}</p>;
-  return (
-    <div class="scroll">
-      <table>
-        <thead>
-          <tr>
-            {props.columns.map((column) => (
-              <th key={column}>{column}</th>
-            ))}
-          </tr>
-        </thead>
-        <tbody>{props.children}</tbody>
-      </table>
-    </div>
-  );
-}
-
-export function Choice(props: { place: Place; name: string; usual: string; options: Record<string, string> }) {
-  const chosen = props.place.settings[props.name] ?? props.usual;
+export function Choice(props: { place: Place; name: string; chosen: string; options: Record<string, string> }) {
   return (
     <nav class="choice" aria-label={props.name}>
       {Object.entries(props.options).map(([value, label]) => (
-        <a key={value} href={linkWith(props.place, { [props.name]: value })} aria-current={value === chosen}>
+        <a key={value} href={linkWith(props.place, { [props.name]: value })} aria-current={value === props.chosen}>
           {label}
         </a>
       ))}
@@ -49,47 +30,43 @@ export function Choice(props: { place: Place; name: string; usual: string; optio
   );
 }
 
-export const segmentNames = { egress: "Egress", wan: "WAN", ingress: "Ingress", end_to_end: "End to end" };
-
-export function TimeChoice({ place, period, usual }: { place: Place; period: Period; usual: number }) {
-  const held = place.settings.end !== undefined;
-  return (
-    <>
-      <Choice place={place} name="range" usual={String(usual)} options={ranges} />
-      <a class="button" href={linkWith(place, { end: held ? undefined : period.end })}>
-        {held ? `Held at ${dateTime(period.end)} · go live` : "Hold this moment"}
-      </a>
-    </>
-  );
-}
+export const metricNames = { loss: "Loss", delay: "Delay", variation: "Variation" };
 
 export function Tags({ marks }: { marks: Marks }) {
   return (
     <>
-      {marks.provisional ? <span class="tag provisional">provisional</span> : <span class="tag">final</span>}
-      {marks.unknown && <span class="tag unknown">partly unknown</span>}
+      {marks.provisional ? <span class="tag provisional">provisional</span> : <span class="tag">final</span>}{" "}
+      {marks.unknown && <span class="tag unknown">partly unknown</span>}{" "}
       {marks.degraded && <span class="tag degraded">degraded</span>}
     </>
   );
 }
 
-export function Loss({ counts }: { counts: Counts }) {
-  const share = lossShare(counts);
-  if (share === null) return <span class="quiet">{lossText(counts)}</span>;
+export function Loss({ of }: { of: Losses }) {
+  const share = lossShare(of);
   return (
-    <span>
-      <i class={`swatch heat-${levelOf(loss, share)}`} />
-      {lossText(counts)}
+    <span class="loss">
+      <span class="whole">
+        <i class={`swatch ${share === null ? "blank" : `heat-${levelOf(loss, share)}`}`} />
+        {shareText(of)}
+      </span>{" "}
+      <small class="quiet">({countsText(of)})</small>
     </span>
   );
 }
 
-export function Delay({ us, bound }: { us?: number | null; bound?: number | null }) {
+export function Time({ of }: { of: Measure | null }) {
+  if (!of) return <span>–</span>;
   return (
     <span>
-      {duration(us)} {typeof bound === "number" && <small class="quiet">± {duration(bound)}</small>}
+      <span class="whole">{duration(of.us)}</span> <small class="quiet whole">{errorText(of)}</small>
     </span>
   );
+}
+
+/** Text whose commands are in backticks. */
+export function Advice({ text }: { text: string }) {
+  return <>{text.split("`").map((part, index) => (index % 2 ? <code key={part}>{part}</code> : part))}</>;
 }
 
 /** Says why what is on screen may be old or incomplete. */
@@ -100,5 +77,16 @@ export function Caveats({ live }: { live: Live<{ unavailable?: string[] }> }) {
     return <p class="notice">{`${age}: ${live.error.message}. Trying again.`}</p>;
   }
   const unavailable = live.data?.unavailable ?? [];
-  return unavailable.length > 0 ? <p class="notice">Not covered: {unavailable.slice(0, 5).join("; ")}</p> : null;
+  if (unavailable.length === 0) return null;
+  const [first = "", ...others] = unavailable;
+  if (others.length === 0 && first.length < 160) return <p class="notice">Not covered: {first}</p>;
+  return (
+    <details class="notice">
+      <summary>Not covered: {first.slice(0, 120)}…</summary>
+      {unavailable.join("; ")}
+    </details>
+  );
 }
+
+/** What to say in place of figures that have not come. */
+export const noAnswer = (live: Live<unknown>): string => (live.error ? "No answer." : "Loading…");

@@ -1,15 +1,17 @@
 // The site-by-site matrix. It is a canvas because 250 sites make 62,500 cells.
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import { duration, lossText } from "../data/figures";
-import { type Metric, type Path, levelOf } from "../data/paths";
+import type { Absence } from "../data/absence";
+import { percent, rangeText } from "../data/figures";
+import { type Marks, type Metric, type Path, levelOf } from "../data/paths";
 import { go } from "../data/place";
-import { Delay, Tags } from "./common";
+import { Loss, Tags, Time } from "./common";
 import { colour, useWidth } from "./screen";
 
 interface Props {
   sites: string[];
   paths: Path[];
   metric: Metric;
+  absenceOn: (src: string, dst: string) => Absence;
   linkOf: (src: string, dst: string) => string;
 }
 
@@ -25,19 +27,27 @@ function drawCorner(pen: CanvasRenderingContext2D, x: number, y: number, inwards
   pen.fill();
 }
 
-function drawCell(pen: CanvasRenderingContext2D, path: Path, metric: Metric, [x, y]: [number, number], size: number) {
-  const value = metric.of(path);
+type Spot = [x: number, y: number];
+
+function drawCell(
+  pen: CanvasRenderingContext2D,
+  value: number | null,
+  marks: Marks,
+  metric: Metric,
+  [x, y]: Spot,
+  size: number,
+) {
   const level = value === null ? null : levelOf(metric, value);
   pen.fillStyle = colour(level === null ? "blank" : `${metric.colours}-${level}`);
   pen.fillRect(x, y, size, size);
-  const { unknown, degraded, provisional } = path.marks;
+  const { unknown, degraded, provisional } = marks;
   const hasText = size >= 52 || (value === null && size >= 12);
   if (!(unknown || degraded || provisional || hasText)) return;
   pen.strokeStyle = pen.fillStyle = colour(level !== null && level >= 3 ? "paper" : "ink");
   const corner = Math.min(size / 2.2, 12);
   if (unknown) drawCorner(pen, x, y + size, corner);
   if (degraded) drawCorner(pen, x + size, y, -corner);
-  if (provisional) pen.strokeRect(x + 1.5, y + 1.5, size - 3, size - 3);
+  if (provisional && size >= 6) pen.strokeRect(x + 1.5, y + 1.5, size - 3, size - 3);
   if (hasText) pen.fillText(value === null ? "?" : metric.text(value), x + size / 2, y + size / 2);
 }
 
@@ -45,7 +55,10 @@ function drawCell(pen: CanvasRenderingContext2D, path: Path, metric: Metric, [x,
 function cellsOf({ sites, paths }: Props): (Path | undefined)[] {
   const places = new Map(sites.map((site, place) => [site, place]));
   const cells = new Array<Path | undefined>(sites.length ** 2).fill(undefined);
-  for (const path of paths) cells[(places.get(path.src) ?? 0) * sites.length + (places.get(path.dst) ?? 0)] = path;
+  for (const path of paths) {
+    const [row, column] = [places.get(path.src), places.get(path.dst)];
+    if (row !== undefined && column !== undefined) cells[row * sites.length + column] = path;
+  }
   return cells;
 }
 
@@ -70,7 +83,12 @@ function drawLabels(pen: CanvasRenderingContext2D, sites: string[], pitch: numbe
   pen.fillText("from ↓  to →", margin - 8, topOf(pitch) - 12);
 }
 
-function draw(canvas: HTMLCanvasElement, { sites, metric }: Props, cells: (Path | undefined)[], pitch: number) {
+function draw(
+  canvas: HTMLCanvasElement,
+  { sites, metric, absenceOn }: Props,
+  cells: (Path | undefined)[],
+  pitch: number,
+) {
   const side = margin + pitch * sites.length;
   canvas.style.width = `${side}px`;
   canvas.width = side * devicePixelRatio;
@@ -87,63 +105,112 @@ function draw(canvas: HTMLCanvasElement, { sites, metric }: Props, cells: (Path 
   cells.forEach((path, index) => {
     const [row, column] = [Math.floor(index / sites.length), index % sites.length];
     const [x, y] = [margin + column * pitch, topOf(pitch) + row * pitch];
-    if (path) return drawCell(pen, path, metric, [x, y], size);
+    if (path) return drawCell(pen, metric.of(path), path.marks, metric, [x, y], size);
+    if (row === column) return;
+    const { kind } = absenceOn(sites[row] ?? "", sites[column] ?? "");
+    const marks = { provisional: kind === "provisional", unknown: kind === "unknown", degraded: false };
+    if (kind !== "none") return drawCell(pen, null, marks, metric, [x, y], size);
     pen.fillStyle = colour("line");
-    if (row !== column) pen.fillRect(x + size / 2 - 1, y + size / 2 - 1, 2, 2);
+    if (size >= 6) pen.fillRect(x + size / 2 - 1, y + size / 2 - 1, 2, 2);
   });
 }
 
+type Cell = [row: number, column: number];
+
+const moves: Record<string, Cell> = { ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1] };
+
 export function Grid(props: Props) {
+  const { sites } = props;
   const [frame, width] = useWidth();
   const canvas = useRef<HTMLCanvasElement>(null);
-  const [pointed, setPointed] = useState<{ src: string; dst: string; x: number; y: number }>();
-  const pitch = Math.max(2, Math.min(130, Math.floor((Math.min(width, 850) - margin) / props.sites.length)));
-  // biome-ignore lint/correctness/useExhaustiveDependencies: only a new answer changes the cells.
-  const cells = useMemo(() => cellsOf(props), [props.paths]);
+  const [pointed, setPointed] = useState<Cell>();
+  const pitch = Math.max(2, Math.min(110, Math.floor((Math.min(width, 850) - margin) / sites.length)));
+  // biome-ignore lint/correctness/useExhaustiveDependencies: only a new answer or other sites change the cells.
+  const cells = useMemo(() => cellsOf(props), [props.paths, sites]);
 
   // biome-ignore lint/correctness/useExhaustiveDependencies: neither the pointer nor the status must redraw every cell.
   useEffect(() => void (canvas.current && draw(canvas.current, props, cells, pitch)), [cells, props.metric, pitch]);
 
-  const cellAt = (event: MouseEvent) => {
-    const [src, dst] = [event.offsetY - topOf(pitch), event.offsetX - margin].map(
-      (at) => props.sites[Math.floor(at / pitch)],
-    );
-    return src && dst && src !== dst ? { src, dst, x: event.clientX, y: event.clientY } : undefined;
+  const cellAt = ({ offsetX, offsetY }: MouseEvent): Cell => [
+    Math.floor((offsetY - topOf(pitch)) / pitch),
+    Math.floor((offsetX - margin) / pitch),
+  ];
+  const open = ([row, column]: Cell) => {
+    const [src, dst] = [sites[row], sites[column]];
+    if (src && dst && src !== dst) go(props.linkOf(src, dst));
   };
-  const open = (event: MouseEvent) => {
-    const cell = cellAt(event);
-    if (cell) go(props.linkOf(cell.src, cell.dst));
+  const onKeyDown = (event: KeyboardEvent) => {
+    const [row, column] = pointed ?? [0, 1];
+    const move = moves[event.key];
+    if (event.key === "Enter") open([row, column]);
+    if (!move || event.altKey) return;
+    event.preventDefault();
+    const moved = (at: number, by: number) =>
+      Math.min(Math.max(at + by * (event.shiftKey ? 10 : 1), 0), sites.length - 1);
+    setPointed([moved(row, move[0]), moved(column, move[1])]);
   };
-  const path =
-    pointed && cells[props.sites.indexOf(pointed.src) * props.sites.length + props.sites.indexOf(pointed.dst)];
+  const [row, column] = pointed ?? [-1, -1];
+  const [src, dst] = [sites[row], sites[column]];
+  const spot = {
+    left: margin + column * pitch - 2,
+    top: topOf(pitch) + row * pitch - 2,
+    width: pitch + 2,
+    height: pitch + 2,
+  };
   return (
-    <div class="scroll" ref={frame}>
-      {/* biome-ignore lint/a11y/useKeyWithClickEvents: the table of paths beside it has the same links. */}
-      <canvas
-        class="grid"
-        ref={canvas}
-        onMouseMove={(event) => setPointed(cellAt(event))}
-        onMouseLeave={() => setPointed(undefined)}
-        onClick={open}
-      />
-      {pointed && (
-        <div class="tip" style={{ left: pointed.x + 14, top: pointed.y + 14 }}>
-          <b>{`${pointed.src} → ${pointed.dst}`}</b>
-          {path ? <Summary path={path} /> : <div>no samples</div>}
+    <>
+      <div class="scroll" ref={frame}>
+        <div class="grid">
+          <canvas
+            ref={canvas}
+            tabIndex={0}
+            aria-label="Every path. Arrow keys choose one, and Enter opens it."
+            onMouseMove={(event) => setPointed(cellAt(event))}
+            onMouseLeave={() => setPointed(undefined)}
+            onFocus={() => setPointed(pointed ?? [0, 1])}
+            onBlur={() => setPointed(undefined)}
+            onClick={(event) => open(cellAt(event))}
+            onKeyDown={onKeyDown}
+          />
+          {src && dst && <i class="spot" style={spot} />}
         </div>
-      )}
-    </div>
+      </div>
+      <output>
+        {src && dst && src !== dst && (
+          <div class="tip" style={tipPlace(canvas.current, spot)}>
+            <b>{`${src} → ${dst}`}</b>
+            <Summary path={cells[row * sites.length + column]} absence={props.absenceOn(src, dst)} />
+          </div>
+        )}
+      </output>
+    </>
   );
 }
 
-function Summary({ path }: { path: Path }) {
+/** Below the cell and to its right, where the window has room. */
+function tipPlace(canvas: HTMLCanvasElement | null, spot: { left: number; top: number; width: number }) {
+  const { left = 0, top = 0 } = canvas?.getBoundingClientRect() ?? {};
+  return {
+    left: Math.min(left + spot.left + spot.width + 8, innerWidth - 290),
+    top: Math.min(top + spot.top + spot.width + 8, innerHeight - 150),
+  };
+}
+
+function Summary({ path, absence }: { path?: Path; absence: Absence }) {
+  if (!path) return <div>{absence.text}</div>;
   return (
     <>
-      <div>loss {lossText(path)}</div>
       <div>
-        median <Delay us={path.p50} bound={path.bound} />
+        loss <Loss of={path} />
       </div>
-      <div>p99 variation {duration(path.variation)}</div>
+      <div>range {rangeText(path)}</div>
+      {path.unseen > 0 && <div>{percent(path.unseen)} of the packets pass no hand-off: see End to end</div>}
+      <div>
+        median <Time of={path.median} />
+      </div>
+      <div>
+        p99 variation <Time of={path.variation} />
+      </div>
       <Tags marks={path.marks} />
     </>
   );

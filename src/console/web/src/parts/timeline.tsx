@@ -1,16 +1,21 @@
 // Delay, loss and the state of every interval, for several tracks on one time axis.
 import { useMemo, useState } from "preact/hooks";
+import type { Absence } from "../data/absence";
 import type { Row } from "../data/api";
-import { count, dateTime, duration, lossShare, percent, words } from "../data/figures";
+import { dateTime, duration, lengthText, lossShare, measureOf, percent, words } from "../data/figures";
 import { marksOf } from "../data/paths";
-import { type Period, type Place, go, linkWith } from "../data/place";
+import { type Period, holding, zoomed } from "../data/period";
+import { type ViewProps, go, linkWith } from "../data/place";
 import { Chart, type Line } from "./chart";
-import { Card, Choice, Delay, Loss, Table, Tags } from "./common";
+import { Card, Choice, Loss, Tags, Time } from "./common";
 import { colour } from "./screen";
+import { type Columns, Table } from "./table";
 
 export interface Track {
   name: string;
   rows: Row[];
+  /** Why the interval that starts at `time` has no row. */
+  absenceAt: (time: number) => Absence;
 }
 
 /** A track's row for each interval, where it has one. */
@@ -30,8 +35,8 @@ function lineOf(slots: Slots, value: (row: Row) => number | null | undefined, st
 function delayLines(slots: Slots, index: number): Line[] {
   const stroke = trackColour(index);
   const edge = (side: number) => (row: Row) => {
-    const { p50 = null, error_bound = null } = row.delay_us ?? {};
-    return p50 === null || error_bound === null ? null : p50 + side * error_bound;
+    const median = measureOf(row.delay_us, "p50");
+    return median && median.us + side * median.error;
   };
   return [
     lineOf(slots, edge(1), { stroke: "transparent", width: 0 }),
@@ -41,17 +46,25 @@ function delayLines(slots: Slots, index: number): Line[] {
   ];
 }
 
+function stateOf(row: Row): string {
+  const marks = marksOf(row);
+  return marks.provisional ? "provisional" : marks.unknown ? "unknown" : marks.degraded ? "degraded" : "final";
+}
+
 function layOut(tracks: Track[], { start, end, step }: Period) {
-  const times = Array.from({ length: (end - start) / step }, (_, index) => start + index * step);
+  const times = Array.from({ length: Math.ceil((end - start) / step) }, (_, index) => start + index * step);
   const slots: Slots[] = tracks.map(({ rows }) => {
     const byTime = new Map(rows.map((row) => [row.time, row]));
     return times.map((time) => byTime.get(time));
   });
   const plain = (value: (row: Row) => number | null | undefined) =>
     slots.map((track, index) => lineOf(track, value, { stroke: trackColour(index), width: 1.5 }));
+  const statesOf = ({ absenceAt }: Track, index: number) =>
+    (slots[index] ?? []).map((row, at) => (row ? stateOf(row) : absenceAt(start + at * step).kind));
   return {
     times,
     slots,
+    states: tracks.map(statesOf),
     delay: slots.flatMap(delayLines),
     bands: slots.map((_, i) => ({ series: [4 * i + 1, 4 * i + 2] as [number, number], fill: `${trackColour(i)}26` })),
     variation: plain((row) => row.variation_us?.p99),
@@ -59,15 +72,17 @@ function layOut(tracks: Track[], { start, end, step }: Period) {
   };
 }
 
-function stateOf(row: Row | undefined): string {
-  if (!row) return "none";
-  const marks = marksOf(row);
-  return marks.provisional ? "provisional" : marks.unknown ? "unknown" : marks.degraded ? "degraded" : "final";
-}
+const stateNames: Record<string, string> = {
+  final: "final",
+  provisional: "provisional, or not yet",
+  unknown: "unknown",
+  degraded: "degraded",
+  none: "no samples",
+};
 
-function Strip({ slots, index }: { slots: Slots; index: number }) {
+function Strip({ states, index }: { states: string[]; index: number }) {
   const runs: { state: string; first: number; length: number }[] = [];
-  slots.map(stateOf).forEach((state, first) => {
+  states.forEach((state, first) => {
     const last = runs.at(-1);
     if (last?.state === state) last.length++;
     else runs.push({ state, first, length: 1 });
@@ -76,7 +91,7 @@ function Strip({ slots, index }: { slots: Slots; index: number }) {
     <div class="strip">
       <i class="swatch" style={{ background: trackColour(index) }} />
       {runs.map(({ state, first, length }) => (
-        <span key={first} class={`state ${state}`} title={state} style={{ flexGrow: length }} />
+        <span key={first} class={`state ${state}`} title={stateNames[state]} style={{ flexGrow: length }} />
       ))}
     </div>
   );
@@ -87,44 +102,57 @@ function reasonsOf(row: Row): string {
   return [...causes, ...row.waiting_for.map((probe) => `waiting for ${probe}`)].join(", ");
 }
 
-function Reading({ name, row, index }: { name: string; row: Row | undefined; index: number }) {
-  return (
-    <tr>
-      <td>
+function Readings({ tracks, rows, time }: { tracks: Track[]; rows: Slots; time: number }) {
+  const columns: Columns<{ track: Track; index: number; row?: Row }> = {
+    [dateTime(time)]: ({ track, index }) => (
+      <>
         <i class="swatch" style={{ background: trackColour(index) }} />
-        {name}
-      </td>
-      <td>{row ? <Loss counts={row} /> : <span class="quiet">no samples</span>}</td>
-      <td>{row ? count(row.sent) : "–"}</td>
-      <td>
-        <Delay us={row?.delay_us?.p50} bound={row?.delay_us?.error_bound} />
-      </td>
-      <td>{duration(row?.delay_us?.p99)}</td>
-      <td>
-        {row && <Tags marks={marksOf(row)} />} <span class="quiet">{row && reasonsOf(row)}</span>
-      </td>
-    </tr>
-  );
+        {track.name}
+      </>
+    ),
+    Loss: ({ track, row }) => (row ? <Loss of={row} /> : <span class="quiet">{track.absenceAt(time).text}</span>),
+    Median: ({ row }) => <Time of={measureOf(row?.delay_us, "p50")} />,
+    p99: ({ row }) => <Time of={measureOf(row?.delay_us, "p99")} />,
+    "p99 variation": ({ row }) => <Time of={measureOf(row?.variation_us, "p99")} />,
+    State: ({ row }) =>
+      row && (
+        <>
+          <Tags marks={marksOf(row)} /> <span class="quiet">{reasonsOf(row)}</span>
+        </>
+      ),
+  };
+  const items = tracks.map((track, index) => ({ track, index, row: rows[index] }));
+  return <Table items={items} keyOf={({ track }) => track.name} columns={columns} empty="" />;
 }
 
-export function Timeline(props: { title: string; place: Place; period: Period; tracks: Track[] }) {
-  const { place, period, tracks } = props;
+export function Timeline(props: { title: string; view: ViewProps; period: Period; tracks: Track[] }) {
+  const { view, period, tracks } = props;
+  const { place } = view;
   const laid = useMemo(() => layOut(tracks, period), [tracks, period]);
-  const [pointed, setPointed] = useState<number | null>(null);
-  const newestFinal = Math.max(0, ...laid.slots.map((slots) => slots.findLastIndex((row) => row?.state === "final")));
-  const shown = pointed ?? newestFinal;
-  const onZoom = (start: number, end: number) =>
-    go(linkWith(place, { range: Math.max(10, Math.round(end - start)), end: Math.ceil(end) }));
-  const shared = { period, times: laid.times, onPoint: setPointed, onZoom };
+  const [pointed, setPointed] = useState<number>();
+  const newest = Math.max(...laid.slots.map((slots) => slots.findLastIndex((row) => row?.state === "final")));
+  const pointedIndex = laid.times.findIndex(
+    (time) => pointed !== undefined && time <= pointed && pointed < time + period.step,
+  );
+  const shown = [pointedIndex, newest].find((index) => index >= 0) ?? laid.times.length - 1;
+  const shared = {
+    period,
+    shown,
+    times: laid.times,
+    onPoint: (index: number | null) => setPointed(laid.times[index ?? -1]),
+    onSelect: (start: number, end: number) => go(linkWith(place, holding(view, end - start + 1, end + 1))),
+    onZoom: (factor: number, centre: number) => go(linkWith(place, zoomed(view, view.period, factor, centre))),
+  };
+  const chart = place.settings.chart === "variation" ? "variation" : "delay";
 
   return (
-    <Card title={props.title} note={`${period.step} s a point, in UTC. Drag to zoom.`}>
+    <Card id="history" title={props.title} note={`${lengthText(period.step)} a point, in UTC. Drag to zoom.`}>
       <div class="toolbar">
-        <Choice place={place} name="chart" usual="delay" options={{ delay: "Delay", variation: "Variation" }} />
+        <Choice place={place} name="chart" chosen={chart} options={{ delay: "Delay", variation: "Variation" }} />
         <span class="quiet">
-          {place.settings.chart === "variation"
+          {chart === "variation"
             ? "p99 above each second's minimum, which needs no common clock"
-            : "solid: median · dashed: p99 · band: error bound"}
+            : "solid: median · dashed: p99 · band: the median's error"}
         </span>
       </div>
       <p class="key">
@@ -135,31 +163,24 @@ export function Timeline(props: { title: string; place: Place; period: Period; t
           </span>
         ))}
       </p>
-      {place.settings.chart === "variation" ? (
-        <Chart {...shared} lines={laid.variation} height={230} label={duration} leastTop={100} />
+      {chart === "variation" ? (
+        <Chart {...shared} name="Variation" lines={laid.variation} height={230} label={duration} leastTop={100} />
       ) : (
-        <Chart {...shared} lines={laid.delay} bands={laid.bands} height={230} label={duration} />
+        <Chart {...shared} name="Delay" lines={laid.delay} bands={laid.bands} height={230} label={duration} />
       )}
       <h3>Loss</h3>
-      <Chart {...shared} lines={laid.loss} height={140} label={percent} leastTop={0.01} />
+      <Chart {...shared} name="Loss" lines={laid.loss} height={140} label={percent} leastTop={0.01} />
       {tracks.map((track, index) => (
-        <Strip key={track.name} slots={laid.slots[index] ?? []} index={index} />
+        <Strip key={track.name} states={laid.states[index] ?? []} index={index} />
       ))}
       <p class="key">
-        {["final", "provisional", "unknown", "degraded", "none"].map((state) => (
+        {Object.entries(stateNames).map(([state, name]) => (
           <span key={state}>
-            <i class={`state ${state}`} /> {state === "none" ? "no samples" : state}
+            <i class={`state ${state}`} /> {name}
           </span>
         ))}
       </p>
-      <Table
-        columns={[dateTime(laid.times[shown] ?? period.start), "Loss", "Samples", "Median", "p99", "State"]}
-        empty="No samples in this period."
-      >
-        {tracks.map((track, index) => (
-          <Reading key={track.name} name={track.name} row={laid.slots[index]?.[shown]} index={index} />
-        ))}
-      </Table>
+      <Readings tracks={tracks} rows={laid.slots.map((slots) => slots[shown])} time={laid.times[shown] ?? 0} />
     </Card>
   );
 }

@@ -1,10 +1,15 @@
-// The monitor's own health: why anything is not final, the collectors, and every probe.
-import type { CollectorStatus, Network, ProbeStatus, Status } from "../data/api";
-import { causeOf, clockTime, count, duration, groupBy, scaled, words } from "../data/figures";
-import type { ViewProps } from "../data/place";
-import { Card, Table } from "../parts/common";
+// The monitor's own health, now: what is wrong and what to do, then the collectors and the probes.
+import { useMemo } from "preact/hooks";
+import type { CollectorStatus, Network, ProbeStatus } from "../data/api";
+import { byName, count, counted, duration, scaled, words } from "../data/figures";
+import { type ViewProps, linkWith } from "../data/place";
+import { type Trouble, ailmentsOf, troublesOf } from "../data/troubles";
+import { Advice, Card } from "../parts/common";
+import { TextField } from "../parts/fields";
+import { type Columns, Table } from "../parts/table";
 
-const byName = new Intl.Collator("en", { numeric: true });
+const mostTroubles = 8;
+const mostProbes = 60;
 
 function Health({ good, text }: { good: boolean; text: string }) {
   return <span class={good ? "good" : "bad"}>{`${good ? "●" : "▲"} ${text}`}</span>;
@@ -13,119 +18,132 @@ function Health({ good, text }: { good: boolean; text: string }) {
 function Use({ used, of, unit }: { used: number; of: number; unit: string }) {
   return (
     <>
-      <meter value={used} max={of || 1} /> {scaled(used, unit)} <small class="quiet">of {scaled(of, unit)}</small>
+      <span class="whole">
+        <meter value={used} max={of || 1} /> {scaled(used, unit)}
+      </span>{" "}
+      <small class="quiet whole">of {scaled(of, unit)}</small>
     </>
   );
 }
 
-function ProbeLine({ probe, declared }: { probe: ProbeStatus; declared?: Network["probes"][number] }) {
-  const detail = probe.state === "silent" ? `for ${Math.round(probe.silent_seconds ?? 0)} s` : (probe.unhealthy ?? "");
+function TroubleItem({ trouble: { cause, details, effect, remedy } }: { trouble: Trouble }) {
   return (
-    <tr>
-      <td>
-        <b>{probe.name}</b>{" "}
-        <span class="quiet">{[probe.site, declared?.position, declared?.carrier].filter(Boolean).join(" · ")}</span>
-      </td>
-      <td>
-        <Health good={probe.state === "ok"} text={words(`${probe.state} ${detail}`)} />
-      </td>
-      <td>{scaled(probe.frames.seen, "")}</td>
-      <td>
-        {probe.clock.error_us === null ? "no bound of its own" : `± ${duration(probe.clock.error_us)}`}{" "}
-        <span class="quiet">{declared?.clock_source !== "none" && declared?.clock_source}</span>
-        {probe.clock.problem && <div class="bad wrap">▲ {probe.clock.problem}</div>}
-      </td>
-      <td>
-        <Use used={probe.spool.bytes} of={probe.spool.cap_bytes} unit="B" />
-      </td>
-      <td>{count(probe.spool.unacknowledged_batches)}</td>
-      <td>
-        <Use used={probe.reports.bits_per_second} of={probe.reports.budget_bits_per_second} unit="b/s" />
-        {probe.reports.shed_bits > 0 && (
-          <div class="bad">▲ shedding to 1 in {2 ** probe.reports.shed_bits} samples</div>
+    <li class="trouble">
+      <b class="bad">▲ {cause}</b>
+      <div>
+        {details.map((detail) => (
+          <p key={detail}>{detail}</p>
+        ))}
+        {effect && <p class="quiet">{effect}</p>}
+        {remedy && (
+          <p>
+            <b>Do: </b>
+            <Advice text={remedy} />
+          </p>
         )}
-      </td>
-      <td>{probe.collector || "–"}</td>
-    </tr>
+      </div>
+    </li>
   );
 }
 
-function CollectorLine({ collector }: { collector: CollectorStatus }) {
-  const state = collector.reachable ? (collector.ready ? "ready" : "not ready") : "unreachable";
-  const figures = [
-    <Health key="etcd" good={collector.reaches_etcd} text={collector.reaches_etcd ? "reached" : "out of reach"} />,
-    ...[collector.shards_held, collector.shards_led, collector.shards_catching_up].map(count),
-    ...[collector.input_bytes, collector.result_bytes, collector.free_bytes].map((bytes) => scaled(bytes, "B")),
-  ];
-  return (
-    <tr>
-      <td>
-        <b>{collector.name}</b>
-      </td>
-      <td>
-        <Health good={state === "ready"} text={state} />
-      </td>
-      {figures.map((figure, column) => (
-        <td key={String(column)}>{collector.reachable ? figure : "–"}</td>
-      ))}
-    </tr>
-  );
-}
+const ifReached = (cell: Columns<CollectorStatus>[string]) => (one: CollectorStatus) =>
+  one.reachable ? cell(one) : null;
 
-/** One line for each cause, however many paths it touches. */
-function troublesOf(status: Status): [string, string][] {
-  const some = (names: string[]) =>
-    names.slice(0, 4).join(", ") + (names.length > 4 ? ` and ${names.length - 4} more` : "");
-  const holdups = groupBy(status.holdups, causeOf);
-  return [
-    ...status.problems.map((problem): [string, string] => [problem, "the cluster"]),
-    ...holdups.map(([why, lanes]): [string, string] => [
-      `Not final since ${clockTime(Math.min(...lanes.map(({ since }) => since)))} UTC: ${why}`,
-      some(lanes.map((lane) => `${lane.site} ⇄ ${lane.other_site}`)),
-    ]),
-    ...groupBy(status.degraded, ({ blame }) => blame).map(([blame, paths]): [string, string] => [
-      `Degraded: ${blame}`,
-      some(paths.map((path) => `${path.src_site} → ${path.dst_site}`)),
-    ]),
-  ];
-}
+const collectorColumns: Columns<CollectorStatus> = {
+  Collector: ({ name }) => <b>{name}</b>,
+  State: ({ reachable, ready }) => (
+    <Health good={reachable && ready} text={reachable ? (ready ? "ready" : "not ready") : "unreachable"} />
+  ),
+  etcd: ifReached(({ reaches_etcd }) => (
+    <Health good={reaches_etcd} text={reaches_etcd ? "reached" : "out of reach"} />
+  )),
+  Shards: ifReached((one) => count(one.shards_held)),
+  Leading: ifReached((one) => count(one.shards_led)),
+  "Catching up": ifReached((one) => count(one.shards_catching_up)),
+  Input: ifReached((one) => scaled(one.input_bytes, "B")),
+  Results: ifReached((one) => scaled(one.result_bytes, "B")),
+  Free: ifReached((one) => scaled(one.free_bytes, "B")),
+};
 
-export function Fleet({ status, network }: ViewProps) {
+function probeColumns(network: Network, ailments: Map<string, string>): Columns<ProbeStatus> {
   const declared = new Map(network.probes.map((probe) => [probe.name, probe]));
-  const ailingFirst = status.probes.toSorted(
-    (a, b) => Number(a.state === "ok") - Number(b.state === "ok") || byName.compare(a.name, b.name),
+  // What an absent probe last said is no longer true of it.
+  const ifHeard = (cell: Columns<ProbeStatus>[string]) => (probe: ProbeStatus) =>
+    probe.state === "ok" || probe.state === "unhealthy" ? cell(probe) : null;
+  return {
+    Probe: ({ name, site }) => (
+      <>
+        <b>{name}</b>{" "}
+        <span class="quiet">
+          {[site, declared.get(name)?.position, declared.get(name)?.carrier].filter(Boolean).join(" · ")}
+        </span>
+      </>
+    ),
+    State: ({ name, state }) => (
+      <Health good={state === "ok" && !ailments.has(name)} text={ailments.get(name) ?? words(state)} />
+    ),
+    Clock: ifHeard(({ name, clock }) => {
+      const source = declared.get(name)?.clock_source;
+      if (clock.error_us !== null) return `± ${duration(clock.error_us)}, ${source}`;
+      return source === "none" ? "no source of its own" : `no time from ${source}`;
+    }),
+    Frames: ifHeard(({ frames }) => scaled(frames.seen, "")),
+    Spool: ifHeard(({ spool }) => <Use used={spool.bytes} of={spool.cap_bytes} unit="B" />),
+    Unsent: ifHeard(({ spool }) => count(spool.unacknowledged_batches)),
+    "Report budget": ifHeard(({ reports }) => (
+      <>
+        <Use used={reports.bits_per_second} of={reports.budget_bits_per_second} unit="b/s" />
+        {reports.shed_bits > 0 && <div class="bad">shedding to 1 in {2 ** reports.shed_bits} samples</div>}
+      </>
+    )),
+    Collector: ifHeard(({ collector }) => collector || "–"),
+  };
+}
+
+export function Fleet({ place, status, network }: ViewProps) {
+  const { find = "", all } = place.settings;
+  const [troubles, ailments] = useMemo(() => [troublesOf(status), ailmentsOf(status)] as const, [status]);
+  const rankOf = ({ name, state }: ProbeStatus) =>
+    ailments.has(name) ? Number(state === "ok") : state === "retired" ? 2 : 3;
+  const probes = status.probes
+    .filter(({ name, site }) => `${name} ${site}`.toLowerCase().includes(find.toLowerCase()))
+    .sort((a, b) => rankOf(a) - rankOf(b) || byName(a.name, b.name));
+  const collectors = status.collectors.toSorted(
+    (a, b) => Number(a.reachable && a.ready) - Number(b.reachable && b.ready),
   );
+  const showAll = (total: number, most: number, noun: string) =>
+    !all &&
+    total > most && (
+      <p class="more">
+        <a href={linkWith(place, { all: 1 })}>Show all {counted(total, noun)}</a>
+      </p>
+    );
   return (
     <>
-      <Card title="Needs attention">
-        <Table columns={["Cause", "Affects"]} empty="Nothing is overdue or degraded.">
-          {troublesOf(status).map(([cause, affects]) => (
-            <tr key={cause}>
-              <td class="wrap">{cause}</td>
-              <td class="wrap">{affects}</td>
-            </tr>
+      <Card id="troubles" title="Needs attention" note="now">
+        {troubles.length === 0 && <p class="empty">Nothing is overdue or degraded.</p>}
+        <ul class="troubles">
+          {troubles.slice(0, all ? undefined : mostTroubles).map((trouble) => (
+            <TroubleItem key={trouble.cause + trouble.details[0]} trouble={trouble} />
           ))}
-        </Table>
+        </ul>
+        {showAll(troubles.length, mostTroubles, "cause")}
       </Card>
-      <Card title="Collectors" note={`network file version ${status.network_version}`}>
-        <Table
-          columns={["Collector", "State", "etcd", "Shards", "Leading", "Catching up", "Input", "Results", "Free"]}
-          empty="None."
-        >
-          {status.collectors.map((collector) => (
-            <CollectorLine key={collector.name} collector={collector} />
-          ))}
-        </Table>
+      <Card id="collectors" title="Collectors" note={`network file version ${status.network_version}`}>
+        <Table items={collectors} keyOf={({ name }) => name} columns={collectorColumns} empty="None." />
       </Card>
-      <Card title="Probes" note={`keeping 1 packet in ${network.one_in}`}>
+      <Card
+        id="probes"
+        title={`Probes, keeping 1 packet in ${network.one_in}`}
+        note={<TextField place={place} name="find" label="Probe or site" />}
+      >
         <Table
-          columns={["Probe", "Capture", "Frames", "Clock", "Spool", "Unsent", "Report budget", "Collector"]}
+          items={probes.slice(0, all ? undefined : mostProbes)}
+          keyOf={({ name }) => name}
+          columns={probeColumns(network, ailments)}
           empty="None."
-        >
-          {ailingFirst.map((probe) => (
-            <ProbeLine key={probe.name} probe={probe} declared={declared.get(probe.name)} />
-          ))}
-        </Table>
+        />
+        {showAll(probes.length, mostProbes, "probe")}
       </Card>
     </>
   );

@@ -1,163 +1,221 @@
-// The worst flows that match a filter, and one flow's history.
-import { type Flow, type Page, type Row, get, getRows } from "../data/api";
-import { count, duration, entryName, flowName, groupBy, lossInterval, lossText, total } from "../data/figures";
+// The worst flows that match a filter.
+import { useState } from "preact/hooks";
+import { absenceOf, notKnown } from "../data/absence";
+import { type Page, type Parameters, type Row, type Status, get, getRows } from "../data/api";
+import { saveCsv } from "../data/csv";
+import {
+  clockTime,
+  count,
+  counted,
+  countsText,
+  entryName,
+  isoTime,
+  measureOf,
+  rangeText,
+  segmentNames,
+  shareText,
+} from "../data/figures";
+import { dscpName, flowFilters, flowName } from "../data/flows";
 import { useLive } from "../data/live";
 import { marksOf } from "../data/paths";
-import { type Settings, type ViewProps, go, linkTo, linkWith, periodOf, refreshMs } from "../data/place";
-import { Card, Caveats, Choice, Delay, Loss, Table, Tags, TimeChoice, segmentNames } from "../parts/common";
-import { Timeline } from "../parts/timeline";
+import { type Period, inKeptSteps, refreshMs, sameTime } from "../data/period";
+import { type Settings, type ViewProps, linkTo, linkWith, pick } from "../data/place";
+import { flowKey, rankFlows, worstOfEachFlow } from "../data/ranking";
+import { Card, Caveats, Choice, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
+import { ListField, TextField, namesOf } from "../parts/fields";
+import { Holdups } from "../parts/reasons";
+import { type Columns, Table } from "../parts/table";
+import { TimeBar } from "../parts/time_bar";
 
-const usualRange = 60;
-const noMatch = "No sampled packet matches. That is no evidence of loss, nor of its absence.";
+const mostShown = 100;
+const mostExported = 20_000;
 
-const pick = (settings: Settings, names: string[]) => Object.fromEntries(names.map((name) => [name, settings[name]]));
-
-function filtersOf({ network }: ViewProps): Record<string, { label: string; hint?: string; options?: string[] }> {
-  const names = (list: { name: string }[]) => list.map(({ name }) => name).sort();
-  return {
-    src_site: { label: "From site", options: names(network.sites) },
-    dst_site: { label: "To site", options: names(network.sites) },
-    from: { label: "Entering at", options: names(network.probes) },
-    host: { label: "Address or prefix", hint: "10.2.0.0/16" },
-    port: { label: "Port", hint: "443" },
-    proto: { label: "Protocol", hint: "17" },
-    dscp: { label: "DSCP", hint: "46" },
-    watch: { label: "Watch", options: names(network.watches) },
-  };
-}
-
-function Filters(view: ViewProps) {
+function Filters({ place, network }: ViewProps) {
+  const sites = namesOf(network.sites);
   return (
     <div class="filters">
-      {Object.entries(filtersOf(view)).map(([name, { label, hint, options }]) => {
-        const given = view.place.settings[name] ?? "";
-        const onChange = (event: { currentTarget: { value: string } }) =>
-          go(linkWith(view.place, { [name]: event.currentTarget.value.trim() }));
-        return (
-          <label key={name + given} for={name}>
-            <span class="quiet">{label}</span>
-            {options ? (
-              <select id={name} value={given} onChange={onChange}>
-                <option value="">any</option>
-                {options.map((option) => (
-                  <option key={option} value={option}>
-                    {option}
-                  </option>
-                ))}
-              </select>
-            ) : (
-              <input id={name} defaultValue={given} placeholder={hint} onChange={onChange} />
-            )}
-          </label>
-        );
-      })}
+      <TextField place={place} name="host" label="Address, prefix or flow" hint="10.2.0.0/16" />
+      <TextField place={place} name="port" label="Port" hint="443" />
+      <TextField place={place} name="proto" label="Protocol" hint="UDP or 17" />
+      <TextField place={place} name="dscp" label="DSCP" hint="EF or 46" />
+      <ListField place={place} name="src_site" label="From site" options={sites} />
+      <ListField place={place} name="dst_site" label="To site" options={sites} />
+      <ListField place={place} name="from" label="Entering at" options={namesOf(network.probes)} />
+      <ListField place={place} name="watch" label="Watch" options={namesOf(network.watches)} />
     </div>
   );
 }
 
-function FlowLine({ row, flow, view }: { row: Row; flow: Flow; view: ViewProps }) {
-  const { src_site, dst_site, segment } = row;
-  const path = { src_site, dst_site, segment, ...pick(view.place.settings, ["range", "end"]) };
-  return (
-    <tr>
-      <td class="flow">
-        <a href={linkTo("flow", { ...path, ...flow })}>{flowName(flow)}</a>
-      </td>
-      <td>{flow.dscp}</td>
-      <td>
-        <a href={linkTo("path", path)}>{`${src_site} → ${dst_site}`}</a>{" "}
-        <span class="quiet">{entryName(view.network, row.from)}</span>
-      </td>
-      <td>
-        <Loss counts={row} />
-      </td>
-      <td>{lossInterval(row)}</td>
-      <td>
-        {count(row.sent)} <small class="quiet">at 1 in {row.one_in}</small>
-      </td>
-      <td>
-        <Delay us={row.delay_us?.p99} bound={row.delay_us?.error_bound} />
-      </td>
-      <td>{duration(row.variation_us?.p99)}</td>
-      <td>
-        <Tags marks={marksOf(row)} />
-      </td>
-    </tr>
-  );
+function questionOf(settings: Settings, { start, end }: Period): Parameters {
+  const { segment = "any", order = "loss" } = settings;
+  const where = {
+    ...pick(settings, ["src_site", "dst_site", "from"]),
+    segment: segment === "any" ? undefined : segment,
+  };
+  return { ...flowFilters(settings), ...where, start, end, step: "all", order };
 }
 
-export function FlowsView(view: ViewProps) {
-  const { place } = view;
-  const { segment = "wan", order = "loss" } = place.settings;
-  const period = periodOf(view, usualRange);
-  const live = useLive(JSON.stringify(place.settings), 3 * refreshMs(period), () => {
-    const filters = pick(place.settings, Object.keys(filtersOf(view)));
-    return get<Page>("flows", { ...filters, ...period, step: "all", segment, order, limit: 100 });
-  });
+/** A search in one segment would miss that the same flows lose more in another. */
+async function worseElsewhere(question: Parameters, rows: Row[], cancel: AbortSignal): Promise<Row | undefined> {
+  if (
+    !question.segment ||
+    question.order !== "loss" ||
+    !["host", "src", "port", "proto", "dscp", "watch"].some((name) => question[name])
+  )
+    return;
+  const all = await get<Page>("flows", { ...question, segment: undefined, from: undefined, limit: 8 }, cancel);
+  const [worst] = worstOfEachFlow(all.rows, true);
+  return worst && worst.segment !== question.segment && worst.lost > (rows[0]?.lost ?? 0) ? worst : undefined;
+}
+
+/** Why nothing matches. An entry probe that was blind has no flow rows, but says so in its path's. */
+async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel: AbortSignal): Promise<string> {
+  const { src_site, dst_site } = view.place.settings;
+  let absence = absenceOf(view, page.unavailable)(Number(question.end), src_site, dst_site);
+  if (absence.kind === "none" && (src_site || dst_site || question.from)) {
+    const { segment, from, start, end, step } = question;
+    const paths = await getRows("paths", { src_site, dst_site, segment, from, start, end, step }, cancel);
+    const blind = paths.rows.find((row) => row.unknown_because.some(({ probe }) => probe === row.from));
+    if (blind) absence = notKnown(`${blind.from} was blind for some of this time`);
+  }
+  if (absence.kind !== "none")
+    return `Nothing to show, and that is ${absence.text.replace("not yet:", "not final yet:")}.`;
+  return "No sampled packet matches. That is no evidence of loss, nor of its absence.";
+}
+
+async function load(view: ViewProps, cancel: AbortSignal) {
+  const { settings } = view.place;
+  const isAny = (settings.segment ?? "any") === "any";
+  const page = await inKeptSteps(view.period, (period) =>
+    rankFlows(questionOf(settings, period), mostShown * (isAny ? 4 : 1), view.status, cancel),
+  );
+  const question = questionOf(settings, page.period);
+  const rows = isAny ? worstOfEachFlow(page.rows, question.order === "loss") : page.rows;
+  const empty = rows.length === 0 ? await whyNone(view, question, page, cancel) : "";
+  return {
+    ...page,
+    rows: rows.slice(0, mostShown),
+    question,
+    empty,
+    elsewhere: await worseElsewhere(question, rows, cancel),
+  };
+}
+
+function Export({ question, status }: { question: Parameters; status: Status }) {
+  const [progress, setProgress] = useState("");
+  const save = async () => {
+    setProgress("Fetching…");
+    const { rows, unavailable } = await rankFlows(question, mostExported, status, new AbortController().signal);
+    const gaps = unavailable.length > 0 ? { not_covered: unavailable.join("; ") } : {};
+    saveCsv(
+      `flows-${isoTime(Number(question.start)).replaceAll(":", "")}.csv`,
+      rows.map((row) => ({ ...row, ...gaps })),
+    );
+    setProgress(`Saved ${rows.length === mostExported ? "only the worst " : ""}${counted(rows.length, "row")}.`);
+  };
   return (
     <>
-      <div class="toolbar">
-        <h1>Flows</h1>
-        <Choice
-          place={place}
-          name="order"
-          usual="loss"
-          options={{ loss: "Loss", delay: "Delay", variation: "Variation" }}
-        />
-        <Choice place={place} name="segment" usual="wan" options={segmentNames} />
-        <TimeChoice place={place} period={period} usual={usualRange} />
-      </div>
-      <Filters {...view} />
-      <Caveats live={live} />
-      <Card title="Worst first" note={`the 100 worst by ${order}`}>
-        <Table
-          columns={["Flow", "DSCP", "Path", "Loss", "95% interval", "Samples", "p99 delay", "p99 variation", "State"]}
-          empty={live.data ? noMatch : live.error ? "No answer." : "Ranking…"}
-        >
-          {(live.data?.rows ?? []).map(
-            (row) =>
-              row.flow && <FlowLine key={JSON.stringify([row.flow, row.from])} row={row} flow={row.flow} view={view} />,
-          )}
-        </Table>
-      </Card>
+      <output>{progress}</output>{" "}
+      <button
+        id="export"
+        type="button"
+        class="button"
+        onClick={() => save().catch((error) => setProgress(`Not saved: ${error.message}`))}
+      >
+        Export CSV
+      </button>
     </>
   );
 }
 
-export function FlowView(view: ViewProps) {
-  const { place, network } = view;
-  const { src = "", dst = "", proto, src_port, dst_port, segment = "wan" } = place.settings;
-  const period = periodOf(view, usualRange);
-  const live = useLive(JSON.stringify(place.settings), refreshMs(period), async () => {
-    // DSCP is left out because carriers remark it, so it may differ from segment to segment.
-    const flow = pick(place.settings, ["src_site", "dst_site", "src", "dst", "proto", "src_port", "dst_port"]);
-    const page = await getRows("flows", { ...flow, ...period, segment });
-    const name = (row: Row) => `by ${entryName(network, row.from)}, DSCP ${row.flow?.dscp}`;
-    return { ...page, period, tracks: groupBy(page.rows, name).map(([name, rows]) => ({ name, rows })) };
-  });
-  const rows = live.data?.rows ?? [];
-  // Loss is exact only if every packet was kept throughout.
-  const [sparsest] = rows.toSorted((a, b) => b.one_in - a.one_in);
-  const whole = sparsest && { ...sparsest, ...total(rows) };
-  const title = whole ? `Loss ${lossText(whole)}; 95% interval: ${lossInterval(whole)}` : "History";
+/** The API ranks by packets lost, or by the maximum. That figure comes first, so that a phone shows it too. */
+const rankedColumns: Record<string, string> = {
+  loss: "Samples lost",
+  delay: "Most delay",
+  variation: "Most variation",
+};
+
+function columnsOf(view: ViewProps, order: string, { start, end }: Period): Columns<Row> {
+  const pathOf = ({ src_site, dst_site, segment }: Row) => ({ src_site, dst_site, segment, ...sameTime(view.period) });
+  const ranked: Columns<Row> =
+    order === "loss"
+      ? { "Samples lost": (row) => count(row.lost) }
+      : {
+          [rankedColumns[order] ?? ""]: (row) => (
+            <Time of={measureOf(order === "delay" ? row.delay_us : row.variation_us, "max")} />
+          ),
+        };
+  const loss: Columns<Row> = { Loss: (row) => <Loss of={row} /> };
+  return {
+    Flow: (row) =>
+      row.flow && (
+        <>
+          <a class="flow" href={linkTo("flow", { ...pathOf(row), ...row.flow, dscp: undefined })}>
+            {flowName(row.flow)}
+          </a>
+          <div class="quiet under">
+            <a href={linkTo("path", pathOf(row))}>{`${row.src_site} → ${row.dst_site}`}</a>
+            {` · ${segmentNames[row.segment]} · ${entryName(row)} · ${dscpName(row.flow.dscp)} · 1 in ${row.one_in}`}
+          </div>
+        </>
+      ),
+    ...(order === "loss" ? { ...loss, ...ranked } : { ...ranked, ...loss }),
+    "Loss range": rangeText,
+    "p99 delay": (row) => <Time of={measureOf(row.delay_us, "p99")} />,
+    State: (row) => (
+      <>
+        <Tags marks={marksOf(row)} />
+        {row.seconds < end - start && (
+          <small class="quiet whole">{`only ${clockTime(row.time)} to ${clockTime(row.time + row.seconds)}`}</small>
+        )}
+      </>
+    ),
+  };
+}
+
+export function FlowsView(view: ViewProps) {
+  const { place, period, status } = view;
+  const { segment = "any", order = "loss", src_site, dst_site } = place.settings;
+  const live = useLive(JSON.stringify(place.settings), 3 * refreshMs(period, status), (cancel) => load(view, cancel));
+  const { rows = [], elsewhere, question } = live.data ?? {};
   return (
     <>
       <div class="toolbar">
-        <h1>
-          {flowName({
-            src,
-            dst,
-            proto: Number(proto),
-            src_port: Number(src_port),
-            dst_port: Number(dst_port),
-            dscp: 0,
-          })}
-        </h1>
-        <Choice place={place} name="segment" usual="wan" options={segmentNames} />
-        <TimeChoice place={place} period={period} usual={usualRange} />
+        <h1>Flows</h1>
+        <TimeBar view={view} shown={live.data?.period} />
+      </div>
+      <Filters {...view} />
+      <div class="toolbar">
+        <span class="quiet">Worst by</span>
+        <Choice place={place} name="order" chosen={order} options={metricNames} />
+        <span class="quiet">in segment</span>
+        <Choice place={place} name="segment" chosen={segment} options={{ any: "Any", ...segmentNames }} />
       </div>
       <Caveats live={live} />
-      {live.data && <Timeline title={title} place={place} period={live.data.period} tracks={live.data.tracks} />}
+      <Holdups view={view} sites={[src_site, dst_site]} />
+      {elsewhere?.flow && (
+        <p class="finding">
+          <b>{`More is lost in ${segmentNames[elsewhere.segment]}`}</b>
+          {`: ${flowName(elsewhere.flow)} lost ${shareText(elsewhere)} (${countsText(elsewhere)}) there. `}
+          <a href={linkWith(place, { segment: elsewhere.segment, from: undefined })}>Show it</a>
+        </p>
+      )}
+      <Card
+        id="flows"
+        title={`Worst first, by ${rankedColumns[order]?.toLowerCase() ?? order}`}
+        note={question && rows.length > 0 && <Export question={question} status={status} />}
+      >
+        <Table
+          items={rows}
+          keyOf={(row) => `${flowKey(row)} ${entryName(row)} ${row.flow?.dscp} ${row.seconds === 1 && row.time}`}
+          columns={columnsOf(view, order, live.data?.period ?? period)}
+          sortedBy={rankedColumns[order]}
+          empty={live.data?.empty ?? noAnswer(live)}
+        />
+        {rows.length === mostShown && (
+          <p class="more quiet">These are the worst {mostShown}. Filter or export for more.</p>
+        )}
+      </Card>
     </>
   );
 }

@@ -1,16 +1,23 @@
 // Every path at a glance, and the worst of them by name.
 import { useMemo } from "preact/hooks";
-import { type Matrix, get } from "../data/api";
-import { clockTime, count, duration, lossShare, percent, total } from "../data/figures";
+import { absenceOf } from "../data/absence";
+import { type Losses, type Matrix, type Status, get } from "../data/api";
+import { count, countsText, lossShare, rangeText, segmentNames, shareText, some } from "../data/figures";
 import { useLive } from "../data/live";
 import { type Metric, type Path, loss, metrics, pathsOf } from "../data/paths";
-import { type ViewProps, linkTo, presentOf } from "../data/place";
-import { Card, Caveats, Choice, Delay, Loss, Table, Tags, segmentNames } from "../parts/common";
+import { inKeptSteps, refreshMs, sameTime } from "../data/period";
+import { type ViewProps, linkTo } from "../data/place";
+import { ailmentsOf } from "../data/troubles";
+import { Card, Caveats, Choice, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
+import { TextField, namesOf } from "../parts/fields";
 import { Grid } from "../parts/grid";
+import { Holdups } from "../parts/reasons";
+import { type Columns, Table } from "../parts/table";
+import { TimeBar } from "../parts/time_bar";
 
-function Tile(props: { label: string; value: string; note: string; link?: string; alarm?: boolean }) {
+function Tile(props: { id: string; label: string; value: string; note: string; link?: string; alarm?: boolean }) {
   return (
-    <a class={props.alarm ? "tile alarm" : "tile"} href={props.link}>
+    <a id={props.id} class={props.alarm ? "tile alarm" : "tile"} href={props.link}>
       <span class="quiet">{props.label}</span>
       <b>
         {props.alarm && "▲ "}
@@ -21,52 +28,57 @@ function Tile(props: { label: string; value: string; note: string; link?: string
   );
 }
 
-function Tiles({ status, paths }: ViewProps & { paths: Path[] }) {
-  const all = total(paths);
-  const share = lossShare(all);
-  const lossy = paths.filter((path) => (lossShare(path) ?? 0) > 0.01).length;
-  const degraded = paths.filter((path) => path.marks.degraded).length;
-  const inService = status.probes.filter((probe) => probe.state !== "retired");
-  const retired = status.probes.length - inService.length;
-  const ailing = inService.filter((probe) => probe.state !== "ok");
-  const down = status.collectors.filter((collector) => !collector.reachable || !collector.ready);
-  const names = (list: { name: string }[]) => list.length > 0 && `not ${list.map(({ name }) => name).join(", ")}`;
-  const fleet = linkTo("fleet");
+/** With no paths, `empty` says why. */
+function PathTiles({ paths, all, empty }: { paths: Path[]; all?: Losses; empty: string }) {
+  const { lossy, unsure, degraded } = useMemo(() => {
+    // Among thousands of thin paths, background loss always takes one of some path's few samples.
+    const isLossy = (path: Path) => path.lost >= 3 && (path.loss_interval?.[0] ?? 0) > 0.01;
+    return {
+      lossy: paths.filter(isLossy).length,
+      unsure: paths.filter((path) => lossShare(path) === null).length,
+      degraded: paths.filter((path) => path.marks.degraded).length,
+    };
+  }, [paths]);
+  const known = (value: string, note: string) => (paths.length > 0 ? { value, note } : { value: "–", note: empty });
+  const active = `beyond chance, of ${count(paths.length)}${unsure > 0 ? `; ${count(unsure)} not known` : ""}`;
   return (
-    <div class="tiles">
+    <>
+      <Tile id="loss" label="Loss" {...known(all ? shareText(all) : "", all ? `samples: ${countsText(all)}` : "")} />
+      <Tile id="lossy" label="Paths losing over 1%" {...known(count(lossy), active)} alarm={lossy > 0} />
       <Tile
-        label="Loss"
-        value={share === null ? "–" : percent(share)}
-        note={`${count(all.lost)} of ${count(all.sent)} sampled`}
-      />
-      <Tile
-        label="Paths losing over 1%"
-        value={count(lossy)}
-        note={`of ${count(paths.length)} active`}
-        alarm={lossy > 0}
-      />
-      <Tile
+        id="degraded"
         label="Degraded delay"
-        value={count(degraded)}
-        note="paths with a bound over 200 µs"
-        link={fleet}
+        {...known(count(degraded), "paths over ± 200 µs")}
         alarm={degraded > 0}
       />
+    </>
+  );
+}
+
+function FleetTiles({ status }: { status: Status }) {
+  const retired = status.probes.filter((probe) => probe.state === "retired").length;
+  const ailing = useMemo(() => [...ailmentsOf(status).keys()], [status]);
+  const down = namesOf(status.collectors.filter((collector) => !collector.reachable || !collector.ready));
+  const but = (names: string[]) => names.length > 0 && `not ${some(names, names.length > 2 ? 1 : 2)}`;
+  return (
+    <>
       <Tile
+        id="probes"
         label="Probes healthy"
-        value={`${inService.length - ailing.length} of ${status.probes.length}`}
-        note={[names(ailing), retired > 0 && `${retired} retired`].filter(Boolean).join("; ") || "all reporting"}
-        link={fleet}
+        value={`${status.probes.length - retired - ailing.length} of ${status.probes.length}`}
+        note={[but(ailing), retired > 0 && `${retired} retired`].filter(Boolean).join("; ") || "all reporting"}
+        link={linkTo("fleet")}
         alarm={ailing.length > 0}
       />
       <Tile
+        id="collectors"
         label="Collectors ready"
         value={`${status.collectors.length - down.length} of ${status.collectors.length}`}
-        note={names(down) || status.problems[0] || `${count(status.holdups.length)} site pairs held up`}
-        link={fleet}
+        note={but(down) || status.problems[0] || "no problems"}
+        link={linkTo("fleet")}
         alarm={down.length + status.problems.length > 0}
       />
-    </div>
+    </>
   );
 }
 
@@ -89,78 +101,113 @@ function Key({ metric }: { metric: Metric }) {
   );
 }
 
-function WorstPaths(props: { paths: Path[]; metric: Metric; linkOf: (src: string, dst: string) => string }) {
-  // One loss in a few samples is weaker evidence than many in thousands, so thin paths rank lower.
-  const rank = (path: Path) => (props.metric === loss ? path.lost / (path.sent + 100) : (props.metric.of(path) ?? -1));
-  // biome-ignore lint/correctness/useExhaustiveDependencies: the rank follows from the metric.
+const mostListed = 15;
+
+function WorstPaths(props: {
+  paths: Path[];
+  metric: Metric;
+  empty: string;
+  linkOf: (src: string, dst: string) => string;
+}) {
+  const { paths, metric } = props;
   const worst = useMemo(() => {
     // A large network has too many paths to sort them all every second.
-    const least = Float64Array.from(props.paths, rank).sort().at(-20) ?? -1;
-    const leaders = props.paths.filter((path) => rank(path) >= least);
-    return leaders.sort((a, b) => rank(b) - rank(a) || b.unknown - a.unknown).slice(0, 20);
-  }, [props.paths, props.metric]);
+    const least = Float64Array.from(paths, metric.rank).sort().at(-mostListed) ?? -1;
+    const leaders = paths.filter((path) => metric.rank(path) >= least);
+    return leaders.sort((a, b) => metric.rank(b) - metric.rank(a) || b.unknown - a.unknown).slice(0, mostListed);
+  }, [paths, metric]);
+  const all: Columns<Path> = {
+    Loss: (path) => <Loss of={path} />,
+    "Loss range": (path) => (rangeText(path) === "exact" ? shareText(path) : rangeText(path)),
+    "Median delay": (path) => <Time of={path.median} />,
+    "p99 variation": (path) => <Time of={path.variation} />,
+  };
+  const columns: Columns<Path> = {
+    Path: (path) => <a href={props.linkOf(path.src, path.dst)}>{`${path.src} → ${path.dst}`}</a>,
+    ...Object.fromEntries(metric.columns.map((heading) => [heading, all[heading] ?? String])),
+    State: (path) => <Tags marks={path.marks} />,
+  };
   return (
-    <Table columns={["Path", "Loss", "Median delay", "p99 variation", "State"]} empty="No samples in this period.">
-      {worst.map((path) => (
-        <tr key={props.linkOf(path.src, path.dst)}>
-          <td>
-            <a href={props.linkOf(path.src, path.dst)}>{`${path.src} → ${path.dst}`}</a>
-          </td>
-          <td>
-            <Loss counts={path} />
-          </td>
-          <td>
-            <Delay us={path.p50} bound={path.bound} />
-          </td>
-          <td>{duration(path.variation)}</td>
-          <td>
-            <Tags marks={path.marks} />
-          </td>
-        </tr>
-      ))}
-    </Table>
+    <Table
+      items={worst}
+      keyOf={(path) => `${path.src}\n${path.dst}`}
+      columns={columns}
+      sortedBy={metric.sortedBy}
+      empty={props.empty}
+    />
   );
 }
 
-export function Overview(props: ViewProps) {
-  const { place, status } = props;
-  const { segment = "wan", seconds = "10", metric: metricName = "loss" } = place.settings;
-  const live = useLive(`${segment} ${seconds}`, 1000, async () => {
-    // The last seconds are always provisional on a path with loss, and marking those would mark everything.
-    const end =
-      presentOf(status) -
-      (presentOf(status) < Math.floor(status.time) ? 0 : Math.ceil(props.network.loss_wait_ms / 1000) + 1);
-    const matrix = await get<Matrix>("matrix", { segment, start: end - Number(seconds), end });
-    return { ...matrix, paths: pathsOf(matrix) };
+/** The sites whose names hold any of the words, and the paths to or from them. */
+function narrowed(sites: string[], paths: Path[], text = "") {
+  const parts = text.toLowerCase().split(/[ ,]+/).filter(Boolean);
+  if (parts.length === 0) return { sites, paths };
+  const chosen = new Set(sites.filter((site) => parts.some((part) => site.toLowerCase().includes(part))));
+  return {
+    sites: chosen.size > 1 ? [...chosen] : sites,
+    paths: paths.filter(({ src, dst }) => chosen.has(src) || chosen.has(dst)),
+  };
+}
+
+const nothing: never[] = [];
+
+export function Overview(view: ViewProps) {
+  const { place, status, period } = view;
+  const { segment = "wan", metric: metricName = "loss", range, end, sites: wanted } = place.settings;
+  const live = useLive(JSON.stringify([segment, range, end]), refreshMs(period, status), async (cancel) => {
+    const matrix = await inKeptSteps(period, ({ start, end }) =>
+      get<Matrix>("matrix", { segment, start, end }, cancel),
+    );
+    const absenceAt = absenceOf(view, matrix.unavailable);
+    return {
+      ...matrix,
+      paths: pathsOf(matrix),
+      absenceOn: (src?: string, dst?: string) => absenceAt(matrix.end, src, dst),
+    };
   });
-  const metric = metrics[metricName] ?? loss;
-  const { paths = [], sites = [] } = live.data ?? {};
-  const linkOf = (src: string, dst: string) => linkTo("path", { src_site: src, dst_site: dst, segment });
+  const metric = metrics.get(metricName) ?? loss;
+  const { paths = nothing, sites = nothing, absenceOn } = live.data ?? {};
+  const shown = useMemo(() => narrowed(sites, paths, wanted), [sites, paths, wanted]);
+  const empty = absenceOn?.().text ?? noAnswer(live);
+  const linkOf = (src_site: string, dst_site: string) =>
+    linkTo("path", { src_site, dst_site, segment, ...sameTime(period) });
 
   return (
     <>
-      <Tiles {...props} paths={paths} />
       <div class="toolbar">
-        <Choice
-          place={place}
-          name="metric"
-          usual="loss"
-          options={{ loss: "Loss", delay: "Delay", variation: "Variation" }}
-        />
-        <Choice place={place} name="segment" usual="wan" options={segmentNames} />
-        <Choice place={place} name="seconds" usual="10" options={{ 10: "10 s", 60: "1 min" }} />
+        <h1>Overview</h1>
+        <Choice place={place} name="segment" chosen={segment} options={segmentNames} />
+        <TimeBar view={view} shown={live.data} />
+      </div>
+      <div class="tiles">
+        <PathTiles paths={paths} all={live.data?.total} empty={empty} />
+        {!period.held && <FleetTiles status={status} />}
       </div>
       <Caveats live={live} />
-      <div class="columns">
+      <Holdups view={view} sites={[]} />
+      <div class={view.network.sites.length > 30 ? "columns large" : "columns"}>
         <Card
+          id="matrix"
           title="Site to site"
-          note={live.data && `${clockTime(live.data.start)} to ${clockTime(live.data.end)} UTC`}
+          note={<Choice place={place} name="metric" chosen={metricName} options={metricNames} />}
         >
-          <Grid sites={sites} paths={paths} metric={metric} linkOf={linkOf} />
+          {(view.network.sites.length > 12 || wanted) && (
+            <TextField place={place} name="sites" label="Only sites" hint="parts of their names" />
+          )}
+          {absenceOn ? (
+            <Grid sites={shown.sites} paths={paths} metric={metric} absenceOn={absenceOn} linkOf={linkOf} />
+          ) : (
+            <p class="empty">{empty}</p>
+          )}
           <Key metric={metric} />
         </Card>
-        <Card title="Worst paths" note={`by ${metricName}`}>
-          <WorstPaths paths={paths} metric={metric} linkOf={linkOf} />
+        <Card id="worst" title="Worst paths" note={`by ${metric.rankedBy}`}>
+          <WorstPaths
+            paths={shown.paths}
+            metric={metric}
+            empty={paths.length > 0 ? "No such site has samples." : empty}
+            linkOf={linkOf}
+          />
         </Card>
       </div>
     </>

@@ -1,0 +1,137 @@
+// A path's headlines: each spell of loss by itself, with the API's figures for exactly that spell.
+import { type Parameters, type Row, getRows, urlOf } from "../data/api";
+import {
+  carriersOf,
+  clockTime,
+  countsText,
+  groupBy,
+  lengthText,
+  segmentNames,
+  shareText,
+  spanText,
+} from "../data/figures";
+import { type Period, holding, stepOf } from "../data/period";
+import { type ViewProps, linkTo, linkWith } from "../data/place";
+import { type Spell, spellsIn } from "../data/spells";
+
+export interface Finding {
+  spell: Spell;
+  sum: Row;
+  /** The period may hide its start, or its end. */
+  cutAtStart: boolean;
+  cutAtEnd: boolean;
+}
+
+export interface Findings {
+  shown: Finding[];
+  more: number;
+}
+
+const filtersOf = ({ first: { src_site, dst_site, segment, from }, start, end }: Spell) => ({
+  src_site,
+  dst_site,
+  segment,
+  from,
+  start,
+  end,
+});
+
+const mostSharpened = 3;
+
+const worstFirst = (a: Spell, b: Spell) => b.lost - a.lost;
+
+/** An end-to-end spell counts only where no stage has it, as when a tunnel hides the traffic from them. */
+function spellsOf(rows: Row[]): Spell[] {
+  const entries = groupBy(rows, (row) => `${row.segment} ${row.from}`);
+  const spells = entries.flatMap(([, entry]) => spellsIn(entry));
+  const staged = spells.filter((spell) => spell.first.segment !== "end_to_end");
+  const isExplained = ({ start, end }: Spell) => staged.some((spell) => spell.start <= end && start <= spell.end);
+  const unexplained = spells.filter((spell) => spell.first.segment === "end_to_end" && !isExplained(spell));
+  return [...staged, ...unexplained];
+}
+
+/** An hour's row would show a short outage as an hour of mild loss, so a spell is sought again in finer rows. */
+async function sharpened(spell: Spell, period: Period, cancel: AbortSignal): Promise<Spell[]> {
+  const coarse = spell.first.seconds;
+  const [start, end] = [Math.max(spell.start - coarse, period.start), Math.min(spell.end + coarse, period.end)];
+  const step = stepOf(end - start);
+  if (step >= coarse) return [spell];
+  const { rows, unavailable } = await getRows("paths", { ...filtersOf(spell), start, end, step }, cancel);
+  const finer = unavailable.length === 0 ? spellsIn(rows).sort(worstFirst) : [];
+  if (finer.length === 0) return [spell];
+  const sharpest = await Promise.all(finer.slice(0, mostSharpened).map((part) => sharpened(part, period, cancel)));
+  return [...sharpest.flat(), ...finer.slice(mostSharpened)];
+}
+
+/** `rows` are of one direction. */
+export async function findingsIn(rows: Row[], period: Period, most: number, cancel: AbortSignal): Promise<Findings> {
+  const margin = Math.max(3 * period.step, period.range / 10);
+  const isCutAtEnd = (spell: Spell) => spell.closesRows && spell.end > period.end - margin;
+  const isGoingOn = (spell: Spell) => Number(!period.held && isCutAtEnd(spell));
+  const urgentFirst = (a: Spell, b: Spell) => isGoingOn(b) - isGoingOn(a) || worstFirst(a, b);
+  const rough = spellsOf(rows).sort(urgentFirst);
+  const sharp = await Promise.all(rough.slice(0, most).map((spell) => sharpened(spell, period, cancel)));
+  const spells = [...sharp.flat().sort(urgentFirst), ...rough.slice(most)];
+  const find = async (spell: Spell) => {
+    const sums = await getRows("paths", { ...filtersOf(spell), step: "all" }, cancel);
+    const cutAtStart = spell.opensRows && spell.start < period.start + margin;
+
+    return sums.rows.map((sum) => ({ spell, sum, cutAtStart, cutAtEnd: isCutAtEnd(spell) }));
+  };
+  const shown = (await Promise.all(spells.slice(0, most).map(find))).flat();
+  return { shown, more: spells.length - shown.length };
+}
+
+function Links({ finding: { spell, sum, cutAtStart }, view }: { finding: Finding; view: ViewProps }) {
+  const { start, end, from, ...path } = filtersOf(spell);
+  const range = end - start;
+  const whose: Parameters = sum.carrier && !sum.other_carriers ? { carrier: sum.carrier } : { from };
+  const earlier = holding(view, 2 * view.period.range, view.period.end);
+  return (
+    <span class="links">
+      <a href={linkTo("flows", { ...path, from, range, end })}>Flows hit</a>
+      {cutAtStart ? (
+        <a href={linkWith(view.place, earlier)}>Look earlier</a>
+      ) : (
+        <a href={linkWith(view.place, holding(view, Math.max(3 * range, 30), end + Math.max(range, 10)))}>Zoom in</a>
+      )}
+      <a href={urlOf("paths", { ...filtersOf(spell), state: "final" })}>Final rows</a>
+      <a href={urlOf("report", { ...path, ...whose, start, end, format: "html" })}>Report</a>
+    </span>
+  );
+}
+
+function Headline({ finding, view, aside }: { finding: Finding; view: ViewProps; aside?: boolean }) {
+  const { spell, sum, cutAtStart, cutAtEnd } = finding;
+  const { worst_second: worst } = sum;
+  const isCoarse = spell.first.seconds > 1;
+  const down = sum.availability?.unavailable_seconds;
+  return (
+    <p class={aside ? "finding aside" : "finding"}>
+      {aside && "In the other direction, "}
+      <b>{`${carriersOf(sum) || segmentNames[sum.segment]} lost ${shareText(sum)}`}</b>
+      {` (${countsText(sum)}) from ${sum.src_site} to ${sum.dst_site}, entering at ${sum.from}, ${isCoarse ? "within " : ""}${spanText(spell)}. `}
+      {isCoarse && worst && `The worst second, ${clockTime(worst.time)}, lost ${worst.lost} of ${worst.sent}. `}
+      {down ? `It was unavailable for ${lengthText(down)}. ` : ""}
+      {cutAtStart && "It may have begun before this period. "}
+      {cutAtEnd && (view.period.held ? "It may go on after this period. " : "It may still be going on. ")}
+      <Links finding={finding} view={view} />
+    </p>
+  );
+}
+
+export function Headlines({ findings, view, aside }: { findings: Findings; view: ViewProps; aside?: boolean }) {
+  return (
+    <>
+      {findings.shown.map((finding) => (
+        <Headline
+          key={`${finding.sum.segment} ${finding.sum.from} ${finding.cutAtStart || finding.spell.start}`}
+          finding={finding}
+          view={view}
+          aside={aside}
+        />
+      ))}
+      {findings.more > 0 && !aside && <p class="more quiet">{`And ${findings.more} more. Zoom in to see them.`}</p>}
+    </>
+  );
+}

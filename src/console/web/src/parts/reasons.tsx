@@ -1,0 +1,75 @@
+// Why some rows are unknown, degraded or late. It says only what is true of the rows' own time.
+import { causeOf, holdupsOn, mostListed } from "../data/absence";
+import type { Row } from "../data/api";
+import { dateTime, distinct, duration, groupBy, segmentNames, some, spanText, words } from "../data/figures";
+import { type ViewProps, linkTo } from "../data/place";
+import { clockFaultsOf, remedyFor } from "../data/troubles";
+import { Advice } from "./common";
+
+const spanOf = (rows: Row[]) => ({
+  start: Math.min(...rows.map((row) => row.time)),
+  end: Math.max(...rows.map((row) => row.time + row.seconds)),
+});
+
+/** For the paths of the sites that are given. */
+export function Holdups({ view, sites }: { view: ViewProps; sites: (string | undefined)[] }) {
+  const causes = groupBy(holdupsOn(view.status, view.period.end, ...sites), causeOf);
+  if (causes.length === 0) return null;
+  const since = Math.min(...causes.flatMap(([, holdups]) => holdups.map((holdup) => holdup.since)));
+  return (
+    <p class="notice late">
+      {`Some results are not final since ${dateTime(since)}: ${some(
+        causes.map(([cause]) => cause),
+        3,
+      )}. `}
+      Their loss shows once they are. <a href={linkTo("fleet")}>What to do</a>
+    </p>
+  );
+}
+
+export function Unknowns({ rows }: { rows: Row[] }) {
+  const causes = rows.flatMap((row) => row.unknown_because.map((cause) => ({ ...cause, row })));
+  return (
+    <>
+      {groupBy(causes, ({ reason }) => reason).map(([reason, alike]) => (
+        <p key={reason} class="notice unknown">
+          <b>{`Partly unknown: ${words(reason)} at ${some(distinct(alike.map(({ probe }) => probe)))}`}</b>
+          {`, within ${spanText(spanOf(alike.map(({ row }) => row)))}. `}
+          <Advice text={remedyFor(reason)} />
+        </p>
+      ))}
+    </>
+  );
+}
+
+/** The status lists the faults of about this many seconds. */
+const blameLasts = 15;
+
+/** `rows` are of one segment, between one pair of sites. */
+export function Degraded({ rows, view }: { rows: Row[]; view: ViewProps }) {
+  const degraded = rows.filter((row) => row.delay_us?.degraded);
+  const [first] = degraded;
+  if (!first) return null;
+  const span = spanOf(degraded);
+  const ends = new Set(degraded.flatMap((row) => [row.from, ...row.to]));
+  const sites = [first.src_site, first.dst_site];
+  const here = view.status.degraded.filter((path) => sites.includes(path.src_site) && sites.includes(path.dst_site));
+  const isLeftOut = here.length === 0 && view.status.degraded.length >= mostListed;
+  const faults = (
+    span.end > view.status.time - blameLasts
+      ? clockFaultsOf({ ...view.status, degraded: isLeftOut ? view.status.degraded : here })
+      : []
+  ).filter((fault) => fault.probes.length === 0 || fault.probes.some((probe) => ends.has(probe)));
+  const bound = Math.max(...degraded.map((row) => row.delay_us?.error_bound ?? Number.POSITIVE_INFINITY));
+  const lost = degraded.some((row) => row.delay_us?.basis === "holdover") ? " One of them had lost its source." : "";
+  return (
+    <div class="notice degraded">
+      <b>{`${segmentNames[first.segment]} delay is degraded`}</b>
+      {` within ${spanText(span)}: ${Number.isFinite(bound) ? `its error reaches ${duration(bound)}` : "some of it has no bound"}. `}
+      {faults.length === 0 && `It rests on the clocks of ${some([...ends], 8)}.${lost}`}
+      {faults.map(({ text }) => (
+        <div key={text}>{text}</div>
+      ))}
+    </div>
+  );
+}

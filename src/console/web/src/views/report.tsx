@@ -1,0 +1,49 @@
+// The SLA report for a period: one for each carrier, which shows nothing of the others, and one for all.
+import { type Parameters, urlOf } from "../data/api";
+import { byName, distinct, segmentNames } from "../data/figures";
+import { type ViewProps, pick } from "../data/place";
+import { Card, Choice } from "../parts/common";
+import { ListField, TextField, namesOf } from "../parts/fields";
+import { type Columns, Table } from "../parts/table";
+import { TimeBar } from "../parts/time_bar";
+
+export function ReportView(view: ViewProps) {
+  const { place, network, period } = view;
+  const { segment = "wan", carrier: former = [] } = place.settings;
+  // A window up to the present has pending packets, so no line could be met. The collector knows where to end it.
+  const window = period.held ? { start: period.end - period.range, end: period.end } : { last: period.range };
+  const question = { ...pick(place.settings, ["src_site", "dst_site", "segment"]), ...window };
+  const present = network.probes.flatMap((probe) => probe.carrier ?? []).sort(byName);
+  const carriers = segment === "wan" ? distinct([former, present].flat()) : [];
+  const link = (carrier: string, format: string): Parameters => ({ ...question, carrier, format });
+  const columns: Columns<string> = {
+    For: (carrier) => <b>{carrier || "All carriers, for your own use"}</b>,
+    Report: (carrier) => (
+      <span class="links">
+        <a href={urlOf("report", link(carrier, "html"))}>Open</a>
+        {["csv", "json"].map((format) => (
+          <a key={format} href={urlOf("report", link(carrier, format))} download={`sla-${carrier || "all"}.${format}`}>
+            {format.toUpperCase()}
+          </a>
+        ))}
+      </span>
+    ),
+  };
+  return (
+    <>
+      <div class="toolbar">
+        <h1>SLA report</h1>
+        <Choice place={place} name="segment" chosen={segment} options={segmentNames} />
+        <TimeBar view={view} />
+      </div>
+      <div class="filters few">
+        <ListField place={place} name="src_site" label="From site" options={namesOf(network.sites)} />
+        <ListField place={place} name="dst_site" label="To site" options={namesOf(network.sites)} />
+        <TextField place={place} name="carrier" label="A carrier's former name" />
+      </div>
+      <Card id="reports" title="Reports" note="A carrier's report shows nothing of the others.">
+        <Table items={[...carriers, ""]} keyOf={String} columns={columns} empty="" />
+      </Card>
+    </>
+  );
+}
