@@ -89,7 +89,6 @@ def tap_faults(chance: Random) -> Faults:
         lambda: tap(sees_siblings=True),
         lambda: tap(missed_share=pick([0.1, 1]), declared=True, **window(chance)),
         unreadable,
-        lambda: table("[[framing]]", probe=probes(), snap_length=pick([96, 128]), sliced=True),
         free_clocks,
         lambda: free_clocks(slew_ppm=pick([83333, -83333, 500]), slew_at_s=chance.randrange(6), slew_for_s=0.9),
     ]
@@ -139,6 +138,9 @@ def mix(number: int) -> str:
         # Only many packets coming back can show that a last tap leaks.
         start = round(chance.uniform(0, 5), 2)
         faults.append(lambda: table("[[tap]]", probe=probe, missed_share=0.15, from_s=start, until_s=start + 2))
+    if one_in == 1 or rate >= 4000:
+        # The emulator bends packets to suit what `analyze` will hash, which it foresees only if all kinds get sliced.
+        faults.append(lambda: table("[[framing]]", probe=probe, snap_length=pick([96, 128]), sliced=True))
     if chatter:
         # Only steady frames that stop can show that a mirror is gone.
         faults.append(lambda: table("[[tap]]", probe=probe, missed_share=1, lldp_gap_s=1, **window(chance)))
