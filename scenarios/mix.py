@@ -6,6 +6,7 @@ Each has a seed of its own. Add `--one-in 0` to run each at its own sampling rat
 
 import argparse
 import json
+import re
 from collections.abc import Callable
 from pathlib import Path
 from random import Random
@@ -145,6 +146,9 @@ def mix(number: int) -> str:
         # Only steady frames that stop can show that a mirror is gone.
         faults.append(lambda: table("[[tap]]", probe=probe, missed_share=1, lldp_gap_s=1, **window(chance)))
     rules = "".join(fault() for fault in chance.sample(faults, 3))
+    if "both_carriers" in rules:
+        # Hand-offs that see each other's copies give the captures of a second truth (second_truth_test.cpp).
+        rules = re.sub(r'-[*h].?"\nsees_siblings', '-e*"\nsees_siblings', rules)
     top = table("", seed=number % 10**8, one_in=one_in, least_decided_share=0).lstrip()
     return top + table("[sites]", edges=edges, handoffs=handoffs) + traffic + rules
 

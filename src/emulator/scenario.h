@@ -79,6 +79,7 @@ struct Traffic {
   bool unkept_apart = false;  ///< They see those too, each with a time and fate of its own, as on all thin routes.
   bool chatter = true;        ///< Taps see local frames too, so that captures outlast the traffic.
   double chatter_gap_ms = 10;
+  bool jitter = true;  ///< Without it, every packet takes its hop's least delay.
 };
 
 /// Names in rules are shell patterns.

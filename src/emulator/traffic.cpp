@@ -106,10 +106,11 @@ class Journey {
 
   /// A floor, a queue that swells and ebbs, and jitter that reorders close neighbours.
   Nanos usual_delay(Hop hop, Nanos time) {
-    if (hop != Hop::wan) return 25us + from_millis(0.012 * chance_.skewed());
+    const double luck = scenario_.traffic.jitter ? chance_.skewed() : 0;
+    if (hop != Hop::wan) return 25us + from_millis(0.012 * luck);
     const double phase = in_seconds(time) / 7 + static_cast<double>((route_.key >> carrier_) & 0xff) / 256;
     const double swell = std::abs(2 * (phase - std::floor(phase)) - 1);
-    return route_.carrier_delays[carrier_] + from_millis((0.1 + 0.9 * swell * swell) * chance_.skewed());
+    return route_.carrier_delays[carrier_] + from_millis((0.1 + 0.9 * swell * swell) * luck);
   }
 
   bool drops(const PathRule& rule, Nanos time) {

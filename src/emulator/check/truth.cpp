@@ -8,6 +8,8 @@ namespace {
 /// Paths of the Internet are shorter than this.
 constexpr uint8_t ample_ttl = 41;
 
+constexpr Nanos tap_copies_span = 100us;
+
 Second second_at(Nanos unix_time) { return std::chrono::floor<std::chrono::seconds>(unix_time).count(); }
 
 /// How far from true time a packet's place on the axis can be, whatever its tap's clock.
@@ -116,11 +118,13 @@ void RouteTruth::leave(std::span<const Packet> copies, const SegmentEnds& ends, 
   int frames = 0;
   for (const Packet& packet : copies) {
     const bool is_torn = ends.near_stage < packet.torn_from && packet.torn_from <= ends.far_stage;
+    // A copy that the near stage missed says nothing of the delay of a later one that it saw.
+    const bool slipped_in = packet.at[ends.near_stage] < entered - tap_copies_span;
     if (!is_torn) left = std::min(left, packet.at[ends.far_stage]);
     for (size_t index : route_.stages[ends.far_stage]) {
       const Sighting sighting = sight(emulation_.taps()[index], packet, ends.far_stage);
       frames += frames_of(sighting, packet, ends.far_stage);
-      if (sighting.seen) seen = std::min(seen, packet.at[ends.far_stage] + sighting.late_by);
+      if (sighting.seen && !slipped_in) seen = std::min(seen, packet.at[ends.far_stage] + sighting.late_by);
     }
   }
   const Nanos loss_wait = std::chrono::milliseconds(emulation_.scenario().loss_wait_ms);
