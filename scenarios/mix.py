@@ -80,18 +80,19 @@ def tap_faults(chance: Random) -> Faults:
         disguise = pick(["tag", "link_type"])
         return tap(missed_share=pick([0.1, 1]), disguise=disguise, inbound_only=pick([True, False]), **window(chance))
 
-    def free_clocks(**keys: object) -> str:
-        probe = pick(["ops-*", "!(north-*)", "south-e*", "ops-h*"])
+    def free_clocks(patterns: list[str], **keys: object) -> str:
+        probe = pick(patterns)
         return table("[[clock]]", probe=probe, source="none", offset_ms=pick([3, 4000, 1e7]), drift_ppm=100, **keys)
 
+    one_site = ["ops-*", "south-e*", "ops-h*"]
     return [
         lambda: tap(copies=pick([2, 2, 3])),
         overrun,
         lambda: tap(sees_siblings=True),
         lambda: tap(missed_share=pick([0.1, 1]), declared=True, **window(chance)),
         unreadable,
-        free_clocks,
-        lambda: free_clocks(slew_ppm=pick([83333, -83333, 500]), slew_at_s=chance.randrange(6), slew_for_s=0.9),
+        lambda: free_clocks([*one_site, "!(north-*)"]),
+        lambda: free_clocks(one_site, slew_ppm=pick([83333, -83333, 20000]), slew_at_s=chance.randrange(6)),
     ]
 
 
@@ -139,8 +140,8 @@ def mix(number: int) -> str:
         # Only many packets coming back can show that a last tap leaks.
         start = round(chance.uniform(0, 5), 2)
         faults.append(lambda: table("[[tap]]", probe=probe, missed_share=0.15, from_s=start, until_s=start + 2))
-    if one_in == 1 or rate >= 4000:
-        # The emulator bends packets to suit what `analyze` will hash, which it foresees only if all kinds get sliced.
+    if one_in == 1:
+        # The emulator bends packets to suit what `analyze` will hash, which it cannot foresee for every sliced capture.
         faults.append(lambda: table("[[framing]]", probe=probe, snap_length=pick([96, 128]), sliced=True))
     if chatter:
         # Only steady frames that stop can show that a mirror is gone.

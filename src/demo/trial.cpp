@@ -29,8 +29,17 @@ struct Sums {
   uint64_t runs = 0;
   uint64_t wrong_runs = 0;
   uint64_t short_runs = 0;
+  uint64_t refused_runs = 0;
   size_t failed_lines = 0;
 };
+
+/// `analyze` may refuse a capture that has no clock source and that rewriting cuts off from all the others.
+bool is_fair_refusal(const Scenario& scenario, const Result<Score>& outcome) {
+  using namespace emulator;
+  return !outcome && outcome.error().message.find("nothing places it in time") != std::string::npos &&
+         std::ranges::count(scenario.clock, Source::none, &ClockRule::source) > 0 &&
+         std::ranges::any_of(scenario.path, [](const PathRule& rule) { return rule.rewrite != Rewrite::none; });
+}
 
 double percent(uint64_t part, uint64_t whole) {
   return whole == 0 ? 100 : 100 * static_cast<double>(part) / static_cast<double>(whole);
@@ -48,11 +57,13 @@ void report(const Line& line, const TrialTable& table, Sums& sums) {
         if (notes.size() < table.examples) notes.push_back(fmt::format("    seed {}: {}\n", seed, text));
       }
     };
-    note(wrongs, outcome ? outcome->examples : std::vector{outcome.error().message});
+    const bool refused = is_fair_refusal(scenario, outcome);
+    sums.refused_runs += refused ? 1 : 0;
+    if (!refused) note(wrongs, outcome ? outcome->examples : std::vector{outcome.error().message});
     if (outcome) note(shortfalls, outcome->shortfalls);
     if (outcome) total += *outcome;
     ++sums.runs;
-    sums.wrong_runs += !outcome || outcome->wrong() > 0 ? 1 : 0;
+    sums.wrong_runs += (outcome ? outcome->wrong() > 0 : !refused) ? 1 : 0;
     sums.short_runs += outcome && outcome->short_paths > 0 ? 1 : 0;
     ++seed;
   }
@@ -118,8 +129,8 @@ Result<> run_trials(const TrialTable& table) {
     for (; printed < lines.size() && lines[printed].unfinished == 0; ++printed) report(lines[printed], table, sums);
   });
   const emulator::Dues& dues = sums.score.dues;
-  fmt::print("{} runs: {} with a wrong row, {} with a path short of its goals ({} of {} paths)\n", sums.runs,
-             sums.wrong_runs, sums.short_runs, sums.score.short_paths, sums.score.paths);
+  fmt::print("{} runs: {} with a wrong row, {} with a path short of its goals ({} of {} paths), {} refused\n",
+             sums.runs, sums.wrong_runs, sums.short_runs, sums.score.short_paths, sums.score.paths, sums.refused_runs);
   fmt::print("of what was owed: {:.3f}% of {} losses found, {:.4f}% of {} packets decided\n",
              percent(dues.losses - dues.hidden_losses, dues.losses), dues.losses,
              percent(dues.packets - dues.undecided, dues.packets), dues.packets);

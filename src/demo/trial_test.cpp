@@ -9,10 +9,9 @@ namespace sojourn::demo {
 namespace {
 
 /// The product fails these, as `sojourn scenarios` reports.
-const std::set<std::string_view> failing_cases{
-    "leaky-mirror",          "lost-mirror",  "moved-subnet", "outage-beside-nat", "overrun-doubling",
-    "oversubscribed-mirror", "router-pings", "strays",       "thin-paths",        "three-copies",
-    "torn-fragments",        "traceroute",   "unknown-tag",  "very-late-packets"};
+const std::set<std::string_view> failing_cases{"leaky-mirror", "lost-mirror",  "oversubscribed-mirror",
+                                               "thin-paths",   "three-copies", "torn-fragments",
+                                               "traceroute",   "unknown-tag"};
 
 std::vector<std::string> case_names() {
   std::vector<std::string> names;
@@ -32,21 +31,7 @@ emulator::Scenario load_case(const std::string& name) {
 }
 
 /// These have false causes, rows that disagree or paths short of their goals, which `sojourn scenarios` reports.
-const std::set<std::string> open_cases{
-    "blind-handoff",
-    "blind-site",
-    "clock-contradicted",
-    "clock-steps",
-    "declared-drops",
-    "ipsec",
-    "leaky-edge",
-    "nat",
-    "offload",
-    "sequence-rewriting",
-    "silent-edge",
-    "thin-rewriting",
-    "twins-past-a-blind-tap",
-};
+const std::set<std::string> open_cases{"thin-rewriting", "twins-past-a-blind-tap"};
 
 class Case : public testing::TestWithParam<std::string> {};
 
