@@ -27,8 +27,16 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   SOJOURN_TRY(refuse_swaps());
   for (const std::string& warning : lookout_.take_warnings()) listener_.on_warning(warning);
   std::vector<size_t> adrift;
-  const auto note_adrift = [&](size_t index) { adrift.push_back(index); };
-  std::vector<Alignment> alignments = align(timelines(), note_adrift);
+  const auto align_all = [&](const std::vector<Timeline>& all) {
+    adrift.clear();
+    // One whose packets all recur has rows to place, and no landmark. With none declared, the first stands for true
+    // time.
+    for (size_t i = std::ranges::any_of(captures_, is_declared) ? 0 : 1; i < all.size(); ++i) {
+      if (!all[i].declared && all[i].landmarks.empty() && surveys_[i].has_samples) adrift.push_back(i);
+    }
+    return align(all, [&](size_t index) { adrift.push_back(index); });
+  };
+  std::vector<Alignment> alignments = align_all(timelines());
   if (!adrift.empty()) {
     std::vector<Timeline> again = timelines();
     for (size_t i = 0; i < again.size(); ++i) {
@@ -36,8 +44,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
     }
     SOJOURN_TRY(add_landmarks_of_data());
     for (size_t i = 0; i < again.size(); ++i) again[i].landmarks = surveys_[i].landmarks;
-    adrift.clear();
-    alignments = align(again, note_adrift);
+    alignments = align_all(again);
     SOJOURN_TRY(judge_adrift(adrift, alignments));
   }
   for (size_t i = 0; i < captures_.size(); ++i) warn_of_moves(captures_[i], alignments[i]);

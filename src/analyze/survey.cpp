@@ -4,7 +4,6 @@
 #include <array>
 #include <boost/container_hash/hash.hpp>
 
-#include "batch/slice.h"
 #include "packet/invariant.h"
 #include "packet/layers.h"
 #include "packet/site_table.h"
@@ -26,7 +25,7 @@ void drop_repeats(std::vector<Landmark>& landmarks) {
   for (auto first = landmarks.begin(); first != landmarks.end();) {
     const auto end =
         std::find_if(first, landmarks.end(), [&](const Landmark& mark) { return mark.digest != first->digest; });
-    if (std::prev(end)->stamp - first->stamp <= batch::fold_window) unique.push_back(*first);
+    if (std::prev(end)->stamp - first->stamp <= copy_span) unique.push_back(*first);
     first = end;
   }
   std::ranges::sort(unique, {}, &Landmark::frame);
@@ -129,6 +128,7 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
   }));
   drop_repeats(landmarks);
   found.landmarks = std::move(landmarks);
+  found.has_samples = sampler.counts().kept > 0;
   found.setback = setbacks.only();
   return found;
 }

@@ -17,6 +17,9 @@ struct Landmark {
 /// Queues move a delay by less than this on most paths. Drift and steps within it are left to the solver.
 inline constexpr Nanos most_wander = 400ms;
 
+/// Sightings of the same bytes this close together are one packet's, or place it as well as if they were.
+inline constexpr Nanos copy_span = 20ms;
+
 /// From `frame` on, the capture's stamps are earlier by `size` than those before it.
 struct Setback {
   uint64_t frame = 0;
@@ -28,6 +31,7 @@ struct Survey {
   std::optional<Setback> setback;   ///< Unset if there are several: such a file is more likely out of order.
   Nanos first{};                    ///< The first and last frames' stamps.
   Nanos last{};
+  bool has_samples = false;
 };
 
 /// Keeps the landmarks with the smallest digests, up to `most_landmarks`, so that all captures keep the same ones.

@@ -7,7 +7,6 @@
 #include <map>
 
 #include "analyze/survey.h"
-#include "batch/slice.h"
 #include "packet/blind_spots.h"
 #include "packet/invariant.h"
 
@@ -57,7 +56,7 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes) {
       if (hash > largest_hash) continue;
       const FlowKey flow = layers.innermost().flow();
       const auto [first, is_new] = sightings.try_emplace(hash, Sighting{{flow.src, flow.dst}, frame.stamp});
-      first->second.repeated |= abs(frame.stamp - first->second.stamp) > batch::fold_window;
+      first->second.repeated |= abs(frame.stamp - first->second.stamp) > copy_span;
     }
     while (sightings.size() > most_sightings) {
       largest_hash /= 2;

@@ -15,8 +15,6 @@ constexpr Us longest_overlap = 100'000;
 constexpr Us blind_end = 150'000;
 /// A slew that only one direction can show must stand clear of a LAN's queues.
 constexpr Us least_slew = 200;
-/// The most that chrony can be set to.
-constexpr double fastest_slew = 0.1;
 constexpr size_t plenty_of_limits = 64;
 
 struct Lowest {
@@ -152,9 +150,9 @@ Slew find_slew(const Floors& falling, const Floors& rising, Span window, double 
   // A step shows in one place. The start and end of a slew pass for drift, or lie where one direction has no packets.
   const bool is_step = shown.width() <= longest_overlap + 6 * part_width;
   if (is_step && (shown.low > used.high || shown.high < used.low)) return slew;
-  const Us size = moved + std::min(moved, 2 * part_width * fastest_slew);
-  all.size = std::max(all.size, size);
-  if (!is_step) all.blur = std::max(all.blur, size);
+  // Thin traffic misses the ends, so the variation allows for as much again.
+  all.size = std::max(all.size, is_step ? moved : 2 * moved);
+  if (!is_step) all.blur = std::max(all.blur, 1.25 * moved);
   return {std::min(slew.from, used.low), std::max(slew.until, used.high)};
 }
 

@@ -1,6 +1,5 @@
 #include "packet/dissect.h"
 
-#include <bit>
 #include <utility>
 
 #include "packet/erf.h"
@@ -24,8 +23,10 @@ constexpr uint16_t pptp_ack = 0x0080;
 
 /// Where the GRE header's fields that `flags` announce end.
 uint32_t gre_bytes(uint16_t flags) {
-  return 4 + 4 * std::popcount<uint16_t>(
-                     flags & (gre_flag::checksum | gre_flag::key | gre_flag::sequence | gre_flag::pptp_ack));
+  uint32_t bytes = 4;
+  for (const uint16_t field : {gre_flag::checksum, gre_flag::key, gre_flag::sequence, gre_flag::pptp_ack})
+    bytes += (flags & field) != 0 ? 4 : 0;
+  return bytes;
 }
 
 void note(Obstacle obstacle, IpPacket& out) { out.obstacle = obstacle; }
@@ -302,7 +303,7 @@ class Walker {
     if (const Found found = ethernet(rest); leads_anywhere(found)) return found;
     // Too little of an IP header is held to judge it.
     const Found found = rest.held < ipv6_header_bytes ? either_ip(rest) : Found::not_ip;
-    return found == Found::cut_short || found == Found::ends_early ? found : unknown(Obstacle::labels, 0);
+    return leads_anywhere(found) ? found : unknown(Obstacle::labels, 0);
   }
 
   /// The usual case, which needs no trial.

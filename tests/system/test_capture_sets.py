@@ -129,3 +129,17 @@ def test_disorder_that_shows_only_after_rows_were_printed_is_refused(tmp_path):
     joined = b"".join(files[:1] + files[2:] + files[1:2])
     run = sojourn("analyze", *with_files(world, tmp_path, "b-h1", [joined]), check=False)
     assert run.returncode == 1 and "out of order" in run.stderr
+
+
+@pytest.mark.parametrize("repeats", ["heartbeat", "doubled"])
+def test_a_capture_whose_packets_all_recur_is_placed_or_refused(tmp_path, repeats):
+    world = World({"a": "h1", "b": "h1"})
+    world.taps["a-h1"].clock, world.taps["a-h1"].stamp = "", lambda time: time + 4 * S
+    beat = world.packet("a", "b") if repeats == "heartbeat" else None
+    for n in range(50):
+        world.send(T0 + n * 100 * MS + 5 * MS, "a", "b", beat, copies=[] if beat else [(0, 0, 3 * MS)])
+    world.chatter(T0 - S, T0 + 9 * S)
+    if beat:
+        assert "nothing places it" in sojourn("analyze", *world.write(tmp_path), check=False).stderr
+    else:
+        assert analyze(world.write(tmp_path)) == {second: (10, 0, 0) for second in range(5)}
