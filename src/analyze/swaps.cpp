@@ -18,33 +18,50 @@ constexpr int64_t drift_divisor = 1000;
 struct Trip {
   Nanos stamp{};  ///< In the capture with the lower index.
   Nanos delay{};
-  bool hop_limit_rose = false;
+  int hops = 0;  ///< By how much its hop limit fell.
 };
 /// From the capture with the lower index, and to it.
 using Trips = std::array<std::vector<Trip>, 2>;
 
-std::map<std::pair<size_t, size_t>, Trips> trips_between(std::span<const Timeline> timelines) {
+using TripsByPair = std::map<std::pair<size_t, size_t>, Trips>;
+/// With its capture's index.
+using Mark = std::pair<const Landmark*, size_t>;
+
+void add_trips(std::span<const Mark> sightings, TripsByPair& trips) {
+  // Of copies that took two carriers, the later one may reach a hand-off after the first has passed the edge.
+  const auto is_alone = [&](const Mark& mark) {
+    return std::ranges::count(sightings, mark.first->stage, [](const Mark& any) { return any.first->stage; }) == 1;
+  };
+  for (auto one = sightings.begin(); one != sightings.end(); ++one) {
+    for (auto other = one + 1; other != sightings.end(); ++other) {
+      if (!is_alone(*one) || !is_alone(*other)) continue;
+      const bool leaves = one->first->stage < other->first->stage;
+      const Landmark& sent = leaves ? *one->first : *other->first;
+      const Landmark& arrived = leaves ? *other->first : *one->first;
+      const int hops = sent.hop_limit > 0 && arrived.hop_limit > 0 ? sent.hop_limit - arrived.hop_limit : 0;
+      trips[{one->second, other->second}]
+          .at(leaves ? 0 : 1)
+          .push_back({one->first->stamp, arrived.stamp - sent.stamp, hops});
+    }
+  }
+}
+
+TripsByPair trips_between(std::span<const Timeline> timelines) {
   size_t all = 0;
   for (const Timeline& timeline : timelines) all += timeline.landmarks.size();
-  std::vector<std::pair<const Landmark*, size_t>> marks;
+  std::vector<Mark> marks;
   for (size_t index = 0; index < timelines.size(); ++index) {
     for (const Landmark& mark : timelines[index].landmarks) {
       if (mark.digest % (1 + all / most_landmarks) == 0) marks.emplace_back(&mark, index);
     }
   }
   std::ranges::sort(marks, {}, [](const auto& entry) { return std::pair(entry.first->digest, entry.second); });
-  std::map<std::pair<size_t, size_t>, Trips> trips;
-  for (auto one = marks.begin(); one != marks.end(); ++one) {
-    for (auto other = one + 1; other != marks.end() && other->first->digest == one->first->digest; ++other) {
-      if (one->first->stage == other->first->stage) continue;
-      const bool leaves = one->first->stage < other->first->stage;
-      const Landmark& sent = leaves ? *one->first : *other->first;
-      const Landmark& arrived = leaves ? *other->first : *one->first;
-      trips[{one->second, other->second}]
-          .at(leaves ? 0 : 1)
-          .push_back({one->first->stamp, arrived.stamp - sent.stamp,
-                      sent.hop_limit > 0 && arrived.hop_limit > sent.hop_limit});
-    }
+  TripsByPair trips;
+  for (std::span rest(marks); !rest.empty();) {
+    const auto is_other = [&](const Mark& mark) { return mark.first->digest != rest.front().first->digest; };
+    const std::span sightings(rest.begin(), std::ranges::find_if(rest, is_other));
+    rest = rest.subspan(sightings.size());
+    add_trips(sightings, trips);
   }
   return trips;
 }
@@ -54,17 +71,28 @@ bool is_nearly_all(size_t some, size_t all) { return some >= fewest_witnesses &&
 
 bool run_backwards(Trips trips, Nanos doubt) {
   std::ranges::sort(trips, std::greater(), &std::vector<Trip>::size);
-  auto& [many, few] = trips;
-  const bool hop_limits_rise = is_nearly_all(std::ranges::count(many, true, &Trip::hop_limit_rose), many.size());
+  std::vector<Trip>& many = trips[0];
+  std::vector<Trip>& few = trips[1];
+  if (is_nearly_all(std::ranges::count_if(many, [](const Trip& trip) { return trip.hops > 0; }), many.size()))
+    return false;
+  const bool hop_limits_rise =
+      is_nearly_all(std::ranges::count_if(many, [](const Trip& trip) { return trip.hops < 0; }), many.size());
   if (few.size() < fewest_witnesses) {
     // A firewall may raise hop limits, and a wrong clock may make one direction negative. Both together are a swap.
     const auto is_negative = [](const Trip& trip) { return trip.delay < 0ns; };
     return hop_limits_rise && is_nearly_all(std::ranges::count_if(many, is_negative), many.size());
   }
   std::ranges::sort(many, {}, &Trip::stamp);
+  // Only those with a packet the other way on each side of them count.
+  std::erase_if(few,
+                [&](const Trip& trip) { return trip.stamp < many.front().stamp || trip.stamp > many.back().stamp; });
   const auto is_impossible = [&](const Trip& trip) {
-    const Trip& back = *std::ranges::lower_bound(many.begin(), many.end() - 1, trip.stamp, {}, &Trip::stamp);
-    return trip.delay + back.delay < (hop_limits_rise ? 0ns : -doubt - abs(back.stamp - trip.stamp) / drift_divisor);
+    const auto is_negative_with = [&](const Trip& back) {
+      return trip.delay + back.delay < (hop_limits_rise ? 0ns : -doubt - abs(back.stamp - trip.stamp) / drift_divisor);
+    };
+    // A clock that steps or slews between two packets can make one of these negative, but not both.
+    const auto next = std::ranges::lower_bound(many.begin() + 1, many.end() - 1, trip.stamp, {}, &Trip::stamp);
+    return is_negative_with(*next) && is_negative_with(*std::prev(next));
   };
   return is_nearly_all(std::ranges::count_if(few, is_impossible), few.size());
 }
