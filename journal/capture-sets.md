@@ -20,6 +20,9 @@ Negative delays alone may be a clock that lies, which has its own answer. No off
 which a run with declared clocks does not gather, so it runs at the first sign of trouble. We expected that sign to be the solver's contradiction. But when the solver
 drops both clocks it times nothing and blames nobody, so the sign is also a segment that delivers packets and has never timed one.
 
+The first version refused 3 of 574 mixes that had nothing swapped. In two a clock slewed between the packets of a round trip, so each packet is now paired with
+the one before it and the one after. In the third, a slow carrier's copy reached a hand-off after the fast one had passed the edge. Falling TTLs now settle the matter.
+
 ## Adrift
 
 Translation leaves a packet's data alone, so a second survey hashes only that, for every packet and not just the sampled ones. The mix then has no wrong row.

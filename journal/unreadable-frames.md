@@ -21,6 +21,9 @@ in sight. The list of control protocols matters only for those.
 Unknown tunnels hide among off-lane packets, which the sampler skips in a few instructions. Searching at most 40 in 10 ms bounds
 the cost and sees thin traffic whole. sFlow quotes its first IP header 114 bytes into the datagram, so that search stops at 96.
 
+In instructions a frame for all of `analyze` (callgrind, 400,000 frames, 1 in 65,536, before and after this work), plain frames went from 395 to 438 and off-lane UDP from
+279 to 359. A pseudowire went from 719 to 1,036, and to 805 once the usual one skipped the trial. ERSPAN went from 741 to 997, for following its numbers.
+
 ## Slices
 
 A sliced frame has two equal lengths, and had been taken for a packet damaged on the wire. No switch forwards a frame under 60 bytes,

@@ -91,6 +91,7 @@ TEST(BlindSpots, FramesThatHideNoPacketLeaveTheTapHealthy) {
 
 TEST(BlindSpots, OrdinaryTrafficToATunnelsPortIsMeasured) {
   std::vector<Bytes> frames;
+  frames.reserve(4000);
   for (uint32_t seed = 0; seed < 4000; ++seed)
     frames.push_back(ethernet(ipv4(17, udp(noise(seed % 300, seed), port::tunnels.at(seed % port::tunnels.size())))));
   const Sampled out = sample(frames);
