@@ -1,6 +1,7 @@
 // What a probe reports: one immutable batch for each slot, or a gap (docs/formats/batch.md).
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <variant>
 
@@ -48,6 +49,11 @@ struct ClockEvidence {
 
   bool operator==(const ClockEvidence&) const = default;
 };
+
+/// Where a stamp lies in its batch, in microseconds.
+inline uint32_t offset_in(const ClockEvidence& clock, Nanos stamp) {
+  return std::clamp(stamp - clock.start, 0ns, longest_batch) / 1us;
+}
 
 /// Offsets from `begin_us` up to `end_us` for which the probe does not vouch.
 struct Unhealthy {

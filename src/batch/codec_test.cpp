@@ -60,8 +60,8 @@ class Maker {
     if (rarely(1) == 1) made.witness_zero_bits = rarely(32);
     const auto word = [&] { return static_cast<uint32_t>(random_()); };
     for (int left = rarely(8); left > 0; --left) {
-      made.witnesses.push_back(
-          {word(), word() % 126 * witness_step_us, static_cast<uint16_t>(word()), rarely(UINT8_MAX), rarely(1) == 1});
+      made.witnesses.push_back({word(), word() % 63 * witness_step_us, static_cast<uint16_t>(word()), rarely(UINT8_MAX),
+                                rarely(1) == 1, rarely(1) == 1});
     }
     for (int left = rarely(2); left > 0; --left) made.incomplete.push_back({word(), word(), word()});
     for (int left = rarely(2); left > 0; --left) made.pieces.push_back({word(), word(), word()});

@@ -10,6 +10,7 @@ namespace {
 /// Which parts follow.
 enum Part : uint8_t { traffic = 1, most_hops = 2, zero_bits = 4, witnesses = 8, fragments = 16, all_parts = 31 };
 
+constexpr uint8_t icmp_bit = 0x40;
 constexpr uint8_t tcp_bit = 0x80;
 
 void write_witnesses(ByteWriter& out, std::span<const Witness> list) {
@@ -18,7 +19,8 @@ void write_witnesses(ByteWriter& out, std::span<const Witness> list) {
     out.fixed(witness.id);
     out.fixed(witness.flow);
     out.fixed(witness.server);
-    out.fixed<uint8_t>(witness.offset_us / witness_step_us | (witness.is_tcp ? tcp_bit : 0));
+    out.fixed<uint8_t>(witness.offset_us / witness_step_us | (witness.is_tcp ? tcp_bit : 0) |
+                       (witness.is_icmp ? icmp_bit : 0));
   }
 }
 
@@ -29,8 +31,9 @@ void read_witnesses(ByteReader& in, std::vector<Witness>& list) {
     witness.flow = in.fixed<uint16_t>();
     witness.server = in.fixed<uint16_t>();
     const auto last = in.fixed<uint8_t>();
-    witness.offset_us = last % tcp_bit * witness_step_us;
-    witness.is_tcp = last >= tcp_bit;
+    witness.offset_us = last % icmp_bit * witness_step_us;
+    witness.is_tcp = (last & tcp_bit) != 0;
+    witness.is_icmp = (last & icmp_bit) != 0;
   }
 }
 

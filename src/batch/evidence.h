@@ -26,10 +26,11 @@ struct Witness {
   uint16_t flow = 0;       ///< flow_tag()
   uint16_t server = 0;     ///< server_tag()
   bool is_tcp = false;
+  bool is_icmp = false;  ///< Of either family.
 
   bool operator==(const Witness&) const = default;
 };
-inline constexpr uint32_t witness_step_us = 8000;
+inline constexpr uint32_t witness_step_us = 16'000;
 
 // These hashes are stored, so they must never change.
 /// Of all but the DSCP.

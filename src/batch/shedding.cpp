@@ -11,13 +11,16 @@ namespace {
 constexpr size_t watch_share = 16;
 
 /// Costs are in bits, and a little above what the encoding usually takes.
-constexpr size_t slice_bits = 8 * 16;
+constexpr size_t slice_bits = 8 * 24;
+constexpr size_t piece_bits = 8 * 11;
+constexpr size_t incomplete_bits = 8 * 13 + 2 * piece_bits;
 constexpr size_t flood_bits = 64;
 constexpr size_t run_bits = 12;
 constexpr size_t record_bits = 67;
 
 /// The most shed bits that the record survives.
 int endurance(const Record& record) { return std::min(std::countl_zero(record.digest), most_shed_bits); }
+int endurance(const Incomplete& record) { return std::min(std::countl_zero(record.digest_lead), most_shed_bits); }
 
 /// What one slice's base or watch-only records cost at each number of shed bits.
 struct Load {
@@ -47,6 +50,7 @@ void weigh(const Draft& draft, int spill_bytes, Load& base, Load& watch) {
     const Record& record = slice.records[flood.record];
     (record.watch_only ? watch : base).cost_at[endurance(record)] += flood_bits;
   }
+  for (const Incomplete& incomplete : slice.evidence.incomplete) base.cost_at[endurance(incomplete)] += incomplete_bits;
   for (Load* load : {&base, &watch})
     std::partial_sum(load->cost_at.rbegin(), load->cost_at.rend(), load->cost_at.rbegin());
 }
@@ -87,11 +91,30 @@ void remove_shed_records(Slice& slice) {
   slice.floods.resize(floods);
 }
 
+/// Records come first, so only the evidence stays that a wrong verdict on them hangs on.
+void remove_shed_evidence(Evidence& evidence, int shed_bits) {
+  evidence.witnesses.clear();
+  evidence.witness_zero_bits.reset();
+  std::vector<uint32_t> shed;
+  std::erase_if(evidence.incomplete, [&](const Incomplete& record) {
+    if (endurance(record) < shed_bits) shed.push_back(record.datagram);
+    return endurance(record) < shed_bits;
+  });
+  std::ranges::sort(shed);
+  std::erase_if(evidence.pieces, [&](const Piece& piece) { return std::ranges::binary_search(shed, piece.datagram); });
+}
+
 }  // namespace
 
 bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) {
-  if (8 * budget_bytes < drafts.size() * slice_bits) return false;
-  const size_t budget = 8 * budget_bytes - drafts.size() * slice_bits;
+  size_t fixed_bits = 0;
+  for (const Draft& draft : drafts) {
+    const Evidence& evidence = draft.slice.evidence;
+    fixed_bits += slice_bits + piece_bits * (evidence.pieces.size() -
+                                             std::min(evidence.pieces.size(), 2 * evidence.incomplete.size()));
+  }
+  if (8 * budget_bytes < fixed_bits) return false;
+  const size_t budget = 8 * budget_bytes - fixed_bits;
   std::vector<Load> base(drafts.size());
   std::vector<Load> watch(drafts.size());
   for (size_t i = 0; i < drafts.size(); ++i) weigh(drafts[i], spill_bytes, base[i], watch[i]);
@@ -104,6 +127,7 @@ bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) 
     slice.shed_bits = base[i].shed_bits;
     slice.watch_shed_bits = std::max(base[i].shed_bits, watch[i].shed_bits);
     if (slice.watch_shed_bits > 0) remove_shed_records(slice);
+    remove_shed_evidence(slice.evidence, slice.shed_bits);
   }
   return true;
 }

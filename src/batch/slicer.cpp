@@ -4,27 +4,28 @@
 #include <numeric>
 
 #include "batch/flow_numbers.h"
+#include "batch/reassembly.h"
 #include "batch/reminders.h"
 #include "batch/shedding.h"
 #include "batch/slice_layout.h"
 #include "batch/wire.h"
+#include "batch/witnesses.h"
+#include "packet/numbers.h"
 
 namespace sojourn::batch {
 namespace {
 
-constexpr size_t most_hop_samples_per_direction = 8;
+constexpr size_t most_hop_samples_per_direction = 16;
 /// Each pair of hop samples needs this much budget, so that on a thin link they take under a tenth of it.
-constexpr size_t budget_bytes_per_hop_pair = 256;
+constexpr size_t budget_bytes_per_hop_pair = 384;
 /// A slice that says only that its path is in use needs this much budget, and takes under a sixteenth of that.
 constexpr size_t budget_bytes_per_empty_slice = 256;
-/// Seconds of jumbo frames at line rate. Only a clock that stepped back leaves so many waiting.
-constexpr size_t most_waiting_frames = 1 << 20;
+/// Witnesses and orphaned fragments each take no more than this share of the budget.
+constexpr size_t evidence_share = 16;
+constexpr size_t orphan_bytes = 12;
+constexpr size_t most_orphans = 64;
 /// With a longer loss wait a record meets so many others that its digest needs another byte (docs/selection.md).
 constexpr Nanos longest_wait_for_one_word = 3s;
-
-uint32_t offset_in(const ClockEvidence& clock, Nanos stamp) {
-  return std::clamp(stamp - clock.start, 0ns, longest_batch) / 1us;
-}
 
 std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const ClockEvidence& clock,
                                           size_t budget_bytes) {
@@ -32,25 +33,27 @@ std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const C
       std::clamp<size_t>(budget_bytes / budget_bytes_per_hop_pair, 1, most_hop_samples_per_direction);
   std::array<std::vector<HopSample>, 2> smallest;
   std::array<uint64_t, 2> bars{UINT64_MAX, UINT64_MAX};
-  std::vector<uint64_t> repeated;
   for (const Kept& kept : records) {
     const packet::Sample& sample = *kept.sample;
     const auto direction = static_cast<size_t>(sample.direction);
     if (sample.digest > bars[direction]) continue;
-    if (kept.repeated) {
-      repeated.push_back(sample.digest);
+    std::vector<HopSample>& chosen = smallest[direction];
+    const auto place = std::ranges::lower_bound(chosen, sample.digest, {}, &HopSample::digest);
+    if (place != chosen.end() && place->digest == sample.digest) {
+      place->repeated = true;
       continue;
     }
-    std::vector<HopSample>& chosen = smallest[direction];
-    chosen.insert(std::ranges::upper_bound(chosen, sample.digest, {}, &HopSample::digest),
-                  {sample.digest, offset_in(clock, sample.stamp), sample.direction});
+    chosen.insert(place, {sample.digest, offset_in(clock, sample.stamp), sample.direction, source_tag(sample.flow),
+                          kept.repeated});
     if (chosen.size() > hop_samples_per_direction) chosen.pop_back();
     if (chosen.size() == hop_samples_per_direction) bars[direction] = chosen.back().digest;
   }
   smallest[0].insert(smallest[0].end(), smallest[1].begin(), smallest[1].end());
-  // The first of several packets that differ only in their checks is not marked as repeated, but the later ones are.
-  std::erase_if(smallest[0], [&](const HopSample& hop) { return std::ranges::count(repeated, hop.digest) > 0; });
   return std::move(smallest[0]);
+}
+
+void note_hops(Evidence& evidence, uint8_t hop_limit) {
+  evidence.most_hops = std::max(evidence.most_hops, packet::hops_taken(hop_limit));
 }
 
 }  // namespace
@@ -63,13 +66,14 @@ struct Slicer::State {
     uint16_t check_mask = 0;
   };
 
-  Draft& draft_for(config::SiteId peer, Direction direction) {
+  /// Null if it has none, and there are `most_drafts` already.
+  Draft* find_draft(config::SiteId peer, Direction direction, size_t most_drafts) {
     const auto place = [](const Draft& draft) { return std::pair(draft.peer, draft.direction); };
-    auto draft = std::ranges::lower_bound(drafts, std::pair(peer, direction), {}, place);
-    if (draft == drafts.end() || place(*draft) != std::pair(peer, direction))
-      draft = drafts.insert(draft, {peer, direction});
-    return *draft;
+    const auto draft = std::ranges::lower_bound(drafts, std::pair(peer, direction), {}, place);
+    if (draft != drafts.end() && place(*draft) == std::pair(peer, direction)) return &*draft;
+    return drafts.size() < most_drafts ? &*drafts.insert(draft, {peer, direction}) : nullptr;
   }
+  Draft& draft_for(config::SiteId peer, Direction direction) { return *find_draft(peer, direction, SIZE_MAX); }
 
   void open_runs(std::span<const NumberedFlow> flows, uint8_t base_log2) {
     cursors.resize(flows.size());
@@ -114,26 +118,50 @@ struct Slicer::State {
     for (const Kept& kept : records) {
       Cursor& cursor = cursors[kept.flow];
       Slice& slice = drafts[cursor.draft].slice;
+      const uint8_t hop_limit = kept.sample->hop_limit;
       if (kept.unrecorded > 0) slice.floods.push_back({cursor.index, kept.unrecorded});
-      slice.records[cursor.index++] = {.digest = kept.sample->digest,
-                                       .offset_us = offset_in(clock, kept.sample->stamp),
-                                       .check = static_cast<uint16_t>(kept.sample->check & cursor.check_mask),
-                                       .copies = kept.copies,
-                                       .watch_only = kept.sample->watch_only};
+      slice.records[cursor.index++] = {
+          .digest = kept.sample->digest,
+          .offset_us = offset_in(clock, kept.sample->stamp),
+          .check = static_cast<uint16_t>(kept.sample->check & cursor.check_mask),
+          .copies = kept.copies,
+          .watch_only = kept.sample->watch_only,
+          .hop_limit = hop_limit > packet::low_hop_limit ? uint8_t{0} : std::max<uint8_t>(hop_limit, 1)};
+      note_hops(slice.evidence, hop_limit);
     }
     for (Draft& draft : drafts) std::ranges::sort(draft.slice.floods, {}, &Flood::record);
   }
 
-  void take_lane_frames(const ClockEvidence& clock, size_t budget_bytes) {
+  /// False if the budget has no room for every direction.
+  bool count(std::span<const packet::LaneFrame> frames, size_t budget_bytes) {
     const size_t most_drafts = drafts.size() + budget_bytes / budget_bytes_per_empty_slice;
-    std::erase_if(lane_frames, [&](const packet::LaneFrame& frame) {
-      if (frame.stamp >= clock.start + clock.length) return false;
-      if (frame.data_bytes == 0 && !frame.is_datagram && drafts.size() >= most_drafts) return true;
-      Slice& slice = draft_for(frame.peer, frame.direction).slice;
+    bool counts_all = true;
+    for (const packet::LaneFrame& frame : frames) {
+      const bool is_large = frame.data_bytes > 0 || frame.is_datagram;
+      Draft* draft = find_draft(frame.peer, frame.direction, is_large ? SIZE_MAX : most_drafts);
+      counts_all &= draft != nullptr;
+      if (draft == nullptr) continue;
+      Slice& slice = draft->slice;
       slice.largest_segment = std::max(slice.largest_segment, frame.data_bytes);
       slice.has_large_datagram |= frame.is_datagram;
-      return true;
-    });
+      const Traffic so_far = slice.evidence.traffic.value_or(Traffic());
+      if (frame.bytes > 0) slice.evidence.traffic = {so_far.packets + frame.packets, so_far.bytes + frame.bytes};
+    }
+    return counts_all;
+  }
+
+  void add_witnesses(std::span<const packet::Sample> unsampled, const ClockEvidence& clock, size_t budget_bytes) {
+    for (const packet::Sample& sample : unsampled) {
+      Draft* draft = find_draft(sample.peer, sample.direction, 0);
+      if (draft == nullptr) continue;
+      note_hops(draft->slice.evidence, sample.hop_limit);
+      draft->slice.evidence.witnesses.push_back(
+          {static_cast<uint32_t>(sample.digest >> 32),
+           offset_in(clock, sample.stamp) / witness_step_us * witness_step_us, flow_tag(sample.flow),
+           server_tag(sample.flow), sample.flow.proto == packet::protocol::tcp,
+           sample.flow.proto == packet::protocol::icmp || sample.flow.proto == packet::protocol::icmp6});
+    }
+    choose_witnesses(drafts, budget_bytes / evidence_share / witness_bytes);
   }
 
   void name_active_paths(std::span<const Unhealthy> unhealthy) {
@@ -171,6 +199,7 @@ struct Slicer::State {
     if (!fits) {
       Header& header = batch.header;
       drafts.clear();
+      header.counts_every_direction = false;
       header.hop_samples.clear();
       header.unhealthy.push_back(
           {0, static_cast<uint32_t>(std::chrono::ceil<Micros>(header.clock.length).count()), Reason::over_budget});
@@ -180,7 +209,7 @@ struct Slicer::State {
 
   RepeatFinder repeats;
   FlowNumbers numbers;
-  std::vector<packet::LaneFrame> lane_frames;
+  Reassembly reassembly;
   OutsideEnds outside_ends;
   ActivePaths active_paths;
   size_t overdrawn_bytes = 0;
@@ -193,22 +222,23 @@ Slicer::Slicer(Slicer&&) noexcept = default;
 Slicer& Slicer::operator=(Slicer&&) noexcept = default;
 Slicer::~Slicer() = default;
 
-void Slicer::note(std::span<const packet::LaneFrame> frames) {
-  std::vector<packet::LaneFrame>& waiting = state_->lane_frames;
-  if (waiting.size() > most_waiting_frames) waiting.erase(waiting.begin(), waiting.begin() + waiting.size() / 2);
-  waiting.insert(waiting.end(), frames.begin(), frames.end());
-}
-
 void Slicer::note(std::span<const packet::OutsideFrame> frames) { state_->outside_ends.note(frames); }
 
-void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t wire_budget_bytes, Nanos loss_wait) {
+void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t wire_budget_bytes, Nanos loss_wait,
+                  const Sidelights& sidelights) {
   State& state = *state_;
   Header& header = batch.header;
   const std::span<Kept> records = state.repeats.fold(samples);
   header.hop_samples = choose_hop_samples(records, header.clock, wire_budget_bytes);
   state.open_runs(state.numbers.number(records), header.one_in_log2);
   state.fill_runs(records, header.clock);
-  state.take_lane_frames(header.clock, wire_budget_bytes);
+  header.counts_every_direction = state.count(sidelights.lane_frames, wire_budget_bytes);
+  state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
+  state.reassembly.follow(sidelights.fragments, header.clock, loss_wait,
+                          std::min(most_orphans, wire_budget_bytes / evidence_share / orphan_bytes),
+                          [&](config::SiteId peer, Direction direction) -> Evidence& {
+                            return state.draft_for(peer, direction).slice.evidence;
+                          });
   state.name_active_paths(header.unhealthy);
   header.outside = state.outside_ends.take_before(header.clock.start + header.clock.length);
 

@@ -5,6 +5,13 @@
 
 namespace sojourn::batch {
 
+/// What the sampler noted in a slot beside its samples, in order of time.
+struct Sidelights {
+  std::span<const packet::LaneFrame> lane_frames;
+  std::span<const packet::Sample> unsampled;
+  std::span<const packet::FragmentFrame> fragments;
+};
+
 /// Remembers which flows need checks, so one slicer serves one probe, slot after slot.
 class Slicer {
  public:
@@ -14,14 +21,14 @@ class Slicer {
   ~Slicer();
 
   /// Each goes into the first batch filled that ends after it.
-  void note(std::span<const packet::LaneFrame> frames);
   void note(std::span<const packet::OutsideFrame> frames);
 
   /// `samples` lie within `batch.header.clock`, in any order. Fills in the slices, and the header's hop samples,
   /// outside ends and record counts. On one connection, any number of batches in a row take no more to send than
   /// `wire_budget_bytes` each and that much again for a burst. If no rate is low enough for that, it keeps no record
   /// and appends an unhealthy range that covers the batch. `loss_wait` sets how long digests must be.
-  void fill(Batch& batch, std::span<const packet::Sample> samples, size_t wire_budget_bytes, Nanos loss_wait = 2s);
+  void fill(Batch& batch, std::span<const packet::Sample> samples, size_t wire_budget_bytes, Nanos loss_wait = 2s,
+            const Sidelights& sidelights = {});
 
  private:
   struct State;

@@ -40,7 +40,7 @@ class SlicerTest : public testing::Test {
   /// The outbound slices, by peer.
   std::map<config::SiteId, Slice> fill(size_t budget = SIZE_MAX, Nanos loss_wait = 2s) {
     batch = {.header = {.one_in_log2 = 4, .clock = {.start = start}}};
-    slicer.fill(batch, samples, budget, loss_wait);
+    slicer.fill(batch, samples, budget, loss_wait, {lane_frames, unsampled, fragments});
     EXPECT_TRUE(check_report(batch));
     std::map<config::SiteId, Slice> slices;
     for (const EncodedSlice& encoded : batch.slices) {
@@ -53,6 +53,9 @@ class SlicerTest : public testing::Test {
   std::mt19937_64 random{1};
   Slicer slicer;
   std::vector<Sample> samples;
+  std::vector<packet::LaneFrame> lane_frames;
+  std::vector<Sample> unsampled;
+  std::vector<packet::FragmentFrame> fragments;
   Batch batch;
 };
 
@@ -125,7 +128,7 @@ TEST_F(SlicerTest, AFlowThatDiffersOnlyInItsChecksKeepsThem) {
   EXPECT_EQ(checks(), (Checks{{1, {11}}, {2, {20, 21}}})) << "another check is another packet, however close";
 }
 
-TEST_F(SlicerTest, HopSamplesAreTheSmallestUnrepeatedDigestsOfEachDirection) {
+TEST_F(SlicerTest, HopSamplesAreTheSmallestDigestsOfEachDirection) {
   for (uint64_t i = 0; i < 40; ++i) {
     Sample& sample = add(i * 2ms, i, 1 + i % 5);
     sample.digest = (40 - i) << 32 | i;
@@ -135,11 +138,14 @@ TEST_F(SlicerTest, HopSamplesAreTheSmallestUnrepeatedDigestsOfEachDirection) {
   repeat(38, 201ms).check = 1;
   fill();
   std::vector<uint64_t> chosen;
+  std::vector<uint64_t> repeated;
   for (const HopSample& hop : batch.header.hop_samples) {
-    chosen.push_back(hop.digest >> 32);
+    (hop.repeated ? repeated : chosen).push_back(hop.digest >> 32);
+    EXPECT_EQ(hop.source, source_tag(samples[0].flow));
     EXPECT_EQ(hop.offset_us, 2000 * (hop.digest & 0xff));
   }
-  EXPECT_EQ(chosen, (std::vector<uint64_t>{3, 4, 5, 6, 7, 8, 9, 38, 39, 40}));
+  EXPECT_EQ(chosen, (std::vector<uint64_t>{3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 38, 39, 40}));
+  EXPECT_EQ(repeated, (std::vector<uint64_t>{1, 2}));
 }
 
 TEST_F(SlicerTest, AScanShedsItsOwnLaneByARuleThatTheFarSideCanRepeat) {
@@ -230,20 +236,17 @@ TEST_F(SlicerTest, ABudgetThatNothingFitsIsDeclared) {
 }
 
 TEST_F(SlicerTest, LargeSegmentsAreReportedEvenIfNoneWasKept) {
-  using packet::LaneFrame;
-  slicer.note(std::array{LaneFrame{start, 4, Direction::outbound, 2896},
-                         LaneFrame{start + 1ms, 4, Direction::outbound, 2000},
-                         LaneFrame{start + slot_length, 4, Direction::outbound, 9000}});
+  lane_frames = {{start, 4, Direction::outbound, 2896}, {start + 1ms, 4, Direction::outbound, 2000}};
   EXPECT_EQ(fill().at(4).largest_segment, 2896);
-  EXPECT_TRUE(fill().empty());
 }
 
 TEST_F(SlicerTest, PathsWithFramesButNoRecordsGetEmptySlicesAsFarAsTheBudgetAllows) {
-  for (config::SiteId peer = 1; peer <= 40; ++peer) slicer.note(std::array{packet::LaneFrame{start, peer}});
+  for (config::SiteId peer = 1; peer <= 40; ++peer) lane_frames.push_back({start, peer});
   const auto slices = fill(1024);
   EXPECT_EQ(slices.size(), 4);
   for (const auto& [peer, slice] : slices) EXPECT_EQ(slice, Slice());
   EXPECT_TRUE(batch.header.unhealthy.empty());
+  EXPECT_FALSE(batch.header.counts_every_direction);
 }
 
 }  // namespace

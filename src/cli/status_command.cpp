@@ -86,6 +86,11 @@ std::string status_table(const json::value& status) {
                         text_of(holdup.at("other_site")), utc(holdup.at("since")), text_of(holdup.at("why")),
                         probes.empty() ? "" : fmt::format(" ({})", fmt::join(probes, ", ")));
   }
+  for (const json::value& probe : status.at("probes").as_array()) {
+    const json::value* warnings = probe.as_object().if_contains("warnings");
+    for (const json::value& warning : warnings != nullptr ? warnings->as_array() : json::array())
+      text += fmt::format("Warning: {}: {}\n", text_of(probe.at("name")), text_of(warning));
+  }
   for (const json::value& problem : status.at("problems").as_array()) text += "Problem: " + text_of(problem) + '\n';
   return text +
          fmt::format("Newest final second: {}. Oldest unfinished: {}. Network file version {}. Answered by {}.\n",

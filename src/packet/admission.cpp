@@ -24,6 +24,30 @@ void impair(std::vector<Impairment>& impairments, Nanos stamp, Reason reason) {
   impairments.push_back({stamp, stamp, reason});
 }
 
+/// Probes compare it, so it must never change.
+uint64_t name_of_datagram(const FlowKey& flow, uint32_t id) {
+  uint64_t hash = id;
+  for (const uint64_t word : std::bit_cast<std::array<uint64_t, 4>>(std::array{flow.src, flow.dst})) {
+    hash = (hash ^ word) * 0x9e3779b97f4a7c15;
+    hash ^= hash >> 32;
+  }
+  return hash;
+}
+
+/// Leaves out the lane.
+FragmentFrame fragment_of(const IpPacket& packet, Nanos stamp) {
+  constexpr size_t fragment_header_bytes = 8;
+  const uint8_t* header = packet.ipv6 ? packet.fragment_header : packet.src - 12;
+  const uint8_t* data = header + (packet.ipv6 ? fragment_header_bytes : (header[0] & 0xf) * 4);
+  const uint32_t begin = packet.ipv6 ? load_be16(header + 2) & 0xfff8 : (load_be16(header + 6) & 0x1fff) * 8;
+  const uint32_t id = packet.ipv6 ? load_be32(header + 4) : packet.id;
+  return {.stamp = stamp,
+          .datagram = name_of_datagram(packet.flow(), id),
+          .begin = begin,
+          .end = begin + static_cast<uint16_t>(packet.length + (packet.transport - data)),
+          .is_last = packet.ipv6 ? (header[3] & 1) == 0 : (header[6] & 0x20) == 0};
+}
+
 bool skip(uint64_t& count) {
   ++count;
   return false;
@@ -37,46 +61,75 @@ Admission::Admission(const SamplerSettings& settings)
       rates_(*network_, settings.collectors, sites_),
       home_(std::ranges::find(network_->sites, settings.site, &config::Site::id) - network_->sites.begin()),
       quick_lanes_(sites_, home_),
-      hashed_limit_(std::clamp<uint32_t>(settings.hashed_transport_bytes, fewest_hashed_bytes, most_hashed_bytes)) {
-  last_noted_.fill(Nanos::min().count());
-}
+      hashed_limit_(std::clamp<uint32_t>(settings.hashed_transport_bytes, fewest_hashed_bytes, most_hashed_bytes)) {}
 
 bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   if (const Found found = layers_.read_outermost(frame); found != Found::ip) return refuse(frame, found, out);
-  const IpPacket* carrier = &layers_.innermost();
-  Route route = route_of(*carrier);
-  const bool hidden = layers_.open_tunnels([&](const IpPacket& inner) __attribute__((always_inline)) {
-    if (const Route inner_route = route_of(inner); inner_route.crosses()) {
-      route = inner_route;
-      carrier = &inner;
-    }
-  });
+  const bool is_readable = open_tunnels(sighting);
+  const IpPacket& packet = *sighting.packet;
+  const IpPacket& carrier = *sighting.carrier;
+  const Route route = sighting.route;
   if (layers_.outermost().proto == protocol::gre)
-    blind_spots_.follow_mirror(layers_.outermost(), layers_.innermost(), frame.stamp, out);
-  if (hidden) return refuse(frame, Found::cut_short, out);
+    blind_spots_.follow_mirror(layers_.outermost(), packet, frame.stamp, out);
+  if (!is_readable) return refuse(frame, Found::cut_short, out);
 
-  const IpPacket& packet = layers_.innermost();
-  const auto rate = route.is_lane_of(home_) ? rates_.one_in_log2(*carrier) : std::nullopt;
-  if (route.is_outside()) note_outside(*carrier, route, frame.stamp, out);
-  if (!rate) return refuse_off_lane(frame, *carrier, route, out);
-  if (packet.fragment == Fragment::later) return skip(counts_.later_fragments);
-  if (frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged) {
+  sighting.is_fragment = note_if_fragment(sighting, frame.stamp, out);
+  const auto rate = route.is_lane_of(home_) ? rates_.one_in_log2(carrier) : std::nullopt;
+  note_outside(carrier, route, frame.stamp, out);
+  if (!rate) return refuse_off_lane(frame, carrier, route, out);
+  const bool is_merged =
+      frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged;
+  if (packet.fragment != Fragment::later && !is_merged && packet.held >= std::min(packet.length, hashed_limit_)) {
+    sighting.one_in_log2 = *rate;
+    census_.count(way_of(route, home_), bytes_of(carrier), frame, out);
+    return true;
+  }
+
+  const bool is_later = packet.fragment == Fragment::later;
+  census_.count_unhashed(way_of(route, home_), is_later ? 0 : 1, is_later ? carrier.length : bytes_of(carrier),
+                         frame.stamp, out);
+  if (is_later) return skip(counts_.later_fragments);
+  if (is_merged) {
     impair(out.impairments, frame.stamp, Reason::offload);
     return skip(counts_.merged);
   }
-  if (packet.held < std::min(packet.length, hashed_limit_)) {
-    // A mirror may cut what it wraps. Otherwise a frame that the capture holds whole was sliced or damaged.
-    const bool cut = layers_.is_tunnel() || frame.bytes.size() < frame.wire_length;
-    return refuse(frame, cut ? Found::cut_short : Found::ends_early, out);
-  }
-  sighting = {&packet, carrier, route, *rate};
-  return true;
+  // A mirror may cut what it wraps. Otherwise a frame that the capture holds whole was sliced or damaged.
+  const bool cut = layers_.is_tunnel() || frame.bytes.size() < frame.wire_length;
+  return refuse(frame, cut ? Found::cut_short : Found::ends_early, out);
 }
 
-void Admission::note(Way way, Nanos stamp, Sampled& out) {
-  last_noted_[way] = stamp.count();
-  out.lane_frames.push_back(
-      {stamp, network_->sites[way / 2].id, way % 2 == 1 ? Direction::outbound : Direction::inbound});
+Sighting Admission::recall(const Frame& frame) {
+  Sighting sighting;
+  std::ignore = layers_.read_outermost(frame);
+  open_tunnels(sighting);
+  sighting.one_in_log2 = *rates_.one_in_log2(*sighting.carrier);
+  return sighting;
+}
+
+[[gnu::always_inline]] inline bool Admission::open_tunnels(Sighting& sighting) {
+  sighting.carrier = &layers_.outermost();
+  sighting.route = route_of(*sighting.carrier);
+  const bool hidden = layers_.open_tunnels([&](const IpPacket& inner) __attribute__((always_inline)) {
+    if (const Route inner_route = route_of(inner); inner_route.crosses()) {
+      sighting.route = inner_route;
+      sighting.carrier = &inner;
+    }
+  });
+  sighting.packet = &layers_.innermost();
+  return !hidden;
+}
+
+bool Admission::note_if_fragment(const Sighting& sighting, Nanos stamp, Sampled& out) const {
+  const IpPacket& outer = layers_.outermost();
+  const IpPacket& split = outer.fragment != Fragment::whole ? outer : *sighting.packet;
+  if (split.fragment == Fragment::whole) return false;
+  FragmentFrame& fragment = out.fragments.emplace_back(fragment_of(split, stamp));
+  fragment.is_on_lane = sighting.route.is_lane_of(home_);
+  if (fragment.is_on_lane) {
+    fragment.peer = peer_of(sighting.route);
+    fragment.direction = direction_of(sighting.route);
+  }
+  return true;
 }
 
 void Admission::note_if_large(Nanos stamp, const Sighting& sighting, Sampled& out) const {
@@ -93,7 +146,7 @@ void Admission::note_if_large(Nanos stamp, const Sighting& sighting, Sampled& ou
 }
 
 void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) const {
-  if (packet.is_multicast()) return;
+  if (!route.is_outside() || packet.is_multicast()) return;
   const FlowKey flow = packet.flow();
   if (is_encrypted(flow)) out.outside_frames.push_back({stamp, hidden_end});
   // What the site itself sends to the outside is no other site's packet in disguise.
@@ -103,6 +156,12 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
 }
 
 bool Admission::refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out) {
+  if (is_foreign_due(route, frame.stamp)) {
+    last_foreign_ = frame.stamp.count();
+    const FlowKey flow = carrier.flow();
+    out.foreign_frames.push_back({frame.stamp, flow.src, flow.dst, hop_limit_of(carrier)});
+  }
+  if (!layers_.is_tunnel()) note_if_hollow(frame, &carrier, out);
   if (route.crosses()) return skip(counts_.off_lane);
   if (layers_.end() == Found::encrypted) return refuse(frame, Found::encrypted, out);
   const bool is_unknown_tunnel = blind_spots_.has_time_to_search(carrier, frame.stamp) &&
@@ -114,7 +173,7 @@ bool Admission::refuse_off_lane(const Frame& frame, const IpPacket& carrier, Rou
 
 bool Admission::refuse_unreadable(const Frame& frame, Sampled& out) {
   impair(out.impairments, frame.stamp, Reason::frames_unreadable);
-  return skip(counts_.not_ip);
+  return skip(counts_.unreadable);
 }
 
 bool Admission::refuse(const Frame& frame, Found found, Sampled& out) {
@@ -127,6 +186,7 @@ bool Admission::refuse(const Frame& frame, Found found, Sampled& out) {
     return skip(counts_.cut_short);
   }
   if (found == Found::encrypted) impair(out.impairments, frame.stamp, Reason::packets_rewritten);
+  if (!layers_.has_packet()) note_if_hollow(frame, nullptr, out);
   return skip(counts_.not_ip);
 }
 

@@ -3,8 +3,11 @@
 #pragma once
 
 #include "packet/blind_spots.h"
+#include "packet/census.h"
 #include "packet/flow_rates.h"
+#include "packet/hollow.h"
 #include "packet/invariant.h"
+#include "packet/ip_header.h"
 #include "packet/layers.h"
 #include "packet/sampler.h"
 
@@ -17,7 +20,16 @@ struct Sighting {
   const IpPacket* carrier = nullptr;
   Route route{};
   uint8_t one_in_log2 = 0;
+  bool is_fragment = false;  ///< It is the last of Sampled::fragments.
 };
+
+/// With a header of the least size, so that options and fragmenting change nothing.
+[[nodiscard, gnu::always_inline]] inline uint32_t bytes_of(const IpPacket& packet) {
+  return packet.length + (packet.ipv6 ? ipv6_header_bytes : ipv4_header_bytes);
+}
+[[nodiscard, gnu::always_inline]] inline uint8_t hop_limit_of(const IpPacket& packet) {
+  return packet.src[packet.ipv6 ? -1 : -4];
+}
 
 enum class Fate : uint8_t { skipped, hashed, unusual };
 
@@ -28,25 +40,29 @@ class Admission {
   /// Fills in `sighting`, which lasts until the next call, if the frame is to be hashed. Otherwise records why it is
   /// not.
   [[nodiscard]] bool admit(const Frame& frame, Sighting& sighting, Sampled& out);
+  /// Reads a frame again that was hashed, and notes nothing.
+  [[nodiscard]] Sighting recall(const Frame& frame);
 
   /// The same for a frame whose innermost packet is sound and ordinary. An unusual one is left for admit(), and any
-  /// other is hashed at the base rate. `on_outside(route)` must call note_outside().
+  /// other is hashed at the base rate. `on_outside(route)` must call note_outside(), and
+  /// note_if_hollow() unless the frame is a tunnel's.
   template <typename OnOutside>
   [[nodiscard, gnu::always_inline]] Fate admit_ordinary(const IpPacket& carrier, const Frame& frame, Sampled& out,
                                                         OnOutside on_outside) {
     if (rates_.may_apply_rule(carrier)) [[unlikely]]
       return Fate::unusual;
     if (quick_lanes_.surely_holds(carrier)) [[likely]] {
-      note_if_due(quick_lanes_.way_of(carrier), frame.stamp, out);
+      census_.count(quick_lanes_.way_of(carrier), bytes_of(carrier), frame, out);
       return Fate::hashed;
     }
     const Route route = route_of(carrier);
     if (route.is_lane_of(home_)) [[likely]] {
-      note_if_due(route, frame.stamp, out);
+      census_.count(way_of(route, home_), bytes_of(carrier), frame, out);
       return Fate::hashed;
     }
     if (!route.crosses() && blind_spots_.has_time_to_search(carrier, frame.stamp)) return Fate::unusual;
-    if (route.is_outside()) on_outside(route);
+    if (is_foreign_due(route, frame.stamp)) return Fate::unusual;
+    if (route.is_outside() || reaches_any_port(frame)) on_outside(route);
     ++counts_.off_lane;
     return Fate::skipped;
   }
@@ -65,30 +81,36 @@ class Admission {
     sample.peer = peer_of(sighting.route);
     sample.direction = direction_of(sighting.route);
     sample.one_in_log2 = sighting.one_in_log2;
+    sample.hop_limit = hop_limit_of(*sighting.carrier);
   }
 
   void note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) const;
-  [[gnu::always_inline]] void note_if_due(Route lane, Nanos stamp, Sampled& out) {
-    note_if_due(way_of(lane, home_), stamp, out);
+  void note_if_hollow(const Frame& frame, const IpPacket* packet, Sampled& out) {
+    if (hollow_.is_hollow(frame, packet)) out.hollow_frames.push_back(frame.stamp);
   }
   void note_if_large(Nanos stamp, const Sighting& sighting, Sampled& out) const;
 
   [[nodiscard]] const FlowRates& rates() const { return rates_; }
   [[nodiscard]] uint32_t hashed_limit() const { return hashed_limit_; }
   [[nodiscard]] BlindSpots& blind_spots() { return blind_spots_; }
+  [[nodiscard]] Census& census() { return census_; }
   [[nodiscard]] FrameCounts& counts() { return counts_; }
 
  private:
+  /// After Layers::read_outermost(). False if a packet in a tunnel is cut off unseen.
+  bool open_tunnels(Sighting& sighting);
+  bool note_if_fragment(const Sighting& sighting, Nanos stamp, Sampled& out) const;
   bool refuse(const Frame& frame, Found found, Sampled& out);
   bool refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out);
   bool refuse_unreadable(const Frame& frame, Sampled& out);
 
-  [[gnu::always_inline]] void note_if_due(Way way, Nanos stamp, Sampled& out) {
+  /// For a route that is no lane.
+  [[nodiscard, gnu::always_inline]] bool is_foreign_due(Route route, Nanos stamp) const {
+    constexpr Nanos gap = 1ms;
     // A stamp that runs backwards wraps round, and so is due too.
-    if (static_cast<uint64_t>(stamp.count()) - last_noted_[way] >= lane_frame_gap.count()) [[unlikely]]
-      note(way, stamp, out);
+    return route.src != home_ && !route.is_outside() && route.dst != home_ &&
+           static_cast<uint64_t>(stamp.count()) - last_foreign_ >= gap.count();
   }
-  [[gnu::cold]] void note(Way way, Nanos stamp, Sampled& out);
 
   [[nodiscard]] config::SiteId peer_of(Route lane) const { return network_->sites[lane.src ^ lane.dst ^ home_].id; }
   [[nodiscard]] Direction direction_of(Route lane) const {
@@ -104,7 +126,9 @@ class Admission {
   uint32_t hashed_limit_;
   FrameCounts counts_;
   Layers layers_;
-  std::array<uint64_t, 2 * config::most_sites> last_noted_;  // For each way, its last LaneFrame's stamp.
+  HollowFrames hollow_;
+  uint64_t last_foreign_ = 0;
+  Census census_{network_};
 };
 
 }  // namespace sojourn::packet

@@ -1,7 +1,5 @@
 #include "packet/sampler.h"
 
-#include <cassert>
-
 #include "packet/admission.h"
 #include "packet/shortcut.h"
 
@@ -36,7 +34,9 @@ struct Sampler::State {
         rows += add_any(frame, rows, out) ? 1 : 0;
       }
     }
-    keep_selected(selection.finish(rows), out);
+    const std::span<const HashBlock> hashes = selection.finish(rows);
+    if (!admission.census().singled_out().empty()) describe_unsampled(hashes, out);
+    keep_selected(hashes, out);
     admission.counts().seen += frames.size();
   }
 
@@ -87,8 +87,10 @@ struct Sampler::State {
   /// Reads the header again, so that the usual path can keep what it read in registers.
   template <bool Ipv6>
   [[gnu::noinline]] void note_outside(const Frame& frame, const uint8_t* header, uint32_t held, Route route,
-                                      Sampled& out) const {
-    admission.note_outside(plain_packet<Ipv6>({header, held}), route, frame.stamp, out);
+                                      Sampled& out) {
+    const IpPacket packet = plain_packet<Ipv6>({header, held});
+    admission.note_outside(packet, route, frame.stamp, out);
+    admission.note_if_hollow(frame, &packet, out);
   }
 
   /// For an ordinary packet in one tunnel.
@@ -128,18 +130,30 @@ struct Sampler::State {
     Sighting sighting;
     if (!admission.admit(frame, sighting, out)) return false;
     const IpPacket& packet = *sighting.packet;
-    admission.note_if_due(sighting.route, frame.stamp, out);
+    if (sighting.is_fragment) first_fragments.emplace_back(row, out.fragments.size() - 1);
     if (packet.length > longest_ordinary) admission.note_if_large(frame.stamp, sighting, out);
     selection.set(row, invariant_of(packet, std::min(packet.length, admission.hashed_limit())));
     if (sighting.one_in_log2 != admission.rates().base_log2()) watched.emplace_back(row, sighting.one_in_log2);
     return true;
   }
 
+  /// Asking for zero bits makes the rates nest: what 1 in 32 keeps, 1 in 16 keeps too.
+  static bool passes(HashBlock hash, uint32_t one_in) { return (static_cast<uint32_t>(hash) & (one_in - 1)) == 0; }
+
+  [[gnu::noinline]] void describe_unsampled(std::span<const HashBlock> hashes, Sampled& out) {
+    std::vector<const Frame*>& frames = admission.census().singled_out();
+    for (size_t row = 0; const Frame* frame : frames) {
+      while (candidates[row] != frame) ++row;
+      if (passes(hashes[row], 1U << admission.rates().base_log2())) continue;
+      const Sighting sighting = admission.recall(*frame);
+      if (passes(hashes[row], 1U << sighting.one_in_log2)) continue;
+      Sample& sample = out.unsampled.emplace_back(Sample{frame->stamp, static_cast<uint64_t>(hashes[row] >> 64)});
+      admission.describe(sighting, sample);
+    }
+    frames.clear();
+  }
+
   void keep_selected(std::span<const HashBlock> hashes, Sampled& out) {
-    // Asking for zero bits makes the rates nest: what 1 in 32 keeps, 1 in 16 keeps too.
-    const auto passes = [](HashBlock hash, uint32_t one_in) {
-      return (static_cast<uint32_t>(hash) & (one_in - 1)) == 0;
-    };
     const uint32_t base_one_in = uint32_t{1} << admission.rates().base_log2();
     std::array<const HashBlock*, KeyedHash::most_rows> chosen;
     size_t kept = 0;
@@ -161,11 +175,17 @@ struct Sampler::State {
       Sample& sample = out.samples.emplace_back();
       sample.stamp = frame.stamp;
       sample.watch_only = !passes(*chosen[i], base_one_in);
-      if (!takes_shortcut || !keep_quickly(frame, i, sample)) keep_any(frame, i, sample, out);
+      if (!takes_shortcut || !keep_quickly(frame, i, sample)) keep_any(frame, i, sample);
     }
     const std::span<const HashBlock> digests = digest.finish(kept);
     for (size_t i = 0; Sample & sample : std::span(out.samples).last(kept))
       sample.digest = static_cast<uint64_t>(digests[i++]);
+    for (const auto& [row, fragment] : first_fragments) {
+      const auto* const place = std::lower_bound(chosen.begin(), chosen.begin() + kept, &hashes[row]);
+      if (place != chosen.begin() + kept && *place == &hashes[row])
+        out.fragments[fragment].digest = static_cast<uint64_t>(digests[place - chosen.begin()]);
+    }
+    first_fragments.clear();
     admission.counts().kept += kept;
   }
 
@@ -186,10 +206,8 @@ struct Sampler::State {
     return true;
   }
 
-  [[gnu::noinline]] void keep_any(const Frame& frame, size_t row, Sample& sample, Sampled& out) {
-    Sighting sighting;
-    const bool admitted = admission.admit(frame, sighting, out);
-    assert(admitted);
+  [[gnu::noinline]] void keep_any(const Frame& frame, size_t row, Sample& sample) {
+    const Sighting sighting = admission.recall(frame);
     admission.describe(sighting, sample);
     Invariant words = invariant_of(*sighting.packet, std::min(sighting.packet->length, admission.hashed_limit()));
     if (sighting.carrier != sighting.packet) {
@@ -209,7 +227,8 @@ struct Sampler::State {
   uint64_t fingerprint = 0;
   /// The frame of each row.
   std::array<const Frame*, KeyedHash::most_rows> candidates{};
-  std::vector<std::pair<uint8_t, uint8_t>> watched;  ///< Each row with a rate of its own, and that rate.
+  std::vector<std::pair<uint8_t, uint8_t>> watched;         ///< Each row with a rate of its own, and that rate.
+  std::vector<std::pair<uint8_t, size_t>> first_fragments;  ///< Each one's row, and its index in Sampled::fragments.
 };
 
 Sampler::Sampler(const SamplerSettings& settings) : state_(std::make_unique<State>(settings)) {}
@@ -222,6 +241,8 @@ void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
     state_->sample_chunk(frames.subspan(done, std::min(KeyedHash::most_rows, frames.size() - done)), out);
   }
 }
+
+void Sampler::sum_up(Nanos stamp, Sampled& out) { state_->admission.census().sum_up(stamp, out); }
 
 uint64_t Sampler::fingerprint() const { return state_->fingerprint; }
 const FrameCounts& Sampler::counts() const { return state_->admission.counts(); }

@@ -20,6 +20,12 @@ enum class Direction : uint8_t { outbound, inbound };
 /// A packet with no more hops to live than this may be a traceroute's. Hosts begin with 32 or more.
 inline constexpr uint8_t low_hop_limit = 30;
 
+/// How many routers a packet has passed, if its sender began with 64, 128 or 255 as nearly all do.
+constexpr std::optional<uint8_t> hops_taken(uint8_t hop_limit) {
+  const auto hops = static_cast<uint8_t>((hop_limit > 128 ? UINT8_MAX : hop_limit > 64 ? 128 : 64) - hop_limit);
+  return hops <= low_hop_limit ? std::optional(hops) : std::nullopt;
+}
+
 struct Sample {
   Nanos stamp{};
   uint64_t digest = 0;
@@ -29,6 +35,7 @@ struct Sample {
   Direction direction = Direction::outbound;
   uint8_t one_in_log2 = 0;  ///< This flow's rate: a watch's, or the base rate.
   bool watch_only = false;  ///< The base rate alone would not have kept it.
+  uint8_t hop_limit = 64;
 };
 
 /// Frames since the sampler was made, by fate.
@@ -41,6 +48,7 @@ struct FrameCounts {
   uint64_t merged = 0;
   uint64_t later_fragments = 0;
   uint64_t off_lane = 0;  ///< Local, in transit, bound outside, multicast or Sojourn's own.
+  uint64_t unreadable = 0;
 };
 
 struct SamplerSettings {
@@ -53,10 +61,11 @@ struct SamplerSettings {
   Vectors vectors = widest_vectors();
 };
 
-/// Each frame on a lane is a LaneFrame, or follows one of its direction by less than this.
+/// Each frame on a lane is counted in a LaneFrame whose stamp is closer to its own than this.
 inline constexpr Nanos lane_frame_gap = 100ms;
 
-/// A frame on a lane, kept or not. It tells a path that sampling passed over from one that carried nothing.
+/// Frames on a lane, kept or not (packet/census.h). It tells a path that sampling passed over from one that carried
+/// nothing.
 struct LaneFrame {
   Nanos stamp{};
   config::SiteId peer = 0;
@@ -65,6 +74,29 @@ struct LaneFrame {
   // from packets that offload merged, but two taps can.
   uint16_t data_bytes = 0;  ///< Of a TCP segment.
   bool is_datagram = false;
+  uint32_t packets = 0;
+  uint64_t bytes = 0;
+};
+
+/// Any fragment, of a packet or of a tunnel around it.
+struct FragmentFrame {
+  Nanos stamp{};
+  uint64_t datagram = 0;  ///< A hash of the addresses and the identification.
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  bool is_last = false;
+  bool is_on_lane = false;  ///< Otherwise it has no peer and no direction.
+  config::SiteId peer = 0;
+  Direction direction = Direction::outbound;
+  std::optional<uint64_t> digest;  ///< If it was kept.
+};
+
+/// One of the frames whose addresses are both at other sites, and of which at most one is noted in a millisecond.
+struct ForeignFrame {
+  Nanos stamp{};
+  Address src{};
+  Address dst{};
+  uint8_t hop_limit = 0;
 };
 
 struct Sampled {
@@ -72,6 +104,11 @@ struct Sampled {
   std::vector<Impairment> impairments;  ///< From frames that were merged, encrypted or cut short.
   std::vector<LaneFrame> lane_frames;
   std::vector<OutsideFrame> outside_frames;
+  /// Those of quiet directions that were not kept. In place of a digest each has bits of the selection hash.
+  std::vector<Sample> unsampled;
+  std::vector<FragmentFrame> fragments;
+  std::vector<ForeignFrame> foreign_frames;
+  std::vector<Nanos> hollow_frames;   ///< Their stamps, in the order of the frames (packet/hollow.h).
   std::vector<std::string> warnings;  ///< About frames that cannot be read. Each comes at most once a minute.
 };
 
@@ -85,6 +122,8 @@ class Sampler {
 
   /// Appends to `out`.
   void sample(std::span<const Frame> frames, Sampled& out);
+  /// Appends the counts of the busy directions since the last call, under this stamp.
+  void sum_up(Nanos stamp, Sampled& out);
 
   /// Equal for two samplers exactly when they keep the same packets under the same digests.
   [[nodiscard]] uint64_t fingerprint() const;

@@ -200,8 +200,9 @@ TEST(Sampler, ASegmentThatClaimsToBeHugeIsNotedAtTheLargestRealSize) {
 
 TEST(Sampler, FramesThatAreNotKeptShowThatTheirPathIsInUse) {
   const Bytes on_lane = ethernet(ipv4(17, udp(counting(10))));
+  const std::vector<Nanos> sent{0ms, 99ms, 100ms, 150ms, 20ms};
   std::vector<Frame> frames;
-  for (const Nanos stamp : {0ms, 99ms, 100ms, 150ms, 20ms}) frames.emplace_back(frame_of(on_lane)).stamp = stamp;
+  for (const Nanos stamp : sent) frames.emplace_back(frame_of(on_lane)).stamp = stamp;
   for (const auto& [site, peer] : {std::pair("a", "b"), std::pair("b", "a")}) {
     for (const Vectors vectors : {Vectors{}, widest_vectors()}) {
       SamplerSettings settings = settings_at(site, 65536);
@@ -213,8 +214,11 @@ TEST(Sampler, FramesThatAreNotKeptShowThatTheirPathIsInUse) {
         stamps.push_back(frame.stamp);
         EXPECT_EQ(frame.peer, config::id_of(peer));
         EXPECT_EQ(frame.direction, *site == 'a' ? Direction::outbound : Direction::inbound);
+        EXPECT_EQ(frame.packets, 1);
+        EXPECT_EQ(frame.bytes, 38);
       }
-      EXPECT_EQ(stamps, (std::vector<Nanos>{0ms, 100ms, 20ms}));
+      EXPECT_EQ(stamps, sent);
+      EXPECT_EQ(outcome.unsampled.size(), sent.size());
     }
   }
 }

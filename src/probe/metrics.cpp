@@ -35,6 +35,7 @@ void add_capture(Families& out, const ProbeView& view) {
                                       {"malformed", frames.malformed},
                                       {"cut_short", frames.cut_short},
                                       {"merged", frames.merged},
+                                      {"unreadable", frames.unreadable},
                                       {"later_fragment", frames.later_fragments},
                                       {"off_lane", frames.off_lane}}) {
     out.add("frames_skipped_total", "Frames that could not be sampled.", count, {{"reason", reason}});

@@ -7,12 +7,15 @@
 namespace sojourn::probe {
 namespace {
 
-/// With a full set of hop samples.
-constexpr double batch_header_bytes = 300;
+/// Hop samples take up to a tenth of a batch.
+constexpr double least_header_bytes = 300;
+constexpr double most_header_bytes = 620;
 
 LinkPlan plan_link(const config::Network& network, const config::Site& site, const Load& load) {
   const Budget budget = budget_of(network, site);
   const double record_bytes = load.wire_bytes_per_record * budget.report_rate / budget.paced_rate;
+  const double batch_header_bytes =
+      std::clamp(static_cast<double>(budget.batch_bytes) / 10, least_header_bytes, most_header_bytes);
   const auto rate_at = [&](uint32_t one_in) {
     const double records = load.packets_per_second / one_in + load.watched_per_second;
     return records * record_bytes + batch_header_bytes * slots_per_second;

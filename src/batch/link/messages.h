@@ -6,7 +6,7 @@
 
 namespace sojourn::batch {
 
-inline constexpr Format link_format{"the report link's message", 1};
+inline constexpr Format link_format{"the report link's message", 2};
 
 inline constexpr size_t largest_chunk_bytes = 64 << 10;
 inline constexpr size_t largest_report_bytes = 64 << 20;

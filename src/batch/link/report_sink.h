@@ -24,6 +24,7 @@ struct ProbeStatus {
   uint64_t budget_bits_per_second = 0;
   uint64_t report_bits_per_second = 0;
   uint8_t shed_bits = 0;
+  std::vector<std::string> warnings;  ///< About its traffic, such as frames that it cannot read or a subnet that moved.
 };
 
 /// What the cluster tells its probes.

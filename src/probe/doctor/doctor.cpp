@@ -48,8 +48,10 @@ void check_link(const packet::Interface& interface, const Report& report) {
 
 struct Heard {
   uint64_t frames = 0;
+  uint64_t hollow_frames = 0;
   std::array<uint64_t, 2> by_direction{};
   std::optional<Reason> impaired;
+  std::vector<std::string> warnings;
 };
 
 /// `sampler` may be null.
@@ -61,6 +63,8 @@ Result<Heard> listen(packet::CaptureSource& capture, packet::Sampler* sampler) {
     packet::Sampled sampled{.impairments = {block->impairments.begin(), block->impairments.end()}};
     if (sampler != nullptr) sampler->sample(block->frames, sampled);
     heard.frames += block->frames.size();
+    heard.hollow_frames += sampled.hollow_frames.size();
+    std::ranges::move(sampled.warnings, std::back_inserter(heard.warnings));
     for (const packet::Sample& sample : sampled.samples) ++heard.by_direction.at(static_cast<size_t>(sample.direction));
     for (const packet::Impairment& impairment : sampled.impairments) {
       if (impairment.reason != Reason::not_capturing) heard.impaired = impairment.reason;
@@ -84,11 +88,13 @@ void check_traffic(const Examination& examination, const config::Probe* probe, c
   const std::string frames = fmt::format("{} frames in {} s", heard->frames, listening_time / 1s);
   if (heard->impaired) {
     report({Grade::failure, "capture", fmt::format("{}, but unhealthy: {}", frames, name_of(*heard->impaired))});
-  } else if (heard->frames == 0) {
-    report({Grade::warning, "capture", frames, "unless this is a standby link, check the tap or mirror session"});
+  } else if (heard->frames == heard->hollow_frames) {
+    report({Grade::warning, "capture", frames + (heard->frames > 0 ? ", all of kinds that any port gets" : ""),
+            "check the tap or mirror session; on a standby link, run BFD or the like, or the path's loss is unknown"});
   } else {
     report({Grade::ok, "capture", frames});
   }
+  for (const std::string& warning : heard->warnings) report({Grade::warning, "frames", warning});
   if (!sampler || heard->frames == 0) return;
   const auto [outbound, inbound] = heard->by_direction;
   Finding traffic{Grade::ok, "traffic", fmt::format("{} packets to other sites, {} from them", outbound, inbound)};

@@ -110,15 +110,15 @@ TEST_F(FileSealing, YearsBetweenFramesAreGaps) {
   end();
   EXPECT_EQ(tap.records().size(), tap.frames_made());
   EXPECT_LT(tap.reports.size(), 40 * tap.frames_made());
-  EXPECT_TRUE(tap.vouches(24h * 100 - 2s, 24h * 100 + 2s));
+  EXPECT_GT(tap.headers().size(), 16 * (tap.frames_made() - 1));
   EXPECT_EQ(tap.health_at(24h * 50), "tap_silent");
 }
 
-TEST_F(FileSealing, MinutesBetweenFramesAreVouchedFor) {
+TEST_F(FileSealing, MinutesBetweenFramesGetBatchesThatVouchForNothing) {
   tap.consume({t0, t0 + 5min});
   end();
   EXPECT_EQ(tap.headers().size(), 1201);
-  EXPECT_EQ(tap.health_at(t0 + 150s), "healthy");
+  EXPECT_EQ(tap.health_at(t0 + 150s), "tap_silent");
 }
 
 TEST_F(FileSealing, AnyStampsGiveReportsThatTile) {
@@ -218,11 +218,18 @@ TEST_F(Silence, OfASecondIsNotSuspectOnABurstyTapButALongerOneIs) {
   EXPECT_EQ(tap.health_at(t0 + 6s), "tap_silent");
 }
 
-TEST_F(Silence, OnASparseTapIsNot) {
-  tap.consume(every(1s, t0, t0 + 10s));
-  tap.consume(every(1s, t0 + 60s, t0 + 62s));
-  end();
-  EXPECT_TRUE(tap.vouches(t0, t0 + 61s));
+TEST_F(Silence, OnASparseTapIsSuspectOnlyOnceSeveralBeatsAreMissing) {
+  for (const Nanos beat : {1s, 10s}) {
+    tap = TestTap(packet::CaptureKind::file, no_source);
+    tap.consume(every(beat, t0, t0 + 10 * beat));
+    tap.consume(every(beat, t0 + 12 * beat, t0 + 20 * beat));
+    tap.consume(every(beat, t0 + 60 * beat, t0 + 66 * beat));
+    end();
+    EXPECT_TRUE(tap.vouches(t0, t0 + 19 * beat));
+    EXPECT_EQ(tap.health_at(t0 + 19 * beat + 1ms), "tap_silent");
+    EXPECT_EQ(tap.health_at(t0 + 60 * beat - 1ms), "tap_silent");
+    EXPECT_TRUE(tap.vouches(t0 + 62 * beat + 1ms, t0 + 65 * beat));
+  }
 }
 
 TEST_F(Silence, BetweenRegularBurstsIsNot) {
@@ -245,14 +252,13 @@ TEST_F(Silence, IsNotSeenInRandomTraffic) {
   }
 }
 
-TEST_F(Silence, TurnsIntoStandbyOnlyForATapWithAPartner) {
+TEST_F(Silence, LastsUntilAFrameEndsItWithOrWithoutAPartner) {
   for (const bool partner : {false, true}) {
     tap = TestTap(packet::CaptureKind::file, no_source, earliest_slot, partner);
     tap.consume(every(5ms, t0, t0 + 3s));
     tap.consume({t0 + 100s});
     end();
-    EXPECT_EQ(tap.health_at(t0 + 30s), "tap_silent");
-    EXPECT_EQ(tap.health_at(t0 + 40s), partner ? "healthy" : "tap_silent");
+    for (const Nanos time : {3s, 30s, 40s, 99s}) EXPECT_EQ(tap.health_at(t0 + time), "tap_silent");
   }
 }
 

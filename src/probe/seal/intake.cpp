@@ -1,6 +1,7 @@
 #include "probe/seal/intake.h"
 
 #include <bit>
+#include <numeric>
 
 namespace sojourn::probe {
 namespace {
@@ -9,12 +10,39 @@ packet::Impairment shifted(const packet::Impairment& impairment, Nanos shift) {
   return {tamed(impairment.begin) + shift, tamed(impairment.end) + shift, impairment.reason};
 }
 
+/// Busy directions are summed up for spells of this length. They divide the slots of the axis, so counts are exact
+/// unless a batch is being steered.
+constexpr Nanos spell_length = slot_length / 5;
+
+/// Returns the tick that the first frame begins.
+Tick first_tick(std::span<const packet::Frame> frames, Nanos shift, bool in_order) {
+  const Nanos first = tamed(frames.front().stamp);
+  const Nanos end = std::chrono::floor<std::chrono::milliseconds>(first + shift) + 1ms - shift;
+  Nanos last = first;
+  size_t count = 1;
+  constexpr size_t stride = 16;
+  while (in_order && count + stride < frames.size() && frames[count + stride].stamp >= first &&
+         frames[count + stride].stamp < end)
+    count += stride;
+  for (; count < frames.size() && frames[count].stamp >= first && frames[count].stamp < end; ++count) {
+    last = std::max(last, frames[count].stamp);
+  }
+  return {first + shift, last + shift, static_cast<uint32_t>(count)};
+}
+
+template <typename Item>
+void move_shifted(std::vector<Item>& items, Nanos shift, std::vector<Item>& to) {
+  for (Item& item : items) item.stamp = tamed(item.stamp) + shift;
+  to.insert(to.end(), items.begin(), items.end());
+  items.clear();
+}
+
 }  // namespace
 
-void Intake::add(const packet::CaptureBlock& block, const BlockTimes& times, Nanos shift) {
+void Intake::add(const packet::CaptureBlock& block, const BlockTimes& times, Nanos shift, Nanos to_axis) {
   std::span<const packet::Frame> frames = block.frames;
   for (const Run& run : times.runs) {
-    if (run.frames > 0) add_run(frames.first(run.frames), run.shift, run.in_order);
+    if (run.frames > 0) add_run(frames.first(run.frames), run.shift, run.in_order, to_axis);
     frames = frames.subspan(run.frames);
   }
   for (const packet::Impairment& impairment : block.impairments) impair(shifted(impairment, shift));
@@ -22,13 +50,44 @@ void Intake::add(const packet::CaptureBlock& block, const BlockTimes& times, Nan
   steps_.insert(steps_.end(), times.steps.begin(), times.steps.end());
 }
 
-void Intake::add_run(std::span<const packet::Frame> frames, Nanos shift, bool in_order) {
-  const Nanos highest = count_frames(frames, shift, in_order);
+void Intake::add_run(std::span<const packet::Frame> frames, Nanos shift, bool in_order, Nanos to_axis) {
+  const auto spell_of = [&](Nanos time) {
+    return std::chrono::floor<std::chrono::duration<int64_t, std::ratio<spell_length.count(), std::nano::den>>>(
+        time + to_axis);
+  };
+  size_t waiting = 0;
+  const auto sample_waiting = [&] {
+    if (waiting > 0) sample(frames.first(waiting), run_ticks_, shift);
+    frames = frames.subspan(std::exchange(waiting, 0));
+    run_ticks_.clear();
+  };
+  while (waiting < frames.size()) {
+    const Tick tick = first_tick(frames.subspan(waiting), shift, in_order);
+    if (spell_ && spell_of(tick.stamp) != spell_of(spell_->begin)) {
+      sample_waiting();
+      end_spell();
+    }
+    spell_ = spell_ ? Stretch{std::min(spell_->begin, tick.stamp), std::max(spell_->end, tick.last)}
+                    : Stretch{tick.stamp, tick.last};
+    run_ticks_.push_back(tick);
+    waiting += tick.frames;
+  }
+  sample_waiting();
+}
+
+void Intake::end_spell() {
+  if (!spell_) return;
+  samplers_.sum_up(std::midpoint(spell_->begin.count(), spell_->end.count()) * 1ns, sampled_);
+  move_shifted(sampled_.lane_frames, 0ns, lane_frames_.tail());
+  spell_.reset();
+}
+
+void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick> ticks, Nanos shift) {
   std::vector<packet::Sample>& held = samples_.tail();
   const size_t known = held.size();
-  packet::Sampled sampled{.samples = std::move(held)};
-  samplers_.sample(frames, shift, highest, sampled);
-  held = std::move(sampled.samples);
+  held.swap(sampled_.samples);
+  samplers_.sample(frames, shift, std::ranges::max(ticks, {}, &Tick::last).last, sampled_);
+  held.swap(sampled_.samples);
 
   Nanos earliest = Nanos::max();
   for (packet::Sample& sample : std::span(held).subspan(known)) {
@@ -43,39 +102,34 @@ void Intake::add_run(std::span<const packet::Frame> frames, Nanos shift, bool in
     });
     held.erase(too_late.begin(), too_late.end());
   }
-  for (const packet::Impairment& impairment : sampled.impairments) impair(shifted(impairment, shift));
-  for (packet::LaneFrame frame : sampled.lane_frames) {
-    frame.stamp = tamed(frame.stamp) + shift;
-    lane_frames_.push_back(frame);
-  }
-  for (const auto& [stamp, end] : sampled.outside_frames) outside_frames_.push_back({tamed(stamp) + shift, end});
+  keep_ticks(ticks, shift);
+  for (const packet::Impairment& impairment : std::exchange(sampled_.impairments, {}))
+    impair(shifted(impairment, shift));
+  move_shifted(sampled_.lane_frames, shift, lane_frames_.tail());
+  move_shifted(sampled_.unsampled, shift, unsampled_.tail());
+  move_shifted(sampled_.fragments, shift, fragments_.tail());
+  move_shifted(sampled_.outside_frames, shift, outside_frames_);
+  for (packet::ForeignFrame& frame : sampled_.foreign_frames) frame.stamp = tamed(frame.stamp) + shift;
+  foreigners_.note(std::exchange(sampled_.foreign_frames, {}));
 }
 
-Nanos Intake::count_frames(std::span<const packet::Frame> frames, Nanos shift, bool in_order) {
-  Nanos highest = Nanos::min();
-  while (!frames.empty()) {
-    const Nanos first = tamed(frames.front().stamp);
-    const Nanos end = std::chrono::floor<std::chrono::milliseconds>(first + shift) + 1ms - shift;
-    Nanos last = first;
-    size_t count = 1;
-    constexpr size_t stride = 16;
-    while (in_order && count + stride < frames.size() && frames[count + stride].stamp >= first &&
-           frames[count + stride].stamp < end)
-      count += stride;
-    for (; count < frames.size() && frames[count].stamp >= first && frames[count].stamp < end; ++count) {
-      last = std::max(last, frames[count].stamp);
-    }
-    frames = frames.subspan(count);
-    highest = std::max(highest, last + shift);
-    if (first + shift < sealed_until_) {
-      frames_too_late_ += count;
+void Intake::keep_ticks(std::span<const Tick> ticks, Nanos shift) {
+  auto hollow = sampled_.hollow_frames.begin();
+  for (Tick tick : ticks) {
+    const auto is_elsewhere = [&](Nanos stamp) {
+      return tamed(stamp) + shift < tick.stamp || tamed(stamp) + shift > tick.last;
+    };
+    const auto most = hollow + std::min<ptrdiff_t>(tick.frames, sampled_.hollow_frames.end() - hollow);
+    const auto first_hollow = std::exchange(hollow, std::find_if(hollow, most, is_elsewhere));
+    if (tick.stamp < sealed_until_) {
+      frames_too_late_ += tick.frames;
       continue;
     }
-    const Tick tick{first + shift, last + shift, static_cast<uint32_t>(count)};
     ticks_.tail().push_back(tick);
+    tick.frames -= hollow - first_hollow;
     unjudged_ticks_.tail().push_back(tick);
   }
-  return highest;
+  sampled_.hollow_frames.clear();
 }
 
 void Intake::impair(const packet::Impairment& impairment) {
@@ -95,7 +149,9 @@ Nanos Intake::judge_silence(Nanos read_through, std::optional<Nanos> awaited_fro
   std::vector<packet::Impairment> silences;
   const std::span<Tick> ticks = unjudged_ticks_.take_before(until);
   count_directions(ticks);
-  const Nanos known = silence_.advance(ticks, until, awaited_from, silences);
+  // Loss needs a whole loss wait vouched for.
+  const Nanos harmless = samplers_.network().loss_wait / 2;
+  const Nanos known = silence_.advance(ticks, until, awaited_from, harmless, silences);
   for (const packet::Impairment& silence : silences) impair(silence);
   return std::min(known, read_through);
 }
@@ -119,6 +175,9 @@ std::optional<Nanos> Intake::next_frame() {
 void Intake::drop_before(Nanos time) {
   ticks_.take_before(time);
   samples_.take_before(time);
+  lane_frames_.take_before(time);
+  unsampled_.take_before(time);
+  fragments_.take_before(time);
   health_.forget_before(time);
 }
 
@@ -127,6 +186,7 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   const Nanos end = start + header.clock.length;
   sealed_from_ = sealed_from_.value_or(start);
   sealed_until_ = end;
+  if (spell_ && spell_->begin < end) end_spell();
   drop_before(start);
   for (const Tick& tick : ticks_.take_before(end)) header.frames += tick.frames;
 
@@ -143,6 +203,11 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   header.unhealthy = health_.within(start, header.clock.length);
   samples_.take_before(first);
   return samples_.take_before(last);
+}
+
+batch::Sidelights Intake::take_sidelights() {
+  return {lane_frames_.take_before(sealed_until_), unsampled_.take_before(sealed_until_),
+          fragments_.take_before(sealed_until_)};
 }
 
 bool Intake::take_steps(Nanos end) {

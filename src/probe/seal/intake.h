@@ -3,7 +3,9 @@
 
 #include <utility>
 
+#include "batch/slicer.h"
 #include "probe/seal/capture_clock.h"
+#include "probe/seal/foreigners.h"
 #include "probe/seal/health.h"
 #include "probe/seal/samplers.h"
 #include "probe/seal/silence.h"
@@ -16,43 +18,58 @@ class Intake {
   Intake(const packet::SamplerSettings& settings, size_t wire_budget_bytes, TapKind kind)
       : samplers_(settings, wire_budget_bytes), silence_(kind) {}
 
-  void add(const packet::CaptureBlock& block, const BlockTimes& times, Nanos shift);
+  /// `to_axis` is about what must be added to the own clock to give the axis.
+  void add(const packet::CaptureBlock& block, const BlockTimes& times, Nanos shift, Nanos to_axis);
   /// Returns the time, no later than `read_through`, up to which the tap's health is known.
   [[nodiscard]] Nanos judge_silence(Nanos read_through, std::optional<Nanos> awaited_from = std::nullopt);
+  /// The capture has run since then, with or without frames.
+  void watch_from(Nanos time) { silence_.watch_from(time); }
   void impair(const packet::Impairment& impairment);
   /// For the start of a batch that is about to be sealed, which after a step may overlap the last one.
   void impair_unsealed(const packet::Impairment& impairment) { health_.add(impairment); }
 
   [[nodiscard]] Samplers& samplers() { return samplers_; }
   [[nodiscard]] const Samplers& samplers() const { return samplers_; }
-  [[nodiscard]] size_t samples_held() const { return samples_.size(); }
+  [[nodiscard]] size_t samples_held() const { return samples_.size() + unsampled_.size() + fragments_.size(); }
   [[nodiscard]] std::optional<Nanos> next_frame();
   [[nodiscard]] uint64_t frames_too_late() const { return frames_too_late_; }
   [[nodiscard]] Nanos sealed_until() const { return sealed_until_; }
 
-  [[nodiscard]] std::vector<packet::LaneFrame> take_lane_frames() { return std::exchange(lane_frames_, {}); }
   [[nodiscard]] std::vector<packet::OutsideFrame> take_outside_frames() { return std::exchange(outside_frames_, {}); }
+  [[nodiscard]] std::vector<std::string> take_warnings() { return std::exchange(sampled_.warnings, {}); }
+  [[nodiscard]] const Foreigners& foreigners() const { return foreigners_; }
   void drop_before(Nanos time);
   /// Moves all that lies within `header.clock` into the header and the result, which is valid until the next add().
   /// What lies before it is dropped.
   [[nodiscard]] std::span<const packet::Sample> take(batch::Header& header);
+  /// The rest of what the last take() was for. It is valid as long.
+  [[nodiscard]] batch::Sidelights take_sidelights();
   /// Whether the clock stepped before `end`. Forgets the steps that are over by then.
   [[nodiscard]] bool take_steps(Nanos end);
 
  private:
-  /// Returns the highest time among them.
-  Nanos count_frames(std::span<const packet::Frame> frames, Nanos shift, bool in_order);
   void count_directions(std::span<Tick> ticks);
-  void add_run(std::span<const packet::Frame> frames, Nanos shift, bool in_order);
+  void add_run(std::span<const packet::Frame> frames, Nanos shift, bool in_order, Nanos to_axis);
+  /// `ticks` are those of `frames`.
+  void sample(std::span<const packet::Frame> frames, std::span<const Tick> ticks, Nanos shift);
+  void keep_ticks(std::span<const Tick> ticks, Nanos shift);
+  /// Gives the busy directions' counts a time.
+  void end_spell();
 
   Samplers samplers_;
   SilenceWatch silence_;
   Health health_;
+  Foreigners foreigners_;
   StampQueue<packet::Sample> samples_;
   StampQueue<Tick> ticks_;
   StampQueue<Tick> unjudged_ticks_;
   std::vector<Stretch> steps_;
-  std::vector<packet::LaneFrame> lane_frames_;
+  StampQueue<packet::LaneFrame> lane_frames_;
+  StampQueue<packet::Sample> unsampled_;
+  StampQueue<packet::FragmentFrame> fragments_;
+  std::optional<Stretch> spell_;  // Of the frames that the samplers have not summed up.
+  packet::Sampled sampled_;       // Holds only warnings between calls.
+  std::vector<Tick> run_ticks_;
   std::vector<packet::OutsideFrame> outside_frames_;
   uint64_t frames_too_late_ = 0;
   std::optional<Nanos> sealed_from_;

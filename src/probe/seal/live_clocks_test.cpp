@@ -40,7 +40,7 @@ TEST(Steps, OneBackDuringASilenceIsCoveredAndThenMended) {
 
 TEST(Steps, ADeclaredClockDoesNotVouchForTimeThatItSkipped) {
   Live live(CaptureKind::interface, declared_clock);
-  live.frame_gap = 0ns;
+  live.frame_gap = 50ms;
   live.run(2s);
   live.offset = 10s;
   live.run(2s);

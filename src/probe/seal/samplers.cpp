@@ -65,6 +65,10 @@ void Samplers::sample(std::span<const packet::Frame> frames, Nanos shift, Nanos 
   }
 }
 
+void Samplers::sum_up(Nanos stamp, packet::Sampled& out) {
+  for (Regime& regime : regimes_) regime.sampler.sum_up(stamp, out);
+}
+
 const Samplers::Regime& Samplers::in_force_at(Nanos time) {
   while (next_change() <= time) {
     retired_counts_ = sum(retired_counts_, regimes_.front().sampler.counts());

@@ -27,11 +27,13 @@ class Samplers {
   void plan(Nanos to_axis, Nanos sealed_until);
   /// Appends to `out`, with times as the frames have them.
   void sample(std::span<const packet::Frame> frames, Nanos shift, Nanos highest, packet::Sampled& out);
+  void sum_up(Nanos stamp, packet::Sampled& out);
 
   /// Forgets the regimes that ended before `time`.
   const Regime& in_force_at(Nanos time);
   /// Where the regime after the oldest one begins.
   [[nodiscard]] Nanos next_change() const { return regimes_.size() > 1 ? regimes_[1].from : Nanos::max(); }
+  [[nodiscard]] const packet::SamplerSettings& settings() const { return regimes_.front().settings; }
   [[nodiscard]] const config::Network& network() const { return *regimes_.front().settings.network; }
   [[nodiscard]] packet::FrameCounts counts() const;
 

@@ -89,9 +89,10 @@ struct Sealer::State {
     const Progress& progress = clock->progress();
     find_axis();
     fit_snap_length(block);
-    intake.samplers().plan(offset_at(progress.reached.value_or(0ns)).offset, intake.sealed_until());
-    intake.add(block, times, progress.shift);
-    slicer.note(intake.take_lane_frames());
+    const Nanos to_axis = offset_at(progress.reached.value_or(0ns)).offset;
+    intake.samplers().plan(to_axis, intake.sealed_until());
+    if (progress.watching_since) intake.watch_from(*progress.watching_since);
+    intake.add(block, times, progress.shift, to_axis);
     slicer.note(intake.take_outside_frames());
     if (block.ended) return finish();
     if (!progress.read_through) return;
@@ -240,7 +241,7 @@ struct Sealer::State {
     axis.reconfigure(clock_of(*regime.settings.network, settings.probe));
     axis.describe(batch.header.clock, clock->progress());
     allow_for_coarse_stamps(batch.header.clock, stamp_unit);
-    slicer.fill(batch, samples, regime.wire_budget_bytes, regime.settings.network->loss_wait);
+    slicer.fill(batch, samples, regime.wire_budget_bytes, regime.settings.network->loss_wait, intake.take_sidelights());
     cursor = {cursor->slot + 1, cursor->start + length};
     if (batch.header.frames > 0) last_frame = cursor->start;
     finished.push_back({std::move(batch), renumbering.has_value()});
@@ -308,6 +309,12 @@ Sealer::~Sealer() = default;
 
 void Sealer::consume(const packet::CaptureBlock& block, HostTime now) { state_->consume(block, now); }
 std::vector<Sealed> Sealer::take() { return std::exchange(state_->finished, {}); }
+std::vector<std::string> Sealer::take_warnings() { return state_->intake.take_warnings(); }
+
+std::vector<std::string> Sealer::misplaced_subnets() const {
+  const Intake& intake = state_->intake;
+  return intake.foreigners().describe(intake.samplers().settings(), tamed(intake.sealed_until()));
+}
 
 void Sealer::observe(const RoundTrip& round_trip) {
   state_->axis.observe(round_trip);

@@ -38,6 +38,10 @@ class Sealer {
   void consume(const packet::CaptureBlock& block, HostTime now);
   /// The reports finished since the last call, in order of time.
   [[nodiscard]] std::vector<Sealed> take();
+  /// What the operator should know of frames that cannot be read, since the last call.
+  [[nodiscard]] std::vector<std::string> take_warnings();
+  /// Names the subnets of other sites that the tap has lately seen here.
+  [[nodiscard]] std::vector<std::string> misplaced_subnets() const;
 
   void observe(const RoundTrip& round_trip);
   void observe(const Result<SourceReading>& reading);

@@ -29,10 +29,13 @@ constexpr Nanos standby_after = 30s;
 constexpr Nanos least_blink = 5ms;
 constexpr int64_t frames_missing_each_way = 12;
 constexpr Nanos least_brief_pause = 2ms;
-/// A stream of any rate is overdue after twice its longest recent gap, and this long, once it has shown a rhythm.
+/// A tap of any rate is overdue after a few times its longest recent gap, and this long.
 constexpr Nanos least_overdue = 4s;
 constexpr Nanos rhythm_window = 60s;
 constexpr size_t ticks_in_a_rhythm = 4;
+/// Before the first frame, and between those that begin a rhythm.
+constexpr Nanos longest_start = 1s;
+constexpr Nanos longest_first_gap = 30s;
 
 }  // namespace
 
@@ -72,20 +75,27 @@ bool SilenceWatch::is_blink(Nanos silence) const {
          silence > short_pause_factor * brief_pauses_.usual_pause();
 }
 
-bool SilenceWatch::is_overdue(Nanos silence) const {
-  return kind_.is_stream && ticks_seen_ >= ticks_in_a_rhythm && recent_time() == rate_window &&
-         silence > least_overdue && silence > 2 * sparse_gaps_.usual_pause();
+Nanos SilenceWatch::overdue_after() const {
+  if (!first_frame_) return longest_start;
+  if (ticks_seen_ < ticks_in_a_rhythm || recent_time() < rate_window) return longest_first_gap;
+  // The beats may be the measured packets, of which two in a row may be lost. But a stream's writer may be stalled.
+  const Nanos usual = sparse_gaps_.usual_pause();
+  return std::max(least_overdue, kind_.is_stream ? 2 * usual : 3 * usual + usual / 2);
+}
+
+void SilenceWatch::watch_from(Nanos time) {
+  if (!std::exchange(is_watching_, true)) last_frame_ = time - 1ns;
 }
 
 void SilenceWatch::report(Nanos until, std::vector<packet::Impairment>& out) {
   const Nanos begin = std::max(last_frame_ + 1ns, reported_until_);
-  reported_until_ = std::max(reported_until_, kind_.has_partner ? std::min(until, last_frame_ + standby_after) : until);
+  reported_until_ = std::max(reported_until_, until);
   if (begin < reported_until_) out.push_back({begin, reported_until_ - 1ns, Reason::tap_silent});
 }
 
 void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out) {
   const Nanos silence = until - last_frame_;
-  const bool was_overdue = reported_until_ > last_frame_;
+  const bool was_overdue = reported_until_ > last_frame_ || silence > overdue_after();
   if (silence > least_overdue / 2) sparse_gaps_.add(until, silence, was_overdue);
   const std::optional<Nanos> tolerated = silence >= least_pause ? tolerance() : std::nullopt;
   const bool suspect = tolerated && silence > *tolerated;
@@ -111,7 +121,12 @@ void SilenceWatch::judge_blinks(Nanos now, std::vector<packet::Impairment>& out)
 }
 
 void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
-  if (!first_frame_) first_frame_ = last_frame_ = tick.stamp;
+  watch_from(tick.stamp);
+  if (tick.frames == 0) return;
+  if (!first_frame_) {
+    if (tick.stamp - last_frame_ > longest_start) report(tick.stamp, out);
+    first_frame_ = last_frame_ = tick.stamp;
+  }
   judge_blinks(tick.stamp, out);
   if (tick.stamp - last_frame_ >= least_brief_pause) judge_pause(tick.stamp, out);
   for (Blink& blink : blinks_) blink.frames_after += tick.frames;
@@ -130,14 +145,17 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
 }
 
 Nanos SilenceWatch::advance(std::span<const Tick> ticks, Nanos through, std::optional<Nanos> awaited_from,
-                            std::vector<packet::Impairment>& out) {
+                            Nanos harmless, std::vector<packet::Impairment>& out) {
   for (const Tick& tick : ticks) add(tick, out);
   judge_blinks(through, out);
   if (!blinks_.empty()) return blinks_.front().begin + 1ns;
-  if (!first_frame_) return through;
+  if (!is_watching_) return through;
   const std::optional<Nanos> tolerated = tolerance();
   if (tolerated && through - last_frame_ <= *tolerated) return std::min(through, last_frame_ + 1ns);
-  if (!tolerated && !is_overdue(through - last_frame_)) return through;
+  if (const Nanos patience = overdue_after(); !tolerated && through - last_frame_ <= patience) {
+    // A stream's clock does its own waiting, and a longer wait would make rows late.
+    return kind_.is_stream || patience > least_overdue ? through : std::min(through, last_frame_ + harmless);
+  }
   const bool is_standby = kind_.has_partner && through - last_frame_ > standby_after;
   const Nanos until = awaited_from && !is_standby ? std::clamp(*awaited_from, last_frame_, through) : through;
   report(until, out);

@@ -13,24 +13,29 @@ namespace sojourn::probe {
 struct Tick {
   Nanos stamp{};  ///< The first one's.
   Nanos last{};
-  uint32_t frames = 0;
+  uint32_t frames = 0;  ///< A SilenceWatch is given none that are hollow (packet/hollow.h), so this may be 0.
   std::array<uint32_t, 2> by_direction{};  ///< Those on lanes, as estimated from the samples.
 };
 
 struct TapKind {
-  bool has_partner = false;  ///< It may have become the standby, so its silence is suspect only for a while.
+  bool has_partner = false;  ///< It may have become the standby, so its frames are awaited only for a while.
   bool is_stream = false;    ///< A silence that no frame has ended yet may be its writer's.
 };
 
-/// Silence is suspect once a tap has missed many frames at its recent rate, unless it makes a habit of such pauses.
+/// Silence is suspect once a tap has missed many frames at its recent rate, or a few beats of a slow rhythm, unless it
+/// makes a habit of such pauses. It stays so until a frame shows that the tap can see.
 class SilenceWatch {
  public:
   explicit SilenceWatch(TapKind kind) : kind_(kind) {}
 
+  /// Only the first call counts, and none after a tick.
+  void watch_from(Nanos time);
+
   /// `ticks` are the next ones, in order, and no more will come before `through`. Appends the suspect silences, and
   /// returns the time up to which all of them are known: a silence that may yet turn suspect holds it back. So
-  /// does the part of a suspect one that is after `awaited_from`, since late frames may yet fill it.
-  Nanos advance(std::span<const Tick> ticks, Nanos through, std::optional<Nanos> awaited_from,
+  /// does the part of a suspect one that is after `awaited_from`, since late frames may yet fill it. Of a slow tap's
+  /// silence, the first `harmless` is not held back.
+  Nanos advance(std::span<const Tick> ticks, Nanos through, std::optional<Nanos> awaited_from, Nanos harmless,
                 std::vector<packet::Impairment>& out);
 
  private:
@@ -65,14 +70,16 @@ class SilenceWatch {
   /// How long the present silence may last before it is suspect. Unset if the tap was not busy.
   [[nodiscard]] std::optional<Nanos> tolerance() const;
   [[nodiscard]] bool is_blink(Nanos silence) const;
-  [[nodiscard]] bool is_overdue(Nanos silence) const;
+  /// The same as tolerance(), for a tap of any rate.
+  [[nodiscard]] Nanos overdue_after() const;
   [[nodiscard]] Nanos recent_time() const;
   [[nodiscard]] Nanos recent_spacing() const { return recent_time() / static_cast<int64_t>(recent_frames_); }
   void report(Nanos until, std::vector<packet::Impairment>& out);
 
   TapKind kind_;
   std::optional<Nanos> first_frame_;
-  Nanos last_frame_{};
+  bool is_watching_ = false;
+  Nanos last_frame_{};  // Or just before the watch began.
   Nanos reported_until_ = Nanos::min();
   std::deque<Tick> recent_;
   uint64_t recent_frames_ = 0;

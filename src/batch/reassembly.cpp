@@ -1,0 +1,62 @@
+#include "batch/reassembly.h"
+
+namespace sojourn::batch {
+namespace {
+
+/// A fragment this soon after its datagram was whole is a copy. A later one is of a new datagram with the same number.
+constexpr Nanos copy_window = 5ms;
+/// Beyond this, only the datagrams that have records are remembered past their slot.
+constexpr size_t most_datagrams = 1 << 16;
+/// Of 64 KiB on the shortest links, with every other fragment missing.
+constexpr size_t most_pieces = 64;
+
+}  // namespace
+
+void Reassembly::follow(std::span<const packet::FragmentFrame> frames, const ClockEvidence& clock, Nanos loss_wait,
+                        size_t most_orphans, const EvidenceOf& evidence_of) {
+  for (const packet::FragmentFrame& frame : frames) add(frame, clock);
+  for (const uint64_t key : std::exchange(touched_, {})) tell(datagrams_.at(key), most_orphans, evidence_of);
+  const Nanos end = clock.start + clock.length;
+  const bool crowded = datagrams_.size() > most_datagrams;
+  boost::unordered::erase_if(datagrams_, [&](const auto& entry) {
+    const Datagram& datagram = entry.second;
+    const bool is_awaited = !datagram.is_whole() && (datagram.is_told || !crowded);
+    return std::chrono::abs(end - datagram.last_seen) > (is_awaited ? loss_wait + slot_length : copy_window);
+  });
+}
+
+void Reassembly::add(const packet::FragmentFrame& frame, const ClockEvidence& clock) {
+  Datagram& datagram = datagrams_[frame.datagram];
+  if (datagram.is_whole()) {
+    if (frame.stamp - datagram.last_seen <= copy_window || (datagram.is_told && datagram.has_news)) return;
+    datagram = {.has_news = datagram.has_news};
+  }
+  if (!std::exchange(datagram.has_news, true)) touched_.push_back(frame.datagram);
+  datagram.last_seen = frame.stamp;
+  const auto name = static_cast<uint32_t>(frame.datagram >> 32);
+  if (datagram.pieces.size() < most_pieces || frame.begin == 0)
+    add_piece(datagram.pieces, Piece{name, frame.begin, frame.is_last ? to_the_end : frame.end});
+  // The first fragment of a tunnel shows the lane of the packet inside.
+  if (frame.is_on_lane && (frame.begin == 0 || !datagram.path)) datagram.path = {frame.peer, frame.direction};
+  if (frame.digest && datagram.untold.size() < most_pieces)
+    datagram.untold.push_back({static_cast<uint32_t>(*frame.digest >> 32), offset_in(clock, frame.stamp), name});
+  if (datagram.is_whole()) datagram.untold.clear();
+}
+
+void Reassembly::tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf& evidence_of) {
+  datagram.has_news = false;
+  datagram.is_told |= !datagram.untold.empty();
+  // An orphan's first fragment may have taken another hand-off, since routers balance load by ports that it lacks.
+  if (!datagram.path || (!datagram.is_told && datagram.has_first())) return;
+  Evidence& evidence = evidence_of(datagram.path->first, datagram.path->second);
+  if (!datagram.is_told && orphans_left == 0) {
+    evidence.omits_pieces = true;
+    return;
+  }
+  orphans_left -= datagram.is_told ? 0 : 1;
+  evidence.incomplete.insert(evidence.incomplete.end(), datagram.untold.begin(), datagram.untold.end());
+  evidence.pieces.insert(evidence.pieces.end(), datagram.pieces.begin(), datagram.pieces.end());
+  datagram.untold.clear();
+}
+
+}  // namespace sojourn::batch

@@ -1,0 +1,58 @@
+// Follows fragmented datagrams, so that a kept one whose later fragments did not pass is not taken for delivered.
+//
+// Only a first fragment can be selected, since only it has the transport header. Nearly all datagrams are whole by the
+// end of their slot, and cost nothing. For the rest the probe lists the bytes that it saw, and the matcher puts
+// together the lists of all the slots and probes at a stage.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+
+#include "batch/batch.h"
+
+namespace sojourn::batch {
+
+/// Keeps `pieces`, which are of one datagram, in order and apart.
+template <typename Pieces>
+void add_piece(Pieces& pieces, Piece piece) {
+  const auto first = std::ranges::lower_bound(pieces, piece.begin, {}, &Piece::end);
+  auto last = first;
+  for (; last != pieces.end() && last->begin <= piece.end; ++last) {
+    piece.begin = std::min(piece.begin, last->begin);
+    piece.end = std::max(piece.end, last->end);
+  }
+  pieces.insert(pieces.erase(first, last), piece);
+}
+
+/// Serves one probe, slot after slot.
+class Reassembly {
+ public:
+  using EvidenceOf = std::function<Evidence&(config::SiteId peer, Direction)>;
+
+  /// `frames` are the slot's, in order of time. Lists no more than `most_orphans` datagrams that lack their first
+  /// fragment.
+  void follow(std::span<const packet::FragmentFrame> frames, const ClockEvidence& clock, Nanos loss_wait,
+              size_t most_orphans, const EvidenceOf& evidence_of);
+
+ private:
+  struct Datagram {
+    Nanos last_seen{};
+    boost::container::small_vector<Piece, 2> pieces;
+    std::optional<std::pair<config::SiteId, Direction>> path;
+    boost::container::small_vector<Incomplete, 1> untold;  ///< Its records in this slot.
+    bool is_told = false;                                  ///< An earlier slot called it incomplete.
+    bool has_news = false;
+
+    [[nodiscard]] bool has_first() const { return pieces.front().begin == 0; }
+    [[nodiscard]] bool is_whole() const { return !pieces.empty() && has_first() && pieces.front().end == to_the_end; }
+  };
+
+  void add(const packet::FragmentFrame& frame, const ClockEvidence& clock);
+  static void tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf& evidence_of);
+
+  boost::unordered_flat_map<uint64_t, Datagram> datagrams_;
+  std::vector<uint64_t> touched_;  // In this slot, in order of time.
+};
+
+}  // namespace sojourn::batch

@@ -1,0 +1,60 @@
+#include "packet/census.h"
+
+namespace sojourn::packet {
+namespace {
+
+/// A direction that yields more samples than this in a slot shows by them what becomes of its packets.
+constexpr uint64_t most_quiet_samples = 2;
+constexpr uint64_t most_singled_out = 1024;
+
+/// A stamp that runs backwards wraps round, and so ends it too.
+bool is_slot_over(Nanos since, Nanos stamp) {
+  return static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(since.count()) >= slot_length.count();
+}
+
+}  // namespace
+
+Census::Census(config::NetworkPtr network)
+    : network_(std::move(network)),
+      most_quiet_frames_(std::min(most_quiet_samples * network_->one_in, most_singled_out)),
+      paces_(2 * network_->sites.size()) {}
+
+void Census::single_out(Way way, uint32_t bytes, const Frame& frame, Sampled& out) {
+  singled_out_.push_back(&frame);
+  count_unhashed(way, 1, bytes, frame.stamp, out);
+}
+
+void Census::count_unhashed(Way way, uint32_t packets, uint32_t bytes, Nanos stamp, Sampled& out) {
+  if (sums_[way] != 0) {
+    sums_[way] += packets * one_packet + bytes;
+    return;
+  }
+  note(way, packets, bytes, stamp, out);
+  Pace& pace = paces_[way];
+  if (is_slot_over(pace.since, stamp)) pace = {stamp};
+  if (++pace.frames < most_quiet_frames_) return;
+  sums_[way] = busy;
+  busy_ways_.push_back(way);
+}
+
+void Census::sum_up(Nanos stamp, Sampled& out) {
+  std::erase_if(busy_ways_, [&](Way way) {
+    const uint64_t sum = std::exchange(sums_[way], busy) & ~busy;
+    if (sum != 0) note(way, sum / one_packet, sum % one_packet, stamp, out);
+    Pace& pace = paces_[way];
+    pace.frames += sum / one_packet;
+    if (!is_slot_over(pace.since, stamp)) return false;
+    if (std::exchange(pace, {stamp}).frames < most_quiet_frames_) sums_[way] = 0;
+    return sums_[way] == 0;
+  });
+}
+
+void Census::note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out) const {
+  out.lane_frames.push_back({.stamp = stamp,
+                             .peer = network_->sites[way / 2].id,
+                             .direction = way % 2 == 1 ? Direction::outbound : Direction::inbound,
+                             .packets = packets,
+                             .bytes = bytes});
+}
+
+}  // namespace sojourn::packet

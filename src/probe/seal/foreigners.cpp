@@ -1,0 +1,118 @@
+#include "probe/seal/foreigners.h"
+
+#include <algorithm>
+#include <set>
+
+namespace sojourn::probe {
+namespace {
+
+constexpr Nanos memory = 30s;
+constexpr size_t most_pairs = 256;
+constexpr size_t most_described = 3;
+/// A switch floods the odd frame to the wrong port.
+constexpr uint64_t least_frames = 5;
+
+/// Its /24 or /64.
+Prefix subnet_of(Address address) {
+  const size_t bytes = is_ipv4(address) ? 15 : 8;
+  std::fill(address.begin() + bytes, address.end(), 0);
+  return {address, static_cast<uint8_t>(8 * bytes)};
+}
+
+/// One end of the traffic.
+struct End {
+  Address address{};
+  uint64_t frames = 0;
+  std::optional<uint8_t> hops;  ///< That its packets had taken.
+  std::set<Prefix> partners;
+};
+
+struct Listing {
+  const config::Site* site = nullptr;
+  Prefix prefix;
+};
+
+Listing listing_of(const config::Network& network, const Address& address) {
+  Listing longest;
+  for (const config::Site& site : network.sites) {
+    for (const Prefix& prefix : site.prefixes) {
+      if (prefix.contains(address) && (longest.site == nullptr || prefix.length > longest.prefix.length))
+        longest = {&site, prefix};
+    }
+  }
+  return longest;
+}
+
+std::string name_of(const Prefix& subnet, const Listing& listing) {
+  if (listing.prefix.length >= subnet.length)
+    return fmt::format("{} (listed at {})", format_prefix(listing.prefix), listing.site->name);
+  return fmt::format("{} (in {}, listed at {})", format_prefix(subnet), format_prefix(listing.prefix),
+                     listing.site->name);
+}
+
+/// Positive if `a` is the end that is here: its packets are fresher, or failing that it has more partners.
+int64_t nearness(const End& a, const End& b) {
+  if (a.hops && b.hops && a.hops != b.hops) return *b.hops - *a.hops;
+  return std::ssize(a.partners) - std::ssize(b.partners);
+}
+
+}  // namespace
+
+void Foreigners::note(std::span<const packet::ForeignFrame> frames) {
+  for (const packet::ForeignFrame& frame : frames) {
+    const auto is_older = [&](Nanos time, Nanos age) { return std::chrono::abs(frame.stamp - time) > age; };
+    if (is_older(tidied_at_, 1s)) {
+      std::erase_if(by_subnets_, [&](const auto& entry) { return is_older(entry.second.last.stamp, memory); });
+      tidied_at_ = frame.stamp;
+    }
+    const std::pair subnets(subnet_of(frame.src), subnet_of(frame.dst));
+    if (by_subnets_.size() == most_pairs && !by_subnets_.contains(subnets)) continue;
+    Seen& seen = by_subnets_[subnets];
+    seen = {frame, seen.frames + 1};
+  }
+}
+
+std::vector<std::string> Foreigners::describe(const packet::SamplerSettings& settings, Nanos now) const {
+  std::map<Prefix, End> ends;
+  for (const auto& [subnets, seen] : by_subnets_) {
+    if (now - seen.last.stamp > memory) continue;
+    End& source = ends[subnets.first];
+    End& destination = ends[subnets.second];
+    source.address = seen.last.src;
+    destination.address = seen.last.dst;
+    source.frames += seen.frames;
+    destination.frames += seen.frames;
+    if (const auto hops = packet::hops_taken(seen.last.hop_limit)) source.hops = hops;
+    source.partners.insert(subnets.second);
+    destination.partners.insert(subnets.first);
+  }
+  std::vector<std::pair<uint64_t, Prefix>> candidates;
+  for (const auto& [subnet, end] : ends) {
+    const Prefix& partner = *end.partners.begin();
+    const int64_t lead = nearness(end, ends.at(partner));
+    if (end.frames >= least_frames && (lead > 0 || (lead == 0 && subnet <= partner)))
+      candidates.emplace_back(end.frames, subnet);
+  }
+  std::ranges::sort(candidates, std::greater());
+  candidates.resize(std::min(candidates.size(), most_described));
+
+  const config::Network& network = *settings.network;
+  std::vector<std::string> sentences;
+  for (const auto& [frames, subnet] : candidates) {
+    const End& end = ends.at(subnet);
+    const Prefix& partner = *end.partners.begin();
+    const Listing listing = listing_of(network, end.address);
+    const Listing other = listing_of(network, ends.at(partner).address);
+    const auto is_foreign = [&](const Listing& one) { return one.site != nullptr && one.site->id != settings.site; };
+    if (!is_foreign(listing) || !is_foreign(other)) continue;  // The file has changed since.
+    const bool is_clear = nearness(end, ends.at(partner)) > 0 || partner == subnet;
+    sentences.push_back(fmt::format(
+        "{}{} now appears at {}, and that traffic is not measured; unless it is only passing through, move the prefix "
+        "in "
+        "the network file",
+        name_of(subnet, listing), is_clear ? "" : " or " + name_of(partner, other), network.site(settings.site)->name));
+  }
+  return sentences;
+}
+
+}  // namespace sojourn::probe
