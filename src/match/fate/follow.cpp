@@ -1,5 +1,6 @@
 #include "match/fate/follow.h"
 
+#include "match/fate/fragments.h"
 #include "match/fate/lone.h"
 #include "match/fate/twins/twins.h"
 
@@ -15,11 +16,14 @@ class Follower {
     followed_.shedding = Shedding(track_, {window_.from, window_.to}, window_.slots);
     // Where the near stage was blind, no packet is plain: each one's delay is compared with its neighbours'.
     const bool blind = !window_.blindness_to_twins(window_.from).empty();
-    pick_out_plain_packets(blocks, {-window_.slack - 1, blind ? INT64_MIN : patience_.longest_timely_delay()});
+    Fragments fragments(window_);
+    const bool none_plain = blind || fragments.may_be_torn();
+    pick_out_plain_packets(blocks, {-window_.slack - 1, none_plain ? INT64_MIN : patience_.longest_timely_delay()});
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy();
     for (const Group* group : others_) follow(*group);
+    fragments.judge(followed_.packets, patience_);
     followed_.open = patience_.open();
     return std::move(followed_);
   }

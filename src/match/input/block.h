@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "match/input/group.h"
+#include "match/input/remarks.h"
 
 namespace sojourn::match {
 
@@ -22,7 +22,16 @@ struct Block {
   GroupList groups;  ///< Each once.
   SharedBytes encoded;
   batch::Evidence evidence;
+  Remarks remarks;
+
+  [[nodiscard]] bool holds(const Sighting& sighting) const { return sighting.slot == slot && sighting.node == node; }
 };
+
+/// Null if there is none. `blocks` are of the sighting's stage.
+inline const Remark* remark_on(std::span<const Block> blocks, const Group& group, const Sighting& sighting) {
+  const auto block = std::ranges::find_if(blocks, [&](const Block& one) { return one.holds(sighting); });
+  return block == blocks.end() ? nullptr : block->remarks.on(group, sighting);
+}
 
 inline size_t records_in(std::span<const Block> blocks) {
   size_t records = 0;

@@ -103,6 +103,10 @@ struct GroupTable::Work {
   }
 };
 
+uint64_t GroupTable::key_of_record(batch::EncodedFlow flow, uint64_t digest) {
+  return key_of(FlowTable::hash(flow), digest);
+}
+
 void GroupTable::add(const batch::SliceView& slice, Stage stage, Place batch, GroupList& groups, const void* upcoming) {
   const size_t count = slice.digests.size();
   if (count == 0) return;

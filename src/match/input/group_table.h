@@ -27,6 +27,8 @@ class GroupTable {
   /// Adds a slice's records, and gives their groups, each once. `batch` has their slot and node, and nothing else.
   /// No offset may lie beyond the longest batch. The bytes of the `upcoming` slice are fetched meanwhile.
   void add(const batch::SliceView& slice, Stage stage, Place batch, GroupList& groups, const void* upcoming);
+  /// The key of the group that add() puts a record in.
+  [[nodiscard]] static uint64_t key_of_record(batch::EncodedFlow flow, uint64_t digest);
   /// Finds out which of the groups added to are now regular.
   void sum_up();
   /// Starts fetching the groups that records from `slot` on will probably join.

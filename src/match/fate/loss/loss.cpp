@@ -7,6 +7,7 @@
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/detour.h"
+#include "match/fate/loss/expired.h"
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/rewriting.h"
 #include "match/fate/loss/unproven.h"
@@ -196,6 +197,7 @@ std::vector<Blindness> misses_at_entry(Window& window) {
 
 void decide_losses(Window& window, std::span<Packet> packets) {
   if (std::ranges::none_of(packets, undecided)) return;
+  excuse_expired(window, packets);
   const ClockAgreement agreement = agreement_of(window);
   const Suspects suspects(window, agreement, packets);
 

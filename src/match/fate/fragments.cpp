@@ -1,0 +1,103 @@
+#include "match/fate/fragments.h"
+
+#include "batch/reassembly.h"
+
+namespace sojourn::match {
+namespace {
+
+bool is_whole(std::span<const batch::Piece> pieces) {
+  return !pieces.empty() && pieces.front().begin == 0 && pieces.front().end == batch::to_the_end;
+}
+
+bool covers(std::span<const batch::Piece> arrived, std::span<const batch::Piece> sent) {
+  return std::ranges::all_of(sent, [&](const batch::Piece& piece) {
+    return std::ranges::any_of(
+        arrived, [&](const batch::Piece& other) { return other.begin <= piece.begin && piece.end <= other.end; });
+  });
+}
+
+}  // namespace
+
+Fragments::Fragments(Window& window) : window_(window), track_(*window.route.track) {
+  for (Stage stage = window.from; stage < stage_count; ++stage) {
+    for (const Block& block : track_.blocks(stage, window.slots)) {
+      for (const batch::Piece& piece : block.evidence.pieces)
+        pieces_[{stage, piece.datagram}].emplace_back(block.slot, piece);
+    }
+  }
+  if (pieces_.empty()) return;
+  // Later stages are not awaited yet, so they must not decide which packets count as plain.
+  for (const Block& block : track_.blocks(window.to, window.slots)) {
+    for (const batch::Incomplete& one : block.evidence.incomplete)
+      may_be_torn_ |= !is_whole(pieces_of(window.to, one.datagram, time_of(block.slot + 1)));
+  }
+}
+
+Fragments::Pieces Fragments::pieces_of(Stage stage, uint32_t datagram, Time until) const {
+  Pieces pieces;
+  const auto listed = pieces_.find({stage, datagram});
+  if (listed == pieces_.end()) return pieces;
+  for (const auto& [slot, piece] : listed->second) {
+    if (time_of(slot) <= until) batch::add_piece(pieces, piece);
+  }
+  return pieces;
+}
+
+std::optional<Fragments::Pieces> Fragments::pieces_of(Stage stage, const Group& group, const Sighting& sighting,
+                                                      Time until) const {
+  const Remark* remark = remark_on(track_.blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
+  if (remark == nullptr || !remark->datagram) return std::nullopt;
+  Pieces pieces = pieces_of(stage, *remark->datagram, std::max(until, time_of(sighting.slot)));
+  return is_whole(pieces) ? std::nullopt : std::optional(std::move(pieces));
+}
+
+Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) const {
+  const Group& group = *packet.group;
+  const Time until = packet.sent->at() + window_.loss_wait + window_.slack;
+  const std::optional<Pieces> sent = pieces_of(window_.from, group, *packet.sent, until);
+  const bool has_twins = group.within(window_.from, window_.slots).size() > 1;
+  const bool is_paired = has_twins && stage == window_.to && packet.arrival != nullptr;
+  NodeSet torn_at = 0;
+  bool any_whole = false;
+  for (const Sighting& arrival : is_paired ? std::span(packet.arrival, 1) : group.within(stage, window_.slots)) {
+    const std::optional<Pieces> arrived = pieces_of(stage, group, arrival, until);
+    const bool is_torn = arrived && !(sent && covers(*arrived, *sent));
+    torn_at |= is_torn ? only(arrival.node) : 0;
+    any_whole |= !is_torn;
+  }
+  if (any_whole) return torn_at != 0 && has_twins ? Arrival::mixed : Arrival::whole;
+  if (torn_at == 0) return Arrival::none;
+  const bool may_lie_elsewhere = std::ranges::any_of(track_.blocks(stage, window_.slots), [&](const Block& block) {
+    return block.evidence.omits_pieces && (torn_at & only(block.node)) == 0;
+  });
+  return may_lie_elsewhere ? Arrival::unclear : Arrival::torn;
+}
+
+void Fragments::judge(std::span<Packet> packets, Patience& patience) {
+  if (pieces_.empty()) return;
+  for (Packet& packet : packets) {
+    if (packet.fate == Fate::delivered) judge(packet, patience);
+  }
+}
+
+void Fragments::judge(Packet& packet, Patience& patience) {
+  const Arrival at_far = arrival_at(window_.to, packet);
+  if (at_far == Arrival::whole) return;
+  Arrival best = at_far;
+  for (Stage stage = window_.to + 1; stage < stage_count; ++stage) {
+    window_.require(stage);
+    best = std::max(best, arrival_at(stage, packet));
+  }
+  if (best == Arrival::whole || best == Arrival::none) return;
+  packet.arrival = nullptr;
+  packet.to = 0;
+  packet.fate = Fate::missing;
+  const NodeSet far = window_.route.stages[window_.to];
+  if (best == Arrival::mixed) packet.give_up(Reason::identical_packets, only(packet.sent->node));
+  if (best == Arrival::unclear) packet.give_up(Reason::over_budget, far);
+  // The rest may have been lost beyond the far stage.
+  if (at_far == Arrival::none) packet.give_up(Reason::tap_missed_packets, far);
+  patience.await_deadline(packet);
+}
+
+}  // namespace sojourn::match

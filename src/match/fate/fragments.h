@@ -1,0 +1,38 @@
+// A datagram is delivered only if every fragment that entered the segment left it. A record stands for its first
+// fragment, and probes list the pieces of the datagrams that they did not see whole (batch/reassembly.h).
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "match/fate/patience.h"
+
+namespace sojourn::match {
+
+class Fragments {
+ public:
+  explicit Fragments(Window& window);
+
+  /// False if every first fragment that arrived stands for a whole datagram.
+  [[nodiscard]] bool may_be_torn() const { return may_be_torn_; }
+  /// Takes back the delivery of those that arrived with less than they left with.
+  void judge(std::span<Packet> packets, Patience& patience);
+
+ private:
+  using Pieces = std::vector<batch::Piece>;
+  enum class Arrival : uint8_t { none, torn, unclear, mixed, whole };
+
+  /// What a stage saw of a datagram in the slots that begin by `until`.
+  [[nodiscard]] Pieces pieces_of(Stage stage, uint32_t datagram, Time until) const;
+  /// The same for a sighting's. Nothing if it is whole.
+  [[nodiscard]] std::optional<Pieces> pieces_of(Stage stage, const Group& group, const Sighting& sighting,
+                                                Time until) const;
+  [[nodiscard]] Arrival arrival_at(Stage stage, const Packet& packet) const;
+  void judge(Packet& packet, Patience& patience);
+
+  Window& window_;
+  const Track& track_;
+  boost::unordered_flat_map<std::pair<Stage, uint32_t>, std::vector<std::pair<Slot, batch::Piece>>> pieces_;
+  bool may_be_torn_ = false;
+};
+
+}  // namespace sojourn::match

@@ -1,0 +1,90 @@
+#include "match/fate/loss/expired.h"
+
+#include <map>
+
+namespace sojourn::match {
+namespace {
+
+/// By how much a packet's route may be longer than those of the packets that were seen to arrive.
+constexpr int spare_hops = 3;
+/// For a path on which nothing arrives.
+constexpr int usual_most_hops = 16;
+
+/// What the window shows of the hop limit that a packet needs.
+class Reach {
+ public:
+  explicit Reach(const Window& window) : track_(*window.route.track) {
+    std::optional<uint8_t> most_hops;
+    for (const Block& block : track_.blocks(window.to, window.slots))
+      most_hops = std::max(most_hops, block.evidence.most_hops);
+    ample_ = most_hops.value_or(usual_most_hops) + spare_hops + 1;
+    for (const Block& block : track_.blocks(window.from, window.slots)) {
+      if (block.remarks.empty()) continue;
+      for (const Group* group : block.groups) note(window, block, *group);
+    }
+  }
+
+  [[nodiscard]] bool is_enough(FlowId flow, uint8_t hop_limit) const {
+    if (hop_limit >= ample_) return true;
+    const auto arrived = lowest_arrived_.find(flow);
+    if (arrived != lowest_arrived_.end() && arrived->second <= hop_limit) return true;
+    // Each flow of a traceroute may take another route, and it tries every limit on them.
+    const auto [lowest, highest] = tried_.at(hosts_of(flow));
+    return lowest == highest && lowest_of_all_ <= hop_limit;
+  }
+
+ private:
+  using Hosts = std::pair<Address, Address>;
+
+  [[nodiscard]] Hosts hosts_of(FlowId flow) const { return {track_.flow(flow).src, track_.flow(flow).dst}; }
+
+  void note(const Window& window, const Block& block, const Group& group) {
+    const auto sent = group.within(window.from, window.slots);
+    for (const Sighting& sighting : sent) {
+      const Remark* remark = block.holds(sighting) ? block.remarks.on(group, sighting) : nullptr;
+      if (remark == nullptr || remark->hop_limit == 0) continue;
+      const uint8_t limit = remark->hop_limit;
+      auto& [lowest, highest] = tried_.try_emplace(hosts_of(group.flow), limit, limit).first->second;
+      lowest = std::min(lowest, limit);
+      highest = std::max(highest, limit);
+      // Twins may differ in nothing but their limits.
+      if (group.within(window.to, window.slots).size() < sent.size()) continue;
+      uint8_t& arrived = lowest_arrived_.try_emplace(group.flow, limit).first->second;
+      arrived = std::min(arrived, limit);
+      lowest_of_all_ = std::min(lowest_of_all_, limit);
+    }
+  }
+
+  const Track& track_;
+  int ample_ = 0;
+  std::map<Hosts, std::pair<uint8_t, uint8_t>> tried_;  // The lowest and highest of the low limits.
+  std::map<FlowId, uint8_t> lowest_arrived_;
+  uint8_t lowest_of_all_ = UINT8_MAX;
+};
+
+/// Of the packet, or of any twin that it may stand for. 0 if none is low.
+uint8_t lowest_limit(const Window& window, const Packet& packet) {
+  const auto twins = packet.stands_in ? packet.group->within(window.from, window.slots) : std::span(packet.sent, 1);
+  uint8_t lowest = 0;
+  for (const Sighting& sent : twins) {
+    const Remark* remark =
+        remark_on(window.route.track->blocks(window.from, {sent.slot, sent.slot + 1}), *packet.group, sent);
+    if (remark != nullptr && remark->hop_limit != 0 && (lowest == 0 || remark->hop_limit < lowest))
+      lowest = remark->hop_limit;
+  }
+  return lowest;
+}
+
+}  // namespace
+
+void excuse_expired(const Window& window, std::span<Packet> packets) {
+  std::optional<Reach> reach;
+  for (Packet& packet : packets) {
+    const uint8_t hop_limit = packet.fate == Fate::missing ? lowest_limit(window, packet) : 0;
+    if (hop_limit == 0) continue;
+    if (!reach) reach.emplace(window);
+    if (!reach->is_enough(packet.group->flow, hop_limit)) packet.give_up(Reason::ttl_expired, only(packet.sent->node));
+  }
+}
+
+}  // namespace sojourn::match
