@@ -102,6 +102,7 @@ void Feed::consume(const packet::CaptureBlock& block, Reports& out) {
 }
 
 void Feed::collect(Reports& out, bool stretch_ends) {
+  lookout_.warn(capture_, sealer_.take_warnings());
   for (probe::Sealed& sealed : sealer_.take()) {
     auto* gap = std::get_if<batch::Gap>(&sealed.report);
     if (gap != nullptr && stretch_ > 0 && gap->slots.begin == settings_.resume_at) gap->reason = Reason::clock_step;
