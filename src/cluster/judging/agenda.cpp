@@ -371,7 +371,7 @@ RangeSet Agenda::outdated_and_overdue(size_t lane_index, SlotRange seconds) cons
 }
 
 bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {
-  const RangeSet slots = atlas_->reach(states_[lane_index].open & seconds, Reach::usual);
+  const RangeSet slots = atlas_->reach(states_[lane_index].open & seconds, Reach::widest);
   const auto has_lost = [&](const auto& probe) {
     return (slots - probe.second.covered).overlaps({earliest_slot, probe.second.claimed_through});
   };
