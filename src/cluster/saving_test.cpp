@@ -378,6 +378,17 @@ TEST(Saving, TheGapsOfHundredsOfRestartsAllCountOnceTheOtherSiteReports) {
   EXPECT_EQ(std::ranges::count(answer.rows, State::provisional, &results::Row::state), 0);
 }
 
+TEST(Saving, KeepsInputThatASecondMayReadThoughItHasYetToOpen) {
+  Rig rig(8, 1, 2);
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, long_ago, long_ago + 2);
+  rig.world.run_for(60s);
+  ASSERT_EQ(rig.fault_in("c1", long_ago, long_ago + 1), "");
+  EXPECT_GT(rig.servers["c1"].collector->self().input_bytes, 0U);
+  std::ignore = rig.ask("c1", {.start = long_ago, .end = long_ago + 60, .step = 60});
+  rig.world.run_for(60s);
+  EXPECT_EQ(rig.servers["c1"].collector->self().input_bytes, 0U);
+}
+
 TEST(Saving, DisksFilledByAnOutageStillTakeTheBacklogThatFreesThem) {
   Rig rig(8, 3, 2);
   rig.all_go_live();

@@ -7,7 +7,7 @@ store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chai
   for (const auto& [site, probes] : atlas.sites()) {
     RangeSet slots;
     for (const config::ProbeId probe : probes) slots |= intake.known_slots(probe);
-    near[site] = atlas.readers(slots, Reach::usual);
+    near[site] = atlas.readers(slots, Reach::widest);
   }
   store::Needs needs{.appends = intake.appends()};
   needs.lanes.reserve(std::popcount(chains.kept()) * atlas.lanes(0).size());
@@ -16,13 +16,8 @@ store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chai
   RangeSet reach;
   for (const Shard shard : each(chains.kept())) {
     const store::FinalRanges& final = *chains.tip(shard).final;
-    // A write-off may close seconds that are yet to come, and the first one after them reads what arrives meanwhile.
-    RangeSet next;
-    for (const store::WriteOff& write_off : final.write_offs) {
-      if (!write_off.hole.seconds.empty()) next.add(write_off.hole.seconds.hull().end);
-    }
     for (const auto& [lane, life] : atlas.lanes(shard)) {
-      RangeSet open = ((near.at(lane.low) | near.at(lane.high) | next) & life) - final.seconds(lane);
+      RangeSet open = ((near.at(lane.low) | near.at(lane.high)) & life) - final.seconds(lane);
       if (open.empty()) continue;
       if (open != last_open) needs.any |= reach = atlas.reach(last_open = std::move(open), Reach::widest);
       needs.lanes.emplace(lane, reach);

@@ -6,8 +6,8 @@
 
 namespace sojourn::cluster {
 
-/// What the open verdicts of the shards kept here can read. A second is open if a batch of its lane lies in its usual
-/// reach and it is not final, so no second that reads deleted input can open later.
+/// What the verdicts of the shards kept here can still read: those of every second that is not final and has a batch of
+/// its lane in its widest reach. That includes seconds which have yet to open, as after a retirement or a write-off.
 [[nodiscard]] store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chains& chains);
 
 }  // namespace sojourn::cluster
