@@ -101,7 +101,7 @@ class SegmentJudge {
   }
 
  private:
-  /// False if it must be made again with the deep slots joined.
+  /// False if it must be made again with more slots joined.
   bool attempt() {
     timing_.reset();
     follow_to_the_first_closed_horizon();
@@ -109,7 +109,20 @@ class SegmentJudge {
     blind_ = blindness_at_entry(*window_);
     timing_.emplace(*window_, followed_, witnesses_);
     if (window_->lacking() == 0) decide_losses(*window_, followed_.packets);
-    return !window_->must_join_deep;
+    if (window_->must_join_deep) return false;
+    // Reading far back is dear, and after an outage it waits for the probes' backlog. So it must be able to matter.
+    return window_->lacking() != 0 || !window_->strangers_may_be_late || !rests_on_strangers() ||
+           std::exchange(looks_far_back_, true);
+  }
+
+  [[nodiscard]] bool rests_on_strangers() const {
+    const auto does = [](Reason reason) {
+      return reason == Reason::packets_rewritten || reason == Reason::tap_missed_packets ||
+             reason == Reason::address_moved;
+    };
+    return std::ranges::any_of(blind_, does, &Blindness::reason) ||
+           std::ranges::any_of(followed_.packets,
+                               [&](const Packet& one) { return one.fate == Fate::unknown && does(one.reason); });
   }
 
   /// The horizons tried depend only on the input before the last of them, so the verdict is the same whenever it is
@@ -138,6 +151,7 @@ class SegmentJudge {
   bool open_window(Slot horizon) {
     Window& window = window_.emplace(route_, ends_.from, ends_.to, second_, horizon);
     window.segment = segment_;
+    if (looks_far_back_) window.memory = window.longest_memory();
     const Slot end = std::max(horizon, full_slots().end);
     route_.track->join(second_, {window.deep_slots(memory_[0]).begin, end});
     route_.reverse->join(second_, window.deep_slots(memory_[1]));
@@ -167,6 +181,7 @@ class SegmentJudge {
   bool provisional_;
   Progress& progress_;
   WitnessMemo& witnesses_;
+  bool looks_far_back_ = false;
   std::array<Time, 2> memory_{};  // How far before the window each track is joined.
   std::optional<Window> window_;
   Followed followed_;

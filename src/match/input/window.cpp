@@ -122,6 +122,19 @@ uint8_t Window::one_in_log2(Node node) const {
   return std::ranges::max_element(batches, {}, &Held::one_in_log2)->one_in_log2;
 }
 
+bool Window::run_alike(NodeSet nodes, SlotRange range) const {
+  std::optional<uint64_t> fingerprint;
+  bool alike = true;
+  for_each_node(nodes, [&](Node node) {
+    for (const Held& held :
+         route.taps[node].holdings->batches({std::max(range.begin, slots.begin), std::min(range.end, slots.end)})) {
+      alike &= fingerprint.value_or(held.fingerprint) == held.fingerprint;
+      fingerprint = held.fingerprint;
+    }
+  });
+  return alike;
+}
+
 Slot earliest_read(const config::Network& network, Second second) {
   return full_window(second, in_micros(network.loss_wait), 0).begin - longest_late_memory / slot_time;
 }

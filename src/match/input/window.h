@@ -66,6 +66,8 @@ class Window {
   [[nodiscard]] AxisError axis_error(Stage stage) const;
   /// The rate at which a probe kept unwatched packets in the second.
   [[nodiscard]] uint8_t one_in_log2(Node node) const;
+  /// Whether these probes had one set of settings in those of the slots that are the window's.
+  [[nodiscard]] bool run_alike(NodeSet nodes, SlotRange range) const;
   /// Gaps, unhealthy ranges and unusable batches within `range`, whose blocks must have been joined.
   [[nodiscard]] std::vector<Blindness> blindness(Stage stage, SlotRange range) const;
 
@@ -101,6 +103,8 @@ class Window {
   bool assumed = false;                   ///< Nothing vouches for the slack.
   std::array<Time, 2> memory_required{};  ///< Of the route's track, and of the reverse.
   bool must_join_deep = false;
+  Time memory = late_memory;  ///< How far back the loss rules look for a stranger's sender.
+  bool strangers_may_be_late = false;
 
  private:
   NodeSet lacking_ = 0;

@@ -3,96 +3,120 @@
 namespace sojourn::match {
 namespace {
 
-/// Ever wider circles around a flow's far end.
-enum class Circle : uint8_t { flow, pair, host, subnet, path };
+/// Some hosts around a flow's far end, and how many answers it takes to speak for them.
+struct Circle {
+  Trails::Key of_question;
+  Trails::Key of_answer;
+  size_t least_answers;
+  bool is_wide;  // Pings do not speak for it.
+};
 
-template <Circle Width, bool Back>
-uint64_t key_of(const Account& account) {
-  if (Width == Circle::path) return 0;
-  if (!account.has_addresses) return Back ? account.name : ~account.name;
-  FlowKey flow = account.flow;
-  if (!Back) flow = {flow.dst, flow.src, flow.dst_port, flow.src_port, flow.proto};
-  // Answers that are only witnesses go by their tags.
-  if (Width == Circle::flow) return Ledger::tagged_name(flow);
-  if (Width > Circle::pair) flow.dst = {};
-  if (Width > Circle::host) std::fill(flow.src.begin() + (is_ipv4(flow.src) ? 15 : 8), flow.src.end(), 0);
-  return boost::hash_value(std::pair(flow.src, flow.dst));
-}
+FlowKey reversed(const FlowKey& flow) { return {flow.dst, flow.src, flow.dst_port, flow.src_port, flow.proto}; }
 
-template <Circle Width>
-void excuse_within(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets) {
-  // Strays and pings speak only for their own hosts, and so do the strangers of a device that rewrites one direction.
-  constexpr bool wide = Width > Circle::host;
+/// A flow that has only witnesses is in no circle but its own, which goes by its tag.
+const std::array<Circle, 5> circles{{
+    {[](const Account& one) { return one.has_addresses ? batch::flow_tag(reversed(one.flow)) : ~one.name; },
+     [](const Account& one) { return one.name; }, 1, false},
+    {[](const Account& one) { return boost::hash_value(std::pair(one.flow.dst, one.flow.src)); },
+     [](const Account& one) { return boost::hash_value(std::pair(one.flow.src, one.flow.dst)); }, 1, false},
+    {[](const Account& one) { return boost::hash_value(one.flow.dst); },
+     [](const Account& one) { return boost::hash_value(one.flow.src); }, 2, false},
+    {by_destination_subnet, by_source_subnet, 2, true},
+    {all_together, all_together, more_than_strays, true},
+}};
+
+void excuse_within(const Circle& circle, const Window& window, Ledger& forth, const Ledger& back,
+                   std::span<const Loose> strangers, std::span<Packet> packets) {
   boost::unordered_flat_map<uint64_t, std::vector<Time>> answers;
-  const bool edits_tcp = shows_tcp_edited(back);
-  for (const Loose& answer : back.strangers()) {
-    const Account& flow = *answer.account;
-    if (answer.hidden_by != nullptr || (wide && flow.is_icmp()) || (Width == Circle::flow && flow.name > UINT16_MAX))
-      continue;
-    if (!flow.is_tcp() || !edits_tcp) answers[key_of<Width, true>(flow)].push_back(answer.at);
+  for (const Loose& answer : strangers) {
+    if (!circle.is_wide || !answer.account->is_icmp()) answers[circle.of_answer(*answer.account)].push_back(answer.at);
   }
-  if (answers.empty()) return;
-  const Trails asked(forth, key_of<Width, false>);
-  const Trails answered(back, key_of<Width, true>);
+  const Trails asked(forth, circle.of_question);
+  const Trails answered(back, circle.of_answer);
+  // Answers still match while the first questions to go astray are on their way, and traffic may simply begin or end.
   const Time trip = usual_longest_delay + window.slack;
+  const Time margin = circle.is_wide ? trip : 0;
   for (Packet& packet : packets) {
     if (packet.fate != Fate::missing) continue;
-    const uint64_t key = key_of<Width, false>(forth.account_of(packet.group->flow));
+    const uint64_t key = circle.of_question(forth.account_of(packet.group->flow));
     const auto found = answers.find(key);
-    if (found == answers.end() || (wide && found->second.size() < more_than_strays + 2 * back.missing().size()))
-      continue;
-    const auto silent = [&](Time from, Time to) {
-      return asked.at(key).matched_within(from, to) + answered.at(key).matched_within(from, to) == 0;
-    };
+    if (found == answers.end() || found->second.size() < circle.least_answers) continue;
+    const std::vector<Time>& times = found->second;
+    // A device that rewrites the other direction leaves as many missing there.
+    if (circle.of_answer == all_together && times.size() <= 2 * back.missing().size()) continue;
     const Time sent = packet.sent->at();
-    if (silent(std::min(sent + trip, found->second.back() - (wide ? trip : 0)), window.end()) ||
-        silent(window.begin(), std::max(sent, found->second.front() + (wide ? trip : -trip))))
+    const Time last = std::min(sent + trip, times.back() - margin);
+    const Time first = std::max(sent, times.front() - trip + 2 * margin);
+    const bool has_left =
+        !asked.at(key).matched_after(std::min(sent + copy_spacing, last)) && !answered.at(key).matched_after(last);
+    if (has_left || (!asked.at(key).matched_before(first) && !answered.at(key).matched_before(first)))
       packet.give_up(Reason::address_moved, window.route.stages[window.to]);
   }
 }
 
-/// Whether pings to `host` were answered, with no record at the far stage, at any time that a verdict can read.
-bool answers_pings(Window& window, const Address& host) {
-  const Stretch back = reverse_stretch(window, window.from, window.to);
-  const Time memory = window.longest_memory();
-  if (!window.require_deep(back.track, back.from, memory) || !window.require_deep(back.track, back.to, memory))
-    return false;
-  const SlotRange slots = window.deep_slots(memory);
-  if (!window.blindness(window.to, window.slots).empty()) return false;
-  bool answered = false;
-  for (const Block& block : back.track.blocks(back.to, {slots.begin + slots_per_second, slots.end - 1})) {
+/// How many records of `track` have `host` at this end, and whether the segment's two stages share one of them.
+std::pair<size_t, bool> records_of(const Stretch& stretch, SlotRange slots, Address FlowKey::*end,
+                                   const Address& host) {
+  size_t records = 0;
+  for (const Block& block : stretch.track.blocks(stretch.to, slots)) {
     for (const Group* group : block.groups) {
-      if (back.track.flow(group->flow).src != host) continue;
-      if (!group->within(back.from, slots).empty()) return false;
-      answered = true;
+      if (stretch.track.flow(group->flow).*end != host) continue;
+      if (!group->within(stretch.from, slots).empty()) return {records, true};
+      ++records;
     }
   }
-  return answered;
+  return {records, false};
+}
+
+/// Whether, even in the deep slots, the far stage has seen nothing of a host that is known to be there.
+bool is_before_the_tap(Window& window, const Address& host, bool is_known) {
+  const Stretch forth = forward_stretch(window, window.from, window.to);
+  const Stretch back = reverse_stretch(window, window.from, window.to);
+  const auto is_behind = [&](SlotRange slots) {
+    return records_of(forth, slots, &FlowKey::dst, host).second || records_of(back, slots, &FlowKey::src, host).second;
+  };
+  if (is_behind(window.slots)) return false;
+  bool joined = true;
+  for (const Stretch* stretch : {&forth, &back}) {
+    for (const Stage stage : {stretch->from, stretch->to}) joined &= window.require_deep(stretch->track, stage);
+  }
+  const SlotRange slots = window.deep_slots();
+  return joined && !is_behind(slots) && (is_known || records_of(back, slots, &FlowKey::src, host).first > 0);
 }
 
 }  // namespace
 
-void excuse_pings(Window& window, std::span<Packet> packets) {
-  if (window.route.network->one_in == 1 || window.to != stage_count - 1) return;
-  boost::unordered_flat_map<Address, bool> routers;
-  for (Packet& packet : packets) {
-    const FlowKey& flow = window.route.track->flow(packet.group->flow);
-    // Only those that reached the site's hand-offs, if it has any.
-    if (packet.fate != Fate::missing || !Account{flow}.is_icmp() ||
-        (window.route.stages[window.to - 1] != 0 && packet.group->within(window.to - 1, window.slots).empty()))
-      continue;
-    const auto [router, is_new] = routers.try_emplace(flow.dst);
-    if (is_new) router->second = answers_pings(window, flow.dst);
-    if (router->second) packet.give_up(Reason::address_moved, window.route.stages[window.to]);
-  }
+void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets) {
+  const bool edits_tcp = shows_tcp_edited(back);
+  std::vector<Loose> answers(back.strangers().begin(), back.strangers().end());
+  std::erase_if(answers,
+                [&](const Loose& one) { return one.hidden_by != nullptr || (edits_tcp && one.account->is_tcp()); });
+  for (const Circle& circle : circles) excuse_within(circle, window, forth, back, answers, packets);
 }
 
-void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets) {
-  excuse_within<Circle::flow>(window, forth, back, packets);
-  excuse_within<Circle::pair>(window, forth, back, packets);
-  excuse_within<Circle::host>(window, forth, back, packets);
-  excuse_within<Circle::subnet>(window, forth, back, packets);
-  excuse_within<Circle::path>(window, forth, back, packets);
+void excuse_pings(Window& window, std::span<Packet> packets) {
+  if (window.to != stage_count - 1) return;
+  const Track& track = *window.route.track;
+  const Stage handoffs = window.to - 1;
+  const auto is_ping = [&](const Packet& packet) { return Account{track.flow(packet.group->flow)}.is_icmp(); };
+  const auto reached_site = [&](const Packet& packet) { return !packet.group->within(handoffs, window.slots).empty(); };
+  const auto is_suspect = [&](const Packet& packet) {
+    return packet.fate == Fate::missing && (window.route.stages[handoffs] == 0 || reached_site(packet));
+  };
+  // Sampling may pass over every answer. A ping that vanishes inside a site, where nothing else does, then has to do.
+  const auto lists_some = [](const Block& block) { return block.evidence.witness_zero_bits != 0; };
+  const bool needs_no_answer =
+      window.route.network->one_in > 1 && window.route.stages[handoffs] != 0 &&
+      std::ranges::any_of(window.route.reverse->blocks(opposite(window.from), window.slots), lists_some) &&
+      std::ranges::all_of(packets, [&](const Packet& packet) { return !is_suspect(packet) || is_ping(packet); });
+  boost::unordered_flat_map<Address, bool> routers;
+  for (Packet& packet : packets) {
+    if (!is_suspect(packet) || !is_ping(packet)) continue;
+    const FlowKey& flow = track.flow(packet.group->flow);
+    const auto [router, is_new] = routers.try_emplace(flow.dst);
+    if (is_new) router->second = is_before_the_tap(window, flow.dst, needs_no_answer);
+    if (router->second) packet.give_up(Reason::address_moved, window.route.stages[window.to]);
+  }
 }
 
 }  // namespace sojourn::match

@@ -7,22 +7,19 @@ namespace {
 
 /// So many misses so close together catch a tap, whatever else goes missing.
 constexpr size_t burst_of_misses = 4;
-constexpr Time burst_length = 500'000;
+constexpr Time burst_length = 1'000'000;
 
 /// The probes that should have seen a stranger leave, or none if it may have come by another way or in disguise.
-NodeSet passed_by(const Loose& stranger, Time sent, const Trails& hosts, const Ledger& ledger) {
+NodeSet passed_by(const Loose& stranger, const Trails& hosts, const Ledger& ledger) {
   const Trail& flow = stranger.account->trail;
   for (const Trail* trail : {&flow, &hosts.of(*stranger.account)}) {
     if (trail->matched.size() <= trail->missing && trail->nodes != 0) return 0;
-    if (trail->matched_before(sent) && trail->matched_after(sent)) return trail->nodes;
+    if (trail->matched_before(stranger.at - ledger.delays().most) && trail->matched_after(stranger.at))
+      return trail->nodes;
+    // A busy flow that has ceased to match has moved.
+    if (flow.matched.size() > more_than_strays) break;
   }
-  // A flow that ceases to match has moved, unless its probes have ceased to see anything.
-  const bool ceased = flow.matched_before(sent);
-  const auto goes_on = [&](const Account& other) {
-    return (other.trail.nodes & flow.nodes) != 0 &&
-           (ceased ? other.trail.matched_after(sent) : other.trail.matched_before(sent));
-  };
-  return flow.nodes == 0 || std::ranges::any_of(ledger.accounts(), goes_on) ? 0 : flow.nodes;
+  return 0;
 }
 
 /// `misses` are in order.
@@ -68,8 +65,7 @@ std::vector<Blindness> misses_in(const Stretch& stretch, const Ledger& ledger, d
   std::vector<Blindness> misses;
   NodeSet guilty = 0;  // A host's flows may pass several probes, so only a flow says which of them missed it.
   for (const Loose& stranger : ledger.strangers()) {
-    const NodeSet nodes =
-        stranger.hidden_by != nullptr ? 0 : passed_by(stranger, stranger.at - delays.least, hosts, ledger);
+    const NodeSet nodes = stranger.hidden_by != nullptr ? 0 : passed_by(stranger, hosts, ledger);
     const Reason reason = merges && stranger.account->is_tcp() ? Reason::offload : Reason::tap_missed_packets;
     if (nodes == 0) continue;
     misses.push_back({stranger.at - delays.most, stranger.at - delays.least, reason, nodes});
@@ -79,13 +75,13 @@ std::vector<Blindness> misses_in(const Stretch& stretch, const Ledger& ledger, d
     miss.nodes = (miss.nodes & guilty) != 0 ? miss.nodes & guilty : guilty != 0 ? guilty : miss.nodes;
 
   // A few may be strays, or the missing packets of their own direction in disguise.
-  if (misses.empty()) return misses;
   const bool few = misses.size() <= more_than_strays;
+  if (guilty == 0 && (few || 2 * misses.size() < ledger.strangers().size())) return {};
   const auto is_seen = [&](const Loose& packet) {
     return (hosts.of(*packet.account).nodes & misses.front().nodes) != 0;
   };
   const auto meanwhile =
-      between(ledger.missing(), misses.front().begin - burst_length, misses.back().end + burst_length);
+      between(ledger.missing(), misses.front().begin - burst_length / 2, misses.back().end + burst_length / 2);
   const bool stand_out = !few || std::ssize(misses) > std::ranges::count_if(meanwhile, is_seen);
   const auto could_hide = static_cast<double>(misses.size() * like_numbers * (few ? 1 : like_numbers));
   return stand_out && could_hide >= share_missing * static_cast<double>(ledger.matched()) ? misses : in_bursts(misses);
@@ -98,7 +94,8 @@ std::vector<Blindness> misses_within_site(Window& window) {
   for (Stage stage = window.to + 1; stage < stage_count; ++stage) window.require(stage);
   if (window.lacking() != 0) return {};
   std::vector<Blindness> misses = audit_hops(window, window.to, sibling);
-  if (std::any_of(route.stages.begin() + window.to + 1, route.stages.end(), std::identity()))
+  if (std::any_of(route.stages.begin() + window.to + 1, route.stages.end(), std::identity()) &&
+      window.run_alike(route.stages[window.from] | route.stages[window.to], window.slots))
     add_passers_by(window, misses);
   return misses;
 }

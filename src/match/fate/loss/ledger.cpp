@@ -7,6 +7,7 @@ namespace {
 
 /// With more records than this, flows would share tags, and witnesses would add little.
 constexpr size_t most_quiet_records = 512;
+constexpr size_t most_late_packets = 64;
 constexpr uint64_t first_untagged_name = 1 << 16;
 
 bool is_quiet(const Stretch& stretch) {
@@ -70,14 +71,17 @@ bool Ledger::may_have_strangers(Window& window, const Stretch& stretch, SlotRang
 }
 
 Ledger::Ledger(Window& window, const Stretch& stretch, Time lead)
-    : window_(window), stretch_(stretch), quiet_(is_quiet(stretch)) {
-  enter_records(lead);
+    : window_(window),
+      stretch_(stretch),
+      lead_(window.assumed ? std::max(lead, usual_longest_delay) : lead),
+      quiet_(is_quiet(stretch)) {
+  enter_records();
   if (quiet_) enter_witnesses();
   close();
 }
 
 Account& Ledger::open(FlowId flow) {
-  const uint64_t name = quiet_ ? tagged_name(stretch_.track.flow(flow)) : first_untagged_name + flow;
+  const uint64_t name = quiet_ ? batch::flow_tag(stretch_.track.flow(flow)) : first_untagged_name + flow;
   Account*& account = by_name_[name];
   if (account != nullptr) return *account;
   const FlowKey& key = stretch_.track.flow(flow);
@@ -88,7 +92,7 @@ Account& Ledger::open(FlowId flow) {
 Account& Ledger::open(const batch::Witness& witness) {
   Account*& account = by_name_[witness.flow];
   if (account != nullptr) return *account;
-  const FlowKey key{.proto = witness.is_tcp ? tcp : udp};
+  const FlowKey key{.proto = witness.is_tcp ? tcp : witness.is_icmp ? icmp : udp};
   return *(account = &accounts_.emplace_back(key, false, witness.flow, witness.server));
 }
 
@@ -101,41 +105,27 @@ void Ledger::enter(Account& account, Time sent, Node node, std::optional<Time> a
   account.trail.matched.push_back(sent);
   account.trail.nodes |= only(node);
   const Time delay = *arrived - sent;
-  if (delay <= window_.loss_wait) delays_ = {std::min(delays_.least, delay), std::max(delays_.most, delay)};
+  if (-lead_ <= delay && delay <= window_.loss_wait)
+    delays_ = {std::min(delays_.least, delay), std::max(delays_.most, delay)};
 }
 
-/// Reading far back is dear, and a path with a middlebox or a talkative router would do so for ever. Late packets are
-/// few, and come from ordinary flows.
-bool Ledger::may_be_late(std::span<const Account* const> strangers) const {
-  constexpr size_t few = 64;
-  if (strangers.size() > std::max(few, matched_ / like_numbers)) return false;
-  boost::unordered_flat_map<uint64_t, size_t> by_host;
-  for (const Account* account : strangers) ++by_host[account->host()];
-  return std::ranges::any_of(strangers, [&](const Account* account) {
-    return !account->trail.matched.empty() || by_host[account->host()] == 1 || matched_ == 0;
-  });
-}
-
-void Ledger::enter_records(Time lead) {
+void Ledger::enter_records() {
   const SlotRange slots = stretch_.slots;
   for (const Block& block : stretch_.track.blocks(stretch_.from, slots)) {
     for_each_group(block.groups, [&](const Group& group) {
       const Sighting& sent = group.within(stretch_.from, {block.slot, block.slot + 1}).front();
       if (sent.node != block.node) return;
       const auto seen = group.within(stretch_.to, slots);
-      const auto arrival = std::ranges::find_if(seen, [&](auto& far) { return far.at() >= sent.at() - lead; });
-      enter(open(group.flow), sent.at(), sent.node, arrival != seen.end() ? std::optional(arrival->at()) : std::nullopt,
+      // The arrival may be that of a later twin.
+      const Time last_sent = group.within(stretch_.from, slots).back().at();
+      if (!seen.empty() && last_sent > sent.at() + copy_spacing && last_sent <= seen.front().at()) return;
+      enter(open(group.flow), sent.at(), sent.node, seen.empty() ? std::nullopt : std::optional(seen.front().at()),
             stretch_.shedding.keeps(group, sent));
     });
   }
-  const Strangers seeming(window_, stretch_, slots, lead);
-  std::vector<Stranger> strangers = seeming.confirmed();
-  std::vector<const Account*> accounts;
-  for (const Stranger& stranger : strangers) accounts.push_back(&open(stranger.group->flow));
-  if (may_be_late(accounts)) strangers = seeming.confirmed(window_.longest_memory());
-  for (const auto& [group, sighting] : strangers) {
-    // Other probes' sightings are copies.
-    if (sighting->node == group->within(stretch_.to, slots).front().node)
+  for (const auto& [group, sighting] : Strangers(window_, stretch_, slots, lead_).confirmed(window_.memory)) {
+    // Other probes' sightings are copies, and bytes that seem to leave after they arrive were not rewritten.
+    if (sighting->node == group->within(stretch_.to, slots).front().node && group->within(stretch_.from, slots).empty())
       strangers_.push_back({sighting->at(), &open(group->flow), static_cast<Node>(sighting->node)});
   }
 }
@@ -148,12 +138,10 @@ void Ledger::enter_witnesses() {
     enter(open(*sent.witness), sent.at, sent.node, far != arrived.end() ? std::optional(far->second.at) : std::nullopt,
           id.first < bar);
   }
-  std::vector<const Account*> accounts;
-  for (const Seen& seen : strange_witnesses(stretch_, stretch_.slots)) accounts.push_back(&open(*seen.witness));
-  if (accounts.empty()) return;
-  const Time memory = may_be_late(accounts) ? window_.longest_memory() : late_memory;
-  if (!window_.require_deep(stretch_.track, stretch_.from, memory)) return;
-  for (const Seen& seen : strange_witnesses(stretch_, window_.deep_slots(memory)))
+  if (strange_witnesses(stretch_, stretch_.slots).empty() ||
+      !window_.require_deep(stretch_.track, stretch_.from, window_.memory))
+    return;
+  for (const Seen& seen : strange_witnesses(stretch_, window_.deep_slots(window_.memory)))
     strangers_.push_back({seen.at, &open(*seen.witness), seen.node});
 }
 
@@ -166,6 +154,15 @@ void Ledger::close() {
                 [&](const Loose& packet) { return packet.at >= std::max(in_flight, time_of(window_.own_slots.end)); });
   for (const Loose& packet : missing_) ++by_name_.at(packet.account->name)->trail.missing;
   for (Account& account : accounts_) std::ranges::sort(account.trail.matched);
+  // Under other keys every packet is a stranger.
+  std::erase_if(strangers_, [&](const Loose& stranger) {
+    return !window_.run_alike(
+        window_.route.stages[window_.from] | window_.route.stages[window_.to],
+        {slot_holding(stranger.at - delays_.most - window_.slack), slot_holding(stranger.at) + 1});
+  });
+  // Late packets are few. A middlebox's strangers are no reason to read far back for ever.
+  const size_t few = matched_ == 0 && !missing_.empty() ? 0 : std::max(most_late_packets, matched_ / most_late_packets);
+  window_.strangers_may_be_late |= !strangers_.empty() && strangers_.size() <= few;
   put_in_order(missing_);
   put_in_order(strangers_);
 
@@ -180,6 +177,12 @@ void Ledger::close() {
   }
 }
 
+double Ledger::share_missing() const {
+  size_t missing = 0;
+  for (const Account& account : accounts_) missing += account.trail.matched.empty() ? 0 : account.trail.missing;
+  return static_cast<double>(missing - std::min(missing, like_numbers)) / static_cast<double>(matched_ + missing + 1);
+}
+
 Trails::Trails(const Ledger& ledger, Key key) : key_(key) {
   for (const Account& account : ledger.accounts()) {
     Trail& trail = trails_[key(account)];
@@ -191,18 +194,16 @@ Trails::Trails(const Ledger& ledger, Key key) : key_(key) {
 }
 
 bool shows_tcp_edited(const Ledger& ledger) {
-  const Trails hosts(ledger, by_host);
   const size_t in_place = std::ranges::count_if(ledger.strangers(), [&](const Loose& stranger) {
-    const Trail& host = hosts.of(*stranger.account);
-    return stranger.account->is_tcp() && host.missing > host.matched.size();
+    const Trail& flow = stranger.account->trail;
+    return stranger.account->is_tcp() && flow.missing > flow.matched.size();
   });
   return in_place * like_numbers >= ledger.strangers().size();
 }
 
 const Trail& Trails::at(uint64_t key) const {
-  static const Trail none;
   const auto found = trails_.find(key);
-  return found != trails_.end() ? found->second : none;
+  return found != trails_.end() ? found->second : Trail::none();
 }
 
 }  // namespace sojourn::match

@@ -16,12 +16,19 @@ inline constexpr size_t like_numbers = 4;
 /// A packet that cannot be timed is taken to need no longer than this, or twice as long as those that can.
 inline constexpr Time usual_longest_delay = 400'000;
 
+inline constexpr uint8_t icmp = 1;
+inline constexpr uint8_t icmp_v6 = 58;
+
 /// How some packets fared.
 struct Trail {
   std::vector<Time> matched;  ///< When they left, in order.
   size_t missing = 0;
   NodeSet nodes = 0;  ///< Where the matched ones left.
 
+  static const Trail& none() {
+    static const Trail trail;
+    return trail;
+  }
   [[nodiscard]] size_t matched_within(Time from, Time to) const {
     return std::max(std::ranges::upper_bound(matched, to) - std::ranges::lower_bound(matched, from), ptrdiff_t{0});
   }
@@ -37,7 +44,7 @@ struct Account {
   Trail trail;
 
   [[nodiscard]] bool is_tcp() const { return flow.proto == tcp; }
-  [[nodiscard]] bool is_icmp() const { return flow.proto == 1 || flow.proto == 58; }
+  [[nodiscard]] bool is_icmp() const { return flow.proto == icmp || flow.proto == icmp_v6; }
   /// Some devices rewrite TCP alone, so a host's other packets say nothing of it.
   [[nodiscard]] uint64_t host() const {
     return has_addresses ? boost::hash_value(std::pair(flow.src, is_tcp())) : name;
@@ -66,9 +73,9 @@ class Ledger {
 
   [[nodiscard]] const std::deque<Account>& accounts() const { return accounts_; }
   [[nodiscard]] const Account& account_of(FlowId flow) { return open(flow); }
-  /// What its account would be called, if the direction is quiet. Otherwise a name that no account has.
-  [[nodiscard]] static uint64_t tagged_name(const FlowKey& flow) { return batch::flow_tag(flow); }
   [[nodiscard]] size_t matched() const { return matched_; }
+  /// Of the flows that get through at all, and less a few packets for chance.
+  [[nodiscard]] double share_missing() const;
   // Both in order of time.
   [[nodiscard]] std::span<const Loose> missing() const { return missing_; }
   [[nodiscard]] std::span<const Loose> strangers() const { return strangers_; }
@@ -79,13 +86,13 @@ class Ledger {
   Account& open(FlowId flow);
   Account& open(const batch::Witness& witness);
   void enter(Account& account, Time sent, Node node, std::optional<Time> arrived, bool counts_if_missing);
-  void enter_records(Time lead);
+  void enter_records();
   void enter_witnesses();
-  [[nodiscard]] bool may_be_late(std::span<const Account* const> strangers) const;
   void close();
 
   Window& window_;
   Stretch stretch_;
+  Time lead_;
   bool quiet_;  // Witnesses are entered too, and so flows go by their tags.
   Spells blind_;
   std::deque<Account> accounts_;
@@ -112,9 +119,16 @@ class Trails {
 };
 
 inline uint64_t by_host(const Account& account) { return account.host(); }
+/// A /24 or a /64.
+inline uint64_t subnet_of(Address address) {
+  std::fill(address.begin() + (is_ipv4(address) ? 15 : 8), address.end(), 0);
+  return boost::hash_value(address);
+}
+inline uint64_t by_source_subnet(const Account& account) { return subnet_of(account.flow.src); }
+inline uint64_t by_destination_subnet(const Account& account) { return subnet_of(account.flow.dst); }
 inline uint64_t all_together(const Account& /*account*/) { return 0; }
 
-/// Whether the strangers come from hosts whose own TCP packets go missing: something edits them and keeps the
+/// Whether the strangers come in TCP flows whose own packets go missing: something edits them and keeps the
 /// addresses.
 [[nodiscard]] bool shows_tcp_edited(const Ledger& ledger);
 

@@ -125,32 +125,30 @@ std::vector<Blindness> spells_around(std::vector<Blindness> misses) {
   return misses;
 }
 
-/// Of the flows that get through at all, and less a few for chance.
-double share_missing(const Ledger& ledger) {
-  size_t missing = 0;
-  for (const Account& account : ledger.accounts()) missing += account.trail.matched.empty() ? 0 : account.trail.missing;
-  return static_cast<double>(missing - std::min(missing, like_numbers)) /
-         static_cast<double>(ledger.matched() + missing + 1);
-}
-
 /// Excuses what other packets account for, in either direction.
 void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspects& suspects,
                     std::span<Packet> packets) {
   const Stretch forth = forward_stretch(window, window.from, window.to);
   const Stretch back = reverse_stretch(window, window.from, window.to);
   const Time lead = std::max(window.slack, -agreement.delays.least);
-  std::optional<Ledger> ledger;
-  const auto forward = [&]() -> Ledger& { return ledger ? *ledger : ledger.emplace(window, forth, lead); };
+  const Time back_lead = std::max(window.slack, agreement.back_lead);
+  std::array<std::optional<Ledger>, 2> ledgers;
+  const auto forward = [&]() -> Ledger& { return ledgers[0] ? *ledgers[0] : ledgers[0].emplace(window, forth, lead); };
+  const auto backward = [&]() -> Ledger& {
+    return ledgers[1] ? *ledgers[1] : ledgers[1].emplace(window, back, back_lead);
+  };
 
   const size_t sent = records_in(forth.track.blocks(window.from, window.own_slots));
   const bool thin = std::min(agreement.crossed, sent) < records_of_a_busy_path;
   const Slot since = thin ? window.slots.begin : std::max(window.own_slots.begin - lead_slots, window.slots.begin);
-  if (Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead)) {
+  if (Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead) && !forward().strangers().empty()) {
     std::vector<Blindness> troubles = window.blindness_to_twins(window.from);
     std::erase_if(troubles, [](const Blindness& span) { return span.reason == Reason::not_capturing; });
     if (troubles.empty()) troubles = misses_in(forth, forward(), 0);
-    excuse_rewritten(window, forward(), troubles.empty() ? nullptr : troubles.data(),
-                     agreement.may_lie ? Reason::clock_uncertain : Reason::packets_rewritten, packets);
+    Context context{agreement.may_lie ? Reason::clock_uncertain : Reason::packets_rewritten};
+    if (!troubles.empty()) context.trouble = troubles.data();
+    if (forward().matched() > 0 && backward().matched() > 0) context.back = &backward();
+    excuse_rewritten(window, forward(), context, packets);
   }
   excuse_unproven(window, forward, packets);
   excuse_gone_outside(window, packets);
@@ -159,13 +157,12 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   suspects.excuse(spells_around(misses_within_site(window)));
   excuse_pings(window, packets);
 
-  const Time back_lead = std::max(window.slack, agreement.back_lead);
   if (agreement.doubted != 0 || !suspects.any() ||
       !Ledger::may_have_strangers(window, back, window.witness_slots(), back_lead))
     return;
-  const Ledger answers(window, back, back_lead);
+  const Ledger& answers = backward();
   if (answers.strangers().empty()) return;
-  std::vector<Blindness> misses = misses_in(back, answers, share_missing(forward()));
+  std::vector<Blindness> misses = misses_in(back, answers, forward().share_missing());
   std::erase_if(misses, [](const Blindness& miss) { return miss.reason == Reason::offload; });
   suspects.excuse(spells_around(std::move(misses)));
   excuse_answered(window, forward(), answers, packets);

@@ -339,7 +339,7 @@ TEST(Rewriting, ABriefSpellWithinAFlowIsNotLossThoughAnOutageFollows) {
     if (n >= 300 && n < 305) bytes.id = ~bytes.id;
     return n >= 305 && n < 500 ? std::nullopt : std::optional(bytes);
   });
-  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 600, .lost = 195, .unknown = 5}));
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 600, .lost = 193, .unknown = 7}));
 }
 
 TEST(Rewriting, AQuietSecondGoesByTheStrangersOfTheBusyOnesBeforeIt) {

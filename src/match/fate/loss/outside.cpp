@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "match/fate/loss/ledger.h"
 #include "match/fate/sources.h"
 
 namespace sojourn::match {
@@ -11,8 +12,6 @@ namespace {
 constexpr size_t long_run = 8;
 /// A public server also has quiet clients at the sites. One of them in this many may simply lose its only packet.
 constexpr size_t ordinary_loss = 8;
-/// Outside frames can hide this many times as many packets, since some of those may really be lost or on their way.
-constexpr uint64_t like_numbers = 4;
 /// So many samples may stand for no more frames than themselves, by chance or because they are one heartbeat.
 constexpr uint64_t lucky_samples = 24;
 
@@ -30,10 +29,11 @@ struct Traffic {
 class Outside {
  public:
   /// Samples will be counted in `sent_in`.
-  Outside(const Window& window, SlotRange sent_in)
+  Outside(const Window& window, SlotRange seen_in, SlotRange sent_in)
       : slots_(sent_in.end - sent_in.begin), undercounted_(!window.blindness(window.to, sent_in).empty()) {
     for_each_node(window.route.stages[window.to], [&](Node node) {
-      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+      for (const Held& held : window.route.taps[node].holdings->batches(
+               {std::max(seen_in.begin, window.slots.begin), std::min(seen_in.end, window.slots.end)})) {
         const batch::OutsideTraffic& traffic = held.header->outside;
         for (const auto& end : traffic.ends) named_[end.hash].add(node, end.frames);
         if (!traffic.ends.empty()) all_.add(node, frames_in(traffic));
@@ -118,6 +118,15 @@ bool some_hosts_are_cut_off(const Sources& sources) {
   return cut_off > 2 * (ordinary + 1);
 }
 
+/// Whether a far probe may have seen outside traffic with one of the packet's ends while it was due.
+bool was_due(const Window& window, const Packet& packet) {
+  const FlowKey& flow = window.route.track->flow(packet.group->flow);
+  const Time sent = packet.sent->at();
+  const Outside outside(
+      window, {slot_holding(sent - window.slack), slot_holding(sent + window.slack + usual_longest_delay) + 1}, {});
+  return (outside.named(flow) + outside.may_hide(flow)).nodes != 0;
+}
+
 }  // namespace
 
 uint64_t frames_in(const batch::OutsideTraffic& traffic) {
@@ -133,7 +142,7 @@ bool can_hide(uint64_t frames, uint64_t samples, unsigned one_in_log2) {
 void excuse_gone_outside(const Window& window, std::span<Packet> packets) {
   // A change of route within these slots is a detour, which needs the rest of the window to compare with.
   const SlotRange around{window.witness_slots().begin, std::min(window.own_slots.end + 2, window.slots.end)};
-  const Outside outside(window, around);
+  const Outside outside(window, window.slots, around);
   const Track& track = *window.route.track;
   const auto is_suspect = [&](const Packet& packet) {
     const FlowKey& flow = track.flow(packet.group->flow);
@@ -160,7 +169,8 @@ void excuse_gone_outside(const Window& window, std::span<Packet> packets) {
     const unsigned rate = packet.sent->one_in_log2;
     if (!outside.suffices(cover, server.missing, rate)) continue;
     const bool is_busy = host.missing >= long_run;
-    const bool seen = named.nodes != 0 && (is_busy || server.missing * ordinary_loss > server.matched);
+    const bool seen =
+        named.nodes != 0 && (is_busy || (server.missing * ordinary_loss > server.matched && was_due(window, packet)));
     const bool is_unaddressed = !addressed.contains(flow.src);
     const bool all_hidden = (widespread || nothing_crossed || (cut_off && is_unaddressed)) &&
                             outside.suffices(outside.all(), all_missing, rate);

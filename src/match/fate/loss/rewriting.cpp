@@ -9,13 +9,17 @@ namespace {
 constexpr size_t long_run = 32;
 /// And this many may be missing beyond like numbers, by chance.
 constexpr size_t sampling_luck = 12;
+/// Fewer of the hosts that send one packet are not told from ordinary loss by their number.
+constexpr double least_disguised_share = 1.0 / 16;
 
 /// The closest packets to a missing one that got through unchanged while strangers were arriving.
 enum class Alibi : uint8_t { none, path, host, flow };
 
 struct Stray : Loose {
-  bool settled = false;
+  bool in_place = false;  // Its flow is as it was at the near stage.
   bool may_be_tunnel = true;
+  bool joined = false;  // It seems to have joined the path between the stages.
+  bool settled = false;
 };
 
 struct Suspect : Loose {
@@ -28,7 +32,7 @@ struct Suspect : Loose {
 struct Pool {
   std::vector<Stray*> strays;
   std::vector<Suspect*> suspects;
-  size_t joined = 0;  // More strangers, which are none of them.
+  bool is_wide = false;  // They have no end in common.
 };
 
 template <typename Loose>
@@ -41,26 +45,59 @@ size_t noise_in(size_t count) { return static_cast<size_t>(4 * std::sqrt(count))
 
 class Weighing {
  public:
-  Weighing(const Window& window, Ledger& ledger, const Blindness* trouble, Reason reason, std::span<Packet> packets)
-      : window_(window),
-        trouble_(trouble),
-        reason_(reason),
-        delays_(ledger.delays()),
-        hosts_(ledger, by_host),
-        kinds_(ledger, by_kind) {
+  Weighing(const Window& window, Ledger& ledger, const Context& context, std::span<Packet> packets)
+      : window_(window), context_(context), delays_(ledger.delays()), hosts_(ledger, by_host), kinds_(ledger, by_kind) {
+    gather_strays(ledger);
+    gather_suspects(ledger, packets);
+    drop_outages(Trails(ledger, all_together).at(0));
+    const auto loners = std::ranges::count_if(
+        ledger.accounts(), [&](const Account& account) { return hosts_.of(account).matched.size() == 1; });
+    const auto cut_off =
+        std::ranges::count_if(suspects_, [&](const Suspect& one) { return hosts_.of(*one.account).matched.empty(); });
+    const bool can_pair = !sampled_ || strays_.size() < sampling_luck;
+    loners_get_through_ =
+        can_pair && static_cast<double>(cut_off) <=
+                        static_cast<double>(loners) * (least_disguised_share + 2 * ledger.share_missing());
+  }
+
+  void run() {
+    weigh_pools([](const Account& flow) { return flow.name + 1; });
+    for (Stray& stray : strays_) stray.settled |= stray.in_place;
+    weigh_pools([](const Account& flow) { return flow.server; });
+    weigh_pools([](const Account& flow) { return flow.has_addresses ? end_of(flow.flow, packet::Side::source) : 0; });
+    weigh_pools([](const Account& flow) { return flow.flow.proto + 1; }, true);
+    for (Stray& stray : strays_) stray.settled |= !stray.may_be_tunnel;
+    weigh_pools([](const Account&) { return 1; }, true);
+    if (!sampled_) return;
+    weigh_totals([](const Stray& stray) { return stray.account->is_tcp(); }, &Account::is_tcp);
+    weigh_totals(&Stray::may_be_tunnel, [](const Account&) { return true; });
+  }
+
+ private:
+  static uint64_t by_kind(const Account& account) { return account.is_tcp() ? 1 : 0; }
+
+  void gather_strays(const Ledger& ledger) {
     const bool edits_tcp = shows_tcp_edited(ledger);
     boost::unordered_flat_map<const Account*, size_t> strangers;
     for (const Loose& stranger : ledger.strangers()) ++strangers[stranger.account];
+    const Ledger* back = context_.back;
+    const auto replies =
+        back != nullptr ? std::optional<Trails>(std::in_place, *back, by_destination_subnet) : std::nullopt;
     for (const Loose& stranger : ledger.strangers()) {
       const Account& flow = *stranger.account;
-      // A flow that is known at the near stage is no disguise for another.
-      const bool joined = stranger.hidden_by != nullptr || strangers[&flow] > like_numbers * flow.trail.missing;
-      if (flow.trail.matched.empty() || !joined) {
-        strays_.push_back({stranger, false, !flow.is_icmp() && !(flow.is_tcp() && edits_tcp)});
-      } else if (stranger.hidden_by == nullptr) {
-        ++joined_;
-      }
+      const bool is_seen = !flow.trail.matched.empty();
+      if (is_seen && stranger.hidden_by != nullptr) continue;
+      const bool in_place = is_seen || (flow.is_tcp() && (edits_tcp || flow.trail.missing > 0));
+      // Replies to a translated address come out translated, and those to a host that has moved do not come out.
+      const Trail& to_it = replies ? replies->at(by_source_subnet(flow)) : Trail::none();
+      const bool moved = replies && !in_place && !to_it.matched_after(stranger.at) &&
+                         to_it.missing > like_numbers * back->strangers().size() + 1;
+      strays_.push_back({stranger, in_place, !flow.is_icmp() && !in_place,
+                         moved || (is_seen && strangers[&flow] > like_numbers * flow.trail.missing)});
     }
+  }
+
+  void gather_suspects(Ledger& ledger, std::span<Packet> packets) {
     std::vector<Suspect> own;
     for (Packet& packet : packets) {
       if (packet.fate == Fate::missing)
@@ -73,38 +110,18 @@ class Weighing {
       if (!std::ranges::binary_search(own, place(missing), {}, place)) suspects_.push_back({missing});
     }
     std::ranges::stable_sort(suspects_, {}, [](auto& one) { return std::pair(one.at, hash_value(one.account->flow)); });
-    drop_outages(Trails(ledger, all_together).at(0));
-
-    size_t loners = 0;
-    for (const Account& account : ledger.accounts()) loners += hosts_.of(account).matched.size() == 1 ? 1 : 0;
-    const auto is_cut_off = [&](const Suspect& one) { return hosts_.of(*one.account).matched.empty(); };
-    loners_get_through_ = loners >= like_numbers * like_numbers * std::ranges::count_if(suspects_, is_cut_off);
   }
-
-  void run() {
-    weigh_pools([](const Account& flow) { return flow.name + 1; });
-    weigh_pools([](const Account& flow) { return flow.server; });
-    weigh_pools([](const Account& flow) { return flow.has_addresses ? end_of(flow.flow, packet::Side::source) : 0; });
-    weigh_pools([](const Account& flow) { return flow.flow.proto + 1; }, joined_);
-    for (Stray& stray : strays_) stray.settled |= !stray.may_be_tunnel;
-    weigh_pools([](const Account&) { return 1; }, joined_);
-    if (!sampled_) return;
-    weigh_totals([](const Stray& stray) { return stray.account->is_tcp(); }, &Account::is_tcp);
-    weigh_totals(&Stray::may_be_tunnel, [](const Account&) { return true; });
-  }
-
- private:
-  static uint64_t by_kind(const Account& account) { return account.is_tcp() ? 1 : 0; }
 
   /// Strangers come all the time, and then for a while neither they nor any other packet: what left then is lost.
   void drop_outages(const Trail& all) {
-    if (strays_.empty()) return;
+    if (strays_.empty() || all.matched.empty()) return;
     std::vector<Time> arrivals = all.matched;
     for (const Stray& stray : strays_)
       arrivals.insert(arrivals.end(), {stray.at - delays_.most, stray.at - delays_.least});
     std::ranges::sort(arrivals);
     // At its edges a few may have passed in disguise. So many in a row do once in a thousand times.
-    const auto disguised = static_cast<double>(strays_.size()) / static_cast<double>(arrivals.size());
+    const auto disguised =
+        static_cast<double>(strays_.size()) / static_cast<double>(strays_.size() + all.matched.size());
     const auto edge = static_cast<ptrdiff_t>(std::ceil(std::log(1e-3) / std::log(disguised)));
     std::vector<Suspect> kept;
     for (auto first = suspects_.begin(); first != suspects_.end();) {
@@ -112,9 +129,11 @@ class Weighing {
       const auto end = next == arrivals.end()
                            ? suspects_.end()
                            : std::ranges::lower_bound(first, suspects_.end(), *next, {}, &Suspect::at);
-      const bool is_outage = std::cmp_greater_equal(end - first, long_run) && all.matched_before(first->at) &&
-                             all.matched_after(end[-1].at) &&
-                             between(strays_, window_.begin(), first->at).size() >= more_than_strays;
+      const bool begins =
+          first->at < arrivals.front() ||
+          (all.matched_before(first->at) && between(strays_, window_.begin(), first->at).size() >= more_than_strays);
+      const bool is_outage = end - first >= std::max<ptrdiff_t>(long_run, 3 * edge) && begins &&
+                             (next == arrivals.end() || all.matched_after(end[-1].at));
       kept.insert(kept.end(), first, is_outage ? first + edge : end);
       if (is_outage) kept.insert(kept.end(), end - edge, end);
       first = end;
@@ -123,7 +142,7 @@ class Weighing {
   }
 
   /// One pool for each key but 0.
-  void weigh_pools(auto key, size_t joined = 0) {
+  void weigh_pools(auto key, bool is_wide = false) {
     boost::unordered_flat_map<uint64_t, Pool> pools;
     for (Stray& stray : strays_) {
       if (!stray.settled && key(*stray.account) != 0) pools[key(*stray.account)].strays.push_back(&stray);
@@ -133,7 +152,7 @@ class Weighing {
       if (pool != pools.end()) pool->second.suspects.push_back(&suspect);
     }
     for (auto& [name, pool] : pools) {
-      pool.joined = joined;
+      pool.is_wide = is_wide;
       const std::vector<Suspect*> hidden = hidden_among(pool);
       const bool balances = !hidden.empty() && pool.strays.size() <= hidden.size() + noise_in(hidden.size());
       for (Suspect* suspect : hidden) {
@@ -147,7 +166,7 @@ class Weighing {
 
   /// A small pool may have no stranger by chance, so the whole path speaks for the flows that lost few packets.
   void weigh_totals(auto is_stray, auto is_suspect) {
-    Pool pool{.joined = joined_};
+    Pool pool{.is_wide = true};
     for (Stray& stray : strays_) {
       if (std::invoke(is_stray, stray)) pool.strays.push_back(&stray);
     }
@@ -164,8 +183,8 @@ class Weighing {
 
   void excuse(const Suspect& suspect, const Stray& by) const {
     if (suspect.packet == nullptr || suspect.packet->fate != Fate::missing) return;
-    const Blindness* cause = by.hidden_by != nullptr || suspect.alibi == Alibi::none ? by.hidden_by : trouble_;
-    suspect.packet->give_up(cause != nullptr ? cause->reason : reason_,
+    const Blindness* cause = by.hidden_by != nullptr || suspect.alibi == Alibi::none ? by.hidden_by : context_.trouble;
+    suspect.packet->give_up(cause != nullptr ? cause->reason : context_.reason,
                             cause != nullptr ? cause->nodes : only(by.node));
   }
 
@@ -177,7 +196,8 @@ class Weighing {
   /// With so few packets missing, the strangers are traffic that joined the path between the stages.
   static bool is_native(const Pool& pool) {
     const size_t strangers = std::ranges::count(pool.strays, nullptr, &Stray::hidden_by);
-    return strangers + pool.joined > 2 * pool.suspects.size() + sampling_luck;
+    const size_t joined = std::ranges::count_if(pool.strays, &Stray::joined);
+    return strangers > 2 * pool.suspects.size() + sampling_luck || 2 * joined > pool.strays.size();
   }
 
   [[nodiscard]] Alibi alibi_of(const Suspect& suspect, const Pool& pool) const {
@@ -186,10 +206,12 @@ class Weighing {
     const auto crossed = [&](const Trail& trail) { return trail.matched_within(from, to) > 0; };
     const Trail& flow = suspect.account->trail;
     if (crossed(flow)) return Alibi::flow;
+    if (!pool.is_wide && pool.strays.front()->account == suspect.account && flow.matched.empty()) return Alibi::none;
     // A host may have translated flows beside its others, and ordinary loss seldom takes all of several packets.
     const Trail& host = hosts_.of(*suspect.account);
-    if (crossed(host) ? flow.missing < 2 || !flow.matched.empty() : loners_get_through_ && host.missing < 2)
-      return Alibi::host;
+    const bool ordinary =
+        crossed(host) ? flow.missing < 2 || !flow.matched.empty() : loners_get_through_ && host.missing < 2;
+    if (ordinary) return Alibi::host;
     const auto crossed_about = [&](const Trail& trail) {
       return trail.matched_within(from - delays_.most - moment, std::max(to, pool.strays.back()->at) + moment) > 0;
     };
@@ -198,7 +220,7 @@ class Weighing {
 
   /// How long after it left a packet may have arrived in disguise, perhaps by a slower way than the others.
   [[nodiscard]] DelayRange due(Alibi alibi) const {
-    const Time least = std::min(delays_.least, -window_.slack) - batch::witness_step_us;
+    const Time least = std::min(delays_.least, -window_.slack) - (sampled_ ? batch::witness_step_us : 0);
     if (alibi == Alibi::none) return {least, window_.loss_wait + window_.slack};
     return {least, std::min(std::max(2 * delays_.most, usual_longest_delay), window_.loss_wait) + window_.slack};
   }
@@ -209,11 +231,11 @@ class Weighing {
     if (pool.strays.empty()) return hidden;
     for (Suspect* suspect : pool.suspects) suspect->alibi = alibi_of(*suspect, pool);
     const bool native = is_native(pool);
-    const size_t claimed = std::ranges::count_if(
-        pool.suspects, [](const Suspect* suspect) { return suspect->alibi < Alibi::flow || suspect->settled; });
-    const bool to_spare = pool.strays.size() >= claimed + more_than_strays + (sampled_ ? noise_in(2 * claimed) : 0);
     for (const Alibi alibi : {Alibi::none, Alibi::path, Alibi::host, Alibi::flow}) {
-      if (alibi == Alibi::flow && !to_spare) break;
+      const size_t claimed = std::ranges::count_if(
+          pool.suspects, [&](const Suspect* suspect) { return suspect->alibi < alibi || suspect->settled; });
+      const size_t margin = (sampled_ ? noise_in(2 * claimed) : 0) + (alibi == Alibi::flow ? more_than_strays : 1);
+      if (alibi >= (pool.is_wide ? Alibi::host : Alibi::flow) && pool.strays.size() < claimed + margin) break;
       std::vector<Suspect*> rivals = pool.suspects;
       std::erase_if(rivals, [&](const Suspect* suspect) { return suspect->alibi > alibi; });
       for (size_t index = 0; index < rivals.size(); ++index) {
@@ -236,12 +258,15 @@ class Weighing {
     const Time later = index + long_run < rivals.size() ? rivals[index + long_run]->at : window_.end();
     if (count_between(strays, (sampled_ ? earlier : at) + least, (sampled_ ? later : at) + most) == 0) return false;
 
+    const bool repeated = alibi == Alibi::path && rivals[index]->account->trail.missing > 1;
     const auto holds = [&](Time from, Time to, bool whole) {
       const size_t strangers = count_between(strays, from + least, to + most);
       const size_t missing = count_between(rivals, from, to);
       const bool lucky = sampled_ && (alibi == Alibi::none || (alibi == Alibi::path && whole));
       if (sampled_ && whole && missing <= strangers) return true;
-      if (strangers == 0 || (strangers < more_than_strays && !lucky && alibi != Alibi::none)) return false;
+      if (strangers < (lucky || alibi == Alibi::none || repeated ? 1 : more_than_strays)) return false;
+      if (alibi >= Alibi::host)
+        return missing <= strangers + (sampled_ ? noise_in(strangers) : strangers / like_numbers);
       // Where nothing gets through unchanged, nothing says how much is really lost.
       const size_t each = like_numbers * (alibi == Alibi::none && strangers >= more_than_strays ? like_numbers : 1);
       return missing <= each * strangers + (lucky ? sampling_luck : 0);
@@ -260,7 +285,7 @@ class Weighing {
         for (; next != pool.suspects.end() && (*next)->at <= stray->at - delays_.least + jitter; ++next) {
           if ((*next)->alibi == alibi) waiting.push_back(*next);
         }
-        if (stray->settled || waiting.empty() || waiting.back()->at < stray->at - most) continue;
+        if (stray->settled || stray->joined || waiting.empty() || waiting.back()->at < stray->at - most) continue;
         stray->settled = waiting.back()->settled = true;
         excuse(*waiting.back(), *stray);
         waiting.pop_back();
@@ -272,23 +297,20 @@ class Weighing {
   static constexpr Time moment = 50'000;
 
   const Window& window_;
-  const Blindness* trouble_;
-  Reason reason_;
+  Context context_;
   const bool sampled_ = window_.route.network->one_in > 1;
   DelayRange delays_;
   Trails hosts_;
   Trails kinds_;
   bool loners_get_through_ = false;  // Nearly all hosts that send one packet do, so the rest may have ordinary loss.
-  size_t joined_ = 0;
   std::vector<Stray> strays_;
   std::vector<Suspect> suspects_;
 };
 
 }  // namespace
 
-void excuse_rewritten(const Window& window, Ledger& ledger, const Blindness* trouble, Reason reason,
-                      std::span<Packet> packets) {
-  if (!ledger.strangers().empty()) Weighing(window, ledger, trouble, reason, packets).run();
+void excuse_rewritten(const Window& window, Ledger& ledger, const Context& context, std::span<Packet> packets) {
+  Weighing(window, ledger, context, packets).run();
 }
 
 }  // namespace sojourn::match

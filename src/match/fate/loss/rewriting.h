@@ -9,9 +9,14 @@
 
 namespace sojourn::match {
 
-/// Makes unknown the missing packets that may have arrived as strangers. That is for `reason`, unless the near stage
-/// had some `trouble`, which may be why they are strangers.
-void excuse_rewritten(const Window& window, Ledger& ledger, const Blindness* trouble, Reason reason,
-                      std::span<Packet> packets);
+/// What else may have made the strangers.
+struct Context {
+  Reason reason = Reason::packets_rewritten;
+  const Blindness* trouble = nullptr;  ///< At the near stage.
+  const Ledger* back = nullptr;        ///< The other direction's, if some of its packets match.
+};
+
+/// Makes unknown the missing packets that may have arrived as strangers.
+void excuse_rewritten(const Window& window, Ledger& ledger, const Context& context, std::span<Packet> packets);
 
 }  // namespace sojourn::match
