@@ -9,9 +9,7 @@ namespace sojourn::demo {
 namespace {
 
 /// The product fails these, as `sojourn scenarios` reports.
-const std::set<std::string_view> failing_cases{"leaky-mirror", "lost-mirror",  "oversubscribed-mirror",
-                                               "thin-paths",   "three-copies", "torn-fragments",
-                                               "traceroute",   "unknown-tag"};
+const std::set<std::string_view> failing_cases{"oversubscribed-mirror", "torn-fragments"};
 
 std::vector<std::string> case_names() {
   std::vector<std::string> names;
@@ -30,20 +28,12 @@ emulator::Scenario load_case(const std::string& name) {
   return scenario;
 }
 
-/// These have false causes, rows that disagree or paths short of their goals, which `sojourn scenarios` reports.
-const std::set<std::string> open_cases{"thin-rewriting", "twins-past-a-blind-tap"};
-
 class Case : public testing::TestWithParam<std::string> {};
 
 TEST_P(Case, HasNoWrongAnswerAndDecidesEnough) {
   const emulator::Scenario scenario = load_case(GetParam());
-  emulator::Score score = or_throw(run_trial(scenario, 1));
-  if (open_cases.contains(GetParam())) {
-    score.faults.erase(emulator::Fault::false_cause);
-    score.faults.erase(emulator::Fault::rows_disagree);
-    score.shortfalls.clear();
-  }
-  EXPECT_EQ(score.wrong(), 0) << score.summary();
+  const emulator::Score score = or_throw(run_trial(scenario, 1));
+  EXPECT_THAT(score.examples, testing::IsEmpty());
   EXPECT_THAT(score.shortfalls, testing::IsEmpty());
   EXPECT_GT(score.distinct, 500);
   EXPECT_GE(score.distinct_decided_share(), scenario.least_decided_share);

@@ -117,7 +117,6 @@ def split(flow_rows, field, value):
     return ([row for row in flow_rows if (row["flow"][field] == value) == wanted] for wanted in (True, False))
 
 
-@OPEN
 def test_a_traceroute_is_not_loss(trial):
     # `wan` stands for three routers in a row.
     run("nft", "add table ip hops; add chain ip hops in { type filter hook prerouting priority 0; }")
@@ -143,7 +142,6 @@ def test_a_traceroute_is_not_loss(trial):
 
 
 @pytest.mark.parametrize("fragment, percent", [("== 0x20b9", 20), ("== 0x0172", 100)], ids=["middle", "last"])
-@OPEN
 def test_a_datagram_that_loses_a_later_fragment_is_lost(trial, fragment, percent):
     trial.send_steadily(size=3500)
     trial.start_edges()
@@ -158,7 +156,6 @@ def test_a_datagram_that_loses_a_later_fragment_is_lost(trial, fragment, percent
     assert total(paths, "unknown") == total(paths, "duplicates") == 0
 
 
-@OPEN
 def test_a_lost_mirror_is_unknown_though_its_host_goes_on_sending_lldp(trial):
     net = trial.net
     net.cable("mirror", "east", "span")
@@ -248,7 +245,6 @@ def test_each_of_two_carriers_answers_for_its_own_copy(trial):
     assert total(whole, "sent") == pytest.approx(total(blue, "sent"), abs=2)
 
 
-@OPEN
 def test_an_outage_beside_nat_is_loss_for_the_flows_that_are_not_translated(trial):
     translated = "10.1.0.2"
     trial.net.run("west", "ip", "address", "add", f"{translated}/24", "dev", "eth0")
