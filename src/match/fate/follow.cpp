@@ -7,6 +7,9 @@
 namespace sojourn::match {
 namespace {
 
+/// Twins are rarer than one packet in so many.
+constexpr size_t common_share = 24;
+
 class Follower {
  public:
   explicit Follower(Window& window) : window_(window), track_(*window.route.track) {}
@@ -18,10 +21,16 @@ class Follower {
     const bool blind = !window_.blindness_to_twins(window_.from).empty();
     Fragments fragments(window_);
     const bool none_plain = blind || fragments.may_be_torn();
-    pick_out_plain_packets(blocks, {-window_.slack - 1, none_plain ? INT64_MIN : patience_.longest_timely_delay()});
+    const DelayRange timely{-window_.slack - 1, none_plain ? INT64_MIN : patience_.longest_timely_delay()};
+    pick_out_plain_packets(blocks, timely);
+    if (gets_trailing_copies(records_in(blocks))) {
+      alone_in_ = window_.deep_slots();
+      pick_out_plain_packets(blocks, timely);
+    }
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy();
+    twins_.prepare(others_);
     for (const Group* group : others_) follow(*group);
     fragments.judge(followed_.packets, patience_);
     followed_.open = patience_.open();
@@ -30,7 +39,23 @@ class Follower {
 
  private:
   void follow(const Group& group) {
+    if (alone_in_.begin < window_.slots.begin && twins_.follow_overdue_copy(group)) return;
     if (!follow_lone(group)) twins_.follow(group);
+  }
+
+  /// Where the WAN copies many packets, as two carriers do, one whose copy is held up would be counted again.
+  bool gets_trailing_copies(size_t records) {
+    const Stage first = std::countr_zero(track_.stages());
+    if (window_.from != stage_count / 2 || first == window_.from || others_.size() * common_share < records)
+      return false;
+    const auto is_copied = [&](const Group* group) {
+      const auto near = group->within(window_.from, window_.slots);
+      return near.size() > 1 && std::abs(near[1].at() - near[0].at()) > in_micros(batch::fold_window) &&
+             window_.require(first) &&
+             lone_sighting(group->within(first, window_.slots), window_.slack + copy_spacing) != nullptr;
+    };
+    return std::ranges::any_of(others_, is_copied) && window_.require_deep(track_, first) &&
+           window_.require_deep(track_, window_.from);
   }
 
   void follow_each_carriers_copy() {
@@ -86,7 +111,7 @@ class Follower {
     const auto copies = std::ranges::any_of(blocks, &Block::has_copies) ? near_copies() : ExtraFrames();
     others_.clear();
     others_.reserve(records_in(blocks) / 16 + 8);
-    followed_.plain.pick(window_, {delays, patience_.closed_before(), copies, followed_.shedding}, others_);
+    followed_.plain.pick(window_, {delays, patience_.closed_before(), copies, followed_.shedding, alone_in_}, others_);
   }
 
   /// For one packet that arrived, perhaps seen by several probes of a stage. False if it is anything else.
@@ -101,7 +126,10 @@ class Follower {
 
     Packet packet{.sent = sent, .arrival = arrival, .group = &group, .fate = Fate::delivered};
     for (const Sighting& sighting : near) {
-      if (sighting.copies > 0 && sighting.copies > near_copies()[sighting.node]) return false;
+      // More copies at the far stage, from a tap that makes none, are a run.
+      if (sighting.copies > 0 && (sighting.copies > near_copies()[sighting.node] ||
+                                  arrival->copies > survey_.habits(window_.to).copies[arrival->node]))
+        return false;
       packet.duplicates += sighting.copies + (&sighting != sent ? 1 : 0);
     }
     for (const Sighting& sighting : far) {
@@ -128,6 +156,7 @@ class Follower {
   const Track& track_;
   Followed followed_;
   std::vector<const Group*> others_;
+  SlotRange alone_in_ = window_.slots;
   Patience patience_{window_};
   Survey survey_{window_, followed_.plain.extremes()};
   TwinFollower twins_{window_, patience_, survey_, followed_.plain.extremes(), followed_.packets};

@@ -79,6 +79,11 @@ void for_each_lone_group(const Stretch& stretch, SlotRange sent_in, size_t most,
     if (sent == nullptr || sent->node != block.node || !stretch.shedding.keeps(group, *sent)) return;
     const auto far = group.within(stretch.to, stretch.slots);
     const Sighting* arrival = lone_sighting(far, spread);
+    // Where the network copies most packets, those that arrive once are the slow ones.
+    if (arrival == nullptr && far.size() == 2 && near.size() == 1 && sent->copies == 0 && !far[0].flooded) {
+      arrival = &far[far[0].at() <= far[1].at() ? 0 : 1];
+      if (arrival->at() < sent->at() - stretch.slack) return;
+    }
     if (arrival == nullptr || !same_bytes(*sent, *arrival)) return;
     if (near.size() + far.size() > 2) return static_cast<void>(mirrored.emplace_back(&group, sent, arrival));
     ++single;

@@ -152,8 +152,8 @@ class EntryPicker {
     const Sighting& sent = group.within(window_.from, window_.own_slots).front();
     if (sent.slot != part.slot || sent.node != entry_.node || !test_.rules.shedding.keeps(group, sent)) return false;
     const auto far = group.within(window_.to, window_.slots);
-    if (far.size() != 1 || group.within(window_.from, window_.slots).size() != 1 || sent.watch_only || sent.flooded ||
-        far[0].flooded || !same_bytes(sent, far[0]) || !test_(words_of(sent), words_of(far[0]))) {
+    if (far.size() != 1 || group.within(window_.from, test_.rules.alone_in).size() != 1 || sent.watch_only ||
+        sent.flooded || far[0].flooded || !same_bytes(sent, far[0]) || !test_(words_of(sent), words_of(far[0]))) {
       others_.push_back(&group);
       return false;
     }

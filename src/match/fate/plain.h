@@ -14,6 +14,7 @@ struct PlainRules {
   Time closed_before = 0;
   ExtraFrames copies{};  ///< A packet may have so many at each near probe.
   Shedding shedding;
+  SlotRange alone_in;  ///< The near stage must have seen it only once in these.
 };
 
 /// The plain packets of one flow that entered at one probe.

@@ -131,7 +131,13 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const bool halved = is_one_packet && std::has_single_bit(came);
   const bool separate = taps_ == Taps::separate ||
                         (halved ? came & ~exclusive_[0] : (left | came) & ~(exclusive_[0] & exclusive_[1])) == 0;
-  if (taps_ == Taps::overlapping || (!separate && !is_one_packet)) return false;
+  const auto side_by_side = [&](const Sighting& a, const Sighting& b) {
+    return carrier_of_[a.node] != carrier_of_[b.node] && a.slot == b.slot &&
+           std::abs(a.at() - b.at()) <= in_micros(batch::fold_window) + window_.slack;
+  };
+  const bool left_together = is_one_packet || (near.size() <= node_count &&
+                                               std::ranges::find_first_of(near, near, side_by_side) != near.end());
+  if (taps_ == Taps::overlapping || (!separate && !left_together)) return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
   if (strayed && window_.blindness(window_.from, window_.slots).empty()) return false;
@@ -140,7 +146,7 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
     shares.back().may_be_an_image = !separate && first != counted;
-    shares.back().may_have_strayed = strayed;
+    shares.back().may_have_strayed = strayed || (!separate && (came & ~only(first)) != 0);
   });
   return true;
 }

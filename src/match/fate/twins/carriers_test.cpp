@@ -85,6 +85,23 @@ TEST(Carriers, TwinsAreToldApartOnEach) {
   EXPECT_THAT(wan_from(lab, "ahB").delays_us, all_near(802, 10'000));
 }
 
+TEST(Carriers, ACopyThatIsHeldUpForSecondsDoesNotEnterTheNextSegmentAgain) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, n % 50 == 1 && n < 400 ? 3500ms : 25ms, 10ms);
+  EXPECT_EQ(wan_from(lab, "ahR").counts, (Counts{792, 8}));
+  EXPECT_EQ(lab.sum(Segment::ingress).counts.sent(), 800);
+}
+
+TEST(Carriers, BothCopiesOfOneTwinDoNotPassForTwoPacketsLaterOn) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n)
+    replicate(lab, n * 10ms + 1ms, {10 + n, 9}, unless(n % 5 == 1, 160ms), unless(n % 5 == 2, 10ms));
+  replicate(lab, 3500ms, {1}, 160ms, 10ms);
+  replicate(lab, 3650ms, {1}, {}, {});
+  EXPECT_EQ(lab.sum(Segment::ingress, 1000).counts.delivered, 1);
+  EXPECT_EQ(lab.sum(Segment::end_to_end, 1000).counts.delivered, 1);
+}
+
 TEST(Carriers, TheOtherCopyDeliversNothingWhileItsNearTapIsBlind) {
   Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
   lab.blind("ahB", 0s, 20s);

@@ -158,12 +158,18 @@ std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
 void learn_copying(Window& window, Stage stage, Habits& habits) {
   const std::vector<FrameVote> votes = frame_votes(window, stage);
   const NodeSet all = window.route.stages[stage];
+  const bool is_first = std::countr_zero(window.route.track->stages()) == stage;
   habits.copy_gap = in_micros(batch::fold_window);
   for_each_node(all, [&](Node node) {
     const Ballot twice(votes, only(node), 2);
-    if (twice.ayes >= 2 * twice.noes + (doubles_other_lanes(window, node) ? 0 : convincing_votes))
+    // Copies that are stamped apart may be the network's, which are not always there. An earlier stage tells those
+    // better.
+    const bool trails = 2 * twice.apart > twice.ayes;
+    if (twice.ayes >= 2 * twice.noes + (doubles_other_lanes(window, node) ? 0 : convincing_votes) &&
+        (!trails || is_first)) {
       habits.copies[node] = 1;
-    if (habits.copies[node] > 0 && 2 * twice.apart > twice.ayes) habits.copy_gap = copy_spacing;
+      if (trails) habits.copy_gap = copy_spacing;
+    }
     for (uint32_t frames = 3;
          frames <= most_frames && std::ranges::any_of(votes, [](auto& vote) { return vote.frames > 2; }); ++frames) {
       const Ballot own(votes, only(node), frames);

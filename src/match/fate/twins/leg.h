@@ -13,6 +13,10 @@ class Leg {
 
   [[nodiscard]] Neighbours& neighbours() { return neighbours_; }
 
+  [[nodiscard]] bool was_blind_to(const Sighting& sent) const {
+    return wildcards_.blind().find(sent.at(), sent.at(), only(sent.node)) != nullptr;
+  }
+
   /// Whether an arrival is slow, and the far tap was blind when the packet was due. It may then be the network's copy.
   [[nodiscard]] bool may_have_missed_the_first_copy(const Sighting& sent, const Sighting& arrival);
 

@@ -8,16 +8,21 @@ namespace {
 
 /// Echoes are listened for among about this many packets or more.
 constexpr size_t enough_for_echoes = 192;
+/// A group with more is not sorted for them.
+constexpr size_t most_records = 1024;
 
-/// If the probe of the first sighting saw more than `packets`, the least time between two of them. Otherwise 0.
-Time gap_of_a_surplus(std::span<const Sighting> seen, size_t packets) {
+/// If a stage saw more than `packets`, the least time between two of them. Otherwise 0. Sightings that are closer than
+/// `at_once` are a tap's copies, split by a slot's edge, or two taps' views of one frame.
+Time gap_of_a_surplus(std::span<const Sighting> seen, size_t packets, Time at_once) {
+  boost::container::small_vector<std::pair<Time, Node>, 8> in_order;
+  for (const Sighting& sighting : seen) in_order.emplace_back(sighting.at(), sighting.node);
+  std::ranges::sort(in_order);
   size_t count = 1;
-  Time last = seen.front().at();
   Time least = INT64_MAX;
-  for (const Sighting& sighting : seen.subspan(1)) {
-    // Closer copies are a tap's, split by a slot's edge.
-    if (sighting.node != seen.front().node || std::abs(sighting.at() - last) <= in_micros(batch::fold_window)) continue;
-    least = std::min(least, std::abs(sighting.at() - std::exchange(last, sighting.at())));
+  for (auto last = in_order.front(); const auto& [at, node] : in_order) {
+    if (at - last.first <= (node == last.second ? in_micros(batch::fold_window) : at_once)) continue;
+    least = std::min(least, at - last.first);
+    last = {at, node};
     ++count;
   }
   return count > packets ? least : 0;
@@ -37,17 +42,21 @@ size_t packets_among(const Window& window, std::span<const Sighting> sent) {
 
 Time longest_echo(const Window& window, Stage from, Stage to, DelayRange possible, bool blind) {
   const SlotRange sent_in = slots_to_sample(window, *window.route.track, from, enough_for_echoes);
+  // In `wan` each carrier's copy is a packet of its own.
+  const Time at_once = window.segment == Segment::wan && from == window.from
+                           ? INT64_MAX
+                           : in_micros(batch::fold_window) + 2 * window.axis_error(to).largest;
   Time longest = 0;
   window.route.track->groups().for_each_irregular(sent_in, any_scatter, [&](const Group& group) {
     if ((group.crowded >> to & 1) == 0) return;
     const auto sent = group.within(from, window.slots);
     const auto seen = group.within(to, window.slots);
-    if (sent.empty() || seen.size() < 2 || !sent_in.contains(sent[0].slot) ||
+    if (sent.empty() || seen.size() < 2 || seen.size() > most_records || !sent_in.contains(sent[0].slot) ||
         seen[0].at() < sent[0].at() + possible.least || !same_bytes(seen.front(), seen.back()))
       return;
     // A stream that passed a blind tap has a surplus for that reason.
     if (blind && std::abs(sent.back().at() - sent.front().at()) > copy_spacing) return;
-    longest = std::max(longest, gap_of_a_surplus(seen, packets_among(window, sent)));
+    longest = std::max(longest, gap_of_a_surplus(seen, packets_among(window, sent), at_once));
   });
   // A few examples rarely include the longest.
   return longest > 0 ? std::max(2 * longest, side_by_side) : 0;

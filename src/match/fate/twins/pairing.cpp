@@ -177,15 +177,18 @@ class Pairer {
     result.last_arrival = arrivals_[arrival].at;
   }
 
-  /// A stray may be this packet after all, or one of those up to `last` that it stands for. So may the arrival of the
-  /// next sender, if that may be the same packet at another probe.
+  /// A stray may be this packet after all, or one of those up to `last` that it stands for. So may the arrival of what
+  /// may be its copy, or of an unseen packet whose copy it may be.
   void miss(uint32_t sender, uint32_t last) {
     const Passage& own = senders_[sender];
-    const uint32_t next = sender + 1;
+    const auto later = senders_.subspan(sender + 1).first(std::min(most_in_one_row, senders_.size() - sender - 1));
+    const auto copy = std::ranges::find_if(later, [&](const Passage& other) {
+      return other.unclear && (other.seen_by != own.seen_by || other.at - own.at <= rules_.echo);
+    });
     const bool may_have_arrived =
         (presumed() && strays_within(own.at + rules_.possible.least, senders_[last].at + rules_.possible.most)) ||
-        (next < senders_.size() && senders_[next].unclear && senders_[next].seen_by != own.seen_by &&
-         pairing_.senders[next].arrival != none);
+        (strays_within(own.at - rules_.echo, own.at) && arrivals_.front().shaded) ||
+        (copy != later.end() && !arrivals_.empty() && arrivals_.back().at >= copy->at + rules_.possible.least);
     pairing_.senders[sender].fate = may_have_arrived ? Fate::unknown : Fate::missing;
   }
 

@@ -36,7 +36,7 @@ bool keep_step(std::span<const Sighting> earlier, std::span<const Sighting> late
 bool Shortcuts::follow(const Group& group) {
   const Sightings near = group.within(window_.from, window_.slots);
   const Sightings far = group.within(window_.to, window_.slots);
-  if (near.size() > 1) return !far.empty() && follow_spaced(group, near, far);
+  if (near.size() > 1) return !far.empty() && !copies_expected_ && follow_spaced(group, near, far);
   if (far.size() > 1 || near[0].flooded) return false;
   return far.empty() ? follow_vanished(group, near[0]) : follow_copied(group, near[0], far[0]);
 }

@@ -14,6 +14,8 @@ class Shortcuts {
   Shortcuts(Window& window, Patience& patience, const std::vector<PlainPacket>& extremes, std::vector<Packet>& packets)
       : window_(window), patience_(patience), extremes_(extremes), packets_(packets) {}
 
+  /// Where the network makes copies, one may land just when a lost twin was due.
+  void expect_copies() { copies_expected_ = true; }
   /// False if the group needs the full rules. Nothing has then been added.
   bool follow(const Group& group);
 
@@ -34,6 +36,7 @@ class Shortcuts {
   const std::vector<PlainPacket>& extremes_;
   std::vector<Packet>& packets_;
   std::array<std::optional<bool>, stage_count> blind_;
+  bool copies_expected_ = false;
 };
 
 }  // namespace sojourn::match

@@ -18,6 +18,15 @@ void reconsider(Packet& packet, const Pairing::Sender& later, bool in_time) {
 
 }  // namespace
 
+void TwinFollower::prepare(std::span<const Group* const> groups) {
+  const auto has_a_copy = [&](const Group* group) {
+    const auto far = group->within(window_.to, window_.slots);
+    return far.size() > 1 && far.size() > group->within(window_.from, window_.slots).size() &&
+           std::abs(far[1].at() - far[0].at()) > side_by_side;
+  };
+  if (std::ranges::any_of(groups, has_a_copy)) shortcuts_.expect_copies();
+}
+
 void TwinFollower::follow(const Group& group) {
   if (shortcuts_.follow(group)) return;
   const auto own = group.within(window_.from, window_.own_slots);
@@ -34,6 +43,23 @@ void TwinFollower::follow(const Group& group) {
     return count_flood(group, own);
   }
   for (const Sighting* kind : kinds) follow_kind(group, *kind);
+}
+
+bool TwinFollower::follow_overdue_copy(const Group& group) {
+  const SlotRange deep = window_.deep_slots();
+  const auto earlier = group.within(window_.from, {deep.begin, window_.own_slots.begin});
+  const Stage first = std::countr_zero(window_.route.track->stages());
+  const auto sent = group.within(first, deep);
+  // The usual rules see to what left in the window, or after the earlier sighting.
+  if (earlier.empty() || sent.empty() || sent.back().slot >= window_.witness_slots().begin ||
+      sent.back().at() > earlier.back().at() + window_.slack)
+    return false;
+  const Sighting* only_one = lone_sighting(sent, copy_spacing + window_.slack);
+  const bool is_one = only_one != nullptr && only_one->copies <= survey_.habits(first).copies[only_one->node];
+  if (is_one && window_.blindness(first, deep).empty()) return true;
+  if (is_one && sent.front().slot >= window_.slots.begin) return false;
+  count_flood(group, group.within(window_.from, window_.own_slots));
+  return true;
 }
 
 void TwinFollower::count_flood(const Group& group, std::span<const Sighting> own) {
@@ -68,12 +94,10 @@ void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
     }
   }
   if (std::ranges::count(added, Fate::missing, &Packet::fate) > 0) look_further(group, kind, added);
+  if (std::ranges::any_of(arrivals_, &Passage::shaded)) doubt_copies_in_a_torn_run(group, first);
 }
 
 void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
-  // Where the near tap dropped frames, what is left of a close run cannot be sorted into packets and copies.
-  const bool is_torn = std::ranges::any_of(arrivals_, &Passage::shaded) &&
-                       (arrivals_.size() > senders_.size() || std::ranges::any_of(senders_, &Passage::unclear));
   Time last_stand_in = 0;
   for (size_t index = 0; index < senders_.size(); ++index) {
     if (pairing.senders[index].stands_in) last_stand_in = senders_[index].at;
@@ -88,7 +112,7 @@ void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
                                                   .arrival = timed ? arrivals_[result.arrival].sighting : nullptr,
                                                   .group = &group,
                                                   .to = result.to,
-                                                  .duplicates = is_torn ? 0 : sender.copies + result.duplicates,
+                                                  .duplicates = sender.copies + result.duplicates,
                                                   .fate = fate,
                                                   .stands_in = result.stands_in,
                                                   .blamed = only(sender.sighting->node)});
@@ -97,6 +121,19 @@ void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
     } else {
       patience_.await_deadline(packet, result.stands_in ? last_stand_in : sender.at);
     }
+  }
+}
+
+/// Where a tap that makes copies dropped frames, what is left of a close run cannot be sorted into packets and copies.
+void TwinFollower::doubt_copies_in_a_torn_run(const Group& group, size_t first) {
+  if (std::ranges::none_of(senders_, &Passage::unclear) && std::ranges::none_of(arrivals_, &Passage::unclear)) return;
+  for (const Passage& sender : senders_) {
+    if (!window_.own_slots.contains(sender.sighting->slot)) continue;
+    Packet& packet = packets_[first++];
+    if (sender.copies == 0 || !survey_.segment().was_blind_to(*sender.sighting)) continue;
+    packet.duplicates = 0;
+    packets_.push_back({.sent = sender.sighting, .group = &group, .count = sender.copies});
+    packets_.back().give_up(Reason::identical_packets, only(sender.sighting->node));
   }
 }
 
@@ -118,12 +155,16 @@ void TwinFollower::look_further(const Group& group, const Sighting& kind, std::s
         senders_.size() == 1;
     const Time timely = longest_timely_delay(
         window_.loss_wait, window_.axis_error(window_.from).largest + window_.axis_error(stage).largest);
+    const auto doubt = pairing != nullptr ? survey_.leg(window_.from, stage).doubt() : std::nullopt;
     auto packet = packets.begin();
     for (size_t index = 0; index < senders_.size(); ++index) {
       if (!window_.own_slots.contains(senders_[index].sighting->slot)) continue;
       Pairing::Sender later = pairing != nullptr ? pairing->senders[index] : Pairing::Sender{};
       later.stands_in |= !saw_more;
-      reconsider(*packet++, later, later.last_arrival - senders_[index].at <= timely);
+      const bool was_missing = packet->fate == Fate::missing;
+      reconsider(*packet, later, later.last_arrival - senders_[index].at <= timely);
+      if (was_missing && packet->fate == Fate::unknown && doubt) packet->give_up(doubt->reason, doubt->blamed);
+      ++packet;
     }
   }
 }
@@ -133,10 +174,12 @@ void TwinFollower::contest(Packet& packet) {
   Passage arrival{.at = packet.arrival->at(), .sighting = packet.arrival};
   std::optional<Doubt> doubt = segment.contest(*packet.group, *packet.sent, arrival);
   if (!arrival.contested) doubt.reset();
+  // Whether the near tap comes back tells a restart, which hides twins, from the end of its capture.
+  if (!doubt && arrival.odd && arrival.shaded) patience_.await_the_whole_wait();
   // Where the near tap dropped frames, a far copy may be a twin of which it has no record.
   const bool may_be_two = !doubt && arrival.shaded && packet.arrival->copies > packet.sent->copies &&
                           survey_.habits(window_.to).copies[packet.arrival->node] == 0;
-  if (may_be_two) packet.duplicates = 0;
+  if (may_be_two) packet.duplicates -= packet.arrival->copies;
   if (may_be_two || (!doubt && segment.may_have_missed_the_first_copy(*packet.sent, *packet.arrival))) {
     packet.arrival = nullptr;
     if (packet.fate == Fate::borderline) packet.give_up(Reason::clock_uncertain, packet.to);

@@ -18,8 +18,13 @@ class TwinFollower {
         packets_(packets),
         shortcuts_(window, patience, extremes, packets) {}
 
+  /// Comes first, with every group that is to be followed.
+  void prepare(std::span<const Group* const> groups);
   /// For a group that the near stage saw in the second. Earlier and later stages are required where they can help.
   void follow(const Group& group);
+  /// For a group that the near stage saw before the second too, and the first stage only long before that. The deep
+  /// slots of both must be joined. False if it is anything else.
+  bool follow_overdue_copy(const Group& group);
   /// Makes a packet that seems to be alone unknown, if its arrival may be that of a twin which the window does not
   /// show.
   void contest(Packet& packet);
@@ -28,6 +33,7 @@ class TwinFollower {
   void count_flood(const Group& group, std::span<const Sighting> own);
   void follow_kind(const Group& group, const Sighting& kind);
   void add_packets(const Group& group, const Pairing& pairing);
+  void doubt_copies_in_a_torn_run(const Group& group, size_t first);
   void look_further(const Group& group, const Sighting& kind, std::span<Packet> packets);
 
   Window& window_;

@@ -97,6 +97,9 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     const bool seems_alone = senders.size() == 1 && arrivals.size() == 1;
     doubt = out_of_sight(
         group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
+    // A tap that is seen to miss packets without saying so may have missed a twin.
+    if (!doubt && (has_spare || closest_twins() != INT64_MAX) && has_strangers())
+      doubt = Doubt{Reason::identical_packets, nodes_of(senders)};
   }
   const bool unseen = is_endless || doubt;
   // A long stream that is odd throughout has taken another carrier.
@@ -168,6 +171,10 @@ bool Wildcards::let_packets_pass(const Blindness& span) {
   };
   if (drops_frames(span) || (is_absence(span.reason) && !lasts_to(window_.begin()) && !lasts_to(window_.end() - 1)))
     return true;
+  return has_strangers();
+}
+
+bool Wildcards::has_strangers() {
   if (!has_strangers_) {
     const Stretch stretch = forward_stretch(window_, from_, to_);
     has_strangers_ = !Strangers(window_, stretch, window_.witness_slots(), window_.slack).confirmed().empty();

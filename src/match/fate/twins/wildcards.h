@@ -42,6 +42,7 @@ class Wildcards {
  private:
   [[nodiscard]] std::optional<Doubt> out_of_sight(const Group& group, Time since);
   bool let_packets_pass(const Blindness& span);
+  bool has_strangers();
   Time closest_twins();
 
   Window& window_;

@@ -52,6 +52,28 @@ TEST(Wildcards, ARestartHidesTwinsThoughTheTapIsBlindAgainLater) {
   }
 }
 
+TEST(Wildcards, ARestartThatOutlastsTheFirstHorizonStillHidesTwins) {
+  Lab lab;
+  for (uint64_t n = 0; n < 2; ++n) lab.cross(3200ms + n * 300ms, 40ms + n * 700us, {10 + n, 9});
+  lab.see("ah", 3900ms, {1});
+  lab.blind("ah", 4s, 5500ms, Reason::not_capturing);
+  lab.see("bh", 4105ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+}
+
+TEST(Wildcards, ATapThatIsSeenToMissPacketsMayHaveMissedATwin) {
+  Lab lab({"ah", "bh", "be"});
+  lab.add_background();
+  for (uint64_t n = 0; n < 40; ++n) lab.see("bh", n * 200ms, {100 + n, 9});
+  lab.see("ah", 3500ms, {1});
+  for (const Nanos seen : {3520ms, 3720ms}) {
+    lab.see("bh", seen, {1});
+    lab.see("be", seen + 50us, {1});
+  }
+  EXPECT_EQ(lab.flow().counts.duplicates, 0);
+  EXPECT_EQ(lab.sum(Segment::ingress, 1000).counts.sent(), 2);
+}
+
 TEST(Wildcards, AFewNeighboursShowThatAnArrivalIsAMissedTwins) {
   for (const Nanos arrived : {3400ms, 3480ms}) {
     Lab lab;
