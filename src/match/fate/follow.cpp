@@ -68,11 +68,13 @@ class Follower {
       const size_t first = followed_.packets.size();
       if (!share.group.within(window_.from, window_.own_slots).empty()) follow(share.group);
       for (Packet& packet : std::span(followed_.packets).subspan(first)) {
-        if (packet.fate == Fate::pending ||
-            !(share.may_be_an_image || (share.may_have_strayed && packet.fate == Fate::missing)))
-          continue;
-        packet = {.sent = packet.sent, .group = packet.group, .count = packet.count};
-        packet.give_up(Reason::identical_packets, only(packet.sent->node));
+        const bool overruled = share.fate || (share.may_have_strayed && packet.fate == Fate::missing);
+        if (packet.fate == Fate::pending || !overruled) continue;
+        packet = {.sent = packet.sent,
+                  .group = packet.group,
+                  .count = packet.count,
+                  .fate = share.fate.value_or(Fate::unknown),
+                  .blamed = only(packet.sent->node)};
       }
     }
   }

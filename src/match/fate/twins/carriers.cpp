@@ -124,8 +124,8 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const auto far = group.within(window_.to, window_.slots);
   const Set left = carriers_of(near);
   const Set came = carriers_of(far);
-  if (left == 0 || std::has_single_bit(left | came) || (left & unmatched_) != 0 || (came == 0 && !far.empty()))
-    return false;
+  if (left == 0 || std::has_single_bit(left | came)) return false;
+  if ((left & unmatched_) != 0 || (came == 0 && !far.empty())) return split_by_count(group, shares);
   if (!taps_) taps_ = survey();
   const bool is_one_packet = lone_sighting(near, copy_spacing + window_.slack) != nullptr && far.size() <= near.size();
   const bool halved = is_one_packet && std::has_single_bit(came);
@@ -145,8 +145,44 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const Node counted = std::countr_zero((came & left) != 0 ? came & left : left);
   for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
-    shares.back().may_be_an_image = !separate && first != counted;
+    if (!separate && first != counted) shares.back().fate = Fate::unknown;
     shares.back().may_have_strayed = strayed || (!separate && (came & ~only(first)) != 0);
+  });
+  return true;
+}
+
+/// Where the far probes do not name the carriers, no arrival is known for one carrier's, and only their number tells.
+bool Carriers::split_by_count(const Group& group, std::list<Share>& shares) {
+  const auto left_once_by_each = [&](const Group& other) {
+    const auto near = other.within(window_.from, window_.slots);
+    return near.size() > 1 && lone_sighting(near, copy_spacing + window_.slack) != nullptr &&
+           std::cmp_equal(std::popcount(carriers_of(near)), near.size());
+  };
+  const auto all_arrived = [&](const Group& other) {
+    const auto near = other.within(window_.from, window_.slots);
+    const auto far = other.within(window_.to, window_.slots);
+    const auto is_timely = [&](const Sighting& seen) {
+      return seen.at() - near[0].at() <= window_.loss_wait / 2 && seen.at() + window_.slack >= near[0].at();
+    };
+    return far.size() == near.size() &&
+           std::abs(far[1].at() - far[0].at()) >
+               std::abs(lag_of(near)) + in_micros(batch::fold_window) + 2 * window_.slack &&
+           std::ranges::all_of(far, is_timely);
+  };
+  if (!copies_arrive_) {
+    std::array<size_t, 2> votes{};
+    for_each_sample(window_.route.track->blocks(window_.from, {window_.witness_slots().begin, window_.own_slots.end}),
+                    most_votes, [&](const Group& other, const Block&) {
+                      if (left_once_by_each(other)) ++votes[all_arrived(other) ? 1 : 0];
+                    });
+    copies_arrive_ = votes[1] >= convincing_votes && 3 * votes[1] >= votes[0];
+  }
+  const Set left = carriers_of(group.within(window_.from, window_.slots));
+  if (!*copies_arrive_ || std::has_single_bit(left)) return false;
+  for_each_node(left, [&](Node first) {
+    add_share(group, only(first), shares);
+    if (group.within(window_.to, window_.slots).empty()) return;
+    shares.back().fate = left_once_by_each(group) && all_arrived(group) ? Fate::delivered : Fate::unknown;
   });
   return true;
 }

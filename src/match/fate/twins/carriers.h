@@ -15,7 +15,9 @@ namespace sojourn::match {
 struct Share {
   Group group{};
   std::array<Crowd, 2> crowds;
-  bool may_be_an_image = false;   ///< Its tap may only have seen another carrier's frame.
+  /// Set if its own sightings cannot decide it: its tap may only have seen another carrier's frame, or the far stage
+  /// does not tell carriers apart.
+  std::optional<Fate> fate;
   bool may_have_strayed = false;  ///< Another carrier has an arrival that may be its own.
 };
 
@@ -34,6 +36,7 @@ class Carriers {
 
   [[nodiscard]] Set carriers_of(std::span<const Sighting> sightings) const;
   [[nodiscard]] Taps survey();
+  bool split_by_count(const Group& group, std::list<Share>& shares);
   void vote(bool forward, Votes& votes) const;
   void add_share(const Group& group, Set carrier, std::list<Share>& shares) const;
 
@@ -41,6 +44,7 @@ class Carriers {
   std::array<Set, node_count> carrier_of_{};  // 0 for a probe that is on none of them.
   Set unmatched_ = 0;                         // No far probe has their names.
   std::optional<Taps> taps_;
+  std::optional<bool> copies_arrive_;
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.
   std::array<Set, 2> exclusive_{};
 };

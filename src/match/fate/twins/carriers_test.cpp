@@ -128,6 +128,19 @@ TEST(Carriers, ATapThatSeesTheOtherOnesFramesCausesNoLoss) {
   }
 }
 
+TEST(Carriers, WhereTheFarProbeNamesNoneOnlyTheNumberOfArrivalsTells) {
+  Lab lab = with_carriers({"ahR", "ahB", "bh"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    for (const char* probe : {"ahR", "ahB"}) lab.see(probe, n * 10ms, {n});
+    if (n % 100 != 1) lab.see("bh", n * 10ms + 10ms, {n});
+    if (n % 5 != 1) lab.see("bh", n * 10ms + 25ms, {n});
+  }
+  for (const char* probe : {"ahR", "ahB"}) {
+    EXPECT_EQ(wan_from(lab, probe).counts, (Counts{.delivered = 640, .lost = 8, .unknown = 152}));
+    EXPECT_THAT(wan_from(lab, probe).delays_us, testing::IsEmpty());
+  }
+}
+
 TEST(Carriers, WithNothingToTellByTheSecondCopyIsUnknown) {
   Lab lab = with_carriers();
   replicate(lab, 3s, {1}, {}, 10ms);

@@ -88,7 +88,10 @@ void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
   const size_t first = packets_.size();
   add_packets(group, pairing);
   const std::span added = std::span(packets_).subspan(first);
-  if (const auto doubt = segment.doubt()) {
+  std::optional<Doubt> doubt = segment.doubt();
+  if (!doubt && senders_.size() == 1 && arrivals_.size() == 1 && arrivals_[0].at + window_.slack < senders_[0].at)
+    doubt = Doubt{Reason::clock_uncertain, arrivals_[0].seen_by};
+  if (doubt) {
     for (Packet& packet : added) {
       if (packet.fate == Fate::unknown) packet.give_up(doubt->reason, doubt->blamed);
     }
