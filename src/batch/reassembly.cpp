@@ -16,6 +16,7 @@ void Reassembly::follow(std::span<const packet::FragmentFrame> frames, const Clo
                         size_t most_orphans, const EvidenceOf& evidence_of) {
   for (const packet::FragmentFrame& frame : frames) add(frame, clock);
   for (const uint64_t key : std::exchange(touched_, {})) tell(datagrams_.at(key), most_orphans, evidence_of);
+  for (Datagram& datagram : std::exchange(replaced_, {})) tell(datagram, most_orphans, evidence_of);
   const Nanos end = clock.start + clock.length;
   const bool crowded = datagrams_.size() > most_datagrams;
   boost::unordered::erase_if(datagrams_, [&](const auto& entry) {
@@ -25,12 +26,25 @@ void Reassembly::follow(std::span<const packet::FragmentFrame> frames, const Clo
   });
 }
 
+bool Reassembly::make_way(const packet::FragmentFrame& frame, Datagram& datagram) {
+  if (datagram.pieces.empty() || !datagram.has_first()) return true;
+  const bool is_other = frame.begin == 0 && frame.content != datagram.content;
+  if (!datagram.is_whole() && !is_other) return true;
+  // What seemed a copy may have been the start of the next one, sent backwards.
+  if (datagram.is_whole() && frame.stamp - datagram.last_seen <= copy_window && (!is_other || datagram.had_extra)) {
+    datagram.had_extra |= frame.begin != 0;
+    return false;
+  }
+  const bool had_news = datagram.has_news;
+  if (had_news && (datagram.is_told || !datagram.untold.empty())) replaced_.push_back(std::move(datagram));
+  datagram = {.has_news = had_news};
+  return true;
+}
+
 void Reassembly::add(const packet::FragmentFrame& frame, const ClockEvidence& clock) {
   Datagram& datagram = datagrams_[frame.datagram];
-  if (datagram.is_whole()) {
-    if (frame.stamp - datagram.last_seen <= copy_window || (datagram.is_told && datagram.has_news)) return;
-    datagram = {.has_news = datagram.has_news};
-  }
+  if (!make_way(frame, datagram)) return;
+  if (frame.begin == 0) datagram.content = frame.content;
   if (!std::exchange(datagram.has_news, true)) touched_.push_back(frame.datagram);
   datagram.last_seen = frame.stamp;
   const auto name = static_cast<uint32_t>(frame.datagram >> 32);
@@ -40,6 +54,7 @@ void Reassembly::add(const packet::FragmentFrame& frame, const ClockEvidence& cl
   if (frame.is_on_lane && (frame.begin == 0 || !datagram.path)) datagram.path = {frame.peer, frame.direction};
   if (frame.digest && datagram.untold.size() < most_pieces)
     datagram.untold.push_back({static_cast<uint32_t>(*frame.digest >> 32), offset_in(clock, frame.stamp), name});
+  if (frame.digest) datagram.digest_lead = *frame.digest >> 32;
   if (datagram.is_whole()) datagram.untold.clear();
 }
 
@@ -55,7 +70,10 @@ void Reassembly::tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf
   }
   orphans_left -= datagram.is_told ? 0 : 1;
   evidence.incomplete.insert(evidence.incomplete.end(), datagram.untold.begin(), datagram.untold.end());
-  evidence.pieces.insert(evidence.pieces.end(), datagram.pieces.begin(), datagram.pieces.end());
+  for (Piece piece : datagram.pieces) {
+    if (datagram.is_told) piece.datagram ^= datagram.digest_lead;
+    evidence.pieces.push_back(piece);
+  }
   datagram.untold.clear();
 }
 

@@ -43,16 +43,22 @@ class Reassembly {
     boost::container::small_vector<Incomplete, 1> untold;  ///< Its records in this slot.
     bool is_told = false;                                  ///< An earlier slot called it incomplete.
     bool has_news = false;
+    bool had_extra = false;  ///< A later fragment came after it was whole.
+    uint32_t content = 0;
+    uint32_t digest_lead = 0;
 
     [[nodiscard]] bool has_first() const { return pieces.front().begin == 0; }
     [[nodiscard]] bool is_whole() const { return !pieces.empty() && has_first() && pieces.front().end == to_the_end; }
   };
 
   void add(const packet::FragmentFrame& frame, const ClockEvidence& clock);
+  /// Makes way if the frame is of another datagram with the same identification. False if it is a needless copy.
+  bool make_way(const packet::FragmentFrame& frame, Datagram& datagram);
   static void tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf& evidence_of);
 
   boost::unordered_flat_map<uint64_t, Datagram> datagrams_;
-  std::vector<uint64_t> touched_;  // In this slot, in order of time.
+  std::vector<uint64_t> touched_;   // In this slot, in order of time.
+  std::vector<Datagram> replaced_;  // In this slot, with something to tell.
 };
 
 }  // namespace sojourn::batch

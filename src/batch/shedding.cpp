@@ -97,7 +97,7 @@ void remove_shed_evidence(Evidence& evidence, int shed_bits) {
   evidence.witness_zero_bits.reset();
   std::vector<uint32_t> shed;
   std::erase_if(evidence.incomplete, [&](const Incomplete& record) {
-    if (endurance(record) < shed_bits) shed.push_back(record.datagram);
+    if (endurance(record) < shed_bits) shed.push_back(record.own_name());
     return endurance(record) < shed_bits;
   });
   std::ranges::sort(shed);

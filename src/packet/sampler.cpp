@@ -181,6 +181,7 @@ struct Sampler::State {
     for (size_t i = 0; Sample & sample : std::span(out.samples).last(kept))
       sample.digest = static_cast<uint64_t>(digests[i++]);
     for (const auto& [row, fragment] : first_fragments) {
+      out.fragments[fragment].content = static_cast<uint32_t>(hashes[row] >> 64);
       const auto* const place = std::lower_bound(chosen.begin(), chosen.begin() + kept, &hashes[row]);
       if (place != chosen.begin() + kept && *place == &hashes[row])
         out.fragments[fragment].digest = static_cast<uint64_t>(digests[place - chosen.begin()]);

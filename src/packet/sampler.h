@@ -88,6 +88,7 @@ struct FragmentFrame {
   bool is_on_lane = false;  ///< Otherwise it has no peer and no direction.
   config::SiteId peer = 0;
   Direction direction = Direction::outbound;
+  uint32_t content = 0;            ///< Of a first fragment: bits of its selection hash.
   std::optional<uint64_t> digest;  ///< If it was kept.
 };
 

@@ -32,6 +32,17 @@ void Handover::interrupt() {
   std::erase_if(waiting_, [](const Sealed& sealed) { return batch::slots_of(sealed.report).end == latest_slot; });
 }
 
+bool Handover::start_over(const SealerSettings& settings) {
+  const std::scoped_lock lock(mutex_);
+  if (ended_) return false;
+  sealer_ = Sealer(settings);
+  waiting_.clear();
+  waiting_bytes_ = 0;
+  newest_batch_.reset();
+  consumed_at_.reset();
+  return true;
+}
+
 bool Handover::take_sealed() {
   const size_t before = waiting_.size();
   for (Sealed& sealed : sealer_.take()) {

@@ -17,6 +17,8 @@ class Handover {
   bool consume(const packet::CaptureBlock& block, HostTime now);
   /// Ends the capture without closing later time.
   void interrupt();
+  /// Drops the sealer and all that it made, for a new one. False if the capture has ended.
+  bool start_over(const SealerSettings& settings);
   [[nodiscard]] std::vector<Sealed> collect();
 
   /// Runs `use` on the sealer, with every other thread kept out.

@@ -48,6 +48,18 @@ void Outbox::flush() {
   work();
 }
 
+void Outbox::take_back(Slot slot, uint64_t incarnation) {
+  take_back_from_ = {slot, incarnation};
+  flush();
+}
+
+void Outbox::forget_from(Slot slot) {
+  take_back_from_.reset();
+  for (RangeSet* slots : {&owed_, &owed_gaps_}) *slots -= SlotRange{slot, latest_slot};
+  std::erase_if(newest_, [&](const Report& report) { return slots_of(report).end > slot; });
+  std::erase_if(read_ahead_, [&](const auto& entry) { return entry.first.end > slot; });
+}
+
 std::optional<Report> Outbox::take(batch::Channel channel, Slot horizon) {
   std::optional<Report> next;
   if (channel == batch::Channel::live) {
@@ -144,7 +156,7 @@ SlotRange Outbox::backlog_to_read() const {
 void Outbox::work() {
   if (working_) return;
   const bool write = woken_ || flush_due_;
-  const SlotRange wanted = backlog_to_read();
+  const SlotRange wanted = take_back_from_ ? SlotRange() : backlog_to_read();
   if (!write && wanted.empty()) return;
 
   working_ = true;
@@ -154,10 +166,12 @@ void Outbox::work() {
   out_.add(wanted);
   loop_.compute(
       Pool::disk,
-      [this, write, wanted, give_up = giving_up_, sealed = write ? hooks_.collect() : std::vector<Sealed>(),
+      [this, write, wanted, from = take_back_from_, give_up = giving_up_,
+       sealed = write ? hooks_.collect() : std::vector<Sealed>(),
        acknowledged = write ? std::exchange(unsaved_acknowledgements_, {}) : RangeSet(),
        place = may_place_ ? hooks_.place : Placer()]() mutable {
         Outcome outcome;
+        if (from) outcome.taken_back_from = spool_->take_back(from->first, from->second);
         if (write) outcome.fresh = spool_->append(std::move(sealed), acknowledged, place);
         if (write && give_up) std::ranges::move(spool_->give_up_unsaved(), std::back_inserter(outcome.fresh));
         if (!wanted.empty()) {
@@ -174,6 +188,7 @@ void Outbox::work() {
 void Outbox::finish_work(Outcome outcome, SlotRange wanted) {
   working_ = writing_ = false;
   usage_ = std::move(outcome.usage);
+  if (outcome.taken_back_from) forget_from(*outcome.taken_back_from);
   failing_since_ = usage_.problem.empty() ? std::nullopt : std::optional(failing_since_.value_or(loop_.steady_now()));
   giving_up_ &= failing_since_.has_value();
   if ((may_place_ && usage_.holds_unplaced) || usage_.holds_unsaved) {

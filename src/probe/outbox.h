@@ -33,12 +33,17 @@ class Outbox {
   /// Puts it back after a while, so that a report that is always refused holds up no other.
   void defer(SlotRange slots);
 
+  /// As Spool::take_back(). Whatever is collected from now on must begin at `slot` or later.
+  void take_back(Slot slot, uint64_t incarnation);
+  [[nodiscard]] bool may_take_back() const { return !take_back_from_ && !usage_.holds_unplaced; }
+
   /// Saves the acknowledgements now rather than with the next batch.
   void flush();
   /// Until the disk takes a write again, sends gaps for the reports that it refuses.
   void stop_waiting_for_disk() { giving_up_ = true; }
 
   [[nodiscard]] const RangeSet& owed() const { return owed_; }
+  [[nodiscard]] const RangeSet& owed_gaps() const { return owed_gaps_; }
   /// Whether the seconds just before the end of an outage are still unacknowledged.
   [[nodiscard]] bool owes_lead_in() const { return owed_.overlaps(lead_in_); }
   [[nodiscard]] const SpoolUsage& usage() const { return usage_; }
@@ -58,10 +63,12 @@ class Outbox {
     std::vector<batch::Report> fresh;
     std::vector<batch::Report> backlog;
     SpoolUsage usage;
+    std::optional<Slot> taken_back_from;
   };
 
   /// Whether `slots` are those of the announcement that is out, which is then over.
   bool ends_announcement(SlotRange slots);
+  void forget_from(Slot slot);
   void add_live(batch::Report report);
   void plan_lead_in();
   [[nodiscard]] std::optional<SlotRange> newest_of_lead_in() const;  // Of those read.
@@ -87,6 +94,7 @@ class Outbox {
   std::optional<batch::Gap> announcement_;
   std::optional<SlotRange> announced_;  // Out.
   std::optional<Nanos> failing_since_;
+  std::optional<std::pair<Slot, uint64_t>> take_back_from_;  // Until the spool has done it.
   bool giving_up_ = false;
   bool in_outage_ = false;
   bool working_ = false;

@@ -6,6 +6,7 @@
 
 #include "probe/handover.h"
 #include "probe/orders.h"
+#include "probe/stranding.h"
 
 namespace sojourn::probe {
 namespace {
@@ -28,6 +29,14 @@ constexpr uint64_t file_spool_bytes = 256 << 20;
 constexpr size_t file_unsaved_bytes = 8 << 20;
 /// A file can wait for the link, so it sheds sampling only to keep a report within what a collector takes.
 constexpr size_t file_batch_bytes = batch::largest_report_bytes / 8;
+/// A sealer's epochs count up from its incarnation.
+constexpr uint64_t generation_stride = 1000;
+/// A frame that is less far behind may be a straggler.
+constexpr Nanos least_skipped = 2s;
+/// The sampler repeats a warning each minute while its cause lasts.
+constexpr Nanos frame_warning_life = 90s;
+/// They go out with every status, on the budget.
+constexpr size_t most_warnings = 6;
 
 uint8_t most_shed_bits_in(const batch::Batch& whole) {
   uint8_t most = 0;
@@ -51,8 +60,7 @@ class Probe::State {
         orders_(loop, disk, settings_.name, settings_.network, settings_.collectors),
         own_traffic_(loop, settings_.resolve, orders_.own_traffic()),
         sampling_(sampler_settings()),
-        handover_(
-            {sampling_, self().id, settings_.capture, incarnation_, spool->ledger().resume_at, batch_bytes(), true}),
+        handover_(sealer_settings(spool->ledger().resume_at)),
         outbox_(loop, std::move(spool), settings_.capture != CaptureKind::file, outbox_hooks()),
         uplink_(loop, transport, outbox_, settings_.name, incarnation_, uplink_hooks()) {
     follow_orders();
@@ -104,6 +112,10 @@ class Probe::State {
     return {orders_.current().network, self().site, settings_.secret, own_traffic_.addresses_of(orders_.own_traffic())};
   }
 
+  [[nodiscard]] SealerSettings sealer_settings(Slot resume_at) const {
+    return {sampling_, self().id, settings_.capture, incarnation_, resume_at, batch_bytes(), true, generation_};
+  }
+
   Outbox::Hooks outbox_hooks() {
     return {.collect = [this] { return handover_.collect(); },
             .place =
@@ -123,6 +135,7 @@ class Probe::State {
                 [this](const RoundTrip& trip) {
                   handover_.with_sealer([&](Sealer& sealer) { sealer.observe(trip); });
                   outbox_.allow_placing();
+                  return_from_future(trip);
                   refuse_far_future(std::max(trip.collector_wall, loop_.wall_now()));
                 },
             .on_directory =
@@ -156,6 +169,8 @@ class Probe::State {
       report_bits_per_second_ = (sent - std::exchange(sent_at_last_chores_, sent)) * 8 * 1s / chore_interval;
       follow_orders();
       warn_of_cut_frames();
+      gather_warnings();
+      note_skipping();
       if (loop_.steady_now() >= late_warning_due_) warn_of_late_frames();
       do_chores();
     });
@@ -167,6 +182,38 @@ class Probe::State {
           reading_clock_ = false;
           handover_.with_sealer([&](Sealer& sealer) { sealer.observe(reading); });
         });
+  }
+
+  void return_from_future(const RoundTrip& trip) {
+    if (settings_.capture == CaptureKind::file || !outbox_.may_take_back()) return;
+    const Slot until = outbox_.usage().reported_until;
+    const bool machine_agrees = std::chrono::abs(loop_.wall_now() - trip.collector_wall) < batch::future_tolerance;
+    const std::optional<Slot> from =
+        stranding_.consider({.steady = trip.received_steady,
+                             .collectors = trip.collector_wall,
+                             .capture = handover_.with_sealer([](const Sealer& sealer) { return sealer.present(); }),
+                             .is_independent = machine_agrees || self().clock.source == config::ClockSource::declared,
+                             .reported_until = until,
+                             .owed = outbox_.owed(),
+                             .owed_gaps = outbox_.owed_gaps()});
+    if (!from) return;
+    generation_ += generation_stride;
+    if (!handover_.start_over(sealer_settings(*from))) return;
+    handover_.with_sealer([&](Sealer& sealer) { sealer.observe(trip); });
+    outbox_.take_back(*from, incarnation_ + generation_);
+    late_frames_told_ = 0;
+    spdlog::warn("a clock ran {} s ahead and has come back, so the reports that it put in the future are dropped",
+                 (start_of(until) - trip.collector_wall) / 1s);
+  }
+
+  /// How far the frames of the last second lay before time that is already reported, if they did.
+  void note_skipping() {
+    const auto [seen, present] =
+        handover_.with_sealer([](const Sealer& sealer) { return std::pair(sealer.counts().seen, sealer.present()); });
+    const bool has_frames = std::exchange(frames_at_last_chores_, seen) != seen;
+    const Slot until = outbox_.usage().reported_until;
+    const bool is_behind = present && until != earliest_slot && start_of(until) - *present > least_skipped;
+    skipping_ = has_frames && is_behind && settings_.capture != CaptureKind::file ? start_of(until) - *present : 0ns;
   }
 
   void refuse_far_future(Nanos now) {
@@ -186,6 +233,21 @@ class Probe::State {
     spdlog::warn(
         "some frames are cut too short to hash, so loss around them is unknown; capture 160 bytes or more, or 256 with "
         "tunnels");
+  }
+
+  /// Logs each once, and keeps it for the status while its cause lasts.
+  void gather_warnings() {
+    const Nanos now = loop_.steady_now();
+    const auto keep = [&](std::vector<std::string> texts, Nanos lasting) {
+      for (std::string& text : texts) {
+        if (warnings_until_.size() == most_warnings && !warnings_until_.contains(text)) continue;
+        const auto [entry, is_new] = warnings_until_.insert_or_assign(std::move(text), now + lasting);
+        if (is_new) spdlog::warn(entry->first);
+      }
+    };
+    keep(handover_.with_sealer([](Sealer& sealer) { return sealer.take_warnings(); }), frame_warning_life);
+    keep(handover_.with_sealer([](const Sealer& sealer) { return sealer.misplaced_subnets(); }), 0ns);
+    std::erase_if(warnings_until_, [&](const auto& entry) { return entry.second < now; });
   }
 
   void warn_of_late_frames() {
@@ -219,6 +281,7 @@ class Probe::State {
       spdlog::warn("no frame was new: this data folder has already reported their time, or later time");
     }
     warn_of_cut_frames();
+    gather_warnings();
     warn_of_late_frames();
     uplink_.send_status();
     end_timer_ = loop_.after(0ns, [this] { end({}); });  // By then the status has been written.
@@ -242,12 +305,18 @@ class Probe::State {
       status.frames = sealer.counts();
       status.clock_problem = sealer.clock_problem();
     });
+    for (const auto& [text, until] : warnings_until_) status.warnings.push_back(text);
     if (const auto newest = handover_.newest_batch()) {
       const batch::Header& header = newest->header;
       if (!header.unhealthy.empty()) status.unhealthy = header.unhealthy.back().reason;
       if (header.clock.anchor) status.clock_error = header.clock.anchor->error;
       status.axis_error = header.clock.axis_error;
       status.shed_bits = most_shed_bits_in(*newest);
+    }
+    if (skipping_ > 0ns) {
+      status.unhealthy = Reason::clock_step;
+      status.clock_problem =
+          fmt::format("frames are skipped, since they lie {} s before time that is already reported", skipping_ / 1s);
     }
     return status;
   }
@@ -259,14 +328,19 @@ class Probe::State {
   Orders orders_;
   OwnTraffic own_traffic_;
   packet::SamplerSettings sampling_;  // As last given to the sealer.
+  uint64_t generation_ = 0;
   Handover handover_;
   Outbox outbox_;
   Uplink uplink_;
 
   std::atomic<bool> awaits_directory_ = true;
   std::atomic<bool> spool_has_room_ = true;
+  Stranding stranding_;
+  uint64_t frames_at_last_chores_ = 0;
+  Nanos skipping_{};
   bool reading_clock_ = false;
   bool warned_of_cut_frames_ = false;
+  std::map<std::string, Nanos> warnings_until_;
   uint64_t late_frames_told_ = 0;
   Nanos late_warning_due_{};
   bool out_of_time_ = false;

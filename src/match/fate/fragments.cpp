@@ -29,16 +29,18 @@ Fragments::Fragments(Window& window) : window_(window), track_(*window.route.tra
   // Later stages are not awaited yet, so they must not decide which packets count as plain.
   for (const Block& block : track_.blocks(window.to, window.slots)) {
     for (const batch::Incomplete& one : block.evidence.incomplete)
-      may_be_torn_ |= !is_whole(pieces_of(window.to, one.datagram, time_of(block.slot + 1)));
+      may_be_torn_ |= !is_whole(pieces_of(window.to, one, time_of(block.slot + 1)));
   }
 }
 
-Fragments::Pieces Fragments::pieces_of(Stage stage, uint32_t datagram, Time until) const {
+Fragments::Pieces Fragments::pieces_of(Stage stage, const batch::Incomplete& datagram, Time until) const {
   Pieces pieces;
-  const auto listed = pieces_.find({stage, datagram});
-  if (listed == pieces_.end()) return pieces;
-  for (const auto& [slot, piece] : listed->second) {
-    if (time_of(slot) <= until) batch::add_piece(pieces, piece);
+  for (const uint32_t name : {datagram.own_name(), datagram.datagram}) {
+    const auto listed = pieces_.find({stage, name});
+    if (listed == pieces_.end()) continue;
+    for (const auto& [slot, piece] : listed->second) {
+      if (time_of(slot) <= until) batch::add_piece(pieces, piece);
+    }
   }
   return pieces;
 }
@@ -46,8 +48,8 @@ Fragments::Pieces Fragments::pieces_of(Stage stage, uint32_t datagram, Time unti
 std::optional<Fragments::Pieces> Fragments::pieces_of(Stage stage, const Group& group, const Sighting& sighting,
                                                       Time until) const {
   const Remark* remark = remark_on(track_.blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
-  if (remark == nullptr || !remark->datagram) return std::nullopt;
-  Pieces pieces = pieces_of(stage, *remark->datagram, std::max(until, time_of(sighting.slot)));
+  if (remark == nullptr || !remark->incomplete) return std::nullopt;
+  Pieces pieces = pieces_of(stage, *remark->incomplete, std::max(until, time_of(sighting.slot)));
   return is_whole(pieces) ? std::nullopt : std::optional(std::move(pieces));
 }
 

@@ -22,7 +22,7 @@ class Fragments {
   enum class Arrival : uint8_t { none, torn, unclear, mixed, whole };
 
   /// What a stage saw of a datagram in the slots that begin by `until`.
-  [[nodiscard]] Pieces pieces_of(Stage stage, uint32_t datagram, Time until) const;
+  [[nodiscard]] Pieces pieces_of(Stage stage, const batch::Incomplete& datagram, Time until) const;
   /// The same for a sighting's. Nothing if it is whole.
   [[nodiscard]] std::optional<Pieces> pieces_of(Stage stage, const Group& group, const Sighting& sighting,
                                                 Time until) const;

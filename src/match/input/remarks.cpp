@@ -13,9 +13,8 @@ std::pair<uint64_t, uint32_t> order_of(const Remark& remark) { return {remark.gr
 
 Remarks::Remarks(const batch::SliceView& slice) {
   if (slice.short_lived.empty() && slice.evidence.incomplete.empty()) return;
-  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, uint32_t> datagrams;
-  for (const batch::Incomplete& one : slice.evidence.incomplete)
-    datagrams[{one.digest_lead, one.offset_us}] = one.datagram;
+  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, batch::Incomplete> datagrams;
+  for (const batch::Incomplete& one : slice.evidence.incomplete) datagrams[{one.digest_lead, one.offset_us}] = one;
   auto low = slice.short_lived.begin();
   for (const batch::LikeRuns& stretch : slice.stretches) {
     for (uint32_t record = stretch.records.begin; record < stretch.records.end; ++record) {
@@ -23,8 +22,8 @@ Remarks::Remarks(const batch::SliceView& slice) {
       if (low != slice.short_lived.end() && low->records.end == record) ++low;
       if (low != slice.short_lived.end() && low->records.begin <= record) remark.hop_limit = low->hop_limit;
       const auto incomplete = datagrams.find({slice.digests[record] >> 32, remark.offset_us});
-      if (incomplete != datagrams.end()) remark.datagram = incomplete->second;
-      if (remark.hop_limit == 0 && !remark.datagram) continue;
+      if (incomplete != datagrams.end()) remark.incomplete = incomplete->second;
+      if (remark.hop_limit == 0 && !remark.incomplete) continue;
       remark.group_key = GroupTable::key_of_record(stretch.flow(slice.run_of[record]), slice.digests[record]);
       remarks_.push_back(remark);
     }

@@ -9,8 +9,8 @@ namespace sojourn::match {
 struct Remark {
   uint64_t group_key = 0;
   uint32_t offset_us = 0;
-  uint8_t hop_limit = 0;             ///< If it is low.
-  std::optional<uint32_t> datagram;  ///< If that was incomplete at the end of the slot.
+  uint8_t hop_limit = 0;  ///< If it is low.
+  std::optional<batch::Incomplete> incomplete;
 };
 
 /// One slice's.

@@ -191,10 +191,10 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   for (const Tick& tick : ticks_.take_before(end)) header.frames += tick.frames;
 
   // The batch takes the settings of its middle. If they changed inside it, it cannot vouch for the other part.
-  const Nanos change = samplers_.next_change();
+  const Nanos change = samplers_.next_real_change();
   const Samplers::Regime& regime = samplers_.in_force_at(start + header.clock.length / 2);
   const Nanos first = change > start && change <= start + header.clock.length / 2 ? change : start;
-  const Nanos last = std::min(end, samplers_.next_change());
+  const Nanos last = std::min(end, samplers_.next_real_change());
   if (first > start) health_.add({start, first - 1ns, Reason::settings_differ});
   if (last < end) health_.add({last, end - 1ns, Reason::settings_differ});
   header.site = regime.settings.site;

@@ -65,6 +65,15 @@ void Samplers::sample(std::span<const packet::Frame> frames, Nanos shift, Nanos 
   }
 }
 
+Nanos Samplers::next_real_change() const {
+  const auto kind_of = [](const Regime& regime) {
+    return std::pair(regime.sampler.fingerprint(), regime.settings.site);
+  };
+  const auto other = std::ranges::find_if(
+      regimes_, [&](const Regime& regime) { return kind_of(regime) != kind_of(regimes_.front()); });
+  return other == regimes_.end() ? Nanos::max() : other->from;
+}
+
 void Samplers::sum_up(Nanos stamp, packet::Sampled& out) {
   for (Regime& regime : regimes_) regime.sampler.sum_up(stamp, out);
 }

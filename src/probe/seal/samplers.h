@@ -33,6 +33,8 @@ class Samplers {
   const Regime& in_force_at(Nanos time);
   /// Where the regime after the oldest one begins.
   [[nodiscard]] Nanos next_change() const { return regimes_.size() > 1 ? regimes_[1].from : Nanos::max(); }
+  /// Where the first one begins that keeps other packets than the oldest, or files them otherwise.
+  [[nodiscard]] Nanos next_real_change() const;
   [[nodiscard]] const packet::SamplerSettings& settings() const { return regimes_.front().settings; }
   [[nodiscard]] const config::Network& network() const { return *regimes_.front().settings.network; }
   [[nodiscard]] packet::FrameCounts counts() const;

@@ -23,6 +23,8 @@ constexpr size_t most_samples_held = size_t{1} << 22;
 /// A silence that is already over costs a batch for each slot. The middle of a longer one becomes a gap, and so does
 /// that of any once the allowance is spent.
 constexpr Nanos longest_vouched_silence = 1h;
+/// In a live capture it is more likely a leap of the clock, and a gap leaves that time free to be reported again.
+constexpr Nanos longest_live_silence = 50s;
 constexpr Nanos silence_allowance = 12h;
 /// A stream with a partner and no frame may be a standby. It gives up the present, and this much from before its start.
 constexpr Nanos frameless_lead = 10s;
@@ -76,7 +78,9 @@ struct Sealer::State {
         axis(clock_of(*settings.sampler.network, settings.probe), settings.capture),
         intake(settings.sampler, settings.wire_budget_bytes,
                {may_be_standby, settings.capture == packet::CaptureKind::stream}),
-        epoch(settings.incarnation) {}
+        epoch(author()) {}
+
+  [[nodiscard]] uint64_t author() const { return settings.incarnation + settings.generation; }
 
   void consume(const packet::CaptureBlock& block, HostTime now) {
     if (ended) return;
@@ -87,6 +91,8 @@ struct Sealer::State {
     clock->read(block, now, intake.samples_held() > crowded_samples, times);
     if (times.restarted) axis.restart_source();
     const Progress& progress = clock->progress();
+    if (!block.frames.empty()) newest = tamed(block.frames.back().stamp) + progress.shift;
+    if (block.read_through) newest = tamed(*block.read_through) + progress.shift;
     find_axis();
     fit_snap_length(block);
     const Nanos to_axis = offset_at(progress.reached.value_or(0ns)).offset;
@@ -191,7 +197,9 @@ struct Sealer::State {
     const Nanos margin = intake.samplers().network().loss_wait + 1s;
     const Nanos resume = std::min(intake.next_frame().value_or(through), through) - margin;
     if (cursor->start < last_frame + margin || resume < cursor->start + 2 * slot_length) return;
-    if (resume - cursor->start <= longest_vouched_silence && silence_vouched < silence_allowance) {
+    const Nanos longest =
+        settings.capture == packet::CaptureKind::file ? longest_vouched_silence : longest_live_silence;
+    if (resume - cursor->start <= longest && silence_vouched < silence_allowance) {
       silence_vouched += slot_length;
       return;
     }
@@ -227,7 +235,7 @@ struct Sealer::State {
   void seal(Nanos length) {
     const Offset known = offset_at(cursor->start);
     const Nanos astray = std::chrono::abs(start_of(cursor->slot) - cursor->start - known.offset);
-    batch::Batch batch{.header = {.probe = settings.probe, .slot = cursor->slot, .incarnation = settings.incarnation}};
+    batch::Batch batch{.header = {.probe = settings.probe, .slot = cursor->slot, .incarnation = author()}};
     const bool stepped = intake.take_steps(cursor->start + length);
     batch.header.clock = {.epoch = epoch,
                           .start = cursor->start,
@@ -279,7 +287,7 @@ struct Sealer::State {
       header.unhealthy.insert(header.unhealthy.begin(), {0, 1, Reason::not_capturing});
     header.clock.axis_error += renumbering->error + drift_over(age, drift_ppm);
     // The machine's clock may have been set between that run and this one.
-    if (header.incarnation != settings.incarnation) header.clock.axis_assumed = true;
+    if (header.incarnation != author()) header.clock.axis_assumed = true;
     return report;
   }
 
@@ -292,6 +300,7 @@ struct Sealer::State {
   batch::Slicer slicer;
   uint64_t epoch;
   std::optional<Nanos> started;
+  std::optional<Nanos> newest;  ///< The own clock in the last block that showed it.
   std::optional<Renumbering> renumbering;
   std::optional<Cursor> cursor;
   Nanos stamp_unit{};
@@ -346,6 +355,11 @@ std::optional<batch::Gap> Sealer::frameless_gap() const {
   return slots.empty()
              ? std::nullopt
              : std::optional(batch::Gap{settings.probe, slots, settings.incarnation, batch::frameless_reason});
+}
+
+std::optional<Nanos> Sealer::present() const {
+  if (!state_->newest || !state_->renumbering) return std::nullopt;
+  return *state_->newest + state_->offset_at(*state_->newest).offset;
 }
 
 packet::FrameCounts Sealer::counts() const { return state_->intake.samplers().counts(); }

@@ -16,6 +16,8 @@ struct SealerSettings {
   size_t wire_budget_bytes = SIZE_MAX;  ///< For each batch.
   /// Hash less once a short snap length is seen to cut frames, as every probe with that snap length does.
   bool fits_snap_length = false;
+  /// Added to the incarnation of its batches, since an earlier sealer of the same run may have had their slots.
+  uint64_t generation = 0;
 };
 
 struct Sealed {
@@ -55,6 +57,9 @@ class Sealer {
   /// While a stream has had no frame, the time that rows need not wait for. It is not reported for good, since the
   /// first frame may turn out to be older.
   [[nodiscard]] std::optional<batch::Gap> frameless_gap() const;
+
+  /// Where the capture's clock last stood on the axis. Unlike the reports, it follows a clock that steps back.
+  [[nodiscard]] std::optional<Nanos> present() const;
 
   [[nodiscard]] packet::FrameCounts counts() const;
   /// Those that came after their batch was sealed.

@@ -165,7 +165,9 @@ class StreamClock final : public CaptureClock {
 
   void note_jump(Nanos ahead, std::span<const packet::Frame> later) {
     if (ahead < 0ns) {
-      if (-ahead <= most_reorder_wait) disorder_ = std::max(disorder_, -ahead);
+      // A clock that has stepped far back is not out of order as it nears its old place.
+      if (-ahead > most_reorder_wait) stepped_back_from_ = highest_;
+      if (stepped_back_from_ != highest_) disorder_ = std::max(disorder_, -ahead);
       leap_pending_ = false;
       return;
     }
@@ -268,6 +270,7 @@ class StreamClock final : public CaptureClock {
   std::optional<Nanos> highest_;
   Nanos disorder_{};
   std::optional<std::pair<Nanos, Nanos>> last_setback_;  ///< Its size, and when it came.
+  std::optional<Nanos> stepped_back_from_;
   bool leap_pending_ = false;
   std::optional<Stall> stall_;
   std::optional<LongStall> long_stall_;

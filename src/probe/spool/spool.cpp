@@ -42,6 +42,10 @@ Result<std::unique_ptr<Spool>> Spool::open(Disk& disk, SpoolSettings settings, u
 }
 
 Result<> Spool::recover() {
+  // A power cut may bring back the files that take_back() removed.
+  for (size_t next = placed_.all().size(); next > 1; --next) {
+    if (placed_.all()[next - 2].first > placed_.all()[next - 1].first) placed_.remove(next - 2);
+  }
   bool found = false;
   for (const Segment& segment : placed_.all() | std::views::reverse) {
     const auto file = placed_.file_of(segment);
@@ -89,6 +93,7 @@ Result<> Spool::make_way_for_file() {
 
 SpoolUsage Spool::usage() const {
   SpoolUsage usage{.bytes = placed_.bytes() + unplaced_.bytes(),
+                   .reported_until = ledger_.resume_at,
                    .holds_unplaced = !unplaced_.all().empty() || !unsaved_unplaced_.empty(),
                    .holds_unsaved = !unsaved_.empty(),
                    .slots_lost = slots_lost_,
@@ -128,6 +133,24 @@ std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& ac
   remove_acknowledged(1);
   drop_oldest_if_short_of_room();
   return ready;
+}
+
+Slot Spool::take_back(Slot slot, uint64_t incarnation) {
+  // The gap with which the clock leapt ahead goes whole, since it cannot be cut on disk.
+  Slot from = slot;
+  for (const SlotRange gap : ledger_.owed_gaps) from = gap.contains(slot) ? gap.begin : from;
+  from = ledger_.resume_at = std::min(ledger_.resume_at, from);
+  ledger_.owed -= SlotRange{ledger_.resume_at, latest_slot};
+  ledger_.owed_gaps &= ledger_.owed;
+  saved_until_ = std::min(saved_until_, ledger_.resume_at);
+  std::erase_if(unsaved_, [&](const Report& report) { return slots_of(report).end > ledger_.resume_at; });
+  while (!placed_.all().empty() && placed_.all().back().first > ledger_.resume_at)
+    placed_.remove(placed_.all().size() - 1);
+  placed_.close_tail();
+  indexes_.clear();
+  admit(batch::Gap{settings_.probe, {ledger_.resume_at, slot}, ledger_.incarnation, Reason::clock_step});
+  ledger_.incarnation = incarnation;
+  return from;
 }
 
 std::vector<Report> Spool::give_up_unsaved() {

@@ -27,6 +27,7 @@ struct SpoolSettings {
 struct SpoolUsage {
   uint64_t bytes = 0;
   size_t unsaved_bytes = 0;
+  Slot reported_until = earliest_slot;
   bool holds_unplaced = false;
   bool holds_unsaved = false;
   uint64_t slots_lost = 0;  ///< Given as gaps by this run.
@@ -51,6 +52,10 @@ class Spool {
   /// all behind them, wait on disk until there is a `place` that takes them; each call then places some. If the write
   /// fails, the reports wait in memory and a later call returns them.
   std::vector<batch::Report> append(std::vector<Sealed> sealed, const RangeSet& acknowledged, const Placer& place);
+  /// Forgets the reports from `slot` on, which a wrong clock put in the future, so that those slots can be reported
+  /// afresh by a new incarnation. The next append() saves that. No report may be unplaced.
+  /// Returns where the gap begins that then leads up to `slot`.
+  Slot take_back(Slot slot, uint64_t incarnation);
   /// Stops waiting for the disk, and returns gaps for the reports in memory. A gap claims nothing, so it may be sent
   /// unsaved.
   [[nodiscard]] std::vector<batch::Report> give_up_unsaved();
