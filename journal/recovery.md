@@ -33,6 +33,9 @@ that I traced, etcd had been away since the copies were made, so no head had mov
 6 hours. `recover` now declares such slots a gap. It looks twice, 4 s apart, since a report on its way also looks lost. Two rules
 for probes' own gaps then hid the new one: 18 of 500 seeds still failed, then 22 of 600 with one rule mended, and none of 600 with both.
 
+A thousand fresh `disaster` seeds then left 8 clusters of four or five collectors waiting. Copies of different ages held a batch's parts
+for some shards and not for others, and `recover` took a slot that any disk had for held. It now looks at each shard by itself.
+
 ## Backup
 
 | Option | Against |

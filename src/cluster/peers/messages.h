@@ -135,14 +135,12 @@ struct Stock {
   std::optional<results::BlockHeader> tip;
   std::vector<results::BlockHeader> staged;
   std::vector<store::Hole> holes;
+  std::map<config::SiteId, RangeSet> needed;  ///< The slots that its seconds can still read.
 };
 
 /// For `recover`. It covers every shard, held or not.
 struct TakeStock {
-  struct Reply {
-    std::map<Shard, Stock> stocks;
-    RangeSet needed;  ///< The slots that its open seconds read.
-  };
+  using Reply = std::map<Shard, Stock>;
 };
 
 /// The news that precedes it holds the heads that the answer must reach.

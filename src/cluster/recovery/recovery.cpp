@@ -24,8 +24,7 @@ constexpr Nanos second_look_after = 4s;
 constexpr uint64_t heights_skipped_by_a_restore = uint64_t{1} << 27;
 
 /// The staged blocks are listed first, so that one which is committed meanwhile is not missed.
-std::map<Shard, Stock> stock_of(const store::Archive& archive) {
-  std::map<Shard, Stock> stocks;
+TakeStock::Reply with_archive(TakeStock::Reply stocks, const store::Archive& archive) {
   for (const Shard shard : archive.shards()) {
     Stock& stock = stocks[shard];
     stock.staged = archive.staged(shard);
@@ -70,13 +69,12 @@ Recovery::Recovery(const Parts& parts) : the_(parts), started_(parts.loop.steady
 }
 
 void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
-  RangeSet needed = work_out_needs(*the_.agreement.atlas(), the_.intake, the_.chains).any;
+  TakeStock::Reply stocks;
+  for (const auto& [lane, slots] : work_out_needs(*the_.agreement.atlas(), the_.intake, the_.chains).lanes) {
+    for (const config::SiteId site : {lane.low, lane.high}) stocks[store::shard_of(lane)].needed[site] |= slots;
+  }
   the_.loop.compute(
-      Pool::disk,
-      [this, needed = std::move(needed)] {
-        return TakeStock::Reply{stock_of(the_.archive), needed};
-      },
-      respond);
+      Pool::disk, [this, stocks = std::move(stocks)] { return with_archive(stocks, the_.archive); }, respond);
 }
 
 void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
@@ -144,9 +142,8 @@ void Recovery::write_heads(const AttemptPtr& attempt, std::span<const StagedBloc
 
 void Recovery::take_stock(const AttemptPtr& attempt) {
   attempt->records = the_.agreement.records();
-  const auto add = [attempt](TakeStock::Reply reply) {
-    attempt->needed |= reply.needed;
-    for (auto& [shard, stock] : reply.stocks) {
+  const auto add = [attempt](TakeStock::Reply stocks) {
+    for (auto& [shard, stock] : stocks) {
       if (shard < shard_count) attempt->stocks[shard].push_back(std::move(stock));
     }
   };
@@ -159,37 +156,67 @@ void Recovery::take_stock(const AttemptPtr& attempt) {
   });
 }
 
-std::map<config::ProbeId, Aftermath> Recovery::aftermath_by_probe() const {
-  const Slot now = slot_at(the_.peers.wall_now());
-  std::map<config::ProbeId, Aftermath> found;
-  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
-    const Roll::Heard* heard = the_.roll.heard(probe.id);
-    if (heard == nullptr) continue;
-    const RangeSet known = the_.intake.known_slots(probe.id);
-    const Slot owed_from = heard->status.oldest_unacknowledged.value_or(known.empty() ? now : known.hull().end);
-    const RangeSet missing = RangeSet({earliest_slot, owed_from}) - known;
-    auto& [lost, forgotten] = found[probe.id] = {missing, {}};
-    const Ledger::Page* page = the_.ledger.page(probe.id);
-    for (const auto& [incarnation, run] : page != nullptr ? page->runs : Runs()) {
+/// Copies of different ages may have a batch's parts for some shards and not for others.
+RangeSet Recovery::held_slots(config::ProbeId probe, Shard shard) const {
+  RangeSet slots;
+  const auto add = [&](const store::Inventory& inventory) {
+    for (const store::Holding& held : inventory.of(probe)) {
+      if (has(held.shards, shard)) slots |= held.slots;
+    }
+  };
+  add(the_.intake.inventory());
+  for (const Peer* peer : the_.peers.all()) add(peer->inventory);
+  return slots;
+}
+
+Aftermath Recovery::aftermath(config::ProbeId probe, Shard shard) const {
+  const RangeSet known = the_.intake.known_slots(probe);
+  const Slot reported_through = known.empty() ? slot_at(the_.peers.wall_now()) : known.hull().end;
+  const Slot owed_from = the_.roll.heard(probe)->status.oldest_unacknowledged.value_or(reported_through);
+  const RangeSet missing = RangeSet({earliest_slot, owed_from}) - held_slots(probe, shard);
+  Aftermath found{missing, {}};
+  if (const Ledger::Page* page = the_.ledger.page(probe)) {
+    for (const auto& [incarnation, run] : page->runs) {
       for (const auto& [reason, slots] : run.gaps) {
-        if (slots.contains(earliest_slot)) forgotten |= missing & *slots.begin();
-        lost -= slots;
+        if (slots.contains(earliest_slot)) found.forgotten_slots |= missing & *slots.begin();
+        found.lost_slots -= slots;
       }
     }
-    forgotten |= lost;
   }
+  found.forgotten_slots |= found.lost_slots;
   return found;
 }
 
-Aftermath Recovery::aftermath() const {
-  const auto by_probe = aftermath_by_probe();
-  if (by_probe.empty()) return {{}, SlotRange{earliest_slot, slot_at(the_.peers.wall_now())}};
-  Aftermath all;
-  for (const auto& [probe, one] : by_probe) {
-    all.lost_slots |= one.lost_slots;
-    all.forgotten_slots |= one.forgotten_slots;
+Aftermath Recovery::aftermath(Shard shard) const {
+  const Atlas& atlas = *the_.agreement.atlas();
+  std::set<config::SiteId> sites;
+  for (const auto& [lane, life] : atlas.lanes(shard)) sites.insert({lane.low, lane.high});
+  std::optional<Aftermath> all;
+  for (const config::Probe& probe : atlas.newest()->probes) {
+    if (!sites.contains(probe.site) || the_.roll.heard(probe.id) == nullptr) continue;
+    const Aftermath one = aftermath(probe.id, shard);
+    all = all ? Aftermath{all->lost_slots | one.lost_slots, all->forgotten_slots | one.forgotten_slots} : one;
   }
-  return all;
+  return all.value_or(Aftermath{{}, SlotRange{earliest_slot, slot_at(the_.peers.wall_now())}});
+}
+
+Recovery::Look Recovery::look_for_input(const Attempt& attempt) const {
+  Look look{the_.loop.steady_now()};
+  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
+    const Roll::Heard* heard = the_.roll.heard(probe.id);
+    if (heard == nullptr || look.at - heard->at >= status_lasts) continue;
+    for (Shard shard = 0; shard < shard_count; ++shard) {
+      RangeSet needed;
+      for (const Stock& stock : attempt.stocks[shard]) {
+        if (stock.needed.contains(probe.site)) needed |= stock.needed.at(probe.site);
+      }
+      const RangeSet lost = needed.empty() ? RangeSet() : aftermath(probe.id, shard).lost_slots;
+      if ((lost & needed).empty()) continue;
+      look.lost[probe.id] |= lost;
+      look.awaited |= lost & needed;
+    }
+  }
+  return look;
 }
 
 bool Recovery::awaits_probes() const {
@@ -205,11 +232,10 @@ ShardSet Recovery::searched() const {
 }
 
 void Recovery::write_off(const AttemptPtr& attempt) {
-  const Aftermath found = aftermath();
   std::vector<Bridge> bridges;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     auto bridge = plan_bridge(shard, attempt->records[shard].head, attempt->stocks[shard], has(searched(), shard),
-                              *the_.agreement.atlas(), found);
+                              *the_.agreement.atlas(), aftermath(shard));
     if (!bridge) return attempt->reply({Kind::refused, bridge.error().message});
     if (*bridge) bridges.push_back(std::move(**bridge));
   }
@@ -233,25 +259,19 @@ void Recovery::write_off(const AttemptPtr& attempt) {
 
 /// Where no block went with the input, its seconds were never final, and can turn so as unknown.
 void Recovery::give_up_input(const AttemptPtr& attempt) {
-  const Nanos now = the_.loop.steady_now();
-  std::map<config::ProbeId, RangeSet> lost;
-  for (auto& [probe, found] : aftermath_by_probe()) {
-    const bool is_awaited = !(found.lost_slots & attempt->needed).empty();
-    if (is_awaited && !attempt->objection && now - the_.roll.heard(probe)->at < status_lasts)
-      lost[probe] = std::move(found.lost_slots);
-  }
-  if (lost.empty()) {
+  const Look look = attempt->objection ? Look() : look_for_input(*attempt);
+  if (look.lost.empty()) {
     if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
     return attempt->reply({Kind::done, fmt::to_string(fmt::join(std::exchange(deeds_, {}), "\n"))});
   }
   // A report that is on its way also looks lost, but not for long.
-  if (!first_look_ || now - first_look_->at > 2 * second_look_after) first_look_ = {now, lost};
-  if (now - first_look_->at >= second_look_after) {
+  if (!first_look_ || look.at - first_look_->at > 2 * second_look_after) first_look_ = look;
+  if (look.at - first_look_->at >= second_look_after) {
     RangeSet seconds;
-    for (const auto& [probe, slots] : lost) {
+    for (const auto& [probe, slots] : look.lost) {
       for (const SlotRange range : slots & first_look_->lost[probe]) {
         the_.ledger.add({probe, range, earlier_runs, Reason::never_reported});
-        seconds |= seconds_of(attempt->needed & range);
+        seconds |= seconds_of(look.awaited & range);
       }
     }
     first_look_.reset();

@@ -36,11 +36,11 @@ class Recovery {
     std::optional<Outcome> objection;  ///< To any change, while a collector that may know more is out of reach.
     ShardRecords records;
     std::array<std::vector<Stock>, shard_count> stocks;
-    RangeSet needed;  ///< The slots that open seconds read.
   };
   struct Look {
     Nanos at{};
     std::map<config::ProbeId, RangeSet> lost;
+    RangeSet awaited;  ///< Those of them that some second reads.
   };
   using AttemptPtr = std::shared_ptr<Attempt>;
 
@@ -56,9 +56,12 @@ class Recovery {
   template <typename Request>
   void ask_all(const AttemptPtr& attempt, const Request& request, std::vector<typename Request::Reply> replies,
                std::function<void(std::vector<typename Request::Reply>)> done);
-  /// Of the probes that have been heard.
-  [[nodiscard]] std::map<config::ProbeId, Aftermath> aftermath_by_probe() const;
-  [[nodiscard]] Aftermath aftermath() const;
+  [[nodiscard]] RangeSet held_slots(config::ProbeId probe, Shard shard) const;
+  /// The probe has been heard.
+  [[nodiscard]] Aftermath aftermath(config::ProbeId probe, Shard shard) const;
+  /// Of all those of the shard's probes.
+  [[nodiscard]] Aftermath aftermath(Shard shard) const;
+  [[nodiscard]] Look look_for_input(const Attempt& attempt) const;
   [[nodiscard]] bool awaits_probes() const;
   /// The shards whose replicas have all looked everywhere for what they lack.
   [[nodiscard]] ShardSet searched() const;
