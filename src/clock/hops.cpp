@@ -71,14 +71,16 @@ bool is_edge(const Timeline* timeline) { return timeline->probe().position == co
 bool may_have_passed(const Timeline& handoff, uint64_t digest, Slot around) {
   for (Slot slot = around - 1; slot <= around + 1; ++slot) {
     const batch::Header* header = handoff.header(slot);
-    size_t smaller = 0;
-    for (size_t index = 0; header != nullptr && index < header->hop_samples.size(); ++index) {
-      const batch::HopSample& sample = header->hop_samples[index];
+    if (header == nullptr) continue;
+    bool is_covered = header->records <= header->hop_samples.size();
+    for (const batch::HopSample& sample : header->hop_samples) {
       if (sample.direction == batch::Direction::outbound) continue;
       if (sample.digest == digest) return true;
-      smaller += sample.digest < digest ? 1 : 0;
+      is_covered |= sample.digest > digest;
     }
-    if (slot == around && smaller >= batch::most_hop_samples / 2) return true;
+    const bool has_inbound =
+        std::ranges::count(header->hop_samples, batch::Direction::inbound, &batch::HopSample::direction) > 0;
+    if (slot == around && has_inbound && !is_covered) return true;
   }
   return false;
 }

@@ -2,13 +2,12 @@
 
 #include "match/fate/fragments.h"
 #include "match/fate/lone.h"
+#include "match/fate/loss/caught.h"
+#include "match/fate/loss/loss.h"
 #include "match/fate/twins/twins.h"
 
 namespace sojourn::match {
 namespace {
-
-/// Twins are rarer than one packet in so many.
-constexpr size_t common_share = 24;
 
 class Follower {
  public:
@@ -23,10 +22,11 @@ class Follower {
     const bool none_plain = blind || fragments.may_be_torn();
     const DelayRange timely{-window_.slack - 1, none_plain ? INT64_MIN : patience_.longest_timely_delay()};
     pick_out_plain_packets(blocks, timely);
-    if (gets_trailing_copies(records_in(blocks))) {
+    if (may_get_overdue_copies(records_in(blocks))) {
       alone_in_ = window_.deep_slots();
       pick_out_plain_packets(blocks, timely);
     }
+    if (!blind && hides_twins_unawares()) pick_out_plain_packets(blocks, {0, INT64_MIN});
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy();
@@ -43,19 +43,37 @@ class Follower {
     if (!follow_lone(group)) twins_.follow(group);
   }
 
-  /// Where the WAN copies many packets, as two carriers do, one whose copy is held up would be counted again.
-  bool gets_trailing_copies(size_t records) {
+  /// Where the WAN copies packets, as two carriers do, one whose copy is held up would be counted again.
+  bool may_get_overdue_copies(size_t records) {
     const Stage first = std::countr_zero(track_.stages());
-    if (window_.from != stage_count / 2 || first == window_.from || others_.size() * common_share < records)
-      return false;
-    const auto is_copied = [&](const Group* group) {
-      const auto near = group->within(window_.from, window_.slots);
-      return near.size() > 1 && std::abs(near[1].at() - near[0].at()) > in_micros(batch::fold_window) &&
-             window_.require(first) &&
-             lone_sighting(group->within(first, window_.slots), window_.slack + copy_spacing) != nullptr;
+    if (window_.from != stage_count / 2 || first == window_.from) return false;
+    const auto blocks = track_.blocks(window_.from, window_.slots);
+    // Too few to show it.
+    bool found = records < Spread::fewest && std::popcount(window_.route.stages[window_.from]) > 1;
+    const auto look = [&](const Group& group, const auto&...) {
+      const auto near = group.within(window_.from, window_.slots);
+      found = found || (near.size() > 1 && std::abs(near[1].at() - near[0].at()) > in_micros(batch::fold_window) &&
+                        window_.require(first) &&
+                        lone_sighting(group.within(first, window_.slots), window_.slack + copy_spacing) != nullptr);
     };
-    return std::ranges::any_of(others_, is_copied) && window_.require_deep(track_, first) &&
-           window_.require_deep(track_, window_.from);
+    for (const Group* group : others_) look(*group);
+    if (records < 4 * Spread::ample) for_each_sample(blocks, 4 * Spread::ample, look);
+    return found && window_.require_deep(track_, window_.from);
+  }
+
+  /// A tap that is caught missing packets hides twins like one that says so. That matters only if there are some.
+  bool hides_twins_unawares() {
+    const auto has_twins = [&](const Group* group) {
+      return group->within(window_.from, window_.slots).size() > 1 ||
+             group->within(window_.to, window_.slots).size() > 1;
+    };
+    if (window_.lacking() != 0 || std::ranges::none_of(others_, has_twins)) return false;
+    std::vector<Blindness> misses = misses_at_entry(window_);
+    const bool caught = !misses.empty();
+    if (caught)
+      survey_.distrust({misses.front().begin - distrust, misses.back().end + distrust, Reason::tap_missed_packets,
+                        window_.route.stages[window_.from]});
+    return caught;
   }
 
   void follow_each_carriers_copy() {

@@ -85,6 +85,8 @@ void for_each_lone_group(const Stretch& stretch, SlotRange sent_in, size_t most,
       if (arrival->at() < sent->at() - stretch.slack) return;
     }
     if (arrival == nullptr || !same_bytes(*sent, *arrival)) return;
+    // Of two copies that pass two probes, the axis may put the second first.
+    if (near.size() > 1 && arrival->copies > sent->copies && stretch.slack > in_micros(batch::fold_window)) return;
     if (near.size() + far.size() > 2) return static_cast<void>(mirrored.emplace_back(&group, sent, arrival));
     ++single;
     visit(group, *sent, *arrival);

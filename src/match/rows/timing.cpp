@@ -70,7 +70,12 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(
   if (followed.plain.size() == 0 && std::ranges::none_of(followed.packets, has_arrival)) return;
   include(window.from);
   include(window.to);
-  if (std::ranges::all_of(timelines_, &clock::Timeline::stands_alone)) {
+  is_anchored_ = std::ranges::all_of(timelines_, &clock::Timeline::stands_alone);
+  for (Packet& packet : followed.packets) {
+    if (!is_anchored_ && packet.fate == Fate::delivered && packet.arrival != nullptr && has_no_first_departure(packet))
+      packet.arrival = nullptr;
+  }
+  if (is_anchored_) {
     add_witnesses(window.to, window.from, most_checks);
     for (const PlainPacket& packet : followed.plain.extremes()) add_crossing(packet.sent, packet.arrival);
     solve(followed.packets);
@@ -88,18 +93,41 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(
   if (!solution_->anchors_sufficed()) align_unbounded_delays(followed);
   for (Packet& packet : followed.packets) {
     if (packet.arrival == nullptr) continue;
-    if (!solution_->anchors_sufficed()) packet.arrival = first_arrival(packet);
+    if (!is_anchored_) packet.arrival = first_arrival(packet);
     packet.delay_us =
         stopwatch(packet.sent->node, packet.arrival->node).delay_us(stamp_of(*packet.sent), stamp_of(*packet.arrival));
   }
   decide_borderline(followed);
 }
 
-/// Its sightings at the far stage, if several probes there saw it, and no twin.
-std::span<const Sighting> Timing::copies_of(const Packet& packet) const {
-  if (std::has_single_bit(packet.to) || packet.group->within(window_.from, window_.slots).size() > 1) return {};
-  const auto far = packet.group->within(window_.to, window_.slots);
-  return lone_sighting(far, copy_spacing + window_.slack) == packet.arrival ? far : std::span<const Sighting>();
+/// Its sighting at each far probe, if several saw it.
+boost::container::small_vector<const Sighting*, 2> Timing::copies_of(const Packet& packet) const {
+  boost::container::small_vector<const Sighting*, 2> copies;
+  if (std::has_single_bit(packet.to) || packet.arrival == nullptr) return copies;
+  const auto far = packet.group->within(
+      window_.to, {packet.arrival->slot, std::min<Slot>(packet.arrival->slot + 2, window_.slots.end)});
+  const auto after = [&](const Sighting& seen) { return seen.at() - packet.arrival->at(); };
+  for_each_node(packet.to, [&](Node node) {
+    const auto copy =
+        std::ranges::find_if(far, [&](const Sighting& seen) { return seen.node == node && after(seen) >= 0; });
+    if (copy != far.end()) copies.push_back(&*copy);
+  });
+  return copies;
+}
+
+/// Whether copies of it entered at several probes, so close together on a loose axis that the first may be any of them.
+bool Timing::has_no_first_departure(const Packet& packet) const {
+  const Time doubt = 2 * window_.axis_error(window_.from).largest;
+  if (packet.duplicates < 2 || doubt <= in_micros(clock::degraded_above)) return false;
+  const SlotRange around{packet.sent->slot,
+                         std::min<Slot>(slot_holding(packet.sent->at() + doubt) + 1, window_.slots.end)};
+  const auto frames = [&](Stage stage, SlotRange slots) { return packet.group->within(stage, slots); };
+  const auto is_beside_it = [&](const Sighting& seen) {
+    return seen.node != packet.sent->node && std::abs(seen.at() - packet.sent->at()) <= doubt;
+  };
+  // Taps that see each other's frames add no frame at the far stage.
+  return std::ranges::any_of(frames(window_.from, around), is_beside_it) &&
+         (frames(window_.to, window_.slots).size() > 1 || packet.arrival->copies > packet.sent->copies);
 }
 
 /// The axis cannot tell which of two copies came first. The one that can have been fastest has a bound that holds for
@@ -107,7 +135,8 @@ std::span<const Sighting> Timing::copies_of(const Packet& packet) const {
 const Sighting* Timing::first_arrival(const Packet& packet) const {
   const Sighting* first = packet.arrival;
   Time least = INT64_MAX;
-  for (const Sighting& copy : copies_of(packet)) {
+  for (const Sighting* const seen : copies_of(packet)) {
+    const Sighting& copy = *seen;
     const auto delay = stopwatch(packet.sent->node, copy.node).delay_us(stamp_of(*packet.sent), stamp_of(copy));
     const auto error = bound(packet.sent->node, copy.node).delay_error;
     if (!delay || !error) return packet.arrival;
@@ -246,7 +275,9 @@ void Timing::solve(std::span<const Packet> packets) {
   for (const Packet& packet : packets) {
     if (packet.arrival == nullptr) continue;
     add_crossing(*packet.sent, *packet.arrival);
-    for (const Sighting& copy : copies_of(packet)) add_crossing(*packet.sent, copy);
+    if (!is_anchored_) {
+      for (const Sighting* copy : copies_of(packet)) add_crossing(*packet.sent, *copy);
+    }
   }
   solution_.emplace(*window_.route.network, window_.second, std::span(timelines_.data(), timelines_.size()),
                     crossings_);

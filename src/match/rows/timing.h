@@ -45,7 +45,8 @@ class Timing {
   };
   using Fastest = boost::container::flat_map<std::pair<Node, Node>, int32_t>;
 
-  [[nodiscard]] std::span<const Sighting> copies_of(const Packet& packet) const;
+  [[nodiscard]] boost::container::small_vector<const Sighting*, 2> copies_of(const Packet& packet) const;
+  [[nodiscard]] bool has_no_first_departure(const Packet& packet) const;
   [[nodiscard]] const Sighting* first_arrival(const Packet& packet) const;
   void align_unbounded_delays(const Followed& followed);
   [[nodiscard]] std::optional<Shift> shift_between(Node from, Node first, Node to) const;
@@ -60,6 +61,7 @@ class Timing {
 
   Window& window_;
   WitnessMemo& memo_;
+  bool is_anchored_ = false;
   NodeSet included_ = 0;
   std::array<clock::Node, node_count> places_{};
   boost::container::small_vector<clock::Timeline, 8> timelines_;

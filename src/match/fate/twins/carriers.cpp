@@ -115,8 +115,8 @@ Carriers::Taps Carriers::survey() {
   if (votes.astray > votes.apart) return Taps::overlapping;
   if (votes.apart > 0) return Taps::separate;
   if (votes.halved < convincing_votes || (votes.halved_by & ~exclusive_[0]) == 0) return Taps::unclear;
-  // A carrier that delivers nothing is down, if the file is right. One that works would have delivered some copies.
-  return std::has_single_bit(votes.working) ? Taps::separate : Taps::overlapping;
+  // A carrier that works would have delivered some copies. One that delivers nothing may be down, or idle.
+  return std::has_single_bit(votes.working) ? Taps::unclear : Taps::overlapping;
 }
 
 bool Carriers::split(const Group& group, std::list<Share>& shares) {
@@ -135,8 +135,8 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
     return carrier_of_[a.node] != carrier_of_[b.node] && a.slot == b.slot &&
            std::abs(a.at() - b.at()) <= in_micros(batch::fold_window) + window_.slack;
   };
-  const bool left_together = is_one_packet || (near.size() <= node_count &&
-                                               std::ranges::find_first_of(near, near, side_by_side) != near.end());
+  const auto few = near.last(std::min(near.size(), most_votes));
+  const bool left_together = is_one_packet || std::ranges::find_first_of(few, few, side_by_side) != few.end();
   if (taps_ == Taps::overlapping || (!separate && !left_together)) return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;

@@ -68,11 +68,18 @@ TEST(Carriers, EndToEndCountsThePacketOnceThoughItHasTheSameStages) {
   EXPECT_EQ(lab.sum(Segment::end_to_end).counts, (Counts{.delivered = 792, .lost = 8, .duplicates = 800 + 640}));
 }
 
-TEST(Carriers, OneThatIsDownLosesEveryCopy) {
-  Lab lab = with_carriers();
-  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, {}, 10ms);
-  EXPECT_EQ(wan_from(lab, "ahR").counts, (Counts{.lost = 800}));
-  EXPECT_EQ(wan_from(lab, "ahB").counts, Counts{800});
+TEST(Carriers, OneThatIsDownLosesEveryCopyIfAnswersShowThatItsTapIsSeparate) {
+  for (const bool has_answers : {true, false}) {
+    Lab lab = with_carriers();
+    for (uint64_t n = 0; n < 800; ++n) {
+      replicate(lab, n * 10ms + 1ms, {n}, {}, 10ms);
+      if (!has_answers) continue;
+      lab.see("bhB", n * 10ms - 500ms, {.id = 1000 + n, .backwards = true});
+      lab.see("ahB", n * 10ms - 490ms, {.id = 1000 + n, .backwards = true});
+    }
+    EXPECT_EQ(wan_from(lab, "ahR").counts, has_answers ? Counts{.lost = 800} : Counts{.unknown = 800});
+    EXPECT_EQ(wan_from(lab, "ahB").counts, Counts{800});
+  }
 }
 
 TEST(Carriers, TwinsAreToldApartOnEach) {

@@ -149,6 +149,22 @@ TEST(Copies, OneThatTrailsBySecondsIsNotDeliveredInTheNextSegment) {
   EXPECT_EQ(lab.sum(Segment::ingress).counts.delivered, 1);
 }
 
+TEST(Copies, ATwinThatALooseAxisHasLeaveAfterTheWindowIsNoCopy) {
+  Lab lab({"ah", "bh", "be"});
+  lab.tamper("ah", [](batch::Batch& batch) { batch.header.clock.axis_error = 150ms; });
+  const auto send = [&](Nanos arrived, const Bytes& bytes, bool reaches_the_edge) {
+    lab.see("ah", arrived + 100ms, bytes);
+    lab.see("bh", arrived, bytes);
+    if (reaches_the_edge) lab.see("be", arrived + 50us, bytes);
+  };
+  for (uint64_t n = 0; n < 800; ++n) send(n * 10ms + 3ms, {10 + n, 9}, true);
+  send(3980ms, {1}, false);
+  send(4200ms, {1}, true);
+  const Sum sum = lab.sum(Segment::ingress, 1000, 3, 4);
+  EXPECT_EQ(sum.counts.delivered, 0);
+  EXPECT_EQ(sum.counts.duplicates, 0);
+}
+
 TEST(Copies, ACloseTwinOnAFasterCarrierIsNoCopy) {
   Lab lab;
   lab.add_background();

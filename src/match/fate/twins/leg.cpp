@@ -35,11 +35,11 @@ PairingRules widest_rules(const Window& window, Stage from, Stage to) {
 
 }  // namespace
 
-Leg::Leg(Window& window, Stage from, Stage to)
+Leg::Leg(Window& window, Stage from, Stage to, std::optional<Blindness> caught)
     : window_(window),
       from_(from),
       to_(to),
-      wildcards_(window, from, to),
+      wildcards_(window, from, to, caught),
       rules_(widest_rules(window, from, to)),
       neighbours_(window, forward_stretch(window, from, to), rules_.possible.most, wildcards_.blind()) {}
 
@@ -189,7 +189,7 @@ void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage
     return;
   for (size_t index = 1; index < arrivals.size(); ++index) {
     const bool follows = arrivals[index].doubtful || arrivals[index].at - arrivals[index - 1].at <= usual_longest_echo;
-    if (follows && pairing.arrivals[index] != Pairing::Arrival::packet) return;
+    if ((follows || !arrivals[index - 1].odd) && pairing.arrivals[index] != Pairing::Arrival::packet) return;
   }
   pair_up(senders, arrivals, rules, alternative_);
   if (count_of(Fate::delivered, alternative_) > count_of(Fate::delivered, pairing)) std::swap(pairing, alternative_);

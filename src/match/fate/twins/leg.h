@@ -9,7 +9,8 @@ namespace sojourn::match {
 /// Both stages' blocks in the window must have been joined.
 class Leg {
  public:
-  Leg(Window& window, Stage from, Stage to);
+  /// `caught` is when the first stage missed packets unawares.
+  Leg(Window& window, Stage from, Stage to, std::optional<Blindness> caught);
 
   [[nodiscard]] Neighbours& neighbours() { return neighbours_; }
 

@@ -7,7 +7,7 @@ namespace sojourn::match {
 namespace {
 
 /// Echoes are listened for among about this many packets or more.
-constexpr size_t enough_for_echoes = 192;
+constexpr size_t enough_for_echoes = 1024;
 /// A group with more is not sorted for them.
 constexpr size_t most_records = 1024;
 
@@ -41,7 +41,10 @@ size_t packets_among(const Window& window, std::span<const Sighting> sent) {
 }  // namespace
 
 Time longest_echo(const Window& window, Stage from, Stage to, DelayRange possible, bool blind) {
-  const SlotRange sent_in = slots_to_sample(window, *window.route.track, from, enough_for_echoes);
+  // The second's own packets may be too few, or may all have been lost.
+  const SlotRange sent_in = records_in(window.route.track->blocks(to, window.own_slots)) >= enough_for_echoes
+                                ? SlotRange{window.own_slots.begin - 2, window.slots.end}
+                                : window.witness_slots();
   // In `wan` each carrier's copy is a packet of its own.
   const Time at_once = window.segment == Segment::wan && from == window.from
                            ? INT64_MAX

@@ -209,6 +209,7 @@ class Pairer {
         credit(facts.owner, index, senders_.first(facts.end_sender).subspan(strays_.empty() ? facts.first_sender : 0),
                arrival.copies);
       } else if (left > 0 && accounted == left && !arrival.shaded &&
+                 arrival.at - rules_.possible.least < rules_.senders_known_until &&
                  arrival.at - senders_[left - 1].at <= rules_.possible.most &&
                  (facts_[index - 1].owner != none || pairing_.arrivals[index - 1] == Pairing::Arrival::copy)) {
         kind = Pairing::Arrival::copy;

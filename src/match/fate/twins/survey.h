@@ -21,8 +21,12 @@ class Survey {
     return *copying_;
   }
 
+  /// The near stage was caught missing packets. This must come before any leg is asked for.
+  void distrust(const Blindness& span) { caught_ = span; }
+
   Leg& leg(Stage from, Stage to) {
-    const auto [known, is_new] = legs_.try_emplace({from, to}, window_, from, to);
+    const auto [known, is_new] =
+        legs_.try_emplace({from, to}, window_, from, to, from == window_.from ? caught_ : std::nullopt);
     if (is_new && from == window_.from && to == window_.to) {
       for (const PlainPacket& packet : extremes_) known->second.neighbours().stretch_to(packet);
     }
@@ -38,6 +42,7 @@ class Survey {
   const std::vector<PlainPacket>& extremes_;
   std::array<std::optional<Habits>, stage_count> habits_;
   std::optional<NodeSet> copying_;
+  std::optional<Blindness> caught_;
   std::map<std::pair<Stage, Stage>, Leg> legs_;
 };
 

@@ -19,10 +19,13 @@ void reconsider(Packet& packet, const Pairing::Sender& later, bool in_time) {
 }  // namespace
 
 void TwinFollower::prepare(std::span<const Group* const> groups) {
+  const Stage first = std::countr_zero(window_.route.track->stages());
   const auto has_a_copy = [&](const Group* group) {
+    const auto near = group->within(window_.from, window_.slots);
     const auto far = group->within(window_.to, window_.slots);
-    return far.size() > 1 && far.size() > group->within(window_.from, window_.slots).size() &&
-           std::abs(far[1].at() - far[0].at()) > side_by_side;
+    if (far.size() < 2 || std::abs(far[1].at() - far[0].at()) <= side_by_side) return false;
+    return far.size() > near.size() || (first != window_.from && near.size() > 1 && window_.require(first) &&
+                                        near.size() > group->within(first, window_.slots).size());
   };
   if (std::ranges::any_of(groups, has_a_copy)) shortcuts_.expect_copies();
 }
@@ -49,9 +52,10 @@ bool TwinFollower::follow_overdue_copy(const Group& group) {
   const SlotRange deep = window_.deep_slots();
   const auto earlier = group.within(window_.from, {deep.begin, window_.own_slots.begin});
   const Stage first = std::countr_zero(window_.route.track->stages());
+  if (earlier.empty() || !window_.require_deep(*window_.route.track, first)) return false;
   const auto sent = group.within(first, deep);
   // The usual rules see to what left in the window, or after the earlier sighting.
-  if (earlier.empty() || sent.empty() || sent.back().slot >= window_.witness_slots().begin ||
+  if (sent.empty() || sent.back().slot >= window_.witness_slots().begin ||
       sent.back().at() > earlier.back().at() + window_.slack)
     return false;
   const Sighting* only_one = lone_sighting(sent, copy_spacing + window_.slack);
@@ -133,7 +137,9 @@ void TwinFollower::doubt_copies_in_a_torn_run(const Group& group, size_t first) 
   for (const Passage& sender : senders_) {
     if (!window_.own_slots.contains(sender.sighting->slot)) continue;
     Packet& packet = packets_[first++];
-    if (sender.copies == 0 || !survey_.segment().was_blind_to(*sender.sighting)) continue;
+    if (sender.copies == 0 || survey_.habits(window_.from).copies[sender.sighting->node] == 0 ||
+        !survey_.segment().was_blind_to(*sender.sighting))
+      continue;
     packet.duplicates = 0;
     packets_.push_back({.sent = sender.sighting, .group = &group, .count = sender.copies});
     packets_.back().give_up(Reason::identical_packets, only(sender.sighting->node));

@@ -22,8 +22,8 @@ class TwinFollower {
   void prepare(std::span<const Group* const> groups);
   /// For a group that the near stage saw in the second. Earlier and later stages are required where they can help.
   void follow(const Group& group);
-  /// For a group that the near stage saw before the second too, and the first stage only long before that. The deep
-  /// slots of both must be joined. False if it is anything else.
+  /// For a group that the near stage saw before the second too, and the first stage only long before that. Its deep
+  /// slots must be held. False if it is anything else.
   bool follow_overdue_copy(const Group& group);
   /// Makes a packet that seems to be alone unknown, if its arrival may be that of a twin which the window does not
   /// show.

@@ -79,8 +79,12 @@ bool back_off(std::span<const Passage> senders) {
 
 }  // namespace
 
-Wildcards::Wildcards(Window& window, Stage from, Stage to)
-    : window_(window), from_(from), to_(to), blind_(window.blindness_to_twins(from)) {}
+Wildcards::Wildcards(Window& window, Stage from, Stage to, std::optional<Blindness> caught)
+    : window_(window), from_(from), to_(to) {
+  std::vector<Blindness> spans = window.blindness_to_twins(from);
+  if (caught) spans.push_back(*caught);
+  blind_ = Spells(std::move(spans));
+}
 
 std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage> senders, std::span<Passage> arrivals,
                                      const PairingRules& rules, const Customs& customs) {
@@ -98,8 +102,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     doubt = out_of_sight(
         group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
     // A tap that is seen to miss packets without saying so may have missed a twin.
-    if (!doubt && (has_spare || closest_twins() != INT64_MAX) && has_strangers())
-      doubt = Doubt{Reason::identical_packets, nodes_of(senders)};
+    if (!doubt && has_spare && has_strangers()) doubt = Doubt{Reason::identical_packets, nodes_of(senders)};
   }
   const bool unseen = is_endless || doubt;
   // A long stream that is odd throughout has taken another carrier.

@@ -26,9 +26,9 @@ struct Customs {
 
 class Wildcards {
  public:
-  Wildcards(Window& window, Stage from, Stage to);
+  Wildcards(Window& window, Stage from, Stage to, std::optional<Blindness> caught);
 
-  /// When the first stage may have let a twin pass, by its own word.
+  /// When the first stage may have let a twin pass, by its own word or as it was `caught`.
   [[nodiscard]] const Spells& blind() const { return blind_; }
 
   /// Sets each arrival's `odd`, `shaded` and `contested`. Both lists are in order of time, and there is a sender.
