@@ -8,6 +8,9 @@ namespace sojourn::store {
 namespace {
 
 constexpr Format label_format{"a saved batch", 1};
+constexpr Format footer_format{"a segment's footer", 1};
+/// A footer starts with this, where a label has its version.
+constexpr uint8_t footer_mark = 255;
 /// A slow disk makes large groups. A fresh buffer for the whole of each would make it slower still.
 constexpr size_t piece_bytes = 512 << 10;
 constexpr size_t largest_idle_buffer_bytes = 8 << 20;
@@ -55,7 +58,7 @@ Result<SegmentIndex> SegmentIndex::read(const File& file) {
   const Salvaged salvaged(file);
   const auto scan = scan_records(salvaged, [&](Extent extent, ByteView payload) {
     if (std::exchange(intact_to, extent.offset + extent.size) != extent.offset) intact_from = extent.offset;
-    if (!payload.empty() && payload.front() == slices_mark) return;
+    if (!payload.empty() && (payload.front() == slices_mark || payload.front() == footer_mark)) return;
     const auto label = unpack<SavedLabel>(label_format, payload);
     if (!label) {
       known_version = fail(label.error());
@@ -68,6 +71,31 @@ Result<SegmentIndex> SegmentIndex::read(const File& file) {
   index.damaged_ = !scan || scan->damaged_bytes > 0 || scan->intact_end < file.size();
   index.partly_unread_ = salvaged.has_holes();
   return index;
+}
+
+std::optional<SegmentIndex> SegmentIndex::read_footer(const File& file) {
+  const auto tail = file.read(file.size() - sizeof(uint32_t), sizeof(uint32_t));
+  const uint32_t size = tail ? ByteReader(*tail).fixed<uint32_t>() : 0;
+  if (size < record_header_bytes + sizeof footer_mark + sizeof size || size > file.size()) return std::nullopt;
+  const auto payload = read_record(file, {file.size() - size, size});
+  if (!payload || payload->view().front() != footer_mark) return std::nullopt;
+  const ByteView packed =
+      payload->view().subspan(sizeof footer_mark, payload->size() - sizeof footer_mark - sizeof size);
+  auto entries = unpack<std::vector<SegmentEntry>>(footer_format, packed);
+  if (!entries) return std::nullopt;
+  SegmentIndex index;
+  index.add(*entries);
+  return index;
+}
+
+Bytes SegmentIndex::footer() const {
+  ByteWriter out;
+  frame_record(out, [&] {
+    out.fixed(footer_mark);
+    out.raw(pack(footer_format, entries_));
+    out.fixed(static_cast<uint32_t>(out.view().size() + sizeof(uint32_t)));
+  });
+  return out.take();
 }
 
 void SegmentIndex::add(std::span<const SegmentEntry> entries) {

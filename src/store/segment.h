@@ -27,6 +27,10 @@ class SegmentIndex {
  public:
   /// Reads the whole file. Fails only on a format that this release does not know.
   [[nodiscard]] static Result<SegmentIndex> read(const File& file);
+  /// Reads only the footer, if the file ends in one that is intact. Damage elsewhere then shows when a part is read.
+  [[nodiscard]] static std::optional<SegmentIndex> read_footer(const File& file);
+  /// The record that ends a segment to which nothing more will be added.
+  [[nodiscard]] Bytes footer() const;
 
   void add(std::span<const SegmentEntry> entries);
   [[nodiscard]] std::span<const SegmentEntry> find(const BatchId& id) const;

@@ -17,6 +17,9 @@ namespace {
 
 constexpr uint64_t largest_segment_bytes = 128 << 20;
 constexpr uint64_t largest_reserve_bytes = uint64_t{4} << 30;
+/// A start checks this much of the newest input, and takes the footers' word for the rest. Reading all of it took 3 s
+/// at the reference load, and minutes after a long outage.
+constexpr uint64_t most_bytes_checked_at_start = 64 << 20;
 constexpr Slot late_after_slots = 5 * slots_per_second;
 // Beyond these the segments used longest ago are closed, so a long outage takes neither descriptors nor memory.
 constexpr size_t most_open_files = 128;
@@ -41,6 +44,8 @@ struct Segment {
   std::optional<size_t> lanes_kept;  ///< How many lanes needed it when it was last weighed.
   bool in_doubt = false;             ///< A sync of it has failed.
   bool partly_unread = false;        ///< At the start, so `slots` may not be all that it holds.
+  bool owes_footer = false;
+  bool is_checked_when_opened = true;
   std::shared_ptr<File> file;
   std::shared_ptr<SegmentIndex> index;
 
@@ -59,12 +64,16 @@ class SegmentStore final : public InputStore {
   Result<> recover(Opened& opened) {
     const auto files = disk_.list("input/");
     SOJOURN_TRY(files);
+    uint64_t later_bytes = 0;
+    for (const FileInfo& file : *files) later_bytes += file.size;
     for (const FileInfo& file : *files) {
       uint64_t number = 0;
       std::from_chars(file.name.data() + file.name.find('/') + 1, file.name.data() + file.name.size(), number);
       next_number_ = std::max(next_number_, number + 1);
       Segment& segment =
           *segments_.emplace_back(std::make_shared<Segment>(Segment{.name = file.name, .bytes = file.size}));
+      later_bytes -= file.size;
+      segment.is_checked_when_opened = later_bytes < most_bytes_checked_at_start;
       std::unique_lock lock(mutex_);
       SOJOURN_TRY(open(segment, lock));
       // What a killed process wrote may be only in the kernel's cache.
@@ -132,9 +141,10 @@ class SegmentStore final : public InputStore {
     for (const SegmentPtr& segment : sealed) {
       if ((segment->slots & needs.any).empty()) {
         SOJOURN_TRY(retire(segment));
-      } else if (sweeps_ - segment->born >= thinned_at_age || segment->lanes_kept || segment->in_doubt) {
-        old.push_back(segment);
+        continue;
       }
+      add_footer(*segment);
+      if (sweeps_ - segment->born >= thinned_at_age || segment->lanes_kept || segment->in_doubt) old.push_back(segment);
     }
     Result<> thinned = thin_some(std::move(old), needs);
     measure_room();
@@ -166,8 +176,22 @@ class SegmentStore final : public InputStore {
     stored_bytes_ += active->file->size() - active->bytes;
     active->note(std::span(*entries).first(synced ? entries->size() : 0));
     active->last_append = appends_;
+    active->owes_footer = synced.has_value();
     if (!synced) active = nullptr;
     return synced;
+  }
+
+  /// A segment that goes without is merely read whole at a start.
+  void add_footer(Segment& segment) {
+    std::unique_lock lock(mutex_);
+    if (!std::exchange(segment.owes_footer, false) || !segment.file || !segment.index) return;
+    const std::shared_ptr<File> file = segment.file;
+    const std::shared_ptr<const SegmentIndex> index = segment.index;
+    const uint64_t end = segment.bytes;
+    lock.unlock();
+    if (!file->append(index->footer()).and_then([&] { return file->sync(); })) std::ignore = file->truncate(end);
+    lock.lock();
+    stored_bytes_ += file->size() - std::exchange(segment.bytes, file->size());
   }
 
   [[nodiscard]] bool is_active(const SegmentPtr& segment) const { return segment == live_ || segment == late_; }
@@ -198,6 +222,9 @@ class SegmentStore final : public InputStore {
     std::shared_ptr<SegmentIndex> index = segment.index;
     lock.unlock();
     auto file = disk_.open(segment.name);
+    if (file && !index && !segment.is_checked_when_opened) {
+      if (auto listed = SegmentIndex::read_footer(**file)) index = std::make_shared<SegmentIndex>(std::move(*listed));
+    }
     auto read = !file || index ? Result<SegmentIndex>() : SegmentIndex::read(**file);
     lock.lock();
     SOJOURN_TRY(file);
@@ -305,6 +332,7 @@ class SegmentStore final : public InputStore {
     }
     (*fresh)->note(*copied);
     (*fresh)->lanes_kept = lanes;
+    (*fresh)->owes_footer = true;
     std::unique_lock lock(mutex_);
     segments_.push_back(*fresh);
     stored_bytes_ += (*fresh)->bytes;
