@@ -8,6 +8,8 @@ namespace {
 constexpr Nanos stage_limit = 5s;
 /// A large block takes long to build, and must not hold up the rest of its round.
 constexpr Nanos longest_wait_for_company = 10ms;
+/// Between data centres a swap takes two round trips, and other shards' rounds need not wait for it.
+constexpr size_t most_swaps_in_flight = 6;
 
 VerdictPtr without_final(const VerdictPtr& verdict, int direction, match::SegmentSet newly_final) {
   const auto is_final_already = [&](const match::SegmentVerdict& segment) {
@@ -105,7 +107,7 @@ void Proposer::note_copy(const AttemptPtr& attempt, bool here, bool staged) {
 }
 
 void Proposer::swap() {
-  if (swapping_) return;
+  if (swaps_in_flight_ >= most_swaps_in_flight) return;
   const uint64_t version = agreement_.charter().version;
   std::vector<AttemptPtr> attempts;
   std::vector<Agreement::Change> changes;
@@ -118,9 +120,9 @@ void Proposer::swap() {
     }
   }
   if (attempts.empty()) return;
-  swapping_ = true;
+  ++swaps_in_flight_;
   agreement_.swap(std::move(changes), version, [this, attempts](const Result<ShardSet>& won) {
-    swapping_ = false;
+    --swaps_in_flight_;
     for (const AttemptPtr& attempt : attempts) {
       const bool committed = won && has(*won, attempt->change.shard);
       // A slow peer's reply may keep the attempt alive, but must not keep its verdicts.

@@ -59,7 +59,7 @@ class Proposer {
   std::vector<AttemptPtr> staged_;
   std::map<Shard, Proposal> uncertain_;  // Their swaps timed out.
   size_t expected_ = 0;
-  bool swapping_ = false;
+  size_t swaps_in_flight_ = 0;
   uint64_t blocks_committed_ = 0;
   uint64_t swaps_lost_ = 0;
   Timer stage_timer_;
