@@ -14,7 +14,7 @@ namespace sojourn::cluster {
 struct Hello {
   uint64_t session = 0;  ///< Differs for each run of the process.
   uint64_t cluster = 0;
-  bool bulk = false;  ///< This connection is the one for input, history and answers, and voids nothing.
+  uint8_t stream = 0;  ///< Which of the sender's connections this is. Only the first, for control, voids anything.
 };
 
 /// Sent ahead of any other message whenever the sender has learned more.

@@ -16,15 +16,27 @@ constexpr int unreachable_after_beats = 7;
 constexpr int last_unreachable_after_beats = 30;
 constexpr int last_after_beats = 15;
 constexpr int redial_after_beats = 35;
-constexpr size_t most_unnamed = 4;
 constexpr size_t look_at_queue_bytes = 1 << 20;
-constexpr size_t congested_bytes = 64 << 20;
+constexpr size_t congested_bytes = 16 << 20;  // On one connection.
 constexpr size_t largest_queue_bytes = 256 << 20;
 constexpr size_t largest_message_bytes = 256 << 20;
 
-bool is_bulk(const Body& body) {
-  return std::holds_alternative<Delivery>(body) || std::holds_alternative<FetchHistory::Reply>(body) ||
-         std::holds_alternative<ShardQuery::Reply>(body);
+// The connections to one peer, by number.
+constexpr size_t control_stream = 0;
+constexpr size_t block_stream = 1;
+constexpr size_t answer_stream = 2;
+constexpr size_t first_input_stream = 3;
+/// By default Linux lets a connection have about 3 MB in flight, which at 70 ms is what two collectors alone must send
+/// each other at the reference load. They need twice that to catch up (journal/links-between-collectors.md).
+constexpr size_t input_streams = 4;
+constexpr size_t stream_count = first_input_stream + input_streams;
+/// Input stays on one connection for this long, so that small deliveries still share system calls.
+constexpr uint64_t stripe_bytes = 256 << 10;
+constexpr size_t most_unnamed = 2 * stream_count;
+
+template <typename... Kinds>
+bool is_any_of(const Body& body) {
+  return (std::holds_alternative<Kinds>(body) || ...);
 }
 
 /// Saves growing the buffer, and copying it each time.
@@ -56,18 +68,37 @@ struct Peers::Stream {
 };
 
 struct Peers::Link : Peer {
-  [[nodiscard]] Stream& stream(bool is_bulk) { return is_bulk ? bulk : control; }
+  [[nodiscard]] Stream& control() { return streams[control_stream]; }
+  [[nodiscard]] bool is_open() const { return std::ranges::all_of(streams, &Stream::open); }
+  [[nodiscard]] std::span<const Stream> input() const { return std::span(streams).subspan(first_input_stream); }
+
+  [[nodiscard]] bool listens_on(const Connection* connection) const {
+    return std::ranges::count(in, connection, &std::unique_ptr<Connection>::get) > 0;
+  }
+
+  /// The one that is to carry `bytes` of this message.
+  [[nodiscard]] Stream& choose_stream(const Body& body, size_t bytes) {
+    if (is_any_of<Stage, FetchBlock::Reply>(body)) return streams[block_stream];
+    if (is_any_of<FetchHistory::Reply, ShardQuery::Reply>(body)) return streams[answer_stream];
+    if (!is_any_of<Delivery>(body)) return control();
+    if (stripe_filled >= stripe_bytes) {
+      stripe = (stripe + 1) % input_streams;
+      stripe_filled = 0;
+    }
+    stripe_filled += bytes;
+    return streams[first_input_stream + stripe];
+  }
 
   std::optional<Endpoint> address;  // Unset once it is no member.
-  Stream control;
-  Stream bulk;
+  std::array<Stream, stream_count> streams;
+  size_t stripe = 0;
+  size_t stripe_filled = 0;
   Nanos dialled{};
   int beats_since_dial = 0;
   int silent_beats = 0;  // Since its echo last advanced. A busy peer's echoes come late, but they come.
 
   std::deque<std::unique_ptr<Connection>> unnamed;  // Their hello will say which they are.
-  std::unique_ptr<Connection> bulk_in;
-  std::unique_ptr<Connection> in;
+  std::array<std::unique_ptr<Connection>, stream_count> in;
   uint64_t session = 0;
   Nanos last_beat{};  // On its clock.
 };
@@ -79,7 +110,7 @@ Peers::Peers(Loop& loop, Transport& transport, Agreement& agreement)
       session_(loop.random() | 1),
       last_call_(loop.random() >> 8),
       announce_(loop, 0ns, [this] {
-        for (auto& [name, link] : links_) tell_news(*link, link->control);
+        for (auto& [name, link] : links_) tell_news(*link, link->control());
       }) {
   follow_charter();
   agreement.on_charter.listen([this] { follow_charter(); });
@@ -134,9 +165,9 @@ void Peers::tick() {
     if (!link->address) refuse(*link, {});
     link->silent_beats = std::min(link->silent_beats + 1, redial_after_beats);
     link->beats_since_dial = std::min(link->beats_since_dial + 1, redial_after_beats);
-    const bool stuck = link->silent_beats == redial_after_beats || !link->bulk.open || !link->control.open;
-    if (link->control.out && stuck && link->beats_since_dial == redial_after_beats) hang_up(*link);
-    if (!link->control.out && link->address) dial(*link);
+    const bool stuck = link->silent_beats == redial_after_beats || !link->is_open();
+    if (link->control().out && stuck && link->beats_since_dial == redial_after_beats) hang_up(*link);
+    if (!link->control().out && link->address) dial(*link);
     beat(*link, false);
     judge_reach(*link);
   }
@@ -154,13 +185,13 @@ void Peers::hold_clock_vote() {
 void Peers::dial(Link& link) {
   link.dialled = loop_.steady_now();
   link.beats_since_dial = 0;
-  for (const bool bulk : {false, true}) {
-    Stream& stream = link.stream(bulk) = {transport_.connect({link.name, *link.address})};
+  for (size_t number = 0; number < stream_count; ++number) {
+    Stream& stream = link.streams[number] = {transport_.connect({link.name, *link.address})};
     const auto on_close = [this, &link, &stream](const Error& error) {
       if (stream.out->distrusted()) link.problem = error.message;
       hang_up(link);
     };
-    stream.out->start({.on_open = [this, &link, bulk] { greet(link, bulk); },
+    stream.out->start({.on_open = [this, &link, number] { greet(link, number); },
                        .on_message = [](const SharedBytes&) {},
                        .on_close = on_close});
   }
@@ -168,15 +199,15 @@ void Peers::dial(Link& link) {
 
 /// Whoever is sending must not be called back, so the loss is judged afterwards.
 void Peers::hang_up(Link& link) {
-  link.control = {};
-  link.bulk = {};
+  link.streams = {};
   loop_.post([this, &link] { judge_reach(link); });
 }
 
-void Peers::greet(Link& link, bool bulk) {
-  link.stream(bulk).open = true;
-  put(link, link.stream(bulk), encode({0, false, Hello{session_, agreement_.charter().cluster, bulk}}));
-  if (!bulk) {
+void Peers::greet(Link& link, size_t number) {
+  Stream& stream = link.streams[number];
+  stream.open = true;
+  put(link, stream, encode({0, false, Hello{session_, agreement_.charter().cluster, static_cast<uint8_t>(number)}}));
+  if (number == control_stream) {
     for (const auto& greeting : greetings_) greeting(link);
   }
   beat(link, true);
@@ -206,20 +237,15 @@ void Peers::tell_news(Link& link, Stream& stream) {
   put(link, stream, encode({0, false, std::move(news)}));
 }
 
-void Peers::transmit(Peer& peer, const Message& message) {
-  auto& link = static_cast<Link&>(peer);
-  Stream& stream = link.stream(is_bulk(message.body));
-  tell_news(link, stream);
-  if (stream.open) put(link, stream, encode(message));
-}
-
-void Peers::send(std::span<Peer* const> peers, Body body) {
-  const bool bulk = is_bulk(body);
-  const SharedBytes encoded = encode({0, false, std::move(body)});
+void Peers::transmit(std::span<Peer* const> peers, const Message& message) {
+  const auto is_dialled = [](Peer* peer) { return static_cast<Link*>(peer)->control().out != nullptr; };
+  if (std::ranges::none_of(peers, is_dialled)) return;
+  const SharedBytes encoded = encode(message);
   for (Peer* peer : peers) {
     auto& link = static_cast<Link&>(*peer);
-    tell_news(link, link.stream(bulk));
-    put(link, link.stream(bulk), encoded);
+    Stream& stream = link.choose_stream(message.body, encoded.size());
+    tell_news(link, stream);
+    put(link, stream, encoded);
   }
 }
 
@@ -236,8 +262,9 @@ void Peers::put(Link& link, Stream& stream, const SharedBytes& encoded) {
 
 bool Peers::congested(const Peer& peer) const {
   const auto& link = static_cast<const Link&>(peer);
-  return !link.bulk.open ||
-         (link.bulk.queued_bytes > congested_bytes && link.bulk.out->queued_bytes() > congested_bytes);
+  return std::ranges::any_of(link.input(), [](const Stream& stream) {
+    return !stream.open || (stream.queued_bytes > congested_bytes && stream.out->queued_bytes() > congested_bytes);
+  });
 }
 
 void Peers::accept(std::unique_ptr<Connection> connection) {
@@ -247,10 +274,10 @@ void Peers::accept(std::unique_ptr<Connection> connection) {
   if (link.unnamed.size() >= most_unnamed) link.unnamed.pop_front();
   Connection* accepted = link.unnamed.emplace_back(std::move(connection)).get();
   const auto on_message = [this, &link, accepted](const SharedBytes& bytes) {
-    accepted == link.in.get() || accepted == link.bulk_in.get() ? receive(link, bytes) : adopt(link, accepted, bytes);
+    link.listens_on(accepted) ? receive(link, bytes) : adopt(link, accepted, bytes);
   };
   const auto on_close = [this, &link, accepted](const Error&) {
-    if (accepted == link.in.get() || accepted == link.bulk_in.get()) refuse(link, link.problem);
+    if (link.listens_on(accepted)) refuse(link, link.problem);
   };
   accepted->start({.on_message = on_message, .on_close = on_close, .largest_message = largest_message_bytes});
 }
@@ -264,16 +291,16 @@ void Peers::adopt(Link& link, Connection* connection, const SharedBytes& bytes) 
   if (hello == nullptr) return refuse(link, message ? "it did not say hello" : message.error().message);
   if (hello->cluster != 0 && agreement_.founded() && hello->cluster != agreement_.charter().cluster)
     return refuse(link, "it belongs to another cluster");
-  (hello->bulk ? link.bulk_in : link.in) = std::move(adopted);
-  if (!hello->bulk) receive(link, *hello);
+  if (hello->stream >= stream_count) return refuse(link, "it opened a connection of an unknown kind");
+  link.in[hello->stream] = std::move(adopted);
+  if (hello->stream == control_stream) receive(link, *hello);
   judge_reach(link);
 }
 
 void Peers::refuse(Link& link, const std::string& problem) {
   if (problem != std::exchange(link.problem, problem) && !problem.empty())
     spdlog::warn("collector {}: {}", link.name, problem);
-  link.in = nullptr;
-  link.bulk_in = nullptr;
+  link.in = {};
   judge_reach(link);
 }
 
@@ -304,7 +331,7 @@ void Peers::receive(Link& link, const Hello& hello) {
   // After a power loss our connection to its last run still looks open.
   const uint64_t before = std::exchange(link.session, hello.session);
   const bool stale = before != 0 && before != hello.session && loop_.steady_now() - link.dialled > beat_period;
-  if (link.address && (stale || !link.control.out)) dial(link);
+  if (link.address && (stale || !link.control().out)) dial(link);
 }
 
 void Peers::receive(Link& link, const Beat& beat) {
@@ -327,8 +354,8 @@ void Peers::judge_reach(Link& link) {
   const Nanos now = loop_.steady_now();
   const int patience = link.reachable && beats_with_one_peer_ > last_after_beats ? last_unreachable_after_beats
                                                                                  : unreachable_after_beats;
-  const bool reachable = link.control.open && link.bulk.open && link.in && link.bulk_in && link.heard_through != 0ns &&
-                         link.silent_beats < patience;
+  const bool reachable = link.is_open() && std::ranges::none_of(link.in, std::logical_not()) &&
+                         link.heard_through != 0ns && link.silent_beats < patience;
   if (reachable) link.reachable_at = now;
   if (std::exchange(link.reachable, reachable) == reachable) return;
   link.reachable_since = now;

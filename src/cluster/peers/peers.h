@@ -1,6 +1,6 @@
 // The links to the other collectors. Each collector dials every other and speaks only on the connections that it
-// dialled. All that bears on safety goes in order over one of them. Bulk data has a second, so that a queue of it
-// cannot make a busy collector look dead.
+// dialled. All that bears on safety goes in order over one of them. Input, blocks and answers have their own, so that
+// none queues behind another, and no queue can make a busy collector look dead.
 #pragma once
 
 #include "cluster/charter/agreement.h"
@@ -49,7 +49,7 @@ class Peers {
 
   /// Lost if there is no connection. The next one starts with a greeting.
   void send(Peer& peer, Body body) { transmit(peer, {0, false, std::move(body)}); }
-  void send(std::span<Peer* const> peers, Body body);
+  void send(std::span<Peer* const> peers, Body body) { transmit(peers, {0, false, std::move(body)}); }
   void broadcast(Body body) { send(members_, std::move(body)); }
   /// So much is queued that data which the peer can fetch later should be left out.
   [[nodiscard]] bool congested(const Peer& peer) const;
@@ -105,10 +105,11 @@ class Peers {
   void tick();
   void dial(Link& link);
   void hang_up(Link& link);
-  void greet(Link& link, bool bulk);
+  void greet(Link& link, size_t stream);
   void beat(Link& link, bool urgent);
   void tell_news(Link& link, Stream& stream);
-  void transmit(Peer& peer, const Message& message);
+  void transmit(Peer& peer, const Message& message) { transmit(std::array{&peer}, message); }
+  void transmit(std::span<Peer* const> peers, const Message& message);
   void put(Link& link, Stream& stream, const SharedBytes& encoded);
   void adopt(Link& link, Connection* connection, const SharedBytes& bytes);
   void receive(Link& link, const SharedBytes& bytes);
