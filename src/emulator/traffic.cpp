@@ -204,6 +204,8 @@ class Stream {
     } else if (new_home_ && in_seconds(departure(number)) >= rule_.moved_at_s) {
       packet.bypassed = far_site;
       packet.guest_of = static_cast<uint8_t>(*new_home_);
+    } else if (new_home_) {
+      packet.before_move = rule_.moved_at_s - in_seconds(departure(number)) < scenario_.loss_wait_ms / 1e3 + distrust_s;
     }
     return packet;
   }

@@ -8,6 +8,9 @@ namespace sojourn::emulator {
 
 inline constexpr Nanos never = Nanos::max();
 
+/// A verdict may distrust about a second around any trouble that it sees, and batches cut time into quarters of one.
+inline constexpr double distrust_s = 1.5;
+
 inline constexpr uint8_t usual_ttl = 64;
 inline constexpr uint8_t no_site = UINT8_MAX;
 
@@ -60,6 +63,7 @@ struct Packet {
   bool same_hash = false;         ///< Another has the same hashed bytes.
   bool is_second_copy = false;    ///< It is the packet before it in the list, on another carrier.
   bool stray = false;
+  bool before_move = false;  ///< Its destination moves so soon that its verdict can see that.
 
   [[nodiscard]] Keep keep_at(int stage) const { return stage >= rewritten_from ? keep_rewritten : keep; }
   [[nodiscard]] bool bypasses(int stage) const { return (bypassed >> stage & 1) != 0; }

@@ -5,8 +5,6 @@
 namespace sojourn::emulator {
 namespace {
 
-/// A caught tap may be distrusted for about a second around its misses, and batches cut time into quarters of one.
-constexpr double distrust_s = 1.5;
 /// A verdict may look this much further back than the loss wait, for a twin or a slow packet's departure.
 constexpr double look_back_s = 4;
 /// Without a common clock, a delay is known only as well as the fastest packets' is, which take up to this long.

@@ -145,7 +145,7 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.flow = datagram_at(route_, packet, ends.near_stage).flow;
   passage.expired = packet.expired_from <= ends.far_stage;
   passage.short_lived = packet.sent.ttl < ample_ttl;
-  passage.bypassed = packet.bypasses(ends.far_stage);
+  passage.bypassed = packet.bypasses(ends.far_stage) || (packet.before_move && crosses_wan(ends) && !passage.delivered);
   passage.identical = packet.identical;
   passage.same_hash = packet.same_hash || packet.is_second_copy;
   passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;

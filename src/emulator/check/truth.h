@@ -21,7 +21,7 @@ struct Passage {
   bool delivered = false;    ///< It reached the far stage within the loss wait, seen or not.
   bool expired = false;      ///< Its TTL could not take it that far, so it is neither delivered nor lost.
   bool short_lived = false;  ///< It left with a TTL that a long path might use up.
-  bool bypassed = false;     ///< Its way leads past none of the far stage's taps.
+  bool bypassed = false;     ///< Its way leads past none of the far stage's taps, or may seem to.
   bool identical = false;
   bool same_hash = false;  ///< It differs from others only beyond the hashed bytes.
   bool watch_only = false;
