@@ -465,7 +465,8 @@ bool rewrites(const PathRule& rule, const FlowKey& flow) {
 Datagram datagram_at(const Route& route, const Packet& packet, int stage) {
   Datagram datagram = packet.sent;
   datagram.ttl -= std::min<uint8_t>(hops_to[stage], datagram.ttl - 1);
-  if (stage >= packet.torn_from) datagram.missing_fragment = 1 + (packet.key & 1);
+  // Copies of one datagram lose the same fragment, or together they would make it whole.
+  if (stage >= packet.torn_from) datagram.missing_fragment = 1 + (scramble(packet.sent.identity) & 1);
   datagram.fragmented = stage >= packet.fragmented_from;
   if (stage >= packet.rewritten_from) rewrite(route, packet.rewrite, datagram);
   if (stage >= packet.remarked_from) {
