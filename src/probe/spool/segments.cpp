@@ -26,9 +26,11 @@ Result<Segments> Segments::open(Disk& disk, std::string folder) {
     const char* separator = std::from_chars(file.name.data() + series.folder_.size(), end, segment.number).ptr;
     if (separator != end) std::from_chars(separator + 1, end, segment.first);
     if (series.name_of(segment) != file.name || segment.first < earliest_slot || segment.first > latest_slot) continue;
+    series.next_number_ = segment.number + 1;
+    // A power loss can bring back one whose first write failed in an earlier run, and its slot would be out of order.
+    if (file.size == 0 && disk.remove(file.name)) continue;
     series.segments_.push_back(segment);
     series.bytes_ += segment.bytes;
-    series.next_number_ = segment.number + 1;
   }
   return series;
 }

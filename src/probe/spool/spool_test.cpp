@@ -82,6 +82,14 @@ class SpoolTest : public testing::Test {
   std::unique_ptr<Spool> spool;
 };
 
+TEST_F(SpoolTest, AnEmptySegmentThatAPowerLossBringsBackHidesNoReport) {
+  begin_at(10);
+  fill({10, 14});
+  or_throw(disk->create("spool/000000000099_0"));
+  restart();
+  EXPECT_EQ(owed(), "10-14");
+}
+
 TEST_F(SpoolTest, KeepsOnlyWhatIsUnacknowledgedAcrossARestart) {
   EXPECT_EQ(append({gap(earliest_slot, 0)}), "..0:not_capturing");
   fill({0, 1000});
