@@ -49,7 +49,7 @@ one of 300 s copies under a twentieth of its bytes.
 
 Restoring into a running cluster was dropped: probes report within a second of its start, and its chains then begin again at height 1.
 
-## Three failures in 20,000 seeds, and two more
+## Three failures in 20,000 seeds, and three more
 
 | Seed | Cause | Change |
 |---|---|---|
@@ -58,8 +58,12 @@ Restoring into a running cluster was dropped: probes report within a second of i
 | 4227473 | A sync failed and the next succeeded between two looks, so the dropped batches waited 20 s as if queued. | A failure marks what waits, and is announced, as it happens. |
 | 5004208 | A lone collector's clock stepped 18 hours ahead, and it closed the rest of the minute for probes whose input had ended. | After a step, only time that batches bear out is closed. |
 | 5005679 | A cut-off collector with a slow clock dated a file before seconds that were final. | Half of the members must be in reach. |
+| 5402284 | A power loss brought back an empty spool segment from an earlier run's failed write. It was out of order, and hid owed batches. | Empty segments are dropped at the start. |
 
 The seeds replay on 870588f. Each has a test that needs no seed.
 
+When verdicts began to read 16 s back, fresh seeds found two places that still assumed the usual reach. Input was deleted that a
+second yet to open would read, and a shown loss was taken back while a gap out there was paused. Both now use the widest reach.
+
 A probe's 65th run made the ledger forget the first run's gaps, and rows beside them waited 6 hours. A higher limit would only have moved that.
-Old runs now fold into one, which keeps their gaps.
+Old runs now fold into one, which keeps their gaps. With real processes and 90 restarts, 77 of 281 rows stayed provisional before, and none after.
