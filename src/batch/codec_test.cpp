@@ -63,7 +63,7 @@ class Maker {
       made.witnesses.push_back({word(), word() % 63 * witness_step_us, static_cast<uint16_t>(word()), rarely(UINT8_MAX),
                                 rarely(1) == 1, rarely(1) == 1});
     }
-    for (int left = rarely(2); left > 0; --left) made.incomplete.push_back({word(), word(), word()});
+    for (int left = rarely(2); left > 0; --left) made.incomplete.push_back({word(), word(), word(), word()});
     for (int left = rarely(2); left > 0; --left) made.pieces.push_back({word(), word(), word()});
     return made;
   }

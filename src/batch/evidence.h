@@ -45,16 +45,14 @@ struct Incomplete {
   uint32_t digest_lead = 0;  ///< The record's first 32 bits.
   uint32_t offset_us = 0;
   uint32_t datagram = 0;  ///< A hash of the addresses and the identification.
-
-  /// Of the pieces that its own tap saw. Some hosts give all their datagrams one identification.
-  [[nodiscard]] uint32_t own_name() const { return datagram ^ digest_lead; }
+  uint32_t own_name = 0;  ///< Of the pieces that its own tap saw.
 
   bool operator==(const Incomplete&) const = default;
 };
 
 /// Bytes `begin` up to `end` of a datagram that is or was incomplete, or whose first fragment the tap has not seen.
 struct Piece {
-  uint32_t datagram = 0;  ///< Incomplete::own_name(), or if the first fragment was not seen, Incomplete::datagram.
+  uint32_t datagram = 0;  ///< Incomplete::own_name, or if the first fragment was not seen, Incomplete::datagram.
   uint32_t begin = 0;
   uint32_t end = 0;  ///< to_the_end if the last fragment is among them.
 

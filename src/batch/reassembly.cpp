@@ -3,8 +3,6 @@
 namespace sojourn::batch {
 namespace {
 
-/// A fragment this soon after its datagram was whole is a copy. A later one is of a new datagram with the same number.
-constexpr Nanos copy_window = 5ms;
 /// Beyond this, only the datagrams that have records are remembered past their slot.
 constexpr size_t most_datagrams = 1 << 16;
 /// Of 64 KiB on the shortest links, with every other fragment missing.
@@ -22,17 +20,21 @@ void Reassembly::follow(std::span<const packet::FragmentFrame> frames, const Clo
   boost::unordered::erase_if(datagrams_, [&](const auto& entry) {
     const Datagram& datagram = entry.second;
     const bool is_awaited = !datagram.is_whole() && (datagram.is_told || !crowded);
-    return std::chrono::abs(end - datagram.last_seen) > (is_awaited ? loss_wait + slot_length : copy_window);
+    return std::chrono::abs(end - datagram.last_seen) > (is_awaited ? loss_wait + slot_length : fragment_copy_window);
   });
 }
 
 bool Reassembly::make_way(const packet::FragmentFrame& frame, Datagram& datagram) {
   if (datagram.pieces.empty() || !datagram.has_first()) return true;
-  const bool is_other = frame.begin == 0 && frame.content != datagram.content;
-  if (!datagram.is_whole() && !is_other) return true;
+  const bool is_first = frame.begin == 0;
+  const bool is_copy =
+      is_first && frame.content == datagram.content && frame.stamp - datagram.first_seen <= fragment_copy_window;
+  datagram.has_copy |= is_copy;
+  if (!datagram.is_whole() && (is_copy || !is_first)) return true;
   // What seemed a copy may have been the start of the next one, sent backwards.
-  if (datagram.is_whole() && frame.stamp - datagram.last_seen <= copy_window && (!is_other || datagram.had_extra)) {
-    datagram.had_extra |= frame.begin != 0;
+  if (datagram.is_whole() && frame.stamp - datagram.last_seen <= fragment_copy_window &&
+      (is_copy || !is_first || datagram.had_extra)) {
+    datagram.had_extra |= !is_first && !datagram.has_copy;
     return false;
   }
   const bool had_news = datagram.has_news;
@@ -44,7 +46,10 @@ bool Reassembly::make_way(const packet::FragmentFrame& frame, Datagram& datagram
 void Reassembly::add(const packet::FragmentFrame& frame, const ClockEvidence& clock) {
   Datagram& datagram = datagrams_[frame.datagram];
   if (!make_way(frame, datagram)) return;
-  if (frame.begin == 0) datagram.content = frame.content;
+  if (frame.begin == 0 && (datagram.pieces.empty() || !datagram.has_first())) {
+    datagram.content = frame.content;
+    datagram.first_seen = frame.stamp;
+  }
   if (!std::exchange(datagram.has_news, true)) touched_.push_back(frame.datagram);
   datagram.last_seen = frame.stamp;
   const auto name = static_cast<uint32_t>(frame.datagram >> 32);
@@ -52,9 +57,12 @@ void Reassembly::add(const packet::FragmentFrame& frame, const ClockEvidence& cl
     add_piece(datagram.pieces, Piece{name, frame.begin, frame.is_last ? to_the_end : frame.end});
   // The first fragment of a tunnel shows the lane of the packet inside.
   if (frame.is_on_lane && (frame.begin == 0 || !datagram.path)) datagram.path = {frame.peer, frame.direction};
-  if (frame.digest && datagram.untold.size() < most_pieces)
-    datagram.untold.push_back({static_cast<uint32_t>(*frame.digest >> 32), offset_in(clock, frame.stamp), name});
-  if (frame.digest) datagram.digest_lead = *frame.digest >> 32;
+  if (frame.digest && datagram.untold.size() < most_pieces) {
+    const uint32_t offset_us = offset_in(clock, frame.stamp);
+    // Some hosts give all their datagrams one identification, so the name of its own pieces has more to it.
+    datagram.own_name = datagram.own_name.value_or(static_cast<uint32_t>(name ^ *frame.digest ^ frame.stamp / 1us));
+    datagram.untold.push_back({static_cast<uint32_t>(*frame.digest >> 32), offset_us, name, *datagram.own_name});
+  }
   if (datagram.is_whole()) datagram.untold.clear();
 }
 
@@ -71,7 +79,7 @@ void Reassembly::tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf
   orphans_left -= datagram.is_told ? 0 : 1;
   evidence.incomplete.insert(evidence.incomplete.end(), datagram.untold.begin(), datagram.untold.end());
   for (Piece piece : datagram.pieces) {
-    if (datagram.is_told) piece.datagram ^= datagram.digest_lead;
+    if (datagram.is_told) piece.datagram = *datagram.own_name;
     evidence.pieces.push_back(piece);
   }
   datagram.untold.clear();

@@ -13,6 +13,9 @@
 
 namespace sojourn::batch {
 
+/// Equal fragments that come this close together are taken for copies, and others for parts of another datagram.
+inline constexpr Nanos fragment_copy_window = 5ms;
+
 /// Keeps `pieces`, which are of one datagram, in order and apart.
 template <typename Pieces>
 void add_piece(Pieces& pieces, Piece piece) {
@@ -43,9 +46,11 @@ class Reassembly {
     boost::container::small_vector<Incomplete, 1> untold;  ///< Its records in this slot.
     bool is_told = false;                                  ///< An earlier slot called it incomplete.
     bool has_news = false;
-    bool had_extra = false;  ///< A later fragment came after it was whole.
+    bool has_copy = false;   ///< Of its first fragment.
+    bool had_extra = false;  ///< A later fragment came after it was whole, and was no such copy's.
     uint32_t content = 0;
-    uint32_t digest_lead = 0;
+    Nanos first_seen{};  ///< Its first fragment.
+    std::optional<uint32_t> own_name;
 
     [[nodiscard]] bool has_first() const { return pieces.front().begin == 0; }
     [[nodiscard]] bool is_whole() const { return !pieces.empty() && has_first() && pieces.front().end == to_the_end; }

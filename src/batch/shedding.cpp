@@ -13,7 +13,7 @@ constexpr size_t watch_share = 16;
 /// Costs are in bits, and a little above what the encoding usually takes.
 constexpr size_t slice_bits = 8 * 24;
 constexpr size_t piece_bits = 8 * 11;
-constexpr size_t incomplete_bits = 8 * 13 + 2 * piece_bits;
+constexpr size_t incomplete_bits = 8 * 18 + 2 * piece_bits;
 constexpr size_t flood_bits = 64;
 constexpr size_t run_bits = 12;
 constexpr size_t record_bits = 67;
@@ -97,7 +97,7 @@ void remove_shed_evidence(Evidence& evidence, int shed_bits) {
   evidence.witness_zero_bits.reset();
   std::vector<uint32_t> shed;
   std::erase_if(evidence.incomplete, [&](const Incomplete& record) {
-    if (endurance(record) < shed_bits) shed.push_back(record.own_name());
+    if (endurance(record) < shed_bits) shed.push_back(record.own_name);
     return endurance(record) < shed_bits;
   });
   std::ranges::sort(shed);

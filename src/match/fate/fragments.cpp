@@ -35,7 +35,7 @@ Fragments::Fragments(Window& window) : window_(window), track_(*window.route.tra
 
 Fragments::Pieces Fragments::pieces_of(Stage stage, const batch::Incomplete& datagram, Time until) const {
   Pieces pieces;
-  for (const uint32_t name : {datagram.own_name(), datagram.datagram}) {
+  for (const uint32_t name : {datagram.own_name, datagram.datagram}) {
     const auto listed = pieces_.find({stage, name});
     if (listed == pieces_.end()) continue;
     for (const auto& [slot, piece] : listed->second) {
@@ -57,17 +57,28 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   const Group& group = *packet.group;
   const Time until = packet.sent->at() + window_.loss_wait + window_.slack;
   const std::optional<Pieces> sent = pieces_of(window_.from, group, *packet.sent, until);
-  const bool has_twins = group.within(window_.from, window_.slots).size() > 1;
+  const auto is_apart = [](const Sighting& one, const Sighting& other) {
+    return std::abs(one.at() - other.at()) > in_micros(batch::fragment_copy_window);
+  };
+  const bool has_twins = std::ranges::any_of(group.within(window_.from, window_.slots), [&](const Sighting& other) {
+    return other.node == packet.sent->node ? is_apart(other, *packet.sent)
+                                           : std::abs(other.at() - packet.sent->at()) > copy_spacing;
+  });
   const bool is_paired = has_twins && stage == window_.to && packet.arrival != nullptr;
   NodeSet torn_at = 0;
   bool any_whole = false;
-  for (const Sighting& arrival : is_paired ? std::span(packet.arrival, 1) : group.within(stage, window_.slots)) {
+  Pieces of_all;
+  for (const Sighting& arrival : group.within(stage, window_.slots)) {
+    if (is_paired && is_apart(arrival, *packet.arrival)) continue;
     const std::optional<Pieces> arrived = pieces_of(stage, group, arrival, until);
+    for (const batch::Piece& piece : arrived.value_or(Pieces())) batch::add_piece(of_all, piece);
     const bool is_torn = arrived && !(sent && covers(*arrived, *sent));
     torn_at |= is_torn ? only(arrival.node) : 0;
     any_whole |= !is_torn;
   }
-  if (any_whole) return torn_at != 0 && has_twins ? Arrival::mixed : Arrival::whole;
+  // Copies of one datagram make up for each other.
+  any_whole |= is_whole(of_all) || (sent && covers(of_all, *sent));
+  if (any_whole) return torn_at != 0 && has_twins && !is_paired ? Arrival::mixed : Arrival::whole;
   if (torn_at == 0) return Arrival::none;
   const bool may_lie_elsewhere = std::ranges::any_of(track_.blocks(stage, window_.slots), [&](const Block& block) {
     return block.evidence.omits_pieces && (torn_at & only(block.node)) == 0;
