@@ -3,6 +3,9 @@
 namespace sojourn::match {
 namespace {
 
+/// One packet in this many.
+constexpr ptrdiff_t heavy_loss = 16;
+
 /// Some hosts around a flow's far end, and how many answers it takes to speak for them.
 struct Circle {
   Trails::Key of_question;
@@ -103,12 +106,15 @@ void excuse_pings(Window& window, std::span<Packet> packets) {
   const auto is_suspect = [&](const Packet& packet) {
     return packet.fate == Fate::missing && (window.route.stages[handoffs] == 0 || reached_site(packet));
   };
-  // Sampling may pass over every answer. A ping that vanishes inside a site, where nothing else does, then has to do.
+  // Sampling may pass over every answer. A ping that vanishes inside a site, where little else does, then has to do.
   const auto lists_some = [](const Block& block) { return block.evidence.witness_zero_bits != 0; };
+  const auto sent = static_cast<ptrdiff_t>(records_in(track.blocks(window.from, window.own_slots)));
   const bool needs_no_answer =
       window.route.network->one_in > 1 && window.route.stages[handoffs] != 0 &&
       std::ranges::any_of(window.route.reverse->blocks(opposite(window.from), window.slots), lists_some) &&
-      std::ranges::all_of(packets, [&](const Packet& packet) { return !is_suspect(packet) || is_ping(packet); });
+      std::ranges::count_if(packets, [&](const Packet& packet) { return is_suspect(packet) && !is_ping(packet); }) *
+              heavy_loss <=
+          sent;
   boost::unordered_flat_map<Address, bool> routers;
   for (Packet& packet : packets) {
     if (!is_suspect(packet) || !is_ping(packet)) continue;

@@ -56,7 +56,8 @@ void add_passers_by(const Window& window, std::vector<Blindness>& misses) {
 
 }  // namespace
 
-std::vector<Blindness> misses_in(const Stretch& stretch, const Ledger& ledger, double share_missing) {
+std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
+                                 double share_missing) {
   if (ledger.strangers().empty()) return {};
   const Trails hosts(ledger, by_host);
   const DelayRange delays = ledger.delays();
@@ -74,8 +75,13 @@ std::vector<Blindness> misses_in(const Stretch& stretch, const Ledger& ledger, d
   for (Blindness& miss : misses)
     miss.nodes = (miss.nodes & guilty) != 0 ? miss.nodes & guilty : guilty != 0 ? guilty : miss.nodes;
 
-  // A few may be strays, or the missing packets of their own direction in disguise.
-  const bool few = misses.size() <= more_than_strays;
+  // A few may be strays, slow packets from a blind spell, or the missing packets of their own direction in disguise.
+  const bool few =
+      (2 * misses.size() < more_than_strays ? misses.size() : ledger.strangers().size()) <= more_than_strays;
+  if (few)
+    std::erase_if(misses,
+                  [&](const Blindness& miss) { return ledger.was_blind(miss.end - window.loss_wait, miss.end); });
+  if (misses.empty()) return {};
   if (guilty == 0 && (few || 2 * misses.size() < ledger.strangers().size())) return {};
   const auto is_seen = [&](const Loose& packet) {
     return (hosts.of(*packet.account).nodes & misses.front().nodes) != 0;

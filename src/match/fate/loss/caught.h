@@ -14,7 +14,8 @@ inline constexpr Time distrust = 1'000'000;
 /// When the packets that the first stage of `stretch` was caught missing passed it, in order. A few misses count only
 /// if they could be like in number to `share_missing` of the packets. The reason is `offload` where the stage may have
 /// seen the packet merged into another.
-[[nodiscard]] std::vector<Blindness> misses_in(const Stretch& stretch, const Ledger& ledger, double share_missing);
+[[nodiscard]] std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
+                                               double share_missing);
 
 /// When the far stage missed packets that a later stage saw, on this lane or, by its site's headers, on any other.
 [[nodiscard]] std::vector<Blindness> misses_within_site(Window& window);

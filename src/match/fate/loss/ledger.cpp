@@ -17,14 +17,12 @@ bool is_quiet(const Stretch& stretch) {
   return records_in(near) + records_in(far) <= most_quiet_records && std::ranges::any_of(far, has_witnesses);
 }
 
-/// Both stages list every witness whose id is below this.
-uint64_t bar_of(const Stretch& stretch) {
-  uint64_t bar = uint64_t{1} << 32;
-  for (const Stage stage : {stretch.from, stretch.to}) {
-    for (const Block& block : stretch.track.blocks(stage, stretch.slots))
-      bar = std::min(bar, uint64_t{1} << 32 >> block.evidence.witness_zero_bits.value_or(33));
-  }
-  return bar;
+/// Whether a stage would list this witness, had it passed in these slots.
+bool would_list(const Stretch& stretch, Stage stage, SlotRange slots, uint32_t id) {
+  const SlotRange read{std::max(slots.begin, stretch.slots.begin), std::min(slots.end, stretch.slots.end)};
+  return std::ranges::all_of(stretch.track.blocks(stage, read), [&](const Block& block) {
+    return block.evidence.witness_zero_bits && std::countl_zero(id) >= *block.evidence.witness_zero_bits;
+  });
 }
 
 struct Seen {
@@ -45,14 +43,15 @@ Witnesses witnesses_at(const Track& track, Stage stage, SlotRange slots) {
 }
 
 /// The far witnesses that no near one in `sent_in` accounts for.
-std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in) {
+std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in, Time trip) {
   const Witnesses sent = witnesses_at(stretch.track, stretch.from, sent_in);
-  const uint64_t bar = bar_of(stretch);
+
   // One that comes as the window begins left before it, perhaps unlisted. As it ends, one may seem not to have left.
   const SlotRange seen_in{stretch.slots.begin + 3, slot_holding(time_of(sent_in.end) - stretch.slack - copy_spacing)};
   std::vector<Seen> strangers;
   for (const auto& [id, seen] : witnesses_at(stretch.track, stretch.to, seen_in)) {
-    if (id.first < bar && !sent.contains(id)) strangers.push_back(seen);
+    const SlotRange left_in{slot_holding(seen.at - trip), slot_holding(seen.at + stretch.slack + copy_spacing) + 1};
+    if (!sent.contains(id) && would_list(stretch, stretch.from, left_in, id.first)) strangers.push_back(seen);
   }
   return strangers;
 }
@@ -67,7 +66,7 @@ void put_in_order(std::vector<Loose>& packets) {
 
 bool Ledger::may_have_strangers(Window& window, const Stretch& stretch, SlotRange seen_in, Time lead) {
   return !Strangers(window, stretch, seen_in, lead).seem_none() ||
-         (is_quiet(stretch) && !strange_witnesses(stretch, stretch.slots).empty());
+         (is_quiet(stretch) && !strange_witnesses(stretch, stretch.slots, usual_longest_delay).empty());
 }
 
 Ledger::Ledger(Window& window, const Stretch& stretch, Time lead)
@@ -105,6 +104,7 @@ void Ledger::enter(Account& account, Time sent, Node node, std::optional<Time> a
   account.trail.matched.push_back(sent);
   account.trail.nodes |= only(node);
   const Time delay = *arrived - sent;
+  slowest_ = std::max(slowest_, delay);
   if (-lead_ <= delay && delay <= window_.loss_wait)
     delays_ = {std::min(delays_.least, delay), std::max(delays_.most, delay)};
 }
@@ -131,17 +131,20 @@ void Ledger::enter_records() {
 }
 
 void Ledger::enter_witnesses() {
+  const Time trip = std::max(slowest_, usual_longest_delay) + window_.slack;
   const Witnesses arrived = witnesses_at(stretch_.track, stretch_.to, stretch_.slots);
-  const uint64_t bar = bar_of(stretch_);
+
   for (const auto& [id, sent] : witnesses_at(stretch_.track, stretch_.from, stretch_.slots)) {
     const auto far = arrived.find(id);
     enter(open(*sent.witness), sent.at, sent.node, far != arrived.end() ? std::optional(far->second.at) : std::nullopt,
-          id.first < bar);
+          would_list(stretch_, stretch_.to, {slot_holding(sent.at - window_.slack), slot_holding(sent.at + trip) + 1},
+                     id.first));
   }
-  if (strange_witnesses(stretch_, stretch_.slots).empty() ||
+  if (strange_witnesses(stretch_, stretch_.slots, trip).empty() ||
       !window_.require_deep(stretch_.track, stretch_.from, window_.memory))
     return;
-  for (const Seen& seen : strange_witnesses(stretch_, window_.deep_slots(window_.memory)))
+  for (const Seen& seen : strange_witnesses(stretch_, window_.deep_slots(window_.memory), trip))
+
     strangers_.push_back({seen.at, &open(*seen.witness), seen.node});
 }
 
@@ -168,19 +171,15 @@ void Ledger::close() {
 
   blind_ = Spells(window_.blindness_to_twins(window_.stage_of(stretch_.track, stretch_.from)));
   for (Loose& stranger : strangers_) {
-    // A slow packet may have left well before the capture began.
-    const auto hides_sender = [&](const Blindness& span) {
-      return span.end > stranger.at - delays_.most - copy_spacing || span.begin <= window_.begin();
-    };
     const Time latest = stranger.at - std::min(delays_.least, -window_.slack) + batch::witness_step_us;
-    stranger.hidden_by = blind_.find(stranger.at - window_.loss_wait - window_.slack, latest, hides_sender);
+    stranger.hidden_by = blind_.find(stranger.at - std::max(delays_.most, slowest_) - copy_spacing, latest);
   }
 }
 
-double Ledger::share_missing() const {
+double Ledger::share_missing(size_t spared) const {
   size_t missing = 0;
   for (const Account& account : accounts_) missing += account.trail.matched.empty() ? 0 : account.trail.missing;
-  return static_cast<double>(missing - std::min(missing, like_numbers)) / static_cast<double>(matched_ + missing + 1);
+  return static_cast<double>(missing - std::min(missing, spared)) / static_cast<double>(matched_ + missing + 1);
 }
 
 Trails::Trails(const Ledger& ledger, Key key) : key_(key) {

@@ -74,8 +74,9 @@ class Ledger {
   [[nodiscard]] const std::deque<Account>& accounts() const { return accounts_; }
   [[nodiscard]] const Account& account_of(FlowId flow) { return open(flow); }
   [[nodiscard]] size_t matched() const { return matched_; }
-  /// Of the flows that get through at all, and less a few packets for chance.
-  [[nodiscard]] double share_missing() const;
+  [[nodiscard]] bool was_blind(Time from, Time to) const { return blind_.find(from, to) != nullptr; }
+  /// Of the flows that get through at all, leaving out `spared` packets.
+  [[nodiscard]] double share_missing(size_t spared) const;
   // Both in order of time.
   [[nodiscard]] std::span<const Loose> missing() const { return missing_; }
   [[nodiscard]] std::span<const Loose> strangers() const { return strangers_; }
@@ -98,6 +99,7 @@ class Ledger {
   std::deque<Account> accounts_;
   boost::unordered_flat_map<uint64_t, Account*> by_name_;
   size_t matched_ = 0;
+  Time slowest_ = 0;  // Late packets too.
   std::vector<Loose> missing_;
   std::vector<Loose> strangers_;
   DelayRange delays_{INT64_MAX, INT64_MIN};

@@ -144,7 +144,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   if (Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead) && !forward().strangers().empty()) {
     std::vector<Blindness> troubles = window.blindness_to_twins(window.from);
     std::erase_if(troubles, [](const Blindness& span) { return span.reason == Reason::not_capturing; });
-    if (troubles.empty()) troubles = misses_in(forth, forward(), 0);
+    if (troubles.empty()) troubles = misses_in(window, forth, forward(), 0);
     Context context{agreement.may_lie ? Reason::clock_uncertain : Reason::packets_rewritten};
     if (!troubles.empty()) context.trouble = troubles.data();
     if (forward().matched() > 0 && backward().matched() > 0) context.back = &backward();
@@ -162,7 +162,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
     return;
   const Ledger& answers = backward();
   if (answers.strangers().empty()) return;
-  std::vector<Blindness> misses = misses_in(back, answers, forward().share_missing());
+  std::vector<Blindness> misses = misses_in(window, back, answers, forward().share_missing(like_numbers));
   std::erase_if(misses, [](const Blindness& miss) { return miss.reason == Reason::offload; });
   suspects.excuse(spells_around(std::move(misses)));
   excuse_answered(window, forward(), answers, packets);
@@ -178,7 +178,7 @@ std::vector<Blindness> misses_at_entry(Window& window) {
   const Ledger ledger(window, stretch, lead);
   const Time begin = time_of(window.own_slots.begin);
   const Time end = time_of(window.own_slots.end);
-  std::vector<Blindness> misses = misses_in(stretch, ledger, 0);
+  std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
   std::erase_if(misses, [&](const Blindness& miss) { return !miss.touches(begin, end - 1); });
   // A stage that sees nothing of a path's steady traffic has no flow that it otherwise sees.
   const auto is_traffic = [](const Loose& one) { return one.hidden_by == nullptr && !one.account->is_icmp(); };

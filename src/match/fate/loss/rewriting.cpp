@@ -9,8 +9,9 @@ namespace {
 constexpr size_t long_run = 32;
 /// And this many may be missing beyond like numbers, by chance.
 constexpr size_t sampling_luck = 12;
-/// Fewer of the hosts that send one packet are not told from ordinary loss by their number.
-constexpr double least_disguised_share = 1.0 / 16;
+
+/// A window is too short to show that ordinary loss is below this.
+constexpr double least_loss_share = 1.0 / 64;
 
 /// The closest packets to a missing one that got through unchanged while strangers were arriving.
 enum class Alibi : uint8_t { none, path, host, flow };
@@ -46,7 +47,13 @@ size_t noise_in(size_t count) { return static_cast<size_t>(4 * std::sqrt(count))
 class Weighing {
  public:
   Weighing(const Window& window, Ledger& ledger, const Context& context, std::span<Packet> packets)
-      : window_(window), context_(context), delays_(ledger.delays()), hosts_(ledger, by_host), kinds_(ledger, by_kind) {
+      : window_(window),
+        context_(context),
+        delays_(ledger.delays()),
+        hosts_(ledger, by_host),
+        kinds_(ledger, by_kind),
+        edits_tcp_(shows_tcp_edited(ledger)),
+        mostly_crosses_(ledger.matched() > ledger.missing().size()) {
     gather_strays(ledger);
     gather_suspects(ledger, packets);
     drop_outages(Trails(ledger, all_together).at(0));
@@ -57,7 +64,7 @@ class Weighing {
     const bool can_pair = !sampled_ || strays_.size() < sampling_luck;
     loners_get_through_ =
         can_pair && static_cast<double>(cut_off) <=
-                        static_cast<double>(loners) * (least_disguised_share + 2 * ledger.share_missing());
+                        static_cast<double>(loners) * (2 * ledger.share_missing(0) + least_loss_share) + 1;
   }
 
   void run() {
@@ -70,29 +77,34 @@ class Weighing {
     weigh_pools([](const Account&) { return 1; }, true);
     if (!sampled_) return;
     weigh_totals([](const Stray& stray) { return stray.account->is_tcp(); }, &Account::is_tcp);
-    weigh_totals(&Stray::may_be_tunnel, [](const Account&) { return true; });
+    weigh_totals([](const Stray& stray) { return stray.may_be_tunnel || (stray.in_place && !stray.account->is_tcp()); },
+                 [&](const Account& flow) { return !edits_tcp_ || !flow.is_tcp(); });
   }
 
  private:
   static uint64_t by_kind(const Account& account) { return account.is_tcp() ? 1 : 0; }
 
+  /// Pings go to routers too.
+  static uint64_t by_subnet_of_replies(const Account& one) { return one.is_icmp() ? 0 : by_destination_subnet(one); }
+
   void gather_strays(const Ledger& ledger) {
-    const bool edits_tcp = shows_tcp_edited(ledger);
     boost::unordered_flat_map<const Account*, size_t> strangers;
     for (const Loose& stranger : ledger.strangers()) ++strangers[stranger.account];
     const Ledger* back = context_.back;
     const auto replies =
-        back != nullptr ? std::optional<Trails>(std::in_place, *back, by_destination_subnet) : std::nullopt;
+        back != nullptr ? std::optional<Trails>(std::in_place, *back, by_subnet_of_replies) : std::nullopt;
     for (const Loose& stranger : ledger.strangers()) {
       const Account& flow = *stranger.account;
       const bool is_seen = !flow.trail.matched.empty();
       if (is_seen && stranger.hidden_by != nullptr) continue;
-      const bool in_place = is_seen || (flow.is_tcp() && (edits_tcp || flow.trail.missing > 0));
+      const bool in_place = is_seen || (flow.is_tcp() && flow.trail.missing > 0);
+      const bool edited = flow.is_tcp() && edits_tcp_;
       // Replies to a translated address come out translated, and those to a host that has moved do not come out.
       const Trail& to_it = replies ? replies->at(by_source_subnet(flow)) : Trail::none();
-      const bool moved = replies && !in_place && !to_it.matched_after(stranger.at) &&
+      const bool moved = replies && !edited && !to_it.matched_after(stranger.at) &&
+                         !hosts_.of(flow).matched_after(stranger.at) &&
                          to_it.missing > like_numbers * back->strangers().size() + 1;
-      strays_.push_back({stranger, in_place, !flow.is_icmp() && !in_place,
+      strays_.push_back({stranger, in_place, !flow.is_icmp() && !in_place && !edited,
                          moved || (is_seen && strangers[&flow] > like_numbers * flow.trail.missing)});
     }
   }
@@ -183,7 +195,7 @@ class Weighing {
 
   void excuse(const Suspect& suspect, const Stray& by) const {
     if (suspect.packet == nullptr || suspect.packet->fate != Fate::missing) return;
-    const Blindness* cause = by.hidden_by != nullptr || suspect.alibi == Alibi::none ? by.hidden_by : context_.trouble;
+    const Blindness* cause = by.hidden_by != nullptr || !mostly_crosses_ ? by.hidden_by : context_.trouble;
     suspect.packet->give_up(cause != nullptr ? cause->reason : context_.reason,
                             cause != nullptr ? cause->nodes : only(by.node));
   }
@@ -194,10 +206,10 @@ class Weighing {
   }
 
   /// With so few packets missing, the strangers are traffic that joined the path between the stages.
-  static bool is_native(const Pool& pool) {
-    const size_t strangers = std::ranges::count(pool.strays, nullptr, &Stray::hidden_by);
+  [[nodiscard]] bool is_native(const Pool& pool) const {
     const size_t joined = std::ranges::count_if(pool.strays, &Stray::joined);
-    return strangers > 2 * pool.suspects.size() + sampling_luck || 2 * joined > pool.strays.size();
+    return context_.trouble == nullptr &&
+           (pool.strays.size() > 2 * pool.suspects.size() + sampling_luck || 2 * joined > pool.strays.size());
   }
 
   [[nodiscard]] Alibi alibi_of(const Suspect& suspect, const Pool& pool) const {
@@ -206,7 +218,9 @@ class Weighing {
     const auto crossed = [&](const Trail& trail) { return trail.matched_within(from, to) > 0; };
     const Trail& flow = suspect.account->trail;
     if (crossed(flow)) return Alibi::flow;
-    if (!pool.is_wide && pool.strays.front()->account == suspect.account && flow.matched.empty()) return Alibi::none;
+    if (!pool.is_wide && pool.strays.front()->account == suspect.account && flow.matched.empty() &&
+        !pool.strays.front()->joined)
+      return Alibi::none;
     // A host may have translated flows beside its others, and ordinary loss seldom takes all of several packets.
     const Trail& host = hosts_.of(*suspect.account);
     const bool ordinary =
@@ -222,6 +236,7 @@ class Weighing {
   [[nodiscard]] DelayRange due(Alibi alibi) const {
     const Time least = std::min(delays_.least, -window_.slack) - (sampled_ ? batch::witness_step_us : 0);
     if (alibi == Alibi::none) return {least, window_.loss_wait + window_.slack};
+    if (alibi == Alibi::host && !sampled_) return {delays_.least - copy_spacing, delays_.most + copy_spacing};
     return {least, std::min(std::max(2 * delays_.most, usual_longest_delay), window_.loss_wait) + window_.slack};
   }
 
@@ -231,17 +246,17 @@ class Weighing {
     if (pool.strays.empty()) return hidden;
     for (Suspect* suspect : pool.suspects) suspect->alibi = alibi_of(*suspect, pool);
     const bool native = is_native(pool);
+    const size_t claimed = std::ranges::count_if(
+        pool.suspects, [](const Suspect* suspect) { return suspect->alibi < Alibi::flow || suspect->settled; });
+    const bool to_spare = pool.strays.size() >= claimed + more_than_strays + (sampled_ ? noise_in(2 * claimed) : 0);
     for (const Alibi alibi : {Alibi::none, Alibi::path, Alibi::host, Alibi::flow}) {
-      const size_t claimed = std::ranges::count_if(
-          pool.suspects, [&](const Suspect* suspect) { return suspect->alibi < alibi || suspect->settled; });
-      const size_t margin = (sampled_ ? noise_in(2 * claimed) : 0) + (alibi == Alibi::flow ? more_than_strays : 1);
-      if (alibi >= (pool.is_wide ? Alibi::host : Alibi::flow) && pool.strays.size() < claimed + margin) break;
+      if (alibi == Alibi::flow && !to_spare) break;
       std::vector<Suspect*> rivals = pool.suspects;
       std::erase_if(rivals, [&](const Suspect* suspect) { return suspect->alibi > alibi; });
       for (size_t index = 0; index < rivals.size(); ++index) {
         const Trail& flow = rivals[index]->account->trail;
         const bool cut_off = alibi == Alibi::none || (flow.matched.empty() && flow.missing > 2);
-        if (rivals[index]->alibi == alibi && (cut_off || !native) && is_alike(pool.strays, rivals, index))
+        if (rivals[index]->alibi == alibi && (cut_off || !native) && is_alike(pool, rivals, index))
           hidden.push_back(rivals[index]);
       }
     }
@@ -249,8 +264,8 @@ class Weighing {
   }
 
   /// Rewriting begins and ends, and so do outages. So either side of the packet will do, or the whole window.
-  [[nodiscard]] bool is_alike(const std::vector<Stray*>& strays, const std::vector<Suspect*>& rivals,
-                              size_t index) const {
+  [[nodiscard]] bool is_alike(const Pool& pool, const std::vector<Suspect*>& rivals, size_t index) const {
+    const std::vector<Stray*>& strays = pool.strays;
     const Alibi alibi = rivals[index]->alibi;
     const Time at = rivals[index]->at;
     const auto [least, most] = due(alibi);
@@ -258,14 +273,16 @@ class Weighing {
     const Time later = index + long_run < rivals.size() ? rivals[index + long_run]->at : window_.end();
     if (count_between(strays, (sampled_ ? earlier : at) + least, (sampled_ ? later : at) + most) == 0) return false;
 
-    const bool repeated = alibi == Alibi::path && rivals[index]->account->trail.missing > 1;
+    // One stranger will do for a flow that keeps losing all, or where a middlebox is plainly at work.
+    const bool likely = alibi == Alibi::none || (alibi == Alibi::path && rivals[index]->account->trail.missing > 1) ||
+                        (alibi < Alibi::flow && strays_.size() >= sampling_luck);
     const auto holds = [&](Time from, Time to, bool whole) {
       const size_t strangers = count_between(strays, from + least, to + most);
       const size_t missing = count_between(rivals, from, to);
       const bool lucky = sampled_ && (alibi == Alibi::none || (alibi == Alibi::path && whole));
-      if (sampled_ && whole && missing <= strangers) return true;
-      if (strangers < (lucky || alibi == Alibi::none || repeated ? 1 : more_than_strays)) return false;
-      if (alibi >= Alibi::host)
+      if (sampled_ && whole && missing < 2 * strangers) return true;
+      if (strangers < (lucky || likely ? 1 : more_than_strays)) return false;
+      if (alibi >= Alibi::host && !likely)
         return missing <= strangers + (sampled_ ? noise_in(strangers) : strangers / like_numbers);
       // Where nothing gets through unchanged, nothing says how much is really lost.
       const size_t each = like_numbers * (alibi == Alibi::none && strangers >= more_than_strays ? like_numbers : 1);
@@ -278,7 +295,8 @@ class Weighing {
   /// Spends each stranger on the last packet that left in time to be it.
   void pair_off(const Pool& pool) const {
     for (const Alibi alibi : {Alibi::none, Alibi::path, Alibi::host, Alibi::flow}) {
-      const Time most = alibi < Alibi::host ? due(Alibi::none).most : delays_.most + copy_spacing;
+      const Time most = alibi == Alibi::flow ? delays_.most + copy_spacing
+                                             : due(alibi == Alibi::host ? Alibi::path : Alibi::none).most;
       std::vector<Suspect*> waiting;
       auto next = pool.suspects.begin();
       for (Stray* stray : pool.strays) {
@@ -302,6 +320,8 @@ class Weighing {
   DelayRange delays_;
   Trails hosts_;
   Trails kinds_;
+  bool edits_tcp_;
+  bool mostly_crosses_;
   bool loners_get_through_ = false;  // Nearly all hosts that send one packet do, so the rest may have ordinary loss.
   std::vector<Stray> strays_;
   std::vector<Suspect> suspects_;
