@@ -48,10 +48,17 @@ std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in, T
 
   // One that comes as the window begins left before it, perhaps unlisted. As it ends, one may seem not to have left.
   const SlotRange seen_in{stretch.slots.begin + 3, slot_holding(time_of(sent_in.end) - stretch.slack - copy_spacing)};
+  int zero_bits = 0;  // A late one may have left at any time.
+  for (const Block& block : stretch.track.blocks(stretch.from, sent_in))
+    zero_bits = std::max<int>(zero_bits, block.evidence.witness_zero_bits.value_or(0));
   std::vector<Seen> strangers;
   for (const auto& [id, seen] : witnesses_at(stretch.track, stretch.to, seen_in)) {
-    const SlotRange left_in{slot_holding(seen.at - trip), slot_holding(seen.at + stretch.slack + copy_spacing) + 1};
-    if (!sent.contains(id) && would_list(stretch, stretch.from, left_in, id.first)) strangers.push_back(seen);
+    const SlotRange left_in{std::max(slot_holding(seen.at - trip), stretch.slots.begin),
+                            slot_holding(seen.at + stretch.slack + copy_spacing) + 1};
+    if (!sent.contains(id) && std::countl_zero(id.first) >= zero_bits &&
+        would_list(stretch, stretch.from, stretch.track.blocks(stretch.from, left_in).empty() ? stretch.slots : left_in,
+                   id.first))
+      strangers.push_back(seen);
   }
   return strangers;
 }
@@ -101,6 +108,7 @@ void Ledger::enter(Account& account, Time sent, Node node, std::optional<Time> a
     return;
   }
   ++matched_;
+  last_match_ = std::max(last_match_, sent);
   account.trail.matched.push_back(sent);
   account.trail.nodes |= only(node);
   const Time delay = *arrived - sent;

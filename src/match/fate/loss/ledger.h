@@ -74,6 +74,7 @@ class Ledger {
   [[nodiscard]] const std::deque<Account>& accounts() const { return accounts_; }
   [[nodiscard]] const Account& account_of(FlowId flow) { return open(flow); }
   [[nodiscard]] size_t matched() const { return matched_; }
+  [[nodiscard]] Time last_match() const { return last_match_; }
   [[nodiscard]] bool was_blind(Time from, Time to) const { return blind_.find(from, to) != nullptr; }
   /// Of the flows that get through at all, leaving out `spared` packets.
   [[nodiscard]] double share_missing(size_t spared) const;
@@ -99,6 +100,7 @@ class Ledger {
   std::deque<Account> accounts_;
   boost::unordered_flat_map<uint64_t, Account*> by_name_;
   size_t matched_ = 0;
+  Time last_match_ = INT64_MIN;
   Time slowest_ = 0;  // Late packets too.
   std::vector<Loose> missing_;
   std::vector<Loose> strangers_;

@@ -61,10 +61,13 @@ class Weighing {
         ledger.accounts(), [&](const Account& account) { return hosts_.of(account).matched.size() == 1; });
     const auto cut_off =
         std::ranges::count_if(suspects_, [&](const Suspect& one) { return hosts_.of(*one.account).matched.empty(); });
-    const bool can_pair = !sampled_ || strays_.size() < sampling_luck;
-    loners_get_through_ =
-        can_pair && static_cast<double>(cut_off) <=
-                        static_cast<double>(loners) * (2 * ledger.share_missing(0) + least_loss_share) + 1;
+    const double ordinary_loss = 2 * ledger.share_missing(0) + least_loss_share;
+    loners_get_through_ = static_cast<double>(cut_off) <= static_cast<double>(loners) * ordinary_loss + 1;
+    const auto keeps_losing = [](const Suspect& one) {
+      return one.account->trail.matched.empty() && one.account->trail.missing > 1;
+    };
+    is_at_work_ =
+        strays_.size() >= sampling_luck || (strays_.size() > 1 && std::ranges::any_of(suspects_, keeps_losing));
   }
 
   void run() {
@@ -72,7 +75,7 @@ class Weighing {
     for (Stray& stray : strays_) stray.settled |= stray.in_place;
     weigh_pools([](const Account& flow) { return flow.server; });
     weigh_pools([](const Account& flow) { return flow.has_addresses ? end_of(flow.flow, packet::Side::source) : 0; });
-    weigh_pools([](const Account& flow) { return flow.flow.proto + 1; }, true);
+    weigh_pools([](const Account& flow) { return flow.is_icmp() ? 0 : flow.flow.proto + 1; }, true);
     for (Stray& stray : strays_) stray.settled |= !stray.may_be_tunnel;
     weigh_pools([](const Account&) { return 1; }, true);
     if (!sampled_) return;
@@ -101,7 +104,7 @@ class Weighing {
       const bool edited = flow.is_tcp() && edits_tcp_;
       // Replies to a translated address come out translated, and those to a host that has moved do not come out.
       const Trail& to_it = replies ? replies->at(by_source_subnet(flow)) : Trail::none();
-      const bool moved = replies && !edited && !to_it.matched_after(stranger.at) &&
+      const bool moved = replies && !edited && stranger.at < back->last_match() && !to_it.matched_after(stranger.at) &&
                          !hosts_.of(flow).matched_after(stranger.at) &&
                          to_it.missing > like_numbers * back->strangers().size() + 1;
       strays_.push_back({stranger, in_place, !flow.is_icmp() && !in_place && !edited,
@@ -225,7 +228,7 @@ class Weighing {
     const Trail& host = hosts_.of(*suspect.account);
     const bool ordinary =
         crossed(host) ? flow.missing < 2 || !flow.matched.empty() : loners_get_through_ && host.missing < 2;
-    if (ordinary) return Alibi::host;
+    if (ordinary && !(sampled_ && is_at_work_)) return Alibi::host;
     const auto crossed_about = [&](const Trail& trail) {
       return trail.matched_within(from - delays_.most - moment, std::max(to, pool.strays.back()->at) + moment) > 0;
     };
@@ -275,7 +278,7 @@ class Weighing {
 
     // One stranger will do for a flow that keeps losing all, or where a middlebox is plainly at work.
     const bool likely = alibi == Alibi::none || (alibi == Alibi::path && rivals[index]->account->trail.missing > 1) ||
-                        (alibi < Alibi::flow && strays_.size() >= sampling_luck);
+                        (alibi < Alibi::flow && is_at_work_);
     const auto holds = [&](Time from, Time to, bool whole) {
       const size_t strangers = count_between(strays, from + least, to + most);
       const size_t missing = count_between(rivals, from, to);
@@ -322,6 +325,7 @@ class Weighing {
   Trails kinds_;
   bool edits_tcp_;
   bool mostly_crosses_;
+  bool is_at_work_ = false;          // There is more sign of a middlebox than a few strays.
   bool loners_get_through_ = false;  // Nearly all hosts that send one packet do, so the rest may have ordinary loss.
   std::vector<Stray> strays_;
   std::vector<Suspect> suspects_;
