@@ -17,7 +17,9 @@ constexpr size_t most_live_reports = 24;
 constexpr Slot likely_look_back_slots = 10;
 /// A verdict also reads the seconds before its own. After a long outage they go first, or the first live seconds would
 /// wait for the whole backlog.
-constexpr Slot lead_in_slots = 6 * slots_per_second;
+constexpr Slot long_outage_slots = 6 * slots_per_second;
+/// As far as a verdict reads back to find a very late packet.
+constexpr Slot lead_in_slots = 14 * slots_per_second;
 constexpr size_t read_ahead_bytes = 512 << 10;
 constexpr Nanos deferral = 500ms;
 /// Longer than a slot, so that acknowledgements normally share the write of the next batch.
@@ -93,7 +95,7 @@ void Outbox::add_live(Report report) {
 
 void Outbox::plan_lead_in() {
   const Slot live = slots_of(newest_.front()).begin;
-  const bool is_long = oldest_unacknowledged().value_or(live) < live - lead_in_slots;
+  const bool is_long = oldest_unacknowledged().value_or(live) < live - long_outage_slots;
   if (is_long) lead_in_ = {live - lead_in_slots, live};
 }
 
