@@ -69,7 +69,8 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   bool any_whole = false;
   Pieces of_all;
   for (const Sighting& arrival : group.within(stage, window_.slots)) {
-    if (is_paired && is_apart(arrival, *packet.arrival)) continue;
+    const bool is_in_time = packet.sent->at() - window_.slack <= arrival.at() + 1 && arrival.at() <= until;
+    if (is_paired ? is_apart(arrival, *packet.arrival) : !is_in_time && &arrival != packet.arrival) continue;
     const std::optional<Pieces> arrived = pieces_of(stage, group, arrival, until);
     for (const batch::Piece& piece : arrived.value_or(Pieces())) batch::add_piece(of_all, piece);
     const bool is_torn = arrived && !(sent && covers(*arrived, *sent));
@@ -77,7 +78,7 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
     any_whole |= !is_torn;
   }
   // Copies of one datagram make up for each other.
-  any_whole |= is_whole(of_all) || (sent && covers(of_all, *sent));
+  any_whole |= (is_paired || !has_twins) && (is_whole(of_all) || (sent && covers(of_all, *sent)));
   if (any_whole) return torn_at != 0 && has_twins && !is_paired ? Arrival::mixed : Arrival::whole;
   if (torn_at == 0) return Arrival::none;
   const bool may_lie_elsewhere = std::ranges::any_of(track_.blocks(stage, window_.slots), [&](const Block& block) {

@@ -42,11 +42,7 @@ Result<std::unique_ptr<Spool>> Spool::open(Disk& disk, SpoolSettings settings, u
 }
 
 Result<> Spool::recover() {
-  // A power cut may bring back the files that take_back() removed.
-  for (size_t next = placed_.all().size(); next > 1; --next) {
-    if (placed_.all()[next - 2].first > placed_.all()[next - 1].first) placed_.remove(next - 2);
-  }
-  bool found = false;
+  std::optional<uint64_t> found;  // The number of the segment with the ledger.
   for (const Segment& segment : placed_.all() | std::views::reverse) {
     const auto file = placed_.file_of(segment);
     SOJOURN_TRY(file);
@@ -56,12 +52,17 @@ Result<> Spool::recover() {
     SOJOURN_TRY(scan_spool_file(**file, [&](Extent, SpoolRecord record) {
       if (!std::holds_alternative<Ledger>(record)) return;
       ledger_ = std::get<Ledger>(std::move(record));
-      found = true;
+      found = segment.number;
     }));
     if (found) break;
   }
   if (found && ledger_.probe != settings_.probe) return fail("it holds the spool of another probe");
   ledger_.probe = settings_.probe;
+  // A power cut may bring back the files that take_back() removed. No other begins after a later ledger ends.
+  for (size_t position = placed_.all().size(); position-- > 0;) {
+    const Segment& segment = placed_.all()[position];
+    if (segment.number < found && segment.first > ledger_.resume_at) placed_.remove(position);
+  }
 
   // The gap that ended the last run gives way to the one with which this run begins.
   ledger_.owed -= SlotRange{ledger_.resume_at, latest_slot};
