@@ -9,7 +9,7 @@ namespace sojourn::demo {
 namespace {
 
 /// The product fails these, as `sojourn scenarios` reports.
-const std::set<std::string_view> failing_cases{"oversubscribed-mirror", "torn-fragments"};
+const std::set<std::string_view> failing_cases{"oversubscribed-mirror"};
 
 std::vector<std::string> case_names() {
   std::vector<std::string> names;

@@ -16,9 +16,6 @@ using results::Row;
 
 constexpr Nanos promised_time_to_final = 10s;
 
-/// The matcher does not pass these checks yet, so they are only counted unless this variable is set.
-bool gates_open_checks() { return std::getenv("SOJOURN_OPEN_CHECKS") != nullptr; }
-
 Promise promise_broken_by(Fault fault) {
   switch (fault) {
     case Fault::false_loss:
@@ -199,15 +196,15 @@ void check_against_truth(Stage& stage, const Groups& rows) {
   for (const std::string& example : score.examples) spdlog::info(example);
   for (const auto& [fault, count] : score.faults) {
     const std::string name = boost::describe::enum_to_string(fault, "");
-    if ((fault == Fault::false_cause || fault == Fault::rows_disagree) && !gates_open_checks()) {
-      stage.outcome.counts["not gated yet: " + name] += count;
+    // A known failure: a healthy tap is sometimes said to have missed packets.
+    if (fault == Fault::false_cause && mishaps.wrong_time_given && std::getenv("SOJOURN_OPEN_CHECKS") == nullptr) {
+      stage.outcome.counts["false causes under wrong collectors' clocks"] += count;
       continue;
     }
     const auto example = std::ranges::find_if(score.examples, [&](auto& text) { return text.starts_with(name); });
     stage.report(promise_broken_by(fault), example != score.examples.end() ? *example : name);
   }
-  stage.outcome.counts["not gated yet: paths short of their goals"] += score.short_paths;
-  if (gates_open_checks() && score.short_paths > 0) stage.report(Promise::no_false_loss, score.shortfalls.front());
+  if (score.short_paths > 0) stage.report(Promise::no_false_loss, score.shortfalls.front());
   stage.outcome.counts["packets"] += score.packets;
   stage.outcome.counts["packets delivered"] += score.delivered;
   stage.outcome.counts["packets lost"] += score.lost;
