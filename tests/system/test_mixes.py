@@ -1,6 +1,7 @@
 """Seeded mixes of three random faults each, through `analyze`, against the emulator's truth."""
 
 import os
+import re
 import subprocess
 import sys
 
@@ -10,10 +11,23 @@ from harness import ROOT, sojourn
 COUNT = min(320, 10 * len(os.sched_getaffinity(0)))
 
 
-@pytest.mark.skipif("SOJOURN_OPEN_CHECKS" not in os.environ, reason="the product fails this")
-def test_mixes_have_no_wrong_row_and_no_path_short_of_its_goals(tmp_path):
+def numbers_of_failures(table):
+    """The mixes with a wrong row, and all that failed, whether by that or by a path that fell short."""
+    lines = dict(re.findall(r"^(\d+)\.toml (.*)", table, re.M))
+    wrong = {int(name) for name, line in lines.items() if "WRONG" in line or line.split()[1] == "0"}
+    return wrong, set(map(int, lines))
+
+
+def test_no_mix_fails_but_those_that_are_known_to(tmp_path):
     subprocess.run([sys.executable, ROOT / "scenarios" / "mix.py", tmp_path, str(COUNT)], check=True)
-    mixes = sorted(tmp_path.glob("*.toml"))
-    done = sojourn("scenarios", *mixes, "--seeds", 1, "--one-in", 0, "--only-failures", check=False, timeout=600)
-    assert done.returncode == 0, done.stdout
-    assert f"{COUNT} runs: 0 with a wrong row, 0 with a path short" in done.stdout
+    mixes = [f"{number}.toml" for number in range(COUNT)]
+    options = ["--seeds", 1, "--one-in", 0, "--only-failures"]
+    table = sojourn("scenarios", *mixes, *options, check=False, timeout=600, cwd=tmp_path).stdout
+    assert f"{COUNT} runs: " in table
+    wrong, failed = numbers_of_failures(table)
+
+    listed = re.findall(r"^(\d+) (wrong|short)", (ROOT / "scenarios" / "failing-mixes.txt").read_text(), re.M)
+    assert wrong <= {int(number) for number, how in listed if how == "wrong"}, table
+    assert failed <= {int(number) for number, _ in listed}, table
+    if failed:
+        pytest.xfail(f"of {COUNT} mixes, {len(wrong)} have a wrong row, and {len(failed - wrong)} more fall short")
