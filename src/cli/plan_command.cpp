@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "cluster/sizing.h"
 #include "probe/plan.h"
 
 namespace sojourn::cli {
@@ -10,6 +11,7 @@ struct Options {
   std::string config;
   probe::Load load;
   int outage_seconds = probe::Load().outage / 1s;
+  size_t collectors = 0;
 };
 
 std::string rate_name(std::optional<uint32_t> one_in) { return one_in ? fmt::format("1 in {}", *one_in) : "none"; }
@@ -29,6 +31,20 @@ void print_table(const std::vector<probe::LinkPlan>& plans) {
   }
 }
 
+void print_collectors(const config::Network& network, const Options& options) {
+  const size_t listed = network.collectors.empty() ? 3 : network.collectors.size();
+  const size_t count = options.collectors > 0 ? options.collectors : listed;
+  const double records = static_cast<double>(network.probes.size()) *
+                         (options.load.packets_per_second / network.one_in + options.load.watched_per_second);
+  const cluster::Sizing each = cluster::size_collectors(network, records, count);
+  fmt::print(
+      "\nFor {:.0f} records/s and catching up, each of {} collectors needs about:\n"
+      "  {:.1f} cores\n  {:.0f} Mb/s each way to the other collectors\n  {:.0f} MB/s of disk writes\n"
+      "  {:.1f} GB for input, and {:.1f} GB for each day of flows by the second\n",
+      records, count, each.cores, each.bytes_to_peers * 8 / 1e6, each.disk_bytes_written / 1e6, each.input_bytes / 1e9,
+      each.result_bytes_a_day / 1e9);
+}
+
 Result<> run(Options& options) {
   const config::NetworkPtr network = or_throw(config::load_network(options.config));
   SOJOURN_TRY(probe::check_budgets(*network));
@@ -38,6 +54,7 @@ Result<> run(Options& options) {
              options.load.packets_per_second, network->one_in, options.load.wire_bytes_per_record,
              options.outage_seconds);
   print_table(plans);
+  print_collectors(*network, options);
   const auto tight = std::ranges::find(plans, false, &probe::LinkPlan::fits);
   if (tight == plans.end()) return {};
   return fail("the reports of site \"{}\" do not fit in 1% of a measured link: {}, or {}", tight->site->name,
@@ -50,7 +67,7 @@ Result<> run(Options& options) {
 void add_plan_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   probe::Load& load = options->load;
-  CLI::App* command = app.add_subcommand("plan", "Work out each link's report load, and refuse what cannot fit");
+  CLI::App* command = app.add_subcommand("plan", "Size the reports and the collectors, and refuse what cannot fit");
   command->option_defaults()->always_capture_default();
   command->add_option("file,--config", options->config, "The network file")->required();
   command->add_option("--packets-per-second", load.packets_per_second, "At each probe")->check(CLI::Range(0.0, 1e10));
@@ -60,6 +77,9 @@ void add_plan_command(CLI::App& app) {
       ->check(CLI::Range(1.0, 100.0));
   command->add_option("--outage", options->outage_seconds, "Seconds of outage to catch up")
       ->check(CLI::Range(0, 604800));
+  command->add_option("--collectors", options->collectors, "How many (default: the file's, or 3)")
+      ->check(CLI::Range(1, 48))
+      ->default_str("");
   command->callback([options] { or_throw(run(*options)); });
 }
 

@@ -1,0 +1,20 @@
+// What a given traffic would ask of the collectors, before anything is deployed (docs/deploying.md).
+#pragma once
+
+#include "config/network.h"
+
+namespace sojourn::cluster {
+
+/// For each collector, with one of the others down. Rates are per second.
+struct Sizing {
+  double cores = 0;
+  double disk_bytes_written = 0;
+  double input_bytes = 0;  ///< On disk.
+  double result_bytes_a_day = 0;
+  double bytes_to_peers = 0;
+};
+
+/// `records_per_second` is for all probes together. The cores and rates leave room to catch up at twice the live rate.
+[[nodiscard]] Sizing size_collectors(const config::Network& network, double records_per_second, size_t collectors);
+
+}  // namespace sojourn::cluster
