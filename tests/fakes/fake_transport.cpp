@@ -97,7 +97,9 @@ class End : public std::enable_shared_from_this<End> {
     in_flight_.push_back(std::move(outbox_.front()));
     outbox_.pop_front();
     later(world.transit_time(self.name, peer.name), &End::arrive);
-    later(bytes_per_second == 0 ? 0ns : Nanos(size * 1'000'000'000 / bytes_per_second), &End::depart);
+    const auto time_at = [size](uint64_t rate) { return rate == 0 ? 0ns : Nanos(size * 1'000'000'000 / rate); };
+    later(std::max(time_at(bytes_per_second), time_at(world.links[{self.name, peer.name}].connection_rate)),
+          &End::depart);
   }
 
   /// Delivers the oldest item in flight, so that jitter cannot reorder them.

@@ -14,7 +14,8 @@ namespace sojourn::fakes {
 struct Link {
   Nanos delay = 1ms;
   Nanos jitter{};
-  bool cut = false;  ///< Messages are held until it heals, as TCP holds them.
+  uint64_t connection_rate = 0;  ///< If set, the bytes a second that a TCP window allows each connection.
+  bool cut = false;              ///< Messages are held until it heals, as TCP holds them.
 };
 
 /// The name under which etcd appears in links.

@@ -30,8 +30,9 @@ constexpr size_t first_input_stream = 3;
 /// each other at the reference load. They need twice that to catch up (journal/links-between-collectors.md).
 constexpr size_t input_streams = 4;
 constexpr size_t stream_count = first_input_stream + input_streams;
-/// Input stays on one connection for this long, so that small deliveries still share system calls.
+/// Input stays on one connection until either has passed, so that small deliveries still share system calls.
 constexpr uint64_t stripe_bytes = 256 << 10;
+constexpr Nanos stripe_time = 2ms;
 constexpr size_t most_unnamed = 2 * stream_count;
 
 template <typename... Kinds>
@@ -77,13 +78,14 @@ struct Peers::Link : Peer {
   }
 
   /// The one that is to carry `bytes` of this message.
-  [[nodiscard]] Stream& choose_stream(const Body& body, size_t bytes) {
+  [[nodiscard]] Stream& choose_stream(const Body& body, size_t bytes, Nanos now) {
     if (is_any_of<Stage, FetchBlock::Reply>(body)) return streams[block_stream];
     if (is_any_of<FetchHistory::Reply, ShardQuery::Reply>(body)) return streams[answer_stream];
     if (!is_any_of<Delivery>(body)) return control();
-    if (stripe_filled >= stripe_bytes) {
+    if (stripe_filled >= stripe_bytes || now - stripe_since >= stripe_time) {
       stripe = (stripe + 1) % input_streams;
       stripe_filled = 0;
+      stripe_since = now;
     }
     stripe_filled += bytes;
     return streams[first_input_stream + stripe];
@@ -93,6 +95,7 @@ struct Peers::Link : Peer {
   std::array<Stream, stream_count> streams;
   size_t stripe = 0;
   size_t stripe_filled = 0;
+  Nanos stripe_since{};
   Nanos dialled{};
   int beats_since_dial = 0;
   int silent_beats = 0;  // Since its echo last advanced. A busy peer's echoes come late, but they come.
@@ -243,7 +246,7 @@ void Peers::transmit(std::span<Peer* const> peers, const Message& message) {
   const SharedBytes encoded = encode(message);
   for (Peer* peer : peers) {
     auto& link = static_cast<Link&>(*peer);
-    Stream& stream = link.choose_stream(message.body, encoded.size());
+    Stream& stream = link.choose_stream(message.body, encoded.size(), loop_.steady_now());
     tell_news(link, stream);
     put(link, stream, encoded);
   }
