@@ -24,8 +24,9 @@ void check(const std::string& file) {
     if (site.link_assumed && !site.probes.empty()) assumed.emplace_back(site.name);
   }
   if (!assumed.empty()) {
-    fmt::print("note: with no link_mbps, reports may take 1% of {:g} Mb/s at: {}\n", config::Site().link_mbps,
-               fmt::join(assumed, ", "));
+    fmt::print(
+        "note: with no link_mbps, a link is taken to be {:g} Mb/s, and probes sample less to fit in 1% of it: {}\n",
+        config::Site().link_mbps, fmt::join(assumed, ", "));
   }
   const auto is_anchored = [](const config::Probe& probe) { return probe.clock.source != config::ClockSource::none; };
   if (std::ranges::none_of(network->probes, is_anchored)) {

@@ -72,7 +72,7 @@ struct Site {
   std::string name;
   SiteId id = 0;
   std::vector<Prefix> prefixes;
-  double link_mbps = 2000;
+  double link_mbps = 10;         ///< A link that the file does not describe may be thin.
   std::vector<ProbeId> probes;   ///< In order of name.
   std::string link_declared_at;  ///< File and line, for errors that only later checks find.
   bool link_assumed = false;     ///< The file does not give `link_mbps`.

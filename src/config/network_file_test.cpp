@@ -32,7 +32,7 @@ TEST(NetworkFile, SitesAndProbesAreAllThatItNeeds) {
   EXPECT_EQ(network->one_in, 16);
   EXPECT_EQ(network->loss_wait, 2s);
   EXPECT_EQ(network->text, smallest);
-  EXPECT_EQ(network->site(id_of("north"))->link_mbps, 2000);
+  EXPECT_EQ(network->site(id_of("north"))->link_mbps, 10);
   EXPECT_EQ(network->probe(id_of("north-h1"))->clock.source, ClockSource::none);
   EXPECT_EQ(network->probe(id_of("absent")), nullptr);
 }

@@ -35,12 +35,6 @@ std::string token_offered(std::string_view authorization) {
 
 }  // namespace
 
-bool is_loopback(std::string_view host) {
-  if (boost::iequals(host, "localhost") || boost::iends_with(host, ".localhost")) return true;
-  const auto address = parse_address(host);
-  return address && (is_ipv4(*address) ? (*address)[12] == 127 : *address == *parse_address("::1"));
-}
-
 std::optional<Response> Access::refuse(const Request& request) const {
   if (!needs_sign_in()) {
     // Any web page can point its own name at 127.0.0.1, but it cannot make the browser send another Host.

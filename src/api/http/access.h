@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "api/http/message.h"
+#include "base/loopback.h"
 
 namespace sojourn::api {
 
@@ -17,9 +18,6 @@ struct Access {
   /// Nothing if the request may go ahead.
   [[nodiscard]] std::optional<Response> refuse(const Request& request) const;
 };
-
-/// `host` is a name or an address, with no port or brackets.
-[[nodiscard]] bool is_loopback(std::string_view host);
 
 /// The file's one word, which must be long enough to rule out guessing.
 [[nodiscard]] Result<std::string> read_token(const std::filesystem::path& file);

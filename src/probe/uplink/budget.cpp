@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/loopback.h"
 #include "batch/link/report_client.h"
 
 namespace sojourn::probe {
@@ -30,17 +31,30 @@ constexpr double most_hurried_part = 0.8;
 /// Collectors at different sites pass each other two copies of a report, each about twice its size on the report link.
 constexpr double copying_factor = 4;
 
-double allowance_of(const config::Site& site) { return site.link_mbps * 1e6 / 8 * link_fraction; }
+/// In place of a link's unknown speed, where reports do not leave the machine.
+constexpr double loopback_mbps = 2000;
+/// In bytes a second. A guess at a link's speed must not leave a probe too little to report at all.
+constexpr double least_assumed_share = 50'000.0 / 8;
 
-double share_of(const config::Network& network, const config::Site& site) {
-  double share = allowance_of(site) / static_cast<double>(std::max<size_t>(site.probes.size(), 1));
+/// What each of those that send over the site's link may have of it.
+double share_of_link(const config::Site& site, double senders, bool local) {
+  const double mbps = site.link_assumed && local ? loopback_mbps : site.link_mbps;
+  return std::max(mbps * 1e6 / 8 * link_fraction / senders, site.link_assumed ? least_assumed_share : 0);
+}
+
+double own_share_of(const config::Site& site, bool local) {
+  return share_of_link(site, static_cast<double>(std::max<size_t>(site.probes.size(), 1)), local);
+}
+
+double share_of(const config::Network& network, const config::Site& site, bool local) {
+  double share = own_share_of(site, local);
   for (const config::Collector& collector : network.collectors) {
     if (!collector.site) continue;
     // With the other collectors out of reach, every probe's reports cross this one's link.
     const bool together = std::ranges::all_of(
         network.collectors, [&](const config::Collector& other) { return other.site == collector.site; });
     const double senders = static_cast<double>(network.probes.size()) * (together ? 1 : copying_factor);
-    share = std::min(share, allowance_of(*network.site(*collector.site)) / senders);
+    share = std::min(share, share_of_link(*network.site(*collector.site), senders, local));
   }
   return share;
 }
@@ -68,8 +82,13 @@ Budget thin_budget(double share) {
 
 }  // namespace
 
-Budget budget_of(const config::Network& network, const config::Site& site) {
-  Budget budget{.share = share_of(network, site)};
+bool are_on_this_machine(std::span<const Member> collectors) {
+  return !collectors.empty() &&
+         std::ranges::all_of(collectors, [](const Member& collector) { return is_loopback(collector.address.host); });
+}
+
+Budget budget_of(const config::Network& network, const config::Site& site, std::span<const Member> collectors) {
+  Budget budget{.share = share_of(network, site, are_on_this_machine(collectors))};
   const double window_bytes = budget.share * Seconds(budget_window).count();
 
   // Each chunk pays for headers, and each window for one chunk's burst. On a thin link the root balances the two.
@@ -104,7 +123,7 @@ Result<> check_budgets(const config::Network& network) {
 }
 
 std::string remedy_for(const config::Network& network, const config::Site& site) {
-  const bool own_link_binds = share_of(network, site) == allowance_of(site) / static_cast<double>(site.probes.size());
+  const bool own_link_binds = share_of(network, site, false) == own_share_of(site, false);
   return own_link_binds ? "raise its link_mbps if the link is faster"
                         : "move the collectors to a link that is not measured, since all reports cross theirs";
 }

@@ -1,6 +1,8 @@
 // How a link's 1% is divided among probes, and how a probe keeps within its share (docs/probe.md).
 #pragma once
 
+#include <span>
+
 #include "config/network.h"
 
 namespace sojourn::probe {
@@ -31,7 +33,11 @@ struct Budget {
 };
 
 /// The same for each probe of the site. It depends on the network file alone, so it holds with no collector in reach.
-[[nodiscard]] Budget budget_of(const config::Network& network, const config::Site& site);
+/// Only if the file lacks a link's speed does it matter where the `collectors` are.
+[[nodiscard]] Budget budget_of(const config::Network& network, const config::Site& site,
+                               std::span<const Member> collectors = {});
+/// Whether reports to them cross no link at all.
+[[nodiscard]] bool are_on_this_machine(std::span<const Member> collectors);
 
 /// Refuses a network in which some probe's share cannot carry even empty batches.
 [[nodiscard]] Result<> check_budgets(const config::Network& network);
