@@ -47,7 +47,7 @@ struct Mesh {
                  *overview.network);
   }
 
-  [[nodiscard]] SlaReport report() const { return make_report({query, {}, {{0, overview.network}}}, answer); }
+  [[nodiscard]] SlaReport report() const { return make_report({query, {}, {{0, overview.network}}}, {answer}); }
 
   results::Query query{.segment = results::Segment::wan};
   results::Answer answer;

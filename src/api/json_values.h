@@ -24,6 +24,9 @@ inline json::value or_null(const std::string& text) { return text.empty() ? json
 
 inline double in_seconds(Nanos time) { return std::chrono::duration<double>(time).count(); }
 inline double in_millis(Nanos time) { return std::chrono::duration<double, std::milli>(time).count(); }
+inline std::optional<double> in_millis_if_set(std::optional<Nanos> time) {
+  return time ? std::optional(in_millis(*time)) : std::nullopt;
+}
 inline double in_micros(Nanos time) { return std::chrono::duration<double, std::micro>(time).count(); }
 
 }  // namespace sojourn::api

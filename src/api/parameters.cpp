@@ -172,6 +172,9 @@ results::Query read_filters(Parameters& parameters, results::RowKind kind, const
   if (kind == results::RowKind::flow) {
     query.flows = read_flow_filters(parameters, network);
     query.dscp = parameters.integer("dscp", 0, 63);
+    const auto watch = std::ranges::find(network.watches, parameters.text("watch").value_or(""), &config::Watch::name);
+    if (watch != network.watches.end() && !narrow(query.dscp, watch->dscp))
+      parameters.refuse("dscp and watch contradict each other");
   }
   return query;
 }

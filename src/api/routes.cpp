@@ -1,6 +1,6 @@
 #include "api/routes.h"
 
-#include "api/export/sla_report.h"
+#include "api/export/report_job.h"
 #include "api/page.h"
 #include "api/views.h"
 #include "console/assets.h"
@@ -15,6 +15,7 @@ constexpr uint32_t evidence_blocks = 1000;
 constexpr Second usual_rows_window = 60;
 constexpr Second usual_matrix_window = 10;
 constexpr Second usual_report_window = 86'400;
+constexpr int64_t usual_incident_flows = 5;
 constexpr size_t most_matrices = 64;
 constexpr double matrix_busy_share = 0.25;
 /// A page of up to this many rows does not queue behind large ones.
@@ -66,6 +67,15 @@ bool read_cursor(Parameters& parameters, results::Query& query, Window& window) 
   return true;
 }
 
+std::string incidents_json(const results::Query& period, const IncidentList& list) {
+  json::array incidents;
+  for (const Incident& incident : list.incidents) incidents.emplace_back(json_of(incident));
+  return write_json(json::object{{"start", period.start},
+                                 {"end", period.end},
+                                 {"incidents", std::move(incidents)},
+                                 {"unavailable", json::value_from(list.unavailable)}});
+}
+
 std::optional<Response> fixed_file(const std::string& path) {
   if (path == "/api/v1/openapi.json") return make_response(json_type, std::string(openapi_description));
   const auto asset = console::find_asset(path);
@@ -87,6 +97,7 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service)
       started_(service_loop.steady_now()),
       cluster_(loop, service_loop, service),
       stream_(loop, cluster_),
+      finder_(loop, cluster_),
       status_(loop, 100ms, [this] { answer_status(); }),
       metrics_(loop, 250ms, 250ms, [this](auto done) {
         cluster_.overview([this, done](const auto& overview) {
@@ -108,12 +119,17 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service)
 }
 
 void Routes::handle(const Request& request, const Reply& reply) {
-  static const std::map<std::string_view, Route> routes{
-      {"/api/v1/paths", &Routes::paths},       {"/api/v1/flows", &Routes::flows},
-      {"/api/v1/stream", &Routes::stream},     {"/api/v1/matrix", &Routes::matrix},
-      {"/api/v1/network", &Routes::network},   {"/api/v1/status", &Routes::status},
-      {"/api/v1/evidence", &Routes::evidence}, {"/api/v1/report", &Routes::report},
-      {"/metrics", &Routes::metrics},          {"/healthz", &Routes::health}};
+  static const std::map<std::string_view, Route> routes{{"/api/v1/paths", &Routes::paths},
+                                                        {"/api/v1/flows", &Routes::flows},
+                                                        {"/api/v1/stream", &Routes::stream},
+                                                        {"/api/v1/matrix", &Routes::matrix},
+                                                        {"/api/v1/network", &Routes::network},
+                                                        {"/api/v1/status", &Routes::status},
+                                                        {"/api/v1/evidence", &Routes::evidence},
+                                                        {"/api/v1/report", &Routes::report},
+                                                        {"/api/v1/incidents", &Routes::incidents},
+                                                        {"/metrics", &Routes::metrics},
+                                                        {"/healthz", &Routes::health}};
   const auto found = routes.find(request.path);
   if (found == routes.end()) {
     const auto file = fixed_file(request.path);
@@ -274,15 +290,45 @@ Result<> Routes::report(const Call& call) {
     reply(std::move(response));
   };
   with_window(window, query, [this, form, send, carrier, history = call.history, reply = call.reply](auto asked) {
-    const ReportRequest request{std::move(asked), carrier, *history};
-    cluster_.query_all_pages(rows_for(request), reply, [this, form, send, request](results::Answer answer) {
-      auto write = [form, request, answer = std::move(answer)] {
-        const SlaReport report = make_report(request, answer);
-        const Result<> names = check_names(request.query, request.history, request.carrier);
-        if (!names && report.lines.empty()) return error_response(400, names.error().message);
-        return make_response(form.content_type, form.write(report));
-      };
-      loop_.compute(Pool::read, std::move(write), send);
+    gather_report(
+        cluster_, finder_, {std::move(asked), carrier, *history}, reply,
+        [this, form, send](ReportRequest request, ReportInput input) {
+          auto write = [form, request = std::move(request), input = std::move(input)] {
+            const SlaReport report = make_report(request, input);
+            const Result<> names = check_names(request.query, request.history, request.carrier);
+            if (!names && std::ranges::all_of(report.lines, [](const ReportLine& line) { return line.from.empty(); }))
+              return error_response(400, names.error().message);
+            return make_response(form.content_type, form.write(report));
+          };
+          loop_.compute(Pool::read, std::move(write), send);
+        });
+  });
+  return {};
+}
+
+Result<> Routes::incidents(const Call& call) {
+  Parameters& parameters = call.parameters;
+  const Window window = read_window(parameters, usual_report_window);
+  const IncidentQuery wanted{
+      .src_site = parameters.text("src_site"),
+      .dst_site = parameters.text("dst_site"),
+      .site = parameters.text("site"),
+      .carrier = parameters.text("carrier"),
+      .segment = read_segment(parameters),
+      .kind = parameters.choice<Trouble>("kind", {"outage", "loss", "delay", "blind_tap", "bad_clock"}),
+      .flows = static_cast<uint32_t>(parameters.integer("flows", 0, 100).value_or(usual_incident_flows))};
+  SOJOURN_TRY(parameters.check());
+  Result<> names =
+      check_names({.src_site = wanted.src_site, .dst_site = wanted.dst_site}, *call.history, wanted.carrier);
+  if (wanted.site && !check_names({.src_site = wanted.site}, *call.history))
+    names = fail("site: the network file has no site named \"{}\"", *wanted.site);
+  with_window(window, {}, [this, wanted = wanted, names, reply = call.reply](const results::Query& period) mutable {
+    wanted.start = period.start;
+    wanted.end = period.end;
+    finder_.find(wanted, [this, period, names, reply](IncidentList list) {
+      if (!names && list.incidents.empty()) return reply(error_response(400, names.error().message));
+      render(
+          json_type, [period, list = std::move(list)] { return incidents_json(period, list); }, reply);
     });
   });
   return {};

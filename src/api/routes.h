@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/final_stream.h"
+#include "api/incidents/incident_finder.h"
 #include "api/metrics.h"
 #include "api/parameters.h"
 #include "cluster/events.h"
@@ -34,6 +35,7 @@ class Routes {
   Result<> evidence(const Call& call);
   Result<> matrix(const Call& call);
   Result<> report(const Call& call);
+  Result<> incidents(const Call& call);
   Result<> status(const Call& call);
   void answer_status();
   Result<> network(const Call& call);
@@ -51,6 +53,7 @@ class Routes {
   Nanos started_;
   ClusterReader cluster_;
   FinalStream stream_;
+  IncidentFinder finder_;
   PathCounters counters_;
   std::vector<Reply> status_readers_;
   cluster::Paced status_;

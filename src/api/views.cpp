@@ -180,6 +180,13 @@ std::string status_json(const cluster::Status& status) {
                                  {"problems", json::value_from(status.problems)}});
 }
 
+json::object maintenance_json(const config::Maintenance& window) {
+  return {{"start", window.start},
+          {"end", window.end},
+          {"carrier", or_null(window.carrier)},
+          {"site", or_null(window.site)}};
+}
+
 std::string network_json(const config::Network& network) {
   const auto site_name = [&](config::SiteId id) { return network.site(id)->name; };
   const auto site_json = [](const config::Site& site) {
@@ -200,7 +207,8 @@ std::string network_json(const config::Network& network) {
                         {"dst", or_null(watch.flows.dst, format_prefix)},
                         {"proto", or_null(watch.flows.proto)},
                         {"src_port", or_null(watch.flows.src_port)},
-                        {"dst_port", or_null(watch.flows.dst_port)}};
+                        {"dst_port", or_null(watch.flows.dst_port)},
+                        {"dscp", or_null(watch.dscp)}};
   };
   const auto sla_json = [&](const config::Sla& sla) {
     return json::object{{"src_site", or_null(sla.src_site, site_name)},
@@ -209,14 +217,17 @@ std::string network_json(const config::Network& network) {
                         {"max_loss_percent", or_null(sla.max_loss_percent)},
                         {"max_p99_delay_ms", or_null(sla.max_p99_delay, in_millis)},
                         {"min_coverage_percent", or_null(sla.min_coverage_percent)},
-                        {"min_availability_percent", or_null(sla.min_availability_percent)}};
+                        {"min_availability_percent", or_null(sla.min_availability_percent)},
+                        {"max_p99_variation_ms", or_null(sla.max_p99_variation, in_millis)},
+                        {"watch", or_null(sla.watch)}};
   };
   return write_json(json::object{{"one_in", network.one_in},
                                  {"loss_wait_ms", network.loss_wait / 1ms},
                                  {"sites", array_of(by_name(network.sites), site_json)},
                                  {"probes", array_of(by_name(network.probes), tap_json)},
                                  {"watches", array_of(network.watches, watch_json)},
-                                 {"slas", array_of(network.slas, sla_json)}});
+                                 {"slas", array_of(network.slas, sla_json)},
+                                 {"maintenance", array_of(network.maintenance, maintenance_json)}});
 }
 
 std::string matrix_json(const results::Query& query, const results::Answer& answer, const config::Network& network) {

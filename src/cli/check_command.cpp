@@ -28,6 +28,12 @@ void check(const std::string& file) {
         "note: with no link_mbps, a link is taken to be {:g} Mb/s, and probes sample less to fit in 1% of it: {}\n",
         config::Site().link_mbps, fmt::join(assumed, ", "));
   }
+  for (const config::Maintenance& window : network->maintenance) {
+    if (!window.carrier.empty() && std::ranges::count(network->probes, window.carrier, &config::Probe::carrier) == 0)
+      fmt::print("note: a maintenance window names the carrier \"{}\", which no probe has now\n", window.carrier);
+    if (!window.site.empty() && network->site(config::id_of(window.site)) == nullptr)
+      fmt::print("note: a maintenance window names the site \"{}\", which the file does not have now\n", window.site);
+  }
   const auto is_anchored = [](const config::Probe& probe) { return probe.clock.source != config::ClockSource::none; };
   if (std::ranges::none_of(network->probes, is_anchored)) {
     fmt::print("note: no probe has a clock source, so delays between sites will be degraded; loss is not affected\n");

@@ -33,13 +33,6 @@ void set_period(ApiParameters& parameters, const std::string& text) {
   parameters["end"] = std::to_string(period.end);
 }
 
-CLI::Option* pass_on(CLI::App& command, ApiParameters& parameters, const std::string& name, const std::string& help) {
-  std::string flag = "--" + name;
-  std::ranges::replace(flag, '_', '-');
-  return command.add_option_function<std::string>(
-      flag, [&parameters, name](const std::string& value) { parameters[name] = value; }, help);
-}
-
 /// Case counts, since 1M would mean a month.
 CLI::Validator as_seconds() {
   const std::map<std::string, uint64_t> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
@@ -64,6 +57,13 @@ void save_cursor(const std::filesystem::path& file, const std::string& cursor) {
 }
 
 }  // namespace
+
+CLI::Option* pass_on(CLI::App& command, ApiParameters& parameters, const std::string& name, const std::string& help) {
+  std::string flag = "--" + name;
+  std::ranges::replace(flag, '_', '-');
+  return command.add_option_function<std::string>(
+      flag, [&parameters, name](const std::string& value) { parameters[name] = value; }, help);
+}
 
 void add_api_options(CLI::App& command, ApiOptions& options) {
   const std::string group = "Cluster";

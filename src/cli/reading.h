@@ -40,6 +40,8 @@ using ApiParameters = std::map<std::string, std::string>;
 [[nodiscard]] api::Target target_of(std::string path, const ApiParameters& parameters);
 
 /// --start, --end, --last and --period.
+/// An option that sets the parameter of the same name.
+CLI::Option* pass_on(CLI::App& command, ApiParameters& parameters, const std::string& name, const std::string& help);
 void add_window_options(CLI::App& command, ApiParameters& parameters);
 /// Sites, segment and probe.
 void add_path_filters(CLI::App& command, ApiParameters& parameters);

@@ -14,9 +14,7 @@ void add_report_command(CLI::App& app) {
   add_api_options(command, options->api);
   add_window_options(command, options->parameters);
   add_path_filters(command, options->parameters);
-  command.add_option_function<std::string>(
-      "--carrier", [options](const std::string& name) { options->parameters["carrier"] = name; },
-      "That carrier's lines alone, with totals");
+  pass_on(command, options->parameters, "carrier", "That carrier's lines alone, with totals and incidents");
   command.add_option("--format", options->parameters["format"], "The default is csv; html is a page to print")
       ->check(CLI::IsMember({"csv", "html", "json"}));
   command.callback([options] {

@@ -40,10 +40,10 @@ std::string Network::carrier_of(std::string_view probe_name) const {
   return found != nullptr ? found->carrier : "";
 }
 
-const Sla* Network::sla(SiteId src_site, SiteId dst_site, std::string_view carrier) const {
+const Sla* Network::sla(SiteId src_site, SiteId dst_site, std::string_view carrier, std::string_view watch) const {
   const auto found = std::find_if(slas.rbegin(), slas.rend(), [&](const Sla& sla) {
     return sla.src_site.value_or(src_site) == src_site && sla.dst_site.value_or(dst_site) == dst_site &&
-           (!sla.carrier || *sla.carrier == carrier);
+           (!sla.carrier || *sla.carrier == carrier) && sla.watch == watch;
   });
   return found == slas.rend() ? nullptr : &*found;
 }

@@ -94,6 +94,12 @@ struct Watch {
   std::string name;
   FlowFilter flows;
   uint32_t one_in = 1;  ///< Never more than the network's.
+  /// It narrows what is shown under the name, and not what is sampled, since a carrier may change it on the way.
+  std::optional<uint8_t> dscp;
+
+  [[nodiscard]] bool matches(const FlowKey& flow) const {
+    return flows.matches(flow) && dscp.value_or(flow.dscp) == flow.dscp;
+  }
 };
 
 /// The operator's word that no packet gets from one probe to the other faster than this.
@@ -124,6 +130,16 @@ struct Sla {
   std::optional<Nanos> max_p99_delay;
   std::optional<double> min_coverage_percent;
   std::optional<double> min_availability_percent;
+  std::optional<Nanos> max_p99_variation;
+  std::string watch;  ///< If not empty, the thresholds are for its flows, and not for whole paths.
+};
+
+/// A time that reports leave out, on the paths of this carrier that begin or end at this site. Empty takes all.
+struct Maintenance {
+  Second start = 0;
+  Second end = 0;
+  std::string carrier;
+  std::string site;
 };
 
 struct Network {
@@ -137,6 +153,7 @@ struct Network {
   std::vector<MinDelay> min_delays;
   std::vector<Collector> collectors;
   std::vector<Sla> slas;
+  std::vector<Maintenance> maintenance;
   Retention retention;
 
   /// Null if there is none. Look a name up through id_of().
@@ -145,7 +162,8 @@ struct Network {
   /// Empty if the probe has no carrier, or is not in the file.
   [[nodiscard]] std::string carrier_of(std::string_view probe_name) const;
   /// The thresholds for one direction over one carrier, which may be "". Null if there are none.
-  [[nodiscard]] const Sla* sla(SiteId src_site, SiteId dst_site, std::string_view carrier) const;
+  [[nodiscard]] const Sla* sla(SiteId src_site, SiteId dst_site, std::string_view carrier,
+                               std::string_view watch = "") const;
 };
 
 using NetworkPtr = std::shared_ptr<const Network>;

@@ -16,6 +16,7 @@ namespace {
 constexpr size_t longest_name = 63;
 constexpr size_t most_probes = 4096;
 constexpr size_t most_collectors = 48;
+constexpr size_t most_windows = 4096;
 constexpr size_t most_rules = 65'536;
 
 bool is_control(unsigned char c) { return c < 0x20 || c == 0x7f; }
@@ -149,7 +150,8 @@ class NetworkReader {
  public:
   explicit NetworkReader(const toml::table& document)
       : top_(document, "the file's top level",
-             {"sampling", "matching", "site", "probe", "watch", "min_delay", "collector", "sla", "retention"}) {}
+             {"sampling", "matching", "site", "probe", "watch", "min_delay", "collector", "sla", "maintenance",
+              "retention"}) {}
 
   Network read() && {
     read_settings();
@@ -159,6 +161,7 @@ class NetworkReader {
     read_min_delays();
     read_collectors();
     read_slas();
+    read_maintenance();
     read_retention();
     return std::move(network_);
   }
@@ -224,18 +227,25 @@ class NetworkReader {
   }
 
   void read_watches() {
-    Names names("watch");
-    for (const Section& section :
-         top_.tables("watch", most_watches, {"name", "src", "dst", "proto", "src_port", "dst_port", "one_in"})) {
-      Watch watch{.name = names.declare(section),
+    for (const Section& section : top_.tables(
+             "watch", most_watches, {"name", "src", "dst", "proto", "src_port", "dst_port", "dscp", "one_in"})) {
+      Watch watch{.name = watches_.declare(section),
                   .flows = {.proto = read_protocol(section),
                             .src_port = section.integer<uint16_t>("src_port"),
                             .dst_port = section.integer<uint16_t>("dst_port")},
-                  .one_in = std::min(read_one_in(section).value_or(1), network_.one_in)};
+                  .one_in = std::min(read_one_in(section).value_or(1), network_.one_in),
+                  .dscp = section.integer<uint8_t>("dscp", 0, 63)};
       if (std::ranges::none_of(Section::Keys{"src", "dst", "proto", "src_port", "dst_port"},
                                [&](auto key) { return section.has(key); })) {
-        section.refuse("name", "watch \"{}\" matches all traffic; add src, dst, proto, src_port or dst_port",
-                       watch.name);
+        if (!watch.dscp)
+          section.refuse("name", "watch \"{}\" matches all traffic; add src, dst, proto, src_port, dst_port or dscp",
+                         watch.name);
+        if (section.has("one_in") && watch.one_in != network_.one_in) {
+          section.refuse("one_in",
+                         "dscp alone cannot raise the rate, since a carrier may change it; remove one_in, or add src, "
+                         "dst, proto or a port");
+        }
+        watch.one_in = network_.one_in;
       }
       const auto destinations = read_watched_prefixes(section, "dst");
       const size_t before = network_.watches.size();
@@ -293,7 +303,7 @@ class NetworkReader {
     for (const Section& section :
          top_.tables("sla", most_rules,
                      {"src_site", "dst_site", "carrier", "max_loss_percent", "max_p99_delay_ms", "min_coverage_percent",
-                      "min_availability_percent"})) {
+                      "min_availability_percent", "max_p99_variation_ms", "watch"})) {
       Sla sla{.src_site = sites_.refer(section, "src_site"),
               .dst_site = sites_.refer(section, "dst_site"),
               .carrier = read_label(section, "carrier"),
@@ -301,10 +311,28 @@ class NetworkReader {
               .min_coverage_percent = section.number("min_coverage_percent", 0, 100),
               .min_availability_percent = section.number("min_availability_percent", 0, 100)};
       if (const auto delay = section.number("max_p99_delay_ms", 0, 60'000)) sla.max_p99_delay = scaled(*delay, 1ms);
+      if (const auto most = section.number("max_p99_variation_ms", 0, 60'000))
+        sla.max_p99_variation = scaled(*most, 1ms);
+      if (watches_.refer(section, "watch")) sla.watch = *section.text("watch");
+      if (!sla.watch.empty() && sla.min_availability_percent)
+        section.refuse("watch",
+                       "availability is a whole path's; put min_availability_percent in an [[sla]] with no watch");
       if (sla.carrier && std::ranges::find(network_.probes, *sla.carrier, &Probe::carrier) == network_.probes.end()) {
         section.refuse("carrier", "no probe has carrier = \"{}\"; add that to its hand-off probes", *sla.carrier);
       }
       network_.slas.push_back(std::move(sla));
+    }
+  }
+
+  /// Its names are not checked, since a window outlives a renaming and keeps the names of its time.
+  void read_maintenance() {
+    for (const Section& section : top_.tables("maintenance", most_windows, {"start", "end", "carrier", "site"})) {
+      section.require("start", "2026-01-31T02:00:00Z");
+      section.require("end", "2026-01-31T04:00:00Z");
+      const Maintenance& window = network_.maintenance.emplace_back(
+          Maintenance{*section.time("start"), *section.time("end"), read_label(section, "carrier").value_or(""),
+                      read_label(section, "site").value_or("")});
+      if (window.end <= window.start) section.refuse("end", "end must be later than start");
     }
   }
 
@@ -326,6 +354,7 @@ class NetworkReader {
   Section top_;
   Names sites_{"site"};
   Names probes_{"probe"};
+  Names watches_{"watch"};
   Network network_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cmath>
 #include <numeric>
 
@@ -86,6 +87,18 @@ std::optional<double> Section::number(std::string_view key, double least, double
     refuse(key, "{} must be a number from {} to {}, with no quotes", key, least, most);
   }
   return value;
+}
+
+std::optional<int64_t> Section::time(std::string_view key) const {
+  if (!has(key)) return std::nullopt;
+  const auto given = (*table_)[key].value_exact<toml::date_time>();
+  if (!given || given->date.year < 1971 || given->date.year > 2100)
+    refuse(key, "{} must be a time such as 2026-01-31T02:00:00Z, with no quotes", key);
+  using namespace std::chrono;
+  const sys_days date = year(given->date.year) / given->date.month / given->date.day;
+  const minutes offset(given->offset ? given->offset->minutes : 0);
+  return (date.time_since_epoch() + hours(given->time.hour) + minutes(given->time.minute) - offset) / 1s +
+         given->time.second;
 }
 
 std::optional<int64_t> Section::wide_integer(std::string_view key, int64_t least, int64_t most) const {

@@ -46,6 +46,8 @@ class Section {
     const auto value = wide_integer(key, least, most);
     return value ? std::optional(static_cast<T>(*value)) : std::nullopt;
   }
+  /// A date and time in Unix seconds. It is UTC unless it says.
+  [[nodiscard]] std::optional<int64_t> time(std::string_view key) const;
   /// The index of the value among `choices`.
   [[nodiscard]] std::optional<size_t> choice(std::string_view key, std::span<const std::string_view> choices) const;
 

@@ -66,6 +66,7 @@ bool is_older_form(Row truth, const std::string& claim) {
   if (!difference(truth, claim)) return true;
   truth.availability.reset();
   if (truth.delay) truth.delay->p99_range.reset();
+  if (truth.variation) truth.variation->p99_range.reset();
   json::value expected = json_of(truth);
   truth.unknown = 0;
   expected.as_object()["loss_interval"] = json_of(truth).at("loss_interval");

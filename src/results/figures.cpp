@@ -71,8 +71,8 @@ void add_weighed(Figures& total, const Figures& part) {
 }
 
 /// Open packets may all have been the fastest or the slowest, and so may those with no finite bound.
-Bounds p99_range_of(const Figures& figures, double error) {
-  const Sketch& sketch = figures.delay;
+std::optional<Bounds> p99_range_of(const Figures& figures, const Sketch& sketch, double error) {
+  if (figures.active_seconds == 0 && !figures.pooled) return std::nullopt;
   const uint64_t weight = figures.mixture ? 1 : std::max<uint32_t>(figures.terms.one_in, 1);
   const uint64_t open = mixture_of(figures).packets.open() / weight + figures.variation.count() - sketch.count();
   const uint64_t all = sketch.count() + open;
@@ -83,8 +83,8 @@ Bounds p99_range_of(const Figures& figures, double error) {
   const double lowest = rank_at(shares.low) - static_cast<double>(open);
   const double highest = rank_at(shares.high);
   const double longest = std::max(figures.terms.loss_wait_ms * 1000.0, static_cast<double>(sketch.max()));
-  return {lowest < 0 ? 0 : value_at(lowest) - error,
-          (highest < static_cast<double>(sketch.count()) ? value_at(highest) : longest) + error};
+  return Bounds{lowest < 0 ? 0 : value_at(lowest) - error,
+                (highest < static_cast<double>(sketch.count()) ? value_at(highest) : longest) + error};
 }
 
 struct Percentiles {
@@ -115,8 +115,7 @@ Delay delay_of(const Figures& figures, Percentiles percentiles) {
   if (figures.rolled_up) {
     delay.percentile_error = static_cast<double>(sketch.error());
     delay.unbounded = figures.timed_samples() - delay.count;
-    if (figures.active_seconds > 0)
-      delay.p99_range = p99_range_of(figures, std::ceil(*delay.error_bound + *delay.percentile_error));
+    delay.p99_range = p99_range_of(figures, sketch, std::ceil(*delay.error_bound + *delay.percentile_error));
   }
   return delay;
 }
@@ -128,6 +127,8 @@ Variation variation_of(const Figures& figures, Percentiles of_delay) {
     variation.p50 = static_cast<double>(figures.variation.percentile(50));
     variation.p99 = static_cast<double>(figures.variation.percentile(99));
     variation.percentile_error = static_cast<double>(figures.variation.error() + figures.variation_blur);
+    variation.p99_range =
+        p99_range_of(figures, figures.variation, std::ceil(variation.error_bound + *variation.percentile_error));
   } else {
     variation.p50 = static_cast<double>(of_delay.p50 - figures.delay.min());
     variation.p99 = static_cast<double>(of_delay.p99 - figures.delay.min());
@@ -147,6 +148,8 @@ void Figures::start_roll_up(LabelId label) {
   worst_second = {};
   active_seconds = blind_seconds = 0;
   timeline.clear();
+  trace.clear();
+  pooled = false;
   mixture.reset();
 }
 
@@ -194,12 +197,24 @@ void Figures::add_time(const Figures& part, Second time, const Labels& labels) {
   part.rolled_up ? timeline.add(part.timeline) : timeline.add(time, {part.sent(), part.delivered, part.lost, blind});
 }
 
+void Figures::add_trace(const Figures& part, Second time, const Labels& labels) {
+  if (part.rolled_up) return trace.add_stored(part.stored_trace, time);
+  trace.add_counts(time, part.sent(), part.lost);
+  if (part.delay.count() > 0) {
+    const Nanos error(part.terms.delay_error_ns + mean_rounding_ns);
+    trace.add_delay(time, percentiles_of(part).p50, part.terms.unbounded ? std::nullopt : std::optional(error));
+  }
+  for (const auto& [reason, probe] : labels[part.terms.label].unknown_because)
+    trace.add_fault(time, reason, labels.probe(probe));
+}
+
 void Figures::settle(RowKind kind) {
   delay.settle(most_buckets(kind));
   variation.settle(most_buckets(kind));
   terms.unbounded = delay.count() == 0 && variation.count() > 0;
   if (terms.unbounded) terms.basis = batch::Basis::traffic;
   timeline.settle();
+  trace.settle();
 }
 
 int32_t delay_peak(const Figures& figures) {

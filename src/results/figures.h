@@ -5,6 +5,7 @@
 #include "results/labels.h"
 #include "results/sheet.h"
 #include "results/sketch.h"
+#include "results/trace.h"
 
 namespace sojourn::results {
 
@@ -50,7 +51,10 @@ struct Figures {
   uint32_t active_seconds = 0;  ///< This and the next two are kept for paths only.
   uint32_t blind_seconds = 0;
   Timeline timeline;
+  Trace trace;            ///< Only where the merge asks for it.
+  ByteView stored_trace;  ///< Of a row just read: it lies in the sheet, since most readers have no use for it.
   std::optional<Mixture> mixture;
+  bool pooled = false;  ///< It sums many flows, and states ranges as a path does.
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
   [[nodiscard]] int64_t highest_variation() const { return rolled_up ? variation_max : delay.max() - delay.min(); }
@@ -65,7 +69,8 @@ struct Figures {
   void add(const Figures& part, Second time, Labels& labels);
   /// What a path keeps beyond that.
   void add_time(const Figures& part, Second time, const Labels& labels);
-  /// The same for a flow's second in which every packet was delivered and timed, and had `copies` duplicates.
+  void add_trace(const Figures& part, Second time, const Labels& labels);
+  /// The same as add() for a flow's second in which every packet was delivered and timed, and had `copies` duplicates.
   void add_plain(const Terms& more, std::span<const int64_t> delays, uint32_t copies, Labels& labels);
   /// Call after the last add().
   void settle(RowKind kind);

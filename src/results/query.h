@@ -33,6 +33,14 @@ struct Position {
 /// For answers with a row for each path and probe, which the size of the network bounds.
 inline constexpr uint32_t no_limit = INT32_MAX;
 
+/// Seconds that a sum leaves out, on the paths to or from `site` that enter at one of `probes`. Empty takes all.
+struct Exclusion {
+  Second start = 0;
+  Second end = 0;
+  std::string site;
+  std::vector<std::string> probes;
+};
+
 struct Query {
   RowKind kind = RowKind::path;
   Second start = 0;
@@ -65,6 +73,10 @@ struct Query {
   /// A rolled-up row is split where its `from` changed carrier. The parts have one key, so `limit` must not bind.
   bool by_carrier = false;
   bool with_egress = false;  ///< Beside the rows of `segment`, for unseen_by_wan().
+  /// For rolled-up paths: only the rows that have episodes, with those. `state` then chooses seconds, and not rows.
+  bool episodes = false;
+  bool pools = false;  ///< For rolled-up flows: one row for all those of each direction, segment and `from`.
+  std::vector<Exclusion> exclusions;  ///< For rolled-up rows.
 };
 
 /// A row that is among the worst. The higher its score, the worse.

@@ -5,6 +5,7 @@
 
 #include "clock/solver.h"
 #include "match/verdict.h"
+#include "results/episodes/episode.h"
 #include "results/estimates.h"
 #include "results/timeline.h"
 
@@ -43,6 +44,7 @@ struct Variation {
   double error_bound = 0;
   double max = 0;
   std::optional<double> percentile_error;  ///< Set in rolled-up rows.
+  std::optional<Bounds> p99_range;         ///< As for delay.
 
   bool operator==(const Variation&) const = default;
 };
@@ -85,6 +87,7 @@ struct Row {
   std::optional<Estimates> estimated;        ///< Set in a rolled-up row whose seconds had different rates.
   std::string carrier;                       ///< As in match::Entry. Empty if it changed during the row.
   std::vector<std::string> other_carriers;
+  std::vector<Episode> episodes;  ///< Only if the query asked for them.
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
   [[nodiscard]] Estimates estimates() const {

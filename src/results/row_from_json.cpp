@@ -83,8 +83,12 @@ Availability read_availability(const Fields& in) {
           .outages = in.get<uint64_t>("outages")};
 }
 
-Delay read_delay(const Fields& in) {
+std::optional<Bounds> read_range(const Fields& in) {
   const auto range = in.maybe<std::array<double, 2>>("p99_range");
+  return range ? std::optional(Bounds{range->front(), range->back()}) : std::nullopt;
+}
+
+Delay read_delay(const Fields& in) {
   return {.count = in.get<uint64_t>("count"),
           .min = in.maybe<double>("min").value_or(0),
           .mean = in.maybe<double>("mean").value_or(0),
@@ -95,7 +99,7 @@ Delay read_delay(const Fields& in) {
           .basis = in.parsed("basis", basis_named),
           .percentile_error = in.maybe<double>("percentile_error"),
           .unbounded = in.maybe<uint64_t>("unbounded").value_or(0),
-          .p99_range = range ? std::optional(Bounds{range->front(), range->back()}) : std::nullopt};
+          .p99_range = read_range(in)};
 }
 
 Row read_row(const Fields& in) {
@@ -125,8 +129,12 @@ Row read_row(const Fields& in) {
   if (in.has("delay_us")) row.delay = read_delay(in.inner("delay_us"));
   if (in.has("variation_us")) {
     const Fields part = in.inner("variation_us");
-    row.variation = {part.get<double>("p50"), part.get<double>("p99"), part.get<double>("error_bound"),
-                     part.maybe<double>("max").value_or(0), part.maybe<double>("percentile_error")};
+    row.variation = {part.get<double>("p50"),
+                     part.get<double>("p99"),
+                     part.get<double>("error_bound"),
+                     part.maybe<double>("max").value_or(0),
+                     part.maybe<double>("percentile_error"),
+                     read_range(part)};
   }
   if (in.has("worst_second")) {
     const Fields part = in.inner("worst_second");

@@ -146,6 +146,13 @@ void write_counts(JsonWriter& out, const Row& row) {
   out.text("]");
 }
 
+void write_range(JsonWriter& out, const std::optional<Bounds>& range) {
+  if (!range) return;
+  out.tenths(R"(,"p99_range":[)", range->low);
+  out.tenths(",", range->high);
+  out.text("]");
+}
+
 void write_delay(JsonWriter& out, const std::optional<Delay>& delay, bool rolled_up) {
   if (!delay) return out.text(R"(,"delay_us":null)");
   const auto if_bounded = [&](double figure) { return delay->error_bound ? std::optional(figure) : std::nullopt; };
@@ -160,11 +167,7 @@ void write_delay(JsonWriter& out, const std::optional<Delay>& delay, bool rolled
   out.string(R"(,"basis":)", name_of(delay->basis));
   if (rolled_up) out.tenths(R"(,"percentile_error":)", delay->percentile_error);
   if (delay->unbounded > 0) out.integer(R"(,"unbounded":)", delay->unbounded);
-  if (delay->p99_range) {
-    out.tenths(R"(,"p99_range":[)", delay->p99_range->low);
-    out.tenths(",", delay->p99_range->high);
-    out.text("]");
-  }
+  write_range(out, delay->p99_range);
   out.text("}");
 }
 
@@ -175,6 +178,7 @@ void write_variation(JsonWriter& out, const std::optional<Variation>& variation)
   out.tenths(R"(,"max":)", variation->max);
   out.tenths(R"(,"error_bound":)", variation->error_bound);
   if (variation->percentile_error) out.tenths(R"(,"percentile_error":)", variation->percentile_error);
+  write_range(out, variation->p99_range);
   out.text("}");
 }
 

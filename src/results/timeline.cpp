@@ -18,11 +18,17 @@ int64_t minute_of(Second time) { return time / minute - (time % minute < 0 ? 1 :
 /// How a run of minutes is written.
 enum Form : uint8_t { all_good, good_or_silent, troubled, forms };
 
+}  // namespace
+
 /// Is shown the seconds that are not silent, in order.
-class Reckoner {
+class Timeline::Reckoner {
  public:
+  [[nodiscard]] const Availability& sum() const { return sum_; }
+  [[nodiscard]] const std::vector<Outage>& outages() const { return outages_; }
+
   void good(Second begin, Second end) {
     pass_silence(begin);
+    if (counted_ && begin - outages_.back().end <= longest_silence) outages_.back().quiet_until = begin;
     ailing_ = counted_ = after_unclear_ = false;
     sum_.available += end - begin;
     reached_ = end;
@@ -47,9 +53,9 @@ class Reckoner {
     reached_ = time + 1;
   }
 
-  Availability finish(Second end) {
+  void finish(Second end) {
     if (ailing_) pass_silence(end);
-    return sum_;
+    sum_.outages = outages_.size();
   }
 
  private:
@@ -67,7 +73,8 @@ class Reckoner {
       const bool is_proven = run->proof >= least_proof;
       (is_proven ? sum_.unavailable : sum_.suspect) += reached_.value_or(run->begin) - run->begin;
       (is_proven ? sum_.suspect : sum_.available) += run->lead;
-      if (is_proven && !std::exchange(counted_, true)) ++sum_.outages;
+      if (is_proven && !std::exchange(counted_, true)) outages_.push_back({run->begin});
+      if (counted_) outages_.back().end = outages_.back().quiet_until = reached_.value_or(run->begin);
     }
     // Only a delivery shows that a path has come back.
     if (const Second silence = silence_before(until); ailing_ || silence <= longest_silence)
@@ -75,6 +82,7 @@ class Reckoner {
   }
 
   Availability sum_;
+  std::vector<Outage> outages_;
   std::optional<Second> reached_;
   std::optional<Run> run_;
   // Since the last good second:
@@ -82,8 +90,6 @@ class Reckoner {
   bool after_unclear_ = false;
   bool counted_ = false;
 };
-
-}  // namespace
 
 Availability& Availability::operator+=(const Availability& more) {
   boost::pfr::for_each_field(*this, [&](uint64_t& field, auto index) { field += boost::pfr::get<index>(more); });
@@ -132,7 +138,7 @@ void Timeline::settle() {
   for (const Minutes& more : std::exchange(minutes_, {})) append(more);
 }
 
-Availability Timeline::availability(Second end) const {
+Timeline::Reckoner Timeline::reckon(Second end) const {
   Reckoner reckoner;
   for (const Minutes& run : minutes_) {
     const Second start = run.first * minute;
@@ -150,10 +156,17 @@ Availability Timeline::availability(Second end) const {
       }
     }
   }
-  Availability sum = reckoner.finish(end);
+  reckoner.finish(end);
+  return reckoner;
+}
+
+Availability Timeline::availability(Second end) const {
+  Availability sum = reckon(end).sum();
   sum.unrecorded = unrecorded_;
   return sum;
 }
+
+std::vector<Outage> Timeline::outages() const { return reckon(0).outages(); }
 
 void Timeline::write(ByteWriter& out, Second time) const {
   out.varint(unrecorded_);

@@ -33,6 +33,12 @@ struct Availability {
   bool operator==(const Availability&) const = default;
 };
 
+struct Outage {
+  Second begin = 0;
+  Second end = 0;
+  Second quiet_until = 0;  ///< The next good second if it comes within the longest silence, and otherwise `end`.
+};
+
 /// Parts may come in any order. After adding, call settle() before reading or writing it.
 class Timeline {
  public:
@@ -54,6 +60,7 @@ class Timeline {
 
   /// `end` is that of the row's interval.
   [[nodiscard]] Availability availability(Second end) const;
+  [[nodiscard]] std::vector<Outage> outages() const;
 
   /// `time` is the sheet's.
   void write(ByteWriter& out, Second time) const;
@@ -70,7 +77,10 @@ class Timeline {
     uint64_t proven = 0;  ///< Those of the failed that lost enough to be an outage by themselves.
   };
 
+  class Reckoner;
+
   void append(const Minutes& more);
+  [[nodiscard]] Reckoner reckon(Second end) const;
 
   std::vector<Minutes> minutes_;
   uint64_t unrecorded_ = 0;

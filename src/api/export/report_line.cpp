@@ -59,10 +59,14 @@ void add_time(ReportLine& line, Rows rows) {
     line.availability_range_percent = {percent(time.available, all), percent(all - time.unavailable, all)};
 }
 
-Bounds p99_range_ms(const results::Delay& delay) {
-  const double error = delay.error_bound.value_or(0) + delay.percentile_error.value_or(0);
-  const Bounds range = delay.p99_range.value_or(Bounds{delay.p99 - error, delay.p99 + error});
-  return {range.low / 1000, range.high / 1000};
+/// The percentile of several probes' packets together lies between the least and the greatest of their own.
+void take_in(std::optional<double>& worst_ms, std::optional<Bounds>& range_ms, const auto& figures,
+             double error_bound) {
+  const double error = error_bound + figures.percentile_error.value_or(0);
+  const Bounds own = figures.p99_range.value_or(Bounds{figures.p99 - error, figures.p99 + error});
+  const Bounds so_far = range_ms.value_or(Bounds{own.low / 1000, own.high / 1000});
+  range_ms = {std::min(so_far.low, own.low / 1000), std::max(so_far.high, own.high / 1000)};
+  worst_ms = std::max(worst_ms.value_or(figures.p99 / 1000), figures.p99 / 1000);
 }
 
 void add_delays(ReportLine& line, Rows rows) {
@@ -73,24 +77,24 @@ void add_delays(ReportLine& line, Rows rows) {
   for (const results::Row* row : rows) {
     longest_ms = std::max<double>(longest_ms, row->loss_wait_ms);
     if (!row->delay || !row->delay->p99_range) unplaced += row->estimates().open();
+    if (const auto& variation = row->variation)
+      take_in(line.p99_variation_ms, line.p99_variation_range_ms, *variation, variation->error_bound);
     if (!row->delay) continue;
     const results::Delay& delay = *row->delay;
     line.degraded |= delay.degraded();
     all_bounded &= delay.error_bound && delay.unbounded == 0;
     if (!delay.error_bound) continue;
     sum_ms += delay.mean / 1000 * static_cast<double>(row->estimates().timed);
-    line.p99_delay_ms = std::max(line.p99_delay_ms.value_or(delay.p99 / 1000), delay.p99 / 1000);
     line.delay_error_ms = std::max(line.delay_error_ms.value_or(0), *delay.error_bound / 1000);
-    // The percentile of several probes' packets together lies between the least and the greatest of their own.
-    const Bounds own = p99_range_ms(delay);
-    const Bounds so_far = line.p99_delay_range_ms.value_or(own);
-    line.p99_delay_range_ms = {std::min(so_far.low, own.low), std::max(so_far.high, own.high)};
+    take_in(line.p99_delay_ms, line.p99_delay_range_ms, delay, *delay.error_bound);
   }
   const uint64_t timed = line.sum.packets.timed;
   if (timed > 0) line.mean_delay_ms = sum_ms / static_cast<double>(timed);
   if (!all_bounded) line.p99_delay_range_ms.reset();
-  if (auto& range = line.p99_delay_range_ms; range && percent(unplaced, timed + unplaced) > slow_percent)
-    *range = {0, std::max(range->high, longest_ms)};
+  if (unplaced == 0 || percent(unplaced, timed + unplaced) <= slow_percent) return;
+  for (std::optional<Bounds>* range : {&line.p99_delay_range_ms, &line.p99_variation_range_ms}) {
+    if (*range) *range = Bounds{0, std::max((*range)->high, longest_ms)};
+  }
 }
 
 Outcome at_most(const std::optional<Bounds>& truth, std::optional<double> limit) {
@@ -110,7 +114,7 @@ Outcome judge_time(const ReportLine& line) {
   const config::Sla& sla = line.thresholds;
   if (sla.min_availability_percent) return at_least(line.availability_range_percent, sla.min_availability_percent);
   const uint64_t down = line.time.unavailable + line.time.suspect;
-  const bool has_limits = sla.max_loss_percent || sla.max_p99_delay;
+  const bool has_limits = sla.max_loss_percent || sla.max_p99_delay || sla.max_p99_variation;
   return has_limits && down > 0 && percent(down, line.time.seconds()) > sla.max_loss_percent.value_or(slow_percent)
              ? Outcome::inconclusive
              : Outcome::no_threshold;
@@ -126,20 +130,20 @@ void add_figures(ReportLine& line, Rows rows, uint64_t unseen) {
 
 void judge(ReportLine& line, Outcome best, Outcome worst) {
   config::Sla& sla = line.thresholds;
-  if (sla.max_loss_percent || sla.max_p99_delay || sla.min_availability_percent)
+  if (sla.max_loss_percent || sla.max_p99_delay || sla.max_p99_variation || sla.min_availability_percent)
     sla.min_coverage_percent = sla.min_coverage_percent.value_or(usual_min_coverage_percent);
   line.loss = at_most(line.loss_range_percent, sla.max_loss_percent);
-  line.delay =
-      at_most(line.p99_delay_range_ms, sla.max_p99_delay ? std::optional(in_millis(*sla.max_p99_delay)) : std::nullopt);
+  line.delay = at_most(line.p99_delay_range_ms, in_millis_if_set(sla.max_p99_delay));
+  line.variation = at_most(line.p99_variation_range_ms, in_millis_if_set(sla.max_p99_variation));
   line.availability = judge_time(line);
-  line.outcome = std::max({line.loss, line.delay, line.availability});
+  line.outcome = std::max({line.loss, line.delay, line.variation, line.availability});
   // Poor coverage is the monitor's fault and not the carrier's, so it is never a breach.
   if (sla.min_coverage_percent) {
     const bool covered = line.coverage_percent >= *sla.min_coverage_percent;
     line.outcome = std::max(line.outcome, covered ? Outcome::met : Outcome::inconclusive);
   }
-  for (Outcome* outcome : {&line.loss, &line.delay, &line.availability, &line.outcome}) {
-    if (*outcome != Outcome::no_threshold) *outcome = std::clamp(*outcome, best, worst);
+  for (const auto check : line_outcomes) {
+    if (line.*check != Outcome::no_threshold) line.*check = std::clamp(line.*check, best, worst);
   }
 }
 

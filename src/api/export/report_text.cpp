@@ -8,6 +8,7 @@
 
 #include "api/export/sla_report.h"
 #include "api/json_values.h"
+#include "api/views.h"
 #include "results/row_text.h"
 
 namespace sojourn::api {
@@ -58,7 +59,13 @@ json::object fields_of(const ReportLine& line) {
           {"availability_outcome", name_of(line.availability)},
           {"unavailable_seconds", line.time.unavailable},
           {"suspect_seconds", line.time.suspect},
-          {"outages", line.time.outages}};
+          {"outages", line.time.outages},
+          {"watch", or_null(line.watch)},
+          {"p99_variation_ms", or_null(line.p99_variation_ms, figure)},
+          {"p99_variation_low_ms", or_null(line.p99_variation_range_ms, low)},
+          {"p99_variation_high_ms", or_null(line.p99_variation_range_ms, high)},
+          {"max_p99_variation_ms", or_null(line.thresholds.max_p99_variation, in_millis)},
+          {"variation_outcome", name_of(line.variation)}};
 }
 
 std::string escape(std::string_view text) {
@@ -94,8 +101,7 @@ std::string loss_cells(const ReportLine& line) {
 }
 
 std::string delay_cells(const ReportLine& line) {
-  const auto& most = line.thresholds.max_p99_delay;
-  const std::string limit = limit_cell(most ? std::optional(in_millis(*most)) : std::nullopt, " ms", line.delay);
+  const std::string limit = limit_cell(in_millis_if_set(line.thresholds.max_p99_delay), " ms", line.delay);
   if (!line.mean_delay_ms) return cell(line.degraded ? "no clock bound" : "no samples") + cell("") + limit;
   const auto& range = line.p99_delay_range_ms;
   return cell(fmt::format("{:.3f} ms", *line.mean_delay_ms),
@@ -106,6 +112,12 @@ std::string delay_cells(const ReportLine& line) {
          limit;
 }
 
+std::string variation_cell(const ReportLine& line) {
+  const auto limit = in_millis_if_set(line.thresholds.max_p99_variation);
+  return cell(line.p99_variation_ms ? fmt::format("{:.3f} ms", *line.p99_variation_ms) : "",
+              limit ? fmt::format("limit {:g} ms<br>{}", *limit, name_of(line.variation)) : "");
+}
+
 /// Never rounds a share up to the whole.
 std::string percent_down(double percent) { return fmt::format("{:.3f}%", std::floor(percent * 1000 + 1e-6) / 1000); }
 
@@ -114,6 +126,7 @@ std::string availability_cells(const ReportLine& line) {
   const std::string limit = least || line.availability == Outcome::no_threshold
                                 ? limit_cell(least, "%", line.availability)
                                 : cell("none", name_of(line.availability));
+  if (!line.watch.empty()) return cell("") + limit;
   if (!line.availability_percent || !line.availability_range_percent)
     return cell(line.availability_range_percent ? "unknown" : "no samples") + limit;
   const auto [low, high] = *line.availability_range_percent;
@@ -134,13 +147,38 @@ std::string coverage_cell(const ReportLine& line) {
 }
 
 std::string table_row(const ReportLine& line) {
-  const std::string path =
-      line.src_site.empty() ? "Total" : fmt::format("{} &rarr; {}", escape(line.src_site), escape(line.dst_site));
+  const std::string path = line.src_site.empty() ? "Total"
+                                                 : fmt::format("{} &rarr; {}<small>{}</small>", escape(line.src_site),
+                                                               escape(line.dst_site), escape(line.watch));
   return fmt::format("<tr class=\"{}\"><th>{}</th><th>{}<small>{}</small></th>{}{}{}{}{}</tr>\n", name_of(line.outcome),
                      path, escape(line.carrier + crossed(line)), escape(fmt::to_string(fmt::join(line.from, ", "))),
-                     loss_cells(line), delay_cells(line), availability_cells(line), coverage_cell(line),
+                     loss_cells(line), delay_cells(line) + variation_cell(line), availability_cells(line),
+                     coverage_cell(line),
                      cell(line.outcome == Outcome::no_threshold ? "no thresholds" : name_of(line.outcome),
                           line.provisional ? "provisional" : ""));
+}
+
+double in_minutes(Second seconds) { return std::round(static_cast<double>(seconds) / 60 * 100) / 100; }
+
+std::string events_html(const SlaReport& report) {
+  std::string text;
+  if (report.total) {
+    text += fmt::format("<h2>Incidents</h2>\n<p>Incidents: {}. Minutes with an outage on any path: {:g}.</p>\n<ul>\n",
+                        report.incidents.size(), in_minutes(report.outage_seconds));
+    for (auto one = report.incidents.rbegin(); one != report.incidents.rend(); ++one) {
+      text += fmt::format("<li>{} UTC, for {} s: {}</li>\n", utc(one->start), one->end - one->start,
+                          escape(summary_of(*one)));
+    }
+    text += "</ul>\n";
+  }
+  if (report.maintenance.empty()) return text;
+  text += "<h2>Maintenance that is left out</h2>\n<ul>\n";
+  for (const config::Maintenance& window : report.maintenance) {
+    text += fmt::format("<li>{} to {} UTC, on {} at {}</li>\n", utc(window.start), utc(window.end),
+                        window.carrier.empty() ? "every carrier" : escape(window.carrier),
+                        window.site.empty() ? "every site" : escape(window.site));
+  }
+  return text + "</ul>\n";
 }
 
 constexpr std::string_view page_style = R"(
@@ -182,7 +220,14 @@ std::string report_json(const SlaReport& report) {
                      {"segment", results::name_of(report.segment)},
                      {"lines", std::move(lines)},
                      {"unavailable", json::value_from(report.unavailable)}};
-  if (report.total) whole.insert({{"total", fields_of(*report.total)}, {"shared_paths", report.shared_paths}});
+  json::array& windows = whole["maintenance"].emplace_array();
+  for (const config::Maintenance& window : report.maintenance) windows.emplace_back(maintenance_json(window));
+  if (!report.total) return write_json(whole);
+  whole.insert({{"total", fields_of(*report.total)},
+                {"shared_paths", report.shared_paths},
+                {"outage_minutes", in_minutes(report.outage_seconds)}});
+  json::array& incidents = whole["incidents"].emplace_array();
+  for (const Incident& incident : report.incidents) incidents.emplace_back(json_of(incident));
   return write_json(whole);
 }
 
@@ -224,7 +269,7 @@ std::string report_html(const SlaReport& report) {
     page += fmt::format("<p>Paths left out because they also cross another carrier: {}.</p>\n", report.shared_paths);
   page +=
       "<table>\n<thead><tr><th>Path</th><th>Carrier</th><th>Loss</th><th>Limit</th><th>Mean delay</th>"
-      "<th>99th percentile</th><th>Limit</th><th>Availability</th><th>Limit</th>"
+      "<th>99th percentile</th><th>Limit</th><th>Variation</th><th>Availability</th><th>Limit</th>"
       "<th>Coverage</th><th>Outcome</th></tr></thead>\n";
   std::vector<const ReportLine*> worst_first;
   worst_first.reserve(report.lines.size());
@@ -232,7 +277,8 @@ std::string report_html(const SlaReport& report) {
   std::ranges::stable_sort(worst_first, std::greater(), &ReportLine::outcome);
   for (const ReportLine* line : worst_first) page += table_row(*line);
   if (report.total) page += table_row(*report.total);
-  return fmt::format("{}</table>\n{}<p><small>Sojourn {}</small></p>\n</html>\n", page, page_method, SOJOURN_VERSION);
+  return fmt::format("{}</table>\n{}<p><small>Sojourn {}</small></p>\n</html>\n", page,
+                     events_html(report) + std::string(page_method), SOJOURN_VERSION);
 }
 
 }  // namespace sojourn::api

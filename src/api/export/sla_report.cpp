@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "api/export/report_line.h"
+#include "base/range_set.h"
 #include "config/history.h"
 #include "match/carriers.h"
 
@@ -19,6 +20,7 @@ struct LineKey {
   std::string dst_site;
   std::string carrier;
   Names other_carriers;
+  std::string watch;
 
   auto operator<=>(const LineKey&) const = default;
 };
@@ -33,41 +35,116 @@ Names names_of(const std::optional<std::string>& site, const ReportRequest& requ
 
 bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) > 0; }
 
+/// Leaves out the incidents that lie wholly in maintenance, and counts the rest of each outage once.
+void add_incidents(SlaReport& report, const ReportInput& input) {
+  RangeSet down;
+  for (const Incident& incident : input.incidents) {
+    RangeSet times = SlotRange{std::max(incident.start, report.start), std::min(incident.end, report.end)};
+    for (const config::Maintenance& window : report.maintenance) {
+      const auto is_covered = [&](const PathHit& path) {
+        return window.site.empty() || window.site == path.src_site || window.site == path.dst_site;
+      };
+      if (std::ranges::all_of(incident.paths, is_covered)) times -= SlotRange{window.start, window.end};
+    }
+    if (!times.empty()) report.incidents.push_back(incident);
+    if (incident.kind == Trouble::outage) down |= times;
+  }
+  report.outage_seconds = static_cast<Second>(down.size());
+}
+
+/// A window's carrier as its probes, since rows of 0.3.0 name none.
+std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
+  std::vector<results::Exclusion> exclusions;
+  for (const config::Maintenance& window : request.maintenance) {
+    results::Exclusion exclusion{window.start, window.end, window.site};
+    for (const config::Version& version : config::versions_during(request.history, window.start, window.end)) {
+      for (const config::Probe& probe : version.network->probes) {
+        if (!window.carrier.empty() && probe.carrier == window.carrier) exclusion.probes.push_back(probe.name);
+      }
+    }
+    if (window.carrier.empty() || !exclusion.probes.empty()) exclusions.push_back(std::move(exclusion));
+  }
+  return exclusions;
+}
+
 class Reporter {
  public:
-  Reporter(const ReportRequest& request, const results::Answer& answer)
+  Reporter(const ReportRequest& request, const ReportInput& input)
       : request_(request),
         query_(request.query),
-        answer_(answer),
+        input_(input),
         versions_(config::versions_during(request.history, query_.start, query_.end)),
         sources_(names_of(query_.src_site, request)),
         destinations_(names_of(query_.dst_site, request)),
-        unseen_(results::unseen_by_wan(answer.rows)) {}
+        unseen_(results::unseen_by_wan(input.paths.rows)) {}
 
   SlaReport run() && {
-    for (const results::Row& row : answer_.rows) {
-      if (row.segment == query_.segment && query_.from.value_or(row.from) == row.from)
-        groups_[key_of(row)].push_back(&row);
-    }
+    SlaReport report{.start = query_.start,
+                     .end = query_.end,
+                     .segment = query_.segment.value(),
+                     .maintenance = request_.maintenance};
+    const auto add_notes = [&](const Names& notes, const std::string& about) {
+      for (const std::string& note : notes) {
+        if (!has(report.unavailable, note)) report.unavailable.push_back(about + note);
+      }
+    };
+    add_rows(input_.paths, "");
+    add_notes(input_.paths.unavailable, "");
     if (!query_.from) add_silent_paths();
-    SlaReport report{query_.start, query_.end, query_.segment.value(), {}, answer_.unavailable};
+    for (const auto& [watch, answer] : input_.watches) {
+      add_rows(answer, watch);
+      add_notes(answer.unavailable, fmt::format("watch {}: ", watch));
+    }
+    add_notes(input_.incidents_unavailable, "incidents: ");
+    if (!query_.from) add_silent_watches();
     Rows all;
     for (const auto& [key, rows] : groups_) {
       if (!wants_sites(key)) continue;
       const auto& carrier = request_.carrier;
       if (carrier && key.carrier != *carrier && !has(key.other_carriers, *carrier)) continue;
       if (carrier && !key.other_carriers.empty()) {
-        ++report.shared_paths;
+        report.shared_paths += key.watch.empty() ? 1 : 0;
         continue;
       }
       report.lines.push_back(line_of(key, rows));
-      all.insert(all.end(), rows.begin(), rows.end());
+      if (key.watch.empty()) all.insert(all.end(), rows.begin(), rows.end());
     }
     if (request_.carrier) report.total = total_of(report.lines, all);
+    add_incidents(report, input_);
     return report;
   }
 
  private:
+  void add_rows(const results::Answer& answer, const std::string& watch) {
+    for (const results::Row& row : answer.rows) {
+      if (row.segment != query_.segment || query_.from.value_or(row.from) != row.from) continue;
+      LineKey key = key_of(row);
+      key.watch = watch;
+      if (watch.empty() || sla_of(key, key.carrier) != nullptr) groups_[key].push_back(&row);
+    }
+  }
+
+  /// A watch with thresholds and no sample must not pass unnoticed.
+  void add_silent_watches() {
+    const config::Network& network = *request_.history.back().network;
+    const auto name_of = [&](std::optional<config::SiteId> site, const std::optional<std::string>& asked) {
+      return site ? network.site(*site)->name : asked.value_or("any");
+    };
+    for (const config::Sla& sla : network.slas) {
+      const auto is_under_it = [&](const auto& group) {
+        const LineKey& key = group.first;
+        return key.watch == sla.watch && sla.src_site.value_or(id_of(key.src_site)) == id_of(key.src_site) &&
+               sla.dst_site.value_or(id_of(key.dst_site)) == id_of(key.dst_site);
+      };
+      if (sla.watch.empty() || std::ranges::any_of(groups_, is_under_it)) continue;
+      groups_.try_emplace({name_of(sla.src_site, query_.src_site),
+                           name_of(sla.dst_site, query_.dst_site),
+                           sla.carrier.value_or(""),
+                           {},
+                           sla.watch});
+    }
+  }
+
   [[nodiscard]] bool wants_sites(const LineKey& key) const {
     return (sources_.empty() || has(sources_, key.src_site)) &&
            (destinations_.empty() || has(destinations_, key.dst_site));
@@ -96,7 +173,7 @@ class Reporter {
     const config::Network& then = *(names_changed ? versions_.front() : versions_.back()).network;
     for (const config::Network* network : {&then, request_.history.back().network.get()}) {
       for (const config::Sla& sla : network->slas) {
-        if (!sla.src_site || !sla.dst_site) continue;
+        if (!sla.src_site || !sla.dst_site || !sla.watch.empty()) continue;
         const std::string carrier = sla.carrier.value_or("");
         if (config::has_path(then, *sla.src_site, *sla.dst_site, carrier) &&
             &config::newest_with(request_.history, *sla.src_site, *sla.dst_site, carrier) == network) {
@@ -118,11 +195,11 @@ class Reporter {
   [[nodiscard]] const config::Sla* sla_of(const LineKey& key, std::string_view carrier) const {
     const config::SiteId src = id_of(key.src_site);
     const config::SiteId dst = id_of(key.dst_site);
-    return config::newest_with(request_.history, src, dst, key.carrier).sla(src, dst, carrier);
+    return config::newest_with(request_.history, src, dst, key.carrier).sla(src, dst, carrier, key.watch);
   }
 
   [[nodiscard]] ReportLine line_of(const LineKey& key, const Rows& rows) const {
-    ReportLine line{key.src_site, key.dst_site, key.carrier, key.other_carriers};
+    ReportLine line{key.src_site, key.dst_site, key.carrier, key.other_carriers, key.watch};
     if (!key.other_carriers.empty())
       line.other_carriers.insert(line.other_carriers.begin(), std::exchange(line.carrier, ""));
     // A path that meets one carrier's limits clears that carrier. One that does not says nothing about it.
@@ -132,10 +209,17 @@ class Reporter {
     if (sla != nullptr) line.thresholds = *sla;
 
     const auto unseen = unseen_.find({key.src_site, key.dst_site});
-    add_figures(line, rows, unseen == unseen_.end() ? 0 : unseen->second);
+    // Rows of flows do not count blind seconds, but their paths' do.
+    const auto path = groups_.find({key.src_site, key.dst_site, key.carrier, key.other_carriers});
+    for (const results::Row* row : path == groups_.end() || key.watch.empty() ? Rows() : path->second) {
+      line.active_seconds += row->active_seconds;
+      line.blind_seconds += row->blind_seconds;
+    }
+    add_figures(line, rows, unseen == unseen_.end() || !key.watch.empty() ? 0 : unseen->second);
+    const results::Answer& answer = key.watch.empty() ? input_.paths : input_.watches.at(key.watch);
     // Being provisional is not enough: so is any period with seconds in which no probe ran.
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
-    const bool is_whole = answer_.unavailable.empty() && std::ranges::none_of(rows, is_awaited);
+    const bool is_whole = answer.unavailable.empty() && std::ranges::none_of(rows, is_awaited);
     judge(line, is_whole ? Outcome::met : Outcome::inconclusive,
           is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
     return line;
@@ -147,8 +231,7 @@ class Reporter {
     uint64_t unseen = 0;
     for (const ReportLine& line : lines) {
       unseen += line.sum.unseen;
-      for (const auto check : {&ReportLine::loss, &ReportLine::delay, &ReportLine::availability, &ReportLine::outcome})
-        total.*check = std::max(total.*check, line.*check);
+      for (const auto check : line_outcomes) total.*check = std::max(total.*check, line.*check);
     }
     add_figures(total, rows, unseen);
     total.from.clear();
@@ -157,7 +240,7 @@ class Reporter {
 
   const ReportRequest& request_;
   const results::Query& query_;
-  const results::Answer& answer_;
+  const ReportInput& input_;
   std::span<const config::Version> versions_;
   Names sources_;
   Names destinations_;
@@ -171,12 +254,20 @@ const char* name_of(Outcome outcome) {
   return std::array{"no_threshold", "met", "inconclusive", "breached"}.at(static_cast<size_t>(outcome));
 }
 
-results::Query rows_for(const ReportRequest& request) {
+results::Query rows_for(const ReportRequest& request, const std::string& watch) {
   results::Query query = request.query;
   query.step = 0;
   query.limit = results::no_limit;
   query.by_carrier = true;
-  query.with_egress = query.segment == results::Segment::wan;
+  query.with_egress = query.segment == results::Segment::wan && watch.empty();
+  query.exclusions = exclusions_of(request);
+  for (const config::Watch& one : request.history.back().network->watches) {
+    if (one.name != watch) continue;
+    query.kind = results::RowKind::flow;
+    query.pools = true;
+    query.flows.push_back(one.flows);
+    query.dscp = one.dscp;
+  }
   // What one probe could not see shows only against all of them.
   query.from.reset();
   for (auto* site : {&query.src_site, &query.dst_site}) {
@@ -185,8 +276,6 @@ results::Query rows_for(const ReportRequest& request) {
   return query;
 }
 
-SlaReport make_report(const ReportRequest& request, const results::Answer& answer) {
-  return Reporter(request, answer).run();
-}
+SlaReport make_report(const ReportRequest& request, const ReportInput& input) { return Reporter(request, input).run(); }
 
 }  // namespace sojourn::api

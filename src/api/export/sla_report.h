@@ -4,6 +4,7 @@
 // capture leave no doubt, and "inconclusive" otherwise.
 #pragma once
 
+#include "api/incidents/incident.h"
 #include "results/query.h"
 #include "results/row_sum.h"
 
@@ -20,6 +21,7 @@ struct ReportLine {
   std::string dst_site;
   std::string carrier;
   std::vector<std::string> other_carriers;  ///< All those of a path that crosses several. `carrier` is then empty.
+  std::string watch;                        ///< If not empty, the line is about its flows alone.
   std::vector<std::string> from;
   bool provisional = false;
   results::RowSum sum;
@@ -35,14 +37,20 @@ struct ReportLine {
   std::optional<double> p99_delay_ms;        ///< The worst among the probes in `from`.
   std::optional<Bounds> p99_delay_range_ms;  ///< Unset also if some delays had no bound.
   std::optional<double> delay_error_ms;
+  std::optional<double> p99_variation_ms;
+  std::optional<Bounds> p99_variation_range_ms;
   bool degraded = false;
   double coverage_percent = 0;
   config::Sla thresholds;
   Outcome loss = Outcome::no_threshold;
   Outcome delay = Outcome::no_threshold;
+  Outcome variation = Outcome::no_threshold;
   Outcome availability = Outcome::no_threshold;
   Outcome outcome = Outcome::no_threshold;
 };
+
+inline constexpr std::array line_outcomes{&ReportLine::loss, &ReportLine::delay, &ReportLine::variation,
+                                          &ReportLine::availability, &ReportLine::outcome};
 
 struct SlaReport {
   Second start = 0;
@@ -52,17 +60,28 @@ struct SlaReport {
   std::vector<std::string> unavailable;
   std::optional<ReportLine> total;  ///< In a report for one carrier.
   size_t shared_paths = 0;          ///< Lines that such a report leaves out, since they cross another carrier too.
+  std::vector<Incident> incidents;  ///< The carrier's, outside maintenance.
+  Second outage_seconds = 0;        ///< The time in which it had an outage on any path.
+  std::vector<config::Maintenance> maintenance;
 };
 
 struct ReportRequest {
   results::Query query;  ///< Its window, its segment, and any sites and `from`.
   std::optional<std::string> carrier;
   config::History history;
+  std::vector<config::Maintenance> maintenance;  ///< To be left out.
 };
 
-/// For the rows that the report is made from.
-[[nodiscard]] results::Query rows_for(const ReportRequest& request);
-[[nodiscard]] SlaReport make_report(const ReportRequest& request, const results::Answer& answer);
+struct ReportInput {
+  results::Answer paths;
+  std::map<std::string, results::Answer> watches;
+  std::vector<Incident> incidents;
+  std::vector<std::string> incidents_unavailable;
+};
+
+/// For the rows that the report is made from: those of paths, or of one watch.
+[[nodiscard]] results::Query rows_for(const ReportRequest& request, const std::string& watch = "");
+[[nodiscard]] SlaReport make_report(const ReportRequest& request, const ReportInput& input);
 
 [[nodiscard]] std::string report_json(const SlaReport& report);
 [[nodiscard]] std::string report_csv(const SlaReport& report);

@@ -20,7 +20,7 @@ results::Row good_row(const std::string& from = "north-h1") {
 }
 
 SlaReport report_of(results::Answer answer) {
-  return make_report({{.end = 1000, .segment = results::Segment::wan}, {}, {{0, test_network()}}}, answer);
+  return make_report({{.end = 1000, .segment = results::Segment::wan}, {}, {{0, test_network()}}}, {std::move(answer)});
 }
 
 ReportLine line_of(const std::function<void(results::Row&)>& change) {
@@ -121,7 +121,7 @@ sla = [{{carrier = "{0}", max_loss_percent = 1}}])",
 ReportLine lossy_line(const config::History& history) {
   results::Row row = good_row();
   row.lost = 5000;
-  return make_report({{.end = 1000, .segment = results::Segment::wan}, {}, history}, {{row}}).lines.at(0);
+  return make_report({{.end = 1000, .segment = results::Segment::wan}, {}, history}, {{{row}}}).lines.at(0);
 }
 
 TEST(SlaReport, ARowWithNoCarrierOfItsOwnTakesTheNameAndLimitsOfItsTime) {

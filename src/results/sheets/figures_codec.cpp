@@ -19,7 +19,13 @@ void write_counts(ByteWriter& out, const Figures& figures, Second time) {
   for (size_t i = 0; i < counts.size(); ++i) present |= (counts[i] != 0 ? 1U : 0U) << i;
   out.varint(present | (figures.active_seconds > 0 ? has_timeline : 0) | (figures.mixture ? has_mixture : 0));
   for (; present != 0; present &= present - 1) out.varint(counts[std::countr_zero(present)]);
-  if (figures.active_seconds > 0) figures.timeline.write(out, time);
+  if (figures.active_seconds > 0) {
+    figures.timeline.write(out, time);
+    thread_local ByteWriter trace;
+    trace.clear();
+    figures.trace.write(trace, time);
+    out.sized(trace.view());
+  }
   if (figures.mixture) put(out, *figures.mixture);
 }
 
@@ -76,6 +82,7 @@ void read_figures(ByteReader& in, Figures& figures, Form form, int64_t base, Sec
   figures.variation_blur = 0;
   figures.variation_max = figures.variation.max();
   figures.mixture.reset();
+  figures.stored_trace = {};
   if (form != Form::full) {
     figures.timeline.clear();
     return set_counts(figures, {});
@@ -87,6 +94,7 @@ void read_figures(ByteReader& in, Figures& figures, Form form, int64_t base, Sec
     counts[std::countr_zero(present)] = in.varint();
   }
   (contents & has_timeline) != 0 ? figures.timeline.read(in, time) : figures.timeline.clear(counts[5]);
+  if ((contents & has_timeline) != 0) figures.stored_trace = in.sized();
   if ((contents & has_mixture) != 0) figures.rolled_up ? get(in, figures.mixture.emplace()) : in.reject();
   set_counts(figures, counts);
   if (figures.rolled_up) {

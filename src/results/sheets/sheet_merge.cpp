@@ -108,13 +108,14 @@ Result<> SheetMerger::merge(std::span<const LazySheet> sheets, const MergeRules&
       if (input->reader) take_rows(*input->reader, *input->sheet, rules);
       SOJOURN_TRY(inputs.advance());
     }
-    if (!visit_rows(flow, rules, visit)) break;
+    if (!rules.pools && !visit_rows(flow, rules, visit)) break;
   }
+  if (rules.pools) visit_rows({}, rules, visit);
   return {};
 }
 
 void SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const MergeRules& rules) {
-  if (rules.roll_up && rules.weighs && reader.read_plain_second(plain_)) {
+  if (rules.roll_up && rules.weighs && !rules.skips && reader.read_plain_second(plain_)) {
     for (size_t row = 0; const auto& [kind, copies] : plain_.shape->rows) {
       const auto delays = std::span(plain_.delays[row++]).first(plain_.packets);
       if (const Terms* terms = reader.terms_of(kind))
@@ -123,12 +124,14 @@ void SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const M
     return;
   }
   for (Figures* row = nullptr; reader.next_row(*(row = rules.roll_up ? &read_ : &spare_row()), plain_);) {
+    if (rules.skips && rules.skips(labels_[row->terms.label], sheet.time)) continue;
     if (sheet.losses_pending) row->pending += std::exchange(row->lost, 0);
     if (rules.roll_up) {
       Figures& total = total_for(row->terms.label, rules);
       if (!rules.weighs) total.terms.one_in = row->terms.one_in = std::max(total.terms.one_in, row->terms.one_in);
       total.add(*row, sheet.time, labels_);
       if (rules.kind == RowKind::path) total.add_time(*row, sheet.time, labels_);
+      if (rules.traces) total.add_trace(*row, sheet.time, labels_);
     } else {
       ++used_;
     }
@@ -145,6 +148,7 @@ Figures& SheetMerger::total_for(LabelId label, const MergeRules& rules) {
   Figures& row = spare_row();
   ++used_;
   row.start_roll_up(label);
+  row.pooled = rules.pools;
   return row;
 }
 
@@ -164,7 +168,8 @@ bool SheetMerger::visit_rows(const FlowKey& flow, const MergeRules& rules, const
                                         : labels_.probe(a / segments) < labels_.probe(b / segments);
   };
   if (!std::ranges::is_sorted(rows, comes_first)) std::ranges::sort(rows, comes_first);
-  for (Figures* row : rules.roll_up ? rows : std::span<Figures*>()) row->settle(rules.kind);
+  for (Figures* row : rules.roll_up ? rows : std::span<Figures*>())
+    row->settle(rules.pools ? RowKind::path : rules.kind);
   return rows.empty() || visit(flow, rows);
 }
 

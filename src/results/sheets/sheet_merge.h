@@ -19,6 +19,10 @@ struct MergeRules {
   /// Adds up the rows of each flow, segment and `from`. Otherwise the sheets are of one second, and rows pass through.
   bool roll_up = false;
   bool by_carrier = false;  ///< A roll-up keeps apart the seconds in which `from` had different carriers.
+  bool traces = false;      ///< A roll-up of paths has its trace.
+  bool pools = false;       ///< A roll-up adds up all flows, under a flow of zeros.
+  /// Whether to leave out a label's rows in a sheet of that time. Empty to take all.
+  std::function<bool(const Label&, Second)> skips;
   /// Off, seconds of every rate count alike, which is wrong. It is for checking rows that 0.3.0 exported.
   bool weighs = true;
   FlowKey first_flow;                              ///< Flows before it are passed over.

@@ -40,12 +40,12 @@ std::string sampled_rows(const samples::Replica& replica) {
 void keep_what_both_have(boost::json::object& row, boost::json::object& old) {
   const bool weighed = row.erase("estimated") > 0;
   row.erase("availability");
-  if (auto* delay = row.at("delay_us").if_object()) delay->erase("p99_range");
   for (boost::json::object* one : {&row, &old}) {
     if (weighed || one->at("unknown") != 0) one->erase("loss_interval");
     for (const char* name : {"delay_us", "variation_us"}) {
-      auto* figures = weighed ? one->at(name).if_object() : nullptr;
-      if (figures == nullptr) continue;
+      auto* figures = one->at(name).if_object();
+      if (figures != nullptr) figures->erase("p99_range");
+      if (figures == nullptr || !weighed) continue;
       for (const char* figure : {"mean", "p50", "p99"}) figures->erase(figure);
     }
   }

@@ -52,6 +52,8 @@ LooseSheets loose_sheets_of(const match::Verdict& verdict, RowKind kind, uint8_t
 
 Grid::Grid(const Query& query)
     : step_(query.step), has_hours_(query.kind == RowKind::path), window_{on_axis(query.start), on_axis(query.end)} {
+  for (const results::Exclusion& one : query.exclusions)
+    cuts_.insert(cuts_.end(), {on_axis(one.start), on_axis(one.end)});
   if (step_ == 0 || window_.empty()) return;
   const auto resume = results::resume_position(query);
   if (resume && query.order == results::Order::time) window_.begin = std::max(window_.begin, on_axis(resume->time));
@@ -65,7 +67,9 @@ Range Grid::interval_at(Second time) const {
 RangeSet Grid::served_by(Tier tier) const {
   const Second resolution = resolution_of(tier);
   if (step_ % resolution != 0 || (tier == Tier::hours && !has_hours_)) return {};
-  return Range{round_up(window_.begin, resolution), round_down(window_.end, resolution)};
+  RangeSet times = Range{round_up(window_.begin, resolution), round_down(window_.end, resolution)};
+  for (const Second cut : cuts_) times -= Range{round_down(cut, resolution), round_up(cut, resolution)};
+  return times;
 }
 
 std::shared_ptr<const LooseSheets> ProvisionalSheets::of(const std::shared_ptr<const match::Verdict>& verdict,

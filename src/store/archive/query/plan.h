@@ -25,6 +25,7 @@ class Grid {
   Second step_;
   bool has_hours_;
   Range window_;
+  std::vector<Second> cuts_;  ///< The ends of the query's exclusions.
 };
 
 /// What is not committed.

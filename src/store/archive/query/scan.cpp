@@ -1,5 +1,7 @@
 #include "store/archive/query/scan.h"
 
+#include "results/episodes/find.h"
+
 namespace sojourn::store {
 namespace {
 
@@ -62,6 +64,22 @@ Waits waits_in(std::span<const Walk::Ref> refs) {
   return waits;
 }
 
+/// No sheet lies only partly in an exclusion, since the plan then reads finer ones.
+std::function<bool(const results::Label&, Second)> skipper_of(const Query& query, const Direction& direction,
+                                                              const results::Labels& labels) {
+  std::vector<const results::Exclusion*> exclusions;
+  for (const results::Exclusion& one : query.exclusions) {
+    if (one.site.empty() || one.site == direction.first || one.site == direction.second) exclusions.push_back(&one);
+  }
+  if (exclusions.empty()) return {};
+  return [exclusions, &labels](const results::Label& label, Second time) {
+    return std::ranges::any_of(exclusions, [&](const results::Exclusion* one) {
+      return time >= one->start && time < one->end &&
+             (one->probes.empty() || std::ranges::count(one->probes, labels.probe(label.from)) > 0);
+    });
+  };
+}
+
 }  // namespace
 
 bool wants_flow(const Query& query, const FlowKey& flow) {
@@ -114,9 +132,13 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
   for (size_t segment = 0; segment < states.size(); ++segment)
     states[segment] = (final >> segment & 1) != 0 ? State::final : State::provisional;
 
+  const Direction& direction = direction_of(refs.front());
   results::MergeRules rules{.kind = asked.kind,
                             .roll_up = rolls_up,
                             .by_carrier = asked.by_carrier,
+                            .traces = asked.episodes && rolls_up,
+                            .pools = asked.pools && rolls_up,
+                            .skips = skipper_of(asked, direction, labels_),
                             .first_flow = selection.first_flow,
                             .only_flows = selection.only_flows,
                             .most_open_bytes = most_open_bytes};
@@ -127,15 +149,16 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
   rules.wants_flow = [&](const FlowKey& flow) { return wants_flow(asked, flow); };
   rules.wants_label = [&](const results::Label& label) {
     return wants_entrance(asked, label.segment, labels_.probe(label.from)) &&
-           (!asked.state || *asked.state == states[index_of(label.segment)]);
+           (!asked.state || asked.episodes || *asked.state == states[index_of(label.segment)]);
   };
-  const Direction& direction = direction_of(refs.front());
   const auto visit_row = [&](const FlowKey& flow, const Figures& figures) {
     if (selection.filter && !selection.filter(flow, figures)) return true;
     Row row{.time = interval.begin,
             .seconds = static_cast<uint32_t>(std::min<Second>(interval.end - interval.begin, UINT32_MAX)),
             .src_site = direction.first,
             .dst_site = direction.second};
+    if (asked.episodes) row.episodes = results::find_episodes(figures.trace, figures.timeline);
+    if (asked.episodes && row.episodes.empty()) return true;
     results::fill_row(row, figures, labels_);
     row.state = states[index_of(row.segment)];
     if (asked.kind == RowKind::flow) row.flow = flow;

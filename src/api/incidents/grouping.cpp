@@ -1,0 +1,257 @@
+// A carrier that fails at one site troubles every path to and from it. The strongest episode therefore gathers those
+// of the same time, segment and carrier that share one of its sites, and gives the incident its times, since a busy
+// path shows them best.
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "api/incidents/incident.h"
+#include "config/history.h"
+
+namespace sojourn::api {
+namespace {
+
+using results::Episode;
+using results::Row;
+using results::Segment;
+
+/// How far two paths' times for one cause may lie apart.
+constexpr Second slack = 3;
+/// A tap's or a clock's episodes this close are one incident.
+constexpr Second longest_lull = 10;
+/// This many paths that share no site with the strongest show that the carrier itself failed.
+constexpr size_t least_paths_elsewhere = 3;
+
+struct Item {
+  const Row* row = nullptr;
+  const Episode* episode = nullptr;
+  bool taken = false;
+
+  [[nodiscard]] bool touches(const std::string& site) const { return row->src_site == site || row->dst_site == site; }
+  [[nodiscard]] bool is_delay() const { return episode->trouble == Trouble::delay; }
+};
+using Items = std::vector<Item*>;
+
+bool overlap(const auto& one, const auto& other) {
+  return one.start < other.end + slack && other.start < one.end + slack;
+}
+
+/// A path on one carrier says more about it than one that crosses two.
+bool is_stronger(const Item* a, const Item* b) {
+  const auto key = [](const Item* item) {
+    const Episode& episode = *item->episode;
+    return std::tuple(item->row->other_carriers.empty(), episode.lost, episode.sent, episode.end - episode.start);
+  };
+  return key(a) > key(b);
+}
+
+bool could_share_a_cause(const Item& seed, const Item& item) {
+  const auto crosses = [&](const std::string& carrier) {
+    return item.row->carrier == carrier || std::ranges::count(item.row->other_carriers, carrier) > 0;
+  };
+  const Episode& own = *item.episode;
+  const Second inside = std::min(own.end, std::max(seed.episode->end, seed.episode->quiet_until) + slack) -
+                        std::max(own.start, seed.episode->start - slack);
+  return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
+         2 * inside >= own.end - own.start &&
+         (crosses(seed.row->carrier) || std::ranges::any_of(seed.row->other_carriers, crosses));
+}
+
+/// Keeps those that share the seed's likelier site, and returns it. Empty if the trouble is the whole carrier's.
+std::string narrow_to_a_site(const Item& seed, Items& items) {
+  const Row& row = *seed.row;
+  if (row.segment == Segment::egress || row.segment == Segment::ingress) {
+    const auto site = row.segment == Segment::egress ? &Row::src_site : &Row::dst_site;
+    std::erase_if(items, [&](const Item* item) { return item->row->*site != row.*site; });
+    return row.*site;
+  }
+  const auto count_at = [&](const std::string& site) {
+    return std::ranges::count_if(items, [&](const Item* item) { return item->touches(site); });
+  };
+  const auto at_source = count_at(row.src_site);
+  const auto at_destination = count_at(row.dst_site);
+  const std::string& site = at_source >= at_destination ? row.src_site : row.dst_site;
+  std::set<const Row*> elsewhere;
+  for (const Item* item : items) {
+    if (!item->touches(row.src_site) && !item->touches(row.dst_site)) elsewhere.insert(item->row);
+  }
+  const auto at_neither = static_cast<ptrdiff_t>(elsewhere.size());
+  if (!row.carrier.empty() && elsewhere.size() >= least_paths_elsewhere && 2 * at_neither > count_at(site) &&
+      std::min(at_source, at_destination) > 2) {
+    return "";
+  }
+  std::erase_if(items, [&](const Item* item) { return !item->touches(site); });
+  const bool one_lane = std::ranges::all_of(
+      items, [&](const Item* item) { return item->touches(row.src_site) && item->touches(row.dst_site); });
+  return one_lane ? "" : site;
+}
+
+void add_paths(Incident& incident, Items items) {
+  std::ranges::stable_sort(items, is_stronger);
+  for (std::set<PathHit> seen; Item * item : items) {
+    item->taken = true;
+    incident.sent += item->episode->sent;
+    incident.lost += item->episode->lost;
+    const PathHit path{item->row->src_site, item->row->dst_site, item->row->from};
+    if (seen.insert(path).second) incident.paths.push_back(path);
+  }
+}
+
+/// Senders may back off until long after an outage has ended, so the first to get through again tells its end.
+void set_times_of_an_outage(Incident& incident, const Items& items) {
+  std::optional<Second> resumed;
+  for (const Item* item : items) {
+    if (item->episode->trouble == Trouble::outage) incident.end = std::max(incident.end, item->episode->end);
+  }
+  for (const Item* item : items) {
+    const Second until = item->episode->quiet_until;
+    if (until >= incident.end) resumed = std::min(resumed.value_or(until), until);
+  }
+  incident.end = resumed.value_or(incident.end);
+}
+
+Incident incident_of(const Item& seed, Items items) {
+  const Episode& episode = *seed.episode;
+  Incident incident{.kind = episode.trouble, .start = episode.start, .end = episode.end, .segment = seed.row->segment};
+  incident.site = narrow_to_a_site(seed, items);
+  incident.other_carriers = seed.row->other_carriers;
+  if (incident.other_carriers.empty()) {
+    incident.carrier = seed.row->carrier;
+  } else {
+    incident.other_carriers.insert(incident.other_carriers.begin(), seed.row->carrier);
+  }
+  if (incident.kind == Trouble::outage) set_times_of_an_outage(incident, items);
+  if (seed.is_delay()) {
+    incident.added_delay_ms = static_cast<double>(episode.added_us) / 1000;
+  } else {
+    incident.loss_percent = 100 * static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
+  }
+  add_paths(incident, std::move(items));
+  return incident;
+}
+
+/// `items` are in order of their start.
+void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
+  Items seeds = items;
+  std::ranges::stable_sort(seeds, is_stronger);
+  for (const Item* seed : seeds) {
+    if (seed->taken) continue;
+    const Second end = std::max(seed->episode->end, seed->episode->quiet_until) + slack;
+    const Second earliest = 2 * (seed->episode->start - slack) - end;
+    Items fellows;
+    auto next = std::ranges::lower_bound(items, earliest, {}, [](const Item* item) { return item->episode->start; });
+    for (; next != items.end() && (*next)->episode->start < end; ++next) {
+      if (could_share_a_cause(*seed, **next)) fellows.push_back(*next);
+    }
+    incidents.push_back(incident_of(*seed, std::move(fellows)));
+  }
+}
+
+/// end_to_end repeats what the other segments show, and a failover changes its delay too.
+bool is_explained(const Item& item, std::span<const Incident> incidents) {
+  return std::ranges::any_of(incidents, [&](const Incident& incident) {
+    if (!overlap(incident, *item.episode) || (incident.kind == Trouble::delay && !item.is_delay())) return false;
+    return item.touches(incident.site) || std::ranges::any_of(incident.paths, [&](const PathHit& path) {
+             return path.src_site == item.row->src_site && path.dst_site == item.row->dst_site;
+           });
+  });
+}
+
+using Probes = std::vector<std::string>;
+
+const config::Probe* probe_at(Second time, const std::string& name, const config::History& history) {
+  return config::versions_during(history, time, time + 1).front().network->probe(config::id_of(name));
+}
+
+/// A bad clock degrades every path that it is on, so it is the one with the most. Without a source there is no fault.
+std::map<Probes, Items> blame_clocks(const Items& items, const config::History& history) {
+  const auto probes_of = [](const Item* item) {
+    Probes probes = item->row->to;
+    probes.push_back(item->row->from);
+    std::ranges::sort(probes);
+    return probes;
+  };
+  std::map<std::string, Items> by_probe;
+  for (Item* item : items) {
+    for (const std::string& probe : probes_of(item)) by_probe[probe].push_back(item);
+  }
+  std::map<Probes, Items> blamed;
+  for (Item* item : items) {
+    std::map<ptrdiff_t, Probes, std::greater<>> by_count;
+    bool all_have_sources = true;
+    for (const std::string& name : probes_of(item)) {
+      const config::Probe* probe = probe_at(item->episode->start, name, history);
+      all_have_sources &= probe == nullptr || probe->clock.source != config::ClockSource::none;
+      const auto is_meanwhile = [&](const Item* other) { return overlap(*other->episode, *item->episode); };
+      by_count[std::ranges::count_if(by_probe[name], is_meanwhile)].push_back(name);
+    }
+    if (all_have_sources) blamed[by_count.begin()->second].push_back(item);
+  }
+  return blamed;
+}
+
+/// `items` are in order of their start.
+void add_probe_incidents(const Probes& probes, const Items& items, const config::History& history,
+                         std::vector<Incident>& incidents) {
+  for (auto first = items.begin(); first != items.end();) {
+    const Episode& opening = *(*first)->episode;
+    Incident incident{.kind = opening.trouble, .start = opening.start, .end = opening.end, .probes = probes};
+    auto last = first;
+    for (; last != items.end() && (*last)->episode->start <= incident.end + longest_lull; ++last)
+      incident.end = std::max(incident.end, (*last)->episode->end);
+    const Items own(std::exchange(first, last), last);
+    const Item& longest = **std::ranges::min_element(own, is_stronger);
+    if (incident.kind == Trouble::blind_tap) incident.reason = longest.episode->cause.reason;
+    if (const config::Probe* probe = probes.size() == 1 ? probe_at(incident.start, probes[0], history) : nullptr)
+      incident.site =
+          config::id_of(longest.row->src_site) == probe->site ? longest.row->src_site : longest.row->dst_site;
+    add_paths(incident, own);
+    incidents.push_back(std::move(incident));
+  }
+}
+
+/// A tap falls silent when its carrier does.
+bool is_silent_from_an_outage(const Item& item, std::span<const Incident> incidents) {
+  return item.episode->cause.reason == Reason::tap_silent &&
+         std::ranges::any_of(incidents, [&](const Incident& incident) {
+           return incident.kind == Trouble::outage && overlap(incident, *item.episode) &&
+                  (item.touches(incident.paths.front().src_site) || item.touches(incident.paths.front().dst_site));
+         });
+}
+
+}  // namespace
+
+std::vector<Incident> group_incidents(std::span<const Row> rows, const config::History& history) {
+  std::vector<Item> all;
+  for (const Row& row : rows) {
+    for (const Episode& episode : row.episodes) all.push_back({&row, &episode});
+  }
+  std::ranges::stable_sort(all, {}, [](const Item& item) { return item.episode->start; });
+  const auto those = [&](const auto& wanted) {
+    Items items;
+    for (Item& item : all) {
+      if (wanted(item)) items.push_back(&item);
+    }
+    return items;
+  };
+  const auto on_a_path = [](const Item& item) { return item.episode->trouble <= Trouble::delay; };
+  const auto is_end_to_end = [](const Item& item) { return item.row->segment == Segment::end_to_end; };
+
+  std::vector<Incident> incidents;
+  add_path_incidents(those([&](const Item& item) { return on_a_path(item) && !is_end_to_end(item); }), incidents);
+  add_path_incidents(
+      those([&](const Item& item) { return on_a_path(item) && is_end_to_end(item) && !is_explained(item, incidents); }),
+      incidents);
+  std::map<Probes, Items> blind;
+  for (Item* item : those([](const Item& item) { return item.episode->trouble == Trouble::blind_tap; })) {
+    if (!is_silent_from_an_outage(*item, incidents)) blind[{item->episode->cause.probe}].push_back(item);
+  }
+  const Items degraded = those([](const Item& item) { return item.episode->trouble == Trouble::bad_clock; });
+  for (const auto& by_probes : {blind, blame_clocks(degraded, history)}) {
+    for (const auto& [probes, items] : by_probes) add_probe_incidents(probes, items, history, incidents);
+  }
+  std::ranges::stable_sort(incidents, std::greater(), &Incident::start);
+  return incidents;
+}
+
+}  // namespace sojourn::api

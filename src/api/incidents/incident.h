@@ -1,0 +1,46 @@
+// What happened, with one entry for each cause (docs/incidents.md).
+#pragma once
+
+#include "api/json_values.h"
+#include "config/network.h"
+#include "results/row.h"
+
+namespace sojourn::api {
+
+using results::Trouble;
+inline constexpr std::array<std::string_view, 5> trouble_names{"outage", "loss", "delay", "blind_tap", "bad_clock"};
+
+struct PathHit {
+  std::string src_site;
+  std::string dst_site;
+  std::string from;
+
+  auto operator<=>(const PathHit&) const = default;
+};
+
+struct Incident {
+  Trouble kind = Trouble::loss;
+  Second start = 0;
+  Second end = 0;
+  bool ongoing = false;
+  std::optional<results::Segment> segment;  ///< Unset for taps and clocks.
+  std::string carrier;
+  std::vector<std::string> other_carriers;  ///< As in a line of a report.
+  std::string site;                         ///< The one that all its paths share, or its probe's.
+  std::vector<std::string> probes;          ///< Of a tap or a clock. Several if any of them may be at fault.
+  std::optional<Reason> reason;
+  std::vector<PathHit> paths;  ///< The worst first. Never empty.
+  uint64_t sent = 0;           ///< Samples, on all of them.
+  uint64_t lost = 0;
+  std::optional<double> loss_percent;  ///< This and the next are the worst path's.
+  std::optional<double> added_delay_ms;
+  std::optional<std::vector<results::Row>> flows;
+};
+
+/// `rows` are path rows with their episodes. The newest incident comes first.
+[[nodiscard]] std::vector<Incident> group_incidents(std::span<const results::Row> rows, const config::History& history);
+
+[[nodiscard]] std::string summary_of(const Incident& incident);
+[[nodiscard]] json::object json_of(const Incident& incident);
+
+}  // namespace sojourn::api

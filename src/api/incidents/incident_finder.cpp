@@ -1,0 +1,122 @@
+#include "api/incidents/incident_finder.h"
+
+#include <algorithm>
+
+#include "api/parameters.h"
+#include "results/episodes/find.h"
+
+namespace sojourn::api {
+namespace {
+
+constexpr Second hour = 3600;
+constexpr size_t most_contexts = 16;
+constexpr double busy_share = 0.25;
+/// Each makes the context four times as long.
+constexpr int most_widenings = 3;
+constexpr size_t most_incidents_with_flows = 50;
+/// A second is usually final this long after its loss wait.
+constexpr Nanos usual_lag = 4s;
+
+bool is_wanted(const Incident& incident, const IncidentQuery& query) {
+  const auto is_hit = [&](const PathHit& path) {
+    return query.src_site.value_or(path.src_site) == path.src_site &&
+           query.dst_site.value_or(path.dst_site) == path.dst_site &&
+           (!query.site || query.site == path.src_site || query.site == path.dst_site);
+  };
+  return incident.start < query.end && incident.end > query.start &&
+         query.kind.value_or(incident.kind) == incident.kind && (!query.segment || query.segment == incident.segment) &&
+         (!query.carrier || query.carrier == incident.carrier) && std::ranges::any_of(incident.paths, is_hit);
+}
+
+/// Whole minutes, since they are kept far longer than seconds.
+results::Query flows_of(const Incident& incident, uint32_t flows) {
+  const PathHit& worst = incident.paths.front();
+  const Second start = incident.start - incident.start % 60;
+  return {.kind = results::RowKind::flow,
+          .start = start,
+          .end = start + std::min<Second>((incident.end - start + 59) / 60 * 60, 300),
+          .step = 0,
+          .src_site = worst.src_site,
+          .dst_site = worst.dst_site,
+          .segment = incident.segment,
+          .from = worst.from,
+          .order = incident.kind == Trouble::delay ? results::Order::delay : results::Order::loss,
+          .limit = flows};
+}
+
+}  // namespace
+
+void IncidentFinder::find(const IncidentQuery& query, Done done) {
+  look(query,
+       {results::hour_of(query.start) - hour - results::usual_span, results::hour_of(query.end - 1) + hour,
+        query.segment == results::Segment::wan},
+       most_widenings, std::move(done));
+}
+
+void IncidentFinder::look(const IncidentQuery& query, Context context, int widenings, Done done) {
+  context.start = std::clamp<Second>(context.start, 0, last_second);
+  context.end = std::clamp<Second>(context.end, context.start, last_second);
+  std::erase_if(lists_, [](const auto& entry) { return entry.second.is_spent(); });
+  if (lists_.size() == most_contexts && !lists_.contains(context))
+    return done({.unavailable = {"too many different periods are being asked for; try again in a few seconds"}});
+  auto& list =
+      lists_.try_emplace(context, loop_, 1s, 1s, std::bind_front(&IncidentFinder::fetch, this, context), busy_share)
+          .first->second;
+  list.get([this, query, context, widenings, done = std::move(done)](const Shared& all) {
+    IncidentList wanted{.unavailable = all->unavailable};
+    Context wider = context;
+    const Second more = 3 * (context.end - context.start);
+    for (const Incident& incident : all->incidents) {
+      if (!is_wanted(incident, query)) continue;
+      wanted.incidents.push_back(incident);
+      // One that reaches an end of the context may go on beyond it.
+      if (context.start > 0 && incident.start < context.start + results::usual_span) wider.start = context.start - more;
+      if (incident.end + results::longest_silence >= context.end && !incident.ongoing) wider.end = context.end + more;
+    }
+    // The shared answer is still in use, and the next look may discard it.
+    loop_.post([=, this]() mutable {
+      wider != context&& widenings > 0 ? look(query, wider, widenings - 1, done)
+                                       : add_flows(std::move(wanted), 0, query.flows, done);
+    });
+  });
+}
+
+void IncidentFinder::fetch(Context context, std::function<void(Shared)> done) {
+  const results::Query query{.start = context.start,
+                             .end = context.end,
+                             .step = 0,
+                             .segment = context.only_wan ? std::optional(results::Segment::wan) : std::nullopt,
+                             .state = results::State::final,
+                             .limit = results::no_limit,
+                             .by_carrier = true,
+                             .episodes = true};
+  cluster_.query_all_pages(query, std::nullopt, [this, done = std::move(done)](results::Answer answer) {
+    cluster_.history(
+        [this, done, rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
+          const Second lately = (loop_.wall_now() - history->back().network->loss_wait - usual_lag) / 1s;
+          const auto group = [rows, history, lately] {
+            IncidentList list{group_incidents(rows->rows, *history), rows->unavailable};
+            for (Incident& incident : list.incidents) incident.ongoing = incident.end >= lately;
+            return std::make_shared<const IncidentList>(std::move(list));
+          };
+          loop_.compute(Pool::read, group, done);
+        });
+  });
+}
+
+void IncidentFinder::add_flows(IncidentList list, size_t index, uint32_t flows, Done done) {
+  const size_t end = flows == 0 ? 0 : std::min(list.incidents.size(), most_incidents_with_flows);
+  while (index < end && !list.incidents[index].segment) ++index;
+  if (index >= end) return done(std::move(list));
+  const results::Query query = flows_of(list.incidents[index], flows);
+  cluster_.query(query,
+                 [this, list = std::move(list), index, flows, done = std::move(done)](results::Answer answer) mutable {
+                   Incident& incident = list.incidents[index];
+                   if (incident.kind != Trouble::delay)
+                     std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
+                   if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
+                   add_flows(std::move(list), index + 1, flows, std::move(done));
+                 });
+}
+
+}  // namespace sojourn::api

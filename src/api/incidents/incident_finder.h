@@ -1,0 +1,57 @@
+// Asks the cluster for the episodes around a period, and makes incidents of them. Nothing is stored but the paths'
+// roll-ups, so the list needs no agreement of its own, takes in late seconds, and lasts as long as path hours do.
+#pragma once
+
+#include "api/cluster_reader.h"
+#include "api/incidents/incident.h"
+
+namespace sojourn::api {
+
+/// An incident is listed if it overlaps the period and meets every condition given.
+struct IncidentQuery {
+  Second start = 0;
+  Second end = 0;
+  std::optional<std::string> src_site;
+  std::optional<std::string> dst_site;
+  std::optional<std::string> site;
+  std::optional<std::string> carrier;
+  std::optional<results::Segment> segment;
+  std::optional<Trouble> kind;
+  uint32_t flows = 0;  ///< How many of its worst flows each of the newest incidents names.
+};
+
+struct IncidentList {
+  std::vector<Incident> incidents;  ///< The newest first.
+  std::vector<std::string> unavailable;
+};
+
+/// Use only on the loop's thread.
+class IncidentFinder {
+ public:
+  using Done = std::function<void(IncidentList)>;
+
+  IncidentFinder(Loop& loop, ClusterReader& cluster) : loop_(loop), cluster_(cluster) {}
+
+  void find(const IncidentQuery& query, Done done);
+
+ private:
+  /// Whole hours, which readers of different periods can share.
+  struct Context {
+    Second start = 0;
+    Second end = 0;
+    bool only_wan = false;
+
+    auto operator<=>(const Context&) const = default;
+  };
+  using Shared = std::shared_ptr<const IncidentList>;
+
+  void look(const IncidentQuery& query, Context context, int widenings, Done done);
+  void fetch(Context context, std::function<void(Shared)> done);
+  void add_flows(IncidentList list, size_t index, uint32_t flows, Done done);
+
+  Loop& loop_;
+  ClusterReader& cluster_;
+  std::map<Context, SharedAnswer<Shared>> lists_;
+};
+
+}  // namespace sojourn::api

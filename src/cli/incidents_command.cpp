@@ -1,0 +1,93 @@
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "api/json_values.h"
+#include "cli/reading.h"
+
+namespace sojourn::cli {
+namespace {
+
+namespace json = boost::json;
+
+std::string text_of(const json::value& value) {
+  return value.is_string() ? std::string(value.get_string()) : value.is_null() ? "" : api::write_json(value);
+}
+
+std::string table_of(const json::array& incidents) {
+  constexpr std::string_view line = "{:<19}  {:>9}  {:<9}  {}\n";
+  std::string text = fmt::format(line, "START (UTC)", "LASTED", "KIND", "WHAT");
+  for (const json::value& incident : incidents) {
+    const auto start = incident.at("start").to_number<Second>();
+    const std::string lasted = fmt::format("{} s{}", incident.at("end").to_number<Second>() - start,
+                                           incident.at("ongoing") == true ? "+" : "");
+    text += fmt::format(line, fmt::format("{:%F %T}", fmt::gmtime(start)), lasted, text_of(incident.at("kind")),
+                        text_of(incident.at("summary")));
+    if (incident.at("flows").is_null()) continue;
+    for (const json::value& hit : incident.at("flows").as_array()) {
+      const auto end = [&flow = hit.at("flow")](const std::string& side) {
+        return format_endpoint({text_of(flow.at(side)), flow.at(side + "_port").to_number<uint16_t>()});
+      };
+      text += fmt::format(line, "", "", "",
+                          fmt::format("  {} > {} lost {} of {}", end("src"), end("dst"), text_of(hit.at("lost")),
+                                      text_of(hit.at("sent"))));
+    }
+  }
+  return text;
+}
+
+std::string csv_of(const json::array& incidents) {
+  constexpr std::array columns{"kind", "start",     "end",          "ongoing",        "segment",  "carrier",
+                               "site", "direction", "probe",        "reason",         "src_site", "dst_site",
+                               "sent", "lost",      "loss_percent", "added_delay_ms", "summary"};
+  std::string text = fmt::format("{}\n", fmt::join(columns, ","));
+  for (const json::value& incident : incidents) {
+    for (const char* column : columns) text += results::csv_cell(text_of(incident.at(column))) + ',';
+    text.back() = '\n';
+  }
+  return text;
+}
+
+std::string lines_of(const json::array& incidents) {
+  std::string text;
+  for (const json::value& incident : incidents) text += api::write_json(incident) + '\n';
+  return text;
+}
+
+}  // namespace
+
+void add_incidents_command(CLI::App& app) {
+  struct Options {
+    ApiOptions api;
+    ApiParameters parameters;
+    results::TextFormat format = results::TextFormat::table;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("incidents", "List what happened, by default in the last day");
+  add_api_options(command, options->api);
+  add_window_options(command, options->parameters);
+  for (const auto& [name, help] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"src_site", "Only those that hit packets from this site"},
+           {"dst_site", "Only those that hit packets to this site"},
+           {"site", "Either of those"},
+           {"carrier", "Only those on this carrier alone"},
+           {"segment", "egress, wan, ingress or end_to_end"},
+           {"kind", "outage, loss, delay, blind_tap or bad_clock"},
+           {"flows", "How many of each one's worst flows to name [default: 5]"}}) {
+    pass_on(command, options->parameters, name, help);
+  }
+  add_format_option(command, options->format);
+  command.callback([options] {
+    const json::value answer = json::parse(
+        Collectors(options->api, /*persist=*/false).get(target_of("/api/v1/incidents", options->parameters)));
+    using enum results::TextFormat;
+    const auto write = options->format == table ? table_of : options->format == csv ? csv_of : lines_of;
+    write_out(write(answer.at("incidents").as_array()));
+    const json::array& gaps = answer.at("unavailable").as_array();
+    for (const json::value& gap : gaps) spdlog::warn("unavailable: {}", text_of(gap));
+    if (!gaps.empty()) throw std::runtime_error("the answer is incomplete: see the warnings");
+  });
+}
+
+}  // namespace sojourn::cli

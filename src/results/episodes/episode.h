@@ -1,0 +1,26 @@
+// A stretch of time in which one path was unlike itself. The API groups these into incidents (docs/incidents.md).
+#pragma once
+
+#include "match/verdict.h"
+
+namespace sojourn::results {
+
+enum class Trouble : uint8_t { outage, loss, delay, blind_tap, bad_clock };
+
+struct Episode {
+  Trouble trouble = Trouble::loss;
+  Second start = 0;
+  Second end = 0;
+  Second quiet_until = 0;  ///< Of an outage: `end`, or the first delivery after it if senders were only backing off.
+  uint64_t sent = 0;       ///< Samples. For delay and clocks it is about that many.
+  uint64_t lost = 0;
+  int64_t added_us = 0;  ///< The most by which a second's median delay exceeded the usual, give or take a step.
+  match::Cause cause;    ///< Of a blind tap.
+
+  bool operator==(const Episode&) const = default;
+};
+
+/// What is usual in an hour is learnt from that hour and this much before it.
+inline constexpr Second usual_span = 2 * 3600;
+
+}  // namespace sojourn::results

@@ -1,0 +1,99 @@
+#include "results/episodes/find.h"
+
+#include <algorithm>
+
+namespace sojourn::results {
+namespace {
+
+/// Among a billion seconds of thin paths a day, chance does lose three samples in a row.
+constexpr uint64_t least_lost_in_an_outage = 4;
+/// A tap shows its fault only in seconds with a missing packet, and a clock only in those with a timed one.
+constexpr Second longest_lull = 10;
+
+/// The others are the traffic's doing, or last for as long as the set-up does.
+bool blinds_a_tap(Reason reason) {
+  using enum Reason;
+  constexpr std::array reasons{capture_drops, link_down, not_capturing,  spool_lost,         tap_silent,
+                               over_budget,   retired,   never_reported, tap_missed_packets, frames_unreadable};
+  return std::ranges::count(reasons, reason) > 0;
+}
+
+void add_outages(const Trace& trace, const Timeline& timeline, std::vector<Episode>& episodes) {
+  for (const Outage& outage : timeline.outages()) {
+    Episode episode{Trouble::outage, outage.begin, outage.end, outage.quiet_until};
+    auto loss = std::ranges::lower_bound(trace.losses, outage.begin, {}, &Trace::Loss::time);
+    for (; loss != trace.losses.end() && loss->time < outage.end; ++loss) {
+      episode.sent += loss->sent;
+      episode.lost += loss->lost;
+    }
+    if (episode.lost >= least_lost_in_an_outage) episodes.push_back(episode);
+  }
+}
+
+/// An outage seldom fills its first and last second.
+bool is_part_of(const Episode& burst, const Episode& outage) {
+  return burst.start >= outage.start - 1 && burst.end <= outage.quiet_until + 1;
+}
+
+/// Captures do not all begin and end in the same second.
+bool is_a_ragged_end(const Trace::Fault& fault, const Trace& trace) {
+  return fault.cause.reason == Reason::not_capturing && fault.end - fault.begin <= longest_lull &&
+         (trace.volumes.empty() || fault.begin <= trace.volumes.front().begin + 1 ||
+          fault.end + 1 >= trace.volumes.back().end);
+}
+
+void add_blind_taps(const Trace& trace, std::vector<Episode>& episodes) {
+  for (const Trace::Fault& fault : trace.faults) {
+    if (!blinds_a_tap(fault.cause.reason) || is_a_ragged_end(fault, trace)) continue;
+    Episode* const last = episodes.empty() ? nullptr : &episodes.back();
+    if (last != nullptr && last->cause == fault.cause && fault.begin - last->end <= longest_lull) {
+      last->end = fault.end;
+    } else {
+      episodes.push_back({.trouble = Trouble::blind_tap, .start = fault.begin, .end = fault.end, .cause = fault.cause});
+    }
+  }
+}
+
+void add_bad_clocks(const Trace& trace, const Volumes& volumes, std::vector<Episode>& episodes) {
+  for (bool open = false; const Trace::Level& level : trace.levels) {
+    if (level.degraded && !(open && level.begin - episodes.back().end <= longest_silence))
+      episodes.push_back({.trouble = Trouble::bad_clock, .start = level.begin});
+    open = level.degraded;
+    if (!open) continue;
+    episodes.back().end = level.end;
+    episodes.back().sent = static_cast<uint64_t>(volumes.between(episodes.back().start, level.end));
+  }
+}
+
+}  // namespace
+
+Volumes::Volumes(std::span<const Trace::Volume> minutes) : minutes_(minutes), sums_(1) {
+  sums_.reserve(minutes.size() + 1);
+  for (const Trace::Volume& minute : minutes) sums_.push_back(sums_.back() + static_cast<double>(minute.sent));
+}
+
+double Volumes::before(Second time) const {
+  const auto minute = std::ranges::upper_bound(minutes_, time, {}, &Trace::Volume::end);
+  const double whole = sums_[minute - minutes_.begin()];
+  if (minute == minutes_.end() || time <= minute->begin) return whole;
+  return whole + static_cast<double>(minute->sent) * static_cast<double>(time - minute->begin) /
+                     static_cast<double>(minute->end - minute->begin);
+}
+
+std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline) {
+  const Volumes volumes(trace.volumes);
+  std::vector<Episode> episodes;
+  add_outages(trace, timeline, episodes);
+  const size_t outages = episodes.size();
+  for (const Episode& burst : find_loss_bursts(trace, volumes)) {
+    const auto known = std::span(episodes).first(outages);
+    const auto after = std::ranges::upper_bound(known, burst.start + 1, {}, &Episode::start);
+    if (after == known.begin() || !is_part_of(burst, *(after - 1))) episodes.push_back(burst);
+  }
+  std::ranges::move(find_added_delay(trace, volumes), std::back_inserter(episodes));
+  add_blind_taps(trace, episodes);
+  add_bad_clocks(trace, volumes, episodes);
+  return episodes;
+}
+
+}  // namespace sojourn::results

@@ -1,0 +1,35 @@
+// Finds one path's episodes.
+#pragma once
+
+#include "results/episodes/episode.h"
+#include "results/timeline.h"
+#include "results/trace.h"
+
+namespace sojourn::results {
+
+[[nodiscard]] std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline);
+
+// The parts of that.
+
+/// About how many samples a path had in any stretch of time.
+class Volumes {
+ public:
+  /// They must outlive it.
+  explicit Volumes(std::span<const Trace::Volume> minutes);
+
+  [[nodiscard]] double between(Second begin, Second end) const { return std::max(before(end) - before(begin), 0.0); }
+  [[nodiscard]] double before(Second time) const;
+
+ private:
+  std::span<const Trace::Volume> minutes_;
+  std::vector<double> sums_;  ///< Of the minutes before each.
+};
+
+/// The first second of its hour.
+constexpr Second hour_of(Second time) { return time - (time % 3600 + 3600) % 3600; }
+
+/// In order of time.
+[[nodiscard]] std::vector<Episode> find_loss_bursts(const Trace& trace, const Volumes& volumes);
+[[nodiscard]] std::vector<Episode> find_added_delay(const Trace& trace, const Volumes& volumes);
+
+}  // namespace sojourn::results

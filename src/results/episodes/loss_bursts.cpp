@@ -1,0 +1,179 @@
+// A burst is a stretch of seconds that is far likelier under a higher rate of loss than under the path's usual one. Any
+// fixed threshold would be too high for a busy path or too low for a thin one, and a ratio of likelihoods suits both.
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "results/episodes/find.h"
+
+namespace sojourn::results {
+namespace {
+
+/// The natural logarithm of that ratio. A large network has a billion seconds of paths a day, which is e^21.
+constexpr double least_evidence = 20;
+/// A trace cannot show less.
+constexpr double least_background = 0.002;
+constexpr double most_background = 0.3;
+constexpr double least_rise = 2.5;
+/// Loss that stops for this long, while this many losses were due, has ended.
+constexpr Second least_pause = 3;
+constexpr double losses_due_in_a_pause = 10;
+
+/// A second with loss, and the samples since the previous one.
+struct Step {
+  Trace::Loss loss;
+  double clean = 0;
+  double background = 0;
+};
+using Steps = std::span<const Step>;
+
+/// Twice the share lost in one of the calmer cells of about a thousand samples.
+double background_of(const Trace& trace, const Volumes& volumes, Second hour) {
+  const Second begin = std::max(hour - usual_span, trace.volumes.front().begin);
+  const Second end = std::min(hour + 3600, trace.volumes.back().end);
+  const double first = volumes.before(begin);
+  const double samples = volumes.before(end) - first;
+  const auto count = static_cast<size_t>(std::max(std::min(samples / 1000, static_cast<double>(end - begin) / 5), 0.0));
+  if (count < 3) return least_background;
+  const double cell_samples = samples / static_cast<double>(count);
+  std::vector<double> cells(count);
+  auto loss = std::ranges::lower_bound(trace.losses, begin, {}, &Trace::Loss::time);
+  for (; loss != trace.losses.end() && loss->time < end; ++loss)
+    cells[std::min(static_cast<size_t>((volumes.before(loss->time) - first) / cell_samples), count - 1)] += loss->lost;
+  const auto calm = cells.begin() + static_cast<ptrdiff_t>(count / 4);
+  std::ranges::nth_element(cells, calm);
+  return std::clamp(2 * *calm / cell_samples, least_background, most_background);
+}
+
+std::vector<Step> steps_of(const Trace& trace, const Volumes& volumes) {
+  std::vector<Step> steps;
+  steps.reserve(trace.losses.size());
+  for (const Trace::Loss& loss : trace.losses) {
+    const Step* const last = steps.empty() ? nullptr : &steps.back();
+    const bool same_hour = last != nullptr && hour_of(last->loss.time) == hour_of(loss.time);
+    steps.push_back({loss, last != nullptr ? volumes.between(last->loss.time + 1, loss.time) : 0,
+                     same_hour ? last->background : background_of(trace, volumes, hour_of(loss.time))});
+  }
+  return steps;
+}
+
+/// What samples say for a rate of loss against the background. `rate` is raised to the least that counts as a burst.
+class Scales {
+ public:
+  explicit Scales(double rate) : rate_(rate) {}
+
+  double weigh(double lost, double delivered, double background) {
+    if (std::exchange(background_, background) != background) {
+      const double rate = std::min(std::max(rate_, least_rise * background), 0.9);
+      for_lost_ = std::log(rate / background);
+      for_delivered_ = std::log((1 - rate) / (1 - background));
+    }
+    return lost * for_lost_ + delivered * for_delivered_;
+  }
+  double own(const Step& step) { return weigh(step.loss.lost, step.loss.sent - step.loss.lost, step.background); }
+  double gap(const Step& step) { return weigh(0, step.clean, step.background); }
+
+ private:
+  double rate_;
+  double background_ = 0;
+  double for_lost_ = 0;
+  double for_delivered_ = 0;
+};
+
+struct Stretch {
+  Steps steps;
+  double evidence = 0;
+};
+
+/// Visits the best stretch of each run of steps in which the evidence stays above nothing.
+void for_each_stretch(Steps steps, double rate, const auto& visit) {
+  Scales scales(rate);
+  Stretch best;
+  double sum = 0;
+  for (size_t first = 0, at = 0; at < steps.size(); ++at) {
+    sum += scales.gap(steps[at]);
+    if (sum <= 0) {
+      if (!best.steps.empty()) visit(std::exchange(best, {}), steps.subspan(first, at - first));
+      sum = 0;
+      first = at;
+    }
+    sum += scales.own(steps[at]);
+    if (sum > best.evidence) best = {steps.subspan(first, at + 1 - first), sum};
+    if (at + 1 == steps.size() && !best.steps.empty()) visit(best, steps.subspan(first));
+  }
+}
+
+Episode episode_of(Steps steps) {
+  Episode episode{Trouble::loss, steps.front().loss.time, steps.back().loss.time + 1};
+  double sent = -steps.front().clean;
+  for (const Step& step : steps) {
+    sent += step.clean + step.loss.sent;
+    episode.lost += step.loss.lost;
+  }
+  episode.sent = std::max<uint64_t>(std::llround(sent), episode.lost);
+  return episode;
+}
+
+double rate_of(Steps steps) {
+  const Episode episode = episode_of(steps);
+  return static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
+}
+
+/// Below 1%, a trace leaves out enough seconds to fake a pause.
+std::vector<Steps> split_at_pauses(Steps steps) {
+  const double rate = rate_of(steps);
+  std::vector<Steps> parts;
+  size_t first = 0;
+  for (size_t at = 1; rate >= 0.01 && at < steps.size(); ++at) {
+    if (steps[at].loss.time - steps[at - 1].loss.time <= least_pause || steps[at].clean * rate <= losses_due_in_a_pause)
+      continue;
+    parts.push_back(steps.subspan(first, at - first));
+    first = at;
+  }
+  parts.push_back(steps.subspan(first));
+  return parts;
+}
+
+/// Weighing again at the stretch's own rate trims the stray losses that a low rate lets hang on to its ends.
+Stretch trimmed(Stretch stretch) {
+  for (int round = 0; round < 2; ++round) {
+    const Steps steps = std::exchange(stretch, {stretch.steps}).steps;
+    for_each_stretch(steps, rate_of(steps), [&](const Stretch& one, Steps) {
+      if (one.evidence > stretch.evidence) stretch = one;
+    });
+  }
+  return stretch;
+}
+
+}  // namespace
+
+std::vector<Episode> find_loss_bursts(const Trace& trace, const Volumes& volumes) {
+  if (trace.losses.empty() || trace.volumes.empty()) return {};
+  const std::vector<Step> all = steps_of(trace, volumes);
+  std::map<const Step*, Steps> bursts;
+  for (std::vector<Steps> left{all}; !left.empty();) {
+    const Steps steps = left.back();
+    left.pop_back();
+    for_each_stretch(steps, 0, [&](const Stretch& rough, Steps run) {
+      // A sharp burst of four losses weighs about this much at the lowest rate.
+      if (rough.evidence < 3) return;
+      Steps done = rough.steps;
+      if (const std::vector<Steps> parts = split_at_pauses(done); parts.size() > 1) {
+        left.insert(left.end(), parts.begin(), parts.end());
+      } else if (const Stretch burst = trimmed(rough); burst.evidence >= least_evidence) {
+        done = bursts[burst.steps.data()] = burst.steps;
+        left.emplace_back(run.begin(), done.begin());
+      }
+      left.emplace_back(done.end(), run.end());
+    });
+  }
+  std::vector<Episode> episodes;
+  for (Steps joined; const auto& [first, steps] : bursts) {
+    const bool follows = !joined.empty() && steps.front().loss.time - joined.back().loss.time <= least_pause;
+    joined = follows ? Steps(joined.data(), steps.data() + steps.size()) : steps;
+    (follows ? episodes.back() : episodes.emplace_back()) = episode_of(joined);
+  }
+  return episodes;
+}
+
+}  // namespace sojourn::results

@@ -1,0 +1,163 @@
+#include "results/trace.h"
+
+#include <algorithm>
+
+#include "base/bits.h"
+#include "clock/solver.h"
+
+namespace sojourn::results {
+namespace {
+
+constexpr uint64_t most_samples_for_a_loss = 200;
+constexpr int64_t highest_level = 1 << 20;
+constexpr unsigned count_order = 5;
+
+Second minute_of(Second time) { return time - (time % 60 + 60) % 60; }
+
+// Each takes `more` into `last`, if the two are one entry.
+
+bool join(Trace::Volume& last, const Trace::Volume& more) {
+  if (minute_of(last.begin) != minute_of(more.begin)) return false;
+  last = {std::min(last.begin, more.begin), std::max(last.end, more.end), last.sent + more.sent};
+  return true;
+}
+
+bool join(Trace::Level& last, const Trace::Level& more) {
+  if (last.end != more.begin || last.level != more.level || last.degraded != more.degraded) return false;
+  last.end = more.end;
+  return true;
+}
+
+bool join(Trace::Fault& last, const Trace::Fault& more) {
+  if (last.end != more.begin || last.cause != more.cause) return false;
+  last.end = more.end;
+  return true;
+}
+
+template <typename Entry>
+void append(std::vector<Entry>& list, Entry more) {
+  if (list.empty() || !join(list.back(), more)) list.push_back(std::move(more));
+}
+
+template <typename Entry>
+void put_in_order(std::vector<Entry>& list, auto key) {
+  if (std::ranges::is_sorted(list, {}, key)) return;
+  std::ranges::sort(list, {}, key);
+  for (Entry& entry : std::exchange(list, {})) append(list, std::move(entry));
+}
+
+/// Codes take 33 bits. Only damage makes a number larger, or a gap negative.
+void write_number(BitWriter& out, int64_t number, unsigned order = 0) {
+  out.code(std::clamp<int64_t>(number, 0, UINT32_MAX), order);
+}
+
+int64_t read_number(BitReader& in, unsigned order = 0) { return static_cast<int64_t>(in.code(order)); }
+
+/// Calls `read` for each entry of a list.
+void read_list(BitReader& in, const auto& read) {
+  for (uint64_t left = in.code(); left > 0 && !in.failed(); --left) read();
+}
+
+}  // namespace
+
+void Trace::clear() {
+  volumes.clear();
+  losses.clear();
+  levels.clear();
+  faults.clear();
+}
+
+void Trace::add_counts(Second time, uint64_t sent, uint64_t lost) {
+  if (sent == 0) return;
+  append(volumes, {time, time + 1, sent});
+  if (lost * most_samples_for_a_loss >= sent)
+    losses.push_back({time, static_cast<uint32_t>(sent), static_cast<uint32_t>(lost)});
+}
+
+void Trace::add_delay(Second time, int64_t median_us, std::optional<Nanos> error) {
+  const int64_t level = error && *error <= Micros(level_us) ? 1 + std::max<int64_t>(median_us, 0) / level_us : no_level;
+  append(levels, {time, time + 1, static_cast<int32_t>(std::min(level, highest_level)),
+                  !error || *error > clock::degraded_above});
+}
+
+void Trace::add_fault(Second time, Reason reason, const std::string& probe) {
+  append(faults, {{reason, probe}, time, time + 1});
+}
+
+void Trace::settle() {
+  put_in_order(volumes, &Volume::begin);
+  put_in_order(levels, &Level::begin);
+  put_in_order(faults, std::identity());
+  if (!std::ranges::is_sorted(losses, {}, &Loss::time)) std::ranges::sort(losses, {}, &Loss::time);
+}
+
+void Trace::write(ByteWriter& out, Second time) const {
+  thread_local Bytes memory;
+  BitWriter bits(memory);
+  bits.code(volumes.size());
+  for (Volume before{time, time}; const Volume& volume : volumes) {
+    write_number(bits, volume.begin - before.end);
+    write_number(bits, 60 - (volume.end - volume.begin));
+    write_number(bits, static_cast<int64_t>(volume.sent),
+                 std::min<unsigned>(std::bit_width(before.sent), highest_code_order));
+    before = volume;
+  }
+  bits.code(losses.size());
+  for (Second next = time; const Loss& loss : losses) {
+    write_number(bits, loss.time - std::exchange(next, loss.time + 1), 2);
+    write_number(bits, loss.lost - 1);
+    write_number(bits, loss.sent - loss.lost, count_order);
+  }
+  bits.code(levels.size());
+  for (Level before{time, time}; const Level& level : levels) {
+    write_number(bits, level.begin - before.end);
+    write_number(bits, level.end - level.begin - 1);
+    bits.code(zigzag(level.level - before.level));
+    bits.bits(level.degraded ? 1 : 0, 1);
+    before = level;
+  }
+  out.sized(bits.view());
+  for (const Fault* before = nullptr; const Fault& fault : faults) {
+    const bool is_new = before == nullptr || before->cause != fault.cause;
+    out.varint(2 * (fault.end - fault.begin) + (is_new ? 1 : 0));
+    put(out, fault.begin - (is_new ? time : before->end));
+    if (is_new) put(out, fault.cause);
+    before = &fault;
+  }
+}
+
+void Trace::add_stored(ByteView bytes, Second time) {
+  ByteReader in(bytes);
+  BitReader bits(in.sized());
+  Volume volume{time, time};
+  read_list(bits, [&] {
+    volume.begin = volume.end + read_number(bits);
+    volume.end = volume.begin + 60 - read_number(bits) % 60;
+    volume.sent = bits.code(std::min<unsigned>(std::bit_width(volume.sent), highest_code_order));
+    append(volumes, volume);
+  });
+  Loss loss{time - 1};
+  read_list(bits, [&] {
+    loss.time += 1 + read_number(bits, 2);
+    loss.lost = 1 + bits.number(INT32_MAX - 1);
+    loss.sent = loss.lost + static_cast<uint32_t>(read_number(bits, count_order) % INT32_MAX);
+    losses.push_back(loss);
+  });
+  Level level{time, time};
+  read_list(bits, [&] {
+    level.begin = level.end + read_number(bits);
+    level.end = level.begin + 1 + read_number(bits) % 3600;
+    level.level = static_cast<int32_t>(std::clamp<int64_t>(level.level + unzigzag(bits.code()), 0, highest_level));
+    level.degraded = bits.bits(1) != 0;
+    append(levels, level);
+  });
+  for (Fault fault{.end = time}; !in.rest().empty();) {
+    const auto code = static_cast<uint32_t>(in.varint());
+    fault.begin = (code % 2 != 0 ? time : fault.end) + static_cast<int32_t>(unzigzag(in.varint()));
+    fault.end = fault.begin + code / 2;
+    if (code % 2 != 0) get(in, fault.cause);
+    if (!in.failed()) append(faults, fault);
+  }
+}
+
+}  // namespace sojourn::results

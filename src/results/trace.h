@@ -1,0 +1,63 @@
+// What a path's roll-up keeps of each second, so that incidents can be found to the second for as long as hours are
+// kept.
+//
+// Whether a second is unusual depends on hours around it, which no roll-up has. So nothing is judged here: each list
+// holds what passes a test on the second alone, and parts merge to the same lists in any order. Collectors that have
+// rolled up different amounts thus find the same incidents (journal/incidents.md).
+#pragma once
+
+#include "base/codec.h"
+#include "match/verdict.h"
+
+namespace sojourn::results {
+
+/// After adding, call settle() before reading or writing it. The lists are then in order of time, but see `faults`.
+struct Trace {
+  static constexpr int64_t level_us = 2000;
+  static constexpr int32_t no_level = 0;
+
+  /// The samples of one minute.
+  struct Volume {
+    Second begin = 0;
+    Second end = 0;
+    uint64_t sent = 0;
+  };
+  /// A second that lost at least one sample in 200.
+  struct Loss {
+    Second time = 0;
+    uint32_t sent = 0;
+    uint32_t lost = 0;
+  };
+  /// Seconds in a row that had timed packets, and were alike.
+  struct Level {
+    Second begin = 0;
+    Second end = 0;
+    int32_t level = no_level;  ///< 1 more than the median delay in whole steps, if the clocks are good to a step.
+    bool degraded = false;
+  };
+  struct Fault {
+    match::Cause cause;
+    Second begin = 0;
+    Second end = 0;
+
+    auto operator<=>(const Fault&) const = default;
+  };
+
+  std::vector<Volume> volumes;
+  std::vector<Loss> losses;
+  std::vector<Level> levels;
+  std::vector<Fault> faults;  ///< In order of cause first.
+
+  void clear();
+  void add_counts(Second time, uint64_t sent, uint64_t lost);
+  /// `error` is unset if it has no bound.
+  void add_delay(Second time, int64_t median_us, std::optional<Nanos> error);
+  void add_fault(Second time, Reason reason, const std::string& probe);
+  /// Adds what write() wrote for the same `time`. Damage ends the reading, and leaves the lists usable.
+  void add_stored(ByteView bytes, Second time);
+  void settle();
+
+  void write(ByteWriter& out, Second time) const;
+};
+
+}  // namespace sojourn::results
