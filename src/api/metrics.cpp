@@ -16,7 +16,7 @@ using Labels = std::vector<prometheus::ClientMetric::Label>;
 /// Gathers samples under their families. A name that ends in _total is a counter's, and any other a gauge's.
 class Exposition {
  public:
-  void add(std::string_view name, std::string_view help, Labels labels, double value) {
+  void add(const std::string& name, std::string_view help, Labels labels, double value) {
     const auto [place, fresh] = places_.try_emplace(name, families_.size());
     if (fresh) {
       const auto type = name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
@@ -30,7 +30,7 @@ class Exposition {
   [[nodiscard]] std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
 
  private:
-  std::map<std::string_view, size_t> places_;
+  std::map<std::string, size_t> places_;
   std::vector<prometheus::MetricFamily> families_;
 };
 
@@ -98,51 +98,62 @@ void add_probe(Exposition& out, const cluster::ProbeView& probe) {
   add("cluster_probe_sampling_halvings", "How often it has halved its sampling to fit its share.", status.shed_bits);
 }
 
-void add_path(Exposition& out, const PathCounters::Series& path, const config::Network& network) {
-  const PathCounters::Totals& totals = path.totals;
-  const Labels labels{{"src_site", path.src_site},
-                      {"dst_site", path.dst_site},
-                      {"segment", results::name_of(path.segment)},
-                      {"carrier", path.carrier}};
-  const auto add = [&](auto name, auto help, double value) { out.add(name, help, labels, value); };
-  add("path_delivered_packets_total", "Sampled packets finally delivered.", totals.delivered);
-  add("path_lost_packets_total", "Sampled packets finally lost.", totals.lost);
-  add("path_unknown_packets_total", "Sampled packets whose fate is unknown.", totals.unknown);
-  add("path_estimated_delivered_packets_total", "All packets delivered: samples weighed by their rate.",
+void add_path(Exposition& out, const Series& path, const config::Network& network) {
+  const PacketTotals& totals = path.totals;
+  Labels labels{{"src_site", path.src_site},
+                {"dst_site", path.dst_site},
+                {"segment", results::name_of(path.segment)},
+                {"carrier", path.carrier}};
+  if (!path.watch.empty()) labels.push_back({"watch", path.watch});
+  const auto add = [&, family = std::string(path.watch.empty() ? "path_" : "watch_")](
+                       auto name, auto help, double value) { out.add(family + name, help, labels, value); };
+  add("delivered_packets_total", "Sampled packets finally delivered.", totals.delivered);
+  add("lost_packets_total", "Sampled packets finally lost.", totals.lost);
+  add("unknown_packets_total", "Sampled packets whose fate is unknown.", totals.unknown);
+  add("estimated_delivered_packets_total", "All packets delivered: samples weighed by their rate.",
       totals.estimated_delivered);
-  add("path_estimated_lost_packets_total", "All packets lost: samples weighed by their rate.", totals.estimated_lost);
-  add("path_estimated_unknown_packets_total", "All packets of unknown fate: samples weighed by their rate.",
+  add("estimated_lost_packets_total", "All packets lost: samples weighed by their rate.", totals.estimated_lost);
+  add("estimated_unknown_packets_total", "All packets of unknown fate: samples weighed by their rate.",
       totals.estimated_unknown);
-  if (path.segment != results::Segment::wan) return;
-  add("path_unavailable_seconds_total", "The time in outages.", totals.unavailable_seconds);
-  add("path_timed_packets_total", "Packets with a measured delay, weighed by their rate.", totals.timed);
-  add("path_variation_seconds_total", "Timed packets' delay above their second's minimum.", totals.variation_us / 1e6);
-  add("path_degraded_packets_total", "Timed packets whose error bound exceeds 200 microseconds.", totals.degraded);
-  add("path_bounded_packets_total", "Timed packets with a finite error bound.", totals.bounded);
-  add("path_delay_seconds_total", "The sum of bounded packets' delays.", totals.delay_us / 1e6);
-  add("path_delay_error_seconds_total", "The sum of bounded packets' error bounds.", totals.error_us / 1e6);
-  const config::Sla* sla = network.sla(config::id_of(path.src_site), config::id_of(path.dst_site), path.carrier);
+  if (path.watch.empty() && path.segment != results::Segment::wan) return;
+  if (path.watch.empty()) add("unavailable_seconds_total", "The time in outages.", totals.unavailable_seconds);
+  add("timed_packets_total", "Packets with a measured delay, weighed by their rate.", totals.timed);
+  add("variation_seconds_total", "Timed packets' delay above their second's minimum.", totals.variation_us / 1e6);
+  add("degraded_packets_total", "Timed packets whose error bound exceeds 200 microseconds.", totals.degraded);
+  add("bounded_packets_total", "Timed packets with a finite error bound.", totals.bounded);
+  add("delay_seconds_total", "The sum of bounded packets' delays.", totals.delay_us / 1e6);
+  add("delay_error_seconds_total", "The sum of bounded packets' error bounds.", totals.error_us / 1e6);
+  if (const auto& recent = path.percentiles) {
+    add("delay_p50_seconds", "The median delay of this minute and the last.", recent->p50_us / 1e6);
+    add("delay_p99_seconds", "The 99th percentile of the same.", recent->p99_us / 1e6);
+    add("delay_percentile_error_seconds", "How far those two can be off.", recent->error_us / 1e6);
+  }
+  const config::Sla* sla =
+      network.sla(config::id_of(path.src_site), config::id_of(path.dst_site), path.carrier, path.watch);
   if (sla != nullptr && sla->max_p99_delay) {
-    add("path_slow_packets_total", "Packets certainly slower than the path's max_p99_delay_ms.", totals.slow);
+    add("slow_packets_total", "Packets certainly slower than its max_p99_delay_ms.", totals.slow);
+  }
+  if (sla != nullptr && sla->max_p99_variation) {
+    add("varying_packets_total", "Packets that certainly vary by more than its max_p99_variation_ms.", totals.varying);
   }
   if (sla != nullptr && sla->max_loss_percent) {
-    add("path_max_loss_ratio", "The path's max_loss_percent, as a ratio.", *sla->max_loss_percent / 100);
+    add("max_loss_ratio", "Its max_loss_percent, as a ratio.", *sla->max_loss_percent / 100);
   }
 }
 
 }  // namespace
 
-std::string metrics_text(const Overview& overview, std::vector<PathCounters::Series> paths, Nanos uptime) {
+std::string metrics_text(const Overview& overview, std::vector<Series> paths, Nanos uptime) {
   Exposition out;
   out.add("collector_uptime_seconds", "For how long its counters have run.", {{"collector", overview.self.name}},
           in_seconds(uptime));
   add_collector(out, overview.self);
   add_cluster(out, overview.status);
   for (const cluster::ProbeView& probe : overview.status.probes) add_probe(out, probe);
-  std::ranges::sort(paths, {}, [](const PathCounters::Series& path) {
-    return std::tie(path.src_site, path.dst_site, path.segment, path.carrier);
+  std::ranges::sort(paths, {}, [](const Series& path) {
+    return std::tie(path.watch, path.src_site, path.dst_site, path.segment, path.carrier);
   });
-  for (const PathCounters::Series& path : paths) add_path(out, path, *overview.network);
+  for (const Series& path : paths) add_path(out, path, *overview.network);
   return out.text();
 }
 

@@ -8,6 +8,6 @@ namespace sojourn::api {
 
 inline constexpr std::string_view metrics_type = "text/plain; version=0.0.4; charset=utf-8";
 
-[[nodiscard]] std::string metrics_text(const Overview& overview, std::vector<PathCounters::Series> paths, Nanos uptime);
+[[nodiscard]] std::string metrics_text(const Overview& overview, std::vector<Series> paths, Nanos uptime);
 
 }  // namespace sojourn::api

@@ -1,54 +1,17 @@
 #include "api/path_counters.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <boost/pfr/core.hpp>
-
-#include "api/json_values.h"
-#include "clock/solver.h"
 
 namespace sojourn::api {
 namespace {
-
-using Totals = PathCounters::Totals;
 
 /// Chance alone rarely runs up this many packets.
 constexpr double troubling_debt = 8;
 constexpr Second calm_after = 3600;
 
-void add_delays(Totals& totals, const match::Entry& entry, const config::Sla* sla) {
-  const auto delays = std::span(entry.delays_us).subspan(entry.path.first_delay, entry.path.timed);
-  if (delays.empty()) return;
-  int64_t sum = 0;
-  int32_t least = delays.front();
-  for (const int32_t delay : delays) {
-    sum += delay;
-    least = std::min(least, delay);
-  }
-  const match::Circumstances& given = entry.circumstances.at(entry.path.circumstances);
-  totals.timed = delays.size() * given.one_in;
-  totals.variation_us = static_cast<double>(sum - std::ssize(delays) * least) * given.one_in;
-
-  const std::optional<Nanos> error = given.delay_error;
-  if (!error || *error > clock::degraded_above) totals.degraded = totals.timed;
-  // Prometheus would take a sum that falls for a restart.
-  if (!error || sum < 0) return;
-  totals.bounded = totals.timed;
-  totals.delay_us = static_cast<double>(sum) * given.one_in;
-  totals.error_us = static_cast<double>(totals.bounded) * in_micros(*error);
-  if (sla == nullptr || !sla->max_p99_delay) return;
-  const int64_t limit_us = (*sla->max_p99_delay + *error) / 1us;
-  totals.slow = std::ranges::count_if(delays, [&](int32_t delay) { return delay > limit_us; }) * given.one_in;
-}
-
-void add_to(Totals& totals, const Totals& more) {
-  boost::pfr::for_each_field(totals, [&](auto& field, auto index) { field += boost::pfr::get<index>(more); });
-}
-
 }  // namespace
 
-bool PathCounters::is_troubled(const Key& key, Second time, const Totals& added, uint32_t one_in,
+bool PathCounters::is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
                                const config::Sla* sla) {
   const auto debt = [](uint64_t bad, uint64_t all, double alerting_share) {
     return static_cast<double>(bad) - static_cast<double>(all) * alerting_share / 2;
@@ -93,6 +56,7 @@ uint64_t PathCounters::newly_unavailable(Recent& recent, Second time, const matc
 }
 
 void PathCounters::add(const match::Verdict& verdict, const config::Network& network) {
+  newest_ = std::max(newest_, verdict.time);
   if (verdict.time >= next_sweep_) pool_calm_paths(verdict.time);
   for (const match::SegmentVerdict& segment : verdict.segments) {
     if (!segment.settled) continue;
@@ -104,20 +68,13 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
                        const config::Network& network) {
   const config::SiteId src = config::id_of(verdict.src_site);
   const config::SiteId dst = config::id_of(verdict.dst_site);
-  const std::string carrier = entry.other_carriers.empty()
-                                  ? entry.carrier
-                                  : fmt::format("{} + {}", entry.carrier, fmt::join(entry.other_carriers, " + "));
+  const std::string carrier = carrier_label_of(entry);
   const config::Sla* sla = network.sla(src, dst, carrier);
   const match::Counts& counts = entry.path.counts;
   const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
-  Totals added{counts.delivered,
-               counts.lost,
-               counts.unknown,
-               uint64_t{counts.delivered} * one_in,
-               uint64_t{counts.lost} * one_in,
-               uint64_t{counts.unknown} * one_in};
+  PacketTotals added = counts_of(entry, entry.path);
   if (segment == match::Segment::wan) {
-    add_delays(added, entry, sla);
+    add_delays(added, entry, entry.path, sla);
     added.unavailable_seconds =
         newly_unavailable(recent_[{src, dst, segment, config::id_of(entry.from)}], verdict.time, counts);
   }
@@ -128,14 +85,15 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
                       !is_troubled(key, verdict.time, added, one_in, sla);
   if (pooled) std::get<1>(key) = src;
   const auto [found, is_new] = series_.try_emplace(key);
-  if (is_new) found->second = {verdict.src_site, pooled ? "" : verdict.dst_site, segment, carrier};
-  add_to(found->second.totals, added);
+  if (is_new) found->second.series = {verdict.src_site, pooled ? "" : verdict.dst_site, segment, carrier};
+  found->second.series.totals += added;
+  if (segment == match::Segment::wan) found->second.delays.add(verdict.time, entry, entry.path);
 }
 
-std::vector<PathCounters::Series> PathCounters::series() const {
+std::vector<Series> PathCounters::series() const {
   std::vector<Series> all;
   all.reserve(series_.size());
-  for (const auto& [key, one] : series_) all.push_back(one);
+  for (const auto& [key, one] : series_) all.push_back(one.as_of(newest_));
   return all;
 }
 

@@ -7,7 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "match/verdict.h"
+#include "api/packet_totals.h"
 #include "results/timeline.h"
 
 namespace sojourn::api {
@@ -17,33 +17,7 @@ class PathCounters {
   static constexpr size_t most_sites_unpooled = 50;
   static constexpr size_t most_troubled_paths = 5000;
 
-  /// The first three count samples, and the others weigh each by its rate. Those from `timed` on are for wan only.
-  struct Totals {
-    uint64_t delivered = 0;
-    uint64_t lost = 0;
-    uint64_t unknown = 0;
-    uint64_t estimated_delivered = 0;
-    uint64_t estimated_lost = 0;
-    uint64_t estimated_unknown = 0;
-    uint64_t timed = 0;
-    uint64_t degraded = 0;
-    uint64_t slow = 0;     ///< Certainly above the path's threshold for delay.
-    uint64_t bounded = 0;  ///< The timed packets that the next two sums cover.
-    double delay_us = 0;
-    double error_us = 0;
-    double variation_us = 0;
-    uint64_t unavailable_seconds = 0;
-  };
-
-  struct Series {
-    std::string src_site;
-    std::string dst_site;  ///< Empty in a pool.
-    match::Segment segment{};
-    std::string carrier;  ///< Such as "Red + Blue" if the path crosses several.
-    Totals totals;
-  };
-
-  /// Counts the settled segments.
+  /// Counts the settled segments, and for wan their delays.
   void add(const match::Verdict& verdict, const config::Network& network);
   /// In no set order.
   [[nodiscard]] std::vector<Series> series() const;
@@ -65,15 +39,16 @@ class PathCounters {
            const config::Network& network);
   /// How many seconds this one shows to have been unavailable.
   [[nodiscard]] static uint64_t newly_unavailable(Recent& recent, Second time, const match::Counts& counts);
-  [[nodiscard]] bool is_troubled(const Key& key, Second time, const Totals& added, uint32_t one_in,
+  [[nodiscard]] bool is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
                                  const config::Sla* sla);
   void pool_calm_paths(Second time);
 
-  boost::unordered_flat_map<Key, Series> series_;
+  boost::unordered_flat_map<Key, KeptSeries> series_;
   boost::unordered_flat_map<Key, Debts> debts_;
   boost::unordered_flat_map<Key, Second> troubled_at_;
   boost::unordered_flat_map<Key, Recent> recent_;  ///< With the probe in place of the carrier.
   Second next_sweep_ = 0;
+  Second newest_ = 0;
 };
 
 }  // namespace sojourn::api

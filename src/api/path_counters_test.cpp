@@ -60,8 +60,8 @@ TEST_F(Pooling, AnOutageCountsByItsTimeAndTakesItsPathOutOfThePool) {
   for (const Second time : {1001, 1002, 1004, 1008, 1016}) add_second(time, {.lost = 1});
   add_second(1025, {.delivered = 100});
   add_second(1026, {.lost = 1});
-  const std::vector<PathCounters::Series> all = counters.series();
-  const PathCounters::Totals own = std::ranges::find(all, "s2", &PathCounters::Series::dst_site)->totals;
+  const std::vector<Series> all = counters.series();
+  const PacketTotals own = std::ranges::find(all, "s2", &Series::dst_site)->totals;
   EXPECT_EQ(own.unavailable_seconds, 16);
   EXPECT_EQ(own.estimated_delivered, 1600);
 }

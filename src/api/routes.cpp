@@ -101,9 +101,11 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service)
       status_(loop, 100ms, [this] { answer_status(); }),
       metrics_(loop, 250ms, 250ms, [this](auto done) {
         cluster_.overview([this, done](const auto& overview) {
+          std::vector<Series> series = counters_.series();
+          std::ranges::move(watch_counters_.series(), std::back_inserter(series));
           render(
               metrics_type,
-              [overview, paths = counters_.series(), uptime = loop_.steady_now() - started_] {
+              [overview, paths = std::move(series), uptime = loop_.steady_now() - started_] {
                 return metrics_text(*overview, paths, uptime);
               },
               done);
@@ -113,7 +115,10 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service)
                          .on_own_commit =
                              [this, &service](auto verdicts) {
                                loop_.post([this, verdicts = std::move(verdicts), network = service.network()] {
-                                 for (const auto& verdict : verdicts) counters_.add(*verdict, *network);
+                                 for (const auto& verdict : verdicts) {
+                                   counters_.add(*verdict, *network);
+                                   watch_counters_.add(*verdict, *network);
+                                 }
                                });
                              }});
 }

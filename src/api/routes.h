@@ -5,6 +5,7 @@
 #include "api/incidents/incident_finder.h"
 #include "api/metrics.h"
 #include "api/parameters.h"
+#include "api/watch_counters.h"
 #include "cluster/events.h"
 
 namespace sojourn::api {
@@ -55,6 +56,7 @@ class Routes {
   FinalStream stream_;
   IncidentFinder finder_;
   PathCounters counters_;
+  WatchCounters watch_counters_;
   std::vector<Reply> status_readers_;
   cluster::Paced status_;
   SharedAnswer<Response> metrics_;

@@ -1,0 +1,81 @@
+// What the metrics say of one path's packets, or of one watch's on a path (docs/monitoring.md).
+#pragma once
+
+#include "match/verdict.h"
+#include "results/sketch.h"
+
+namespace sojourn::api {
+
+/// The first three count samples, and the others weigh each by its rate.
+struct PacketTotals {
+  uint64_t delivered = 0;
+  uint64_t lost = 0;
+  uint64_t unknown = 0;
+  uint64_t estimated_delivered = 0;
+  uint64_t estimated_lost = 0;
+  uint64_t estimated_unknown = 0;
+  uint64_t timed = 0;
+  uint64_t degraded = 0;
+  uint64_t slow = 0;     ///< Certainly above the threshold for delay.
+  uint64_t varying = 0;  ///< The same for variation.
+  uint64_t bounded = 0;  ///< The timed packets that the next two sums cover.
+  double delay_us = 0;
+  double error_us = 0;
+  double variation_us = 0;
+  uint64_t unavailable_seconds = 0;
+
+  PacketTotals& operator+=(const PacketTotals& more);
+};
+
+[[nodiscard]] PacketTotals counts_of(const match::Entry& entry, const match::Tally& tally);
+/// `sla` may be null.
+void add_delays(PacketTotals& totals, const match::Entry& entry, const match::Tally& tally, const config::Sla* sla);
+
+/// Such as "Red + Blue" if the path crosses several.
+[[nodiscard]] std::string carrier_label_of(const match::Entry& entry);
+
+struct DelayPercentiles {
+  double p50_us = 0;
+  double p99_us = 0;
+  double error_us = 0;  ///< Of the clocks and the histogram.
+};
+
+/// The bounded delays of this minute and the last. A histogram's buckets would be a dozen more series for each path.
+class RecentDelays {
+ public:
+  void add(Second time, const match::Entry& entry, const match::Tally& tally);
+  /// Nothing if there were none in the two minutes up to `now`.
+  [[nodiscard]] std::optional<DelayPercentiles> percentiles(Second now) const;
+
+ private:
+  struct Minute {
+    Second number = 0;
+    results::Sketch delays;
+    Nanos error{};
+  };
+  std::array<Minute, 2> minutes_;
+};
+
+struct Series {
+  std::string src_site;
+  std::string dst_site;  ///< Empty in a pool.
+  match::Segment segment{};
+  std::string carrier;
+  std::string watch;  ///< Empty for a path.
+  PacketTotals totals;
+  std::optional<DelayPercentiles> percentiles;
+};
+
+/// A series as its counters keep it.
+struct KeptSeries {
+  Series series;
+  RecentDelays delays;
+
+  [[nodiscard]] Series as_of(Second now) const {
+    Series shown = series;
+    shown.percentiles = delays.percentiles(now);
+    return shown;
+  }
+};
+
+}  // namespace sojourn::api

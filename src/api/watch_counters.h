@@ -1,0 +1,28 @@
+// The packets of each watch's flows, counted like those of paths (path_counters.h) but never pooled.
+#pragma once
+
+#include <map>
+
+#include "api/packet_totals.h"
+
+namespace sojourn::api {
+
+class WatchCounters {
+ public:
+  static constexpr size_t most_series = 5000;
+
+  /// Counts the settled `wan` and `end_to_end` segments.
+  void add(const match::Verdict& verdict, const config::Network& network);
+  /// In order of their labels.
+  [[nodiscard]] std::vector<Series> series() const;
+
+ private:
+  void add(const match::Verdict& verdict, const config::Network& network, const std::string& watch,
+           const std::vector<bool>& watched);
+
+  /// By watch, source, destination, segment and carrier.
+  std::map<std::tuple<std::string, std::string, std::string, match::Segment, std::string>, KeptSeries> series_;
+  Second newest_ = 0;
+};
+
+}  // namespace sojourn::api
