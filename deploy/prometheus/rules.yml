@@ -54,6 +54,18 @@ groups:
             (sojourn_path_unavailable_seconds_total unless sojourn_path_unavailable_seconds_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_unavailable_seconds_total[5m]))
+      - record: path:sojourn_varying_packets:increase5m
+        expr: >
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_varying_packets_total unless sojourn_path_varying_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_varying_packets_total[5m]))
+      - record: path:sojourn_timed_packets:increase5m
+        expr: >
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_timed_packets_total unless sojourn_path_timed_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_timed_packets_total[5m]))
       - record: path:sojourn_decided_packets:increase5m
         expr: path:sojourn_lost_packets:increase5m + path:sojourn_delivered_packets:increase5m
       - record: path:sojourn_sent_packets:increase5m
@@ -144,6 +156,18 @@ groups:
             Delay from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }}{{ with $labels.carrier }}
             on {{ . }}{{ end }} is above its threshold
 
+      - alert: SojournPathVariation
+        expr: >
+          sum without (segment) (
+            path:sojourn_varying_packets:increase5m / path:sojourn_timed_packets:increase5m > 0.01
+            unless path:sojourn_delivered_packets:increase5m < 100)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Delay from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }}{{ with $labels.carrier }}
+            on {{ . }}{{ end }} varies by more than its threshold
+
       # end_to_end would repeat the alert of another segment.
       - alert: SojournPathUnknown
         expr: >
@@ -155,6 +179,79 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Many packets from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }} cannot be judged"
+
+  - name: sojourn-watches
+    rules:
+      - record: watch:sojourn_lost_packets:increase5m
+        expr: >
+          sum by (watch, src_site, dst_site, segment, carrier) (
+            (sojourn_watch_lost_packets_total unless sojourn_watch_lost_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_watch_lost_packets_total[5m]))
+      - record: watch:sojourn_estimated_lost_packets:increase5m
+        expr: >
+          sum by (watch, src_site, dst_site, segment, carrier) (
+            (sojourn_watch_estimated_lost_packets_total unless sojourn_watch_estimated_lost_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_watch_estimated_lost_packets_total[5m]))
+      - record: watch:sojourn_estimated_delivered_packets:increase5m
+        expr: >
+          sum by (watch, src_site, dst_site, segment, carrier) (
+            (sojourn_watch_estimated_delivered_packets_total unless sojourn_watch_estimated_delivered_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_watch_estimated_delivered_packets_total[5m]))
+      - record: watch:sojourn_slow_packets:increase5m
+        expr: >
+          sum by (watch, src_site, dst_site, segment, carrier) (
+            (sojourn_watch_slow_packets_total unless sojourn_watch_slow_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_watch_slow_packets_total[5m]))
+      - record: watch:sojourn_varying_packets:increase5m
+        expr: >
+          sum by (watch, src_site, dst_site, segment, carrier) (
+            (sojourn_watch_varying_packets_total unless sojourn_watch_varying_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_watch_varying_packets_total[5m]))
+      - record: watch:sojourn_timed_packets:increase5m
+        expr: >
+          sum by (watch, src_site, dst_site, segment, carrier) (
+            (sojourn_watch_timed_packets_total unless sojourn_watch_timed_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_watch_timed_packets_total[5m]))
+      # A watched flow may be thin, so three samples are enough.
+      - record: watch:sojourn_lossy:bool
+        expr: >
+          watch:sojourn_estimated_lost_packets:increase5m
+            / (watch:sojourn_estimated_lost_packets:increase5m + watch:sojourn_estimated_delivered_packets:increase5m)
+          > (
+            max by (watch, src_site, dst_site, segment, carrier) (last_over_time(sojourn_watch_max_loss_ratio[10m]))
+            or watch:sojourn_lost_packets:increase5m * 0 + 0.01
+          )
+          and watch:sojourn_lost_packets:increase5m >= 3
+      - record: watch:sojourn_late:bool
+        expr: >
+          watch:sojourn_slow_packets:increase5m >= 3 > watch:sojourn_timed_packets:increase5m / 100
+          or watch:sojourn_varying_packets:increase5m >= 3 > watch:sojourn_timed_packets:increase5m / 100
+
+      # Only wan names a carrier, so end_to_end speaks only where wan does not.
+      - alert: SojournWatchLoss
+        expr: >
+          watch:sojourn_lossy:bool{segment="wan"} or on (watch, src_site, dst_site) watch:sojourn_lossy:bool
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.watch }} loses packets
+            from {{ $labels.src_site }} to {{ $labels.dst_site }}{{ with $labels.carrier }} on {{ . }}{{ end }}
+      - alert: SojournWatchDelay
+        expr: >
+          watch:sojourn_late:bool{segment="wan"} or on (watch, src_site, dst_site) watch:sojourn_late:bool
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.watch }} is beyond its threshold for delay or variation
+            from {{ $labels.src_site }} to {{ $labels.dst_site }}{{ with $labels.carrier }} on {{ . }}{{ end }}
 
   - name: sojourn-probes
     rules:

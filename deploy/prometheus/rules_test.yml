@@ -229,3 +229,29 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{dst_site="c",segment="wan"}', value: 1}
+
+  - name: a thin watched flow that loses everything is one alert, and so is variation
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_watch_lost_packets_total{watch="tc",src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+1x10}
+      - {series: 'sojourn_watch_estimated_lost_packets_total{watch="tc",src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+1x10}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="tc",src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0x10}
+      - {series: 'sojourn_watch_lost_packets_total{watch="tc",src_site="a",dst_site="b",segment="end_to_end"}', values: 0+1x10}
+      - {series: 'sojourn_watch_estimated_lost_packets_total{watch="tc",src_site="a",dst_site="b",segment="end_to_end"}', values: 0+1x10}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="tc",src_site="a",dst_site="b",segment="end_to_end"}', values: 0x10}
+      - {series: 'sojourn_watch_varying_packets_total{src_site="a",dst_site="b",segment="wan",watch="voice"}', values: 0+5x10}
+      - {series: 'sojourn_watch_timed_packets_total{src_site="a",dst_site="b",segment="wan",watch="voice"}', values: 0+100x10}
+      - {series: 'sojourn_path_varying_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+5x10}
+      - {series: 'sojourn_path_timed_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+100x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~".*(Delay|Variation)"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="SojournWatchDelay"}', value: 1}
+          - {labels: '{alertname="SojournPathVariation"}', value: 1}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SojournWatchLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, watch: tc, src_site: a, dst_site: b, segment: wan, carrier: Blue}
+            exp_annotations: {summary: tc loses packets from a to b on Blue}

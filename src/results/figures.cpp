@@ -200,7 +200,8 @@ void Figures::add_time(const Figures& part, Second time, const Labels& labels) {
 void Figures::add_trace(const Figures& part, Second time, const Labels& labels) {
   if (part.rolled_up) return trace.add_stored(part.stored_trace, time);
   trace.add_counts(time, part.sent(), part.lost);
-  if (part.delay.count() > 0) {
+  // The median of several carriers' packets flips between their delays, which costs room and shows nothing new.
+  if (part.delay.count() > 0 && labels[part.terms.label].segment != Segment::end_to_end) {
     const Nanos error(part.terms.delay_error_ns + mean_rounding_ns);
     trace.add_delay(time, percentiles_of(part).p50, part.terms.unbounded ? std::nullopt : std::optional(error));
   }

@@ -2,7 +2,9 @@
 
 import csv
 import struct
+import urllib.request
 from collections import defaultdict
+from dataclasses import replace
 
 import pytest
 from frames import CaptureFormat, Packet, ethernet, ip
@@ -59,8 +61,8 @@ class Traffic:
             f"10.{net}.0.{port % 256}", f"10.{net + 1}.0.9", 17, 5000, port, payload, ip_id=self.serial % 2**16
         )
 
-    def send(self, case, time, lost=False, delay=0.02):
-        packet = self.packet(case)
+    def send(self, case, time, lost=False, delay=0.02, port=7001, dscp=0):
+        packet = replace(self.packet(case, port), dscp=dscp)
         for end, probes in self.cases[case].items():
             for probe in [] if end == "b" and lost else probes.keys() - {"h2"}:
                 inside = 0.0001 if probe.startswith("e") else 0
@@ -191,6 +193,64 @@ def test_a_carriers_report_shows_no_other(cluster):
     page = sojourn(*command, "Blue", "--format", "html").stdout
     assert "Blue" in page and "Red" not in page and "Green" not in page
     assert 'carrier = "Bleu"' in sojourn(*command, "Bleu", check=False).stderr
+
+
+def test_incidents_name_each_cause_once(cluster):
+    answer = cluster.get("incidents", kind="outage", **MINUTE)
+    assert sorted(incident["summary"] for incident in answer["incidents"]) == [
+        f"Outage from {case}-a to {case}-b, on Blue" for case in ("dead", "strict")
+    ]
+    for incident in answer["incidents"]:
+        assert (incident["start"] - START, incident["end"] - START, incident["ongoing"]) == (20, 44, False)
+        assert [(hit["flow"]["dst_port"], hit["lost"]) for hit in incident["flows"]] == [(7001, 7)]
+    cut = cluster.get("incidents", src_site="dead-a", start=START + 30, end=START + 31)["incidents"]
+    assert [(incident["start"] - START, incident["end"] - START) for incident in cut] == [(20, 44)]
+    assert cluster.get("incidents", site="plain-b", **MINUTE)["incidents"] == []
+    assert cluster.get("incidents", site="idle-b", **MINUTE)["incidents"] == []
+    (blind,) = cluster.get("incidents", site="dark-b", **MINUTE)["incidents"]
+    assert (blind["kind"], blind["probe"], blind["site"]) == ("blind_tap", "dark-b-h2", "dark-b")
+
+    command = ("incidents", "--dir", cluster.dir, "--period", "2026-01-01", "--site", "dead-b")
+    assert "2026-01-01 00:00:20       24 s  outage" in sojourn(*command).stdout
+    assert [line["lost"] for line in csv.DictReader(sojourn(*command, "--format", "csv").stdout.splitlines())] == ["7"]
+    report = cluster.get("report", carrier="Blue", **MINUTE)
+    assert (len(report["incidents"]), report["outage_minutes"]) == (2, 0.4)
+
+
+def test_maintenance_is_left_out_and_a_watch_has_its_own_limits(start_cluster):
+    cases = {"works": CASES["idle"]}
+    slas = """watch = [{name = "telecommand", dst_port = 7002}, {name = "voice", dscp = 46}]
+sla = [{max_loss_percent = 5, max_p99_variation_ms = 1},
+       {watch = "telecommand", max_loss_percent = 1}, {watch = "voice", max_p99_variation_ms = 1}]
+maintenance = [{carrier = "Blue", start = 2026-01-01T01:00:10+01:00, end = 2026-01-01T00:00:20Z}]
+"""
+    cluster = start_cluster(network_of(cases, slas), 1)
+    traffic = Traffic(cases)
+    for tick in range(12_000):
+        time = tick / 200 + 0.0005
+        traffic.send("works", time, lost=10 <= time < 20)
+        if tick % 200 == 0:
+            traffic.send("works", time + 0.001, lost=True, port=7002)
+        if tick % 400 < 2:
+            traffic.send("works", time + 0.002, lost=10 <= time < 20, delay=0.02 + tick % 2 * 0.004, dscp=46)
+    traffic.play(cluster, 0, 60)
+    report = cluster.get("report", carrier="Blue", **MINUTE)
+    assert [(line["watch"], line["sent"], line["lost"], line["outcome"]) for line in report["lines"]] == [
+        (None, 10_100, 50, "met"),
+        ("telecommand", 50, 50, "breached"),
+        ("voice", 50, 0, "breached"),
+    ]
+    assert report["lines"][2]["p99_variation_ms"] == 4
+    assert (report["total"]["sent"], report["outage_minutes"], len(report["maintenance"])) == (10_100, 0, 1)
+    assert "outage" not in [incident["kind"] for incident in report["incidents"]]
+    assert {row["flow"]["dscp"] for row in cluster.rows("flows", watch="voice")} == {46}
+
+    with urllib.request.urlopen(f"{cluster.collectors[0]['api']}/metrics") as reply:
+        metrics = reply.read().decode()
+    labels = 'src_site="works-a",dst_site="works-b",segment="wan",carrier="Blue"'
+    assert f'sojourn_watch_lost_packets_total{{{labels},watch="telecommand"}} 60\n' in metrics
+    assert f'sojourn_watch_varying_packets_total{{{labels},watch="voice"}} 25\n' in metrics
+    assert f"sojourn_path_delay_p50_seconds{{{labels}}} 0.02\n" in metrics
 
 
 RATES = {"rates": {"a": {"h1": "Blue"}, "b": {"h1": "Blue"}}}

@@ -147,10 +147,10 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
   }
 }
 
-/// end_to_end repeats what the other segments show, and a failover changes its delay too.
+/// end_to_end repeats what the other segments show.
 bool is_explained(const Item& item, std::span<const Incident> incidents) {
   return std::ranges::any_of(incidents, [&](const Incident& incident) {
-    if (!overlap(incident, *item.episode) || (incident.kind == Trouble::delay && !item.is_delay())) return false;
+    if (!overlap(incident, *item.episode) || incident.kind == Trouble::delay) return false;
     return item.touches(incident.site) || std::ranges::any_of(incident.paths, [&](const PathHit& path) {
              return path.src_site == item.row->src_site && path.dst_site == item.row->dst_site;
            });

@@ -91,7 +91,7 @@ class MadeDay {
   };
   struct Seen {
     results::Timeline::Fates fates;
-    double median_us = 0;
+    std::optional<double> median_us;
     bool degraded = false;
     std::string blind;
   };
@@ -133,10 +133,10 @@ class MadeDay {
     const double lost = std::min(share + shape_.background_loss, 1.0);
     Seen seen{{.delivered = draw(rate * (1 - lost)), .lost = draw(rate * lost)}, base_us};
     seen.fates.sent = seen.fates.delivered + seen.fates.lost;
-    seen.median_us +=
+    *seen.median_us +=
         jitter_us * (0.7 + (std::exponential_distribution()(random_) - 1) / std::sqrt(1.0 + seen.fates.delivered / 2));
     if (kind == Trouble::delay)
-      seen.median_us +=
+      *seen.median_us +=
           trouble->size *
           (trouble->slow ? static_cast<double>(into + 1) / static_cast<double>(trouble->end - trouble->start) : 1);
     seen.degraded = kind == Trouble::bad_clock;
@@ -153,7 +153,8 @@ class MadeDay {
   void record(Path& path, Second time, const Seen& seen) {
     path.timeline.add(time, seen.fates);
     path.hour.add_counts(time, seen.fates.sent, seen.fates.lost);
-    if (seen.fates.delivered > 0) path.hour.add_delay(time, std::llround(seen.median_us), seen.degraded ? 900us : 50us);
+    if (seen.fates.delivered > 0 && seen.median_us)
+      path.hour.add_delay(time, std::llround(*seen.median_us), seen.degraded ? 900us : 50us);
     if (!seen.blind.empty()) path.hour.add_fault(time, Reason::capture_drops, seen.blind);
     if ((time + 1) % 3600 != 0 && time + 1 != midnight + shape_.seconds) return;
     ByteWriter out;
@@ -170,6 +171,8 @@ class MadeDay {
     const double rate = shape_.samples_per_path * std::exp(spread * normal_(random_) - spread * spread / 2);
     const std::array base_us{between(5000, 300'000), between(5000, 300'000)};
     const double jitter_us = between(100, 3000);
+    // One path in ten spreads its flows over two routes, so that its median flips.
+    std::bernoulli_distribution detour(pick(10) == 0 ? between(0.001, 0.7) : 0);
     std::array<Path, 3> paths;
     auto next = planted_.begin();
     for (Second time = midnight; time < midnight + shape_.seconds; ++time) {
@@ -178,16 +181,15 @@ class MadeDay {
       std::array<Seen, 2> seen;
       for (int carrier = 0; carrier < 2; ++carrier) {
         const bool hit = next != planted_.end() && time >= next->start && next->hits(src, dst, carrier);
-        seen.at(carrier) = second_of(time, rate * (1 + swing / 4), base_us.at(carrier) + 500 * swing, jitter_us,
-                                     hit ? &*next : nullptr);
+        seen.at(carrier) =
+            second_of(time, rate * (1 + swing / 4), base_us.at(carrier) + 500 * swing + (detour(random_) ? 15'000 : 0),
+                      jitter_us, hit ? &*next : nullptr);
         record(paths.at(carrier), time, seen.at(carrier));
       }
       const auto& [blue, red] = seen;
-      // The median of two carriers' packets flips between their delays.
       record(paths[2], time,
              {{blue.fates.sent + red.fates.sent, blue.fates.delivered + red.fates.delivered,
-               blue.fates.lost + red.fates.lost},
-              (blue.fates.delivered > red.fates.delivered ? blue : red).median_us});
+               blue.fates.lost + red.fates.lost}});
     }
     for (int index = 0; Path & path : paths) {
       results::Row row{.src_site = site_name(src),

@@ -1,6 +1,7 @@
 // Delay is added while the median lies above the path's usual one by more than its noise. The usual one is a low
 // quantile of hours, so a queue that builds over many minutes does not become usual on the way.
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "results/episodes/find.h"
@@ -33,6 +34,26 @@ struct Usual {
   Second least_seconds = 0;
 };
 
+/// Where flows are spread over routes of different lengths, the median flips between them. An episode must then outlast
+/// what chance would string together in a billion seconds, at the rate of the short excursions that are seen.
+Second seconds_beyond_habit(std::span<const Trace::Level> runs, int32_t raised, Second timed) {
+  constexpr Second longest_excursion = 20;
+  constexpr int least_excursions = 5;
+  int excursions = 0;
+  Second seconds = 0;
+  for (Second streak = 0; const Trace::Level& run : runs) {
+    if (run.level >= raised) {
+      streak += run.end - run.begin;
+    } else if (const Second length = std::exchange(streak, 0); length > 0 && length <= longest_excursion) {
+      ++excursions;
+      seconds += length;
+    }
+  }
+  if (excursions < least_excursions) return 0;
+  const double share = std::min(static_cast<double>(seconds) / static_cast<double>(timed), 0.8);
+  return static_cast<Second>(std::ceil(std::log(1e-10) / std::log(share)));
+}
+
 /// Noise is taken from the changes between seconds, which a long episode does not inflate as it would the spread.
 Usual usual_in(const Trace& trace, const Volumes& volumes, Second hour) {
   const Second begin = hour - usual_span;
@@ -40,7 +61,8 @@ Usual usual_in(const Trace& trace, const Volumes& volumes, Second hour) {
   Histogram levels;
   Histogram changes;
   Second timed = 0;
-  auto run = std::ranges::upper_bound(trace.levels, begin, {}, &Trace::Level::end);
+  const auto first = std::ranges::upper_bound(trace.levels, begin, {}, &Trace::Level::end);
+  auto run = first;
   for (std::optional<int32_t> before; run != trace.levels.end() && run->begin < end; ++run) {
     if (run->level == Trace::no_level) continue;
     const Second seconds = std::min(run->end, end) - std::max(run->begin, begin);
@@ -52,7 +74,8 @@ Usual usual_in(const Trace& trace, const Volumes& volumes, Second hour) {
   }
   const bool busy = volumes.between(begin, end) >= busy_rate * static_cast<double>(timed);
   const int32_t level = quantile_of(levels, 0.25);
-  return {level, level + least_rise + 2 * quantile_of(changes, busy ? 0.5 : 0.9), busy ? 2 : 5};
+  const int32_t raised = level + least_rise + 2 * quantile_of(changes, busy ? 0.5 : 0.9);
+  return {level, raised, std::max<Second>(busy ? 3 : 5, seconds_beyond_habit({first, run}, raised, timed))};
 }
 
 class Follower {

@@ -129,6 +129,30 @@ TEST_F(Queries, RolledUpRowsAreTheSameFromSecondsAndFromRollUps) {
   }
 }
 
+TEST_F(Queries, EpisodesPoolsAndExclusionsAreTheSameFromSecondsAndFromRollUps) {
+  Query episodes = everything(RowKind::path, 0);
+  episodes.start = midnight;
+  Query excluding = episodes;
+  Query pooled = episodes;
+  episodes.episodes = episodes.by_carrier = true;
+  pooled.kind = RowKind::flow;
+  pooled.pools = true;
+  pooled.exclusions = excluding.exclusions = {{midnight + 3541, midnight + 3661}};
+  for (const Query& query : {episodes, excluding, pooled}) {
+    EXPECT_THAT(fresh.read(query).rows, testing::Not(IsEmpty()));
+    EXPECT_EQ(rolled.read(query).rows, fresh.read(query).rows);
+  }
+  const auto lost_in = [](const std::vector<Row>& rows) {
+    return std::transform_reduce(rows.begin(), rows.end(), uint64_t{0}, std::plus(), std::mem_fn(&Row::lost));
+  };
+  std::vector<Row> kept = chains.rows(RowKind::path);
+  std::erase_if(kept, [&](const Row& row) {
+    return row.time < midnight || (row.time >= midnight + 3541 && row.time < midnight + 3661);
+  });
+  EXPECT_EQ(lost_in(rolled.read(excluding).rows), lost_in(kept));
+  EXPECT_EQ(lost_in(rolled.read(pooled).rows), lost_in(kept));
+}
+
 TEST_F(Queries, RolledUpRowsKeepExactCountsTheWorstSecondAndTheirStatedErrors) {
   for (const RowKind kind : both_kinds) {
     std::map<Position, std::vector<Row>> seconds;
