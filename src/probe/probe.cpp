@@ -104,7 +104,9 @@ class Probe::State {
  private:
   [[nodiscard]] const config::Network& network() const { return *orders_.current().network; }
   [[nodiscard]] const config::Probe& self() const { return *network().probe(config::id_of(settings_.name)); }
-  [[nodiscard]] Budget budget() const { return budget_of(network(), *network().site(self().site)); }
+  [[nodiscard]] Budget budget() const {
+    return budget_of(network(), *network().site(self().site), orders_.collectors());
+  }
   [[nodiscard]] size_t batch_bytes() const {
     return settings_.capture == CaptureKind::file ? file_batch_bytes : budget().batch_bytes;
   }
@@ -168,6 +170,7 @@ class Probe::State {
       const uint64_t sent = uplink_.counts().wire_bytes_sent;
       report_bits_per_second_ = (sent - std::exchange(sent_at_last_chores_, sent)) * 8 * 1s / chore_interval;
       follow_orders();
+      warn_of_assumed_link();
       warn_of_cut_frames();
       gather_warnings();
       note_skipping();
@@ -223,6 +226,15 @@ class Probe::State {
         "the capture's stamps lie {} s in the future, and collectors take them only when they are due; run the same "
         "command then, or shift the stamps and empty the data folder",
         (start_of(*next) - now) / 1s));
+  }
+
+  void warn_of_assumed_link() {
+    const config::Site& site = *network().site(self().site);
+    if (!site.link_assumed || are_on_this_machine(orders_.collectors()) || std::exchange(warned_of_link_, true)) return;
+    spdlog::warn(
+        "site \"{}\" has no link_mbps, so reports keep to {:.0f} kb/s and sampling falls to fit; add it to the network "
+        "file",
+        site.name, budget().share * 8 / 1000);
   }
 
   void warn_of_cut_frames() {
@@ -339,6 +351,7 @@ class Probe::State {
   uint64_t frames_at_last_chores_ = 0;
   Nanos skipping_{};
   bool reading_clock_ = false;
+  bool warned_of_link_ = false;
   bool warned_of_cut_frames_ = false;
   std::map<std::string, Nanos> warnings_until_;
   uint64_t late_frames_told_ = 0;

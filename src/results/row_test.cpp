@@ -91,7 +91,7 @@ TEST(Row, ASmallNegativeMeanKeepsItsSign) {
 }
 
 TEST(Row, EveryRowSurvivesJsonAndFillsEveryCsvColumn) {
-  samples::Chains chains(4);
+  samples::Chains chains(4, true);
   samples::Replica replica;
   replica.commit(chains.finalize({samples::midnight, samples::midnight + 1, samples::midnight + 2}));
   for (const RowKind kind : {RowKind::path, RowKind::flow}) {

@@ -15,6 +15,7 @@ std::vector<results::Block> Chains::finalize(const std::vector<Second>& seconds,
       verdicts_.push_back(random_verdict(random_, second, "ops", peer, flows));
       verdicts_.push_back(random_verdict(random_, second, peer, "ops", flows));
     }
+    if (with_carriers_) std::ranges::for_each(std::span(verdicts_).subspan(first), add_carriers);
     blocks.push_back(makers_[shard].next(std::span(verdicts_).subspan(first)));
   }
   return blocks;

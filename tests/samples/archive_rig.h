@@ -15,7 +15,7 @@ inline constexpr std::array<results::Shard, 2> both_shards{0, 1};
 /// Two shards of one lane each.
 class Chains {
  public:
-  explicit Chains(uint64_t seed) : random_(seed) {}
+  explicit Chains(uint64_t seed, bool with_carriers = false) : random_(seed), with_carriers_(with_carriers) {}
 
   /// A block for each shard, with both directions of these seconds.
   [[nodiscard]] std::vector<results::Block> finalize(const std::vector<Second>& seconds, uint32_t flows = 4);
@@ -25,6 +25,7 @@ class Chains {
 
  private:
   std::mt19937_64 random_;
+  bool with_carriers_;
   std::array<ChainMaker, 2> makers_{ChainMaker(0), ChainMaker(1)};
   std::vector<match::Verdict> verdicts_;
 };

@@ -1,5 +1,6 @@
 #include "samples/verdicts.h"
 
+#include <algorithm>
 #include <set>
 
 namespace sojourn::samples {
@@ -55,8 +56,6 @@ match::Verdict random_verdict(std::mt19937_64& random, Second time, const std::s
     for (const char* probe : {"-1", "-2"}) {
       if (random() % 3 == 0) continue;
       match::Entry& entry = one.entries.emplace_back(match::Entry{.from = src_site + probe});
-      if (segment == match::Segment::wan && time % 5 != 0) entry.carrier = time % 7 == 0 ? "Green" : "Blue";
-      if (!entry.carrier.empty() && time % 11 == 0) entry.other_carriers = {"Red"};
       for (int kind = 0; kind < 2; ++kind) entry.circumstances.push_back(random_circumstances(random, entry.from));
       for (uint32_t flow = 0; flow < flows; ++flow) {
         if (random() % 4 != 0) add_flow(random, entry, flow, segment == match::Segment::egress ? -300 : 19'000);
@@ -64,6 +63,15 @@ match::Verdict random_verdict(std::mt19937_64& random, Second time, const std::s
     }
   }
   return verdict;
+}
+
+void add_carriers(match::Verdict& verdict) {
+  if (verdict.time % 5 == 0) return;
+  for (match::Entry& entry :
+       std::ranges::find(verdict.segments, match::Segment::wan, &match::SegmentVerdict::segment)->entries) {
+    entry.carrier = verdict.time % 7 == 0 ? "Green" : "Blue";
+    if (verdict.time % 11 == 0) entry.other_carriers = {"Red"};
+  }
 }
 
 match::Verdict plain_verdict(std::mt19937_64& random, Second time, const std::string& src_site,

@@ -12,6 +12,8 @@ namespace sojourn::samples {
 /// packets, negative delays and delays with no bound.
 [[nodiscard]] match::Verdict random_verdict(std::mt19937_64& random, Second time, const std::string& src_site,
                                             const std::string& dst_site, uint32_t flows = 6);
+/// Gives its `wan` rows carriers that change every few seconds.
+void add_carriers(match::Verdict& verdict);
 /// Every flow is in every segment, and its delays nearly add up. Values reach the ends of their types.
 [[nodiscard]] match::Verdict plain_verdict(std::mt19937_64& random, Second time, const std::string& src_site,
                                            const std::string& dst_site, uint32_t flows);

@@ -151,7 +151,9 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
 bool is_explained(const Item& item, std::span<const Incident> incidents) {
   return std::ranges::any_of(incidents, [&](const Incident& incident) {
     if (!overlap(incident, *item.episode) || incident.kind == Trouble::delay) return false;
-    return item.touches(incident.site) || std::ranges::any_of(incident.paths, [&](const PathHit& path) {
+    const bool is_everywhere = incident.site.empty() && incident.paths.size() > least_paths_elsewhere;
+    return is_everywhere || item.touches(incident.site) ||
+           std::ranges::any_of(incident.paths, [&](const PathHit& path) {
              return path.src_site == item.row->src_site && path.dst_site == item.row->dst_site;
            });
   });

@@ -14,6 +14,8 @@ constexpr int32_t least_rise = 3;
 constexpr Second longest_dip = 3;
 /// In samples a second. The median of fewer is as noisy as single packets.
 constexpr double busy_rate = 20;
+constexpr Second least_seconds_if_busy = 3;
+constexpr Second least_seconds_if_thin = 5;
 
 /// For how many seconds each value was seen.
 using Histogram = std::map<int32_t, Second>;
@@ -75,7 +77,9 @@ Usual usual_in(const Trace& trace, const Volumes& volumes, Second hour) {
   const bool busy = volumes.between(begin, end) >= busy_rate * static_cast<double>(timed);
   const int32_t level = quantile_of(levels, 0.25);
   const int32_t raised = level + least_rise + 2 * quantile_of(changes, busy ? 0.5 : 0.9);
-  return {level, raised, std::max<Second>(busy ? 3 : 5, seconds_beyond_habit({first, run}, raised, timed))};
+  return {level, raised,
+          std::max<Second>(busy ? least_seconds_if_busy : least_seconds_if_thin,
+                           seconds_beyond_habit({first, run}, raised, timed))};
 }
 
 class Follower {
@@ -86,7 +90,9 @@ class Follower {
     if (begin - std::exchange(reached_, end) > longest_silence) close();
     streak_ = level >= usual.raised ? streak_ + end - begin : 0;
     if (level < usual.raised - 1) {
-      if (open_ && (!proven_ || end - open_->end > longest_dip)) close();
+      // Where excursions are a habit, bridging dips would string them on to its end.
+      const Second dip = usual.least_seconds > least_seconds_if_thin ? 0 : longest_dip;
+      if (open_ && (!proven_ || end - open_->end > dip)) close();
       return;
     }
     Episode& episode = open_ ? *open_ : open_.emplace(Episode{Trouble::delay, begin});

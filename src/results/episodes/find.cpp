@@ -30,9 +30,14 @@ void add_outages(const Trace& trace, const Timeline& timeline, std::vector<Episo
   }
 }
 
-/// An outage seldom fills its first and last second.
-bool is_part_of(const Episode& burst, const Episode& outage) {
-  return burst.start >= outage.start - 1 && burst.end <= outage.quiet_until + 1;
+/// The losses outside the outages, which are in order. An outage seldom fills its first and last second.
+std::vector<Trace::Loss> losses_outside(std::span<const Episode> outages, const Trace& trace) {
+  std::vector<Trace::Loss> losses;
+  for (auto next = outages.begin(); const Trace::Loss& loss : trace.losses) {
+    while (next != outages.end() && next->quiet_until < loss.time) ++next;
+    if (next == outages.end() || loss.time < next->start - 1) losses.push_back(loss);
+  }
+  return losses;
 }
 
 /// Captures do not all begin and end in the same second.
@@ -84,12 +89,7 @@ std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline)
   const Volumes volumes(trace.volumes);
   std::vector<Episode> episodes;
   add_outages(trace, timeline, episodes);
-  const size_t outages = episodes.size();
-  for (const Episode& burst : find_loss_bursts(trace, volumes)) {
-    const auto known = std::span(episodes).first(outages);
-    const auto after = std::ranges::upper_bound(known, burst.start + 1, {}, &Episode::start);
-    if (after == known.begin() || !is_part_of(burst, *(after - 1))) episodes.push_back(burst);
-  }
+  std::ranges::move(find_loss_bursts(losses_outside(episodes, trace), volumes), std::back_inserter(episodes));
   std::ranges::move(find_added_delay(trace, volumes), std::back_inserter(episodes));
   add_blind_taps(trace, episodes);
   add_bad_clocks(trace, volumes, episodes);

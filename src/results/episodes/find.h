@@ -19,6 +19,7 @@ class Volumes {
 
   [[nodiscard]] double between(Second begin, Second end) const { return std::max(before(end) - before(begin), 0.0); }
   [[nodiscard]] double before(Second time) const;
+  [[nodiscard]] std::span<const Trace::Volume> minutes() const { return minutes_; }
 
  private:
   std::span<const Trace::Volume> minutes_;
@@ -29,7 +30,7 @@ class Volumes {
 constexpr Second hour_of(Second time) { return time - (time % 3600 + 3600) % 3600; }
 
 /// In order of time.
-[[nodiscard]] std::vector<Episode> find_loss_bursts(const Trace& trace, const Volumes& volumes);
+[[nodiscard]] std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes);
 [[nodiscard]] std::vector<Episode> find_added_delay(const Trace& trace, const Volumes& volumes);
 
 }  // namespace sojourn::results

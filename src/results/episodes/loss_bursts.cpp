@@ -28,31 +28,31 @@ struct Step {
 using Steps = std::span<const Step>;
 
 /// Twice the share lost in one of the calmer cells of about a thousand samples.
-double background_of(const Trace& trace, const Volumes& volumes, Second hour) {
-  const Second begin = std::max(hour - usual_span, trace.volumes.front().begin);
-  const Second end = std::min(hour + 3600, trace.volumes.back().end);
+double background_of(std::span<const Trace::Loss> losses, const Volumes& volumes, Second hour) {
+  const Second begin = std::max(hour - usual_span, volumes.minutes().front().begin);
+  const Second end = std::min(hour + 3600, volumes.minutes().back().end);
   const double first = volumes.before(begin);
   const double samples = volumes.before(end) - first;
   const auto count = static_cast<size_t>(std::max(std::min(samples / 1000, static_cast<double>(end - begin) / 5), 0.0));
   if (count < 3) return least_background;
   const double cell_samples = samples / static_cast<double>(count);
   std::vector<double> cells(count);
-  auto loss = std::ranges::lower_bound(trace.losses, begin, {}, &Trace::Loss::time);
-  for (; loss != trace.losses.end() && loss->time < end; ++loss)
+  auto loss = std::ranges::lower_bound(losses, begin, {}, &Trace::Loss::time);
+  for (; loss != losses.end() && loss->time < end; ++loss)
     cells[std::min(static_cast<size_t>((volumes.before(loss->time) - first) / cell_samples), count - 1)] += loss->lost;
   const auto calm = cells.begin() + static_cast<ptrdiff_t>(count / 4);
   std::ranges::nth_element(cells, calm);
   return std::clamp(2 * *calm / cell_samples, least_background, most_background);
 }
 
-std::vector<Step> steps_of(const Trace& trace, const Volumes& volumes) {
+std::vector<Step> steps_of(std::span<const Trace::Loss> losses, const Volumes& volumes) {
   std::vector<Step> steps;
-  steps.reserve(trace.losses.size());
-  for (const Trace::Loss& loss : trace.losses) {
+  steps.reserve(losses.size());
+  for (const Trace::Loss& loss : losses) {
     const Step* const last = steps.empty() ? nullptr : &steps.back();
     const bool same_hour = last != nullptr && hour_of(last->loss.time) == hour_of(loss.time);
     steps.push_back({loss, last != nullptr ? volumes.between(last->loss.time + 1, loss.time) : 0,
-                     same_hour ? last->background : background_of(trace, volumes, hour_of(loss.time))});
+                     same_hour ? last->background : background_of(losses, volumes, hour_of(loss.time))});
   }
   return steps;
 }
@@ -147,9 +147,9 @@ Stretch trimmed(Stretch stretch) {
 
 }  // namespace
 
-std::vector<Episode> find_loss_bursts(const Trace& trace, const Volumes& volumes) {
-  if (trace.losses.empty() || trace.volumes.empty()) return {};
-  const std::vector<Step> all = steps_of(trace, volumes);
+std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes) {
+  if (losses.empty() || volumes.minutes().empty()) return {};
+  const std::vector<Step> all = steps_of(losses, volumes);
   std::map<const Step*, Steps> bursts;
   for (std::vector<Steps> left{all}; !left.empty();) {
     const Steps steps = left.back();

@@ -82,8 +82,9 @@ TEST(ArchiveFixture, DISABLED_WriteFixture) {
   samples::ChainMaker maker(0);
   for (Second block = 0; block < 31; ++block) {
     const Second time = samples::midnight + block / 2 * 700 + block % 2;
-    const std::array verdicts{samples::random_verdict(random, time, "ops", "north", 5),
-                              samples::plain_verdict(random, time, "north", "ops", 12)};
+    std::array verdicts{samples::random_verdict(random, time, "ops", "north", 5),
+                        samples::plain_verdict(random, time, "north", "ops", 12)};
+    samples::add_carriers(verdicts.front());
     const std::array blocks{maker.next(verdicts)};
     block < 30 ? replica.commit(blocks) : or_throw(replica.archive->stage(blocks));
     replica.maintain(1h);

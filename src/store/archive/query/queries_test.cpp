@@ -99,7 +99,7 @@ class Queries : public testing::Test {
     EXPECT_NEAR(row.delay->p99, delays[rank_of(99, delays.size())], *row.delay->percentile_error);
   }
 
-  Chains chains{1};
+  Chains chains{1, true};
   Replica fresh;  // Never maintained, so it answers from seconds alone.
   Replica rolled;
 };
