@@ -18,6 +18,21 @@ int64_t minute_of(Second time) { return time / minute - (time % minute < 0 ? 1 :
 /// How a run of minutes is written.
 enum Form : uint8_t { all_good, good_or_silent, troubled, forms };
 
+/// A thin path has one bit in most masks, so the lowest goes by its place.
+void write_mask(ByteWriter& out, uint64_t mask) {
+  if (mask == 0) return out.varint(0);
+  const unsigned lowest = std::countr_zero(mask);
+  const uint64_t rest = mask >> lowest >> 1;
+  out.varint(2 * (lowest + 1) + (rest != 0 ? 1 : 0));
+  if (rest != 0) out.varint(rest);
+}
+
+uint64_t read_mask(ByteReader& in) {
+  const uint64_t code = in.varint();
+  if (code < 2) return 0;
+  return (((code % 2 != 0 ? in.varint() : 0) << 1 | 1) << (code / 2 - 1) % minute) & whole_minute;
+}
+
 }  // namespace
 
 /// Is shown the seconds that are not silent, in order.
@@ -174,8 +189,9 @@ void Timeline::write(ByteWriter& out, Second time) const {
   for (int64_t next = minute_of(time); const Minutes& run : minutes_) {
     const Form form = run.good == whole_minute ? all_good : (run.unclear | run.failed) == 0 ? good_or_silent : troubled;
     out.varint((run.first - std::exchange(next, run.first + run.count)) * forms + form);
-    out.varint(form == all_good ? run.count - 1 : run.good);
-    if (form == troubled) put(out, std::array{run.unclear, run.failed, run.proven});
+    form == all_good ? out.varint(run.count - 1) : write_mask(out, run.good);
+    if (form != troubled) continue;
+    for (const uint64_t mask : {run.unclear, run.failed, run.proven}) write_mask(out, mask);
   }
 }
 
@@ -185,7 +201,7 @@ void Timeline::read(ByteReader& in, Second time) {
   int64_t next = minute_of(time);
   for (size_t left = in.count(); left > 0 && !in.failed(); --left) {
     const uint64_t code = in.varint();
-    const auto mask = [&] { return in.varint() & whole_minute; };
+    const auto mask = [&] { return read_mask(in); };
     Minutes run{.first = next + static_cast<int64_t>(code / forms % most_minutes)};
     if (code % forms == all_good) run.count += static_cast<int64_t>(in.varint() % most_minutes);
     run.good = code % forms == all_good ? whole_minute : mask();

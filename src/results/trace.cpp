@@ -14,6 +14,14 @@ constexpr unsigned count_order = 5;
 
 Second minute_of(Second time) { return time - (time % 60 + 60) % 60; }
 
+/// The others are the traffic's doing, or last for as long as the set-up does.
+bool blinds_a_tap(Reason reason) {
+  using enum Reason;
+  constexpr std::array reasons{capture_drops, link_down, not_capturing,  spool_lost,         tap_silent,
+                               over_budget,   retired,   never_reported, tap_missed_packets, frames_unreadable};
+  return std::ranges::count(reasons, reason) > 0;
+}
+
 // Each takes `more` into `last`, if the two are one entry.
 
 bool join(Trace::Volume& last, const Trace::Volume& more) {
@@ -81,7 +89,7 @@ void Trace::add_delay(Second time, int64_t median_us, std::optional<Nanos> error
 }
 
 void Trace::add_fault(Second time, Reason reason, const std::string& probe) {
-  append(faults, {{reason, probe}, time, time + 1});
+  if (blinds_a_tap(reason)) append(faults, {{reason, probe}, time, time + 1});
 }
 
 void Trace::settle() {

@@ -35,6 +35,7 @@ struct Trace {
     int32_t level = no_level;  ///< 1 more than the median delay in whole steps, if the clocks are good to a step.
     bool degraded = false;
   };
+  /// Seconds in a row in which a tap was blind.
   struct Fault {
     match::Cause cause;
     Second begin = 0;

@@ -10,14 +10,6 @@ constexpr uint64_t least_lost_in_an_outage = 4;
 /// A tap shows its fault only in seconds with a missing packet, and a clock only in those with a timed one.
 constexpr Second longest_lull = 10;
 
-/// The others are the traffic's doing, or last for as long as the set-up does.
-bool blinds_a_tap(Reason reason) {
-  using enum Reason;
-  constexpr std::array reasons{capture_drops, link_down, not_capturing,  spool_lost,         tap_silent,
-                               over_budget,   retired,   never_reported, tap_missed_packets, frames_unreadable};
-  return std::ranges::count(reasons, reason) > 0;
-}
-
 void add_outages(const Trace& trace, const Timeline& timeline, std::vector<Episode>& episodes) {
   for (const Outage& outage : timeline.outages()) {
     Episode episode{Trouble::outage, outage.begin, outage.end, outage.quiet_until};
@@ -49,7 +41,7 @@ bool is_a_ragged_end(const Trace::Fault& fault, const Trace& trace) {
 
 void add_blind_taps(const Trace& trace, std::vector<Episode>& episodes) {
   for (const Trace::Fault& fault : trace.faults) {
-    if (!blinds_a_tap(fault.cause.reason) || is_a_ragged_end(fault, trace)) continue;
+    if (is_a_ragged_end(fault, trace)) continue;
     Episode* const last = episodes.empty() ? nullptr : &episodes.back();
     if (last != nullptr && last->cause == fault.cause && fault.begin - last->end <= longest_lull) {
       last->end = fault.end;

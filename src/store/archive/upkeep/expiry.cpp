@@ -68,13 +68,20 @@ Result<bool> expire_some(Library& library, const config::Retention& retention, S
   }
   tier_bytes[0] = stored_bytes - std::min(stored_bytes, tier_bytes[1] + tier_bytes[2]);
 
+  const auto exceeds_share = [&](Tier tier) {
+    return static_cast<double>(tier_bytes[index_of(tier)]) > static_cast<double>(cap) * shares[index_of(tier)];
+  };
+  // Minutes go only after their seconds, so those must give way for them too, if only one pack a call.
+  bool minutes_are_held =
+      exceeds_share(Tier::minutes) && candidates(histories, Tier::minutes, library.layout()).empty();
+
   std::map<Shard, ByTier<Expired>> expiring;
   for (const Tier tier : all_tiers) {
     uint64_t& bytes = tier_bytes[index_of(tier)];
     for (const Candidate& candidate : candidates(histories, tier, library.layout())) {
       const bool too_old = std::chrono::seconds(now - candidate.stamp) > ages[index_of(tier)];
-      const bool too_much =
-          stored_bytes > cap && static_cast<double>(bytes) > static_cast<double>(cap) * shares[index_of(tier)];
+      const bool makes_way = tier == Tier::seconds && std::exchange(minutes_are_held, false);
+      const bool too_much = stored_bytes > cap && (exceeds_share(tier) || makes_way);
       if (!too_old && !too_much) break;
       const PackPtr& pack = *candidate.pack;
       const auto summary = library.reader().summary(pack);
