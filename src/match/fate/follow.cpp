@@ -61,13 +61,18 @@ class Follower {
     return found && window_.require_deep(track_, window_.from);
   }
 
-  /// A tap that is caught missing packets hides twins like one that says so. That matters only if there are some.
+  /// A tap that is caught missing packets hides twins like one that says so. That matters only if there are some, and
+  /// one of them may be among the plain packets.
   bool hides_twins_unawares() {
     const auto has_twins = [&](const Group* group) {
       return group->within(window_.from, window_.slots).size() > 1 ||
              group->within(window_.to, window_.slots).size() > 1;
     };
-    if (window_.lacking() != 0 || std::ranges::none_of(others_, has_twins)) return false;
+    const auto& extremes = followed_.plain.extremes();
+    if (window_.lacking() != 0 || extremes.empty() || std::ranges::none_of(others_, has_twins)) return false;
+    const auto [fastest, slowest] =
+        std::ranges::minmax(extremes, {}, [](const PlainPacket& packet) { return delay_of(packet); });
+    if (delay_of(slowest) - delay_of(fastest) <= in_micros(batch::fold_window)) return false;
     std::vector<Blindness> misses = misses_at_entry(window_);
     const bool caught = !misses.empty();
     if (caught)

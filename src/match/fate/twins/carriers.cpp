@@ -83,8 +83,7 @@ void Carriers::vote(bool forward, Votes& votes) const {
     votes.working |= came;
     if (std::has_single_bit(left) && entry_saw_all) votes.exclusive[forward ? 0 : 1] |= left;
     if (std::has_single_bit(came) && exit_saw_all) votes.exclusive[forward ? 1 : 0] |= came;
-    const bool is_astray = entry_saw_all && (came & ~left) != 0;
-    if (is_astray) {
+    if (entry_saw_all && (came & left) == 0) {
       ++votes.astray;
     } else if (!std::has_single_bit(came)) {
       const Time change = std::abs(lag_of(far)) - std::abs(lag_of(near));
@@ -140,7 +139,8 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   if (taps_ == Taps::overlapping || (!separate && !left_together)) return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
-  if (strayed && window_.blindness(window_.from, window_.slots).empty()) return false;
+  if (strayed && (!separate || (came & left) == 0) && window_.blindness(window_.from, window_.slots).empty())
+    return false;
   // Of what may be one packet, the copy that counts is the first that arrived, if any did.
   const Node counted = std::countr_zero((came & left) != 0 ? came & left : left);
   for_each_node(left, [&](Node first) {

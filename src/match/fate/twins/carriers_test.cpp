@@ -121,6 +121,18 @@ TEST(Carriers, TheOtherCopyDeliversNothingWhileItsNearTapIsBlind) {
   EXPECT_THAT(wan_from(lab, "ahR").delays_us, all_near(640, 25'000));
 }
 
+TEST(Carriers, NorIsItADuplicateIfThatTapMissesItUnawares) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    if (n % 4 != 1) lab.see("ahB", n * 10ms, {n});
+    lab.see("ahR", n * 10ms, {n});
+    lab.see("bhB", n * 10ms + 10ms, {n});
+    lab.see("bhR", n * 10ms + 25ms, {n});
+  }
+  EXPECT_EQ(wan_from(lab, "ahR").counts, Counts{800});
+  EXPECT_THAT(wan_from(lab, "ahR").delays_us, all_near(800, 25'000));
+}
+
 TEST(Carriers, ATapThatSeesTheOtherOnesFramesCausesNoLoss) {
   for (const bool has_answers : {false, true}) {
     Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});

@@ -99,8 +99,8 @@ Spread Leg::spread_between(NodeSet nodes) const {
 
 PairingRules Leg::rules_given(const Spread& spread, const Custom& custom) {
   if (!std::exchange(surveyed_, true)) {
-    rules_.echo = longest_echo(window_, from_, to_, rules_.possible, !wildcards_.blind().empty());
     overdue_ = overdue_delays(window_, from_, to_, rules_.possible);
+    rules_.echo = longest_echo(window_, from_, to_, rules_.possible, !wildcards_.blind().empty(), overdue_.has_value());
   }
   PairingRules rules = rules_;
   // Where others come near the loss wait, some outlast it, though none may have been seen to.

@@ -14,6 +14,7 @@ class Leg {
 
   [[nodiscard]] Neighbours& neighbours() { return neighbours_; }
 
+  [[nodiscard]] bool is_blind_at(Time time) const { return wildcards_.blind().find(time, time) != nullptr; }
   [[nodiscard]] bool was_blind_to(const Sighting& sent) const {
     return wildcards_.blind().find(sent.at(), sent.at(), only(sent.node)) != nullptr;
   }

@@ -7,13 +7,14 @@ namespace sojourn::match {
 namespace {
 
 /// Echoes are listened for among about this many packets or more.
-constexpr size_t enough_for_echoes = 1024;
+constexpr size_t enough_for_echoes = 256;
 /// A group with more is not sorted for them.
 constexpr size_t most_records = 1024;
 
 /// If a stage saw more than `packets`, the least time between two of them. Otherwise 0. Sightings that are closer than
 /// `at_once` are a tap's copies, split by a slot's edge, or two taps' views of one frame.
 Time gap_of_a_surplus(std::span<const Sighting> seen, size_t packets, Time at_once) {
+  if (seen.size() <= packets) return 0;
   boost::container::small_vector<std::pair<Time, Node>, 8> in_order;
   for (const Sighting& sighting : seen) in_order.emplace_back(sighting.at(), sighting.node);
   std::ranges::sort(in_order);
@@ -40,11 +41,12 @@ size_t packets_among(const Window& window, std::span<const Sighting> sent) {
 
 }  // namespace
 
-Time longest_echo(const Window& window, Stage from, Stage to, DelayRange possible, bool blind) {
-  // The second's own packets may be too few, or may all have been lost.
-  const SlotRange sent_in = records_in(window.route.track->blocks(to, window.own_slots)) >= enough_for_echoes
-                                ? SlotRange{window.own_slots.begin - 2, window.slots.end}
-                                : window.witness_slots();
+Time longest_echo(const Window& window, Stage from, Stage to, DelayRange possible, bool blind, bool holds_packets) {
+  // The second's own packets may be too few, or all lost. But a twin that was held since before the window looks like a
+  // copy, so where the network holds packets, no more are asked than are needed.
+  const Track& track = *window.route.track;
+  const bool is_busy = records_in(track.blocks(to, window.own_slots)) >= (holds_packets ? 1 : 4) * enough_for_echoes;
+  const SlotRange sent_in = is_busy ? window.own_slots : window.witness_slots();
   // In `wan` each carrier's copy is a packet of its own.
   const Time at_once = window.segment == Segment::wan && from == window.from
                            ? INT64_MAX

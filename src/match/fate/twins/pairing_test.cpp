@@ -88,6 +88,19 @@ TEST(Pairing, ClaimsExactlyWhatEveryLargestPairingAgreesOn) {
   }
 }
 
+TEST(Pairing, ASpareArrivalIsACopyOnlyIfEverySenderThatItCanHaveIsKnown) {
+  const Sighting sighting{};
+  const std::array senders{Passage{.at = 100'000, .sighting = &sighting}};
+  const std::array arrivals{Passage{.at = 0, .sighting = &sighting}, Passage{.at = 220'000, .sighting = &sighting}};
+  const DelayRange delays{-150'000, 2'000'000};
+  for (const Time until : {250'000, 500'000}) {
+    Pairing claimed;
+    pair_up(senders, arrivals, {.delays = delays, .possible = delays, .senders_known_until = until, .judged = {0, 4}},
+            claimed);
+    EXPECT_EQ(claimed.arrivals[1], until == 250'000 ? Pairing::Arrival::unclear : Pairing::Arrival::copy);
+  }
+}
+
 TEST(Pairing, TimesAnArrivalOnlyIfNoOtherSenderCanHaveIt) {
   size_t timed = 0;
   for (uint64_t seed = 0; seed < 5000; ++seed) {

@@ -58,6 +58,8 @@ bool TwinFollower::follow_overdue_copy(const Group& group) {
   if (sent.empty() || sent.back().slot >= window_.witness_slots().begin ||
       sent.back().at() > earlier.back().at() + window_.slack)
     return false;
+  const auto near = group.within(window_.from, deep);
+  if (near.size() <= sent.size() && near.front().node == near.back().node) return false;
   const Sighting* only_one = lone_sighting(sent, copy_spacing + window_.slack);
   const bool is_one = only_one != nullptr && only_one->copies <= survey_.habits(first).copies[only_one->node];
   if (is_one && window_.blindness(first, deep).empty()) return true;
@@ -184,7 +186,7 @@ void TwinFollower::contest(Packet& packet) {
   std::optional<Doubt> doubt = segment.contest(*packet.group, *packet.sent, arrival);
   if (!arrival.contested) doubt.reset();
   // Whether the near tap comes back tells a restart, which hides twins, from the end of its capture.
-  if (!doubt && arrival.odd && arrival.shaded) patience_.await_the_whole_wait();
+  if (!doubt && arrival.odd && segment.is_blind_at(window_.end() - 1)) patience_.await_the_whole_wait();
   // Where the near tap dropped frames, a far copy may be a twin of which it has no record.
   const bool may_be_two = !doubt && arrival.shaded && packet.arrival->copies > packet.sent->copies &&
                           survey_.habits(window_.to).copies[packet.arrival->node] == 0;

@@ -1,5 +1,6 @@
 #include "match/fate/twins/wildcards.h"
 
+#include "match/fate/loss/caught.h"
 #include "match/fate/strangers.h"
 
 namespace sojourn::match {
@@ -101,8 +102,8 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     const bool seems_alone = senders.size() == 1 && arrivals.size() == 1;
     doubt = out_of_sight(
         group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
-    // A tap that is seen to miss packets without saying so may have missed a twin.
-    if (!doubt && has_spare && has_strangers()) doubt = Doubt{Reason::identical_packets, nodes_of(senders)};
+    if (!doubt && (has_spare || closest_twins() != INT64_MAX) && is_caught())
+      doubt = Doubt{Reason::tap_missed_packets, nodes_of(senders)};
   }
   const bool unseen = is_endless || doubt;
   // A long stream that is odd throughout has taken another carrier.
@@ -137,9 +138,11 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
         (arrival.at - overdue->most < rules.senders_known_from || senders_at(senders, arrival.at, *overdue) > 0);
     arrival.contested =
         span != nullptr || may_be_overdue || (is_odd && (odd_means_unseen || (has_rival && senders.size() > 1)));
-    arrival.shaded =
-        unseen || arrival.contested ||
-        blind_.find(arrival.at - 2 * std::abs(likely.most) - copy_spacing, arrival.at + window_.slack) != nullptr;
+    arrival.shaded = unseen || arrival.contested ||
+                     blind_.find(arrival.at - 2 * std::abs(likely.most) - copy_spacing, arrival.at + window_.slack,
+                                 [&](const Blindness& other) {
+                                   return goes_on || let_packets_pass(other) || closest_twins() != INT64_MAX;
+                                 }) != nullptr;
   }
   if (is_stream && !custom.empty()) contest_chance_fits(senders, arrivals, custom.hull(), window_.end());
   return doubt;
@@ -175,6 +178,15 @@ bool Wildcards::let_packets_pass(const Blindness& span) {
   if (drops_frames(span) || (is_absence(span.reason) && !lasts_to(window_.begin()) && !lasts_to(window_.end() - 1)))
     return true;
   return has_strangers();
+}
+
+/// Whether the first stage misses packets without saying so.
+bool Wildcards::is_caught() {
+  if (!is_caught_) {
+    const Stretch stretch = forward_stretch(window_, from_, to_);
+    is_caught_ = has_strangers() && !misses_in(stretch, Ledger(window_, stretch, window_.slack), 0).empty();
+  }
+  return *is_caught_;
 }
 
 bool Wildcards::has_strangers() {

@@ -43,6 +43,7 @@ class Wildcards {
   [[nodiscard]] std::optional<Doubt> out_of_sight(const Group& group, Time since);
   bool let_packets_pass(const Blindness& span);
   bool has_strangers();
+  bool is_caught();
   Time closest_twins();
 
   Window& window_;
@@ -52,6 +53,7 @@ class Wildcards {
   std::optional<Spells> deep_blind_;
   std::optional<Time> closest_twins_;
   std::optional<bool> has_strangers_;
+  std::optional<bool> is_caught_;
 };
 
 }  // namespace sojourn::match
