@@ -50,11 +50,13 @@ class Follower {
     const auto blocks = track_.blocks(window_.from, window_.slots);
     // Too few to show it.
     bool found = records < Spread::fewest && std::popcount(window_.route.stages[window_.from]) > 1;
+    const auto is_one_at_most = [&](std::span<const Sighting> sent) {
+      return sent.empty() || lone_sighting(sent, window_.slack + copy_spacing) != nullptr;
+    };
     const auto look = [&](const Group& group, const auto&...) {
       const auto near = group.within(window_.from, window_.slots);
       found = found || (near.size() > 1 && std::abs(near[1].at() - near[0].at()) > in_micros(batch::fold_window) &&
-                        window_.require(first) &&
-                        lone_sighting(group.within(first, window_.slots), window_.slack + copy_spacing) != nullptr);
+                        window_.require(first) && is_one_at_most(group.within(first, window_.slots)));
     };
     for (const Group* group : others_) look(*group);
     if (records < 4 * Spread::ample) for_each_sample(blocks, 4 * Spread::ample, look);
@@ -91,6 +93,7 @@ class Follower {
       const size_t first = followed_.packets.size();
       if (!share.group.within(window_.from, window_.own_slots).empty()) follow(share.group);
       for (Packet& packet : std::span(followed_.packets).subspan(first)) {
+        packet.probes = share.probes;
         const bool overruled = share.fate || (share.may_have_strayed && packet.fate == Fate::missing);
         if (packet.fate == Fate::pending || !overruled) continue;
         packet = {.sent = packet.sent,

@@ -98,7 +98,8 @@ void Neighbours::add(const Group& group, const Sighting& sent, const Sighting& a
   // Packets that are lost just before such a spell, and sent again in it after the same timeout, would all agree.
   const auto hides_many = [&](const Blindness& span) { return span.begin > sent.at() && is_long(span); };
   if (blind_.find(sent.at(), arrival.at(), hides_many) != nullptr) return;
-  if (std::ranges::count(hop.witnesses, group.flow, &Witness::flow) == 0) hop.first_of_each_flow.push_back(&group);
+  if (hop.first_of_each_flow.size() < many_flows && std::ranges::count(hop.witnesses, group.flow, &Witness::flow) == 0)
+    hop.first_of_each_flow.push_back(&group);
   hop.witnesses.push_back({delay, group.flow});
 }
 

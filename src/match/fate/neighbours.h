@@ -60,6 +60,8 @@ inline bool follows_a_missed_twin(const Spells& blind, Time sent, Time arrived, 
 class Neighbours {
  public:
   static constexpr NodeSet all_nodes = ~NodeSet{0};
+  /// So many flows are taken to be on every carrier, and no more are counted.
+  static constexpr size_t many_flows = 16;
 
   /// Leaves out packets slower than `slowest`. `blind` is when the first stage may have let a twin pass.
   Neighbours(const Window& window, const Stretch& stretch, Time slowest, const Spells& blind);

@@ -35,7 +35,8 @@ struct Packet {
   const Sighting* arrival = nullptr;  ///< Set only if it surely is this packet's first copy at the far stage.
   const Group* group = nullptr;
   NodeSet to = 0;
-  uint32_t count = 1;  ///< More for the part of a flood that has no records.
+  NodeSet probes = ~NodeSet{0};  ///< For one carrier's copy, that carrier's probes.
+  uint32_t count = 1;            ///< More for the part of a flood that has no records.
   uint32_t duplicates = 0;
   Fate fate = Fate::missing;
   bool stands_in = false;  ///< One of several identical packets is missing, and it may be another than this one.

@@ -193,6 +193,7 @@ void Carriers::add_share(const Group& group, Set carrier, std::list<Share>& shar
   share.group.sole &= earlier;
   share.group.crowded &= earlier;
   share.group.ordinary = false;
+  for (Node node = 0; node < node_count; ++node) share.probes |= carrier_of_[node] == carrier ? only(node) : 0;
   for (const Stage stage : {window_.from, window_.to}) {
     Crowd& crowd = share.crowds[stage == window_.from ? 0 : 1];
     // As far back as a verdict may ask. It reads only what it has required.

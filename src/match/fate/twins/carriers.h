@@ -15,6 +15,7 @@ namespace sojourn::match {
 struct Share {
   Group group{};
   std::array<Crowd, 2> crowds;
+  NodeSet probes = 0;
   /// Set if its own sightings cannot decide it: its tap may only have seen another carrier's frame, or the far stage
   /// does not tell carriers apart.
   std::optional<Fate> fate;

@@ -191,6 +191,14 @@ TEST(Copies, OneOfARetransmissionDoesNotDeliverTheOriginal) {
   EXPECT_EQ(lab.flow().counts.delivered, 1);
 }
 
+TEST(Copies, NorDoesItWithNoNeighboursToTellTheDelay) {
+  Lab lab;
+  lab.see("ah", 3578ms, {1});
+  lab.cross(4777ms, 42ms, {1});
+  lab.see("bh", 5005ms, {1});
+  EXPECT_EQ(lab.sum(Segment::wan, 1000, 3, 4).counts.delivered, 0);
+}
+
 TEST(Copies, OneThatTakesATwinsSenderDoesNotMakeTheTwinACopy) {
   Lab lab({"ah", "bh", "be"});
   for (uint64_t n = 2; n < 8; ++n) lab.cross(3s + n * 100ms, 220ms, {n, 9});

@@ -10,8 +10,6 @@
 namespace sojourn::match {
 namespace {
 
-constexpr size_t flows_on_every_carrier = 16;
-
 size_t count_of(Fate fate, const Pairing& pairing) {
   return std::ranges::count(pairing.senders, fate, &Pairing::Sender::fate);
 }
@@ -50,7 +48,7 @@ bool Leg::crosses_carriers() const {
 
 /// The witnesses of a few flows may all have taken one carrier. Only the stages in between can tell.
 bool Leg::took_another_carrier(const Group& group) {
-  if (!crosses_carriers() || neighbours_.flows_between(Neighbours::all_nodes) >= flows_on_every_carrier) return false;
+  if (!crosses_carriers() || neighbours_.flows_between(Neighbours::all_nodes) >= Neighbours::many_flows) return false;
   const std::vector<const Group*> examples = neighbours_.examples();
   if (examples.empty() || std::ranges::count(examples, group.flow, &Group::flow) > 0) return false;
   NodeSet own = 0;
@@ -93,14 +91,14 @@ Spread Leg::spread_between(NodeSet nodes) const {
   const Spread spread = neighbours_.spread_between(nodes);
   // A few witnesses, or those of a few flows, may all have taken the same one of several carriers.
   const bool one_sided = spread.packets < Spread::ample ||
-                         (crosses_carriers() && neighbours_.flows_between(nodes) < flows_on_every_carrier);
+                         (crosses_carriers() && neighbours_.flows_between(nodes) < Neighbours::many_flows);
   return spread.packets >= Spread::fewest && one_sided ? neighbours_.spread_between(Neighbours::all_nodes) : spread;
 }
 
 PairingRules Leg::rules_given(const Spread& spread, const Custom& custom) {
   if (!std::exchange(surveyed_, true)) {
     overdue_ = overdue_delays(window_, from_, to_, rules_.possible);
-    rules_.echo = longest_echo(window_, from_, to_, rules_.possible, !wildcards_.blind().empty(), overdue_.has_value());
+    rules_.echo = longest_echo(window_, from_, to_, rules_.possible, !wildcards_.blind().empty());
   }
   PairingRules rules = rules_;
   // Where others come near the loss wait, some outlast it, though none may have been seen to.
@@ -168,6 +166,7 @@ bool Leg::went_another_way(const Group& group, std::span<const Passage> senders,
 void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
                        const Spread& spread, Pairing& pairing) {
   PairingRules narrow = rules;
+  narrow.lacks_neighbours = spread.packets < Spread::fewest;
   if (senders.size() > 1) narrow.delays = spread.narrow(rules.delays);
   if (senders.size() >= fewest_in_a_rhythm) {
     // A stream's earlier packets met other queues, and their arrivals would shift the count.

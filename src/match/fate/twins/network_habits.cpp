@@ -1,13 +1,13 @@
 #include "match/fate/twins/network_habits.h"
 
 #include "match/fate/neighbours.h"
-#include "match/fate/twins/habits.h"
+#include "match/fate/twins/passage.h"
 
 namespace sojourn::match {
 namespace {
 
 /// Echoes are listened for among about this many packets or more.
-constexpr size_t enough_for_echoes = 256;
+constexpr size_t enough_for_echoes = 1024;
 /// A group with more is not sorted for them.
 constexpr size_t most_records = 1024;
 
@@ -41,11 +41,10 @@ size_t packets_among(const Window& window, std::span<const Sighting> sent) {
 
 }  // namespace
 
-Time longest_echo(const Window& window, Stage from, Stage to, DelayRange possible, bool blind, bool holds_packets) {
-  // The second's own packets may be too few, or all lost. But a twin that was held since before the window looks like a
-  // copy, so where the network holds packets, no more are asked than are needed.
+Time longest_echo(Window& window, Stage from, Stage to, DelayRange possible, bool blind) {
+  // The second's own packets may be too few, or all lost.
   const Track& track = *window.route.track;
-  const bool is_busy = records_in(track.blocks(to, window.own_slots)) >= (holds_packets ? 1 : 4) * enough_for_echoes;
+  const bool is_busy = records_in(track.blocks(to, window.own_slots)) >= enough_for_echoes;
   const SlotRange sent_in = is_busy ? window.own_slots : window.witness_slots();
   // In `wan` each carrier's copy is a packet of its own.
   const Time at_once = window.segment == Segment::wan && from == window.from
@@ -61,7 +60,12 @@ Time longest_echo(const Window& window, Stage from, Stage to, DelayRange possibl
       return;
     // A stream that passed a blind tap has a surplus for that reason.
     if (blind && std::abs(sent.back().at() - sent.front().at()) > copy_spacing) return;
-    longest = std::max(longest, gap_of_a_surplus(seen, packets_among(window, sent), at_once));
+    const Time gap = gap_of_a_surplus(seen, packets_among(window, sent), at_once);
+    // So has a packet whose twin was held up since before the window.
+    if (gap > std::max(longest, usual_longest_echo) && window.require_deep(track, from) &&
+        group.within(from, window.deep_slots()).size() > sent.size())
+      return;
+    longest = std::max(longest, gap);
   });
   // A few examples rarely include the longest.
   return longest > 0 ? std::max(2 * longest, side_by_side) : 0;

@@ -86,8 +86,12 @@ class Pairer {
           before != nullptr && last_bunched != none && last_bunched >= first &&
           !(arrival.odd && !before->odd &&
             2 * (arrival.at - before->at) < senders_[last_bunched].at - senders_[last_bunched - 1].at);
-      facts.may_be_copy =
-          before != nullptr && (arrival.at - before->at < rules_.echo || (arrival.doubtful && !left_bunched));
+      // With nothing to narrow the range, twins that left far apart and arrive together may be one twin and its copy.
+      const Time left_apart = end > 1 && rules_.lacks_neighbours ? senders_[end - 1].at - senders_[end - 2].at : 0;
+      const bool has_caught_up = left_apart > usual_longest_echo && before != nullptr &&
+                                 facts_.back().end_sender == end && 2 * (arrival.at - before->at) < left_apart;
+      facts.may_be_copy = before != nullptr && (arrival.at - before->at < rules_.echo ||
+                                                (arrival.doubtful && !left_bunched) || has_caught_up);
       // After a contested arrival, one that is not has the usual delay, which a copy would have only by chance.
       facts.proves =
           facts.sender_known && !arrival.contested && !arrival.unclear && (!facts.may_be_copy || before->contested);
@@ -183,7 +187,8 @@ class Pairer {
     const Passage& own = senders_[sender];
     const auto later = senders_.subspan(sender + 1).first(std::min(most_in_one_row, senders_.size() - sender - 1));
     const auto copy = std::ranges::find_if(later, [&](const Passage& other) {
-      return other.unclear && (other.seen_by != own.seen_by || other.at - own.at <= rules_.echo);
+      if (other.seen_by == own.seen_by) return other.unclear && other.at - own.at <= rules_.echo;
+      return other.unclear || (other.doubtful && rules_.possible.least < -side_by_side);
     });
     const bool may_have_arrived =
         (presumed() && strays_within(own.at + rules_.possible.least, senders_[last].at + rules_.possible.most)) ||
@@ -206,8 +211,9 @@ class Pairer {
         accounted += facts.proves ? 1 : 0;
         if (facts.may_be_copy || (arrival.doubtful && (!facts.proves || unclear_senders)))
           kind = Pairing::Arrival::unclear;
-        credit(facts.owner, index, senders_.first(facts.end_sender).subspan(strays_.empty() ? facts.first_sender : 0),
-               arrival.copies);
+        const auto candidates = senders_.first(facts.end_sender).subspan(facts.first_sender);
+        credit(facts.owner, index, candidates,
+               strays_.empty() || pairing_.senders[facts.owner].arrival == index ? arrival.copies : 0);
       } else if (left > 0 && accounted == left && !arrival.shaded &&
                  arrival.at - rules_.possible.least < rules_.senders_known_until &&
                  arrival.at - senders_[left - 1].at <= rules_.possible.most &&

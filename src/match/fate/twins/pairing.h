@@ -20,6 +20,8 @@ struct PairingRules {
   Time senders_known_until = INT64_MAX;
   /// The network has been seen to repeat packets up to this much later.
   Time echo = 0;
+  /// Too few other packets show what the network does.
+  bool lacks_neighbours = false;
   /// Senders in these slots are judged, in one row for each probe.
   SlotRange judged;
   /// A longer delay may be past the loss wait, which only the clock solver can tell.

@@ -45,9 +45,9 @@ Time drop_copies_made_upstream(const Pairing& upstream, std::vector<Passage>& se
 }
 
 /// For repeats that the earlier stages should have seen, and did not.
-void doubt_quick_repeats(std::span<Passage> senders) {
+void doubt_repeats(std::span<Passage> senders) {
   for (Passage& sender : senders) sender.unclear |= sender.doubtful;
-  if (senders.size() < fewest_in_a_stream) senders[1].unclear |= senders[1].at - senders[0].at <= usual_longest_echo;
+  if (senders.size() < fewest_in_a_stream) senders[1].unclear = true;
 }
 
 /// Close repeats that pass several probes at every stage may be one packet, which each stage mirrors.
@@ -92,7 +92,7 @@ Time find_senders(Window& window, Survey& survey, const Group& group, const Sigh
     echo =
         drop_copies_made_upstream(survey.leg(*stage, window.from).pair(group, earlier, senders, window.slots), senders);
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
-    doubt_quick_repeats(senders);
+    doubt_repeats(senders);
   } else {
     drop_copies_at_first_stage(window, survey, arrivals, senders);
   }

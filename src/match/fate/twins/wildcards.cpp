@@ -184,7 +184,7 @@ bool Wildcards::let_packets_pass(const Blindness& span) {
 bool Wildcards::is_caught() {
   if (!is_caught_) {
     const Stretch stretch = forward_stretch(window_, from_, to_);
-    is_caught_ = has_strangers() && !misses_in(stretch, Ledger(window_, stretch, window_.slack), 0).empty();
+    is_caught_ = has_strangers() && !misses_in(window_, stretch, Ledger(window_, stretch, window_.slack), 0).empty();
   }
   return *is_caught_;
 }
