@@ -2,11 +2,15 @@
 """Judges a record made by record.py against the promises, using nothing but what readers were told."""
 
 import argparse
+import gc
 import json
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -14,9 +18,11 @@ Json = dict[str, Any]
 Violation = tuple[str, str]
 
 PROMISED_S = 10
+BACKLOG_S = 60
 MINUTE_S = 60
 REACH_BEFORE_S, REACH_AFTER_S = 1, 4
 FIRST = "the first"
+SITE_PAIR = re.compile(r"([\w.-]+) <-> ([\w.-]+)")
 
 
 class Group(NamedTuple):
@@ -30,22 +36,55 @@ class Group(NamedTuple):
 
 
 @dataclass
+class Gap:
+    """One entry of `unavailable`."""
+
+    pairs: set[frozenset[str]] | None  # None if a reader cannot tell which, so that it may be any.
+    only_provisional: bool
+
+    @classmethod
+    def parse(cls, text: str, query: Json) -> "Gap":
+        pairs = {frozenset(pair) for pair in SITE_PAIR.findall(text)}
+        asked = {query[end] for end in ("src_site", "dst_site") if end in query}
+        # A list that is cut short starts with the pairs that were asked about, so any other pair shows it has them all.
+        is_open = text.startswith("shard ") or ("more site pairs" in text and all(asked <= pair for pair in pairs))
+        return cls(None if is_open else pairs, text.startswith("some provisional rows"))
+
+
+@dataclass
 class Answer:
     api: str
     route: str
     query: Json
     asked: float
     answered: float
-    unavailable: list[Any]
+    unavailable: list[str]
     groups: dict[Group, Json]
 
+    @cached_property
+    def kind(self) -> str:
+        return "minute" if "step" in self.query else "flow" if self.route == "flows" else "path"
+
+    @cached_property
+    def gaps(self) -> list[Gap]:
+        return [Gap.parse(text, self.query) for text in self.unavailable]
+
     def covers(self, group: Group) -> bool:
-        return (
-            ("minutes" if "step" in self.query else self.route) == f"{group.kind}s"
-            and self.query["start"] <= group.time < self.query["end"]
-            and all(
-                self.query.get(name) in (None, getattr(group, name)) for name in ("src_site", "dst_site", "segment")
-            )
+        query = self.query
+        return bool(
+            self.kind == group.kind
+            and query.get("segment", group.segment) == group.segment
+            and query.get("src_site", group.src_site) == group.src_site
+            and query.get("dst_site", group.dst_site) == group.dst_site
+            and query["start"] <= group.time < query.get("end", math.inf)
+        )
+
+    def names(self, group: Group, final: bool) -> bool:
+        """Whether `unavailable` told the reader that these rows may be missing."""
+        return any(
+            (gap.pairs is None or {group.src_site, group.dst_site} in gap.pairs)
+            and not (final and gap.only_provisional)
+            for gap in self.gaps
         )
 
 
@@ -79,20 +118,21 @@ def trace_lives(answers: list[Answer]) -> dict[Group, Life]:
     return dict(lives)
 
 
-def judge_group(answer: Answer, summary: Json | None, life: Life) -> Iterator[Violation]:
-    """Holds one answer against what was known before it was asked for. `summary` is None if it left the group out."""
-    late = f"{answer.asked - life.final_at:.2f} s after it was first read as final"
+def judge_group(answer: Answer, group: Group, life: Life) -> Iterator[Violation]:
+    """Holds one answer against what was known before it was asked for."""
+    since_final = answer.asked - life.final_at
+    summary = answer.groups.get(group)
     if summary is None:
-        if not answer.unavailable and life.final_at < answer.asked:
-            yield "final_vanished", late
-        elif not answer.unavailable and min(life.lost_at.values(), default=math.inf) < answer.asked:
+        if since_final > 0 and not answer.names(group, final=True):
+            yield "final_vanished", f"{since_final:.2f} s after it was first read as final"
+        elif min(life.lost_at.values(), default=math.inf) < answer.asked and not answer.names(group, final=False):
             yield "loss_vanished", ""
         return
     yield from ((defect, "") for defect in summary["defects"])
     if summary["final"] and life.final and summary["digest"] != life.final["digest"]:
         yield "final_changed", f"{life.final['rows']} rows, then {summary['rows']}"
-    if not summary["final"] and life.final_at < answer.asked:
-        yield "final_turned_provisional", late
+    if not summary["final"] and since_final > 0:
+        yield "final_turned_provisional", f"{since_final:.2f} s after it was first read as final"
     for (key, lost), at in life.lost_at.items():
         if summary["lost"].get(key, 0) < lost and (summary["final"] or at < answer.asked):
             yield "loss_taken_back", f"{key} had {lost}, {answer.asked - at:.2f} s before; final: {summary['final']}"
@@ -110,29 +150,35 @@ def judge_answers(answers: list[Answer], lives: dict[Group, Life], start: int) -
             site = answer.query.get("src_site") or answer.query["dst_site"]
             due |= {group for second in seconds for group in touching[second, site] if answer.covers(group)}
         for group in due:
-            for rule, detail in judge_group(answer, answer.groups.get(group), lives[group]):
+            for rule, detail in judge_group(answer, group, lives[group]):
                 where = f"{answer.api} at +{answer.asked - start:.1f}, second +{group.time - start}"
                 yield rule, f"{where} {' '.join(group[1:])} {detail}"
 
 
-def judge_streams(answers: list[Answer], lives: dict[Group, Life], start: int) -> Iterator[Violation]:
-    """Each stream must give every final group once, if its collector gave a whole answer well after it was final."""
-    streams: dict[tuple[str, str], set[Group]] = defaultdict(set)
-    for answer in answers:
+def split_streams(answers: list[Answer]) -> list[list[Answer]]:
+    """The pages of each stream, in order."""
+    streams = defaultdict(list)
+    for answer in sorted(answers, key=lambda answer: answer.answered):
         if answer.route == "stream":
-            given = streams[answer.api, answer.query["src_site"]]
-            yield from (("stream_repeated", f"{answer.api} {group}") for group in given & set(answer.groups))
-            given |= set(answer.groups)
-    last_whole = {
-        (answer.api, answer.query["src_site"]): answer.asked
-        for answer in answers
-        if answer.route == "stream" and not answer.unavailable
-    }
-    for (api, site), given in streams.items():
-        for group, life in lives.items():
-            belongs = (group.src_site, group.segment, group.kind) == (site, "wan", "path") and group.time >= start
-            if belongs and group not in given and life.final_at + PROMISED_S < last_whole.get((api, site), 0):
-                yield "stream_skipped", f"{api} {group}"
+            streams[answer.api, answer.query.get("src_site")].append(answer)
+    return list(streams.values())
+
+
+def judge_stream(pages: list[Answer], lives: dict[Group, Life], end: int) -> Iterator[Violation]:
+    """It must give each final group once, unless every page from well after it was final names it as unavailable."""
+    api = pages[0].api
+    given: set[Group] = set()
+    for page in pages:
+        yield from (("stream_repeated", f"{api} {group}") for group in given.intersection(page.groups))
+        given.update(page.groups)
+    for group, life in lives.items():
+        if group in given or not pages[0].covers(group):
+            continue
+        if life.final is None and group.time < end:
+            yield "never_final", f"{api} {group}"
+        later = takewhile(lambda page: life.final_at + PROMISED_S < page.asked, reversed(pages))
+        if not all(page.names(group, final=True) for page in later):
+            yield "stream_skipped", f"{api} {group}"
 
 
 def judge_minutes(answers: list[Answer], lives: dict[Group, Life]) -> Iterator[Violation]:
@@ -142,7 +188,8 @@ def judge_minutes(answers: list[Answer], lives: dict[Group, Life]) -> Iterator[V
             continue
         seconds = [minute._replace(time=minute.time + n, kind="path") for n in range(MINUTE_S)]
         for answer in answers:
-            if life.final_at < answer.asked and not answer.unavailable and all(map(answer.covers, seconds)):
+            is_due = life.final_at < answer.asked and answer.route == "paths" and all(map(answer.covers, seconds))
+            if is_due and not answer.names(minute, final=True):
                 parts = [answer.groups[second] for second in seconds if second in answer.groups]
                 counts = [sum(column) for column in zip(*(part["counts"] for part in parts if part["final"]))]
                 if counts != life.final["counts"] or not all(part["final"] for part in parts):
@@ -151,25 +198,20 @@ def judge_minutes(answers: list[Answer], lives: dict[Group, Life]) -> Iterator[V
 
 def judge_statuses(answers: list[Answer], statuses: Sequence[Json], end: int) -> Iterator[Violation]:
     """Once the traffic is over, a status vouches for the seconds before `oldest_unfinished`."""
-    for entry in statuses:
-        if entry["asked"] < end:
-            continue
-        vouched_until = min(end, entry["status"]["oldest_unfinished"] or end)
-        for answer in answers:
-            for group, summary in answer.groups.items() if entry["answered"] < answer.asked else ():
-                if group.kind != "minute" and group.time < vouched_until and not summary["final"]:
-                    yield "status_too_early", f"{entry['api']} {entry['asked'] - end:.1f} s after the traffic, {group}"
+    claims = [(e["answered"], min(end, e["status"]["oldest_unfinished"] or end)) for e in statuses if e["asked"] >= end]
+    for answer in answers:
+        vouched_until = max((until for at, until in claims if at < answer.asked), default=0)
+        for group, summary in answer.groups.items():
+            if group.kind != "minute" and group.time < vouched_until and not summary["final"]:
+                yield "status_too_early", f"{answer.api} {answer.asked - end:.1f} s after the traffic, {group}"
 
 
 def judge(answers: list[Answer], start: int, end: int, statuses: Sequence[Json] = ()) -> dict[str, list[str]]:
     lives = trace_lives(answers)
-    violations = [*judge_answers(answers, lives, start), *judge_streams(answers, lives, start)]
-    violations += [*judge_minutes(answers, lives), *judge_statuses(answers, statuses, end)]
-    followed = {answer.query["src_site"] for answer in answers if answer.route == "stream"}
-    for group, life in lives.items():
-        read_to_the_end = group.src_site in followed and (group.segment, group.kind) == ("wan", "path")
-        if read_to_the_end and life.final is None and start <= group.time < end:
-            violations.append(("never_final", str(group)))
+    violations = [*judge_answers(answers, lives, start), *judge_minutes(answers, lives)]
+    violations += judge_statuses(answers, statuses, end)
+    for pages in split_streams(answers):
+        violations += judge_stream(pages, lives, end)
     if not any(life.final for life in lives.values()):
         violations.append(("never_final", "no final row was read at all"))
     by_rule = defaultdict(list)
@@ -256,12 +298,36 @@ def describe_overdue(answers: list[Answer]) -> str:
     return f"overdue rows named {len(named)} as late, most often {named.most_common(5)}"
 
 
-def find_late(first: dict[Group, float], options: argparse.Namespace) -> list[str]:
-    return [
-        f"second +{group.time - options.start} {' '.join(group[1:])} took {wait:.1f} s"
-        for group, wait in first.items()
-        if wait > PROMISED_S and not is_in_outage(group, options)
-    ]
+def find_late(first: dict[Group, float], options: argparse.Namespace) -> Iterator[Violation]:
+    for group, wait in first.items():
+        second = group.time - options.start
+        if wait <= PROMISED_S:
+            continue
+        example = f"second +{second} {' '.join(group[1:])} took {wait:.1f} s"
+        if not is_in_outage(group, options):
+            yield "late", example
+        elif second + 1 + wait > options.outage[1] + BACKLOG_S:
+            yield "backlog_late", example
+
+
+def find_served_late(api: str, waits: dict[str, dict[Group, float]], options: argparse.Namespace) -> Iterator[str]:
+    """Every collector owes a second in the promised time: from its end, its being final if late, or its own return."""
+    absences = sorted((float(begin), float(end)) for url, begin, end in options.absent if url == api)
+    wait_of = waits.get(api, {})
+    for group, first in waits[FIRST].items():
+        ended = group.time + 1 - options.start
+        due = ended + PROMISED_S + (first if first > PROMISED_S else 0)
+        for begin, end in absences:
+            if begin <= due:
+                due = max(due, end + PROMISED_S)
+        wait = wait_of.get(group, math.inf)
+        if due < min(ended + wait, options.duration + options.settle):
+            yield f"{api} second +{ended - 1} {' '.join(group[1:])} took {wait:.1f} s, and {first:.1f} s elsewhere"
+
+
+def judge_times(waits: dict[str, dict[Group, float]], apis: set[str], options: argparse.Namespace) -> list[Violation]:
+    served_late = (example for api in sorted(apis) for example in find_served_late(api, waits, options))
+    return [*find_late(waits[FIRST], options), *(("served_late", example) for example in served_late)]
 
 
 def main() -> None:
@@ -272,12 +338,17 @@ def main() -> None:
     parser.add_argument("--apart", action="append", default=[], help="time this site's paths apart (repeat for each)")
     parser.add_argument("--outage", type=int, nargs=2, help="seconds of traffic that may be late: those apart, or all")
     parser.add_argument("--fault-at", type=float, action="append", default=[], help="a second of traffic (repeatable)")
+    parser.add_argument("--settle", type=int, default=15, help="seconds for which the readers went on afterwards")
+    absent = "a collector was down, frozen or cut off for these seconds of traffic (repeatable)"
+    parser.add_argument("--absent", nargs=3, metavar=("URL", "FROM", "UNTIL"), action="append", default=[], help=absent)
     options = parser.parse_args()
+    gc.disable()  # The record has millions of objects and no cycles.
     entries = [json.loads(line) for file in options.record.glob("*.jsonl") for line in file.open()]
     answers = [parse_answer(entry) for entry in entries if "groups" in entry]
     print(
         f"{len(answers)} answers with {sum(group['rows'] for answer in answers for group in answer.groups.values())} "
-        f"rows; {sum(bool(answer.unavailable) for answer in answers)} named something unavailable; "
+        f"rows; {sum(bool(answer.unavailable) for answer in answers)} named something unavailable, "
+        f"{sum(any(gap.pairs is None for gap in answer.gaps) for answer in answers)} without saying which paths; "
         f"{sum('error' in entry for entry in entries)} requests failed"
     )
     statuses = [entry for entry in entries if "status" in entry]
@@ -286,8 +357,8 @@ def main() -> None:
     waits = time_streams(answers, options)
     print(*describe_time_to_final(waits, options), sep="\n")
     violations = judge(answers, options.start, options.start + options.duration, statuses)
-    if late := find_late(waits[FIRST], options):
-        violations["late"] = late
+    for rule, example in judge_times(waits, {entry["api"] for entry in entries}, options):
+        violations.setdefault(rule, []).append(example)
     for rule, examples in sorted(violations.items()):
         print(f"{rule}: {len(examples)}, such as", *examples[:: math.ceil(len(examples) / 4)], sep="\n  ")
     if violations:

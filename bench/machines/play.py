@@ -6,6 +6,7 @@ The machines agree by the clock alone. After a power loss, run the same command 
 
 import argparse
 import os
+import random
 import re
 import secrets
 import shlex
@@ -14,6 +15,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 import tomllib
 from contextlib import ExitStack, suppress
@@ -25,9 +27,9 @@ from rig import API_PORT, ETCD_PORT, REPORT_PORT, Case, Fault, Feeder, Rig
 HERE = Path(__file__).parent
 LEAD_S = 15  # For the cluster to form.
 SETTLE_S = 15
-RECORDED_SITES = 5
 RECORDED_COLLECTORS = 3
 SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT}
+MEAN_STOLEN_S, MEAN_LEFT_S = 0.25, 0.5
 Process = subprocess.Popen[bytes]
 
 
@@ -93,6 +95,7 @@ class Collector(Machine):
     def begin(self, past: list[Fault]) -> None:
         self.name = next(name for name, host in self.rig.collectors.items() if host == self.options.host)
         self.processes: list[Process] = []
+        self.relieved = threading.Event()
         own = [fault.do for fault in past if fault.on == self.name and fault.do in ("kill", "lose", "start")]
         if not own or own[-1] == "start":
             self.start()
@@ -126,12 +129,34 @@ class Collector(Machine):
             for folder in self.data.iterdir():
                 shutil.rmtree(folder)
         elif fault.do in SIGNALS:
-            for process in self.processes:
-                os.killpg(process.pid, SIGNALS[fault.do])
+            self.send(SIGNALS[fault.do])
+        elif fault.do == "steal":
+            self.relieved.clear()
+            threading.Thread(target=self.steal, daemon=True).start()
+        elif fault.do == "one_core":
+            self.confine({max(os.sched_getaffinity(0))})
+        elif fault.do == "relieve":
+            self.relieved.set()
+            self.confine(os.sched_getaffinity(0))
+
+    def send(self, number: signal.Signals) -> None:
+        for process in self.processes:
+            os.killpg(process.pid, number)
+
+    def steal(self) -> None:
+        chance = random.Random(self.name)
+        while not self.relieved.wait(chance.expovariate(1 / MEAN_LEFT_S)):
+            self.send(signal.SIGSTOP)
+            self.relieved.wait(chance.expovariate(1 / MEAN_STOLEN_S))
+            self.send(signal.SIGCONT)
+
+    def confine(self, cores: set[int]) -> None:
+        command = ["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cores))]
+        subprocess.run([*command, str(self.processes[-1].pid)], check=True, stdout=subprocess.DEVNULL)
 
     def finish(self) -> None:
         self.wait_until(self.case.duration + SETTLE_S)
-        self.report_usage("--process=collector")
+        self.report_usage("--process=collector", f"--most-mib={self.options.most_mib}")
         time.sleep(max(0.0, self.end - time.time()))
         for process in self.processes:
             if process.poll() is not None:
@@ -174,7 +199,7 @@ class Readers(Machine):
         self.wait_until(-3)
         self.check = self.spawn("truth", [self.options.sojourn, *check, *self.rig.api_options(sys.maxsize)])
         command = [sys.executable, HERE / "record.py", start, f"--duration={self.case.duration}", record]
-        command += [f"--settle={SETTLE_S}", *(f"--site={site}" for site in self.sites[:RECORDED_SITES])]
+        command += [f"--settle={SETTLE_S}", *(f"--site={site}" for site in self.sites)]
         self.record = self.spawn("record", [*command, *self.rig.api_options(RECORDED_COLLECTORS)])
 
     def impose(self, fault: Fault) -> None:
@@ -188,6 +213,10 @@ class Readers(Machine):
         command = [sys.executable, HERE / "history.py", self.data / "record", f"--start={start}"]
         command += [f"--duration={case.duration}", *(f"--fault-at={at}" for at in sorted({f.at for f in case.faults}))]
         command += ["--outage", *map(str, case.outage)] if case.outage else []
+        command += [f"--settle={SETTLE_S}"]
+        for name in self.rig.collectors:
+            for absence in case.absences(name):
+                command += ["--absent", self.rig.api_of(name), *map(str, absence)]
         for feeder in self.rig.feeders if case.apart else ():
             if feeder.group == case.apart:
                 command += [f"--apart={site}" for number, site in enumerate(self.sites) if feeder.feeds(number)]
@@ -255,6 +284,7 @@ def main() -> None:
     case.add_argument("--start", type=int, required=True, help=f"a Unix second, at least {LEAD_S} s ahead")
     case.add_argument("--linger", type=int, default=90, help="seconds after the traffic, for checking the rows")
     case.add_argument("--check", default="--flow-seconds=2", help="options of `sojourn emulate check`")
+    case.add_argument("--most-mib", type=int, default=1024, help="the memory that a collector may take")
     case.add_argument("--kill-for-loss", action="store_true", help="nobody will cut the power, so kill instead")
     case.add_argument("--data", type=Path, required=True, help="a folder for the processes' data, removed at the end")
     case.add_argument("--out", type=Path, required=True, help="a folder for logs and verdicts")

@@ -13,16 +13,19 @@ import random
 import ssl
 import time
 from collections.abc import Callable
+from itertools import product
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
 Json = dict[str, Any]
+Job = Callable[["Reader", str], None]
 
 TIMEOUT_S = 8
 LIVE_WINDOW_S = 6
 DEGRADED_ABOVE_US = 200
 MINUTE_S = 60
+EVERY_SITE = "all sites"
 COUNTS = ("sent", "delivered", "lost", "unknown", "duplicates")
 
 
@@ -121,7 +124,9 @@ class Reader:
 
 
 def follow(reader: Reader, site: str) -> None:
-    query = {"src_site": site, "segment": "wan", "start": reader.options.start, "wait": 1}
+    query = {"segment": "wan", "start": reader.options.start, "wait": 1}
+    if site != EVERY_SITE:
+        query["src_site"] = site
     while reader.running():
         if cursor := reader.ask("stream", query).get("next"):
             query = query | {"cursor": cursor}
@@ -133,16 +138,17 @@ def watch_live(reader: Reader, site: str) -> None:
 
 
 def revisit(reader: Reader, site: str) -> None:
-    """Goes back to earlier seconds: rows into and out of the site, and the flows of one direction."""
+    """Goes back to earlier seconds: rows out of any site and into this one, and the flows of one direction."""
     options = reader.options
 
     def ask(now: int) -> None:
         second = reader.chance.randint(options.start, max(options.start, now - 2))
-        reader.ask("paths", {"src_site": site, "segment": "wan", "start": second, "end": second + 3})
+        source = reader.chance.choice(options.site)
+        reader.ask("paths", {"src_site": source, "segment": "wan", "start": second, "end": second + 3})
         reader.ask("paths", {"dst_site": site, "start": second, "end": second + 1})
         # Few enough different seconds that each is read several times.
         second -= (second - options.start) % 10
-        other = options.site[options.site.index(site) - 1]
+        other = options.site[: options.closely][options.site.index(site) - 1]
         reader.ask("flows", {"src_site": site, "dst_site": other, "segment": "wan", "start": second, "end": second + 1})
 
     reader.each_second(ask)
@@ -172,14 +178,15 @@ def read_back(reader: Reader, site: str) -> None:
     reader.ask("paths", whole_minutes(reader.options, site))
 
 
-def run(job: Callable[[Reader, str], None], options: argparse.Namespace, url: str, site: str) -> None:
+def run(job: Job, options: argparse.Namespace, url: str, site: str) -> None:
     job(Reader(options, url, f"{job.__name__}-{options.api.index(url)}-{site}"), site)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--api", action="append", required=True, help="a collector's URL (repeat for each)")
-    parser.add_argument("--site", action="append", required=True, help="a site to read (give two or more)")
+    parser.add_argument("--site", action="append", required=True, help="a site of the network (repeat for each)")
+    parser.add_argument("--closely", type=int, default=5, help="how many of the sites get readers of their own")
     parser.add_argument("--token-file", type=Path, required=True)
     parser.add_argument("--authority", required=True, help="the certificate that signs the API's")
     parser.add_argument("--start", type=int, required=True, help="the Unix second at which the traffic starts")
@@ -188,11 +195,10 @@ def main() -> None:
     parser.add_argument("--out", type=Path, required=True, help="a new folder for the record")
     options = parser.parse_args()
     options.out.mkdir(parents=True)
-    jobs = [(job, site) for job in (follow, watch_live, revisit, read_back) for site in options.site]
+    jobs: list[tuple[Job, str]] = [(follow, EVERY_SITE), (watch_status, EVERY_SITE), (watch_minutes, options.site[0])]
+    jobs += product((follow, watch_live, revisit, read_back), options.site[: options.closely])
     readers = [
-        multiprocessing.Process(target=run, args=(job, options, url, site))
-        for job, site in [*jobs, (watch_status, "all"), (watch_minutes, options.site[0])]
-        for url in options.api
+        multiprocessing.Process(target=run, args=(job, options, url, site)) for job, site in jobs for url in options.api
     ]
     for reader in readers:
         reader.start()

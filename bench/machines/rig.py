@@ -1,10 +1,12 @@
 """The machines of a test, and the case that they play (docs/promises.md)."""
 
+import math
 import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
 
 REPORT_PORT, ETCD_PORT, API_PORT = 7441, 2379, 8441
+ENDED_BY = {"kill": "start", "lose": "start", "pause": "resume", "cut": "heal"}
 
 
 @dataclass
@@ -46,8 +48,11 @@ class Rig:
     def etcd_options(self, option: str) -> list[str]:
         return [f"{option}={name}={host}:{ETCD_PORT}" for name, host in self.etcd_members().items()]
 
+    def api_of(self, collector: str) -> str:
+        return f"https://{self.collectors[collector]}:{API_PORT}"
+
     def api_options(self, most: int) -> list[str]:
-        apis = [f"--api=https://{host}:{API_PORT}" for host in self.collectors.values()][:most]
+        apis = [f"--api={self.api_of(name)}" for name in self.collectors][:most]
         return [*apis, f"--token-file={self.secrets / 'token'}", f"--authority={self.secrets / 'ca.pem'}"]
 
 
@@ -69,3 +74,12 @@ class Case:
     def read(cls, name: str) -> "Case":
         table = tomllib.loads(Path(__file__).with_name("cases.toml").read_text())[name]
         return cls(**table | {"faults": [Fault(**fault) for fault in table.get("faults", [])]})
+
+    def absences(self, collector: str) -> list[tuple[float, float]]:
+        """From and until when it is down, frozen or cut off. A slow collector is not absent."""
+        own = [fault for fault in self.faults if fault.on == collector]
+        return [
+            (fault.at, next((end.at for end in own[place:] if end.do == ENDED_BY[fault.do]), math.inf))
+            for place, fault in enumerate(own)
+            if fault.do in ENDED_BY
+        ]

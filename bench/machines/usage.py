@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
-"""Sums up what meter.py sampled: a process's CPU and memory, or the peak rate of a site's link."""
+"""Sums up what meter.py sampled: a process's CPU and memory, or the peak rate of a site's link.
+
+It fails if either is over its limit.
+"""
 
 import argparse
 import json
+from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -11,12 +15,15 @@ Sample = dict[str, Any]
 
 MIB = 1 << 20
 STEADY_S = 5
+OVER = "over_"
 
 
-def describe_link(samples: list[Sample]) -> str:
+def describe_link(samples: list[Sample], options: argparse.Namespace) -> Iterator[str]:
     """The counter was read between `before` and `after`, so the shortest span that two readings allow is used."""
     peak = max((b["sent_bytes"] - a["sent_bytes"]) / (b["before"] - a["after"]) for a, b in pairwise(samples))
-    return f"the busiest 100 ms sent {peak * 8 / 1e6:.2f} Mb/s"
+    yield f"the busiest 100 ms sent {peak * 8 / 1e6:.2f} Mb/s"
+    if peak * 8 / 1e6 >= options.most_mbps:
+        yield f"{OVER}budget: the limit is {options.most_mbps} Mb/s"
 
 
 def cores_between(samples: list[Sample], process: str, counter: str, begin: float, end: float) -> float:
@@ -24,17 +31,18 @@ def cores_between(samples: list[Sample], process: str, counter: str, begin: floa
     return float(sum(max(0.0, b - a) for a, b in pairwise(uses)) / (end - begin))
 
 
-def describe_process(samples: list[Sample], options: argparse.Namespace) -> str:
+def describe_process(samples: list[Sample], options: argparse.Namespace) -> Iterator[str]:
     process, calm_until = options.process, options.start + options.calm_until
     sizes = [(sample["before"], sample[process]["bytes"] / MIB) for sample in samples if sample[process]]
     steady = max((size for at, size in sizes if at < calm_until), default=0)
     peak = max((size for _, size in sizes), default=0)
-    lines = [f"memory: {steady:.0f} MiB before the faults, {peak:.0f} MiB at the peak"]
+    yield f"memory: {steady:.0f} MiB before the faults, {peak:.0f} MiB at the peak"
+    if peak > options.most_mib:
+        yield f"{OVER}memory: the limit is {options.most_mib} MiB"
     spans = range(options.start, options.start + options.duration, STEADY_S)
     for title, counter in (("cores", "cpu_s"), ("of which the main thread", "main_cpu_s")):
         cores = (cores_between(samples, process, counter, begin, begin + STEADY_S) for begin in spans)
-        lines.append(f"{title}, each {STEADY_S} s: {' '.join(f'{some:.1f}' for some in cores)}")
-    return "\n".join(lines)
+        yield f"{title}, each {STEADY_S} s: {' '.join(f'{some:.1f}' for some in cores)}"
 
 
 def main() -> None:
@@ -43,6 +51,8 @@ def main() -> None:
     parser.add_argument("--start", type=int, required=True, help="the Unix second at which the traffic started")
     parser.add_argument("--duration", type=int, required=True, help="seconds of traffic")
     parser.add_argument("--calm-until", type=float, required=True, help="seconds of traffic before the first fault")
+    parser.add_argument("--most-mib", type=int, default=1024, help="the memory that the process may take")
+    parser.add_argument("--most-mbps", type=float, default=20, help="a hundredth of the link")
     subject = parser.add_mutually_exclusive_group(required=True)
     subject.add_argument("--process", help="the name of its pid file, without the suffix")
     subject.add_argument("--link", action="store_true")
@@ -50,7 +60,10 @@ def main() -> None:
     # A power loss can cut a line short.
     lines = [line for line in options.samples.open() if line.count('"before"') == 1 and line.endswith("}\n")]
     samples = list(map(json.loads, lines))
-    print(describe_link(samples) if options.link else describe_process(samples, options))
+    report = list((describe_link if options.link else describe_process)(samples, options))
+    print(*report, sep="\n")
+    if any(line.startswith(OVER) for line in report):
+        raise SystemExit(1)
 
 
 if __name__ == "__main__":

@@ -1,14 +1,22 @@
 """The judge of bench/machines catches each kind of broken promise that is planted in a record."""
 
+import json
+import math
+import re
+import subprocess
 import sys
 from argparse import Namespace
 from pathlib import Path
 
 import pytest
 
-sys.path.insert(0, str(Path(__file__).parents[2] / "bench" / "machines"))
+MACHINES = Path(__file__).parents[2] / "bench" / "machines"
+sys.path.insert(0, str(MACHINES))
 import history  # noqa: E402
 import record  # noqa: E402
+import rig  # noqa: E402
+
+ANY = object()
 
 
 def row(**changes):
@@ -18,10 +26,20 @@ def row(**changes):
     return fields | {"unknown_because": [], "waiting_for": []} | changes
 
 
-def answer(at, *rows, route="paths", unavailable=(), **query):
-    entry = {"api": "c1", "route": route, "query": {"src_site": "a", "start": 0, "end": 60} | query}
+def answer(at, *rows, route="paths", unavailable=(), api="c1", **query):
+    query = {name: value for name, value in ({"src_site": "a", "start": 0, "end": 60} | query).items() if value != ANY}
+    entry = {"api": api, "route": route, "query": query}
     entry |= {"asked": at, "answered": at + 0.5, "unavailable": unavailable, "groups": record.summarise(list(rows))}
     return history.parse_answer(entry)
+
+
+def broken_times(answers, apis=("c1",), **changes):
+    options = Namespace(**{"start": 0, "duration": 90, "settle": 15, "apart": [], "absent": []} | changes)
+    return [rule for rule, _ in history.judge_times(history.time_streams(answers, options), set(apis), options)]
+
+
+def unreached(pairs):
+    return [f"{pairs}: no collector in reach can answer"]
 
 
 EARLY = row(state="provisional")
@@ -34,7 +52,20 @@ MINUTE = answer(1, row(time=0, seconds=60, sent=20, delivered=16, lost=4), step=
     [
         (None, [answer(1, EARLY), answer(2, row()), answer(3, row())]),
         (None, [answer(1, row()), answer(1.2, EARLY), answer(1.3)]),
-        (None, [answer(1, row()), answer(2, unavailable=["a shard"])]),
+        (None, [answer(1, row()), answer(2, unavailable=["shard 7 lacks results"])]),
+        (None, [answer(1, row()), answer(2, unavailable=unreached("a <-> c, b <-> a"))]),
+        (None, [answer(1, row()), answer(2, unavailable=unreached("a <-> c, and 2 more site pairs"))]),
+        (None, [answer(1, EARLY), answer(2, unavailable=["some provisional rows of a <-> b"]), answer(3, row())]),
+        ("final_vanished", [answer(1, row()), answer(2, unavailable=unreached("a <-> c, a <-> bb"))]),
+        ("final_vanished", [answer(1, row()), answer(2, unavailable=unreached("c <-> d, and 2 more site pairs"))]),
+        ("final_vanished", [answer(1, row()), answer(2, unavailable=["some provisional rows of a <-> b"])]),
+        ("loss_vanished", [answer(1, EARLY), answer(2, unavailable=unreached("a <-> c")), answer(3, row())]),
+        (None, [answer(1, row()), answer(20, route="stream", unavailable=unreached("a <-> b"))]),
+        ("stream_skipped", [answer(1, row()), answer(20, route="stream", unavailable=unreached("a <-> c"))]),
+        ("minute_differs", [MINUTE, answer(2, row(), unavailable=unreached("a <-> c"))]),
+        (None, [answer(1, row(), route="stream"), answer(2, row(), route="stream", src_site=ANY)]),
+        ("stream_skipped", [answer(1, row(src_site="z"), src_site="z"), answer(20, route="stream", src_site=ANY)]),
+        ("final_vanished", [answer(1, row(src_site="z"), route="stream", src_site=ANY), answer(2, src_site="z")]),
         ("final_changed", [answer(1, row()), answer(2, row(sent=11, delivered=9))]),
         ("final_changed", [answer(1, row()), answer(2, row(), row(lost=0, sent=8) | {"from": "a2"})]),
         ("final_vanished", [answer(1, row()), answer(2)]),
@@ -74,6 +105,57 @@ def test_a_status_vouches_for_earlier_seconds_once_the_traffic_is_over(asked, un
     [(None, [], True), ([5, 6], [], False), ([20, 30], [], True), ([5, 6], ["b"], False), ([5, 6], ["c"], True)],
 )
 def test_only_an_outage_excuses_a_late_second(outage, apart, late):
-    options = Namespace(start=0, duration=9, outage=outage, apart=apart)
     answers = [answer(16, row(), route="stream"), answer(16, LATER, route="stream")]
-    assert len(history.find_late(history.time_streams(answers, options)[history.FIRST], options)) == late
+    assert broken_times(answers, outage=outage, apart=apart) == ["late"] * late
+
+
+@pytest.mark.parametrize("read_at, broken", [(65, []), (66, ["backlog_late"])])
+def test_a_backlog_is_owed_a_minute_after_the_outage(read_at, broken):
+    assert broken_times([answer(read_at, row(), route="stream")], outage=[5, 6]) == broken
+
+
+@pytest.mark.parametrize(
+    "first, second, absence, late",
+    [
+        (8, 15, None, False),
+        (8, 16, None, True),
+        (8, 66, None, True),
+        (8, None, None, True),
+        (8, 66, ("c1", 7, 60), True),
+        (8, 66, ("c2", 7, 60), False),
+        (8, 66, ("c2", 7, 50), True),
+        (8, 66, ("c2", 20, 60), True),
+        (8, None, ("c2", 7, "inf"), False),
+        (30, 39, None, False),
+        (30, 41, None, True),
+    ],
+)
+def test_every_collector_that_is_there_must_serve_in_time(first, second, absence, late):
+    answers = [answer(first, row(), route="stream")]
+    answers += [answer(second, row(), route="stream", api="c2")] if second else []
+    found = broken_times(answers, apis={"c1", "c2"}, outage=[5, 6], absent=[absence] if absence else [])
+    assert found == ["served_late"] * late
+
+
+def test_a_case_tells_when_each_collector_is_absent():
+    assert rig.Case.read("second-fault").absences("c2") == [(50, 65)]
+    assert rig.Case.read("kill").absences("c1") == [(15, math.inf)]
+    assert rig.Case.read("stolen-cpu").absences("c1") == []
+
+
+@pytest.mark.parametrize(
+    "subject, mib, sent_bytes, broken",
+    [
+        ("--process=collector", 1024, 0, None),
+        ("--process=collector", 1025, 0, "over_memory"),
+        ("--link", 0, 249_000, None),
+        ("--link", 0, 251_000, "over_budget"),
+    ],
+)
+def test_memory_and_the_link_have_limits(tmp_path, subject, mib, sent_bytes, broken):
+    use = {"cpu_s": 0, "main_cpu_s": 0, "bytes": mib << 20}
+    samples = [{"before": at, "after": at, "sent_bytes": at * 10 * sent_bytes, "collector": use} for at in (0, 0.1)]
+    (tmp_path / "samples").write_text("".join(json.dumps(sample) + "\n" for sample in samples))
+    command = [sys.executable, MACHINES / "usage.py", tmp_path / "samples", "--start=0", "--duration=1"]
+    done = subprocess.run([*command, "--calm-until=1", subject], capture_output=True, text=True)
+    assert (done.returncode, re.findall(r"over_\w+", done.stdout)) == ((1, [broken]) if broken else (0, []))
