@@ -13,6 +13,7 @@ import sys
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from itertools import product
@@ -27,6 +28,7 @@ Json = dict[str, Any]
 LIVE_LOAD = ["--scenario=reference", "--sites=4"]
 # A file's stamps are never moved, so captures need clocks that are right. Some of the reference's are 5 s off.
 CAPTURED_LOAD = ["--scenario=plain", "--sites=4"]
+ROW_KEY = ("time", "seconds", "src_site", "dst_site", "segment", "from", "flow")
 PAST_S = 200
 ROLLED_UP_WITHIN_S = 110
 LIVE_S = 60
@@ -39,17 +41,26 @@ def get(collector: Json, route: str, **query: Any) -> Any:
         return json.load(reply)
 
 
-def final_rows(collector: Json, end: int) -> Iterator[str]:
+def final_rows(collector: Json, end: int) -> Iterator[tuple[str, Json]]:
     for route, step in product(("paths", "flows"), (1, 60, 3600)):
         query = {"start": 0, "end": end, "step": step, "state": "final"}
         while True:
             page = get(collector, route, **query)
             if page["unavailable"]:
                 sys.exit(f"{collector['name']} lacks {page['unavailable']}")
-            yield from (json.dumps(row, sort_keys=True) for row in page["rows"])
+            yield from ((json.dumps([step, *(row[name] for name in ROW_KEY)]), row) for row in page["rows"])
             if page["next"] is None:
                 break
             query["cursor"] = page["next"]
+
+
+def changed_fields(old: Json, new: Json) -> Iterator[str]:
+    """A release may add fields."""
+    for name, value in old.items():
+        if isinstance(value, dict) and isinstance(new.get(name), dict):
+            yield from (f"{name}.{inner}" for inner in changed_fields(value, new[name]))
+        elif value != new.get(name):
+            yield name
 
 
 def stored_data(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str, bool]]:
@@ -57,13 +68,16 @@ def stored_data(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str
     past = trial.play_the_past(PAST_S)
     end = int(time.time())
     time.sleep(ROLLED_UP_WITHIN_S)
-    before = sorted(final_rows(trial.collectors[0], end))
+    before = dict(final_rows(trial.collectors[0], end))
     trial.up.terminate()
     trial.up.wait()
     trial.sojourn = options.new
     trial.bring_up()
-    same = all(sorted(final_rows(collector, end)) == before for collector in trial.collectors)
-    yield f"each collector gives the same {len(before)} final rows", same and bool(before)
+    for collector in trial.collectors:
+        after = dict(final_rows(collector, end))
+        yield f"{collector['name']} has the same {len(before)} final rows", after.keys() == before.keys() != set()
+        changed = Counter(name for key in before.keys() & after for name in changed_fields(before[key], after[key]))
+        yield f"no field of theirs has changed {dict(changed) or ''}", not changed
     yield "new probes carry on from old spools", trial.play_live(MIXED_S)
     trial.sojourn = options.old
     yield "the old spool completes the old input", trial.check(past, "--readers=0").wait() == 0
