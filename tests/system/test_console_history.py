@@ -202,7 +202,7 @@ def test_a_bad_period_is_refused(api, page, name, value):
     assert page.texts("#hold, .card") == []
 
 
-@pytest.mark.parametrize("view", ["overview", "path", "flows", "report"])
+@pytest.mark.parametrize("view", ["overview", "incidents", "path", "flows", "report"])
 def test_every_view_takes_a_typed_period_and_steps_through_time(api, page, view):
     page.open(api, view, **OUTWARD)
     page.click("#period")
@@ -257,7 +257,7 @@ def test_charts_zoom_by_mouse_keyboard_and_touch(api, page):
 @pytest.mark.parametrize("width", [1280, 390])
 def test_views_fit_a_laptop_and_a_phone(api, page, width):
     page.resize(width, 800, phone=width < 700)
-    for view in ["overview", "path", "fleet", "report", "flows"]:
+    for view in ["overview", "incidents", "path", "fleet", "report", "flows"]:
         page.open(api, view, range=600, end=START + 120, **(OUTWARD if view == "path" else {}))
         page.text("tbody")
         assert page.overflow() == 0, view
@@ -271,3 +271,23 @@ def test_flows_can_be_exported(api, page, tmp_path):
     page.click("#export")
     (row,) = csv.DictReader(wait_for(lambda: list(tmp_path.glob("*.csv")))[0].read_text().splitlines())
     assert (row["flow.src"], row["sent"], row["lost"], row["to"]) == ("10.1.0.7", "4800", "120", "ops-h1")
+
+
+def test_an_incident_leads_from_the_overview_to_its_path_flows_and_report(api, page):
+    page.open(api)
+    page.text("#incidents tbody", "north-h2")
+    page.click("#incidents header a")
+    page.type("#carrier", "Blue")
+    wait_for(lambda: len(page.texts("#incidents tbody tr")) == 2)
+    assert page.column("#incidents", "Incident") == ["Loss Blue: north → ops"] * 2
+    assert page.column("#incidents", "Size") == ["25% (40 lost)", "50% (80 lost)"]
+    assert page.column("#incidents", "When")[1] == "2026-01-01 00:00:10 to 00:00:14 UTC"
+
+    for link, selector, text in [
+        ("a[href^='#/path']", ".finding", "Blue lost 50%"),
+        ("a[href^='#/flows']", "#flows tbody", "50% (80 of 160)"),
+        ("a[href*='report']", "body:not(:has(.top))", "Blue"),
+    ]:
+        page.click(f"#incidents tr:nth-child(2) {link}")
+        assert "Red" not in page.text(selector, text)
+        page.driver.back()

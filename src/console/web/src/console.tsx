@@ -9,6 +9,7 @@ import "./style.css";
 import { Fleet } from "./views/fleet";
 import { FlowView } from "./views/flow";
 import { FlowsView } from "./views/flows";
+import { IncidentsView } from "./views/incidents";
 import { Overview } from "./views/overview";
 import { PathView } from "./views/path";
 import { ReportView } from "./views/report";
@@ -22,6 +23,7 @@ interface View {
 const overview: View = { Body: Overview, usualRange: 10, tab: "Overview" };
 const views = new Map<string, View>([
   ["overview", overview],
+  ["incidents", { Body: IncidentsView, usualRange: 86400, tab: "Incidents" }],
   ["path", { Body: PathView, usualRange: 60 }],
   ["flows", { Body: FlowsView, usualRange: 60, tab: "Flows" }],
   ["flow", { Body: FlowView, usualRange: 60 }],

@@ -72,6 +72,36 @@ export interface Matrix {
   unavailable: string[];
 }
 
+export interface Incident {
+  id: string;
+  kind: "outage" | "loss" | "delay" | "blind_tap" | "bad_clock";
+  start: number;
+  end: number;
+  ongoing: boolean;
+  segment: Segment | null;
+  carrier: string | null;
+  other_carriers: string[];
+  site: string | null;
+  direction: "outbound" | "inbound" | "both" | null;
+  probe: string | null;
+  reason: string | null;
+  src_site: string | null;
+  dst_site: string | null;
+  paths: { src_site: string; dst_site: string; from: string }[];
+  lost: number;
+  loss_percent: Figure;
+  added_delay_ms: Figure;
+  summary: string;
+  flows: { flow: Flow }[] | null;
+}
+
+export interface Incidents {
+  start: number;
+  end: number;
+  incidents: Incident[];
+  unavailable: string[];
+}
+
 export interface Network {
   one_in: number;
   loss_wait_ms: number;

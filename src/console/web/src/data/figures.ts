@@ -100,13 +100,16 @@ export function countsText(losses: Losses): string {
     unknown > 0 && `${count(unknown)} unknown`,
     pending > 0 && `${count(pending)} pending`,
   ];
-  return parts.filter(Boolean).join(", ") || "the tap was blind";
+  return parts.filter(Boolean).join("; ") || "the tap was blind";
 }
 
 export const segmentNames = { egress: "Egress", wan: "WAN", ingress: "Ingress", end_to_end: "End to end" };
 
 /** Under the names that they had then. No carrier is named alone for a path that crosses two. */
-export const carriersOf = ({ carrier, other_carriers = [] }: Row): string =>
+export const carriersOf = ({
+  carrier,
+  other_carriers = [],
+}: { carrier?: string | null; other_carriers?: string[] }): string =>
   [carrier ?? [], other_carriers].flat().join(" + ");
 
 export const entryName = (row: Row): string => (carriersOf(row) ? `${carriersOf(row)} (${row.from})` : row.from);

@@ -89,6 +89,12 @@ export function zoomed(clock: Clock, period: Period, factor: number, centre: num
   return holding(clock, period.range * factor, centre + (period.end - centre) * factor);
 }
 
+/** Holds a spell with as much time again on either side. */
+export function around(clock: Clock, { start, end }: { start: number; end: number }) {
+  const margin = Math.max(end - start, shortestRange);
+  return holding(clock, end - start + 2 * margin, end + margin);
+}
+
 /** For a link to another view: the same time, and at least `leastRange` of it. */
 export function sameTime({ held, range, end }: Period, leastRange = 60): { range: number; end?: number } {
   return { range: Math.max(range, leastRange), end: held ? end : undefined };

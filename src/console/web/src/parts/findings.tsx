@@ -10,7 +10,7 @@ import {
   shareText,
   spanText,
 } from "../data/figures";
-import { type Period, holding, stepOf } from "../data/period";
+import { type Period, around, holding, stepOf } from "../data/period";
 import { type ViewProps, linkTo, linkWith } from "../data/place";
 import { type Spell, spellsIn } from "../data/spells";
 
@@ -93,7 +93,7 @@ function Links({ finding: { spell, sum, cutAtStart }, view }: { finding: Finding
       {cutAtStart ? (
         <a href={linkWith(view.place, earlier)}>Look earlier</a>
       ) : (
-        <a href={linkWith(view.place, holding(view, Math.max(3 * range, 30), end + Math.max(range, 10)))}>Zoom in</a>
+        <a href={linkWith(view.place, around(view, spell))}>Zoom in</a>
       )}
       <a href={urlOf("paths", { ...filtersOf(spell), state: "final" })}>Final rows</a>
       <a href={urlOf("report", { ...path, ...whose, start, end, format: "html" })}>Report</a>

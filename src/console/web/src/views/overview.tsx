@@ -15,6 +15,8 @@ import { Holdups } from "../parts/reasons";
 import { type Columns, Table } from "../parts/table";
 import { TimeBar } from "../parts/time_bar";
 
+import { RecentIncidents } from "./incidents";
+
 function Tile(props: { id: string; label: string; value: string; note: string; link?: string; alarm?: boolean }) {
   return (
     <a id={props.id} class={props.alarm ? "tile alarm" : "tile"} href={props.link}>
@@ -185,6 +187,7 @@ export function Overview(view: ViewProps) {
       </div>
       <Caveats live={live} />
       <Holdups view={view} sites={[]} />
+      <RecentIncidents view={view} />
       <div class={view.network.sites.length > 30 ? "columns large" : "columns"}>
         <Card
           id="matrix"

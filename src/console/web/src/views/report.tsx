@@ -11,7 +11,7 @@ export function ReportView(view: ViewProps) {
   const { place, network, period } = view;
   const { segment = "wan", carrier: former = [] } = place.settings;
   // A window up to the present has pending packets, so no line could be met. The collector knows where to end it.
-  const window = period.held ? { start: period.end - period.range, end: period.end } : { last: period.range };
+  const window = period.held ? { start: period.start, end: period.end } : { last: period.range };
   const question = { ...pick(place.settings, ["src_site", "dst_site", "segment"]), ...window };
   const present = network.probes.flatMap((probe) => probe.carrier ?? []).sort(byName);
   const carriers = segment === "wan" ? distinct([former, present].flat()) : [];
