@@ -187,7 +187,8 @@ std::vector<Blindness> misses_at_entry(Window& window) {
         std::ranges::count_if(between(ledger.strangers(), from, from + (end - begin) / 2 - 1), is_traffic);
     return 2 * strangers >= more_than_strays + ledger.missing().size();
   };
-  if (stretch.track.blocks(window.from, window.own_slots).empty() && is_busy(begin) && is_busy((begin + end) / 2))
+  if (stretch.track.blocks(window.from, {window.slots.begin, window.own_slots.end}).empty() && is_busy(begin) &&
+      is_busy((begin + end) / 2))
     misses.push_back({begin, end, Reason::tap_missed_packets, window.route.stages[window.from]});
   return misses;
 }

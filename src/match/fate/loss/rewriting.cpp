@@ -66,8 +66,11 @@ class Weighing {
     const auto keeps_losing = [](const Suspect& one) {
       return one.account->trail.matched.empty() && one.account->trail.missing > 1;
     };
-    is_at_work_ =
-        strays_.size() >= sampling_luck || (strays_.size() > 1 && std::ranges::any_of(suspects_, keeps_losing));
+    const auto is_tunnel = [](const Stray& one) {
+      return one.may_be_tunnel && one.account->has_addresses && one.account->flow.dst_port == 0;
+    };
+    is_at_work_ = strays_.size() >= sampling_luck || std::ranges::any_of(strays_, is_tunnel) ||
+                  (strays_.size() > 1 && std::ranges::any_of(suspects_, keeps_losing));
   }
 
   void run() {
@@ -282,7 +285,7 @@ class Weighing {
     const auto holds = [&](Time from, Time to, bool whole) {
       const size_t strangers = count_between(strays, from + least, to + most);
       const size_t missing = count_between(rivals, from, to);
-      const bool lucky = sampled_ && (alibi == Alibi::none || (alibi == Alibi::path && whole));
+      const bool lucky = sampled_ && (alibi == Alibi::none || (alibi == Alibi::path && (whole || likely)));
       if (sampled_ && whole && missing < 2 * strangers) return true;
       if (strangers < (lucky || likely ? 1 : more_than_strays)) return false;
       if (alibi >= Alibi::host && !likely)
