@@ -63,33 +63,36 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   const DelayRange delays = ledger.delays();
   const bool merges = largest_segment(stretch.track.blocks(stretch.from, stretch.slots)) >
                       largest_segment(stretch.track.blocks(stretch.to, stretch.slots));
-  std::vector<Blindness> misses;
-  NodeSet guilty = 0;  // A host's flows may pass several probes, so only a flow says which of them missed it.
+  std::vector<Blindness> misses;  // Those that show nothing by themselves name no probe at first.
+  size_t proven = 0;
+  NodeSet of_hosts = 0;
+  NodeSet of_flows = 0;  // A host's flows may pass several probes, so only a flow says which of them missed it.
   for (const Loose& stranger : ledger.strangers()) {
-    const NodeSet nodes = stranger.hidden_by != nullptr ? 0 : passed_by(stranger, hosts, ledger);
+    if (stranger.hidden_by != nullptr) continue;
     const Reason reason = merges && stranger.account->is_tcp() ? Reason::offload : Reason::tap_missed_packets;
-    if (nodes == 0) continue;
+    const NodeSet nodes = passed_by(stranger, hosts, ledger);
     misses.push_back({stranger.at - delays.most, stranger.at - delays.least, reason, nodes});
-    guilty |= stranger.account->trail.nodes;
+    proven += nodes != 0 ? 1 : 0;
+    of_hosts |= nodes;
+    of_flows |= nodes & stranger.account->trail.nodes;
   }
-  for (Blindness& miss : misses)
-    miss.nodes = (miss.nodes & guilty) != 0 ? miss.nodes & guilty : guilty != 0 ? guilty : miss.nodes;
+  if (of_flows == 0 && (proven <= more_than_strays || 2 * proven < misses.size())) return {};
+  const NodeSet guilty = of_flows != 0 ? of_flows : of_hosts;
+  // A tap misses packets of quiet flows too, so the rest count unless they are too many to have the same cause.
+  if (proven * like_numbers < misses.size()) std::erase_if(misses, [](auto& miss) { return miss.nodes == 0; });
+  for (Blindness& miss : misses) miss.nodes = (miss.nodes & guilty) != 0 ? miss.nodes & guilty : guilty;
 
   // A few may be strays, slow packets from a blind spell, or the missing packets of their own direction in disguise.
-  const bool few =
-      (2 * misses.size() < more_than_strays ? misses.size() : ledger.strangers().size()) <= more_than_strays;
-  if (few)
-    std::erase_if(misses,
-                  [&](const Blindness& miss) { return ledger.was_blind(miss.end - window.loss_wait, miss.end); });
+  // But each one that sampling kept stands for many.
+  const bool few = misses.size() <= (window.route.network->one_in > 1 ? 1 : more_than_strays);
+  if (misses.size() <= more_than_strays)
+    std::erase_if(misses, [&](auto& miss) { return ledger.was_blind(miss.end - window.loss_wait, miss.end); });
   if (misses.empty()) return {};
-  if (guilty == 0 && (few || 2 * misses.size() < ledger.strangers().size())) return {};
-  const auto is_seen = [&](const Loose& packet) {
-    return (hosts.of(*packet.account).nodes & misses.front().nodes) != 0;
-  };
+  const auto is_seen = [&](const Loose& packet) { return (hosts.of(*packet.account).nodes & guilty) != 0; };
   const auto meanwhile =
       between(ledger.missing(), misses.front().begin - burst_length / 2, misses.back().end + burst_length / 2);
   const bool stand_out = !few || std::ssize(misses) > std::ranges::count_if(meanwhile, is_seen);
-  const auto could_hide = static_cast<double>(misses.size() * like_numbers * (few ? 1 : like_numbers));
+  const auto could_hide = static_cast<double>(misses.size() * like_numbers * (few ? 1 : 2 * like_numbers));
   return stand_out && could_hide >= share_missing * static_cast<double>(ledger.matched()) ? misses : in_bursts(misses);
 }
 

@@ -154,7 +154,9 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   excuse_gone_outside(window, packets);
   excuse_detoured(window, packets);
   if (!suspects.any()) return;
-  suspects.excuse(spells_around(misses_within_site(window)));
+  std::vector<Blindness> bypassed = misses_within_site(window);
+  for (Blindness& miss : bypassed) miss.reason = agreement.may_lie ? Reason::clock_uncertain : miss.reason;
+  suspects.excuse(spells_around(std::move(bypassed)));
   excuse_pings(window, packets);
 
   if (agreement.doubted != 0 || !suspects.any() ||
