@@ -359,7 +359,8 @@ TEST(Rewriting, OneStrangerSpeaksForOnePacketOrItsShare) {
     lab.see("bh", 3025ms, *translate({}, 0));
     EXPECT_EQ(lab.flow(10).counts, (Counts{.unknown = 1}));
     // When sampled, the stranger may be any of the packets for whose host no match has spoken since.
-    EXPECT_LE(lab.sum().counts.unknown, one_in == 1 ? 1 : 4);
+    const uint32_t share = one_in == 1 ? 1 : 4;
+    EXPECT_EQ(lab.sum().counts, (Counts{800, 100 - share, share}));
   }
 }
 
