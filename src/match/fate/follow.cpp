@@ -67,14 +67,16 @@ class Follower {
   /// one of them may be among the plain packets.
   bool hides_twins_unawares() {
     const auto has_twins = [&](const Group* group) {
-      return group->within(window_.from, window_.slots).size() > 1 ||
-             group->within(window_.to, window_.slots).size() > 1;
+      const auto near = group->within(window_.from, window_.slots);
+      return near.size() > 1 || near[0].copies > 0 || group->within(window_.to, window_.slots).size() > 1;
     };
     const auto& extremes = followed_.plain.extremes();
     if (window_.lacking() != 0 || extremes.empty() || std::ranges::none_of(others_, has_twins)) return false;
     const auto [fastest, slowest] =
         std::ranges::minmax(extremes, {}, [](const PlainPacket& packet) { return delay_of(packet); });
-    if (delay_of(slowest) - delay_of(fastest) <= in_micros(batch::fold_window)) return false;
+    if (delay_of(slowest) - delay_of(fastest) <= in_micros(batch::fold_window) &&
+        std::ranges::none_of(track_.blocks(window_.to, window_.own_slots), &Block::has_copies))
+      return false;
     std::vector<Blindness> misses = misses_at_entry(window_);
     const bool caught = !misses.empty();
     if (caught)

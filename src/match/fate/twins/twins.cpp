@@ -7,6 +7,8 @@ namespace {
 
 /// Chance puts two different packets in one group now and then. Only a forged slice puts more there than this.
 constexpr size_t most_kinds = 4;
+/// Twins that were held up look like copies, but are rarer than one packet in so many.
+constexpr size_t rarest_copy = 200;
 
 /// `in_time` is false if the later stage saw it too late to tell.
 void reconsider(Packet& packet, const Pairing::Sender& later, bool in_time) {
@@ -27,7 +29,9 @@ void TwinFollower::prepare(std::span<const Group* const> groups) {
     return far.size() > near.size() || (first != window_.from && near.size() > 1 && window_.require(first) &&
                                         near.size() > group->within(first, window_.slots).size());
   };
-  if (std::ranges::any_of(groups, has_a_copy)) shortcuts_.expect_copies();
+  const size_t copies = std::ranges::count_if(groups, has_a_copy);
+  if (copies * rarest_copy > records_in(window_.route.track->blocks(window_.from, window_.own_slots)))
+    shortcuts_.expect_copies();
 }
 
 void TwinFollower::follow(const Group& group) {
@@ -62,7 +66,8 @@ bool TwinFollower::follow_overdue_copy(const Group& group) {
   if (near.size() <= sent.size() && near.front().node == near.back().node) return false;
   const Sighting* only_one = lone_sighting(sent, copy_spacing + window_.slack);
   const bool is_one = only_one != nullptr && only_one->copies <= survey_.habits(first).copies[only_one->node];
-  if (is_one && window_.blindness(first, deep).empty()) return true;
+  // At the same probe it may be a twin that was held up for longer still.
+  if (is_one && near.front().node != near.back().node && window_.blindness(first, deep).empty()) return true;
   if (is_one && sent.front().slot >= window_.slots.begin) return false;
   count_flood(group, group.within(window_.from, window_.own_slots));
   return true;

@@ -141,7 +141,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     arrival.shaded = unseen || arrival.contested ||
                      blind_.find(arrival.at - 2 * std::abs(likely.most) - copy_spacing, arrival.at + window_.slack,
                                  [&](const Blindness& other) {
-                                   return goes_on || let_packets_pass(other) || closest_twins() != INT64_MAX;
+                                   return goes_on || cuts_in(other) || closest_twins() != INT64_MAX;
                                  }) != nullptr;
   }
   if (is_stream && !custom.empty()) contest_chance_fits(senders, arrivals, custom.hull(), window_.end());
@@ -163,8 +163,8 @@ Time Wildcards::closest_twins() {
   return closest_twins_.emplace(closest);
 }
 
-/// A capture often ends, or falls silent, just because the traffic does. Only strangers show otherwise.
-bool Wildcards::let_packets_pass(const Blindness& span) {
+/// Whether traffic surely went on during it. A capture often ends, or falls silent, just because the traffic does.
+bool Wildcards::cuts_in(const Blindness& span) const {
   const auto lasts_to = [&](Time edge) {
     const auto alike = [&](const Blindness& other) { return other.nodes == span.nodes && !drops_frames(other); };
     // One absence may be told in several spans, each with its own reason.
@@ -175,9 +175,7 @@ bool Wildcards::let_packets_pass(const Blindness& span) {
     }
     return false;
   };
-  if (drops_frames(span) || (is_absence(span.reason) && !lasts_to(window_.begin()) && !lasts_to(window_.end() - 1)))
-    return true;
-  return has_strangers();
+  return drops_frames(span) || (is_absence(span.reason) && !lasts_to(window_.begin()) && !lasts_to(window_.end() - 1));
 }
 
 /// Whether the first stage misses packets without saying so.

@@ -41,7 +41,8 @@ class Wildcards {
 
  private:
   [[nodiscard]] std::optional<Doubt> out_of_sight(const Group& group, Time since);
-  bool let_packets_pass(const Blindness& span);
+  [[nodiscard]] bool cuts_in(const Blindness& span) const;
+  bool let_packets_pass(const Blindness& span) { return cuts_in(span) || has_strangers(); }
   bool has_strangers();
   bool is_caught();
   Time closest_twins();
