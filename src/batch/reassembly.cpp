@@ -28,7 +28,7 @@ bool Reassembly::make_way(const packet::FragmentFrame& frame, Datagram& datagram
   if (datagram.pieces.empty() || !datagram.has_first()) return true;
   const bool is_first = frame.begin == 0;
   const bool is_copy =
-      is_first && frame.content == datagram.content && frame.stamp - datagram.first_seen <= fragment_copy_window;
+      is_first && frame.content == datagram.content && frame.stamp - datagram.first_seen <= fold_window;
   datagram.has_copy |= is_copy;
   if (!datagram.is_whole() && (is_copy || !is_first)) return true;
   // What seemed a copy may have been the start of the next one, sent backwards.

@@ -13,7 +13,7 @@
 
 namespace sojourn::batch {
 
-/// Equal fragments that come this close together are taken for copies, and others for parts of another datagram.
+/// A tap's copy of a fragment comes no later than this.
 inline constexpr Nanos fragment_copy_window = 5ms;
 
 /// Keeps `pieces`, which are of one datagram, in order and apart.

@@ -7,7 +7,7 @@ namespace sojourn::batch {
 namespace {
 
 /// So many show by themselves what becomes of a direction's packets.
-constexpr size_t ample_records = 4;
+constexpr size_t ample_records = 12;
 
 uint64_t sightings_in(const Slice& slice) {
   uint64_t sightings = 0;

@@ -4,7 +4,7 @@ namespace sojourn::packet {
 namespace {
 
 /// A direction that yields more samples than this in a slot shows by them what becomes of its packets.
-constexpr uint64_t most_quiet_samples = 2;
+constexpr uint64_t most_quiet_samples = 8;
 constexpr uint64_t most_singled_out = 1024;
 
 /// A stamp that runs backwards wraps round, and so ends it too.

@@ -74,6 +74,18 @@ def test_fragments_may_come_in_any_order_and_by_any_handoff(far, later, lost, tm
     assert totals(world, tmp_path) == Counter(sent=100, lost=lost)
 
 
+@pytest.mark.parametrize("gap", [3 * MS, 300 * MS])
+def test_identical_datagrams_do_not_make_up_for_each_others_fragments(gap, tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    far = world.taps["b-h1"]
+    for time, packet in datagrams(world, False, count=200):
+        for twin in range(1 + (packet.seq % 20 == 0)):
+            far.wire = split(1000, lambda _, index: packet.seq % 20 or index != 1 + twin)
+            world.send(time + twin * gap, "a", "b", packet)
+    found = totals(world, tmp_path)
+    assert (found["sent"], found["lost"] + found["unknown"]) == (210, 20)
+
+
 def test_fragments_that_went_by_another_handoff_in_numbers_are_not_loss(tmp_path):
     world = World({"a": "h1", "b": "h1 h2"})
     world.taps["b-h1"].wire = split(1000, lambda _, index: index == 0)

@@ -57,8 +57,9 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   const Group& group = *packet.group;
   const Time until = packet.sent->at() + window_.loss_wait + window_.slack;
   const std::optional<Pieces> sent = pieces_of(window_.from, group, *packet.sent, until);
-  const auto is_apart = [](const Sighting& one, const Sighting& other) {
-    return std::abs(one.at() - other.at()) > in_micros(batch::fragment_copy_window);
+  const Time copies_within = packet.duplicates > 0 ? in_micros(batch::fragment_copy_window) : 0;
+  const auto is_apart = [&](const Sighting& one, const Sighting& other) {
+    return std::abs(one.at() - other.at()) > copies_within;
   };
   const bool has_twins = std::ranges::any_of(group.within(window_.from, window_.slots), [&](const Sighting& other) {
     return other.node == packet.sent->node ? is_apart(other, *packet.sent)
@@ -102,6 +103,9 @@ void Fragments::judge(Packet& packet, Patience& patience) {
     window_.require(stage);
     best = std::max(best, arrival_at(stage, packet));
   }
+  // What a later stage saw whole may be a twin.
+  if (best == Arrival::whole && at_far != Arrival::none && packet.group->within(window_.from, window_.slots).size() > 1)
+    best = Arrival::mixed;
   if (best == Arrival::whole || best == Arrival::none) return;
   packet.arrival = nullptr;
   packet.to = 0;
