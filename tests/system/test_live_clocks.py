@@ -109,6 +109,19 @@ def test_clocks_that_are_hours_off_drift_and_step(start_cluster):
     assert sum(row["delay_us"] is not None and row["delay_us"]["degraded"] for row in rows) >= 6
 
 
+def test_a_declared_clock_that_is_a_day_fast_for_a_moment_costs_only_that(start_cluster):
+    declared = '{ source = "declared", max_error_us = 25 }'
+    cluster = start_cluster(network({"a1": declared, "b1": declared}))
+    leap = time.time() + 3
+    a, b = Tap(cluster, "a1"), Tap(cluster, "b1", lambda now: now + 86400 * (leap < now < leap + 2))
+    start, _ = play(a, b, 4)
+    during = final_rows(cluster, start, 5)
+    assert sum(row["unknown"] for row in during) > 0
+    assert sum(row["lost"] for row in during) <= 2 / PACKET_GAP / LOST_ONE_IN
+    start, lost = play(a, b, 4)
+    assert_right(final_rows(cluster, start, 4), lost)
+
+
 def test_a_paused_writer_a_paused_probe_and_an_idle_standby_only_delay(start_cluster):
     declared = '{ source = "declared", max_error_us = 25 }'
     cluster = start_cluster(network({name: declared for name in ("a1", "b1", "b2")}))

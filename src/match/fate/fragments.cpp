@@ -22,41 +22,42 @@ Fragments::Fragments(Window& window) : window_(window), track_(*window.route.tra
   for (Stage stage = window.from; stage < stage_count; ++stage) {
     for (const Block& block : track_.blocks(stage, window.slots)) {
       for (const batch::Piece& piece : block.evidence.pieces)
-        pieces_[{stage, piece.datagram}].emplace_back(block.slot, piece);
+        pieces_[{stage, piece.datagram}].emplace_back(&block, piece);
     }
   }
   if (pieces_.empty()) return;
   // Later stages are not awaited yet, so they must not decide which packets count as plain.
   for (const Block& block : track_.blocks(window.to, window.slots)) {
     for (const batch::Incomplete& one : block.evidence.incomplete)
-      may_be_torn_ |= !is_whole(pieces_of(window.to, one, time_of(block.slot + 1)));
+      may_be_torn_ |= !is_whole(pieces_of(window.to, one, {window.route.stages[window.to], time_of(block.slot + 1)}));
   }
 }
 
-Fragments::Pieces Fragments::pieces_of(Stage stage, const batch::Incomplete& datagram, Time until) const {
+Fragments::Pieces Fragments::pieces_of(Stage stage, const batch::Incomplete& datagram, Scope scope) const {
   Pieces pieces;
   for (const uint32_t name : {datagram.own_name, datagram.datagram}) {
     const auto listed = pieces_.find({stage, name});
     if (listed == pieces_.end()) continue;
-    for (const auto& [slot, piece] : listed->second) {
-      if (time_of(slot) <= until) batch::add_piece(pieces, piece);
+    for (const auto& [block, piece] : listed->second) {
+      if (time_of(block->slot) <= scope.until && (scope.probes & only(block->node)) != 0)
+        batch::add_piece(pieces, piece);
     }
   }
   return pieces;
 }
 
 std::optional<Fragments::Pieces> Fragments::pieces_of(Stage stage, const Group& group, const Sighting& sighting,
-                                                      Time until) const {
+                                                      Scope scope) const {
   const Remark* remark = remark_on(track_.blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
   if (remark == nullptr || !remark->incomplete) return std::nullopt;
-  Pieces pieces = pieces_of(stage, *remark->incomplete, std::max(until, time_of(sighting.slot)));
+  Pieces pieces = pieces_of(stage, *remark->incomplete, {scope.probes, std::max(scope.until, time_of(sighting.slot))});
   return is_whole(pieces) ? std::nullopt : std::optional(std::move(pieces));
 }
 
 Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) const {
   const Group& group = *packet.group;
   const Time until = packet.sent->at() + window_.loss_wait + window_.slack;
-  const std::optional<Pieces> sent = pieces_of(window_.from, group, *packet.sent, until);
+  const std::optional<Pieces> sent = pieces_of(window_.from, group, *packet.sent, {packet.probes, until});
   const Time copies_within = packet.duplicates > 0 ? in_micros(batch::fragment_copy_window) : 0;
   const auto is_apart = [&](const Sighting& one, const Sighting& other) {
     return std::abs(one.at() - other.at()) > copies_within;
@@ -70,9 +71,10 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   bool any_whole = false;
   Pieces of_all;
   for (const Sighting& arrival : group.within(stage, window_.slots)) {
+    if ((packet.probes & only(arrival.node)) == 0) continue;
     const bool is_in_time = packet.sent->at() - window_.slack <= arrival.at() + 1 && arrival.at() <= until;
     if (is_paired ? is_apart(arrival, *packet.arrival) : !is_in_time && &arrival != packet.arrival) continue;
-    const std::optional<Pieces> arrived = pieces_of(stage, group, arrival, until);
+    const std::optional<Pieces> arrived = pieces_of(stage, group, arrival, {packet.probes, until});
     for (const batch::Piece& piece : arrived.value_or(Pieces())) batch::add_piece(of_all, piece);
     const bool is_torn = arrived && !(sent && covers(*arrived, *sent));
     torn_at |= is_torn ? only(arrival.node) : 0;
@@ -83,7 +85,7 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   if (any_whole) return torn_at != 0 && has_twins && !is_paired ? Arrival::mixed : Arrival::whole;
   if (torn_at == 0) return Arrival::none;
   const bool may_lie_elsewhere = std::ranges::any_of(track_.blocks(stage, window_.slots), [&](const Block& block) {
-    return block.evidence.omits_pieces && (torn_at & only(block.node)) == 0;
+    return block.evidence.omits_pieces && (packet.probes & ~torn_at & only(block.node)) != 0;
   });
   return may_lie_elsewhere ? Arrival::unclear : Arrival::torn;
 }

@@ -21,17 +21,23 @@ class Fragments {
   using Pieces = std::vector<batch::Piece>;
   enum class Arrival : uint8_t { none, torn, unclear, mixed, whole };
 
-  /// What a stage saw of a datagram in the slots that begin by `until`.
-  [[nodiscard]] Pieces pieces_of(Stage stage, const batch::Incomplete& datagram, Time until) const;
+  /// These probes, in the slots that begin by then.
+  struct Scope {
+    NodeSet probes = 0;
+    Time until = 0;
+  };
+
+  /// What a stage saw of a datagram.
+  [[nodiscard]] Pieces pieces_of(Stage stage, const batch::Incomplete& datagram, Scope scope) const;
   /// The same for a sighting's. Nothing if it is whole.
   [[nodiscard]] std::optional<Pieces> pieces_of(Stage stage, const Group& group, const Sighting& sighting,
-                                                Time until) const;
+                                                Scope scope) const;
   [[nodiscard]] Arrival arrival_at(Stage stage, const Packet& packet) const;
   void judge(Packet& packet, Patience& patience);
 
   Window& window_;
   const Track& track_;
-  boost::unordered_flat_map<std::pair<Stage, uint32_t>, std::vector<std::pair<Slot, batch::Piece>>> pieces_;
+  boost::unordered_flat_map<std::pair<Stage, uint32_t>, std::vector<std::pair<const Block*, batch::Piece>>> pieces_;
   bool may_be_torn_ = false;
 };
 
