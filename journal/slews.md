@@ -26,6 +26,21 @@ has traffic both ways with another site, and the edge's delays were off by the w
 site's free clocks, and one-way legs are sifted too. We also tried raising a slewed capture's axis error in `analyze`, against false `tap_missed_packets`.
 It changed none of them in 12 runs, and was taken out.
 
+## Ends of a slew, and slow ones
+
+Two sweeps of emulated mixes, counting those that are wrong with their clock rule and not without it. Other fixes landed during the first row's change.
+
+| Change, each on top of the last | 574 mixes with free clocks: variation, delay | 210 with a slew of 500 or 3,000 ppm: variation, delay |
+|---|---|---|
+| None | 37, 9 | 17, 41 |
+| One direction's shift counts where the other has yet to start or has ended, if it is four times its usual change. A hop through which no straight line fits has bent. | 19, 6 | 15, 31 |
+| Look for the bend only after steps are cleared away | 19, 6 | 15, 40, so undone: clearing took half the evidence |
+| A bend also shows when the chords leave less room than any measured round trip | 19, 5 | 16, 26 |
+
+Queues only ever raise a lead, so they cannot make the room between the chords negative. We guessed twice that WAN packets among a hop's were hiding the remaining bends. Leaving
+them out mended 4 of the 10 runs in the first table, and none of the 26. The one of those that we traced had its slew start at the very end of the window. Of the 19, those that we looked at
+had traffic one way only, or a handful of packets.
+
 **What cannot be seen.** Two ends that slew alike show nothing in their own lane, and 500 ppm for a second hides in a WAN's jitter. Variation is then off by the slew.
 
 ## A queue is not a step

@@ -31,6 +31,7 @@ class Envelope {
   [[nodiscard]] Us latest_received(Us sent) const { return sent + most_lead<&Limit::sent>(sent); }
   /// The least that the first clock can read while the second reads `received`.
   [[nodiscard]] Us earliest_sent(Us received) const { return received - most_lead<&Limit::received>(received); }
+  [[nodiscard]] const std::vector<Limit>& corners() const { return hull_; }
 
  private:
   template <Us Limit::*Clock>

@@ -164,25 +164,28 @@ Span Graph::span_in_use_at_site(Node node, const Traffic& traffic, const Limits&
   return used;
 }
 
+void Graph::allow_for(const Slews& slews, Node node, size_t other) {
+  const bool is_remote = other == true_time() || !share_site(node, other);
+  for (size_t moved = 0; moved < timelines_.size() && slews.size > 0; ++moved) {
+    // A site's free clocks may be one machine's, and only one of them may show it.
+    if (moved != node && !(is_remote && share_site(node, moved) && !pinned(moved))) continue;
+    hidden_steps_[moved] = std::max(hidden_steps_[moved], slews.size);
+    blurs_[moved] = std::max(blurs_[moved], slews.blur);
+    if (slews.is_sure) surely_moved_.set(moved);
+  }
+}
+
 void Graph::clear_of_slews(const Traffic& traffic, Limits& limits) {
   std::vector<std::tuple<Node, size_t, Slews>> found;
   for (size_t node = 0; node < timelines_.size(); ++node) {
-    // An interface's stamps are on the raw crystal, which never slews.
-    if (pinned(node) || timelines_[node].lateness() > 0) continue;
+    if (!may_slew(node)) continue;
     const Span used = span_in_use_at_site(node, traffic, limits);
     for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
       found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
     });
   }
   for (const auto& [node, other, slews] : found) {
-    for (size_t moved = 0; moved < timelines_.size() && slews.size > 0; ++moved) {
-      // A site's free clocks may be one machine's, and only one of them may show it.
-      const bool is_remote = other == true_time() || !share_site(node, other);
-      if (moved != node && !(is_remote && share_site(node, moved) && !pinned(moved))) continue;
-      hidden_steps_[moved] = std::max(hidden_steps_[moved], slews.size);
-      blurs_[moved] = std::max(blurs_[moved], slews.blur);
-      surely_moved_.set(moved);
-    }
+    allow_for(slews, node, other);
     for (auto& [pair, held] : limits) {
       if (pair.first == node && vertex_of(pair.second) == other) keep_clear_of(slews, &Limit::sent, held);
       if (pair.second == node && vertex_of(pair.first) == other) keep_clear_of(slews, &Limit::received, held);

@@ -3,6 +3,7 @@
 
 #include <bitset>
 
+#include "clock/slews.h"
 #include "clock/steps.h"
 #include "clock/traffic.h"
 
@@ -72,6 +73,9 @@ class Graph {
   }
   /// Its free neighbours take their time through it, so their packets count too.
   [[nodiscard]] Span span_in_use_at_site(Node node, const Traffic& traffic, const Limits& limits) const;
+  /// An interface's stamps are on the raw crystal, which never slews.
+  [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
+  void allow_for(const Slews& slews, Node node, size_t other);
   void clear_of_slews(const Traffic& traffic, Limits& limits);
   void clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits);
   void add_anchor_edges(Node node);

@@ -395,6 +395,21 @@ TEST(Slews, TheTruthIsWithinTheBoundWhereverOneBeginsAndEnds) {
   EXPECT_GT(bounded, 300);
 }
 
+TEST(Slews, OneThatPassesForDriftShowsOnAHop) {
+  for (int seed = 0; seed < 200; ++seed) {
+    Lab lab(seed);
+    const Lab::Tap slewing{
+        .step_at = lab.uniform(-2e6, 2e6), .slew = seed % 2 == 0 ? 500e-6 : -500e-6, .slew_for = 0.6e6};
+    lab.add(disciplined);
+    lab.add(slewing);
+    lab.both_ways({0, 1, 30, 200, 20});
+    lab.run();
+    const Lab::Score score = lab.score(0, 1);
+    EXPECT_EQ(score.outside_bound, 0) << "seed " << seed << " at " << slewing.step_at;
+    EXPECT_TRUE(score.variation_holds) << "seed " << seed << " at " << slewing.step_at;
+  }
+}
+
 TEST(Steps, AChangeOfRouteIsNoStepWhenOtherTrafficShowsNone) {
   const auto build = [](Lab& lab) {
     for (const Lab::Tap& tap : {free_running, disciplined, disciplined}) lab.add(tap);

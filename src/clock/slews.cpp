@@ -1,0 +1,170 @@
+#include "clock/slews.h"
+
+namespace sojourn::clock {
+namespace {
+
+/// A slew that only one direction can show must stand clear of a LAN's queues,
+constexpr Us least_slew = 200;
+/// and to count as more than a suspicion, clear of this many times its usual change from one packet to the next.
+constexpr double standing_clear = 4;
+/// The most that chrony can be set to.
+constexpr double fastest_slew = 0.1;
+/// More than rounding, and than a crystal wanders within a window.
+constexpr Us least_bend = 8;
+constexpr Us largest_bend = 1500;
+constexpr size_t enough_round_trips = 16;
+
+struct Direction {
+  LimitLists lists;
+  Floors floors;
+
+  [[nodiscard]] Us usual_change() const {
+    std::vector<Us> changes;
+    for (const std::span<const Limit> limits : lists) {
+      for (size_t i = 1; i < limits.size(); ++i) changes.push_back(std::abs(limits[i].lead() - limits[i - 1].lead()));
+    }
+    if (changes.empty()) return 0;
+    const auto median = changes.begin() + (std::ssize(changes) - 1) / 2;
+    std::ranges::nth_element(changes, median);
+    return *median;
+  }
+};
+
+/// What the traffic says of a slew that makes one direction's leads fall, and the other's rise.
+struct Signs {
+  Slew slew;
+  Span shown;  ///< By both directions.
+  Us moved = 0;
+  // What one direction shows within the span in use, where the other has no packets.
+  Us lone_fall = 0;
+  Us lone_rise = 0;
+};
+
+Signs signs_of(const Floors& falling, const Floors& rising, Span window, double drift, Span used) {
+  const Us part_width = window.width() / parts;
+  Signs signs;
+  for (size_t part = 0; part < parts; ++part) {
+    const Shift fall = falling.shift_across(part, part, drift);
+    const Shift rise = rising.shift_across(part, part, drift);
+    signs.moved = std::max({signs.moved, -fall.rise, rise.rise});
+    // A direction that lacks packets on one side clears nothing.
+    const bool both = falling.surrounds(part) && rising.surrounds(part);
+    const Us least = both ? least_step : least_slew;
+    const bool falls = fall.rise < 0 && fall.unexplained >= least;
+    const bool rises = rise.rise > 0 && rise.unexplained >= least;
+    if (both ? !falls || !rises : !falls && !rises) continue;
+    const Us start = window.low + part_width * static_cast<double>(part);
+    // It may take a part more for the second direction to show it.
+    const Span when{start - (both ? part_width : 0), start + (both ? 2 : 1) * part_width};
+    if (when.high >= used.low) signs.slew.from = std::min(signs.slew.from, when.low);
+    if (when.low <= used.high) signs.slew.until = when.high;
+    if (both) {
+      signs.shown.include(when.low);
+      signs.shown.include(when.high);
+    } else if (when.high + part_width >= used.low && when.low - part_width <= used.high) {
+      signs.lone_fall = std::max(signs.lone_fall, -fall.rise);
+      signs.lone_rise = std::max(signs.lone_rise, rise.rise);
+    }
+  }
+  return signs;
+}
+
+/// Raises the sizes of `all`.
+Slew judge(const Signs& signs, const Direction& falling, const Direction& rising, Span window, Span used, Slews& all) {
+  const Slew throughout{std::min(signs.slew.from, used.low), std::max(signs.slew.until, used.high)};
+  // A step shows in one place. The start and end of a slew pass for drift, or lie where one direction has no packets.
+  const bool is_step = signs.shown.width() <= longest_overlap + 6 * window.width() / parts;
+  const bool is_sure =
+      !signs.shown.empty() && (!is_step || (signs.shown.low <= used.high && signs.shown.high >= used.low));
+  // With no packets at all the other way, every queue would count.
+  const bool is_likely = !falling.lists.empty() && !rising.lists.empty() &&
+                         ((signs.lone_fall > 0 && signs.lone_fall > standing_clear * falling.usual_change()) ||
+                          (signs.lone_rise > 0 && signs.lone_rise > standing_clear * rising.usual_change()));
+  if (!is_sure && !is_likely) return signs.slew;
+  const Us moved = is_sure ? signs.moved : std::min(signs.moved, fastest_slew * used.width());
+  const bool is_sharp = is_sure && is_step && !is_likely;
+  // Thin traffic misses the ends, so the variation allows for as much again.
+  all.size = std::max(all.size, is_sharp ? moved : 2 * moved);
+  if (!is_sharp) all.blur = std::max(all.blur, 1.25 * moved);
+  all.is_sure |= is_sure;
+  return is_sure ? throughout : signs.slew;
+}
+
+/// With lone dips filled, since those may be records that were wrongly paired. Both ends of each are on one clock.
+std::vector<Limit> outline_of(const Floors& floors) {
+  std::vector<Lowest> found;
+  for (size_t part = 0; part < parts; ++part) {
+    if (floors.within(part).lead != unbounded) found.push_back(floors.within(part));
+  }
+  if (found.empty()) return {};
+  // Among packets that crossed the WAN, each that made only a hop would be such a dip.
+  const Us highest = std::ranges::min(found, {}, &Lowest::lead).lead + 2 * largest_bend;
+  std::erase_if(found, [&](const Lowest& lowest) { return lowest.lead > highest; });
+  std::vector<Limit> outline;
+  for (size_t i = 1; i + 1 < found.size(); ++i)
+    outline.push_back(
+        {found[i].time, found[i].time + std::max(found[i].lead, std::min(found[i - 1].lead, found[i + 1].lead))});
+  return outline;
+}
+
+/// A slow slew passes for drift, but bends the clock. The chords of the two directions then leave less room between
+/// them than any round trip took. Gives by how much, or 0.
+Us bend_of(const Floors& out, const Floors& in) {
+  const std::array outlines{outline_of(out), outline_of(in)};
+  if (outlines[0].empty() || outlines[1].empty()) return 0;
+  const Freedom chords_only{.drift = 1};
+  const Envelope there(outlines[0], chords_only);
+  const Envelope back(outlines[1], chords_only);
+  Span round_trips;
+  for (const Envelope* hull : {&there, &back}) {
+    for (const Limit& corner : hull->corners())
+      round_trips.include(there.latest_received(corner.sent) + back.latest_received(corner.sent) - 2 * corner.sent);
+  }
+  std::vector<Us> measured;
+  for (const Limit& limit : outlines[0]) {
+    const auto near =
+        std::ranges::lower_bound(outlines[1].begin(), outlines[1].end() - 1, limit.sent, {}, &Limit::sent);
+    measured.push_back(std::max(limit.lead() + near->lead(), 0.0));
+  }
+  std::ranges::sort(measured);
+  const Us missing = measured.front() - round_trips.low;
+  // Queues lengthen what is measured, so the shortest counts only if many others come close to it. They never make the
+  // room negative.
+  const bool is_measured = std::min(outlines[0].size(), outlines[1].size()) >= enough_round_trips &&
+                           missing > least_bend + standing_clear * (measured[measured.size() / 4] - measured.front());
+  if (round_trips.low < -least_bend) return missing + measured[measured.size() / 2];
+  return is_measured ? 2 * missing : 0;
+}
+
+}  // namespace
+
+Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used) {
+  Span window;
+  include_all<&Limit::sent>(outward, window);
+  include_all<&Limit::received>(inward, window);
+  if (window.width() <= 0) return {};
+  Direction out{outward};
+  Direction in{inward};
+  out.floors.fill<&Limit::sent>(outward, window);
+  in.floors.fill<&Limit::received>(inward, window);
+  const Signs fast = signs_of(out.floors, in.floors, window, drift, used);
+  const Signs slow = signs_of(in.floors, out.floors, window, drift, used);
+  Slews slews;
+  slews.fast = judge(fast, out, in, window, used, slews);
+  slews.slow = judge(slow, in, out, window, used, slews);
+  // A larger one outruns the drift, and the above has told a step from a slew.
+  if (const Us bend = bend_of(out.floors, in.floors); bend > 0 && bend < largest_bend) {
+    slews.size = std::max(slews.size, 2 * bend);
+    slews.blur = std::max(slews.blur, bend);
+    slews.is_sure = true;
+  }
+  return slews;
+}
+
+void keep_clear_of(const Slews& slews, Us Limit::*clock, std::vector<Limit>& limits) {
+  const Span kept =
+      clock == &Limit::sent ? Span{slews.slow.until, slews.fast.from} : Span{slews.fast.until, slews.slow.from};
+  std::erase_if(limits, [&](const Limit& limit) { return limit.*clock < kept.low || limit.*clock > kept.high; });
+}
+
+}  // namespace sojourn::clock
