@@ -37,8 +37,11 @@ Two sweeps of emulated mixes, counting those that are wrong with their clock rul
 | Look for the bend only after steps are cleared away | 19, 6 | 15, 40, so undone: clearing took half the evidence |
 | A bend also shows when the chords leave less room than any measured round trip | 19, 5 | 16, 26 |
 
+One mix was 70 ms out because a route became 200 ms faster just after the slew, and so hid its rise. The second itself is now also searched alone. With that, and others' fixes,
+the sweeps end at 15 and 1, and at 14 and 24.
+
 Queues only ever raise a lead, so they cannot make the room between the chords negative. We guessed twice that WAN packets among a hop's were hiding the remaining bends. Leaving
-them out mended 4 of the 10 runs in the first table, and none of the 26. The one of those that we traced had its slew start at the very end of the window. Of the 19, those that we looked at
+them out mended 4 of the 10 runs in the first table, and none of the 26. The one of those that we traced had its slew start at the very end of the window. Of the wrong variations, those that we looked at
 had traffic one way only, or a handful of packets.
 
 **What cannot be seen.** Two ends that slew alike show nothing in their own lane, and 500 ppm for a second hides in a WAN's jitter. Variation is then off by the slew.
@@ -46,4 +49,4 @@ had traffic one way only, or a handful of packets.
 ## A queue is not a step
 
 One burst that waited 0.7 s in both directions was reported as a step of 1.03 s. Within that second's window a step really would give the same
-packets, so the bound must stay wide. Only the claim was wrong: a step is now named only if both directions show it.
+packets, so the bound must stay wide. Only the claim was wrong: a step is now named only if both directions show it, and the one that slows down was level until then.

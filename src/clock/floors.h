@@ -37,6 +37,7 @@ class Floors {
     const double parts_per_us = parts / window.width();
     for (const std::span<const Limit> limits : lists) {
       for (const Limit& limit : limits) {
+        if (limit.*Clock < window.low || limit.*Clock > window.high) continue;
         const auto part = static_cast<int64_t>((limit.*Clock - window.low) * parts_per_us);
         Lowest& lowest = within_[std::min<int64_t>(parts - 1, part)];
         // Without a branch, which would be a coin's toss.
@@ -65,6 +66,14 @@ class Floors {
     const Lowest before = within_[before_[first]];
     const Lowest after = within_[after_[last]];
     return {after.lead - before.lead, std::abs(after.lead - before.lead) - drift * (after.time - before.time)};
+  }
+
+  /// Whether the packets just before `first` are within `tolerance` of the fastest before them. In a queue that fills,
+  /// they are not.
+  [[nodiscard]] bool is_level_before(size_t first, Us tolerance) const {
+    size_t near = first;
+    while (near > 0 && within_[near - 1].lead == unbounded) --near;
+    return near == 0 || within_[near - 1].lead - before(first) <= tolerance;
   }
 
   [[nodiscard]] bool surrounds(size_t part) const { return before_[part] != parts && after_[part] != parts; }

@@ -205,7 +205,7 @@ std::vector<std::optional<Step>> Graph::sift_and_find_steps(Limits& limits) cons
     const std::optional<Step> step = pinned(node) ? std::nullopt : step_of(node, limits);
     if (!step) continue;
     // The two searches may have found one and the same.
-    if (steps[node] && step->evidence > steps[node]->evidence / 2) steps[node]->shown_both_ways = true;
+    if (steps[node] && step->evidence > steps[node]->evidence / 2) steps[node]->shown_both_ways = step->shown_both_ways;
     if (!steps[node] || step->evidence > steps[node]->evidence) steps[node] = step;
   }
   return steps;

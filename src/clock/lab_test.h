@@ -35,7 +35,8 @@ class Lab {
     double mean_queue = 300;
     double queued_share = 1;
     bool as_hop_samples = false;
-    double later_by = 0;  ///< Added to the delay from the middle of the second on.
+    double later_by = 0;  ///< Added to the delay from `changes_at` on.
+    double changes_at = 5e5;
   };
 
   struct Score {
@@ -203,7 +204,7 @@ class Lab {
     const double end = 250'000.0 * static_cast<double>(slots_.end - first_slot_of(second)) + 5e5;
     double time = 250'000.0 * static_cast<double>(slots_.begin - first_slot_of(second)) - 5e5;
     while ((time += exponential(1e6 / link.per_second)) < end) {
-      const double delay = link.delay + (time > 5e5 ? link.later_by : 0) +
+      const double delay = link.delay + (time > link.changes_at ? link.later_by : 0) +
                            (uniform(0, 1) < link.queued_share ? exponential(link.mean_queue) : 0);
       const auto sent = see(link.from, time);
       const auto received = see(link.to, time + delay);

@@ -35,6 +35,7 @@ struct Signs {
   Slew slew;
   Span shown;  ///< By both directions.
   Us moved = 0;
+  Us agreed = 0;  ///< The most that both show across one instant.
   // What one direction shows within the span in use, where the other has no packets.
   Us lone_fall = 0;
   Us lone_rise = 0;
@@ -59,6 +60,7 @@ Signs signs_of(const Floors& falling, const Floors& rising, Span window, double 
     if (when.high >= used.low) signs.slew.from = std::min(signs.slew.from, when.low);
     if (when.low <= used.high) signs.slew.until = when.high;
     if (both) {
+      signs.agreed = std::max(signs.agreed, std::min(fall.unexplained, rise.unexplained));
       signs.shown.include(when.low);
       signs.shown.include(when.high);
     } else if (when.high + part_width >= used.low && when.low - part_width <= used.high) {
@@ -84,10 +86,31 @@ Slew judge(const Signs& signs, const Direction& falling, const Direction& rising
   const Us moved = is_sure ? signs.moved : std::min(signs.moved, fastest_slew * used.width());
   const bool is_sharp = is_sure && is_step && !is_likely;
   // Thin traffic misses the ends, so the variation allows for as much again.
-  all.size = std::max(all.size, is_sharp ? moved : 2 * moved);
+  all.size = std::max(all.size, 2 * moved);
   if (!is_sharp) all.blur = std::max(all.blur, 1.25 * moved);
-  all.is_sure |= is_sure;
+  // What moves faster is a queue, or a step, which find_step() names.
+  all.is_sure |= is_sure && moved <= 2 * fastest_slew * signs.shown.width();
   return is_sure ? throughout : signs.slew;
+}
+
+/// A change of route elsewhere in the window can lower one direction's floor by more than a slew raised it. So the span
+/// in use is also searched by itself, where fewer packets must show more.
+void look_closely(const Direction& out, const Direction& in, double drift, Span used, Slews& all) {
+  Floors near_out;
+  Floors near_in;
+  near_out.fill<&Limit::sent>(out.lists, used);
+  near_in.fill<&Limit::received>(in.lists, used);
+  for (const bool fast : {true, false}) {
+    const Signs signs =
+        fast ? signs_of(near_out, near_in, used, drift, used) : signs_of(near_in, near_out, used, drift, used);
+    if (signs.agreed < least_slew || signs.agreed < standing_clear * std::max(out.usual_change(), in.usual_change()))
+      continue;
+    Slew& slew = fast ? all.fast : all.slow;
+    slew = {std::min(slew.from, used.low), std::max(slew.until, used.high)};
+    all.size = std::max(all.size, 2 * signs.moved);
+    all.blur = std::max(all.blur, 1.25 * signs.moved);
+    all.is_sure |= signs.moved <= fastest_slew * used.width();
+  }
 }
 
 /// With lone dips filled, since those may be records that were wrongly paired. Both ends of each are on one clock.
@@ -152,11 +175,12 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used)
   Slews slews;
   slews.fast = judge(fast, out, in, window, used, slews);
   slews.slow = judge(slow, in, out, window, used, slews);
+  if (slews.size == 0 && used.width() > 0 && !outward.empty() && !inward.empty())
+    look_closely(out, in, drift, used, slews);
   // A larger one outruns the drift, and the above has told a step from a slew.
   if (const Us bend = bend_of(out.floors, in.floors); bend > 0 && bend < largest_bend) {
     slews.size = std::max(slews.size, 2 * bend);
     slews.blur = std::max(slews.blur, bend);
-    slews.is_sure = true;
   }
   return slews;
 }

@@ -395,6 +395,19 @@ TEST(Slews, TheTruthIsWithinTheBoundWhereverOneBeginsAndEnds) {
   EXPECT_GT(bounded, 300);
 }
 
+TEST(Slews, AFasterRouteAfterwardsHidesNone) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Lab lab(seed);
+    lab.add(disciplined);
+    lab.add({.step_at = -1e5, .slew = 1.0 / 12, .slew_for = 5e5});
+    lab.link({.from = 0, .to = 1, .delay = 212'000, .per_second = 200, .later_by = -200'000, .changes_at = 1.5e6});
+    lab.link({1, 0, 12'000, 200});
+    lab.run();
+    EXPECT_EQ(lab.score(1, 0).outside_bound, 0) << seed;
+    EXPECT_TRUE(lab.score(1, 0).variation_holds) << seed;
+  }
+}
+
 TEST(Slews, OneThatPassesForDriftShowsOnAHop) {
   for (int seed = 0; seed < 200; ++seed) {
     Lab lab(seed);

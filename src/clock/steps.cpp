@@ -12,7 +12,7 @@ constexpr size_t plenty_of_limits = 64;
 /// Looks for a step that is over within `extra` + 1 parts.
 Step likeliest_step(const Floors& out, const Floors& in, size_t extra, Span window, double drift) {
   std::array<Us, parts> evidence{};
-  Step step{.shown_both_ways = true};
+  Step step;
   Us round_trip = 0;
   for (size_t part = 0; part + extra < parts; ++part) {
     const Shift leaving = out.shift_across(part, part + extra, drift);
@@ -23,6 +23,7 @@ Step likeliest_step(const Floors& out, const Floors& in, size_t extra, Span wind
     step.evidence = evidence[part];
     step.size = std::max(std::abs(leaving.rise), std::abs(arriving.rise)) + drift * window.width();
     step.forward = arriving.rise > 0;
+    step.shown_both_ways = (step.forward ? in : out).is_level_before(part, step.size / 4);
     round_trip = std::abs(out.before(part) + in.before(part));
   }
   if (step.evidence < least_step) return step;
