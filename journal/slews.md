@@ -37,8 +37,9 @@ Two sweeps of emulated mixes, counting those that are wrong with their clock rul
 | Look for the bend only after steps are cleared away | 19, 6 | 15, 40, so undone: clearing took half the evidence |
 | A bend also shows when the chords leave less room than any measured round trip | 19, 5 | 16, 26 |
 
-One mix was 70 ms out because a route became 200 ms faster just after the slew, and so hid its rise. The second itself is now also searched alone. With that, and others' fixes,
-the sweeps end at 15 and 1, and at 14 and 24.
+One mix was 70 ms out because a route became 200 ms faster just after the slew, and so hid its rise. The second itself is now also searched alone. Another hid
+behind a 300 ms queue, so a direction with a queue now clears no shift of the other. With those, and others' fixes, the sweeps end at 14 and 0, and at 14 and 23. On the public MPTCP
+pair with no clocks, which queues in both directions, the median bound went from 50.3 to 51.7 ms, and 2 of 38 rows have a variation bound over 1 ms where none had.
 
 Queues only ever raise a lead, so they cannot make the room between the chords negative. We guessed twice that WAN packets among a hop's were hiding the remaining bends. Leaving
 them out mended 4 of the 10 runs in the first table, and none of the 26. The one of those that we traced had its slew start at the very end of the window. Of the wrong variations, those that we looked at

@@ -76,6 +76,19 @@ class Floors {
     return near == 0 || within_[near - 1].lead - before(first) <= tolerance;
   }
 
+  /// How far a quarter of the parts lie above the lowest.
+  [[nodiscard]] Us usual_queue() const {
+    std::array<Us, parts> leads{};
+    size_t count = 0;
+    for (size_t part = 0; part < parts; ++part) {
+      if (within_[part].lead != unbounded) leads[count++] = within_[part].lead;
+    }
+    if (count == 0) return 0;
+    const std::span found(leads.data(), count);
+    std::ranges::nth_element(found, found.begin() + count * 3 / 4);
+    return found[count * 3 / 4] - std::ranges::min(found);
+  }
+
   [[nodiscard]] bool surrounds(size_t part) const { return before_[part] != parts && after_[part] != parts; }
 
   /// Whether a step that is over within `extra` + 1 parts could show in this direction.

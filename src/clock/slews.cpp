@@ -11,6 +11,7 @@ constexpr double standing_clear = 4;
 constexpr double fastest_slew = 0.1;
 /// More than rounding, and than a crystal wanders within a window.
 constexpr Us least_bend = 8;
+constexpr Us least_hidden = 2000;
 constexpr Us largest_bend = 1500;
 constexpr size_t enough_round_trips = 16;
 
@@ -88,8 +89,8 @@ Slew judge(const Signs& signs, const Direction& falling, const Direction& rising
   // Thin traffic misses the ends, so the variation allows for as much again.
   all.size = std::max(all.size, 2 * moved);
   if (!is_sharp) all.blur = std::max(all.blur, 1.25 * moved);
-  // What moves faster is a queue, or a step, which find_step() names.
-  all.is_sure |= is_sure && moved <= 2 * fastest_slew * signs.shown.width();
+  // Queues seldom move the two directions alike. What moves faster than any slew is for find_step() to name.
+  all.is_sure |= is_sure && 2 * signs.agreed >= moved && moved <= 2 * fastest_slew * signs.shown.width();
   return is_sure ? throughout : signs.slew;
 }
 
@@ -109,7 +110,29 @@ void look_closely(const Direction& out, const Direction& in, double drift, Span 
     slew = {std::min(slew.from, used.low), std::max(slew.until, used.high)};
     all.size = std::max(all.size, 2 * signs.moved);
     all.blur = std::max(all.blur, 1.25 * signs.moved);
-    all.is_sure |= signs.moved <= fastest_slew * used.width();
+    all.is_sure |= 2 * signs.agreed >= signs.moved && signs.moved <= fastest_slew * used.width();
+  }
+}
+
+/// A queue in one direction may hide that direction's part in a slew, so it clears no shift of the other. That widens
+/// only the delay's bound, or every congested path would lose its variation.
+void suspect_what_queues_hide(const Direction& out, const Direction& in, Span window, double drift, Span used,
+                              Slews& all) {
+  const Us out_queue = out.floors.usual_queue();
+  const Us in_queue = in.floors.usual_queue();
+  const bool is_out_clearer = out_queue < in_queue;
+  const Us queue = std::max(out_queue, in_queue);
+  if (queue < least_hidden || out.lists.empty() || in.lists.empty()) return;
+  const Direction& clearer = is_out_clearer ? out : in;
+  const Us least = std::max(least_hidden, standing_clear * clearer.usual_change());
+  const Us part_width = window.width() / parts;
+  for (size_t part = 0; part < parts; ++part) {
+    const Shift shift = clearer.floors.shift_across(part, part, drift);
+    if (shift.unexplained < least) continue;
+    Slew& slew = is_out_clearer == (shift.rise < 0) ? all.fast : all.slow;
+    const Us start = window.low + part_width * static_cast<double>(part);
+    if (start + part_width >= used.low) slew.from = std::min(slew.from, start);
+    if (start <= used.high) slew.until = std::max(slew.until, start + part_width);
   }
 }
 
@@ -177,6 +200,7 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used)
   slews.slow = judge(slow, in, out, window, used, slews);
   if (slews.size == 0 && used.width() > 0 && !outward.empty() && !inward.empty())
     look_closely(out, in, drift, used, slews);
+  if (slews.size == 0) suspect_what_queues_hide(out, in, window, drift, used, slews);
   // A larger one outruns the drift, and the above has told a step from a slew.
   if (const Us bend = bend_of(out.floors, in.floors); bend > 0 && bend < largest_bend) {
     slews.size = std::max(slews.size, 2 * bend);
