@@ -4,6 +4,8 @@
 random sample: retransmissions follow losses. Dropping repeats hides loss. Pairing each arrival with the nearest sender
 times the wrong copy. Calling them all unknown leaves 2% undecided.
 
+This page ends with 0.3.0. [One assignment problem](one-assignment.md) says what has changed since.
+
 ## One formula in place of cases
 
 The first plan had cases: an isolated group, a group that straddles two seconds, an endless stream. They turned out to

@@ -1,0 +1,71 @@
+# One assignment problem, and copies of every kind
+
+**Problem.** 0.3.0 had separate rules for a lone packet, a pair and a stream, in `rivals`, `strays` and `cadence`, and still
+failed plain cases. A packet sent over two carriers hid the slower one's loss. Three copies at each end counted as three
+packets. A path row timed fewer packets than its flow rows.
+
+## The assignment
+
+The pairing was already the right formula. What had grown was the evidence that fed it. Now one pass marks each arrival that a
+wildcard could explain, the pairing treats those and possible copies as optional, and a rhythm only supplies ranges to pair within.
+
+| Considered | Why not |
+|---|---|
+| Least-cost assignment, with a cost for each surprise | Not built. Surprises are correlated: two slow twins are one event, and the cheapest reading times one as the other. |
+| Ranges of different widths for different arrivals | Not built. Equal widths keep the pairing one greedy pass, and a stray needs only to block loss. |
+| Every optional arrival blocks the losses before it | Built. `heavy-loss` at 1 in 16 fell from 98.39% decided to 98.29%. Only one that fits a sender by chance does. |
+| A stream's odd arrivals are all wildcards' | Built. Heartbeats on a carrier that no neighbour took lost up to 25 points of decided packets. |
+
+The first draft passed all but one of the old unit tests, in 973 lines for 1,221. On 3,000 mixes it had 6 wrong for 4, and decided
+0.14 points less. I had expected to lose many more of the old rules' cases.
+
+**It did not become a third smaller.** With what the new cases then needed, those files have 1,073 lines, and all of `twins/` went
+from 2,313 to 2,623. Two carriers alone take 261. [The earlier pruning](fewer-rules.md) had already left only conditions that
+some test needs, so most of them could be merged but not dropped. No smaller design was measured beyond that draft.
+
+## Two carriers
+
+| Option | |
+|---|---|
+| A track for each carrier | Copies would be plain packets. But a packet that changes carriers would be lost, and the join would double. |
+| Split the group by carrier | Chosen. Each part goes through the usual rules, and only such packets pay. |
+
+The network file alone cannot say whether to split: a tap that sees its sibling's frames also shows one packet on two carriers.
+I first believed the file when one carrier delivered nothing. Two of 3,000 mixes then had false loss, from a one-way stream past such
+a tap. That case is now unknown, unless answers show that the taps are separate.
+
+Splitting `wan` was the small part. With copies in every segment, mixes of the faults that concern twins had these wrong:
+
+| After | Wrong mixes |
+|---|---|
+| Splitting `wan`, and keeping copies out of the hops' clock evidence | 53 of 1,200 |
+| Echoes across probes, the deep slots for held copies, first arrivals as witnesses | 17 of the same; 52 of 3,000 fresh |
+| Echoes over the whole window, no delay where a loose axis hides the first copy, hop samples that all hand-offs cover | 12 of those 3,000; 16 of 2,000 fresh |
+
+Each step was several changes, and they were not measured apart. Most of the last 16 have two carriers.
+
+## Three copies
+
+A run of three identical ACKs and three copies of one give the same records. Taking any probe whose records all had three frames
+made 19 or so of 2,000 mixes wrong. The habit now needs four flows, or a far stage that sees one frame, or no lone packet at
+either end. While a tap overruns, a packet with too few frames counts a sixteenth of a vote against its habit.
+
+## Delays with no finite bound
+
+A path row kept only one far probe's delays, since each has its own unknown offset. Dropping them from the flow rows too would have
+agreed, and lost half of the flows' variation. They are now moved into line by what ties the far clocks together. With no tie the
+fastest packets are taken as equal, and the bound on variation is the loss wait. `one-way` went from 75.6% timed to 99.9%.
+
+## Mistakes
+
+- In merging the rules for copies I left out that a spare arrival's sender may lie beyond the window. No mix showed it. The
+  reference load did, on a cluster whose loose axis had a retransmission leave after it arrived.
+- "Any stranger shows that the tap may have missed a twin" let one stray a second put nine tenths of a path's copies in `sent`.
+  The tap must now be caught.
+- Twins that were held up look like echoes, and turned the shortcuts off: `late-twins` fell from 99.72% decided to 99.52%. Copies
+  must now be one packet in 200, which gives 99.70%.
+
+## Cost
+
+Under callgrind, on the reference load with 16 sites, following packets took 1,184 M instructions before the assignment and 1,229 M
+at 642f467, of 4,357 M in all. That includes the new look at fragments. Wall times on a shared machine differed by more than that.
