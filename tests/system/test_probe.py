@@ -1,5 +1,6 @@
 """The probe, `certs` and `plan` as processes: their errors, signals, spool and metrics."""
 
+import re
 import shutil
 import signal
 import socket
@@ -119,14 +120,19 @@ def test_bundles_hold_no_key_but_their_own(tmp_path, alone):
     assert {path.stat().st_mode & 0o777 for path in private} == {0o600}
     assert sorted(str(path.relative_to(tmp_path / "b")) for path in private) == [
         "admin-admin/admin/admin.key",
+        "admin-admin/keys.txt",
         "collector-c1/collector/c1.key",
         "collector-c1/etcd-client/c1.key",
+        "collector-c1/keys.txt",
         "etcd-e1/etcd/e1.key",
         "probe-east-e1/hash.secret",
+        "probe-east-e1/keys.txt",
         "probe-east-e1/probe/east-e1.key",
         "probe-west-e1/hash.secret",
+        "probe-west-e1/keys.txt",
         "probe-west-e1/probe/west-e1.key",
     ]
+    assert re.fullmatch(r"(\S+ [0-9a-f]{64}\n){5}", (tmp_path / "b" / "probe-west-e1" / "keys.txt").read_text())
 
 
 def test_plan_refuses_a_load_that_cannot_fit_and_names_the_rate_that_would(alone):
