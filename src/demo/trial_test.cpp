@@ -3,18 +3,13 @@
 
 #include <gmock/gmock.h>
 
-#include <set>
-
 namespace sojourn::demo {
 namespace {
-
-/// The product fails these, as `sojourn scenarios` reports.
-const std::set<std::string_view> failing_cases{"oversubscribed-mirror"};
 
 std::vector<std::string> case_names() {
   std::vector<std::string> names;
   for (const emulator::BuiltInScenario& scenario : emulator::built_in_scenarios()) {
-    if (scenario.group == "cases" && !failing_cases.contains(scenario.name)) names.emplace_back(scenario.name);
+    if (scenario.group == "cases") names.emplace_back(scenario.name);
   }
   return names;
 }

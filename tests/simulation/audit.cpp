@@ -152,6 +152,8 @@ emulator::Mishaps mishaps_of(Stage& stage) {
   for (size_t tap = 0; tap < plan.emulation->taps().size(); ++tap) {
     const Receipts::Account& account = stage.receipts.of(config::id_of(plan.emulation->taps()[tap].name));
     RangeSet absent = (RangeSet(run) - account.acknowledged) | account.contested;
+    // Any input from before a disaster may have gone with the disks.
+    if (plan.mode == Mode::disaster) absent.add({run.begin, first_slot_of(plan.whole_from)});
     // A run begins and ends partway through a batch.
     for (const auto& [slot, batch] : account.offered) {
       const auto is_same_run = [&, &batch = batch](Slot other) {
@@ -196,7 +198,7 @@ void check_against_truth(Stage& stage, const Groups& rows) {
   for (const std::string& example : score.examples) spdlog::info(example);
   for (const auto& [fault, count] : score.faults) {
     const std::string name = boost::describe::enum_to_string(fault, "");
-    // A known failure: a healthy tap is sometimes said to have missed packets.
+    // A known failure: under wrong clocks, a row now and then gives a reason that is not true.
     if (fault == Fault::false_cause && mishaps.wrong_time_given && std::getenv("SOJOURN_OPEN_CHECKS") == nullptr) {
       stage.outcome.counts["false causes under wrong collectors' clocks"] += count;
       continue;

@@ -137,12 +137,13 @@ class Run {
 
   void audit() {
     stage_.plan.is_audited = true;
-    std::erase_if(rows_, [this](const results::Row& row) { return row.time < stage_.plan.whole_from; });
+    const auto is_early = [this](const results::Row& row) { return row.time < stage_.plan.whole_from; };
+    std::erase_if(rows_, [&](const results::Row& row) { return is_early(row) && row.state != results::State::final; });
+    check_against_truth(stage_, group(rows_));
+    std::erase_if(rows_, is_early);
     const Groups rows = group(std::move(rows_));
     history_.check_roll_ups();
     check_against_receipts(stage_, rows);
-    // That check needs the whole run. The other modes hold the matcher that gives the reference to the truth.
-    if (stage_.plan.mode != Mode::disaster) check_against_truth(stage_, rows);
     check_spools(stage_, probes_);
     check_time_to_final(stage_, history_);
   }

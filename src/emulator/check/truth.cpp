@@ -97,6 +97,7 @@ Nanos RouteTruth::enter(std::span<const Packet> copies, int stage, Passage& pass
       if (!sighting.seen) continue;
       frames += frames_of(sighting, packet, stage);
       const Nanos time = packet.at[stage] + sighting.late_by;
+      if (time < entered) passage.flow = datagram_at(route_, packet, stage).flow;
       entered = std::min(entered, time);
       const auto [first, last] = possible_seconds(emulation_, tap, time);
       passage.first = std::min(passage.first, first);
@@ -142,7 +143,6 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   const Nanos entered = enter(copies, ends.near_stage, passage);
   if (entered == never) return;
   leave(copies, ends, entered, passage);
-  passage.flow = datagram_at(route_, packet, ends.near_stage).flow;
   passage.expired = packet.expired_from <= ends.far_stage;
   passage.short_lived = packet.sent.ttl < ample_ttl;
   passage.bypassed = packet.bypasses(ends.far_stage) || (packet.before_move && crosses_wan(ends) && !passage.delivered);
