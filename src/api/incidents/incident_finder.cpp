@@ -14,6 +14,7 @@ constexpr double busy_share = 0.25;
 /// Each makes the context four times as long.
 constexpr int most_widenings = 3;
 constexpr size_t most_incidents_with_flows = 50;
+constexpr Second longest_search_for_flows = 300;
 /// A second is usually final this long after its loss wait.
 constexpr Nanos usual_lag = 4s;
 
@@ -28,13 +29,13 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
          (!query.carrier || query.carrier == incident.carrier) && std::ranges::any_of(incident.paths, is_hit);
 }
 
-/// Whole minutes, since they are kept far longer than seconds.
-results::Query flows_of(const Incident& incident, uint32_t flows) {
+/// Its start and end are multiples of `unit`.
+results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
   const PathHit& worst = incident.paths.front();
-  const Second start = incident.start - incident.start % 60;
+  const Second start = incident.start - incident.start % unit;
   return {.kind = results::RowKind::flow,
           .start = start,
-          .end = start + std::min<Second>((incident.end - start + 59) / 60 * 60, 300),
+          .end = start + std::min((incident.end - start + unit - 1) / unit * unit, longest_search_for_flows),
           .step = 0,
           .src_site = worst.src_site,
           .dst_site = worst.dst_site,
@@ -104,19 +105,20 @@ void IncidentFinder::fetch(Context context, std::function<void(Shared)> done) {
   });
 }
 
-void IncidentFinder::add_flows(IncidentList list, size_t index, uint32_t flows, Done done) {
+void IncidentFinder::add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit) {
   const size_t end = flows == 0 ? 0 : std::min(list.incidents.size(), most_incidents_with_flows);
   while (index < end && !list.incidents[index].segment) ++index;
   if (index >= end) return done(std::move(list));
-  const results::Query query = flows_of(list.incidents[index], flows);
-  cluster_.query(query,
-                 [this, list = std::move(list), index, flows, done = std::move(done)](results::Answer answer) mutable {
-                   Incident& incident = list.incidents[index];
-                   if (incident.kind != Trouble::delay)
-                     std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
-                   if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
-                   add_flows(std::move(list), index + 1, flows, std::move(done));
-                 });
+  const results::Query query = flows_of(list.incidents[index], flows, unit);
+  cluster_.query(query, [=, this, list = std::move(list)](results::Answer answer) mutable {
+    // Minutes are kept far longer than seconds.
+    if (answer.rows.empty() && unit == 1) return add_flows(std::move(list), index, flows, done, 60);
+    Incident& incident = list.incidents[index];
+    if (incident.kind != Trouble::delay)
+      std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
+    if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
+    add_flows(std::move(list), index + 1, flows, done);
+  });
 }
 
 }  // namespace sojourn::api

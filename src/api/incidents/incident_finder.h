@@ -47,7 +47,7 @@ class IncidentFinder {
 
   void look(const IncidentQuery& query, Context context, int widenings, Done done);
   void fetch(Context context, std::function<void(Shared)> done);
-  void add_flows(IncidentList list, size_t index, uint32_t flows, Done done);
+  void add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit = 1);
 
   Loop& loop_;
   ClusterReader& cluster_;

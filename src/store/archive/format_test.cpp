@@ -65,6 +65,7 @@ void expect_rows_of(const std::string& fixture, const samples::Replica& replica)
     keep_what_both_have(row, old);
     EXPECT_EQ(row, old);
   }
+  EXPECT_EQ(rows.peek(), EOF);
 }
 
 using Files = std::map<std::string, Bytes>;

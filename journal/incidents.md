@@ -1,0 +1,40 @@
+# Finding incidents
+
+The list must be the same on every collector, good to 2 s, and kept for 13 months, while seconds are kept for a day.
+
+| Option | Trouble |
+|---|---|
+| A leader finds them and commits them | A second kind of agreement, with failover and backup of its own. A backlog would reopen what it had closed. |
+| Find them in the seconds on each request | A day is 10^9 rows, and last week's are gone |
+| Keep a trace of the seconds in each path's roll-up, and search on request | Chosen. It is replicated, backed up and expired with the roll-up, and a better rule applies to the past too. |
+
+A trace may keep only what a second shows by itself, or replicas that have rolled up different amounts would disagree. It has each
+minute's volume, the seconds that lost 0.5% or more, the median delay in 2 ms steps, and blind spells.
+
+## What the made-up days showed
+
+All are `incidents_bench`. The first two rows are of 20 and 14 sites, and the others of 40.
+
+| Change | Found of 143 | Repeats | Invented | Bytes a path and hour |
+|---|---|---|---|---|
+| First version | 143 | 5,603 | 22,747 | 2,046 |
+| No delay for `end_to_end`; an episode must outlast the path's habit | 142 | 1 | 0 | 940 |
+| The same at 40 sites | 142 | 11 | 0 | 900 |
+| Outages' seconds left out of the search for bursts; no dips bridged on such paths | See [incidents](../docs/incidents.md#how-well-it-works) | | | |
+
+The first version judged noise by the typical change between seconds. The median of traffic on two routes is steady and then jumps, so
+every jump was an incident; `sojourn demo` showed the same. The least delay does not jump, but it misses a queue that voice
+bypasses. Counting the short excursions gives the chance of a long one, at no cost to a quiet path. The `wan` paths on two routes were
+added to the made-up day in that same step, so that dropping `end_to_end` did not just hide the case.
+
+For loss, no fixed threshold suits both a path of one sample a second and one of ten thousand. A ratio of likelihoods does, and
+the number of path-seconds in a day sets its threshold. A low trial rate finds weak bursts but lets stray losses hang on to their
+ends, so each is weighed again at its own rate.
+
+The made-up days draw rows and not packets, and were written with the rules, so they cannot show what the matcher does to a real fault.
+The demo's emulator checks that, on minutes of traffic.
+
+## Cost
+
+Path hours are about three times as large as before. Readers that do not need a trace step over it. Larger roll-ups also exposed a
+fault in expiry: minutes over their share could not go while their seconds, under theirs, stayed, and the cap was overrun.
