@@ -72,7 +72,7 @@ struct Query {
   std::vector<Position> leaders;  ///< If there are any, a ranking reads these rows and looks for no others.
   /// A rolled-up row is split where its `from` changed carrier. The parts have one key, so `limit` must not bind.
   bool by_carrier = false;
-  bool with_egress = false;  ///< Beside the rows of `segment`, for unseen_by_wan().
+  bool with_egress = false;  ///< Beside the rows of `wan`, those that unseen_by_wan() needs.
   /// For rolled-up paths: only the rows that have episodes, with those. `state` then chooses seconds, and not rows.
   bool episodes = false;
   bool pools = false;  ///< For rolled-up flows: one row for all those of each direction, segment and `from`.

@@ -22,6 +22,10 @@ constexpr Second longest_lull = 10;
 /// This many paths that share no site with the strongest show that the carrier itself failed.
 constexpr size_t least_paths_elsewhere = 3;
 
+/// With no more, a few stray losses can stretch an episode by minutes.
+constexpr uint64_t most_vague_losses = 40;
+constexpr Second longest_stretching = 600;
+
 struct Item {
   const Row* row = nullptr;
   const Episode* episode = nullptr;
@@ -52,8 +56,9 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
   const Episode& own = *item.episode;
   const Second inside = std::min(own.end, std::max(seed.episode->end, seed.episode->quiet_until) + slack) -
                         std::max(own.start, seed.episode->start - slack);
+  const bool is_vague = own.trouble == Trouble::loss && own.lost <= most_vague_losses;
   return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
-         2 * inside >= own.end - own.start &&
+         (2 * inside >= own.end - own.start || (inside > 0 && is_vague)) &&
          (crosses(seed.row->carrier) || std::ranges::any_of(seed.row->other_carriers, crosses));
 }
 
@@ -137,7 +142,7 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
   for (const Item* seed : seeds) {
     if (seed->taken) continue;
     const Second end = std::max(seed->episode->end, seed->episode->quiet_until) + slack;
-    const Second earliest = 2 * (seed->episode->start - slack) - end;
+    const Second earliest = 2 * (seed->episode->start - slack) - end - longest_stretching;
     Items fellows;
     auto next = std::ranges::lower_bound(items, earliest, {}, [](const Item* item) { return item->episode->start; });
     for (; next != items.end() && (*next)->episode->start < end; ++next) {

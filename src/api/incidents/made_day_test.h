@@ -133,8 +133,8 @@ class MadeDay {
     const double lost = std::min(share + shape_.background_loss, 1.0);
     Seen seen{{.delivered = draw(rate * (1 - lost)), .lost = draw(rate * lost)}, base_us};
     seen.fates.sent = seen.fates.delivered + seen.fates.lost;
-    *seen.median_us +=
-        jitter_us * (0.7 + (std::exponential_distribution()(random_) - 1) / std::sqrt(1.0 + seen.fates.delivered / 2));
+    *seen.median_us += jitter_us * (0.7 + (std::exponential_distribution()(random_) - 1) /
+                                              std::sqrt(1 + static_cast<double>(seen.fates.delivered) / 2));
     if (kind == Trouble::delay)
       *seen.median_us +=
           trouble->size *

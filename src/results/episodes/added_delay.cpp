@@ -44,12 +44,10 @@ Second seconds_beyond_habit(std::span<const Trace::Level> runs, int32_t raised, 
   int excursions = 0;
   Second seconds = 0;
   for (Second streak = 0; const Trace::Level& run : runs) {
-    if (run.level >= raised) {
-      streak += run.end - run.begin;
-    } else if (const Second length = std::exchange(streak, 0); length > 0 && length <= longest_excursion) {
-      ++excursions;
-      seconds += length;
-    }
+    const Second length = std::exchange(streak, run.level >= raised ? streak + run.end - run.begin : 0);
+    if (streak > 0 || length == 0 || length > longest_excursion) continue;
+    ++excursions;
+    seconds += length;
   }
   if (excursions < least_excursions) return 0;
   const double share = std::min(static_cast<double>(seconds) / static_cast<double>(timed), 0.8);

@@ -64,6 +64,16 @@ Waits waits_in(std::span<const Walk::Ref> refs) {
   return waits;
 }
 
+/// Rows of `egress` come first. If they timed every packet that was not lost, `wan` cannot have missed any.
+std::span<const Figures* const> without_plain_egress(std::span<const Figures* const> rows,
+                                                     const results::Labels& labels) {
+  size_t plain = 0;
+  for (; plain < rows.size() && labels[rows[plain]->terms.label].segment == match::Segment::egress; ++plain) {
+    if (rows[plain]->delivered + rows[plain]->unknown > rows[plain]->timed_samples()) return rows;
+  }
+  return rows.subspan(plain);
+}
+
 /// No sheet lies only partly in an exclusion, since the plan then reads finer ones.
 std::function<bool(const results::Label&, Second)> skipper_of(const Query& query, const Direction& direction,
                                                               const results::Labels& labels) {
@@ -166,6 +176,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     return visit(row);
   };
   return merger_.merge(walk.sheets_of(refs), rules, [&](const FlowKey& flow, std::span<const Figures* const> rows) {
+    if (asked.with_egress) rows = without_plain_egress(rows, labels_);
     return std::ranges::all_of(rows, [&](const Figures* figures) { return visit_row(flow, *figures); });
   });
 }
