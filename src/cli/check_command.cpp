@@ -24,9 +24,8 @@ void check(const std::string& file) {
     if (site.link_assumed && !site.probes.empty()) assumed.emplace_back(site.name);
   }
   if (!assumed.empty()) {
-    fmt::print(
-        "note: with no link_mbps, a link is taken to be {:g} Mb/s, and probes sample less to fit in 1% of it: {}\n",
-        config::Site().link_mbps, fmt::join(assumed, ", "));
+    fmt::print("note: with no link_mbps, probes sample less to keep their reports within 1% of {:g} Mb/s at: {}\n",
+               config::Site().link_mbps, fmt::join(assumed, ", "));
   }
   for (const config::Maintenance& window : network->maintenance) {
     if (!window.carrier.empty() && std::ranges::count(network->probes, window.carrier, &config::Probe::carrier) == 0)

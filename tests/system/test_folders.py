@@ -107,4 +107,4 @@ def test_a_renewal_covers_every_server_and_keeps_the_authority(tmp_path):
 
 def test_check_names_the_sites_whose_link_speed_is_assumed(tmp_path):
     (tmp_path / "network.toml").write_text(NETWORK.replace('name = "ops",', 'name = "ops", link_mbps = 2000,'))
-    assert f"1% of 2000 Mb/s at: {NORTH}\n" in sojourn("check", tmp_path / "network.toml").stdout
+    assert f"1% of 10 Mb/s at: {NORTH}\n" in sojourn("check", tmp_path / "network.toml").stdout

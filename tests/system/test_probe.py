@@ -135,9 +135,10 @@ def test_bundles_hold_no_key_but_their_own(tmp_path, alone):
     assert re.fullmatch(r"(\S+ [0-9a-f]{64}\n){5}", (tmp_path / "b" / "probe-west-e1" / "keys.txt").read_text())
 
 
-def test_plan_refuses_a_load_that_cannot_fit_and_names_the_rate_that_would(alone):
-    assert "1 in 1" in sojourn("plan", alone["--config"], "--packets-per-second", 1000).stdout
-    done = sojourn("plan", alone["--config"], check=False)
+def test_plan_refuses_a_load_that_cannot_fit_and_names_the_rate_that_would(tmp_path):
+    (tmp_path / "fast.toml").write_text(TWO_EDGES.replace("prefixes", "link_mbps = 2000\nprefixes"))
+    assert "1 in 1" in sojourn("plan", tmp_path / "fast.toml", "--packets-per-second", 1000).stdout
+    done = sojourn("plan", tmp_path / "fast.toml", check=False)
     assert done.returncode == 1 and "set one_in = 2" in done.stderr
 
 

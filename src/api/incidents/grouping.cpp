@@ -226,6 +226,16 @@ bool is_silent_from_an_outage(const Item& item, std::span<const Incident> incide
          });
 }
 
+/// Packets that a blind tap missed are held against its partner too, since either might have carried them.
+bool is_a_blind_partners_fault(const Item& item, const Items& blind) {
+  return item.episode->cause.reason == Reason::tap_missed_packets && std::ranges::any_of(blind, [&](const Item* other) {
+           const Episode& known = *other->episode;
+           return known.cause.reason != Reason::tap_missed_packets && known.start <= item.episode->start + slack &&
+                  item.episode->end <= known.end + slack && other->row->src_site == item.row->src_site &&
+                  other->row->dst_site == item.row->dst_site;
+         });
+}
+
 }  // namespace
 
 std::vector<Incident> group_incidents(std::span<const Row> rows, const config::History& history) {
@@ -250,8 +260,10 @@ std::vector<Incident> group_incidents(std::span<const Row> rows, const config::H
       those([&](const Item& item) { return on_a_path(item) && is_end_to_end(item) && !is_explained(item, incidents); }),
       incidents);
   std::map<Probes, Items> blind;
-  for (Item* item : those([](const Item& item) { return item.episode->trouble == Trouble::blind_tap; })) {
-    if (!is_silent_from_an_outage(*item, incidents)) blind[{item->episode->cause.probe}].push_back(item);
+  const Items unseen = those([](const Item& item) { return item.episode->trouble == Trouble::blind_tap; });
+  for (Item* item : unseen) {
+    if (!is_silent_from_an_outage(*item, incidents) && !is_a_blind_partners_fault(*item, unseen))
+      blind[{item->episode->cause.probe}].push_back(item);
   }
   const Items degraded = those([](const Item& item) { return item.episode->trouble == Trouble::bad_clock; });
   for (const auto& by_probes : {blind, blame_clocks(degraded, history)}) {
