@@ -20,7 +20,8 @@ All are `incidents_bench`. The first two rows are of 20 and 14 sites, and the ot
 | First version | 143 | 5,603 | 22,747 | 2,046 |
 | No delay for `end_to_end`; an episode must outlast the path's habit | 142 | 1 | 0 | 940 |
 | The same at 40 sites | 142 | 11 | 0 | 900 |
-| Outages' seconds left out of the search for bursts; no dips bridged on such paths | See [incidents](../docs/incidents.md#how-well-it-works) | | | |
+| Outages' seconds left out of the search for bursts, and no dips bridged on such paths; three new seeds | 143, 141, 143 | 3, 1, 1 | 0 | 910 |
+| A burst of up to 40 losses joins any stronger one that it overlaps; three more | 143, 143, 141 | 0 | 0 | 920 |
 
 The first version judged noise by the typical change between seconds. The median of traffic on two routes is steady and then jumps, so
 every jump was an incident; `sojourn demo` showed the same. The least delay does not jump, but it misses a queue that voice
@@ -32,9 +33,10 @@ the number of path-seconds in a day sets its threshold. A low trial rate finds w
 ends, so each is weighed again at its own rate.
 
 The made-up days draw rows and not packets, and were written with the rules, so they cannot show what the matcher does to a real fault.
-The demo's emulator checks that, on minutes of traffic.
+So the demo played real frames for 8 sites through a cluster, with seven faults in 140 s. All were listed with their carrier or probe, and
+within 2 s but for the end of a clock's step, which has no clear one. It also listed a blind tap's partner for a second, which is now left out.
 
 ## Cost
 
-Path hours are about three times as large as before. Readers that do not need a trace step over it. Larger roll-ups also exposed a
+A trace is larger than the rest of a path's hour. Readers that do not need a trace step over it. Larger roll-ups also exposed a
 fault in expiry: minutes over their share could not go while their seconds, under theirs, stayed, and the cap was overrun.

@@ -42,11 +42,13 @@ Bounds loss_of_all(const Estimates& packets, uint32_t coarsest) {
   const auto squares = static_cast<double>(packets.squares);
   const uint64_t missing = packets.lost + packets.open();
   Bounds bounds{0, 1};
+  // Only damaged counts wrap round.
+  if (packets.lost > missing || missing > packets.sent()) return bounds;
   if (packets.lost > 0) {
     const double weight = std::clamp(squares / static_cast<double>(packets.lost), 1.0, most);
     bounds.low = wilson(packets.lost, packets.sent(), weight, -1);
   }
-  if (packets.delivered > 0) {
+  if (missing < packets.sent()) {
     constexpr double escaped = 4;
     const double weight = (squares + escaped * most * most) / (static_cast<double>(missing) + escaped * most);
     bounds.high = wilson(missing, packets.sent(), weight, 1);

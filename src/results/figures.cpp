@@ -83,7 +83,7 @@ std::optional<Bounds> p99_range_of(const Figures& figures, const Sketch& sketch,
   const double lowest = rank_at(shares.low) - static_cast<double>(open);
   const double highest = rank_at(shares.high);
   const double longest = std::max(figures.terms.loss_wait_ms * 1000.0, static_cast<double>(sketch.max()));
-  return Bounds{lowest < 0 ? 0 : value_at(lowest) - error,
+  return Bounds{lowest >= 0 ? value_at(lowest) - error : 0,
                 (highest < static_cast<double>(sketch.count()) ? value_at(highest) : longest) + error};
 }
 
