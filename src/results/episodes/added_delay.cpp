@@ -25,7 +25,8 @@ int32_t quantile_of(const Histogram& histogram, double share) {
   for (const auto& [value, seconds] : histogram) all += seconds;
   Second below = 0;
   for (const auto& [value, seconds] : histogram) {
-    if (static_cast<double>(below += seconds) > share * static_cast<double>(all)) return value;
+    below += seconds;
+    if (static_cast<double>(below) > share * static_cast<double>(all)) return value;
   }
   return 0;
 }
