@@ -27,3 +27,8 @@ the one before it and the one after. In the third, a slow carrier's copy reached
 
 Translation leaves a packet's data alone, so a second survey hashes only that, for every packet and not just the sampled ones. The mix then has no wrong row.
 Encryption leaves nothing. Refusing every such capture would turn away the usual case of right clocks that nobody declared, so one that starts or ends with the others keeps its stamps.
+
+## Twins as landmarks
+
+Two identical packets on different carriers pass each hand-off once, so they met each other seconds apart, and a few at the end of a capture passed for a step. A digest that any
+capture holds at two times is now no landmark in the others.

@@ -1,6 +1,7 @@
 #include "analyze/placement.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <future>
 
 #include "analyze/swaps.h"
@@ -11,6 +12,19 @@ namespace {
 constexpr size_t most_landmarks_in_all = 2'000'000;
 /// Captures that were started or stopped together do so within this, on clocks that agree.
 constexpr Nanos together = 1s;
+
+/// Identical packets that took different carriers pass each hand-off once, and would meet each other. A tap that saw
+/// both knows.
+void drop_known_twins(std::vector<Survey>& surveys) {
+  boost::unordered_flat_set<uint64_t> twins;
+  for (const Survey& survey : surveys) {
+    // Where most recur, it is the tap that repeats them.
+    if (survey.recurring.size() < survey.landmarks.size())
+      twins.insert(survey.recurring.begin(), survey.recurring.end());
+  }
+  for (Survey& survey : surveys)
+    std::erase_if(survey.landmarks, [&](const Landmark& mark) { return twins.contains(mark.digest); });
+}
 
 }  // namespace
 
@@ -59,6 +73,7 @@ Result<> Placement::refuse_swaps() {
                   lookout_)
         .map([&](Survey found) { surveys_[i] = std::move(found); });
   }));
+  drop_known_twins(surveys_);
   const auto swapped = find_swapped(timelines());
   if (!swapped) return {};
   const Capture& one = captures_[swapped->first];

@@ -18,18 +18,24 @@ uint8_t stage_of(config::Position position, packet::Direction direction) {
   return edge ? 3 : 2;
 }
 
-/// Leaves one landmark for a packet and its close copies, and none for bytes that recur.
-void drop_repeats(std::vector<Landmark>& landmarks) {
+/// Leaves one landmark for a packet and its close copies, and none for bytes that recur. Returns the digests of those.
+std::vector<uint64_t> drop_repeats(std::vector<Landmark>& landmarks) {
   std::ranges::sort(landmarks, {}, [](const Landmark& mark) { return std::pair(mark.digest, mark.stamp); });
   std::vector<Landmark> unique;
+  std::vector<uint64_t> recurring;
   for (auto first = landmarks.begin(); first != landmarks.end();) {
     const auto end =
         std::find_if(first, landmarks.end(), [&](const Landmark& mark) { return mark.digest != first->digest; });
-    if (std::prev(end)->stamp - first->stamp <= copy_span) unique.push_back(*first);
+    if (std::prev(end)->stamp - first->stamp <= copy_span) {
+      unique.push_back(*first);
+    } else {
+      recurring.push_back(first->digest);
+    }
     first = end;
   }
   std::ranges::sort(unique, {}, &Landmark::frame);
   landmarks = std::move(unique);
+  return recurring;
 }
 
 /// Keeps those with the smallest digests, so that all captures keep the same ones.
@@ -126,7 +132,7 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
     thin_out(landmarks, most_landmarks, largest_digest);
     return lookout.check(capture, block, before, sampler.counts());
   }));
-  drop_repeats(landmarks);
+  found.recurring = drop_repeats(landmarks);
   found.landmarks = std::move(landmarks);
   found.has_samples = sampler.counts().kept > 0;
   found.setback = setbacks.only();

@@ -32,6 +32,8 @@ struct Survey {
   Nanos first{};                    ///< The first and last frames' stamps.
   Nanos last{};
   bool has_samples = false;
+  std::vector<uint64_t>
+      recurring;  ///< The digests that are no landmarks, since the capture holds them at several times.
 };
 
 /// Keeps the landmarks with the smallest digests, up to `most_landmarks`, so that all captures keep the same ones.

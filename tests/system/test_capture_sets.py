@@ -143,3 +143,16 @@ def test_a_capture_whose_packets_all_recur_is_placed_or_refused(tmp_path, repeat
         assert "nothing places it" in sojourn("analyze", *world.write(tmp_path), check=False).stderr
     else:
         assert analyze(world.write(tmp_path)) == {second: (10, 0, 0) for second in range(5)}
+
+
+def test_identical_packets_on_two_carriers_make_no_step(tmp_path):
+    world = World({"a": "e1 h1 h2", "b": "h1 h2"})
+    world.taps["b-h2"].clock = ""
+    for n in range(100):
+        packet = world.packet("a", "b")
+        world.send(T0 + 3 * S + n * 10 * MS, "a", "b", packet, via=1)
+        if n >= 95:
+            world.send(T0 + 5 * S + n * 10 * MS, "a", "b", packet, via=0)
+    world.chatter(T0 - S, T0 + 9 * S)
+    run = sojourn("analyze", *world.write(tmp_path))
+    assert "stepped" not in run.stderr and "clock_step" not in run.stdout
