@@ -37,7 +37,8 @@ void excuse_within(const Circle& circle, const Window& window, Ledger& forth, co
   const Trails asked(forth, circle.of_question);
   const Trails answered(back, circle.of_answer);
   // Answers still match while the first questions to go astray are on their way, and traffic may simply begin or end.
-  const Time trip = usual_longest_delay + window.slack;
+  const Time slowest = forth.matched() > 0 ? forth.delays().most + copy_spacing : 0;
+  const Time trip = std::max(usual_longest_delay, slowest) + window.slack;
   const Time margin = circle.is_wide ? trip : 0;
   for (Packet& packet : packets) {
     if (packet.fate != Fate::missing) continue;

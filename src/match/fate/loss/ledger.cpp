@@ -127,8 +127,10 @@ void Ledger::enter_records() {
       // The arrival may be that of a later twin.
       const Time last_sent = group.within(stretch_.from, slots).back().at();
       if (!seen.empty() && last_sent > sent.at() + copy_spacing && last_sent <= seen.front().at()) return;
+      // A packet that may have expired must not take another's stranger.
+      const Remark* remark = seen.empty() ? block.remarks.on(group, sent) : nullptr;
       enter(open(group.flow), sent.at(), sent.node, seen.empty() ? std::nullopt : std::optional(seen.front().at()),
-            stretch_.shedding.keeps(group, sent));
+            stretch_.shedding.keeps(group, sent) && (remark == nullptr || remark->hop_limit == 0));
     });
   }
   for (const auto& [group, sighting] : Strangers(window_, stretch_, slots, lead_).confirmed(window_.memory)) {

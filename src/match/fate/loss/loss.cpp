@@ -183,7 +183,9 @@ std::vector<Blindness> misses_at_entry(Window& window) {
   std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
   std::erase_if(misses, [&](const Blindness& miss) { return !miss.touches(begin, end - 1); });
   // A stage that sees nothing of a path's steady traffic has no flow that it otherwise sees.
-  const auto is_traffic = [](const Loose& one) { return one.hidden_by == nullptr && !one.account->is_icmp(); };
+  const auto is_traffic = [](const Loose& one) {
+    return one.hidden_by == nullptr && one.account->has_addresses && !one.account->is_icmp();
+  };
   const auto is_busy = [&](Time from) {
     const size_t strangers =
         std::ranges::count_if(between(ledger.strangers(), from, from + (end - begin) / 2 - 1), is_traffic);

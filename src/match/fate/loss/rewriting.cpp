@@ -118,7 +118,7 @@ class Weighing {
   void gather_suspects(Ledger& ledger, std::span<Packet> packets) {
     std::vector<Suspect> own;
     for (Packet& packet : packets) {
-      if (packet.fate == Fate::missing)
+      if (packet.fate == Fate::missing && packet.group->within(window_.to, window_.slots).empty())
         own.push_back({{packet.sent->at(), &ledger.account_of(packet.group->flow)}, &packet});
     }
     const auto place = [](const Loose& packet) { return std::pair(packet.at, packet.account->name); };
