@@ -58,13 +58,12 @@ void excuse_within(const Circle& circle, const Window& window, Ledger& forth, co
   }
 }
 
-/// How many records of `track` have `host` at this end, and whether the segment's two stages share one of them.
-std::pair<size_t, bool> records_of(const Stretch& stretch, SlotRange slots, Address FlowKey::*end,
-                                   const Address& host) {
+/// How many of a stretch's arrivals are in `wanted` flows, and whether one of those matched.
+std::pair<size_t, bool> arrivals_of(const Stretch& stretch, SlotRange slots, auto wanted) {
   size_t records = 0;
   for (const Block& block : stretch.track.blocks(stretch.to, slots)) {
     for (const Group* group : block.groups) {
-      if (stretch.track.flow(group->flow).*end != host) continue;
+      if (!wanted(stretch.track.flow(group->flow))) continue;
       if (!group->within(stretch.from, slots).empty()) return {records, true};
       ++records;
     }
@@ -72,20 +71,25 @@ std::pair<size_t, bool> records_of(const Stretch& stretch, SlotRange slots, Addr
   return {records, false};
 }
 
-/// Whether, even in the deep slots, the far stage has seen nothing of a host that is known to be there.
-bool is_before_the_tap(Window& window, const Address& host, bool is_known) {
+/// Whether, even in the deep slots, the far stage has seen nothing of a host that answers, or of a whole subnet.
+bool is_before_the_tap(Window& window, const Address& host, bool needs_no_answer) {
   const Stretch forth = forward_stretch(window, window.from, window.to);
   const Stretch back = reverse_stretch(window, window.from, window.to);
-  const auto is_behind = [&](SlotRange slots) {
-    return records_of(forth, slots, &FlowKey::dst, host).second || records_of(back, slots, &FlowKey::src, host).second;
+  const auto is_host = [&](const Address& address) { return address == host; };
+  const auto is_in_subnet = [subnet = subnet_of(host)](const Address& address) { return subnet_of(address) == subnet; };
+  const auto is_behind = [&](SlotRange slots, auto is_meant) {
+    return arrivals_of(forth, slots, [&](const FlowKey& flow) { return is_meant(flow.dst); }).second ||
+           arrivals_of(back, slots, [&](const FlowKey& flow) { return is_meant(flow.src); }).second;
   };
-  if (is_behind(window.slots)) return false;
+  if (is_behind(window.slots, is_host)) return false;
   bool joined = true;
   for (const Stretch* stretch : {&forth, &back}) {
     for (const Stage stage : {stretch->from, stretch->to}) joined &= window.require_deep(stretch->track, stage);
   }
   const SlotRange slots = window.deep_slots();
-  return joined && !is_behind(slots) && (is_known || records_of(back, slots, &FlowKey::src, host).first > 0);
+  if (!joined || is_behind(slots, is_host)) return false;
+  return (needs_no_answer && !is_behind(slots, is_in_subnet)) ||
+         arrivals_of(back, slots, [&](const FlowKey& flow) { return flow.src == host; }).first > 0;
 }
 
 }  // namespace

@@ -79,8 +79,8 @@ ClockAgreement agreement_of(Window& window) {
     agreement.delays.least = forward.fastest - copy_spacing;
   }
   if (reverse.fastest < -window.slack) agreement.back_lead = copy_spacing - reverse.fastest;
-  agreement.may_lie = std::min(forward.fastest, reverse.fastest) < -window.slack || axes_differ(window) ||
-                      (window.assumed && agreement.crossed == 0);
+  agreement.may_lie = forward.early + reverse.early > 2 || (window.assumed && forward.fastest < -window.slack) ||
+                      axes_differ(window) || (window.assumed && agreement.crossed == 0);
   // A far clock that leads cuts the wait short, and shows in packets coming back. One that lags only needs room.
   const Time room = time_of(window.own_slots.begin - window.witness_slots().begin);
   const NodeSet all = window.route.stages[window.from];
