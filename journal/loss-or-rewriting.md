@@ -1,5 +1,7 @@
 # Loss or rewriting
 
+This is 0.3.0's design. [The ledger](ledger.md) has replaced its rules for strangers.
+
 **Problem.** A NAT between two probes makes every packet look lost. It also leaves records at the far stage that nothing
 explains, which I call strangers. One count for the whole path would void the real loss of every other flow on it.
 
