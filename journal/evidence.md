@@ -10,9 +10,13 @@ case or a capture that failed first. The [matcher's half](loss-or-rewriting.md) 
 | Bytes a record, with TLS, TCP, IP and Ethernet | 9.44 | 9.61 | `records_bench reference 30` |
 | The same in a connection's first 10 s | 9.74 | 9.91 | `records_bench reference 10` |
 | The same at 250 sites, in the first 3 s | 10.59 | 10.75 | `records_bench growth 3` |
-| BENCH
+| Instructions a frame, from capture block to batch | 294 | 312 | `packets_bench` under `callgrind --toggle-collect='*Sealer::consume*'` |
 
 By their sizes, about 0.09 byte is counts and 0.06 is the doubled hop samples. Neither was measured by itself.
+
+The aim was a sampler no slower, and by instructions it is missed by 6%. That includes the checks for [unreadable frames](unreadable-frames.md).
+Times on a busy machine could not tell the two apart: the best of 10 rounds were 27.3 and 27.0 M packets a CPU second, and the
+worst 19.0 and 17.8.
 
 ## Counts
 

@@ -19,9 +19,9 @@ Census::Census(config::NetworkPtr network)
       most_quiet_frames_(std::min(most_quiet_samples * network_->one_in, most_singled_out)),
       paces_(2 * network_->sites.size()) {}
 
-void Census::single_out(Way way, uint32_t bytes, const Frame& frame, Sampled& out) {
+void Census::single_out(Way way, const Frame& frame, Sampled& out) {
   singled_out_.push_back(&frame);
-  count_unhashed(way, 1, bytes, frame.stamp, out);
+  count_unhashed(way, 1, std::exchange(sums_[way], 0) - one_packet, frame.stamp, out);
 }
 
 void Census::count_unhashed(Way way, uint32_t packets, uint32_t bytes, Nanos stamp, Sampled& out) {

@@ -15,12 +15,8 @@ class Census {
 
   /// `frame` must last until singled_out() is cleared.
   [[gnu::always_inline]] void count(Way way, uint32_t bytes, const Frame& frame, Sampled& out) {
-    uint64_t& sum = sums_[way];
-    if (sum != 0) [[likely]] {
-      sum += one_packet + bytes;
-    } else {
-      single_out(way, bytes, frame, out);
-    }
+    if (((sums_[way] += one_packet + bytes) & busy) == 0) [[unlikely]]
+      single_out(way, frame, out);
   }
   /// For a frame that is not hashed, such as a later fragment, which adds no packet.
   void count_unhashed(Way way, uint32_t packets, uint32_t bytes, Nanos stamp, Sampled& out);
@@ -39,7 +35,7 @@ class Census {
     uint64_t frames = 0;
   };
 
-  [[gnu::cold]] void single_out(Way way, uint32_t bytes, const Frame& frame, Sampled& out);
+  [[gnu::cold]] void single_out(Way way, const Frame& frame, Sampled& out);
   void note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out) const;
 
   std::array<uint64_t, 2 * config::most_sites> sums_{};  // Zero for a quiet way. Otherwise `busy`, packets and bytes.

@@ -105,9 +105,18 @@ void Fragments::judge(Packet& packet, Patience& patience) {
     window_.require(stage);
     best = std::max(best, arrival_at(stage, packet));
   }
+  // Its copy may be among the arrivals that were given to its twins, or to none.
+  const size_t senders = packet.group->within(window_.from, window_.slots).size();
+  const auto arrivals = packet.group->within(window_.to, window_.slots);
+  const auto is_whole_copy = [&](const Sighting& arrival) {
+    return packet.arrival != nullptr && arrival.at() > packet.arrival->at() &&
+           !pieces_of(window_.to, *packet.group, arrival, {packet.probes, window_.end()});
+  };
+  if (senders > 1 && (packet.duplicates > 0 || arrivals.size() > senders) &&
+      std::ranges::any_of(arrivals, is_whole_copy))
+    best = std::max(best, Arrival::mixed);
   // What a later stage saw whole may be a twin.
-  if (best == Arrival::whole && at_far != Arrival::none && packet.group->within(window_.from, window_.slots).size() > 1)
-    best = Arrival::mixed;
+  if (best == Arrival::whole && at_far != Arrival::none && senders > 1) best = Arrival::mixed;
   if (best == Arrival::whole || best == Arrival::none) return;
   packet.arrival = nullptr;
   packet.to = 0;
