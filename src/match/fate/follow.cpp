@@ -71,10 +71,10 @@ class Follower {
       return near.size() > 1 || near[0].copies > 0 || group->within(window_.to, window_.slots).size() > 1;
     };
     const auto& extremes = followed_.plain.extremes();
-    if (window_.lacking() != 0 || extremes.empty() || std::ranges::none_of(others_, has_twins)) return false;
-    const auto [fastest, slowest] =
-        std::ranges::minmax(extremes, {}, [](const PlainPacket& packet) { return delay_of(packet); });
-    if (delay_of(slowest) - delay_of(fastest) <= in_micros(batch::fold_window) &&
+    if (window_.lacking() != 0 || std::ranges::none_of(others_, has_twins)) return false;
+    Spread plain;
+    for (const PlainPacket& packet : extremes) plain.include(delay_of(packet));
+    if (plain.packets > 0 && plain.width() <= in_micros(batch::fold_window) &&
         std::ranges::none_of(track_.blocks(window_.to, window_.own_slots), &Block::has_copies))
       return false;
     std::vector<Blindness> misses = misses_at_entry(window_);

@@ -30,7 +30,20 @@ struct Carriers::Votes {
   size_t halved = 0;  ///< Left twice and arrived once.
   Set halved_by = 0;
   Set working = 0;  ///< Something arrived by these.
-  std::array<Set, 2> exclusive{};
+  /// At the near site and the far one: how many passed on several carriers, and how many on each carrier alone.
+  std::array<size_t, 2> shared{};
+  std::array<std::array<size_t, node_count>, 2> alone{};
+
+  void pass(size_t site, Set carriers) {
+    ++(std::has_single_bit(carriers) ? alone[site][std::countr_zero(carriers)] : shared[site]);
+  }
+  /// A tap that sees another carrier's frames, and misses some, leaves a few of them alone too.
+  [[nodiscard]] Set exclusive(size_t site) const {
+    Set carriers = 0;
+    for (Node first = 0; first < node_count; ++first)
+      carriers |= 2 * alone[site][first] > shared[site] ? only(first) : 0;
+    return carriers;
+  }
 };
 
 Carriers::Carriers(const Window& window) : window_(window) {
@@ -81,8 +94,8 @@ void Carriers::vote(bool forward, Votes& votes) const {
     if (left == 0 || came == 0 || std::ranges::any_of(near, is_a_run) || std::ranges::any_of(far, is_a_run)) return;
     ++votes.all;
     votes.working |= came;
-    if (std::has_single_bit(left) && entry_saw_all) votes.exclusive[forward ? 0 : 1] |= left;
-    if (std::has_single_bit(came) && exit_saw_all) votes.exclusive[forward ? 1 : 0] |= came;
+    if (entry_saw_all) votes.pass(forward ? 0 : 1, left);
+    if (exit_saw_all) votes.pass(forward ? 1 : 0, came);
     if (entry_saw_all && (came & left) == 0) {
       ++votes.astray;
     } else if (!std::has_single_bit(came)) {
@@ -108,7 +121,7 @@ Carriers::Taps Carriers::survey() {
   Votes votes;
   vote(true, votes);
   vote(false, votes);
-  exclusive_ = votes.exclusive;
+  exclusive_ = {votes.exclusive(0), votes.exclusive(1)};
   if (votes.astray * convincing_votes > votes.all) return Taps::overlapping;
   if (votes.alike > convincing_votes * votes.apart / 2) return votes.halved > 0 ? Taps::separate : Taps::overlapping;
   if (votes.astray > votes.apart) return Taps::overlapping;

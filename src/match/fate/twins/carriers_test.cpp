@@ -147,6 +147,16 @@ TEST(Carriers, ATapThatSeesTheOtherOnesFramesCausesNoLoss) {
   }
 }
 
+TEST(Carriers, NorDoesOneThatMissesSomeOfThem) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    if (n % 7 != 1) lab.see("ahR", n * 10ms, {n});
+    lab.see("ahB", n * 10ms, {n});
+    lab.see("bhB", n * 10ms + 10ms, {n});
+  }
+  EXPECT_EQ(lab.flow().counts.lost, 0);
+}
+
 TEST(Carriers, WhereTheFarProbeNamesNoneOnlyTheNumberOfArrivalsTells) {
   Lab lab = with_carriers({"ahR", "ahB", "bh"});
   for (uint64_t n = 0; n < 800; ++n) {

@@ -47,7 +47,8 @@ Time drop_copies_made_upstream(const Pairing& upstream, std::vector<Passage>& se
 /// For repeats that the earlier stages should have seen, and did not.
 void doubt_repeats(std::span<Passage> senders) {
   for (Passage& sender : senders) sender.unclear |= sender.doubtful;
-  if (senders.size() < fewest_in_a_stream) senders[1].unclear = true;
+  for (size_t index = 1; index < senders.size(); ++index)
+    senders[index].unclear |= senders.size() < fewest_in_a_stream || senders[index].seen_by != senders[0].seen_by;
 }
 
 /// Close repeats that pass several probes at every stage may be one packet, which each stage mirrors.
