@@ -82,7 +82,10 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   }
   // Copies of one datagram make up for each other.
   any_whole |= (is_paired || !has_twins) && (is_whole(of_all) || (sent && covers(of_all, *sent)));
-  if (any_whole) return torn_at != 0 && has_twins && !is_paired ? Arrival::mixed : Arrival::whole;
+  const auto may_be_anothers = [&] {
+    return has_twins ? !is_paired : !window_.blindness_to_twins(window_.from).empty();
+  };
+  if (any_whole) return torn_at != 0 && may_be_anothers() ? Arrival::mixed : Arrival::whole;
   if (torn_at == 0) return Arrival::none;
   const bool may_lie_elsewhere = std::ranges::any_of(track_.blocks(stage, window_.slots), [&](const Block& block) {
     return block.evidence.omits_pieces && (packet.probes & ~torn_at & only(block.node)) != 0;
