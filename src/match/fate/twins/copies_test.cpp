@@ -292,6 +292,19 @@ TEST(Copies, ADoublingTapThatOverrunsStillCountsEachPacketOnce) {
   }
 }
 
+TEST(Copies, ATwinIsNotTakenForTheFrameThatADoublingTapDropped) {
+  Lab lab({"ah", "bh", "bh2"});
+  const auto send = [&](Nanos sent, const Bytes& bytes, int frames) {
+    lab.cross(sent, 20ms, bytes);
+    for (int frame = 1; frame <= frames; ++frame) lab.see("bh2", sent + 20ms + frame * 10us, bytes);
+  };
+  for (uint64_t n = 0; n < 800; ++n) send(n * 10ms + 3ms, {10 + n, 9}, 2);
+  send(3500ms, {1}, 1);
+  lab.see("ah", 3515ms, {1});
+  lab.see("bh2", 3535ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 2, .duplicates = 1}));
+}
+
 TEST(Copies, TapsThatSeeEveryFrameSeveralTimesCountItOnce) {
   for (const auto& [near, far] : {std::pair(3U, 3U), {4U, 3U}, {2U, 5U}, {3U, 2U}}) {
     for (const Nanos gap : {2ms, 10ms}) {

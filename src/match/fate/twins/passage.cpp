@@ -33,9 +33,10 @@ class PassageFinder {
       const bool may_mirror = !same_probe && habits_.mirrored && apart <= habits_.mirror_gap;
       const bool is_unusual = may_mirror && habits_.is_unusual({sighting, *earlier.sighting});
       unclear |= is_unusual;
-      if (same_probe ? copies_due_[index][sighting.node] > 0 &&
-                           (earlier.sighting->node != sighting.node || apart <= habits_.copy_gap)
-                     : may_mirror && !is_unusual)
+      if (same_probe
+              ? copies_due_[index][sighting.node] > 0 &&
+                    apart <= habits_.copy_gap + (earlier.sighting->node != sighting.node ? habits_.mirror_gap : 0)
+              : may_mirror && !is_unusual)
         original = index;
       if (original == index && same_probe) break;
     }
