@@ -19,7 +19,7 @@ FlowKey reversed(const FlowKey& flow) { return {flow.dst, flow.src, flow.dst_por
 /// A flow that has only witnesses is in no circle but its own, which goes by its tag.
 const std::array<Circle, 5> circles{{
     {[](const Account& one) { return one.has_addresses ? batch::flow_tag(reversed(one.flow)) : ~one.name; },
-     [](const Account& one) { return one.name; }, 1, false},
+     [](const Account& one) { return one.tag(); }, 1, false},
     {[](const Account& one) { return boost::hash_value(std::pair(one.flow.dst, one.flow.src)); },
      [](const Account& one) { return boost::hash_value(std::pair(one.flow.src, one.flow.dst)); }, 1, false},
     {[](const Account& one) { return boost::hash_value(one.flow.dst); },

@@ -8,7 +8,9 @@ namespace {
 /// With more records than this, flows would share tags, and witnesses would add little.
 constexpr size_t most_quiet_records = 512;
 constexpr size_t most_late_packets = 64;
-constexpr uint64_t first_untagged_name = 1 << 16;
+constexpr uint64_t first_untagged_name = uint64_t{1} << 32;
+
+uint64_t name_of(uint16_t flow_tag, uint16_t server_tag) { return uint64_t{server_tag} << 16 | flow_tag; }
 
 bool is_quiet(const Stretch& stretch) {
   const auto near = stretch.track.blocks(stretch.from, stretch.slots);
@@ -87,19 +89,20 @@ Ledger::Ledger(Window& window, const Stretch& stretch, Time lead)
 }
 
 Account& Ledger::open(FlowId flow) {
-  const uint64_t name = quiet_ ? batch::flow_tag(stretch_.track.flow(flow)) : first_untagged_name + flow;
+  const FlowKey& key = stretch_.track.flow(flow);
+  const uint64_t name = quiet_ ? name_of(batch::flow_tag(key), batch::server_tag(key)) : first_untagged_name + flow;
   Account*& account = by_name_[name];
   if (account != nullptr) return *account;
-  const FlowKey& key = stretch_.track.flow(flow);
   const uint32_t server = quiet_ ? batch::server_tag(key) : end_of(key, packet::Side::destination);
   return *(account = &accounts_.emplace_back(key, true, name, server));
 }
 
 Account& Ledger::open(const batch::Witness& witness) {
-  Account*& account = by_name_[witness.flow];
+  const uint64_t name = name_of(witness.flow, witness.server);
+  Account*& account = by_name_[name];
   if (account != nullptr) return *account;
   const FlowKey key{.proto = witness.is_tcp ? tcp : witness.is_icmp ? icmp : udp};
-  return *(account = &accounts_.emplace_back(key, false, witness.flow, witness.server));
+  return *(account = &accounts_.emplace_back(key, false, name, witness.server));
 }
 
 void Ledger::enter(Account& account, Time sent, Node node, std::optional<Time> arrived, bool counts_if_missing) {

@@ -43,6 +43,8 @@ struct Account {
   uint32_t server = 0;  ///< The destination's end, which a NAT of the source leaves alone.
   Trail trail;
 
+  /// Its flow tag if the direction is quiet, and otherwise no tag.
+  [[nodiscard]] uint64_t tag() const { return name <= UINT32_MAX ? name & UINT16_MAX : name; }
   [[nodiscard]] bool is_tcp() const { return flow.proto == tcp; }
   [[nodiscard]] bool is_icmp() const { return flow.proto == icmp || flow.proto == icmp_v6; }
   /// Some devices rewrite TCP alone, so a host's other packets say nothing of it.

@@ -152,9 +152,11 @@ class Weighing {
           (all.matched_before(first->at) && between(strays_, window_.begin(), first->at).size() >= more_than_strays);
       const bool is_outage = end - first >= std::max<ptrdiff_t>(long_run, 3 * edge) && begins &&
                              (next == arrivals.end() || all.matched_after(end[-1].at));
-      kept.insert(kept.end(), first, is_outage ? first + edge : end);
-      if (is_outage) kept.insert(kept.end(), end - edge, end);
-      first = end;
+      for (const auto begin = first; first != end; ++first) {
+        const Trail& flow = first->account->trail;
+        const bool never_crosses = flow.matched.empty() && flow.missing >= long_run;
+        if (!is_outage || never_crosses || first - begin < edge || end - first <= edge) kept.push_back(*first);
+      }
     }
     suspects_ = std::move(kept);
   }
