@@ -20,7 +20,7 @@ The first draft passed all but one of the old unit tests, in 973 lines for 1,221
 0.14 points less. I had expected to lose many more of the old rules' cases.
 
 **It did not become a third smaller.** With what the new cases then needed, those files have 1,073 lines, and all of `twins/` went
-from 2,313 to 2,623. Two carriers alone take 261. [The earlier pruning](fewer-rules.md) had already left only conditions that
+from 2,313 to about 2,630. Two carriers alone take 270. [The earlier pruning](fewer-rules.md) had already left only conditions that
 some test needs, so most of them could be merged but not dropped. No smaller design was measured beyond that draft.
 
 ## Two carriers
@@ -47,7 +47,7 @@ Each step was several changes, and they were not measured apart. Most of the las
 ## Three copies
 
 A run of three identical ACKs and three copies of one give the same records. Taking any probe whose records all had three frames
-made 19 or so of 2,000 mixes wrong. The habit now needs four flows, or a far stage that sees one frame, or no lone packet at
+made about 20 of 2,000 mixes wrong. The habit now needs four flows, or a far stage that sees one frame, or no lone packet at
 either end. While a tap overruns, a packet with too few frames counts a sixteenth of a vote against its habit.
 
 ## Delays with no finite bound
@@ -64,6 +64,18 @@ fastest packets are taken as equal, and the bound on variation is the loss wait.
   The tap must now be caught.
 - Twins that were held up look like echoes, and turned the shortcuts off: `late-twins` fell from 99.72% decided to 99.52%. Copies
   must now be one packet in 200, which gives 99.70%.
+- A tap that saw its sibling's frames, and missed a seventh of them, seemed to prove the taps separate. Its carrier then lost all
+  the rest. A third of the packets at that site must now pass on one carrier alone.
+
+## Fresh mixes
+
+At 5cf8381, 26 of 30,000 mixes from 0.3.0's generator had a wrong count or delay, where 0.3.0 had 39 of another 30,000. They ran at
+1 in 16, from `--first 8000000`, with a new seed from 900 for each hundred. Wrong reasons were not counted. Eight have rewriting,
+and eight more a clock with no source. Of the other ten, five were looked at: slow heartbeats that land on a missing beat, twins
+beside a step or queue in the delay, and a copy beside a blind tap. No test builds a second truth for them, so none is excused.
+
+The new generator is harder. Kept to the faults that concern twins, 15 of 1,500 fresh mixes were wrong, 10 of them with two carriers.
+Two of the 15 were then mended.
 
 ## Cost
 
