@@ -7,7 +7,6 @@
 #include "demo/parallel.h"
 #include "demo/real_time.h"
 #include "emulator/check/checker.h"
-#include "io/cores.h"
 
 namespace sojourn::demo {
 namespace {
@@ -23,7 +22,8 @@ constexpr Nanos retry_pause = 500ms;
 /// A cluster that gives no answer for this long is given up on, and the routes that are left count as missing.
 constexpr Nanos read_patience = 15s;
 constexpr double packets_per_reading = 20'000;
-constexpr size_t most_threads = 24;
+/// Reading waits on round trips more than on the processor, so the number of cores does not matter.
+constexpr size_t reading_threads = 24;
 
 /// Reads one route's rows, a few seconds at a time.
 class RouteAudit {
@@ -87,8 +87,7 @@ void for_each_route(const Emulation& emulation, const std::function<void(size_t)
   std::vector<size_t> routes(emulation.routes().size());
   std::iota(routes.begin(), routes.end(), 0);
   std::ranges::sort(routes, std::greater(), [&](size_t route) { return emulation.routes()[route].packets_per_second; });
-  for_each_in_parallel(routes.size(), std::min(io::core_count(), most_threads),
-                       [&](size_t rank) { work(routes[rank]); });
+  for_each_in_parallel(routes.size(), reading_threads, [&](size_t rank) { work(routes[rank]); });
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import json
-import os
 import queue
 import socket
 import struct
@@ -22,7 +21,6 @@ WEST, EAST = "10.1.0.1", "10.2.0.1"
 PORT = 7000
 IPV4 = 0x0800
 LLDP = bytes.fromhex("0180c200000e 020000000009 88cc 020704020000000009 04050565746830 06020078").ljust(60, b"\0")
-OPEN = pytest.mark.skipif("SOJOURN_OPEN_CHECKS" not in os.environ, reason="the product fails this")
 
 
 def site(name):
@@ -269,7 +267,6 @@ def test_an_outage_beside_nat_is_loss_for_the_flows_that_are_not_translated(tria
     assert {reason for reason, _ in reasons(hidden)} == {"packets_rewritten"}
 
 
-@OPEN
 def test_a_subnet_that_moves_before_the_network_file_is_named_and_is_not_loss(trial):
     net, mover = trial.net, "10.2.9.1"
     net.add_site("south")
