@@ -37,6 +37,10 @@ class Trial:
         self.collectors, self.etcd = cluster["collectors"], cluster["etcd"]
         self.addresses = [f"--collector={one['name']}={one['address']}" for one in self.collectors]
 
+    def take_down(self) -> None:
+        self.up.terminate()
+        self.up.wait()
+
     def start(self, *arguments: str, **streams: Any) -> Process:
         process = self.stack.enter_context(subprocess.Popen([self.sojourn, *arguments], **streams))
         self.stack.callback(process.terminate)

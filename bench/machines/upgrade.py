@@ -7,6 +7,7 @@ Each span of traffic is judged by the release that made it, since the emulator's
 import argparse
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -63,24 +64,48 @@ def changed_fields(old: Json, new: Json) -> Iterator[str]:
             yield name
 
 
+def same_rows(collector: Json, before: dict[str, Json], end: int) -> Iterator[tuple[str, bool]]:
+    after = dict(final_rows(collector, end))
+    yield f"{collector['name']} has the same {len(before)} final rows", after.keys() == before.keys() != set()
+    changed = Counter(name for key in before.keys() & after for name in changed_fields(before[key], after[key]))
+    yield f"no field of theirs has changed {dict(changed) or ''}", not changed
+
+
+def succeeds(trial: Trial, *arguments: str) -> bool:
+    return trial.start(*arguments, stdout=subprocess.DEVNULL).wait() == 0
+
+
 def stored_data(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str, bool]]:
-    """The old release leaves final rows, input that waits for one probe, and that probe's spool."""
+    """The old release leaves final rows, their evidence, input that waits for one probe, and that probe's spool."""
     past = trial.play_the_past(PAST_S)
     end = int(time.time())
     time.sleep(ROLLED_UP_WITHIN_S)
     before = dict(final_rows(trial.collectors[0], end))
-    trial.up.terminate()
-    trial.up.wait()
+    rows, evidence, backup = (str(trial.folder / name) for name in ("rows.jsonl", "evidence", "backup"))
+    cluster = f"--dir={trial.folder}"
+    Path(rows).write_text("".join(json.dumps(row) + "\n" for row in before.values() if not row["flow"]))
+    yield "the old release saves evidence", succeeds(trial, "verify", rows, cluster, f"--save-evidence={evidence}")
+
+    trial.take_down()
     trial.sojourn = options.new
     trial.bring_up()
     for collector in trial.collectors:
-        after = dict(final_rows(collector, end))
-        yield f"{collector['name']} has the same {len(before)} final rows", after.keys() == before.keys() != set()
-        changed = Counter(name for key in before.keys() & after for name in changed_fields(before[key], after[key]))
-        yield f"no field of theirs has changed {dict(changed) or ''}", not changed
+        yield from same_rows(collector, before, end)
+    yield "old rows verify against old evidence", succeeds(trial, "verify", rows, f"--evidence={evidence}")
+    yield "old rows verify against the cluster", succeeds(trial, "verify", rows, cluster)
     yield "new probes carry on from old spools", trial.play_live(MIXED_S)
     trial.sojourn = options.old
     yield "the old spool completes the old input", trial.check(past, "--readers=0").wait() == 0
+
+    trial.sojourn = options.new
+    completed = dict(final_rows(trial.collectors[0], end))
+    yield "a backup is made", succeeds(trial, "backup", f"--to={backup}", cluster)
+    yield "old rows verify against the backup", succeeds(trial, "verify", rows, f"--backup={backup}")
+    trial.take_down()
+    shutil.rmtree(trial.folder / "data")
+    yield "the backup is restored to empty disks", succeeds(trial, "restore", f"--from={backup}", cluster)
+    trial.bring_up()
+    yield from same_rows(trial.collectors[0], completed, end)
 
 
 def is_ready(collector: Json) -> bool:

@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "fakes/fake_disk.h"
+#include "fakes/fixture.h"
 #include "store/input_store.h"
+#include "store/segment.h"
 
 namespace sojourn::store {
 namespace {
@@ -59,6 +61,22 @@ TEST_F(MuchInput, ShowsItsDamageWhenItIsRead) {
 TEST_F(MuchInput, LosesNothingWithAFooter) {
   damage(10);
   EXPECT_EQ(or_throw(InputStore::open(disk)).inventory.slots(7, 3, all_shards), RangeSet(SlotRange{0, slots}));
+}
+
+// A start reads so small a folder whole, so the collector's own test of this fixture never uses its footer.
+TEST(ReleasedInput, HasAFooterThatListsEveryPart) {
+  fakes::FakeDisk disk;
+  fakes::load_fixture("collector-v3", disk);
+  const auto file = or_throw(disk.open("input/000000000001"));
+  const auto listed = SegmentIndex::read_footer(*file);
+  ASSERT_TRUE(listed);
+  const auto parts = [](const SegmentIndex& index) {
+    std::vector<std::tuple<BatchId, ShardSet, uint32_t, uint32_t>> all;
+    for (const auto& [id, shards, offset, size] : index.entries()) all.emplace_back(id, shards, offset, size);
+    return all;
+  };
+  ASSERT_FALSE(listed->entries().empty());
+  EXPECT_TRUE(parts(*listed) == parts(or_throw(SegmentIndex::read(*file))));
 }
 
 }  // namespace

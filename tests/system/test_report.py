@@ -297,8 +297,9 @@ def test_samples_are_weighed_and_a_period_keeps_its_names(start_cluster):
     assert 'was named "rates-a"' in cluster.get("paths", src_site="renamed", **TWO_MINUTES)["unavailable"][0]
 
 
-def test_rows_that_an_older_release_exported_still_verify(tmp_path):
-    rows, evidence = (ROOT / "tests/fixtures" / name for name in ("evidence-v2.rows", "evidence-v2.blocks"))
+@pytest.mark.parametrize("version, lost", [("v2", 200), ("v3", 91)])
+def test_rows_that_an_older_release_exported_still_verify(tmp_path, version, lost):
+    rows, evidence = (ROOT / f"tests/fixtures/evidence-{version}.{kind}" for kind in ("rows", "blocks"))
     sojourn("verify", rows, "--evidence", evidence)
-    (tmp_path / "forged").write_text(rows.read_text().replace('"lost":200', '"lost":201'))
+    (tmp_path / "forged").write_text(rows.read_text().replace(f'"lost":{lost},', f'"lost":{lost + 1},'))
     assert sojourn("verify", tmp_path / "forged", "--evidence", evidence, check=False).returncode == 1
