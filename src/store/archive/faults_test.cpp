@@ -443,6 +443,12 @@ TEST_F(Faults, FilesOfALaterReleaseAreRefused) {
   EXPECT_THAT(Archive::open(*replica.disk).error().message, HasSubstr("later release"));
 }
 
+TEST_F(Faults, TheFolderIsMarkedSoThatEarlierReleasesRefuseIt) {
+  grow(replica, 1);
+  EXPECT_THAT(or_throw(replica.disk->list("results/")),
+              testing::Contains(testing::Field(&FileInfo::name, "results/version.v3")));
+}
+
 TEST_F(Faults, ReadersSeeWholeBlocksWhileFilesAreSealedAndJoined) {
   std::vector<std::vector<Block>> blocks(60);
   std::ranges::generate(blocks, [&] { return next_blocks(); });
