@@ -104,21 +104,29 @@ class End : public std::enable_shared_from_this<End> {
 
   /// Delivers the oldest item in flight, so that jitter cannot reorder them.
   void arrive() {
-    if (cut()) return later(retransmit_after, &End::arrive);
+    if (cut()) return hold_up(retransmit_after);
     const FakeHost* machine = machine_of(peer);
-    if (!closed && machine != nullptr && machine->lost_power) return later(probe_again_after, &End::arrive);
+    if (!closed && machine != nullptr && machine->lost_power) return hold_up(probe_again_after);
     Item item = std::move(in_flight_.front());
     in_flight_.pop_front();
-    if (const auto end = far.lock()) end->receive(std::move(item));
+    const bool repeated = held_up_ > 0;
+    if (repeated) --held_up_;
+    if (const auto end = far.lock()) end->receive(std::move(item), repeated);
   }
 
-  void receive(Item item) {
+  void hold_up(Nanos until_retry) {
+    held_up_ = in_flight_.size();
+    later(until_retry, &End::arrive);
+  }
+
+  void receive(Item item, bool repeated) {
     FakeHost* machine = machine_of(self);
     if (machine != nullptr && machine->lost_power) return;
     if (item.kind == Kind::dial && machine != nullptr && machine->on_accept) host = machine;
     if (host == nullptr || !host->alive) {
       host = nullptr;
-      if (item.kind != Kind::close) send({Kind::close, {}});
+      // TCP repeats only its oldest segment until that is answered (RFC 6298, 5.4), so all that waited draws one reset.
+      if (item.kind != Kind::close && !(repeated && std::exchange(reset_a_repeat_, true))) send({Kind::close, {}});
       return;
     }
     if (closed) return;
@@ -157,6 +165,8 @@ class End : public std::enable_shared_from_this<End> {
   std::deque<Item> outbox_;
   std::deque<Item> in_flight_;
   std::deque<Item> inbox_;
+  size_t held_up_ = 0;  // Of the items in flight.
+  bool reset_a_repeat_ = false;
   bool sending_ = false;
   bool woken_ = false;
 };

@@ -54,6 +54,20 @@ TEST_F(TwoHosts, APowerLossIsSilentUntilTheMachineIsBack) {
   EXPECT_EQ(heard, "");
 }
 
+TEST_F(TwoHosts, AllThatWaitedForAMachineDrawsOneReset) {
+  world.run_for(1s);
+  server.crash(true);
+  accepted.reset();
+  for (int count = 0; count < 50; ++count) say("a");
+  world.run_for(500ms);
+  size_t resets = 0;
+  world.watch_wire([&](const std::string& from, const std::string&, size_t) { resets += from == "c1" ? 1 : 0; });
+  world.boot({Role::collector, "c1"});
+  world.run_for(2s);
+  EXPECT_TRUE(closed);
+  EXPECT_EQ(resets, 1);
+}
+
 TEST_F(TwoHosts, AnOversizedMessageClosesTheConnection) {
   say("0123456789");
   world.run_for(1s);
