@@ -157,20 +157,23 @@ TEST(Faults, WithoutEtcdSavingAndProvisionalRowsGoOn) {
   rig.expect_everything_final(4s);
 }
 
-TEST(Faults, WithoutEtcdALossStaysWhileAProbesGapsAreInDoubt) {
+/// Without etcd, for the two seconds that begin `distance` after the probes did.
+void expect_losses_to_stay_while_gaps_are_in_doubt(Nanos axis_error, Second distance) {
   Rig rig(1, 3, 2);
+  for (auto& [name, probe] : rig.probes) probe.axis_error = axis_error;
   rig.world.run_for(2s);
   rig.world.etcd().available = false;
   rig.world.run_for(3s);
   rig.all_go_live();
   const Second begin = rig.now() + 1;
-  rig.world.run_for(9s);
+  const Second first = begin + distance;
+  rig.world.run_for(9s + distance * 1s + 2 * axis_error);
   const auto lost_in = [&](const results::Answer& answer) {
     uint64_t lost = 0;
     for (const results::Row& row : answer.rows) lost += row.lost;
     return lost;
   };
-  const results::Answer before = rig.paths("c1", begin, begin + 2);
+  const results::Answer before = rig.paths("c1", first, first + 2);
   ASSERT_GT(lost_in(before), 0U);
   EXPECT_THAT(before.unavailable, IsEmpty());
   // A run on an empty disk voids the gaps of earlier runs, and has yet to declare all of its own.
@@ -183,9 +186,17 @@ TEST(Faults, WithoutEtcdALossStaysWhileAProbesGapsAreInDoubt) {
     const SlotRange more{first_slot_of(begin - 100), first_slot_of(begin - 3)};
     if (look == 5) rig.offer("s0-h", batch::Gap{config::id_of("s0-h"), more, rig.probes["s0-h"].incarnation});
     rig.world.run_for(300ms);
-    const results::Answer answer = rig.paths("c1", begin, begin + 2);
+    const results::Answer answer = rig.paths("c1", first, first + 2);
     EXPECT_TRUE(lost_in(answer) >= lost_in(before) || !answer.unavailable.empty());
   }
+}
+
+TEST(Faults, WithoutEtcdALossStaysWhileAProbesGapsAreInDoubt) {
+  expect_losses_to_stay_while_gaps_are_in_doubt(25us, 0);
+}
+
+TEST(Faults, ALossStaysThoughOnlyAVagueClockMakesItsVerdictReadTheGap) {
+  expect_losses_to_stay_while_gaps_are_in_doubt(2s, 6);
 }
 
 TEST(Faults, ACutOffCollectorNamesSecondsWhoseLossesOthersMayShow) {

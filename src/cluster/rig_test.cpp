@@ -90,7 +90,7 @@ batch::Batch Rig::batch_of(const std::string& name, Slot slot) const {
   batch::Batch batch{{config::id_of(name), config::id_of(site_name(probe.site)), slot, probe.incarnation}, {}};
   batch.header.clock = {.epoch = 1,
                         .start = start_of(slot),
-                        .axis_error = 25us,
+                        .axis_error = probe.axis_error,
                         .anchor = batch::Anchor{0ns, 0ns, 25us, batch::Basis::declared}};
   for (int other = 0; other < sites; ++other) {
     if (other == probe.site) continue;

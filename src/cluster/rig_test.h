@@ -30,6 +30,7 @@ class Rig {
     uint64_t incarnation = 1;
     bool live = false;  ///< It makes a batch as each slot ends.
     bool cut = false;
+    Nanos axis_error = 25us;
     Slot lag = 0;  ///< It holds each report back for this many slots.
     std::map<std::pair<Slot, uint64_t>, std::pair<batch::Report, Nanos>> unacknowledged;  ///< With when to send it.
     size_t target = 0;
