@@ -69,7 +69,7 @@ std::optional<Report> Outbox::take(batch::Channel channel, Slot horizon) {
       return owed_.contains(slots_of(report)) && !out_.overlaps(slots_of(report));
     });
     if (found != newest_.end() && batch::due_slot(slots_of(*found)) <= horizon) next = *found;
-    if (next && std::exchange(in_outage_, false)) plan_lead_in();
+    if (next && (in_outage_ || !has_sent_live_)) plan_lead_in();
     if (!next && announcement_ && !announced_ && !(owed_ | out_).overlaps(announcement_->slots) &&
         batch::due_slot(announcement_->slots) <= horizon) {
       announced_ = announcement_->slots;
@@ -93,7 +93,10 @@ void Outbox::add_live(Report report) {
   }
 }
 
+/// After an outage, and at the start, since an earlier run may have left a backlog.
 void Outbox::plan_lead_in() {
+  in_outage_ = false;
+  has_sent_live_ = true;
   const Slot live = slots_of(newest_.front()).begin;
   const bool is_long = oldest_unacknowledged().value_or(live) < live - long_outage_slots;
   if (is_long) lead_in_ = {live - lead_in_slots, live};

@@ -97,6 +97,7 @@ class Outbox {
   std::optional<std::pair<Slot, uint64_t>> take_back_from_;  // Until the spool has done it.
   bool giving_up_ = false;
   bool in_outage_ = false;
+  bool has_sent_live_ = false;
   bool working_ = false;
   bool writing_ = false;
   bool woken_ = false;

@@ -262,6 +262,20 @@ TEST_P(BudgetTest, WhatTheFirstLiveVerdictsReadDoesNotWaitForTheBacklog) {
   EXPECT_FALSE(current(probes.front()));
 }
 
+TEST_P(BudgetTest, NorForTheBacklogOfAnEarlierRun) {
+  TestProbe& probe = probes.front();
+  world.run_for(5s);
+  set_cut(probe, true);
+  world.run_for(40s);
+  probe.crash();
+  world.heal_all();
+  const Nanos restarted = world.now();
+  probe.boot();
+  world.run_for(12s);
+  EXPECT_TRUE(from(probe).covered.contains({slot_at(restarted - 6s), slot_at(restarted + 10s)}));
+  EXPECT_FALSE(current(probe));
+}
+
 TEST_P(BudgetTest, OnALongLinkTheReturnToThePreferredCollectorWaitsForThat) {
   TestProbe& probe = probes.front();
   world.run_for(5s);
