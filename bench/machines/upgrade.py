@@ -19,22 +19,30 @@ from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from itertools import product
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
 from trial import Trial
 
 Json = dict[str, Any]
 
-LIVE_LOAD = ["--scenario=reference", "--sites=4"]
+REFERENCE_LOAD = ["--scenario=reference", "--sites=4"]
 # A file's stamps are never moved, so captures need clocks that are right. Some of the reference's are 5 s off.
-CAPTURED_LOAD = ["--scenario=plain", "--sites=4"]
+PLAIN_LOAD = ["--scenario=plain", "--sites=4"]
 ROW_KEY = ("time", "seconds", "src_site", "dst_site", "segment", "from", "flow")
 PAST_S = 200
-ROLLED_UP_WITHIN_S = 110
+SETTLED_WITHIN_S = 110
+# Only a full page of 256 blocks is rolled up. Live traffic makes a block a second or more, and a replay far fewer.
+ROLLED_UP_WITHIN_S = 280
 LIVE_S = 60
 MIXED_S = 10
 READY_WITHIN_S = 20
+
+
+class View(NamedTuple):
+    start: int
+    end: int
+    steps: tuple[int, ...]
 
 
 def get(collector: Json, route: str, **query: Any) -> Any:
@@ -42,9 +50,9 @@ def get(collector: Json, route: str, **query: Any) -> Any:
         return json.load(reply)
 
 
-def final_rows(collector: Json, end: int) -> Iterator[tuple[str, Json]]:
-    for route, step in product(("paths", "flows"), (1, 60, 3600)):
-        query = {"start": 0, "end": end, "step": step, "state": "final"}
+def final_rows(collector: Json, view: View) -> Iterator[tuple[str, Json]]:
+    for route, step in product(("paths", "flows"), view.steps):
+        query = {"start": view.start, "end": view.end, "step": step, "state": "final"}
         while True:
             page = get(collector, route, **query)
             if page["unavailable"]:
@@ -64,8 +72,8 @@ def changed_fields(old: Json, new: Json) -> Iterator[str]:
             yield name
 
 
-def same_rows(collector: Json, before: dict[str, Json], end: int) -> Iterator[tuple[str, bool]]:
-    after = dict(final_rows(collector, end))
+def same_rows(collector: Json, before: dict[str, Json], view: View) -> Iterator[tuple[str, bool]]:
+    after = dict(final_rows(collector, view))
     yield f"{collector['name']} has the same {len(before)} final rows", after.keys() == before.keys() != set()
     changed = Counter(name for key in before.keys() & after for name in changed_fields(before[key], after[key]))
     yield f"no field of theirs has changed {dict(changed) or ''}", not changed
@@ -78,9 +86,9 @@ def succeeds(trial: Trial, *arguments: str) -> bool:
 def stored_data(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str, bool]]:
     """The old release leaves final rows, their evidence, input that waits for one probe, and that probe's spool."""
     past = trial.play_the_past(PAST_S)
-    end = int(time.time())
-    time.sleep(ROLLED_UP_WITHIN_S)
-    before = dict(final_rows(trial.collectors[0], end))
+    view = View(0, int(time.time()), (1, 60, 3600))
+    time.sleep(SETTLED_WITHIN_S)
+    before = dict(final_rows(trial.collectors[0], view))
     rows, evidence, backup = (str(trial.folder / name) for name in ("rows.jsonl", "evidence", "backup"))
     cluster = f"--dir={trial.folder}"
     Path(rows).write_text("".join(json.dumps(row) + "\n" for row in before.values() if not row["flow"]))
@@ -90,7 +98,7 @@ def stored_data(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str
     trial.sojourn = options.new
     trial.bring_up()
     for collector in trial.collectors:
-        yield from same_rows(collector, before, end)
+        yield from same_rows(collector, before, view)
     yield "old rows verify against old evidence", succeeds(trial, "verify", rows, f"--evidence={evidence}")
     yield "old rows verify against the cluster", succeeds(trial, "verify", rows, cluster)
     yield "new probes carry on from old spools", trial.play_live(MIXED_S)
@@ -98,14 +106,29 @@ def stored_data(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str
     yield "the old spool completes the old input", trial.check(past, "--readers=0").wait() == 0
 
     trial.sojourn = options.new
-    completed = dict(final_rows(trial.collectors[0], end))
+    # After a restore, an answer names as lost the time before the first rows.
+    view = View(min(row["time"] for row in before.values() if row["seconds"] == 1), view.end, (1,))
+    completed = dict(final_rows(trial.collectors[0], view))
     yield "a backup is made", succeeds(trial, "backup", f"--to={backup}", cluster)
     yield "old rows verify against the backup", succeeds(trial, "verify", rows, f"--backup={backup}")
     trial.take_down()
     shutil.rmtree(trial.folder / "data")
     yield "the backup is restored to empty disks", succeeds(trial, "restore", f"--from={backup}", cluster)
     trial.bring_up()
-    yield from same_rows(trial.collectors[0], completed, end)
+    yield from same_rows(trial.collectors[0], completed, view)
+
+
+def roll_ups(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str, bool]]:
+    """The old release runs live until it has stored minutes."""
+    yield "the old release's rows are right", trial.play_live(ROLLED_UP_WITHIN_S)
+    yield "it has stored minutes", any(trial.folder.glob("data/*/results/*/minutes_*"))
+    view = View(0, int(time.time()) // 60 * 60 - 60, (60,))
+    before = dict(final_rows(trial.collectors[0], view))
+    trial.take_down()
+    trial.sojourn = options.new
+    trial.bring_up()
+    for collector in trial.collectors:
+        yield from same_rows(collector, before, view)
 
 
 def is_ready(collector: Json) -> bool:
@@ -144,7 +167,7 @@ def under_load(trial: Trial, options: argparse.Namespace) -> Iterator[tuple[str,
 
 
 def main() -> None:
-    checks = {check.__name__.replace("_", "-"): check for check in (stored_data, under_load)}
+    checks = {check.__name__.replace("_", "-"): check for check in (stored_data, roll_ups, under_load)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("check", choices=checks)
     parser.add_argument("--old", required=True, help="the earlier release's binary")
@@ -153,7 +176,7 @@ def main() -> None:
     parser.add_argument("--probes-first", action="store_true", help="run new probes, which may have to spool at first")
     options = parser.parse_args()
     check = checks[options.check]
-    load = CAPTURED_LOAD if check is stored_data else LIVE_LOAD
+    load = REFERENCE_LOAD if check is under_load else PLAIN_LOAD
     failures = 0
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
         for claim, holds in check(Trial(options.old, load, Path(folder), stack), options):
