@@ -23,6 +23,10 @@ during the outage, which may be 6 hours. Probes do know: a slot before their old
 went with the disks. So seconds close through the last that can read such a slot, 21 s later with the default loss wait. I had
 guessed 16 s. With no probe heard nothing is closed, or a cluster that replays captures could never take another.
 
+The named time first reached back for ever, since a lost block could have held a replay of any age. That is true, but after a restore it
+flagged every query that began before the installation. It now starts at the shard's first final second, or at earlier input that still waits.
+The price is that a replay of older captures, made after the last backup, goes unnamed. Its seconds stay open, so it can be repeated.
+
 A first design had replicas drop any block that had been written off. An operator whose disks were merely unmounted would then have
 destroyed them by mounting them again. Now such blocks are welcome, unless their final ranges reach past what was closed.
 
@@ -67,3 +71,10 @@ second yet to open would read, and a shown loss was taken back while a gap out t
 
 A probe's 65th run made the ledger forget the first run's gaps, and rows beside them waited 6 hours. A higher limit would only have moved that.
 Old runs now fold into one, which keeps their gaps. With real processes and 90 restarts, 77 of 281 rows stayed provisional before, and none after.
+
+In seed 8000551 a probe restarted with 75 s in its spool. Only an outage within a run sent the backlog's end first, so live seconds that
+read it took 13 s. The first live report of a run now does so too.
+
+**A wrong guess.** Seed 5102942 put a site at 1.01% of its link, and we blamed TCP's acknowledgements of late refusals. The fake network has no
+acknowledgements. The 78-byte packets were resets: a probe was back from a power loss, and the fake repeated each of the old connection's
+messages by its own timer, for most of a second after the first was refused. TCP repeats only its oldest segment, so the fake was wrong and the uplink is unchanged.

@@ -96,6 +96,7 @@ TEST_P(WholeCluster, ComesBackWithEveryRowAndSettingOfItsBackup) {
   EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == paths);
   EXPECT_TRUE(rig.final_rows(results::RowKind::flow, end) == flows);
   EXPECT_THAT(rig.paths("c1", lost_at - 5, lost_at).unavailable, Contains(HasSubstr("has lost the results")));
+  EXPECT_THAT(rig.paths("c1", rig_start - 7200, end).unavailable, IsEmpty()) << "nothing was lost before it began";
   EXPECT_EQ(rig.status("c1").network_version, 2U);
   // A follower from before the loss misses none of the new rows.
   const auto is_new = [&](const results::Row& row) { return row.time >= lost_at && row.time < rig.now() - 5; };

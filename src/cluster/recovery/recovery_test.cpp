@@ -90,6 +90,7 @@ TEST_P(AfterAllDisks, GoBackToCopiesTheirRowsStayAndNoSecondTurnsFinalTwice) {
   rig.expect_to_measure_from(lost_at + widest_look_back);
   rig.expect_nothing_waits();
   EXPECT_EQ(rig.fault_in("c1", rig.begin, copied_at - 4), "");
+  EXPECT_THAT(rig.paths("c1", rig_start - 7200, rig_start - 10).unavailable, IsEmpty());
   const results::Answer hole = rig.paths("c1", copied_at, lost_at);
   EXPECT_THAT(hole.rows, IsEmpty());
   EXPECT_THAT(hole.unavailable, Not(IsEmpty()));

@@ -68,18 +68,22 @@ RangeSet close(const RangeSet& seconds, std::span<const LaneLife> lanes, FinalRa
   return open;
 }
 
-RangeSet up_to_last_of(const RangeSet& seconds) {
-  return seconds.empty() ? RangeSet() : SlotRange{second_of(earliest_slot), seconds.hull().end};
+/// When the shard began, by its first final second or by input that still waits. With no block left, nobody knows.
+Second first_second(const FinalRanges& final, std::span<const Stock> stocks, const Atlas& atlas) {
+  RangeSet known = final.gained_since({});
+  if (known.empty()) return second_of(earliest_slot);
+  for (const Stock& stock : stocks) {
+    for (const auto& [site, slots] : stock.needed) known |= atlas.readers(slots, Reach::usual);
+  }
+  return known.hull().begin;
 }
 
 /// Seconds whose input is gone are closed. Those whose input is all there, or yet to come, are judged as usual.
-store::WriteOff write_off_head(store::Hole hole, std::span<const LaneLife> lanes, const Atlas& atlas,
+store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const LaneLife> lanes, const Atlas& atlas,
                                const Aftermath& aftermath, FinalRanges& final) {
-  const RangeSet kept = final.gained_since({});
-  // A loss that ends before the first final second is only the time before the cluster began.
   const auto through_last_open = [&](const RangeSet& seconds) {
     const RangeSet open = open_among(seconds, lanes, final);
-    return !kept.empty() && open.hull().end <= kept.hull().begin ? RangeSet() : up_to_last_of(open);
+    return open.empty() || open.hull().end <= first ? RangeSet() : SlotRange{first, open.hull().end};
   };
   const RangeSet closing = through_last_open(atlas.readers(aftermath.lost_slots, Reach::widest));
   hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
@@ -95,7 +99,8 @@ RangeSet close_the_rest(std::span<const LaneLife> lanes, const Atlas& atlas, con
     const RangeSet named = final.write_offs[index].hole.seconds;
     if (named.empty() || named.hull().end <= final.write_offs[index].closed_before) continue;
     const RangeSet slots = aftermath.lost_slots & SlotRange{earliest_slot, first_slot_of(named.hull().end)};
-    const RangeSet seconds = close(atlas.readers(slots, Reach::widest), lanes, final);
+    const RangeSet readers = atlas.readers(slots, Reach::widest) & SlotRange{named.hull().begin, latest_slot};
+    const RangeSet seconds = close(readers, lanes, final);
     final.write_offs[index].hole.seconds |= seconds;
     closed |= seconds;
   }
@@ -123,7 +128,8 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
   RangeSet named;
   if (const SlotRange heights{height + 1, static_cast<int64_t>(base.height) + 1}; !heights.empty()) {
     const store::Hole hole{heights, {}, kept != nullptr ? results::hash_of(*kept) : results::Hash{}};
-    store::WriteOff write_off = write_off_head(hole, atlas.lanes(shard), atlas, aftermath, *final);
+    store::WriteOff write_off =
+        write_off_head(hole, first_second(*final, stocks, atlas), atlas.lanes(shard), atlas, aftermath, *final);
     named = write_off.hole.seconds;
     final->write_offs.push_back(std::move(write_off));
   } else {
