@@ -14,6 +14,8 @@ constexpr Nanos software_stamp_lateness = 20us;
 constexpr Nanos agreement = 25ms;
 /// Collectors that are further off than this are disputed, since room for them would slow every verdict.
 constexpr Nanos tolerated_miss = 250ms;
+/// So are collectors whose time is so vague that it needs more room than this, as when they have just given two.
+constexpr Nanos most_room = 2s;
 
 }  // namespace
 
@@ -81,10 +83,11 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
     describe_source(clock);
   }
   collectors_miss_ = clock.anchor ? collectors_miss(*clock.anchor, progress) : 0ns;
-  clock.axis_assumed = clock.anchor ? collectors_miss_ > tolerated_miss : fixed();
   // Probes with no source do not know that their error is too small. A verdict uses the sum of theirs and this one.
-  if (collectors_miss_ > 0ns && collectors_miss_ <= tolerated_miss)
-    clock.axis_error += collectors_miss_ + 2 * collectors_.from_steady(now_.steady)->error;
+  const Nanos room = collectors_miss_ > 0ns ? collectors_miss_ + 2 * collectors_.from_steady(now_.steady)->error : 0ns;
+  const bool disputed = collectors_miss_ > tolerated_miss || room > most_room;
+  clock.axis_assumed = clock.anchor ? disputed : fixed();
+  if (!disputed) clock.axis_error += room;
 }
 
 void Axis::describe_source(batch::ClockEvidence& clock) const {

@@ -114,6 +114,16 @@ TEST(Collectors, AProbeWithASourceDisputesThemIfAllAreFarOff) {
   }
 }
 
+TEST(Collectors, TwoWrongTimesInTurnDoNotBlindAProbeWithASource) {
+  Live live(CaptureKind::interface, declared_clock);
+  live.collectors_lie = 4700ms;
+  live.run(6s);
+  live.collectors_lie = 150ms;
+  live.run(2s);
+  for (const auto* header : live.tap.headers()) EXPECT_LT(header->clock.axis_error, 1ms);
+  EXPECT_TRUE(live.tap.headers().back()->clock.disputes_collectors());
+}
+
 TEST(ClockSettings, NoAnchorRestsOnThoseThatWereWithdrawn) {
   constexpr const char* doubted_chrony = R"({ source = "chrony", max_error_us = 400 })";
   constexpr const char* doubted_declaration = R"({ source = "declared", max_error_us = 400 })";
