@@ -1,6 +1,7 @@
 #include "clock/envelope.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 namespace sojourn::clock {
@@ -25,6 +26,28 @@ bool below_chord(const Limit& before, const Limit& limit, const Limit& after) {
          (after.lead() - before.lead()) * (limit.sent - before.sent);
 }
 
+/// Drops each limit that follows from another, if leads change no faster than `rate`. They are in order of time.
+void drop_implied(std::vector<Limit>& limits, double rate) {
+  size_t kept = 0;
+  Us least = unbounded;
+  // Without branches, which would be a coin's toss.
+  for (const Limit limit : limits) {
+    const Us level = limit.lead() - rate * limit.sent;
+    limits[kept] = limit;
+    kept += level < least ? 1 : 0;
+    least = std::min(least, level);
+  }
+  limits.resize(kept);
+  least = unbounded;
+  for (const Limit limit : std::views::reverse(limits)) {
+    const Us level = limit.lead() + rate * limit.sent;
+    limits[kept - 1] = limit;
+    kept -= level < least ? 1 : 0;
+    least = std::min(least, level);
+  }
+  limits.erase(limits.begin(), limits.begin() + static_cast<ptrdiff_t>(kept));
+}
+
 Limit vote(std::span<Limit> voters, double drift) {
   std::ranges::sort(voters, {}, [](const Limit& limit) { return std::pair(limit.lead(), limit.sent); });
   const auto fastest = voters.first(std::min(voters.size(), std::max(least_voters, (voters.size() + 1) / 2)));
@@ -40,6 +63,10 @@ Limit vote(std::span<Limit> voters, double drift) {
 
 Envelope::Envelope(std::vector<Limit> limits, Freedom freedom) : hull_(std::move(limits)), freedom_(freedom) {
   sort_by_time(hull_);
+  if (freedom.slew > 0) {
+    drop_implied(hull_, freedom.drift + freedom.slew);
+    nearby_ = hull_;
+  }
   size_t kept = 0;
   for (const Limit limit : hull_) {
     while (kept >= 2 && !below_chord(hull_[kept - 2], hull_[kept - 1], limit)) --kept;

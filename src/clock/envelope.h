@@ -19,23 +19,54 @@ struct Limit {
 struct Freedom {
   double drift = 0;   ///< Their rates differ by no more than this.
   double wander = 0;  ///< Within a window, that difference stays this close to some constant.
+  double slew = 0;    ///< For a while, a daemon may add this much to it unseen.
 };
 
+enum class Pace : uint8_t { steady, may_slew };
+
+/// Smaller shifts are left to the wander.
+inline constexpr Us least_step = 20;
+
 /// Away from a limit, the second clock's lead grows no faster than the drift. Between two limits it stays under their
-/// chord, give or take the wander, which cancels a constant skew without estimating it.
+/// chord, give or take the wander, which cancels a constant skew without estimating it. A slew bends the chord,
+/// so where one may have passed unseen, only the two limits next to the instant count.
 class Envelope {
  public:
   Envelope(std::vector<Limit> limits, Freedom freedom);
 
   /// The most that the second clock can read while the first reads `sent`.
-  [[nodiscard]] Us latest_received(Us sent) const { return sent + most_lead<&Limit::sent>(sent); }
+  [[nodiscard]] Us latest_received(Us sent, Pace pace) const { return sent + most_lead<&Limit::sent>(sent, pace); }
   /// The least that the first clock can read while the second reads `received`.
-  [[nodiscard]] Us earliest_sent(Us received) const { return received - most_lead<&Limit::received>(received); }
+  [[nodiscard]] Us earliest_sent(Us received, Pace pace) const {
+    return received - most_lead<&Limit::received>(received, pace);
+  }
   [[nodiscard]] const std::vector<Limit>& corners() const { return hull_; }
 
  private:
   template <Us Limit::*Clock>
-  [[nodiscard]] Us most_lead(Us reading) const {
+  [[nodiscard]] Us most_lead(Us reading, Pace pace) const {
+    const Us steady = steady_lead<Clock>(reading);
+    if (pace == Pace::steady || nearby_.empty()) return steady;
+    return std::max(steady, slewed_lead<Clock>(reading) - least_step);
+  }
+
+  template <Us Limit::*Clock>
+  [[nodiscard]] Us slewed_lead(Us reading) const {
+    const auto next = std::ranges::upper_bound(nearby_, reading, {}, Clock);
+    const auto from = [&](const Limit& limit) {
+      return limit.lead() + (freedom_.drift + freedom_.slew) * std::abs(reading - limit.*Clock);
+    };
+    if (next == nearby_.begin()) return from(*next);
+    const Limit& last = *(next - 1);
+    if (next == nearby_.end()) return from(last);
+    const Us since = reading - last.*Clock;
+    const Us until = (*next).*Clock - reading;
+    const Us chord = last.lead() * until + next->lead() * since;
+    return std::min({from(last), from(*next), chord / (since + until)});
+  }
+
+  template <Us Limit::*Clock>
+  [[nodiscard]] Us steady_lead(Us reading) const {
     Us lead = unbounded;
     for (size_t i = 0; i < hull_.size(); ++i) {
       const Us since = reading - hull_[i].*Clock;
@@ -49,7 +80,8 @@ class Envelope {
     return lead;
   }
 
-  std::vector<Limit> hull_;  ///< The lower convex hull of lead over time.
+  std::vector<Limit> hull_;    ///< The lower convex hull of lead over time.
+  std::vector<Limit> nearby_;  ///< If a clock may slew: each limit that is the tightest at its own instant.
   Freedom freedom_;
 };
 

@@ -14,8 +14,6 @@ using LimitLists = std::span<const std::span<const Limit>>;
 
 /// The window is cut into this many parts, and each in turn is tried as the one that holds a step.
 inline constexpr size_t parts = 96;
-/// Smaller shifts are left to the wander.
-inline constexpr Us least_step = 20;
 /// After a step back, the clock reads the same twice for this long at most. Larger steps show in a probe's own stamps.
 inline constexpr Us longest_overlap = 100'000;
 

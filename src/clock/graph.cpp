@@ -12,6 +12,8 @@ namespace {
 
 /// Within a window, a crystal's rate stays this close to some constant.
 constexpr double wander = 1e-6;
+/// ntpd's and the kernel's rate. A faster slew soon outruns the drift, and shows.
+constexpr double quiet_slew = 500e-6;
 /// Far above rounding in doubles, and far below what a stamp resolves.
 constexpr Us negligible = 0.01;
 
@@ -44,7 +46,11 @@ Us min_delay_between(const config::Network& network, const Timeline& from, const
 
 Graph::Graph(const config::Network& network, std::span<const Timeline> timelines, const Traffic& traffic,
              const Doubts& doubts)
-    : timelines_(timelines), doubts_(doubts), hidden_steps_(timelines.size()), blurs_(timelines.size()) {
+    : timelines_(timelines),
+      doubts_(doubts),
+      hidden_steps_(timelines.size()),
+      blurs_(timelines.size()),
+      unrefuted_slews_(timelines.size() + 1) {
   Limits limits;
   limits.reserve(traffic.size());
   edges_.reserve(traffic.size());
@@ -79,12 +85,17 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
 
 Freedom Graph::freedom_between(size_t a, size_t b) const {
   Freedom freedom;
+  bool is_corrected = false;
   for (const size_t vertex : {a, b}) {
     if (vertex == true_time()) continue;
     // Measured against another crystal, and not against true time, a rate error is a hair larger.
     freedom.drift += timelines_[vertex].drift() * 1.002;
     freedom.wander += wander;
+    if (may_slew_unseen(vertex)) freedom.slew = quiet_slew;
+    is_corrected |= surely_moved_[vertex] || timelines_[vertex].stepped();
   }
+  // Limits are missing beside a step or a plain slew because it was found, and has been allowed for.
+  if (is_corrected) freedom.slew = 0;
   return freedom;
 }
 
@@ -166,11 +177,12 @@ Span Graph::span_in_use_at_site(Node node, const Traffic& traffic, const Limits&
 
 void Graph::allow_for(const Slews& slews, Node node, size_t other) {
   const bool is_remote = other == true_time() || !share_site(node, other);
-  for (size_t moved = 0; moved < timelines_.size() && slews.size > 0; ++moved) {
+  for (size_t moved = 0; moved < timelines_.size(); ++moved) {
     // A site's free clocks may be one machine's, and only one of them may show it.
     if (moved != node && !(is_remote && share_site(node, moved) && !pinned(moved))) continue;
     hidden_steps_[moved] = std::max(hidden_steps_[moved], slews.size);
     blurs_[moved] = std::max(blurs_[moved], slews.blur);
+    if (may_slew_unseen(moved)) unrefuted_slews_[moved] = std::max(unrefuted_slews_[moved], 2 * slews.doubt);
     if (slews.is_sure) surely_moved_.set(moved);
   }
 }
@@ -243,7 +255,7 @@ void Graph::add_anchor_edges(Node node) {
   edges_.push_back({true_time(), node, Envelope(std::move(from_true), freedom), basis});
 }
 
-std::vector<Reading> Graph::readings_when(size_t vertex, Us reading) const {
+std::vector<Reading> Graph::readings_when(size_t vertex, Us reading, Pace pace) const {
   std::vector<Reading> readings(timelines_.size() + 1);
   readings[vertex].span = {reading, reading};
   // Bellman-Ford, for both ends at once. An edge is read at the time that the path to it gives, so the result does not
@@ -256,13 +268,13 @@ std::vector<Reading> Graph::readings_when(size_t vertex, Us reading) const {
     for (const Edge& edge : edges_) {
       Reading& from = readings[edge.from];
       Reading& to = readings[edge.to];
-      const Us high = highs[edge.from] ? edge.envelope.latest_received(from.span.high) : unbounded;
+      const Us high = highs[edge.from] ? edge.envelope.latest_received(from.span.high, pace) : unbounded;
       if (high < to.span.high - negligible) {
         to.span.high = high;
         to.high_basis = std::max(from.high_basis, edge.basis);
         high_moved.set(edge.to);
       }
-      const Us low = lows[edge.to] ? edge.envelope.earliest_sent(to.span.low) : -unbounded;
+      const Us low = lows[edge.to] ? edge.envelope.earliest_sent(to.span.low, pace) : -unbounded;
       if (low > from.span.low + negligible) {
         from.span.low = low;
         from.low_basis = std::max(to.low_basis, edge.basis);
@@ -280,7 +292,7 @@ Us Graph::contradiction() const {
     const Span second = timelines_[node].second();
     if (pinned(node) || second.empty()) continue;
     for (const Us instant : {second.low, second.high}) {
-      size = std::max(size, -readings_when(node, instant)[node].span.width() / 2);
+      size = std::max(size, -readings_when(node, instant, Pace::steady)[node].span.width() / 2);
     }
   }
   return size > negligible ? size : 0;

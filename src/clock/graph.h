@@ -41,11 +41,13 @@ class Graph {
   [[nodiscard]] Us hidden_step(Node node) const { return hidden_steps_[node]; }
   /// What a slew near the second adds to the error of the probe's stamps.
   [[nodiscard]] Us slew(Node node) const { return blurs_[node]; }
+  /// How far the clock may have slewed in the second, where too few packets came the other way to tell.
+  [[nodiscard]] Us unrefuted_slew(size_t vertex) const { return unrefuted_slews_[vertex]; }
   /// Whether both directions show that step.
   [[nodiscard]] bool surely_moved(Node node) const { return surely_moved_[node]; }
 
   /// What every vertex can have read at the instant when `vertex` read `reading`.
-  [[nodiscard]] std::vector<Reading> readings_when(size_t vertex, Us reading) const;
+  [[nodiscard]] std::vector<Reading> readings_when(size_t vertex, Us reading, Pace pace) const;
   /// By how much the claims contradict each other, or 0.
   [[nodiscard]] Us contradiction() const;
 
@@ -75,6 +77,8 @@ class Graph {
   [[nodiscard]] Span span_in_use_at_site(Node node, const Traffic& traffic, const Limits& limits) const;
   /// An interface's stamps are on the raw crystal, which never slews.
   [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
+  /// A source's anchors would show it.
+  [[nodiscard]] bool may_slew_unseen(Node node) const { return may_slew(node) && !timelines_[node].has_anchors(); }
   void allow_for(const Slews& slews, Node node, size_t other);
   void clear_of_slews(const Traffic& traffic, Limits& limits);
   void clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits);
@@ -85,6 +89,7 @@ class Graph {
   std::vector<Edge> edges_;
   std::vector<Us> hidden_steps_;
   std::vector<Us> blurs_;
+  std::vector<Us> unrefuted_slews_;
   NodeSet surely_moved_;
   Us pinned_contradiction_ = 0;
 };

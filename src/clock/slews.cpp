@@ -12,8 +12,12 @@ constexpr double fastest_slew = 0.1;
 /// More than rounding, and than a crystal wanders within a window.
 constexpr Us least_bend = 8;
 constexpr Us least_hidden = 2000;
+/// Where the traffic ends, its last packet's wait passes for a shift. One this small is not worth the whole bound.
+constexpr Us largest_jitter = 5000;
 constexpr Us largest_bend = 1500;
 constexpr size_t enough_round_trips = 16;
+/// With packets in this many parts on each side of an instant, a direction's floor is known there.
+constexpr size_t enough_to_refute = 6;
 
 struct Direction {
   LimitLists lists;
@@ -136,6 +140,23 @@ void suspect_what_queues_hide(const Direction& out, const Direction& in, Span wi
   }
 }
 
+/// The largest lasting shift in one direction, within the span in use, that the other has too few packets to refute.
+Us unrefuted_shift(const Floors& shifted, const Floors& other, Span window, double drift, Span used) {
+  const Us part_width = window.width() / parts;
+  size_t before = 0;
+  size_t after = 0;
+  for (size_t part = 0; part < parts; ++part) after += other.within(part).lead != unbounded ? 1 : 0;
+  Us largest = 0;
+  for (size_t part = 0; part + 1 < parts; ++part) {
+    if (other.within(part).lead != unbounded) ++before, --after;
+    const Us end = window.low + part_width * static_cast<double>(part + 1);
+    if (std::min(before, after) >= enough_to_refute || end < used.low || end > used.high) continue;
+    const Shift shift = shifted.shift_across(part + 1, part, drift);
+    if (shift.unexplained >= least_step) largest = std::max(largest, std::abs(shift.rise));
+  }
+  return largest;
+}
+
 /// With lone dips filled, since those may be records that were wrongly paired. Both ends of each are on one clock.
 std::vector<Limit> outline_of(const Floors& floors) {
   std::vector<Lowest> found;
@@ -164,7 +185,8 @@ Us bend_of(const Floors& out, const Floors& in) {
   Span round_trips;
   for (const Envelope* hull : {&there, &back}) {
     for (const Limit& corner : hull->corners())
-      round_trips.include(there.latest_received(corner.sent) + back.latest_received(corner.sent) - 2 * corner.sent);
+      round_trips.include(there.latest_received(corner.sent, Pace::steady) +
+                          back.latest_received(corner.sent, Pace::steady) - 2 * corner.sent);
   }
   std::vector<Us> measured;
   for (const Limit& limit : outlines[0]) {
@@ -196,6 +218,9 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used)
   const Signs fast = signs_of(out.floors, in.floors, window, drift, used);
   const Signs slow = signs_of(in.floors, out.floors, window, drift, used);
   Slews slews;
+  slews.doubt = std::max(unrefuted_shift(out.floors, in.floors, window, drift, used),
+                         unrefuted_shift(in.floors, out.floors, window, drift, used));
+  slews.widest_shift = std::max(fast.moved, slow.moved);
   slews.fast = judge(fast, out, in, window, used, slews);
   slews.slow = judge(slow, in, out, window, used, slews);
   if (slews.size == 0 && used.width() > 0 && !outward.empty() && !inward.empty())
@@ -212,7 +237,16 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used)
 void keep_clear_of(const Slews& slews, Us Limit::*clock, std::vector<Limit>& limits) {
   const Span kept =
       clock == &Limit::sent ? Span{slews.slow.until, slews.fast.from} : Span{slews.fast.until, slews.slow.from};
-  std::erase_if(limits, [&](const Limit& limit) { return limit.*clock < kept.low || limit.*clock > kept.high; });
+  const auto is_suspect = [&](const Limit& limit) { return limit.*clock < kept.low || limit.*clock > kept.high; };
+  if (slews.widest_shift > largest_jitter || !std::ranges::all_of(limits, is_suspect)) {
+    std::erase_if(limits, is_suspect);
+    return;
+  }
+  // On the other clock, so that it keeps its place on this one.
+  for (Limit& limit : limits) {
+    if (clock == &Limit::sent) limit.received += 2 * slews.widest_shift;
+    if (clock != &Limit::sent) limit.sent -= 2 * slews.widest_shift;
+  }
 }
 
 }  // namespace sojourn::clock

@@ -15,8 +15,10 @@ struct Slew {
 struct Slews {
   Slew fast;
   Slew slow;
-  Us size = 0;  ///< How far it moved, if it may have within the span in use.
-  Us blur = 0;  ///< The same, unless it moved at one instant: how far it may be from any line through the limits.
+  Us size = 0;   ///< How far it moved, if it may have within the span in use.
+  Us blur = 0;   ///< The same, unless it moved at one instant: how far it may be from any line through the limits.
+  Us doubt = 0;  ///< How far it moved, if what looks like a queue in one direction was a slew.
+  Us widest_shift = 0;   ///< Of either direction's floor, anywhere in the window.
   bool is_sure = false;  ///< Both directions show it.
 };
 
@@ -24,7 +26,8 @@ struct Slews {
 /// be empty.
 [[nodiscard]] Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used);
 /// Keeps the limits that hold throughout the span in use: the direction that seems to speed up keeps those from before
-/// the slew, and the other those from after it.
+/// the slew, and the other those from after it. If that leaves none, and the floors barely moved, all are loosened
+/// instead.
 void keep_clear_of(const Slews& slews, Us Limit::*clock, std::vector<Limit>& limits);
 
 }  // namespace sojourn::clock

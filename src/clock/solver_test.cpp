@@ -423,6 +423,31 @@ TEST(Slews, OneThatPassesForDriftShowsOnAHop) {
   }
 }
 
+TEST(Slews, JitterBesideANoticedStepCostsNoBound) {
+  for (int seed = 0; seed < 600; ++seed) {
+    Lab lab(seed);
+    lab.add(free_running);
+    lab.add({.site = 1, .step_at = lab.uniform(-5e5, 1.5e6), .step = 1000, .step_noticed = true});
+    lab.link({0, 1, 20'000, 200});
+    lab.link({1, 0, 20'000, 40});
+    lab.run();
+    const Lab::Score score = lab.score(0, 1);
+    EXPECT_EQ(score.outside_bound, 0) << seed;
+    EXPECT_TRUE(score.timed == 0 || score.bound.delay_error) << seed;
+  }
+}
+
+TEST(Slews, OneThatNoTrafficTheOtherWayRefutesWidensTheVariation) {
+  for (int seed = 0; seed < 100; ++seed) {
+    Lab lab(seed);
+    lab.add(disciplined);
+    lab.add({.site = 1, .step_at = lab.uniform(-1e6, 1e6), .slew = seed % 2 == 0 ? 0.02 : -0.003, .slew_for = 1e6});
+    lab.link({0, 1, 12'000, 200, 20});
+    lab.run();
+    EXPECT_TRUE(lab.score(0, 1).variation_holds) << seed;
+  }
+}
+
 TEST(Steps, AChangeOfRouteIsNoStepWhenOtherTrafficShowsNone) {
   const auto build = [](Lab& lab) {
     for (const Lab::Tap& tap : {free_running, disciplined, disciplined}) lab.add(tap);

@@ -54,16 +54,20 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const Graph& graph = solved_.graph;
   const Timeline& timeline = timelines_[node];
   if (span.empty() || graph.doubts().rates[node]) return {};
-  const Reading first = graph.readings_when(node, span.low)[vertex];
-  const Reading last = graph.readings_when(node, span.high)[vertex];
+  const Reading first = graph.readings_when(node, span.low, Pace::may_slew)[vertex];
+  const Reading last = graph.readings_when(node, span.high, Pace::may_slew)[vertex];
   if (first.span.empty() || last.span.empty()) return {};
   const Span at_first{first.span.low - span.low, first.span.high - span.low};
   const Span at_last{last.span.low - span.high, last.span.high - span.high};
 
   const Freedom freedom = graph.freedom_between(node, vertex);
-  const Us most_change = freedom.drift * span.width();
-  const Span change{std::clamp(at_last.low - at_first.high, -most_change, most_change),
-                    std::clamp(at_last.high - at_first.low, -most_change, most_change)};
+  const auto change_within = [&](Us most) {
+    return Span{std::clamp(at_last.low - at_first.high, -most, most),
+                std::clamp(at_last.high - at_first.low, -most, most)};
+  };
+  const Us drifted = freedom.drift * span.width();
+  const Span change = change_within(drifted);
+  const Span slewed = change_within(drifted + std::max(graph.unrefuted_slew(node), graph.unrefuted_slew(vertex)));
   // A tight bound's middle follows the clock. A wide one's follows the queues, which would spoil the variation.
   const bool tight = std::max(at_first.width(), at_last.width()) <= 4 * in_us(degraded_above);
   const Us tilt = tight ? std::clamp(at_last.middle() - at_first.middle(), change.low, change.high) : change.middle();
@@ -74,7 +78,7 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const double slope = span.width() > 0 ? tilt / span.width() : 0;
   return {.ruler = timeline.by_line((std::isfinite(offset.width()) ? offset.middle() : 0) - slope * span.low, slope),
           .error = offset.width() / 2 + graph.slew(node),
-          .wobble = std::max(tilt - change.low, change.high - tilt) + 2 * bow + blur + graph.hidden_step(node),
+          .wobble = std::max(tilt - slewed.low, slewed.high - tilt) + 2 * bow + blur + graph.hidden_step(node),
           .basis = std::max({first.low_basis, first.high_basis, last.low_basis, last.high_basis})};
 }
 

@@ -71,6 +71,7 @@ void Timeline::add(const batch::Header& header, const batch::Header& pivot, Seco
   SlotTimes& times = slots_[header.slot - first_slot_];
   times.header = &header;
   times.own_epoch = clock.epoch == pivot.clock.epoch;
+  stepped_ |= !times.own_epoch;
   times.start = times.own_epoch ? in_us(start_of(pivot.slot) - origin) + difference(clock.start, pivot.clock.start)
                                 : in_us(start_of(header.slot) - origin);
   if (times.own_epoch && second_of(header.slot) == second) {

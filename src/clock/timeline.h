@@ -72,6 +72,8 @@ class Timeline {
   [[nodiscard]] double drift() const { return probe_->clock.max_drift_ppm * 1e-6; }
   [[nodiscard]] Us lateness() const { return lateness_; }
   [[nodiscard]] bool has_anchors() const { return anchored_slots_ > 0; }
+  /// Whether the window holds more than one epoch.
+  [[nodiscard]] bool stepped() const { return stepped_; }
   /// The most by which an anchor moves a stamp from its place on the axis.
   [[nodiscard]] Us anchor_stray() const { return anchor_stray_; }
   /// Whether other probes and traffic can add nothing to its own anchors. A pair of such probes can be solved alone,
@@ -114,6 +116,7 @@ class Timeline {
   Us anchor_stray_ = 0;
   size_t anchored_slots_ = 0;
   bool stands_alone_;
+  bool stepped_ = false;
 };
 
 /// The arrival's reading less the departure's. Both stamps must be timed.
