@@ -142,9 +142,12 @@ class Limits {
   void add(const Meeting& meeting) {
     auto& own = meeting.downstream ? at_most_ : at_least_;
     if (!own) own = Side{meeting.lead, meeting.lead};
+    // It takes two in a row to tighten it. One alone may be a twin, and would make the slowest peer look like a step.
+    const Nanos previous = own->leads.empty() ? meeting.lead : own->leads.back();
+    own->tightest = meeting.downstream ? std::min(own->tightest, std::max(meeting.lead, previous))
+                                       : std::max(own->tightest, std::min(meeting.lead, previous));
     own->leads.push_back(meeting.lead);
     same_site_ = same_site_ || meeting.same_site;
-    own->tightest = meeting.downstream ? std::min(own->tightest, meeting.lead) : std::max(own->tightest, meeting.lead);
   }
 
   /// Stamps that could be right as they are stay as they are.
