@@ -30,7 +30,9 @@ std::optional<Slot> Stranding::consider(const Bearings& bearings) {
   if ((is_taken || !bearings.is_independent) && bearings.steady - *since_ < patience) return std::nullopt;
   since_.reset();
   // A batch may follow a gap for its slot, but never another batch.
-  return bearings.owed_gaps.contains(maybe_sent) ? maybe_sent.begin : maybe_sent.end;
+  Slot from = maybe_sent.end;
+  while (from > maybe_sent.begin && bearings.owed_gaps.contains({from - 1, maybe_sent.end})) --from;
+  return from;
 }
 
 }  // namespace sojourn::probe

@@ -53,6 +53,16 @@ TEST_P(FastClock, CostsOnlyItsOwnSeconds) {
   expect_measuring_after(3s);
 }
 
+TEST_P(FastClock, ForAMomentIsUndoneRightAfterItsLastBatch) {
+  probe.boot();
+  world.run_for(5s);
+  set_probe_clock(lead);
+  world.run_for(2s);
+  set_probe_clock(0s);
+  // A short leap is sealed as batches throughout, and any of the next 6 s may have been sent.
+  expect_measuring_after(lead < 1min ? 7s : 4s);
+}
+
 TEST_P(FastClock, AtTheStartIsUndoneByTheNextRun) {
   probe.clock_offset = lead;
   probe.boot();
