@@ -118,7 +118,7 @@ class SegmentJudge {
   [[nodiscard]] bool rests_on_strangers() const {
     const auto does = [](Reason reason) {
       return reason == Reason::packets_rewritten || reason == Reason::tap_missed_packets ||
-             reason == Reason::address_moved;
+             reason == Reason::address_moved || reason == Reason::inconclusive;
     };
     return std::ranges::any_of(blind_, does, &Blindness::reason) ||
            std::ranges::any_of(followed_.packets,

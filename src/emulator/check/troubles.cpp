@@ -15,6 +15,21 @@ Window around_step(const ClockRule& rule) {
   return {rule.step_at_s - size_s, rule.step_at_s + size_s};
 }
 
+bool may_hold_sampled_pings(const results::Row& row) {
+  return row.one_in > 1 && (!row.flow || row.flow->proto == proto_icmp || row.flow->proto == 58);
+}
+
+/// Whether the route's taps see another route's public NAT, or answers from a subnet that has moved.
+bool has_untraced_neighbours(const Emulation& emulation, const Route& route) {
+  const auto is_shared = [&](size_t site) { return site == route.src || site == route.dst; };
+  const auto moves = [](const StreamRule& rule) { return !rule.moved_to.empty(); };
+  return std::ranges::any_of(emulation.routes(), [&](const Route& other) {
+    return ((is_shared(other.src) || is_shared(other.dst)) &&
+            std::ranges::count(other.rules, Rewrite::public_nat, &PathRule::rewrite) > 0) ||
+           (other.src == route.dst && other.dst == route.src && std::ranges::any_of(other.streams, moves));
+  });
+}
+
 }  // namespace
 
 bool is_true_to_its_word(const Tap& tap) {
@@ -155,6 +170,10 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
       return doubts.short_lived;
     case Reason::address_moved:
       return doubts.bypassed;
+    case Reason::inconclusive:
+      return doubts.bypassed || may_hold_sampled_pings(row) || rewrites(ends, span, nullptr) ||
+             has_strays(ends, span) || has_untraced_neighbours(emulation_, route_) ||
+             std::ranges::any_of(route_.stages[ends.near_stage], [&](size_t near) { return has_any(near, span); });
     default:
       return false;
   }

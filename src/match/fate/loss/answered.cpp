@@ -1,5 +1,8 @@
 #include "match/fate/loss/answered.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cmath>
+
 namespace sojourn::match {
 namespace {
 
@@ -31,8 +34,12 @@ const std::array<Circle, 5> circles{{
 void excuse_within(const Circle& circle, const Window& window, Ledger& forth, const Ledger& back,
                    std::span<const Loose> strangers, std::span<Packet> packets) {
   boost::unordered_flat_map<uint64_t, std::vector<Time>> answers;
+  boost::unordered_flat_set<uint64_t> not_elsewhere;
   for (const Loose& answer : strangers) {
-    if (!circle.is_wide || !answer.account->is_icmp()) answers[circle.of_answer(*answer.account)].push_back(answer.at);
+    if (circle.is_wide && answer.account->is_icmp()) continue;
+    answers[circle.of_answer(*answer.account)].push_back(answer.at);
+    if (!answer.is_elsewhere || circle.of_answer == all_together)
+      not_elsewhere.insert(circle.of_answer(*answer.account));
   }
   const Trails asked(forth, circle.of_question);
   const Trails answered(back, circle.of_answer);
@@ -52,9 +59,36 @@ void excuse_within(const Circle& circle, const Window& window, Ledger& forth, co
     const Time last = std::min(sent + trip, times.back() - margin);
     const Time first = std::max(sent, times.front() - trip + 2 * margin);
     const bool has_left =
-        !asked.at(key).matched_after(std::min(sent + copy_spacing, last)) && !answered.at(key).matched_after(last);
+        !asked.at(key).matched_after(std::min(sent + copy_spacing, last)) &&
+        (!answered.at(key).matched_after(last) || (!not_elsewhere.contains(key) && times.front() <= sent + trip));
     if (has_left || (!asked.at(key).matched_before(first) && !answered.at(key).matched_before(first)))
       packet.give_up(Reason::address_moved, window.route.stages[window.to]);
+  }
+}
+
+/// Rewritten answers do not say whose they are. But they outnumber the packets that went missing on their way, by about
+/// as many as a subnet has been asked since it was cut off.
+void excuse_by_surplus(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets) {
+  const Trails subnets(forth, by_destination_subnet);
+  const auto is_answered = [&](uint64_t subnet, Time since) {
+    const auto is_to_it = [&](const Loose& one) { return by_destination_subnet(*one.account) == subnet; };
+    const auto is_answer = [](const Loose& one) { return one.hidden_by == nullptr && !one.account->is_icmp(); };
+    const ptrdiff_t asked = std::ranges::count_if(between(forth.missing(), since, INT64_MAX), is_to_it);
+    const ptrdiff_t strangers = std::ranges::count_if(between(back.strangers(), since, INT64_MAX), is_answer);
+    const ptrdiff_t missing = std::ssize(between(back.missing(), since - back.delays().least, INT64_MAX));
+    const ptrdiff_t surplus = strangers - missing;
+    const double noise = window.route.network->one_in > 1 ? 2 * std::sqrt(strangers + missing) : 0;
+    return static_cast<double>(surplus) > more_than_strays + noise && asked <= 2 * surplus && surplus <= 2 * asked;
+  };
+  boost::unordered_flat_map<uint64_t, bool> answered;
+  for (Packet& packet : packets) {
+    if (packet.fate != Fate::missing) continue;
+    const uint64_t subnet = by_destination_subnet(forth.account_of(packet.group->flow));
+    const Trail& trail = subnets.at(subnet);
+    if (trail.matched_after(packet.sent->at() + copy_spacing)) continue;
+    const auto [known, is_new] = answered.try_emplace(subnet);
+    if (is_new) known->second = is_answered(subnet, trail.matched.empty() ? window.begin() : trail.matched.back());
+    if (known->second) packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 
@@ -71,8 +105,9 @@ std::pair<size_t, bool> arrivals_of(const Stretch& stretch, SlotRange slots, aut
   return {records, false};
 }
 
-/// Whether, even in the deep slots, the far stage has seen nothing of a host that answers, or of a whole subnet.
-bool is_before_the_tap(Window& window, const Address& host, bool needs_no_answer) {
+/// Why pings to a host may never pass the far stage, which even in the deep slots has seen nothing of it: it answers,
+/// or nothing of its whole subnet is seen either.
+std::optional<Reason> why_before_the_tap(Window& window, const Address& host, bool needs_no_answer) {
   const Stretch forth = forward_stretch(window, window.from, window.to);
   const Stretch back = reverse_stretch(window, window.from, window.to);
   const auto is_host = [&](const Address& address) { return address == host; };
@@ -81,15 +116,25 @@ bool is_before_the_tap(Window& window, const Address& host, bool needs_no_answer
     return arrivals_of(forth, slots, [&](const FlowKey& flow) { return is_meant(flow.dst); }).second ||
            arrivals_of(back, slots, [&](const FlowKey& flow) { return is_meant(flow.src); }).second;
   };
-  if (is_behind(window.slots, is_host)) return false;
+  if (is_behind(window.slots, is_host)) return std::nullopt;
   bool joined = true;
   for (const Stretch* stretch : {&forth, &back}) {
     for (const Stage stage : {stretch->from, stretch->to}) joined &= window.require_deep(stretch->track, stage);
   }
   const SlotRange slots = window.deep_slots();
-  if (!joined || is_behind(slots, is_host)) return false;
-  return (needs_no_answer && !is_behind(slots, is_in_subnet)) ||
-         arrivals_of(back, slots, [&](const FlowKey& flow) { return flow.src == host; }).first > 0;
+  if (!joined || is_behind(slots, is_host)) return std::nullopt;
+  // An answer that is lost on its way back still passed the far site's hand-offs.
+  const Stretch within_site = reverse_stretch(window, window.to - 1, window.to);
+  const auto has_left = [&](const Block& block) {
+    return std::ranges::any_of(block.groups, [&](const Group* one) { return back.track.flow(one->flow).src == host; });
+  };
+  if (std::ranges::any_of(back.track.blocks(back.from, slots), has_left)) return std::nullopt;
+  // What arrives as the slots begin may have left before them.
+  const auto is_answer = [&](const FlowKey& flow) { return flow.src == host && Account{flow}.is_icmp(); };
+  if (arrivals_of(within_site, window.slots, is_answer).first > 0 ||
+      arrivals_of(back, {slots.begin + usual_longest_delay / slot_time + 1, slots.end}, is_answer).first > 0)
+    return Reason::address_moved;
+  return needs_no_answer && !is_behind(slots, is_in_subnet) ? std::optional(Reason::inconclusive) : std::nullopt;
 }
 
 }  // namespace
@@ -100,6 +145,7 @@ void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, st
   std::erase_if(answers,
                 [&](const Loose& one) { return one.hidden_by != nullptr || (edits_tcp && one.account->is_tcp()); });
   for (const Circle& circle : circles) excuse_within(circle, window, forth, back, answers, packets);
+  excuse_by_surplus(window, forth, back, packets);
 }
 
 void excuse_pings(Window& window, std::span<Packet> packets) {
@@ -111,22 +157,20 @@ void excuse_pings(Window& window, std::span<Packet> packets) {
   const auto is_suspect = [&](const Packet& packet) {
     return packet.fate == Fate::missing && (window.route.stages[handoffs] == 0 || reached_site(packet));
   };
-  // Sampling may pass over every answer. A ping that vanishes inside a site, where little else does, then has to do.
-  const auto lists_some = [](const Block& block) { return block.evidence.witness_zero_bits != 0; };
+  // Sampling may pass over every answer. A ping that vanishes where little else does then proves nothing.
   const auto sent = static_cast<ptrdiff_t>(records_in(track.blocks(window.from, window.own_slots)));
-  const bool needs_no_answer =
-      window.route.network->one_in > 1 && window.route.stages[handoffs] != 0 &&
-      std::ranges::any_of(window.route.reverse->blocks(opposite(window.from), window.slots), lists_some) &&
-      std::ranges::count_if(packets, [&](const Packet& packet) { return is_suspect(packet) && !is_ping(packet); }) *
-              heavy_loss <=
-          sent;
-  boost::unordered_flat_map<Address, bool> routers;
+  const ptrdiff_t suspects = std::ranges::count_if(packets, is_suspect);
+  const ptrdiff_t others =
+      std::ranges::count_if(packets, [&](const Packet& packet) { return is_suspect(packet) && !is_ping(packet); });
+  const bool needs_no_answer = window.route.network->one_in > 1 && (others - 1) * heavy_loss <= sent &&
+                               (window.route.stages[handoffs] != 0 || sent > suspects);
+  boost::unordered_flat_map<Address, std::optional<Reason>> routers;
   for (Packet& packet : packets) {
     if (!is_suspect(packet) || !is_ping(packet)) continue;
     const FlowKey& flow = track.flow(packet.group->flow);
     const auto [router, is_new] = routers.try_emplace(flow.dst);
-    if (is_new) router->second = is_before_the_tap(window, flow.dst, needs_no_answer);
-    if (router->second) packet.give_up(Reason::address_moved, window.route.stages[window.to]);
+    if (is_new) router->second = why_before_the_tap(window, flow.dst, needs_no_answer);
+    if (const std::optional<Reason> reason = router->second) packet.give_up(*reason, window.route.stages[window.to]);
   }
 }
 

@@ -11,6 +11,7 @@ constexpr Time burst_length = 1'000'000;
 
 /// The probes that should have seen a stranger leave, or none if it may have come by another way or in disguise.
 NodeSet passed_by(const Loose& stranger, const Trails& hosts, const Ledger& ledger) {
+  if (stranger.is_elsewhere) return 0;
   const Trail& flow = stranger.account->trail;
   for (const Trail* trail : {&flow, &hosts.of(*stranger.account)}) {
     if (trail->matched.size() <= trail->missing && trail->nodes != 0) return 0;

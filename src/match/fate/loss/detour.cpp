@@ -14,6 +14,7 @@ constexpr double deviations = 5;
 constexpr Slot trip_slots = 2;
 /// Ordinary loss takes no notice of surges. Packets must go missing in them this many times as often as otherwise.
 constexpr size_t contrast = 4;
+constexpr size_t chance_losses = 6;
 
 /// The far stage's outside frames beyond those of the window's quietest slot.
 class Surges {
@@ -76,9 +77,11 @@ void excuse_detoured(const Window& window, std::span<Packet> packets) {
   // Half a missing packet is added, so that a few calm packets which all arrived prove little.
   if (2 * in_surges.missing * (otherwise.packets + 1) <= contrast * (2 * otherwise.missing + 1) * in_surges.packets)
     return;
+  // A surge may be another lane's, and meet a few losses by chance.
+  const Reason reason = in_surges.missing > chance_losses ? Reason::packets_rewritten : Reason::inconclusive;
   for (Packet& packet : packets) {
     if (is_suspect(packet) && can_hide(surges.peak() * surging_slots, in_surges.missing, packet.sent->one_in_log2))
-      packet.give_up(Reason::packets_rewritten, surges.nodes());
+      packet.give_up(reason, surges.nodes());
   }
 }
 

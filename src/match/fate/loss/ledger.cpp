@@ -8,6 +8,8 @@ namespace {
 /// With more records than this, flows would share tags, and witnesses would add little.
 constexpr size_t most_quiet_records = 512;
 constexpr size_t most_late_packets = 64;
+/// Slow packets still reach a host's old place after it has moved, and are answered from there.
+constexpr size_t stragglers_one_in = 8;
 constexpr uint64_t first_untagged_name = uint64_t{1} << 32;
 
 uint64_t name_of(uint16_t flow_tag, uint16_t server_tag) { return uint64_t{server_tag} << 16 | flow_tag; }
@@ -186,6 +188,24 @@ void Ledger::close() {
   for (Loose& stranger : strangers_) {
     const Time latest = stranger.at - std::min(delays_.least, -window_.slack) + batch::witness_step_us;
     stranger.hidden_by = blind_.find(stranger.at - std::max(delays_.most, slowest_) - copy_spacing, latest);
+  }
+  if (strangers_.size() <= more_than_strays) return;
+  mark_elsewhere([](const Account& one) { return one.name; });
+  mark_elsewhere([](const Account& one) { return one.has_addresses ? by_source_subnet(one) : one.name; });
+}
+
+void Ledger::mark_elsewhere(Trails::Key key) {
+  const Trails trails(*this, key);
+  boost::unordered_flat_map<uint64_t, std::vector<Loose*>> kin;
+  for (Loose& stranger : strangers_) {
+    if (stranger.hidden_by == nullptr) kin[key(*stranger.account)].push_back(&stranger);
+  }
+  for (const auto& [name, strangers] : kin) {
+    const Trail& trail = trails.at(name);
+    if (strangers.size() <= more_than_strays || trail.matched_after(strangers.back()->at) ||
+        trail.matched_within(strangers.front()->at, INT64_MAX) * stragglers_one_in > strangers.size())
+      continue;
+    for (Loose* stranger : strangers) stranger->is_elsewhere = true;
   }
 }
 

@@ -60,6 +60,8 @@ struct Loose {
   Node node = 0;
   /// For a stranger, a spell in which the first stage says that it was blind, and so may have missed it leaving.
   const Blindness* hidden_by = nullptr;
+  /// For a stranger: its flow or subnet passes the first stage no longer, but for stragglers.
+  bool is_elsewhere = false;
 };
 
 class Ledger {
@@ -93,6 +95,7 @@ class Ledger {
   void enter_records();
   void enter_witnesses();
   void close();
+  void mark_elsewhere(uint64_t (*key)(const Account&));
 
   Window& window_;
   Stretch stretch_;

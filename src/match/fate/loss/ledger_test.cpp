@@ -89,6 +89,24 @@ TEST(MovedSubnet, LosesNothingWhereItsRepliesAreSeenAndHidesNoOtherLoss) {
   EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::address_moved, "bh"}));
 }
 
+TEST(MovedSubnet, BlamesNoTapWhenStragglersAreAnsweredFromItsOldPlace) {
+  Lab lab;
+  add_lossy_traffic(lab, 11);
+  add_lossy_traffic(lab, 11, true);
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Bytes question{.id = 100'000 + n, .server = 9};
+    const Bytes reply{.id = 200'000 + n, .backwards = true, .server = 9};
+    const Nanos delay = n >= 200 && n < 300 && n % 30 == 0 ? 1500ms : 20ms;
+    lab.see("ah", n * 10ms, question);
+    lab.see("ah", n * 10ms + delay + 20ms, reply);
+    if (n >= 300) continue;
+    lab.see("bh", n * 10ms + delay, question);
+    lab.see("bh", n * 10ms + delay, reply);
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 8220, .lost = 80, .unknown = 500}));
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::address_moved, "bh"}));
+}
+
 /// Gives a probe hop samples of some other lane. `lacks` says which of them it missed.
 void list_outbound(Lab& lab, const std::string& probe, const std::function<bool(Slot, uint64_t)>& lacks) {
   lab.tamper(probe, [=](batch::Batch& batch) {

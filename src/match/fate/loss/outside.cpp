@@ -174,7 +174,10 @@ void excuse_gone_outside(const Window& window, std::span<Packet> packets) {
     const bool is_unaddressed = !addressed.contains(flow.src);
     const bool all_hidden = (widespread || nothing_crossed || (cut_off && is_unaddressed)) &&
                             outside.suffices(outside.all(), all_missing, rate);
-    if (seen || all_hidden || (is_busy && is_unaddressed)) packet.give_up(Reason::packets_rewritten, cover.nodes);
+    if (!seen && !all_hidden && !(is_busy && is_unaddressed)) continue;
+    // Outside traffic does not say where it came from. Only hosts that are cut off point at a NAT on this path.
+    packet.give_up(is_busy || cut_off || nothing_crossed ? Reason::packets_rewritten : Reason::inconclusive,
+                   cover.nodes);
   }
 }
 

@@ -20,6 +20,7 @@ struct Stray : Loose {
   bool in_place = false;  // Its flow is as it was at the near stage.
   bool may_be_tunnel = true;
   bool joined = false;  // It seems to have joined the path between the stages.
+  bool may_have_moved = false;
   bool settled = false;
 };
 
@@ -107,11 +108,12 @@ class Weighing {
       const bool edited = flow.is_tcp() && edits_tcp_;
       // Replies to a translated address come out translated, and those to a host that has moved do not come out.
       const Trail& to_it = replies ? replies->at(by_source_subnet(flow)) : Trail::none();
-      const bool moved = replies && !edited && stranger.at < back->last_match() && !to_it.matched_after(stranger.at) &&
-                         !hosts_.of(flow).matched_after(stranger.at) &&
-                         to_it.missing > like_numbers * back->strangers().size() + 1;
+      const bool may_have_moved = replies && !edited && !to_it.matched_after(stranger.at) &&
+                                  !hosts_.of(flow).matched_after(stranger.at) &&
+                                  to_it.missing > like_numbers * back->strangers().size() + 1;
+      const bool moved = may_have_moved && ledger.matched() > 0 && stranger.at < back->last_match();
       strays_.push_back({stranger, in_place, !flow.is_icmp() && !in_place && !edited,
-                         moved || (is_seen && strangers[&flow] > like_numbers * flow.trail.missing)});
+                         moved || (is_seen && strangers[&flow] > like_numbers * flow.trail.missing), may_have_moved});
     }
   }
 
@@ -204,8 +206,12 @@ class Weighing {
   void excuse(const Suspect& suspect, const Stray& by) const {
     if (suspect.packet == nullptr || suspect.packet->fate != Fate::missing) return;
     const Blindness* cause = by.hidden_by != nullptr || !mostly_crosses_ ? by.hidden_by : context_.trouble;
-    suspect.packet->give_up(cause != nullptr ? cause->reason : context_.reason,
-                            cause != nullptr ? cause->nodes : only(by.node));
+    if (cause != nullptr) return suspect.packet->give_up(cause->reason, cause->nodes);
+    // Only TCP is edited in place, and a few strangers beside traffic that crosses may be anything.
+    const bool has_other_cause = by.may_have_moved || by.joined || (by.in_place && !by.account->is_tcp()) ||
+                                 (!is_at_work_ && (mostly_crosses_ || context_.trouble != nullptr));
+    const bool is_doubtful = has_other_cause && context_.reason == Reason::packets_rewritten;
+    suspect.packet->give_up(is_doubtful ? Reason::inconclusive : context_.reason, only(by.node));
   }
 
   [[nodiscard]] const Stray& nearest(const Pool& pool, const Suspect& suspect) const {

@@ -13,7 +13,7 @@ namespace sojourn::match {
 struct Context {
   Reason reason = Reason::packets_rewritten;
   const Blindness* trouble = nullptr;  ///< At the near stage.
-  const Ledger* back = nullptr;        ///< The other direction's, if some of its packets match.
+  const Ledger* back = nullptr;        ///< The other direction's.
 };
 
 /// Makes unknown the missing packets that may have arrived as strangers.
