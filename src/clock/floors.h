@@ -74,6 +74,21 @@ class Floors {
     return near == 0 || within_[near - 1].lead - before(first) <= tolerance;
   }
 
+  /// How many of the parts from `begin` up to `end` have packets.
+  [[nodiscard]] size_t count(size_t begin, size_t end) const {
+    return std::ranges::count_if(std::span(within_).subspan(begin, end - begin),
+                                 [](const Lowest& lowest) { return lowest.lead != unbounded; });
+  }
+
+  /// How far the highest part lies above the lowest.
+  [[nodiscard]] Us spread() const {
+    Span leads;
+    for (const Lowest& lowest : within_) {
+      if (lowest.lead != unbounded) leads.include(lowest.lead);
+    }
+    return leads.width();
+  }
+
   /// How far a quarter of the parts lie above the lowest.
   [[nodiscard]] Us usual_queue() const {
     std::array<Us, parts> leads{};

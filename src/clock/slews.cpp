@@ -46,34 +46,48 @@ struct Signs {
   Us lone_rise = 0;
 };
 
-Signs signs_of(const Floors& falling, const Floors& rising, Span window, double drift, Span used) {
-  const Us part_width = window.width() / parts;
-  Signs signs;
-  for (size_t part = 0; part < parts; ++part) {
-    const Shift fall = falling.shift_across(part, part, drift);
-    const Shift rise = rising.shift_across(part, part, drift);
-    signs.moved = std::max({signs.moved, -fall.rise, rise.rise});
-    // A direction that lacks packets on one side clears nothing.
-    const bool both = falling.surrounds(part) && rising.surrounds(part);
-    const Us least = both ? least_step : least_slew;
-    const bool falls = fall.rise < 0 && fall.unexplained >= least;
-    const bool rises = rise.rise > 0 && rise.unexplained >= least;
-    if (both ? !falls || !rises : !falls && !rises) continue;
-    const Us start = window.low + part_width * static_cast<double>(part);
-    // It may take a part more for the second direction to show it.
-    const Span when{start - (both ? part_width : 0), start + (both ? 2 : 1) * part_width};
-    if (when.high >= used.low) signs.slew.from = std::min(signs.slew.from, when.low);
-    if (when.low <= used.high) signs.slew.until = when.high;
-    if (both) {
-      signs.agreed = std::max(signs.agreed, std::min(fall.unexplained, rise.unexplained));
-      signs.shown.include(when.low);
-      signs.shown.include(when.high);
-    } else if (when.high + part_width >= used.low && when.low - part_width <= used.high) {
-      signs.lone_fall = std::max(signs.lone_fall, -fall.rise);
-      signs.lone_rise = std::max(signs.lone_rise, rise.rise);
-    }
+/// Adds what shows across one part. `both` says that each direction has packets on each side of it.
+void note(Signs& signs, Shift fall, Shift rise, bool both, Span part, Span used) {
+  // A direction that lacks packets on one side clears nothing.
+  const Us least = both ? least_step : least_slew;
+  const bool falls = fall.rise < 0 && fall.unexplained >= least;
+  const bool rises = rise.rise > 0 && rise.unexplained >= least;
+  if (both ? !falls || !rises : !falls && !rises) return;
+  // It may take a part more for the second direction to show it.
+  const Span when = both ? Span{part.low - part.width(), part.high + part.width()} : part;
+  if (when.high >= used.low) signs.slew.from = std::min(signs.slew.from, when.low);
+  if (when.low <= used.high) signs.slew.until = when.high;
+  if (both) {
+    signs.agreed = std::max(signs.agreed, std::min(fall.unexplained, rise.unexplained));
+    signs.shown.include(when.low);
+    signs.shown.include(when.high);
+  } else if (when.high + part.width() >= used.low && when.low - part.width() <= used.high) {
+    signs.lone_fall = std::max(signs.lone_fall, -fall.rise);
+    signs.lone_rise = std::max(signs.lone_rise, rise.rise);
   }
-  return signs;
+}
+
+/// Of a clock that runs fast, and of one that runs slow.
+std::pair<Signs, Signs> signs_of(const Floors& out, const Floors& in, Span window, double drift, Span used) {
+  const Us part_width = window.width() / parts;
+  Signs fast;
+  Signs slow;
+  Span outward{0, 0};
+  Span inward{0, 0};
+  for (size_t part = 0; part < parts; ++part) {
+    const Shift leaving = out.shift_across(part, part, drift);
+    const Shift arriving = in.shift_across(part, part, drift);
+    outward.include(leaving.rise);
+    inward.include(arriving.rise);
+    if (std::max(leaving.unexplained, arriving.unexplained) < least_step) continue;
+    const bool both = out.surrounds(part) && in.surrounds(part);
+    const Us start = window.low + part_width * static_cast<double>(part);
+    note(fast, leaving, arriving, both, {start, start + part_width}, used);
+    note(slow, arriving, leaving, both, {start, start + part_width}, used);
+  }
+  fast.moved = std::max(-outward.low, inward.high);
+  slow.moved = std::max(-inward.low, outward.high);
+  return {fast, slow};
 }
 
 /// Raises the sizes of `all`.
@@ -105,9 +119,9 @@ void look_closely(const Direction& out, const Direction& in, double drift, Span 
   Floors near_in;
   near_out.fill<&Limit::sent>(out.lists, used);
   near_in.fill<&Limit::received>(in.lists, used);
+  const auto [if_fast, if_slow] = signs_of(near_out, near_in, used, drift, used);
   for (const bool fast : {true, false}) {
-    const Signs signs =
-        fast ? signs_of(near_out, near_in, used, drift, used) : signs_of(near_in, near_out, used, drift, used);
+    const Signs& signs = fast ? if_fast : if_slow;
     if (signs.agreed < least_slew || signs.agreed < standing_clear * std::max(out.usual_change(), in.usual_change()))
       continue;
     Slew& slew = fast ? all.fast : all.slow;
@@ -122,11 +136,13 @@ void look_closely(const Direction& out, const Direction& in, double drift, Span 
 /// only the delay's bound, or every congested path would lose its variation.
 void suspect_what_queues_hide(const Direction& out, const Direction& in, Span window, double drift, Span used,
                               Slews& all) {
+  if (out.lists.empty() || in.lists.empty()) return;
+  if (std::max(out.floors.spread(), in.floors.spread()) < least_hidden) return;
   const Us out_queue = out.floors.usual_queue();
   const Us in_queue = in.floors.usual_queue();
   const bool is_out_clearer = out_queue < in_queue;
   const Us queue = std::max(out_queue, in_queue);
-  if (queue < least_hidden || out.lists.empty() || in.lists.empty()) return;
+  if (queue < least_hidden) return;
   const Direction& clearer = is_out_clearer ? out : in;
   const Us least = std::max(least_hidden, standing_clear * clearer.usual_change());
   const Us part_width = window.width() / parts;
@@ -142,17 +158,15 @@ void suspect_what_queues_hide(const Direction& out, const Direction& in, Span wi
 
 /// The largest lasting shift in one direction, within the span in use, that the other has too few packets to refute.
 Us unrefuted_shift(const Floors& shifted, const Floors& other, Span window, double drift, Span used) {
+  if (used.empty() || used.high < window.low || used.low > window.high) return 0;
   const Us part_width = window.width() / parts;
-  size_t before = 0;
-  size_t after = 0;
-  for (size_t part = 0; part < parts; ++part) after += other.within(part).lead != unbounded ? 1 : 0;
+  const auto boundary = [&](Us time) { return std::clamp((time - window.low) / part_width, 0.0, Us{parts - 1}); };
   Us largest = 0;
-  for (size_t part = 0; part + 1 < parts; ++part) {
-    if (other.within(part).lead != unbounded) ++before, --after;
-    const Us end = window.low + part_width * static_cast<double>(part + 1);
-    if (std::min(before, after) >= enough_to_refute || end < used.low || end > used.high) continue;
-    const Shift shift = shifted.shift_across(part + 1, part, drift);
-    if (shift.unexplained >= least_step) largest = std::max(largest, std::abs(shift.rise));
+  for (auto part = std::max<size_t>(1, std::ceil(boundary(used.low))); static_cast<Us>(part) <= boundary(used.high);
+       ++part) {
+    const Shift shift = shifted.shift_across(part, part - 1, drift);
+    if (shift.unexplained < least_step || std::abs(shift.rise) <= largest) continue;
+    if (std::min(other.count(0, part), other.count(part, parts)) < enough_to_refute) largest = std::abs(shift.rise);
   }
   return largest;
 }
@@ -160,6 +174,7 @@ Us unrefuted_shift(const Floors& shifted, const Floors& other, Span window, doub
 /// With lone dips filled, since those may be records that were wrongly paired. Both ends of each are on one clock.
 std::vector<Limit> outline_of(const Floors& floors) {
   std::vector<Lowest> found;
+  found.reserve(parts);
   for (size_t part = 0; part < parts; ++part) {
     if (floors.within(part).lead != unbounded) found.push_back(floors.within(part));
   }
@@ -168,6 +183,7 @@ std::vector<Limit> outline_of(const Floors& floors) {
   const Us highest = std::ranges::min(found, {}, &Lowest::lead).lead + 2 * largest_bend;
   std::erase_if(found, [&](const Lowest& lowest) { return lowest.lead > highest; });
   std::vector<Limit> outline;
+  outline.reserve(found.size());
   for (size_t i = 1; i + 1 < found.size(); ++i)
     outline.push_back(
         {found[i].time, found[i].time + std::max(found[i].lead, std::min(found[i - 1].lead, found[i + 1].lead))});
@@ -189,6 +205,7 @@ Us bend_of(const Floors& out, const Floors& in) {
                           back.latest_received(corner.sent, Pace::steady) - 2 * corner.sent);
   }
   std::vector<Us> measured;
+  measured.reserve(outlines[0].size());
   for (const Limit& limit : outlines[0]) {
     const auto near =
         std::ranges::lower_bound(outlines[1].begin(), outlines[1].end() - 1, limit.sent, {}, &Limit::sent);
@@ -215,8 +232,7 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used)
   Direction in{inward};
   out.floors.fill<&Limit::sent>(outward, window);
   in.floors.fill<&Limit::received>(inward, window);
-  const Signs fast = signs_of(out.floors, in.floors, window, drift, used);
-  const Signs slow = signs_of(in.floors, out.floors, window, drift, used);
+  const auto [fast, slow] = signs_of(out.floors, in.floors, window, drift, used);
   Slews slews;
   slews.doubt = std::max(unrefuted_shift(out.floors, in.floors, window, drift, used),
                          unrefuted_shift(in.floors, out.floors, window, drift, used));
