@@ -14,6 +14,7 @@ namespace {
 constexpr double wander = 1e-6;
 /// ntpd's and the kernel's rate. A faster slew soon outruns the drift, and shows.
 constexpr double quiet_slew = 500e-6;
+constexpr size_t enough_to_show_slew = 4;
 /// Far above rounding in doubles, and far below what a stamp resolves.
 constexpr Us negligible = 0.01;
 
@@ -71,7 +72,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     const size_t from = vertex_of(pair.first);
     const size_t to = vertex_of(pair.second);
     if (from != to) {
-      edges_.push_back({from, to, Envelope(std::move(found), freedom_between(from, to)),
+      edges_.push_back({from, to, Envelope(std::move(found), freedom_along(pair, traffic)),
                         min_delay > 0 ? Basis::declared : Basis::traffic});
       continue;
     }
@@ -96,6 +97,16 @@ Freedom Graph::freedom_between(size_t a, size_t b) const {
   }
   // Limits are missing beside a step or a plain slew because it was found, and has been allowed for.
   if (is_corrected) freedom.slew = 0;
+  return freedom;
+}
+
+Freedom Graph::freedom_along(Pair pair, const Traffic& traffic) const {
+  Freedom freedom = freedom_between(vertex_of(pair.first), vertex_of(pair.second));
+  if (freedom.slew == 0 || share_site(pair.first, pair.second)) return freedom;
+  // A WAN's round trip has room for a large slew, and it takes a few packets each way to show one.
+  const auto back = traffic.find({pair.second, pair.first});
+  const size_t returning = back == traffic.end() ? 0 : back->second.fastest.size();
+  if (std::min(traffic.at(pair).fastest.size(), returning) < enough_to_show_slew) freedom.slew = fastest_slew;
   return freedom;
 }
 

@@ -79,6 +79,7 @@ class Graph {
   [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
   /// A source's anchors would show it.
   [[nodiscard]] bool may_slew_unseen(Node node) const { return may_slew(node) && !timelines_[node].has_anchors(); }
+  [[nodiscard]] Freedom freedom_along(Pair pair, const Traffic& traffic) const;
   void allow_for(const Slews& slews, Node node, size_t other);
   void clear_of_slews(const Traffic& traffic, Limits& limits);
   void clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits);

@@ -37,6 +37,7 @@ class Lab {
     bool as_hop_samples = false;
     double later_by = 0;  ///< Added to the delay from `changes_at` on.
     double changes_at = 5e5;
+    double changes_over = 1e-3;  ///< It is added evenly over this time.
   };
 
   struct Score {
@@ -101,6 +102,14 @@ class Lab {
     crossings_.push_back(wrong);
   }
   void shuffle() { std::ranges::shuffle(crossings_, random_); }
+  /// Each packet's two stamps, which is all that the solver is told of it.
+  [[nodiscard]] std::vector<std::pair<Us, Us>> stamps() const {
+    std::vector<std::pair<Us, Us>> all;
+    all.reserve(crossings_.size());
+    for (const Crossing& one : crossings_)
+      all.emplace_back(timelines_[one.from].reading(one.sent), timelines_[one.to].reading(one.received));
+    return all;
+  }
   [[nodiscard]] const Solution& solution() const { return *solution_; }
 
   [[nodiscard]] Score score(Node from, Node to) const {
@@ -204,7 +213,8 @@ class Lab {
     const double end = 250'000.0 * static_cast<double>(slots_.end - first_slot_of(second)) + 5e5;
     double time = 250'000.0 * static_cast<double>(slots_.begin - first_slot_of(second)) - 5e5;
     while ((time += exponential(1e6 / link.per_second)) < end) {
-      const double delay = link.delay + (time > link.changes_at ? link.later_by : 0) +
+      const double delay = link.delay +
+                           link.later_by * std::clamp((time - link.changes_at) / link.changes_over, 0.0, 1.0) +
                            (uniform(0, 1) < link.queued_share ? exponential(link.mean_queue) : 0);
       const auto sent = see(link.from, time);
       const auto received = see(link.to, time + delay);

@@ -7,8 +7,6 @@ namespace {
 constexpr Us least_slew = 200;
 /// and to count as more than a suspicion, clear of this many times its usual change from one packet to the next.
 constexpr double standing_clear = 4;
-/// The most that chrony can be set to.
-constexpr double fastest_slew = 0.1;
 /// More than rounding, and than a crystal wanders within a window.
 constexpr Us least_bend = 8;
 constexpr Us least_hidden = 2000;

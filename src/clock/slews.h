@@ -6,6 +6,9 @@
 
 namespace sojourn::clock {
 
+/// The most that chrony can be set to.
+inline constexpr double fastest_slew = 0.1;
+
 /// When the clock under suspicion may have run fast, or slow, beyond its drift.
 struct Slew {
   Us from = unbounded;    ///< The first such time after the start of the span in use.

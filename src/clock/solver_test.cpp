@@ -448,6 +448,43 @@ TEST(Slews, OneThatNoTrafficTheOtherWayRefutesWidensTheVariation) {
   }
 }
 
+TEST(Slews, AFewWanPacketsRefuteNone) {
+  int solved = 0;
+  for (int seed = 0; seed < 1000; ++seed) {
+    Lab lab(seed);
+    lab.add(disciplined);
+    lab.add({.site = 1, .step_at = lab.uniform(-1e6, 1e6), .slew = seed % 2 == 0 ? 0.02 : -0.02, .slew_for = 1e6});
+    lab.both_ways({0, 1, 12'000, 0.3});
+    lab.run();
+    if (lab.stamps().size() != 2) continue;
+    const Lab::Score score = lab.score(0, 1);
+    solved += score.timed;
+    EXPECT_EQ(score.outside_bound, 0) << seed;
+  }
+  EXPECT_GT(solved, 10);
+}
+
+/// A limit that docs/clocks.md lists: two truths, 150 us apart, with the same stamps.
+TEST(Slews, OnOneWayTrafficASmallOneIsAPathThatGrowsLonger) {
+  const auto stamps = [](double slew, double later_by) {
+    Lab lab(1);
+    lab.add(disciplined);
+    lab.add({.site = 1, .step_at = 3e5, .slew = slew, .slew_for = 3e5});
+    lab.link({.from = 0,
+              .to = 1,
+              .delay = 12'000,
+              .per_second = 20,
+              .queued_share = 0,
+              .later_by = later_by,
+              .changes_at = 3e5 - 12'000,
+              .changes_over = 3e5});
+    lab.run();
+    return lab.stamps();
+  };
+  EXPECT_EQ(stamps(500e-6, 0), stamps(0, 150));
+  EXPECT_NE(stamps(500e-6, 0), stamps(0, 0));
+}
+
 TEST(Steps, AChangeOfRouteIsNoStepWhenOtherTrafficShowsNone) {
   const auto build = [](Lab& lab) {
     for (const Lab::Tap& tap : {free_running, disciplined, disciplined}) lab.add(tap);
