@@ -77,5 +77,13 @@ TEST(SecondTruth, ACopyOnEachCarrierLooksLikeADuplicateWhereHandOffsSeeEachOther
                                            mirrored + R"(path = [{ hop = "egress", duplicate_after_ms = 1e-9 }])");
 }
 
+TEST(SecondTruth, ABeatThatIsLateAndLandsOnALostOneLooksLikeThatOneDelivered) {
+  const std::string beats = "stream = [{ per_second = 10, cycle = 1 }]\n";
+  expect_same_captures_of_different_truths(
+      beats +
+          R"(path = [{ from_s = 2, until_s = 2.1, delay_ms = 2300 }, { from_s = 4.3, until_s = 4.4, loss_share = 1 }])",
+      beats + "path = [{ from_s = 2, until_s = 2.1, loss_share = 1 }]");
+}
+
 }  // namespace
 }  // namespace sojourn::emulator

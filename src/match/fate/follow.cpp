@@ -22,14 +22,15 @@ class Follower {
     const bool none_plain = blind || fragments.may_be_torn();
     const DelayRange timely{-window_.slack - 1, none_plain ? INT64_MIN : patience_.longest_timely_delay()};
     pick_out_plain_packets(blocks, timely);
-    if (may_get_overdue_copies(records_in(blocks))) {
-      alone_in_ = window_.deep_slots();
+    if (const auto memory = memory_for_copies()) {
+      memory_ = *memory;
+      alone_in_ = window_.deep_slots(memory_);
       pick_out_plain_packets(blocks, timely);
     }
-    if (!blind && hides_twins_unawares()) pick_out_plain_packets(blocks, {0, INT64_MIN});
+    if (hides_twins_unawares() && !blind) pick_out_plain_packets(blocks, {0, INT64_MIN});
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
-    if (window_.segment == Segment::wan) follow_each_carriers_copy();
+    if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
     twins_.prepare(others_);
     for (const Group* group : others_) follow(*group);
     fragments.judge(followed_.packets, patience_);
@@ -39,28 +40,49 @@ class Follower {
 
  private:
   void follow(const Group& group) {
-    if (alone_in_.begin < window_.slots.begin && twins_.follow_overdue_copy(group)) return;
+    if (alone_in_.begin < window_.slots.begin && twins_.follow_overdue_copy(group, memory_)) return;
     if (!follow_lone(group)) twins_.follow(group);
   }
 
-  /// Where the WAN copies packets, as two carriers do, one whose copy is held up would be counted again.
-  bool may_get_overdue_copies(size_t records) {
+  /// Where the WAN copies packets, as two carriers do, one whose copy is held up would be counted again. Returns how
+  /// far back to look for the first copy, if at all.
+  std::optional<Time> memory_for_copies() {
     const Stage first = std::countr_zero(track_.stages());
-    if (window_.from != stage_count / 2 || first == window_.from) return false;
-    const auto blocks = track_.blocks(window_.from, window_.slots);
-    // Too few to show it.
-    bool found = records < Spread::fewest && std::popcount(window_.route.stages[window_.from]) > 1;
+    if (window_.from != stage_count / 2 || first == window_.from) return std::nullopt;
+    const auto blocks = track_.blocks(window_.from, window_.own_slots);
+    const size_t records = records_in(blocks);
     const auto is_one_at_most = [&](std::span<const Sighting> sent) {
       return sent.empty() || lone_sighting(sent, window_.slack + copy_spacing) != nullptr;
     };
+    // The second's packets may be too few to show it.
+    const bool thin = records < Spread::fewest && std::popcount(window_.route.stages[window_.from]) > 1;
+    if (thin && !window_.require_deep(track_, window_.from)) return std::nullopt;
+    const SlotRange slots = thin ? window_.deep_slots() : window_.slots;
+    bool found = false;
     const auto look = [&](const Group& group, const auto&...) {
-      const auto near = group.within(window_.from, window_.slots);
+      const auto near = group.within(window_.from, slots);
       found = found || (near.size() > 1 && std::abs(near[1].at() - near[0].at()) > in_micros(batch::fold_window) &&
                         window_.require(first) && is_one_at_most(group.within(first, window_.slots)));
     };
     for (const Group* group : others_) look(*group);
-    if (records < 4 * Spread::ample) for_each_sample(blocks, 4 * Spread::ample, look);
-    return found && window_.require_deep(track_, window_.from);
+    if (records < 4 * Spread::ample) for_each_sample(track_.blocks(window_.from, slots), 4 * Spread::ample, look);
+    if (!found) return thin ? std::optional(late_memory) : std::nullopt;
+    const Time memory = has_a_few_strangers(first) ? window_.longest_memory() : late_memory;
+    return window_.require_deep(track_, window_.from, memory) ? std::optional(memory) : std::nullopt;
+  }
+
+  /// Reading far back is dear, so it is kept for packets that an earlier stage has not seen lately. Many of those are
+  /// rewritten, and not late.
+  bool has_a_few_strangers(Stage earlier) {
+    const auto count_in = [&](SlotRange slots) {
+      size_t strangers = 0;
+      for (const Block& block : track_.blocks(window_.from, window_.own_slots))
+        for_each_group(block.groups, [&](const Group& group) { strangers += group.within(earlier, slots).empty(); });
+      return strangers;
+    };
+    const size_t seeming = count_in(window_.slots);
+    return seeming > 0 && seeming <= 4 * Spread::ample && window_.require_deep(track_, earlier) &&
+           count_in(window_.deep_slots()) > 0;
   }
 
   /// A tap that is caught missing packets hides twins like one that says so. That matters only if there are some, and
@@ -78,16 +100,14 @@ class Follower {
         std::ranges::none_of(track_.blocks(window_.to, window_.own_slots), &Block::has_copies))
       return false;
     std::vector<Blindness> misses = misses_at_entry(window_);
-    const bool caught = !misses.empty();
-    if (caught)
-      survey_.distrust({misses.front().begin - distrust, misses.back().end + distrust, Reason::tap_missed_packets,
-                        window_.route.stages[window_.from]});
-    return caught;
+    if (!misses.empty()) survey_.distrust(distrusted(misses));
+    return !misses.empty();
   }
 
-  void follow_each_carriers_copy() {
+  void follow_each_carriers_copy(std::span<const Block> blocks) {
     if (std::has_single_bit(window_.route.stages[window_.from])) return;
     Carriers carriers(window_);
+    if (carriers.may_be_two_copies(followed_.plain.extremes())) pick_out_plain_packets(blocks, {0, INT64_MIN});
     std::erase_if(others_, [&](const Group* group) { return carriers.split(*group, followed_.shares); });
     // Such packets are not plain, and may be all that shows a carrier's delays.
     if (followed_.shares.size() >= Spread::fewest) add_witnesses();
@@ -177,7 +197,7 @@ class Follower {
     if (sightings.size() < 2) return lone_sighting(sightings, 0);
     const Habits& habits = survey_.habits(stage);
     const bool alike = habits.mirrored && !habits.is_unusual({sightings.front(), sightings.back()});
-    return alike ? lone_sighting(sightings, habits.spread) : nullptr;
+    return alike ? lone_sighting(sightings, std::min(habits.spread, habits.mirror_gap)) : nullptr;
   }
 
   const ExtraFrames& near_copies() { return survey_.habits(window_.from).copies; }
@@ -186,6 +206,7 @@ class Follower {
   const Track& track_;
   Followed followed_;
   std::vector<const Group*> others_;
+  Time memory_ = 0;
   SlotRange alone_in_ = window_.slots;
   Patience patience_{window_};
   Survey survey_{window_, followed_.plain.extremes()};

@@ -123,12 +123,27 @@ Carriers::Taps Carriers::survey() {
   vote(false, votes);
   exclusive_ = {votes.exclusive(0), votes.exclusive(1)};
   if (votes.astray * convincing_votes > votes.all) return Taps::overlapping;
-  if (votes.alike > convincing_votes * votes.apart / 2) return votes.halved > 0 ? Taps::separate : Taps::overlapping;
+  if (votes.alike > convincing_votes * votes.apart / 2) {
+    if (votes.halved > 0) return Taps::separate;
+    // Two carriers may have the same delay, and a few packets may meet the same jitter on both.
+    return votes.alike + votes.astray < convincing_votes ? Taps::unclear : Taps::overlapping;
+  }
   if (votes.astray > votes.apart) return Taps::overlapping;
   if (votes.apart > 0) return Taps::separate;
   if (votes.halved < convincing_votes || (votes.halved_by & ~exclusive_[0]) == 0) return Taps::unclear;
   // A carrier that works would have delivered some copies. One that delivers nothing may be down, or idle.
   return std::has_single_bit(votes.working) ? Taps::unclear : Taps::overlapping;
+}
+
+bool Carriers::may_be_two_copies(std::span<const PlainPacket> packets) {
+  const auto changes = [&](const PlainPacket& packet) {
+    const Set left = carrier_of_[packet.sent.node];
+    const Set came = carrier_of_[packet.arrival.node];
+    return left != 0 && came != 0 && left != came;
+  };
+  if (std::ranges::none_of(packets, changes)) return false;
+  if (!taps_) taps_ = survey();
+  return taps_ == Taps::separate;
 }
 
 bool Carriers::split(const Group& group, std::list<Share>& shares) {
@@ -152,7 +167,8 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   if (taps_ == Taps::overlapping || (!separate && !left_together)) return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
-  if (strayed && (!separate || (came & left) == 0) && window_.blindness(window_.from, window_.slots).empty())
+  if (strayed && taps_ != Taps::separate && (!separate || (came & left) == 0) &&
+      window_.blindness(window_.from, window_.slots).empty())
     return false;
   // Of what may be one packet, the copy that counts is the first that arrived, if any did.
   const Node counted = std::countr_zero((came & left) != 0 ? came & left : left);

@@ -29,6 +29,10 @@ class Carriers {
   /// Appends a share for each carrier by which the group left. False if it is to be followed whole.
   bool split(const Group& group, std::list<Share>& shares);
 
+  /// Whether one of these seems to have changed carriers, though packets go over several at once. Its own copy may be
+  /// lost, and the other have left unseen.
+  bool may_be_two_copies(std::span<const PlainPacket> packets);
+
  private:
   /// A bit for each carrier: that of its first near probe.
   using Set = NodeSet;

@@ -99,6 +99,36 @@ TEST(Carriers, ACopyThatIsHeldUpForSecondsDoesNotEnterTheNextSegmentAgain) {
   EXPECT_EQ(lab.sum(Segment::ingress).counts.sent(), 800);
 }
 
+TEST(Carriers, NorDoesOneThatIsHeldUpForLongerThanLatePacketsAreRemembered) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, n == 10 || n == 60 ? 8500ms : 25ms, 10ms);
+  EXPECT_EQ(lab.sum(Segment::ingress).counts.sent(), 800);
+}
+
+TEST(Carriers, AFewPacketsThatTakeOneDelayOnBothDoNotShowThatTheTapsOverlap) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 2; ++n) replicate(lab, 3s + n * 100ms, {n}, 10ms, 10ms);
+  for (const char* probe : {"ahR", "ahB"}) {
+    EXPECT_EQ(wan_from(lab, probe).counts.sent(), 2);
+    EXPECT_EQ(wan_from(lab, probe).counts.duplicates, 0);
+  }
+}
+
+TEST(Carriers, ALostCopyIsNotDeliveredByTheOtherWhichItsTapMissed) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, 25ms, 10ms);
+  lab.see("ahR", 3505ms, {1000});
+  lab.see("bhB", 3515ms, {1000});
+  EXPECT_EQ(wan_from(lab, "ahR").counts, (Counts{.delivered = 800, .unknown = 1}));
+}
+
+TEST(Carriers, WithNoNeighboursTheHandOffsShowThatAnArrivalMayBeACopy) {
+  Lab lab = with_carriers();
+  replicate(lab, 3500ms, {1}, 450ms, 230ms);
+  replicate(lab, 3525ms, {1}, {}, {});
+  EXPECT_EQ(lab.sum(Segment::end_to_end).counts.delivered, 1);
+}
+
 TEST(Carriers, BothCopiesOfOneTwinDoNotPassForTwoPacketsLaterOn) {
   Lab lab = with_carriers();
   for (uint64_t n = 0; n < 800; ++n)

@@ -63,6 +63,16 @@ bool Leg::took_another_carrier(const Group& group) {
   return (own & ~theirs) != 0;
 }
 
+/// With no neighbours to show an echo, only the next stage can tell that the packets were copied onto several carriers.
+bool Leg::took_several_carriers(const Group& group) {
+  if (!crosses_carriers()) return false;
+  window_.require(from_ + 1);
+  const auto next = group.within(from_ + 1, window_.slots);
+  const auto carrier_of = [&](const Sighting& seen) -> auto& { return window_.route.taps[seen.node].probe->carrier; };
+  return next.size() > group.within(from_, window_.slots).size() &&
+         std::ranges::adjacent_find(next, std::not_equal_to(), carrier_of) != next.end();
+}
+
 bool Leg::may_have_missed_the_first_copy(const Sighting& sent, const Sighting& arrival) {
   if (neighbours_.far_blind().empty()) return false;
   const Custom& custom = neighbours_.custom_between(only(sent.node) | only(arrival.node));
@@ -127,6 +137,8 @@ const Pairing& Leg::pair(const Group& group, std::span<const Passage> senders, s
   PairingRules rules = rules_given(spread, neighbours_.custom_between(nodes));
   rules.judged = judged;
   rules.echo = std::max(rules.echo, echo);
+  if (spread.packets < Spread::fewest && senders.size() > 1 && arrivals.size() > 1 && took_several_carriers(group))
+    rules.echo = std::max(rules.echo, rules.possible.most);
   // Bytes that nobody saw early in the window are taken to have had no senders before it.
   const Time early = time_of(window_.witness_slots().begin);
   if ((senders.size() > 1 && senders[0].at < early) ||

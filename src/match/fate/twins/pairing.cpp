@@ -69,6 +69,8 @@ class Pairer {
     DelayRange delays = rules_.delays;
     if (std::ranges::any_of(senders_, &Passage::folded)) delays.most += in_micros(batch::fold_window);
     if (std::ranges::any_of(arrivals_, &Passage::folded)) delays.least -= in_micros(batch::fold_window);
+    // What several probes saw leave may come by several ways.
+    const bool left_by_several = !std::has_single_bit(seeing_all(senders_)) && seeing_all(senders_) != 0;
     uint32_t first = 0;
     uint32_t end = 0;
     uint32_t last_bunched = none;  // The latest sender so far that closely follows another.
@@ -90,8 +92,9 @@ class Pairer {
       const Time left_apart = end > 1 && rules_.lacks_neighbours ? senders_[end - 1].at - senders_[end - 2].at : 0;
       const bool has_caught_up = left_apart > usual_longest_echo && before != nullptr &&
                                  facts_.back().end_sender == end && 2 * (arrival.at - before->at) < left_apart;
-      facts.may_be_copy = before != nullptr && (arrival.at - before->at < rules_.echo ||
-                                                (arrival.doubtful && !left_bunched) || has_caught_up);
+      facts.may_be_copy =
+          before != nullptr && (arrival.at - before->at < rules_.echo || (arrival.doubtful && !left_bunched) ||
+                                has_caught_up || (left_by_several && (arrival.seen_by & before->seen_by) == 0));
       // After a contested arrival, one that is not has the usual delay, which a copy would have only by chance.
       facts.proves =
           facts.sender_known && !arrival.contested && !arrival.unclear && (!facts.may_be_copy || before->contested);

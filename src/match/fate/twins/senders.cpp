@@ -57,6 +57,14 @@ void doubt_mirror_images(std::span<Passage> senders) {
     senders[index].unclear |= senders[index].doubtful && senders[index].seen_by != senders[index - 1].seen_by;
 }
 
+/// If the earlier stage may have seen one packet at two probes, so may this one, however far apart.
+void doubt_copies_by_other_ways(std::span<const Passage> earlier, std::span<Passage> senders) {
+  const auto may_be_one = [](const Passage& a, const Passage& b) { return b.doubtful && a.seen_by != b.seen_by; };
+  if (std::ranges::adjacent_find(earlier, may_be_one) == earlier.end()) return;
+  for (size_t index = 1; index < senders.size(); ++index)
+    senders[index].unclear |= senders[index].seen_by != senders[index - 1].seen_by;
+}
+
 /// Copies keep no beat, so a fast heartbeat's packets are not in doubt for following each other closely.
 void trust_a_rhythm(std::span<Passage> senders) {
   if (senders.size() < fewest_in_a_rhythm) return;
@@ -92,6 +100,7 @@ Time find_senders(Window& window, Survey& survey, const Group& group, const Sigh
     find_passages(group.within(*stage, window.slots), kind, survey.habits(*stage), earlier);
     echo =
         drop_copies_made_upstream(survey.leg(*stage, window.from).pair(group, earlier, senders, window.slots), senders);
+    doubt_copies_by_other_ways(earlier, senders);
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
     doubt_repeats(senders);
   } else {

@@ -52,11 +52,11 @@ void TwinFollower::follow(const Group& group) {
   for (const Sighting* kind : kinds) follow_kind(group, *kind);
 }
 
-bool TwinFollower::follow_overdue_copy(const Group& group) {
-  const SlotRange deep = window_.deep_slots();
+bool TwinFollower::follow_overdue_copy(const Group& group, Time memory) {
+  const SlotRange deep = window_.deep_slots(memory);
   const auto earlier = group.within(window_.from, {deep.begin, window_.own_slots.begin});
   const Stage first = std::countr_zero(window_.route.track->stages());
-  if (earlier.empty() || !window_.require_deep(*window_.route.track, first)) return false;
+  if (earlier.empty() || !window_.require_deep(*window_.route.track, first, memory)) return false;
   const auto sent = group.within(first, deep);
   // The usual rules see to what left in the window, or after the earlier sighting.
   if (sent.empty() || sent.back().slot >= window_.witness_slots().begin ||

@@ -22,9 +22,9 @@ class TwinFollower {
   void prepare(std::span<const Group* const> groups);
   /// For a group that the near stage saw in the second. Earlier and later stages are required where they can help.
   void follow(const Group& group);
-  /// For a group that the near stage saw before the second too, and the first stage only long before that. Its deep
-  /// slots must be held. False if it is anything else.
-  bool follow_overdue_copy(const Group& group);
+  /// For a group that the near stage saw before the second too, and the first stage only long before that. Its slots
+  /// must be held for `memory` before the window. False if it is anything else.
+  bool follow_overdue_copy(const Group& group, Time memory);
   /// Makes a packet that seems to be alone unknown, if its arrival may be that of a twin which the window does not
   /// show.
   void contest(Packet& packet);

@@ -80,6 +80,12 @@ bool back_off(std::span<const Passage> senders) {
 
 }  // namespace
 
+Blindness distrusted(std::span<const Blindness> misses) {
+  Blindness span{misses.front().begin - distrust, misses.back().end + distrust, Reason::tap_missed_packets};
+  for (const Blindness& miss : misses) span.nodes |= miss.nodes;
+  return span;
+}
+
 Wildcards::Wildcards(Window& window, Stage from, Stage to, std::optional<Blindness> caught)
     : window_(window), from_(from), to_(to) {
   std::vector<Blindness> spans = window.blindness_to_twins(from);
@@ -94,6 +100,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
   const bool gross = custom.empty()
                          ? !arrivals.empty() && arrivals[0].at + window_.slack + gross_oddness < senders[0].at
                          : mark_the_odd(senders, arrivals, custom);
+
   const bool is_endless = rules.senders_known_from != INT64_MIN;
   const bool has_spare = std::ranges::count(arrivals, false, &Passage::unclear) > std::ssize(senders);
   std::optional<Doubt> doubt;
@@ -102,9 +109,9 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     const bool seems_alone = senders.size() == 1 && arrivals.size() == 1;
     doubt = out_of_sight(
         group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
-    if (!doubt && (has_spare || closest_twins() != INT64_MAX) && is_caught())
-      doubt = Doubt{Reason::tap_missed_packets, nodes_of(senders)};
   }
+  if (!is_endless && !doubt && (gross || arrivals.size() > senders.size()))
+    doubt = caught_within(std::min(senders.front().at, arrivals.front().at), arrivals.back().at);
   const bool unseen = is_endless || doubt;
   // A long stream that is odd throughout has taken another carrier.
   const bool odd_means_unseen = unseen && senders.size() < fewest_in_a_rhythm;
@@ -178,13 +185,16 @@ bool Wildcards::cuts_in(const Blindness& span) const {
   return drops_frames(span) || (is_absence(span.reason) && !lasts_to(window_.begin()) && !lasts_to(window_.end() - 1));
 }
 
-/// Whether the first stage misses packets without saying so.
-bool Wildcards::is_caught() {
-  if (!is_caught_) {
+/// Whether the first stage was missing packets then, without saying so.
+std::optional<Doubt> Wildcards::caught_within(Time from, Time to) {
+  if (!has_strangers()) return std::nullopt;
+  if (!misses_) {
     const Stretch stretch = forward_stretch(window_, from_, to_);
-    is_caught_ = has_strangers() && !misses_in(window_, stretch, Ledger(window_, stretch, window_.slack), 0).empty();
+    misses_ = misses_in(window_, stretch, Ledger(window_, stretch, window_.slack), 0);
   }
-  return *is_caught_;
+  if (misses_->empty()) return std::nullopt;
+  const Blindness span = distrusted(*misses_);
+  return span.touches(from, to) ? doubt_of(&span) : std::nullopt;
 }
 
 bool Wildcards::has_strangers() {

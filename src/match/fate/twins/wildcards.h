@@ -24,6 +24,9 @@ struct Customs {
   bool is_an_odd_way = false;  ///< Hardly any neighbour took it, which is as odd as a delay that none had.
 };
 
+/// When and where a stage may have missed more packets than those that it was caught missing, which are in order.
+[[nodiscard]] Blindness distrusted(std::span<const Blindness> misses);
+
 class Wildcards {
  public:
   Wildcards(Window& window, Stage from, Stage to, std::optional<Blindness> caught);
@@ -44,7 +47,7 @@ class Wildcards {
   [[nodiscard]] bool cuts_in(const Blindness& span) const;
   bool let_packets_pass(const Blindness& span) { return cuts_in(span) || has_strangers(); }
   bool has_strangers();
-  bool is_caught();
+  std::optional<Doubt> caught_within(Time from, Time to);
   Time closest_twins();
 
   Window& window_;
@@ -54,7 +57,7 @@ class Wildcards {
   std::optional<Spells> deep_blind_;
   std::optional<Time> closest_twins_;
   std::optional<bool> has_strangers_;
-  std::optional<bool> is_caught_;
+  std::optional<std::vector<Blindness>> misses_;
 };
 
 }  // namespace sojourn::match
