@@ -66,6 +66,9 @@ class Follower {
     };
     for (const Group* group : others_) look(*group);
     if (records < 4 * Spread::ample) for_each_sample(track_.blocks(window_.from, slots), 4 * Spread::ample, look);
+    // What trails a burst of traffic finds nothing left to show it.
+    if (thin && !found && records_in(track_.blocks(window_.from, slots)) < Spread::ample)
+      found = window_.require(first);
     if (!found) return thin ? std::optional(late_memory) : std::nullopt;
     const Time memory = has_a_few_strangers(first) ? window_.longest_memory() : late_memory;
     return window_.require_deep(track_, window_.from, memory) ? std::optional(memory) : std::nullopt;

@@ -15,6 +15,7 @@ class Leg {
   [[nodiscard]] Neighbours& neighbours() { return neighbours_; }
 
   [[nodiscard]] bool is_blind_at(Time time) const { return wildcards_.blind().find(time, time) != nullptr; }
+  [[nodiscard]] bool is_caught_at(Time time) { return wildcards_.caught_within(time, time).has_value(); }
   [[nodiscard]] bool was_blind_to(const Sighting& sent) const {
     return wildcards_.blind().find(sent.at(), sent.at(), only(sent.node)) != nullptr;
   }

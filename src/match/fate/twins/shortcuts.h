@@ -5,14 +5,16 @@
 #pragma once
 
 #include "match/fate/patience.h"
+#include "match/fate/twins/survey.h"
 
 namespace sojourn::match {
 
 class Shortcuts {
  public:
   /// Appends to `packets`. `extremes` are the segment's fastest and slowest plain packets. All must outlive this.
-  Shortcuts(Window& window, Patience& patience, const std::vector<PlainPacket>& extremes, std::vector<Packet>& packets)
-      : window_(window), patience_(patience), extremes_(extremes), packets_(packets) {}
+  Shortcuts(Window& window, Patience& patience, Survey& survey, const std::vector<PlainPacket>& extremes,
+            std::vector<Packet>& packets)
+      : window_(window), patience_(patience), survey_(survey), extremes_(extremes), packets_(packets) {}
 
   /// Where the network makes copies, one may land just when a lost twin was due.
   void expect_copies() { copies_expected_ = true; }
@@ -33,6 +35,7 @@ class Shortcuts {
 
   Window& window_;
   Patience& patience_;
+  Survey& survey_;
   const std::vector<PlainPacket>& extremes_;
   std::vector<Packet>& packets_;
   std::array<std::optional<bool>, stage_count> blind_;

@@ -171,7 +171,13 @@ void TwinFollower::look_further(const Group& group, const Sighting& kind, std::s
         senders_.size() == 1;
     const Time timely = longest_timely_delay(
         window_.loss_wait, window_.axis_error(window_.from).largest + window_.axis_error(stage).largest);
-    const auto doubt = pairing != nullptr ? survey_.leg(window_.from, stage).doubt() : std::nullopt;
+    auto doubt = pairing != nullptr ? survey_.leg(window_.from, stage).doubt() : std::nullopt;
+    // With no twin in sight, only a loose axis leaves the pairing open. That matters because the far stage missed it.
+    if (!doubt && pairing != nullptr && senders_.size() == 1 && arrivals_.size() == 1) {
+      const auto blind = window_.blindness(window_.to, window_.slots);
+      doubt =
+          blind.empty() ? Doubt{Reason::clock_uncertain, senders_[0].seen_by} : Doubt{blind[0].reason, blind[0].nodes};
+    }
     auto packet = packets.begin();
     for (size_t index = 0; index < senders_.size(); ++index) {
       if (!window_.own_slots.contains(senders_[index].sighting->slot)) continue;

@@ -16,7 +16,7 @@ class TwinFollower {
         patience_(patience),
         survey_(survey),
         packets_(packets),
-        shortcuts_(window, patience, extremes, packets) {}
+        shortcuts_(window, patience, survey, extremes, packets) {}
 
   /// Comes first, with every group that is to be followed.
   void prepare(std::span<const Group* const> groups);

@@ -185,7 +185,6 @@ bool Wildcards::cuts_in(const Blindness& span) const {
   return drops_frames(span) || (is_absence(span.reason) && !lasts_to(window_.begin()) && !lasts_to(window_.end() - 1));
 }
 
-/// Whether the first stage was missing packets then, without saying so.
 std::optional<Doubt> Wildcards::caught_within(Time from, Time to) {
   if (!has_strangers()) return std::nullopt;
   if (!misses_) {

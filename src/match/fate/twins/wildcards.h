@@ -39,6 +39,9 @@ class Wildcards {
   std::optional<Doubt> mark(const Group& group, std::span<const Passage> senders, std::span<Passage> arrivals,
                             const PairingRules& rules, const Customs& customs);
 
+  /// Whether the first stage was missing packets then, without saying so.
+  std::optional<Doubt> caught_within(Time from, Time to);
+
   /// Packets have been seen to take this long, which is past the loss wait.
   std::optional<DelayRange> overdue;
 
@@ -47,7 +50,7 @@ class Wildcards {
   [[nodiscard]] bool cuts_in(const Blindness& span) const;
   bool let_packets_pass(const Blindness& span) { return cuts_in(span) || has_strangers(); }
   bool has_strangers();
-  std::optional<Doubt> caught_within(Time from, Time to);
+
   Time closest_twins();
 
   Window& window_;

@@ -74,6 +74,31 @@ TEST(Wildcards, ATapThatIsSeenToMissPacketsMayHaveMissedATwin) {
   EXPECT_EQ(lab.sum(Segment::ingress, 1000).counts.sent(), 2);
 }
 
+TEST(Wildcards, ATapThatMissesPacketsHidesTwinsThoughItIsAlsoBlindAtAnotherTime) {
+  Lab lab;
+  lab.add_background();
+  lab.blind("ah", 1500ms, 1510ms);
+  for (uint64_t n = 0; n < 20; ++n) lab.see("bh", 3020ms + n * 40ms, {.id = 10 + n, .src_port = 9});
+  lab.cross(3100ms, 20ms, {2, 8});
+  lab.cross(3300ms, 20ms, {2, 8});
+  lab.see("ah", 3500ms, {1});
+  lab.see("bh", 3535ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+}
+
+TEST(Wildcards, ARunThatALeakyEdgeSawOnceIsNoPacketWithCopies) {
+  Lab lab({"ae", "ah", "bh"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Bytes other{.id = 10 + n, .src_port = 9};
+    if (n % 7 != 1) lab.see("ae", n * 10ms, other);
+    lab.cross(n * 10ms + 50us, 20ms, other);
+  }
+  lab.see("ae", 3500ms, {1});
+  for (const Nanos time : {3'500'050us, 3'500'100us}) lab.cross(time, 20ms, {1});
+  EXPECT_EQ(lab.flow().counts.sent(), 2);
+  EXPECT_EQ(lab.flow().counts.duplicates, 0);
+}
+
 TEST(Wildcards, AFewNeighboursShowThatAnArrivalIsAMissedTwins) {
   for (const Nanos arrived : {3400ms, 3480ms}) {
     Lab lab;
