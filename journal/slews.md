@@ -47,6 +47,41 @@ had traffic one way only, or a handful of packets.
 
 **What cannot be seen.** Two ends that slew alike show nothing in their own lane, and 500 ppm for a second hides in a WAN's jitter. Variation is then off by the slew.
 
+## Slews that the traffic cannot refute
+
+Every rule above waits for a slew to show. The mixes that were still wrong were those where it could not: a thin or one-way lane, or a slew at the edge of the window,
+whose one low limit tilts the hull's chord across the whole second without any contradiction. So the question was turned round: what shows that the clock was steady?
+
+Tuned on 240 mixes with a slew, as drawn and again at 500 or 3,000 ppm. The figures are mixes with a variation, and with a delay, outside its bound.
+
+| Change | As drawn | Slow | Rows degraded |
+|---|---|---|---|
+| None | 4, 0 | 9, 16 | 25.4% |
+| Only the two limits next to an instant count, with the bow that 500 ppm allows between them. A lasting shift that the other direction cannot refute widens the variation. | 0, 0 | 0, 1 | 26.0% |
+| The same with no bow | 0, 0 | 0, 3 | 25.9% |
+
+The bow is the sound choice, but it failed five tests of the bounds promised for steady clocks, which we take to outweigh two mixes. Without it, neighbours that lie on the hull change nothing,
+and the first 20 µs are forgiven. Contradictions are still sought with the hull alone, so false sources are caught as before. Beside a step the allowance is off: limits are missing there because
+we removed them, and it added 0.5 to 0.7 ms.
+
+On 400 fresh mixes, six delays were still milliseconds out. Four had a single WAN packet in the second, timed against limits from before the slew, with a round trip wide enough to hide it.
+A WAN pair with fewer than four packets either way now extrapolates at 100,000 ppm, which mended three of the six.
+
+| Those fresh mixes, before and after all of this | Variation outside | Delay outside | Rows degraded |
+|---|---|---|---|
+| 400 with a slew, as drawn | 20, 0 | 7, 3 | 26.9%, 27.5% |
+| The same at 500 or 3,000 ppm | 25, 4 | 39, 3 | 27.7%, 28.2% |
+| 200 with free clocks and no slew | 1, 1 | 2, 2 | 30.4%, 31.0% |
+
+No mix became wrong. Of the three fast slews that are left, two are on thin lanes and one is beside a tap that misses frames.
+
+To pay for the new work, the searches for fast and slow slews became one pass. The solver's benchmark takes 4 to 7% fewer instructions than before.
+
+**A null bound beside a noticed step.** An epoch's end is also the end of its traffic. The last packet's jitter passed for a shift that the other direction could not clear, and every limit of one direction
+was dropped. Where the floors moved by under 5 ms, such limits are now loosened by twice that instead.
+
+**A twin is not a step.** In `analyze`, one implausibly fast meeting could set the tightest lead of a stretch. When a near site's traffic ended, a site 200 ms further away then looked like a step. It now takes two in a row.
+
 ## A queue is not a step
 
 One burst that waited 0.7 s in both directions was reported as a step of 1.03 s. Within that second's window a step really would give the same
