@@ -139,16 +139,17 @@ def judge_group(answer: Answer, group: Group, life: Life) -> Iterator[Violation]
 
 
 def judge_answers(answers: list[Answer], lives: dict[Group, Life], start: int) -> Iterator[Violation]:
-    touching: dict[tuple[int, str], list[Group]] = defaultdict(list)
+    by_end: dict[tuple[int, str, str], list[Group]] = defaultdict(list)
     for group in lives:
-        for site in (group.src_site, group.dst_site):
-            touching[group.time, site].append(group)
+        by_end[group.time, "src_site", group.src_site].append(group)
+        by_end[group.time, "dst_site", group.dst_site].append(group)
     for answer in answers:
         due = set(answer.groups)
         if answer.route != "stream":
             seconds = range(answer.query["start"], answer.query["end"])
-            site = answer.query.get("src_site") or answer.query["dst_site"]
-            due |= {group for second in seconds for group in touching[second, site] if answer.covers(group)}
+            end = "src_site" if "src_site" in answer.query else "dst_site"
+            site = answer.query[end]
+            due |= set(filter(answer.covers, {group for at in seconds for group in by_end[at, end, site]} - due))
         for group in due:
             for rule, detail in judge_group(answer, group, lives[group]):
                 where = f"{answer.api} at +{answer.asked - start:.1f}, second +{group.time - start}"
@@ -171,9 +172,9 @@ def judge_stream(pages: list[Answer], lives: dict[Group, Life], end: int) -> Ite
     for page in pages:
         yield from (("stream_repeated", f"{api} {group}") for group in given.intersection(page.groups))
         given.update(page.groups)
-    for group, life in lives.items():
-        if group in given or not pages[0].covers(group):
-            continue
+    site = pages[0].query.get("src_site")
+    for group in filter(pages[0].covers, [g for g in lives if site in (None, g.src_site) and g not in given]):
+        life = lives[group]
         if life.final is None and group.time < end:
             yield "never_final", f"{api} {group}"
         later = takewhile(lambda page: life.final_at + PROMISED_S < page.asked, reversed(pages))
@@ -183,12 +184,13 @@ def judge_stream(pages: list[Answer], lives: dict[Group, Life], end: int) -> Ite
 
 def judge_minutes(answers: list[Answer], lives: dict[Group, Life]) -> Iterator[Violation]:
     """Once a minute is final, its seconds are final and add up to it."""
+    wide = [a for a in answers if a.route == "paths" and a.query["end"] - a.query["start"] >= MINUTE_S]
     for minute, life in lives.items():
         if minute.kind != "minute" or life.final is None:
             continue
         seconds = [minute._replace(time=minute.time + n, kind="path") for n in range(MINUTE_S)]
-        for answer in answers:
-            is_due = life.final_at < answer.asked and answer.route == "paths" and all(map(answer.covers, seconds))
+        for answer in wide:
+            is_due = life.final_at < answer.asked and all(map(answer.covers, seconds))
             if is_due and not answer.names(minute, final=True):
                 parts = [answer.groups[second] for second in seconds if second in answer.groups]
                 counts = [sum(column) for column in zip(*(part["counts"] for part in parts if part["final"]))]
@@ -316,7 +318,7 @@ def find_served_late(api: str, waits: dict[str, dict[Group, float]], options: ar
     wait_of = waits.get(api, {})
     for group, first in waits[FIRST].items():
         ended = group.time + 1 - options.start
-        due = ended + PROMISED_S + (first if first > PROMISED_S else 0)
+        due = ended + PROMISED_S + (first if first > PROMISED_S or is_in_outage(group, options) else 0)
         for begin, end in absences:
             if begin <= due:
                 due = max(due, end + PROMISED_S)

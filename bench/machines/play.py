@@ -220,9 +220,9 @@ class Readers(Machine):
         for feeder in self.rig.feeders if case.apart else ():
             if feeder.group == case.apart:
                 command += [f"--apart={site}" for number, site in enumerate(self.sites) if feeder.feeds(number)]
-        history = self.spawn("history", command)
-        await_all([history, self.check], self.end)
-        if history.poll() != 0:
+        has_failed = self.spawn("history", command).wait() != 0
+        await_all([self.check], self.end)
+        if has_failed:
             shutil.copytree(self.data / "record", self.out / "record")
         print(f"the check against the truth: status {self.check.poll()} at +{time.time() - start:.0f}")
 

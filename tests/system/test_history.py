@@ -126,15 +126,19 @@ def test_a_backlog_is_owed_a_minute_after_the_outage(read_at, broken):
         (8, 66, ("c2", 7, 50), True),
         (8, 66, ("c2", 20, 60), True),
         (8, None, ("c2", 7, "inf"), False),
-        (30, 39, None, False),
-        (30, 41, None, True),
     ],
 )
 def test_every_collector_that_is_there_must_serve_in_time(first, second, absence, late):
     answers = [answer(first, row(), route="stream")]
     answers += [answer(second, row(), route="stream", api="c2")] if second else []
-    found = broken_times(answers, apis={"c1", "c2"}, outage=[5, 6], absent=[absence] if absence else [])
+    found = broken_times(answers, apis={"c1", "c2"}, outage=None, absent=[absence] if absence else [])
     assert found == ["served_late"] * late
+
+
+@pytest.mark.parametrize("first, second, late", [(30, 39, False), (30, 41, True), (15, 17, False), (15, 26, True)])
+def test_a_second_of_an_outage_is_owed_from_when_it_is_final(first, second, late):
+    answers = [answer(first, row(), route="stream"), answer(second, row(), route="stream", api="c2")]
+    assert broken_times(answers, apis={"c1", "c2"}, outage=[5, 6]) == ["served_late"] * late
 
 
 def test_a_case_tells_when_each_collector_is_absent():
