@@ -77,6 +77,31 @@ beside a step or queue in the delay, and a copy beside a blind tap. No test buil
 The new generator is harder. Kept to the faults that concern twins, 15 of 1,500 fresh mixes were wrong, 10 of them with two carriers.
 Two of the 15 were then mended.
 
+## The wrong rows that were left
+
+3,739 fresh mixes (`--first 6100000`) were kept to those with copies, streams, a leaky tap or a free clock, and no slew, tunnel,
+router, traceroute, moved subnet or rate of 2,000 or 20,000. Wrong ones, reasons included, went from 56 to 27. Of 889 others, kept only by rate and not
+looked at, they went from 41 to 36. Most of the rest have rewriting or a slewing clock. The steps below were measured on the first 2,000.
+
+| Change | Wrong of 2,000 |
+|---|---|
+| Before | 27 |
+| `ingress` looks 12 s back for a first copy. A few equal delays do not show that taps overlap. One carrier's copy does not deliver the other's. | 19 |
+| A tap that is caught hides twins even if it also has a blind spell. The start of a capture had been enough to turn that off. | 15 |
+| Only the caught probe is blamed, and only around its misses. Reading far back needs a stranger, and signs of copying. | 16 |
+| A nearly silent path asks the first stage without such signs | 10 |
+
+- Always looking 12 s back broke the promise that a usual verdict reads nothing outside its reach. Waiting for signs of copying
+  then missed the copies that trail a burst: six mixes. So a path with under 32 packets in 6 s waits for its source's first probes in `ingress` too.
+- Beside an outage a leaky tap is not caught, since more is missing than matched. Suspecting it on strangers from known hosts
+  alone mended none of four such mixes, and was dropped.
+- With no neighbours, twins that both hand-offs saw may arrive as copies. Applying that to runs of three took one mix from 94.9% decided
+  to 74.6%, behind taps that only saw each other's frames. It now applies to pairs.
+- Mix 6105578 became wrong: a torn datagram over two carriers is called lost in `ingress`. Before, a leak two seconds later had made it unknown.
+
+Decided packets fell by 0.02 points on those mixes before the last correction, and by 0.0001 on the named scenarios. Under callgrind the
+matcher took 4,813 M instructions for 4,808 M.
+
 ## Cost
 
 Under callgrind, on the reference load with 16 sites, following packets took 1,184 M instructions before the assignment and 1,229 M

@@ -137,7 +137,8 @@ const Pairing& Leg::pair(const Group& group, std::span<const Passage> senders, s
   PairingRules rules = rules_given(spread, neighbours_.custom_between(nodes));
   rules.judged = judged;
   rules.echo = std::max(rules.echo, echo);
-  if (spread.packets < Spread::fewest && senders.size() > 1 && arrivals.size() > 1 && took_several_carriers(group))
+  // Copies of a longer run leave a surplus.
+  if (spread.packets < Spread::fewest && senders.size() == 2 && arrivals.size() > 1 && took_several_carriers(group))
     rules.echo = std::max(rules.echo, rules.possible.most);
   // Bytes that nobody saw early in the window are taken to have had no senders before it.
   const Time early = time_of(window_.witness_slots().begin);
