@@ -44,6 +44,27 @@ Within a bounded window, a packet 10 s late is a stranger in a flow that otherwi
 | Read 12 s back whenever the strangers look ordinary | A live second waited over 30 s for an outage's backlog, in the simulation. |
 | Judge with the usual memory, and again with the long one only if a few strangers changed a row | Kept. Collectors already keep that much for loose clocks. |
 
+## A reason for not knowing
+
+Random mixes showed rows that were rightly unknown but named a NAT that was not there, and others that were called lost because no
+reason would have been true. `inconclusive` serves both. The checker still counts each such loss as hidden, so it is no hiding place.
+
+On the same 1,000 mixes (`mix.py m 1000 --first 2000000`, `--one-in 0`), in mixes with each fault:
+
+| Step | False loss | Untrue `packets_rewritten` | Untrue `tap_missed_packets` | Loss hidden |
+|---|---|---|---|---|
+| Before | 16 | 15 | 9 | 34 |
+| The new reason for sampled pings, a surplus of answers and weak outside traffic. Stragglers do not show that a subnet stayed. | 14 | 11 | 5 | 32 |
+| Also for a few strangers, and a surge that meets few losses | 14 | 9 | 5 | 32 |
+| Pings amid loss. A blind tap's strangers do not count against a move. | 13 | 7 | 5 | 32 |
+
+The changes within a step were not measured apart. Three more changed nothing in this set, and each was kept for one mix of another:
+strays during an outage were taken for answers (40962), a traceroute behind a NAT was lost (40013), and so was the first second of
+a move behind a NAT (40640).
+
+I expected the surplus of answers to settle a moved subnet behind a tunnel too. It did not, in mix 2000785. A move stays the largest
+group of false loss: where the answers are cut off, or come from a public address, this lane's taps see what a black hole would leave.
+
 ## Wrong guesses
 
 - **A host that matches is not translated.** True in the emulator. A second generator rewrites one flow in three of a single host,
@@ -59,5 +80,5 @@ Within a bounded window, a packet 10 s late is a stranger in a flow that otherwi
 
 Where only a few hosts are rewritten, a lone packet of an unknown host is either a stray's neighbour or one of theirs. Fewer
 unknowns there means more false loss, and I leaned towards unknown. So some paths beside a middlebox, or with ten strays a second,
-find under 99% of the loss that the checker counts as owed. The largest group of wrong reasons is a public NAT on another lane
-that reaches the same server: outside traffic does not say which site it came from.
+find under 99% of the loss that the checker counts as owed. A public NAT on another lane can still be blamed for an outage on this
+one: outside traffic does not say which site it came from.

@@ -6,9 +6,6 @@
 namespace sojourn::match {
 namespace {
 
-/// One packet in this many.
-constexpr ptrdiff_t heavy_loss = 16;
-
 /// Some hosts around a flow's far end, and how many answers it takes to speak for them.
 struct Circle {
   Trails::Key of_question;
@@ -55,6 +52,8 @@ void excuse_within(const Circle& circle, const Window& window, Ledger& forth, co
     const std::vector<Time>& times = found->second;
     // A device that rewrites the other direction leaves as many missing there.
     if (circle.of_answer == all_together && times.size() <= 2 * back.missing().size()) continue;
+    // Strays that also come while the questions get through say nothing of an outage.
+    if (circle.is_wide && asked.at(key).matched_within(times[1] + trip, times[times.size() - 2] - trip) > 0) continue;
     const Time sent = packet.sent->at();
     const Time last = std::min(sent + trip, times.back() - margin);
     const Time first = std::max(sent, times.front() - trip + 2 * margin);
@@ -73,7 +72,8 @@ void excuse_by_surplus(const Window& window, Ledger& forth, const Ledger& back, 
   const auto is_answered = [&](uint64_t subnet, Time since) {
     const auto is_to_it = [&](const Loose& one) { return by_destination_subnet(*one.account) == subnet; };
     const auto is_answer = [](const Loose& one) { return one.hidden_by == nullptr && !one.account->is_icmp(); };
-    const ptrdiff_t asked = std::ranges::count_if(between(forth.missing(), since, INT64_MAX), is_to_it);
+    const ptrdiff_t asked = std::ranges::count_if(between(forth.missing(), since, INT64_MAX), is_to_it) -
+                            std::ranges::count_if(between(forth.strangers(), since, INT64_MAX), is_to_it);
     const ptrdiff_t strangers = std::ranges::count_if(between(back.strangers(), since, INT64_MAX), is_answer);
     const ptrdiff_t missing = std::ssize(between(back.missing(), since - back.delays().least, INT64_MAX));
     const ptrdiff_t surplus = strangers - missing;
@@ -157,13 +157,13 @@ void excuse_pings(Window& window, std::span<Packet> packets) {
   const auto is_suspect = [&](const Packet& packet) {
     return packet.fate == Fate::missing && (window.route.stages[handoffs] == 0 || reached_site(packet));
   };
-  // Sampling may pass over every answer. A ping that vanishes where little else does then proves nothing.
+  // Sampling may pass over every answer. A ping that vanishes where most packets do not then proves nothing.
   const auto sent = static_cast<ptrdiff_t>(records_in(track.blocks(window.from, window.own_slots)));
   const ptrdiff_t suspects = std::ranges::count_if(packets, is_suspect);
   const ptrdiff_t others =
       std::ranges::count_if(packets, [&](const Packet& packet) { return is_suspect(packet) && !is_ping(packet); });
-  const bool needs_no_answer = window.route.network->one_in > 1 && (others - 1) * heavy_loss <= sent &&
-                               (window.route.stages[handoffs] != 0 || sent > suspects);
+  const bool needs_no_answer =
+      window.route.network->one_in > 1 && 2 * others <= sent && (window.route.stages[handoffs] != 0 || sent > suspects);
   boost::unordered_flat_map<Address, std::optional<Reason>> routers;
   for (Packet& packet : packets) {
     if (!is_suspect(packet) || !is_ping(packet)) continue;

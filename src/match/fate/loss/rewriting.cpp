@@ -100,6 +100,7 @@ class Weighing {
     const Ledger* back = context_.back;
     const auto replies =
         back != nullptr ? std::optional<Trails>(std::in_place, *back, by_subnet_of_replies) : std::nullopt;
+    const size_t strange_replies = replies ? std::ranges::count(back->strangers(), nullptr, &Loose::hidden_by) : 0;
     for (const Loose& stranger : ledger.strangers()) {
       const Account& flow = *stranger.account;
       const bool is_seen = !flow.trail.matched.empty();
@@ -110,7 +111,7 @@ class Weighing {
       const Trail& to_it = replies ? replies->at(by_source_subnet(flow)) : Trail::none();
       const bool may_have_moved = replies && !edited && !to_it.matched_after(stranger.at) &&
                                   !hosts_.of(flow).matched_after(stranger.at) &&
-                                  to_it.missing > like_numbers * back->strangers().size() + 1;
+                                  to_it.missing > like_numbers * strange_replies + 1;
       const bool moved = may_have_moved && ledger.matched() > 0 && stranger.at < back->last_match();
       strays_.push_back({stranger, in_place, !flow.is_icmp() && !in_place && !edited,
                          moved || (is_seen && strangers[&flow] > like_numbers * flow.trail.missing), may_have_moved});
@@ -269,7 +270,8 @@ class Weighing {
       std::erase_if(rivals, [&](const Suspect* suspect) { return suspect->alibi > alibi; });
       for (size_t index = 0; index < rivals.size(); ++index) {
         const Trail& flow = rivals[index]->account->trail;
-        const bool cut_off = alibi == Alibi::none || (flow.matched.empty() && flow.missing > 2);
+        // The ledger counts none of a flow's packets as missing if they left with a low hop limit.
+        const bool cut_off = alibi == Alibi::none || (flow.matched.empty() && (flow.missing > 2 || flow.missing == 0));
         if (rivals[index]->alibi == alibi && (cut_off || !native) && is_alike(pool, rivals, index))
           hidden.push_back(rivals[index]);
       }

@@ -51,7 +51,7 @@ void excuse_kind(Window& window, bool only_tcp, const std::function<Ledger&()>& 
       has_a_match(window.deep_slots()))
     return;
   for (Packet& packet : packets) {
-    if (is_suspect(packet)) packet.give_up(Reason::packets_rewritten, window.route.stages[window.to]);
+    if (is_suspect(packet)) packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
 

@@ -31,7 +31,7 @@ TEST(ThinPath, APacketMayHavePassedAsAFrameThatWasNotKept) {
   Lab lab = with_unkept_frames();
   lab.see("ah", 5s, {1});
   EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 1}));
-  EXPECT_EQ(lab.sum().causes, (std::vector<Cause>{{Reason::packets_rewritten, "bh"}}));
+  EXPECT_EQ(lab.sum().causes, (std::vector<Cause>{{Reason::inconclusive, "bh"}}));
 }
 
 TEST(ThinPath, AnOutageIsLossUntilFramesComeAgain) {
