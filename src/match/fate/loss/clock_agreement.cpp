@@ -55,16 +55,24 @@ bool matched_before_a_blackout(Window& window) {
 }
 
 /// Whether one of the segment's probes takes its time from collectors that another one's source shows to be wrong.
-bool axes_differ(const Window& window) {
-  const auto some_batch = [&](auto&& test) {
-    bool found = false;
-    for_each_node(window.route.stages[window.from] | window.route.stages[window.to], [&](Node node) {
-      found |= std::ranges::any_of(window.route.taps[node].holdings->batches(window.slots), test);
-    });
-    return found;
-  };
-  return some_batch(&Held::disputes_collectors) &&
-         some_batch([](const Held& held) { return !held.header->clock.anchor; });
+/// A probe that has just started may have heard no collector. Then traffic that arrives, and none in time, says as
+/// much.
+bool axes_differ(const Window& window, bool is_witnessed) {
+  bool borrows = false;
+  bool disputes = false;
+  bool has_started = false;
+  for_each_node(window.route.stages[window.from] | window.route.stages[window.to], [&](Node node) {
+    const std::span<const Held> batches = window.route.taps[node].holdings->batches(window.slots);
+    for (const Held& held : batches) {
+      borrows |= !held.header->clock.anchor;
+      disputes |= held.disputes_collectors;
+    }
+    has_started |= !batches.empty() && batches.back().header->clock.anchor &&
+                   (batches.front().slot > window.slots.begin ||
+                    batches.front().header->incarnation != batches.back().header->incarnation);
+  });
+  return borrows && (disputes || (has_started && !is_witnessed &&
+                                  records_in(window.route.track->blocks(window.to, window.slots)) > 0));
 }
 
 }  // namespace
@@ -79,20 +87,21 @@ ClockAgreement agreement_of(Window& window) {
     agreement.delays.least = forward.fastest - copy_spacing;
   }
   if (reverse.fastest < -window.slack) agreement.back_lead = copy_spacing - reverse.fastest;
+  const bool unwitnessed = forward.timely + reverse.timely == 0;
+  const bool differ = axes_differ(window, !unwitnessed);
   agreement.may_lie = forward.early + reverse.early > 2 || (window.assumed && forward.fastest < -window.slack) ||
-                      axes_differ(window) || (window.assumed && agreement.crossed == 0);
+                      differ || (window.assumed && agreement.crossed == 0);
   // A far clock that leads cuts the wait short, and shows in packets coming back. One that lags only needs room.
   const Time room = time_of(window.own_slots.begin - window.witness_slots().begin);
   const NodeSet all = window.route.stages[window.from];
   if (reverse.show_a_lie()) agreement.doubted = -reverse.fastest > room ? all : reverse.early_at;
   if (forward.show_a_lie() && -agreement.delays.least > room) agreement.doubted = all;
-  if (axes_differ(window)) agreement.doubted = all;
+  if (differ) agreement.doubted = all;
   if (!window.assumed) return agreement;
 
   const Time last_timely = std::max(forward.last_timely, reverse.last_timely);
   const Time last_untimely = std::max(forward.last_untimely, reverse.last_untimely);
   const bool stepped_since = last_timely < time_of(window.own_slots.end) && last_untimely > last_timely;
-  const bool unwitnessed = forward.timely + reverse.timely == 0;
   if (stepped_since || (unwitnessed && (forward.all + reverse.all > 0 || !matched_before_a_blackout(window))))
     agreement.doubted = all;
   // The far clock leads by no more than the fastest packet seems to take.

@@ -417,6 +417,21 @@ TEST(Clocks, CollectorsThatASourceDisputesCostOnlyTheLossOfProbesThatRelyOnThem)
   }
 }
 
+TEST(Clocks, AProbeThatHasJustStartedCannotVouchForTheCollectorsTime) {
+  for (const bool arrives : {true, false}) {
+    Lab lab;
+    lab.tamper("bh", [](batch::Batch& batch) { batch.header.clock.anchor.reset(); });
+    lab.tamper("ah",
+               [](batch::Batch& batch) { batch.header.incarnation = batch.header.slot >= first_slot_of(start + 7); });
+    for (uint64_t n = 0; n < 800; ++n) {
+      if (n >= 550 && n < 700) continue;
+      lab.see("ah", n * 10ms, {n});
+      if (arrives) lab.see("bh", n * 10ms + 3020ms, {n});
+    }
+    EXPECT_EQ(lab.sum(Segment::wan, {}, 7, 8).counts, arrives ? Counts{.unknown = 100} : Counts{.lost = 100});
+  }
+}
+
 TEST(Clocks, MatchesFromBeforeABlackoutVouchForAnAssumedAxis) {
   Lab lab;
   lab.tamper("bh", assume_axis);
