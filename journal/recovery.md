@@ -78,3 +78,15 @@ read it took 13 s. The first live report of a run now does so too.
 **A wrong guess.** Seed 5102942 put a site at 1.01% of its link, and we blamed TCP's acknowledgements of late refusals. The fake network has no
 acknowledgements. The 78-byte packets were resets: a probe was back from a power loss, and the fake repeated each of the old connection's
 messages by its own timer, for most of a second after the first was refused. TCP repeats only its oldest segment, so the fake was wrong and the uplink is unchanged.
+
+Once the checks also held each row's reason to the truth, 33 of 12,000 fresh mixed seeds failed, over four commits. Besides 8000551 there were three kinds:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 8004172 | A collector gave two wrong times in turn. Its time was then vague by seconds, and a probe with a good source added 9 s to its own error. | Beyond 2 s the probe disputes the collectors instead. |
+| 8001720 | The same batches gave a loss or an unknown, by whether a gap was first closed as `not_capturing` or as `retired`. | All kinds of gap count alike. |
+| 8000131 | With the far tap down, a lone packet that a later stage saw was blamed on identical packets. | It takes the far tap's reason. |
+
+One `skewed` seed in 400, 8500262, gave false loss. Only a probe's dispute shows that a far probe with no source is misplaced, and a probe that has
+just started has heard no collector. Disputing until it has would hide loss through every cut that follows a start. So the matcher doubts only when
+one has just started, traffic arrives, and none of it matches in time.
