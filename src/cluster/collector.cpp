@@ -15,6 +15,7 @@ namespace {
 /// For a collector with no peer to echo.
 constexpr Nanos briefing_period = 500ms;
 constexpr Nanos status_patience = 50ms;
+constexpr Slot lead_on_full_disks = 8 * slots_per_second;
 
 /// What was on the disk at the start.
 struct Opened {
@@ -155,6 +156,10 @@ class Node final : public Collector {
   void save_batch(const Arrival& arrival, Intake::Done done) {
     const store::BatchId& id = arrival.parcel.id;
     if (!was_listed(id.probe, id.slot)) return refuse_unlisted(std::move(done));
+    // Or quick probes would use up the last room before slow ones had sent what lets the oldest input go.
+    if (intake_.is_short_of_disks() && id.slot - lead_on_full_disks > roll_.oldest_offered())
+      return loop_.post(
+          [done = std::move(done)] { done(fail("the disks are nearly full, so older input goes first")); });
     if (const config::Probe* probe = is_too_late(arrival) ? agreement_->atlas()->probe(id.probe) : nullptr) {
       overview_.note_batch_too_late();
       porter_.tell_too_late(probe->name, id.slot);

@@ -402,6 +402,25 @@ TEST(Saving, DisksFilledByAnOutageStillTakeTheBacklogThatFreesThem) {
   EXPECT_EQ(rig.await_final("c1", begin, begin + 20, 20s), "");
 }
 
+TEST(Saving, NearlyFullDisksKeepTheirLastRoomForTheOldestInput) {
+  Rig rig(8, 3, 2);
+  rig.all_go_live();
+  rig.world.run_for(2s);
+  const Slot begin = first_slot_of(rig.now() + 1);
+  rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = true;
+  for (auto& [name, server] : rig.servers) server.disk->set_capacity(1'000'000);
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.probes["s0-h"].unacknowledged.size() > 40; }, 600s));
+
+  Collector& collector = *rig.servers["c1"].collector;
+  collector.hear(config::id_of("s1-e"), 1, {.oldest_unacknowledged = begin});
+  std::map<Slot, bool> taken;
+  for (const Slot slot : {begin, begin + 20 * slots_per_second})
+    collector.save(rig.batch_of("s1-h", slot),
+                   [&taken, slot](const Result<>& done) { taken[slot] = done.has_value(); });
+  rig.world.run_for(2s);
+  EXPECT_EQ(taken, (std::map<Slot, bool>{{begin, true}, {begin + 20 * slots_per_second, false}}));
+}
+
 TEST(Saving, RefusesAProbeAtTheWrongSite) {
   Rig rig(9, 3, 2);
   batch::Batch batch = rig.batch_of("s0-h", 0);

@@ -104,7 +104,7 @@ void Outbox::plan_lead_in() {
 
 std::optional<SlotRange> Outbox::newest_of_lead_in() const {
   for (auto entry = read_ahead_.rbegin(); entry != read_ahead_.rend(); ++entry) {
-    if (entry->first.begin < lead_in_.end && entry->first.end > lead_in_.begin) return entry->first;
+    if (entry->first.begin < lead_in().end && entry->first.end > lead_in().begin) return entry->first;
   }
   return std::nullopt;
 }
@@ -118,6 +118,7 @@ bool Outbox::ends_announcement(SlotRange slots) {
 
 void Outbox::acknowledge(SlotRange slots) {
   if (ends_announcement(slots)) return;
+  if (!newest_.empty() && slots.begin >= slots_of(newest_.front()).begin) oldest_first_ = false;
   out_ -= slots;
   owed_ -= slots;
   owed_gaps_ -= slots;
@@ -128,6 +129,11 @@ void Outbox::acknowledge(SlotRange slots) {
 
 void Outbox::put_back(SlotRange slots) {
   if (!ends_announcement(slots)) out_ -= slots;
+}
+
+void Outbox::note_refusal(SlotRange slots) {
+  oldest_first_ = true;
+  defer(slots);
 }
 
 void Outbox::defer(SlotRange slots) {
@@ -144,8 +150,8 @@ void Outbox::defer(SlotRange slots) {
 SlotRange Outbox::backlog_to_read() const {
   RangeSet unread = owed_ - out_;
   if (!newest_.empty()) unread -= SlotRange{slots_of(newest_.front()).begin, latest_slot};
-  if (const RangeSet lead_in = unread & lead_in_; !lead_in.empty() && !newest_of_lead_in()) {
-    return {lead_in.hull().end - 1, lead_in.hull().end};
+  if (const RangeSet first = unread & lead_in(); !first.empty() && !newest_of_lead_in()) {
+    return {first.hull().end - 1, first.hull().end};
   }
   size_t bytes = 0;
   for (const auto& [slots, report] : read_ahead_) {

@@ -32,6 +32,9 @@ class Outbox {
   void put_back(SlotRange slots);
   /// Puts it back after a while, so that a report that is always refused holds up no other.
   void defer(SlotRange slots);
+  /// Defers it. Collectors that are nearly full take only old input, so until a live report is taken the oldest go
+  /// first.
+  void note_refusal(SlotRange slots);
 
   /// As Spool::take_back(). Whatever is collected from now on must begin at `slot` or later.
   void take_back(Slot slot, uint64_t incarnation);
@@ -45,7 +48,7 @@ class Outbox {
   [[nodiscard]] const RangeSet& owed() const { return owed_; }
   [[nodiscard]] const RangeSet& owed_gaps() const { return owed_gaps_; }
   /// Whether the seconds just before the end of an outage are still unacknowledged.
-  [[nodiscard]] bool owes_lead_in() const { return owed_.overlaps(lead_in_); }
+  [[nodiscard]] bool owes_lead_in() const { return owed_.overlaps(lead_in()); }
   [[nodiscard]] const SpoolUsage& usage() const { return usage_; }
   [[nodiscard]] uint64_t unacknowledged_batches() const;
   [[nodiscard]] std::optional<Slot> oldest_unacknowledged() const;
@@ -71,6 +74,7 @@ class Outbox {
   void forget_from(Slot slot);
   void add_live(batch::Report report);
   void plan_lead_in();
+  [[nodiscard]] SlotRange lead_in() const { return oldest_first_ ? SlotRange{} : lead_in_; }
   [[nodiscard]] std::optional<SlotRange> newest_of_lead_in() const;  // Of those read.
   void work();
   void finish_work(Outcome outcome, SlotRange wanted);
@@ -97,6 +101,7 @@ class Outbox {
   std::optional<std::pair<Slot, uint64_t>> take_back_from_;  // Until the spool has done it.
   bool giving_up_ = false;
   bool in_outage_ = false;
+  bool oldest_first_ = false;
   bool has_sent_live_ = false;
   bool working_ = false;
   bool writing_ = false;

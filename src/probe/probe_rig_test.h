@@ -40,7 +40,9 @@ class TestCollector final : public batch::ReportSink {
 
   void save(batch::Report report, std::function<void(Result<>)> done) override {
     if (mood == Mood::hanging) return;
-    if (mood == Mood::refusing || batch::slots_of(report).contains(poisoned)) return done(fail("the disk is full"));
+    if (mood == Mood::refusing || batch::slots_of(report).contains(poisoned) ||
+        batch::slots_of(report).begin >= room_until)
+      return done(fail("the disk is full"));
     ++saved;
     if (const auto* gap = std::get_if<batch::Gap>(&report)) {
       received_[gap->probe].gaps.push_back(*gap);
@@ -65,6 +67,7 @@ class TestCollector final : public batch::ReportSink {
   Mood mood = Mood::saving;
   Nanos save_time = 5ms;
   Slot poisoned = latest_slot;
+  Slot room_until = latest_slot;  ///< As on a disk that is nearly full.
   size_t saved = 0;
   size_t connections = 0;
   std::shared_ptr<const batch::Directory> published;

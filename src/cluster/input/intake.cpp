@@ -97,6 +97,13 @@ bool Intake::can_make_copies() const {
   return on_two_disks([](const Peer*) { return all_shards; }) == all_shards;
 }
 
+bool Intake::is_short_of_disks() const {
+  const auto takes_input = [this](const Peer* peer) {
+    return (peer != nullptr ? peer->condition.disk_fails : disk_problem().has_value()) ? 0 : all_shards;
+  };
+  return on_two_disks(takes_input) != all_shards && can_make_copies();
+}
+
 Result<> Intake::admit(config::ProbeId probe, std::optional<config::SiteId> site) const {
   if (!agreement_.founded()) return fail("{} has not joined the cluster yet", agreement_.self());
   if (agreement_.charter().seat(agreement_.self()) == nullptr)

@@ -43,6 +43,8 @@ class Intake {
 
   /// Enough replicas of every shard are in reach to acknowledge a report.
   [[nodiscard]] bool can_make_copies() const;
+  /// Enough replicas are in reach, but too few of them have a disk that takes new input.
+  [[nodiscard]] bool is_short_of_disks() const;
   /// What is durable here.
   [[nodiscard]] const store::Inventory& inventory() const { return inventory_; }
   /// The slots of which this or any other collector is known to have held a batch.

@@ -78,6 +78,15 @@ RangeSet Roll::given_up(config::ProbeId probe) const {
   return overdue_ - SlotRange{*last->status.oldest_unacknowledged, latest_slot};
 }
 
+Slot Roll::oldest_offered() const {
+  Slot oldest = latest_slot;
+  for (const auto& [probe, last] : heard_) {
+    if (loop_.steady_now() - last.at < retired_silence)
+      oldest = std::min(oldest, last.status.oldest_unacknowledged.value_or(latest_slot));
+  }
+  return oldest;
+}
+
 void Roll::note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed) {
   RangeSet fresh = needed;
   overdue_ = {};

@@ -33,6 +33,9 @@ class Roll {
   /// The slots that have been waited for too long, and that the probe does not offer.
   [[nodiscard]] RangeSet given_up(config::ProbeId probe) const;
 
+  /// The oldest slot that any probe now in touch has yet to deliver, or `latest_slot`.
+  [[nodiscard]] Slot oldest_offered() const;
+
   void note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed);
 
  private:

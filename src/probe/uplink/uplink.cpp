@@ -75,7 +75,7 @@ void Uplink::receive_receipt(Contact& contact, const batch::Receipt& receipt, Ch
     return pump();
   }
   warn(fmt::format("collector {}: {}", contact.member.name, why));
-  outbox_.defer(receipt.slots);
+  outbox_.note_refusal(receipt.slots);
   // The other channel goes on, since a disk that is nearly full refuses live batches and takes the backlog.
   if (failing) paused_until_.at(static_cast<size_t>(channel)) = now + pause_after_refusal;
 }

@@ -207,6 +207,19 @@ TEST_F(UplinkTest, OneReportThatIsAlwaysRefusedHoldsUpNoOther) {
   EXPECT_TRUE(current(probe));
 }
 
+TEST_F(UplinkTest, SendsTheOldInputThatNearlyFullCollectorsStillTake) {
+  TestProbe& probe = settled_probe();
+  const SlotRange old{slot_at(world.now()), slot_at(world.now() + 10s)};
+  for (const auto& [name, collector] : collectors) collector->mood = Mood::hanging;
+  world.run_for(60s);
+  for (const auto& [name, collector] : collectors) {
+    collector->mood = Mood::saving;
+    collector->room_until = old.end;
+  }
+  world.run_for(60s);
+  EXPECT_TRUE(from(probe).covered.contains(old));
+}
+
 TEST_F(UplinkTest, APausedProbeBlamesNoCollector) {
   TestProbe& probe = settled_probe();
   probe.host->pause(5s);
