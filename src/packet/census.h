@@ -15,7 +15,8 @@ class Census {
 
   /// `frame` must last until singled_out() is cleared.
   [[gnu::always_inline]] void count(Way way, uint32_t bytes, const Frame& frame, Sampled& out) {
-    if (((sums_[way] += one_packet + bytes) & busy) == 0) [[unlikely]]
+    sums_[way] += one_packet + bytes;
+    if ((sums_[way] & busy) == 0) [[unlikely]]
       single_out(way, frame, out);
   }
   /// For a frame that is not hashed, such as a later fragment, which adds no packet.
