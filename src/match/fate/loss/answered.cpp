@@ -57,9 +57,11 @@ void excuse_within(const Circle& circle, const Window& window, Ledger& forth, co
     const Time sent = packet.sent->at();
     const Time last = std::min(sent + trip, times.back() - margin);
     const Time first = std::max(sent, times.front() - trip + 2 * margin);
-    const bool has_left =
-        !asked.at(key).matched_after(std::min(sent + copy_spacing, last)) &&
-        (!answered.at(key).matched_after(last) || (!not_elsewhere.contains(key) && times.front() <= sent + trip));
+    // A pinged router shares its subnet with the tunnels and NATs that it runs.
+    const bool only_stragglers =
+        !not_elsewhere.contains(key) && times.front() <= sent + trip && !forth.account_of(packet.group->flow).is_icmp();
+    const bool has_left = !asked.at(key).matched_after(std::min(sent + copy_spacing, last)) &&
+                          (!answered.at(key).matched_after(last) || only_stragglers);
     if (has_left || (!asked.at(key).matched_before(first) && !answered.at(key).matched_before(first)))
       packet.give_up(Reason::address_moved, window.route.stages[window.to]);
   }
@@ -69,13 +71,16 @@ void excuse_within(const Circle& circle, const Window& window, Ledger& forth, co
 /// as many as a subnet has been asked since it was cut off.
 void excuse_by_surplus(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets) {
   const Trails subnets(forth, by_destination_subnet);
+  // Later packets may be on their way, and so not yet missing.
+  const Time until = std::max(window.end() - std::max(forth.delays().most, back.delays().most) - window.slack,
+                              time_of(window.own_slots.end));
   const auto is_answered = [&](uint64_t subnet, Time since) {
     const auto is_to_it = [&](const Loose& one) { return by_destination_subnet(*one.account) == subnet; };
     const auto is_answer = [](const Loose& one) { return one.hidden_by == nullptr && !one.account->is_icmp(); };
-    const ptrdiff_t asked = std::ranges::count_if(between(forth.missing(), since, INT64_MAX), is_to_it) -
-                            std::ranges::count_if(between(forth.strangers(), since, INT64_MAX), is_to_it);
-    const ptrdiff_t strangers = std::ranges::count_if(between(back.strangers(), since, INT64_MAX), is_answer);
-    const ptrdiff_t missing = std::ssize(between(back.missing(), since - back.delays().least, INT64_MAX));
+    const ptrdiff_t asked = std::ranges::count_if(between(forth.missing(), since, until), is_to_it) -
+                            std::ranges::count_if(between(forth.strangers(), since, until), is_to_it);
+    const ptrdiff_t strangers = std::ranges::count_if(between(back.strangers(), since, until), is_answer);
+    const ptrdiff_t missing = std::ssize(between(back.missing(), since - back.delays().least, until));
     const ptrdiff_t surplus = strangers - missing;
     const double noise = window.route.network->one_in > 1 ? 2 * std::sqrt(strangers + missing) : 0;
     return static_cast<double>(surplus) > more_than_strays + noise && asked <= 2 * surplus && surplus <= 2 * asked;
