@@ -62,6 +62,9 @@ The changes within a step were not measured apart. Three more changed nothing in
 strays during an outage were taken for answers (40962), a traceroute behind a NAT was lost (40013), and so was the first second of
 a move behind a NAT (40640).
 
+Two mixes outside the set showed new faults, since fixed. Packets in flight passed for a surplus of answers and hid an outage (6301032),
+and a tunnel's strangers spoke for its router's lost pings (6301100). So one set of 1,000 does not show that a rule is safe.
+
 I expected the surplus of answers to settle a moved subnet behind a tunnel too. It did not, in mix 2000785. A move stays the largest
 group of false loss: where the answers are cut off, or come from a public address, this lane's taps see what a black hole would leave.
 

@@ -72,8 +72,9 @@ void excuse_within(const Circle& circle, const Window& window, Ledger& forth, co
 void excuse_by_surplus(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets) {
   const Trails subnets(forth, by_destination_subnet);
   // Later packets may be on their way, and so not yet missing.
-  const Time until = std::max(window.end() - std::max(forth.delays().most, back.delays().most) - window.slack,
-                              time_of(window.own_slots.end));
+  const auto longest = [](const Ledger& ledger) { return ledger.matched() > 0 ? ledger.delays().most : 0; };
+  const Time until =
+      std::max(window.end() - std::max(longest(forth), longest(back)) - window.slack, time_of(window.own_slots.end));
   const auto is_answered = [&](uint64_t subnet, Time since) {
     const auto is_to_it = [&](const Loose& one) { return by_destination_subnet(*one.account) == subnet; };
     const auto is_answer = [](const Loose& one) { return one.hidden_by == nullptr && !one.account->is_icmp(); };
@@ -81,9 +82,12 @@ void excuse_by_surplus(const Window& window, Ledger& forth, const Ledger& back, 
                             std::ranges::count_if(between(forth.strangers(), since, until), is_to_it);
     const ptrdiff_t strangers = std::ranges::count_if(between(back.strangers(), since, until), is_answer);
     const ptrdiff_t missing = std::ssize(between(back.missing(), since - back.delays().least, until));
+    const ptrdiff_t unanswered =
+        std::ranges::count_if(between(forth.missing(), until - usual_longest_delay, until), is_to_it);
     const ptrdiff_t surplus = strangers - missing;
     const double noise = window.route.network->one_in > 1 ? 2 * std::sqrt(strangers + missing) : 0;
-    return static_cast<double>(surplus) > more_than_strays + noise && asked <= 2 * surplus && surplus <= 2 * asked;
+    return static_cast<double>(surplus) > more_than_strays + noise && asked - unanswered <= 2 * surplus &&
+           surplus <= 2 * asked;
   };
   boost::unordered_flat_map<uint64_t, bool> answered;
   for (Packet& packet : packets) {
