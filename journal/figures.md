@@ -39,8 +39,25 @@ The last two are the ends of the range. The denominator is the time with traffic
 Roll-ups are cut by block and not by time, and a backlog's seconds come out of order, so a roll-up cannot count silence by itself.
 Closing short gaps would merge exactly, but costs about as much as exact bits on a thin path, so each second's state is kept.
 
-An outage in which no *sampled* packet is lost still looks like a pause. Doubting every silence would make each bursty path
-`inconclusive` for ever. Batches now count unsampled frames, which could tell the two apart.
+An outage in which no *sampled* packet is lost looks like a pause. Batches count unsampled frames, which could tell the two apart, but a
+second with no sample has no row, and stored rows have no place for the counts. Doubting every silence would make each thin path
+`inconclusive` for ever. So a sampled path's silence is suspect if its last 64 seconds make it too long for chance. At odds of 1 in 10^5, that
+doubted 0.033% of a healthy path that has samples in half its seconds. At 1 in 10^6 it is under 0.02%. The price is that a sender's own pause is doubted too.
+
+## Long periods
+
+`archive_bench DIR --recorded-seconds 10 --only-shard 23 --seconds 15000 --only-queries survey` reads 4 hours of 36 of the reference load's
+3,100 or so paths and probes. It ran on one thread of a busy machine, below the API. The last column multiplies by 180 and 86, fixed costs included.
+
+| Read | Measured | A month of all paths, on one thread, by that estimate |
+|---|---|---|
+| A report's rows | 1.3 ms | 20 s |
+| A carrier's incidents | 1.3 ms | 20 s |
+| All incidents | 11 ms | 3 minutes |
+| A watch on a port | 620 ms | Hours |
+
+The listener gave up after 60 s, but incidents and matrices went on reading, and one slow watch cost the whole report. Reading now stops after
+45 s and names the rest, and watches are read last.
 
 ## Names
 

@@ -26,6 +26,7 @@ def targets(connection: http.client.HTTPConnection) -> dict[str, str]:
     path = urllib.parse.urlencode({name: row[name] for name in ("src_site", "dst_site")})
     flow = urllib.parse.urlencode(row["flow"])
     end = json.loads(get(connection, "/api/v1/status"))["newest_final"] - 3
+    carrier = json.loads(get(connection, "/api/v1/paths?last=60&segment=wan&limit=1"))["rows"][0]["carrier"]
     all_flows = "/api/v1/flows?start=0&end=4000000000"
     cursor = json.loads(get(connection, all_flows))["next"] or ""
     return {
@@ -43,6 +44,9 @@ def targets(connection: http.client.HTTPConnection) -> dict[str, str]:
         "stream, first page": "/api/v1/stream?last=5&segment=wan&wait=0",
         "matrix": "/api/v1/matrix",
         "report": "/api/v1/report?format=csv",
+        "a carrier's report": "/api/v1/report?" + urllib.parse.urlencode({"carrier": carrier}),
+        "incidents": "/api/v1/incidents",
+        "a day's matrix": "/api/v1/matrix?last=86400",
         "evidence": f"/api/v1/evidence?start={end - 1}&end={end}&{path}",
         "status": "/api/v1/status",
         "network": "/api/v1/network",

@@ -164,6 +164,33 @@ class Bench {
                [&](const Answer& answer) { return total_sent(answer) == wan_sent(all_time); });
   }
 
+  /// What the API asks for long periods. Each covers the whole hours stored, as a month's report mostly does.
+  void read_surveys() {
+    const Second hours = options_.seconds / 3600;
+    if (hours == 0) return;
+    Query report{.start = midnight,
+                 .end = midnight + hours * 3600,
+                 .step = 0,
+                 .segment = results::Segment::wan,
+                 .limit = results::no_limit,
+                 .by_carrier = true};
+    const auto has_all = [&](const Answer& answer) { return total_sent(answer) == wan_sent(report); };
+    time_query(fmt::format("survey {} h: report", hours), report, has_all);
+    Query incidents = report;
+    incidents.state = results::State::final;
+    incidents.episodes = true;
+    const auto is_whole = [](const Answer& answer) { return answer.next.empty(); };
+    time_query(fmt::format("survey {} h: wan incidents", hours), incidents, is_whole);
+    incidents.segment.reset();
+    time_query(fmt::format("survey {} h: all incidents", hours), incidents, is_whole);
+    Query watch = report;
+    watch.kind = RowKind::flow;
+    watch.pools = true;
+    watch.flows = {{.dst_port = sample_.flow.dst_port}};
+    time_query(fmt::format("survey {} h: port watch", hours), watch,
+               [](const Answer& answer) { return total_sent(answer) > 0; });
+  }
+
   void read_few() {
     const Second end = midnight + options_.seconds;
     for (const auto& [name, order] :
@@ -382,6 +409,7 @@ int main(int argc, char** argv) {
   bench.restart();
   bench.read_many();
   bench.read_few();
+  bench.read_surveys();
   if (!options.keep) bench.clear();
   return 0;
 }

@@ -11,6 +11,14 @@ constexpr size_t most_rows_of_a_kind = 80'000;
 constexpr uint32_t largest_page_rows = 50'000;
 constexpr Second oldest_live_end = 30;
 
+std::string too_slow_note(const results::Query& query) {
+  const results::Position next = results::resume_position(query).value_or(results::Position{});
+  return fmt::format("{}: there was too much to read in time; ask for a shorter period",
+                     next.src_site.empty() ? "every path"
+                                           : fmt::format("the path from {} to {}, and those after it in order of name",
+                                                         next.src_site, next.dst_site));
+}
+
 }  // namespace
 
 Second Overview::newest() const {
@@ -110,9 +118,13 @@ void ClusterReader::start(Queue& queue, Waiting waiting) {
   });
 }
 
-void ClusterReader::query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Answered done,
-                                    results::Answer so_far) {
-  Answered on_page = [this, query = query, reader, done = std::move(done),
+void ClusterReader::query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Nanos deadline,
+                                    Answered done, results::Answer so_far) {
+  if (is_past(deadline)) {
+    so_far.unavailable.push_back(too_slow_note(query));
+    return done(std::move(so_far));
+  }
+  Answered on_page = [this, query = query, reader, deadline, done = std::move(done),
                       all = std::move(so_far)](results::Answer page) mutable {
     std::ranges::move(page.rows, std::back_inserter(all.rows));
     for (std::string& gap : page.unavailable) {
@@ -120,7 +132,7 @@ void ClusterReader::query_all_pages(const results::Query& query, const std::opti
     }
     if (page.next.empty()) return done(std::move(all));
     query.cursor = std::move(page.next);
-    query_all_pages(query, reader, std::move(done), std::move(all));
+    query_all_pages(query, reader, deadline, std::move(done), std::move(all));
   };
   reader ? queue_query(query, *reader,
                        [on_page = std::move(on_page)](results::Answer page, const auto&) { on_page(std::move(page)); })

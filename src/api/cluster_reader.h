@@ -43,9 +43,12 @@ class ClusterReader {
   /// and then share one query and one response. So none gets an answer from before it asked.
   void share_query(std::string key, results::Query query, const Reply& reader, Respond respond);
   /// Follows `next` to the last page, and hands over all rows at once. Pages wait their turn if they are for one
-  /// reader.
-  void query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Answered done,
+  /// reader. No page is begun after `deadline`, and the rest is then named as unavailable.
+  void query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Nanos deadline, Answered done,
                        results::Answer so_far = {});
+  /// For a request that begins now. It leaves time to answer before the listener gives up.
+  [[nodiscard]] Nanos deadline() const { return loop_.steady_now() + 45s; }
+  [[nodiscard]] bool is_past(Nanos deadline) const { return loop_.steady_now() >= deadline; }
 
   void self(std::function<void(cluster::CollectorView)> done);
   void history(SharedAnswer<HistoryPtr>::Done done) { history_.get(std::move(done)); }

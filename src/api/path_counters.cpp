@@ -51,7 +51,7 @@ uint64_t PathCounters::newly_unavailable(Recent& recent, Second time, const matc
   if (!results::is_outage(counts.lost, counts.sent())) return 0;
   recent.last_failed = time;
   recent.timeline.settle();
-  const uint64_t total = std::max(recent.counted, recent.timeline.availability(time + 1).unavailable);
+  const uint64_t total = std::max(recent.counted, recent.timeline.availability(time + 1, 1).unavailable);
   return total - std::exchange(recent.counted, total);
 }
 

@@ -265,7 +265,7 @@ void Routes::fetch_matrix(Window window, results::Segment segment, const std::fu
   const results::Query cells{
       .step = 0, .segment = segment, .limit = results::no_limit, .with_egress = segment == results::Segment::wan};
   with_window(window, cells, [this, done](results::Query query) {
-    cluster_.query_all_pages(query, std::nullopt, [this, query, done](results::Answer answer) {
+    cluster_.query_all_pages(query, std::nullopt, cluster_.deadline(), [this, query, done](results::Answer answer) {
       auto rows = std::make_shared<const results::Answer>(std::move(answer));
       cluster_.history([this, query, rows, done](const HistoryPtr& history) {
         render(

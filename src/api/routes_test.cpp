@@ -51,6 +51,29 @@ struct Rig {
   Routes routes{host, host, service};
 };
 
+TEST(Routes, NameWhatWasTooMuchToReadInTimeAndStopReading) {
+  for (const char* route : {"incidents?", "matrix?", "report?", "report?carrier=Blue&"}) {
+    Rig rig;
+    rig.service.latency = 4s;
+    rig.service.answer = {.next = results::cursor_at({0, "north", "ops"})};
+    std::string body;
+    const auto sink =
+        rig.send(fmt::format("/api/v1/{}start=0&end=999", route), [&](const Response& given) { body = *given.body; });
+    ASSERT_TRUE(rig.world.run_until([&] { return !body.empty(); }, 59s)) << route;
+    EXPECT_THAT(body, HasSubstr("the path from north to ops, and those after it in order of name: there was too much"));
+    const size_t asked = rig.service.queries.size();
+    EXPECT_FALSE(rig.world.run_until([&] { return rig.service.queries.size() > asked; }, 20s)) << route;
+  }
+}
+
+TEST(Routes, KnowNoIncidentsOfTimeThatAnOldReleaseRolledUp) {
+  Rig rig;
+  rig.service.answer = {{path_row(0)}};
+  rig.service.answer.rows[0].availability = {.unrecorded = 60};
+  EXPECT_THAT(*rig.get("/api/v1/incidents?start=0&end=60").body, HasSubstr("up to 0.3.0 rolled up"));
+  EXPECT_THAT(*rig.get("/api/v1/report?carrier=Blue&start=0&end=60").body, HasSubstr(R"("outage_minutes":null)"));
+}
+
 TEST(Routes, NameTheCauseOfEveryBadRequest) {
   Rig rig;
   const std::vector<std::pair<std::string, std::string>> cases{

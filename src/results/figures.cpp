@@ -306,7 +306,7 @@ void fill_numbers(Row& row, const Figures& figures) {
   row.active_seconds = figures.rolled_up ? figures.active_seconds : 0;
   row.blind_seconds = figures.rolled_up ? figures.blind_seconds : 0;
   row.availability.reset();
-  if (row.active_seconds > 0) row.availability = figures.timeline.availability(row.time + row.seconds);
+  if (row.active_seconds > 0) row.availability = figures.timeline.availability(row.time + row.seconds, row.one_in);
   row.estimated = figures.mixture ? std::optional(figures.mixture->packets) : std::nullopt;
 
   const bool timed = figures.timed_samples() > 0;

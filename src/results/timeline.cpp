@@ -1,6 +1,7 @@
 #include "results/timeline.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/bits.h"
 
@@ -12,6 +13,11 @@ constexpr uint64_t whole_minute = low_bits(minute);
 
 /// Chance seldom loses this many samples in a row.
 constexpr uint64_t least_proof = 3;
+
+/// A path is busy if at least half of its last 64 seconds, and this many, had samples.
+constexpr int least_busy_seconds = 5;
+/// How seldom chance may leave a gap that is taken for a fall to nothing. No gap under 4 s is so rare.
+constexpr double chance_of_a_gap = 1e-6;
 
 int64_t minute_of(Second time) { return time / minute - (time % minute < 0 ? 1 : 0); }
 
@@ -38,11 +44,15 @@ uint64_t read_mask(ByteReader& in) {
 /// Is shown the seconds that are not silent, in order.
 class Timeline::Reckoner {
  public:
+  Reckoner(bool sampled, const RangeSet& left_out) : sampled_(sampled), left_out_(&left_out) {}
+
   [[nodiscard]] const Availability& sum() const { return sum_; }
   [[nodiscard]] const std::vector<Outage>& outages() const { return outages_; }
 
-  void good(Second begin, Second end) {
+  /// `seconds` has a bit for each of the first 64 that had samples. Later ones all had.
+  void good(Second begin, Second end, uint64_t seconds) {
     pass_silence(begin);
+    remember(seconds, end - begin);
     if (counted_ && begin - outages_.back().end <= longest_silence) outages_.back().quiet_until = begin;
     ailing_ = counted_ = after_unclear_ = false;
     sum_.available += end - begin;
@@ -58,8 +68,8 @@ class Timeline::Reckoner {
 
   void failed(Second time, bool proven) {
     if (!run_ || silence_before(time) > longest_silence) {
-      const Second lead =
-          ailing_ || after_unclear_ || silence_before(time) > longest_silence ? 0 : silence_before(time);
+      const bool is_apart = ailing_ || after_unclear_ || silence_before(time) > longest_silence || gap_before(time) > 0;
+      const Second lead = is_apart ? 0 : silence_before(time);
       pass_silence(time - lead);
       run_ = {.begin = time, .lead = lead};
     }
@@ -83,6 +93,25 @@ class Timeline::Reckoner {
 
   [[nodiscard]] Second silence_before(Second time) const { return std::max<Second>(time - reached_.value_or(time), 0); }
 
+  /// How long a busy path has had no samples, if that is too long for chance. Senders that back off in an outage send
+  /// so few packets that sampling can miss them all.
+  [[nodiscard]] Second gap_before(Second time) const {
+    if (!sampled_ || ailing_ || after_unclear_ || silence_before(time) < 3) return 0;
+    const int busy = std::popcount(recent_);
+    if (busy < least_busy_seconds || 2 * busy < remembered_) return 0;
+    RangeSet silence = SlotRange{time - silence_before(time), time};
+    silence -= *left_out_;
+    const double chance_of_no_sample = (remembered_ - busy + 1.0) / (remembered_ + 2);
+    const auto length = static_cast<Second>(silence.size());
+    return std::pow(chance_of_no_sample, length) < chance_of_a_gap ? length : 0;
+  }
+
+  void remember(uint64_t seconds, Second count) {
+    if (count <= 0) return;
+    recent_ = count >= 64 ? seconds : recent_ >> count | seconds << (64 - count);
+    remembered_ = static_cast<int>(std::min<Second>(remembered_ + count, 64));
+  }
+
   void pass_silence(Second until) {
     if (const auto run = std::exchange(run_, {})) {
       const bool is_proven = run->proof >= least_proof;
@@ -91,11 +120,21 @@ class Timeline::Reckoner {
       if (is_proven && !std::exchange(counted_, true)) outages_.push_back({run->begin});
       if (counted_) outages_.back().end = outages_.back().quiet_until = reached_.value_or(run->begin);
     }
+    // A gap is not remembered, or it would excuse the next.
+    if (const Second gap = gap_before(until); gap > 0) {
+      sum_.suspect += gap;
+      return;
+    }
+    if (!ailing_ && !after_unclear_) remember(0, silence_before(until));
     // Only a delivery shows that a path has come back.
     if (const Second silence = silence_before(until); ailing_ || silence <= longest_silence)
       (ailing_ ? sum_.suspect : after_unclear_ ? sum_.unknown : sum_.available) += silence;
   }
 
+  bool sampled_;
+  const RangeSet* left_out_;
+  uint64_t recent_ = 0;  ///< Which of the last `remembered_` seconds had samples. The newest is the highest bit.
+  int remembered_ = 0;
   Availability sum_;
   std::vector<Outage> outages_;
   std::optional<Second> reached_;
@@ -153,12 +192,23 @@ void Timeline::settle() {
   for (const Minutes& more : std::exchange(minutes_, {})) append(more);
 }
 
-Timeline::Reckoner Timeline::reckon(Second end) const {
-  Reckoner reckoner;
+Timeline::Reckoner Timeline::reckon(Second end, uint32_t one_in, const RangeSet& left_out) const {
+  Reckoner reckoner(one_in > 1, left_out);
   for (const Minutes& run : minutes_) {
     const Second start = run.first * minute;
+    if (run.good == whole_minute) {
+      reckoner.good(start, start + run.count * minute, UINT64_MAX);
+      continue;
+    }
     if ((run.unclear | run.failed) == 0) {
-      reckoner.good(start + std::countr_zero(run.good), start + (run.count - 1) * minute + std::bit_width(run.good));
+      // Stretch by stretch, each up to the next three silent seconds.
+      for (uint64_t left = run.good; left != 0;) {
+        const int first = std::countr_zero(left);
+        const uint64_t silent = ~(left >> first);
+        const int length = std::countr_zero(silent & silent >> 1 & silent >> 2);
+        reckoner.good(start + first, start + first + length, left >> first);
+        left &= ~low_bits(first + length);
+      }
       continue;
     }
     for (uint64_t left = run.good | run.unclear | run.failed; left != 0; left &= left - 1) {
@@ -167,7 +217,7 @@ Timeline::Reckoner Timeline::reckon(Second end) const {
       if ((run.failed & bit) != 0) {
         reckoner.failed(time, (run.proven & bit) != 0);
       } else {
-        (run.good & bit) != 0 ? reckoner.good(time, time + 1) : reckoner.unclear(time);
+        (run.good & bit) != 0 ? reckoner.good(time, time + 1, 1) : reckoner.unclear(time);
       }
     }
   }
@@ -175,13 +225,13 @@ Timeline::Reckoner Timeline::reckon(Second end) const {
   return reckoner;
 }
 
-Availability Timeline::availability(Second end) const {
-  Availability sum = reckon(end).sum();
+Availability Timeline::availability(Second end, uint32_t one_in, const RangeSet& left_out) const {
+  Availability sum = reckon(end, one_in, left_out).sum();
   sum.unrecorded = unrecorded_;
   return sum;
 }
 
-std::vector<Outage> Timeline::outages() const { return reckon(0).outages(); }
+std::vector<Outage> Timeline::outages() const { return reckon(0, 1, {}).outages(); }
 
 void Timeline::write(ByteWriter& out, Second time) const {
   out.varint(unrecorded_);

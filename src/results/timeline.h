@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/range_set.h"
 #include "base/time.h"
 
 namespace sojourn::results {
@@ -23,7 +24,7 @@ constexpr bool is_outage(uint64_t lost, uint64_t sent) { return 4 * lost > 3 * s
 struct Availability {
   uint64_t available = 0;
   uint64_t unavailable = 0;
-  uint64_t suspect = 0;     ///< Lone losses, and the silence around an outage or after a loss.
+  uint64_t suspect = 0;     ///< Lone losses, silence around a loss, and a busy sampled path's gaps.
   uint64_t unknown = 0;     ///< The taps could not tell.
   uint64_t unrecorded = 0;  ///< They had rows, in roll-ups from before timelines were kept.
   uint64_t outages = 0;
@@ -58,8 +59,9 @@ class Timeline {
   void add(const Timeline& other);
   void settle();
 
-  /// `end` is that of the row's interval.
-  [[nodiscard]] Availability availability(Second end) const;
+  /// `end` is that of the row's interval. Unless `one_in` is 1, a silence may hide packets that were sent and lost.
+  /// The seconds in `left_out` were never added, and are no such silence.
+  [[nodiscard]] Availability availability(Second end, uint32_t one_in, const RangeSet& left_out = {}) const;
   [[nodiscard]] std::vector<Outage> outages() const;
 
   /// `time` is the sheet's.
@@ -80,7 +82,7 @@ class Timeline {
   class Reckoner;
 
   void append(const Minutes& more);
-  [[nodiscard]] Reckoner reckon(Second end) const;
+  [[nodiscard]] Reckoner reckon(Second end, uint32_t one_in, const RangeSet& left_out) const;
 
   std::vector<Minutes> minutes_;
   uint64_t unrecorded_ = 0;

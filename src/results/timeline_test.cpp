@@ -1,5 +1,6 @@
 #include "results/timeline.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -18,11 +19,11 @@ Timeline::Fates fates_of(char letter) {
   return {.sent = lost, .lost = lost};
 }
 
-Availability availability_of(std::string_view seconds) {
+Availability availability_of(std::string_view seconds, uint32_t one_in = 1, const RangeSet& left_out = {}) {
   Timeline timeline;
   for (Second time = start; const char letter : seconds) timeline.add(time++, fates_of(letter));
   timeline.settle();
-  return timeline.availability(start + std::ssize(seconds));
+  return timeline.availability(start + std::ssize(seconds), one_in, left_out);
 }
 
 TEST(Timeline, AnOutageLastsThroughTheSilenceOfSendersThatBackOff) {
@@ -47,6 +48,35 @@ TEST(Timeline, ALongSilenceIsNoTrafficUnlessLossBeganIt) {
             (Availability{.available = 2, .unavailable = 2, .suspect = 30'000, .outages = 1}));
 }
 
+TEST(Timeline, ABusySampledPathThatFallsSilentAndResumesMayHaveBeenDown) {
+  const std::string busy(20, 'g');
+  for (const uint64_t length : {5, 24, 600, 30'000}) {
+    const std::string gap(length, '.');
+    EXPECT_EQ(availability_of(fmt::format("{0}{1}{0}", busy, gap), 16),
+              (Availability{.available = 40, .suspect = length}));
+    EXPECT_EQ(availability_of(fmt::format("{0}{1}g{1}g", busy, gap), 16),
+              (Availability{.available = 22, .suspect = 2 * length}));
+    EXPECT_EQ(availability_of(fmt::format("{0}{1}1{0}", busy, gap), 16),
+              (Availability{.available = 40, .suspect = length + 1}));
+    EXPECT_EQ(availability_of(fmt::format("{0}{1}{0}", busy, gap), 1).suspect, 0);
+  }
+}
+
+TEST(Timeline, MaintenanceIsNoSuchSilence) {
+  const std::string seconds = std::string(20, 'g') + std::string(600, '.') + "g";
+  EXPECT_EQ(availability_of(seconds, 16, SlotRange{start + 20, start + 620}), (Availability{.available = 21}));
+  EXPECT_EQ(availability_of(seconds, 16, SlotRange{start + 20, start + 600}).suspect, 20);
+}
+
+TEST(Timeline, TheGapsThatChanceLeavesOnAThinPathAreSeldomDoubted) {
+  std::mt19937_64 random(1);
+  for (const uint64_t percent : {2, 20, 50, 80, 95, 99}) {
+    std::string seconds;
+    while (seconds.size() < 1'000'000) seconds += random() % 100 < percent ? 'g' : '.';
+    EXPECT_LT(availability_of(seconds, 16).suspect, 200) << percent;
+  }
+}
+
 TEST(Timeline, ReadsTheSameHoweverItsSecondsWereSplitAndStored) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 200; ++round) {
@@ -68,7 +98,8 @@ TEST(Timeline, ReadsTheSameHoweverItsSecondsWereSplitAndStored) {
       whole.add(part);
     }
     whole.settle();
-    ASSERT_EQ(whole.availability(start + std::ssize(seconds)), availability_of(seconds)) << seconds;
+    for (const uint32_t one_in : {1, 16})
+      ASSERT_EQ(whole.availability(start + std::ssize(seconds), one_in), availability_of(seconds, one_in)) << seconds;
   }
 }
 

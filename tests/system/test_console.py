@@ -11,6 +11,7 @@ import urllib.request
 
 import pytest
 from browser import Page, chromium
+from frames import CaptureFormat, Packet, ethernet, ip
 from harness import SOJOURN, sojourn, wait_for
 from known_traffic import NETWORK, play
 from selenium.webdriver.common.keys import Keys
@@ -222,6 +223,22 @@ def test_a_retired_probe_is_not_counted_as_healthy(start_cluster, page):
     sojourn("retire", "ops-h1", "--dir", cluster.dir)
     page.driver.get(cluster.collectors[0]["api"])
     assert "0 of 2" in page.text("#probes", "not north-h1; 1 retired")
+
+
+def test_fleet_shows_a_running_probes_warning(start_cluster, page):
+    cluster = start_cluster(NETWORK, collectors=1)
+    form = CaptureFormat()
+    unreadable = ethernet(ip(Packet("10.1.0.7", "10.2.0.9", payload=bytes(100))), b"\x8a\xbc" + bytes(10))
+    page.open(cluster.collectors[0]["api"], "fleet")
+    with cluster.run("ops-h1", "--read", "-", stdin=subprocess.PIPE, bufsize=0).stdin as capture:
+        capture.write(form.header())
+
+        def troubles():
+            capture.write(form.record(time.time_ns(), unreadable))
+            return [text for text in page.texts(".trouble") if "Warning" in text]
+
+        (warning,) = wait_for(troubles)
+    assert "Warning from ops-h1" in warning and "frames with EtherType 0x8abc cannot be read" in warning
 
 
 def test_the_report_link_leaves_the_window_to_the_collector(start_cluster, page):

@@ -150,6 +150,12 @@ def test_a_flow_behind_a_blind_probe_is_not_known(api, page):
     assert page.text("#segments .wan .empty") == "not known: tap silent at north-h2"
     page.open(api, "flows", src_site="north", segment="wan", port=6000, range=4, end=START + 86)
     page.text("#flows .empty", "north-h2 was blind")
+    page.open(api, "flows", port=6000, segment="wan", range=4, end=START + 86)
+    page.text("#flows .empty", "north-h2 was blind")
+    page.open(api, "flows", port=1, range=4, end=START + 86)
+    page.text("#flows .empty", "north-h2 was blind")
+    page.open(api, "flows", port=1, range=4, end=START + 30)
+    page.text("#flows .empty", "No sampled packet matches")
 
 
 def test_time_that_no_probe_has_reported_is_awaited(api, page):

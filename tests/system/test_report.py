@@ -168,7 +168,7 @@ def test_an_outage_counts_by_its_time_though_senders_back_off(cluster):
 
 def test_no_carrier_is_blamed_alone_for_a_path_that_crosses_two(cluster):
     line = line_of(cluster, "hub")
-    assert (line["carrier"], line["other_carriers"], line["loss_percent"]) == (None, "Red + Blue", 5)
+    assert (line["carrier"], line["other_carriers"], line["loss_percent"]) == (None, ["Red", "Blue"], 5)
     assert (row_of(cluster, "hub")["carrier"], row_of(cluster, "hub")["other_carriers"]) == ("Red", ["Blue"])
     red = cluster.get("report", carrier="Red", **MINUTE)
     assert (red["lines"], red["shared_paths"]) == ([], 1)
@@ -274,12 +274,31 @@ def play_two_rates(cluster):
         traffic.play(cluster, min(begin, 16), end)
 
 
+def test_an_outage_that_loses_no_sample_is_never_met_and_an_incident_counts_its_edges(start_cluster):
+    cases = {case: CASES["idle"] for case in ("idle", "works", "edges")}
+    slas = 'maintenance = [{site = "works-a", start = 2026-01-01T00:00:20Z, end = 2026-01-01T00:00:44Z}]\n'
+    cluster = start_cluster(network_of(cases, "sla = [{max_loss_percent = 1}]\n" + slas, 16), 1)
+    traffic = Traffic(cases)
+    for time in (tick / 400 + 0.001 for tick in range(24_000)):
+        traffic.send("edges", time, lost=19.6 <= time < 24.4)
+        for case in () if 20 <= time < 44 else ("idle", "works"):
+            traffic.send(case, time)
+    traffic.play(cluster, 0, 60)
+    line = line_of(cluster, "idle")
+    assert (line["lost"], line["suspect_seconds"], line["outcome"]) == (0, 24, "inconclusive")
+    assert line_of(cluster, "works")["outcome"] == "met"
+    (incident,) = cluster.get("incidents", site="edges-a", **MINUTE)["incidents"]
+    assert incident["lost"] == incident["flows"][0]["lost"] == row_of(cluster, "edges")["lost"]
+
+
 def test_samples_are_weighed_and_a_period_keeps_its_names(start_cluster):
     cluster = start_cluster(network_of(RATES, BLUE_SLA), 1)
     play_two_rates(cluster)
     line, row, cell = (read(cluster, "rates", TWO_MINUTES) for read in (line_of, row_of, cell_of))
     assert line["loss_percent"] == pytest.approx(0.5, rel=0.1) and line["lost"] == 200
-    assert line["loss_low_percent"] < 0.5 < line["loss_high_percent"] < 0.7
+    assert line["loss_low_percent"] < 0.5 < line["loss_high_percent"]
+    # The secret decides how many samples are kept, which moves the estimate and its range's end together.
+    assert line["loss_high_percent"] < 1.4 * line["loss_percent"]
     assert 100 * cell["loss"] == pytest.approx(line["loss_percent"], rel=1e-5)
     assert row["delay_us"]["p50"] == 20_000 and line["mean_delay_ms"] == pytest.approx(22.5, abs=0.3)
     period = ("--dir", cluster.dir, "--start", START, "--end", START + 120)

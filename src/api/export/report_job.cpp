@@ -28,13 +28,16 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   void ask_for_paths() {
-    cluster_.query_all_pages(rows_for(request_), reader_, [self = shared_from_this()](results::Answer answer) {
-      const auto has_expired = [](const std::string& note) { return note.find("have expired") != std::string::npos; };
-      if (std::ranges::any_of(answer.unavailable, has_expired) && self->widen_maintenance())
-        return self->ask_for_paths();
-      self->input_.paths = std::move(answer);
-      self->ask_for_watch(self->input_.watches.begin());
-    });
+    cluster_.query_all_pages(rows_for(request_), reader_, deadline_,
+                             [self = shared_from_this()](results::Answer answer) {
+                               const auto has_expired = [](const std::string& note) {
+                                 return note.find("have expired") != std::string::npos;
+                               };
+                               if (std::ranges::any_of(answer.unavailable, has_expired) && self->widen_maintenance())
+                                 return self->ask_for_paths();
+                               self->input_.paths = std::move(answer);
+                               self->ask_for_incidents();
+                             });
   }
 
  private:
@@ -52,9 +55,10 @@ class Job : public std::enable_shared_from_this<Job> {
     return false;
   }
 
+  /// These come last, since a long period's flows can take all the time that there is.
   void ask_for_watch(std::map<std::string, results::Answer>::iterator watch) {
-    if (watch == input_.watches.end()) return ask_for_incidents();
-    cluster_.query_all_pages(rows_for(request_, watch->first), reader_,
+    if (watch == input_.watches.end()) return done_(std::move(request_), std::move(input_));
+    cluster_.query_all_pages(rows_for(request_, watch->first), reader_, deadline_,
                              [self = shared_from_this(), watch](results::Answer answer) {
                                watch->second = std::move(answer);
                                self->ask_for_watch(std::next(watch));
@@ -62,13 +66,17 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   void ask_for_incidents() {
-    if (!request_.carrier) return done_(std::move(request_), std::move(input_));
+    if (!request_.carrier) return ask_for_watch(input_.watches.begin());
+    if (cluster_.is_past(deadline_)) {
+      input_.incidents_unavailable = {"there was no time left to read them; ask for a shorter period"};
+      return ask_for_watch(input_.watches.begin());
+    }
     const results::Query asked = rows_for(request_);
     finder_.find({asked.start, asked.end, asked.src_site, asked.dst_site, {}, request_.carrier, asked.segment},
                  [self = shared_from_this()](IncidentList list) {
                    self->input_.incidents = std::move(list.incidents);
                    self->input_.incidents_unavailable = std::move(list.unavailable);
-                   self->done_(std::move(self->request_), std::move(self->input_));
+                   self->ask_for_watch(self->input_.watches.begin());
                  });
   }
 
@@ -78,6 +86,7 @@ class Job : public std::enable_shared_from_this<Job> {
   Reply reader_;
   std::function<void(ReportRequest, ReportInput)> done_;
   ReportInput input_;
+  Nanos deadline_ = cluster_.deadline();
 };
 
 }  // namespace

@@ -21,6 +21,9 @@ json::object fields_of(const ReportLine& line) {
   const auto figure = [](double value) { return std::stod(fmt::format("{:.9g}", value)); };
   const auto low = [&](Bounds range) { return figure(range.low); };
   const auto high = [&](Bounds range) { return figure(range.high); };
+  const auto unless_unknown = [&](uint64_t count) {
+    return count == 0 && line.has_unrecorded_time ? json::value() : json::value(count);
+  };
   return {{"src_site", line.src_site},
           {"dst_site", line.dst_site},
           {"carrier", or_null(line.carrier)},
@@ -50,16 +53,16 @@ json::object fields_of(const ReportLine& line) {
           {"blind_seconds", line.blind_seconds},
           {"coverage_percent", figure(line.coverage_percent)},
           {"min_coverage_percent", or_null(line.thresholds.min_coverage_percent)},
-          {"other_carriers", or_null(crossed(line))},
+          {"other_carriers", json::value_from(line.other_carriers)},
           {"unseen_percent", figure(100 * line.sum.unseen_share())},
           {"availability_percent", or_null(line.availability_percent, figure)},
           {"availability_low_percent", or_null(line.availability_range_percent, low)},
           {"availability_high_percent", or_null(line.availability_range_percent, high)},
           {"min_availability_percent", or_null(line.thresholds.min_availability_percent)},
           {"availability_outcome", name_of(line.availability)},
-          {"unavailable_seconds", line.time.unavailable},
+          {"unavailable_seconds", unless_unknown(line.time.unavailable)},
           {"suspect_seconds", line.time.suspect},
-          {"outages", line.time.outages},
+          {"outages", unless_unknown(line.time.outages)},
           {"watch", or_null(line.watch)},
           {"p99_variation_ms", or_null(line.p99_variation_ms, figure)},
           {"p99_variation_low_ms", or_null(line.p99_variation_range_ms, low)},
@@ -163,8 +166,10 @@ double in_minutes(Second seconds) { return std::round(static_cast<double>(second
 std::string events_html(const SlaReport& report) {
   std::string text;
   if (report.total) {
-    text += fmt::format("<h2>Incidents</h2>\n<p>Incidents: {}. Minutes with an outage on any path: {:g}.</p>\n<ul>\n",
-                        report.incidents.size(), in_minutes(report.outage_seconds));
+    text += fmt::format(
+        "<h2>Incidents</h2>\n<p>Incidents: {0}{1}. Minutes with an outage on any path: {0}{2:g}.</p>\n<ul>\n",
+        report.has_all_incidents ? "" : "not known, but at least ", report.incidents.size(),
+        in_minutes(report.outage_seconds));
     for (auto one = report.incidents.rbegin(); one != report.incidents.rend(); ++one) {
       text += fmt::format("<li>{} UTC, for {} s: {}</li>\n", utc(one->start), one->end - one->start,
                           escape(summary_of(*one)));
@@ -223,9 +228,10 @@ std::string report_json(const SlaReport& report) {
   json::array& windows = whole["maintenance"].emplace_array();
   for (const config::Maintenance& window : report.maintenance) windows.emplace_back(maintenance_json(window));
   if (!report.total) return write_json(whole);
-  whole.insert({{"total", fields_of(*report.total)},
-                {"shared_paths", report.shared_paths},
-                {"outage_minutes", in_minutes(report.outage_seconds)}});
+  whole.insert(
+      {{"total", fields_of(*report.total)},
+       {"shared_paths", report.shared_paths},
+       {"outage_minutes", report.has_all_incidents ? json::value(in_minutes(report.outage_seconds)) : json::value()}});
   json::array& incidents = whole["incidents"].emplace_array();
   for (const Incident& incident : report.incidents) incidents.emplace_back(json_of(incident));
   return write_json(whole);
@@ -245,7 +251,11 @@ std::string report_csv(const SlaReport& report) {
     text += period;
     for (const auto& [name, value] : fields_of(line)) {
       text += ',';
-      if (!value.is_null()) text += value.is_string() ? results::csv_cell(value.get_string()) : write_json(value);
+      if (name == "other_carriers") {
+        text += results::csv_cell(crossed(line));
+      } else if (!value.is_null()) {
+        text += value.is_string() ? results::csv_cell(value.get_string()) : write_json(value);
+      }
     }
     text += fmt::format(",{}\n", unavailable);
   };

@@ -37,6 +37,7 @@ bool has(const Names& names, const std::string& name) { return std::ranges::coun
 
 /// Leaves out the incidents that lie wholly in maintenance, and counts the rest of each outage once.
 void add_incidents(SlaReport& report, const ReportInput& input) {
+  report.has_all_incidents = input.incidents_unavailable.empty();
   RangeSet down;
   for (const Incident& incident : input.incidents) {
     RangeSet times = SlotRange{std::max(incident.start, report.start), std::min(incident.end, report.end)};
@@ -99,7 +100,7 @@ class Reporter {
     if (!query_.from) add_silent_watches();
     Rows all;
     for (const auto& [key, rows] : groups_) {
-      if (!wants_sites(key)) continue;
+      if (!wants_sites(key) || is_an_unused_crossing(key, rows)) continue;
       const auto& carrier = request_.carrier;
       if (carrier && key.carrier != *carrier && !has(key.other_carriers, *carrier)) continue;
       if (carrier && !key.other_carriers.empty()) {
@@ -148,6 +149,18 @@ class Reporter {
   [[nodiscard]] bool wants_sites(const LineKey& key) const {
     return (sources_.empty() || has(sources_, key.src_site)) &&
            (destinations_.empty() || has(destinations_, key.dst_site));
+  }
+
+  /// A blind probe has a row for each path that its site uses, even one on which the far site lacks its carrier.
+  [[nodiscard]] bool is_an_unused_crossing(const LineKey& key, const Rows& rows) const {
+    const auto has_samples = [](const results::Row* row) { return row->sent() > 0 || !row->waiting_for.empty(); };
+    if (key.other_carriers.empty() || std::ranges::any_of(rows, has_samples)) return false;
+    for (auto other = groups_.lower_bound({key.src_site, key.dst_site});
+         other != groups_.end() && other->first.src_site == key.src_site && other->first.dst_site == key.dst_site;
+         ++other) {
+      if (std::ranges::any_of(other->second, has_samples)) return true;
+    }
+    return false;
   }
 
   /// Rows of 0.3.0 name no carrier, and take those of the network file that was in force.

@@ -28,6 +28,7 @@ struct ReportLine {
   uint64_t active_seconds = 0;  ///< This and the next two are summed over the probes in `from`.
   uint64_t blind_seconds = 0;
   results::Availability time;
+  bool has_unrecorded_time = false;  ///< 0.3.0 rolled it up, so its outages are not known.
   std::optional<results::WorstSecond> worst_second;
   std::optional<double> loss_percent;
   std::optional<Bounds> loss_range_percent;
@@ -61,7 +62,8 @@ struct SlaReport {
   std::optional<ReportLine> total;  ///< In a report for one carrier.
   size_t shared_paths = 0;          ///< Lines that such a report leaves out, since they cross another carrier too.
   std::vector<Incident> incidents;  ///< The carrier's, outside maintenance.
-  Second outage_seconds = 0;        ///< The time in which it had an outage on any path.
+  bool has_all_incidents = true;
+  Second outage_seconds = 0;  ///< The time in which it had an outage on any path.
   std::vector<config::Maintenance> maintenance;
 };
 

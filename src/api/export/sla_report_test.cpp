@@ -108,6 +108,18 @@ TEST(SlaReport, DoubtsAnOldRollUpWhoseWorstSecondWasAnOutage) {
   EXPECT_EQ(outcome(3), Outcome::inconclusive);
 }
 
+TEST(SlaReport, ClaimsNeitherWeightsNorTheAbsenceOfOutagesForOldRollUps) {
+  results::Row row = good_row();
+  row.delivered = 9800;
+  row.lost = 200;
+  row.estimated = {.delivered = 50'000, .lost = 3200, .squares = 51'200};
+  row.availability = {.unrecorded = 1000};
+  const SlaReport report = report_of({{row}});
+  EXPECT_EQ(report.lines.back().loss_percent, 2);
+  EXPECT_EQ(report.lines.back().loss, Outcome::inconclusive);
+  EXPECT_THAT(report_json(report), HasSubstr(R"("outages":null)"));
+}
+
 config::NetworkPtr network_with(std::string_view near, std::string_view far) {
   return or_throw(config::parse_network(fmt::format(R"(
 site = [{{name = "north", prefixes = "10.2.0.0/16"}}, {{name = "ops", prefixes = "10.1.0.0/16"}}]
@@ -135,6 +147,25 @@ TEST(SlaReport, APathThatCrossesTwoCarriersBreachesNeithersLimits) {
   EXPECT_EQ(line.carrier, "");
   EXPECT_THAT(line.other_carriers, testing::ElementsAre("Red", "Blue"));
   EXPECT_EQ(line.outcome, Outcome::inconclusive);
+}
+
+TEST(SlaReport, ABlindProbeMakesNoLineForACrossingThatNoPacketTook) {
+  results::Row used = good_row();
+  used.carrier = "Blue";
+  results::Row blind = path_row(0, "north-h2");
+  blind.delivered = blind.lost = blind.unknown = 0;
+  blind.active_seconds = blind.blind_seconds = 3;
+  blind.carrier = "Red";
+  blind.other_carriers = {"Blue"};
+  const auto report = [](std::vector<results::Row> rows) {
+    return make_report({{.end = 1000, .segment = results::Segment::wan}, {}, {{0, network_with("Blue", "Blue")}}},
+                       {{std::move(rows)}});
+  };
+  EXPECT_THAT(report({used, blind}).lines, testing::ElementsAre(testing::Field(&ReportLine::outcome, Outcome::met)));
+  EXPECT_EQ(report({blind}).lines.size(), 1);
+  blind.delivered = 1;
+  EXPECT_THAT(report_json(report({used, blind})), HasSubstr(R"("other_carriers":["Red","Blue"])"));
+  EXPECT_THAT(report_csv(report({used, blind})), HasSubstr("Red + Blue"));
 }
 
 TEST(SlaReport, KeepsNamesAsText) {

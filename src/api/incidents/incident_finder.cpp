@@ -13,6 +13,8 @@ constexpr size_t most_contexts = 16;
 constexpr double busy_share = 0.25;
 /// Each makes the context four times as long.
 constexpr int most_widenings = 3;
+/// After a look that took longer, the next would not end in time.
+constexpr Nanos longest_look_to_widen = 8s;
 constexpr size_t most_incidents_with_flows = 50;
 constexpr Second longest_search_for_flows = 300;
 /// A second is usually final this long after its loss wait.
@@ -29,13 +31,13 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
          (!query.carrier || query.carrier == incident.carrier) && std::ranges::any_of(incident.paths, is_hit);
 }
 
-/// Its start and end are multiples of `unit`.
+/// Its start and end are multiples of `unit`. It takes in the seconds around the incident, as its counts do.
 results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
   const PathHit& worst = incident.paths.front();
-  const Second start = incident.start - incident.start % unit;
+  const Second start = std::max<Second>(incident.start - 1, 0) / unit * unit;
   return {.kind = results::RowKind::flow,
           .start = start,
-          .end = start + std::min((incident.end - start + unit - 1) / unit * unit, longest_search_for_flows),
+          .end = start + std::min((incident.end - start + unit) / unit * unit, longest_search_for_flows),
           .step = 0,
           .src_site = worst.src_site,
           .dst_site = worst.dst_site,
@@ -63,7 +65,7 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
   auto& list =
       lists_.try_emplace(context, loop_, 1s, 1s, std::bind_front(&IncidentFinder::fetch, this, context), busy_share)
           .first->second;
-  list.get([this, query, context, widenings, done = std::move(done)](const Shared& all) {
+  list.get([this, query, context, widenings, began = loop_.steady_now(), done = std::move(done)](const Shared& all) {
     IncidentList wanted{.unavailable = all->unavailable};
     Context wider = context;
     const Second more = 3 * (context.end - context.start);
@@ -73,6 +75,11 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
       // One that reaches an end of the context may go on beyond it.
       if (context.start > 0 && incident.start < context.start + results::usual_span) wider.start = context.start - more;
       if (incident.end + results::longest_silence >= context.end && !incident.ongoing) wider.end = context.end + more;
+    }
+    if (wider != context && loop_.steady_now() - began > longest_look_to_widen) {
+      wanted.unavailable.emplace_back(
+          "the true start or end of incidents that reach far beyond the period: there was too much to read in time");
+      wider = context;
     }
     // The shared answer is still in use, and the next look may discard it.
     loop_.post([=, this]() mutable {
@@ -91,18 +98,24 @@ void IncidentFinder::fetch(Context context, std::function<void(Shared)> done) {
                              .limit = results::no_limit,
                              .by_carrier = true,
                              .episodes = true};
-  cluster_.query_all_pages(query, std::nullopt, [this, done = std::move(done)](results::Answer answer) {
-    cluster_.history(
-        [this, done, rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
+  cluster_.query_all_pages(
+      query, std::nullopt, cluster_.deadline(), [this, done = std::move(done)](results::Answer answer) {
+        cluster_.history([this, done,
+                          rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
           const Second lately = (loop_.wall_now() - history->back().network->loss_wait - usual_lag) / 1s;
           const auto group = [rows, history, lately] {
             IncidentList list{group_incidents(rows->rows, *history), rows->unavailable};
+            const auto is_old = [](const results::Row& row) {
+              return row.availability && row.availability->unrecorded > 0;
+            };
+            if (std::ranges::any_of(rows->rows, is_old))
+              list.unavailable.emplace_back("time that a release up to 0.3.0 rolled up, in or just before this period");
             for (Incident& incident : list.incidents) incident.ongoing = incident.end >= lately;
             return std::make_shared<const IncidentList>(std::move(list));
           };
           loop_.compute(Pool::read, group, done);
         });
-  });
+      });
 }
 
 void IncidentFinder::add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit) {

@@ -1,6 +1,7 @@
 #include "results/episodes/find.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace sojourn::results {
 namespace {
@@ -30,6 +31,23 @@ std::vector<Trace::Loss> losses_outside(std::span<const Episode> outages, const 
     if (next == outages.end() || loss.time < next->start - 1) losses.push_back(loss);
   }
   return losses;
+}
+
+/// Trouble seldom fills its first and last second, so some of its loss falls in the seconds around it. Of their samples
+/// it takes as many as keep its share lost. `episodes` are outages and bursts.
+void add_edges(const Trace& trace, std::vector<Episode>& episodes) {
+  RangeSet taken;
+  for (const Episode& episode : episodes) taken |= SlotRange{episode.start, episode.end};
+  for (Episode& episode : episodes) {
+    const double samples_per_loss = static_cast<double>(episode.sent) / static_cast<double>(episode.lost);
+    auto loss = std::ranges::lower_bound(trace.losses, episode.start - 1, {}, &Trace::Loss::time);
+    for (; loss != trace.losses.end() && loss->time <= std::max(episode.end, episode.quiet_until); ++loss) {
+      if (taken.contains(loss->time)) continue;
+      taken |= SlotRange{loss->time, loss->time + 1};
+      episode.sent += std::min<uint64_t>(std::llround(loss->lost * samples_per_loss), loss->sent);
+      episode.lost += loss->lost;
+    }
+  }
 }
 
 /// Captures do not all begin and end in the same second.
@@ -82,6 +100,7 @@ std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline)
   std::vector<Episode> episodes;
   add_outages(trace, timeline, episodes);
   std::ranges::move(find_loss_bursts(losses_outside(episodes, trace), volumes), std::back_inserter(episodes));
+  add_edges(trace, episodes);
   std::ranges::move(find_added_delay(trace, volumes), std::back_inserter(episodes));
   add_blind_taps(trace, episodes);
   add_bad_clocks(trace, volumes, episodes);

@@ -74,18 +74,33 @@ std::span<const Figures* const> without_plain_egress(std::span<const Figures* co
   return rows.subspan(plain);
 }
 
+bool covers(const results::Exclusion& one, const Direction& direction) {
+  return one.site.empty() || one.site == direction.first || one.site == direction.second;
+}
+
+bool covers(const results::Exclusion& one, const std::string& from) {
+  return one.probes.empty() || std::ranges::count(one.probes, from) > 0;
+}
+
+RangeSet excluded_seconds(const Query& query, const Direction& direction, const std::string& from) {
+  RangeSet seconds;
+  for (const results::Exclusion& one : query.exclusions) {
+    if (covers(one, direction) && covers(one, from)) seconds |= SlotRange{one.start, one.end};
+  }
+  return seconds;
+}
+
 /// No sheet lies only partly in an exclusion, since the plan then reads finer ones.
 std::function<bool(const results::Label&, Second)> skipper_of(const Query& query, const Direction& direction,
                                                               const results::Labels& labels) {
   std::vector<const results::Exclusion*> exclusions;
   for (const results::Exclusion& one : query.exclusions) {
-    if (one.site.empty() || one.site == direction.first || one.site == direction.second) exclusions.push_back(&one);
+    if (covers(one, direction)) exclusions.push_back(&one);
   }
   if (exclusions.empty()) return {};
   return [exclusions, &labels](const results::Label& label, Second time) {
     return std::ranges::any_of(exclusions, [&](const results::Exclusion* one) {
-      return time >= one->start && time < one->end &&
-             (one->probes.empty() || std::ranges::count(one->probes, labels.probe(label.from)) > 0);
+      return time >= one->start && time < one->end && covers(*one, labels.probe(label.from));
     });
   };
 }
@@ -168,8 +183,14 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
             .src_site = direction.first,
             .dst_site = direction.second};
     if (asked.episodes) row.episodes = results::find_episodes(figures.trace, figures.timeline);
-    if (asked.episodes && row.episodes.empty()) return true;
+    // The reader must learn of time that has no trace, or it would take it for time with no trouble.
+    if (asked.episodes && row.episodes.empty() && figures.timeline.availability(interval.end, 1).unrecorded == 0)
+      return true;
     results::fill_row(row, figures, labels_);
+    if (row.availability && !asked.exclusions.empty()) {
+      row.availability =
+          figures.timeline.availability(interval.end, row.one_in, excluded_seconds(asked, direction, row.from));
+    }
     row.state = states[index_of(row.segment)];
     if (asked.kind == RowKind::flow) row.flow = flow;
     if (const auto& probes = waits[index_of(row.segment)]) row.waiting_for.assign(probes->begin(), probes->end());

@@ -173,6 +173,7 @@ export async function get<Answer>(route: string, parameters: Parameters, cancel:
   const signal = AbortSignal.any([cancel, AbortSignal.timeout(patienceMs(route))]);
   const reply = await fetch(urlOf(route, parameters), { signal });
   if (reply.status === 400) throw new Refusal((await reply.json()).error);
+  if (reply.status === 504) throw new Error((await reply.json()).error);
   if (!reply.ok) throw new Error(`the collector answered ${reply.status}`);
   return reply.json();
 }

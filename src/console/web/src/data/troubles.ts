@@ -32,6 +32,7 @@ const remedies = new Map(
     frames_unreadable: "The tap sees a tag, link type or tunnel that it cannot read.  Tap outside it.",
     ttl_expired: "Packets left with few hops to live, as in a traceroute. Nothing is broken.",
     address_moved: "Check the sites' prefixes in the network file.",
+    inconclusive: "Too little was seen to tell loss from a NAT or a router. Watch the flow at 1 in 1.",
     identical_packets: "Packets with the same bytes cannot be told apart. Nothing is broken.",
   }),
 );

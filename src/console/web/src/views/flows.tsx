@@ -14,6 +14,7 @@ import {
   rangeText,
   segmentNames,
   shareText,
+  some,
 } from "../data/figures";
 import { dscpName, flowFilters, flowName } from "../data/flows";
 import { useLive } from "../data/live";
@@ -72,11 +73,14 @@ async function worseElsewhere(question: Parameters, rows: Row[], cancel: AbortSi
 async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel: AbortSignal): Promise<string> {
   const { src_site, dst_site } = view.place.settings;
   let absence = absenceOf(view, page.unavailable)(Number(question.end), src_site, dst_site);
-  if (absence.kind === "none" && (src_site || dst_site || question.from)) {
+  if (absence.kind === "none") {
     const { segment, from, start, end, step } = question;
     const paths = await getRows("paths", { src_site, dst_site, segment, from, start, end, step }, cancel);
-    const blind = paths.rows.find((row) => row.unknown_because.some(({ probe }) => probe === row.from));
-    if (blind) absence = notKnown(`${blind.from} was blind for some of this time`);
+    const blindRows = paths.rows.filter((row) => row.unknown_because.some(({ probe }) => probe === row.from));
+    const blind = [...new Set(blindRows.map((row) => row.from))];
+    if (blind.length > 0)
+      absence = notKnown(`${some(blind)} ${blind.length > 1 ? "were" : "was"} blind for some of this time`);
+    else if (paths.unavailable.length > 0) absence = notKnown("the answer does not cover everything");
   }
   if (absence.kind !== "none")
     return `Nothing to show, and that is ${absence.text.replace("not yet:", "not final yet:")}.`;
