@@ -62,6 +62,27 @@ The price is that damage in older input shows when it is read, and not at the st
 Live again in 5 s is **missed**. What remains, by arithmetic: up to 1 s for the start, up to 1 s until a probe dials again, three round trips
 of 300 ms, and then a second and its loss wait of 2.25 s while the probe also sends the 2.5 s that they read back.
 
+**That one run flattered.** Of six later ones by somebody else, five broke the 10 s, at 18 to 32 s. We suspected the probe's lead-in, which had
+just grown from 6 s to 14 so that a verdict which reads far back would find its input.
+
+| Three centres, in turn: worst second after the restart | First | Second |
+|---|---|---|
+| A lead-in of 6 s | 9.7 s | 19.3 s |
+| 14 s (kept, since it mended a simulated case) | 18.8 s | 17.7 s |
+
+So it is not the cause. In those four runs the late rows are 1 to 3 groups of 1,560, in the first two seconds after the restart, and all come from
+sites with no clock source. They turn final with the backlog, so they seem to read far into the outage, and the report budget cannot bring that
+much input within 10 s. **The promise is still broken there.** Next we would find which rule reads that far, and let it say unknown instead.
+
+## A dead end on nearly full disks
+
+With each collector held to one core for a minute, the 8 GiB disks reached their reserve, and the cluster had not recovered a minute after the traffic ended.
+Such a disk takes only old input, which lets waiting input finish and go. But a probe sends the end of its backlog first. That was refused and put
+off for 500 ms, just as long as the channel paused, so it was offered again for ever. The unit test for full disks had scripted probes, which have no lead-in.
+
+After a refusal the oldest now goes first, until a live report is taken. We also saw, by arithmetic alone, that near probes could use up the last room
+before far ones had sent the oldest seconds. So while too few disks take new input, a batch may be at most 8 s ahead of the oldest that any probe offers.
+
 ## Not reproduced
 
 One probe's reports had once stalled for 34 s while two collectors lost a third of their CPU. We stopped both in bursts for 45 s, in one centre,
