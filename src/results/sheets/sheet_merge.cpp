@@ -168,8 +168,8 @@ bool SheetMerger::visit_rows(const FlowKey& flow, const MergeRules& rules, const
                                         : labels_.probe(a / segments) < labels_.probe(b / segments);
   };
   if (!std::ranges::is_sorted(rows, comes_first)) std::ranges::sort(rows, comes_first);
-  for (Figures* row : rules.roll_up ? rows : std::span<Figures*>())
-    row->settle(rules.pools ? RowKind::path : rules.kind);
+  // A pool gets no more buckets than a flow, or its percentiles would change when its seconds are rolled up.
+  for (Figures* row : rules.roll_up ? rows : std::span<Figures*>()) row->settle(rules.kind);
   return rows.empty() || visit(flow, rows);
 }
 
