@@ -29,8 +29,12 @@ function(sojourn_module name)
     target_compile_options(${name}_test PRIVATE -O1)
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
     # Tests run from the repository's root, so that they find fixtures by relative path.
-    add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-    set_tests_properties(${name} PROPERTIES LABELS unit ENVIRONMENT "RC_PARAMS=seed=1")
+    # Each program runs in parts, since under a sanitizer the longest would otherwise leave most cores idle.
+    foreach(part RANGE 3)
+      add_test(NAME ${name}.${part} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+      set_tests_properties(${name}.${part} PROPERTIES LABELS unit ENVIRONMENT
+                           "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${part}")
+    endforeach()
   endif()
 
   foreach(source ${bench_sources})
