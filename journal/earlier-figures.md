@@ -1,0 +1,177 @@
+# Figures from before 0.4.0
+
+This is the record as it stood when 0.3.0 was released, with the goals, checks and commands of that time. A figure that names no release or
+commit is 0.3.0's. [docs/performance.md](../docs/performance.md) has today's figures and goals. `mix.py` and the checker have changed since,
+so the counts under "Right answers" cannot be compared with later ones.
+
+The **reference load** is 40 sites and 160 probes at 400,000 packets/s each, sampled 1 in 16: 4 million records a second
+over 500,000 flows, with report links of 5 to 300 ms, 50 readers and three collectors. The loss wait is 2 s. Every
+`bench` run checks its rows against the truth; [emulator.md](../docs/emulator.md#the-benchmark) says how each figure is taken.
+
+All machines are AMD EPYC virtual machines. **Idle** is one with 32 cores and nothing else on it. **Busy** has 32 newer cores,
+shared with other work, where timings vary by a third. **Separate** is 8-core collectors with probes and readers on
+further machines, as [promises.md](../docs/promises.md#on-separate-machines) describes. A figure is from one run unless it gives a range.
+
+## The reference load
+
+`sojourn bench --duration 200 --flow-seconds 1` on the idle machine, three runs of each release in turn, with 0.3.0 at d2a15fa. Generators make only
+the packets that sampling keeps. Runs under 200 s flatter CPU and stored bytes, since roll-ups begin after 95 s.
+
+| Measure | 0.3.0 | 0.2.0 | Goal |
+|---|---|---|---|
+| Wrong answers | None | None | None |
+| Packets decided | 99.9992%, and all distinct ones | 99.9993% | 99.9% |
+| Time to final, p99 | 2.35 to 2.36 s | The same | 3 s |
+| Time to final, max | 2.92 to 2.97 s | 2.86 to 3.14 s | 10 s |
+| Median with nothing unmatched and good clocks | 0.56 s | 0.58 to 0.59 s | 1 s |
+| Wire bytes a record, with TLS, TCP and IP | 9.28 | 9.28 | 10 |
+| Collectors' cores, steady | 4.0 to 4.2 | 4.3 to 4.5 | 3: **missed** |
+| etcd's cores | 0.56 to 0.62 | 0.58 to 0.59 | |
+| Largest collector | 611 to 667 MiB, still rising | 882 to 914 MiB | 1 GiB |
+| Stored bytes a record, for one copy | 3.54 to 3.57 | 3.55 to 3.61 | 4 |
+| Reading the matrix, p99, mostly from its cache | 5 to 6 ms | 5 to 6 ms | 50 ms |
+| Reading the minute's worst 100 flows, slowest | 125 to 141 ms | 163 to 174 ms | 200 ms |
+| Reading a site's last 5 s, p99 | 57 to 62 ms | 78 to 85 ms | |
+
+These probes read streams. One on a hardware NIC [waits for the driver's drop count](../docs/capture-health.md), which adds 1 s by design.
+That was not timed, and would **miss** both goals for time to final.
+
+The baseline, commit 0e37a24, is the first that ran the whole job, and cannot carry the full load. So it is compared at a tenth, with
+`sojourn bench --sites 4 --duration 12 --flow-seconds 3`, three runs of each in turn.
+
+| At a tenth of the load | 0.3.0 | Baseline |
+|---|---|---|
+| Wrong answers | None | 14 to 22 |
+| Packets decided | 99.999% | 72% |
+| Time to final, p99 | 2.48 to 2.49 s | 2.70 to 2.74 s |
+| Median with nothing unmatched | 0.47 to 0.48 s | 2.62 to 2.64 s |
+| Wire bytes a record | 9.38 | 18.3 |
+| Collectors' cores; largest collector | 0.44 to 0.47; 115 MiB | 1.18 to 1.42; 300 MiB |
+
+## Reports on the link
+
+| Busiest 100 ms of a site's link | Measured by | Goal |
+|---|---|---|
+| 0.91%, through a 30 s cut and a failover | A packet capture: `bench/report_rate.py --duration 85` | Under 1% |
+| 0.89%, under faults, on 0.2.0 | The interface's counter, on separate machines | Under 1% |
+| At least 0.89%, and 0.97 to 0.99% as read | The benchmark's relay, whose own stalls bunch bytes together | |
+
+In the first, the link is shaped to 2 Gb/s. The delay that Sojourn measured across it had a median of 3 µs and a p99 of 5 to 7 µs,
+in steady state and during catch-up alike.
+
+## Faults at the reference load
+
+### On one machine
+
+`bench/machines/rehearse` at 6f8a4a7 on the busy machine, one run each. No row was wrong, and the readers' history had no violation.
+**These times flatter:** report links have no delay or loss, disks are memory, and a power loss is only a kill.
+
+| Fault | Time to final: p99, max | Goal |
+|---|---|---|
+| A collector and its etcd member killed | 2.5, 3.3 s | 5 s, 10 s |
+| An emptied disk; a second fault during catch-up | 2.5, 3.4 s at worst | 10 s |
+| A collector replaced; one probe dead | 2.5, 2.6 s at worst | 10 s |
+| A collector frozen, then cut off from its peers | 3.1, 4.1 s. The cut-off one reached 1,215 MiB. | 10 s |
+| All three killed | Live again in 4.1 s, backlog in 13 s | 10 s |
+| One site, or ten, cut off for 30 s | Live again in 3.3 and 3.6 s, backlog in 27 and 28 s | 5 s, 60 s |
+| Each collector's memory with ten cut off | 1.27, 1.21 and 1.31 times its level before | 1.25 times: **missed** |
+| Memory as a probe returns with 6 hours of thin spool (`long_spool.py`) | 1.26 times, with nothing dropped | 1.25 times: **missed** |
+
+### On separate machines, on 0.2.0
+
+0.3.0 had not had these runs when it was released. They are `bench/machines/play.py`, with 0.1% loss on report links, one run each. No row was wrong, and no reader saw
+a final row change. Times cover the 30 s after the fault, at whichever collector answered first. A single reader's worst under one
+collector's fault was 8.3 s.
+
+| Fault | Time to final: p99, max | Goal |
+|---|---|---|
+| None, at the 50 readers | 2.63, 3.3 s | 3 s |
+| A collector and its etcd member killed | 3.2, 3.9 s | 5 s, 10 s |
+| An emptied disk | 3.0, 3.8 s | 10 s |
+| A frozen collector | 4.2, 5.3 s | 10 s |
+| A collector cut off from its peers | 3.9, 5.3 s | 10 s |
+| A slow disk | 3.6, 5.6 s | 10 s |
+| A machine lost, and back empty after 47 s | 4.0, 5.0 s | 10 s |
+| A second collector fails during the first one's catch-up | 4.6, 5.6 s | 10 s |
+| One probe dead: other paths | 2.9, 4.2 s | Only its rows wait |
+| One site, 300 ms away, cut off for 30 s | Live again in 6.9 s, backlog in 37 s; other paths 2.8 s | 5 s: **missed**; 60 s |
+| Ten sites cut off for 30 s | Live again in 4.6 s, backlog in 30 s | 5 s, 60 s |
+| Memory meanwhile, on the busiest collector | 1.254 times its level before the cut, and 1.11 times a calm run's peak | 1.25 times: **just missed** |
+| All three collectors lose power | Live again in 8.1 s, backlog in 26 s. Two seconds just after the restart took up to 24 s. | 10 s: **missed** |
+
+## Growth
+
+On separate machines at 51988bd, one run each. [The journal](growth.md#where-it-stands) lists the runs. Later changes
+to how shards move and how readers wait were not run at this size.
+
+| Load | Result | Goal |
+|---|---|---|
+| 250 sites, 1,000 probes and 25 M records/s on twelve collectors, one of them killed | p99 3.3 s, max 4.1 s. The readers' history had no violation, but **the comparison with the truth did not finish**. | 3 s: **missed** |
+| Sites carried with p99 within 5 s, by 3 and 12 collectors of 2 cores | 72 and 224: 3.1 times | 3.2 times: **missed** |
+
+## Parts
+
+| Measure | Result | Goal | Command | Machine |
+|---|---|---|---|---|
+| Probe, from a capture in memory, at e1e4ace | 17 to 22 M packets a CPU second, 7.2 to 7.3 times softflowd in three runs. 0.2.0 gave 6.2 to 7.8 beside it. | 8 times: **missed** | `build/bin/packets_bench` (needs `softflowd`) | Idle |
+| The same with other framings | VLAN 7.2 times, MPLS 6.1, pcapng 5.5, whole frames 5.2, VXLAN 4.7 | | `packets_bench reference vlan`, and so on | Idle |
+| `sojourn probe --read`, 4.5 M frames, until all is acknowledged, on 0.2.0 | 0.25 to 0.28 s on a fast link. 5 s at 2,000 Mb/s, where the budget binds. | | `bench/probe/read_file.py NETWORK PROBE FILE` | Idle |
+| Probe, live at 400,000 frames/s, at e1e4ace | No drops. 8.7 to 9.4% of a core, and 32% in the kernel. | Under 10% | `unshare --net bench/probe/live.py` | Idle |
+| Matcher, slices to rows, at 50fbe08 | 6.05 to 6.45 times DuckDB, with equal totals | 8 times: **missed** | `bench/matcher_vs_duckdb.py` (needs `duckdb`) | Idle |
+| Wire bytes a record at 1 in 8, on 0.2.0 | 9.14, with nothing shed | Fits in 1% | `build/bin/records_bench reference 30 8` | Busy |
+| A probe's restart with 6 hours of spool (10 GiB), on 0.1.0 | 21 ms with a warm cache, and 6 MiB | Nothing dropped | `build/bin/spool_bench DIR` | Busy |
+| `analyze`, 8 captures of 3.6 GB in all, at 6173d7c | 0.6 to 0.8 s, or 1.3 to 1.5 s with 435,000 flow rows | | On `sojourn emulate captures --scenario reference --sites 2 --duration 10 --every-frame` | Idle |
+| A collector's start, at 2dcea62 | 1.9 s with 2.2 GB of saved input, which it reads first | | | Separate |
+
+## Stored results
+
+`build/bin/archive_bench DIR --recorded-seconds 20 --seconds 600`, on one thread of the busy machine with a warm cache, on 0.2.0. No disk
+here holds a day of the reference load, so the day is one quiet shard's (`--only-shard 23 --seconds 86400`, 7 GB in memory).
+A cold disk was not measured.
+
+| Read | Time | Goal for p99 |
+|---|---|---|
+| The matrix of 10 s, with no cache, at 04cff4b on the idle machine (`--recorded-seconds 10 --seconds 130`). Three collectors would each do a third. | 53 ms, and 54 to 87 ms for the slowest of 21 | 50 ms: **missed** on one thread |
+| The last minute's worst 100 flows, by loss, variation and delay | 117, 83 and 23 ms | 200 ms |
+| One flow's day, by minute | 17 ms | 1 s |
+| One flow's day, by second | 620 ms, and 858 ms for the slowest of five | 1 s |
+| Start-up with that day stored | 36 ms | |
+
+`bench/api/time_routes.py` times every route on a running demo. At the reference load on the busy machine, a page of 10,000 rows
+took 60 to 310 ms, a report 400 ms, and the metrics 10 ms. At 250 sites the slowest route took 1.1 s. Those are from 0.2.0.
+The status waits for a fresh overview, and takes 50 ms.
+
+## Other loads
+
+The 12 s runs are three each, at 2ab21ff, and had no wrong answer.
+
+| Load | Result | Command | Machine |
+|---|---|---|---|
+| A third of all traffic in one lane | p99 2.23 s; largest collector 793 to 802 MiB | `sojourn bench --scenario hot-lane --duration 12` | Idle |
+| A scan of new flows | p99 2.5 s; 9.93 wire bytes a record; 3.55 stored over 300 s on 0.2.0 | `sojourn bench --scenario under-scan --sites 8 --duration 12` | Idle; busy |
+| Mostly IPv6 | p99 2.5 s; 9.57 wire bytes a record; 3.97 stored over 300 s at 6633440 | `sojourn bench --scenario mostly-ipv6 --sites 8 --duration 12` | Idle; busy |
+| 30 minutes at a twentieth of the load, on 0.2.0 | 119 to 125 MiB, then 132 to 138 after minute 20: **not quite flat** | `sojourn bench --sites 10 --fraction 0.2 --duration 1800` | Busy |
+| Every frame, to 160 probes on one machine, for 10 minutes, on 0.2.0 | No drop and no wrong answer. p99 2.70 s, with frames up to 2.4 s late. Largest collector 1,013 MiB. | `sojourn bench --every-frame --duration 600` | Idle |
+
+## Right answers
+
+| Check | Wrong | Distinct packets decided |
+|---|---|---|
+| `sojourn scenarios --seeds 20`: 53 hostile cases at 1 in 1 and 1 in 16, 506 M packets | None | 99.9% or more in 80 of 106 lines |
+| `scenarios/mix.py m 30000 --first 7000000`: three random faults at once, at 1 in 16, with a new seed for each thousand, at 6aa2010 | **39 of 30,000** mixes have a wrong row. In 21, a capture has no clock and no packet in common with the others. Most of the rest are identical packets. | |
+| `build/bin/simulate --seeds 850001..853000` | None | |
+
+With healthy taps two lines fall short, both at 1 in 16: `twins-without-clocks` decides 99.80% and `bare-captures` 99.89%. The rest
+have unhealthy taps, or rewriting, which leaves the affected segments unknown. Very thin paths fall short too: with 0.1 or 0.3
+samples a second and 2% loss, 99.65% and 99.85% are decided, since a lone loss there looks like rewriting. [matching.md](../docs/matching.md#limits) lists the cases that
+can mislead, and [testing.md](../docs/testing.md) what the simulation leaves open.
+
+## Where the missed goals stand
+
+| Goal | Where the time goes | What to try next |
+|---|---|---|
+| Collector CPU | About 1.5 cores go with the number of lanes, probes and syncs, and the profile is flat ([journal](collector-threads.md#what-is-left)). | One clock solution for a lane's second; two copies of input in place of three |
+| Matcher | Joining 29%, tallies 22%, rows 10%, rules 9%, decoding 7% ([journal](join.md)) | Groups that fit one cache line |
+| Probe | The kernel's copy a fifth, and mispredicting the IP family 8% ([journal](packet-hash.md)) | A safe way to map a file |
+| Growth | The event loop, of which coverage and surveys are nearly half ([journal](growth.md)) | Several loops, each with some shards |
+| Memory in a catch-up | Tighter limits on waiting seconds did not lower the peak ([journal](catch-up-memory.md)) | A heap profile at the peak, at full size |
