@@ -251,6 +251,105 @@ were 5 s off, and a file's stamps are never moved.
 probes, which spool until a collector is upgraded. At 50fbe08 the code wrote the spool and archive fixtures byte for byte as 0.2.0 did, and no
 stored format has a new version, so there is no new fixture.
 
+## Before 0.4.0: a stricter judge, on separate machines again
+
+### What the judge had missed
+
+| Blind spot | Now |
+|---|---|
+| Any entry in `unavailable` excused every missing row | Only the pairs of sites that it names. "Some provisional rows" excuses no final one. |
+| Only the first collector to answer was timed | `served_late`: every collector that is there owes the 10 s |
+| An outage's seconds could take for ever | `backlog_late`, at 60 s |
+| Memory and the link's rate were only printed | `over_memory` at 1 GiB, and `over_budget` |
+| Five sites | All, through one more stream on each collector |
+
+Each rule has a planted violation in `test_history.py`. For all sites we could have had 40 streams a collector, or one. We took one, and kept
+the five sites' own. It is not free: one pair of runs put it at 0.4 core a collector and another at nothing, so these runs carry more than earlier
+rounds did. The judge takes 9.8 s where it took 18.7, on the same record of five sites, and 21 s with all sites. The old one held each status
+against every answer.
+
+Our first `served_late` was wrong. It owed an outage's second within 10 s if the first collector had just made it, and so blamed others
+for being 0.1 s behind. Such a second is now owed from when it is final. That cleared `no-etcd` and `dead-probe`, whose records were judged again.
+
+The comparison with the truth did not finish with collectors 70 ms apart, since it waited on round trips with 8 threads. It now has 24. We also
+took the delay away once the history's readers had stopped, 15 s after the traffic. It then takes 40 to 90 s.
+
+### The last round, at 5a53869
+
+The set-up is as above, on two rigs. One has its collectors in three centres 70 ms apart, and the other in one. One site is 300 ms away, ten are at 80 ms
+and ten at 160, each losing 0.1% of what it sends. Power losses are real, and drop unsynced writes. Disks hold 8 GiB. Hosts took up to 11% of a collector's CPU
+when we looked. Times are the worst for the 30 s after any of the case's faults, at whichever collector had the rows first. The one change to the product since
+then, d3241d3, is in roll-ups of flows.
+
+| Case | Centres | p99, max | Also | Most memory | History | Truth |
+|---|---|---|---|---|---|---|
+| `kill` | 3 | 3.9, 5.1 s | | **1,026 MiB** | No violation | Right |
+| `freeze-and-cut` | 3 | 5.3, 7.3 s | Worst reader 8.4 s | **1,219** | No violation | Right |
+| `disks` | 3 | 3.9, 5.9 s | | **1,161** | No violation | Right |
+| `second-fault` | 3 | 4.1, 5.9 s | | **1,702** | **`served_late`** | Right |
+| `blackout` | 3 | 6.0, **52.7 s** | **Live again in 10.6 s**, backlog in 45 s | 988 | **210 `late`** | Right |
+| `one-site` | 1 | 2.7, 4.3 s | Live again in 4.9 s, backlog in 34 s | 944 | No violation | **Not finished** |
+| The same, with a longer wait for the truth | 1 | 2.9, 5.1 s | Live again in **5.1 s**, backlog in 36 s | 962 | No violation | Right |
+| `ten-sites` | 1 | 3.4, 4.4 s | Live again in 5.0 s, backlog in 34 s | 1,018 | No violation | **Not finished** |
+| The same, with a longer wait | 1 | 2.9, 3.8 s | Live again in 4.0 s, backlog in 36 s | 990 | No violation | Right |
+| `overload` | 3 | **51, 63 s** after it | Spools empty 102 s after it | **1,409** | **`late`, `backlog_late`, `never_final`** | **Not finished** |
+| The same, with a longer wait | 1 | **61, 93 s** after it | All final within 170 s of its end | **1,421** | **The same, and `served_late`** | Right |
+
+No reader saw a final row change, vanish unnamed or lose a loss, in any run of this release whose history was judged. The lone site never sent more than 18.0 Mb/s in 100 ms, of 20.
+
+- **`blackout` breaks the promise of 10 s.** Five groups of rows, of the four seconds after the restart, took 12 to 43 s. All came from sites with no
+  clock source. They seem to [read far back](links-between-collectors.md) and so wait for the backlog. The other 205 are of two seconds that
+  had ended 4 and 5 s before the power went, and were not final yet.
+- **`overload` costs only time, but too much.** Each collector has one core for a minute, and needs 1.6 to 2.4. Some lanes stayed unfinished from the start, so
+  input piled up, and the disks reached their reserve 12 s after the cores came back. From then on live seconds waited for the backlog. `never_final` means
+  only that the history's readers stopped first. A larger disk was not tried.
+- **In `second-fault` the returning collector is slow to replay.** Its stream of all sites took 22 s to make up the 35 s that it had missed, and one site's took 2 s.
+  The other collectors were on time. In an earlier run about 5 s of 17 were our reader's own.
+- **Memory passes 1 GiB under most faults.** Calm runs peaked at about 800 MiB.
+
+### Earlier runs
+
+At 5cf8381 every comparison that finished found the same wrong cause: one real loss in 150,000 was called unknown, with `address_moved`. It needed no fault,
+only 28 s of the reference load. A lost ping to a host with no other record had been taken for a router's. It was gone at 5ce9f34. "Cause" below means that and nothing else.
+
+| Case | Commit | Centres | p99, max | Also | Truth |
+|---|---|---|---|---|---|
+| `kill` | 5cf8381 | 3 | **48, 55 s** | 3 to 4 cores and 7 s late before the kill; 1,836 MiB | Not finished |
+| Again | 5cf8381 | 3 | 3.6, 6.1 s | | Not finished |
+| With five sites recorded | 5cf8381 | 3 | 3.7, 4.9 s | | Not finished |
+| As a control | 0.3.0 | 3 | 4.4, 5.4 s | | Not finished |
+| `one-site` | 5cf8381 | 1 | **15, 20 s** | Live again in 7.6 s | Not finished |
+| With five sites recorded | 5cf8381 | 1 | **14, 20 s** | 6.1 s | Not finished |
+| As a control | 0.3.0 | 1 | **7.8, 25 s** | 6.8 s, and 9 s late before the cut | Not finished |
+| `blackout` | 5cf8381 | 1 | **24, 49 s** | Live again in 9.4 s, backlog in 38 s | Cause |
+| `blackout` | 5cf8381 | 3 | 5.6, **32 s** | 10.6 s and 36 s | Cause |
+| `blackout`, four times | f438c35 | 3 | Max 9.7, **19, 19 and 18 s** | [Two lead-ins](links-between-collectors.md), which made no difference | Not compared |
+| `overload` | 5cf8381 | 3 | **No recovery** | [Stuck on nearly full disks](links-between-collectors.md#a-dead-end-on-nearly-full-disks), until 4389e51 | Not finished |
+| `stolen-cpu` | 5cf8381 | 3 | 6.1, 8.3 s | 1,620 MiB | Cause |
+| `second-fault` | 5cf8381 | 1 | 3.6, 5.0 s | **`served_late`**, as above | Cause |
+| `replace` | 5cf8381 | 1 | 4.1, 5.7 s | Back at once, with an empty disk | Not finished |
+| `disks` | 5cf8381 | 1 | 3.6, 6.2 s | We slowed the disk about 10 s late | Cause |
+| `ten-sites` | 5cf8381 | 1 | 3.6, 5.3 s | Live again in 4.5 s, backlog in 39 s | Cause |
+| `no-etcd` | 5cf8381 | 1 | | Live again in 4.2 s, backlog in 20 s; 1,304 MiB | Cause |
+| `every-disk` | 5cf8381 | 1 | 2.9, 4.7 s in the whole run | | Cause |
+| `dead-probe` | 5cf8381 | 1 | Other paths 2.6, 3.2 s | Final 5.7 s after `retire` | Not finished |
+| `steady`, with 200 rankings abandoned and 300 streams unread | f438c35 | 3 | Not judged | 1,323 MiB | Not compared |
+| `calm` | 5ce9f34 | 3 | 3.1, 4.6 s | 773 MiB | Right |
+| `freeze-and-cut` | 5ce9f34 | 3 | 4.1, 6.0 s in the whole run | | Right |
+| `second-fault` | 5ce9f34 | 3 | 4.6, 6.3 s in the whole run | **`served_late`**; 1,745 MiB | Right |
+| `kill` | 5ce9f34 | 1 | 2.8, 3.9 s | | Right |
+| `one-site` | 5ce9f34 | 1 | Other paths 3.5, 6.3 s | Live again in 6.1 s, backlog in 38 s | Right |
+| `stolen-cpu` | 5ce9f34 | 1 | 4.1, 6.2 s in the whole run | | Right |
+
+The first `kill` is unexplained. We blamed our new stream, but the same run passed twice more. A busy host is our guess, and if so the survivors
+had too little room to recover. The slow `one-site` runs were the first on fresh machines, where 17% of one profile was the kernel handing out pages for the
+first time. 0.3.0 was as slow there, and later runs were not. We stopped four more runs early to free a rig, and they count for nothing.
+
+`upgrade.py` from 0.3.0, at about d81515a and on one machine: 197,556 final rows kept every field on each collector, the old spool completed the old input, and
+rows were right through a restart of all collectors under load.
+
+Not tried: `replace` with a machine that is really destroyed, ten sites returning to three centres, and any load above the reference.
+
 ## Growth before 0.2.0
 
 `growth` has 250 sites, 1,000 probes and 25 M records/s. Twelve 8-core collectors took it, fed by fifteen machines.
