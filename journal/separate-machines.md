@@ -270,6 +270,8 @@ against every answer.
 
 Our first `served_late` was wrong. It owed an outage's second within 10 s if the first collector had just made it, and so blamed others
 for being 0.1 s behind. Such a second is now owed from when it is final. That cleared `no-etcd` and `dead-probe`, whose records were judged again.
+A reviewer found that this excused too much: an outage's second that was final in 2 s at one collector could take 11.9 s at another. It may now
+trail the first by 1 s, or take 10 s, whichever is later. The runs below were judged by the looser rule, and not again.
 
 The comparison with the truth did not finish with collectors 70 ms apart, since it waited on round trips with 8 threads. It now has 24. We also
 took the delay away once the history's readers had stopped, 15 s after the traffic. It then takes 40 to 90 s.

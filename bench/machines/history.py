@@ -18,6 +18,7 @@ Json = dict[str, Any]
 Violation = tuple[str, str]
 
 PROMISED_S = 10
+READERS_APART_S = 1  # Two readers cannot hear at one instant of a second that an outage held until nearly its limit.
 BACKLOG_S = 60
 MINUTE_S = 60
 REACH_BEFORE_S, REACH_AFTER_S = 1, 4
@@ -318,7 +319,9 @@ def find_served_late(api: str, waits: dict[str, dict[Group, float]], options: ar
     wait_of = waits.get(api, {})
     for group, first in waits[FIRST].items():
         ended = group.time + 1 - options.start
-        due = ended + PROMISED_S + (first if first > PROMISED_S or is_in_outage(group, options) else 0)
+        due = ended + PROMISED_S + (first if first > PROMISED_S else 0)
+        if is_in_outage(group, options):
+            due = max(due, ended + first + READERS_APART_S)
         for begin, end in absences:
             if begin <= due:
                 due = max(due, end + PROMISED_S)
