@@ -138,7 +138,7 @@ def test_every_collector_that_is_there_must_serve_in_time(first, second, absence
 @pytest.mark.parametrize(
     "first, second, late", [(30, 39, False), (30, 41, True), (15.9, 16.1, False), (15, 17, True), (8, 17, True)]
 )
-def test_a_second_of_an_outage_is_owed_from_when_it_is_final(first, second, late):
+def test_a_second_of_an_outage_may_trail_the_first_collector(first, second, late):
     answers = [answer(first, row(), route="stream"), answer(second, row(), route="stream", api="c2")]
     assert broken_times(answers, apis={"c1", "c2"}, outage=[5, 6]) == ["served_late"] * late
 
