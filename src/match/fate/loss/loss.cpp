@@ -141,21 +141,10 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   const size_t sent = records_in(forth.track.blocks(window.from, window.own_slots));
   const bool thin = std::min(agreement.crossed, sent) < records_of_a_busy_path;
   const Slot since = thin ? window.slots.begin : std::max(window.own_slots.begin - lead_slots, window.slots.begin);
-  if (Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead) && !forward().strangers().empty()) {
-    std::vector<Blindness> troubles = window.blindness_to_twins(window.from);
-    // A slot with no batch is closed under whichever of these came first, so none of them may change a verdict.
-    std::erase_if(troubles, [](const Blindness& span) {
-      using enum Reason;
-      return std::ranges::count(std::array{not_capturing, retired, spool_lost, clock_step}, span.reason) > 0;
-    });
-    if (troubles.empty()) troubles = misses_in(window, forth, forward(), 0);
-    Context context{agreement.may_lie ? Reason::clock_uncertain : Reason::packets_rewritten};
-    if (!troubles.empty()) context.trouble = troubles.data();
-    context.back = &backward();
-    excuse_rewritten(window, forward(), context, packets);
-  }
+  if (Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead) && !forward().strangers().empty())
+    excuse_rewritten(window, forward(), backward(), agreement.may_lie, packets);
   excuse_unproven(window, forward, packets);
-  excuse_gone_outside(window, packets);
+  excuse_gone_outside(window, forward, packets);
   excuse_detoured(window, packets);
   if (!suspects.any()) return;
   std::vector<Blindness> bypassed = misses_within_site(window);

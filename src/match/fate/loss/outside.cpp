@@ -139,7 +139,7 @@ bool can_hide(uint64_t frames, uint64_t samples, unsigned one_in_log2) {
   return frames * like_numbers >= std::max(samples, (samples - std::min(samples, lucky_samples)) << one_in_log2);
 }
 
-void excuse_gone_outside(const Window& window, std::span<Packet> packets) {
+void excuse_gone_outside(const Window& window, const std::function<Ledger&()>& /*ledger*/, std::span<Packet> packets) {
   // A change of route within these slots is a detour, which needs the rest of the window to compare with.
   const SlotRange around{window.witness_slots().begin, std::min(window.own_slots.end + 2, window.slots.end)};
   const Outside outside(window, window.slots, around);

@@ -2,7 +2,9 @@
 // the far probes say which of the sites' hosts and ports exchanged traffic with the outside.
 #pragma once
 
-#include "match/fate/packet.h"
+#include <functional>
+
+#include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
 
@@ -12,6 +14,6 @@ namespace sojourn::match {
 [[nodiscard]] bool can_hide(uint64_t frames, uint64_t samples, unsigned one_in_log2);
 
 /// Makes unknown the missing packets that may have passed the far stage with an address of no site.
-void excuse_gone_outside(const Window& window, std::span<Packet> packets);
+void excuse_gone_outside(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
 
 }  // namespace sojourn::match

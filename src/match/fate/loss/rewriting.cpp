@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "match/fate/loss/caught.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -12,6 +14,13 @@ constexpr size_t sampling_luck = 12;
 
 /// A window is too short to show that ordinary loss is below this.
 constexpr double least_loss_share = 1.0 / 64;
+
+/// What else may have made the strangers.
+struct Context {
+  Reason reason = Reason::packets_rewritten;
+  const Blindness* trouble = nullptr;  ///< At the near stage.
+  const Ledger* back = nullptr;        ///< The other direction's.
+};
 
 /// The closest packets to a missing one that got through unchanged while strangers were arriving.
 enum class Alibi : uint8_t { none, path, host, flow };
@@ -346,7 +355,17 @@ class Weighing {
 
 }  // namespace
 
-void excuse_rewritten(const Window& window, Ledger& ledger, const Context& context, std::span<Packet> packets) {
+void excuse_rewritten(const Window& window, Ledger& ledger, const Ledger& back, bool clocks_may_lie,
+                      std::span<Packet> packets) {
+  std::vector<Blindness> troubles = window.blindness_to_twins(window.from);
+  // A slot with no batch is closed under whichever of these came first, so none of them may change a verdict.
+  std::erase_if(troubles, [](const Blindness& span) {
+    using enum Reason;
+    return std::ranges::count(std::array{not_capturing, retired, spool_lost, clock_step}, span.reason) > 0;
+  });
+  if (troubles.empty()) troubles = misses_in(window, forward_stretch(window, window.from, window.to), ledger, 0);
+  const Context context{clocks_may_lie ? Reason::clock_uncertain : Reason::packets_rewritten,
+                        troubles.empty() ? nullptr : troubles.data(), &back};
   Weighing(window, ledger, context, packets).run();
 }
 

@@ -9,14 +9,8 @@
 
 namespace sojourn::match {
 
-/// What else may have made the strangers.
-struct Context {
-  Reason reason = Reason::packets_rewritten;
-  const Blindness* trouble = nullptr;  ///< At the near stage.
-  const Ledger* back = nullptr;        ///< The other direction's.
-};
-
 /// Makes unknown the missing packets that may have arrived as strangers.
-void excuse_rewritten(const Window& window, Ledger& ledger, const Context& context, std::span<Packet> packets);
+void excuse_rewritten(const Window& window, Ledger& ledger, const Ledger& back, bool clocks_may_lie,
+                      std::span<Packet> packets);
 
 }  // namespace sojourn::match

@@ -1,10 +1,12 @@
-// Middleboxes whose strangers are hard to relate to the packets that they hide.
-#include <gtest/gtest.h>
+// What middleboxes hide, and what they do not.
+#include <gmock/gmock.h>
 
-#include "match/lab_test.h"
+#include "match/fate/loss/flows_test.h"
 
 namespace sojourn::match::lab {
 namespace {
+
+using testing::ElementsAre;
 
 constexpr uint8_t icmp = 1;
 constexpr uint8_t esp = 50;
@@ -38,6 +40,211 @@ TEST(Nat, AThinSampledLaneWeighsEveryStrangerInTheWindow) {
   lab.see("bh", 1500ms, {.id = 1, .src_port = 2000});
   lab.see("ah", 3100ms, {2});
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+}
+
+TEST(Rewriting, OtherFlowsKeepTheirLossBesideANat) {
+  Lab lab;
+  add_flow(lab, 1000, translate);
+  add_flow(lab, 2000, lose_some);
+  add_flow(lab, 3000, lose_all);
+  EXPECT_EQ(lab.flow(1000).counts, (Counts{.unknown = 800}));
+  EXPECT_THAT(lab.flow(1000).causes, ElementsAre(Cause{Reason::packets_rewritten, "bh"}));
+  EXPECT_EQ(lab.flow(2000).counts, (Counts{792, 8}));
+  EXPECT_EQ(lab.flow(3000).counts, (Counts{.lost = 800}));
+}
+
+TEST(Rewriting, ChangedSequenceNumbersAreNotLoss) {
+  Lab lab;
+  add_flow(lab, 1000, [](Bytes bytes, uint64_t) { return Bytes{~bytes.id, bytes.src_port, bytes.dst_port}; });
+  add_flow(lab, 2000, lose_some);
+  EXPECT_EQ(lab.flow(1000).counts, (Counts{.unknown = 800}));
+  EXPECT_EQ(lab.flow(2000).counts, (Counts{792, 8}));
+}
+
+TEST(Rewriting, ATunnelThatHidesBothEndsIsNotLoss) {
+  Lab lab;
+  add_flow(lab, 1000, [](Bytes bytes, uint64_t) { return Bytes{~bytes.id, 4500, 4500}; });
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 800}));
+}
+
+TEST(Rewriting, ANatToAnAddressOfNoSiteIsToldFromABlackoutByItsAnswers) {
+  for (const bool far_stage_sees_answers : {false, true}) {
+    Lab lab;
+    add_flow(lab, 1000, lose_all);
+    for (uint64_t n = 0; n < 800; ++n) {
+      const Bytes answer{.id = n, .backwards = true};
+      if (far_stage_sees_answers) lab.see("bh", n * 10ms + 20ms, answer);
+      lab.see("ah", n * 10ms + 40ms, answer);
+    }
+    EXPECT_EQ(lab.sum().counts, far_stage_sees_answers ? Counts{.lost = 800} : Counts{.unknown = 800});
+  }
+}
+
+TEST(Rewriting, ATunnelThatSharesAnEndWithOneQuietFlowAccountsForTheBusyOnesToo) {
+  Lab lab;
+  add_flow(lab, 1000, [](Bytes bytes, uint64_t) { return Bytes{~bytes.id, 4500, 4500}; });
+  add_flow(lab, 2000, lose_some);
+  for (uint64_t n = 0; n < 16; ++n) lab.see("ah", n * 500ms, {n, 7, 4500});
+  EXPECT_EQ(lab.flow(1000).counts, (Counts{.unknown = 800}));
+}
+
+/// Each end has `frames` in every batch.
+void see_outside(Lab& lab, const std::vector<uint32_t>& ends, uint32_t frames = 25, uint32_t unnamed_frames = 0) {
+  lab.tamper("bh", [=](batch::Batch& batch) {
+    for (const uint32_t end : ends) batch.header.outside.ends.push_back({end, frames});
+    batch.header.outside.unnamed_frames = unnamed_frames;
+  });
+}
+
+TEST(Rewriting, AFewFramesFromOutsideHideNoBlackout) {
+  const uint32_t server =
+      end_of({.dst = or_throw(parse_address("10.2.0.1")), .dst_port = 1001, .proto = 6}, packet::Side::destination);
+  for (const uint32_t end : {server, packet::hidden_end, 1U}) {
+    Lab lab;
+    add_flow(lab, 1000, lose_all);
+    see_outside(lab, {end}, 1, 1);
+    EXPECT_EQ(lab.sum().counts, (Counts{.lost = 800}));
+  }
+}
+
+TEST(Rewriting, ATapThatWasJustBlindCannotShowThatTheyAreFew) {
+  Lab lab;
+  for (uint64_t n = 0; n < 300; ++n) lab.see("ah", 2s + n * 4ms, {n});
+  lab.blind("bh", 0s, 3150ms);
+  see_outside(
+      lab,
+      {end_of({.dst = or_throw(parse_address("10.2.0.1")), .dst_port = 443, .proto = 6}, packet::Side::destination)},
+      1);
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 300}));
+}
+
+TEST(Rewriting, AFlowWhoseServerHearsFromOutsideIsNotLost) {
+  for (const uint16_t port : {1001, 443}) {
+    Lab lab;
+    add_flow(lab, 1000, lose_all);
+    see_outside(lab, {end_of({.dst = or_throw(parse_address("10.2.0.1")), .dst_port = port, .proto = 6},
+                             packet::Side::destination)});
+    EXPECT_EQ(lab.sum().counts, port == 1001 ? Counts{.unknown = 800} : Counts{.lost = 800});
+  }
+}
+
+TEST(Rewriting, APublicServersQuietClientsStillLosePackets) {
+  Lab lab;
+  lab.add_background();
+  lab.see("ah", 3s, {.id = 1, .host = 2});
+  see_outside(lab, {end_of({.dst = or_throw(parse_address("10.2.0.1")), .dst_port = 443, .proto = 6},
+                           packet::Side::destination)});
+  EXPECT_EQ(lab.flow().counts, (Counts{.lost = 1}));
+  for (uint64_t n = 2; n < 10; ++n) lab.see("ah", 3s + n * 10ms, {.id = n, .host = 2});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 9}));
+}
+
+TEST(Rewriting, MoreServersThanABatchCanNameAreJudgedByThoseThatItDoes) {
+  Lab lab;
+  lab.add_background(true);
+  std::vector<uint32_t> ends;
+  for (uint16_t port = 1; port <= 200; ++port) {
+    lab.see("ah", port * 10ms, {.id = port, .dst_port = port});
+    ends.push_back(
+        end_of({.dst = or_throw(parse_address("10.2.0.1")), .dst_port = port, .proto = 6}, packet::Side::destination));
+  }
+  std::ranges::sort(ends);
+  ends.resize(batch::most_outside_ends);
+  see_outside(lab, ends, 1, 20);
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 200}));
+}
+
+TEST(Rewriting, ATunnelToTheOutsideHidesNoLossOfHostsThatAreSeenBesideIt) {
+  Lab lab;
+  see_outside(lab, {packet::hidden_end});
+  add_flow(lab, 1000, lose_all);
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 800}));
+  lab.add_background(true);
+  EXPECT_EQ(lab.sum().counts, (Counts{.lost = 800}));
+}
+
+TEST(Rewriting, ATunnelToTheOutsideHidesABusyHostOrAllQuietOnes) {
+  Lab lab;
+  see_outside(lab, {packet::hidden_end});
+  lab.see("ah", 3s, {.id = 1, .host = 2});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+  lab.add_background();
+  EXPECT_EQ(lab.flow().counts, (Counts{.lost = 1}));
+  for (uint64_t n = 2; n < 10; ++n) lab.see("ah", 3s + n * 10ms, {.id = n, .host = 2});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 9}));
+}
+
+TEST(Rewriting, AnOutageThatOutnumbersTheStrangersLeavesTheirPacketsUnknown) {
+  Lab lab;
+  lab.add_background();
+  for (const uint16_t port : {1000, 2000, 3000})
+    add_flow(lab, port, [](Bytes bytes, uint64_t n) { return n == 399 ? translate(bytes, n) : std::nullopt; });
+  EXPECT_LT(lab.sum(Segment::wan, 1000, 3, 4).counts.lost, 100);
+}
+
+TEST(Rewriting, ABriefSpellWithinAFlowIsNotLossThoughAnOutageFollows) {
+  Lab lab;
+  add_flow(lab, 1000, [](Bytes bytes, uint64_t n) {
+    if (n >= 300 && n < 305) bytes.id = ~bytes.id;
+    return n >= 305 && n < 500 ? std::nullopt : std::optional(bytes);
+  });
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 600, .lost = 193, .unknown = 7}));
+}
+
+TEST(Rewriting, AQuietSecondGoesByTheStrangersOfTheBusyOnesBeforeIt) {
+  Lab lab({"ah", "bh"}, 16);
+  lab.add_background();
+  add_flow(lab, 1000, [](Bytes bytes, uint64_t) { return Bytes{.id = ~bytes.id, .dst_port = bytes.dst_port}; });
+  lab.see("ah", 9100ms, {.id = 1, .dst_port = 1001});
+  EXPECT_EQ(lab.flow().counts, Counts{.unknown = 801});
+}
+
+TEST(Rewriting, OneStrangerSpeaksForOnePacketOrItsShare) {
+  for (const uint32_t one_in : {1, 16}) {
+    Lab lab({"ah", "bh"}, one_in);
+    lab.add_background();
+    for (uint16_t n = 0; n < 100; ++n)
+      lab.see("ah", 3s + n * 10ms, {.id = n, .src_port = static_cast<uint16_t>(10 + n)});
+    lab.see("bh", 3025ms, *translate({}, 0));
+    EXPECT_EQ(lab.flow(10).counts, (Counts{.unknown = 1}));
+    // When sampled, the stranger may be any of the packets for whose host no match has spoken since.
+    const uint32_t share = one_in == 1 ? 1 : 4;
+    EXPECT_EQ(lab.sum().counts, (Counts{800, 100 - share, share}));
+  }
+}
+
+TEST(Rewriting, AFailoverOntoATunnelAndBackIsNotLossUnlessTheTunnelWasAsBusyBefore) {
+  for (const bool surges : {true, false}) {
+    Lab lab;
+    add_flow(lab, 1000, [](Bytes bytes, uint64_t n) { return n / 100 == 4 ? std::nullopt : std::optional(bytes); });
+    lab.tamper("bh", [=](batch::Batch& batch) {
+      if (!surges || second_of(batch.header.slot) == start + 4) batch.header.outside.ends = {{packet::hidden_end, 25}};
+    });
+    EXPECT_EQ(lab.sum().counts, surges ? (Counts{.delivered = 700, .unknown = 100}) : (Counts{700, 100}));
+  }
+}
+
+TEST(Rewriting, SurgesOfOutsideTrafficHideNoOrdinaryLoss) {
+  Lab lab;
+  add_flow(lab, 1000, lose_some);
+  lab.tamper("bh", [](batch::Batch& batch) {
+    if (batch.header.slot % 8 == 0) batch.header.outside.ends = {{packet::hidden_end, 500}};
+  });
+  EXPECT_EQ(lab.sum().counts, (Counts{792, 8}));
+}
+
+TEST(Rewriting, ATunnelHidesManyQuietHostsTogether) {
+  Lab lab;
+  lab.add_background();
+  see_outside(lab, {packet::hidden_end});
+  for (uint64_t n = 0; n < 160; ++n) lab.see("ah", n * 50ms, {.id = n, .host = static_cast<uint8_t>(2 + n % 20)});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 160}));
+}
+
+TEST(Rewriting, ABriefSpellIsNotLoss) {
+  Lab lab;
+  add_flow(lab, 1000, [](Bytes bytes, uint64_t n) { return n / 5 == 70 ? translate(bytes, n) : bytes; });
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 795, .unknown = 5}));
 }
 
 }  // namespace
