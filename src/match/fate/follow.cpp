@@ -2,8 +2,6 @@
 
 #include "match/fate/fragments.h"
 #include "match/fate/lone.h"
-#include "match/fate/loss/caught.h"
-#include "match/fate/loss/loss.h"
 #include "match/fate/twins/twins.h"
 
 namespace sojourn::match {
@@ -27,7 +25,7 @@ class Follower {
       alone_in_ = window_.deep_slots(memory_);
       pick_out_plain_packets(blocks, timely);
     }
-    if (hides_twins_unawares() && !blind) pick_out_plain_packets(blocks, {0, INT64_MIN});
+    if (!blind && hides_twins_unawares()) pick_out_plain_packets(blocks, {0, INT64_MIN});
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
@@ -88,23 +86,15 @@ class Follower {
            count_in(window_.deep_slots()) > 0;
   }
 
-  /// A tap that is caught missing packets hides twins like one that says so. That matters only if there are some, and
-  /// one of them may be among the plain packets.
+  /// A tap that leaks hides twins like one that says that it is blind. One of them may be among the plain packets.
   bool hides_twins_unawares() {
-    const auto has_twins = [&](const Group* group) {
-      const auto near = group->within(window_.from, window_.slots);
-      return near.size() > 1 || near[0].copies > 0 || group->within(window_.to, window_.slots).size() > 1;
-    };
     const auto& extremes = followed_.plain.extremes();
-    if (window_.lacking() != 0 || std::ranges::none_of(others_, has_twins)) return false;
     Spread plain;
     for (const PlainPacket& packet : extremes) plain.include(delay_of(packet));
     if (plain.packets > 0 && plain.width() <= in_micros(batch::fold_window) &&
         std::ranges::none_of(track_.blocks(window_.to, window_.own_slots), &Block::has_copies))
       return false;
-    std::vector<Blindness> misses = misses_at_entry(window_);
-    if (!misses.empty()) survey_.distrust(distrusted(misses));
-    return !misses.empty();
+    return survey_.leak(window_.from, window_.to).has_value();
   }
 
   void follow_each_carriers_copy(std::span<const Block> blocks) {

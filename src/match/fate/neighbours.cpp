@@ -66,10 +66,12 @@ Time Custom::oddness(Time delay) const {
   return oddness;
 }
 
-Neighbours::Neighbours(const Window& window, const Stretch& stretch, Time slowest, const Spells& blind)
+Neighbours::Neighbours(const Window& window, const Stretch& stretch, Time slowest, const Spells& blind,
+                       std::optional<Stage> via)
     : window_(window),
       slowest_(slowest),
       blind_(blind),
+      via_(via),
       far_blind_(window.blindness(window.stage_of(stretch.track, stretch.to), window.slots)) {
   const auto witness = std::bind_front(&Neighbours::add, this);
   sent_in_ = {window.own_slots.begin - neighbouring_slots,
@@ -87,7 +89,7 @@ void Neighbours::add(const Group& group, const Sighting& sent, const Sighting& a
   const Time delay = arrival.at() - sent.at();
   if (arrival.slot < window_.witness_slots().begin || delay > slowest_) return;
   if (follows_a_missed_twin(blind_, sent.at(), arrival.at(), window_.slack)) return;
-  Hop& hop = hop_of(sent, arrival);
+  Hop& hop = hop_of(only(sent.node) | way_of(group) | only(arrival.node));
   // Faster ones would have arrived unseen, so this one says nothing of the least delay.
   const auto hid_faster_ones = [&](const Blindness& span) {
     return span.nodes == only(arrival.node) && span.end <= arrival.at() && is_long(span);
@@ -103,14 +105,20 @@ void Neighbours::add(const Group& group, const Sighting& sent, const Sighting& a
   hop.witnesses.push_back({delay, group.flow});
 }
 
-Neighbours::Hop& Neighbours::hop_of(const Place& sent, const Place& arrival) {
-  const NodeSet ends = only(sent.node) | only(arrival.node);
+NodeSet Neighbours::way_of(const Group& group) const {
+  if (!via_) return 0;
+  NodeSet way = 0;
+  for (const Sighting& sighting : group.within(*via_, window_.slots)) way |= only(sighting.node);
+  return way != 0 ? way : window_.route.stages[*via_];
+}
+
+Neighbours::Hop& Neighbours::hop_of(NodeSet ends) {
   const auto hop = std::ranges::find(hops_, ends, &Hop::ends);
   return hop != hops_.end() ? *hop : hops_.emplace_back(Hop{ends});
 }
 
 void Neighbours::stretch_to(const PlainPacket& packet) {
-  hop_of(packet.sent, packet.arrival).spread.include({{delay_of(packet), delay_of(packet)}, 0});
+  hop_of(only(packet.sent.node) | only(packet.arrival.node)).spread.include({{delay_of(packet), delay_of(packet)}, 0});
 }
 
 Spread Neighbours::spread_between(NodeSet nodes) const {
@@ -134,6 +142,7 @@ std::vector<const Group*> Neighbours::examples() const {
 }
 
 bool Neighbours::is_an_odd_way(NodeSet nodes) const {
+  if (via_) nodes |= window_.route.stages[*via_];
   return spread_between(nodes).packets < fewest_for_a_scale && spread_between(all_nodes).packets >= Spread::ample;
 }
 

@@ -63,8 +63,12 @@ class Neighbours {
   /// So many flows are taken to be on every carrier, and no more are counted.
   static constexpr size_t many_flows = 16;
 
-  /// Leaves out packets slower than `slowest`. `blind` is when the first stage may have let a twin pass.
-  Neighbours(const Window& window, const Stretch& stretch, Time slowest, const Spells& blind);
+  /// Leaves out packets slower than `slowest`. `blind` is when the first stage may have let a twin pass. Packets
+  /// are also sorted by the probe that they passed at the stage `via`, which must be held.
+  Neighbours(const Window& window, const Stretch& stretch, Time slowest, const Spells& blind, std::optional<Stage> via);
+
+  /// The probes at `via` that the group may have passed. They count among its own in every question.
+  [[nodiscard]] NodeSet way_of(const Group& group) const;
 
   /// One more, before any question is asked.
   void add(const Group& group, const Sighting& sent, const Sighting& arrival);
@@ -93,11 +97,12 @@ class Neighbours {
     std::vector<const Group*> first_of_each_flow;
   };
 
-  Hop& hop_of(const Place& sent, const Place& arrival);
+  Hop& hop_of(NodeSet ends);
 
   const Window& window_;
   Time slowest_;
   const Spells& blind_;
+  std::optional<Stage> via_;
   Spells far_blind_;
   SlotRange sent_in_;
   std::vector<Hop> hops_;

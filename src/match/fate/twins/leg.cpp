@@ -31,15 +31,26 @@ PairingRules widest_rules(const Window& window, Stage from, Stage to) {
           .timely = longest_timely_delay(window.loss_wait, slack)};
 }
 
+/// A missed twin's arrival may give its lost sibling the delay of another carrier, which only a stage in between tells.
+std::optional<Stage> stage_that_names_carriers(Window& window, Stage from, Stage to, const Spells& blind) {
+  const Stage via = to - 1;
+  if (from != 0 || to != stage_count - 1 || std::popcount(window.route.stages[via]) < 2 ||
+      std::ranges::none_of(blind.all(), drops_frames))
+    return std::nullopt;
+  window.require(via);
+  return via;
+}
+
 }  // namespace
 
-Leg::Leg(Window& window, Stage from, Stage to, std::optional<Blindness> caught)
+Leg::Leg(Window& window, Survey& survey, Stage from, Stage to)
     : window_(window),
       from_(from),
       to_(to),
-      wildcards_(window, from, to, caught),
+      wildcards_(window, survey, from, to),
       rules_(widest_rules(window, from, to)),
-      neighbours_(window, forward_stretch(window, from, to), rules_.possible.most, wildcards_.blind()) {}
+      neighbours_(window, forward_stretch(window, from, to), rules_.possible.most, wildcards_.blind(),
+                  stage_that_names_carriers(window, from, to, wildcards_.blind())) {}
 
 bool Leg::crosses_carriers() const {
   const auto& stages = window_.route.stages;
@@ -73,16 +84,16 @@ bool Leg::took_several_carriers(const Group& group) {
          std::ranges::adjacent_find(next, std::not_equal_to(), carrier_of) != next.end();
 }
 
-bool Leg::may_have_missed_the_first_copy(const Sighting& sent, const Sighting& arrival) {
+bool Leg::may_have_missed_the_first_copy(const Group& group, const Sighting& sent, const Sighting& arrival) {
   if (neighbours_.far_blind().empty()) return false;
-  const Custom& custom = neighbours_.custom_between(only(sent.node) | only(arrival.node));
+  const Custom& custom = neighbours_.custom_between(only(sent.node) | neighbours_.way_of(group) | only(arrival.node));
   return !custom.empty() && arrival.at() - sent.at() > custom.hull().most &&
          neighbours_.far_blind().find(sent.at() + custom.hull().least, sent.at() + custom.hull().most,
                                       only(arrival.node)) != nullptr;
 }
 
 std::optional<Doubt> Leg::contest(const Group& group, const Sighting& sent, Passage& arrival) {
-  const NodeSet nodes = only(sent.node) | only(arrival.sighting->node);
+  const NodeSet nodes = only(sent.node) | neighbours_.way_of(group) | only(arrival.sighting->node);
   const Passage sender{.at = sent.at(), .sighting = &sent};
   return mark(group, {&sender, 1}, {&arrival, 1}, rules_, nodes);
 }
@@ -132,10 +143,12 @@ const Pairing& Leg::pair(const Group& group, std::span<const Passage> senders, s
     pair_up(senders, arrivals, rules_, pairing_);
     return pairing_;
   }
-  NodeSet nodes = nodes_of(senders) | nodes_of(arrivals);
+  NodeSet nodes = nodes_of(senders) | neighbours_.way_of(group) | nodes_of(arrivals);
   Spread spread = spread_between(nodes);
   PairingRules rules = rules_given(spread, neighbours_.custom_between(nodes));
   rules.judged = judged;
+  rules.drops_arrivals =
+      !arrivals.empty() && neighbours_.far_blind().find(arrivals.front().at, arrivals.back().at) != nullptr;
   rules.echo = std::max(rules.echo, echo);
   // Copies of a longer run leave a surplus.
   if (spread.packets < Spread::fewest && senders.size() == 2 && arrivals.size() > 1 && took_several_carriers(group))
@@ -170,7 +183,7 @@ bool Leg::went_another_way(const Group& group, std::span<const Passage> senders,
   // One that fails over passes several probes, and the witnesses may all be of one that it left, or has yet to join.
   NodeSet ways = 0;
   for (const Passage& sender : senders) ways |= rules.judged.contains(sender.sighting->slot) ? sender.seen_by : 0;
-  if (ways != 0 && neighbours_.spread_between(ways | window_.route.stages[to_]).packets == 0) return true;
+  if (ways != 0 && neighbours_.spread_between(ways | ~window_.route.stages[from_]).packets == 0) return true;
   return took_another_carrier(group) || (rules.senders_known_from == INT64_MIN &&
                                          repeat_at_another_delay(senders, arrivals, spread.narrow(rules.delays),
                                                                  spread.width() + Spread::least_margin));
@@ -188,20 +201,20 @@ void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage
           std::max(rules.senders_known_from, std::min(neighbours_.begin(), time_of(rules.judged.begin)));
     // It has no surplus to show that the network copies it, only arrivals that break its rhythm.
     const Time beat = shortest_gap(senders);
-    if (beat <= narrow.delays.most - narrow.delays.least)
-      narrow.echo = std::max(rules.echo, std::min(beat * 2 / 3, copy_spacing));
+    const Time early =
+        narrow.lacks_neighbours ? std::max(beat * 2 / 3, beat - side_by_side) : std::min(beat * 2 / 3, copy_spacing);
+    if (beat <= narrow.delays.most - narrow.delays.least) narrow.echo = std::max(rules.echo, early);
   }
   pair_up(senders, arrivals, narrow, pairing);
   if (spread.packets < Spread::fewest) return pair_by_rhythm(senders, arrivals, rules, pairing);
 
-  // The neighbours' range does not hold for a few packets that it leaves unexplained, unless those may be copies.
-  const auto is_timed = [](const Pairing::Sender& sender) { return sender.arrival != Pairing::none; };
-  if (senders.size() < 2 || senders.size() >= fewest_in_a_rhythm ||
-      std::ranges::count_if(pairing.senders, is_timed) > 1)
+  // The neighbours' range does not hold for a few packets that all took other delays. If one fits, the rest may be its
+  // copies.
+  if (senders.size() < 2 || senders.size() >= fewest_in_a_rhythm || !std::ranges::all_of(arrivals, &Passage::odd))
     return;
   for (size_t index = 1; index < arrivals.size(); ++index) {
     const bool follows = arrivals[index].doubtful || arrivals[index].at - arrivals[index - 1].at <= usual_longest_echo;
-    if ((follows || !arrivals[index - 1].odd) && pairing.arrivals[index] != Pairing::Arrival::packet) return;
+    if (follows && pairing.arrivals[index] != Pairing::Arrival::packet) return;
   }
   pair_up(senders, arrivals, rules, alternative_);
   if (count_of(Fate::delivered, alternative_) > count_of(Fate::delivered, pairing)) std::swap(pairing, alternative_);

@@ -9,19 +9,17 @@ namespace sojourn::match {
 /// Both stages' blocks in the window must have been joined.
 class Leg {
  public:
-  /// `caught` is when the first stage missed packets unawares.
-  Leg(Window& window, Stage from, Stage to, std::optional<Blindness> caught);
+  Leg(Window& window, Survey& survey, Stage from, Stage to);
 
   [[nodiscard]] Neighbours& neighbours() { return neighbours_; }
 
   [[nodiscard]] bool is_blind_at(Time time) const { return wildcards_.blind().find(time, time) != nullptr; }
-  [[nodiscard]] bool is_caught_at(Time time) { return wildcards_.caught_within(time, time).has_value(); }
   [[nodiscard]] bool was_blind_to(const Sighting& sent) const {
     return wildcards_.blind().find(sent.at(), sent.at(), only(sent.node)) != nullptr;
   }
 
   /// Whether an arrival is slow, and the far tap was blind when the packet was due. It may then be the network's copy.
-  [[nodiscard]] bool may_have_missed_the_first_copy(const Sighting& sent, const Sighting& arrival);
+  [[nodiscard]] bool may_have_missed_the_first_copy(const Group& group, const Sighting& sent, const Sighting& arrival);
 
   /// For a group's only sender and arrival: marks the arrival, and says what is to blame if it is contested.
   [[nodiscard]] std::optional<Doubt> contest(const Group& group, const Sighting& sent, Passage& arrival);

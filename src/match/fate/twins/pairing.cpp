@@ -1,6 +1,7 @@
 #include "match/fate/twins/pairing.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace sojourn::match {
 namespace {
@@ -27,6 +28,7 @@ class Pairer {
       if (facts_[index].owner == none || (arrivals_[index].contested && !arrivals_[index].odd))
         strays_.push_back(arrivals_[index].at);
     }
+    discount_chance_fits();
     find_forced_pairs();
     NodeSet rows = 0;
     for (const Passage& sender : senders_) rows |= judged(sender) ? only(sender.sighting->node) : 0;
@@ -84,17 +86,16 @@ class Pairer {
       Arrival facts{first, end};
       facts.sender_known = arrival.at - delays.most >= rules_.senders_known_from &&
                            arrival.at - delays.least < rules_.senders_known_until;
+      // Twins that left together arrive together, but not much closer.
+      const Time left_apart = last_bunched != none ? senders_[last_bunched].at - senders_[last_bunched - 1].at : 0;
       const bool left_bunched =
           before != nullptr && last_bunched != none && last_bunched >= first &&
-          !(arrival.odd && !before->odd &&
-            2 * (arrival.at - before->at) < senders_[last_bunched].at - senders_[last_bunched - 1].at);
-      // With nothing to narrow the range, twins that left far apart and arrive together may be one twin and its copy.
-      const Time left_apart = end > 1 && rules_.lacks_neighbours ? senders_[end - 1].at - senders_[end - 2].at : 0;
-      const bool has_caught_up = left_apart > usual_longest_echo && before != nullptr &&
-                                 facts_.back().end_sender == end && 2 * (arrival.at - before->at) < left_apart;
+          (2 * (arrival.at - before->at) >= left_apart ||
+           ((left_apart <= side_by_side || arrival.seen_by != before->seen_by) && (!arrival.odd || before->odd)));
       facts.may_be_copy =
-          before != nullptr && (arrival.at - before->at < rules_.echo || (arrival.doubtful && !left_bunched) ||
-                                has_caught_up || (left_by_several && (arrival.seen_by & before->seen_by) == 0));
+          before != nullptr &&
+          (arrival.at - before->at < rules_.echo || (arrival.doubtful && !left_bunched) ||
+           is_out_of_step(*before, arrival) || (left_by_several && (arrival.seen_by & before->seen_by) == 0));
       // After a contested arrival, one that is not has the usual delay, which a copy would have only by chance.
       facts.proves =
           facts.sender_known && !arrival.contested && !arrival.unclear && (!facts.may_be_copy || before->contested);
@@ -108,8 +109,49 @@ class Pairer {
     }
   }
 
+  /// With nothing to narrow the range, only their spacing shows that two arrivals are two packets.
+  [[nodiscard]] bool is_out_of_step(const Passage& before, const Passage& arrival) const {
+    if (!rules_.lacks_neighbours || senders_.size() < 2 || senders_.size() >= fewest_in_a_rhythm) return false;
+    for (size_t later = 1; later < senders_.size(); ++later) {
+      for (const Passage& earlier : senders_.first(later)) {
+        if (std::abs(senders_[later].at - earlier.at - (arrival.at - before.at)) <= side_by_side) return false;
+      }
+    }
+    return true;
+  }
+
   /// Whether the arrivals before this one account for every sender that any of them can have had.
   [[nodiscard]] bool eliminated_before(size_t index) const { return facts_[index - 1].end_sender <= index; }
+
+  /// Where some of a stream's arrivals fit no sender, others fit one whose own packet did not come. As many as could do
+  /// so, but once in a million times, prove nothing. They are taken from the fastest and the slowest, so that whichever
+  /// is timed wrongly lies among true delays.
+  void discount_chance_fits() {
+    if (!presumed() || senders_.size() < fewest_in_a_rhythm) return;
+    std::vector<std::pair<Time, uint32_t>> fits;
+    const Arrival* last = nullptr;
+    double paired = 0;
+    double misfits = 0;  // Between paired arrivals, like the senders that are unanswered.
+    double unanswered = 0;
+    for (uint32_t index = 0; index < facts_.size(); ++index) {
+      const Arrival& facts = facts_[index];
+      if (facts.owner == none || !facts.sender_known) continue;
+      if (facts.proves && judged(senders_[facts.owner]))
+        fits.emplace_back(arrivals_[index].at - senders_[facts.owner].at, index);
+      ++paired;
+      // One beside an unanswered sender has merely strayed from the range.
+      const int64_t skipped = last != nullptr ? facts.owner - last->owner - 1 : 0;
+      misfits += last != nullptr ? static_cast<double>(std::max<int64_t>(&facts - last - 1 - skipped, 0)) : 0;
+      unanswered += static_cast<double>(skipped);
+      last = &facts;
+    }
+    if (misfits == 0 || unanswered == 0) return;
+    const double expected = misfits / paired * unanswered / (paired + unanswered) * static_cast<double>(fits.size());
+    const auto at_each_end = std::min(fits.size(), static_cast<size_t>(expected / 2 + 3 * std::sqrt(expected) + 1.5));
+    std::ranges::sort(fits);
+    for (size_t rank = 0; rank < at_each_end; ++rank)
+      facts_[fits[rank].second].proves = facts_[fits[fits.size() - 1 - rank].second].proves = false;
+  }
 
   [[nodiscard]] bool strays_within(Time from, Time to) const {
     const auto next = std::ranges::lower_bound(strays_, from);
@@ -123,7 +165,7 @@ class Pairer {
       has_spare |= facts_[index].owner == none && facts_[index].sender_known && !arrivals_[index].doubtful;
     // A stream has strays of its own. In a pair or a run, one shows that the presumed range may not hold for them.
     const bool few = senders_.size() < fewest_in_a_stream || senders_.back().at - senders_.front().at <= copy_spacing;
-    const DelayRange rivals = few ? rules_.possible : rules_.delays;
+    const DelayRange rivals = few ? DelayRange{rules_.possible.least, INT32_MAX} : rules_.delays;
     uint32_t run_begin = 0;  // The latest run of senders that are all paired.
     uint32_t run_end = 0;
     uint32_t clouded_end = 0;  // Senders before this one may have sent an arrival that stayed unpaired.
@@ -215,8 +257,9 @@ class Pairer {
         if (facts.may_be_copy || (arrival.doubtful && (!facts.proves || unclear_senders)))
           kind = Pairing::Arrival::unclear;
         const auto candidates = senders_.first(facts.end_sender).subspan(facts.first_sender);
-        credit(facts.owner, index, candidates,
-               strays_.empty() || pairing_.senders[facts.owner].arrival == index ? arrival.copies : 0);
+        const bool are_its_own =
+            pairing_.senders[facts.owner].arrival == index || (strays_.empty() && !rules_.drops_arrivals);
+        credit(facts.owner, index, candidates, are_its_own ? arrival.copies : 0);
       } else if (left > 0 && accounted == left && !arrival.shaded &&
                  arrival.at - rules_.possible.least < rules_.senders_known_until &&
                  arrival.at - senders_[left - 1].at <= rules_.possible.most &&

@@ -22,6 +22,8 @@ struct PairingRules {
   Time echo = 0;
   /// Too few other packets show what the network does.
   bool lacks_neighbours = false;
+  /// The far stage dropped frames, so what looks like a packet and its tap's copy may be what is left of two packets.
+  bool drops_arrivals = false;
   /// Senders in these slots are judged, in one row for each probe.
   SlotRange judged;
   /// A longer delay may be past the loss wait, which only the clock solver can tell.

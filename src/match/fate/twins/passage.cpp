@@ -63,6 +63,18 @@ class PassageFinder {
 
 }  // namespace
 
+FlowSet flows_with_runs(const Window& window, Stage stage, const Habits& habits) {
+  const auto is_run = [&](const Sighting& sighting) { return sighting.copies > habits.copies[sighting.node]; };
+  FlowSet flows;
+  for (const Block& block : window.route.track->blocks(stage, window.slots)) {
+    if (!block.has_copies) continue;
+    for_each_group(block.groups, [&](const Group& group) {
+      if (std::ranges::any_of(group.within(stage, {block.slot, block.slot + 1}), is_run)) flows.insert(group.flow);
+    });
+  }
+  return flows;
+}
+
 bool is_flood(std::span<const Sighting> sightings) {
   size_t copies = 0;
   for (const Sighting& sighting : sightings) {

@@ -1,6 +1,8 @@
 // From a stage's sightings of the same bytes to the packets that passed it, with copies set aside.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "match/fate/twins/habits.h"
 
 namespace sojourn::match {
@@ -46,6 +48,11 @@ inline Time shortest_gap(std::span<const Passage> passages) {
     gap = std::min(gap, passages[index].at - passages[index - 1].at);
   return gap;
 }
+
+using FlowSet = boost::unordered_flat_set<FlowId>;
+
+/// Those of which a probe folded more frames into one record than its own copying explains.
+[[nodiscard]] FlowSet flows_with_runs(const Window& window, Stage stage, const Habits& habits);
 
 /// Whether a stage's sightings of a group are too many to pair.
 [[nodiscard]] bool is_flood(std::span<const Sighting> sightings);

@@ -43,9 +43,11 @@ std::vector<Spread> steady_delays(std::span<const Passage> senders, std::span<co
     return arrival.at >= time_of(rules.judged.begin) && !arrival.contested;
   });
   const auto after = std::ranges::lower_bound(senders, time_of(rules.judged.end), {}, &Passage::at);
-  // Carriers differ in delay, and a few packets that took several can keep a beat by chance.
-  const bool one_way = senders.size() >= fewest_in_a_rhythm || (seeing_all(senders) != 0 && seeing_all(arrivals) != 0);
-  if (senders.size() < fewest_in_a_stream || !one_way || anchor == arrivals.end() || after == senders.begin() ||
+  // A few packets can keep a beat by chance if they took several carriers, or left as close together as jitter is wide.
+  const bool is_telling =
+      senders.size() >= fewest_in_a_rhythm ||
+      (seeing_all(senders) != 0 && seeing_all(arrivals) != 0 && shortest_gap(senders) > copy_spacing);
+  if (senders.size() < fewest_in_a_stream || !is_telling || anchor == arrivals.end() || after == senders.begin() ||
       after[-1].at + rules.possible.most >= rules.senders_known_until ||
       std::ranges::any_of(senders, &Passage::unclear) || std::ranges::any_of(arrivals, &Passage::unclear))
     return {};

@@ -17,11 +17,12 @@ bool are_one_taps_copies(Survey& survey, const Habits& habits, std::span<const P
 }
 
 /// No earlier stage can tell the first one's copies from packets, so the far stage is asked.
-void drop_copies_at_first_stage(const Window& window, Survey& survey, std::span<const Passage> arrivals,
+void drop_copies_at_first_stage(const Window& window, Survey& survey, FlowId flow, std::span<const Passage> arrivals,
                                 std::vector<Passage>& senders) {
   if (arrivals.size() > 1) return;
   const Habits& habits = survey.habits(window.from);
-  if (!are_mirror_images(habits, senders) && !are_one_taps_copies(survey, habits, senders)) return;
+  const bool are_images = are_mirror_images(habits, senders) && !survey.sends_runs(window.from, flow);
+  if (!are_images && !are_one_taps_copies(survey, habits, senders)) return;
   for (const Passage& copy : std::span(senders).subspan(1)) senders[0].copies += 1 + copy.copies;
   senders.resize(1);
 }
@@ -44,11 +45,18 @@ Time drop_copies_made_upstream(const Pairing& upstream, std::vector<Passage>& se
   return echo;
 }
 
-/// For repeats that the earlier stages should have seen, and did not.
+/// For repeats that the earlier stages should have seen, and did not. Any may be the network's copy, unless it keeps a
+/// beat that at least one other does.
 void doubt_repeats(std::span<Passage> senders) {
-  for (Passage& sender : senders) sender.unclear |= sender.doubtful;
+  std::vector<Time> gaps(senders.size() - 1);
+  std::ranges::transform(senders.subspan(1), senders, gaps.begin(), std::minus(), &Passage::at, &Passage::at);
+  std::vector<Time> sorted = gaps;
+  std::ranges::sort(sorted);
+  const Time beat = sorted[sorted.size() / 2];
+  const auto keeps_beat = [&](Time gap) { return std::abs(gap - beat) <= std::min(beat / 8, side_by_side); };
+  const bool has_beat = std::ranges::count_if(gaps, keeps_beat) > 1;
   for (size_t index = 1; index < senders.size(); ++index)
-    senders[index].unclear |= senders.size() < fewest_in_a_stream || senders[index].seen_by != senders[0].seen_by;
+    senders[index].unclear |= !has_beat || !keeps_beat(gaps[index - 1]) || senders[index].seen_by != senders[0].seen_by;
 }
 
 /// Close repeats that pass several probes at every stage may be one packet, which each stage mirrors.
@@ -104,7 +112,7 @@ Time find_senders(Window& window, Survey& survey, const Group& group, const Sigh
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
     doubt_repeats(senders);
   } else {
-    drop_copies_at_first_stage(window, survey, arrivals, senders);
+    drop_copies_at_first_stage(window, survey, group.flow, arrivals, senders);
   }
   if (!std::has_single_bit(nodes_of(earlier)) && std::popcount(nodes_of(arrivals)) > 1) doubt_mirror_images(senders);
   trust_a_rhythm(senders);

@@ -66,7 +66,7 @@ bool Shortcuts::follow_copied(const Group& group, const Sighting& sent, const Si
   const Sightings before = group.within(*stage, window_.slots);
   if (before.size() != 1 || !are_spaced(window_, before, sent, 0) ||
       sent.at() - before[0].at() > window_.loss_wait / 2 || before[0].at() > sent.at() + window_.slack ||
-      survey_.leg(*stage, window_.from).is_caught_at(before[0].at()))
+      survey_.leak(*stage, window_.from))
     return false;
   deliver(group, sent, arrival);
   return true;

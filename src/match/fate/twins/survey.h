@@ -1,6 +1,7 @@
 // What the other packets of a window say about its stages and legs. Each part is gathered once, when first asked for.
 #pragma once
 
+#include "match/fate/loss/clock_agreement.h"
 #include "match/fate/twins/leg.h"
 
 namespace sojourn::match {
@@ -21,12 +22,25 @@ class Survey {
     return *copying_;
   }
 
-  /// The near stage was caught missing packets. This must come before any leg is asked for.
-  void distrust(const Blindness& span) { caught_ = span; }
+  /// Whether the flow is seen to send runs of identical packets too close for a stage's probes to stamp apart.
+  bool sends_runs(Stage stage, FlowId flow) {
+    if (!runs_[stage]) runs_[stage] = flows_with_runs(window_, stage, habits(stage));
+    return runs_[stage]->contains(flow);
+  }
+
+  bool clocks_may_lie() {
+    if (!clocks_may_lie_) clocks_may_lie_ = agreement_of(window_).may_lie;
+    return *clocks_may_lie_;
+  }
+
+  const std::optional<Blindness>& leak(Stage from, Stage to) {
+    const auto [known, is_new] = leaks_.try_emplace({from, to});
+    if (is_new) known->second = suspected_leak(window_, from, to);
+    return known->second;
+  }
 
   Leg& leg(Stage from, Stage to) {
-    const auto [known, is_new] =
-        legs_.try_emplace({from, to}, window_, from, to, from == window_.from ? caught_ : std::nullopt);
+    const auto [known, is_new] = legs_.try_emplace({from, to}, window_, *this, from, to);
     if (is_new && from == window_.from && to == window_.to) {
       for (const PlainPacket& packet : extremes_) known->second.neighbours().stretch_to(packet);
     }
@@ -41,8 +55,10 @@ class Survey {
   Window& window_;
   const std::vector<PlainPacket>& extremes_;
   std::array<std::optional<Habits>, stage_count> habits_;
+  std::array<std::optional<FlowSet>, stage_count> runs_;
   std::optional<NodeSet> copying_;
-  std::optional<Blindness> caught_;
+  std::optional<bool> clocks_may_lie_;
+  std::map<std::pair<Stage, Stage>, std::optional<Blindness>> leaks_;
   std::map<std::pair<Stage, Stage>, Leg> legs_;
 };
 

@@ -100,7 +100,8 @@ void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
   add_packets(group, pairing);
   const std::span added = std::span(packets_).subspan(first);
   std::optional<Doubt> doubt = segment.doubt();
-  if (!doubt && senders_.size() == 1 && arrivals_.size() == 1 && arrivals_[0].at + window_.slack < senders_[0].at)
+  if (!doubt && senders_.size() == 1 && arrivals_.size() == 1 && arrivals_[0].at + window_.slack < senders_[0].at &&
+      (window_.assumed || survey_.clocks_may_lie()))
     doubt = Doubt{Reason::clock_uncertain, arrivals_[0].seen_by};
   if (doubt) {
     for (Packet& packet : added) {
@@ -108,7 +109,7 @@ void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
     }
   }
   if (std::ranges::count(added, Fate::missing, &Packet::fate) > 0) look_further(group, kind, added);
-  if (std::ranges::any_of(arrivals_, &Passage::shaded)) doubt_copies_in_a_torn_run(group, first);
+  doubt_copies_in_a_torn_run(group, first);
 }
 
 void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
@@ -140,12 +141,13 @@ void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
 
 /// Where a tap that makes copies dropped frames, what is left of a close run cannot be sorted into packets and copies.
 void TwinFollower::doubt_copies_in_a_torn_run(const Group& group, size_t first) {
-  if (std::ranges::none_of(senders_, &Passage::unclear) && std::ranges::none_of(arrivals_, &Passage::unclear)) return;
+  const bool is_run =
+      std::ranges::any_of(senders_, &Passage::unclear) || std::ranges::any_of(arrivals_, &Passage::unclear);
   for (const Passage& sender : senders_) {
     if (!window_.own_slots.contains(sender.sighting->slot)) continue;
     Packet& packet = packets_[first++];
     if (sender.copies == 0 || survey_.habits(window_.from).copies[sender.sighting->node] == 0 ||
-        !survey_.segment().was_blind_to(*sender.sighting))
+        !survey_.segment().was_blind_to(*sender.sighting) || (!is_run && !survey_.sends_runs(window_.from, group.flow)))
       continue;
     packet.duplicates = 0;
     packets_.push_back({.sent = sender.sighting, .group = &group, .count = sender.copies});
@@ -199,10 +201,11 @@ void TwinFollower::contest(Packet& packet) {
   // Whether the near tap comes back tells a restart, which hides twins, from the end of its capture.
   if (!doubt && arrival.odd && segment.is_blind_at(window_.end() - 1)) patience_.await_the_whole_wait();
   // Where the near tap dropped frames, a far copy may be a twin of which it has no record.
-  const bool may_be_two = !doubt && arrival.shaded && packet.arrival->copies > packet.sent->copies &&
-                          survey_.habits(window_.to).copies[packet.arrival->node] == 0;
+  const bool may_be_two = !doubt && arrival.shaded &&
+                          packet.arrival->copies > survey_.habits(window_.to).copies[packet.arrival->node] &&
+                          packet.arrival->copies > packet.sent->copies;
   if (may_be_two) packet.duplicates -= packet.arrival->copies;
-  if (may_be_two || (!doubt && segment.may_have_missed_the_first_copy(*packet.sent, *packet.arrival))) {
+  if (may_be_two || (!doubt && segment.may_have_missed_the_first_copy(*packet.group, *packet.sent, *packet.arrival))) {
     packet.arrival = nullptr;
     if (packet.fate == Fate::borderline) packet.give_up(Reason::clock_uncertain, packet.to);
   }

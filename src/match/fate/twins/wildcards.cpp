@@ -1,13 +1,19 @@
 #include "match/fate/twins/wildcards.h"
 
 #include "match/fate/loss/caught.h"
+#include "match/fate/loss/clock_agreement.h"
 #include "match/fate/strangers.h"
+#include "match/fate/twins/survey.h"
 
 namespace sojourn::match {
 namespace {
 
 constexpr size_t most_retransmissions = 6;
 constexpr size_t most_between_strays = 8;
+constexpr size_t most_late_packets = 256;
+constexpr size_t fewest_leaking_hosts = 3;
+/// Random misses leave a lull this many times their mean gap once in a million.
+constexpr Time longest_lull = 14;
 
 /// A slot with no batch can have any of these reasons, by the order of events, so they must all count alike.
 bool is_absence(Reason reason) {
@@ -15,9 +21,6 @@ bool is_absence(Reason reason) {
   return reason == not_capturing || reason == spool_lost || reason == retired || reason == never_reported ||
          reason == clock_step;
 }
-
-/// Whether frames surely went unrecorded.
-bool drops_frames(const Blindness& span) { return !is_absence(span.reason) && span.reason != Reason::tap_silent; }
 
 std::optional<Doubt> doubt_of(const Blindness* span) {
   return span != nullptr ? std::optional(Doubt{span->reason, span->nodes}) : std::nullopt;
@@ -78,18 +81,59 @@ bool back_off(std::span<const Passage> senders) {
   return gaps.packets > 0 && 2 * gaps.range.most > 3 * gaps.range.least;
 }
 
-}  // namespace
-
-Blindness distrusted(std::span<const Blindness> misses) {
-  Blindness span{misses.front().begin - distrust, misses.back().end + distrust, Reason::tap_missed_packets};
-  for (const Blindness& miss : misses) span.nodes |= miss.nodes;
-  return span;
+std::optional<Blindness> leak_shown_by_strangers(Window& window, const Stretch& stretch, Time memory) {
+  const Time usual_memory = std::exchange(window.memory, memory);
+  // Where a clock lies, every packet seems to arrive before it left.
+  const Ledger ledger(window, stretch, std::max(window.slack, -agreement_of(window).delays.least));
+  window.memory = usual_memory;
+  const Trails hosts(ledger, by_host);
+  const Time spread = std::min(ledger.delays().most - ledger.delays().least, usual_longest_delay);
+  Spread departures;
+  bool in_a_known_flow = false;
+  boost::unordered_flat_set<uint64_t> senders;
+  for (const Loose& stranger : ledger.strangers()) {
+    const Time left = stranger.at - ledger.delays().least;
+    const Trail& host = hosts.of(*stranger.account);
+    if (stranger.is_elsewhere || host.nodes == 0 || ledger.was_blind(left - spread - copy_spacing, left + copy_spacing))
+      continue;
+    departures.include({{left - spread, left}, 1});
+    in_a_known_flow |= stranger.account->trail.nodes != 0;
+    senders.insert(stranger.account->host());
+  }
+  // A flow that goes round the tap may share its host with others.
+  if (!in_a_known_flow && (senders.size() < fewest_leaking_hosts || 2 * departures.packets < ledger.strangers().size()))
+    return std::nullopt;
+  const auto gaps = static_cast<Time>(departures.packets) - 1;
+  const Time margin = gaps < longest_lull ? distrust : std::min(distrust, longest_lull * departures.width() / gaps);
+  Blindness leak{departures.range.least - margin, departures.range.most + margin, Reason::inconclusive};
+  for (const Blindness& miss : misses_in(window, stretch, ledger, 0)) {
+    leak.reason = Reason::tap_missed_packets;
+    leak.nodes |= miss.nodes;
+  }
+  if (leak.nodes == 0) leak.nodes = window.route.stages[stretch.from];
+  return leak;
 }
 
-Wildcards::Wildcards(Window& window, Stage from, Stage to, std::optional<Blindness> caught)
-    : window_(window), from_(from), to_(to) {
+}  // namespace
+
+bool drops_frames(const Blindness& span) { return !is_absence(span.reason) && span.reason != Reason::tap_silent; }
+
+std::optional<Blindness> suspected_leak(Window& window, Stage from, Stage to) {
+  const Stretch stretch = forward_stretch(window, from, to);
+  const Strangers strangers(window, stretch, window.witness_slots(), window.slack);
+  const size_t seeming = strangers.confirmed(window.memory).size();
+  if (seeming == 0) return std::nullopt;
+  const auto leak = leak_shown_by_strangers(window, stretch, window.memory);
+  // Reading far back is dear, and only a few can be that late.
+  if (!leak || seeming > most_late_packets) return leak;
+  if (strangers.confirmed(window.longest_memory()).empty()) return std::nullopt;
+  return leak_shown_by_strangers(window, stretch, window.longest_memory());
+}
+
+Wildcards::Wildcards(Window& window, Survey& survey, Stage from, Stage to)
+    : window_(window), survey_(survey), from_(from), to_(to) {
   std::vector<Blindness> spans = window.blindness_to_twins(from);
-  if (caught) spans.push_back(*caught);
+  if (const auto& leak = survey.leak(from, to)) spans.push_back(*leak);
   blind_ = Spells(std::move(spans));
 }
 
@@ -110,8 +154,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     doubt = out_of_sight(
         group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
   }
-  if (!is_endless && !doubt && (gross || arrivals.size() > senders.size()))
-    doubt = caught_within(std::min(senders.front().at, arrivals.front().at), arrivals.back().at);
+  if (!is_endless && !doubt && has_spare) doubt = seen_upstream(group, senders.size());
   const bool unseen = is_endless || doubt;
   // A long stream that is odd throughout has taken another carrier.
   const bool odd_means_unseen = unseen && senders.size() < fewest_in_a_rhythm;
@@ -128,9 +171,11 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     const auto explains = [&](const Blindness& span) {
       const bool on_its_way = (span.nodes & ways) != 0;
       if (goes_on && on_its_way) return true;
+      if (span.reason == Reason::tap_silent && seen_upstream(group, senders.size())) return true;
       if (custom.empty()) return let_packets_pass(span);
       if (arrival.odd || customs.is_an_odd_way) return closest_twins() != INT64_MAX || let_packets_pass(span);
-      return on_its_way && closest_twins() <= custom.hull().most - custom.hull().least && let_packets_pass(span);
+      return on_its_way && let_packets_pass(span) &&
+             (closest_twins() <= custom.hull().most - custom.hull().least || survey_.sends_runs(from_, group.flow));
     };
     const Blindness* span = blind_.find(arrival.at - likely.most, arrival.at - likely.least, explains);
     const ptrdiff_t left = senders_at(senders, arrival.at, {rules.possible.least, INT32_MAX});
@@ -185,15 +230,16 @@ bool Wildcards::cuts_in(const Blindness& span) const {
   return drops_frames(span) || (is_absence(span.reason) && !lasts_to(window_.begin()) && !lasts_to(window_.end() - 1));
 }
 
-std::optional<Doubt> Wildcards::caught_within(Time from, Time to) {
-  if (!has_strangers()) return std::nullopt;
-  if (!misses_) {
-    const Stretch stretch = forward_stretch(window_, from_, to_);
-    misses_ = misses_in(window_, stretch, Ledger(window_, stretch, window_.slack), 0);
+/// Whether a probe of an earlier stage saw the bytes more often than the first stage did.
+std::optional<Doubt> Wildcards::seen_upstream(const Group& group, size_t senders) {
+  for (Stage stage = 0; stage < from_; ++stage) {
+    window_.require(stage);
+    std::array<size_t, node_count> seen{};
+    for (const Sighting& sighting : group.within(stage, window_.slots)) {
+      if (++seen[sighting.node] > senders) return Doubt{Reason::identical_packets, window_.route.stages[from_]};
+    }
   }
-  if (misses_->empty()) return std::nullopt;
-  const Blindness span = distrusted(*misses_);
-  return span.touches(from, to) ? doubt_of(&span) : std::nullopt;
+  return std::nullopt;
 }
 
 bool Wildcards::has_strangers() {
@@ -210,7 +256,10 @@ std::optional<Doubt> Wildcards::out_of_sight(const Group& group, Time since) {
   const auto earlier = group.within(from_, {window_.deep_slots().begin, window_.slots.begin});
   if (!earlier.empty()) return Doubt{Reason::identical_packets, only(earlier.back().node)};
   if (!deep_blind_) deep_blind_.emplace(window_.blindness(from_, window_.deep_slots()));
-  return doubt_of(deep_blind_->find(since, window_.end(), drops_frames));
+  // Where packets are held up, so may one be that passed while the tap was silent.
+  return doubt_of(deep_blind_->find(since, window_.end(), [&](const Blindness& span) {
+    return drops_frames(span) || (overdue && span.reason == Reason::tap_silent);
+  }));
 }
 
 }  // namespace sojourn::match

@@ -10,6 +10,8 @@
 
 namespace sojourn::match {
 
+class Survey;
+
 /// Delays this far from the custom are rare enough to be worth reading the deep slots for.
 inline constexpr Time gross_oddness = copy_spacing;
 
@@ -24,14 +26,18 @@ struct Customs {
   bool is_an_odd_way = false;  ///< Hardly any neighbour took it, which is as odd as a delay that none had.
 };
 
-/// When and where a stage may have missed more packets than those that it was caught missing, which are in order.
-[[nodiscard]] Blindness distrusted(std::span<const Blindness> misses);
+/// Whether frames surely went unrecorded.
+[[nodiscard]] bool drops_frames(const Blindness& span);
+
+/// When the first of two stages may have missed packets unawares: the second has some that it lacks, from hosts that it
+/// otherwise sees. That is too little to blame a tap, but an arrival may then be anybody's twin.
+[[nodiscard]] std::optional<Blindness> suspected_leak(Window& window, Stage from, Stage to);
 
 class Wildcards {
  public:
-  Wildcards(Window& window, Stage from, Stage to, std::optional<Blindness> caught);
+  Wildcards(Window& window, Survey& survey, Stage from, Stage to);
 
-  /// When the first stage may have let a twin pass, by its own word or as it was `caught`.
+  /// When the first stage may have let a twin pass, by its own word or in a suspected leak.
   [[nodiscard]] const Spells& blind() const { return blind_; }
 
   /// Sets each arrival's `odd`, `shaded` and `contested`. Both lists are in order of time, and there is a sender.
@@ -39,14 +45,12 @@ class Wildcards {
   std::optional<Doubt> mark(const Group& group, std::span<const Passage> senders, std::span<Passage> arrivals,
                             const PairingRules& rules, const Customs& customs);
 
-  /// Whether the first stage was missing packets then, without saying so.
-  std::optional<Doubt> caught_within(Time from, Time to);
-
   /// Packets have been seen to take this long, which is past the loss wait.
   std::optional<DelayRange> overdue;
 
  private:
   [[nodiscard]] std::optional<Doubt> out_of_sight(const Group& group, Time since);
+  [[nodiscard]] std::optional<Doubt> seen_upstream(const Group& group, size_t senders);
   [[nodiscard]] bool cuts_in(const Blindness& span) const;
   bool let_packets_pass(const Blindness& span) { return cuts_in(span) || has_strangers(); }
   bool has_strangers();
@@ -54,13 +58,13 @@ class Wildcards {
   Time closest_twins();
 
   Window& window_;
+  Survey& survey_;
   Stage from_;
   Stage to_;
   Spells blind_;
   std::optional<Spells> deep_blind_;
   std::optional<Time> closest_twins_;
   std::optional<bool> has_strangers_;
-  std::optional<std::vector<Blindness>> misses_;
 };
 
 }  // namespace sojourn::match
