@@ -14,13 +14,16 @@ constexpr Format format{"a value in etcd", 1};
 constexpr Nanos poll_period = 500ms;
 constexpr Nanos retry_period = 50ms;
 /// etcd takes 128 operations in a request.
-constexpr size_t most_writes = 100;
+constexpr size_t most_writes = 120;
+constexpr size_t most_ranges_in_a_span = 256;
 
 // The small values lie under one prefix, which is read often. The charter is read only when its stamp changes.
 const std::string state_prefix = "state/";
 const std::string stamp_key = "state/stamp";
 std::string record_key(Shard shard) { return fmt::format("state/shard/{:02}", shard); }
 std::string generation_key(const std::string& collector) { return "state/disk/" + collector; }
+const std::string span_prefix = "span/";
+std::string span_key(Shard shard) { return fmt::format("{}{:02}", span_prefix, shard); }
 
 struct Stamp {
   uint64_t cluster = 0;
@@ -30,6 +33,10 @@ struct Stamp {
 template <typename T>
 std::string value_of(const T& value) {
   return std::string(text_of(pack(format, value)));
+}
+
+std::string value_of_span(const RangeSet& span) {
+  return value_of(span.range_count() > most_ranges_in_a_span ? RangeSet(span.hull()) : span);
 }
 
 template <typename T>
@@ -70,6 +77,7 @@ Result<> Agreement::learn_charter(const SharedBytes& encoded) {
   charter_ = std::move(*charter);
   encoded_charter_ = Bytes(encoded.view().begin(), encoded.view().end());
   vacant_ = false;
+  spans_written_.clear();
   ++changes_;
   on_charter.raise();
   return {};
@@ -176,25 +184,28 @@ void Agreement::swap(std::vector<Change> changes, uint64_t charter_version,
     swaps.push_back({{{stamp_key, value_of(Stamp{charter_.cluster, charter_version})},
                       {record_key(change.shard), value_of(change.base)}},
                      {{record_key(change.shard), value_of(change.next)}}});
+    if (change.span && *change.span != spans_written_[change.shard])
+      swaps.back().writes[span_key(change.shard)] = value_of_span(*change.span);
   }
-  registry_.swap(std::move(swaps),
-                 [this, changes = std::move(changes), done = std::move(done)](Result<std::vector<bool>> took) {
-                   if (!took) {
-                     note_reach(false);
-                     refresh([](const Result<>&) {});
-                     return done(fail(took.error()));
-                   }
-                   std::map<Shard, ShardRecord> changed;
-                   ShardSet shards = 0;
-                   for (size_t i = 0; i < changes.size(); ++i) {
-                     if (!(*took)[i]) continue;
-                     changed[changes[i].shard] = changes[i].next;
-                     shards |= only(changes[i].shard);
-                   }
-                   learn(changed);
-                   if (changed.size() < changes.size()) refresh([](const Result<>&) {});
-                   done(shards);
-                 });
+  registry_.swap(std::move(swaps), [this, charter_version, changes = std::move(changes),
+                                    done = std::move(done)](Result<std::vector<bool>> took) {
+    if (!took) {
+      note_reach(false);
+      refresh([](const Result<>&) {});
+      return done(fail(took.error()));
+    }
+    std::map<Shard, ShardRecord> changed;
+    ShardSet shards = 0;
+    for (size_t i = 0; i < changes.size(); ++i) {
+      if (!(*took)[i]) continue;
+      changed[changes[i].shard] = changes[i].next;
+      shards |= only(changes[i].shard);
+      if (changes[i].span && charter_version == charter_.version) spans_written_[changes[i].shard] = *changes[i].span;
+    }
+    learn(changed);
+    if (changed.size() < changes.size()) refresh([](const Result<>&) {});
+    done(shards);
+  });
 }
 
 void Agreement::write_charter(const Charter& charter, Swap swap, std::function<void(Result<bool>)> done) {
@@ -231,9 +242,12 @@ void Agreement::write_parts(Registry::Entries parts, Swap last, std::function<vo
   });
 }
 
-void Agreement::write_everything(const Charter& charter, const ShardRecords& records, Done done) {
+void Agreement::write_everything(const Charter& charter, const ShardRecords& records, const Spans& spans, Done done) {
   Swap swap{{{stamp_key, stamp_read_}}, {}};
-  for (Shard shard = 0; shard < shard_count; ++shard) swap.writes[record_key(shard)] = value_of(records[shard]);
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    swap.writes[record_key(shard)] = value_of(records[shard]);
+    swap.writes[span_key(shard)] = spans.contains(shard) ? std::optional(value_of_span(spans.at(shard))) : std::nullopt;
+  }
   write_charter(charter, std::move(swap), [this, done = std::move(done)](const Result<bool>& took) {
     took ? refresh(done) : done(fail(took.error()));
   });
@@ -244,12 +258,12 @@ void Agreement::found() {
   Charter charter = charter_;
   charter.cluster = loop_.random() | 1;
   charter.version = 1;
-  write_everything(charter, first_placement(charter.seats), [](const Result<>& outcome) {
+  write_everything(charter, first_placement(charter.seats), {}, [](const Result<>& outcome) {
     if (!outcome) spdlog::warn("cannot found the cluster yet: {}", outcome.error().message);
   });
 }
 
-void Agreement::restore(ShardRecords records, Done done) {
+void Agreement::restore(ShardRecords records, const Spans& spans, Done done) {
   // An earlier attempt may have landed meanwhile. Writing again could undo what has turned final since.
   if (!rolled_back_) return done({});
   Charter charter = charter_;
@@ -259,7 +273,18 @@ void Agreement::restore(ShardRecords records, Done done) {
     if (records[shard].placement.replicas.empty()) records[shard].placement = first[shard].placement;
   }
   ++charter.version;  // Swaps from before the loss, should any still land, then fail.
-  write_everything(charter, records, std::move(done));
+  write_everything(charter, records, spans, std::move(done));
+}
+
+void Agreement::read_spans(std::function<void(Result<Spans>)> done) {
+  registry_.read(span_prefix, [done = std::move(done)](const Result<Registry::Entries>& entries) {
+    if (!entries) return done(fail("cannot reach etcd: {}", entries.error().message));
+    Spans spans;
+    for (Shard shard = 0; shard < shard_count; ++shard) {
+      if (auto span = find_value<RangeSet>(*entries, span_key(shard)); !span.empty()) spans[shard] = std::move(span);
+    }
+    done(std::move(spans));
+  });
 }
 
 void Agreement::amend(std::function<Result<bool>(Charter&)> edit, Done done, Premise premise, int tries) {

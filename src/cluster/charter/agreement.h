@@ -8,6 +8,10 @@
 
 namespace sojourn::cluster {
 
+/// For each shard, the seconds in which anything is final at its head. The registry keeps these beside the heads, so
+/// that a second cannot turn final twice even if every copy of its block is lost. They may hold more.
+using Spans = std::map<Shard, RangeSet>;
+
 class Agreement {
  public:
   using Done = std::function<void(Result<>)>;
@@ -52,6 +56,7 @@ class Agreement {
     Shard shard = 0;
     ShardRecord base;
     ShardRecord next;
+    std::optional<RangeSet> span;  ///< Of the next head, if that is a new one.
   };
   void swap(std::vector<Change> changes, uint64_t charter_version, std::function<void(Result<ShardSet>)> done);
   /// What an edit rests on, and so must not change before it lands.
@@ -60,8 +65,9 @@ class Agreement {
   void amend(std::function<Result<bool>(Charter&)> edit, Done done, Premise premise = Premise::charter, int tries = 5);
   /// Succeeds once no swap that was begun before the call can land, and this copy has those that did.
   void fence(Done done);
-  /// Writes this charter and `records` over a registry that was rolled back or lost.
-  void restore(ShardRecords records, Done done);
+  /// Writes this charter, `records` and no other spans than these over a registry that was rolled back or lost.
+  void restore(ShardRecords records, const Spans& spans, Done done);
+  void read_spans(std::function<void(Result<Spans>)> done);
   void record_generation(uint64_t generation);
 
   Signal on_charter;
@@ -73,7 +79,7 @@ class Agreement {
   void read();
   void digest(const Registry::Entries& entries, const ShardRecords& known, uint64_t known_version, Done done);
   void read_charter(Done done);
-  void write_everything(const Charter& charter, const ShardRecords& records, Done done);
+  void write_everything(const Charter& charter, const ShardRecords& records, const Spans& spans, Done done);
   void write_charter(const Charter& charter, Swap swap, std::function<void(Result<bool>)> done);
   /// Makes `last` once every part is written. Each is written only while what `last` expects holds.
   void write_parts(Registry::Entries parts, Swap last, std::function<void(Result<bool>)> done);
@@ -86,6 +92,7 @@ class Agreement {
   SharedBytes encoded_charter_;
   AtlasPtr atlas_;
   ShardRecords records_;
+  Spans spans_written_;  // Under this charter. A span only grows, so one that is the same now has been so since.
   ShardSet held_ = 0;
   ShardSet lone_ = 0;
   Nanos placed_at_{};

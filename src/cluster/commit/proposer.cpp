@@ -43,6 +43,7 @@ Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Fin
   proposal.block = {{shard, parent.head.height + 1, parent.head.hash, results::hash_of_body(body), final.encode()},
                     body};
   proposal.hash = results::hash_of(proposal.block.header);
+  proposal.span = final.gained_since({});
   return proposal;
 }
 
@@ -59,8 +60,10 @@ Proposer::Proposer(Loop& loop, Agreement& agreement, Peers& peers, Chains& chain
 
 void Proposer::propose(Proposal proposal, const ShardRecord& base, uint64_t charter_version,
                        std::function<void(bool)> done) {
-  const Agreement::Change change{
-      proposal.block.header.shard, base, {{proposal.block.header.height, proposal.hash}, base.placement}};
+  const Agreement::Change change{proposal.block.header.shard,
+                                 base,
+                                 {{proposal.block.header.height, proposal.hash}, base.placement},
+                                 std::move(proposal.span)};
   unstaged_.push_back(
       std::make_shared<Attempt>(Attempt{std::move(proposal), change, charter_version, std::move(done)}));
   if (--expected_ == 0) return stage();

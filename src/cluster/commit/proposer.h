@@ -10,6 +10,7 @@ namespace sojourn::cluster {
 struct Proposal {
   results::Block block;
   results::Hash hash{};
+  RangeSet span;                     ///< The seconds in which anything is final with this block.
   std::vector<VerdictPtr> verdicts;  ///< Their settled segments are exactly what the block makes final.
 };
 

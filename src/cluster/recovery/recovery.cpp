@@ -18,6 +18,8 @@ constexpr Nanos call_limit = 2s;
 /// Probes tell which of their reports are gone, and dial a collector that has come back within this time.
 constexpr Nanos probes_awaited = 10s;
 constexpr Nanos status_lasts = 3s;
+/// A status that lists no unacknowledged batch says nothing of those that were sealed while it travelled.
+constexpr Nanos status_travels = 1s;
 constexpr Nanos second_look_after = 4s;
 /// A cluster that is restored from a backup cannot know how high its chains had grown. It skips more heights than a
 /// year adds, so that no follower's cursor lies beyond its new blocks.
@@ -51,8 +53,10 @@ std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
       lanes.push_back(fmt::format("{} <-> {}", atlas.site_name(lane.low), atlas.site_name(lane.high)));
   }
   if (seconds.empty())
-    return fmt::format("The newest blocks of {} shards are gone. Their input is not, so they are made again.",
-                       bridges.size());
+    return fmt::format(
+        "The newest blocks of {} shards are gone, and etcd does not say what they had. Their input is not gone, so "
+        "they are made again.",
+        bridges.size());
   std::ranges::sort(lanes);
   if (const size_t count = lanes.size(); count > most_named) {
     lanes.resize(most_named);
@@ -78,13 +82,13 @@ void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
 }
 
 void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
+  const auto attempt = std::make_shared<Attempt>(Attempt{reply, owed_from()});
   const Nanos sounded_at = the_.peers.sound();
   // Every head that was ever served is known to some collector, and an echo brings all that its sender knows.
-  the_.loop.schedule(echo_wait, [this, order, reply, sounded_at] {
-    the_.agreement.refresh([this, order, reply, sounded_at](const Result<>& current) {
+  the_.loop.schedule(echo_wait, [this, order, attempt, sounded_at] {
+    the_.agreement.refresh([this, order, attempt, sounded_at](const Result<>& current) {
       if (!current && (!the_.agreement.reaches_etcd() || !the_.agreement.rolled_back()))
-        return reply({Kind::try_another, current.error().message});
-      const auto attempt = std::make_shared<Attempt>(Attempt{reply});
+        return attempt->reply({Kind::try_another, current.error().message});
       std::vector<std::string> silent;
       for (Peer* peer : the_.peers.all())
         peer->heard_through < sounded_at ? silent.push_back(peer->name) : attempt->heard.push_back(peer);
@@ -94,7 +98,7 @@ void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
                                           "collector; if one is gone for good, add --without-one",
                                           fmt::join(silent, " and "))};
       }
-      current ? take_stock(attempt) : restore_etcd(attempt);
+      current ? look_for_losses(attempt) : restore_etcd(attempt);
     });
   });
 }
@@ -117,13 +121,13 @@ void Recovery::restore_etcd(const AttemptPtr& attempt) {
       attempt, ListStaged{}, {},
       [this, attempt, staged = the_.chains.staged(all_shards)](const std::vector<ListStaged::Reply>& replies) mutable {
         for (const ListStaged::Reply& more : replies) staged.insert(staged.end(), more.begin(), more.end());
-        write_heads(attempt, staged);
+        choose_heads(attempt, staged);
       });
 }
 
-void Recovery::write_heads(const AttemptPtr& attempt, std::span<const StagedBlock> staged) {
-  Agreement& agreement = the_.agreement;
-  ShardRecords records = agreement.records();
+void Recovery::choose_heads(const AttemptPtr& attempt, std::span<const StagedBlock> staged) {
+  const Agreement& agreement = the_.agreement;
+  ShardRecords& records = attempt->records = agreement.records();
   const bool all_remember = agreement.synced() && std::ranges::all_of(the_.peers.all(), [](const Peer* peer) {
                               return peer->reachable && peer->condition.synced;
                             });
@@ -133,25 +137,41 @@ void Recovery::write_heads(const AttemptPtr& attempt, std::span<const StagedBloc
     if (head.height > 0 || !agreement.atlas()->lanes(shard).empty())
       head = {head.height + heights_skipped_by_a_restore};
   }
-  agreement.restore(records, [this, attempt](const Result<>& restored) {
+  take_stock(attempt, [this, attempt] { write_heads(attempt); });
+}
+
+void Recovery::write_heads(const AttemptPtr& attempt) {
+  Spans spans;
+  for (Shard shard = 0; shard < shard_count; ++shard)
+    spans[shard] = span_at(attempt->records[shard].head, attempt->stocks[shard]);
+  the_.agreement.restore(attempt->records, spans, [this, attempt](const Result<>& restored) {
     if (!restored) return attempt->reply({Kind::try_another, restored.error().message});
     deeds_.emplace_back("etcd is restored from the collectors.");
-    take_stock(attempt);
+    look_for_losses(attempt);
   });
 }
 
-void Recovery::take_stock(const AttemptPtr& attempt) {
+void Recovery::look_for_losses(const AttemptPtr& attempt) {
   attempt->records = the_.agreement.records();
+  the_.agreement.read_spans([this, attempt](Result<Spans> spans) {
+    if (!spans) return attempt->reply({Kind::try_another, spans.error().message});
+    attempt->spans = std::move(*spans);
+    take_stock(attempt, [this, attempt] { write_off(attempt); });
+  });
+}
+
+void Recovery::take_stock(const AttemptPtr& attempt, const Task& done) {
+  attempt->stocks = {};
   const auto add = [attempt](TakeStock::Reply stocks) {
     for (auto& [shard, stock] : stocks) {
       if (shard < shard_count) attempt->stocks[shard].push_back(std::move(stock));
     }
   };
-  take_own_stock([this, attempt, add](TakeStock::Reply own) {
+  take_own_stock([this, attempt, add, done](TakeStock::Reply own) {
     add(std::move(own));
-    ask_all(attempt, TakeStock{}, {}, [this, attempt, add](std::vector<TakeStock::Reply> replies) {
+    ask_all(attempt, TakeStock{}, {}, [add, done](std::vector<TakeStock::Reply> replies) {
       for (TakeStock::Reply& stocks : replies) add(std::move(stocks));
-      write_off(attempt);
+      done();
     });
   });
 }
@@ -169,10 +189,20 @@ RangeSet Recovery::held_slots(config::ProbeId probe, Shard shard) const {
   return slots;
 }
 
-Aftermath Recovery::aftermath(config::ProbeId probe, Shard shard) const {
-  const RangeSet known = the_.intake.known_slots(probe);
-  const Slot reported_through = known.empty() ? slot_at(the_.peers.wall_now()) : known.hull().end;
-  const Slot owed_from = the_.roll.heard(probe)->status.oldest_unacknowledged.value_or(reported_through);
+std::map<config::ProbeId, Slot> Recovery::owed_from() const {
+  std::map<config::ProbeId, Slot> slots;
+  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
+    const Roll::Heard* heard = the_.roll.heard(probe.id);
+    if (heard == nullptr) continue;
+    const RangeSet known = the_.intake.known_slots(probe.id);
+    const Slot sealed = slot_at(the_.peers.wall_now() - (the_.loop.steady_now() - heard->at) - status_travels);
+    slots[probe.id] =
+        heard->status.oldest_unacknowledged.value_or(known.empty() ? sealed : std::min(known.hull().end, sealed));
+  }
+  return slots;
+}
+
+Aftermath Recovery::aftermath(config::ProbeId probe, Slot owed_from, Shard shard) const {
   const RangeSet missing = RangeSet({earliest_slot, owed_from}) - held_slots(probe, shard);
   Aftermath found{missing, {}};
   if (const Ledger::Page* page = the_.ledger.page(probe)) {
@@ -187,14 +217,14 @@ Aftermath Recovery::aftermath(config::ProbeId probe, Shard shard) const {
   return found;
 }
 
-Aftermath Recovery::aftermath(Shard shard) const {
+Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   const Atlas& atlas = *the_.agreement.atlas();
   std::set<config::SiteId> sites;
   for (const auto& [lane, life] : atlas.lanes(shard)) sites.insert({lane.low, lane.high});
   std::optional<Aftermath> all;
   for (const config::Probe& probe : atlas.newest()->probes) {
-    if (!sites.contains(probe.site) || the_.roll.heard(probe.id) == nullptr) continue;
-    const Aftermath one = aftermath(probe.id, shard);
+    if (!sites.contains(probe.site) || !attempt.owed_from.contains(probe.id)) continue;
+    const Aftermath one = aftermath(probe.id, attempt.owed_from.at(probe.id), shard);
     all = all ? Aftermath{all->lost_slots | one.lost_slots, all->forgotten_slots | one.forgotten_slots} : one;
   }
   return all.value_or(Aftermath{{}, SlotRange{earliest_slot, slot_at(the_.peers.wall_now())}});
@@ -203,14 +233,14 @@ Aftermath Recovery::aftermath(Shard shard) const {
 Recovery::Look Recovery::look_for_input(const Attempt& attempt) const {
   Look look{the_.loop.steady_now()};
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
-    const Roll::Heard* heard = the_.roll.heard(probe.id);
-    if (heard == nullptr || look.at - heard->at >= status_lasts) continue;
+    const auto owed = attempt.owed_from.find(probe.id);
+    if (owed == attempt.owed_from.end() || look.at - the_.roll.heard(probe.id)->at >= status_lasts) continue;
     for (Shard shard = 0; shard < shard_count; ++shard) {
       RangeSet needed;
       for (const Stock& stock : attempt.stocks[shard]) {
         if (stock.needed.contains(probe.site)) needed |= stock.needed.at(probe.site);
       }
-      const RangeSet lost = needed.empty() ? RangeSet() : aftermath(probe.id, shard).lost_slots;
+      const RangeSet lost = needed.empty() ? RangeSet() : aftermath(probe.id, owed->second, shard).lost_slots;
       if ((lost & needed).empty()) continue;
       look.lost[probe.id] |= lost;
       look.awaited |= lost & needed;
@@ -219,8 +249,8 @@ Recovery::Look Recovery::look_for_input(const Attempt& attempt) const {
   return look;
 }
 
-bool Recovery::awaits_probes() const {
-  const auto is_heard = [this](const config::Probe& probe) { return the_.roll.heard(probe.id) != nullptr; };
+bool Recovery::awaits_probes(const Attempt& attempt) const {
+  const auto is_heard = [&](const config::Probe& probe) { return attempt.owed_from.contains(probe.id); };
   return the_.loop.steady_now() - started_ < probes_awaited &&
          !std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard);
 }
@@ -234,14 +264,16 @@ ShardSet Recovery::searched() const {
 void Recovery::write_off(const AttemptPtr& attempt) {
   std::vector<Bridge> bridges;
   for (Shard shard = 0; shard < shard_count; ++shard) {
+    Aftermath found = aftermath(*attempt, shard);
+    found.span = attempt->spans[shard];
     auto bridge = plan_bridge(shard, attempt->records[shard].head, attempt->stocks[shard], has(searched(), shard),
-                              *the_.agreement.atlas(), aftermath(shard));
+                              *the_.agreement.atlas(), found);
     if (!bridge) return attempt->reply({Kind::refused, bridge.error().message});
     if (*bridge) bridges.push_back(std::move(**bridge));
   }
   if (bridges.empty()) return give_up_input(attempt);
   if (attempt->objection) return attempt->reply(*attempt->objection);
-  if (awaits_probes()) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
+  if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   std::vector<results::Block> blocks;
   std::ranges::transform(bridges, std::back_inserter(blocks), &Bridge::block);
   // Each replica takes the blocks of its own shards.
@@ -292,7 +324,8 @@ void Recovery::commit(const AttemptPtr& attempt, const std::vector<Bridge>& brid
     if (has(unstaged, header.shard)) continue;
     changes.push_back({header.shard,
                        {{header.height - 1, header.parent}, placement},
-                       {{header.height, results::hash_of(header)}, placement}});
+                       {{header.height, results::hash_of(header)}, placement},
+                       bridge.span});
   }
   if (changes.empty())
     return attempt->reply({Kind::try_another, "some collector could not save the record of the loss"});

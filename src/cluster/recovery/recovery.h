@@ -32,10 +32,14 @@ class Recovery {
   /// One order, as far as it has got.
   struct Attempt {
     Reply reply;
+    /// For each probe that has been heard, the first slot that it may yet send. It is noted before the other collectors
+    /// are sounded, so that every earlier batch which any of them holds is known here when it is looked for.
+    std::map<config::ProbeId, Slot> owed_from;
     std::vector<Peer*> heard;
     std::optional<Outcome> objection;  ///< To any change, while a collector that may know more is out of reach.
     ShardRecords records;
     std::array<std::vector<Stock>, shard_count> stocks;
+    Spans spans;
   };
   struct Look {
     Nanos at{};
@@ -45,8 +49,10 @@ class Recovery {
   using AttemptPtr = std::shared_ptr<Attempt>;
 
   void restore_etcd(const AttemptPtr& attempt);
-  void write_heads(const AttemptPtr& attempt, std::span<const StagedBlock> staged);
-  void take_stock(const AttemptPtr& attempt);
+  void choose_heads(const AttemptPtr& attempt, std::span<const StagedBlock> staged);
+  void write_heads(const AttemptPtr& attempt);
+  void look_for_losses(const AttemptPtr& attempt);
+  void take_stock(const AttemptPtr& attempt, const Task& done);
   void take_own_stock(const Peers::Respond<TakeStock>& respond) const;
   void write_off(const AttemptPtr& attempt);
   void give_up_input(const AttemptPtr& attempt);
@@ -57,12 +63,12 @@ class Recovery {
   void ask_all(const AttemptPtr& attempt, const Request& request, std::vector<typename Request::Reply> replies,
                std::function<void(std::vector<typename Request::Reply>)> done);
   [[nodiscard]] RangeSet held_slots(config::ProbeId probe, Shard shard) const;
-  /// The probe has been heard.
-  [[nodiscard]] Aftermath aftermath(config::ProbeId probe, Shard shard) const;
+  [[nodiscard]] std::map<config::ProbeId, Slot> owed_from() const;
+  [[nodiscard]] Aftermath aftermath(config::ProbeId probe, Slot owed_from, Shard shard) const;
   /// Of all those of the shard's probes.
-  [[nodiscard]] Aftermath aftermath(Shard shard) const;
+  [[nodiscard]] Aftermath aftermath(const Attempt& attempt, Shard shard) const;
   [[nodiscard]] Look look_for_input(const Attempt& attempt) const;
-  [[nodiscard]] bool awaits_probes() const;
+  [[nodiscard]] bool awaits_probes(const Attempt& attempt) const;
   /// The shards whose replicas have all looked everywhere for what they lack.
   [[nodiscard]] ShardSet searched() const;
 

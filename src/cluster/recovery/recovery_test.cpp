@@ -1,6 +1,7 @@
 // Going on after losses that the fault model does not cover.
 #include <gmock/gmock.h>
 
+#include "cluster/events.h"
 #include "cluster/rig_test.h"
 
 namespace sojourn::cluster {
@@ -99,6 +100,25 @@ TEST_P(AfterAllDisks, GoBackToCopiesTheirRowsStayAndNoSecondTurnsFinalTwice) {
   EXPECT_THAT(summary.unavailable, Not(IsEmpty()));
 }
 
+TEST(Recovery, AReportOnItsWayToSomeReplicasDoesNotCostTheSpools) {
+  for (Nanos phase{}; phase < slot_length; phase += 50ms) {
+    Disaster rig(5);
+    const Second lost_at = rig.now();
+    rig.swap_disks({}, 5s);
+    for (const auto& [name, server] : rig.servers) {
+      for (const auto& [other, same] : rig.servers) rig.world.link(name, other).delay = 40ms;
+    }
+    rig.world.run_for(5s + phase);
+    // As a status that left each probe just before its newest batch.
+    repeat(*rig.servers["c1"].host, 10ms, [&] {
+      for (const auto& [name, probe] : rig.probes) rig.servers["c1"].collector->hear(config::id_of(name), 1, {});
+    });
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    EXPECT_THAT(rig.paths("c1", lost_at + widest_look_back, lost_at + 60).unavailable,
+                Not(Contains(HasSubstr("has lost"))));
+  }
+}
+
 TEST(Recovery, ADiskThatTurnsUpLaterFillsTheHole) {
   Disaster rig(3);
   const Second lost_at = rig.now();
@@ -115,7 +135,8 @@ TEST(Recovery, ADiskThatTurnsUpLaterFillsTheHole) {
 }
 
 /// Leaves c1 with the only copy of the newest blocks, as when `recover` has just adopted them, and then takes its disk.
-Disks lose_the_newest_blocks(Disaster& rig) {
+Disks lose_the_newest_blocks(
+    Disaster& rig, const Task& before_the_loss = [] {}) {
   rig.world.etcd().available = false;
   rig.world.run_for(6s);
   for (auto& [name, probe] : rig.probes) probe.cut = true;
@@ -127,15 +148,45 @@ Disks lose_the_newest_blocks(Disaster& rig) {
   older.erase("c1");
   rig.world.etcd().available = true;
   rig.world.run_for(3s);
+  before_the_loss();
   Disks newer = rig.copy_disks();
   rig.swap_disks(std::move(older), 0s);
   for (auto& [name, probe] : rig.probes) probe.cut = false;
   return newer;
 }
 
-TEST(Recovery, LostBlocksWhoseInputIsThereAreMadeAgainAndCannotComeBackToCountTwice) {
+class AfterTheNewestBlocks : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(EtcdJustRestored, AfterTheNewestBlocks, testing::Bool());
+
+TEST_P(AfterTheNewestBlocks, AreLostButNotTheirInputNoSecondIsJudgedAgain) {
+  Disaster rig(3);
+  results::Answer streamed;
+  Disks newer = lose_the_newest_blocks(rig, [&] {
+    if (GetParam()) {
+      rig.world.etcd().entries.clear();
+      or_throw(rig.order(order::Recover{}));
+    }
+    streamed = rig.follow("c1");
+  });
+  const Second last = std::ranges::max(streamed.rows, {}, &results::Row::time).time;
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("Any results from"));
+  const results::Answer hole = rig.paths("c1", last - 3, last);
+  EXPECT_THAT(hole.rows, IsEmpty());
+  EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
+  rig.expect_to_measure_from(last + 1);
+  const results::Query rest{.start = rig.begin, .end = last + 1, .limit = 1'000'000, .after = streamed.heights};
+  EXPECT_THAT(rig.ask("c2", rest).rows, IsEmpty());
+
+  rig.crash("c1", false);
+  rig.servers["c1"].disk = std::move(newer["c1"]);
+  rig.start("c1");
+  EXPECT_EQ(rig.await_final("c2", rig.begin, last - 1, 20s), "");
+}
+
+TEST(Recovery, LostBlocksWithNoSpanInEtcdAreMadeAgainAndCannotComeBackToCountTwice) {
   Disaster rig(3);
   Disks newer = lose_the_newest_blocks(rig);
+  std::erase_if(rig.world.etcd().entries, [](const auto& entry) { return entry.first.starts_with("span/"); });
   EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("made again"));
   rig.expect_to_measure_from(rig.begin);
   rig.crash("c1", false);

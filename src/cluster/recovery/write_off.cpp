@@ -78,15 +78,17 @@ Second first_second(const FinalRanges& final, std::span<const Stock> stocks, con
   return known.hull().begin;
 }
 
-/// Seconds whose input is gone are closed. Those whose input is all there, or yet to come, are judged as usual.
+/// Seconds that may have been final are closed, and so are those whose input is gone. The rest are judged as usual.
+/// Judging a lost second again could give other rows than a reader has had, and would stream them twice.
 store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const LaneLife> lanes, const Atlas& atlas,
                                const Aftermath& aftermath, FinalRanges& final) {
   const auto through_last_open = [&](const RangeSet& seconds) {
     const RangeSet open = open_among(seconds, lanes, final);
     return open.empty() || open.hull().end <= first ? RangeSet() : SlotRange{first, open.hull().end};
   };
-  const RangeSet closing = through_last_open(atlas.readers(aftermath.lost_slots, Reach::widest));
-  hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
+  const RangeSet closing = aftermath.span | through_last_open(atlas.readers(aftermath.lost_slots, Reach::widest));
+  if (aftermath.span.empty())
+    hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
   hole.seconds |= close(closing, lanes, final);
   return {std::move(hole), closing.empty() ? earliest_slot : closing.hull().end};
 }
@@ -115,6 +117,12 @@ RangeSet seconds_of(const RangeSet& slots) {
   return seconds;
 }
 
+RangeSet span_at(const Head& head, std::span<const Stock> stocks) {
+  const BlockHeader* kept = newest_kept(head, stocks);
+  if (kept == nullptr || kept->height < head.height) return {};
+  return FinalRanges::decode(kept->final_ranges.view()).value_or(FinalRanges()).gained_since({});
+}
+
 Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::span<const Stock> stocks, bool searched,
                                           const Atlas& atlas, const Aftermath& aftermath) {
   if (head.height == 0) return std::nullopt;
@@ -138,7 +146,9 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
   }
   if (named.empty() && final->write_offs.size() == earlier_write_offs) return std::nullopt;
   const SharedBytes body = results::body_of({});
-  return Bridge{{{shard, base.height + 1, base.hash, results::hash_of_body(body), final->encode()}, body}, named};
+  return Bridge{{{shard, base.height + 1, base.hash, results::hash_of_body(body), final->encode()}, body},
+                named,
+                final->gained_since({})};
 }
 
 }  // namespace sojourn::cluster

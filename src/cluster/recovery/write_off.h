@@ -9,12 +9,14 @@
 
 namespace sojourn::cluster {
 
-/// What the collectors' input says about when the loss was.
+/// What etcd and the collectors' input say about when the loss was.
 struct Aftermath {
   /// Slots that no collector holds and that their probe will not send: it saw them acknowledged.
   RangeSet lost_slots;
   /// The same, and the time before each probe's first run that is known. No later second can have been final.
   RangeSet forgotten_slots;
+  /// The seconds that had anything final at the head. Empty if etcd went with the blocks.
+  RangeSet span;
 };
 
 /// Those that any of `slots` lies in.
@@ -23,7 +25,11 @@ struct Aftermath {
 struct Bridge {
   results::Block block;
   RangeSet seconds;  ///< Those that it adds to what answers name as lost.
+  RangeSet span;
 };
+
+/// Empty if no collector has that block.
+[[nodiscard]] RangeSet span_at(const Head& head, std::span<const Stock> stocks);
 
 /// `stocks` come from every collector, and were taken after `head` was known. Holes below a head that is held are
 /// written off only if the replicas have `searched` for them. Nothing if the shard needs nothing.
