@@ -86,6 +86,10 @@ std::string status_table(const json::value& status) {
                         text_of(holdup.at("other_site")), utc(holdup.at("since")), text_of(holdup.at("why")),
                         probes.empty() ? "" : fmt::format(" ({})", fmt::join(probes, ", ")));
   }
+  for (const auto& [field, heading] : {std::pair("unlisted_degraded", "Degraded"), {"unlisted_holdups", "Not final"}}) {
+    if (const json::value* more = status.as_object().if_contains(field); more != nullptr && *more != 0)
+      text += fmt::format("{}: {} more\n", heading, json::serialize(*more));
+  }
   for (const json::value& probe : status.at("probes").as_array()) {
     const json::value* warnings = probe.as_object().if_contains("warnings");
     for (const json::value& warning : warnings != nullptr ? warnings->as_array() : json::array())

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/blame.h"
+
 namespace sojourn::cluster {
 namespace {
 
 constexpr Nanos digest_period = 500ms;
 constexpr size_t most_listed = 1000;
+constexpr size_t most_in_a_digest = 256;
 
 void add_digest(Status& status, const Digest& digest, const Member& member) {
   CollectorView& view = status.collectors.emplace_back(digest.view);
@@ -18,6 +21,8 @@ void add_digest(Status& status, const Digest& digest, const Member& member) {
     status.oldest_unfinished = std::min(status.oldest_unfinished.value_or(latest_slot), *digest.oldest_unfinished);
   std::ranges::copy(digest.holdups, std::back_inserter(status.holdups));
   std::ranges::copy(digest.degraded, std::back_inserter(status.degraded));
+  status.unlisted_holdups += digest.unlisted_holdups;
+  status.unlisted_degraded += digest.unlisted_degraded;
   for (const std::string& problem : digest.problems) status.problems.push_back(member.name + " " + problem);
 }
 
@@ -73,6 +78,7 @@ Digest Overview::digest() const {
                 .newest_row = the_.archive.newest_row(),
                 .problems = the_.keeper.problems()};
   for (Shard shard = 0; shard < shard_count; ++shard) the_.duty.worker(shard).describe(digest);
+  digest.unlisted_degraded += keep_every_fault(digest.degraded, most_in_a_digest);
   std::vector<std::string>& problems = digest.problems;
   if (!the_.agreement.reaches_etcd()) problems.emplace_back("cannot reach etcd");
   if (the_.agreement.rolled_back())
@@ -118,10 +124,12 @@ Status Overview::status() {
   const auto tidy = [](auto& list, auto key) {
     std::ranges::stable_sort(list, {}, key);
     list.erase(std::ranges::unique(list, {}, key).begin(), list.end());
-    list.resize(std::min(list.size(), most_listed));
   };
   tidy(status.holdups, [](const Holdup& holdup) { return std::tie(holdup.site, holdup.other_site); });
   tidy(status.degraded, [](const DegradedPath& path) { return std::tie(path.src_site, path.dst_site); });
+  status.unlisted_holdups += status.holdups.size() - std::min(status.holdups.size(), most_listed);
+  status.holdups.resize(std::min(status.holdups.size(), most_listed));
+  status.unlisted_degraded += keep_every_fault(status.degraded, most_listed);
   return status;
 }
 

@@ -66,6 +66,8 @@ struct Status {
   std::vector<Holdup> holdups;
   std::vector<DegradedPath> degraded;
   std::vector<std::string> problems;
+  uint64_t unlisted_holdups = 0;  ///< This and the next count what the lists have no room for.
+  uint64_t unlisted_degraded = 0;
 };
 
 /// Whether it sums or ranks a long period, all in one page. That can take many seconds.

@@ -306,7 +306,11 @@ void Worker::describe(Digest& digest) const {
     const Second since = open.hull().begin;
     digest.oldest_unfinished = std::min(digest.oldest_unfinished.value_or(since), since);
     const Second expected = second_of(atlas.era_at(since).reach(since, Reach::usual).end) + overdue_after_seconds;
-    if (expected >= now || digest.holdups.size() >= most_listed) continue;
+    if (expected >= now) continue;
+    if (digest.holdups.size() >= most_listed) {
+      ++digest.unlisted_holdups;
+      continue;
+    }
     std::vector<std::string> lacking = agenda_->lacking(index, since);
     const char* why = !lacking.empty()                  ? "records are late"
                       : shop_.agreement.rolled_back()   ? "etcd was rolled back"
@@ -315,11 +319,21 @@ void Worker::describe(Digest& digest) const {
                                                         : "the backlog is being matched";
     digest.holdups.push_back({atlas.site_name(lane.low), atlas.site_name(lane.high), since, std::move(lacking), why});
   }
+  std::set<std::string_view> kinds;
   for (const auto& [path, faults] : blame_) {
-    if (digest.degraded.size() >= most_listed) break;
+    const auto lasts = [&](const auto& fault) { return shop_.loop.steady_now() - fault.second.second <= blame_lasts; };
+    const size_t known = kinds.size();
+    for (const auto& fault : faults) {
+      if (lasts(fault)) kinds.insert(fault.first);
+    }
+    // One clock's many paths must not hide another clock.
+    if (digest.degraded.size() >= most_listed && kinds.size() == known) {
+      digest.unlisted_degraded += std::ranges::any_of(faults, lasts) ? 1 : 0;
+      continue;
+    }
     std::string blame;
-    for (const auto& [kind, fault] : faults) {
-      if (shop_.loop.steady_now() - fault.second <= blame_lasts) add_blame(blame, fault.first);
+    for (const auto& fault : faults) {
+      if (lasts(fault)) add_blame(blame, fault.second.first);
     }
     if (blame.empty()) continue;
     const auto [low, high] = agenda_->lanes()[path.first].lane;

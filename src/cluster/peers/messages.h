@@ -88,6 +88,8 @@ struct Digest {
   std::optional<Second> oldest_unfinished;
   std::vector<Holdup> holdups;
   std::vector<DegradedPath> degraded;
+  uint64_t unlisted_holdups = 0;
+  uint64_t unlisted_degraded = 0;
   std::vector<std::string> problems;
 };
 

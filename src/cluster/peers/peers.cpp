@@ -8,7 +8,7 @@
 namespace sojourn::cluster {
 namespace {
 
-constexpr Format format{"a message between collectors", 3};
+constexpr Format format{"a message between collectors", 4};
 constexpr Nanos beat_period = 100ms;
 // Silence is counted in beats, so a collector whose own loop is late does not blame its peers for it.
 constexpr int unreachable_after_beats = 7;
