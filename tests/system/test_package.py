@@ -1,6 +1,7 @@
 """The Debian package, unpacked outside the checkout."""
 
 import gzip
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -25,6 +26,14 @@ def test_the_package_runs_the_main_job_from_anywhere(tmp_path):
     for unit in ("sojourn-probe@.service", "sojourn-collector@.service"):
         assert "Wants=time-sync-sojourn.service\nAfter=time-sync-sojourn.service" in (units / unit).read_text()
     assert b"systemctl stop" in subprocess.check_output(["dpkg-deb", "--info", package, "prerm"])
+
+    # systemd itself must accept every line, the shared ones too. It only warns of a key or a value that it does not know.
+    for needed in (*Path("/lib/systemd/system").glob("*.target"), Path("/usr/bin/timeout")):
+        shutil.copy(needed, root / needed.relative_to("/"))
+    names = [unit.name.replace("@", "@one") for unit in units.glob("*.service")]
+    verify = ["systemd-analyze", "verify", "--man=no", f"--root={root}", *names]
+    checked = subprocess.run(verify, capture_output=True, text=True)
+    assert (checked.returncode, checked.stdout + checked.stderr) == (0, "")
 
     demo = [root / "usr/bin/sojourn", "demo", "--sites", "2", "--duration", "3"]
     done = subprocess.run(demo, cwd="/", capture_output=True, text=True, timeout=180)
