@@ -39,10 +39,48 @@ The last two are the ends of the range. The denominator is the time with traffic
 Roll-ups are cut by block and not by time, and a backlog's seconds come out of order, so a roll-up cannot count silence by itself.
 Closing short gaps would merge exactly, but costs about as much as exact bits on a thin path, so each second's state is kept.
 
-An outage in which no *sampled* packet is lost looks like a pause. Batches count unsampled frames, which could tell the two apart, but a
-second with no sample has no row, and stored rows have no place for the counts. Doubting every silence would make each thin path
+An outage in which no *sampled* packet is lost looks like a pause. Doubting every silence would make each thin path
 `inconclusive` for ever. So a sampled path's silence is suspect if its last 64 seconds make it too long for chance. At odds of 1 in 10^5, that
 doubted 0.033% of a healthy path that has samples in half its seconds. At 1 in 10^6 it is under 0.02%. The price is that a sender's own pause is doubted too.
+
+## An outage that loses no sample
+
+That rule cannot help a thin path: 30 packets/s at 1 in 256, dead for 24 s of 180 while one sender tries 7 times, looked the same as a
+pause. Slices already held what tells them apart: each direction's exact count, and a witness for every packet of a quiet one.
+These options were reasoned out, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Count missing witnesses as lost | Loss needs every rule for NAT, expiry and bad clocks, and counts must stay counts of samples |
+| A new reason in `unknown_because` | It names a probe, and no probe is at fault. Incidents would list a blind tap. |
+| Store every second that had traffic | A row a second for each thin path, which is most of a large network |
+| Compare the two ends' counts | A second's packets arrive in the next, and a busy second carrier swamps the difference |
+| **Store a second only if all its packets vanished** | Chosen. Nothing is stored for a healthy path, and a calm second waits only for its first arrival. |
+
+The far side must be explained packet by packet, so a rewritten packet, which arrives as a stranger, clears the second. Only far taps on the
+entry's carrier need explaining, or Red's traffic would hide Blue's outage. The test has that case.
+
+My first design let any vanished second make the silence after it suspect, as a lost sample does. But good unsampled seconds are silent too.
+At 1 packet/s, 1 in 16 and 0.1% loss, that is 16 s in every 1,000, or 1.6%: a healthy path would never meet a limit of 1%. Hence three packets.
+
+## What `wan` cannot see
+
+A mark in the `wan` row itself needs the edge's records, so a dead edge would hold `wan` up, and a wholly tunnelled path has no row to
+mark. `unavailable` would make every export of such a network fail. So a page says it beside its rows, from the `egress` rows in the same
+sheets and the report's own sum. The metric cannot use that sum, since segments commit apart and a counter cannot take a guess back. It counts
+the flows that no hand-off saw, and the test holds the two within 6%.
+
+## Roll-ups of 0.3.0
+
+They kept their coarsest rate alone. The report used to doubt them if a period's parts differed in rate, which misses a row that is one
+mixed minute, and blurs a month for one change. Doubting every sampled one would void all history. The network file's history tells which
+can be mixed: those coarser than the finest rate that it allowed at their time, which takes in shedding. Only their weight is in doubt, so
+a month with one such minute keeps a narrow range. It misses a change that is older than the 64 kept revisions and went to a coarser rate.
+
+## Lists that are cut
+
+The console said "at least" once a list of the status had 1,000 entries, but each collector had cut its own at 256, so three never reached
+that. Two gauges stopped there too, and a bad clock beyond the cut went unnamed. The status now counts what it leaves out, and keeps a path for each fault.
 
 ## Long periods
 

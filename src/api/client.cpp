@@ -153,6 +153,10 @@ Result<Page> parse_page(std::string_view body) {
     const json::value answer = json::parse(body, &arena);
     Page page{.unavailable = json::value_to<std::vector<std::string>>(answer.at("unavailable"))};
     if (!answer.at("next").is_null()) page.next = json::value_to<std::string>(answer.at("next"));
+    if (const json::value* unseen = answer.as_object().if_contains("unseen")) {
+      for (const json::value& path : unseen->as_array())
+        page.unseen.emplace_back(path.at("src_site").as_string(), path.at("dst_site").as_string());
+    }
     page.rows.reserve(answer.at("rows").as_array().size());
     for (const json::value& item : answer.at("rows").as_array()) {
       auto row = results::row_from_json(item);

@@ -26,6 +26,7 @@ struct Page {
   std::vector<results::Row> rows;
   std::optional<std::string> next;
   std::vector<std::string> unavailable;
+  std::vector<std::pair<std::string, std::string>> unseen;  ///< The paths on which `wan` does not see all packets.
 };
 
 struct ClientSettings {

@@ -66,6 +66,7 @@ void ClusterReader::fresh_overview(std::function<void(std::shared_ptr<const Over
 
 void ClusterReader::query(results::Query query, Answered done) {
   service_loop_.post([this, query = std::move(query), done = back_here(std::move(done))]() mutable {
+    if (query.step != 1) query.rates = rates_for(query, service_.history());
     service_.query(std::move(query), std::move(done));
   });
 }
@@ -126,12 +127,9 @@ void ClusterReader::query_all_pages(const results::Query& query, const std::opti
   }
   Answered on_page = [this, query = query, reader, deadline, done = std::move(done),
                       all = std::move(so_far)](results::Answer page) mutable {
-    std::ranges::move(page.rows, std::back_inserter(all.rows));
-    for (std::string& gap : page.unavailable) {
-      if (std::ranges::find(all.unavailable, gap) == all.unavailable.end()) all.unavailable.push_back(std::move(gap));
-    }
-    if (page.next.empty()) return done(std::move(all));
     query.cursor = std::move(page.next);
+    append_page(all, std::move(page));
+    if (query.cursor.empty()) return done(std::move(all));
     query_all_pages(query, reader, deadline, std::move(done), std::move(all));
   };
   reader ? queue_query(query, *reader,

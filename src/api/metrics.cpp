@@ -66,8 +66,10 @@ void add_cluster(Exposition& out, const cluster::Status& status) {
   if (status.newest_final) {
     out.add("cluster_newest_final_timestamp_seconds", "The newest final second on any path.", {}, *status.newest_final);
   }
-  out.add("cluster_held_up_lanes", "Pairs of sites with overdue seconds.", {}, status.holdups.size());
-  out.add("cluster_degraded_paths", "Paths whose error bound exceeds 200 microseconds.", {}, status.degraded.size());
+  out.add("cluster_held_up_lanes", "Pairs of sites with overdue seconds.", {},
+          status.holdups.size() + status.unlisted_holdups);
+  out.add("cluster_degraded_paths", "Paths whose error bound exceeds 200 microseconds.", {},
+          status.degraded.size() + status.unlisted_degraded);
   out.add("cluster_problems", "Problems that the status lists.", {}, status.problems.size());
   for (const cluster::CollectorView& collector : status.collectors) {
     out.add("cluster_collector_reachable", "1 if this collector reaches that one.", {{"collector", collector.name}},
@@ -115,6 +117,9 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
   add("estimated_lost_packets_total", "All packets lost: samples weighed by their rate.", totals.estimated_lost);
   add("estimated_unknown_packets_total", "All packets of unknown fate: samples weighed by their rate.",
       totals.estimated_unknown);
+  if (path.watch.empty() && path.segment == results::Segment::egress)
+    add("unseen_packets_total", "All packets that passed no hand-off's tap, and so are in no figure of wan.",
+        totals.unseen);
   if (path.watch.empty() && path.segment != results::Segment::wan) return;
   if (path.watch.empty()) add("unavailable_seconds_total", "The time in outages.", totals.unavailable_seconds);
   add("timed_packets_total", "Packets with a measured delay, weighed by their rate.", totals.timed);

@@ -27,6 +27,19 @@ PacketTotals counts_of(const match::Entry& entry, const match::Tally& tally) {
   return {delivered, lost, unknown, delivered * one_in, lost * one_in, unknown * one_in};
 }
 
+// The segments of a second are committed apart, so `wan` is not at hand to compare with, as it is for
+// results::WanSight. But a flow's row tells whether any hand-off saw it.
+uint64_t unseen_in(const match::Entry& entry) {
+  if (entry.path.timed == entry.path.counts.delivered + entry.path.counts.unknown) return 0;
+  uint64_t packets = 0;
+  for (const match::Tally& flow : entry.flows) {
+    const match::Circumstances& given = entry.circumstances.at(flow.circumstances);
+    if (given.to.empty() && flow.counts.delivered > 0)
+      packets += uint64_t{flow.counts.delivered + flow.counts.unknown} * given.one_in;
+  }
+  return packets;
+}
+
 void add_delays(PacketTotals& totals, const match::Entry& entry, const match::Tally& tally, const config::Sla* sla) {
   const auto delays = delays_of(entry, tally);
   if (delays.empty()) return;

@@ -23,11 +23,14 @@ struct PacketTotals {
   double error_us = 0;
   double variation_us = 0;
   uint64_t unavailable_seconds = 0;
+  uint64_t unseen = 0;  ///< In `egress`: packets that left the site, and passed no hand-off's tap.
 
   PacketTotals& operator+=(const PacketTotals& more);
 };
 
 [[nodiscard]] PacketTotals counts_of(const match::Entry& entry, const match::Tally& tally);
+/// For an entry of `egress`, weighed by their rate.
+[[nodiscard]] uint64_t unseen_in(const match::Entry& entry);
 /// `sla` may be null.
 void add_delays(PacketTotals& totals, const match::Entry& entry, const match::Tally& tally, const config::Sla* sla);
 

@@ -3,6 +3,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
 
+#include "api/json_values.h"
 #include "base/codec.h"
 #include "results/row_text.h"
 
@@ -44,9 +45,15 @@ void PageWriter::add_json(std::string_view row) {
   body_ += row;
 }
 
-std::string PageWriter::finish(const std::optional<Cursor>& next, const std::vector<std::string>& unavailable) && {
-  body_ += fmt::format(R"(],"next":{},"unavailable":{}}})", next ? fmt::format("\"{}\"", format_cursor(*next)) : "null",
+std::string PageWriter::finish(const std::optional<Cursor>& next, const std::vector<std::string>& unavailable,
+                               const std::map<results::Direction, double>& unseen) && {
+  body_ += fmt::format(R"(],"next":{},"unavailable":{})", next ? fmt::format("\"{}\"", format_cursor(*next)) : "null",
                        boost::json::serialize(boost::json::value_from(unavailable)));
+  boost::json::array paths;
+  for (const auto& [direction, share] : unseen)
+    paths.push_back({{"src_site", direction.first}, {"dst_site", direction.second}, {"share", share}});
+  if (!paths.empty()) body_ += R"(,"unseen":)" + write_json(paths);
+  body_ += '}';
   return std::move(body_);
 }
 
@@ -54,7 +61,7 @@ std::string write_page(const results::Answer& answer, const std::optional<Cursor
   PageWriter page;
   page.reserve(answer.rows.size());
   for (const results::Row& row : answer.rows) page.add(row);
-  return std::move(page).finish(next, answer.unavailable);
+  return std::move(page).finish(next, answer.unavailable, answer.unseen);
 }
 
 }  // namespace sojourn::api

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "results/query.h"
+#include "results/row_sum.h"
 
 namespace sojourn::api {
 
@@ -28,7 +29,8 @@ class PageWriter {
   void add(const results::Row& row);
   void add_json(std::string_view row);
   [[nodiscard]] size_t rows() const { return rows_; }
-  [[nodiscard]] std::string finish(const std::optional<Cursor>& next, const std::vector<std::string>& unavailable) &&;
+  [[nodiscard]] std::string finish(const std::optional<Cursor>& next, const std::vector<std::string>& unavailable,
+                                   const std::map<results::Direction, double>& unseen = {}) &&;
 
  private:
   std::string body_ = R"({"rows":[)";

@@ -73,6 +73,7 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   const match::Counts& counts = entry.path.counts;
   const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
   PacketTotals added = counts_of(entry, entry.path);
+  if (segment == match::Segment::egress) added.unseen = unseen_in(entry);
   if (segment == match::Segment::wan) {
     add_delays(added, entry, entry.path, sla);
     added.unavailable_seconds =

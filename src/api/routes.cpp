@@ -2,6 +2,7 @@
 
 #include "api/export/report_job.h"
 #include "api/page.h"
+#include "api/ranking.h"
 #include "api/views.h"
 #include "console/assets.h"
 #include "openapi.h"
@@ -175,6 +176,8 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
   query.step = parameters.text("step") == "all" ? 0 : parameters.integer("step", 1, INT32_MAX).value_or(1);
   query.order =
       parameters.choice<results::Order>("order", {"time", "loss", "delay", "variation"}).value_or(query.order);
+  query.notes_unseen = kind == results::RowKind::path && query.order == results::Order::time &&
+                       query.segment.value_or(results::Segment::wan) == results::Segment::wan;
   read_limit(parameters, query);
   const bool resumed = read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
@@ -200,7 +203,10 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
                   loop_.compute(pool, std::move(write), std::move(send));
                 };
                 std::string key(text_of(pack({"a query", 1}, query)));
-                cluster_.share_query(std::move(key), std::move(query), reply, std::move(respond));
+                cluster_.share_query(std::move(key), query, reply, [this, query, respond](auto answer, auto send) {
+                  add_final_parts(cluster_, query, std::move(answer),
+                                  [respond, send = std::move(send)](auto all) { respond(std::move(all), send); });
+                });
               });
   return {};
 }

@@ -51,6 +51,27 @@ struct Rig {
   Routes routes{host, host, service};
 };
 
+TEST(Routes, RankWhatADeadProbeHoldsUpByItsFinalParts) {
+  Rig rig;
+  rig.service.state.oldest_unfinished = 900;
+  rig.service.answer = {.unavailable = {"some provisional rows of north <-> ops"}};
+  std::string body;
+  const auto sink = rig.send("/api/v1/paths?start=400&end=1000&step=all&order=loss",
+                             [&](const Response& response) { body = *response.body; });
+  // Each query is answered with what the service holds when its latency is over.
+  for (const auto& [asked, time, lost] : {std::tuple(2U, 950, 3), {3U, 400, 8}}) {
+    ASSERT_TRUE(rig.world.run_until([&, asked = asked] { return rig.service.queries.size() == asked; }, 1s));
+    rig.service.answer = {{path_row(time), path_row(time, "north-h" + std::to_string(asked))}};
+    rig.service.answer.rows.front().lost = lost;
+  }
+  ASSERT_TRUE(rig.world.run_until([&] { return !body.empty(); }, 1s));
+  const Page page = or_throw(parse_page(body));
+  ASSERT_EQ(page.rows.size(), 3);
+  EXPECT_EQ(std::pair(page.rows[0].time, page.rows[0].lost), std::pair(Second{400}, uint64_t{8}));
+  EXPECT_EQ(page.unavailable.size(), 1);
+  EXPECT_EQ(std::pair(rig.service.queries[1].start, rig.service.queries[2].end), std::pair(Second{900}, Second{900}));
+}
+
 TEST(Routes, NameWhatWasTooMuchToReadInTimeAndStopReading) {
   for (const char* route : {"incidents?", "matrix?", "report?", "report?carrier=Blue&"}) {
     Rig rig;

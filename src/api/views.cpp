@@ -95,9 +95,6 @@ struct Cell {
   static constexpr unsigned partly_unknown = 2;
   static constexpr unsigned degraded = 4;
 
-  /// Below this share, unseen packets may be the chance of where seconds begin.
-  static constexpr double notable_unseen = 0.01;
-
   results::RowSum sum;
   std::optional<double> delay_p50;
   std::optional<double> delay_p99;
@@ -130,7 +127,7 @@ struct Cell {
 
   void add_unseen(uint64_t packets) {
     sum.add_unseen(packets);
-    if (sum.unseen_share() >= notable_unseen) flags |= partly_unknown;
+    if (sum.unseen_share() >= results::notable_unseen) flags |= partly_unknown;
   }
 };
 
@@ -179,6 +176,8 @@ std::string status_json(const cluster::Status& status) {
                                  {"collectors", array_of(by_name(status.collectors), collector_json)},
                                  {"holdups", array_of(status.holdups, holdup_json)},
                                  {"degraded", array_of(status.degraded, degraded_json)},
+                                 {"unlisted_holdups", status.unlisted_holdups},
+                                 {"unlisted_degraded", status.unlisted_degraded},
                                  {"problems", json::value_from(status.problems)}});
 }
 

@@ -181,6 +181,7 @@ void read_rows(const RowOptions& options, results::RowKind kind,
   size_t wanted = ranked && options.limit == SIZE_MAX ? usual_ranking_rows : options.limit;
 
   std::set<std::string> gaps;
+  std::set<std::pair<std::string, std::string>> unseen;
   while (wanted > 0) {
     parameters["limit"] = std::to_string(ranked ? wanted : std::min(wanted, page_rows));
     const api::Page page = or_throw(api::parse_page(collectors.get(target_of(route, parameters))));
@@ -189,6 +190,11 @@ void read_rows(const RowOptions& options, results::RowKind kind,
     wanted -= rows.size();
     for (const std::string& gap : page.unavailable) {
       if (gaps.insert(gap).second) spdlog::warn("unavailable: {}", gap);
+    }
+    for (const auto& path : page.unseen) {
+      if (!unseen.insert(path).second) continue;
+      spdlog::warn("wan lacks packets from {} to {} that pass no hand-off's tap, as in a tunnel: see end_to_end",
+                   path.first, path.second);
     }
     if (!page.next) break;
     parameters["cursor"] = *page.next;

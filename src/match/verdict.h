@@ -63,6 +63,8 @@ struct Entry {
   /// The names that they had in this second. Only a segment that is a circuit has any.
   std::string carrier;
   std::vector<std::string> other_carriers;  ///< In order. The path crosses these too.
+  /// Unsampled packets, of which none came out (rows/vanished.h). The entry then holds nothing else, and has no row.
+  uint32_t vanished = 0;
 
   bool operator==(const Entry&) const = default;
 };

@@ -19,6 +19,14 @@ double wilson(uint64_t part, uint64_t whole, double weight, double side) {
   return centre + side * (z * std::sqrt(hits * (trials - hits) / trials + z * z / 4) / (trials + z * z));
 }
 
+/// The weights that make the loss least, and those that make it greatest.
+std::pair<Estimates, Estimates> extremes_of(const Estimates& packets, const Estimates& overweight) {
+  std::pair extremes(packets, packets);
+  extremes.first.lost -= std::min(packets.lost, overweight.lost);
+  extremes.second.delivered -= std::min(packets.delivered, overweight.delivered);
+  return extremes;
+}
+
 }  // namespace
 
 Estimates& Estimates::operator+=(const Estimates& more) {
@@ -26,7 +34,12 @@ Estimates& Estimates::operator+=(const Estimates& more) {
   return *this;
 }
 
-std::optional<double> loss_share(const Estimates& packets) {
+std::optional<double> loss_share(const Estimates& packets, const Estimates& overweight) {
+  if (overweight != Estimates()) {
+    constexpr double widest_ratio = 1.1;
+    const auto [least, most] = extremes_of(packets, overweight);
+    if (loss_share(most).value_or(0) > widest_ratio * loss_share(least).value_or(0)) return std::nullopt;
+  }
   const uint64_t decided = packets.lost + packets.delivered;
   return decided == 0 ? std::nullopt : std::optional(share_of(packets.lost, decided));
 }
@@ -37,7 +50,11 @@ Bounds loss_of_samples(const Estimates& packets) {
 
 // The error of an estimate goes with the weight of the samples that were lost, not with that of the average sample. A
 // few losses may also have escaped the coarsest seconds altogether. At one rate, both weights below are that rate.
-Bounds loss_of_all(const Estimates& packets, uint32_t coarsest) {
+Bounds loss_of_all(const Estimates& packets, uint32_t coarsest, const Estimates& overweight) {
+  if (overweight != Estimates()) {
+    const auto [least, most] = extremes_of(packets, overweight);
+    return {loss_of_all(least, coarsest).low, loss_of_all(most, coarsest).high};
+  }
   const double most = std::max<uint32_t>(coarsest, 1);
   const auto squares = static_cast<double>(packets.squares);
   const uint64_t missing = packets.lost + packets.open();

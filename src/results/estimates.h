@@ -35,13 +35,16 @@ struct Bounds {
   bool operator==(const Bounds&) const = default;
 };
 
-/// The share of decided packets that was lost. Nothing if none was decided.
-[[nodiscard]] std::optional<double> loss_share(const Estimates& packets);
+// A roll-up of 0.3.0 kept only its coarsest rate, so some of its samples may stand for fewer packets than they seem to.
+// `overweight` is the most by which that can have raised each count.
+
+/// The share of decided packets that was lost. Nothing if none was decided, or if it hangs on `overweight`.
+[[nodiscard]] std::optional<double> loss_share(const Estimates& packets, const Estimates& overweight = {});
 
 /// From the share lost if no open packet was, to that if all were. There must be packets.
 [[nodiscard]] Bounds loss_of_samples(const Estimates& packets);
 /// The same, with each end widened to Wilson's 95% interval. `coarsest` is the largest weight of any sample.
-[[nodiscard]] Bounds loss_of_all(const Estimates& packets, uint32_t coarsest);
+[[nodiscard]] Bounds loss_of_all(const Estimates& packets, uint32_t coarsest, const Estimates& overweight = {});
 
 /// The shares of `packets` between which their percentile at `share` lies, with 95% confidence. They may pass 0 and 1.
 [[nodiscard]] Bounds ranks_of(double share, uint64_t packets, uint32_t coarsest);

@@ -70,6 +70,24 @@ void add_weighed(Figures& total, const Figures& part) {
   total.mixture = {sum.packets, sum.timed_samples + more.timed_samples, sum.bounded_samples + more.bounded_samples};
 }
 
+/// How far unknown weights can move a packet's rank, as a share of all.
+double rank_doubt(const Figures& figures) {
+  if (figures.overweight.delivered == 0) return 0;
+  return static_cast<double>(figures.overweight.delivered) / static_cast<double>(figures.estimates().delivered);
+}
+
+/// The histogram's, and that of unknown weights.
+double percentile_error_of(const Figures& figures, const Sketch& sketch) {
+  const double doubt = rank_doubt(figures);
+  if (doubt == 0) return static_cast<double>(sketch.error());
+  const auto value_at = [&](double share) {
+    const auto count = static_cast<double>(sketch.count());
+    return sketch.at_rank(static_cast<uint64_t>(std::clamp(share * count, 0.0, count - 1)));
+  };
+  const auto spread_at = [&](double share) { return value_at(share + doubt) - value_at(share - doubt); };
+  return static_cast<double>(sketch.error() + std::max(spread_at(0.5), spread_at(0.99)));
+}
+
 /// Open packets may all have been the fastest or the slowest, and so may those with no finite bound.
 std::optional<Bounds> p99_range_of(const Figures& figures, const Sketch& sketch, double error) {
   if (figures.active_seconds == 0 && !figures.pooled) return std::nullopt;
@@ -113,7 +131,7 @@ Delay delay_of(const Figures& figures, Percentiles percentiles) {
   delay.max = static_cast<double>(sketch.max());
   delay.error_bound = rounded_up_us(figures.terms.delay_error_ns + mean_rounding_ns);
   if (figures.rolled_up) {
-    delay.percentile_error = static_cast<double>(sketch.error());
+    delay.percentile_error = percentile_error_of(figures, sketch);
     delay.unbounded = figures.timed_samples() - delay.count;
     delay.p99_range = p99_range_of(figures, sketch, std::ceil(*delay.error_bound + *delay.percentile_error));
   }
@@ -126,7 +144,8 @@ Variation variation_of(const Figures& figures, Percentiles of_delay) {
   if (figures.rolled_up) {
     variation.p50 = static_cast<double>(figures.variation.percentile(50));
     variation.p99 = static_cast<double>(figures.variation.percentile(99));
-    variation.percentile_error = static_cast<double>(figures.variation.error() + figures.variation_blur);
+    variation.percentile_error =
+        percentile_error_of(figures, figures.variation) + static_cast<double>(figures.variation_blur);
     variation.p99_range =
         p99_range_of(figures, figures.variation, std::ceil(variation.error_bound + *variation.percentile_error));
   } else {
@@ -140,7 +159,7 @@ Variation variation_of(const Figures& figures, Percentiles of_delay) {
 
 void Figures::start_roll_up(LabelId label) {
   terms = {.label = label};
-  delivered = lost = unknown = pending = duplicates = 0;
+  delivered = lost = unknown = pending = duplicates = vanished = 0;
   delay.clear();
   rolled_up = true;
   variation.clear();
@@ -151,6 +170,16 @@ void Figures::start_roll_up(LabelId label) {
   trace.clear();
   pooled = false;
   mixture.reset();
+  overweight = {};
+}
+
+Estimates Figures::estimates() const { return mixture_of(*this).packets; }
+
+void Figures::doubt_weights(const Figures& part, uint32_t finest) {
+  const auto [packets, timed, bounded] = mixture_of(part);
+  const auto excess = [finest](uint64_t all, uint64_t samples) { return all - std::min(all, samples * finest); };
+  overweight += {excess(packets.delivered, part.delivered), excess(packets.lost, part.lost),
+                 excess(packets.unknown, part.unknown), 0, excess(packets.timed, bounded)};
 }
 
 void Figures::add_plain(const Terms& more, std::span<const int64_t> delays, uint32_t copies, Labels& labels) {
@@ -191,6 +220,8 @@ void Figures::add(const Figures& part, Second time, Labels& labels) {
 }
 
 void Figures::add_time(const Figures& part, Second time, const Labels& labels) {
+  vanished += part.vanished;
+  if (part.is_rowless() && !part.rolled_up) return timeline.add(time, {.vanished = part.vanished});
   const bool blind = labels.is_blind(part.terms.label);
   active_seconds += part.rolled_up ? part.active_seconds : 1;
   blind_seconds += part.rolled_up ? part.blind_seconds : static_cast<uint32_t>(blind);
@@ -251,7 +282,8 @@ std::vector<Terms> Summariser::terms_of(const match::Verdict& verdict, Segment s
 }
 
 const Figures& Summariser::summarise(const match::Counts& counts, std::span<const int32_t> delays, const Terms& terms,
-                                     RowKind kind) {
+                                     RowKind kind, uint32_t vanished) {
+  figures_.vanished = vanished;
   figures_.delivered = counts.delivered;
   figures_.lost = counts.lost;
   figures_.unknown = counts.unknown;
@@ -306,7 +338,9 @@ void fill_numbers(Row& row, const Figures& figures) {
   row.active_seconds = figures.rolled_up ? figures.active_seconds : 0;
   row.blind_seconds = figures.rolled_up ? figures.blind_seconds : 0;
   row.availability.reset();
-  if (row.active_seconds > 0) row.availability = figures.timeline.availability(row.time + row.seconds, row.one_in);
+  if (row.active_seconds > 0 || figures.vanished > 0)
+    row.availability = figures.timeline.availability(row.time + row.seconds, row.one_in);
+  row.overweight = figures.overweight;
   row.estimated = figures.mixture ? std::optional(figures.mixture->packets) : std::nullopt;
 
   const bool timed = figures.timed_samples() > 0;

@@ -36,6 +36,7 @@ struct Figures {
   uint64_t unknown = 0;
   uint64_t pending = 0;
   uint64_t duplicates = 0;
+  uint64_t vanished = 0;  ///< As in match::Entry.
   Sketch delay;
 
   // A single second's percentiles are exact. These hold them where its sketch is not.
@@ -54,11 +55,15 @@ struct Figures {
   Trace trace;            ///< Only where the merge asks for it.
   ByteView stored_trace;  ///< Of a row just read: it lies in the sheet, since most readers have no use for it.
   std::optional<Mixture> mixture;
-  bool pooled = false;  ///< It sums many flows, and states ranges as a path does.
+  Estimates overweight;  ///< See estimates.h. It is never stored.
+  bool pooled = false;   ///< It sums many flows, and states ranges as a path does.
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
+  /// It tells only of seconds whose packets vanished unsampled, so it makes no row.
+  [[nodiscard]] bool is_rowless() const { return vanished > 0 && active_seconds == 0; }
   [[nodiscard]] int64_t highest_variation() const { return rolled_up ? variation_max : delay.max() - delay.min(); }
 
+  [[nodiscard]] Estimates estimates() const;
   [[nodiscard]] uint64_t timed_samples() const {
     return mixture ? mixture->timed_samples : (rolled_up ? variation : delay).count();
   }
@@ -67,9 +72,11 @@ struct Figures {
   void start_roll_up(LabelId label);
   /// `part` has the same entrance, and starts at `time`. The order of parts makes no difference.
   void add(const Figures& part, Second time, Labels& labels);
-  /// What a path keeps beyond that.
+  /// What a path keeps beyond that. It is all that a rowless part adds.
   void add_time(const Figures& part, Second time, const Labels& labels);
   void add_trace(const Figures& part, Second time, const Labels& labels);
+  /// For a part that 0.3.0 rolled up, whose rate may have been as fine as `finest` at times.
+  void doubt_weights(const Figures& part, uint32_t finest);
   /// The same as add() for a flow's second in which every packet was delivered and timed, and had `copies` duplicates.
   void add_plain(const Terms& more, std::span<const int64_t> delays, uint32_t copies, Labels& labels);
   /// Call after the last add().
@@ -89,7 +96,7 @@ class Summariser {
   [[nodiscard]] std::vector<Terms> terms_of(const match::Verdict& verdict, Segment segment, const match::Entry& entry);
   /// Valid until the next call.
   [[nodiscard]] const Figures& summarise(const match::Counts& counts, std::span<const int32_t> delays,
-                                         const Terms& terms, RowKind kind);
+                                         const Terms& terms, RowKind kind, uint32_t vanished = 0);
 
  private:
   Labels& labels_;

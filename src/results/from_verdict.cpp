@@ -17,7 +17,7 @@ struct Column {
   boost::container::small_vector<uint32_t, 8> kinds;  ///< Beside the entry's circumstances.
 
   [[nodiscard]] Measured row_of(const match::Tally& tally) const {
-    return {kinds[tally.circumstances], tally.counts, delays_of(*entry, tally)};
+    return {kinds[tally.circumstances], tally.counts, delays_of(*entry, tally), entry->vanished};
   }
 };
 
@@ -90,6 +90,7 @@ void write_sheets(const match::Verdict& verdict, RowKind kind,
   for (const match::SegmentVerdict& segment : verdict.segments) {
     if (!wanted(segment)) continue;
     for (const match::Entry& entry : segment.entries) {
+      if (kind == RowKind::flow && entry.vanished > 0) continue;
       if (only_flows.empty()) prefetch(entry.delays_us);
       if (kind == RowKind::flow) prefetch(entry.flows);
       Column& column = columns.emplace_back(Column{&entry});

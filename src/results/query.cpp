@@ -91,8 +91,27 @@ Result<Position> resume_position(const Query& query) {
   return page_start(query).map([](Cursor cursor) { return std::move(cursor.position); });
 }
 
+std::vector<Rate> rates_for(const Query& query, const config::History& history) {
+  // Probes take a new file up a moment after it is applied.
+  constexpr Second lag = 10;
+  constexpr Second for_ever = second_of(latest_slot);
+  std::vector<Rate> rates;
+  for (size_t index = 0; index < history.size() && history[index].network; ++index) {
+    const Second start = index == 0 ? -for_ever : history[index].since;
+    const Second end = index + 1 == history.size() ? for_ever : history[index + 1].since + lag;
+    if (start - query.step >= query.end || end + query.step <= query.start) continue;
+    const config::Network& network = *history[index].network;
+    rates.push_back({start, end, network.one_in});
+    if (query.kind == RowKind::path) continue;
+    for (const config::Watch& watch : network.watches)
+      rates.push_back({start, end, watch.one_in, watch.flows, watch.dscp});
+  }
+  return rates;
+}
+
 Segments segments_of(const Query& query) {
-  return query.segment ? only(*query.segment) | (query.with_egress ? only(Segment::egress) : 0) : every_segment;
+  return query.segment ? only(*query.segment) | (query.with_egress || query.notes_unseen ? only(Segment::egress) : 0)
+                       : every_segment;
 }
 
 std::function<bool(config::Lane)> lane_filter(const Query& query) {
@@ -110,6 +129,13 @@ bool comes_first(Order order, const Row& a, const Row& b) {
   return badness_of_a != badness_of_b ? badness_of_a > badness_of_b : key_of(a) < key_of(b);
 }
 
+void append_page(Answer& all, Answer page) {
+  move_onto(all.rows, page.rows);
+  for (std::string& gap : page.unavailable) {
+    if (std::ranges::count(all.unavailable, gap) == 0) all.unavailable.push_back(std::move(gap));
+  }
+}
+
 Answer merge(const Query& query, std::vector<Answer> parts) {
   Answer merged;
   if (query.after) {
@@ -124,6 +150,7 @@ Answer merge(const Query& query, std::vector<Answer> parts) {
   } else {
     merge_sorted(query, parts, merged);
   }
+  for (Answer& part : parts) merged.unseen.merge(part.unseen);
   for (Answer& part : parts) move_onto(merged.unavailable, part.unavailable);
   std::ranges::sort(merged.unavailable);
   merged.unavailable.erase(std::ranges::unique(merged.unavailable).begin(), merged.unavailable.end());

@@ -41,6 +41,15 @@ struct Exclusion {
   std::vector<std::string> probes;
 };
 
+/// A rate that the network file asked for at some time, for all flows or for a watch's.
+struct Rate {
+  Second start = 0;
+  Second end = 0;
+  uint32_t one_in = 1;
+  std::optional<config::FlowFilter> flows;
+  std::optional<uint8_t> dscp;
+};
+
 struct Query {
   RowKind kind = RowKind::path;
   Second start = 0;
@@ -77,7 +86,12 @@ struct Query {
   bool episodes = false;
   bool pools = false;  ///< For rolled-up flows: one row for all those of each direction, segment and `from`.
   std::vector<Exclusion> exclusions;  ///< For rolled-up rows.
+  std::vector<Rate> rates;    ///< They tell which of 0.3.0's roll-ups may hold several. If empty, none is doubted.
+  bool notes_unseen = false;  ///< For paths in order of time, with `wan` among them: fill the answer's `unseen`.
 };
+
+/// How the entry of `unavailable` begins that names lanes whose provisional rows, and sums of them, are left out.
+inline constexpr std::string_view open_rows = "some provisional rows";
 
 /// A row that is among the worst. The higher its score, the worse.
 struct Leader {
@@ -95,6 +109,8 @@ struct Answer {
   /// In order of time: the final segments of those intervals and directions that also have others.
   std::map<Position, Segments> partly_final;
   std::vector<Leader> leaders;  ///< Worst first. Leaves out rows with no loss, or with no figure to rank them by.
+  /// The notable shares of packets that left a site's edge in this page's time, and are in no row of `wan`.
+  std::map<std::pair<std::string, std::string>, double> unseen;
 };
 
 /// A page holds the rows at or after its cursor, and before its `next`.
@@ -113,6 +129,9 @@ struct Cursor {
 [[nodiscard]] Result<Cursor> page_start(const Query& query);
 [[nodiscard]] Result<Position> resume_position(const Query& query);
 
+/// Those in force during the query's rows.
+[[nodiscard]] std::vector<Rate> rates_for(const Query& query, const config::History& history);
+
 [[nodiscard]] Segments segments_of(const Query& query);
 
 /// Tells whether a lane has the sites that the query names.
@@ -120,6 +139,9 @@ struct Cursor {
 
 /// Whether `a` is listed before `b`.
 [[nodiscard]] bool comes_first(Order order, const Row& a, const Row& b);
+
+/// Adds the rows of `page`, and what else it names in `unavailable`.
+void append_page(Answer& all, Answer page);
 
 /// `parts` answer `query` for disjoint sets of shards.
 [[nodiscard]] Answer merge(const Query& query, std::vector<Answer> parts);

@@ -85,6 +85,7 @@ struct Row {
   uint32_t blind_seconds = 0;
   std::optional<Availability> availability;  ///< Set in a rolled-up path row.
   std::optional<Estimates> estimated;        ///< Set in a rolled-up row whose seconds had different rates.
+  Estimates overweight;                      ///< See estimates.h.
   std::string carrier;                       ///< As in match::Entry. Empty if it changed during the row.
   std::vector<std::string> other_carriers;
   std::vector<Episode> episodes;  ///< Only if the query asked for them.

@@ -124,6 +124,11 @@ Row read_row(const Fields& in) {
           .carrier = in.maybe<std::string>("carrier").value_or(""),
           .other_carriers = in.maybe<std::vector<std::string>>("other_carriers").value_or(std::vector<std::string>())};
   if (in.has("estimated")) row.estimated = read_estimates(in.inner("estimated"));
+  if (in.has("overweight")) {
+    const Fields part = in.inner("overweight");
+    row.overweight = {part.get<uint64_t>("delivered"), part.get<uint64_t>("lost"), part.get<uint64_t>("unknown"), 0,
+                      part.get<uint64_t>("timed")};
+  }
   if (in.has("availability")) row.availability = read_availability(in.inner("availability"));
   if (in.has("flow")) row.flow = read_flow(in.inner("flow"));
   if (in.has("delay_us")) row.delay = read_delay(in.inner("delay_us"));

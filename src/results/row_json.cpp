@@ -138,8 +138,15 @@ void write_counts(JsonWriter& out, const Row& row) {
   out.integer(R"(,"pending":)", row.pending);
   out.integer(R"(,"duplicates":)", row.duplicates);
   if (row.estimated) write_estimates(out, *row.estimated);
+  if (row.overweight != Estimates()) {
+    out.integer(R"(,"overweight":{"delivered":)", row.overweight.delivered);
+    out.integer(R"(,"lost":)", row.overweight.lost);
+    out.integer(R"(,"unknown":)", row.overweight.unknown);
+    out.integer(R"(,"timed":)", row.overweight.timed);
+    out.text(loss_share(row.estimates(), row.overweight) ? R"(,"loss_known":true})" : R"(,"loss_known":false})");
+  }
   if (row.lost + row.delivered == 0) return out.text(R"(,"loss_interval":null)");
-  const Bounds interval = loss_of_all(row.estimates(), row.one_in);
+  const Bounds interval = loss_of_all(row.estimates(), row.one_in, row.overweight);
   out.millionths(R"(,"loss_interval":[)", static_cast<uint32_t>(interval.low * 1e6));
   const auto high = static_cast<uint32_t>(interval.high * 1e6);
   out.millionths(",", high + (high < interval.high * 1e6 ? 1 : 0));

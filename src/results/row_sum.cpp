@@ -10,6 +10,7 @@ void RowSum::add(const Row& row) {
   unknown += row.unknown;
   pending += row.pending;
   packets += row.estimates();
+  overweight += row.overweight;
   coarsest = std::max(coarsest, row.one_in);
 }
 
@@ -24,36 +25,34 @@ double RowSum::unseen_share() const {
 
 std::optional<Bounds> RowSum::loss_range() const {
   if (packets.sent() == 0) return std::nullopt;
-  return coarsest == 1 ? loss_of_samples(packets) : loss_of_all(packets, coarsest);
+  return coarsest == 1 ? loss_of_samples(packets) : loss_of_all(packets, coarsest, overweight);
 }
 
 // Two signs must agree, since each has innocent causes. Identical packets pass a hand-off and are not timed there. And
 // `wan` may count fewer than `egress` by chance, since they differ in their rates and in where their seconds begin.
+uint64_t WanSight::unseen() const {
+  return std::min(untimed_, left_the_edge_ - std::min(left_the_edge_, entered_the_wan_));
+}
+
+double WanSight::unseen_share() const {
+  return unseen() == 0 ? 0 : static_cast<double>(unseen()) / static_cast<double>(unseen() + entered_the_wan_);
+}
+
 std::map<Direction, uint64_t> unseen_by_wan(std::span<const Row> rows) {
-  struct Signs {
-    uint64_t untimed = 0;
-    uint64_t left_the_edge = 0;
-    uint64_t entered_the_wan = 0;
-  };
-  std::map<Direction, Signs> signs;
-  for (const Row& row : rows) {
-    if (row.segment != Segment::egress) continue;
-    Signs& sum = signs[{row.src_site, row.dst_site}];
-    const Estimates packets = row.estimates();
-    const uint64_t timed = row.delay ? row.delay->count + row.delay->unbounded : 0;
-    sum.untimed += (row.delivered + row.unknown - std::min(timed, row.delivered)) * row.one_in;
-    sum.left_the_edge += packets.delivered + packets.unknown;
-  }
-  std::erase_if(signs, [](const auto& path) { return path.second.untimed == 0; });
-  for (const Row& row : signs.empty() ? std::span<const Row>() : rows) {
-    if (row.segment != Segment::wan) continue;
-    if (const auto found = signs.find({row.src_site, row.dst_site}); found != signs.end())
-      found->second.entered_the_wan += row.estimates().sent();
+  std::map<Direction, WanSight> sights;
+  for (const Segment segment : {Segment::egress, Segment::wan}) {
+    for (const Row& row : rows) {
+      if (row.segment != segment) continue;
+      const Direction direction{row.src_site, row.dst_site};
+      if (segment == Segment::wan && !sights.contains(direction)) continue;
+      const uint64_t timed = row.delay ? row.delay->count + row.delay->unbounded : 0;
+      sights[direction].add(segment, row, timed, row.one_in, row.estimates());
+    }
+    if (sights.empty()) break;
   }
   std::map<Direction, uint64_t> unseen;
-  for (const auto& [direction, sum] : signs) {
-    if (sum.left_the_edge > sum.entered_the_wan)
-      unseen[direction] = std::min(sum.untimed, sum.left_the_edge - sum.entered_the_wan);
+  for (const auto& [direction, sight] : sights) {
+    if (sight.unseen() > 0) unseen[direction] = sight.unseen();
   }
   return unseen;
 }

@@ -12,7 +12,8 @@ struct RowSum {
   uint64_t lost = 0;
   uint64_t unknown = 0;
   uint64_t pending = 0;
-  Estimates packets;    ///< Its unknown packets include the unseen.
+  Estimates packets;  ///< Its unknown packets include the unseen.
+  Estimates overweight;
   uint64_t unseen = 0;  ///< Packets that may have taken this path, and that its entry probes did not see.
   uint32_t coarsest = 1;
 
@@ -21,13 +22,35 @@ struct RowSum {
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
   [[nodiscard]] double unseen_share() const;
-  [[nodiscard]] std::optional<double> loss() const { return loss_share(packets); }
+  [[nodiscard]] std::optional<double> loss() const { return loss_share(packets, overweight); }
   /// Nothing without packets. It has no error of sampling if every packet was kept.
   [[nodiscard]] std::optional<Bounds> loss_range() const;
 };
 
 /// Source, then destination.
 using Direction = std::pair<std::string, std::string>;
+
+/// Below this share, unseen packets may be the chance of where seconds begin.
+inline constexpr double notable_unseen = 0.01;
+
+/// Compares one direction's `egress` with its `wan`, over the same time and all probes.
+class WanSight {
+ public:
+  /// Takes any row's counts. `timed` is of samples.
+  void add(Segment segment, const auto& samples, uint64_t timed, uint32_t one_in, const Estimates& packets) {
+    if (segment == Segment::wan) entered_the_wan_ += packets.sent();
+    if (segment != Segment::egress) return;
+    untimed_ += (samples.delivered + samples.unknown - std::min(timed, samples.delivered)) * one_in;
+    left_the_edge_ += packets.delivered + packets.unknown;
+  }
+  [[nodiscard]] uint64_t unseen() const;
+  [[nodiscard]] double unseen_share() const;
+
+ private:
+  uint64_t untimed_ = 0;
+  uint64_t left_the_edge_ = 0;
+  uint64_t entered_the_wan_ = 0;
+};
 
 /// The packets that left a site's edge and are in none of its `wan` rows, as when a tunnel hides them from the
 /// hand-offs. `rows` are path rows of one interval, from all probes. A direction with none is left out.

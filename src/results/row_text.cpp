@@ -57,15 +57,19 @@ void append_csv(std::string& out, const Row& row) {
   out += row.worst_second ? fmt::format("{},{},", row.worst_second->time, row.worst_second->lost) : ",,";
   fmt::format_to(to_out, "{},{}", csv_cell(causes_of(row)), csv_cell(fmt::to_string(fmt::join(row.waiting_for, " "))));
   const Estimates packets = row.estimates();
-  fmt::format_to(to_out, ",{},{},{},{},{},{},", csv_cell(row.carrier),
-                 csv_cell(fmt::to_string(fmt::join(row.other_carriers, " + "))), packets.sent(), packets.delivered,
-                 packets.lost, packets.unknown);
-  if (row.availability) out += std::to_string(row.availability->unavailable);
+  fmt::format_to(to_out, ",{},{},", csv_cell(row.carrier),
+                 csv_cell(fmt::to_string(fmt::join(row.other_carriers, " + "))));
+  if (row.overweight == Estimates()) {
+    fmt::format_to(to_out, "{},{},{},{},", packets.sent(), packets.delivered, packets.lost, packets.unknown);
+  } else {
+    out += ",,,,";
+  }
+  if (row.availability && row.availability->unrecorded == 0) out += std::to_string(row.availability->unavailable);
 }
 
 /// Never rounds real loss to none, nor some delivery to none.
 std::string loss_percent_of(const Row& row) {
-  const auto share = loss_share(row.estimates());
+  const auto share = loss_share(row.estimates(), row.overweight);
   if (!share) return "-";
   const double percent = 100 * *share;
   if (row.lost > 0 && percent < 0.001) return "<0.001%";
@@ -91,6 +95,7 @@ std::string notes_of(const Row& row) {
   if (row.availability && row.availability->unavailable > 0)
     notes.push_back(fmt::format("unavailable for {} s", row.availability->unavailable));
   if (row.delay && row.delay->degraded()) notes.emplace_back(row.delay->error_bound ? "degraded" : "no clock bound");
+  if (row.overweight != Estimates()) notes.emplace_back("sampling rates not known");
   if (row.pending > 0) notes.push_back(fmt::format("{} pending", row.pending));
   if (!row.unknown_because.empty()) notes.push_back(causes_of(row));
   if (!row.waiting_for.empty()) notes.push_back(fmt::format("waiting for {}", fmt::join(row.waiting_for, " ")));

@@ -78,8 +78,24 @@ class Timeline::Reckoner {
     reached_ = time + 1;
   }
 
+  /// A second whose unsampled packets arrived is silent too. So it takes several to cast doubt on the silence around.
+  void vanished(Second time, bool many) {
+    if (ailing_) return;
+    if (!doubt_ || doubt_->last < reached_ || time - doubt_->last > longest_silence) doubt_ = {.begin = time};
+    doubt_->last = time;
+    doubt_->packets += many ? least_proof : 1;
+    if (doubt_->packets < least_proof) return void(++lone_doubts_);
+    lone_doubts_ -= doubt_->packets - (many ? least_proof : 1);
+    pass_silence(doubt_->begin);
+    sum_.suspect += time + 1 - doubt_->begin;
+    ailing_ = true;
+    reached_ = time + 1;
+  }
+
   void finish(Second end) {
     if (ailing_) pass_silence(end);
+    sum_.suspect += lone_doubts_;
+    sum_.available -= std::min(sum_.available, lone_doubts_);
     sum_.outages = outages_.size();
   }
 
@@ -89,6 +105,13 @@ class Timeline::Reckoner {
     Second begin = 0;
     Second lead = 0;  ///< The silence since the last good second.
     uint64_t proof = 0;
+  };
+
+  /// Seconds whose packets vanished, with no sample between them.
+  struct Doubt {
+    Second begin = 0;
+    Second last = 0;
+    uint64_t packets = 0;
   };
 
   [[nodiscard]] Second silence_before(Second time) const { return std::max<Second>(time - reached_.value_or(time), 0); }
@@ -139,6 +162,8 @@ class Timeline::Reckoner {
   std::vector<Outage> outages_;
   std::optional<Second> reached_;
   std::optional<Run> run_;
+  std::optional<Doubt> doubt_;
+  uint64_t lone_doubts_ = 0;
   // Since the last good second:
   bool ailing_ = false;
   bool after_unclear_ = false;
@@ -151,10 +176,13 @@ Availability& Availability::operator+=(const Availability& more) {
 }
 
 void Timeline::add(Second time, const Fates& fates) {
-  if (fates.sent == 0 && !fates.blind) return;
+  if (fates.sent == 0 && !fates.blind && fates.vanished == 0) return;
   Minutes one{.first = minute_of(time)};
   const uint64_t bit = uint64_t{1} << (time - one.first * minute);
-  if (is_outage(fates.lost, fates.sent)) {
+  if (fates.vanished > 0) {
+    one.vanished = bit;
+    one.proven = fates.vanished >= least_proof ? bit : 0;
+  } else if (is_outage(fates.lost, fates.sent)) {
     one.failed = bit;
     one.proven = fates.lost >= least_proof ? bit : 0;
   } else {
@@ -177,6 +205,7 @@ void Timeline::append(const Minutes& more) {
     last.unclear |= more.unclear;
     last.failed |= more.failed;
     last.proven |= more.proven;
+    last.vanished |= more.vanished;
   }
   if (minutes_.size() < 2) return;
   Minutes& before = minutes_[minutes_.size() - 2];
@@ -200,7 +229,7 @@ Timeline::Reckoner Timeline::reckon(Second end, uint32_t one_in, const RangeSet&
       reckoner.good(start, start + run.count * minute, UINT64_MAX);
       continue;
     }
-    if ((run.unclear | run.failed) == 0) {
+    if (run.troubled() == 0) {
       // Stretch by stretch, each up to the next three silent seconds.
       for (uint64_t left = run.good; left != 0;) {
         const int first = std::countr_zero(left);
@@ -211,11 +240,13 @@ Timeline::Reckoner Timeline::reckon(Second end, uint32_t one_in, const RangeSet&
       }
       continue;
     }
-    for (uint64_t left = run.good | run.unclear | run.failed; left != 0; left &= left - 1) {
+    for (uint64_t left = run.good | run.troubled(); left != 0; left &= left - 1) {
       const Second time = start + std::countr_zero(left);
       const uint64_t bit = left & -left;
       if ((run.failed & bit) != 0) {
         reckoner.failed(time, (run.proven & bit) != 0);
+      } else if ((run.vanished & bit) != 0) {
+        reckoner.vanished(time, (run.proven & bit) != 0);
       } else {
         (run.good & bit) != 0 ? reckoner.good(time, time + 1, 1) : reckoner.unclear(time);
       }
@@ -233,19 +264,20 @@ Availability Timeline::availability(Second end, uint32_t one_in, const RangeSet&
 
 std::vector<Outage> Timeline::outages() const { return reckon(0, 1, {}).outages(); }
 
-void Timeline::write(ByteWriter& out, Second time) const {
+void Timeline::write(ByteWriter& out, Second time, bool with_vanished) const {
   out.varint(unrecorded_);
   out.varint(minutes_.size());
   for (int64_t next = minute_of(time); const Minutes& run : minutes_) {
-    const Form form = run.good == whole_minute ? all_good : (run.unclear | run.failed) == 0 ? good_or_silent : troubled;
+    const Form form = run.good == whole_minute ? all_good : run.troubled() == 0 ? good_or_silent : troubled;
     out.varint((run.first - std::exchange(next, run.first + run.count)) * forms + form);
     form == all_good ? out.varint(run.count - 1) : write_mask(out, run.good);
     if (form != troubled) continue;
     for (const uint64_t mask : {run.unclear, run.failed, run.proven}) write_mask(out, mask);
+    if (with_vanished) write_mask(out, run.vanished);
   }
 }
 
-void Timeline::read(ByteReader& in, Second time) {
+void Timeline::read(ByteReader& in, Second time, bool with_vanished) {
   constexpr uint64_t most_minutes = 1 << 20;
   clear(static_cast<uint32_t>(in.varint()));
   int64_t next = minute_of(time);
@@ -255,8 +287,8 @@ void Timeline::read(ByteReader& in, Second time) {
     Minutes run{.first = next + static_cast<int64_t>(code / forms % most_minutes)};
     if (code % forms == all_good) run.count += static_cast<int64_t>(in.varint() % most_minutes);
     run.good = code % forms == all_good ? whole_minute : mask();
-    if (code % forms == troubled) run = {run.first, 1, run.good, mask(), mask(), mask()};
-    if ((run.good | run.unclear | run.failed) == 0) return in.reject();
+    if (code % forms == troubled) run = {run.first, 1, run.good, mask(), mask(), mask(), with_vanished ? mask() : 0};
+    if ((run.good | run.troubled()) == 0) return in.reject();
     minutes_.push_back(run);
     next = run.first + run.count;
   }

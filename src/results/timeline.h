@@ -24,7 +24,7 @@ constexpr bool is_outage(uint64_t lost, uint64_t sent) { return 4 * lost > 3 * s
 struct Availability {
   uint64_t available = 0;
   uint64_t unavailable = 0;
-  uint64_t suspect = 0;     ///< Lone losses, silence around a loss, and a busy sampled path's gaps.
+  uint64_t suspect = 0;     ///< Lone losses, vanished packets, silence around either, and a busy sampled path's gaps.
   uint64_t unknown = 0;     ///< The taps could not tell.
   uint64_t unrecorded = 0;  ///< They had rows, in roll-ups from before timelines were kept.
   uint64_t outages = 0;
@@ -48,7 +48,8 @@ class Timeline {
     uint64_t sent = 0;
     uint64_t delivered = 0;
     uint64_t lost = 0;
-    bool blind = false;  ///< The entry probe may have missed packets.
+    bool blind = false;     ///< The entry probe may have missed packets.
+    uint64_t vanished = 0;  ///< With no samples: the packets that went in, of which none came out.
   };
 
   void clear(uint64_t unrecorded_seconds = 0) {
@@ -58,15 +59,16 @@ class Timeline {
   void add(Second time, const Fates& fates);
   void add(const Timeline& other);
   void settle();
+  [[nodiscard]] bool has_unrecorded() const { return unrecorded_ > 0; }
 
   /// `end` is that of the row's interval. Unless `one_in` is 1, a silence may hide packets that were sent and lost.
   /// The seconds in `left_out` were never added, and are no such silence.
   [[nodiscard]] Availability availability(Second end, uint32_t one_in, const RangeSet& left_out = {}) const;
   [[nodiscard]] std::vector<Outage> outages() const;
 
-  /// `time` is the sheet's.
-  void write(ByteWriter& out, Second time) const;
-  void read(ByteReader& in, Second time);
+  /// `time` is the sheet's. Without `with_vanished`, it must have no vanished packets.
+  void write(ByteWriter& out, Second time, bool with_vanished) const;
+  void read(ByteReader& in, Second time, bool with_vanished);
 
  private:
   /// Each mask has a bit for each second.
@@ -76,7 +78,10 @@ class Timeline {
     uint64_t good = 0;
     uint64_t unclear = 0;
     uint64_t failed = 0;
-    uint64_t proven = 0;  ///< Those of the failed that lost enough to be an outage by themselves.
+    uint64_t proven = 0;  ///< Those of the failed or the vanished that lost enough to be an outage by themselves.
+    uint64_t vanished = 0;
+
+    [[nodiscard]] uint64_t troubled() const { return unclear | failed | vanished; }
   };
 
   class Reckoner;

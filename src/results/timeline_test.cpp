@@ -11,9 +11,11 @@ namespace {
 constexpr Second start = 1'767'225'590;
 
 /// A letter a second: g is good, 1 to 9 are that many lost of as many, ? is unknown, b is blind, and a dot is silence.
+/// At v one unsampled packet vanished, and at V several.
 Timeline::Fates fates_of(char letter) {
   if (letter == 'g') return {.sent = 10, .delivered = 9, .lost = 1};
   if (letter == '?') return {.sent = 10, .delivered = 2};
+  if (letter == 'v' || letter == 'V') return {.vanished = letter == 'v' ? 1U : 5U};
   if (letter == '.' || letter == 'b') return {.blind = letter == 'b'};
   const auto lost = static_cast<uint64_t>(letter - '0');
   return {.sent = lost, .lost = lost};
@@ -62,6 +64,17 @@ TEST(Timeline, ABusySampledPathThatFallsSilentAndResumesMayHaveBeenDown) {
   }
 }
 
+TEST(Timeline, UnsampledPacketsThatVanishMakeTimeSuspectAndNeverUnavailable) {
+  EXPECT_EQ(availability_of("g...v.v..v.....v....g", 16), (Availability{.available = 5, .suspect = 16}));
+  EXPECT_EQ(availability_of("V....g", 16), (Availability{.available = 1, .suspect = 5}));
+  EXPECT_EQ(availability_of("g..vV....", 16), (Availability{.available = 3, .suspect = 6}));
+  EXPECT_EQ(availability_of("gV.9g", 16), (Availability{.available = 2, .unavailable = 1, .suspect = 2, .outages = 1}));
+}
+
+TEST(Timeline, LonePacketsThatVanishCastNoDoubtOnTheSilenceAroundThem) {
+  EXPECT_EQ(availability_of("g..v...v..g..v....g", 16), (Availability{.available = 16, .suspect = 3}));
+}
+
 TEST(Timeline, MaintenanceIsNoSuchSilence) {
   const std::string seconds = std::string(20, 'g') + std::string(600, '.') + "g";
   EXPECT_EQ(availability_of(seconds, 16, SlotRange{start + 20, start + 620}), (Availability{.available = 21}));
@@ -82,7 +95,7 @@ TEST(Timeline, ReadsTheSameHoweverItsSecondsWereSplitAndStored) {
   for (int round = 0; round < 200; ++round) {
     std::string seconds;
     while (seconds.size() < 1000)
-      seconds.append(1 + random() % (random() % 4 == 0 ? 300 : 4), "ggg..14?b"[random() % 9]);
+      seconds.append(1 + random() % (random() % 4 == 0 ? 300 : 4), "ggg..14?bvV"[random() % 11]);
     std::array<Timeline, 3> parts;
     for (size_t at = 0, part = 0; at < seconds.size(); ++at) {
       if (random() % 100 == 0) part = random() % parts.size();
@@ -91,9 +104,9 @@ TEST(Timeline, ReadsTheSameHoweverItsSecondsWereSplitAndStored) {
     Timeline whole;
     for (Timeline& part : parts) {
       ByteWriter out;
-      part.write(out, start);
+      part.write(out, start, true);
       ByteReader in(out.view());
-      part.read(in, start);
+      part.read(in, start, true);
       ASSERT_TRUE(!in.failed() && in.rest().empty());
       whole.add(part);
     }

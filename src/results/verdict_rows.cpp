@@ -57,7 +57,7 @@ void for_each_row(const match::Verdict& verdict, RowKind kind, State state, cons
       tallies = tallies.subspan(first, std::min(most, tallies.size() - first));
       skipped -= first;
       most -= tallies.size();
-      if (tallies.empty()) continue;
+      if (tallies.empty() || entry.vanished > 0) continue;
       for (size_t index = 0; const Terms& terms : summariser.terms_of(verdict, segment.segment, entry)) {
         if (blanks.size() == index) {
           blanks.push_back(

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import time
+import urllib.parse
 import urllib.request
 
 import pytest
@@ -111,7 +112,7 @@ def ailing(tmp_path_factory):
             since = [holdup["since"] for holdup in status["holdups"] if holdup["waiting_for"] == ["ops-h1"]]
             return (
                 ranking["unavailable"]
-                and not ranking["rows"]
+                and all(row["seconds"] < 600 for row in ranking["rows"])
                 and since
                 and status["time"] > min(since) + 15
                 and min(since)
@@ -129,6 +130,25 @@ class TestWithFaults:
 
         page.open(collector["api"], "flows", segment="wan", range=5, end=since + 10, **{"from": "ops-h1"})
         assert "No sampled packet" not in page.text("#flows .empty", "waiting for ops-h1")
+
+    @pytest.mark.parametrize("kind", ["flows", "paths"])
+    def test_nor_does_it_hide_them_from_the_api_and_commands(self, ailing, kind):
+        (collector, *_), _ = ailing
+        asked = {
+            "last": "600",
+            "step": "all",
+            "order": "loss",
+            "segment": "wan",
+            "src_site": "north",
+            "dst_site": "ops",
+        }
+        worst, *others = get(collector["api"], f"{kind}?{urllib.parse.urlencode(asked)}")["rows"]
+        assert worst["lost"] >= 5 and (worst["flow"], worst["from"]) not in [
+            (row["flow"], row["from"]) for row in others
+        ]
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in asked.items()]
+        printed = sojourn(kind, "--api", collector["api"], *flags, "--format", "jsonl", check=False).stdout
+        assert json.loads(printed.splitlines()[0])["lost"] >= 5
 
     def test_a_flow_behind_a_dead_probe_is_awaited(self, ailing, page):
         (collector, *_), since = ailing

@@ -16,22 +16,6 @@ constexpr double slow_percent = 1;
 
 double percent(uint64_t part, uint64_t whole) { return 100 * static_cast<double>(part) / static_cast<double>(whole); }
 
-/// A roll-up of 0.3.0 kept only its coarsest rate. Where rates differ, any of its samples may have had any weight.
-bool has_unknown_weights(Rows rows, uint32_t coarsest) {
-  const auto is_old = [](const results::Row* row) { return row->availability && row->availability->unrecorded > 0; };
-  const auto is_mixed = [&](const results::Row* row) { return row->estimated || row->one_in != coarsest; };
-  return std::ranges::any_of(rows, is_old) && std::ranges::any_of(rows, is_mixed);
-}
-
-void ignore_weights(ReportLine& line, Bounds weighed_percent) {
-  const results::RowSum& sum = line.sum;
-  const uint64_t missing = sum.sent() - sum.delivered;
-  line.loss_percent = percent(sum.lost, sum.lost + sum.delivered);
-  line.loss_range_percent = {
-      std::min(weighed_percent.low, percent(sum.lost, sum.lost + (sum.sent() - sum.lost) * sum.coarsest)),
-      std::max(weighed_percent.high, percent(missing * sum.coarsest, missing * sum.coarsest + sum.delivered))};
-}
-
 void add_counts(ReportLine& line, Rows rows, uint64_t unseen) {
   for (const results::Row* row : rows) {
     if (std::ranges::count(line.from, row->from) == 0) line.from.push_back(row->from);
@@ -48,13 +32,11 @@ void add_counts(ReportLine& line, Rows rows, uint64_t unseen) {
   if (const auto range = line.sum.loss_range()) line.loss_range_percent = {100 * range->low, 100 * range->high};
   const uint64_t decided = packets.lost + packets.delivered;
   if (decided == 0) return;
-  line.loss_percent = percent(packets.lost, decided);
+  if (line.sum.loss()) line.loss_percent = percent(packets.lost, decided);
   // So that rounding cannot carry an exact share past a limit that it equals.
   if (line.sum.coarsest == 1)
     line.loss_range_percent = {percent(packets.lost, packets.sent()),
                                percent(packets.sent() - packets.delivered, packets.sent())};
-  if (line.loss_range_percent && has_unknown_weights(rows, line.sum.coarsest))
-    ignore_weights(line, *line.loss_range_percent);
   // Packets that passed a blind probe were never counted, so the share that was decided cannot show them.
   const double sighted = line.active_seconds == 0 ? 1 : 1 - percent(line.blind_seconds, line.active_seconds) / 100;
   line.coverage_percent = percent(decided, packets.sent()) * sighted;
@@ -110,7 +92,8 @@ void add_delays(ReportLine& line, Rows rows) {
     take_in(line.p99_delay_ms, line.p99_delay_range_ms, delay, *delay.error_bound);
   }
   const uint64_t timed = line.sum.packets.timed;
-  if (timed > 0) line.mean_delay_ms = sum_ms / static_cast<double>(timed);
+  if (timed > 0 && percent(line.sum.overweight.timed, timed) <= slow_percent)
+    line.mean_delay_ms = sum_ms / static_cast<double>(timed);
   if (!all_bounded) line.p99_delay_range_ms.reset();
   if (unplaced == 0 || percent(unplaced, timed + unplaced) <= slow_percent) return;
   for (std::optional<Bounds>* range : {&line.p99_delay_range_ms, &line.p99_variation_range_ms}) {

@@ -93,9 +93,9 @@ std::string limit_cell(std::optional<double> limit, std::string_view unit, Outco
 
 std::string loss_cells(const ReportLine& line) {
   const std::string limit = limit_cell(line.thresholds.max_loss_percent, "%", line.loss);
-  if (!line.loss_percent || !line.loss_range_percent)
-    return cell(line.loss_range_percent ? "unknown" : "no samples") + limit;
+  if (!line.loss_range_percent) return cell("no samples") + limit;
   const auto [low, high] = *line.loss_range_percent;
+  if (!line.loss_percent) return cell("unknown", fmt::format("{:.3g} to {:.3g}%", low, high)) + limit;
   return cell(fmt::format("{:.4g}%", *line.loss_percent),
               fmt::format("{} of {} samples{}{}", line.sum.lost, line.sum.lost + line.sum.delivered,
                           low == high ? "" : fmt::format("<br>{:.3g} to {:.3g}%", low, high),

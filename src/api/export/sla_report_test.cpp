@@ -113,9 +113,10 @@ TEST(SlaReport, ClaimsNeitherWeightsNorTheAbsenceOfOutagesForOldRollUps) {
   row.delivered = 9800;
   row.lost = 200;
   row.estimated = {.delivered = 50'000, .lost = 3200, .squares = 51'200};
+  row.overweight = {.delivered = 40'200, .lost = 3000};
   row.availability = {.unrecorded = 1000};
   const SlaReport report = report_of({{row}});
-  EXPECT_EQ(report.lines.back().loss_percent, 2);
+  EXPECT_EQ(report.lines.back().loss_percent, std::nullopt);
   EXPECT_EQ(report.lines.back().loss, Outcome::inconclusive);
   EXPECT_THAT(report_json(report), HasSubstr(R"("outages":null)"));
 }

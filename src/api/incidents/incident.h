@@ -35,6 +35,7 @@ struct Incident {
   std::optional<double> loss_percent;  ///< This and the next are the worst path's.
   std::optional<double> added_delay_ms;
   std::optional<std::vector<results::Row>> flows;
+  bool flows_partial = false;  ///< Some of its time was not searched for them.
 };
 
 /// `rows` are path rows with their episodes. The newest incident comes first.

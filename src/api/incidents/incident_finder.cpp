@@ -129,6 +129,7 @@ void IncidentFinder::add_flows(IncidentList list, size_t index, uint32_t flows, 
     Incident& incident = list.incidents[index];
     if (incident.kind != Trouble::delay)
       std::erase_if(answer.rows, [](const results::Row& row) { return row.lost == 0; });
+    incident.flows_partial = !answer.unavailable.empty() || query.end < incident.end;
     if (!answer.rows.empty()) incident.flows = std::move(answer.rows);
     add_flows(std::move(list), index + 1, flows, done);
   });

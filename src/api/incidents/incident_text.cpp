@@ -100,7 +100,8 @@ json::object json_of(const Incident& incident) {
       {"loss_percent", or_null(incident.loss_percent, [](double percent) { return std::round(percent * 100) / 100; })},
       {"added_delay_ms", or_null(incident.added_delay_ms)},
       {"summary", summary_of(incident)},
-      {"flows", or_null(incident.flows, flows_json)}};
+      {"flows", or_null(incident.flows, flows_json)},
+      {"flows_partial", incident.flows_partial}};
 }
 
 }  // namespace sojourn::api

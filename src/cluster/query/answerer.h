@@ -89,7 +89,7 @@ class Answerer {
   Timer retry_;
 };
 
-inline constexpr Format answer_format{"another collector's answer", 2};
+inline constexpr Format answer_format{"another collector's answer", 3};
 
 /// Names shards in an answer's `unavailable` by the paths that they hold, first those that the query asks about.
 [[nodiscard]] std::string describe_shards(const Atlas& atlas, ShardSet shards, const results::Query& query);

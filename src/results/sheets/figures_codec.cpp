@@ -5,7 +5,11 @@ namespace {
 
 /// A full row has those of its counts that are not 0, after a bit for each and then these.
 using Counts = std::array<uint64_t, 7>;
-enum Extra : uint16_t { has_timeline = 1 << Counts().size(), has_mixture = has_timeline << 1 };
+enum Extra : uint16_t {
+  has_timeline = 1 << Counts().size(),
+  has_mixture = has_timeline << 1,
+  has_vanished = has_mixture << 1
+};
 
 void write_counts(ByteWriter& out, const Figures& figures, Second time) {
   const Counts counts{figures.delivered - figures.timed_samples(),
@@ -17,10 +21,13 @@ void write_counts(ByteWriter& out, const Figures& figures, Second time) {
                       figures.blind_seconds};
   unsigned present = 0;
   for (size_t i = 0; i < counts.size(); ++i) present |= (counts[i] != 0 ? 1U : 0U) << i;
-  out.varint(present | (figures.active_seconds > 0 ? has_timeline : 0) | (figures.mixture ? has_mixture : 0));
+  const bool is_timed = figures.active_seconds > 0 || (figures.rolled_up && figures.vanished > 0);
+  out.varint(present | (is_timed ? has_timeline : 0) | (figures.mixture ? has_mixture : 0) |
+             (figures.vanished > 0 ? has_vanished : 0));
   for (; present != 0; present &= present - 1) out.varint(counts[std::countr_zero(present)]);
-  if (figures.active_seconds > 0) {
-    figures.timeline.write(out, time);
+  if (figures.vanished > 0) out.varint(figures.vanished);
+  if (is_timed) {
+    figures.timeline.write(out, time, figures.vanished > 0);
     thread_local ByteWriter trace;
     trace.clear();
     figures.trace.write(trace, time);
@@ -45,10 +52,10 @@ int64_t read_offset(ByteReader& in) { return tamed(static_cast<int64_t>(in.varin
 
 Form form_of(const Figures& figures) {
   const uint64_t timed = figures.delay.count();
-  const bool regular = (figures.lost | figures.unknown | figures.pending | figures.duplicates) == 0 &&
-                       figures.delivered == timed && !figures.delay.has_buckets() &&
-                       (!figures.rolled_up || (figures.variation.count() == timed && figures.active_seconds == 0)) &&
-                       !figures.mixture;
+  const bool regular =
+      (figures.lost | figures.unknown | figures.pending | figures.duplicates | figures.vanished) == 0 &&
+      figures.delivered == timed && !figures.delay.has_buckets() &&
+      (!figures.rolled_up || (figures.variation.count() == timed && figures.active_seconds == 0)) && !figures.mixture;
   if (!regular) return Form::full;
   return timed == 1 ? Form::one_packet : Form::few;
 }
@@ -80,6 +87,7 @@ void read_figures(ByteReader& in, Figures& figures, Form form, int64_t base, Sec
     if (figures.rolled_up) figures.variation.read(in, 0);
   }
   figures.variation_blur = 0;
+  figures.vanished = 0;
   figures.variation_max = figures.variation.max();
   figures.mixture.reset();
   figures.stored_trace = {};
@@ -93,7 +101,9 @@ void read_figures(ByteReader& in, Figures& figures, Form form, int64_t base, Sec
   for (uint64_t present = contents % has_timeline; present != 0; present &= present - 1) {
     counts[std::countr_zero(present)] = in.varint();
   }
-  (contents & has_timeline) != 0 ? figures.timeline.read(in, time) : figures.timeline.clear(counts[5]);
+  if ((contents & has_vanished) != 0) figures.vanished = in.varint();
+  (contents & has_timeline) != 0 ? figures.timeline.read(in, time, figures.vanished > 0)
+                                 : figures.timeline.clear(counts[5]);
   if ((contents & has_timeline) != 0) figures.stored_trace = in.sized();
   if ((contents & has_mixture) != 0) figures.rolled_up ? get(in, figures.mixture.emplace()) : in.reject();
   set_counts(figures, counts);

@@ -12,8 +12,8 @@ using Probes = boost::container::small_vector<ProbeNumber, 16>;
 constexpr unsigned newest_version = 3;
 
 /// A sheet's first byte has these flags, and from version 2 on its segments above the first two. Version 3 sets both
-/// flags of versions.
-enum Start : uint8_t { is_rolled_up = 1, is_second_version = 2, is_third_version = 64 };
+/// flags of versions, and version 4 a third. That is written only where some row has vanished packets.
+enum Start : uint8_t { is_rolled_up = 1, is_second_version = 2, is_third_version = 64, is_fourth_version = 128 };
 constexpr unsigned start_flag_bits = 2;
 
 /// A label starts with a number: the segment in its lowest two bits, then these, then how many probes are in `to`. In
@@ -177,7 +177,7 @@ void write_legend(ByteWriter& out, const Legend& legend, const Labels& labels) {
   unsigned segments = 0;
   for (const Kind* kind : by_label) segments |= only(labels[kind->terms.label].segment);
   out.varint(segments << start_flag_bits | is_second_version | is_third_version |
-             (legend.rolled_up ? is_rolled_up : 0));
+             (legend.rolled_up ? is_rolled_up : 0) | (legend.has_vanished ? is_fourth_version : 0));
   thread_local ByteWriter names;
   names.clear();
   Probes known;
@@ -218,7 +218,7 @@ unsigned read_legend(ByteReader& in, Legend& legend, Labels& labels) {
     read_first_version(in, legend, labels);
     return 1;
   }
-  if ((start & is_second_version) == 0 || start >= 2 * uint64_t{is_third_version}) in.reject();
+  if ((start & is_second_version) == 0 || start >= 2 * uint64_t{is_fourth_version}) in.reject();
   const unsigned version = (start & is_third_version) != 0 ? 3 : 2;
   const std::span<const LabelId> names = read_names(in, sheet, version, labels);
   const size_t shapes = in.count();

@@ -40,6 +40,7 @@ struct Shape {
 
 struct Legend {
   bool rolled_up = false;
+  bool has_vanished = false;  ///< Of a sheet being written: it needs version 4.
   boost::container::small_vector<Kind, 16> kinds;
   boost::container::small_vector<Shape, 8> shapes;
 };

@@ -94,7 +94,7 @@ void PlainFlow::fill(Figures& figures, size_t row, const Legend& legend) const {
   figures.rolled_up = legend.rolled_up;
   figures.delivered = packets;
   figures.duplicates = packets * shape->rows[row].copies;
-  figures.lost = figures.unknown = figures.pending = 0;
+  figures.lost = figures.unknown = figures.pending = figures.vanished = 0;
   figures.active_seconds = figures.blind_seconds = 0;
   figures.mixture.reset();
   figures.delay.assign_list(std::span(delays[row]).first(packets));

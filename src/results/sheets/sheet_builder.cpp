@@ -94,6 +94,7 @@ void SheetBuilder::add_plain(const FlowKey& flow, std::span<const Shape::Row> ro
 void SheetBuilder::add_row(const Figures& figures) {
   const uint32_t kind = kind_of(figures.terms);
   const Form form = form_of(figures);
+  legend_.has_vanished |= figures.vanished > 0;
   rows_.varint(uint64_t{number_of(kind)} << form_bits | static_cast<unsigned>(form));
   write_figures(form == Form::full ? full_row_ : rows_, figures, form, name_.time);
   if (form == Form::full) rows_.sized(full_row_.view());
@@ -179,6 +180,7 @@ void SheetBuilder::finish() {
   for (Known& known : kinds_) known = {known.terms, known.segment};
   legend_.kinds.clear();
   legend_.shapes.clear();
+  legend_.has_vanished = false;
   shape_numbers_.clear();
   outline_ = {};
   if (name_.table != Table::paths) key_writer_ = {};

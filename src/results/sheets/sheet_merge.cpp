@@ -126,9 +126,15 @@ void SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const M
   for (Figures* row = nullptr; reader.next_row(*(row = rules.roll_up ? &read_ : &spare_row()), plain_);) {
     if (rules.skips && rules.skips(labels_[row->terms.label], sheet.time)) continue;
     if (sheet.losses_pending) row->pending += std::exchange(row->lost, 0);
-    if (rules.roll_up) {
+    if (row->is_rowless()) {
+      if (rules.roll_up) total_for(row->terms.label, rules).add_time(*row, sheet.time, labels_);
+    } else if (rules.roll_up) {
       Figures& total = total_for(row->terms.label, rules);
       if (!rules.weighs) total.terms.one_in = row->terms.one_in = std::max(total.terms.one_in, row->terms.one_in);
+      // Today's roll-up of an old one keeps its lack of a timeline.
+      const bool is_old = reader.version() < 3 || (row->active_seconds > 0 && row->timeline.has_unrecorded());
+      if (is_old && row->rolled_up && row->active_seconds != 1 && rules.finest_rate)
+        total.doubt_weights(*row, rules.finest_rate(reader.flow(), sheet, row->terms.one_in));
       total.add(*row, sheet.time, labels_);
       if (rules.kind == RowKind::path) total.add_time(*row, sheet.time, labels_);
       if (rules.traces) total.add_trace(*row, sheet.time, labels_);

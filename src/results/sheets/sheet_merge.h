@@ -12,6 +12,7 @@ struct LazySheet {
   FlowKey first;  ///< At or before its first flow.
   std::function<Result<SharedBytes>()> load;
   bool losses_pending = false;  ///< Its lost packets count as pending.
+  Second length = 1;            ///< The time that its rows cover.
 };
 
 struct MergeRules {
@@ -25,6 +26,8 @@ struct MergeRules {
   std::function<bool(const Label&, Second)> skips;
   /// Off, seconds of every rate count alike, which is wrong. It is for checking rows that 0.3.0 exported.
   bool weighs = true;
+  /// For a roll-up that 0.3.0 made and says has `one_in`: the finest rate that it may have had. Empty to believe it.
+  std::function<uint32_t(const FlowKey&, const LazySheet&, uint32_t one_in)> finest_rate;
   FlowKey first_flow;                              ///< Flows before it are passed over.
   std::optional<Address> last_source;              ///< A sheet is read no further than this address.
   std::span<const FlowKey> only_flows;             ///< In order. Empty to take all.

@@ -102,6 +102,7 @@ Result<> for_each_row(const Sheet& sheet, Labels& labels, const RowVisitor& visi
   while (reader.next_flow()) {
     if (name.table == Table::flows) row.flow = reader.flow();
     while (reader.next_row(figures, scratch)) {
+      if (figures.is_rowless()) continue;
       fill_row(row, figures, labels);
       visit(row);
     }

@@ -26,6 +26,7 @@ class SheetReader {
   [[nodiscard]] const Terms* terms_of(uint32_t kind) const {
     return wanted_[kind] ? &legend_.kinds[kind].terms : nullptr;
   }
+  [[nodiscard]] unsigned version() const { return version_; }
   [[nodiscard]] bool failed() const { return in_.failed(); }
 
  private:

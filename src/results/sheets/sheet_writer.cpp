@@ -78,7 +78,7 @@ bool SheetWriter::add_plain(const FlowKey& flow, std::span<const Figures* const>
 void SheetWriter::add(const FlowKey& flow, std::span<const Measured> rows) {
   if (rows.empty() || (kind_ == RowKind::flow && add_plain(flow, rows))) return;
   for (const Measured& row : rows)
-    add_row(summariser_.summarise(row.counts, row.delays_us, rows_.terms_of(row.kind), kind_));
+    add_row(summariser_.summarise(row.counts, row.delays_us, rows_.terms_of(row.kind), kind_, row.vanished));
   end_flow(flow);
 }
 

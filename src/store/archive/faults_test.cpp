@@ -446,7 +446,7 @@ TEST_F(Faults, FilesOfALaterReleaseAreRefused) {
 TEST_F(Faults, TheFolderIsMarkedSoThatEarlierReleasesRefuseIt) {
   grow(replica, 1);
   EXPECT_THAT(or_throw(replica.disk->list("results/")),
-              testing::Contains(testing::Field(&FileInfo::name, "results/version.v3")));
+              testing::Contains(testing::Field(&FileInfo::name, "results/version.v4")));
 }
 
 TEST_F(Faults, ReadersSeeWholeBlocksWhileFilesAreSealedAndJoined) {

@@ -74,7 +74,7 @@ constexpr Format fixture_format{"the fixture", 1};
 class ArchiveFormat : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(, ArchiveFormat,
                          testing::Values("tests/fixtures/archive-v1", "tests/fixtures/archive-v2",
-                                         "tests/fixtures/archive-v3"));
+                                         "tests/fixtures/archive-v3", "tests/fixtures/archive-v4"));
 
 TEST(ArchiveFixture, DISABLED_WriteFixture) {
   samples::Replica replica;
@@ -85,6 +85,10 @@ TEST(ArchiveFixture, DISABLED_WriteFixture) {
     const Second time = samples::midnight + block / 2 * 700 + block % 2;
     std::array verdicts{samples::random_verdict(random, time, "ops", "north", 5),
                         samples::plain_verdict(random, time, "north", "ops", 12)};
+    if (auto& wan = verdicts.front().segments.at(1).entries; block % 3 == 0 && !wan.empty())
+      wan.front() = {.from = wan.front().from,
+                     .circumstances = {{.one_in = 16}},
+                     .vanished = 1 + static_cast<uint32_t>(block % 4)};
     samples::add_carriers(verdicts.front());
     const std::array blocks{maker.next(verdicts)};
     block < 30 ? replica.commit(blocks) : or_throw(replica.archive->stage(blocks));
@@ -93,16 +97,70 @@ TEST(ArchiveFixture, DISABLED_WriteFixture) {
   Files files;
   for (const FileInfo& file : or_throw(replica.disk->list("")))
     files[file.name] = or_throw(or_throw(replica.disk->open(file.name))->read(0, file.size));
-  std::ofstream("tests/fixtures/archive-v3.files", std::ios::binary) << text_of(pack(fixture_format, files));
-  std::ofstream("tests/fixtures/archive-v3.rows") << sampled_rows(replica);
+  std::ofstream("tests/fixtures/archive-v4.files", std::ios::binary) << text_of(pack(fixture_format, files));
+  std::ofstream("tests/fixtures/archive-v4.rows") << sampled_rows(replica);
+}
+
+void load(samples::Replica& replica, const std::string& fixture) {
+  for (const auto& [name, bytes] : or_throw(unpack<Files>(fixture_format, content_of(fixture + ".files")))) {
+    or_throw(or_throw(replica.disk->create(name))->append(bytes));
+  }
+  replica.reopen();
+}
+
+/// Gives the rows of that step, as the API asks for them when the file has always said 1 in `one_in`.
+std::vector<results::Row> rows_at(const samples::Replica& replica, RowKind kind, uint32_t step, uint32_t one_in) {
+  results::Query query = samples::everything(kind, step);
+  query.rates = {{0, 2 * samples::midnight, one_in}};
+  return replica.read(query).rows;
+}
+
+TEST(OldRollUps, AreWeighedFromTheirSecondsWhileThoseLastAndThenSayThatTheyCannotBe) {
+  samples::Replica replica;
+  load(replica, "tests/fixtures/archive-v2");
+  size_t mended = 0;
+  for (const RowKind kind : {RowKind::path, RowKind::flow}) {
+    std::map<results::Position, results::Estimates> truth;
+    for (results::Row& row : replica.read(samples::everything(kind)).rows) {
+      row.time -= row.time % 60;
+      truth[position_of(row)] += row.estimates();
+    }
+    const std::vector<results::Row> believed = replica.read(samples::everything(kind, 60)).rows;
+    const std::vector<results::Row> rows = rows_at(replica, kind, 60, 1);
+    ASSERT_EQ(rows.size(), believed.size());
+    size_t not_known = 0;
+    for (size_t at = 0; at < rows.size(); ++at) {
+      const results::Row& row = rows[at];
+      if (row.time >= truth.begin()->first.time) {
+        EXPECT_EQ(row.estimates(), truth[position_of(row)]);
+        EXPECT_EQ(row.overweight, results::Estimates());
+        mended += row.estimates() != believed[at].estimates() ? 1 : 0;
+      } else if (row.overweight.lost > 0 && row.overweight.delivered > 0) {
+        EXPECT_FALSE(loss_share(row.estimates(), row.overweight));
+        const results::Estimates least{row.delivered * row.one_in, row.lost, row.unknown * row.one_in};
+        EXPECT_LE(loss_of_all(row.estimates(), row.one_in, row.overweight).low, loss_of_samples(least).low);
+        ++not_known;
+      }
+    }
+    EXPECT_GT(not_known, 0);
+  }
+  EXPECT_GT(mended, 0);
+}
+
+TEST(OldRollUps, AreBelievedAtTheOneRateThatTheFileAskedForAndNewOnesAlways) {
+  for (const auto& [fixture, one_in] :
+       {std::pair("tests/fixtures/archive-v2", 1U << 16), {"tests/fixtures/archive-v3", 1U}}) {
+    samples::Replica replica;
+    load(replica, fixture);
+    for (const uint32_t step : {60, 3600})
+      EXPECT_EQ(rows_at(replica, RowKind::path, step, one_in),
+                replica.read(samples::everything(RowKind::path, step)).rows);
+  }
 }
 
 TEST_P(ArchiveFormat, ReadsWhole) {
   samples::Replica replica;
-  for (const auto& [name, bytes] : or_throw(unpack<Files>(fixture_format, content_of(GetParam() + ".files")))) {
-    or_throw(or_throw(replica.disk->create(name))->append(bytes));
-  }
-  replica.reopen();
+  load(replica, GetParam());
   expect_rows_of(GetParam(), replica);
   EXPECT_FALSE(replica.archive->lacking(0));
 

@@ -8,8 +8,8 @@
 namespace sojourn::store {
 namespace {
 
-constexpr std::string_view version_file = "results/version.v3";
-constexpr std::string_view earlier_version_file = "results/version.v2";
+constexpr std::string_view version_file = "results/version.v4";
+constexpr std::array earlier_version_files{"results/version.v2", "results/version.v3"};
 
 struct Found {
   std::vector<Pack> packs;
@@ -32,7 +32,7 @@ Result<Inventory> take_inventory(const std::vector<FileInfo>& files) {
     if (ending == "new") {
       inventory.leftovers.push_back(file.name);
     } else if (ending.size() == 2 && ending[0] == 'v' && ending != "v1" && file.name != version_file &&
-               file.name != earlier_version_file) {
+               std::ranges::count(earlier_version_files, file.name) == 0) {
       return fail("{} was written by a later release: run that release, or empty the data folder", file.name);
     } else if (const auto pack = Pack::from_file(file)) {
       inventory.shards[shard].packs.push_back(*pack);

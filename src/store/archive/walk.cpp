@@ -189,6 +189,8 @@ std::vector<results::LazySheet> Walk::sheets_of(std::span<const Ref> refs) {
                       }});
     const auto& provisional = ref.opened->source->provisional;
     sheets.back().losses_pending = provisional && !provisional->shows_losses;
+    const auto* pack = std::get_if<PackPtr>(&ref.opened->source->holder);
+    if (pack != nullptr && *pack) sheets.back().length = resolution_of((*pack)->tier);
   }
   return sheets;
 }

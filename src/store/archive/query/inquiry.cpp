@@ -14,20 +14,29 @@ std::vector<HistoryPtr> Inquiry::histories_of(std::span<const Shard> shards) con
 }
 
 Result<Answer> Inquiry::attempt(std::span<const HistoryPtr> histories, Verdicts provisional, bool shard_by_shard) {
-  std::vector<Answer> answers;
   if (query_.after) {
+    std::vector<Answer> answers;
     auto answer = follow_blocks(library_.reader(), query_, histories);
     SOJOURN_TRY(answer);
     answers.push_back(std::move(*answer));
     return results::merge(query_, std::move(answers));
   }
-  Plan plan(library_.reader(), query_, histories, provisional, provisional_sheets_, shard_by_shard);
-  answers.push_back({.unavailable = plan.unavailable()});
+  // What 0.3.0 rolled up over a change of rate is read again from finer rows, while those last.
+  for (ByTier<RangeSet> avoided;;) {
+    Plan plan(library_.reader(), query_, histories, provisional, provisional_sheets_, shard_by_shard, avoided);
+    auto answer = read(plan);
+    if (!answer || !plan.avoid_unweighed(avoided)) return answer;
+  }
+}
+
+Result<Answer> Inquiry::read(Plan& plan) {
+  std::vector<Answer> answers(1, {.unavailable = plan.unavailable()});
   size_t unmerged_rows = 0;
   for (const std::vector<Source>& sources : plan.parts()) {
     Scanner scanner(library_.reader(), plan, sources);
     auto answer = query_.order == results::Order::time ? list_rows(scanner) : rank_rows(scanner);
     SOJOURN_TRY(answer);
+    answer->unseen = scanner.unseen();
     if (plan.parts().size() == 1) {
       answer->unavailable = plan.unavailable();
       return answer;

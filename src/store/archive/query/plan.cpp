@@ -116,9 +116,9 @@ std::string lacking_results(Shard shard) {
 }
 
 Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histories, Verdicts provisional,
-           ProvisionalSheets& provisional_sheets, bool shard_by_shard)
+           ProvisionalSheets& provisional_sheets, bool shard_by_shard, const ByTier<RangeSet>& avoided)
     : query_(query), grid_(query), histories_(histories) {
-  for (const Tier tier : all_tiers) served_[index_of(tier)] = grid_.served_by(tier);
+  for (const Tier tier : all_tiers) served_[index_of(tier)] = grid_.served_by(tier) - avoided[index_of(tier)];
   // With one row a path no shard's work is thrown away, and one shard's sheets stay in the processor's cache.
   shard_by_shard |= query.kind == RowKind::path && query.step == 0 && query.order == results::Order::time;
   // The last part is for lanes that have no block yet.
@@ -216,6 +216,35 @@ const Standing& Plan::standing(uint32_t direction) {
     standing.final_seconds[segment] = (*owner)->tip->final_ranges.seconds(lane, bit);
   }
   return standing;
+}
+
+uint32_t Plan::finest_rate(const FlowKey& flow, const results::LazySheet& sheet, uint32_t one_in) {
+  const Range times{sheet.time, sheet.time + sheet.length};
+  uint32_t finest = one_in;
+  for (const results::Rate& rate : query_.rates) {
+    const bool matches = (!rate.flows || rate.flows->matches(flow)) && rate.dscp.value_or(flow.dscp) == flow.dscp;
+    if (matches && overlap(times, {rate.start, rate.end})) finest = std::min(finest, rate.one_in);
+  }
+  const Tier tier = sheet.length == resolution_of(Tier::hours) ? Tier::hours : Tier::minutes;
+  if (finest < one_in) unweighed_[index_of(tier)].add(times);
+  return finest;
+}
+
+bool Plan::avoid_unweighed(ByTier<RangeSet>& avoided) const {
+  // A probe may have shed all day, and a day of seconds would not be read in time.
+  constexpr int64_t most_avoided = 60;
+  bool any = false;
+  for (const Tier tier : {Tier::minutes, Tier::hours}) {
+    const size_t index = index_of(tier);
+    RangeSet times = unweighed_[index] - avoided[index];
+    for (const HistoryPtr& history : histories_)
+      times -= widened(history->shelves->expired[index - 1].times, resolution_of(tier));
+    if (times.empty() || static_cast<int64_t>((times | avoided[index]).size()) > most_avoided * resolution_of(tier))
+      continue;
+    avoided[index] |= times;
+    any = true;
+  }
+  return any;
 }
 
 void Plan::add_verdict(const std::shared_ptr<const match::Verdict>& verdict, bool shows_losses,

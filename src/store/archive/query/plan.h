@@ -70,8 +70,9 @@ struct Standing {
 class Plan {
  public:
   /// All must outlive the plan. Answering shard by shard takes less memory, and mostly more time.
+  /// At the `avoided` times a tier is not read.
   Plan(Reader& reader, const results::Query& query, std::span<const HistoryPtr> histories, Verdicts provisional,
-       ProvisionalSheets& provisional_sheets, bool shard_by_shard);
+       ProvisionalSheets& provisional_sheets, bool shard_by_shard, const ByTier<RangeSet>& avoided = {});
 
   [[nodiscard]] const results::Query& query() const { return query_; }
   [[nodiscard]] const Grid& grid() const { return grid_; }
@@ -81,6 +82,11 @@ class Plan {
   [[nodiscard]] Directions& directions() { return directions_; }
   /// Valid for the life of the plan.
   [[nodiscard]] const Standing& standing(uint32_t direction);
+
+  /// As MergeRules::finest_rate. It notes the sheets whose weights are in doubt.
+  [[nodiscard]] uint32_t finest_rate(const FlowKey& flow, const results::LazySheet& sheet, uint32_t one_in);
+  /// Adds the times of those sheets that a finer tier still holds. False if there are none.
+  [[nodiscard]] bool avoid_unweighed(ByTier<RangeSet>& avoided) const;
 
  private:
   void add_files(const History& history, std::vector<Source>& sources) const;
@@ -93,6 +99,7 @@ class Plan {
   const results::Query& query_;
   Grid grid_;
   ByTier<RangeSet> served_;
+  ByTier<RangeSet> unweighed_;
   std::span<const HistoryPtr> histories_;
   std::vector<RangeSet> doubtful_;  ///< Beside the histories.
   std::vector<std::vector<Source>> parts_;

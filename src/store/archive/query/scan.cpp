@@ -64,6 +64,14 @@ Waits waits_in(std::span<const Walk::Ref> refs) {
   return waits;
 }
 
+/// Whether `egress` and `wan` hold the same seconds, and the records of every probe.
+bool are_comparable(std::span<const State> states, const Waits& waits, const Query& query) {
+  return std::ranges::all_of(std::array{match::Segment::egress, match::Segment::wan}, [&](match::Segment segment) {
+    const auto& awaited = waits[index_of(segment)];
+    return states[index_of(segment)] == State::final || (!query.state && (!awaited || awaited->empty()));
+  });
+}
+
 /// Rows of `egress` come first. If they timed every packet that was not lost, `wan` cannot have missed any.
 std::span<const Figures* const> without_plain_egress(std::span<const Figures* const> rows,
                                                      const results::Labels& labels) {
@@ -115,7 +123,9 @@ bool wants_flow(const Query& query, const FlowKey& flow) {
 }
 
 bool wants_entrance(const Query& query, match::Segment segment, const std::string& from) {
-  return (segments_of(query) & results::only(segment)) != 0 && (!query.from || *query.from == from);
+  const bool is_asked =
+      query.segment.value_or(segment) == segment || (query.with_egress && segment == match::Segment::egress);
+  return is_asked && (!query.from || *query.from == from);
 }
 
 Walk Scanner::walk(Table table, const Shortlist* only) {
@@ -144,20 +154,9 @@ results::Segments Scanner::final_segments(const Walk& walk, uint32_t direction) 
   return static_cast<results::Segments>(segments);
 }
 
-Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection, const Visitor& visit) {
-  if (refs.empty()) return {};
+results::MergeRules Scanner::rules_for(const Direction& direction, const Selection& selection) {
   const Query& asked = query();
-  const Range interval = walk.interval();
   const bool rolls_up = plan_.grid().rolls_up();
-  const Waits waits = waits_in(refs);
-  // A sum with parts missing would be wrong, where an absent row is only incomplete, and named as such.
-  if (rolls_up && plan_.standing(refs.front().direction).doubtful.overlaps(interval)) return {};
-  const unsigned final = selection.final_segments & final_segments(walk, refs.front().direction);
-  std::array<State, match::segment_count> states{};
-  for (size_t segment = 0; segment < states.size(); ++segment)
-    states[segment] = (final >> segment & 1) != 0 ? State::final : State::provisional;
-
-  const Direction& direction = direction_of(refs.front());
   results::MergeRules rules{.kind = asked.kind,
                             .roll_up = rolls_up,
                             .by_carrier = asked.by_carrier,
@@ -172,11 +171,54 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     rules.last_source = sources->second;
   }
   rules.wants_flow = [&](const FlowKey& flow) { return wants_flow(asked, flow); };
-  rules.wants_label = [&](const results::Label& label) {
+  if (!asked.rates.empty()) rules.finest_rate = std::bind_front(&Plan::finest_rate, &plan_);
+  return rules;
+}
+
+void Scanner::note_sight(uint32_t direction, std::span<const Figures* const> rows) {
+  sights_.resize(std::max<size_t>(sights_.size(), direction + 1));
+  for (const Figures* row : rows) {
+    sights_[direction].add(labels_[row->terms.label].segment, *row, row->timed_samples(), row->terms.one_in,
+                           row->estimates());
+  }
+}
+
+std::map<Direction, double> Scanner::unseen() {
+  std::map<Direction, double> shares;
+  for (uint32_t direction = 0; direction < sights_.size(); ++direction) {
+    if (const double share = sights_[direction].unseen_share(); share >= results::notable_unseen)
+      shares[plan_.directions()[direction]] = share;
+  }
+  return shares;
+}
+
+Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection, const Visitor& visit) {
+  if (refs.empty()) return {};
+  const Query& asked = query();
+  const Range interval = walk.interval();
+  const bool rolls_up = plan_.grid().rolls_up();
+  const Waits waits = waits_in(refs);
+  // A sum with parts missing would be wrong, where an absent row is only incomplete, and named as such.
+  if (rolls_up && plan_.standing(refs.front().direction).doubtful.overlaps(interval)) return {};
+  const unsigned final = selection.final_segments & final_segments(walk, refs.front().direction);
+  std::array<State, match::segment_count> states{};
+  for (size_t segment = 0; segment < states.size(); ++segment)
+    states[segment] = (final >> segment & 1) != 0 ? State::final : State::provisional;
+
+  const Direction& direction = direction_of(refs.front());
+  results::MergeRules rules = rules_for(direction, selection);
+  const auto is_listed = [&](const results::Label& label) {
     return wants_entrance(asked, label.segment, labels_.probe(label.from)) &&
            (!asked.state || asked.episodes || *asked.state == states[index_of(label.segment)]);
   };
+  const bool compares = asked.notes_unseen && are_comparable(states, waits, asked);
+  rules.wants_label = [&](const results::Label& label) {
+    return (compares && label.segment <= match::Segment::wan) || is_listed(label);
+  };
   const auto visit_row = [&](const FlowKey& flow, const Figures& figures) {
+    if (compares && !is_listed(labels_[figures.terms.label])) return true;
+    // Only a report has a use for time without samples.
+    if (figures.is_rowless() && !asked.by_carrier) return true;
     if (selection.filter && !selection.filter(flow, figures)) return true;
     Row row{.time = interval.begin,
             .seconds = static_cast<uint32_t>(std::min<Second>(interval.end - interval.begin, UINT32_MAX)),
@@ -197,6 +239,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     return visit(row);
   };
   return merger_.merge(walk.sheets_of(refs), rules, [&](const FlowKey& flow, std::span<const Figures* const> rows) {
+    if (compares) note_sight(refs.front().direction, rows);
     if (asked.with_egress) rows = without_plain_egress(rows, labels_);
     return std::ranges::all_of(rows, [&](const Figures* figures) { return visit_row(flow, *figures); });
   });

@@ -1,6 +1,7 @@
 // Turns the sheets of one direction and interval into the rows that a query asks for.
 #pragma once
 
+#include "results/row_sum.h"
 #include "store/archive/query/plan.h"
 
 namespace sojourn::store {
@@ -36,13 +37,19 @@ class Scanner {
   /// `refs` are of one direction, in the walk's interval.
   [[nodiscard]] Result<> scan(Walk& walk, std::span<const Walk::Ref> refs, const Selection& selection,
                               const Visitor& visit);
+  /// For the answer's field of that name, from all that has been scanned.
+  [[nodiscard]] std::map<Direction, double> unseen();
 
  private:
+  [[nodiscard]] results::MergeRules rules_for(const Direction& direction, const Selection& selection);
+  void note_sight(uint32_t direction, std::span<const results::Figures* const> rows);
+
   Reader& reader_;
   Plan& plan_;
   std::span<const Source> sources_;
   results::Labels labels_;
   results::SheetMerger merger_{labels_};
+  std::vector<results::WanSight> sights_;  ///< By direction.
 };
 
 [[nodiscard]] bool wants_flow(const results::Query& query, const FlowKey& flow);

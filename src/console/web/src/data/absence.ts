@@ -17,9 +17,6 @@ export type Holdup = Status["holdups"][number];
 export const causeOf = ({ why, waiting_for }: Pick<Holdup, "why" | "waiting_for">): string =>
   waiting_for.length > 0 ? `waiting for ${some(waiting_for)}` : why;
 
-/** The status lists no more than this many holdups, and as many degraded paths. */
-export const mostListed = 1000;
-
 /** For the time up to `end` between two sites, or anywhere that a site is left out. */
 export type AbsenceAt = (end: number, src?: string, dst?: string) => Absence;
 
@@ -49,7 +46,7 @@ export function absenceOf(clock: Clock, unavailable: string[]): AbsenceAt {
     if (isOpen && anyHoldup) {
       const holdup = src && dst ? byLane.get([src, dst].sort().join("\n")) : holdupsOn(status, end, src, dst)[0];
       if (holdup && holdup.since < end) return notYet(causeOf(holdup));
-      if (status.holdups.length >= mostListed) return notYet("many paths are held up");
+      if (status.unlisted_holdups > 0) return notYet("many paths are held up");
     }
     // Where the probes of both sites have stopped, nothing is open, so the status lists no holdup.
     for (const site of src || dst ? [src, dst] : [""]) {

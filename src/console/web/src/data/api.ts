@@ -23,6 +23,8 @@ export interface Losses {
   /** Where samples were taken at different rates: the share of all packets that was lost, or what it is made of. */
   loss?: Figure;
   estimated?: { lost: number; delivered: number };
+  /** Where an older release did not keep the rates. */
+  overweight?: { loss_known: boolean };
   loss_interval?: [number, number] | null;
 }
 
@@ -60,6 +62,8 @@ export interface Page {
   rows: Row[];
   next: string | null;
   unavailable: string[];
+  /** The paths on which the WAN's rows lack packets that passed no hand-off. */
+  unseen?: { src_site: string; dst_site: string; share: number }[];
 }
 
 export interface Matrix {
@@ -93,6 +97,7 @@ export interface Incident {
   added_delay_ms: Figure;
   summary: string;
   flows: { flow: Flow }[] | null;
+  flows_partial: boolean;
 }
 
 export interface Incidents {
@@ -149,6 +154,8 @@ export interface Status {
   collectors: CollectorStatus[];
   holdups: { site: string; other_site: string; since: number; waiting_for: string[]; why: string }[];
   degraded: { src_site: string; dst_site: string; blame: string }[];
+  unlisted_holdups: number;
+  unlisted_degraded: number;
   problems: string[];
 }
 
@@ -187,5 +194,6 @@ export async function getRows(route: "paths" | "flows", parameters: Parameters, 
 
 export function joinPages(pages: Page[]): Page {
   const unavailable = new Set(pages.flatMap((page) => page.unavailable));
-  return { rows: pages.flatMap((page) => page.rows), next: null, unavailable: [...unavailable] };
+  const unseen = pages.flatMap((page) => page.unseen ?? []);
+  return { rows: pages.flatMap((page) => page.rows), next: null, unavailable: [...unavailable], unseen };
 }

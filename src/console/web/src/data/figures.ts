@@ -70,6 +70,7 @@ export const notableLoss = 0.003;
 export function lossShare(losses: Losses): number | null {
   const { sent, lost, unknown, pending, loss, estimated } = losses;
   if (decided(losses) === 0 || (lost === 0 && pending > 0)) return null;
+  if (loss === null || losses.overweight?.loss_known === false) return null;
   const share = loss ?? (estimated ? estimated.lost / (estimated.lost + estimated.delivered) : lost / decided(losses));
   return share <= notableLoss && unknown > notableLoss * sent ? null : share;
 }

@@ -1,5 +1,5 @@
 // What is wrong with the monitor itself, once for each cause, and what to do about it.
-import { type Holdup, causeOf, mostListed } from "./absence";
+import { type Holdup, causeOf } from "./absence";
 import type { ProbeStatus, Status } from "./api";
 import { counted, dateTime, distinct, groupBy, lengthText, some, words } from "./figures";
 
@@ -205,7 +205,7 @@ function clockTroubles(status: Status): Trouble[] {
       cause: site ? `Bad clock at ${site}` : "Clocks and declared delays disagree",
       details: faults.map((fault) => fault.text),
       effect: paths.length
-        ? `Delay is degraded on ${status.degraded.length >= mostListed ? "at least " : ""}${counted(paths.length, "path")}: ${some(names, 3)}. Loss and variation still hold.`
+        ? `Delay is degraded on ${status.unlisted_degraded > 0 ? "at least " : ""}${counted(paths.length, "path")}: ${some(names, 3)}. Loss and variation still hold.`
         : "No delay is degraded yet.",
       remedy: "Mend what is named above. `sojourn doctor` on a probe's machine checks its clock source.",
     };

@@ -54,10 +54,12 @@ function extentOf({ paths, segment }: Incident) {
 }
 
 function Evidence({ incident }: { incident: Incident }) {
-  const { start, end, kind, carrier, other_carriers, reason, flows } = incident;
+  const { start, end, kind, carrier, other_carriers, reason, flows, flows_partial, ongoing } = incident;
   if (kind === "blind_tap") return <Advice text={remedyFor(reason ?? "")} />;
   if (kind === "bad_clock") return <>Loss and variation still hold.</>;
   const { from, ...extent } = extentOf(incident);
+  // Its counts take in the seconds on either side, in which it began and ended.
+  const until = ongoing ? end : end + 1;
   const whose = carrier && other_carriers.length === 0 ? { carrier } : { from };
   return (
     <>
@@ -67,8 +69,8 @@ function Evidence({ incident }: { incident: Incident }) {
             ...extent,
             from,
             order: kind === "delay" ? kind : undefined,
-            range: end - start,
-            end,
+            range: until - (start - 1),
+            end: until,
           })}
         >
           Flows hit
@@ -80,6 +82,7 @@ function Evidence({ incident }: { incident: Incident }) {
           {flowName(flow)}
         </div>
       ))}
+      {flows && flows_partial && <div class="under quiet">from part of its time</div>}
     </>
   );
 }

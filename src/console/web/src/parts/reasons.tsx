@@ -1,7 +1,7 @@
 // Why some rows are unknown, degraded or late. It says only what is true of the rows' own time.
-import { causeOf, holdupsOn, mostListed } from "../data/absence";
-import type { Row } from "../data/api";
-import { dateTime, distinct, duration, groupBy, segmentNames, some, spanText, words } from "../data/figures";
+import { causeOf, holdupsOn } from "../data/absence";
+import type { Page, Row } from "../data/api";
+import { dateTime, distinct, duration, groupBy, percent, segmentNames, some, spanText, words } from "../data/figures";
 import { type ViewProps, linkTo } from "../data/place";
 import { clockFaultsOf, remedyFor } from "../data/troubles";
 import { Advice } from "./common";
@@ -42,6 +42,19 @@ export function Unknowns({ rows }: { rows: Row[] }) {
   );
 }
 
+export function Unseen({ paths = [] }: { paths: Page["unseen"] }) {
+  return (
+    <>
+      {paths.map(({ src_site, dst_site, share }) => (
+        <p key={src_site} class="notice unknown">
+          <b>{`The WAN's figures lack ${percent(share)} of the packets from ${src_site} to ${dst_site}`}</b>
+          {", which pass no hand-off's tap, as in a tunnel. End to end has them."}
+        </p>
+      ))}
+    </>
+  );
+}
+
 /** The status lists the faults of about this many seconds. */
 const blameLasts = 15;
 
@@ -54,7 +67,7 @@ export function Degraded({ rows, view }: { rows: Row[]; view: ViewProps }) {
   const ends = new Set(degraded.flatMap((row) => [row.from, ...row.to]));
   const sites = [first.src_site, first.dst_site];
   const here = view.status.degraded.filter((path) => sites.includes(path.src_site) && sites.includes(path.dst_site));
-  const isLeftOut = here.length === 0 && view.status.degraded.length >= mostListed;
+  const isLeftOut = here.length === 0 && view.status.unlisted_degraded > 0;
   const faults = (
     span.end > view.status.time - blameLasts
       ? clockFaultsOf({ ...view.status, degraded: isLeftOut ? view.status.degraded : here })

@@ -1,7 +1,7 @@
 // The worst flows that match a filter.
 import { useState } from "preact/hooks";
 import { absenceOf, notKnown } from "../data/absence";
-import { type Page, type Parameters, type Row, type Status, get, getRows } from "../data/api";
+import { type Page, type Parameters, type Row, get, getRows } from "../data/api";
 import { saveCsv } from "../data/csv";
 import {
   clockTime,
@@ -21,7 +21,7 @@ import { useLive } from "../data/live";
 import { marksOf } from "../data/paths";
 import { type Period, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type Settings, type ViewProps, linkTo, linkWith, pick } from "../data/place";
-import { flowKey, rankFlows, worstOfEachFlow } from "../data/ranking";
+import { flowKey, worstOfEachFlow } from "../data/ranking";
 import { Card, Caveats, Choice, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
 import { ListField, TextField, namesOf } from "../parts/fields";
 import { Holdups } from "../parts/reasons";
@@ -80,6 +80,8 @@ async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel
     const blind = [...new Set(blindRows.map((row) => row.from))];
     if (blind.length > 0)
       absence = notKnown(`${some(blind)} ${blind.length > 1 ? "were" : "was"} blind for some of this time`);
+    else if (segment === "wan" && paths.unseen?.length)
+      absence = notKnown("some packets pass no hand-off, as in a tunnel. End to end has them");
     else if (paths.unavailable.length > 0) absence = notKnown("the answer does not cover everything");
   }
   if (absence.kind !== "none")
@@ -91,7 +93,7 @@ async function load(view: ViewProps, cancel: AbortSignal) {
   const { settings } = view.place;
   const isAny = (settings.segment ?? "any") === "any";
   const page = await inKeptSteps(view.period, (period) =>
-    rankFlows(questionOf(settings, period), mostShown * (isAny ? 4 : 1), view.status, cancel),
+    get<Page>("flows", { ...questionOf(settings, period), limit: mostShown * (isAny ? 4 : 1) }, cancel),
   );
   const question = questionOf(settings, page.period);
   const rows = isAny ? worstOfEachFlow(page.rows, question.order === "loss") : page.rows;
@@ -105,11 +107,12 @@ async function load(view: ViewProps, cancel: AbortSignal) {
   };
 }
 
-function Export({ question, status }: { question: Parameters; status: Status }) {
+function Export({ question }: { question: Parameters }) {
   const [progress, setProgress] = useState("");
   const save = async () => {
     setProgress("Fetching…");
-    const { rows, unavailable } = await rankFlows(question, mostExported, status, new AbortController().signal);
+    const { signal } = new AbortController();
+    const { rows, unavailable } = await get<Page>("flows", { ...question, limit: mostExported }, signal);
     const gaps = unavailable.length > 0 ? { not_covered: unavailable.join("; ") } : {};
     saveCsv(
       `flows-${isoTime(Number(question.start)).replaceAll(":", "")}.csv`,
@@ -207,7 +210,7 @@ export function FlowsView(view: ViewProps) {
       <Card
         id="flows"
         title={`Worst first, by ${rankedColumns[order]?.toLowerCase() ?? order}`}
-        note={question && rows.length > 0 && <Export question={question} status={status} />}
+        note={question && rows.length > 0 && <Export question={question} />}
       >
         <Table
           items={rows}

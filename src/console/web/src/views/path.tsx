@@ -8,7 +8,7 @@ import { type ViewProps, linkTo } from "../data/place";
 import { Card, Caveats, Choice, noAnswer } from "../parts/common";
 import { Entry } from "../parts/entry";
 import { Headlines, findingsIn } from "../parts/findings";
-import { Degraded, Holdups, Unknowns } from "../parts/reasons";
+import { Degraded, Holdups, Unknowns, Unseen } from "../parts/reasons";
 import { TimeBar } from "../parts/time_bar";
 import { Timeline, type Track } from "../parts/timeline";
 
@@ -60,7 +60,7 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
     segments.map((segment) => [segment as string, tracksOf(page.rows, segment, period, absenceAt)]),
   );
   const absence = absenceOf(view, unavailable)(period.end, src, dst).text;
-  return { period, rows: page.rows, sums: sums.rows, there, back, unavailable, tracks, absence };
+  return { period, rows: page.rows, sums: sums.rows, unseen: sums.unseen, there, back, unavailable, tracks, absence };
 }
 
 function tracksOf(rows: Row[], segment: Segment, { step }: Period, absenceAt: AbsenceAt): Track[] {
@@ -100,6 +100,7 @@ export function PathView(view: ViewProps) {
             <Headlines findings={data.there} view={view} />
             <Headlines findings={data.back} view={view} aside />
             <Unknowns rows={rows} />
+            {segment === "wan" && <Unseen paths={data.unseen} />}
             <Degraded rows={rows} view={view} />
           </div>
           {tracks.length > 0 && <Timeline title="Both directions" view={view} period={data.period} tracks={tracks} />}

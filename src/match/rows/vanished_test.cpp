@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+
+#include "match/input/window.h"
+#include "match/lab_test.h"
+
+namespace sojourn::match {
+namespace {
+
+using lab::Lab;
+
+/// A packet that sampling passed over. `time` is under 20 s.
+void pass(Lab& lab, const std::string& probe, Nanos time, uint32_t id) {
+  lab.tamper(probe, [=](batch::Batch& batch) {
+    if (batch.header.slot != slot_at(std::chrono::seconds(lab::start) + time)) return;
+    const batch::Slice slice{.evidence = {.traffic = {{1, 100}}, .witness_zero_bits = 0, .witnesses = {{.id = id}}}};
+    const bool is_near = probe[0] == 'a';
+    batch.slices = {{config::id_of(is_near ? "b" : "a"),
+                     is_near ? batch::Direction::outbound : batch::Direction::inbound, batch::encode_slice(slice)}};
+  });
+}
+
+/// One packet enters in second 2, and no more is known of it.
+Lab thin_path(bool counts_every_direction = true) {
+  Lab lab({"ah", "bh"}, 16);
+  lab.tamper("bh", [=](batch::Batch& batch) { batch.header.counts_every_direction = counts_every_direction; });
+  pass(lab, "ah", 2500ms, 7);
+  return lab;
+}
+
+uint32_t vanished_in(const Lab& lab) {
+  Matcher matcher = lab.matcher();
+  const SegmentVerdict wan = Lab::judge(matcher, 2).segments.at(0);
+  EXPECT_TRUE(wan.settled);
+  return wan.entries.empty() ? 0 : wan.entries.front().vanished;
+}
+
+TEST(Vanished, APacketDoesThoughOthersArriveAroundIt) {
+  Lab lab = thin_path();
+  for (const Nanos time : {1990ms, 3100ms}) {
+    pass(lab, "ah", time, time / 1ms);
+    pass(lab, "bh", time + 20ms, time / 1ms);
+  }
+  lab.cross(3600ms, 20ms, {.id = 1});
+  lab.tamper("bh", [](batch::Batch& batch) {
+    lab::edit_slices(batch, [](batch::Slice& slice) { slice.evidence.witness_zero_bits = 0; });
+  });
+  EXPECT_EQ(vanished_in(lab), 1);
+}
+
+TEST(Vanished, NoneDoesThatArrivesSlowlyOrInDisguise) {
+  for (const auto& [time, id] : {std::pair(4300ms, 7U), {2520ms, 8U}}) {
+    Lab lab = thin_path();
+    pass(lab, "bh", time, id);
+    EXPECT_EQ(vanished_in(lab), 0) << id;
+  }
+}
+
+TEST(Vanished, NoneDoesWhereTheFarTapMayHaveMissedIt) {
+  EXPECT_EQ(vanished_in(thin_path(false)), 0);
+  Lab lab = thin_path();
+  lab.blind("bh", 2500ms, 2600ms);
+  EXPECT_EQ(vanished_in(lab), 0);
+}
+
+TEST(Vanished, ASecondWaitsOnlyUntilItsPacketHasCome) {
+  for (const bool arrives : {true, false}) {
+    Lab lab = thin_path();
+    if (arrives) pass(lab, "bh", 2520ms, 7);
+    Matcher matcher(lab.network);
+    for (const batch::Batch& batch : lab.batches()) {
+      if (batch.header.slot < first_horizon(lab::start + 2)) matcher.add(batch);
+    }
+    EXPECT_EQ(Lab::judge(matcher, 2).segments.at(0).settled, arrives);
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::match
