@@ -54,12 +54,10 @@ function extentOf({ paths, segment }: Incident) {
 }
 
 function Evidence({ incident }: { incident: Incident }) {
-  const { start, end, kind, carrier, other_carriers, reason, flows, flows_partial, ongoing } = incident;
+  const { start, end, kind, carrier, other_carriers, reason, flows, flows_partial } = incident;
   if (kind === "blind_tap") return <Advice text={remedyFor(reason ?? "")} />;
   if (kind === "bad_clock") return <>Loss and variation still hold.</>;
   const { from, ...extent } = extentOf(incident);
-  // Its counts take in the seconds on either side, in which it began and ended.
-  const until = ongoing ? end : end + 1;
   const whose = carrier && other_carriers.length === 0 ? { carrier } : { from };
   return (
     <>
@@ -69,8 +67,8 @@ function Evidence({ incident }: { incident: Incident }) {
             ...extent,
             from,
             order: kind === "delay" ? kind : undefined,
-            range: until - (start - 1),
-            end: until,
+            range: end - start,
+            end,
           })}
         >
           Flows hit
