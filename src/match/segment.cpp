@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "match/fate/loss/loss.h"
+#include "match/rows/vanished.h"
 
 namespace sojourn::match {
 namespace {
@@ -77,6 +78,7 @@ class SegmentJudge {
       for (const size_t track : {0, 1}) memory_[track] = std::max(memory_[track], window_->memory_required[track]);
     }
     Window& window = *window_;
+    const auto vanished = window.lacking() == 0 ? vanished_packets(window) : std::array<uint32_t, node_count>();
     SegmentJudgement judgement{.verdict = {.settled = window.lacking() == 0}};
     NodeSet entries = 0;
     for (const Blindness& span : blind_) entries |= span.nodes;
@@ -93,9 +95,12 @@ class SegmentJudge {
     if (is_pointless()) return judgement;
     if (!judgement.verdict.settled) judgement.verdict.waiting_for = late_probes(window);
     judgement.verdict.entries.reserve(std::popcount(entries));
-    for_each_node(entries, [&](Node from) {
+    for_each_node(route_.stages[ends_.from], [&](Node from) {
+      const bool has_row = (entries & only(from)) != 0;
+      if (!has_row && (vanished[from] == 0 || !judgement.verdict.settled)) return;
       judgement.verdict.entries.push_back(
           tally_entry(window, from, followed_, *timing_, blind_, flows, judgement.clock_blame));
+      if (!has_row) judgement.verdict.entries.back().vanished = vanished[from];
     });
     return judgement;
   }
@@ -111,18 +116,19 @@ class SegmentJudge {
     if (window_->lacking() == 0) decide_losses(*window_, followed_.packets);
     if (window_->must_join_deep) return false;
     // Reading far back is dear, and after an outage it waits for the probes' backlog. So it must be able to matter.
-    return window_->lacking() != 0 || !window_->strangers_may_be_late || !rests_on_strangers() ||
-           std::exchange(looks_far_back_, true);
+    // But no tap is blamed until it is sure that the packets it lacks were not merely slow.
+    using enum Reason;
+    if (window_->lacking() != 0) return true;
+    const bool may_matter = gives({tap_missed_packets}) ||
+                            (window_->strangers_may_be_late && gives({packets_rewritten, address_moved, inconclusive}));
+    return !may_matter || std::exchange(looks_far_back_, true);
   }
 
-  [[nodiscard]] bool rests_on_strangers() const {
-    const auto does = [](Reason reason) {
-      return reason == Reason::packets_rewritten || reason == Reason::tap_missed_packets ||
-             reason == Reason::address_moved || reason == Reason::inconclusive;
-    };
-    return std::ranges::any_of(blind_, does, &Blindness::reason) ||
+  [[nodiscard]] bool gives(std::initializer_list<Reason> reasons) const {
+    const auto is_one = [&](Reason reason) { return std::ranges::count(reasons, reason) > 0; };
+    return std::ranges::any_of(blind_, is_one, &Blindness::reason) ||
            std::ranges::any_of(followed_.packets,
-                               [&](const Packet& one) { return one.fate == Fate::unknown && does(one.reason); });
+                               [&](const Packet& one) { return one.fate == Fate::unknown && is_one(one.reason); });
   }
 
   /// The horizons tried depend only on the input before the last of them, so the verdict is the same whenever it is

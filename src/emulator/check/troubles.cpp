@@ -7,6 +7,8 @@ namespace {
 
 /// A verdict may look this much further back than the loss wait, for a twin or a slow packet's departure.
 constexpr double look_back_s = 4;
+/// It looks this far if a tap seems to have missed packets, which may be slow ones from an earlier spell.
+constexpr double longest_look_back_s = 12;
 /// Without a common clock, a delay is known only as well as the fastest packets' is, which take up to this long.
 constexpr Nanos unanchored_doubt = 700ms;
 
@@ -27,6 +29,17 @@ bool has_untraced_neighbours(const Emulation& emulation, const Route& route) {
     return ((is_shared(other.src) || is_shared(other.dst)) &&
             std::ranges::count(other.rules, Rewrite::public_nat, &PathRule::rewrite) > 0) ||
            (other.src == route.dst && other.dst == route.src && std::ranges::any_of(other.streams, moves));
+  });
+}
+
+/// Whether some packets reach a later stage from the route's far site that its own taps did not see leave as they are.
+bool far_site_sends_strangers(const Emulation& emulation, const Route& route) {
+  const auto rewrites = [](const PathRule& rule) { return rule.rewrite != Rewrite::none; };
+  const auto is_answered_elsewhere = [](const StreamRule& rule) { return !rule.moved_to.empty(); };
+  return std::ranges::any_of(emulation.routes(), [&](const Route& other) {
+    if (other.dst == route.dst) return std::ranges::any_of(other.streams, is_answered_elsewhere);
+    return other.src == route.dst &&
+           (std::ranges::any_of(other.rules, rewrites) || std::ranges::any_of(other.streams, &StreamRule::stray));
   });
 }
 
@@ -130,6 +143,7 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
   if (named == route_.stages[stage].end()) return false;
   const size_t tap = *named;
   const Span span = around(row.time, loss_wait_s_ + look_back_s, loss_wait_s_ + distrust_s);
+  const Span long_span = around(row.time, loss_wait_s_ + longest_look_back_s, loss_wait_s_ + distrust_s);
   const Span wait = around(row.time, loss_wait_s_, loss_wait_s_);
   const bool beyond_capture =
       wait.from_s <= in_seconds(Emulation::capture_begin) || wait.until_s >= in_seconds(emulation_.capture_end());
@@ -173,7 +187,10 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
     case Reason::inconclusive:
       return doubts.bypassed || may_hold_sampled_pings(row) || rewrites(ends, span, nullptr) ||
              has_strays(ends, span) || has_untraced_neighbours(emulation_, route_) ||
-             std::ranges::any_of(route_.stages[ends.near_stage], [&](size_t near) { return has_any(near, span); });
+             std::ranges::any_of(route_.stages[ends.near_stage],
+                                 [&](size_t near) { return has_any(near, long_span); }) ||
+             std::ranges::any_of(route_.stages[stage], [&](size_t one) { return has_any(one, long_span); }) ||
+             (stage == ends.far_stage && far_site_sends_strangers(emulation_, route_));
     default:
       return false;
   }

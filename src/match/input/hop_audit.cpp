@@ -1,5 +1,6 @@
 #include "match/input/hop_audit.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 namespace sojourn::match {
@@ -8,8 +9,16 @@ namespace {
 /// Rewriting between the stages leaves about as many samples at each that the other lacks.
 constexpr size_t least_misses = 4;
 constexpr size_t misses_for_each_missing = 4;
+/// Hosts whose other samples both stages list are not rewritten, however many packets are lost between the two.
+constexpr size_t least_misses_of_known_hosts = 2;
 /// A sample is looked for in the slots on either side too, which must leave room for the hop.
 constexpr Time most_audited_axis_error = 100'000;
+
+/// Whether a fair coin would fall this unevenly less than once in a million times.
+bool is_beyond_chance(size_t more, size_t fewer) {
+  constexpr size_t squared_deviations = 20;
+  return more > fewer && (more - fewer) * (more - fewer) >= squared_deviations * (more + fewer);
+}
 
 using Batches = boost::container::small_vector<std::pair<Node, const batch::Header*>, 12>;
 
@@ -57,15 +66,52 @@ const std::vector<Unshared>& unshared_of(const Route& route, NodeSet others, con
   return *(held.unshared = std::make_shared<const std::vector<Unshared>>(std::move(unshared)));
 }
 
-/// Visits (time, sample) for those of `nodes` that `others` lack.
+/// Visits (batch, sample) for those of `nodes` that `others` lack.
 void for_each_unshared(const Window& window, NodeSet nodes, NodeSet others, batch::Direction direction, auto visit) {
   for_each_node(nodes, [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches({window.slots.begin + 1, window.slots.end - 1})) {
       for (const Unshared& one : unshared_of(window.route, others, held)) {
-        if (one.sample.direction == direction) visit(time_of(held.slot) + one.sample.offset_us, one);
+        if (one.sample.direction == direction) visit(held, one);
       }
     }
   });
+}
+
+/// Its samples: those that only the other stage lists, only the audited one, and both.
+struct Host {
+  size_t lacked = 0;
+  size_t missing = 0;
+  size_t shared = 0;
+  bool is_counted = false;
+};
+
+void count_shared(const Window& window, NodeSet audited, NodeSet others, batch::Direction direction,
+                  boost::unordered_flat_map<uint16_t, Host>& hosts) {
+  boost::unordered_flat_set<uint64_t> digests;
+  const auto for_each_of_hosts = [&](NodeSet nodes, auto visit) {
+    for_each_node(nodes, [&](Node node) {
+      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+        for (const batch::HopSample& sample : held.header->hop_samples) {
+          if (sample.direction == direction && hosts.contains(sample.source)) visit(sample);
+        }
+      }
+    });
+  };
+  for_each_of_hosts(audited, [&](const batch::HopSample& sample) { digests.insert(sample.digest); });
+  for_each_of_hosts(
+      others, [&](const batch::HopSample& sample) { hosts.at(sample.source).shared += digests.erase(sample.digest); });
+}
+
+/// A host's flows may pass several probes, so one is named alone only if nearly all the hosts are listed by it.
+NodeSet guilty_among(NodeSet audited, std::span<const Blindness> misses) {
+  NodeSet guilty = 0;
+  for_each_node(audited, [&](Node node) {
+    const size_t its = std::ranges::count(misses, only(node), &Blindness::nodes);
+    const size_t others =
+        std::ranges::count_if(misses, [&](const Blindness& miss) { return (miss.nodes & ~only(node)) != 0; });
+    if (is_beyond_chance(its, others)) guilty = only(node);
+  });
+  return guilty != 0 ? guilty : audited;
 }
 
 }  // namespace
@@ -78,22 +124,38 @@ std::vector<Blindness> audit_hops(const Window& window, Stage stage, Stage sibli
   const auto direction = is_edge ? batch::Direction::outbound : batch::Direction::inbound;
   const unsigned first_node = std::countr_zero(audited) / config::most_probes_per_site * config::most_probes_per_site;
 
-  std::vector<Blindness> misses;
-  std::vector<Blindness> strays;  // From hosts that the stage does not list, such as a router.
-  boost::unordered_flat_set<uint16_t> sources;
-  for_each_unshared(window, others, audited, direction, [&](Time at, const Unshared& one) {
-    if (one.source_at != 0) return misses.push_back({at, at, Reason::tap_missed_packets, one.source_at << first_node});
-    if (sources.insert(one.sample.source).second) strays.push_back({at, at, Reason::tap_missed_packets, 0});
+  std::vector<std::pair<uint16_t, Blindness>> lacked;
+  for_each_unshared(window, others, audited, direction, [&](const Held& held, const Unshared& one) {
+    // Rewriting can be told from misses only where the samples can be compared the other way too.
+    if (batches_around(window.route, others, held).empty()) return;
+    const Time at = time_of(held.slot) + one.sample.offset_us;
+    lacked.push_back({one.sample.source, {at, at, Reason::inconclusive, one.source_at << first_node}});
   });
-  if (misses.size() + strays.size() < least_misses) return {};
-  size_t missing = 0;
-  for_each_unshared(window, audited, others, direction, [&](Time, const Unshared&) { ++missing; });
-  if (misses.size() + strays.size() < least_misses + misses_for_each_missing * missing) return {};
+  if (lacked.size() < least_misses_of_known_hosts) return {};
 
-  NodeSet blamed = 0;
-  for (const Blindness& miss : misses) blamed |= miss.nodes;
-  for (Blindness& stray : strays) stray.nodes = blamed != 0 ? blamed : audited;
-  misses.insert(misses.end(), strays.begin(), strays.end());
+  boost::unordered_flat_map<uint16_t, Host> hosts;
+  for (const auto& [source, miss] : lacked) ++hosts[source].lacked;
+  size_t missing = 0;
+  for_each_unshared(window, audited, others, direction, [&](const Held&, const Unshared& one) {
+    ++missing;
+    if (const auto host = hosts.find(one.sample.source); host != hosts.end()) ++host->second.missing;
+  });
+  if (lacked.size() <= missing) return {};
+  count_shared(window, audited, others, direction, hosts);
+
+  std::vector<Blindness> misses;
+  std::vector<Blindness> of_known_hosts;
+  for (const auto& [source, miss] : lacked) {
+    Host& host = hosts.at(source);
+    if (2 * host.shared > host.lacked && host.lacked > 2 * host.missing) of_known_hosts.push_back(miss);
+    // A host that the stage does not list counts once, since it may be a router.
+    if (miss.nodes != 0 || !std::exchange(host.is_counted, true)) misses.push_back(miss);
+  }
+  const Reason reason = is_beyond_chance(misses.size(), missing) ? Reason::tap_missed_packets : Reason::inconclusive;
+  if (reason == Reason::inconclusive && misses.size() < least_misses + misses_for_each_missing * missing)
+    misses = of_known_hosts.size() >= least_misses_of_known_hosts ? of_known_hosts : std::vector<Blindness>();
+  const NodeSet guilty = guilty_among(audited, misses);
+  for (Blindness& miss : misses) miss = {miss.begin, miss.end, reason, guilty};
   return misses;
 }
 

@@ -102,8 +102,9 @@ class Tallier {
 
   /// With `sum_all` every row has a sum. Without, it gives nothing if some plain packet's delay does not count.
   std::optional<Entry> run(std::span<const Blindness> blind, bool sum_all, std::string& clock_blame) {
+    // A span with several probes says only that one of them was blind, so none is named alone.
     for (const Blindness& span : blind) {
-      if ((span.nodes & only(from_)) != 0) blind_causes_ |= cause_bit(span.reason, only(from_));
+      if ((span.nodes & only(from_)) != 0) blind_causes_ |= cause_bit(span.reason, span.nodes);
     }
     path_.counts.delivered = plain_->packets;
     path_.situation = {.to = plain_->to, .timed_to = sum_all ? 0 : plain_->to, .one_in_log2 = plain_one_in_log2_};

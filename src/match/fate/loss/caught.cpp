@@ -1,35 +1,221 @@
 #include "match/fate/loss/caught.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "match/fate/loss/clock_agreement.h"
+#include "match/fate/loss/loss.h"
+#include "match/fate/strangers.h"
 #include "match/input/hop_audit.h"
+#include "packet/numbers.h"
 
 namespace sojourn::match {
 namespace {
 
-/// So many misses so close together catch a tap, whatever else goes missing.
-constexpr size_t burst_of_misses = 4;
-constexpr Time burst_length = 1'000'000;
+/// Two misses this close together are no lone strays, whatever else goes missing.
+constexpr Time burst_length = 500'000;
+/// Misses that could hide this share of the packets count, however many more are truly lost.
+constexpr double share_that_matters = 0.02;
+/// A flow that matches this often is no run of stragglers.
+constexpr size_t steady_matches = 16;
+constexpr size_t stragglers_one_in = 8;
+/// Misses that come at random leave a gap of this many times their mean less than once in a million times.
+constexpr Time gaps_that_end_a_spell = 14;
+constexpr Time longest_distrust = 2'500'000;
+constexpr size_t records_of_a_thin_stretch = 2048;
+/// With a looser axis, a packet may seem to reach a site's second stage well before its first.
+constexpr Time most_slack_within_site = 100'000;
 
-/// The probes that should have seen a stranger leave, or none if it may have come by another way or in disguise.
-NodeSet passed_by(const Loose& stranger, const Trails& hosts, const Ledger& ledger) {
-  if (stranger.is_elsewhere) return 0;
-  const Trail& flow = stranger.account->trail;
-  for (const Trail* trail : {&flow, &hosts.of(*stranger.account)}) {
-    if (trail->matched.size() <= trail->missing && trail->nodes != 0) return 0;
-    if (trail->matched_before(stranger.at - ledger.delays().most) && trail->matched_after(stranger.at))
-      return trail->nodes;
-    // A busy flow that has ceased to match has moved.
-    if (flow.matched.size() > more_than_strays) break;
-  }
-  return 0;
+bool is_absence(Reason reason) {
+  using enum Reason;
+  return reason == not_capturing || reason == spool_lost || reason == retired || reason == never_reported ||
+         reason == clock_step;
 }
 
-/// `misses` are in order.
-std::vector<Blindness> in_bursts(std::span<const Blindness> misses) {
-  std::vector<Blindness> caught;
-  for (size_t end = burst_of_misses, taken = 0; end <= misses.size(); ++end) {
-    if (misses[end - 1].begin - misses[end - burst_of_misses].begin > burst_length) continue;
-    caught.insert(caught.end(), misses.begin() + std::max(taken, end - burst_of_misses), misses.begin() + end);
-    taken = end;
+/// What the first stage saw of a flow or a host.
+struct Kin {
+  size_t matched = 0;
+  size_t missing = 0;
+  size_t strangers = 0;
+  Time first_seen = INT64_MAX;
+  Time last_seen = INT64_MIN;
+  Time first_stranger = 0;
+  NodeSet nodes = 0;
+  bool has_moved = false;
+
+  void saw(Time first, Time last) {
+    first_seen = std::min(first_seen, first);
+    last_seen = std::max(last_seen, last);
+  }
+  /// Something between the stages edits it: few of its packets match, and it has as many missing as strangers.
+  [[nodiscard]] bool is_rewritten() const { return 2 * strangers > matched && like_numbers * missing >= strangers; }
+};
+
+/// A stranger whose flow or host goes on passing the first stage.
+struct Sign {
+  const Loose* stranger;
+  const Kin* kin;
+  bool is_of_flow;
+};
+
+class Signs {
+ public:
+  explicit Signs(const Ledger& ledger) : ledger_(ledger) {
+    for (const Loose& one : ledger.strangers()) {
+      if (one.hidden_by != nullptr) continue;
+      ++unexplained_;
+      Kin& flow = flows_[one.account];
+      if (flow.strangers++ == 0) flow.first_stranger = one.at;
+      ++hosts_[one.account->host()].strangers;
+    }
+    for (const Account& account : ledger.accounts()) {
+      const Trail& trail = account.trail;
+      if (trail.matched.empty()) continue;
+      for_kin_of(account, [&](Kin& kin) {
+        kin.matched += trail.matched.size();
+        kin.nodes |= trail.nodes;
+        kin.saw(trail.matched.front(), trail.matched.back());
+      });
+    }
+    for (const Loose& one : ledger.missing()) {
+      for_kin_of(*one.account, [&](Kin& kin) {
+        ++kin.missing;
+        kin.saw(one.at, one.at);
+      });
+    }
+    mark_moved();
+    for (const Loose& one : ledger.strangers()) add(one);
+    // Strays from anywhere hit a few known hosts by chance.
+    const auto is_another = [&](const Sign& sign) { return sign.kin != signs_.front().kin; };
+    const bool are_enough = signs_.size() > more_than_strays || std::ranges::count_if(signs_, is_another) > 1;
+    if (of_flows_ == 0 && (!are_enough || 2 * signs_.size() < unexplained_)) signs_.clear();
+  }
+
+  [[nodiscard]] std::span<const Sign> all() const { return signs_; }
+  /// A tap misses packets of quiet flows too, so all strangers count unless they are too many to have one cause.
+  [[nodiscard]] bool speak_for_all() const { return signs_.size() * like_numbers >= unexplained_; }
+  /// A host's flows may pass several probes, so only a flow says which of them missed it.
+  [[nodiscard]] NodeSet nodes_of_flows() const { return of_flows_; }
+
+  /// Whether only a tap's misses can have left them. A host that moves leaves some while its slow packets still pass,
+  /// and anything may be put into a tunnel or behind a NAT. So it takes a flow that goes on steadily, flows of two
+  /// subnets, several hosts, or a spell that is seen to end.
+  [[nodiscard]] bool are_proof() const {
+    if (signs_.size() > more_than_strays) {
+      const Time last = signs_.back().stranger->at;
+      const Time gap = (last - signs_.front().stranger->at) / std::ssize(signs_);
+      const Kin& kin = *signs_.back().kin;
+      const Trails hosts(ledger_, by_host);
+      if (kin.last_seen > last + std::max(distrust, gaps_that_end_a_spell * gap) &&
+          hosts.of(*signs_.back().stranger->account).matched_within(last, INT64_MAX) >= kin.strangers)
+        return true;
+    }
+    boost::unordered_flat_set<uint64_t> subnets;
+    boost::unordered_flat_set<uint64_t> hosts;
+    for (const auto& [stranger, kin, is_of_flow] : signs_) {
+      const Account& account = *stranger->account;
+      if (account.flow.proto == packet::protocol::esp || kin->first_seen >= stranger->at - ledger_.delays().least)
+        continue;
+      if (account.has_addresses && is_of_flow) subnets.insert(by_source_subnet(account));
+      if (account.has_addresses && !is_of_flow) hosts.insert(account.host());
+      if (subnets.size() > 1 || hosts.size() > more_than_strays ||
+          (is_of_flow && account.trail.matched_within(stranger->at, INT64_MAX) >= steady_matches + 2 * kin->strangers))
+        return true;
+    }
+    return false;
+  }
+
+ private:
+  void for_kin_of(const Account& account, auto visit) {
+    if (const auto flow = flows_.find(&account); flow != flows_.end()) visit(flow->second);
+    if (const auto host = hosts_.find(account.host()); host != hosts_.end()) visit(host->second);
+  }
+
+  /// Only stragglers of such a flow pass the stage any longer. A tap that bad would miss the other flows too.
+  void mark_moved() {
+    const auto has_left = [](const Account* account, const Kin& flow) {
+      return flow.strangers > more_than_strays &&
+             account->trail.matched_within(flow.first_stranger, INT64_MAX) * stragglers_one_in < flow.strangers;
+    };
+    Time since = INT64_MAX;
+    size_t other_strangers = unexplained_;
+    for (const auto& [account, flow] : flows_) {
+      if (!has_left(account, flow)) continue;
+      since = std::min(since, flow.first_stranger);
+      other_strangers -= flow.strangers;
+    }
+    size_t other_matches = 0;
+    for (const Account& account : ledger_.accounts()) {
+      const auto flow = flows_.find(&account);
+      if (flow == flows_.end() || !has_left(&account, flow->second))
+        other_matches += account.trail.matched_within(since, INT64_MAX);
+    }
+    for (auto& [account, flow] : flows_) flow.has_moved = other_matches > other_strangers && has_left(account, flow);
+  }
+
+  void add(const Loose& stranger) {
+    if (stranger.hidden_by != nullptr || stranger.is_elsewhere) return;
+    const Kin& flow = flows_.at(stranger.account);
+    if (flow.has_moved) return;
+    for (const Kin* kin : {&flow, &std::as_const(hosts_).at(stranger.account->host())}) {
+      if (kin->is_rewritten()) return;
+      if (kin->matched > 0 && kin->last_seen > stranger.at) {
+        of_flows_ |= flow.nodes;
+        return signs_.push_back({&stranger, kin, kin == &flow});
+      }
+      // A busy flow that is seen no more has moved.
+      if (flow.matched > more_than_strays) return;
+    }
+  }
+
+  const Ledger& ledger_;
+  size_t unexplained_ = 0;
+  // Only those that have strangers.
+  boost::unordered_flat_map<const Account*, Kin> flows_;
+  boost::unordered_flat_map<uint64_t, Kin> hosts_;
+  std::vector<Sign> signs_;
+  NodeSet of_flows_ = 0;
+};
+
+/// Whether slow packets may have left unseen, as far back as the verdict looks.
+bool was_lately_blind(const Window& window, const Stretch& stretch) {
+  // Every capture begins with an absence, so that counts only for as long as packets are waited for.
+  const auto let_pass = [&](const Blindness& span) { return !is_absence(span.reason) || span.end > window.begin(); };
+  return std::ranges::any_of(
+      window.blindness(window.stage_of(stretch.track, stretch.from), window.deep_slots(window.memory)), let_pass);
+}
+
+/// The window's arrivals that are known to have taken over half the loss wait.
+size_t count_slow_arrivals(const Window& window, const Stretch& stretch) {
+  const SlotRange slots = window.deep_slots(window.memory);
+  const Time slow = window.loss_wait / 2 + stretch.slack;
+  size_t count = 0;
+  stretch.track.groups().for_each_irregular(window.slots, {slow / slot_time - 1}, [&](const Group& group) {
+    const Sighting* sent = lone_sighting(group.within(stretch.from, slots), copy_spacing);
+    const Sighting* arrival = lone_sighting(group.within(stretch.to, window.slots), copy_spacing);
+    count += sent != nullptr && arrival != nullptr && arrival->at() - sent->at() > slow;
+  });
+  return count;
+}
+
+/// The probes of a stage that cannot be told from `named`. Only a flow that keeps to one probe says which missed it.
+NodeSet with_their_partners(NodeSet named, NodeSet stage, const Ledger& ledger) {
+  size_t kept_to_one = 0;
+  for (const Account& account : ledger.accounts()) {
+    if (account.trail.nodes == 0) continue;
+    if (!std::has_single_bit(account.trail.nodes)) return stage;
+    kept_to_one += account.trail.matched.size() - 1;
+  }
+  return named != 0 && kept_to_one >= steady_matches ? named : stage;
+}
+
+/// `signs` are in order.
+std::vector<const Loose*> in_bursts(std::span<const Sign> signs) {
+  std::vector<const Loose*> caught;
+  for (size_t index = 0; index < signs.size(); ++index) {
+    const Time at = signs[index].stranger->at;
+    if ((index > 0 && at - signs[index - 1].stranger->at <= burst_length) ||
+        (index + 1 < signs.size() && signs[index + 1].stranger->at - at <= burst_length))
+      caught.push_back(signs[index].stranger);
   }
   return caught;
 }
@@ -55,49 +241,98 @@ void add_passers_by(const Window& window, std::vector<Blindness>& misses) {
       });
 }
 
+/// A stage that sees nothing of a path's steady traffic has no flow that it otherwise sees.
+std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger) {
+  const Track& track = *window.route.track;
+  if (!track.blocks(window.from, {window.slots.begin, window.own_slots.end}).empty()) return std::nullopt;
+  const Time begin = time_of(window.own_slots.begin);
+  const Time half = (time_of(window.own_slots.end) - begin) / 2;
+  std::array<size_t, 2> halves{};
+  boost::unordered_flat_set<uint64_t> subnets;
+  for (const Loose& one : between(ledger.strangers(), begin, begin + 2 * half - 1)) {
+    if (one.hidden_by != nullptr || !one.account->has_addresses || one.account->is_icmp()) continue;
+    ++halves[(one.at - begin) / half];
+    subnets.insert(by_source_subnet(*one.account));
+  }
+  if (2 * std::ranges::min(halves) < more_than_strays + ledger.missing().size() ||
+      !window.require_deep(track, window.from, window.longest_memory()))
+    return std::nullopt;
+  // If it has lately seen the path, they may be the stragglers of traffic that has ended, or hosts that have moved.
+  const auto earlier =
+      track.blocks(window.from, {window.deep_slots(window.longest_memory()).begin, window.slots.begin});
+  if (earlier.empty()) return Reason::tap_missed_packets;
+  const size_t slots = earlier.back().slot + 1 - earlier.front().slot;
+  if ((halves[0] + halves[1]) * slots * like_numbers < records_in(earlier) * slots_per_second) return std::nullopt;
+  return subnets.size() > 2 ? Reason::tap_missed_packets : Reason::inconclusive;
+}
+
 }  // namespace
 
 std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
                                  double share_missing) {
   if (ledger.strangers().empty()) return {};
-  const Trails hosts(ledger, by_host);
+  const Signs signs(ledger);
+  if (signs.all().empty()) return {};
+  const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
+  const NodeSet named = with_their_partners(signs.nodes_of_flows(), stage, ledger);
+  std::vector<const Loose*> missed;
+  if (signs.speak_for_all()) {
+    for (const Loose& stranger : ledger.strangers()) {
+      if (stranger.hidden_by == nullptr) missed.push_back(&stranger);
+    }
+  } else {
+    std::ranges::transform(signs.all(), std::back_inserter(missed), &Sign::stranger);
+  }
+
+  // Each one that sampling kept stands for many.
+  const bool few = missed.size() <= (window.route.network->one_in > 1 ? 1 : more_than_strays);
+  size_t passed = 0;
+  for (const Account& account : ledger.accounts())
+    passed += (account.trail.nodes & named) != 0 ? account.trail.matched.size() : 0;
+  const auto could_hide = static_cast<double>(missed.size() * like_numbers * (few ? 1 : 2 * like_numbers));
+  if (could_hide < std::min(share_missing, share_that_matters) * static_cast<double>(passed))
+    missed = in_bursts(signs.all());
+  // Slow packets go missing as they leave, and most have a sender once they arrive.
+  const bool was_blind = !missed.empty() && was_lately_blind(window, stretch);
+  if (missed.empty() || (was_blind && missed.size() <= count_slow_arrivals(window, stretch))) return {};
+  const bool may_be_slow = was_blind && missed.size() <= more_than_strays + 2 * ledger.missing().size();
+
+  // A few may also be the missing packets of their own direction in disguise.
   const DelayRange delays = ledger.delays();
+  const size_t meanwhile =
+      between(ledger.missing(), missed.front()->at - delays.most - burst_length, missed.back()->at).size();
+  const bool is_proved = signs.are_proof() && (missed.size() > std::min(meanwhile, more_than_strays)) && !may_be_slow;
   const bool merges = largest_segment(stretch.track.blocks(stretch.from, stretch.slots)) >
                       largest_segment(stretch.track.blocks(stretch.to, stretch.slots));
-  std::vector<Blindness> misses;  // Those that show nothing by themselves name no probe at first.
-  size_t proven = 0;
-  NodeSet of_hosts = 0;
-  NodeSet of_flows = 0;  // A host's flows may pass several probes, so only a flow says which of them missed it.
-  for (const Loose& stranger : ledger.strangers()) {
-    if (stranger.hidden_by != nullptr) continue;
-    const Reason reason = merges && stranger.account->is_tcp() ? Reason::offload : Reason::tap_missed_packets;
-    const NodeSet nodes = passed_by(stranger, hosts, ledger);
-    misses.push_back({stranger.at - delays.most, stranger.at - delays.least, reason, nodes});
-    proven += nodes != 0 ? 1 : 0;
-    of_hosts |= nodes;
-    of_flows |= nodes & stranger.account->trail.nodes;
+  std::vector<Blindness> misses;
+  for (const Loose* stranger : missed) {
+    const Reason reason = merges && stranger->account->is_tcp() ? Reason::offload
+                          : is_proved                           ? Reason::tap_missed_packets
+                                                                : Reason::inconclusive;
+    misses.push_back({stranger->at - delays.most, stranger->at - delays.least, reason, named});
   }
-  if (of_flows == 0 && (proven <= more_than_strays || 2 * proven < misses.size())) return {};
-  const NodeSet guilty = of_flows != 0 ? of_flows : of_hosts;
-  // A tap misses packets of quiet flows too, so the rest count unless they are too many to have the same cause.
-  if (proven * like_numbers < misses.size()) std::erase_if(misses, [](auto& miss) { return miss.nodes == 0; });
-  for (Blindness& miss : misses) miss.nodes = (miss.nodes & guilty) != 0 ? miss.nodes & guilty : guilty;
-
-  // A few may be strays, slow packets from a blind spell, or the missing packets of their own direction in disguise.
-  // But each one that sampling kept stands for many.
-  const bool few = misses.size() <= (window.route.network->one_in > 1 ? 1 : more_than_strays);
-  if (misses.size() <= more_than_strays)
-    std::erase_if(misses, [&](auto& miss) { return ledger.was_blind(miss.end - window.loss_wait, miss.end); });
-  if (misses.empty()) return {};
-  const auto is_seen = [&](const Loose& packet) { return (hosts.of(*packet.account).nodes & guilty) != 0; };
-  const auto meanwhile =
-      between(ledger.missing(), misses.front().begin - burst_length / 2, misses.back().end + burst_length / 2);
-  const bool stand_out = !few || std::ssize(misses) > std::ranges::count_if(meanwhile, is_seen);
-  const auto could_hide = static_cast<double>(misses.size() * like_numbers * (few ? 1 : 2 * like_numbers));
-  return stand_out && could_hide >= share_missing * static_cast<double>(ledger.matched()) ? misses : in_bursts(misses);
+  return misses;
 }
 
-std::vector<Blindness> misses_within_site(Window& window) {
+std::vector<Blindness> misses_at_entry(Window& window) {
+  const Stretch stretch = forward_stretch(window, window.from, window.to);
+  if (Strangers(window, stretch, {window.own_slots.begin, window.slots.end}, window.slack).seem_none()) return {};
+  // Where a clock lies, every packet seems to arrive before it left.
+  const Time lead = std::max(window.slack, -agreement_of(window).delays.least);
+  const Ledger ledger(window, stretch, lead);
+  const Time begin = time_of(window.own_slots.begin);
+  const Time end = time_of(window.own_slots.end);
+  std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
+  const bool few = misses.size() <= more_than_strays;
+  std::erase_if(misses, [&](const Blindness& miss) {
+    return !miss.touches(begin, end - 1) || (few && miss.reason == Reason::inconclusive);
+  });
+  if (const std::optional<Reason> reason = why_all_are_strangers(window, ledger))
+    misses.push_back({begin, end, *reason, window.route.stages[window.from]});
+  return misses;
+}
+
+std::vector<Blindness> misses_within_site(Window& window, const std::function<double()>& share_missing) {
   const Route& route = window.route;
   const Stage sibling = window.to ^ 1;
   window.require(sibling);
@@ -107,7 +342,34 @@ std::vector<Blindness> misses_within_site(Window& window) {
   if (std::any_of(route.stages.begin() + window.to + 1, route.stages.end(), std::identity()) &&
       window.run_alike(route.stages[window.from] | route.stages[window.to], window.slots))
     add_passers_by(window, misses);
+
+  // What passes from the far stage to its sibling is spared the rewriting and the outages of the way between sites.
+  const AxisError error = window.axis_error(sibling);
+  if (route.stages[sibling] == 0 || sibling == window.from || error.largest > most_slack_within_site ||
+      !window.run_alike(route.stages[sibling] | route.stages[window.to], window.slots))
+    return misses;
+  Stretch hop =
+      sibling > window.to ? forward_stretch(window, window.to, sibling) : reverse_stretch(window, sibling, window.to);
+  hop.slack += error.largest;
+  if (Ledger::may_have_strangers(window, hop, slots_to_audit(window, hop), hop.slack))
+    std::ranges::copy(misses_in(window, hop, Ledger(window, hop, hop.slack), share_missing()), back_inserter(misses));
   return misses;
+}
+
+std::vector<Blindness> spells_around(std::vector<Blindness> misses) {
+  if (misses.empty()) return misses;
+  const auto [first, last] = std::ranges::minmax(misses, {}, &Blindness::end);
+  const Time gap = misses.size() > 2 ? (last.end - first.end) / (std::ssize(misses) - 1) : longest_distrust;
+  const Time after = std::clamp(gaps_that_end_a_spell * gap, distrust, longest_distrust);
+  for (Blindness& miss : misses) miss = {miss.begin - distrust, miss.end + after, miss.reason, miss.nodes};
+  return misses;
+}
+
+SlotRange slots_to_audit(const Window& window, const Stretch& stretch) {
+  // What arrives as the window begins left before it, and only the deep slots can show that.
+  if (records_in(stretch.track.blocks(stretch.to, window.slots)) > records_of_a_thin_stretch)
+    return window.witness_slots();
+  return {window.slots.begin + usual_longest_delay / slot_time + 1, window.slots.end};
 }
 
 }  // namespace sojourn::match

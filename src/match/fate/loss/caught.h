@@ -1,23 +1,31 @@
-// Catches a tap that misses packets and does not know it.
+// Catches a tap that misses packets and does not know it (journal/caught-taps.md).
 //
-// A later tap sees them, so they are strangers in flows that the tap otherwise sees. Tunnels and rewriting leave
-// strangers too, but as many missing packets, and a router's own packets and very late ones are few.
+// A later tap sees them, so they are strangers in flows that the tap otherwise sees. A few such are enough to stop it
+// vouching, since false loss is the worse error. But slow packets, tunnels and hosts that move leave them too, so the
+// reason is `inconclusive` until those are ruled out, and only then `tap_missed_packets`.
 #pragma once
 
 #include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
 
-/// A tap that is caught vouches for nothing for this long on either side.
+/// A tap that is caught vouches for nothing for at least this long on either side.
 inline constexpr Time distrust = 1'000'000;
 
-/// When the packets that the first stage of `stretch` was caught missing passed it, in order. A few misses count only
+/// When the packets that the first stage of `stretch` seems to have missed passed it, in order. Lone misses count only
 /// if they could be like in number to `share_missing` of the packets. The reason is `offload` where the stage may have
 /// seen the packet merged into another.
 [[nodiscard]] std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
                                                double share_missing);
 
-/// When the far stage missed packets that a later stage saw, on this lane or, by its site's headers, on any other.
-[[nodiscard]] std::vector<Blindness> misses_within_site(Window& window);
+/// When the far stage missed packets that its site's other stage or a later one saw, on this lane or, by its site's
+/// headers, on any other.
+[[nodiscard]] std::vector<Blindness> misses_within_site(Window& window, const std::function<double()>& share_missing);
+
+/// All the time for which the taps cannot be trusted. The sparser the misses, the longer it takes to see them end.
+[[nodiscard]] std::vector<Blindness> spells_around(std::vector<Blindness> misses);
+
+/// Where to look for the strangers that would catch a stretch's first stage.
+[[nodiscard]] SlotRange slots_to_audit(const Window& window, const Stretch& stretch);
 
 }  // namespace sojourn::match

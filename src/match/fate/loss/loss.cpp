@@ -17,8 +17,6 @@
 namespace sojourn::match {
 namespace {
 
-/// Strangers are looked for from this many slots before the second, unless the direction is thin.
-constexpr Slot lead_slots = 2;
 constexpr size_t records_of_a_busy_path = 16;
 
 bool undecided(const Packet& packet) { return packet.fate == Fate::missing || packet.fate == Fate::late; }
@@ -119,12 +117,6 @@ class Suspects {
   std::span<Packet> packets_;
 };
 
-/// Widens misses to all the time for which their taps cannot be trusted.
-std::vector<Blindness> spells_around(std::vector<Blindness> misses) {
-  for (Blindness& miss : misses) miss = {miss.begin - distrust, miss.end + distrust, miss.reason, miss.nodes};
-  return misses;
-}
-
 /// Excuses what other packets account for, in either direction.
 void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspects& suspects,
                     std::span<Packet> packets) {
@@ -140,55 +132,41 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
 
   const size_t sent = records_in(forth.track.blocks(window.from, window.own_slots));
   const bool thin = std::min(agreement.crossed, sent) < records_of_a_busy_path;
-  const Slot since = thin ? window.slots.begin : std::max(window.own_slots.begin - lead_slots, window.slots.begin);
+  // What arrives before then left before the window.
+  const Time filled = window.begin() + std::min(agreement.likely_delay, window.loss_wait) + window.slack;
+  const Slot since = thin ? window.slots.begin : std::min(slot_holding(filled) + 1, window.own_slots.begin);
   if (Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead) && !forward().strangers().empty())
     excuse_rewritten(window, forward(), backward(), agreement.may_lie, packets);
   excuse_unproven(window, forward, packets);
   excuse_gone_outside(window, forward, packets);
   excuse_detoured(window, packets);
   if (!suspects.any()) return;
-  std::vector<Blindness> bypassed = misses_within_site(window);
+  // A tap that is only suspected comes last, since the same strangers may show that a host has moved.
+  std::vector<Blindness> suspected;
+  const auto distrust_around = [&](std::vector<Blindness> misses) {
+    std::vector<Blindness> caught;
+    for (const Blindness& spell : spells_around(std::move(misses))) {
+      if (spell.reason != Reason::offload) (spell.reason == Reason::inconclusive ? suspected : caught).push_back(spell);
+    }
+    suspects.excuse(std::move(caught));
+  };
+  const auto share_missing = [&] { return forward().share_missing(like_numbers); };
+  std::vector<Blindness> bypassed = misses_within_site(window, share_missing);
   for (Blindness& miss : bypassed) miss.reason = agreement.may_lie ? Reason::clock_uncertain : miss.reason;
-  suspects.excuse(spells_around(std::move(bypassed)));
+  distrust_around(std::move(bypassed));
   excuse_pings(window, packets);
 
-  if (agreement.doubted != 0 || !suspects.any() ||
-      !Ledger::may_have_strangers(window, back, window.witness_slots(), back_lead))
-    return;
-  const Ledger& answers = backward();
-  if (answers.strangers().empty()) return;
-  std::vector<Blindness> misses = misses_in(window, back, answers, forward().share_missing(like_numbers));
-  std::erase_if(misses, [](const Blindness& miss) { return miss.reason == Reason::offload; });
-  suspects.excuse(spells_around(std::move(misses)));
-  excuse_answered(window, forward(), answers, packets);
+  if (agreement.doubted == 0 && suspects.any() &&
+      Ledger::may_have_strangers(window, back, slots_to_audit(window, back), back_lead) &&
+      !backward().strangers().empty()) {
+    distrust_around(misses_in(window, back, backward(), share_missing()));
+    excuse_answered(window, forward(), backward(), packets);
+  }
+  window.strangers_may_be_late |= !suspected.empty();
+  suspects.excuse(std::move(suspected));
 }
 
 }  // namespace
-
-std::vector<Blindness> misses_at_entry(Window& window) {
-  const Stretch stretch = forward_stretch(window, window.from, window.to);
-  if (Strangers(window, stretch, {window.own_slots.begin, window.slots.end}, window.slack).seem_none()) return {};
-  // Where a clock lies, every packet seems to arrive before it left.
-  const Time lead = std::max(window.slack, -agreement_of(window).delays.least);
-  const Ledger ledger(window, stretch, lead);
-  const Time begin = time_of(window.own_slots.begin);
-  const Time end = time_of(window.own_slots.end);
-  std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
-  std::erase_if(misses, [&](const Blindness& miss) { return !miss.touches(begin, end - 1); });
-  // A stage that sees nothing of a path's steady traffic has no flow that it otherwise sees.
-  const auto is_traffic = [](const Loose& one) {
-    return one.hidden_by == nullptr && one.account->has_addresses && !one.account->is_icmp();
-  };
-  const auto is_busy = [&](Time from) {
-    const size_t strangers =
-        std::ranges::count_if(between(ledger.strangers(), from, from + (end - begin) / 2 - 1), is_traffic);
-    return 2 * strangers >= more_than_strays + ledger.missing().size();
-  };
-  if (stretch.track.blocks(window.from, {window.slots.begin, window.own_slots.end}).empty() && is_busy(begin) &&
-      is_busy((begin + end) / 2))
-    misses.push_back({begin, end, Reason::tap_missed_packets, window.route.stages[window.from]});
-  return misses;
-}
 
 void decide_losses(Window& window, std::span<Packet> packets) {
   if (std::ranges::none_of(packets, undecided)) return;

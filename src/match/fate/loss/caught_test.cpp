@@ -1,0 +1,93 @@
+// A tap is named only where it must have missed packets, and one that may have vouches for nothing.
+#include <gmock/gmock.h>
+
+#include "match/lab_test.h"
+
+namespace sojourn::match::lab {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::Not;
+
+auto blames_no_tap() { return Not(Contains(Field(&Cause::reason, Reason::tap_missed_packets))); }
+
+TEST(Blame, NotForSlowPacketsThatLeftWhileTheTapSaidItWasBlind) {
+  Lab lab;
+  lab.blind("ah", -5s, -3s);
+  for (int64_t n = -500; n < 800; ++n) {
+    const Bytes bytes{.id = static_cast<uint64_t>(1000 + n)};
+    if (n >= -300) lab.see("ah", n * 10ms, bytes);
+    lab.see("bh", n * 10ms + (n % 20 == 0 ? 9s : 20ms), bytes);
+  }
+  EXPECT_THAT(lab.sum().causes, blames_no_tap());
+}
+
+TEST(Blame, NotForSlowPacketsAmongAMiddleboxsStrangers) {
+  Lab lab;
+  for (int64_t n = -800; n < 800; ++n) {
+    const auto id = static_cast<uint64_t>(1000 + n);
+    lab.cross(n * 10ms, n % 50 == 0 ? 10s : 20ms, {id});
+    lab.see("ah", n * 10ms, {.id = id, .src_port = 7, .dst_port = 80, .host = 2});
+    if (n % 2 == 0) lab.see("bh", n * 10ms + 20ms, {.id = ~id, .src_port = 8, .dst_port = 80, .host = 3});
+  }
+  EXPECT_THAT(lab.sum().causes, blames_no_tap());
+}
+
+TEST(Blame, NotForRewrittenStragglersOfTrafficThatHasEnded) {
+  Lab lab;
+  for (uint64_t n = 0; n < 4000; ++n) {
+    lab.see("ah", n * 1ms, {n});
+    lab.see("bh", n * 1ms + (n % 50 == 0 ? 7s : 20ms), {.id = ~n, .src_port = 7});
+  }
+  EXPECT_THAT(lab.sum(Segment::wan, {}, 7, 12).causes, IsEmpty());
+}
+
+TEST(Blame, ATapThatLosesSightOfOneDirectionStillGetsRows) {
+  Lab lab;
+  for (uint64_t n = 0; n < 1200; ++n) {
+    if (n < 200) lab.see("ah", n * 10ms, {n});
+    lab.see("bh", n * 10ms + 20ms, {n});
+  }
+  EXPECT_THAT(lab.sum(Segment::wan, {}, 8, 9).causes, ElementsAre(Field(&Cause::probe, "ah")));
+}
+
+TEST(Blame, AProbeIsNamedAloneOnlyIfFlowsKeepToOne) {
+  for (const bool sprays : {false, true}) {
+    Lab lab({"ah", "ah2", "bh"});
+    for (uint64_t n = 0; n < 1600; ++n) {
+      const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(1000 + n % 2)};
+      const bool takes_first = (sprays ? n / 2 : n) % 2 == 0;
+      if (!takes_first || n % 5 != 0) lab.see(takes_first ? "ah" : "ah2", n * 5ms, bytes);
+      lab.see("bh", n * 5ms + 20ms, bytes);
+    }
+    Matcher matcher = lab.matcher();
+    const Verdict verdict = Lab::judge(matcher, 4);
+    for (const Entry& entry : verdict.segments.at(0).entries) {
+      const std::vector<Cause>& causes = entry.circumstances.at(entry.path.circumstances).unknown_because;
+      std::vector<Cause> expected;
+      if (sprays || entry.from == "ah") expected.push_back({Reason::tap_missed_packets, "ah"});
+      if (sprays) expected.push_back({Reason::tap_missed_packets, "ah2"});
+      EXPECT_EQ(causes, expected) << entry.from;
+    }
+  }
+}
+
+TEST(Blame, HopSamplesThatCanBeComparedOnlyOneWayShowNothing) {
+  Lab lab({"ah", "bh", "be"});
+  for (const char* probe : {"ah", "bh"}) lab.see(probe, 5s, {1});
+  lab.blind("bh", 0s, 12s);
+  for (const uint64_t rewritten : {0, 1}) {
+    lab.tamper(rewritten != 0 ? "bh" : "be", [=](batch::Batch& batch) {
+      for (uint64_t n = 0; n < 4; ++n)
+        batch.header.hop_samples.push_back(
+            {.digest = (2 * n + rewritten) << 16 | batch.header.slot % 256, .source = 1});
+    });
+  }
+  EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.lost = 1}));
+}
+
+}  // namespace
+}  // namespace sojourn::match::lab
