@@ -7,7 +7,7 @@
 namespace sojourn::batch {
 namespace {
 
-constexpr Format report_format{"a report", 3};
+constexpr Format report_format{"a report", 4};
 
 bool is_named(Reason reason) { return boost::describe::enum_to_string(reason, nullptr) != nullptr; }
 bool is_named(Direction direction) { return direction <= Direction::inbound; }
@@ -38,7 +38,8 @@ Result<> check(const Batch& batch) {
   if (header.one_in_log2 > most_one_in_log2) return fail("a batch's sampling rate is out of range");
   SOJOURN_TRY(check_clock(header.clock));
   if (header.unhealthy.size() > most_unhealthy_ranges || header.hop_samples.size() > most_hop_samples ||
-      header.outside.ends.size() > most_outside_ends || batch.slices.size() > most_slices) {
+      header.outside.ends.size() > most_outside_ends || header.outside.unnamed_ends.size() > most_unnamed_end_bytes ||
+      batch.slices.size() > most_slices) {
     return fail("a batch has too many unhealthy ranges, hop samples, outside ends or slices");
   }
   for (const Unhealthy& range : header.unhealthy) {
@@ -63,8 +64,13 @@ Result<> check(const Gap& gap) {
   return {};
 }
 
-void get_earlier(ByteReader& in, auto& field) { get(in, field); }
-void get_earlier(ByteReader& in, std::vector<HopSample>& hops) {
+void get_earlier(ByteReader& in, uint8_t /*version*/, auto& field) { get(in, field); }
+void get_earlier(ByteReader& in, uint8_t /*version*/, OutsideTraffic& outside) {
+  get(in, outside.ends);
+  get(in, outside.unnamed_frames);
+}
+void get_earlier(ByteReader& in, uint8_t version, std::vector<HopSample>& hops) {
+  if (version == 3) return get(in, hops);
   hops.resize(in.count());
   for (HopSample& hop : hops) {
     get(in, hop.digest);
@@ -73,15 +79,15 @@ void get_earlier(ByteReader& in, std::vector<HopSample>& hops) {
   }
 }
 
-/// Spools and collectors' disks may still hold earlier versions. Each later one added a field to the end of the header.
+/// Spools and collectors' disks may still hold earlier versions. Versions 2 and 3 each added a field to the header.
 Result<Report> unpack_earlier_version(const SharedBytes& bytes) {
   ByteReader in(bytes);
   const auto version = in.fixed<uint8_t>();
   if (in.varint() != Report(Batch{}).index()) return unpack<Report>({report_format.name, version}, bytes);
-  const size_t fields = boost::pfr::tuple_size_v<Header> - (report_format.version - version);
+  const size_t fields = boost::pfr::tuple_size_v<Header> - (3 - version);
   Batch batch;
   boost::pfr::for_each_field(batch.header, [&](auto& field, size_t index) {
-    if (index < fields) get_earlier(in, field);
+    if (index < fields) get_earlier(in, version, field);
   });
   get(in, batch.slices);
   if (in.failed() || !in.rest().empty()) return fail("{} is damaged or cut short", report_format.name);

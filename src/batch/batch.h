@@ -14,6 +14,7 @@ inline constexpr Nanos longest_batch = 4 * slot_length;
 inline constexpr size_t most_unhealthy_ranges = 4096;
 inline constexpr size_t most_hop_samples = 64;
 inline constexpr size_t most_outside_ends = 32;
+inline constexpr size_t most_unnamed_end_bytes = 512;
 inline constexpr size_t most_slices = 65536;
 inline constexpr uint8_t most_one_in_log2 = 31;
 
@@ -88,6 +89,17 @@ struct OutsideTraffic {
 
   std::vector<End> ends;        ///< Those with the smallest hashes, in order.
   uint32_t unnamed_frames = 0;  ///< Of all the others.
+  /// A bit for each of the others, at bit_of(). Empty, as before version 4, it tells nothing.
+  std::vector<uint8_t> unnamed_ends;
+
+  /// By the leading bits of the hash, which a witness's server tag also has.
+  [[nodiscard]] size_t bit_of(uint32_t end) const { return uint64_t{end} * 8 * unnamed_ends.size() >> 32; }
+  [[nodiscard]] bool names(uint32_t end) const { return std::ranges::binary_search(ends, end, {}, &End::hash); }
+  /// False only if no frame had this end.
+  [[nodiscard]] bool may_hold(uint32_t end) const {
+    if (unnamed_frames == 0 || (!ends.empty() && end <= ends.back().hash)) return names(end);
+    return unnamed_ends.empty() || (unnamed_ends[bit_of(end) / 8] >> bit_of(end) % 8 & 1) != 0;
+  }
 
   bool operator==(const OutsideTraffic&) const = default;
 };

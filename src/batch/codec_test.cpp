@@ -57,11 +57,16 @@ class Maker {
     Evidence made{.omits_pieces = rarely(1) == 1};
     if (rarely(1) == 0) made.traffic = {random_() >> 40, random_() >> 30};
     if (rarely(1) == 0) made.most_hops = rarely(30);
+    std::vector<PlaceCount> places(rarely(40));
+    for (PlaceCount& one : places)
+      one = {static_cast<packet::Place>(random_() % packet::place_count), rarely(200) + 1U};
+    made.places = Places(places);
     if (rarely(1) == 1) made.witness_zero_bits = rarely(32);
     const auto word = [&] { return static_cast<uint32_t>(random_()); };
     for (int left = rarely(8); left > 0; --left) {
+      const uint8_t kind = rarely(3);
       made.witnesses.push_back({word(), word() % 63 * witness_step_us, static_cast<uint16_t>(word()), rarely(UINT8_MAX),
-                                rarely(1) == 1, rarely(1) == 1});
+                                kind == 1, kind == 2, kind == 3});
     }
     for (int left = rarely(2); left > 0; --left) made.incomplete.push_back({word(), word(), word(), word()});
     for (int left = rarely(2); left > 0; --left) made.pieces.push_back({word(), word(), word()});
@@ -130,7 +135,7 @@ TEST(SliceCodec, EveryCutAndAnotherVersionAreRefused) {
     for (size_t size = 0; size < bytes.size(); ++size) ASSERT_FALSE(decode_slice(ByteView(bytes).first(size), decoded));
     bytes[0] = 9;
     EXPECT_EQ(decode_slice(bytes, decoded).error().message,
-              "a slice has format version 9, but this release reads versions 2 to 3");
+              "a slice has format version 9, but this release reads versions 2 to 4");
   }
 }
 
@@ -198,12 +203,33 @@ TEST(Wire, ReproducesMoreHostsAndServicesThanItRemembers) {
   }
 }
 
+TEST(Reports, EveryStoredVersionsAreRead) {
+  const Bytes first{1, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 5, 0, 0, 0};
+  const Bytes second{2, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 5, 0, 0, 2, 0, 1, 9, 3, 6, 0};
+  Batch batch{.header = {.probe = 7, .site = 8, .slot = 9, .one_in_log2 = 4, .clock = {.length = 0ns}, .frames = 5}};
+  EXPECT_TRUE(or_throw(decode_report(Bytes(first))) == Report(batch));
+  batch.header.outside = {{{0, 1}, {9, 3}}, 6};
+  EXPECT_TRUE(or_throw(decode_report(Bytes(second))) == Report(batch));
+  const Bytes with_hop{2, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0, 0, 1, 3, 4, 1, 5, 0, 0, 2, 0, 1, 9, 3, 6, 0};
+  batch.header.hop_samples = {{3, 4, Direction::inbound}};
+  EXPECT_TRUE(or_throw(decode_report(Bytes(with_hop))) == Report(batch));
+  const Bytes third{3, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0, 0,
+                    1, 3, 4, 1, 2,  1, 5, 0, 0, 2, 0, 1, 9, 3, 6, 1, 0};
+  batch.header.hop_samples = {{3, 4, Direction::inbound, 2, true}};
+  batch.header.counts_every_direction = true;
+  EXPECT_TRUE(or_throw(decode_report(Bytes(third))) == Report(batch));
+  const Bytes fourth{4, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0,   0, 1, 3,
+                     4, 1, 2, 1, 5,  0, 0, 2, 0, 1, 9, 3, 6, 2, 0, 130, 1, 0};
+  batch.header.outside.unnamed_ends = {0, 130};
+  EXPECT_EQ(encode_report(batch), fourth);
+}
+
 TEST(Wire, RefusesAnotherVersion) {
   Bytes bytes = or_throw(WireEncoder().encode(Gap{1, {5, 9}, 7, Reason::not_capturing}));
-  EXPECT_EQ(bytes[0], 5);
+  EXPECT_EQ(bytes[0], 6);
   bytes[0] = 4;
   EXPECT_EQ(WireDecoder().decode(SharedBytes(Bytes(bytes))).error().message,
-            "a report came in wire format 4, but this release reads version 5; run one release throughout");
+            "a report came in wire format 4, but this release reads version 6; run one release throughout");
 }
 
 TEST(Wire, AKeyCrossesOnce) {

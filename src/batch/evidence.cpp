@@ -8,10 +8,19 @@ namespace sojourn::batch {
 namespace {
 
 /// Which parts follow.
-enum Part : uint8_t { traffic = 1, most_hops = 2, zero_bits = 4, witnesses = 8, fragments = 16, all_parts = 31 };
+enum Part : uint8_t {
+  traffic = 1,
+  most_hops = 2,
+  zero_bits = 4,
+  witnesses = 8,
+  fragments = 16,
+  places = 32,
+  all_parts = 63
+};
 
 constexpr uint8_t icmp_bit = 0x40;
 constexpr uint8_t tcp_bit = 0x80;
+constexpr uint8_t tunnel_bits = icmp_bit | tcp_bit;
 
 void write_witnesses(ByteWriter& out, std::span<const Witness> list) {
   out.varint(list.size());
@@ -20,7 +29,7 @@ void write_witnesses(ByteWriter& out, std::span<const Witness> list) {
     out.fixed(witness.flow);
     out.fixed(witness.server);
     out.fixed<uint8_t>(witness.offset_us / witness_step_us | (witness.is_tcp ? tcp_bit : 0) |
-                       (witness.is_icmp ? icmp_bit : 0));
+                       (witness.is_icmp ? icmp_bit : 0) | (witness.is_tunnel ? tunnel_bits : 0));
   }
 }
 
@@ -32,8 +41,9 @@ void read_witnesses(ByteReader& in, std::vector<Witness>& list) {
     witness.server = in.fixed<uint16_t>();
     const auto last = in.fixed<uint8_t>();
     witness.offset_us = last % icmp_bit * witness_step_us;
-    witness.is_tcp = (last & tcp_bit) != 0;
-    witness.is_icmp = (last & icmp_bit) != 0;
+    witness.is_tcp = (last & tunnel_bits) == tcp_bit;
+    witness.is_icmp = (last & tunnel_bits) == icmp_bit;
+    witness.is_tunnel = (last & tunnel_bits) == tunnel_bits;
   }
 }
 
@@ -49,11 +59,12 @@ void write_evidence(ByteWriter& out, const Evidence& evidence) {
   const bool has_fragments = !evidence.incomplete.empty() || !evidence.pieces.empty() || evidence.omits_pieces;
   out.fixed<uint8_t>((evidence.traffic ? traffic : 0) | (evidence.most_hops ? most_hops : 0) |
                      (evidence.witness_zero_bits ? zero_bits : 0) | (evidence.witnesses.empty() ? 0 : witnesses) |
-                     (has_fragments ? fragments : 0));
+                     (has_fragments ? fragments : 0) | (evidence.places.empty() ? 0 : places));
   if (evidence.traffic) put(out, *evidence.traffic);
   if (evidence.most_hops) put(out, *evidence.most_hops);
   if (evidence.witness_zero_bits) put(out, *evidence.witness_zero_bits);
   if (!evidence.witnesses.empty()) write_witnesses(out, evidence.witnesses);
+  if (!evidence.places.empty()) out.sized(evidence.places.bytes());
   if (!has_fragments) return;
   put(out, evidence.incomplete);
   put(out, evidence.pieces);
@@ -66,6 +77,7 @@ void read_evidence(ByteReader& in, Evidence& out) {
   if ((parts & most_hops) != 0) get(in, out.most_hops.emplace());
   if ((parts & zero_bits) != 0) get(in, out.witness_zero_bits.emplace());
   if ((parts & witnesses) != 0) read_witnesses(in, out.witnesses);
+  if ((parts & places) != 0) out.places = Places::from_bytes(in.sized());
   if ((parts & fragments) != 0) {
     get(in, out.incomplete);
     get(in, out.pieces);

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/flow.h"
+#include "batch/places.h"
 
 namespace sojourn::batch {
 
@@ -26,7 +27,8 @@ struct Witness {
   uint16_t flow = 0;       ///< flow_tag()
   uint16_t server = 0;     ///< server_tag()
   bool is_tcp = false;
-  bool is_icmp = false;  ///< Of either family.
+  bool is_icmp = false;    ///< Of either family.
+  bool is_tunnel = false;  ///< packet::is_tunnel(). Never set in slices of version 3.
 
   bool operator==(const Witness&) const = default;
 };
@@ -71,6 +73,8 @@ struct Evidence {
   std::vector<Incomplete> incomplete;
   std::vector<Piece> pieces;
   bool omits_pieces = false;  ///< There were too many to list.
+  /// Empty before version 4, and if the budget had no room. While a batch is steered, the next may have its packets.
+  Places places;
 
   bool operator==(const Evidence&) const = default;
 };

@@ -53,22 +53,5 @@ TEST(ActivePaths, OneThatWasIdleForAMinuteIsForgotten) {
   EXPECT_THAT(paths.advance(std::array{Unhealthy{0, 1, Reason::link_down}}), IsEmpty());
 }
 
-TEST(Reports, EveryStoredVersionsAreRead) {
-  const Bytes first{1, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 5, 0, 0, 0};
-  const Bytes second{2, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 5, 0, 0, 2, 0, 1, 9, 3, 6, 0};
-  Batch batch{.header = {.probe = 7, .site = 8, .slot = 9, .one_in_log2 = 4, .clock = {.length = 0ns}, .frames = 5}};
-  EXPECT_TRUE(or_throw(decode_report(Bytes(first))) == Report(batch));
-  batch.header.outside = {{{0, 1}, {9, 3}}, 6};
-  EXPECT_TRUE(or_throw(decode_report(Bytes(second))) == Report(batch));
-  const Bytes with_hop{2, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0, 0, 1, 3, 4, 1, 5, 0, 0, 2, 0, 1, 9, 3, 6, 0};
-  batch.header.hop_samples = {{3, 4, Direction::inbound}};
-  EXPECT_TRUE(or_throw(decode_report(Bytes(with_hop))) == Report(batch));
-  const Bytes third{3, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0, 0,
-                    1, 3, 4, 1, 2,  1, 5, 0, 0, 2, 0, 1, 9, 3, 6, 1, 0};
-  batch.header.hop_samples = {{3, 4, Direction::inbound, 2, true}};
-  batch.header.counts_every_direction = true;
-  EXPECT_EQ(encode_report(batch), third);
-}
-
 }  // namespace
 }  // namespace sojourn::batch

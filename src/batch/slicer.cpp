@@ -20,7 +20,7 @@ constexpr size_t most_hop_samples_per_direction = 16;
 constexpr size_t budget_bytes_per_hop_pair = 384;
 /// A slice that says only that its path is in use needs this much budget, and takes under a sixteenth of that.
 constexpr size_t budget_bytes_per_empty_slice = 256;
-/// Witnesses and orphaned fragments each take no more than this share of the budget.
+/// Witnesses, places and orphaned fragments each take no more than this share of the budget.
 constexpr size_t evidence_share = 16;
 constexpr size_t orphan_bytes = 12;
 constexpr size_t most_orphans = 64;
@@ -155,13 +155,32 @@ struct Slicer::State {
       Draft* draft = find_draft(sample.peer, sample.direction, 0);
       if (draft == nullptr) continue;
       note_hops(draft->slice.evidence, sample.hop_limit);
-      draft->slice.evidence.witnesses.push_back(
-          {static_cast<uint32_t>(sample.digest >> 32),
-           offset_in(clock, sample.stamp) / witness_step_us * witness_step_us, flow_tag(sample.flow),
-           server_tag(sample.flow), sample.flow.proto == packet::protocol::tcp,
-           sample.flow.proto == packet::protocol::icmp || sample.flow.proto == packet::protocol::icmp6});
+      draft->slice.evidence.witnesses.push_back({static_cast<uint32_t>(sample.digest >> 32),
+                                                 offset_in(clock, sample.stamp) / witness_step_us * witness_step_us,
+                                                 flow_tag(sample.flow), server_tag(sample.flow),
+                                                 sample.flow.proto == packet::protocol::tcp,
+                                                 packet::is_icmp(sample.flow), packet::is_tunnel(sample.flow)});
     }
     choose_witnesses(drafts, budget_bytes / evidence_share / witness_bytes);
+  }
+
+  /// The directions with the fewest places come first, so that a scan does not crowd out the rest.
+  void add_places(std::span<const packet::PlaceFrames> frames, size_t allowance) {
+    tallies.resize(drafts.size());
+    for (std::vector<PlaceCount>& tally : tallies) tally.clear();
+    for (const packet::PlaceFrames& some : frames) {
+      if (const Draft* draft = find_draft(some.peer, some.direction, 0))
+        tallies[draft - drafts.data()].push_back({some.place, some.packets});
+    }
+    std::vector<size_t> order(drafts.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](size_t index) { return tallies[index].size(); });
+    for (const size_t index : order) {
+      Places places(tallies[index]);
+      if (places.bytes().size() > allowance) return;
+      allowance -= places.bytes().size();
+      drafts[index].slice.evidence.places = std::move(places);
+    }
   }
 
   void name_active_paths(std::span<const Unhealthy> unhealthy) {
@@ -213,8 +232,9 @@ struct Slicer::State {
   OutsideEnds outside_ends;
   ActivePaths active_paths;
   size_t overdrawn_bytes = 0;
-  std::vector<Draft> drafts;    ///< In order of peer, then direction.
-  std::vector<Cursor> cursors;  ///< For each flow.
+  std::vector<Draft> drafts;                     ///< In order of peer, then direction.
+  std::vector<Cursor> cursors;                   ///< For each flow.
+  std::vector<std::vector<PlaceCount>> tallies;  ///< For each draft.
 };
 
 Slicer::Slicer() : state_(std::make_unique<State>()) {}
@@ -234,6 +254,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   state.fill_runs(records, header.clock);
   header.counts_every_direction = state.count(sidelights.lane_frames, wire_budget_bytes);
   state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
+  state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
   state.reassembly.follow(sidelights.fragments, header.clock, loss_wait,
                           std::min(most_orphans, wire_budget_bytes / evidence_share / orphan_bytes),
                           [&](config::SiteId peer, Direction direction) -> Evidence& {

@@ -10,6 +10,7 @@ struct Sidelights {
   std::span<const packet::LaneFrame> lane_frames;
   std::span<const packet::Sample> unsampled;
   std::span<const packet::FragmentFrame> fragments;
+  std::span<const packet::PlaceFrames> places;
 };
 
 /// Remembers which flows need checks, so one slicer serves one probe, slot after slot.

@@ -8,11 +8,6 @@ constexpr uint32_t longest_unmerged = 16 * 1024;
 /// Bad frames closer together than this share one impairment.
 constexpr Nanos impairment_gap = 10ms;
 
-bool is_encrypted(const FlowKey& flow) {
-  const auto uses = [&](uint16_t port) { return flow.src_port == port || flow.dst_port == port; };
-  return flow.proto == protocol::esp || (flow.proto == protocol::udp && std::ranges::any_of(port::encrypted, uses));
-}
-
 void impair(std::vector<Impairment>& impairments, Nanos stamp, Reason reason) {
   if (!impairments.empty()) {
     Impairment& last = impairments.back();
@@ -81,7 +76,7 @@ bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
       frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged;
   if (packet.fragment != Fragment::later && !is_merged && packet.held >= std::min(packet.length, hashed_limit_)) {
     sighting.one_in_log2 = *rate;
-    census_.count(way_of(route, home_), bytes_of(carrier), frame, out);
+    census_.count(way_of(route, home_), carrier, frame, out);
     return true;
   }
 

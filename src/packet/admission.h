@@ -23,10 +23,6 @@ struct Sighting {
   bool is_fragment = false;  ///< It is the last of Sampled::fragments.
 };
 
-/// With a header of the least size, so that options and fragmenting change nothing.
-[[nodiscard, gnu::always_inline]] inline uint32_t bytes_of(const IpPacket& packet) {
-  return packet.length + (packet.ipv6 ? ipv6_header_bytes : ipv4_header_bytes);
-}
 [[nodiscard, gnu::always_inline]] inline uint8_t hop_limit_of(const IpPacket& packet) {
   return packet.src[packet.ipv6 ? -1 : -4];
 }
@@ -52,12 +48,12 @@ class Admission {
     if (rates_.may_apply_rule(carrier)) [[unlikely]]
       return Fate::unusual;
     if (quick_lanes_.surely_holds(carrier)) [[likely]] {
-      census_.count(quick_lanes_.way_of(carrier), bytes_of(carrier), frame, out);
+      census_.count(quick_lanes_.way_of(carrier), carrier, frame, out);
       return Fate::hashed;
     }
     const Route route = route_of(carrier);
     if (route.is_lane_of(home_)) [[likely]] {
-      census_.count(way_of(route, home_), bytes_of(carrier), frame, out);
+      census_.count(way_of(route, home_), carrier, frame, out);
       return Fate::hashed;
     }
     if (!route.crosses() && blind_spots_.has_time_to_search(carrier, frame.stamp)) return Fate::unusual;

@@ -12,12 +12,15 @@ bool is_slot_over(Nanos since, Nanos stamp) {
   return static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(since.count()) >= slot_length.count();
 }
 
+Direction direction_of(Way way) { return way % 2 == 1 ? Direction::outbound : Direction::inbound; }
+
 }  // namespace
 
 Census::Census(config::NetworkPtr network)
     : network_(std::move(network)),
       most_quiet_frames_(std::min(most_quiet_samples * network_->one_in, most_singled_out)),
-      paces_(2 * network_->sites.size()) {}
+      paces_(2 * network_->sites.size()),
+      by_place_(paces_.size() * place_count) {}
 
 void Census::single_out(Way way, const Frame& frame, Sampled& out) {
   singled_out_.push_back(&frame);
@@ -49,10 +52,21 @@ void Census::sum_up(Nanos stamp, Sampled& out) {
   });
 }
 
+void Census::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {
+  for (const uint32_t index : open_places_) {
+    const Way way = index / place_count;
+    // A count that has wrapped round is listed again for each full turn.
+    const uint32_t packets = static_cast<uint16_t>(std::exchange(by_place_[index], 0) - 1) + 1U;
+    out.push_back(
+        {stamp, network_->sites[way / 2].id, direction_of(way), static_cast<Place>(index % place_count), packets});
+  }
+  open_places_.clear();
+}
+
 void Census::note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out) const {
   out.lane_frames.push_back({.stamp = stamp,
                              .peer = network_->sites[way / 2].id,
-                             .direction = way % 2 == 1 ? Direction::outbound : Direction::inbound,
+                             .direction = direction_of(way),
                              .packets = packets,
                              .bytes = bytes});
 }

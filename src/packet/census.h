@@ -4,18 +4,25 @@
 // which gives each its exact slot and lets the sampler describe those that it passes over.
 #pragma once
 
+#include "packet/ip_header.h"
 #include "packet/sampler.h"
 #include "packet/site_table.h"
 
 namespace sojourn::packet {
+
+/// With a header of the least size, so that options and fragmenting change nothing.
+[[nodiscard, gnu::always_inline]] inline uint32_t bytes_of(const IpPacket& packet) {
+  return packet.length + (packet.ipv6 ? ipv6_header_bytes : ipv4_header_bytes);
+}
 
 class Census {
  public:
   explicit Census(config::NetworkPtr network);
 
   /// `frame` must last until singled_out() is cleared.
-  [[gnu::always_inline]] void count(Way way, uint32_t bytes, const Frame& frame, Sampled& out) {
-    sums_[way] += one_packet + bytes;
+  [[gnu::always_inline]] void count(Way way, const IpPacket& packet, const Frame& frame, Sampled& out) {
+    count_places(way, packet);
+    sums_[way] += one_packet + bytes_of(packet);
     if ((sums_[way] & busy) == 0) [[unlikely]]
       single_out(way, frame, out);
   }
@@ -23,6 +30,8 @@ class Census {
   void count_unhashed(Way way, uint32_t packets, uint32_t bytes, Nanos stamp, Sampled& out);
   /// Appends what the busy directions have carried since the last call, with this stamp.
   void sum_up(Nanos stamp, Sampled& out);
+  /// Appends the places of the packets that count() has been given since the last call.
+  void sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out);
 
   /// The quiet directions' frames that count() has been given, in order.
   [[nodiscard]] std::vector<const Frame*>& singled_out() { return singled_out_; }
@@ -31,11 +40,36 @@ class Census {
   static constexpr uint64_t one_packet = uint64_t{1} << 38;
   static constexpr uint64_t busy = uint64_t{1} << 63;
 
+  static constexpr uint8_t echo_reply = 0;
+  static constexpr uint8_t echo_reply_v6 = 129;
+  static constexpr std::array<bool, 256> may_name_host = [] {
+    std::array<bool, 256> table{};
+    table[protocol::icmp] = table[protocol::icmp6] = table[protocol::esp] = true;
+    return table;
+  }();
+
   struct Pace {
     Nanos since{};
     uint64_t frames = 0;
   };
 
+  /// ESP counts under its sender alone, since it says nothing of the subnets that are behind a tap.
+  [[gnu::always_inline]] void count_places(Way way, const IpPacket& packet) {
+    const size_t first = size_t{way} * place_count;
+    // One test lets TCP and UDP pass, where two would often be mispredicted.
+    if (may_name_host[packet.proto]) [[unlikely]] {
+      if (packet.proto == protocol::esp) return count_place(first + host_place(packet.src, packet.ipv6));
+      if (packet.held > 0 && packet.transport[0] == (packet.ipv6 ? echo_reply_v6 : echo_reply))
+        count_place(first + host_place(packet.src, packet.ipv6));
+    }
+    count_place(first + destination_place(packet.dst, packet.ipv6));
+    count_place(first + source_place(packet.src, packet.ipv6));
+  }
+  [[gnu::always_inline]] void count_place(size_t index) {
+    if (by_place_[index]++ == 0) [[unlikely]]
+      open_place(index);
+  }
+  [[gnu::noinline]] void open_place(size_t index) { open_places_.push_back(index); }
   [[gnu::cold]] void single_out(Way way, const Frame& frame, Sampled& out);
   void note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out) const;
 
@@ -43,6 +77,8 @@ class Census {
   config::NetworkPtr network_;
   uint64_t most_quiet_frames_;  // In a slot.
   std::vector<Pace> paces_;
+  std::vector<uint16_t> by_place_;     // For each way, and within it each place.
+  std::vector<uint32_t> open_places_;  // Indices into by_place_, once for each time that a count has left zero.
   std::vector<Way> busy_ways_;
   std::vector<const Frame*> singled_out_;
 };

@@ -7,6 +7,7 @@
 
 #include "base/flow.h"
 #include "base/time.h"
+#include "packet/numbers.h"
 
 namespace sojourn::packet {
 
@@ -22,6 +23,19 @@ inline uint32_t end_of(const FlowKey& flow, Side side) {
   uint64_t hash = uint64_t{side == Side::source ? flow.src_port : flow.dst_port} << 1 | static_cast<uint64_t>(side);
   for (const uint64_t word : {words[0], words[1], uint64_t{flow.proto}}) hash = (std::rotl(hash, 32) ^ word) * odd;
   return std::max<uint32_t>(hash >> 32, 1);
+}
+
+inline bool is_encrypted(const FlowKey& flow) {
+  const auto uses = [&](uint16_t port) { return flow.src_port == port || flow.dst_port == port; };
+  return flow.proto == protocol::esp || (flow.proto == protocol::udp && std::ranges::any_of(port::encrypted, uses));
+}
+
+inline bool is_icmp(const FlowKey& flow) { return flow.proto == protocol::icmp || flow.proto == protocol::icmp6; }
+
+/// Whether the flow may wrap other packets. Never true of TCP or ICMP.
+inline bool is_tunnel(const FlowKey& flow) {
+  const bool has_ports = flow.proto == protocol::tcp || (flow.src_port | flow.dst_port) != 0;
+  return is_encrypted(flow) || (!has_ports && !is_icmp(flow));
 }
 
 /// A frame, kept or not, between a site and an address of none.

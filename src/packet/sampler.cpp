@@ -244,6 +244,9 @@ void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
 }
 
 void Sampler::sum_up(Nanos stamp, Sampled& out) { state_->admission.census().sum_up(stamp, out); }
+void Sampler::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {
+  state_->admission.census().sum_up_places(stamp, out);
+}
 
 uint64_t Sampler::fingerprint() const { return state_->fingerprint; }
 const FrameCounts& Sampler::counts() const { return state_->admission.counts(); }

@@ -7,6 +7,7 @@
 #include "config/network.h"
 #include "packet/capture.h"
 #include "packet/outside.h"
+#include "packet/places.h"
 #include "packet/vectors.h"
 
 namespace sojourn::packet {
@@ -78,6 +79,15 @@ struct LaneFrame {
   uint64_t bytes = 0;
 };
 
+/// A direction's packets, kept or not, that share a place.
+struct PlaceFrames {
+  Nanos stamp{};
+  config::SiteId peer = 0;
+  Direction direction = Direction::outbound;
+  Place place = 0;
+  uint32_t packets = 0;
+};
+
 /// Any fragment, of a packet or of a tunnel around it.
 struct FragmentFrame {
   Nanos stamp{};
@@ -125,6 +135,8 @@ class Sampler {
   void sample(std::span<const Frame> frames, Sampled& out);
   /// Appends the counts of the busy directions since the last call, under this stamp.
   void sum_up(Nanos stamp, Sampled& out);
+  /// The same for the places of all directions.
+  void sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out);
 
   /// Equal for two samplers exactly when they keep the same packets under the same digests.
   [[nodiscard]] uint64_t fingerprint() const;

@@ -65,6 +65,27 @@ TEST_F(EvidenceTest, EveryPacketIsCountedInItsOwnSlotAtAnyRate) {
   EXPECT_EQ(counted, truth);
 }
 
+TEST_F(EvidenceTest, EveryPacketIsCountedUnderItsSubnetsInItsOwnSlot) {
+  for (int n = 0; n < 70'000; ++n) {
+    send(n * 3us, {"10.1.7.1", "10.2.0.1"});
+    if (n % 10'000 == 0) send(n * 3us, {"10.1.8.1", "10.2.9.1"});
+  }
+  send(251ms, {"10.1.8.2", "10.2.0.2"});
+  const auto place = [](const char* address, auto kind) {
+    return packet::place_of(or_throw(parse_address(address)), kind);
+  };
+  const auto to = [&](const char* address, uint32_t packets) {
+    return batch::PlaceCount{place(address, packet::destination_place), packets};
+  };
+  const auto from = [&](const char* address, uint32_t packets) {
+    return batch::PlaceCount{place(address, packet::source_place), packets};
+  };
+  const auto slices = seal("b");
+  EXPECT_THAT(slices.at(0).evidence.places.counts(),
+              ElementsAre(to("10.2.0.0", 65'536), to("10.2.9.0", 4), from("10.1.7.0", 65'536), from("10.1.8.0", 4)));
+  EXPECT_THAT(slices.at(1).evidence.places.counts(), ElementsAre(to("10.2.0.0", 1), from("10.1.8.0", 1)));
+}
+
 TEST_F(EvidenceTest, BothEndsOfAQuietDirectionNameAllThePacketsThatTheyPassOver) {
   for (int n = 0; n < 200; ++n) send(n * 50ms);
   const auto witnesses_at = [&](const std::string& site, Nanos delay) {

@@ -30,6 +30,13 @@ Tick first_tick(std::span<const packet::Frame> frames, Nanos shift, bool in_orde
   return {first + shift, last + shift, static_cast<uint32_t>(count)};
 }
 
+void extend(std::optional<Stretch>& stretch, const Tick& tick) {
+  stretch = stretch ? Stretch{std::min(stretch->begin, tick.stamp), std::max(stretch->end, tick.last)}
+                    : Stretch{tick.stamp, tick.last};
+}
+
+Nanos middle_of(Stretch stretch) { return std::midpoint(stretch.begin.count(), stretch.end.count()) * 1ns; }
+
 template <typename Item>
 void move_shifted(std::vector<Item>& items, Nanos shift, std::vector<Item>& to) {
   for (Item& item : items) item.stamp = tamed(item.stamp) + shift;
@@ -67,8 +74,12 @@ void Intake::add_run(std::span<const packet::Frame> frames, Nanos shift, bool in
       sample_waiting();
       end_spell();
     }
-    spell_ = spell_ ? Stretch{std::min(spell_->begin, tick.stamp), std::max(spell_->end, tick.last)}
-                    : Stretch{tick.stamp, tick.last};
+    if (round_ && slot_at(tick.stamp + to_axis) != slot_at(round_->begin + to_axis)) {
+      sample_waiting();
+      end_round();
+    }
+    extend(spell_, tick);
+    extend(round_, tick);
     run_ticks_.push_back(tick);
     waiting += tick.frames;
   }
@@ -77,9 +88,14 @@ void Intake::add_run(std::span<const packet::Frame> frames, Nanos shift, bool in
 
 void Intake::end_spell() {
   if (!spell_) return;
-  samplers_.sum_up(std::midpoint(spell_->begin.count(), spell_->end.count()) * 1ns, sampled_);
+  samplers_.sum_up(middle_of(*spell_), sampled_);
   move_shifted(sampled_.lane_frames, 0ns, lane_frames_.tail());
   spell_.reset();
+}
+
+void Intake::end_round() {
+  samplers_.sum_up_places(middle_of(*round_), place_frames_.tail());
+  round_.reset();
 }
 
 void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick> ticks, Nanos shift) {
@@ -176,6 +192,7 @@ void Intake::drop_before(Nanos time) {
   ticks_.take_before(time);
   samples_.take_before(time);
   lane_frames_.take_before(time);
+  place_frames_.take_before(time);
   unsampled_.take_before(time);
   fragments_.take_before(time);
   health_.forget_before(time);
@@ -187,6 +204,7 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   sealed_from_ = sealed_from_.value_or(start);
   sealed_until_ = end;
   if (spell_ && spell_->begin < end) end_spell();
+  if (round_ && round_->begin < end) end_round();
   drop_before(start);
   for (const Tick& tick : ticks_.take_before(end)) header.frames += tick.frames;
 
@@ -207,7 +225,7 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
 
 batch::Sidelights Intake::take_sidelights() {
   return {lane_frames_.take_before(sealed_until_), unsampled_.take_before(sealed_until_),
-          fragments_.take_before(sealed_until_)};
+          fragments_.take_before(sealed_until_), place_frames_.take_before(sealed_until_)};
 }
 
 bool Intake::take_steps(Nanos end) {

@@ -55,6 +55,8 @@ class Intake {
   void keep_ticks(std::span<const Tick> ticks, Nanos shift);
   /// Gives the busy directions' counts a time.
   void end_spell();
+  /// The same for their places, which are too many to sum up more than once a slot.
+  void end_round();
 
   Samplers samplers_;
   SilenceWatch silence_;
@@ -65,9 +67,11 @@ class Intake {
   StampQueue<Tick> unjudged_ticks_;
   std::vector<Stretch> steps_;
   StampQueue<packet::LaneFrame> lane_frames_;
+  StampQueue<packet::PlaceFrames> place_frames_;
   StampQueue<packet::Sample> unsampled_;
   StampQueue<packet::FragmentFrame> fragments_;
   std::optional<Stretch> spell_;  // Of the frames that the samplers have not summed up.
+  std::optional<Stretch> round_;  // Of those whose places they have not.
   packet::Sampled sampled_;       // Holds only warnings between calls.
   std::vector<Tick> run_ticks_;
   std::vector<packet::OutsideFrame> outside_frames_;

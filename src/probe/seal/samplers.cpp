@@ -78,6 +78,10 @@ void Samplers::sum_up(Nanos stamp, packet::Sampled& out) {
   for (Regime& regime : regimes_) regime.sampler.sum_up(stamp, out);
 }
 
+void Samplers::sum_up_places(Nanos stamp, std::vector<packet::PlaceFrames>& out) {
+  for (Regime& regime : regimes_) regime.sampler.sum_up_places(stamp, out);
+}
+
 const Samplers::Regime& Samplers::in_force_at(Nanos time) {
   while (next_change() <= time) {
     retired_counts_ = sum(retired_counts_, regimes_.front().sampler.counts());

@@ -28,6 +28,7 @@ class Samplers {
   /// Appends to `out`, with times as the frames have them.
   void sample(std::span<const packet::Frame> frames, Nanos shift, Nanos highest, packet::Sampled& out);
   void sum_up(Nanos stamp, packet::Sampled& out);
+  void sum_up_places(Nanos stamp, std::vector<packet::PlaceFrames>& out);
 
   /// Forgets the regimes that ended before `time`.
   const Regime& in_force_at(Nanos time);
