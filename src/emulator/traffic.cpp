@@ -57,6 +57,8 @@ bool picks(const PathRule& rule, const FlowKey& flow) {
   return rule.host_share == 1 || Chance(key_of(host_draw, flow.src[14], flow.src[15])).happens(rule.host_share);
 }
 
+bool is_tunnel(Rewrite kind) { return kind == Rewrite::ipsec || kind == Rewrite::public_ipsec; }
+
 /// Gives a packet its way through the network.
 class Journey {
  public:
@@ -142,6 +144,11 @@ class Journey {
       packet_.rewrite = rule.rewrite;
       packet_.rewritten_from = stage;
       if (packet_.is_public_at(stage)) packet_.keep_rewritten = Keep::no;
+      // A wrapped packet goes where its tunnel goes, and is unwrapped behind the far taps.
+      if (is_tunnel(rule.rewrite) && rule.hop != Hop::ingress && (packet_.bypassed & far_edge) != 0) {
+        packet_.bypassed &= ~far_site;
+        packet_.guest_of = no_site;
+      }
     }
   }
 
