@@ -1,6 +1,7 @@
 """Cases in which right rows once became a wrong verdict, each played through a cluster from capture files."""
 
 import csv
+import re
 import struct
 import urllib.request
 from collections import defaultdict
@@ -184,6 +185,24 @@ def test_wan_says_that_it_cannot_see_into_a_tunnel(cluster):
     assert lost == {"egress": 0, "wan": 0, "ingress": 0, "end_to_end": 300}
 
 
+@pytest.mark.parametrize("asked", [{}, {"segment": "wan"}, {"segment": "wan", "step": "all", "from": "tunnel-a-h1"}])
+def test_rows_of_wan_come_with_what_they_lack(cluster, asked):
+    page = cluster.get("paths", **MINUTE, **asked)
+    share = pytest.approx(line_of(cluster, "tunnel")["unseen_percent"] / 100, abs=0.001)
+    assert page["unseen"] == [{"src_site": "tunnel-a", "dst_site": "tunnel-b", "share": share}]
+    assert all(row[field] == asked.get(field, row[field]) for row in page["rows"] for field in ("segment", "from"))
+    assert "unseen" not in cluster.get("paths", src_site="plain-a", **MINUTE, **asked)
+
+
+def test_commands_and_metrics_say_what_wan_cannot_see(cluster):
+    period = ("--dir", cluster.dir, "--start", START, "--end", START + 60)
+    assert "from tunnel-a to tunnel-b" in sojourn("paths", *period, "--segment", "wan").stderr
+    assert sojourn("paths", *period, "--segment", "end_to_end").stderr == ""
+    with urllib.request.urlopen(f"{cluster.collectors[0]['api']}/metrics") as reply:
+        unseen = dict(re.findall(r'path_unseen_packets_total{src_site="([^"]+)".* (\d+)', reply.read().decode()))
+    assert (int(unseen["tunnel-a"]), unseen["plain-a"]) == (pytest.approx(6000, rel=0.06), "0")
+
+
 def test_a_carriers_report_shows_no_other(cluster):
     command = ("report", "--dir", cluster.dir, "--start", START, "--end", START + 60, "--carrier")
     *lines, total = csv.DictReader(sojourn(*command, "Blue").stdout.splitlines())
@@ -289,6 +308,46 @@ def test_an_outage_that_loses_no_sample_is_never_met_and_an_incident_counts_its_
     assert line_of(cluster, "works")["outcome"] == "met"
     (incident,) = cluster.get("incidents", site="edges-a", **MINUTE)["incidents"]
     assert incident["lost"] == incident["flows"][0]["lost"] == row_of(cluster, "edges")["lost"]
+
+
+def test_an_outage_of_a_thin_path_is_never_met_though_it_loses_no_sample(start_cluster):
+    both = {"h1": "Blue", "h3": "Red"}
+    cases = {case: CASES["idle"] for case in ("dead", "idle", "slow")} | {"beside": {"a": both, "b": both}}
+    cluster = start_cluster(network_of(cases, "sla = [{min_availability_percent = 95}]\n", 256), 1)
+    traffic = Traffic(cases)
+
+    def send_beside(tap, time, lost=False):
+        packet = traffic.packet("beside")
+        for end, delay in (("a", 0), ("b", 0.02))[: 1 if lost else 2]:
+            traffic.see(f"beside-{end}-{tap}", time + delay, packet)
+
+    for time in (tick / 30 + 0.001 for tick in range(30 * 180)):
+        traffic.send("slow", time, delay=0.45)
+        for burst in range(8):
+            send_beside("h3", time + burst / 300)
+        if not 100 <= time < 124:
+            traffic.send("dead", time)
+            traffic.send("idle", time)
+            send_beside("h1", time)
+    for time in (100.005 + 0.2 * (2**tries - 1) for tries in range(7)):
+        traffic.send("dead", time, lost=True)
+        send_beside("h1", time, lost=True)
+    traffic.play(cluster, 0, 180)
+    period = {"start": START, "end": START + 180}
+    lines = {(line["src_site"], line["carrier"]): line for line in cluster.get("report", **period)["lines"]}
+    met = {path for path, line in lines.items() if line["outcome"] == "met"}
+    assert met == {("idle-a", "Blue"), ("slow-a", "Blue"), ("beside-a", "Red")}
+    for path in ("dead-a", "Blue"), ("beside-a", "Blue"):
+        assert lines[path]["suspect_seconds"] + lines[path]["unavailable_seconds"] >= 23
+    assert lines["slow-a", "Blue"]["suspect_seconds"] == 0
+    time = row_of(cluster, "dead", period)["availability"]
+    assert time["suspect_seconds"] == lines["dead-a", "Blue"]["suspect_seconds"]
+    for step in (1, 2):
+        assert all(row["sent"] > 0 for row in cluster.rows(src_site="dead-a", step=step, **period))
+    rows = cluster.dir.parent / "rows.jsonl"
+    asked = ("--dir", cluster.dir, "--start", START, "--end", START + 180, "--step", "60")
+    rows.write_text(sojourn("paths", *asked, "--format", "jsonl").stdout)
+    sojourn("verify", rows, "--dir", cluster.dir)
 
 
 def test_samples_are_weighed_and_a_period_keeps_its_names(start_cluster):
