@@ -168,7 +168,7 @@ void Figures::start_roll_up(LabelId label) {
   active_seconds = blind_seconds = 0;
   timeline.clear();
   trace.clear();
-  pooled = false;
+  pooled = has_watched = false;
   mixture.reset();
   overweight = {};
 }
@@ -225,7 +225,8 @@ void Figures::add_time(const Figures& part, Second time, const Labels& labels) {
   const bool blind = labels.is_blind(part.terms.label);
   active_seconds += part.rolled_up ? part.active_seconds : 1;
   blind_seconds += part.rolled_up ? part.blind_seconds : static_cast<uint32_t>(blind);
-  part.rolled_up ? timeline.add(part.timeline) : timeline.add(time, {part.sent(), part.delivered, part.lost, blind});
+  part.rolled_up ? timeline.add(part.timeline)
+                 : timeline.add(time, {part.sent(), part.delivered, part.lost, blind, part.vanished});
 }
 
 void Figures::add_trace(const Figures& part, Second time, const Labels& labels) {
@@ -282,8 +283,9 @@ std::vector<Terms> Summariser::terms_of(const match::Verdict& verdict, Segment s
 }
 
 const Figures& Summariser::summarise(const match::Counts& counts, std::span<const int32_t> delays, const Terms& terms,
-                                     RowKind kind, uint32_t vanished) {
-  figures_.vanished = vanished;
+                                     RowKind kind, Vanished vanished) {
+  figures_.vanished = vanished.packets;
+  figures_.has_watched = vanished.were_watched;
   figures_.delivered = counts.delivered;
   figures_.lost = counts.lost;
   figures_.unknown = counts.unknown;

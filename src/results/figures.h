@@ -36,7 +36,8 @@ struct Figures {
   uint64_t unknown = 0;
   uint64_t pending = 0;
   uint64_t duplicates = 0;
-  uint64_t vanished = 0;  ///< As in match::Entry.
+  uint64_t vanished = 0;     ///< As in match::Entry, or lost by watches in a second with no other sample.
+  bool has_watched = false;  ///< It is such a second, and has its row.
   Sketch delay;
 
   // A single second's percentiles are exact. These hold them where its sketch is not.
@@ -60,7 +61,7 @@ struct Figures {
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
   /// It tells only of seconds whose packets vanished unsampled, so it makes no row.
-  [[nodiscard]] bool is_rowless() const { return vanished > 0 && active_seconds == 0; }
+  [[nodiscard]] bool is_rowless() const { return vanished > 0 && (rolled_up ? active_seconds == 0 : !has_watched); }
   [[nodiscard]] int64_t highest_variation() const { return rolled_up ? variation_max : delay.max() - delay.min(); }
 
   [[nodiscard]] Estimates estimates() const;
@@ -87,6 +88,11 @@ struct Figures {
 [[nodiscard]] int32_t delay_peak(const Figures& figures);
 [[nodiscard]] int32_t variation_peak(const Figures& figures);
 
+struct Vanished {
+  uint32_t packets = 0;
+  bool were_watched = false;
+};
+
 /// Turns one verdict's tallies into figures.
 class Summariser {
  public:
@@ -96,7 +102,7 @@ class Summariser {
   [[nodiscard]] std::vector<Terms> terms_of(const match::Verdict& verdict, Segment segment, const match::Entry& entry);
   /// Valid until the next call.
   [[nodiscard]] const Figures& summarise(const match::Counts& counts, std::span<const int32_t> delays,
-                                         const Terms& terms, RowKind kind, uint32_t vanished = 0);
+                                         const Terms& terms, RowKind kind, Vanished vanished = {});
 
  private:
   Labels& labels_;

@@ -12,12 +12,24 @@ std::span<const int32_t> delays_of(const match::Entry& entry, const match::Tally
   return std::span(entry.delays_us).subspan(tally.first_delay, tally.timed);
 }
 
+/// A watch's packets are mostly no samples of their path, but their loss shows as much as that of unsampled ones.
+Vanished vanished_in(const match::Entry& entry) {
+  if (entry.vanished > 0 || entry.path.counts.sent() > 0) return {entry.vanished};
+  uint64_t sent = 0;
+  uint32_t lost = 0;
+  for (const match::Tally& flow : entry.flows) {
+    sent += flow.counts.sent();
+    lost += flow.counts.lost;
+  }
+  return is_outage(lost, sent) ? Vanished{lost, true} : Vanished();
+}
+
 struct Column {
   const match::Entry* entry = nullptr;
   boost::container::small_vector<uint32_t, 8> kinds;  ///< Beside the entry's circumstances.
 
   [[nodiscard]] Measured row_of(const match::Tally& tally) const {
-    return {kinds[tally.circumstances], tally.counts, delays_of(*entry, tally), entry->vanished};
+    return {kinds[tally.circumstances], tally.counts, delays_of(*entry, tally)};
   }
 };
 
@@ -104,7 +116,8 @@ void write_sheets(const match::Verdict& verdict, RowKind kind,
     write_flows(verdict, only_flows, {columns.data(), columns.size()}, writer);
   } else {
     boost::container::small_vector<Measured, 16> rows;
-    for (const Column& column : columns) rows.push_back(column.row_of(column.entry->path));
+    for (const Column& column : columns)
+      rows.emplace_back(column.row_of(column.entry->path)).vanished = vanished_in(*column.entry);
     writer.add({}, std::span<const Measured>(rows.data(), rows.size()));
   }
   writer.finish();

@@ -308,12 +308,17 @@ def test_an_outage_that_loses_no_sample_is_never_met_and_an_incident_counts_its_
     assert line_of(cluster, "works")["outcome"] == "met"
     (incident,) = cluster.get("incidents", site="edges-a", **MINUTE)["incidents"]
     assert incident["lost"] == incident["flows"][0]["lost"] == row_of(cluster, "edges")["lost"]
+    counted = {"start": incident["counted_start"], "end": incident["counted_end"]}
+    assert row_of(cluster, "edges", counted)["lost"] == incident["lost"] and counted["end"] - counted["start"] <= 6
 
 
 def test_an_outage_of_a_thin_path_is_never_met_though_it_loses_no_sample(start_cluster):
     both = {"h1": "Blue", "h3": "Red"}
-    cases = {case: CASES["idle"] for case in ("dead", "idle", "slow")} | {"beside": {"a": both, "b": both}}
-    cluster = start_cluster(network_of(cases, "sla = [{min_availability_percent = 95}]\n", 256), 1)
+    cases = {case: CASES["idle"] for case in ("dead", "idle", "slow", "watched")} | {"beside": {"a": both, "b": both}}
+    slas = """watch = [{name = "telecommand", dst_port = 7002, one_in = 1}]
+sla = [{min_availability_percent = 95}, {watch = "telecommand", max_loss_percent = 1}]
+"""
+    cluster = start_cluster(network_of(cases, slas, 256), 1)
     traffic = Traffic(cases)
 
     def send_beside(tap, time, lost=False):
@@ -328,16 +333,20 @@ def test_an_outage_of_a_thin_path_is_never_met_though_it_loses_no_sample(start_c
         if not 100 <= time < 124:
             traffic.send("dead", time)
             traffic.send("idle", time)
+            traffic.send("watched", time, port=7002)
             send_beside("h1", time)
     for time in (100.005 + 0.2 * (2**tries - 1) for tries in range(7)):
         traffic.send("dead", time, lost=True)
+        traffic.send("watched", time, lost=True, port=7002)
         send_beside("h1", time, lost=True)
     traffic.play(cluster, 0, 180)
     period = {"start": START, "end": START + 180}
-    lines = {(line["src_site"], line["carrier"]): line for line in cluster.get("report", **period)["lines"]}
+    lines = {
+        (line["src_site"], line["watch"] or line["carrier"]): line for line in cluster.get("report", **period)["lines"]
+    }
     met = {path for path, line in lines.items() if line["outcome"] == "met"}
     assert met == {("idle-a", "Blue"), ("slow-a", "Blue"), ("beside-a", "Red")}
-    for path in ("dead-a", "Blue"), ("beside-a", "Blue"):
+    for path in ("dead-a", "Blue"), ("beside-a", "Blue"), ("watched-a", "Blue"), ("watched-a", "telecommand"):
         assert lines[path]["suspect_seconds"] + lines[path]["unavailable_seconds"] >= 23
     assert lines["slow-a", "Blue"]["suspect_seconds"] == 0
     time = row_of(cluster, "dead", period)["availability"]

@@ -222,11 +222,12 @@ class Reporter {
     if (sla != nullptr) line.thresholds = *sla;
 
     const auto unseen = unseen_.find({key.src_site, key.dst_site});
-    // Rows of flows do not count blind seconds, but their paths' do.
+    // Rows of flows count neither blind seconds nor outages, but their paths' do.
     const auto path = groups_.find({key.src_site, key.dst_site, key.carrier, key.other_carriers});
     for (const results::Row* row : path == groups_.end() || key.watch.empty() ? Rows() : path->second) {
       line.active_seconds += row->active_seconds;
       line.blind_seconds += row->blind_seconds;
+      line.time += row->availability.value_or(results::Availability());
     }
     add_figures(line, rows, unseen == unseen_.end() || !key.watch.empty() ? 0 : unseen->second);
     const results::Answer& answer = key.watch.empty() ? input_.paths : input_.watches.at(key.watch);

@@ -97,6 +97,8 @@ void add_paths(Incident& incident, Items items) {
     item->taken = true;
     incident.sent += item->episode->sent;
     incident.lost += item->episode->lost;
+    incident.lost_before |= item->episode->lost_before;
+    incident.lost_after |= item->episode->lost_after;
     const PathHit path{item->row->src_site, item->row->dst_site, item->row->from};
     if (seen.insert(path).second) incident.paths.push_back(path);
   }

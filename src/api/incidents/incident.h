@@ -32,6 +32,8 @@ struct Incident {
   std::vector<PathHit> paths;  ///< The worst first. Never empty.
   uint64_t sent = 0;           ///< Samples, on all of them.
   uint64_t lost = 0;
+  bool lost_before = false;  ///< As in results::Episode.
+  bool lost_after = false;
   std::optional<double> loss_percent;  ///< This and the next are the worst path's.
   std::optional<double> added_delay_ms;
   std::optional<std::vector<results::Row>> flows;

@@ -97,6 +97,8 @@ json::object json_of(const Incident& incident) {
       {"paths", std::move(paths)},
       {"sent", incident.sent},
       {"lost", incident.lost},
+      {"counted_start", incident.start - (incident.lost_before ? 1 : 0)},
+      {"counted_end", incident.end + (incident.lost_after ? 1 : 0)},
       {"loss_percent", or_null(incident.loss_percent, [](double percent) { return std::round(percent * 100) / 100; })},
       {"added_delay_ms", or_null(incident.added_delay_ms)},
       {"summary", summary_of(incident)},

@@ -14,8 +14,10 @@ struct Episode {
   Second quiet_until = 0;  ///< Of an outage: `end`, or the first delivery after it if senders were only backing off.
   uint64_t sent = 0;       ///< Samples. For delay and clocks it is about that many.
   uint64_t lost = 0;
-  int64_t added_us = 0;  ///< The most by which a second's median delay exceeded the usual, give or take a step.
-  match::Cause cause;    ///< Of a blind tap.
+  int64_t added_us = 0;      ///< The most by which a second's median delay exceeded the usual, give or take a step.
+  match::Cause cause;        ///< Of a blind tap.
+  bool lost_before = false;  ///< Its counts take in the second before it.
+  bool lost_after = false;
 
   bool operator==(const Episode&) const = default;
 };

@@ -46,6 +46,7 @@ void add_edges(const Trace& trace, std::vector<Episode>& episodes) {
       taken |= SlotRange{loss->time, loss->time + 1};
       episode.sent += std::min<uint64_t>(std::llround(loss->lost * samples_per_loss), loss->sent);
       episode.lost += loss->lost;
+      (loss->time < episode.start ? episode.lost_before : episode.lost_after) = true;
     }
   }
 }

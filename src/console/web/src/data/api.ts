@@ -81,6 +81,9 @@ export interface Incident {
   kind: "outage" | "loss" | "delay" | "blind_tap" | "bad_clock";
   start: number;
   end: number;
+  /** With the second on either side, if that had some of its loss. */
+  counted_start: number;
+  counted_end: number;
   ongoing: boolean;
   segment: Segment | null;
   carrier: string | null;

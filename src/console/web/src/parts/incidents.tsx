@@ -54,7 +54,16 @@ function extentOf({ paths, segment }: Incident) {
 }
 
 function Evidence({ incident }: { incident: Incident }) {
-  const { start, end, kind, carrier, other_carriers, reason, flows, flows_partial } = incident;
+  const {
+    counted_start: start,
+    counted_end: end,
+    kind,
+    carrier,
+    other_carriers,
+    reason,
+    flows,
+    flows_partial,
+  } = incident;
   if (kind === "blind_tap") return <Advice text={remedyFor(reason ?? "")} />;
   if (kind === "bad_clock") return <>Loss and variation still hold.</>;
   const { from, ...extent } = extentOf(incident);
