@@ -58,7 +58,8 @@ These options were reasoned out, and only the last was built.
 | **Store a second only if all its packets vanished** | Chosen. Nothing is stored for a healthy path, and a calm second waits only for its first arrival. |
 
 The far side must be explained packet by packet, so a rewritten packet, which arrives as a stranger, clears the second. Only far taps on the
-entry's carrier need explaining, or Red's traffic would hide Blue's outage. The test has that case.
+entry's carrier need explaining, or Red's traffic would hide Blue's outage. The test has that case. Through 0.4.0 its three dead paths were all `met`, and so was a watch
+that lost the 7 tries among 4,700 packets. A watch's line now takes its path's time, and its losses count for a path with no sample.
 
 My first design let any vanished second make the silence after it suspect, as a lost sample does. But good unsampled seconds are silent too.
 At 1 packet/s, 1 in 16 and 0.1% loss, that is 16 s in every 1,000, or 1.6%: a healthy path would never meet a limit of 1%. Hence three packets.

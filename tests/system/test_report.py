@@ -8,6 +8,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 import pytest
+from browser import Page, chromium
 from frames import CaptureFormat, Packet, ethernet, ip
 from harness import ROOT, Cluster, kept_only_on_failure, sojourn, wait_for
 from known_traffic import START
@@ -201,6 +202,17 @@ def test_commands_and_metrics_say_what_wan_cannot_see(cluster):
     with urllib.request.urlopen(f"{cluster.collectors[0]['api']}/metrics") as reply:
         unseen = dict(re.findall(r'path_unseen_packets_total{src_site="([^"]+)".* (\d+)', reply.read().decode()))
     assert (int(unseen["tunnel-a"]), unseen["plain-a"]) == (pytest.approx(6000, rel=0.06), "0")
+
+
+def test_the_console_says_so_too(cluster):
+    with chromium() as driver:
+        page, api = Page(driver), cluster.collectors[0]["api"]
+        path = {"src_site": "tunnel-a", "dst_site": "tunnel-b", "range": 60, "end": START + 60}
+        page.open(api, "path", **path)
+        page.text(".notes", "of the packets from tunnel-a to tunnel-b, which pass no hand-off's tap")
+        page.keep_picture("tunnel")
+        page.open(api, "flows", port=7002, segment="wan", **path)
+        assert "No sampled packet" not in page.text("#flows .empty", "as in a tunnel")
 
 
 def test_a_carriers_report_shows_no_other(cluster):
