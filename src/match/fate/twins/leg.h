@@ -15,7 +15,7 @@ class Leg {
 
   [[nodiscard]] bool is_blind_at(Time time) const { return wildcards_.blind().find(time, time) != nullptr; }
   [[nodiscard]] bool was_blind_to(const Sighting& sent) const {
-    return wildcards_.blind().find(sent.at(), sent.at(), only(sent.node)) != nullptr;
+    return wildcards_.blind().find(sent.at(), sent.at() + in_micros(batch::fold_window), only(sent.node)) != nullptr;
   }
 
   /// Whether an arrival is slow, and the far tap was blind when the packet was due. It may then be the network's copy.

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t most_retransmissions = 6;
 constexpr size_t most_between_strays = 8;
 constexpr size_t most_late_packets = 256;
+/// A tap with no steady frames is silent for this long between packets.
+constexpr Time longest_pause = 1'000'000;
 constexpr size_t fewest_leaking_hosts = 3;
 /// Random misses leave a lull this many times their mean gap once in a million.
 constexpr Time longest_lull = 14;
@@ -20,6 +22,10 @@ bool is_absence(Reason reason) {
   using enum Reason;
   return reason == not_capturing || reason == spool_lost || reason == retired || reason == never_reported ||
          reason == clock_step;
+}
+
+bool is_more_than_a_pause(const Blindness& span) {
+  return span.reason != Reason::tap_silent || span.end - span.begin > longest_pause;
 }
 
 std::optional<Doubt> doubt_of(const Blindness* span) {
@@ -107,7 +113,7 @@ std::optional<Blindness> leak_shown_by_strangers(Window& window, const Stretch& 
   const Time margin = gaps < longest_lull ? distrust : std::min(distrust, longest_lull * departures.width() / gaps);
   Blindness leak{departures.range.least - margin, departures.range.most + margin, Reason::inconclusive};
   for (const Blindness& miss : misses_in(window, stretch, ledger, 0)) {
-    leak.reason = Reason::tap_missed_packets;
+    if (miss.reason == Reason::tap_missed_packets) leak.reason = miss.reason;
     leak.nodes |= miss.nodes;
   }
   if (leak.nodes == 0) leak.nodes = window.route.stages[stretch.from];
@@ -126,7 +132,8 @@ std::optional<Blindness> suspected_leak(Window& window, Stage from, Stage to) {
   const auto leak = leak_shown_by_strangers(window, stretch, window.memory);
   // Reading far back is dear, and only a few can be that late.
   if (!leak || seeming > most_late_packets) return leak;
-  if (strangers.confirmed(window.longest_memory()).empty()) return std::nullopt;
+  // If most were, the rest are later still.
+  if (strangers.confirmed(window.longest_memory()).size() * like_numbers <= seeming) return std::nullopt;
   return leak_shown_by_strangers(window, stretch, window.longest_memory());
 }
 
@@ -154,7 +161,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     doubt = out_of_sight(
         group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
   }
-  if (!is_endless && !doubt && has_spare) doubt = seen_upstream(group, senders.size());
+  if (!is_endless && !doubt && (gross || has_spare)) doubt = seen_upstream(group, senders.size());
   const bool unseen = is_endless || doubt;
   // A long stream that is odd throughout has taken another carrier.
   const bool odd_means_unseen = unseen && senders.size() < fewest_in_a_rhythm;
@@ -172,6 +179,10 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
       const bool on_its_way = (span.nodes & ways) != 0;
       if (goes_on && on_its_way) return true;
       if (span.reason == Reason::tap_silent && seen_upstream(group, senders.size())) return true;
+      // An arrival too many is as likely a twin's that left just then as a copy.
+      if (has_spare && is_more_than_a_pause(span) && (arrival.odd || custom.empty()) &&
+          span.end > arrival.at - usual_longest_delay - window_.slack)
+        return true;
       if (custom.empty()) return let_packets_pass(span);
       if (arrival.odd || customs.is_an_odd_way) return closest_twins() != INT64_MAX || let_packets_pass(span);
       return on_its_way && let_packets_pass(span) &&
@@ -245,7 +256,8 @@ std::optional<Doubt> Wildcards::seen_upstream(const Group& group, size_t senders
 bool Wildcards::has_strangers() {
   if (!has_strangers_) {
     const Stretch stretch = forward_stretch(window_, from_, to_);
-    has_strangers_ = !Strangers(window_, stretch, window_.witness_slots(), window_.slack).confirmed().empty();
+    has_strangers_ = Ledger::may_have_strangers(window_, stretch, window_.witness_slots(), window_.slack) &&
+                     !Ledger(window_, stretch, window_.slack).strangers().empty();
   }
   return *has_strangers_;
 }
