@@ -139,6 +139,12 @@ class Limits {
     return (stray.lead > own->first ? answer_moved : -answer_moved) <= wander_ / 2;
   }
 
+  /// How far the clock would have stepped, to give this lead.
+  [[nodiscard]] Nanos jump_to(const Meeting& meeting) const {
+    const auto& own = meeting.downstream ? at_most_ : at_least_;
+    return meeting.lead - (own ? own->tightest : -shift());
+  }
+
   void add(const Meeting& meeting) {
     auto& own = meeting.downstream ? at_most_ : at_least_;
     if (!own) own = Side{meeting.lead, meeting.lead};
@@ -207,7 +213,20 @@ std::vector<const Meeting*> answers_to(std::span<const Meeting> meetings) {
   return answers;
 }
 
-Alignment cut_into_stretches(std::span<const Meeting> all_meetings) {
+using Breaks = std::optional<std::span<const Break>>;
+
+/// Whether the capture's own stamps leave room for a step between two meetings. One forward leaves a hole of its own
+/// size. One back may fall in a silence, but is unlikely to fill it.
+bool may_step_between(const Meeting& before, const Meeting& after, Nanos size, const Breaks& breaks) {
+  if (!breaks) return true;
+  const auto past = [&](const Meeting& meeting) {
+    return std::ranges::upper_bound(*breaks, meeting.frame, {}, &Break::frame);
+  };
+  return std::any_of(past(before), past(after),
+                     [&](const Break& one) { return size < 0ns || one.size >= size - most_wander; });
+}
+
+Alignment cut_into_stretches(std::span<const Meeting> all_meetings, const Breaks& breaks) {
   const std::vector<Meeting> in_order = without_overtaken(all_meetings);
   const std::span meetings(in_order);
   Alignment stretches;
@@ -237,9 +256,11 @@ Alignment cut_into_stretches(std::span<const Meeting> all_meetings) {
       if (i + 1 == meetings.size() && slow && !set_back) continue;
       const auto next = meetings.subspan(i, std::min(strays_that_make_a_step, meetings.size() - i));
       if (std::ranges::any_of(next, [&](const Meeting& meeting) { return limits.is_confirmed_by(meeting); })) continue;
+      // A few at the very end may be late packets, twins or a step. Where nothing tells which, the rest is not used.
+      const bool is_few = next.size() < strays_that_make_a_step && !set_back;
+      if (is_few && !may_step_between(last_admitted, meetings[i], limits.jump_to(meetings[i]), breaks)) continue;
       stretches.push_back({stretch.first_frame, last_admitted.frame + 1, limits.shift()});
-      // A few at the very end may be late packets, twins or a step. Nothing tells which, so the rest is not used.
-      if (next.size() < strays_that_make_a_step && !set_back) {
+      if (is_few) {
         stretches.push_back({.first_frame = UINT64_MAX});
         return stretches;
       }
@@ -310,7 +331,8 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
   std::vector<Alignment> alignments(timelines.size());
   std::vector<size_t> waiting;
   Chart chart;
-  bool is_adrift = false;  // All that are tied to the first have been placed.
+  bool is_adrift = false;       // All that are tied to the first have been placed.
+  bool chart_may_step = false;  // One that stands for true time passes its steps on to all that follow it.
   const auto settle = [&](size_t index, Alignment alignment) {
     chart.add(timelines[index].landmarks, alignment);
     alignments[index] = std::move(alignment);
@@ -327,13 +349,16 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
     const size_t settled = std::erase_if(waiting, [&](size_t index) {
       const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
       if (meetings.empty()) return false;
-      settle(index, with_outer_setback(cut_into_stretches(meetings), meetings, timelines[index].setback));
+      const Alignment stretches = cut_into_stretches(meetings, chart_may_step ? Breaks() : timelines[index].breaks);
+      settle(index, with_outer_setback(stretches, meetings, timelines[index].setback));
       if (is_adrift) on_adrift(index);
       return true;
     });
     if (settled == 0) {
       is_adrift = !chart.empty();
       if (is_adrift && !timelines[waiting.front()].landmarks.empty()) on_adrift(waiting.front());
+      const Breaks& breaks = timelines[waiting.front()].breaks;
+      chart_may_step |= !breaks || !breaks->empty();
       settle(waiting.front(), {Stretch{}});
       waiting.erase(waiting.begin());
     }

@@ -25,7 +25,8 @@ struct Timeline {
   std::span<const Landmark> landmarks;
   std::optional<Setback> setback;
   Nanos declared_error{};
-  std::optional<Alignment> placed;  ///< By an earlier call, and not to be moved again.
+  std::optional<Alignment> placed;               ///< By an earlier call, and not to be moved again.
+  std::optional<std::span<const Break>> breaks;  ///< Unset if they are not known.
 };
 
 /// With no declared clock in reach, the first timeline stands for true time. `on_adrift` gets the index of any other

@@ -167,6 +167,24 @@ TEST(Alignment, LeavesOutALastPacketThatArrivedBeforeItLeft) {
             (Alignment{{0, 2, 0s}, {UINT64_MAX, UINT64_MAX, 0s}}));
 }
 
+TEST(Alignment, ATwinAtTheEndIsNoStepUnlessTheStampsBreakThere) {
+  for (const Nanos size : {-2s, 2s}) {
+    std::array<std::vector<Landmark>, 2> marks;
+    for (uint64_t packet = 0; packet < 100; ++packet) {
+      marks[0].push_back({packet, packet, packet * 10ms, 0});
+      marks[1].push_back({packet, packet, packet * 10ms + 30ms, 3});
+    }
+    marks[0].insert(marks[0].end(), {{100, 100, 4s, 0}, {101, 101, 5s, 0}});
+    marks[1].insert(marks[1].end(), {{100, 500, 4s + size, 3}, {101, 600, 5s + size, 3}});
+    const auto stretches = [&](std::vector<Break> breaks) {
+      return align(std::vector<Timeline>{{true, marks[0]}, {.landmarks = marks[1], .breaks = breaks}})[1].size();
+    };
+    EXPECT_EQ(stretches({}), 1);
+    EXPECT_EQ(stretches({{50, size}, {700, size}}), 1);
+    EXPECT_EQ(stretches({{300, size}}), 2);
+  }
+}
+
 TEST(Alignment, FollowsHoursOfDrift) {
   const auto drift = [](uint64_t packet) -> Nanos { return packet * Nanos(1500); };
   const Alignment alignment = align_pair(true, drift, 1'000'000)[1];

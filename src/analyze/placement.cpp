@@ -43,10 +43,10 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   std::vector<size_t> adrift;
   const auto align_all = [&](const std::vector<Timeline>& all) {
     adrift.clear();
-    // One whose packets all recur has rows to place, and no landmark. With none declared, the first stands for true
-    // time.
+    // One with no landmark still has rows to place, or a time for which it vouches. With none declared, the first
+    // stands for true time.
     for (size_t i = std::ranges::any_of(captures_, is_declared) ? 0 : 1; i < all.size(); ++i) {
-      if (!all[i].declared && all[i].landmarks.empty() && surveys_[i].has_samples) adrift.push_back(i);
+      if (!all[i].declared && all[i].landmarks.empty()) adrift.push_back(i);
     }
     return align(all, [&](size_t index) { adrift.push_back(index); });
   };
@@ -89,7 +89,11 @@ std::vector<Timeline> Placement::timelines() const {
   for (size_t i = 0; i < captures_.size(); ++i) {
     const config::ClockSettings& clock = probe_of(captures_[i]).clock;
     const bool is_declared = clock.source == config::ClockSource::declared;
-    timelines.push_back({is_declared, surveys_[i].landmarks, surveys_[i].setback, is_declared ? clock.max_error : 0ns});
+    timelines.push_back({.declared = is_declared,
+                         .landmarks = surveys_[i].landmarks,
+                         .setback = surveys_[i].setback,
+                         .declared_error = is_declared ? clock.max_error : 0ns,
+                         .breaks = surveys_[i].breaks});
   }
   return timelines;
 }
@@ -130,7 +134,7 @@ Result<> Placement::judge_adrift(const std::vector<size_t>& adrift, const std::v
                                                           abs(ends_of(i).second - ends_of(lone).second) < together);
     }
     const Capture& capture = captures_[lone];
-    if (!coincides) {
+    if (!coincides && surveys_[lone].has_samples) {
       return fail(
           "{}: nothing places it in time: it shares no packet with the other captures, and starts and ends at other "
           "times. If its stamps are right, declare the clock of {}, as in clock = {{ source = \"declared\", "

@@ -85,6 +85,12 @@ class SetbackFinder {
   Setback latest_;
 };
 
+void note_stamp(Survey& found, uint64_t frame, Nanos stamp) {
+  if (frame == 0) found.first = found.last = stamp;
+  if (abs(stamp - found.last) > most_wander / 2) found.breaks.push_back({frame, stamp - found.last});
+  found.last = stamp;
+}
+
 }  // namespace
 
 Result<> read_through(const Capture& capture, const std::function<Result<>(const packet::CaptureBlock&)>& visit) {
@@ -123,12 +129,10 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
       landmarks.push_back({sample.digest, frames_before + frame, sample.stamp, stage_of(position, sample.direction),
                            seen != nullptr && seen->flow() == sample.flow ? seen->hop_limit() : uint8_t{0}});
     }
-    for (const packet::Frame& one : block.frames) setbacks.add(one.stamp);
-    if (!block.frames.empty()) {
-      if (frames_before == 0) found.first = probe::tamed(block.frames.front().stamp);
-      found.last = probe::tamed(block.frames.back().stamp);
+    for (const packet::Frame& one : block.frames) {
+      setbacks.add(one.stamp);
+      note_stamp(found, frames_before++, probe::tamed(one.stamp));
     }
-    frames_before += block.frames.size();
     thin_out(landmarks, most_landmarks, largest_digest);
     return lookout.check(capture, block, before, sampler.counts());
   }));

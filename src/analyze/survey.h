@@ -26,9 +26,16 @@ struct Setback {
   Nanos size{};
 };
 
+/// A hole in the capture's stamps just before `frame`, or with a negative size a run backwards. Every step makes one.
+struct Break {
+  uint64_t frame = 0;
+  Nanos size{};
+};
+
 struct Survey {
   std::vector<Landmark> landmarks;  ///< In order of frame.
   std::optional<Setback> setback;   ///< Unset if there are several: such a file is more likely out of order.
+  std::vector<Break> breaks;        ///< In order.
   Nanos first{};                    ///< The first and last frames' stamps.
   Nanos last{};
   bool has_samples = false;
