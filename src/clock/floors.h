@@ -74,12 +74,6 @@ class Floors {
     return near == 0 || within_[near - 1].lead - before(first) <= tolerance;
   }
 
-  /// How many of the parts from `begin` up to `end` have packets.
-  [[nodiscard]] size_t count(size_t begin, size_t end) const {
-    return std::ranges::count_if(std::span(within_).subspan(begin, end - begin),
-                                 [](const Lowest& lowest) { return lowest.lead != unbounded; });
-  }
-
   /// How far the highest part lies above the lowest.
   [[nodiscard]] Us spread() const {
     Span leads;

@@ -47,11 +47,7 @@ Us min_delay_between(const config::Network& network, const Timeline& from, const
 
 Graph::Graph(const config::Network& network, std::span<const Timeline> timelines, const Traffic& traffic,
              const Doubts& doubts)
-    : timelines_(timelines),
-      doubts_(doubts),
-      hidden_steps_(timelines.size()),
-      blurs_(timelines.size()),
-      unrefuted_slews_(timelines.size() + 1) {
+    : timelines_(timelines), doubts_(doubts), hidden_steps_(timelines.size()), blurs_(timelines.size()) {
   Limits limits;
   limits.reserve(traffic.size());
   edges_.reserve(traffic.size());
@@ -60,6 +56,9 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     limits.emplace_back(pair, limits_of(pair, crossed));
   }
   const std::vector<std::optional<Step>> steps = sift_and_find_steps(limits);
+  std::ranges::copy_if(limits, std::back_inserter(uncleared_), [&](const auto& entry) {
+    return may_slew_unseen(entry.first.first) || may_slew_unseen(entry.first.second);
+  });
   clear_of_slews(traffic, limits);
   for (size_t node = 0; node < steps.size(); ++node) {
     if (!pinned(node)) clear_of(steps[node], node, traffic, limits);
@@ -132,12 +131,26 @@ void Graph::sift(Pair pair, std::vector<Limit>& limits) const {
   limits = outvote_late_stamps(std::move(limits), freedom_between(vertex_of(pair.first), vertex_of(pair.second)).drift);
 }
 
-std::optional<Step> Graph::jump_of(Node node, const Limits& limits) const {
+std::vector<std::pair<size_t, Leg>> Graph::legs_of(Node node, const Limits& limits) const {
   std::vector<std::pair<size_t, Leg>> legs;
   for (const auto& [pair, found] : limits) {
     if (pair.first == node) legs.emplace_back(vertex_of(pair.second), Leg{found, true});
     if (pair.second == node) legs.emplace_back(vertex_of(pair.first), Leg{found, false});
   }
+  return legs;
+}
+
+Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
+  if (span.empty() || !may_slew_unseen(node)) return 0;
+  std::vector<Leg> legs;
+  for (const auto& [vertex, leg] : legs_of(node, uncleared_)) {
+    if (vertex == vertex_of(other)) legs.push_back(leg);
+  }
+  return most_movement(legs, span, freedom_between(node, vertex_of(other)).drift);
+}
+
+std::optional<Step> Graph::jump_of(Node node, const Limits& limits) const {
+  const std::vector<std::pair<size_t, Leg>> legs = legs_of(node, limits);
   std::optional<Step> clearest;
   for (const auto& leg : legs) {
     const std::optional<Step> step = find_jump(leg.second, freedom_between(node, leg.first).drift);
@@ -193,7 +206,6 @@ void Graph::allow_for(const Slews& slews, Node node, size_t other) {
     if (moved != node && !(is_remote && share_site(node, moved) && !pinned(moved))) continue;
     hidden_steps_[moved] = std::max(hidden_steps_[moved], slews.size);
     blurs_[moved] = std::max(blurs_[moved], slews.blur);
-    if (may_slew_unseen(moved)) unrefuted_slews_[moved] = std::max(unrefuted_slews_[moved], 2 * slews.doubt);
     if (slews.is_sure) surely_moved_.set(moved);
   }
 }

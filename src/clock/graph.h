@@ -41,8 +41,13 @@ class Graph {
   [[nodiscard]] Us hidden_step(Node node) const { return hidden_steps_[node]; }
   /// What a slew near the second adds to the error of the probe's stamps.
   [[nodiscard]] Us slew(Node node) const { return blurs_[node]; }
-  /// How far the clock may have slewed in the second, where too few packets came the other way to tell.
-  [[nodiscard]] Us unrefuted_slew(size_t vertex) const { return unrefuted_slews_[vertex]; }
+  /// An interface's stamps are on the raw crystal, which never slews. A source's anchors would show a slew.
+  [[nodiscard]] bool may_slew_unseen(Node node) const { return may_slew(node) && !timelines_[node].has_anchors(); }
+  /// How far such a clock can have moved against `other`'s within `span` of its own. 0 for any other clock.
+  [[nodiscard]] Us unrefuted_slew(Node node, Node other, Span span) const;
+  [[nodiscard]] bool share_site(Node a, Node b) const {
+    return timelines_[a].probe().site == timelines_[b].probe().site;
+  }
   /// Whether both directions show that step.
   [[nodiscard]] bool surely_moved(Node node) const { return surely_moved_[node]; }
 
@@ -66,19 +71,15 @@ class Graph {
   /// Calls `visit` with each other vertex that has traffic with `node`, and with the limits to and from it.
   template <typename Visit>
   void for_each_peer(Node node, const Limits& limits, Visit visit) const;
+  /// Each with the vertex at its other end.
+  [[nodiscard]] std::vector<std::pair<size_t, Leg>> legs_of(Node node, const Limits& limits) const;
   [[nodiscard]] std::optional<Step> step_of(Node node, const Limits& limits) const;
   [[nodiscard]] std::optional<Step> jump_of(Node node, const Limits& limits) const;
   void sift(Pair pair, std::vector<Limit>& limits) const;
   [[nodiscard]] std::vector<std::optional<Step>> sift_and_find_steps(Limits& limits) const;
-  [[nodiscard]] bool share_site(Node a, Node b) const {
-    return timelines_[a].probe().site == timelines_[b].probe().site;
-  }
   /// Its free neighbours take their time through it, so their packets count too.
   [[nodiscard]] Span span_in_use_at_site(Node node, const Traffic& traffic, const Limits& limits) const;
-  /// An interface's stamps are on the raw crystal, which never slews.
   [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
-  /// A source's anchors would show it.
-  [[nodiscard]] bool may_slew_unseen(Node node) const { return may_slew(node) && !timelines_[node].has_anchors(); }
   [[nodiscard]] Freedom freedom_along(Pair pair, const Traffic& traffic) const;
   void allow_for(const Slews& slews, Node node, size_t other);
   void clear_of_slews(const Traffic& traffic, Limits& limits);
@@ -90,7 +91,7 @@ class Graph {
   std::vector<Edge> edges_;
   std::vector<Us> hidden_steps_;
   std::vector<Us> blurs_;
-  std::vector<Us> unrefuted_slews_;
+  Limits uncleared_;  // Those of the clocks that may slew unseen, from both sides of any step or slew.
   NodeSet surely_moved_;
   Us pinned_contradiction_ = 0;
 };

@@ -14,8 +14,6 @@ constexpr Us least_hidden = 2000;
 constexpr Us largest_jitter = 5000;
 constexpr Us largest_bend = 1500;
 constexpr size_t enough_round_trips = 16;
-/// With packets in this many parts on each side of an instant, a direction's floor is known there.
-constexpr size_t enough_to_refute = 6;
 
 struct Direction {
   LimitLists lists;
@@ -154,21 +152,6 @@ void suspect_what_queues_hide(const Direction& out, const Direction& in, Span wi
   }
 }
 
-/// The largest lasting shift in one direction, within the span in use, that the other has too few packets to refute.
-Us unrefuted_shift(const Floors& shifted, const Floors& other, Span window, double drift, Span used) {
-  if (used.empty() || used.high < window.low || used.low > window.high) return 0;
-  const Us part_width = window.width() / parts;
-  const auto boundary = [&](Us time) { return std::clamp((time - window.low) / part_width, 0.0, Us{parts - 1}); };
-  Us largest = 0;
-  for (auto part = std::max<size_t>(1, std::ceil(boundary(used.low))); static_cast<Us>(part) <= boundary(used.high);
-       ++part) {
-    const Shift shift = shifted.shift_across(part, part - 1, drift);
-    if (shift.unexplained < least_step || std::abs(shift.rise) <= largest) continue;
-    if (std::min(other.count(0, part), other.count(part, parts)) < enough_to_refute) largest = std::abs(shift.rise);
-  }
-  return largest;
-}
-
 /// With lone dips filled, since those may be records that were wrongly paired. Both ends of each are on one clock.
 std::vector<Limit> outline_of(const Floors& floors) {
   std::vector<Lowest> found;
@@ -232,8 +215,6 @@ Slews find_slews(LimitLists outward, LimitLists inward, double drift, Span used)
   in.floors.fill<&Limit::received>(inward, window);
   const auto [fast, slow] = signs_of(out.floors, in.floors, window, drift, used);
   Slews slews;
-  slews.doubt = std::max(unrefuted_shift(out.floors, in.floors, window, drift, used),
-                         unrefuted_shift(in.floors, out.floors, window, drift, used));
   slews.widest_shift = std::max(fast.moved, slow.moved);
   slews.fast = judge(fast, out, in, window, used, slews);
   slews.slow = judge(slow, in, out, window, used, slews);

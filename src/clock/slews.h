@@ -2,12 +2,9 @@
 // (journal/slews.md).
 #pragma once
 
-#include "clock/floors.h"
+#include "clock/steadiness.h"
 
 namespace sojourn::clock {
-
-/// The most that chrony can be set to.
-inline constexpr double fastest_slew = 0.1;
 
 /// When the clock under suspicion may have run fast, or slow, beyond its drift.
 struct Slew {
@@ -18,9 +15,8 @@ struct Slew {
 struct Slews {
   Slew fast;
   Slew slow;
-  Us size = 0;   ///< How far it moved, if it may have within the span in use.
-  Us blur = 0;   ///< The same, unless it moved at one instant: how far it may be from any line through the limits.
-  Us doubt = 0;  ///< How far it moved, if what looks like a queue in one direction was a slew.
+  Us size = 0;  ///< How far it moved, if it may have within the span in use.
+  Us blur = 0;  ///< The same, unless it moved at one instant: how far it may be from any line through the limits.
   Us widest_shift = 0;   ///< Of either direction's floor, anywhere in the window.
   bool is_sure = false;  ///< Both directions show it.
 };

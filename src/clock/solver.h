@@ -29,8 +29,8 @@ class Solution {
  public:
   /// `network` and `timelines`, which are of `second`, must outlive the solution. The order of `crossings` makes no
   /// difference, and any subset is sound: what matters is each pair's fastest few in every slot, in both directions,
-  /// and its first, last and slowest of the second. Crossings within a site are also drawn from the headers' hop
-  /// samples.
+  /// and those of the second that left first, arrived last and took longest. Crossings within a site are also drawn
+  /// from the headers' hop samples.
   Solution(const config::Network& network, Second second, std::span<const Timeline> timelines,
            std::span<const Crossing> crossings);
   Solution(Solution&&) noexcept;

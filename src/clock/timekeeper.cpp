@@ -40,7 +40,8 @@ Us correction(const Ruler& ruler, const Timeline& timeline, Span span) {
 
 Us Timekeeper::Method::error() const { return departure->error + arrival->error + scale_error + rounding; }
 Us Timekeeper::Method::wobble() const {
-  return std::min(2 * error(), departure->wobble + arrival->wobble + 2 * rounding);
+  const Us if_slewed = movement > 0 ? movement + departure->tilt + arrival->tilt + 2 : 0;
+  return std::min(2 * error(), std::max(departure->wobble + arrival->wobble, if_slewed) + scale_wobble + 2 * rounding);
 }
 
 Timekeeper::Passage Timekeeper::passage_of(Node from, Node to) const {
@@ -61,13 +62,9 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const Span at_last{last.span.low - span.high, last.span.high - span.high};
 
   const Freedom freedom = graph.freedom_between(node, vertex);
-  const auto change_within = [&](Us most) {
-    return Span{std::clamp(at_last.low - at_first.high, -most, most),
-                std::clamp(at_last.high - at_first.low, -most, most)};
-  };
   const Us drifted = freedom.drift * span.width();
-  const Span change = change_within(drifted);
-  const Span slewed = change_within(drifted + std::max(graph.unrefuted_slew(node), graph.unrefuted_slew(vertex)));
+  const Span change{std::clamp(at_last.low - at_first.high, -drifted, drifted),
+                    std::clamp(at_last.high - at_first.low, -drifted, drifted)};
   // A tight bound's middle follows the clock. A wide one's follows the queues, which would spoil the variation.
   const bool tight = std::max(at_first.width(), at_last.width()) <= 4 * in_us(degraded_above);
   const Us tilt = tight ? std::clamp(at_last.middle() - at_first.middle(), change.low, change.high) : change.middle();
@@ -78,8 +75,9 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const double slope = span.width() > 0 ? tilt / span.width() : 0;
   return {.ruler = timeline.by_line((std::isfinite(offset.width()) ? offset.middle() : 0) - slope * span.low, slope),
           .error = offset.width() / 2 + graph.slew(node),
-          .wobble = std::max(tilt - slewed.low, slewed.high - tilt) + 2 * bow + blur + graph.hidden_step(node),
-          .basis = std::max({first.low_basis, first.high_basis, last.low_basis, last.high_basis})};
+          .wobble = std::max(tilt - change.low, change.high - tilt) + 2 * bow + blur + graph.hidden_step(node),
+          .basis = std::max({first.low_basis, first.high_basis, last.low_basis, last.high_basis}),
+          .tilt = std::abs(tilt)};
 }
 
 /// `direct` is what the probe's own anchors give.
@@ -107,6 +105,22 @@ Timekeeper::Method Timekeeper::on_arrival_clock(Node from, Node to, const Passag
           solved_.graph.freedom_between(to, solved_.graph.true_time()).drift * std::max(longest, 0.0)};
 }
 
+/// With `is_site_adrift`, the two are at one site, and nothing nearby has a source.
+void Timekeeper::allow_for_slews(Method& method, Node from, Node to, bool is_site_adrift) const {
+  const Graph& graph = solved_.graph;
+  const auto crossed = traffic_.find({from, to});
+  if (crossed == traffic_.end() || crossed->second.leads.empty()) return;
+  const PairTraffic& timed = crossed->second;
+  method.movement =
+      std::max(graph.unrefuted_slew(from, to, timed.departures), graph.unrefuted_slew(to, from, timed.arrivals));
+  if (!is_site_adrift || !graph.may_slew_unseen(from) || !graph.may_slew_unseen(to)) return;
+  // They may be one machine's clocks. Its slew stretches each delay, and shows in no hop.
+  const Us least = timed.leads.low - correction(method.departure->ruler, timelines_[from], timed.departures);
+  const Us longest = method.error() == unbounded ? 0 : std::max(0.0, least + method.error());
+  method.scale_wobble = fastest_slew * (longest + timed.leads.width());
+  method.scale_error += method.scale_wobble;
+}
+
 void Timekeeper::confine(Stopwatch& stopwatch, Node from, Node to, const Passage& passage) const {
   const Us at_departure = correction(*stopwatch.departure, timelines_[from], passage.departures);
   const Us at_arrival = correction(*stopwatch.arrival, timelines_[to], passage.arrivals());
@@ -122,10 +136,15 @@ Timed Timekeeper::time(Node from, Node to) {
   const Method absolute{place_on_true_time(from, timelines_[from].by_anchors_of_the_second(), passage.departures),
                         place_on_true_time(to, timelines_[to].by_all_anchors(), passage.arrivals())};
   Method method = absolute;
+  bool is_site_adrift = false;
   if (!graph.pinned(from) && !graph.pinned(to)) {
     const Method relative = on_arrival_clock(from, to, passage);
-    if (better(relative.error(), relative.wobble(), method.error(), method.wobble())) method = relative;
+    if (better(relative.error(), relative.wobble(), method.error(), method.wobble())) {
+      method = relative;
+      is_site_adrift = graph.share_site(from, to) && absolute.arrival->error > in_us(degraded_above);
+    }
   }
+  allow_for_slews(method, from, to, is_site_adrift);
 
   Timed timed{.bound = {.variation_error = rounded_up(method.wobble())},
               .stopwatch = {&method.departure->ruler, &method.arrival->ruler}};

@@ -36,6 +36,8 @@ class Timekeeper {
     const Placement* departure = nullptr;
     const Placement* arrival = nullptr;
     Us scale_error = 0;  ///< From measuring the delay on a crystal, and not on true time.
+    Us scale_wobble = 0;
+    Us movement = 0;  ///< Of the two clocks against each other, if one may slew unseen.
 
     [[nodiscard]] Us error() const;
     [[nodiscard]] Us wobble() const;
@@ -45,6 +47,7 @@ class Timekeeper {
   [[nodiscard]] Placement place_on(size_t vertex, Node node, Span span) const;
   [[nodiscard]] const Placement* place_on_true_time(Node node, const Placement& direct, Span span);
   [[nodiscard]] Method on_arrival_clock(Node from, Node to, const Passage& passage);
+  void allow_for_slews(Method& method, Node from, Node to, bool is_site_adrift) const;
   void confine(Stopwatch& stopwatch, Node from, Node to, const Passage& passage) const;
   const Placement* keep(Placement placement) { return &placements_.emplace_front(std::move(placement)); }
 

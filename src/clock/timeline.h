@@ -34,6 +34,7 @@ struct Placement {
   Us error = unbounded;
   Us wobble = 0;  ///< The most by which two stamps' errors can differ.
   Basis basis = Basis::traffic;
+  Us tilt = 0;  ///< How much more the ruler adds to one stamp than to another, where it follows a drift.
 };
 
 class SiteMemo;

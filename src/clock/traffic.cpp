@@ -23,6 +23,7 @@ struct PairBins {
   std::vector<uint32_t> used;                              // Both by slot.
   size_t count = 0;
   Span departures;
+  Span arrivals;
   Span leads;
   Bin last{unbounded, nullptr};  ///< To arrive.
   Us last_arrival = -unbounded;
@@ -95,6 +96,7 @@ Traffic summarise(std::span<const Timeline> timelines, Second second, std::span<
       const Us arrival = to.reading(crossing.received);
       if (to_be_timed && second_of(crossing.sent.slot) == second) {
         pair.departures.include(departure);
+        pair.arrivals.include(arrival);
         pair.leads.include(arrival - departure);
       }
       pair.add(crossing, crossing.sent.slot - from.slots().begin, arrival, arrival - departure);
@@ -105,7 +107,7 @@ Traffic summarise(std::span<const Timeline> timelines, Second second, std::span<
   for (size_t i = 0; i < pairs.size(); ++i) {
     const PairBins& pair = pairs[i];
     if (!pair.bins) continue;
-    PairTraffic& kept = traffic[Pair(i / nodes, i % nodes)] = {{}, pair.departures, pair.leads};
+    PairTraffic& kept = traffic[Pair(i / nodes, i % nodes)] = {{}, pair.departures, pair.arrivals, pair.leads};
     kept.fastest.reserve(pair.count + 1);
     Us fastest = unbounded;
     pair.for_each_bin([&](const Bin& bin) {

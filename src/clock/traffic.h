@@ -14,6 +14,7 @@ struct PairTraffic {
   std::vector<Crossing> fastest;  ///< One for every 8 ms that had any.
   // Over the crossings that left in the second.
   Span departures;
+  Span arrivals;
   Span leads;  ///< Arrival's reading less departure's.
 };
 

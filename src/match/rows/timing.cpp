@@ -50,6 +50,11 @@ void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t fir
   }
 }
 
+void forget_arrival(Packet& packet) {
+  if (packet.fate == Fate::borderline) packet.give_up(Reason::clock_uncertain, packet.to);
+  packet.arrival = nullptr;
+}
+
 clock::ProbeClock clock_of(const Tap& tap, SlotRange slots) {
   const std::span<const Held> batches = tap.holdings->batches(slots);
   clock::ProbeClock clock{tap.probe};
@@ -91,58 +96,105 @@ Timing::Timing(Window& window, Followed& followed, WitnessMemo& memo) : window_(
     solve(followed.packets);
   }
   if (!solution_->anchors_sufficed()) align_unbounded_delays(followed);
+  time_packets(followed);
+  decide_borderline(followed);
+}
+
+void Timing::time_packets(Followed& followed) {
+  std::array<NodeSet, node_count> contested{};
   for (Packet& packet : followed.packets) {
     if (packet.arrival == nullptr) continue;
-    if (!is_anchored_) packet.arrival = first_arrival(packet);
+    const bool is_first = is_anchored_ || choose_first_arrival(packet);
+    if (packet.arrival == nullptr) continue;
+    if (!is_first) contested[packet.sent->node] |= packet.to;
     packet.delay_us =
         stopwatch(packet.sent->node, packet.arrival->node).delay_us(stamp_of(*packet.sent), stamp_of(*packet.arrival));
   }
-  decide_borderline(followed);
+  if (is_anchored_) return;
+  for_each_node(window_.route.stages[window_.from],
+                [&](Node from) { widen_variation(followed, from, contested[from]); });
 }
 
 /// Its sighting at each far probe, if several saw it.
 boost::container::small_vector<const Sighting*, 2> Timing::copies_of(const Packet& packet) const {
   boost::container::small_vector<const Sighting*, 2> copies;
   if (std::has_single_bit(packet.to) || packet.arrival == nullptr) return copies;
-  const auto far = packet.group->within(
-      window_.to, {packet.arrival->slot, std::min<Slot>(packet.arrival->slot + 2, window_.slots.end)});
-  const auto after = [&](const Sighting& seen) { return seen.at() - packet.arrival->at(); };
+  const auto far = packet.group->within(window_.to, window_.slots);
   for_each_node(packet.to, [&](Node node) {
-    const auto copy =
-        std::ranges::find_if(far, [&](const Sighting& seen) { return seen.node == node && after(seen) >= 0; });
-    if (copy != far.end()) copies.push_back(&*copy);
+    const auto distance = [&](const Sighting& seen) {
+      return seen.node == node ? std::abs(seen.at() - packet.arrival->at()) : INT64_MAX;
+    };
+    const auto copy = std::ranges::min_element(far, {}, distance);
+    if (copy != far.end() && copy->node == node) copies.push_back(&*copy);
   });
   return copies;
 }
 
 /// Whether copies of it entered at several probes, so close together on a loose axis that the first may be any of them.
-bool Timing::has_no_first_departure(const Packet& packet) const {
+bool Timing::has_no_first_departure(const Packet& packet) {
+  if (packet.duplicates == 0 || !has_loose_axis(window_, window_.from)) return false;
   const Time doubt = 2 * window_.axis_error(window_.from).largest;
-  if (packet.duplicates < 2 || doubt <= in_micros(clock::degraded_above)) return false;
-  const SlotRange around{packet.sent->slot,
-                         std::min<Slot>(slot_holding(packet.sent->at() + doubt) + 1, window_.slots.end)};
-  const auto frames = [&](Stage stage, SlotRange slots) { return packet.group->within(stage, slots); };
   const auto is_beside_it = [&](const Sighting& seen) {
     return seen.node != packet.sent->node && std::abs(seen.at() - packet.sent->at()) <= doubt;
   };
-  // Taps that see each other's frames add no frame at the far stage.
-  return std::ranges::any_of(frames(window_.from, around), is_beside_it) &&
-         (frames(window_.to, window_.slots).size() > 1 || packet.arrival->copies > packet.sent->copies);
+  if (std::ranges::none_of(packet.group->within(window_.from, window_.slots), is_beside_it)) return false;
+  if (packet.group->within(window_.to, window_.slots).size() > 1 || packet.arrival->copies > packet.sent->copies)
+    return true;
+  if (!copies_enter_apart_)
+    copies_enter_apart_ = copies_enter_apart(window_, forward_stretch(window_, window_.from, window_.to));
+  return *copies_enter_apart_;
+}
+
+std::optional<clock::Span> Timing::possible_delays(const Sighting& sent, const Sighting& arrival) const {
+  const auto delay = stopwatch(sent.node, arrival.node).delay_us(stamp_of(sent), stamp_of(arrival));
+  const auto error = bound(sent.node, arrival.node).delay_error;
+  if (!delay || !error) return std::nullopt;
+  return clock::Span{*delay - clock::in_us(*error), *delay + clock::in_us(*error)};
 }
 
 /// The axis cannot tell which of two copies came first. The one that can have been fastest has a bound that holds for
-/// both.
-const Sighting* Timing::first_arrival(const Packet& packet) const {
-  const Sighting* first = packet.arrival;
-  Time least = INT64_MAX;
-  for (const Sighting* const seen : copies_of(packet)) {
-    const Sighting& copy = *seen;
-    const auto delay = stopwatch(packet.sent->node, copy.node).delay_us(stamp_of(*packet.sent), stamp_of(copy));
-    const auto error = bound(packet.sent->node, copy.node).delay_error;
-    if (!delay || !error) return packet.arrival;
-    if (*delay - in_micros(*error) < least) std::tie(first, least) = std::pair(&copy, *delay - in_micros(*error));
+/// both. Returns whether it surely was.
+bool Timing::choose_first_arrival(Packet& packet) const {
+  const auto copies = copies_of(packet);
+  if (copies.size() < 2) return true;
+  boost::container::small_vector<std::pair<clock::Span, const Sighting*>, 2> bounded;
+  for (const Sighting* copy : copies) {
+    if (const auto delays = possible_delays(*packet.sent, *copy)) bounded.emplace_back(*delays, copy);
   }
-  return first;
+  if (bounded.size() < copies.size()) {
+    // A copy that may have come at any time leaves no bound to the others.
+    if (bound(packet.sent->node, packet.arrival->node).delay_error) forget_arrival(packet);
+    return false;
+  }
+  std::ranges::stable_sort(bounded, {}, [](const auto& one) { return one.first.low; });
+  packet.arrival = bounded[0].second;
+  return bounded[0].first.high <= bounded[1].first.low;
+}
+
+/// Where another probe may have had a packet first, the offset between the clocks no longer cancels. Unless the same
+/// two probes have every packet: then it matters only how far apart they have them.
+void Timing::widen_variation(const Followed& followed, Node from, NodeSet to) {
+  if (to == 0) return;
+  bool is_mirrored =
+      std::popcount(to) == 2 && std::ranges::count(followed.plain.entries(), from, &PlainEntry::node) == 0;
+  clock::Span lags;
+  for (const Packet& packet : followed.packets) {
+    if (!is_mirrored || !packet.delay_us || packet.sent->node != from) continue;
+    const auto copies = copies_of(packet);
+    is_mirrored = packet.to == to && copies.size() == 2;
+    if (is_mirrored) lags.include(static_cast<clock::Us>(copies[1]->at() - copies[0]->at()));
+  }
+  for_each_node(to, [&](Node node) {
+    clock::PairBound wider = bound(from, node);
+    const Nanos whole = wider.delay_error ? 2 * *wider.delay_error : Micros(window_.loss_wait);
+    const Nanos apart = is_mirrored && !lags.empty() ? Micros(static_cast<Time>(lags.width()) + 2) : whole;
+    Nanos largest{};
+    for_each_node(to, [&](Node any) {
+      largest = std::max(largest, solution_->bound(places_[from], places_[any]).variation_error);
+    });
+    wider.variation_error = std::max(wider.variation_error, std::min(whole, largest + apart));
+    widened_.emplace(std::pair(from, node), std::move(wider));
+  });
 }
 
 Timing::Fastest Timing::fastest_delays(const Followed& followed) const {

@@ -18,7 +18,8 @@ class Timing {
 
   /// For two probes between which a packet has an arrival.
   [[nodiscard]] const clock::PairBound& bound(Node from, Node to) const {
-    return solution_->bound(places_[from], places_[to]);
+    const auto widened = widened_.find({from, to});
+    return widened != widened_.end() ? widened->second : solution_->bound(places_[from], places_[to]);
   }
   /// The error of variation in a row whose delays are to several probes, and have no finite bound.
   [[nodiscard]] Nanos variation_error_across(Node from, NodeSet to) const;
@@ -46,8 +47,11 @@ class Timing {
   using Fastest = boost::container::flat_map<std::pair<Node, Node>, int32_t>;
 
   [[nodiscard]] boost::container::small_vector<const Sighting*, 2> copies_of(const Packet& packet) const;
-  [[nodiscard]] bool has_no_first_departure(const Packet& packet) const;
-  [[nodiscard]] const Sighting* first_arrival(const Packet& packet) const;
+  [[nodiscard]] bool has_no_first_departure(const Packet& packet);
+  [[nodiscard]] std::optional<clock::Span> possible_delays(const Sighting& sent, const Sighting& arrival) const;
+  [[nodiscard]] bool choose_first_arrival(Packet& packet) const;
+  void time_packets(Followed& followed);
+  void widen_variation(const Followed& followed, Node from, NodeSet to);
   void align_unbounded_delays(const Followed& followed);
   [[nodiscard]] std::optional<Shift> shift_between(Node from, Node first, Node to) const;
   [[nodiscard]] Fastest fastest_delays(const Followed& followed) const;
@@ -68,6 +72,8 @@ class Timing {
   std::vector<clock::Crossing> crossings_;
   std::optional<clock::Solution> solution_;
   std::forward_list<Aligned> aligned_;
+  boost::container::flat_map<std::pair<Node, Node>, clock::PairBound> widened_;
+  std::optional<bool> copies_enter_apart_;
 };
 
 }  // namespace sojourn::match

@@ -1,38 +1,71 @@
 #include "match/rows/witness_memo.h"
 
+#include "match/fate/loss/clock_agreement.h"
 #include "match/fate/twins/habits.h"
 
 namespace sojourn::match {
 namespace {
 
-/// A tap that dropped the first packet of a close run stamps the run too late.
-bool may_lack_its_head(const Window& window, const Sighting& sent, const Sighting& arrival) {
+/// A stage that dropped the first packet of a close run, or the first of two carriers' copies, stamps it too late.
+bool may_lack_its_head(const Window& window, const Stretch& stretch, const Sighting& sent, const Sighting& arrival) {
   if (arrival.copies <= sent.copies) return false;
-  const auto batch = window.route.taps[sent.node].holdings->batches({sent.slot, sent.slot + 1});
-  return std::ranges::any_of(batch, &Held::troubled) &&
-         (arrival.copies > 2 * sent.copies + 1 || !doubles_other_lanes(window, arrival.node));
+  bool troubled = false;
+  for_each_node(window.route.stages[window.stage_of(stretch.track, stretch.from)], [&](Node node) {
+    const auto batch = window.route.taps[node].holdings->batches({sent.slot, sent.slot + 1});
+    troubled |= batch.empty() || batch.front().troubled;
+  });
+  return troubled && (arrival.copies > 2 * sent.copies + 1 || !doubles_other_lanes(window, arrival.node));
 }
 
 }  // namespace
 
-std::span<const clock::Crossing> WitnessMemo::witnesses(const Window& window, const Stretch& stretch, size_t most) {
+bool copies_enter_apart(const Window& window, const Stretch& stretch) {
+  constexpr size_t most_votes = 64;
+  constexpr size_t votes_for_each_doubt = 4;
+  size_t apart = 0;
+  size_t together = 0;
+  for_each_sample(stretch.track.blocks(stretch.from, window.witness_slots()), most_votes,
+                  [&](const Group& group, const Block&) {
+                    const auto near = group.within(stretch.from, stretch.slots);
+                    const auto far = group.within(stretch.to, stretch.slots);
+                    if (near.size() < 2 || far.empty() || !lone_sighting(near, copy_spacing + stretch.slack)) return;
+                    size_t frames = 0;
+                    for (const Sighting& seen : far) frames += seen.node == far[0].node ? 1 + seen.copies : 0;
+                    ++(frames > 1U + near[0].copies ? apart : together);
+                  });
+  return together < votes_for_each_doubt * (apart + 1);
+}
+
+std::span<const clock::Crossing> WitnessMemo::witnesses(Window& window, const Stretch& stretch, size_t most) {
   const Question question{&stretch.track, stretch.from, stretch.to, stretch.slots, stretch.slack, most};
-  for (const auto& [asked, answer] : known_) {
-    if (asked == question) return answer;
+  for (const Answer& answer : known_) {
+    if (answer.question == question && !answer.reads_deep) return answer.found;
   }
   known_.reserve(16);
-  std::vector<clock::Crossing>& found = known_.emplace_back(question, std::vector<clock::Crossing>()).second;
-  found.reserve(most + most / 2);
+  Answer& answer = known_.emplace_back(Answer{question});
+  answer.found.reserve(most + most / 2);
   const SlotRange slots = window.witness_slots();
   // A bound holds between witnesses, so they are drawn from a little before the second and after it too.
   const Slot first = slots_to_sample(window, stretch.track, stretch.from, most).begin;
-  for_each_lone_crossing(stretch, {std::max(first - 1, slots.begin), slots.end}, most,
-                         [&](const Sighting& sent, const Sighting& arrival) {
-                           if (arrival.slot >= slots.begin && arrival.at() - sent.at() <= window.loss_wait &&
-                               !may_lack_its_head(window, sent, arrival))
-                             append(found, sent.node, arrival.node, sent, arrival);
-                         });
-  return found;
+  std::optional<bool> is_order_lost;
+  const auto may_be_the_later_copy = [&](const Group& group) {
+    if (group.within(stretch.from, stretch.slots).size() < 2) return false;
+    if (!is_order_lost)
+      is_order_lost =
+          has_loose_axis(window, window.stage_of(stretch.track, stretch.from)) && copies_enter_apart(window, stretch);
+    return *is_order_lost;
+  };
+  for_each_lone_group(stretch, {std::max(first - 1, slots.begin), slots.end}, most,
+                      [&](const Group& group, const Sighting& sent, const Sighting& arrival) {
+                        const Time delay = arrival.at() - sent.at();
+                        if (arrival.slot < slots.begin || delay > window.loss_wait ||
+                            may_lack_its_head(window, stretch, sent, arrival) || may_be_the_later_copy(group))
+                          return;
+                        answer.reads_deep |= delay < -stretch.slack;
+                        if (delay >= -stretch.slack || !has_an_earlier_twin(window, stretch, group))
+                          append(answer.found, sent.node, arrival.node, sent, arrival);
+                      });
+  return answer.found;
 }
 
 }  // namespace sojourn::match

@@ -1,7 +1,7 @@
 // The packets that tie a lane's clocks together. Where a clock is free, all its segments ask for the same ones.
 #pragma once
 
-#include "clock/crossing.h"
+#include "clock/solver.h"
 #include "match/fate/lone.h"
 
 namespace sojourn::match {
@@ -18,16 +18,31 @@ inline void append(std::vector<clock::Crossing>& crossings, Node from, Node to, 
   crossing.received = stamp_of(arrival);
 }
 
+/// Whether the axis can misplace two of a stage's sightings by enough to matter to a delay.
+inline bool has_loose_axis(const Window& window, Stage stage) {
+  return 2 * window.axis_error(stage).largest > in_micros(clock::degraded_above);
+}
+
+/// Whether what two probes of the first stage both see may be two copies, each with a time of its own, as from two
+/// carriers. Taps that see each other's frames add no frame at the far stage.
+[[nodiscard]] bool copies_enter_apart(const Window& window, const Stretch& stretch);
+
 /// For one second of one lane, while its input stays as it is.
 class WitnessMemo {
  public:
   /// About `most` packets with no twin, between the lane's own nodes. They last as long as this does.
-  [[nodiscard]] std::span<const clock::Crossing> witnesses(const Window& window, const Stretch& stretch, size_t most);
+  [[nodiscard]] std::span<const clock::Crossing> witnesses(Window& window, const Stretch& stretch, size_t most);
 
  private:
   using Question = std::tuple<const Track*, Stage, Stage, SlotRange, Time, size_t>;
 
-  std::vector<std::pair<Question, std::vector<clock::Crossing>>> known_;
+  struct Answer {
+    Question question;
+    std::vector<clock::Crossing> found;
+    bool reads_deep = false;  ///< It is not used again, since each window must require what it reads.
+  };
+
+  std::vector<Answer> known_;
 };
 
 }  // namespace sojourn::match

@@ -1,5 +1,6 @@
 #include "match/fate/loss/clock_agreement.h"
 
+#include "match/fate/neighbours.h"
 #include "match/fate/strangers.h"
 
 namespace sojourn::match {
@@ -11,33 +12,46 @@ constexpr size_t most_witnesses_if_assumed = 256;
 struct Witnesses {
   size_t all = 0;
   size_t timely = 0;
-  size_t early = 0;  // Seen at the far stage long before the near one.
+  size_t early = 0;           // Seen at the far stage long before the near one.
+  size_t early_in_a_row = 0;  // Of those that passed any one probe.
   NodeSet early_at = 0;
   Time fastest = INT64_MAX;
   Time slowest = 0;
   Time last_timely = INT64_MIN;
   Time last_untimely = INT64_MIN;
 
-  Witnesses(const Window& window, const Stretch& stretch) {
-    for_each_lone_crossing(stretch, stretch.slots,
-                           window.assumed ? most_witnesses_if_assumed : ClockAgreement::most_witnesses,
-                           [&](const Sighting& sent, const Sighting& seen) {
-                             const Time delay = seen.at() - sent.at();
-                             const bool too_early = delay < -window.slack - lie_tolerance;
-                             const bool untimely = too_early || delay > window.loss_wait;
-                             ++all;
-                             early += too_early ? 1 : 0;
-                             early_at |= too_early ? only(seen.node) : 0;
-                             timely += untimely ? 0 : 1;
-                             fastest = std::min(fastest, delay);
-                             slowest = std::max(slowest, delay);
-                             Time& last = untimely ? last_untimely : last_timely;
-                             last = std::max(last, sent.at());
-                           });
+  Witnesses(Window& window, const Stretch& stretch) {
+    std::array<size_t, node_count> runs{};
+    std::optional<Spells> blind;
+    const auto is_a_twins = [&](const Group& group, const Sighting& sent, const Sighting& seen) {
+      if (!blind) blind.emplace(window.blindness(window.stage_of(stretch.track, stretch.from), stretch.slots));
+      return follows_a_missed_twin(*blind, sent.at(), seen.at(), window.slack) ||
+             has_an_earlier_twin(window, stretch, group);
+    };
+    for_each_lone_group(stretch, stretch.slots,
+                        window.assumed ? most_witnesses_if_assumed : ClockAgreement::most_witnesses,
+                        [&](const Group& group, const Sighting& sent, const Sighting& seen) {
+                          const Time delay = seen.at() - sent.at();
+                          const bool too_early = delay < -window.slack - lie_tolerance;
+                          if (too_early && is_a_twins(group, sent, seen)) return;
+                          const bool untimely = too_early || delay > window.loss_wait;
+                          for (const Node node : {static_cast<Node>(sent.node), static_cast<Node>(seen.node)}) {
+                            runs[node] = too_early ? runs[node] + 1 : 0;
+                            early_in_a_row = std::max(early_in_a_row, runs[node]);
+                          }
+                          ++all;
+                          early += too_early ? 1 : 0;
+                          early_at |= too_early ? only(seen.node) : 0;
+                          timely += untimely ? 0 : 1;
+                          fastest = std::min(fastest, delay);
+                          slowest = std::max(slowest, delay);
+                          Time& last = untimely ? last_untimely : last_timely;
+                          last = std::max(last, sent.at());
+                        });
   }
 
-  /// One early packet, or one among many, is a twin whose first sighting is out of view.
-  [[nodiscard]] bool show_a_lie() const { return early > 1 + timely / 16; }
+  /// A wrong clock moves every packet that it stamps. Early packets here and there are twins of some that a tap missed.
+  [[nodiscard]] bool show_a_lie() const { return early_in_a_row > (timely < 2 * early ? 1 : 2); }
 };
 
 /// A long blackout leaves only the packets from before it to vouch for the clocks.
@@ -77,6 +91,11 @@ bool axes_differ(const Window& window, bool is_witnessed) {
 
 }  // namespace
 
+bool has_an_earlier_twin(Window& window, const Stretch& stretch, const Group& group) {
+  return window.require_deep(stretch.track, stretch.from) &&
+         !group.within(stretch.from, {window.deep_slots().begin, stretch.slots.begin}).empty();
+}
+
 ClockAgreement agreement_of(Window& window) {
   const Witnesses forward(window, forward_stretch(window, window.from, window.to));
   const Witnesses reverse(window, reverse_stretch(window, window.from, window.to));
@@ -89,8 +108,9 @@ ClockAgreement agreement_of(Window& window) {
   if (reverse.fastest < -window.slack) agreement.back_lead = copy_spacing - reverse.fastest;
   const bool unwitnessed = forward.timely + reverse.timely == 0;
   const bool differ = axes_differ(window, !unwitnessed);
-  agreement.may_lie = forward.early + reverse.early > 2 || (window.assumed && forward.fastest < -window.slack) ||
-                      differ || (window.assumed && agreement.crossed == 0);
+  agreement.may_lie = std::max(forward.early_in_a_row, reverse.early_in_a_row) > 2 ||
+                      (window.assumed && forward.fastest < -window.slack) || differ ||
+                      (window.assumed && agreement.crossed == 0);
   // A far clock that leads cuts the wait short, and shows in packets coming back. One that lags only needs room.
   const Time room = time_of(window.own_slots.begin - window.witness_slots().begin);
   const NodeSet all = window.route.stages[window.from];

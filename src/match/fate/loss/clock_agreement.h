@@ -1,7 +1,7 @@
 // What lone packets say about the two ends' clocks, which decides whether a wait can be measured on the axis.
 #pragma once
 
-#include "match/fate/packet.h"
+#include "match/fate/lone.h"
 
 namespace sojourn::match {
 
@@ -20,6 +20,10 @@ struct ClockAgreement {
   bool may_lie = false;   ///< Strangers may be packets that a clock has misplaced.
   size_t crossed = 0;     ///< The packets of the sample that matched in the segment's own direction.
 };
+
+/// For a packet that seems to arrive before it left: whether the same bytes also left before the window, so that the
+/// arrival may be theirs. Requires the first stage's deep slots.
+[[nodiscard]] bool has_an_earlier_twin(Window& window, const Stretch& stretch, const Group& group);
 
 /// An axis that nothing vouches for requires the deep slots, if no packet of the window matches.
 [[nodiscard]] ClockAgreement agreement_of(Window& window);
