@@ -22,6 +22,11 @@ struct Freedom {
   double slew = 0;    ///< For a while, a daemon may add this much to it unseen.
 };
 
+/// ntpd's and the kernel's rate, which passes for drift.
+inline constexpr double quiet_slew = 500e-6;
+/// The most that chrony can be set to.
+inline constexpr double fastest_slew = 0.1;
+
 enum class Pace : uint8_t { steady, may_slew };
 
 /// Smaller shifts are left to the wander.
@@ -61,8 +66,10 @@ class Envelope {
     if (next == nearby_.end()) return from(last);
     const Us since = reading - last.*Clock;
     const Us until = (*next).*Clock - reading;
-    const Us chord = last.lead() * until + next->lead() * since;
-    return std::min({from(last), from(*next), chord / (since + until)});
+    // A fast slew may have come all at once, next to either limit.
+    const Us between = freedom_.slew > quiet_slew ? std::max(last.lead(), next->lead())
+                                                  : (last.lead() * until + next->lead() * since) / (since + until);
+    return std::min({from(last), from(*next), between});
   }
 
   template <Us Limit::*Clock>

@@ -12,9 +12,8 @@ namespace {
 
 /// Within a window, a crystal's rate stays this close to some constant.
 constexpr double wander = 1e-6;
-/// ntpd's and the kernel's rate. A faster slew soon outruns the drift, and shows.
-constexpr double quiet_slew = 500e-6;
-constexpr size_t enough_to_show_slew = 4;
+/// A LAN's queues move its floor by less.
+constexpr Us least_fast_slew = 200;
 /// Far above rounding in doubles, and far below what a stamp resolves.
 constexpr Us negligible = 0.01;
 
@@ -26,6 +25,21 @@ Span span_in_use(Node node, std::span<const Timeline> timelines, const Traffic& 
     used.include(crossed.departures.low + crossed.leads.low);
     used.include(crossed.departures.high + crossed.leads.high);
   }
+  return used;
+}
+
+/// The time over which limits are carried to the span in use. Beyond where either direction ends, the other is left to
+/// find_slews().
+Span reach_of(LimitLists outward, LimitLists inward, Span used) {
+  Span out;
+  Span in;
+  include_all<&Limit::sent>(outward, out);
+  include_all<&Limit::received>(inward, in);
+  if (out.empty()) out = in;
+  if (in.empty()) in = out;
+  if (out.empty()) return used;
+  used.include(std::max(out.low, in.low));
+  used.include(std::min(out.high, in.high));
   return used;
 }
 
@@ -71,7 +85,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     const size_t from = vertex_of(pair.first);
     const size_t to = vertex_of(pair.second);
     if (from != to) {
-      edges_.push_back({from, to, Envelope(std::move(found), freedom_along(pair, traffic)),
+      edges_.push_back({from, to, Envelope(std::move(found), freedom_along(pair)),
                         min_delay > 0 ? Basis::declared : Basis::traffic});
       continue;
     }
@@ -99,13 +113,11 @@ Freedom Graph::freedom_between(size_t a, size_t b) const {
   return freedom;
 }
 
-Freedom Graph::freedom_along(Pair pair, const Traffic& traffic) const {
-  Freedom freedom = freedom_between(vertex_of(pair.first), vertex_of(pair.second));
-  if (freedom.slew == 0 || share_site(pair.first, pair.second)) return freedom;
-  // A WAN's round trip has room for a large slew, and it takes a few packets each way to show one.
-  const auto back = traffic.find({pair.second, pair.first});
-  const size_t returning = back == traffic.end() ? 0 : back->second.fastest.size();
-  if (std::min(traffic.at(pair).fastest.size(), returning) < enough_to_show_slew) freedom.slew = fastest_slew;
+Freedom Graph::freedom_along(Pair pair) const {
+  const size_t from = vertex_of(pair.first);
+  const size_t to = vertex_of(pair.second);
+  Freedom freedom = freedom_between(from, to);
+  if (freedom.slew > 0 && unsteady_.contains(std::minmax(from, to))) freedom.slew = fastest_slew;
   return freedom;
 }
 
@@ -140,13 +152,21 @@ std::vector<std::pair<size_t, Leg>> Graph::legs_of(Node node, const Limits& limi
   return legs;
 }
 
-Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
-  if (span.empty() || !may_slew_unseen(node)) return 0;
+Us Graph::movement(Node node, size_t other, Span span) const {
   std::vector<Leg> legs;
   for (const auto& [vertex, leg] : legs_of(node, uncleared_)) {
-    if (vertex == vertex_of(other)) legs.push_back(leg);
+    if (vertex == other) legs.push_back(leg);
   }
-  return most_movement(legs, span, freedom_between(node, vertex_of(other)).drift);
+  return most_movement(legs, span, freedom_between(node, other).drift);
+}
+
+Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
+  return span.empty() || !may_slew_unseen(node) ? 0 : movement(node, vertex_of(other), span);
+}
+
+bool Graph::is_shown_steady(Node node, size_t other, Span span) const {
+  return span.empty() ||
+         movement(node, other, span) <= freedom_between(node, other).drift * span.width() + least_fast_slew;
 }
 
 std::optional<Step> Graph::jump_of(Node node, const Limits& limits) const {
@@ -217,6 +237,8 @@ void Graph::clear_of_slews(const Traffic& traffic, Limits& limits) {
     const Span used = span_in_use_at_site(node, traffic, limits);
     for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
       found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
+      if (may_slew_unseen(node) && !is_shown_steady(node, other, reach_of(outward, inward, used)))
+        unsteady_.insert(std::minmax(node, other));
     });
   }
   for (const auto& [node, other, slews] : found) {

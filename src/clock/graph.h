@@ -2,8 +2,10 @@
 #pragma once
 
 #include <bitset>
+#include <set>
 
 #include "clock/slews.h"
+#include "clock/steadiness.h"
 #include "clock/steps.h"
 #include "clock/traffic.h"
 
@@ -80,7 +82,9 @@ class Graph {
   /// Its free neighbours take their time through it, so their packets count too.
   [[nodiscard]] Span span_in_use_at_site(Node node, const Traffic& traffic, const Limits& limits) const;
   [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
-  [[nodiscard]] Freedom freedom_along(Pair pair, const Traffic& traffic) const;
+  [[nodiscard]] Freedom freedom_along(Pair pair) const;
+  [[nodiscard]] Us movement(Node node, size_t other, Span span) const;
+  [[nodiscard]] bool is_shown_steady(Node node, size_t other, Span span) const;
   void allow_for(const Slews& slews, Node node, size_t other);
   void clear_of_slews(const Traffic& traffic, Limits& limits);
   void clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits);
@@ -93,6 +97,7 @@ class Graph {
   std::vector<Us> blurs_;
   Limits uncleared_;  // Those of the clocks that may slew unseen, from both sides of any step or slew.
   NodeSet surely_moved_;
+  std::set<std::pair<size_t, size_t>> unsteady_;  // Pairs of vertices, lower first, between which a fast slew may hide.
   Us pinned_contradiction_ = 0;
 };
 

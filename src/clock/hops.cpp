@@ -26,10 +26,15 @@ bool may_follow_a_missed_twin(const batch::Header& header, uint32_t offset_us) {
   });
 }
 
-/// What reached the second tap while the first was blind may be a twin of what the first saw later.
-bool arrived_unseen(Site site, const Crossing& crossing) {
-  const batch::Header* header = site[crossing.from]->header(crossing.received.slot);
-  return header != nullptr && may_follow_a_missed_twin(*header, crossing.received.offset_us);
+/// What reached the second tap while the first was blind may be a twin of what the first saw later. While another
+/// hand-off was blind, it may be that one's copy.
+bool arrived_unseen(Site site, const Crossing& crossing, bool outbound) {
+  const Timeline* first = site[crossing.from];
+  return std::ranges::any_of(site, [&](const Timeline* tap) {
+    if (tap != first && (outbound || !tap->shares_stage_with(*first))) return false;
+    const batch::Header* header = tap->header(crossing.received.slot);
+    return header != nullptr && may_follow_a_missed_twin(*header, crossing.received.offset_us);
+  });
 }
 
 /// The first `depth` samples in each direction of each header, which are those that probes share most.
@@ -146,7 +151,7 @@ std::vector<Crossing> join(Site site, size_t depth) {
              may_have_passed(*other, hop.digest, hop.crossing.sent.slot);
     };
     if (has_copies && !outbound && std::ranges::any_of(site, may_have_brought_it)) continue;
-    if (!arrived_unseen(site, crossing)) joined.push_back(crossing);
+    if (!arrived_unseen(site, crossing, outbound)) joined.push_back(crossing);
   }
   return joined;
 }

@@ -2,7 +2,7 @@
 // (journal/slews.md).
 #pragma once
 
-#include "clock/steadiness.h"
+#include "clock/floors.h"
 
 namespace sojourn::clock {
 

@@ -50,6 +50,49 @@ bool anchors_suffice(const config::Network& network, Second second, std::span<co
   return std::ranges::none_of(crossings, breaks) && std::ranges::none_of(spot_check_hops(timelines, second), breaks);
 }
 
+/// Whether a probe at the sender's stage was missing frames shortly before, so that the arrival may be that of a twin
+/// or a copy which passed unseen.
+bool follows_a_blind_spell(std::span<const Timeline> timelines, const Crossing& crossing) {
+  constexpr Slot longest_trip = 2 * slots_per_second;
+  const Timeline& from = timelines[crossing.from];
+  const Slot first = std::max(std::min(crossing.received.slot, crossing.sent.slot) - longest_trip, from.slots().begin);
+  return std::ranges::any_of(timelines, [&](const Timeline& tap) {
+    return tap.shares_stage_with(from) && !tap.saw_all({first, crossing.sent.slot + 1});
+  });
+}
+
+/// Leaves out the packets that seem to disprove a source, and that a blind spell explains. A wrong clock moves every
+/// packet, so where most of many do so, they count.
+void spare_sources(const config::Network& network, std::span<const Timeline> timelines,
+                   std::vector<Crossing>& crossings) {
+  constexpr size_t many = 8;
+  const auto is_explained = [&](const Crossing& crossing) {
+    return breaks_causality(network, timelines, crossing) && follows_a_blind_spell(timelines, crossing);
+  };
+  if (std::ranges::none_of(crossings, is_explained)) return;
+  std::map<Pair, std::pair<size_t, size_t>> early_of_all;
+  for (const Crossing& crossing : crossings) {
+    auto& [early, all] = early_of_all[{crossing.from, crossing.to}];
+    early += is_explained(crossing) ? 1 : 0;
+    ++all;
+  }
+  std::erase_if(crossings, [&](const Crossing& crossing) {
+    const auto [early, all] = early_of_all.at({crossing.from, crossing.to});
+    return (early < many || 4 * early < 3 * all) && is_explained(crossing);
+  });
+}
+
+Traffic traffic_of(const config::Network& network, Second second, std::span<const Timeline> timelines,
+                   std::span<const Crossing> crossings) {
+  std::vector<Crossing> hops = hop_crossings(timelines, second, hop_depth(timelines, crossings));
+  const auto saw_all = [&](const Timeline& tap) { return tap.saw_all(timelines.front().slots()); };
+  if (std::ranges::all_of(timelines, saw_all)) return summarise(timelines, second, crossings, hops);
+  std::vector<Crossing> packets(crossings.begin(), crossings.end());
+  spare_sources(network, timelines, packets);
+  spare_sources(network, timelines, hops);
+  return summarise(timelines, second, packets, hops);
+}
+
 }  // namespace
 
 struct Solution::State {
@@ -57,9 +100,7 @@ struct Solution::State {
         std::span<const Crossing> crossings)
       : timelines(timelines),
         anchors_sufficed(anchors_suffice(network, second, timelines, crossings)),
-        traffic(anchors_sufficed ? Traffic()
-                                 : summarise(timelines, second, crossings,
-                                             hop_crossings(timelines, second, hop_depth(timelines, crossings)))),
+        traffic(anchors_sufficed ? Traffic() : traffic_of(network, second, timelines, crossings)),
         solved(consistent_graph(network, timelines, traffic)),
         timekeeper(network, timelines, traffic, solved) {}
 

@@ -7,8 +7,10 @@ namespace {
 
 /// The floor at an instant is judged by this many packets beside it. Fewer than the least say nothing of it.
 constexpr ptrdiff_t most_judges = 32;
-constexpr ptrdiff_t enough_judges = 6;
+constexpr ptrdiff_t enough_judges = 8;
 constexpr ptrdiff_t least_judges = 4;
+/// The fastest packet waited less than the gap from it to this one, or to the end of the fastest quarter.
+constexpr ptrdiff_t telling_rank = 6;
 /// A floor that has plainly moved may be the sum of a slew and a change of route that cancels most of it.
 constexpr double distrust_of_a_shift = 4;
 
@@ -23,7 +25,7 @@ Us most_rise(Leads leads, Span span, double drift) {
   std::vector<Lowest> judges(first, std::max(start, first + std::min(leads.end() - first, enough_judges)));
   std::ranges::sort(judges, {}, &Lowest::lead);
   const Lowest before = judges.front();
-  const auto rank = std::max(std::ssize(judges) / 4, std::min(std::ssize(judges), enough_judges) - 1);
+  const auto rank = std::max(std::ssize(judges) / 4, std::min(std::ssize(judges), telling_rank) - 1);
   const Us queue = judges[rank].lead - before.lead;
 
   const auto end = std::ranges::lower_bound(leads, span.high, {}, &Lowest::time);

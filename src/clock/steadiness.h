@@ -8,9 +8,6 @@
 
 namespace sojourn::clock {
 
-/// The most that chrony can be set to.
-inline constexpr double fastest_slew = 0.1;
-
 /// Within `span` of the clock that the legs are seen from, drift included. With no legs it is what any slew could do.
 [[nodiscard]] Us most_movement(std::span<const Leg> legs, Span span, double drift);
 

@@ -72,9 +72,11 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const Us blur = timeline.lateness() + 1;
   const Span offset{std::min(at_first.low, at_last.low - tilt) - bow - timeline.lateness(),
                     std::max(at_first.high, at_last.high - tilt) + bow + 1};
+  // Such a clock is the likely cause of a contradiction, whichever claims were dropped to end it.
+  const Us bent = graph.may_slew_unseen(node) ? solved_.contradiction : 0;
   const double slope = span.width() > 0 ? tilt / span.width() : 0;
   return {.ruler = timeline.by_line((std::isfinite(offset.width()) ? offset.middle() : 0) - slope * span.low, slope),
-          .error = offset.width() / 2 + graph.slew(node),
+          .error = offset.width() / 2 + graph.slew(node) + bent,
           .wobble = std::max(tilt - change.low, change.high - tilt) + 2 * bow + blur + graph.hidden_step(node),
           .basis = std::max({first.low_basis, first.high_basis, last.low_basis, last.high_basis}),
           .tilt = std::abs(tilt)};

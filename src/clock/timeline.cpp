@@ -88,6 +88,13 @@ void Timeline::add(const batch::Header& header, const batch::Header& pivot, Seco
   anchor_stray_ = std::max(anchor_stray_, at_start + std::abs(times.true_rate - 1) * in_us(clock.length));
 }
 
+bool Timeline::saw_all(SlotRange wanted) const {
+  for (Slot slot = wanted.begin; slot < wanted.end; ++slot) {
+    if (header(slot) == nullptr || !header(slot)->unhealthy.empty()) return false;
+  }
+  return true;
+}
+
 Placement Timeline::by_anchors(SlotRange used) const {
   Placement placement{
       .ruler = {first_slot_, std::vector<Ruler::Line>(slots_.size())}, .error = 0, .basis = Basis::anchor};

@@ -55,6 +55,12 @@ class Timeline {
     return index < slots_.size() ? slots_[index].header : nullptr;
   }
 
+  /// Whether each of these slots has a timed batch, in which the probe missed nothing.
+  [[nodiscard]] bool saw_all(SlotRange wanted) const;
+  [[nodiscard]] bool shares_stage_with(const Timeline& other) const {
+    return probe_->site == other.probe_->site && probe_->position == other.probe_->position;
+  }
+
   // These three need header(stamp.slot).
   [[nodiscard]] bool on_own_clock(Stamp stamp) const { return at(stamp).own_epoch; }
   /// On the probe's own clock, or for another epoch on the axis.
