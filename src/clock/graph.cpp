@@ -14,6 +14,8 @@ namespace {
 constexpr double wander = 1e-6;
 /// A LAN's queues move its floor by less.
 constexpr Us least_fast_slew = 200;
+/// Limits are a sample, so where traffic begins or ends they miss this much of it.
+constexpr Us sampling_gap = 60'000;
 /// Far above rounding in doubles, and far below what a stamp resolves.
 constexpr Us negligible = 0.01;
 
@@ -28,6 +30,16 @@ Span span_in_use(Node node, std::span<const Timeline> timelines, const Traffic& 
   return used;
 }
 
+/// The same, from the first such packet to the last.
+Span span_of_packets(Node node, std::span<const Timeline> /*timelines*/, const Traffic& traffic) {
+  Span used;
+  for (const auto& [pair, crossed] : traffic) {
+    if (pair.first == node) used.include(crossed.departures);
+    if (pair.second == node) used.include(crossed.arrivals);
+  }
+  return used;
+}
+
 /// The time over which limits are carried to the span in use. Beyond where either direction ends, the other is left to
 /// find_slews().
 Span reach_of(LimitLists outward, LimitLists inward, Span used) {
@@ -37,10 +49,14 @@ Span reach_of(LimitLists outward, LimitLists inward, Span used) {
   include_all<&Limit::received>(inward, in);
   if (out.empty()) out = in;
   if (in.empty()) in = out;
-  if (out.empty()) return used;
-  used.include(std::max(out.low, in.low));
-  used.include(std::min(out.high, in.high));
-  return used;
+  if (out.empty() || used.empty()) return used;
+  const Span covered{std::min(out.low, in.low), std::max(out.high, in.high)};
+  Span reach;
+  reach.include(used.low < covered.low ? std::min(used.low + sampling_gap, covered.low) : used.low);
+  reach.include(used.high > covered.high ? std::max(used.high - sampling_gap, covered.high) : used.high);
+  reach.include(std::max(out.low, in.low));
+  reach.include(std::min(out.high, in.high));
+  return reach;
 }
 
 /// On true time for a pinned probe, and otherwise on its own clock. Empty if the stamp is of another epoch.
@@ -206,12 +222,13 @@ std::optional<Step> Graph::step_of(Node node, const Limits& limits) const {
   return clearest;
 }
 
-Span Graph::span_in_use_at_site(Node node, const Traffic& traffic, const Limits& limits) const {
-  Span used = span_in_use(node, timelines_, traffic);
+template <typename SpanOf>
+Span Graph::span_at_site(SpanOf span_of, Node node, const Traffic& traffic, const Limits& limits) const {
+  Span used = span_of(node, timelines_, traffic);
   for (const auto& [pair, found] : limits) {
     const Node neighbour = pair.first == node ? pair.second : pair.first;
     if ((pair.first != node && pair.second != node) || pinned(neighbour) || !share_site(node, neighbour)) continue;
-    const Span theirs = span_in_use(neighbour, timelines_, traffic);
+    const Span theirs = span_of(neighbour, timelines_, traffic);
     if (theirs.empty() || found.empty()) continue;
     const Us lead = std::ranges::min(found, {}, &Limit::lead).lead();
     for (const Us end : {theirs.low, theirs.high}) used.include(pair.second == node ? end + lead : end - lead);
@@ -234,10 +251,11 @@ void Graph::clear_of_slews(const Traffic& traffic, Limits& limits) {
   std::vector<std::tuple<Node, size_t, Slews>> found;
   for (size_t node = 0; node < timelines_.size(); ++node) {
     if (!may_slew(node)) continue;
-    const Span used = span_in_use_at_site(node, traffic, limits);
+    const Span used = span_at_site(span_in_use, node, traffic, limits);
+    const Span timed = span_at_site(span_of_packets, node, traffic, limits);
     for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
       found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
-      if (may_slew_unseen(node) && !is_shown_steady(node, other, reach_of(outward, inward, used)))
+      if (may_slew_unseen(node) && !is_shown_steady(node, other, reach_of(outward, inward, timed)))
         unsteady_.insert(std::minmax(node, other));
     });
   }

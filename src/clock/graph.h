@@ -80,7 +80,8 @@ class Graph {
   void sift(Pair pair, std::vector<Limit>& limits) const;
   [[nodiscard]] std::vector<std::optional<Step>> sift_and_find_steps(Limits& limits) const;
   /// Its free neighbours take their time through it, so their packets count too.
-  [[nodiscard]] Span span_in_use_at_site(Node node, const Traffic& traffic, const Limits& limits) const;
+  template <typename SpanOf>
+  [[nodiscard]] Span span_at_site(SpanOf span_of, Node node, const Traffic& traffic, const Limits& limits) const;
   [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
   [[nodiscard]] Freedom freedom_along(Pair pair) const;
   [[nodiscard]] Us movement(Node node, size_t other, Span span) const;

@@ -26,6 +26,7 @@ struct Span {
     low = std::min(low, value);
     high = std::max(high, value);
   }
+  void include(Span other) { *this = {std::min(low, other.low), std::max(high, other.high)}; }
 };
 
 /// How a stamp is placed on some other clock, and how well.
