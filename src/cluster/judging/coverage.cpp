@@ -7,7 +7,7 @@ namespace sojourn::cluster {
 namespace {
 
 /// When one probe comes back after its input ended, the others are probably about to: a fleet is restarting, or a
-/// second set of files is being replayed. Their endings pause, briefly for live seconds and longer for old ones.
+/// second set of files is being replayed. Their endings pause briefly, and for old seconds longer if it is a replay.
 constexpr Nanos live_comeback_grace = 3s;
 constexpr Nanos replay_comeback_grace = 30s;
 constexpr Slot live_slots = 60 * slots_per_second;
@@ -29,9 +29,15 @@ Coverage::Coverage(const Loop& loop, Agreement& agreement, Peers& peers, Intake&
   agreement.on_charter.listen([this] { follow_atlas(); });
   for (Signal* signal : {&agreement.on_charter, &agreement.on_placement, &ledger.on_comeback})
     signal->listen([this] { ++epoch_; });
+  ledger.on_comeback.listen([this] { any_replays_.reset(); });
   peers.on_change.listen([this] { follow_peers(); });
   intake.on_holding = [this](const store::Holding& holding) {
     if (frameless_.note_batch(holding.probe, holding.incarnation, loop_.steady_now())) ++epoch_;
+    const bool is_pausing = loop_.steady_now() - ledger_.last_comeback().at < replay_comeback_grace;
+    if (is_pausing && any_replays_ == false && replays(holding.probe)) {
+      any_replays_ = true;
+      ++epoch_;
+    }
     note_change(holding.probe, holding.shards);
   };
   ledger.on_page = [this](config::ProbeId probe) {
@@ -193,7 +199,24 @@ RangeSet Coverage::paused_slots(const Vantage& vantage) const {
   const Ledger::Comeback& comeback = ledger_.last_comeback();
   const Nanos since = vantage.now - comeback.at;
   if (comeback.runs == 0 || since >= replay_comeback_grace) return {};
-  return SlotRange{earliest_slot, since < live_comeback_grace ? latest_slot : vantage.sure_slot - live_slots};
+  if (since < live_comeback_grace) return all_time;
+  if (!any_replays_)
+    any_replays_ = std::ranges::any_of(places_, [this](const auto& place) { return replays(place.first); });
+  return *any_replays_ ? SlotRange{earliest_slot, vantage.sure_slot - live_slots} : RangeSet();
+}
+
+bool Coverage::replays(config::ProbeId probe) const {
+  const Ledger::Page* page = ledger_.page(probe);
+  if (page == nullptr || page->runs.empty()) return false;
+  const auto run = current_run(page->runs);
+  const Slot old_before = slot_at(Nanos(run->second.rank) + live_comeback_grace) - live_slots;
+  const auto has_old_batch = [&](const store::Inventory& inventory) {
+    return std::ranges::any_of(inventory.of(probe), [&](const store::Holding& held) {
+      return held.incarnation == run->first && held.slots.overlaps({earliest_slot, old_before});
+    });
+  };
+  return (has_old_batch(intake_.inventory()) || std::ranges::any_of(peers_.all(), has_old_batch, &Peer::inventory)) &&
+         follows_an_ending(page->runs);
 }
 
 void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId probe, RangeSet& taken) const {

@@ -76,6 +76,8 @@ class Coverage {
   void add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId probe, RangeSet& taken) const;
   [[nodiscard]] Slot claimed_through(config::ProbeId probe, const RangeSet& known) const;
   [[nodiscard]] RangeSet paused_slots(const Vantage& vantage) const;
+  /// Whether the probe has come back after its input ended, with batches that were old by then.
+  [[nodiscard]] bool replays(config::ProbeId probe) const;
 
   const Loop& loop_;
   const Agreement& agreement_;
@@ -86,6 +88,7 @@ class Coverage {
   AtlasPtr atlas_;
   FramelessStreams frameless_;
   mutable StepGuard step_guard_;
+  mutable std::optional<bool> any_replays_;  // Worked out when first needed after each comeback.
   mutable boost::unordered_flat_map<config::SiteId, std::vector<View>> views_;
   boost::unordered_flat_map<config::ProbeId, boost::container::small_vector<Place, 1>> places_;
   std::vector<std::pair<bool, ShardSet>> peer_standings_;  // Whether each is in reach, and where it is intact.
