@@ -27,11 +27,14 @@ std::vector<Member> Administrator::members() const {
   return members;
 }
 
+std::unique_ptr<Transport> Administrator::open_transport(io::EventLoop& loop) const {
+  return or_throw(io::open_tls_transport(loop, secrets.empty() ? dir / "secrets" : secrets, {Role::admin, "admin"}));
+}
+
 Result<std::string> Administrator::give(const std::vector<Member>& asked, const cluster::Order& order,
                                         Nanos patience) const {
   io::EventLoop loop(1);
-  const auto transport =
-      or_throw(io::open_tls_transport(loop, secrets.empty() ? dir / "secrets" : secrets, {Role::admin, "admin"}));
+  const auto transport = open_transport(loop);
   Result<std::string> outcome;
   cluster::give_order(
       loop, *transport, asked, order, patience, [](const std::string& stage) { fmt::print(stderr, "{}\n", stage); },

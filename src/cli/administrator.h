@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "cluster/charter/admin.h"
+#include "io/event_loop.h"
 
 namespace sojourn::cli {
 
@@ -15,6 +16,7 @@ struct Administrator {
   /// Blocks, and prints the order's progress.
   [[nodiscard]] Result<std::string> give(const std::vector<Member>& asked, const cluster::Order& order,
                                          Nanos patience) const;
+  [[nodiscard]] std::unique_ptr<Transport> open_transport(io::EventLoop& loop) const;
 
   std::filesystem::path dir;
   std::filesystem::path secrets;

@@ -45,8 +45,16 @@ cluster::BackupSummary in_folder(const fs::path& folder, const Result<cluster::B
 
 void back_up(const Options& options) {
   const std::vector<Member> collectors = options.administrator.members();
-  const auto ask = [&](const Member& collector, const cluster::Order& order) {
-    return options.administrator.give({collector}, order, 0s);
+  const auto ask = [&](const cluster::Orders& orders) {
+    io::EventLoop loop(1);
+    const auto transport = options.administrator.open_transport(loop);
+    cluster::Replies replies;
+    cluster::give_orders(loop, *transport, orders, [&](cluster::Replies given) {
+      replies = std::move(given);
+      loop.stop();
+    });
+    loop.run();
+    return replies;
   };
   const auto summary = in_folder(
       options.backup, cluster::back_up(*open_private_folder(options.backup), collectors, ask, options.rereads));

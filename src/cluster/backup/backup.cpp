@@ -10,10 +10,10 @@ namespace {
 constexpr uint64_t piece_bytes = 2 << 20;
 
 template <typename Reply>
-Result<Reply> read(const Ask& ask, const Member& collector, const Order& order) {
-  return ask(collector, order).and_then([](const std::string& reply) {
-    return unpack<Reply>(admin_format, SharedBytes(Bytes(reply.begin(), reply.end())));
-  });
+Result<Reply> read(const Result<std::string>& reply) {
+  SOJOURN_TRY(reply);
+  const ByteView bytes = bytes_of(*reply);
+  return unpack<Reply>(admin_format, SharedBytes(Bytes(bytes.begin(), bytes.end())));
 }
 
 /// The collectors that answer, and the newest of what they know.
@@ -28,7 +28,7 @@ Result<Cluster> find_cluster(std::span<const Member> given, const Ask& ask) {
   std::optional<Error> cause;
   std::vector<Member> members(given.begin(), given.end());
   for (size_t index = 0; index < members.size(); ++index) {
-    const auto state = read<order::ReadState::Reply>(ask, members[index], order::ReadState{});
+    const auto state = read<order::ReadState::Reply>(ask({{members[index], order::ReadState{}}}).front());
     const auto charter = state.and_then([](const auto& found) { return decode_charter(found.charter.view()); });
     if (!charter) {
       cause = charter.error();
@@ -66,65 +66,95 @@ Result<> claim(Disk& folder, const Cluster& cluster) {
   return save_manifest(folder, {cluster.manifest.charter, {}});
 }
 
-class Copier {
+/// Copies one shard: its head, and then the history below. The caller carries each order and its reply.
+class ShardCopier {
  public:
-  Copier(store::Archive& archive, std::vector<Member> sources, const Ask& ask)
-      : archive_(archive), sources_(std::move(sources)), ask_(ask) {}
-
-  Result<> copy(Shard shard, const Head& head) {
-    // Each collector in turn is asked first, so that they share the work.
-    std::ranges::rotate(sources_, sources_.begin() + 1);
-    cause_.reset();
-    SOJOURN_TRY(copy_head(shard, head));
-    // One source's gift may show what another must give, such as the roll-up of heights that have expired.
-    for (size_t index = 0, in_vain = 0; in_vain < sources_.size();) {
-      const auto took = copy_piece(shard, sources_[index % sources_.size()]);
-      SOJOURN_TRY(took);
-      in_vain = *took ? 0 : in_vain + 1;
-      index += *took ? 0 : 1;
-    }
-    return archive_.lacking(shard) ? fail(lack(shard)) : Result<>();
+  ShardCopier(store::Archive& archive, std::span<const Member> sources, Shard shard, const Head& head)
+      : archive_(&archive), sources_(sources), shard_(shard), head_(head), turn_(shard) {
+    if (archive.find(shard, head.height, head.hash)) commit_head();
   }
 
+  /// Nothing once there is no more to ask.
+  [[nodiscard]] std::optional<Orders::value_type> next() const {
+    if (!saved_ || in_vain_ >= sources_.size()) return std::nullopt;
+    const Member& source = sources_[turn_ % sources_.size()];
+    if (!has_head_) return {{source, FetchBlock{shard_, head_}}};
+    auto wanted = archive_->wanted(shard_);
+    if (!wanted) return std::nullopt;
+    return {{source, FetchHistory{shard_, std::move(*wanted), piece_bytes}}};
+  }
+
+  /// One source's gift may show what another must give, such as the roll-up of heights that have expired. So all are
+  /// asked again after each.
+  void take(const Result<std::string>& reply) {
+    const bool helped = has_head_ ? take_piece(reply) : take_head(reply);
+    in_vain_ = helped ? 0 : in_vain_ + 1;
+    turn_ += helped ? 0 : 1;
+  }
+
+  [[nodiscard]] Result<> outcome() const {
+    if (!saved_ || (has_head_ && !archive_->lacking(shard_))) return saved_;
+    return fail("no collector in reach has all of shard {}'s results: {}", shard_,
+                cause_ ? cause_->message : "see `sojourn status`");
+  }
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
 
  private:
-  Result<> copy_head(Shard shard, const Head& head) {
-    if (archive_.find(shard, head.height, head.hash)) return archive_.commit(shard, head.height, head.hash);
-    for (const Member& source : sources_) {
-      const auto block = read<FetchBlock::Reply>(ask_, source, FetchBlock{shard, head});
-      if (!block) cause_ = block.error();
-      if (!block || !*block || results::hash_of((*block)->header) != head.hash) continue;
-      bytes_ += (*block)->body.size();
-      SOJOURN_TRY(archive_.stage({&**block, 1}));
-      return archive_.commit(shard, head.height, head.hash);
-    }
-    return fail(lack(shard));
+  void commit_head() {
+    saved_ = archive_->commit(shard_, head_.height, head_.hash);
+    has_head_ = true;
   }
 
-  /// False if the source has nothing that is wanted.
-  Result<bool> copy_piece(Shard shard, const Member& source) {
-    SOJOURN_TRY(tidy(archive_));
-    const auto wanted = archive_.wanted(shard);
-    if (!wanted) return false;
-    const auto piece = read<FetchHistory::Reply>(ask_, source, FetchHistory{shard, *wanted, piece_bytes});
+  bool take_head(const Result<std::string>& reply) {
+    const auto block = read<FetchBlock::Reply>(reply);
+    if (!block) cause_ = block.error();
+    if (!block || !*block || results::hash_of((*block)->header) != head_.hash) return false;
+    bytes_ += (*block)->body.size();
+    saved_ = archive_->stage({&**block, 1});
+    if (saved_) commit_head();
+    return true;
+  }
+
+  bool take_piece(const Result<std::string>& reply) {
+    const auto piece = read<FetchHistory::Reply>(reply);
     if (!piece) cause_ = piece.error();
     if (!piece || !*piece || (*piece)->bytes.empty()) return false;
     bytes_ += (*piece)->bytes.size();
-    return archive_.take(shard, **piece).map([] { return true; });
+    saved_ = archive_->take(shard_, **piece);
+    return true;
   }
 
-  [[nodiscard]] Error lack(Shard shard) const {
-    return {fmt::format("no collector in reach has all of shard {}'s results: {}", shard,
-                        cause_ ? cause_->message : "see `sojourn status`")};
-  }
-
-  store::Archive& archive_;
-  std::vector<Member> sources_;
-  const Ask& ask_;
+  store::Archive* archive_;
+  std::span<const Member> sources_;
+  Shard shard_;
+  Head head_;
+  size_t turn_;  // Shards begin with different sources, so that these share the work.
+  size_t in_vain_ = 0;
+  bool has_head_ = false;
+  Result<> saved_;
   std::optional<Error> cause_;
   uint64_t bytes_ = 0;
 };
+
+/// One shard's trouble does not keep the others from being saved.
+Result<> run(store::Archive& archive, std::span<ShardCopier> copiers, const Ask& ask) {
+  SOJOURN_TRY(tidy(archive));
+  for (;;) {
+    Orders orders;
+    std::vector<ShardCopier*> askers;
+    for (ShardCopier& copier : copiers) {
+      auto order = copier.next();
+      if (!order) continue;
+      orders.push_back(std::move(*order));
+      askers.push_back(&copier);
+    }
+    if (orders.empty()) return {};
+    for (size_t index = 0; const Result<std::string>& reply : ask(orders)) {
+      askers[index++]->take(reply);
+      SOJOURN_TRY(tidy(archive));
+    }
+  }
+}
 
 }  // namespace
 
@@ -136,18 +166,22 @@ Result<BackupSummary> back_up(Disk& folder, std::span<const Member> collectors, 
   SOJOURN_TRY(opened);
   store::Archive& archive = **opened;
   if (rereads) SOJOURN_TRY(read_through(archive));
-  Copier copier(archive, cluster->sources, ask);
-  BackupSummary summary;
-  Result<> outcome;
-  size_t expired = 0;
-  // One shard's trouble must not keep the others from being saved.
+  std::vector<ShardCopier> copiers;
+  std::map<Shard, RangeSet> expired_before;
   for (const auto& [shard, head] : cluster->manifest.heads) {
-    const RangeSet expired_before = archive.expired_blocks(shard);
-    if (auto copied = head.height > 0 ? copier.copy(shard, head) : Result<>(); !copied) outcome = std::move(copied);
-    expired += archive.expired_blocks(shard) != expired_before ? 1 : 0;
+    expired_before[shard] = archive.expired_blocks(shard);
+    if (head.height > 0) copiers.emplace_back(archive, cluster->sources, shard, head);
   }
+  const Result<> ran = run(archive, copiers, ask);
   SOJOURN_TRY(archive.sync());
-  SOJOURN_TRY(outcome);
+  SOJOURN_TRY(ran);
+  BackupSummary summary;
+  for (const ShardCopier& copier : copiers) {
+    SOJOURN_TRY(copier.outcome());
+    summary.bytes_copied += copier.bytes();
+  }
+  const auto expired = std::ranges::count_if(
+      expired_before, [&](const auto& before) { return archive.expired_blocks(before.first) != before.second; });
   SOJOURN_TRY(save_manifest(folder, cluster->manifest));
   if (expired > 0) {
     summary.warnings.push_back(fmt::format(
@@ -155,7 +189,6 @@ Result<BackupSummary> back_up(Disk& folder, std::span<const Member> collectors, 
   }
   summary.newest_row = archive.newest_row();
   summary.bytes = archive.stored_bytes();
-  summary.bytes_copied = copier.bytes();
   return summary;
 }
 

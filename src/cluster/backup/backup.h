@@ -9,8 +9,8 @@
 
 namespace sojourn::cluster {
 
-/// Gives one order to one collector, and blocks until it has answered.
-using Ask = std::function<Result<std::string>(const Member&, const Order&)>;
+/// Like give_orders(), but blocks until all have answered.
+using Ask = std::function<Replies(const Orders&)>;
 
 /// What a backup holds.
 struct BackupSummary {

@@ -20,13 +20,14 @@ struct Saved : Rig {
 
   /// Each answer takes simulated time, so the cluster works on meanwhile.
   Result<BackupSummary> save(bool rereads = false, int answers = INT_MAX) {
-    const auto ask = [&](const Member& collector, const Order& order) -> Result<std::string> {
-      if (--answers < 0) return fail("the link is down");
-      std::optional<Result<std::string>> outcome;
-      give_order(admin, admin, {collector}, order, 0s, {},
-                 [&](Result<std::string> ended) { outcome = std::move(ended); });
-      world.run_until([&] { return outcome.has_value(); }, 5min);
-      return *outcome;
+    const auto ask = [&](const Orders& orders) {
+      std::optional<Replies> replies;
+      give_orders(admin, admin, orders, [&](Replies given) { replies = std::move(given); });
+      world.run_until([&] { return replies.has_value(); }, 5min);
+      for (Result<std::string>& reply : replies.value()) {
+        if (--answers < 0) reply = fail("the link is down");
+      }
+      return *replies;
     };
     return back_up(folder, std::vector<Member>{{"c2", {"host", 1}}}, ask, rereads);
   }
@@ -121,6 +122,22 @@ TEST(Backup, CopiesOnlyWhatIsNewAndKeepsPacksAndRollUps) {
   ASSERT_TRUE(rig.await_settled(20s));
   EXPECT_EQ(minutes.size(), 4U * 6 * 4);
   EXPECT_TRUE(rig.final_rows(results::RowKind::path, rig_start + 240, 60) == minutes);
+}
+
+TEST(Backup, AsksForManyPiecesAtOnceUnlessTheyComeSlowly) {
+  Saved rig(1);
+  const auto time_to_give = [&](size_t count, Nanos delay) {
+    rig.world.link("backup", "c1").delay = rig.world.link("c1", "backup").delay = delay;
+    const Nanos began = rig.world.now();
+    Replies replies;
+    give_orders(rig.admin, rig.admin, Orders(count, {Member{"c1", {"host", 1}}, FetchHistory{}}),
+                [&](Replies given) { replies = std::move(given); });
+    rig.world.run_until([&] { return !replies.empty(); }, 5min);
+    EXPECT_EQ(std::ranges::count_if(replies, [](const auto& reply) { return reply.has_value(); }), count);
+    return rig.world.now() - began;
+  };
+  EXPECT_LT(time_to_give(48, 35ms), 6 * time_to_give(1, 35ms));
+  EXPECT_GT(time_to_give(4, 1600ms), 3 * time_to_give(1, 1600ms));
 }
 
 TEST(Backup, GoesOnWithACollectorDownAndResumesAfterAnInterruption) {

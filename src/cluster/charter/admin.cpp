@@ -6,6 +6,8 @@ namespace {
 constexpr Nanos reply_limit = 4s;
 constexpr Nanos pause = 250ms;
 constexpr size_t largest_reply_bytes = 256 << 20;
+constexpr size_t most_orders_at_once = 24;
+constexpr Nanos quick_reply = 3s;
 
 /// Kept alive by its pending time-out.
 struct Errand {
@@ -76,6 +78,35 @@ struct Errand {
   }
 };
 
+struct Round {
+  Loop& loop;
+  Transport& transport;
+  Orders orders;
+  std::function<void(Replies)> done;
+  Replies replies;
+  size_t given = 0;
+  size_t answered = 0;
+  size_t at_once = 1;
+};
+
+/// A bulky reply takes about ten round trips, so one at a time would leave a long link idle. Many at a time would
+/// all run out of time on a thin one.
+void give_more(const std::shared_ptr<Round>& round) {
+  if (round->answered == round->orders.size()) return round->done(std::move(round->replies));
+  for (; round->given < std::min(round->orders.size(), round->answered + round->at_once); ++round->given) {
+    auto note = [round, index = round->given, began = round->loop.steady_now()](Result<std::string> reply) {
+      round->replies[index] = std::move(reply);
+      ++round->answered;
+      const bool was_quick = round->loop.steady_now() - began < quick_reply;
+      round->at_once = std::clamp<size_t>(was_quick ? round->at_once + 3 : round->at_once / 2, 1, most_orders_at_once);
+      give_more(round);
+    };
+    const auto& [collector, order] = round->orders[round->given];
+    give_order(
+        round->loop, round->transport, {collector}, order, 0s, [](const std::string&) {}, std::move(note));
+  }
+}
+
 }  // namespace
 
 void give_order(Loop& loop, Transport& transport, std::vector<Member> collectors, const Order& order, Nanos patience,
@@ -85,6 +116,11 @@ void give_order(Loop& loop, Transport& transport, std::vector<Member> collectors
   errand->itself = errand;
   errand->deadline = loop.steady_now() + patience;
   errand->ask();
+}
+
+void give_orders(Loop& loop, Transport& transport, Orders orders, std::function<void(Replies)> done) {
+  Replies replies(orders.size());
+  give_more(std::make_shared<Round>(Round{loop, transport, std::move(orders), std::move(done), std::move(replies)}));
 }
 
 }  // namespace sojourn::cluster

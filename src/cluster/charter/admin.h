@@ -65,4 +65,10 @@ inline constexpr Format admin_format{"an administrator's message", 1};
 void give_order(Loop& loop, Transport& transport, std::vector<Member> collectors, const Order& order, Nanos patience,
                 std::function<void(const std::string&)> progress, std::function<void(Result<std::string>)> done);
 
+using Orders = std::vector<std::pair<Member, Order>>;
+using Replies = std::vector<Result<std::string>>;
+
+/// Gives each order to its collector once, as many at a time as the link bears. There is at least one.
+void give_orders(Loop& loop, Transport& transport, Orders orders, std::function<void(Replies)> done);
+
 }  // namespace sojourn::cluster

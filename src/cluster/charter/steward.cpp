@@ -225,8 +225,18 @@ void Steward::carry_out(const FetchBlock& order, const Reply& reply) {
 }
 
 void Steward::carry_out(const FetchHistory& order, const Reply& reply) {
-  loop_.schedule(is_any_strained(peers_) ? backup_rest : 0ns, [this, order, reply] {
-    chains_.give(order, [reply](const FetchHistory::Reply& piece) { reply(outcome_of(piece)); });
+  pieces_asked_.emplace_back(order, reply);
+  if (pieces_asked_.size() == 1) give_next_piece();
+}
+
+/// One at a time, since new blocks are saved by the same thread.
+void Steward::give_next_piece() {
+  loop_.schedule(is_any_strained(peers_) ? backup_rest : 0ns, [this] {
+    chains_.give(pieces_asked_.front().first, [this](const FetchHistory::Reply& piece) {
+      pieces_asked_.front().second(outcome_of(piece));
+      pieces_asked_.pop_front();
+      if (!pieces_asked_.empty()) give_next_piece();
+    });
   });
 }
 

@@ -1,6 +1,8 @@
 // Changes the charter and the placement: on an administrator's order, and unasked when copies are lost or uneven.
 #pragma once
 
+#include <deque>
+
 #include "cluster/charter/admin.h"
 #include "cluster/charter/balance.h"
 #include "cluster/commit/chains.h"
@@ -36,6 +38,7 @@ class Steward {
   [[nodiscard]] std::vector<Candidate> candidates() const;
   void found_if_vacant();
   void balance();
+  void give_next_piece();
 
   Loop& loop_;
   Agreement& agreement_;
@@ -46,6 +49,7 @@ class Steward {
   Nanos started_;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;
   uint64_t last_connection_ = 0;
+  std::deque<std::pair<FetchHistory, Reply>> pieces_asked_;  // By backups. The first is being read.
   bool moving_ = false;
 };
 
