@@ -13,9 +13,6 @@ constexpr size_t most_between_strays = 8;
 constexpr size_t most_late_packets = 256;
 /// A tap with no steady frames is silent for this long between packets.
 constexpr Time longest_pause = 1'000'000;
-constexpr size_t fewest_leaking_hosts = 3;
-/// Random misses leave a lull this many times their mean gap once in a million.
-constexpr Time longest_lull = 14;
 
 /// A slot with no batch can have any of these reasons, by the order of events, so they must all count alike.
 bool is_absence(Reason reason) {
@@ -90,33 +87,26 @@ bool back_off(std::span<const Passage> senders) {
 std::optional<Blindness> leak_shown_by_strangers(Window& window, const Stretch& stretch, Time memory) {
   const Time usual_memory = std::exchange(window.memory, memory);
   // Where a clock lies, every packet seems to arrive before it left.
-  const Ledger ledger(window, stretch, std::max(window.slack, -agreement_of(window).delays.least));
+  const Ledger ledger(window, stretch, std::max(stretch.slack, -agreement_of(window).delays.least));
   window.memory = usual_memory;
-  const Trails hosts(ledger, by_host);
-  const Time spread = std::min(ledger.delays().most - ledger.delays().least, usual_longest_delay);
-  Spread departures;
-  bool in_a_known_flow = false;
-  boost::unordered_flat_set<uint64_t> senders;
+  std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
+  // A stranger beside a blind spell is no sign against the tap, but shows that the spell hides twins beyond its ends.
+  const Time spread = std::min(ledger.delays().most - ledger.delays().least, usual_longest_delay) + copy_spacing;
   for (const Loose& stranger : ledger.strangers()) {
     const Time left = stranger.at - ledger.delays().least;
-    const Trail& host = hosts.of(*stranger.account);
-    if (stranger.is_elsewhere || host.nodes == 0 || ledger.was_blind(left - spread - copy_spacing, left + copy_spacing))
-      continue;
-    departures.include({{left - spread, left}, 1});
-    in_a_known_flow |= stranger.account->trail.nodes != 0;
-    senders.insert(stranger.account->host());
+    const Trail& flow = stranger.account->trail;
+    const bool is_beside_one = stranger.hidden_by != nullptr || ledger.was_blind(left, left + distrust);
+    if (is_beside_one && flow.matched.size() > flow.missing && !ledger.was_blind(left - spread, left + copy_spacing))
+      misses.push_back({left - spread, left, Reason::inconclusive, flow.nodes});
   }
-  // A flow that goes round the tap may share its host with others.
-  if (!in_a_known_flow && (senders.size() < fewest_leaking_hosts || 2 * departures.packets < ledger.strangers().size()))
-    return std::nullopt;
-  const auto gaps = static_cast<Time>(departures.packets) - 1;
-  const Time margin = gaps < longest_lull ? distrust : std::min(distrust, longest_lull * departures.width() / gaps);
-  Blindness leak{departures.range.least - margin, departures.range.most + margin, Reason::inconclusive};
-  for (const Blindness& miss : misses_in(window, stretch, ledger, 0)) {
+  if (misses.empty()) return std::nullopt;
+  Blindness leak{INT64_MAX, INT64_MIN, Reason::inconclusive};
+  for (const Blindness& miss : misses) {
     if (miss.reason == Reason::tap_missed_packets) leak.reason = miss.reason;
     leak.nodes |= miss.nodes;
+    leak.begin = std::min(leak.begin, miss.begin - distrust);
+    leak.end = std::max(leak.end, miss.end + distrust);
   }
-  if (leak.nodes == 0) leak.nodes = window.route.stages[stretch.from];
   return leak;
 }
 
@@ -125,8 +115,9 @@ std::optional<Blindness> leak_shown_by_strangers(Window& window, const Stretch& 
 bool drops_frames(const Blindness& span) { return !is_absence(span.reason) && span.reason != Reason::tap_silent; }
 
 std::optional<Blindness> suspected_leak(Window& window, Stage from, Stage to) {
-  const Stretch stretch = forward_stretch(window, from, to);
-  const Strangers strangers(window, stretch, window.witness_slots(), window.slack);
+  Stretch stretch = forward_stretch(window, from, to);
+  stretch.slack = window.axis_error(from).largest + window.axis_error(to).largest;
+  const Strangers strangers(window, stretch, window.witness_slots(), stretch.slack);
   const size_t seeming = strangers.confirmed(window.memory).size();
   if (seeming == 0) return std::nullopt;
   const auto leak = leak_shown_by_strangers(window, stretch, window.memory);
