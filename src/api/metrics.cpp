@@ -121,7 +121,10 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
     add("unseen_packets_total", "All packets that passed no hand-off's tap, and so are in no figure of wan.",
         totals.unseen);
   if (path.watch.empty() && path.segment != results::Segment::wan) return;
-  if (path.watch.empty()) add("unavailable_seconds_total", "The time in outages.", totals.unavailable_seconds);
+  if (path.watch.empty()) {
+    add("unavailable_seconds_total", "The time in outages.", totals.unavailable_seconds);
+    add("vanished_packets_total", "Unsampled packets of seconds in which none came out.", totals.vanished);
+  }
   add("timed_packets_total", "Packets with a measured delay, weighed by their rate.", totals.timed);
   add("variation_seconds_total", "Timed packets' delay above their second's minimum.", totals.variation_us / 1e6);
   add("degraded_packets_total", "Timed packets whose error bound exceeds 200 microseconds.", totals.degraded);

@@ -23,7 +23,8 @@ struct PacketTotals {
   double error_us = 0;
   double variation_us = 0;
   uint64_t unavailable_seconds = 0;
-  uint64_t unseen = 0;  ///< In `egress`: packets that left the site, and passed no hand-off's tap.
+  uint64_t unseen = 0;    ///< In `egress`: packets that left the site, and passed no hand-off's tap.
+  uint64_t vanished = 0;  ///< As in match::Entry.
 
   PacketTotals& operator+=(const PacketTotals& more);
 };

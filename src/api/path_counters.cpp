@@ -76,6 +76,7 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   if (segment == match::Segment::egress) added.unseen = unseen_in(entry);
   if (segment == match::Segment::wan) {
     add_delays(added, entry, entry.path, sla);
+    added.vanished = entry.vanished;
     added.unavailable_seconds =
         newly_unavailable(recent_[{src, dst, segment, config::id_of(entry.from)}], verdict.time, counts);
   }

@@ -11,7 +11,8 @@ constexpr std::string_view csv_heading =
     "sent,delivered,lost,unknown,pending,duplicates,delay_count,delay_min_us,delay_mean_us,delay_p50_us,delay_p99_us,"
     "delay_max_us,delay_error_bound_us,degraded,basis,percentile_error_us,variation_p50_us,variation_p99_us,"
     "variation_max_us,variation_error_bound_us,worst_second_time,worst_second_lost,unknown_because,waiting_for,"
-    "carrier,other_carriers,estimated_sent,estimated_delivered,estimated_lost,estimated_unknown,unavailable_seconds\n";
+    "carrier,other_carriers,estimated_sent,estimated_delivered,estimated_lost,estimated_unknown,unavailable_seconds,"
+    "suspect_seconds\n";
 
 constexpr std::string_view table_line =
     "{:<19}  {:<11}  {:<24}  {:<10}  {:<12} {:>8} {:>6} {:>8} {:>7} {:>9} {:>9} {:>8} {:>8}  {}";
@@ -64,7 +65,8 @@ void append_csv(std::string& out, const Row& row) {
   } else {
     out += ",,,,";
   }
-  if (row.availability && row.availability->unrecorded == 0) out += std::to_string(row.availability->unavailable);
+  const auto& time = row.availability;
+  out += time && time->unrecorded == 0 ? fmt::format("{},{}", time->unavailable, time->suspect) : ",";
 }
 
 /// Never rounds real loss to none, nor some delivery to none.
@@ -94,6 +96,12 @@ std::string notes_of(const Row& row) {
   if (row.seconds > 1) notes.push_back(fmt::format("over {} s", row.seconds));
   if (row.availability && row.availability->unavailable > 0)
     notes.push_back(fmt::format("unavailable for {} s", row.availability->unavailable));
+  if (row.availability && row.availability->suspect > 0)
+    notes.push_back(fmt::format("suspect for {} s", row.availability->suspect));
+  if (row.unknown > 0 && row.lost + row.delivered > 0) {
+    const double most = loss_of_all(row.estimates(), row.one_in, row.overweight).high;
+    notes.push_back(fmt::format("loss may be up to {:.1f}%", std::ceil(1000 * most) / 10));
+  }
   if (row.delay && row.delay->degraded()) notes.emplace_back(row.delay->error_bound ? "degraded" : "no clock bound");
   if (row.overweight != Estimates()) notes.emplace_back("sampling rates not known");
   if (row.pending > 0) notes.push_back(fmt::format("{} pending", row.pending));

@@ -27,7 +27,7 @@ def test_the_package_runs_the_main_job_from_anywhere(tmp_path):
         assert "Wants=time-sync-sojourn.service\nAfter=time-sync-sojourn.service" in (units / unit).read_text()
     assert b"systemctl stop" in subprocess.check_output(["dpkg-deb", "--info", package, "prerm"])
 
-    # systemd itself must accept every line, the shared ones too. It only warns of a key or a value that it does not know.
+    # systemd only warns of a key or a value that it does not know, so it must print nothing.
     for needed in (*Path("/lib/systemd/system").glob("*.target"), Path("/usr/bin/timeout")):
         shutil.copy(needed, root / needed.relative_to("/"))
     names = [unit.name.replace("@", "@one") for unit in units.glob("*.service")]

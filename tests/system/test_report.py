@@ -144,6 +144,11 @@ def row_of(cluster, case, period=MINUTE):
     return row
 
 
+def table_of(cluster, case):
+    period = ("--start", START, "--end", START + 60, "--step", "all")
+    return sojourn("paths", "--dir", cluster.dir, "--src-site", f"{case}-a", *period).stdout
+
+
 def test_a_healthy_path_is_met(cluster):
     line = line_of(cluster, "plain")
     assert (line["outcome"], line["loss_high_percent"], line["coverage_percent"]) == ("met", 0, 100)
@@ -157,6 +162,7 @@ def test_a_range_runs_from_no_unknown_packet_lost_to_all(cluster):
     assert (cell_of(cluster, "dark")["loss_low"], cell_of(cluster, "dark")["loss_high"]) == (0, 0.03)
     low, high = row_of(cluster, "dark")["loss_interval"]
     assert low == 0 and 0.03 <= high < 0.04
+    assert "loss may be up to 3.5%" in table_of(cluster, "dark")
 
 
 def test_an_outage_counts_by_its_time_though_senders_back_off(cluster):
@@ -164,6 +170,7 @@ def test_an_outage_counts_by_its_time_though_senders_back_off(cluster):
         line = line_of(cluster, case)
         assert (line["lost"], line["outages"], line["outcome"]) == (7, 1, outcome)
         assert (line["unavailable_seconds"], line["suspect_seconds"], line["availability_low_percent"]) == (13, 11, 60)
+    assert "unavailable for 13 s; suspect for 11 s" in table_of(cluster, "dead")
     assert line_of(cluster, "dead", {"start": 0, "end": 2**32 - 1})["outcome"] == "inconclusive"
     assert (line_of(cluster, "idle")["outcome"], line_of(cluster, "idle")["availability_low_percent"]) == ("met", 100)
 
@@ -213,6 +220,8 @@ def test_the_console_says_so_too(cluster):
         page.keep_picture("tunnel")
         page.open(api, "flows", port=7002, segment="wan", **path)
         assert "No sampled packet" not in page.text("#flows .empty", "as in a tunnel")
+        page.open(api, "path", **path | {"src_site": "dead-a", "dst_site": "dead-b"})
+        page.text(".route .wan .entry", "down for 13 s\nand perhaps 11 s")
 
 
 def test_a_carriers_report_shows_no_other(cluster):
@@ -233,7 +242,7 @@ def test_incidents_name_each_cause_once(cluster):
     ]
     for incident in answer["incidents"]:
         assert (incident["start"] - START, incident["end"] - START, incident["ongoing"]) == (20, 44, False)
-        assert [(hit["flow"]["dst_port"], hit["lost"]) for hit in incident["flows"]] == [(7001, 7)]
+        assert [(hit["flow"]["dst_port"], hit["sent"], hit["lost"]) for hit in incident["flows"]] == [(7001, 7, 7)]
     cut = cluster.get("incidents", src_site="dead-a", start=START + 30, end=START + 31)["incidents"]
     assert [(incident["start"] - START, incident["end"] - START) for incident in cut] == [(20, 44)]
     assert cluster.get("incidents", site="plain-b", **MINUTE)["incidents"] == []
@@ -365,6 +374,9 @@ sla = [{min_availability_percent = 95}, {watch = "telecommand", max_loss_percent
     assert time["suspect_seconds"] == lines["dead-a", "Blue"]["suspect_seconds"]
     for step in (1, 2):
         assert all(row["sent"] > 0 for row in cluster.rows(src_site="dead-a", step=step, **period))
+    with urllib.request.urlopen(f"{cluster.collectors[0]['api']}/metrics") as reply:
+        vanished = dict(re.findall(r'vanished_packets_total{src_site="([^"]+)".* (\d+)', reply.read().decode()))
+    assert int(vanished["dead-a"]) >= 1 and vanished["idle-a"] == vanished["slow-a"] == "0"
     rows = cluster.dir.parent / "rows.jsonl"
     asked = ("--dir", cluster.dir, "--start", START, "--end", START + 180, "--step", "60")
     rows.write_text(sojourn("paths", *asked, "--format", "jsonl").stdout)

@@ -38,6 +38,9 @@ struct Incident {
   std::optional<double> added_delay_ms;
   std::optional<std::vector<results::Row>> flows;
   bool flows_partial = false;  ///< Some of its time was not searched for them.
+
+  [[nodiscard]] Second counted_start() const { return start - (lost_before ? 1 : 0); }
+  [[nodiscard]] Second counted_end() const { return end + (lost_after ? 1 : 0); }
 };
 
 /// `rows` are path rows with their episodes. The newest incident comes first.

@@ -31,13 +31,13 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
          (!query.carrier || query.carrier == incident.carrier) && std::ranges::any_of(incident.paths, is_hit);
 }
 
-/// Its start and end are multiples of `unit`. It takes in the seconds around the incident, as its counts do.
+/// Its start and end are multiples of `unit`. It takes in the seconds that the incident's counts do.
 results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
   const PathHit& worst = incident.paths.front();
-  const Second start = std::max<Second>(incident.start - 1, 0) / unit * unit;
+  const Second start = std::max<Second>(incident.counted_start(), 0) / unit * unit;
   return {.kind = results::RowKind::flow,
           .start = start,
-          .end = start + std::min((incident.end - start + unit) / unit * unit, longest_search_for_flows),
+          .end = start + std::min((incident.counted_end() - start + unit - 1) / unit * unit, longest_search_for_flows),
           .step = 0,
           .src_site = worst.src_site,
           .dst_site = worst.dst_site,

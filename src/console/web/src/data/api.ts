@@ -52,7 +52,7 @@ export interface Row extends Losses {
   one_in: number;
   delay_us: (Spread & { degraded: boolean; basis: string }) | null;
   variation_us: Spread | null;
-  availability?: { unavailable_seconds: number };
+  availability?: { unavailable_seconds: number; suspect_seconds: number };
   worst_second?: { time: number; sent: number; lost: number };
   unknown_because: { reason: string; probe: string }[];
   waiting_for: string[];

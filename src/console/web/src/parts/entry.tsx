@@ -1,11 +1,12 @@
 // The sum of what entered one segment at one probe, as a box in a route.
 import type { Row } from "../data/api";
-import { entryName, lossShare, measureOf, notableLoss, rangeText } from "../data/figures";
+import { entryName, lengthText, lossShare, measureOf, notableLoss, rangeText } from "../data/figures";
 import { marksOf } from "../data/paths";
 import { Loss, Tags, Time } from "./common";
 
 export function Entry({ sum, link }: { sum: Row; link: string }) {
   const marks = marksOf(sum);
+  const { unavailable_seconds: down = 0, suspect_seconds: suspect = 0 } = sum.availability ?? {};
   return (
     <a class={(lossShare(sum) ?? 0) > notableLoss ? "entry alarm" : "entry"} href={link}>
       <b>{entryName(sum)}</b>
@@ -19,6 +20,16 @@ export function Entry({ sum, link }: { sum: Row; link: string }) {
       <span>
         <span class="quiet">p99</span> <Time of={measureOf(sum.delay_us, "p99")} />
       </span>
+      {down > 0 && (
+        <span>
+          <span class="quiet">down for</span> {lengthText(down)}
+        </span>
+      )}
+      {suspect > 0 && (
+        <span>
+          <span class="quiet">{down > 0 ? "and perhaps" : "perhaps down for"}</span> {lengthText(suspect)}
+        </span>
+      )}
       {Object.values(marks).includes(true) && (
         <span>
           <Tags marks={marks} />
