@@ -20,11 +20,7 @@ class Follower {
     const bool none_plain = blind || fragments.may_be_torn();
     const DelayRange timely{-window_.slack - 1, none_plain ? INT64_MIN : patience_.longest_timely_delay()};
     pick_out_plain_packets(blocks, timely);
-    if (const auto memory = memory_for_copies()) {
-      memory_ = *memory;
-      alone_in_ = window_.deep_slots(memory_);
-      pick_out_plain_packets(blocks, timely);
-    }
+    if (origins_.look_back_for_copies(others_)) pick_out_plain_packets(blocks, timely);
     if (!blind && hides_twins_unawares()) pick_out_plain_packets(blocks, {0, INT64_MIN});
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
@@ -38,52 +34,9 @@ class Follower {
 
  private:
   void follow(const Group& group) {
-    if (alone_in_.begin < window_.slots.begin && twins_.follow_overdue_copy(group, memory_)) return;
-    if (!follow_lone(group)) twins_.follow(group);
-  }
-
-  /// Where the WAN copies packets, as two carriers do, one whose copy is held up would be counted again. Returns how
-  /// far back to look for the first copy, if at all.
-  std::optional<Time> memory_for_copies() {
-    const Stage first = std::countr_zero(track_.stages());
-    if (window_.from != stage_count / 2 || first == window_.from) return std::nullopt;
-    const auto blocks = track_.blocks(window_.from, window_.own_slots);
-    const size_t records = records_in(blocks);
-    const auto is_one_at_most = [&](std::span<const Sighting> sent) {
-      return sent.empty() || lone_sighting(sent, window_.slack + copy_spacing) != nullptr;
-    };
-    // The second's packets may be too few to show it.
-    const bool thin = records < Spread::fewest && std::popcount(window_.route.stages[window_.from]) > 1;
-    if (thin && !window_.require_deep(track_, window_.from)) return std::nullopt;
-    const SlotRange slots = thin ? window_.deep_slots() : window_.slots;
-    bool found = false;
-    const auto look = [&](const Group& group, const auto&...) {
-      const auto near = group.within(window_.from, slots);
-      found = found || (near.size() > 1 && std::abs(near[1].at() - near[0].at()) > in_micros(batch::fold_window) &&
-                        window_.require(first) && is_one_at_most(group.within(first, window_.slots)));
-    };
-    for (const Group* group : others_) look(*group);
-    if (records < 4 * Spread::ample) for_each_sample(track_.blocks(window_.from, slots), 4 * Spread::ample, look);
-    // What trails a burst of traffic finds nothing left to show it.
-    if (thin && !found && records_in(track_.blocks(window_.from, slots)) < Spread::ample)
-      found = window_.require(first);
-    if (!found) return thin ? std::optional(late_memory) : std::nullopt;
-    const Time memory = has_a_few_strangers(first) ? window_.longest_memory() : late_memory;
-    return window_.require_deep(track_, window_.from, memory) ? std::optional(memory) : std::nullopt;
-  }
-
-  /// Reading far back is dear, so it is kept for packets that an earlier stage has not seen lately. Many of those are
-  /// rewritten, and not late.
-  bool has_a_few_strangers(Stage earlier) {
-    const auto count_in = [&](SlotRange slots) {
-      size_t strangers = 0;
-      for (const Block& block : track_.blocks(window_.from, window_.own_slots))
-        for_each_group(block.groups, [&](const Group& group) { strangers += group.within(earlier, slots).empty(); });
-      return strangers;
-    };
-    const size_t seeming = count_in(window_.slots);
-    return seeming > 0 && seeming <= 4 * Spread::ample && window_.require_deep(track_, earlier) &&
-           count_in(window_.deep_slots()) > 0;
+    const Origins::Repeat repeat = origins_.overdue(group);
+    if (repeat == Origins::Repeat::unclear) twins_.give_up_on(group);
+    if (repeat == Origins::Repeat::no && !follow_lone(group)) twins_.follow(group);
   }
 
   /// A tap that leaks hides twins like one that says that it is blind. One of them may be among the plain packets.
@@ -154,7 +107,8 @@ class Follower {
     const auto copies = std::ranges::any_of(blocks, &Block::has_copies) ? near_copies() : ExtraFrames();
     others_.clear();
     others_.reserve(records_in(blocks) / 16 + 8);
-    followed_.plain.pick(window_, {delays, patience_.closed_before(), copies, followed_.shedding, alone_in_}, others_);
+    followed_.plain.pick(window_, {delays, patience_.closed_before(), copies, followed_.shedding, origins_.slots()},
+                         others_);
   }
 
   /// For one packet that arrived, perhaps seen by several probes of a stage. False if it is anything else.
@@ -164,6 +118,7 @@ class Follower {
     const Sighting* sent = one_packet(window_.from, near);
     const Sighting* arrival = one_packet(window_.to, far);
     if (sent == nullptr || arrival == nullptr || !same_bytes(*sent, *arrival)) return false;
+    if (origins_.twins_mingle(group, window_.from)) return false;
     const Time delay = arrival->at() - sent->at();
     if (arrival->slot < window_.witness_slots().begin || delay > window_.loss_wait + window_.slack) return false;
 
@@ -199,11 +154,10 @@ class Follower {
   const Track& track_;
   Followed followed_;
   std::vector<const Group*> others_;
-  Time memory_ = 0;
-  SlotRange alone_in_ = window_.slots;
   Patience patience_{window_};
   Survey survey_{window_, followed_.plain.extremes()};
-  TwinFollower twins_{window_, patience_, survey_, followed_.plain.extremes(), followed_.packets};
+  Origins origins_{window_, survey_};
+  TwinFollower twins_{window_, patience_, survey_, origins_, followed_.plain.extremes(), followed_.packets};
 };
 
 }  // namespace

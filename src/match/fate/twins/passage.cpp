@@ -14,7 +14,8 @@ constexpr size_t most_passages_back = 32;
 
 class PassageFinder {
  public:
-  PassageFinder(const Habits& habits, std::vector<Passage>& passages) : habits_(habits), passages_(passages) {}
+  PassageFinder(const Habits& habits, bool mingle, std::vector<Passage>& passages)
+      : habits_(habits), mingle_(mingle), passages_(passages) {}
 
   void add(const Sighting& sighting, bool folded) {
     const NodeSet node = only(sighting.node);
@@ -31,7 +32,7 @@ class PassageFinder {
       doubtful = true;
       unclear |= folded || apart <= in_micros(batch::fold_window);
       const bool may_mirror = !same_probe && habits_.mirrored && apart <= habits_.mirror_gap;
-      const bool is_unusual = may_mirror && habits_.is_unusual({sighting, *earlier.sighting});
+      const bool is_unusual = may_mirror && (mingle_ || habits_.is_unusual({sighting, *earlier.sighting}));
       unclear |= is_unusual;
       if (same_probe
               ? copies_due_[index][sighting.node] > 0 &&
@@ -57,6 +58,7 @@ class PassageFinder {
 
  private:
   const Habits& habits_;
+  bool mingle_;
   std::vector<Passage>& passages_;
   boost::container::small_vector<ExtraFrames, 16> copies_due_;  // For each passage.
 };
@@ -84,7 +86,7 @@ bool is_flood(std::span<const Sighting> sightings) {
   return sightings.size() > most_records || copies > most_copies;
 }
 
-void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits,
+void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
                    std::vector<Passage>& passages) {
   boost::container::small_vector<const Sighting*, 16> in_order;
   for (const Sighting& sighting : sightings) {
@@ -93,7 +95,7 @@ void find_passages(std::span<const Sighting> sightings, const Sighting& like, co
   const auto place = [](const Sighting* sighting) { return std::pair(sighting->at(), sighting); };
   if (!std::ranges::is_sorted(in_order, {}, place)) std::ranges::sort(in_order, {}, place);
   passages.clear();
-  PassageFinder finder(habits, passages);
+  PassageFinder finder(habits, mingle, passages);
   for (const Sighting* sighting : in_order) {
     for (int frame = 0; frame <= sighting->copies; ++frame) finder.add(*sighting, frame > 0);
   }

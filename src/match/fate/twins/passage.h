@@ -57,8 +57,9 @@ using FlowSet = boost::unordered_flat_set<FlowId>;
 /// Whether a stage's sightings of a group are too many to pair.
 [[nodiscard]] bool is_flood(std::span<const Sighting> sightings);
 
-/// In order of time. Leaves out the sightings whose bytes differ from `like`.
-void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits,
+/// In order of time. Leaves out the sightings whose bytes differ from `like`. If twins `mingle`, no probe's
+/// sighting is known for a copy of another's.
+void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
                    std::vector<Passage>& passages);
 
 }  // namespace sojourn::match

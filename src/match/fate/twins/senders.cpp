@@ -3,6 +3,14 @@
 namespace sojourn::match {
 namespace {
 
+/// Makes copies of the rest. Returns how far they trail, with some room.
+Time keep_the_first(std::vector<Passage>& senders) {
+  const Time echo = senders.back().at - senders.front().at + copy_spacing;
+  for (const Passage& copy : std::span(senders).subspan(1)) senders[0].copies += 1 + copy.copies;
+  senders.resize(1);
+  return echo;
+}
+
 /// Even where few packets pass two probes, that is the likeliest reading if nothing else speaks for twins.
 bool are_mirror_images(const Habits& habits, std::span<const Passage> senders) {
   return std::cmp_equal(std::popcount(nodes_of(senders)), senders.size()) && habits.at_once &&
@@ -17,14 +25,12 @@ bool are_one_taps_copies(Survey& survey, const Habits& habits, std::span<const P
 }
 
 /// No earlier stage can tell the first one's copies from packets, so the far stage is asked.
-void drop_copies_at_first_stage(const Window& window, Survey& survey, FlowId flow, std::span<const Passage> arrivals,
-                                std::vector<Passage>& senders) {
-  if (arrivals.size() > 1) return;
+void drop_copies_at_first_stage(const Window& window, Survey& survey, Origins& origins, FlowId flow,
+                                std::span<const Passage> arrivals, std::vector<Passage>& senders) {
   const Habits& habits = survey.habits(window.from);
-  const bool are_images = are_mirror_images(habits, senders) && !survey.sends_runs(window.from, flow);
-  if (!are_images && !are_one_taps_copies(survey, habits, senders)) return;
-  for (const Passage& copy : std::span(senders).subspan(1)) senders[0].copies += 1 + copy.copies;
-  senders.resize(1);
+  const bool are_images = are_mirror_images(habits, senders) && !survey.sends_runs(window.from, flow) &&
+                          (arrivals.size() < 2 || origins.is_mirrored(flow));
+  if (are_images || (arrivals.size() < 2 && are_one_taps_copies(survey, habits, senders))) keep_the_first(senders);
 }
 
 /// Repeats that an earlier stage saw only once were made on the way. Returns how far they trail, with some room.
@@ -97,22 +103,23 @@ std::optional<Stage> stage_upstream(Window& window, const Group& group, const Si
 
 }  // namespace
 
-Time find_senders(Window& window, Survey& survey, const Group& group, const Sighting& kind,
+Time find_senders(Window& window, Survey& survey, Origins& origins, const Group& group, const Sighting& kind,
                   std::span<const Passage> arrivals, std::vector<Passage>& senders) {
-  find_passages(group.within(window.from, window.slots), kind, survey.habits(window.from), senders);
+  origins.find_passages(group, window.from, kind, senders);
   if (senders.size() < 2) return 0;
+  if (origins.left_once(group)) return keep_the_first(senders);
   const auto& stages = window.route.stages;
   Time echo = 0;
   std::vector<Passage> earlier;
   if (const auto stage = stage_upstream(window, group, kind)) {
-    find_passages(group.within(*stage, window.slots), kind, survey.habits(*stage), earlier);
+    origins.find_passages(group, *stage, kind, earlier);
     echo =
         drop_copies_made_upstream(survey.leg(*stage, window.from).pair(group, earlier, senders, window.slots), senders);
     doubt_copies_by_other_ways(earlier, senders);
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
     doubt_repeats(senders);
   } else {
-    drop_copies_at_first_stage(window, survey, group.flow, arrivals, senders);
+    drop_copies_at_first_stage(window, survey, origins, group.flow, arrivals, senders);
   }
   if (!std::has_single_bit(nodes_of(earlier)) && std::popcount(nodes_of(arrivals)) > 1) doubt_mirror_images(senders);
   trust_a_rhythm(senders);

@@ -47,33 +47,13 @@ void TwinFollower::follow(const Group& group) {
   };
   if (kinds.size() > most_kinds || !std::ranges::all_of(own, fits_one_kind) ||
       is_flood(group.within(window_.from, window_.slots)) || is_flood(group.within(window_.to, window_.slots))) {
-    return count_flood(group, own);
+    return give_up_on(group);
   }
   for (const Sighting* kind : kinds) follow_kind(group, *kind);
 }
 
-bool TwinFollower::follow_overdue_copy(const Group& group, Time memory) {
-  const SlotRange deep = window_.deep_slots(memory);
-  const auto earlier = group.within(window_.from, {deep.begin, window_.own_slots.begin});
-  const Stage first = std::countr_zero(window_.route.track->stages());
-  if (earlier.empty() || !window_.require_deep(*window_.route.track, first, memory)) return false;
-  const auto sent = group.within(first, deep);
-  // The usual rules see to what left in the window, or after the earlier sighting.
-  if (sent.empty() || sent.back().slot >= window_.witness_slots().begin ||
-      sent.back().at() > earlier.back().at() + window_.slack)
-    return false;
-  const auto near = group.within(window_.from, deep);
-  if (near.size() <= sent.size() && near.front().node == near.back().node) return false;
-  const Sighting* only_one = lone_sighting(sent, copy_spacing + window_.slack);
-  const bool is_one = only_one != nullptr && only_one->copies <= survey_.habits(first).copies[only_one->node];
-  // At the same probe it may be a twin that was held up for longer still.
-  if (is_one && near.front().node != near.back().node && window_.blindness(first, deep).empty()) return true;
-  if (is_one && sent.front().slot >= window_.slots.begin) return false;
-  count_flood(group, group.within(window_.from, window_.own_slots));
-  return true;
-}
-
-void TwinFollower::count_flood(const Group& group, std::span<const Sighting> own) {
+void TwinFollower::give_up_on(const Group& group) {
+  const auto own = group.within(window_.from, window_.own_slots);
   // Two probes may have seen the same flood, so only one of them counts it.
   const Habits& near = survey_.habits(window_.from);
   for (const Sighting& sighting : own) {
@@ -86,8 +66,8 @@ void TwinFollower::count_flood(const Group& group, std::span<const Sighting> own
 }
 
 void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
-  find_passages(group.within(window_.to, window_.slots), kind, survey_.habits(window_.to), arrivals_);
-  const Time echo = find_senders(window_, survey_, group, kind, arrivals_, senders_);
+  origins_.find_passages(group, window_.to, kind, arrivals_);
+  const Time echo = find_senders(window_, survey_, origins_, group, kind, arrivals_, senders_);
   Leg& segment = survey_.segment();
   const Pairing& pairing = segment.pair(group, senders_, arrivals_, window_.own_slots, echo);
 
@@ -164,7 +144,7 @@ void TwinFollower::look_further(const Group& group, const Sighting& kind, std::s
     if (sightings.empty()) continue;
     const Pairing* pairing = nullptr;
     if (!is_flood(sightings)) {
-      find_passages(sightings, kind, survey_.habits(stage), arrivals_);
+      origins_.find_passages(group, stage, kind, arrivals_);
       pairing = &survey_.leg(window_.from, stage).pair(group, senders_, arrivals_, window_.own_slots);
     }
     // With no more packets than the far stage saw, it may only be pairing the same ones differently.

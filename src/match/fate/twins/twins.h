@@ -2,19 +2,20 @@
 // packets.
 #pragma once
 
+#include "match/fate/twins/origins.h"
 #include "match/fate/twins/shortcuts.h"
-#include "match/fate/twins/survey.h"
 
 namespace sojourn::match {
 
 class TwinFollower {
  public:
   /// Appends to `packets`. `extremes` are the segment's fastest and slowest plain packets. All must outlive this.
-  TwinFollower(Window& window, Patience& patience, Survey& survey, const std::vector<PlainPacket>& extremes,
-               std::vector<Packet>& packets)
+  TwinFollower(Window& window, Patience& patience, Survey& survey, Origins& origins,
+               const std::vector<PlainPacket>& extremes, std::vector<Packet>& packets)
       : window_(window),
         patience_(patience),
         survey_(survey),
+        origins_(origins),
         packets_(packets),
         shortcuts_(window, patience, survey, extremes, packets) {}
 
@@ -22,15 +23,13 @@ class TwinFollower {
   void prepare(std::span<const Group* const> groups);
   /// For a group that the near stage saw in the second. Earlier and later stages are required where they can help.
   void follow(const Group& group);
-  /// For a group that the near stage saw before the second too, and the first stage only long before that. Its slots
-  /// must be held for `memory` before the window. False if it is anything else.
-  bool follow_overdue_copy(const Group& group, Time memory);
+  /// Counts all that the near stage saw of it in the second as unknown.
+  void give_up_on(const Group& group);
   /// Makes a packet that seems to be alone unknown, if its arrival may be that of a twin which the window does not
   /// show.
   void contest(Packet& packet);
 
  private:
-  void count_flood(const Group& group, std::span<const Sighting> own);
   void follow_kind(const Group& group, const Sighting& kind);
   void add_packets(const Group& group, const Pairing& pairing);
   void doubt_copies_in_a_torn_run(const Group& group, size_t first);
@@ -39,6 +38,7 @@ class TwinFollower {
   Window& window_;
   Patience& patience_;
   Survey& survey_;
+  Origins& origins_;
   std::vector<Packet>& packets_;
   Shortcuts shortcuts_;
   std::vector<Passage> senders_;

@@ -1,0 +1,51 @@
+// How many packets stand behind a stage's repeats of the same bytes, by what an earlier stage saw leave.
+//
+// If one packet left, every repeat is a copy, however late and by whichever carrier. If close twins left, a sighting
+// by another probe may be a copy of either, and is taken for neither.
+#pragma once
+
+#include "match/fate/twins/survey.h"
+
+namespace sojourn::match {
+
+class Origins {
+ public:
+  /// Both must outlive this.
+  Origins(Window& window, Survey& survey) : window_(window), survey_(survey) {}
+
+  /// Comes first, with the groups that are not plain. A copy that the WAN held up since before the window would be
+  /// counted again, so this says whether slots() now reach further back.
+  bool look_back_for_copies(std::span<const Group* const> others);
+  [[nodiscard]] SlotRange slots() const { return window_.deep_slots(memory_); }
+
+  enum class Repeat : uint8_t { no, copy, unclear };
+  /// Whether the group's sightings in the second repeat some from before it, and nothing has left lately for them.
+  [[nodiscard]] Repeat overdue(const Group& group);
+
+  /// Whether a stage before the near one vouches that only one packet had the group's bytes.
+  [[nodiscard]] bool left_once(const Group& group);
+  /// Whether the stage's probes each get a copy of their own, and twins left too close together to tell whose.
+  [[nodiscard]] bool twins_mingle(const Group& group, Stage stage);
+  /// Replaces `passages` with the packets of one kind that passed a stage.
+  void find_passages(const Group& group, Stage stage, const Sighting& kind, std::vector<Passage>& passages) {
+    match::find_passages(group.within(stage, window_.slots), kind, survey_.habits(stage), twins_mingle(group, stage),
+                         passages);
+  }
+  /// Whether nearly all of a flow's packets pass several of the near stage's probes at once.
+  [[nodiscard]] bool is_mirrored(FlowId flow);
+
+ private:
+  [[nodiscard]] bool is_one_packet(Stage stage, std::span<const Sighting> sightings);
+  [[nodiscard]] bool vouches(Stage stage, Time from, Time to);
+  [[nodiscard]] bool has_separate_ways(Stage stage);
+
+  Window& window_;
+  Survey& survey_;
+  Time memory_ = 0;
+  std::array<std::optional<bool>, stage_count> separate_;
+  std::array<std::optional<Spells>, stage_count> hiding_;
+  std::optional<FlowSet> mirrored_;
+  std::vector<Passage> passages_;
+};
+
+}  // namespace sojourn::match
