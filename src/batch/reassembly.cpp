@@ -1,5 +1,7 @@
 #include "batch/reassembly.h"
 
+#include <ranges>
+
 namespace sojourn::batch {
 namespace {
 
@@ -63,7 +65,15 @@ void Reassembly::add(const packet::FragmentFrame& frame, const ClockEvidence& cl
     datagram.own_name = datagram.own_name.value_or(static_cast<uint32_t>(name ^ *frame.digest ^ frame.stamp / 1us));
     datagram.untold.push_back({static_cast<uint32_t>(*frame.digest >> 32), offset_us, name, *datagram.own_name});
   }
-  if (datagram.is_whole()) datagram.untold.clear();
+  if (!datagram.is_whole()) return;
+  datagram.untold.clear();
+  // Another datagram with its identification may have come between a torn copy and this one, which share a record.
+  for (Datagram& earlier : std::views::reverse(replaced_)) {
+    if (datagram.first_seen - earlier.last_seen > fold_window + fragment_copy_window) break;
+    if (earlier.content == datagram.content && earlier.pieces.front().datagram == name &&
+        datagram.first_seen - earlier.first_seen <= fold_window)
+      earlier.untold.clear();
+  }
 }
 
 void Reassembly::tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf& evidence_of) {

@@ -21,12 +21,14 @@ class Follower {
     const DelayRange timely{-window_.slack - 1, none_plain ? INT64_MIN : patience_.longest_timely_delay()};
     pick_out_plain_packets(blocks, timely);
     if (origins_.look_back_for_copies(others_)) pick_out_plain_packets(blocks, timely);
-    if (!blind && hides_twins_unawares()) pick_out_plain_packets(blocks, {0, INT64_MIN});
+    const bool leaks = !blind && hides_twins_unawares();
+    if (leaks) pick_out_plain_packets(blocks, {0, INT64_MIN});
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
     twins_.prepare(others_);
     for (const Group* group : others_) follow(*group);
+    if (blind || leaks) doubt_first_departures();
     fragments.judge(followed_.packets, patience_);
     followed_.open = patience_.open();
     return std::move(followed_);
@@ -37,6 +39,24 @@ class Follower {
     const Origins::Repeat repeat = origins_.overdue(group);
     if (repeat == Origins::Repeat::unclear) twins_.give_up_on(group);
     if (repeat == Origins::Repeat::no && !follow_lone(group)) twins_.follow(group);
+  }
+
+  /// Where a carrier's tap was blind, its copy may have entered first, and be the one that the far stage saw first.
+  void doubt_first_departures() {
+    if (window_.from != stage_count / 2 || std::has_single_bit(window_.route.stages[window_.from])) return;
+    const Spells& blind = survey_.segment().blind();
+    for (Packet& packet : followed_.packets) {
+      if (packet.fate != Fate::delivered || packet.arrival == nullptr) continue;
+      NodeSet others = ~NodeSet{0};
+      for (const Sighting& seen : packet.group->within(window_.from, window_.slots))
+        others &= packet.left_once ? ~only(seen.node) : ~only(packet.sent->node);
+      const auto hides_it = [&](const Blindness& span) {
+        return (span.nodes & others) != 0 && (drops_frames(span) || span.reason == Reason::tap_silent);
+      };
+      if (blind.find(packet.sent->at() - copy_spacing, packet.sent->at(), hides_it) != nullptr &&
+          origins_.took_several_carriers(*packet.group))
+        packet.arrival = nullptr;
+    }
   }
 
   /// A tap that leaks hides twins like one that says that it is blind. One of them may be among the plain packets.
@@ -122,7 +142,7 @@ class Follower {
     const Time delay = arrival->at() - sent->at();
     if (arrival->slot < window_.witness_slots().begin || delay > window_.loss_wait + window_.slack) return false;
 
-    Packet packet{.sent = sent, .arrival = arrival, .group = &group, .fate = Fate::delivered};
+    Packet packet{.sent = sent, .arrival = arrival, .group = &group, .fate = Fate::delivered, .left_once = true};
     for (const Sighting& sighting : near) {
       // More copies at the far stage, from a tap that makes none, are a run.
       if (sighting.copies > 0 && (sighting.copies > near_copies()[sighting.node] ||

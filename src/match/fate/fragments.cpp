@@ -21,27 +21,39 @@ bool covers(std::span<const batch::Piece> arrived, std::span<const batch::Piece>
 Fragments::Fragments(Window& window) : window_(window), track_(*window.route.track) {
   for (Stage stage = window.from; stage < stage_count; ++stage) {
     for (const Block& block : track_.blocks(stage, window.slots)) {
-      for (const batch::Piece& piece : block.evidence.pieces)
-        pieces_[{stage, piece.datagram}].emplace_back(&block, piece);
+      for (const batch::Piece& piece : block.evidence.pieces) {
+        std::vector<Listing>& listings = pieces_[{stage, piece.datagram}];
+        if (listings.empty() || listings.back().block != &block) listings.push_back({&block});
+        batch::add_piece(listings.back().pieces, piece);
+      }
     }
   }
   if (pieces_.empty()) return;
   // Later stages are not awaited yet, so they must not decide which packets count as plain.
   for (const Block& block : track_.blocks(window.to, window.slots)) {
     for (const batch::Incomplete& one : block.evidence.incomplete)
-      may_be_torn_ |= !is_whole(pieces_of(window.to, one, {window.route.stages[window.to], time_of(block.slot + 1)}));
+      may_be_torn_ |= !is_whole(pieces_of(window.to, one, {.node = block.node, .slot = block.slot},
+                                          {window.route.stages[window.to], time_of(block.slot + 1)}));
   }
 }
 
-Fragments::Pieces Fragments::pieces_of(Stage stage, const batch::Incomplete& datagram, Scope scope) const {
+Fragments::Pieces Fragments::pieces_of(Stage stage, const batch::Incomplete& datagram, const Place& first,
+                                       Scope scope) const {
+  const auto listed_as = [&](uint32_t name) {
+    const auto found = pieces_.find({stage, name});
+    return found != pieces_.end() ? std::span<const Listing>(found->second) : std::span<const Listing>();
+  };
+  // Names are short, and now and then another datagram's. A tap's own listings only grow, and an orphan's has no start.
   Pieces pieces;
-  for (const uint32_t name : {datagram.own_name, datagram.datagram}) {
-    const auto listed = pieces_.find({stage, name});
-    if (listed == pieces_.end()) continue;
-    for (const auto& [block, piece] : listed->second) {
-      if (time_of(block->slot) <= scope.until && (scope.probes & only(block->node)) != 0)
-        batch::add_piece(pieces, piece);
-    }
+  for (const auto& [block, listed] : listed_as(datagram.own_name)) {
+    if (block->node == first.node && block->slot >= first.slot && time_of(block->slot) <= scope.until &&
+        covers(listed, pieces))
+      pieces = listed;
+  }
+  for (const auto& [block, listed] : listed_as(datagram.datagram)) {
+    if (listed.front().begin == 0 || time_of(block->slot) > scope.until || (scope.probes & only(block->node)) == 0)
+      continue;
+    for (const batch::Piece& piece : listed) batch::add_piece(pieces, piece);
   }
   return pieces;
 }
@@ -50,22 +62,32 @@ std::optional<Fragments::Pieces> Fragments::pieces_of(Stage stage, const Group& 
                                                       Scope scope) const {
   const Remark* remark = remark_on(track_.blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
   if (remark == nullptr || !remark->incomplete) return std::nullopt;
-  Pieces pieces = pieces_of(stage, *remark->incomplete, {scope.probes, std::max(scope.until, time_of(sighting.slot))});
+  Pieces pieces =
+      pieces_of(stage, *remark->incomplete, sighting, {scope.probes, std::max(scope.until, time_of(sighting.slot))});
   return is_whole(pieces) ? std::nullopt : std::optional(std::move(pieces));
 }
 
 Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) const {
   const Group& group = *packet.group;
   const Time until = packet.sent->at() + window_.loss_wait + window_.slack;
-  const std::optional<Pieces> sent = pieces_of(window_.from, group, *packet.sent, {packet.probes, until});
   const Time copies_within = packet.duplicates > 0 ? in_micros(batch::fragment_copy_window) : 0;
   const auto is_apart = [&](const Sighting& one, const Sighting& other) {
     return std::abs(one.at() - other.at()) > copies_within;
   };
-  const bool has_twins = std::ranges::any_of(group.within(window_.from, window_.slots), [&](const Sighting& other) {
+  const auto near = group.within(window_.from, window_.slots);
+  const bool has_twins = !packet.left_once && std::ranges::any_of(near, [&](const Sighting& other) {
     return other.node == packet.sent->node ? is_apart(other, *packet.sent)
                                            : std::abs(other.at() - packet.sent->at()) > copy_spacing;
   });
+  // Each copy answers only for what it entered with.
+  std::vector<Pieces> sent;
+  for (const Sighting& copy : near) {
+    if (has_twins && &copy != packet.sent) continue;
+    if (auto pieces = pieces_of(window_.from, group, copy, {packet.probes, until})) sent.push_back(std::move(*pieces));
+  }
+  const auto is_all = [&](const Pieces& arrived) {
+    return is_whole(arrived) || std::ranges::any_of(sent, [&](const Pieces& one) { return covers(arrived, one); });
+  };
   const bool is_paired = has_twins && stage == window_.to && packet.arrival != nullptr;
   NodeSet torn_at = 0;
   bool any_whole = false;
@@ -76,14 +98,14 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
     if (is_paired ? is_apart(arrival, *packet.arrival) : !is_in_time && &arrival != packet.arrival) continue;
     const std::optional<Pieces> arrived = pieces_of(stage, group, arrival, {packet.probes, until});
     for (const batch::Piece& piece : arrived.value_or(Pieces())) batch::add_piece(of_all, piece);
-    const bool is_torn = arrived && !(sent && covers(*arrived, *sent));
+    const bool is_torn = arrived && !is_all(*arrived);
     torn_at |= is_torn ? only(arrival.node) : 0;
     any_whole |= !is_torn;
   }
   // Copies of one datagram make up for each other.
-  any_whole |= (is_paired || !has_twins) && (is_whole(of_all) || (sent && covers(of_all, *sent)));
+  any_whole |= (is_paired || !has_twins) && is_all(of_all);
   const auto may_be_anothers = [&] {
-    return has_twins ? !is_paired : !window_.blindness_to_twins(window_.from).empty();
+    return has_twins ? !is_paired : packet.duplicates == 0 || !window_.blindness_to_twins(window_.from).empty();
   };
   if (any_whole) return torn_at != 0 && may_be_anothers() ? Arrival::mixed : Arrival::whole;
   if (torn_at == 0) return Arrival::none;
@@ -96,12 +118,12 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
 void Fragments::judge(std::span<Packet> packets, Patience& patience) {
   if (pieces_.empty()) return;
   for (Packet& packet : packets) {
-    if (packet.fate == Fate::delivered) judge(packet, patience);
+    if (packet.fate == Fate::delivered || packet.fate == Fate::borderline) judge(packet, patience);
   }
 }
 
 void Fragments::judge(Packet& packet, Patience& patience) {
-  const Arrival at_far = arrival_at(window_.to, packet);
+  const Arrival at_far = packet.seen_later ? Arrival::none : arrival_at(window_.to, packet);
   if (at_far == Arrival::whole) return;
   Arrival best = at_far;
   for (Stage stage = window_.to + 1; stage < stage_count; ++stage) {
@@ -109,7 +131,7 @@ void Fragments::judge(Packet& packet, Patience& patience) {
     best = std::max(best, arrival_at(stage, packet));
   }
   // Its copy may be among the arrivals that were given to its twins, or to none.
-  const size_t senders = packet.group->within(window_.from, window_.slots).size();
+  const size_t senders = packet.left_once ? 1 : packet.group->within(window_.from, window_.slots).size();
   const auto arrivals = packet.group->within(window_.to, window_.slots);
   const auto is_whole_copy = [&](const Sighting& arrival) {
     return packet.arrival != nullptr && arrival.at() > packet.arrival->at() &&

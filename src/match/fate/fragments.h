@@ -21,14 +21,20 @@ class Fragments {
   using Pieces = std::vector<batch::Piece>;
   enum class Arrival : uint8_t { none, torn, unclear, mixed, whole };
 
+  /// What one block has under one name.
+  struct Listing {
+    const Block* block = nullptr;
+    Pieces pieces;
+  };
+
   /// These probes, in the slots that begin by then.
   struct Scope {
     NodeSet probes = 0;
     Time until = 0;
   };
 
-  /// What a stage saw of a datagram.
-  [[nodiscard]] Pieces pieces_of(Stage stage, const batch::Incomplete& datagram, Scope scope) const;
+  /// What a stage saw of a datagram, whose first fragment passed at `first`.
+  [[nodiscard]] Pieces pieces_of(Stage stage, const batch::Incomplete& datagram, const Place& first, Scope scope) const;
   /// The same for a sighting's. Nothing if it is whole.
   [[nodiscard]] std::optional<Pieces> pieces_of(Stage stage, const Group& group, const Sighting& sighting,
                                                 Scope scope) const;
@@ -37,7 +43,7 @@ class Fragments {
 
   Window& window_;
   const Track& track_;
-  boost::unordered_flat_map<std::pair<Stage, uint32_t>, std::vector<std::pair<const Block*, batch::Piece>>> pieces_;
+  boost::unordered_flat_map<std::pair<Stage, uint32_t>, std::vector<Listing>> pieces_;
   bool may_be_torn_ = false;
 };
 

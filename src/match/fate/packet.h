@@ -39,7 +39,9 @@ struct Packet {
   uint32_t count = 1;            ///< More for the part of a flood that has no records.
   uint32_t duplicates = 0;
   Fate fate = Fate::missing;
-  bool stands_in = false;  ///< One of several identical packets is missing, and it may be another than this one.
+  bool stands_in = false;   ///< One of several identical packets is missing, and it may be another than this one.
+  bool left_once = false;   ///< The near stage's other sightings of its bytes are all its copies.
+  bool seen_later = false;  ///< Only a later stage than the far one shows that it was delivered.
   Reason reason = Reason::identical_packets;  ///< If unknown.
   NodeSet blamed = 0;                         ///< If unknown.
   std::optional<int32_t> delay_us;

@@ -1,6 +1,5 @@
 #include "match/fate/twins/carriers.h"
 
-#include "match/fate/lone.h"
 #include "match/fate/spells.h"
 #include "match/fate/twins/habits.h"
 
@@ -12,6 +11,8 @@ constexpr size_t most_votes = 96;
 constexpr size_t convincing_votes = 8;
 /// Two taps' views of one frame keep their distance this well, from one frame to the next.
 constexpr Time steady_lag = 100;
+/// One or two may be twins that were held up, and changed carriers.
+constexpr size_t fewest_misses = 3;
 
 /// How long after the group's lowest probe the highest one saw it.
 Time lag_of(std::span<const Sighting> sightings) {
@@ -105,7 +106,7 @@ void Carriers::vote(bool forward, Votes& votes) const {
           left == came && is_one_frame_at_near && std::abs(change - last_change.value_or(change)) > steady_lag;
       if (jitters || change > 2 * way.slack) {
         ++votes.apart;
-      } else if (last_change || 2 * way.slack <= side_by_side) {
+      } else if (2 * way.slack <= side_by_side || (last_change && (entry_saw_all || left == came))) {
         // Under loose clocks only the next packet can show that.
         ++(left == came ? votes.alike : votes.astray);
       }
@@ -121,10 +122,12 @@ Carriers::Taps Carriers::survey() {
   Votes votes;
   vote(true, votes);
   vote(false, votes);
+  for (const Blindness& span : window_.blindness(window_.from, window_.slots))
+    for_each_node(span.nodes, [&](Node node) { blind_ |= carrier_of_[node]; });
   exclusive_ = {votes.exclusive(0), votes.exclusive(1)};
   if (votes.astray * convincing_votes > votes.all) return Taps::overlapping;
   if (votes.alike > convincing_votes * votes.apart / 2) {
-    if (votes.halved > 0) return Taps::separate;
+    if (votes.halved > 0 || (votes.working & ~(exclusive_[0] & exclusive_[1])) == 0) return Taps::separate;
     // Two carriers may have the same delay, and a few packets may meet the same jitter on both.
     return votes.alike + votes.astray < convincing_votes ? Taps::unclear : Taps::overlapping;
   }
@@ -164,17 +167,16 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   };
   const auto few = near.last(std::min(near.size(), most_votes));
   const bool left_together = is_one_packet || std::ranges::find_first_of(few, few, side_by_side) != few.end();
-  if (taps_ == Taps::overlapping || (!separate && !left_together)) return false;
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
-  if (strayed && taps_ != Taps::separate && (!separate || (came & left) == 0) &&
-      window_.blindness(window_.from, window_.slots).empty())
-    return false;
+  const bool left_unseen = (came & blind_) != 0;
+  if (taps_ == Taps::overlapping || (!separate && !left_together && !left_unseen)) return false;
+  if (strayed && !left_unseen && taps_ != Taps::separate && (!separate || (came & left) == 0)) return false;
   // Of what may be one packet, the copy that counts is the first that arrived, if any did.
   const Node counted = std::countr_zero((came & left) != 0 ? came & left : left);
   for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
-    if (!separate && first != counted) shares.back().fate = Fate::unknown;
+    if (!separate && left_together && first != counted) shares.back().fate = Fate::unknown;
     shares.back().may_have_strayed = strayed || (!separate && (came & ~only(first)) != 0);
   });
   return true;
@@ -232,6 +234,39 @@ void Carriers::add_share(const Group& group, Set carrier, std::list<Share>& shar
     share.group.cells[stage].crowd = &crowd;
     share.group.crowded |= 1U << stage;
   }
+}
+
+std::vector<Blindness> missed_copies(const Window& window, const Stretch& stretch) {
+  const NodeSet near = window.route.stages[window.stage_of(stretch.track, stretch.from)];
+  if (stretch.from != 1 || stretch.to != 2 || std::has_single_bit(near)) return {};
+  const auto carrier_at = [&](Node node) -> auto& { return window.route.taps[node].probe->carrier; };
+  const Time at_once =
+      in_micros(batch::fold_window) + 2 * window.axis_error(window.stage_of(stretch.track, stretch.to)).largest;
+  std::vector<Blindness> misses;
+  stretch.track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
+    const auto sent = group.within(stretch.from, stretch.slots);
+    const auto far = group.within(stretch.to, stretch.slots);
+    if (sent.size() != 1 || far.size() != 2 || !window.witness_slots().contains(sent[0].slot) ||
+        std::abs(far[1].at() - far[0].at()) <= at_once || !stretch.shedding.keeps(group, sent[0]))
+      return;
+    const std::string& own = carrier_at(sent[0].node);
+    const Sighting& other = far[carrier_at(far[0].node) == own ? 1 : 0];
+    const Sighting& arrival = far[carrier_at(far[0].node) == own ? 0 : 1];
+    if (own.empty() || carrier_at(arrival.node) != own || carrier_at(other.node) == own ||
+        other.at() + stretch.slack < sent[0].at())
+      return;
+    NodeSet taps = 0;
+    for_each_node(near, [&](Node node) { taps |= carrier_at(node) == carrier_at(other.node) ? only(node) : 0; });
+    if (taps != 0) misses.push_back({sent[0].at(), sent[0].at() + 1, Reason::tap_missed_packets, taps});
+  });
+  if (misses.empty()) return misses;
+  const Spells blind(window.blindness(window.stage_of(stretch.track, stretch.from), stretch.slots));
+  std::erase_if(misses, [&](const Blindness& miss) {
+    return blind.find(miss.begin - stretch.slack - side_by_side, miss.end + stretch.slack + side_by_side, miss.nodes) !=
+           nullptr;
+  });
+  std::ranges::sort(misses, {}, [](const Blindness& miss) { return std::pair(miss.begin, miss.nodes); });
+  return misses.size() >= fewest_misses ? misses : std::vector<Blindness>();
 }
 
 }  // namespace sojourn::match

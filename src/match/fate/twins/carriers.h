@@ -7,7 +7,7 @@
 
 #include <list>
 
-#include "match/fate/packet.h"
+#include "match/fate/lone.h"
 
 namespace sojourn::match {
 
@@ -48,10 +48,15 @@ class Carriers {
   const Window& window_;
   std::array<Set, node_count> carrier_of_{};  // 0 for a probe that is on none of them.
   Set unmatched_ = 0;                         // No far probe has their names.
+  Set blind_ = 0;                             // Their near taps say that they missed something in the window.
   std::optional<Taps> taps_;
   std::optional<bool> copies_arrive_;
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.
   std::array<Set, 2> exclusive_{};
 };
+
+/// When the first stage's tap on one carrier missed, unawares, a copy that arrived by it, in order. Such an arrival is
+/// no stranger, since the other carrier's tap saw the same bytes.
+[[nodiscard]] std::vector<Blindness> missed_copies(const Window& window, const Stretch& stretch);
 
 }  // namespace sojourn::match

@@ -13,6 +13,7 @@ class Leg {
 
   [[nodiscard]] Neighbours& neighbours() { return neighbours_; }
 
+  [[nodiscard]] const Spells& blind() const { return wildcards_.blind(); }
   [[nodiscard]] bool is_blind_at(Time time) const { return wildcards_.blind().find(time, time) != nullptr; }
   [[nodiscard]] bool was_blind_to(const Sighting& sent) const {
     return wildcards_.blind().find(sent.at(), sent.at() + in_micros(batch::fold_window), only(sent.node)) != nullptr;

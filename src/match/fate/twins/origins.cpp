@@ -85,18 +85,23 @@ bool Origins::left_once(const Group& group) {
   // A twin may have been held up on its way, and arrive after its sibling.
   const Time memory = passed.most - passed.least > window_.loss_wait / 2 ? window_.longest_memory() : late_memory;
   const SlotRange deep = window_.deep_slots(std::max(memory, memory_));
-  bool vouched = false;
+  StageSet vouching = 0;
   for (Stage stage = 0; stage < window_.from; ++stage) {
     if (!window_.require_deep(track, stage, std::max(memory, memory_)) || shows_twins(stage, deep)) return false;
     const auto sent = group.within(stage, deep);
     if (sent.empty()) continue;
     const Time doubt = window_.axis_error(stage).largest + window_.axis_error(window_.from).largest;
     const auto is_alike = [&](const Sighting& sighting) { return same_bytes(sighting, sent[0]); };
-    if (sent[0].at() > passed.least + doubt + side_by_side || !std::ranges::all_of(near, is_alike)) return false;
-    vouched = vouched || (Shedding(track, {stage}, deep).keeps(group, sent[0]) &&
-                          vouches(stage, sent[0].at() + doubt, passed.most - doubt));
+    // On a loose axis, a twin may seem to leave after it has passed, and after the window.
+    if (sent[0].at() > passed.least + doubt + side_by_side || passed.most + doubt >= window_.end() ||
+        !std::ranges::all_of(near, is_alike))
+      return false;
+    const Time since = sent[0].at() - (sent[0].at() > passed.least ? doubt : 0);
+    if (Shedding(track, {stage}, deep).keeps(group, sent[0]) && vouches(stage, since, passed.most + doubt))
+      vouching |= 1U << stage;
   }
-  return vouched;
+  // Two stages do not both miss a twin unawares.
+  return std::has_single_bit(vouching) ? !survey_.leak(std::countr_zero(vouching), window_.from) : vouching != 0;
 }
 
 bool Origins::is_one_packet(Stage stage, std::span<const Sighting> sightings) {
@@ -114,13 +119,12 @@ bool Origins::is_one_packet(Stage stage, std::span<const Sighting> sightings) {
   return stage > first_stage(window_) || habits.mirrored || std::has_single_bit(probes_of(sightings));
 }
 
-/// Whether no twin can have passed the stage unrecorded, of a packet that left and was seen again in this time.
+/// Whether no twin can have passed the stage unrecorded by its own word, if the bytes were seen from then to then.
 bool Origins::vouches(Stage stage, Time from, Time to) {
   if (!hiding_[stage]) {
     std::vector<Blindness> spans = window_.blindness_to_twins(stage);
     std::ranges::copy(window_.blindness(stage, {window_.deep_slots().begin, window_.slots.begin}),
                       std::back_inserter(spans));
-    if (const auto& leak = survey_.leak(stage, window_.from)) spans.push_back(*leak);
     // A capture ends, or falls silent, with the traffic. If it had hidden a twin, it would have hidden other packets.
     const Stretch stretch = forward_stretch(window_, stage, window_.from);
     if (Strangers(window_, stretch, window_.witness_slots(), window_.slack)
@@ -130,6 +134,20 @@ bool Origins::vouches(Stage stage, Time from, Time to) {
     hiding_[stage].emplace(std::move(spans));
   }
   return hiding_[stage]->find(INT64_MIN, to, drops_frames) == nullptr && hiding_[stage]->find(from, to) == nullptr;
+}
+
+bool Origins::took_several_carriers(const Group& group) {
+  const Stage handoffs = window_.from - 1;
+  if (window_.from != stage_count / 2 || std::popcount(window_.route.stages[handoffs]) < 2) return false;
+  window_.require(handoffs);
+  const auto sent = group.within(handoffs, window_.slots)
+                        .first(std::min(group.within(handoffs, window_.slots).size(), most_stragglers));
+  const Time at_once = side_by_side + 2 * window_.axis_error(handoffs).largest;
+  const auto side_by_side = [&](const Sighting& a, const Sighting& b) {
+    return window_.route.taps[a.node].probe->carrier != window_.route.taps[b.node].probe->carrier &&
+           std::abs(a.at() - b.at()) <= at_once;
+  };
+  return std::ranges::find_first_of(sent, sent, side_by_side) != sent.end();
 }
 
 bool Origins::twins_mingle(const Group& group, Stage stage) {

@@ -24,6 +24,8 @@ class Origins {
 
   /// Whether a stage before the near one vouches that only one packet had the group's bytes.
   [[nodiscard]] bool left_once(const Group& group);
+  /// For a segment behind the WAN: whether the bytes left by several carriers at once.
+  [[nodiscard]] bool took_several_carriers(const Group& group);
   /// Whether the stage's probes each get a copy of their own, and twins left too close together to tell whose.
   [[nodiscard]] bool twins_mingle(const Group& group, Stage stage);
   /// Replaces `passages` with the packets of one kind that passed a stage.

@@ -238,7 +238,9 @@ class Pairer {
     const bool may_have_arrived =
         (presumed() && strays_within(own.at + rules_.possible.least, senders_[last].at + rules_.possible.most)) ||
         (strays_within(own.at - rules_.echo, own.at) && arrivals_.front().shaded) ||
-        (copy != later.end() && !arrivals_.empty() && arrivals_.back().at >= copy->at + rules_.possible.least);
+        (copy != later.end() && !arrivals_.empty() &&
+         arrivals_.back().at + (arrivals_.back().folded ? in_micros(batch::fold_window) : 0) >=
+             copy->at + rules_.possible.least);
     pairing_.senders[sender].fate = may_have_arrived ? Fate::unknown : Fate::missing;
   }
 

@@ -79,6 +79,20 @@ void doubt_copies_by_other_ways(std::span<const Passage> earlier, std::span<Pass
     senders[index].unclear |= senders[index].seen_by != senders[index - 1].seen_by;
 }
 
+/// For twins that were each copied onto several carriers. A sighting is surely a new packet only if its probe has had
+/// its copy of all those before.
+void doubt_other_carriers_copies(std::span<const Sighting> sightings, const Habits& habits,
+                                 std::span<Passage> senders) {
+  if (senders.size() >= fewest_in_a_rhythm) return;
+  for (size_t packets = 0; Passage & sender : senders) {
+    const Node node = sender.sighting->node;
+    size_t frames = 0;
+    for (const Sighting& seen : sightings) frames += seen.node == node && seen.at() < sender.at ? 1 + seen.copies : 0;
+    sender.unclear |= frames < packets * (1 + habits.copies[node]);
+    packets += sender.unclear ? 0 : 1;
+  }
+}
+
 /// Copies keep no beat, so a fast heartbeat's packets are not in doubt for following each other closely.
 void trust_a_rhythm(std::span<Passage> senders) {
   if (senders.size() < fewest_in_a_rhythm) return;
@@ -116,6 +130,8 @@ Time find_senders(Window& window, Survey& survey, Origins& origins, const Group&
     echo =
         drop_copies_made_upstream(survey.leg(*stage, window.from).pair(group, earlier, senders, window.slots), senders);
     doubt_copies_by_other_ways(earlier, senders);
+    if (origins.took_several_carriers(group))
+      doubt_other_carriers_copies(group.within(window.from, window.slots), survey.habits(window.from), senders);
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
     doubt_repeats(senders);
   } else {

@@ -15,6 +15,7 @@ void reconsider(Packet& packet, const Pairing::Sender& later, bool in_time) {
   if (packet.fate != Fate::missing || later.fate == Fate::missing) return;
   const bool seen = later.fate == Fate::delivered && !later.stands_in && !packet.stands_in;
   packet.fate = seen && in_time ? Fate::delivered : Fate::unknown;
+  packet.seen_later = packet.fate == Fate::delivered;
   if (seen && !in_time) packet.reason = Reason::clock_uncertain;
 }
 
@@ -110,6 +111,7 @@ void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
                                                   .duplicates = sender.copies + result.duplicates,
                                                   .fate = fate,
                                                   .stands_in = result.stands_in,
+                                                  .left_once = senders_.size() == 1,
                                                   .blamed = only(sender.sighting->node)});
     if (fate == Fate::delivered) {
       patience_.await_arrival(packet, timed ? packet.arrival->at() : result.last_arrival);

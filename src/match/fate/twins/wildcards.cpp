@@ -3,6 +3,7 @@
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/strangers.h"
+#include "match/fate/twins/carriers.h"
 #include "match/fate/twins/survey.h"
 
 namespace sojourn::match {
@@ -117,6 +118,11 @@ bool drops_frames(const Blindness& span) { return !is_absence(span.reason) && sp
 std::optional<Blindness> suspected_leak(Window& window, Stage from, Stage to) {
   Stretch stretch = forward_stretch(window, from, to);
   stretch.slack = window.axis_error(from).largest + window.axis_error(to).largest;
+  if (const auto misses = missed_copies(window, stretch); !misses.empty()) {
+    Blindness leak{misses.front().begin - distrust, misses.back().end + distrust, Reason::tap_missed_packets};
+    for (const Blindness& miss : misses) leak.nodes |= miss.nodes;
+    return leak;
+  }
   const Strangers strangers(window, stretch, window.witness_slots(), stretch.slack);
   const size_t seeming = strangers.confirmed(window.memory).size();
   if (seeming == 0) return std::nullopt;
