@@ -1,0 +1,78 @@
+// Arrivals that fit a lost packet only by chance.
+#include "match/fate/twins/delays_test.h"
+
+namespace sojourn::match::lab {
+namespace {
+
+TEST(Chance, WithNoNeighboursTwoArrivalsAreTwoPacketsOnlyIfTheyKeepStep) {
+  for (const Nanos second_arrival : {3160ms, 3400ms}) {
+    Lab lab;
+    lab.see("ah", 3060ms, {1});
+    lab.cross(3100ms, 20ms, {1});
+    lab.see("bh", second_arrival, {1});
+    EXPECT_EQ(lab.flow().counts, second_arrival == 3160ms ? Counts{2} : (Counts{.delivered = 1, .unknown = 1}));
+  }
+}
+
+TEST(Chance, ALateCopyOfOneTwinDoesNotDeliverTheOther) {
+  Lab lab;
+  lab.add_background();
+  lab.see("ah", 3060ms, {1});
+  lab.cross(3100ms, 20ms, {1});
+  lab.see("bh", 3400ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 1, .unknown = 1}));
+}
+
+TEST(Chance, NorDoesAQuickOneWhereJitterIsWide) {
+  Lab lab;
+  for (uint64_t n = 0; n < 80; ++n) lab.cross(n * 100ms, 20ms + n * 37 % 80 * 1ms, {10 + n, 9});
+  lab.see("ah", 3500ms, {1});
+  lab.cross(3530ms, 40ms, {1});
+  lab.see("bh", 3573ms, {1});
+  EXPECT_EQ(lab.flow().counts.delivered, 1);
+}
+
+TEST(Chance, ACopyDoesNotMakeUpForALostBeatInTheNextSegment) {
+  Lab lab({"ah", "bh", "be"});
+  for (uint64_t n = 0; n < 100; ++n) {
+    lab.see("ah", n * 100ms, {1});
+    if (n != 57) lab.see("bh", n * 100ms + 20ms, {1});
+    if (n != 57 && n != 50) lab.see("be", n * 100ms + 20'050us, {1});
+  }
+  lab.see("bh", 5490ms, {1});
+  lab.see("be", 5490ms + 50us, {1});
+  EXPECT_LE(lab.sum(Segment::ingress, 1000, 5, 6).counts.delivered, 8);
+}
+
+TEST(Chance, ABeatThatStraysOntoAnEmptyOneLendsItNeitherFateNorDelay) {
+  Lab lab;
+  lab.add_background();
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Nanos delay = n % 40 == 7 ? 325ms : n == 280 ? 719ms : 20ms;
+    lab.see("ah", n * 10ms, {1});
+    if (n != 350) lab.see("bh", n * 10ms + delay, {1});
+  }
+  const Sum third = lab.sum(Segment::wan, 1000, 3, 4);
+  EXPECT_THAT(third.delays_us, testing::Each(testing::Ge(19'999)));
+  EXPECT_GE(third.counts.delivered, 90);
+}
+
+TEST(Chance, TwoOfACloseRunKeepNoRhythm) {
+  Lab lab;
+  lab.cross(3'997'530us, 7140us, {1});
+  lab.cross(3'999'540us, 8380us, {1});
+  lab.see("ah", 4'001'540us, {1});
+  EXPECT_EQ(lab.sum(Segment::wan, 1000, 4, 5).counts, (Counts{.unknown = 1}));
+}
+
+TEST(Chance, TwoTwinsAndACopyAreNoStreamWhereNoEarlierStageSawThem) {
+  Lab lab({"ah", "bh", "be"});
+  for (const Nanos time : {3100ms, 3230ms, 3500ms}) {
+    lab.see("bh", time, {1});
+    lab.see("be", time + 50us, {1});
+  }
+  EXPECT_LE(lab.sum(Segment::ingress).counts.delivered, 2);
+}
+
+}  // namespace
+}  // namespace sojourn::match::lab

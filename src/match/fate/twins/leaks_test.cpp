@@ -1,0 +1,87 @@
+// Twins that a near tap missed, where little or nothing shows that it did.
+#include "match/fate/twins/delays_test.h"
+
+namespace sojourn::match::lab {
+namespace {
+
+TEST(Leaks, OneThatEndsInTheSecondBeforeStillHidesTwins) {
+  Lab lab;
+  lab.add_background();
+  for (uint64_t n = 0; n < 20; ++n) lab.see("bh", 2400ms + n * 25ms, {.id = 10 + n, .src_port = 9});
+  lab.see("ah", 3100ms, {1});
+  lab.see("bh", 3130ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+}
+
+TEST(Leaks, AFlowThatGoesRoundTheTapPutsNoCopyInDoubt) {
+  Lab lab;
+  lab.add_background();
+  for (uint64_t n = 0; n < 4; ++n) lab.see("bh", 1500ms + n * 1s, {.id = 10 + n, .src_port = 8});
+  lab.cross(3100ms, 20ms, {1});
+  lab.see("bh", 3300ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 1, .duplicates = 1}));
+}
+
+TEST(Leaks, AnEarlierStageShowsTheOnlyPacketThatWasMissed) {
+  for (const bool first_arrives : {true, false}) {
+    Lab lab({"ae", "ah", "bh"});
+    lab.add_background();
+    lab.see("ae", 3100ms, {1});
+    lab.see("ae", 3300ms, {1});
+    lab.see("ah", 3100ms + 50us, {1});
+    if (first_arrives) lab.see("bh", 3120ms, {1});
+    lab.see("bh", 3320ms, {1});
+    EXPECT_EQ(lab.flow().counts, first_arrives ? Counts{1} : Counts{.unknown = 1});
+  }
+}
+
+TEST(Leaks, AnArrivalTooManyMayHaveLeftAfterTheCaptureEnded) {
+  Lab lab;
+  lab.add_background();
+  lab.blind("ah", 8s, 20s, Reason::not_capturing);
+  lab.cross(7950ms, 20ms, {1});
+  lab.see("bh", 8050ms, {1});
+  EXPECT_EQ(lab.flow().counts, Counts{1});
+}
+
+TEST(Leaks, TheHandOffsShowThatADelayIsAnotherCarriers) {
+  Lab lab({"ae", "bh1", "bh2", "be"});
+  const auto arrive = [&](const std::string& probe, Nanos time, const Bytes& bytes) {
+    lab.see(probe, time, bytes);
+    lab.see("be", time + 50us, bytes);
+  };
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Bytes other{.id = 10 + n, .src_port = static_cast<uint16_t>(n % 3 + 1)};
+    lab.see("ae", n * 10ms, other);
+    arrive(n % 3 == 0 ? "bh1" : "bh2", n * 10ms + (n % 3 == 0 ? 20ms : 50ms), other);
+  }
+  lab.blind("ae", 3s, 4s);
+  lab.see("ae", 3505ms, {1});
+  arrive("bh1", 3555ms, {1});
+  EXPECT_EQ(lab.sum(Segment::end_to_end, 1000).counts, (Counts{.unknown = 1}));
+}
+
+TEST(Leaks, WhatIsLeftOfARunIsNotTimedAsOnePacket) {
+  Lab lab;
+  lab.add_background();
+  for (uint64_t n = 0; n < 3; ++n) lab.cross(2500ms + n * 50us, 20ms, {2});
+  lab.blind("ah", 3s, 4s);
+  lab.see("ah", 3500ms + 100us, {1});
+  lab.see("bh", 3520ms, {1});
+  EXPECT_EQ(lab.sum(Segment::wan, 1000, 3, 4).counts, (Counts{.unknown = 1}));
+}
+
+TEST(Leaks, TwoFramesOfARunAreNoCopyWhereADoublingFarTapDrops) {
+  Lab lab;
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.cross(n * 10ms, 20ms + n % 11 * 200us, {10 + n, 9});
+    lab.see("bh", n * 10ms + 20ms + n % 11 * 200us + 10us, {10 + n, 9});
+  }
+  lab.blind("bh", 3400ms, 3600ms);
+  lab.cross(3500ms, 22ms, {1});
+  lab.cross(3502ms, 20200us, {1});
+  EXPECT_EQ(lab.flow().counts.duplicates, 0);
+}
+
+}  // namespace
+}  // namespace sojourn::match::lab
