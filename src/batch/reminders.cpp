@@ -1,6 +1,8 @@
 #include "batch/reminders.h"
 
 #include <algorithm>
+#include <bit>
+#include <functional>
 
 namespace sojourn::batch {
 namespace {
@@ -10,18 +12,36 @@ constexpr size_t most_waiting_slots = 4096;
 constexpr Nanos active_for = 60s;
 /// A silent tap may be idle after all, so its memory fades too, but this many times slower.
 constexpr int silence_factor = 10;
+/// With so many bits for each unnamed end, few others seem to be among them.
+constexpr size_t ample_bits = 16;
+
+void set_bit(std::vector<uint8_t>& bits, size_t bit) { bits[bit / 8] |= 1U << bit % 8; }
+
+void leave_unnamed(OutsideTraffic& traffic, OutsideTraffic::End end) {
+  traffic.unnamed_frames += end.frames;
+  traffic.unnamed_ends.resize(most_unnamed_end_bytes);
+  set_bit(traffic.unnamed_ends, traffic.bit_of(end.hash));
+}
+
+/// Merges neighbouring bits, until they are no more than the ends need, and fit in `most_bytes`.
+void shrink(std::vector<uint8_t>& bits, size_t most_bytes) {
+  size_t ends = 0;
+  for (const uint8_t byte : bits) ends += std::popcount(byte);
+  std::vector<uint8_t> fewer(std::min({bits.size(), std::bit_ceil(ends * ample_bits / 8), std::bit_floor(most_bytes)}));
+  for (size_t bit = 0; !fewer.empty() && bit < 8 * bits.size(); ++bit) {
+    if ((bits[bit / 8] >> bit % 8 & 1) != 0) set_bit(fewer, bit * fewer.size() / bits.size());
+  }
+  bits = std::move(fewer);
+}
 
 void keep_smallest(OutsideTraffic& traffic, OutsideTraffic::End end) {
   auto& ends = traffic.ends;
-  if (ends.size() == most_outside_ends && end.hash > ends.back().hash) {
-    traffic.unnamed_frames += end.frames;
-    return;
-  }
+  if (ends.size() == most_outside_ends && end.hash > ends.back().hash) return leave_unnamed(traffic, end);
   auto place = std::ranges::lower_bound(ends, end.hash, {}, &OutsideTraffic::End::hash);
   if (place == ends.end() || place->hash != end.hash) place = ends.insert(place, {end.hash});
   place->frames += end.frames;
   if (ends.size() <= most_outside_ends) return;
-  traffic.unnamed_frames += ends.back().frames;
+  leave_unnamed(traffic, ends.back());
   ends.pop_back();
 }
 
@@ -37,12 +57,16 @@ void OutsideEnds::note(std::span<const packet::OutsideFrame> frames) {
   while (by_slot_.size() > most_waiting_slots) by_slot_.erase(std::prev(by_slot_.end()));
 }
 
-OutsideTraffic OutsideEnds::take_before(Nanos end) {
+OutsideTraffic OutsideEnds::take_before(Nanos end, size_t most_bytes) {
   OutsideTraffic traffic;
   for (; !by_slot_.empty() && start_of(by_slot_.begin()->first) < end; by_slot_.erase(by_slot_.begin())) {
-    traffic.unnamed_frames += by_slot_.begin()->second.unnamed_frames;
-    for (const OutsideTraffic::End next : by_slot_.begin()->second.ends) keep_smallest(traffic, next);
+    const OutsideTraffic& slot = by_slot_.begin()->second;
+    traffic.unnamed_frames += slot.unnamed_frames;
+    traffic.unnamed_ends.resize(std::max(traffic.unnamed_ends.size(), slot.unnamed_ends.size()));
+    std::ranges::transform(slot.unnamed_ends, traffic.unnamed_ends, traffic.unnamed_ends.begin(), std::bit_or());
+    for (const OutsideTraffic::End next : slot.ends) keep_smallest(traffic, next);
   }
+  shrink(traffic.unnamed_ends, most_bytes);
   return traffic;
 }
 

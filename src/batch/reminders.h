@@ -11,8 +11,9 @@ namespace sojourn::batch {
 class OutsideEnds {
  public:
   void note(std::span<const packet::OutsideFrame> frames);
-  /// Of the frames noted before `end`, or up to a slot later. Each is given once.
-  [[nodiscard]] OutsideTraffic take_before(Nanos end);
+  /// Of the frames noted before `end`, or up to a slot later. Each is given once. The unnamed ends take up to
+  /// `most_bytes`.
+  [[nodiscard]] OutsideTraffic take_before(Nanos end, size_t most_bytes = most_unnamed_end_bytes);
 
  private:
   std::map<Slot, OutsideTraffic> by_slot_;

@@ -22,6 +22,22 @@ TEST(OutsideEnds, EachBatchGetsTheSmallestOfItsOwnTime) {
   EXPECT_EQ(ends.take_before(750ms), OutsideTraffic());
 }
 
+TEST(OutsideEnds, TheRestAreToldFromThoseThatHeardNothing) {
+  const auto end_of = [](uint32_t n) { return n * 0x9e3779b1; };
+  for (const size_t most_bytes : {0, 100, 512}) {
+    OutsideEnds ends;
+    for (uint32_t n = 1; n <= 200; ++n) ends.note(std::array{packet::OutsideFrame{n * 2ms, end_of(n)}});
+    const OutsideTraffic traffic = ends.take_before(500ms, most_bytes);
+    EXPECT_EQ(traffic.unnamed_ends.size(), std::bit_floor(most_bytes));
+    size_t held = 0;
+    for (uint32_t n = 1; n <= 200; ++n) {
+      EXPECT_TRUE(traffic.may_hold(end_of(n)));
+      held += traffic.may_hold(end_of(n * n * n + 200)) ? 1 : 0;
+    }
+    EXPECT_LT(held, most_bytes == 512 ? 20 : most_bytes > 0 ? 100 : 200);
+  }
+}
+
 /// For how long batches with this trouble, or none, go on naming a path after its last packet.
 Nanos time_remembered(std::optional<Reason> reason) {
   Slicer slicer;

@@ -5,7 +5,8 @@
 
 namespace sojourn::batch {
 
-inline constexpr size_t most_witnesses = 8;
+/// A slice lists this many if it has them, and more only where the whole batch is small.
+inline constexpr size_t usual_witnesses = 8;
 inline constexpr size_t witness_bytes = 9;
 
 /// `drafts` have their records and traffic, and their witnesses are all that the slot offers, in any order. Keeps the

@@ -107,8 +107,9 @@ TEST_F(EvidenceTest, WitnessesGiveWayToTheBudgetAndABusyDirectionHasNone) {
   for (int n = 0; n < 4000; ++n) send(1s + n * 500us);
   const auto roomy = seal("a");
   const auto tight = seal("a", 0ns, 450);
-  EXPECT_EQ(roomy.at(1).evidence.witnesses.size(), 8);
-  EXPECT_GT(roomy.at(1).evidence.witness_zero_bits, 0);
+  EXPECT_EQ(roomy.at(1).evidence.witnesses.size() + roomy.at(1).records.size(), 25);
+  EXPECT_EQ(roomy.at(1).evidence.witness_zero_bits, 0);
+  EXPECT_GT(tight.at(1).evidence.witness_zero_bits, 0);
   EXPECT_EQ(tight.at(1).evidence.witnesses.size(), 3);
   EXPECT_EQ(tight.at(1).evidence.witnesses.at(0), roomy.at(1).evidence.witnesses.at(0));
   EXPECT_TRUE(roomy.at(8).evidence.witnesses.empty());

@@ -6,7 +6,7 @@ namespace sojourn::match {
 namespace {
 
 /// With more records than this, flows would share tags, and witnesses would add little.
-constexpr size_t most_quiet_records = 512;
+constexpr size_t most_quiet_records = 1024;
 constexpr size_t most_late_packets = 64;
 /// Slow packets still reach a host's old place after it has moved, and are answered from there.
 constexpr size_t stragglers_one_in = 8;
@@ -96,7 +96,7 @@ Account& Ledger::open(FlowId flow) {
   Account*& account = by_name_[name];
   if (account != nullptr) return *account;
   const uint32_t server = quiet_ ? batch::server_tag(key) : end_of(key, packet::Side::destination);
-  return *(account = &accounts_.emplace_back(key, true, name, server));
+  return *(account = &accounts_.emplace_back(key, true, name, server, packet::is_tunnel(key)));
 }
 
 Account& Ledger::open(const batch::Witness& witness) {
@@ -104,7 +104,7 @@ Account& Ledger::open(const batch::Witness& witness) {
   Account*& account = by_name_[name];
   if (account != nullptr) return *account;
   const FlowKey key{.proto = witness.is_tcp ? tcp : witness.is_icmp ? icmp : udp};
-  return *(account = &accounts_.emplace_back(key, false, name, witness.server));
+  return *(account = &accounts_.emplace_back(key, false, name, witness.server, witness.is_tunnel));
 }
 
 void Ledger::enter(Account& account, Time sent, Node node, std::optional<Time> arrived, bool counts_if_missing) {
@@ -118,8 +118,7 @@ void Ledger::enter(Account& account, Time sent, Node node, std::optional<Time> a
   account.trail.nodes |= only(node);
   const Time delay = *arrived - sent;
   slowest_ = std::max(slowest_, delay);
-  if (-lead_ <= delay && delay <= window_.loss_wait)
-    delays_ = {std::min(delays_.least, delay), std::max(delays_.most, delay)};
+  if (-lead_ <= delay && delay <= window_.loss_wait) timings_.push_back(delay);
 }
 
 void Ledger::enter_records() {
@@ -140,8 +139,12 @@ void Ledger::enter_records() {
   }
   for (const auto& [group, sighting] : Strangers(window_, stretch_, slots, lead_).confirmed(window_.memory)) {
     // Other probes' sightings are copies, and bytes that seem to leave after they arrive were not rewritten.
-    if (sighting->node == group->within(stretch_.to, slots).front().node && group->within(stretch_.from, slots).empty())
-      strangers_.push_back({sighting->at(), &open(group->flow), static_cast<Node>(sighting->node)});
+    const Sighting& first = group->within(stretch_.to, slots).front();
+    if (sighting->node != first.node || !group->within(stretch_.from, slots).empty()) continue;
+    strangers_.push_back({.at = sighting->at(),
+                          .account = &open(group->flow),
+                          .node = static_cast<Node>(first.node),
+                          .is_repeat = sighting != &first});
   }
 }
 
@@ -158,14 +161,23 @@ void Ledger::enter_witnesses() {
   if (strange_witnesses(stretch_, stretch_.slots, trip).empty() ||
       !window_.require_deep(stretch_.track, stretch_.from, window_.memory))
     return;
-  for (const Seen& seen : strange_witnesses(stretch_, window_.deep_slots(window_.memory), trip))
-
-    strangers_.push_back({seen.at, &open(*seen.witness), seen.node});
+  const SlotRange sent_in = window_.deep_slots(window_.memory);
+  const bool has_unlisted = std::ranges::any_of(stretch_.track.blocks(stretch_.from, sent_in),
+                                                [](const Block& block) { return !block.evidence.witness_zero_bits; });
+  for (const Seen& seen : strange_witnesses(stretch_, sent_in, trip))
+    strangers_.push_back(
+        {.at = seen.at, .account = &open(*seen.witness), .node = seen.node, .may_be_late = has_unlisted});
 }
 
 void Ledger::close() {
-  const bool timed = delays_.least <= delays_.most;
-  if (!timed) delays_ = {-window_.slack, window_.loss_wait + window_.slack};
+  const bool timed = !timings_.empty();
+  delays_ = {-window_.slack, window_.loss_wait + window_.slack};
+  if (timed) {
+    const auto middle = timings_.begin() + std::ssize(timings_) / 2;
+    std::ranges::nth_element(timings_, middle);
+    median_delay_ = *middle;
+    delays_ = {std::ranges::min(timings_), std::ranges::max(timings_)};
+  }
   // Packets of later seconds that are still on their way are not missing.
   const Time in_flight = window_.end() - (timed ? delays_.most : 0) - window_.slack;
   std::erase_if(missing_,
@@ -179,7 +191,9 @@ void Ledger::close() {
         {slot_holding(stranger.at - delays_.most - window_.slack), slot_holding(stranger.at) + 1});
   });
   // Late packets are few. A middlebox's strangers are no reason to read far back for ever.
-  const size_t few = matched_ == 0 && !missing_.empty() ? 0 : std::max(most_late_packets, matched_ / most_late_packets);
+  const size_t few = matched_ == 0 && !missing_.empty()
+                         ? std::min(most_late_packets, missing_.size() / like_numbers / like_numbers)
+                         : std::max(most_late_packets, matched_ / most_late_packets);
   window_.strangers_may_be_late |= !strangers_.empty() && strangers_.size() <= few;
   put_in_order(missing_);
   put_in_order(strangers_);
@@ -207,6 +221,15 @@ void Ledger::mark_elsewhere(Trails::Key key) {
       continue;
     for (Loose* stranger : strangers) stranger->is_elsewhere = true;
   }
+}
+
+bool Ledger::lists_all() const {
+  if (stretch_.shedding.base_bits > 0) return false;
+  const auto lists_all_at = [&](Stage stage) {
+    return std::ranges::all_of(stretch_.track.blocks(stage, stretch_.slots),
+                               [](const Block& block) { return block.evidence.witness_zero_bits == 0; });
+  };
+  return window_.route.network->one_in == 1 || (quiet_ && lists_all_at(stretch_.from) && lists_all_at(stretch_.to));
 }
 
 double Ledger::share_missing(size_t spared) const {

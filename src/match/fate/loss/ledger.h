@@ -41,6 +41,7 @@ struct Account {
   bool has_addresses = false;
   uint64_t name = 0;    ///< Differs from flow to flow.
   uint32_t server = 0;  ///< The destination's end, which a NAT of the source leaves alone.
+  bool is_tunnel = false;
   Trail trail;
 
   /// Its flow tag if the direction is quiet, and otherwise no tag.
@@ -62,6 +63,10 @@ struct Loose {
   const Blindness* hidden_by = nullptr;
   /// For a stranger: its flow or subnet passes the first stage no longer, but for stragglers.
   bool is_elsewhere = false;
+  /// For a stranger: it is a witness, and may have left long ago, while the first stage listed none.
+  bool may_be_late = false;
+  /// For a stranger: the same bytes came before. The missing packets include only the first of identical ones.
+  bool is_repeat = false;
 };
 
 class Ledger {
@@ -87,6 +92,11 @@ class Ledger {
   [[nodiscard]] std::span<const Loose> strangers() const { return strangers_; }
   /// Of the packets that matched within the loss wait, or all that is possible if none did.
   [[nodiscard]] DelayRange delays() const { return delays_; }
+  [[nodiscard]] bool has_witnesses() const { return quiet_; }
+  /// Zero if none matched.
+  [[nodiscard]] Time median_delay() const { return median_delay_; }
+  /// Whether both stages list every packet, as a record or a witness. Each disguised packet then leaves a stranger.
+  [[nodiscard]] bool lists_all() const;
 
  private:
   Account& open(FlowId flow);
@@ -107,9 +117,11 @@ class Ledger {
   size_t matched_ = 0;
   Time last_match_ = INT64_MIN;
   Time slowest_ = 0;  // Late packets too.
+  std::vector<Time> timings_;
+  Time median_delay_ = 0;
   std::vector<Loose> missing_;
   std::vector<Loose> strangers_;
-  DelayRange delays_{INT64_MAX, INT64_MIN};
+  DelayRange delays_;
 };
 
 /// A ledger's trails, summed over the flows that have the same key.

@@ -2,130 +2,204 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "match/fate/loss/ledger.h"
-#include "match/fate/sources.h"
+#include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
 namespace {
 
-/// Without a word on its own ends, a host is suspected only if this many of its packets are missing.
-constexpr size_t long_run = 8;
-/// A public server also has quiet clients at the sites. One of them in this many may simply lose its only packet.
-constexpr size_t ordinary_loss = 8;
 /// So many samples may stand for no more frames than themselves, by chance or because they are one heartbeat.
 constexpr uint64_t lucky_samples = 24;
+/// A NAT is named if this share of the packets that nothing speaks for had their servers hear from outside in time.
+constexpr double share_that_proves = 0.85;
 
-/// Some outside frames at the far stage.
-struct Traffic {
+/// Witnesses have no more of an end than its leading 16 bits.
+constexpr int untagged_bits = 16;
+uint16_t tag_of(uint32_t end) { return end >> untagged_bits; }
+
+/// The ends of a flow that a NAT may have left alone.
+struct Ends {
+  uint16_t server;
+  uint16_t client;
+
+  explicit Ends(const FlowKey& flow)
+      : server(batch::server_tag(flow)), client(tag_of(end_of(flow, packet::Side::source))) {}
+  explicit Ends(const Account& account) : Ends(account.flow) {
+    if (!account.has_addresses) server = client = account.server;
+  }
+};
+
+/// What ties outside frames to a flow, weakest first. A batch may not say which ends its frames had.
+enum class Tie : uint8_t { tunnel, untold, likely_end, named_end };
+
+/// The outside frames that could be a flow's packets.
+struct Cover {
   NodeSet nodes = 0;
   /// The most that one batch had. An outage in part of the window must not make the rest look like loss.
   uint64_t peak = 0;
-
-  void add(Node node, uint64_t frames) { *this = {nodes | only(node), std::max(peak, frames)}; }
-  Traffic operator+(const Traffic& other) const { return {nodes | other.nodes, peak + other.peak}; }
+  Tie tie = Tie::tunnel;
 };
 
 /// What the far probes saw of outside traffic.
 class Outside {
  public:
-  /// Samples will be counted in `sent_in`.
-  Outside(const Window& window, SlotRange seen_in, SlotRange sent_in)
-      : slots_(sent_in.end - sent_in.begin), undercounted_(!window.blindness(window.to, sent_in).empty()) {
+  explicit Outside(const Window& window) : first_(window.slots.begin), slots_(window.slots.end - first_) {
     for_each_node(window.route.stages[window.to], [&](Node node) {
-      for (const Held& held : window.route.taps[node].holdings->batches(
-               {std::max(seen_in.begin, window.slots.begin), std::min(seen_in.end, window.slots.end)})) {
-        const batch::OutsideTraffic& traffic = held.header->outside;
-        for (const auto& end : traffic.ends) named_[end.hash].add(node, end.frames);
-        if (!traffic.ends.empty()) all_.add(node, frames_in(traffic));
-        if (traffic.unnamed_frames == 0 || traffic.ends.empty()) continue;
-        unnamed_.add(node, traffic.unnamed_frames);
-        all_known_up_to_ = std::min(all_known_up_to_, traffic.ends.back().hash);
+      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+        if (!held.header->outside.ends.empty()) slots_[held.slot - first_].emplace_back(node, &held.header->outside);
       }
     });
   }
 
-  [[nodiscard]] Traffic all() const { return all_; }
-  [[nodiscard]] Traffic named(uint32_t end) const {
-    const auto found = named_.find(end);
-    return found != named_.end() ? found->second : Traffic();
+  [[nodiscard]] Cover cover(Ends ends, Time from, Time to) const {
+    Cover cover;
+    for (Slot slot = std::max(slot_holding(from), first_); slot <= slot_holding(to) && holds(slot); ++slot) {
+      for (const auto& [node, traffic] : slots_[slot - first_]) {
+        const batch::OutsideTraffic::End& first = traffic->ends.front();
+        uint64_t frames = first.hash == packet::hidden_end ? first.frames : 0;
+        for (const uint16_t tag : {ends.server, ends.client}) frames += frames_of(*traffic, tag, cover.tie);
+        cover.nodes |= frames > 0 ? only(node) : 0;
+        cover.peak = std::max(cover.peak, frames);
+      }
+    }
+    return cover;
   }
-  /// What shares one of the flow's ends.
-  [[nodiscard]] Traffic named(const FlowKey& flow) const {
-    return named(end_of(flow, packet::Side::source)) + named(end_of(flow, packet::Side::destination));
-  }
-  /// Tunnels, and what had too many ends to name.
-  [[nodiscard]] Traffic may_hide(const FlowKey& flow) const {
-    return named(packet::hidden_end) + (tells_of(end_of(flow, packet::Side::destination)) ? Traffic() : unnamed_);
-  }
-  [[nodiscard]] bool tells_of(uint32_t end) const { return end <= all_known_up_to_; }
 
-  [[nodiscard]] bool suffices(Traffic traffic, uint64_t samples, unsigned one_in_log2) const {
-    return undercounted_ || can_hide(traffic.peak * std::popcount(traffic.nodes) * slots_, samples, one_in_log2);
+  [[nodiscard]] uint64_t frames_in_slot(Slot slot) const {
+    uint64_t frames = 0;
+    if (!holds(slot)) return frames;
+    for (const auto& [node, traffic] : slots_[slot - first_]) frames += frames_in(*traffic);
+    return frames;
+  }
+
+  [[nodiscard]] uint64_t peak() const {
+    uint64_t peak = 0;
+    for (Slot slot = first_; holds(slot); ++slot) peak = std::max(peak, frames_in_slot(slot));
+    return peak;
   }
 
  private:
-  uint64_t slots_;
-  bool undercounted_;  // A blind tap's frames cannot be weighed against the packets that are missing.
-  boost::unordered_flat_map<uint32_t, Traffic> named_;
-  Traffic unnamed_;
-  Traffic all_;
-  uint32_t all_known_up_to_ = UINT32_MAX;
+  [[nodiscard]] bool holds(Slot slot) const { return first_ <= slot && slot - first_ < std::ssize(slots_); }
+
+  /// At most.
+  static uint64_t frames_of(const batch::OutsideTraffic& traffic, uint16_t tag, Tie& tie) {
+    const uint32_t least = std::max<uint32_t>(uint32_t{tag} << untagged_bits, packet::hidden_end + 1);
+    const auto named = std::ranges::lower_bound(traffic.ends, least, {}, &batch::OutsideTraffic::End::hash);
+    const uint64_t frames = named != traffic.ends.end() ? (tag_of(named->hash) == tag ? named->frames : 0)
+                            : traffic.may_hold(least)   ? traffic.unnamed_frames
+                                                        : 0;
+    const Tie unnamed = traffic.unnamed_ends.empty() ? Tie::untold : Tie::likely_end;
+    if (frames > 0) tie = std::max(tie, named != traffic.ends.end() ? Tie::named_end : unnamed);
+    return frames;
+  }
+
+  Slot first_;
+  std::vector<boost::container::small_vector<std::pair<Node, const batch::OutsideTraffic*>, 2>> slots_;
 };
 
 /// The hosts at the source site that the far stage saw packets for, under their own addresses.
-boost::unordered_flat_set<Address> addressed_hosts(const Stretch& back, SlotRange slots) {
+boost::unordered_flat_set<Address> addressed_hosts(const Stretch& back) {
   boost::unordered_flat_set<Address> hosts;
-  for (const Block& block : back.track.blocks(back.from, slots))
+  for (const Block& block : back.track.blocks(back.from, back.slots))
     for_each_group(block.groups, [&](const Group& group) { hosts.insert(back.track.flow(group.flow).dst); });
   return hosts;
 }
 
-using Servers = boost::unordered_flat_map<uint32_t, Sources::Record>;
-
-/// For each destination end: the packets that matched, and those missing from hosts of which none did.
-Servers by_server(const Track& track, const Sources& sources) {
-  Servers servers;
-  for (const auto& [id, record] : sources.flows()) {
-    const FlowKey& flow = track.flow(id);
-    const bool host_crosses = sources.of_host(flow.src).matched > 0;
-    servers[end_of(flow, packet::Side::destination)].add({record.matched, host_crosses ? 0 : record.missing});
+/// Outside traffic is ordinary, so it counts only where it follows the missing packets more than the matched ones.
+class Inquiry {
+ public:
+  Inquiry(const Window& window, const Outside& outside, Ledger& ledger, std::span<Packet> packets)
+      : window_(window), outside_(outside), ledger_(ledger), suspects_(suspects_of(window, ledger, packets)) {
+    const Trails hosts(ledger, by_host);
+    for (Suspect& one : suspects_) one.alibi = hosts.of(*one.account).matched.empty() ? Alibi::none : Alibi::flow;
+    odds_ = mark_outages(ledger, suspects_, [](Gap gap) { return gap.is_proved; });
+    weigh();
   }
-  return servers;
-}
 
-/// The smallest ends are a fair sample. If many of the servers in it that nothing reached heard from outside, so may
-/// the others have.
-bool speaks_for_the_rest(const Outside& outside, const Servers& servers) {
-  size_t told_of = 0;
-  size_t seen = 0;
-  for (const auto& [end, server] : servers) {
-    if (server.matched > 0 || server.missing == 0) continue;
-    const bool named = outside.named(end).nodes != 0;
-    seen += named ? 1 : 0;
-    told_of += named || outside.tells_of(end) ? 1 : 0;
+  void excuse() const {
+    const auto addressed = addressed_hosts(reverse_stretch(window_, window_.from, window_.to));
+    const Reason reason = is_proved_ ? Reason::packets_rewritten : Reason::inconclusive;
+    const bool undercounted = !window_.blindness(window_.to, window_.slots).empty();
+    const uint64_t peak = outside_.peak();
+    const uint64_t slots = window_.slots.end - window_.slots.begin;
+    for (const Suspect& suspect : suspects_) {
+      const Account& flow = *suspect.account;
+      if (suspect.packet == nullptr || suspect.alibi == Alibi::flow) continue;
+      const auto open = open_.find(&flow);
+      const size_t missing = open != open_.end() ? open->second : 0;
+      if (!is_at_work_ && !singles_out_flows(missing, 0, odds_)) continue;
+      // An outage that spares the way through the NAT leaves the outside traffic as it was.
+      const uint64_t meanwhile = outside_.frames_in_slot(slot_holding(suspect.at + ledger_.median_delay()));
+      if (suspect.alibi == Alibi::outage && 4 * meanwhile <= 3 * peak) continue;
+      const Cover cover =
+          outside_.cover(Ends(flow), suspect.at - window_.slack, suspect.at + window_.loss_wait + window_.slack);
+      if (takes_all_ && flow.is_icmp()) suspect.packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+      if (cover.nodes == 0 || (cover.tie == Tie::tunnel && addressed.contains(flow.flow.src))) continue;
+      const unsigned rate = ledger_.has_witnesses() ? 0 : suspect.packet->sent->one_in_log2;
+      const uint64_t most =
+          outside_.cover(Ends(flow), window_.begin(), window_.end()).peak * std::popcount(cover.nodes);
+      if (undercounted || (can_hide(most * slots, missing, rate) && can_hide(peak * slots, heard_, rate)))
+        suspect.packet->give_up(reason, cover.nodes);
+    }
   }
-  return seen > 1 && seen * ordinary_loss > told_of;
-}
 
-/// Whether more hosts lose several packets and deliver none than the other hosts' loss explains.
-bool some_hosts_are_cut_off(const Sources& sources) {
-  size_t cut_off = 0;
-  size_t ordinary = 0;
-  for (const auto& [address, host] : sources.hosts()) {
-    if (host.matched > 0) ordinary += host.missing;
-    if (host.matched == 0 && host.missing > 1) cut_off += host.missing;
+ private:
+  [[nodiscard]] Cover when_due(const Account& flow, Time sent) const {
+    const Time delay = ledger_.matched() > 0 ? std::min(ledger_.delays().most, 2 * ledger_.median_delay()) : 0;
+    return outside_.cover(Ends(flow), sent - window_.slack,
+                          sent + std::max(delay, usual_longest_delay) + window_.slack);
   }
-  return cut_off > 2 * (ordinary + 1);
-}
 
-/// Whether a far probe may have seen outside traffic with one of the packet's ends while it was due.
-bool was_due(const Window& window, const Packet& packet) {
-  const FlowKey& flow = window.route.track->flow(packet.group->flow);
-  const Time sent = packet.sent->at();
-  const Outside outside(
-      window, {slot_holding(sent - window.slack), slot_holding(sent + window.slack + usual_longest_delay) + 1}, {});
-  return (outside.named(flow) + outside.may_hide(flow)).nodes != 0;
-}
+  void weigh() {
+    size_t crossing = 0;
+    size_t crossing_heard = 0;
+    size_t heard_with_one_match = 0;
+    boost::unordered_flat_set<uint32_t> reached;
+    for (const Account& flow : ledger_.accounts()) {
+      const std::vector<Time>& matched = flow.trail.matched;
+      if (matched.empty()) continue;
+      reached.insert(flow.server);
+      ++crossing;
+      if (when_due(flow, matched[matched.size() / 2]).nodes == 0) continue;
+      ++crossing_heard;
+      heard_with_one_match += matched.size() == 1 ? 1 : 0;
+    }
+    size_t open = 0;
+    size_t tied = 0;
+    size_t named = 0;
+    size_t unreached = 0;
+    boost::unordered_flat_set<const Account*> tied_flows;
+    for (const Suspect& suspect : suspects_) {
+      if (suspect.alibi != Alibi::none || suspect.in_outage) continue;
+      const Cover cover = when_due(*suspect.account, suspect.at);
+      ++open;
+      ++open_[suspect.account];
+      heard_ += cover.nodes != 0 ? 1 : 0;
+      if (cover.tie < Tie::likely_end) continue;
+      ++tied;
+      named += cover.tie == Tie::named_end ? 1 : 0;
+      tied_flows.insert(suspect.account);
+      if (!reached.contains(suspect.account->server)) unreached += 1;
+    }
+    takes_all_ = crossing == 0 && 2 * tied > open;
+    is_at_work_ = crossing == 0 || singles_out_flows(heard_, heard_with_one_match, odds_) ||
+                  unreached * crossing > 2 * open * crossing_heard;
+    // One flow's end may share its bit with another's for good.
+    is_proved_ = std::max(named, tied_flows.size()) >= long_run &&
+                 static_cast<double>(tied) >= share_that_proves * static_cast<double>(open) &&
+                 2 * crossing_heard <= crossing;
+  }
+
+  const Window& window_;
+  const Outside& outside_;
+  const Ledger& ledger_;
+  std::vector<Suspect> suspects_;
+  double odds_ = 0;
+  boost::unordered_flat_map<const Account*, size_t> open_;  // Each flow's missing packets that nothing speaks for.
+  size_t heard_ = 0;                                        // Those of them that outside frames could be.
+  bool is_at_work_ = false;
+  bool is_proved_ = false;
+  bool takes_all_ = false;  // Then pings that a router took before the far stage leave no trace at all.
+};
 
 }  // namespace
 
@@ -139,46 +213,14 @@ bool can_hide(uint64_t frames, uint64_t samples, unsigned one_in_log2) {
   return frames * like_numbers >= std::max(samples, (samples - std::min(samples, lucky_samples)) << one_in_log2);
 }
 
-void excuse_gone_outside(const Window& window, const std::function<Ledger&()>& /*ledger*/, std::span<Packet> packets) {
-  // A change of route within these slots is a detour, which needs the rest of the window to compare with.
-  const SlotRange around{window.witness_slots().begin, std::min(window.own_slots.end + 2, window.slots.end)};
-  const Outside outside(window, window.slots, around);
-  const Track& track = *window.route.track;
+void excuse_gone_outside(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+  const Outside outside(window);
   const auto is_suspect = [&](const Packet& packet) {
-    const FlowKey& flow = track.flow(packet.group->flow);
-    return packet.fate == Fate::missing && (outside.named(flow) + outside.may_hide(flow)).nodes != 0;
+    const Ends ends(window.route.track->flow(packet.group->flow));
+    return packet.fate == Fate::missing &&
+           outside.cover(ends, packet.sent->at() - window.slack, window.end()).nodes != 0;
   };
-  if (outside.all().nodes == 0 || std::ranges::none_of(packets, is_suspect)) return;
-
-  const Sources sources(forward_stretch(window, window.from, window.to), around);
-  const auto addressed = addressed_hosts(reverse_stretch(window, window.from, window.to), around);
-  const auto servers = by_server(track, sources);
-  const bool widespread = speaks_for_the_rest(outside, servers);
-  const bool cut_off = some_hosts_are_cut_off(sources);
-  const bool nothing_crossed = sources.all().matched == 0 && addressed.empty();
-  size_t all_missing = 0;
-  for (const auto& [end, server] : servers) all_missing += server.missing;
-  for (Packet& packet : packets) {
-    if (!is_suspect(packet)) continue;
-    const FlowKey& flow = track.flow(packet.group->flow);
-    const Sources::Record host = sources.of_host(flow.src);
-    if (host.matched > 0) continue;
-    const Sources::Record server = servers.at(end_of(flow, packet::Side::destination));
-    const Traffic named = outside.named(flow);
-    const Traffic cover = named + outside.may_hide(flow);
-    const unsigned rate = packet.sent->one_in_log2;
-    if (!outside.suffices(cover, server.missing, rate)) continue;
-    const bool is_busy = host.missing >= long_run;
-    const bool seen =
-        named.nodes != 0 && (is_busy || (server.missing * ordinary_loss > server.matched && was_due(window, packet)));
-    const bool is_unaddressed = !addressed.contains(flow.src);
-    const bool all_hidden = (widespread || nothing_crossed || (cut_off && is_unaddressed)) &&
-                            outside.suffices(outside.all(), all_missing, rate);
-    if (!seen && !all_hidden && !(is_busy && is_unaddressed)) continue;
-    // Outside traffic does not say where it came from. Only hosts that are cut off point at a NAT on this path.
-    packet.give_up(is_busy || cut_off || nothing_crossed ? Reason::packets_rewritten : Reason::inconclusive,
-                   cover.nodes);
-  }
+  if (std::ranges::any_of(packets, is_suspect)) Inquiry(window, outside, ledger(), packets).excuse();
 }
 
 }  // namespace sojourn::match

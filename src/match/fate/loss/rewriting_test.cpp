@@ -6,7 +6,10 @@
 namespace sojourn::match::lab {
 namespace {
 
+using testing::Each;
 using testing::ElementsAre;
+using testing::Field;
+using testing::Ne;
 
 constexpr uint8_t icmp = 1;
 constexpr uint8_t esp = 50;
@@ -154,6 +157,23 @@ TEST(Rewriting, MoreServersThanABatchCanNameAreJudgedByThoseThatItDoes) {
   EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 200}));
 }
 
+TEST(Rewriting, AServerThatHeardNothingFromOutsideKeepsItsLoss) {
+  for (const uint8_t bits : {0x00, 0xff}) {
+    Lab lab;
+    add_flow(lab, 1000, lose_all);
+    see_outside(lab, {1}, 1, 100);
+    lab.tamper("bh", [=](batch::Batch& batch) { batch.header.outside.unnamed_ends = {bits}; });
+    EXPECT_EQ(lab.sum().counts, bits == 0 ? Counts{.lost = 800} : Counts{.unknown = 800});
+  }
+}
+
+TEST(Rewriting, OutsideTrafficThatCouldBeAnybodysNamesNoCause) {
+  Lab lab;
+  add_flow(lab, 1000, lose_all);
+  see_outside(lab, {packet::hidden_end});
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::inconclusive, "bh"}));
+}
+
 TEST(Rewriting, ATunnelToTheOutsideHidesNoLossOfHostsThatAreSeenBesideIt) {
   Lab lab;
   see_outside(lab, {packet::hidden_end});
@@ -199,7 +219,7 @@ TEST(Rewriting, AQuietSecondGoesByTheStrangersOfTheBusyOnesBeforeIt) {
   EXPECT_EQ(lab.flow().counts, Counts{.unknown = 801});
 }
 
-TEST(Rewriting, OneStrangerSpeaksForOnePacketOrItsShare) {
+TEST(Rewriting, OneStrangerAmongManyMissingSpeaksForOnePacket) {
   for (const uint32_t one_in : {1, 16}) {
     Lab lab({"ah", "bh"}, one_in);
     lab.add_background();
@@ -207,9 +227,7 @@ TEST(Rewriting, OneStrangerSpeaksForOnePacketOrItsShare) {
       lab.see("ah", 3s + n * 10ms, {.id = n, .src_port = static_cast<uint16_t>(10 + n)});
     lab.see("bh", 3025ms, *translate({}, 0));
     EXPECT_EQ(lab.flow(10).counts, (Counts{.unknown = 1}));
-    // When sampled, the stranger may be any of the packets for whose host no match has spoken since.
-    const uint32_t share = one_in == 1 ? 1 : 4;
-    EXPECT_EQ(lab.sum().counts, (Counts{800, 100 - share, share}));
+    EXPECT_EQ(lab.sum().counts, (Counts{800, 99, 1}));
   }
 }
 
@@ -245,6 +263,62 @@ TEST(Rewriting, ABriefSpellIsNotLoss) {
   Lab lab;
   add_flow(lab, 1000, [](Bytes bytes, uint64_t n) { return n / 5 == 70 ? translate(bytes, n) : bytes; });
   EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 795, .unknown = 5}));
+}
+
+TEST(Rewriting, IsNotNamedForANearTapThatLeaksBesideAnOutage) {
+  Lab lab;
+  for (uint64_t n = 0; n < 4000; ++n) {
+    const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(n % 2 == 0 ? 9 : 1000 + n % 997)};
+    if (n % 7 != 0 || n < 1000 || n >= 1500) lab.see("ah", n * 2ms, bytes);
+    if (n < 1500 || n >= 2500) lab.see("bh", n * 2ms + 20ms, bytes);
+  }
+  EXPECT_THAT(lab.sum().causes, Each(Field(&Cause::reason, Ne(Reason::packets_rewritten))));
+}
+
+TEST(Rewriting, AnOutageIsFoundForFlowsOfOnePacketBesideANat) {
+  Lab lab({"ah", "bh"}, 16);
+  for (uint64_t n = 0; n < 4000; ++n) {
+    const auto port = static_cast<uint16_t>(n % 4 == 3 ? 2000 + n : 1000 + n % 2);
+    const Bytes bytes{.id = n, .src_port = port, .host = static_cast<uint8_t>(n % 4)};
+    lab.see("ah", n * 2ms, bytes);
+    if (n < 1500 || n >= 2500) lab.see("bh", n * 2ms + 20ms, n % 2 == 0 ? Bytes{.id = ~n, .host = 99} : bytes);
+  }
+  EXPECT_EQ(lab.flow(2000 + 1999).counts, (Counts{.lost = 1}));
+  EXPECT_EQ(lab.flow(1001).counts, (Counts{750, 250}));
+  EXPECT_EQ(lab.flow(1000).counts.lost, 0);
+}
+
+TEST(Tunnel, AKeepaliveASecondHidesNoBlackout) {
+  Lab lab;
+  add_flow(lab, 1000, lose_all);
+  for (uint64_t n = 0; n < 8; ++n) lab.see("bh", n * 1s + 35ms, {.id = n, .src_port = 0, .dst_port = 0});
+  set_portless_protocol(lab, "bh", esp);
+  EXPECT_GE(lab.sum().counts.lost, 800 - 8);
+}
+
+TEST(Tunnel, HidesAFlowOfOnePacketOnlyIfSomethingCameWhenItWasDue) {
+  for (const Nanos delay : {20ms, 900ms}) {
+    Lab lab;
+    lab.add_background();
+    lab.see("ah", 1s, {.id = 1, .src_port = 7});
+    lab.see("ah", 3s, {.id = 2});
+    lab.see("bh", 3s + delay, {.id = 3, .src_port = 0, .dst_port = 0});
+    set_portless_protocol(lab, "bh", esp);
+    EXPECT_EQ(lab.flow(7).counts, (Counts{.lost = 1}));
+    EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+  }
+}
+
+TEST(Nat, HidesIdenticalPacketsThatLeaveByDifferentProbes) {
+  Lab lab({"ah1", "ah2", "bh"});
+  for (uint64_t n = 0; n < 80; ++n) {
+    for (const auto& [probe, after] : {std::pair("ah1", 0ms), std::pair("ah2", 300ms)}) {
+      const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(1000 + n), .dst_port = static_cast<uint16_t>(1 + n)};
+      lab.see(probe, n * 100ms + after, bytes);
+      lab.see("bh", n * 100ms + after + 20ms, *translate(bytes, n));
+    }
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 160}));
 }
 
 }  // namespace

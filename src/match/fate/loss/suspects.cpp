@@ -1,0 +1,88 @@
+#include "match/fate/loss/suspects.h"
+
+#include <cmath>
+
+namespace sojourn::match {
+namespace {
+
+/// A window is too short to show that the odds of ordinary loss are below this.
+constexpr double least_odds = 1.0 / 64;
+/// Of taking ordinary loss just before an outage for its beginning.
+constexpr double chance_of_wrong_edge = 1e-5;
+
+bool has_flow_alibi(const Suspect& suspect) { return suspect.alibi == Alibi::flow; }
+
+/// A flow's first match only makes it known, so it does not count.
+double odds_of_loss(const Ledger& ledger, std::span<const Suspect> suspects) {
+  const auto known =
+      std::ranges::count_if(ledger.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
+  const auto lost =
+      std::ranges::count_if(suspects, [](const Suspect& one) { return has_flow_alibi(one) && !one.in_outage; });
+  return static_cast<double>(lost + 1) / static_cast<double>(ledger.matched() - known + 2);
+}
+
+}  // namespace
+
+bool is_beyond_chance(size_t count, double mean, double chance) {
+  // Chernoff's bound on the tail of a Poisson distribution.
+  const auto seen = static_cast<double>(count);
+  return seen > mean && seen - mean + seen * std::log(mean / seen) < std::log(chance);
+}
+
+std::vector<Suspect> suspects_of(const Window& window, Ledger& ledger, std::span<Packet> packets) {
+  std::vector<Suspect> own;
+  for (Packet& packet : packets) {
+    if (packet.fate == Fate::missing && packet.group->within(window.to, window.slots).empty())
+      own.push_back({{packet.sent->at(), &ledger.account_of(packet.group->flow)}, &packet});
+  }
+  const auto place = [](const Loose& packet) { return std::pair(packet.at, packet.account->name); };
+  std::ranges::sort(own, {}, place);
+  std::vector<Suspect> suspects = own;
+  for (const Loose& missing : ledger.missing()) {
+    if (!std::ranges::binary_search(own, place(missing), {}, place)) suspects.push_back({missing});
+  }
+  std::ranges::stable_sort(suspects, {}, [](auto& one) { return std::pair(one.at, hash_value(one.account->flow)); });
+  return suspects;
+}
+
+double mark_outages(const Ledger& ledger, std::span<Suspect> suspects, const std::function<bool(Gap)>& is_outage) {
+  const Trails all(ledger, all_together);
+  const std::vector<Time>& matched = all.at(0).matched;
+  // Sampling may pass over all that another carrier brings meanwhile.
+  const ptrdiff_t least_lost = ledger.lists_all() ? more_than_strays : long_run;
+  std::vector<std::span<Suspect>> outages;
+  for (auto first = suspects.begin(); first != suspects.end();) {
+    const auto next = std::ranges::upper_bound(matched, first->at);
+    const auto end =
+        std::ranges::lower_bound(first, suspects.end(), next == matched.end() ? INT64_MAX : *next, {}, &Suspect::at);
+    const std::span run(std::exchange(first, end), end);
+    const Gap gap{run.front().at, run.back().at, std::ranges::count_if(run, has_flow_alibi) >= least_lost};
+    if (std::ssize(run) < least_lost || !is_outage(gap)) continue;
+    for (Suspect& suspect : run) suspect.in_outage = true;
+    if (gap.is_proved) outages.push_back(run);
+  }
+
+  const double odds = odds_of_loss(ledger, suspects);
+  const double edge = std::log(chance_of_wrong_edge) / std::log(odds / (1 + odds));
+  for (const std::span<Suspect> run : outages) {
+    double before = 0;
+    auto after = static_cast<double>(std::ranges::count_if(run, has_flow_alibi));
+    for (Suspect& suspect : run) {
+      if (has_flow_alibi(suspect)) {
+        ++before;
+        --after;
+      } else if (std::min(before, after) >= edge) {
+        suspect.alibi = Alibi::outage;
+      }
+    }
+  }
+  return odds;
+}
+
+bool singles_out_flows(size_t missing, size_t flows_with_one_match, double odds) {
+  // Twice the mean, since the odds are an estimate and loss comes in bursts.
+  return is_beyond_chance(missing, 2 * std::max(odds, least_odds) * static_cast<double>(flows_with_one_match + 1),
+                          1e-2);
+}
+
+}  // namespace sojourn::match
