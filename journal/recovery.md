@@ -30,6 +30,28 @@ The price is that a replay of older captures, made after the last backup, goes u
 A first design had replicas drop any block that had been written off. An operator whose disks were merely unmounted would then have
 destroyed them by mounting them again. Now such blocks are welcome, unless their final ranges reach past what was closed.
 
+### Lost blocks whose input is still there
+
+We first judged such seconds again, which looked like a kindness: no row is lost. But about 1 `disaster` seed in 150 then showed a final row as
+provisional, left it out of an answer that named nothing, or streamed it twice. The probes' account dates lost input, and says nothing of blocks.
+
+| Option | Why not, or why |
+|---|---|
+| Judge them again, and name them | A gap or a retirement can fall otherwise, so a final row can still change. Followers still get rows twice. |
+| Close every second that has input | Collectors go on saving while they wait for `recover`, so that takes the probes' spools too. |
+| Keep each head's final ranges in etcd | Exact, but they grow with the shard's lanes and change with every block. |
+| Put the last final second in the head's record | Every message and file with a head changes, and so does the value that a swap compares. One number also closes the hours between two replays. |
+| **A key beside the head, with the seconds in which anything is final** | The head's own swap writes it, so it is never behind. It changes about once a second, and is written only then. |
+
+The price is that a second which still waited for one probe is closed too, if another part of it was final. Where etcd is rebuilt, the key
+comes from the head's block. Where etcd and the block are both gone, only the probes' account is left. If etcd goes back to a snapshot along with the
+disks, nothing in the cluster knows that it had gone further.
+
+The three seeds that showed it pass, and 1 of the next 1,500 failed, for an older reason. With five collectors, a batch that had reached
+one shard's replicas and not yet another's looked lost, if the probe's last status listed nothing as owed. That closed everything up to the present, which
+after a long outage is the whole spool. `recover` now notes what probes owe before it sounds the collectors, and takes no status to speak for the last second.
+None of 2,500 fresh `disaster` seeds failed after that.
+
 ## What the simulation added
 
 The `disaster` mode loses every disk amid other faults. With only the write-off, 10 of its first 300 seeds never finished. In the one
@@ -50,6 +72,22 @@ for some shards and not for others, and `recover` took a slot that any disk had 
 
 The last reuses backfill, so it is incremental and checks each block, with no new code for either. In the unit test a run 3 s after
 one of 300 s copies under a twentieth of its bytes.
+
+At the size of the reference load it was correct but serial: one piece of 2 MiB at a time, each on a new connection with the certificates read
+anew. We filled three collectors from `archive_bench --seconds 260 --keep`, on one machine with 32 cores and a load average of 60, so the times are one run each and only rough.
+
+| Run | One piece at a time | Up to 24 |
+|---|---|---|
+| Full, 3,297 MB | 83 s, and 35 s of CPU | 62 s, and 27 s of CPU |
+| The last 60 s, 813 MB | 27 s | 13 s |
+| Nothing new | 2.5 s | 0.9 s |
+
+At a load average of 25, the old code copied 2,484 MB in 40 s. A restore of 3,342 MB took 18 s and 30 s. Restored from the full backup and from
+the incremental one, 237,736 path and flow rows read the same, byte for byte, as the source's. So did 5.9 million rows with the old code.
+
+The reason for the change is distance. By our estimate a new connection takes ten round trips to carry a piece, which at 70 ms is 3 MB/s, and results grow by 13 MB/s. The machine
+could not delay packets, so this was not measured on a real link. In the fake network, 48 orders over 70 ms take less time than 6 did. A fixed 24 was dropped, since on a link under 6 Mb/s
+all would run out of time together. Threads were not needed, and would have kept the backup out of the seeded tests.
 
 Restoring into a running cluster was dropped: probes report within a second of its start, and its chains then begin again at height 1.
 

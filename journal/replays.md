@@ -55,3 +55,15 @@ replayed two captures in random orders while threads and syncs stalled at random
 | The pause was kept in memory, so a collector that restarted between two probes closed the rest. | By reading the code, and then in a seeded test | The ledger shows whether a probe's last run followed an ending. A collector that starts takes that as just now. | Dating it by the run's rank: that reads a wall clock, and the other probes may have been waiting for a collector all along |
 
 The second cure can hold an ended probe's lanes for 3 s after a collector starts, and their old seconds for 30 s.
+
+That long pause at first followed every comeback, also a live probe's, and a rare `mixed` seed missed its deadline by it. With only long runs and four faults
+it was 1 seed in 100: a probe drained its spool, ended and came back 16 s after the last fault, and held another probe's second from 85 s earlier.
+
+| Option | Why not, or why |
+|---|---|
+| Count the deadline from the last comeback | The test would pass, and operators would still wait for nothing. |
+| Ask the probe whether it reads a file | A stream can carry old stamps too. |
+| Judge by the new run's first gap | A run that has had no frame has none to judge by. |
+| Pause only once a returning probe has sent a batch over a minute older than its hello (kept) | Until then no old second has been opened, so there is nothing to protect. None of the same 100 seeds fails. |
+
+A live probe that comes back and is not heard for a minute still looks like a replay.
