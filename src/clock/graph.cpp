@@ -50,12 +50,12 @@ Span reach_of(LimitLists outward, LimitLists inward, Span used) {
   if (out.empty()) out = in;
   if (in.empty()) in = out;
   if (out.empty() || used.empty()) return used;
-  const Span covered{std::min(out.low, in.low), std::max(out.high, in.high)};
-  Span reach;
-  reach.include(used.low < covered.low ? std::min(used.low + sampling_gap, covered.low) : used.low);
-  reach.include(used.high > covered.high ? std::max(used.high - sampling_gap, covered.high) : used.high);
+  Span reach = used;
   reach.include(std::max(out.low, in.low));
   reach.include(std::min(out.high, in.high));
+  const Span covered{std::min(out.low, in.low), std::max(out.high, in.high)};
+  if (std::abs(reach.low - covered.low) < sampling_gap) reach.low = covered.low + sampling_gap;
+  if (std::abs(reach.high - covered.high) < sampling_gap) reach.high = covered.high - sampling_gap;
   return reach;
 }
 
@@ -177,7 +177,11 @@ Us Graph::movement(Node node, size_t other, Span span) const {
 }
 
 Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
-  return span.empty() || !may_slew_unseen(node) ? 0 : movement(node, vertex_of(other), span);
+  const auto is_steady = [&](Span part) {
+    return movement(node, other, part) <= freedom_between(node, other).drift * part.width() + least_fast_slew;
+  };
+  // Where traffic begins or ends, no one leg need reach both ends.
+  return span.empty() || (is_steady({span.low, span.middle()}) && is_steady({span.middle(), span.high}));
 }
 
 bool Graph::is_shown_steady(Node node, size_t other, Span span) const {

@@ -30,7 +30,8 @@ uint16_t transport_bytes_held(const Emulation& emulation) {
   longest.payload_length = 1000;
   longest.flow.src = longest.flow.dst = host_address(0, 2, emulation.scenario().traffic.ipv6_share > 0);
   uint16_t held = UINT16_MAX;
-  for (const FramingRule& framing : emulation.scenario().framing) {
+  for (const Tap& tap : emulation.taps()) {
+    const FramingRule& framing = tap.framing;
     const FrameBytes bytes(longest, framing);
     const packet::Frame frame{{}, bytes.captured(), bytes.wire_length(), link_type_of(framing)};
     // One sliced frame alone looks like a damaged one.
