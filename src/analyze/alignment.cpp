@@ -9,8 +9,9 @@ namespace sojourn::analyze {
 namespace {
 
 constexpr Nanos most_jitter = 2s;
-/// What one-way traffic is taken to need across the WAN, when its stamps cannot be right as they are.
-constexpr Nanos usual_wan_delay = 20ms;
+/// What one-way traffic is taken to need across the WAN, when its stamps cannot be right as they are. Any delay up to
+/// 300 ms then leaves a capture within the 250 ms that verdicts allow for.
+constexpr Nanos usual_wan_delay = 55ms;
 constexpr Nanos longest_lan_delay = 5ms;
 /// Beyond this it is a clock that stepped.
 constexpr Nanos latest_packet = 10s;
@@ -288,6 +289,13 @@ Alignment with_outer_setback(Alignment stretches, std::span<const Meeting> meeti
   return stretches;
 }
 
+/// Whether the meetings place a capture with no guess at a WAN's delay.
+bool need_no_guess(std::span<const Meeting> meetings) {
+  return std::ranges::any_of(meetings, [&](const Meeting& meeting) {
+    return meeting.same_site || meeting.downstream != meetings.front().downstream;
+  });
+}
+
 /// The landmarks of the captures aligned so far, with their stamps moved.
 class Chart {
  public:
@@ -345,16 +353,18 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
       waiting.push_back(index);
     }
   }
-  while (!waiting.empty()) {
-    const size_t settled = std::erase_if(waiting, [&](size_t index) {
+  const auto settle_all = [&](bool may_guess) {
+    return std::erase_if(waiting, [&](size_t index) {
       const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
-      if (meetings.empty()) return false;
+      if (meetings.empty() || (!may_guess && !need_no_guess(meetings))) return false;
       const Alignment stretches = cut_into_stretches(meetings, chart_may_step ? Breaks() : timelines[index].breaks);
       settle(index, with_outer_setback(stretches, meetings, timelines[index].setback));
       if (is_adrift) on_adrift(index);
       return true;
     });
-    if (settled == 0) {
+  };
+  while (!waiting.empty()) {
+    if (settle_all(false) == 0 && settle_all(true) == 0) {
       is_adrift = !chart.empty();
       if (is_adrift && !timelines[waiting.front()].landmarks.empty()) on_adrift(waiting.front());
       const Breaks& breaks = timelines[waiting.front()].breaks;

@@ -56,6 +56,18 @@ TEST(Alignment, PlacesACaptureByItsOwnSitesClock) {
   }
 }
 
+TEST(Alignment, ACaptureWithOneWayTrafficWaitsForItsNeighbours) {
+  std::array<std::vector<Landmark>, 3> marks;
+  for (uint64_t packet = 0; packet < 100; ++packet) {
+    const bool back = packet % 2 == 0;
+    marks[0].push_back({packet, packet, packet * 10ms + (back ? 300ms : 0ms), static_cast<uint8_t>(back ? 2 : 1)});
+    if (!back) marks[1].push_back({packet, packet, packet * 10ms + 300ms + 40us + 1h, 3});
+    marks[2].push_back({packet, packet, packet * 10ms + (back ? 0ms : 300ms) + 2h, static_cast<uint8_t>(back ? 1 : 2)});
+  }
+  const auto placed = align(std::vector<Timeline>{{true, marks[0]}, {false, marks[1]}, {false, marks[2]}});
+  EXPECT_LE(abs(placed[1].at(0).shift + 1h), 40us);
+}
+
 TEST(Alignment, NamesACaptureThatNothingPlaces) {
   const std::vector<Landmark> sent{{1, 0, 0s, 0}};
   const std::vector<Landmark> rewritten{{2, 0, 1h, 2}};

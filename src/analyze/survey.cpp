@@ -87,8 +87,18 @@ class SetbackFinder {
 
 void note_stamp(Survey& found, uint64_t frame, Nanos stamp) {
   if (frame == 0) found.first = found.last = stamp;
-  if (abs(stamp - found.last) > most_wander / 2) found.breaks.push_back({frame, stamp - found.last});
+  if (abs(stamp - found.last) > most_wander / 2) found.breaks.push_back({frame, stamp - found.last, stamp});
   found.last = stamp;
+}
+
+/// A hole in which the capture says that it dropped frames needs no step to explain it.
+void forget_explained(std::vector<Break>& breaks, const packet::Impairment& impairment) {
+  auto first = breaks.end();
+  while (first != breaks.begin() && std::prev(first)->stamp > impairment.begin) --first;
+  breaks.erase(
+      std::remove_if(first, breaks.end(),
+                     [&](const Break& one) { return one.size > 0ns && one.stamp - one.size < impairment.end; }),
+      breaks.end());
 }
 
 }  // namespace
@@ -113,6 +123,7 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
   SetbackFinder setbacks;
   uint64_t largest_digest = UINT64_MAX;
   uint64_t frames_before = 0;
+  std::optional<packet::Impairment> last_drops;
   packet::Layers layers;
   Survey found;
 
@@ -132,6 +143,11 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
     for (const packet::Frame& one : block.frames) {
       setbacks.add(one.stamp);
       note_stamp(found, frames_before++, probe::tamed(one.stamp));
+    }
+    // A report may come before the frame that ends its hole, or after it.
+    if (last_drops) forget_explained(found.breaks, *last_drops);
+    for (const packet::Impairment& impairment : block.impairments) {
+      if (impairment.reason == Reason::capture_drops) forget_explained(found.breaks, last_drops.emplace(impairment));
     }
     thin_out(landmarks, most_landmarks, largest_digest);
     return lookout.check(capture, block, before, sampler.counts());

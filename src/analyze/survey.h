@@ -30,6 +30,7 @@ struct Setback {
 struct Break {
   uint64_t frame = 0;
   Nanos size{};
+  Nanos stamp{};  ///< That frame's.
 };
 
 struct Survey {

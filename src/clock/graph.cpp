@@ -177,16 +177,16 @@ Us Graph::movement(Node node, size_t other, Span span) const {
 }
 
 Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
+  return span.empty() || !may_slew_unseen(node) ? 0 : movement(node, vertex_of(other), span);
+}
+
+bool Graph::is_shown_steady(Node node, size_t other, Span span) const {
   const auto is_steady = [&](Span part) {
     return movement(node, other, part) <= freedom_between(node, other).drift * part.width() + least_fast_slew;
   };
   // Where traffic begins or ends, no one leg need reach both ends.
-  return span.empty() || (is_steady({span.low, span.middle()}) && is_steady({span.middle(), span.high}));
-}
-
-bool Graph::is_shown_steady(Node node, size_t other, Span span) const {
-  return span.empty() ||
-         movement(node, other, span) <= freedom_between(node, other).drift * span.width() + least_fast_slew;
+  return span.empty() || is_steady(span) ||
+         (is_steady({span.low, span.middle()}) && is_steady({span.middle(), span.high}));
 }
 
 std::optional<Step> Graph::jump_of(Node node, const Limits& limits) const {

@@ -448,6 +448,21 @@ TEST(Slews, OneThatNoTrafficTheOtherWayRefutesWidensTheVariation) {
   }
 }
 
+TEST(Slews, AQueueOrANewRouteTheOtherWayRefutesNone) {
+  for (int seed = 0; seed < 60; ++seed) {
+    Lab lab(seed);
+    lab.add(disciplined);
+    lab.add({.site = 1, .step_at = lab.uniform(-5e5, 9e5), .slew = seed % 2 == 0 ? 0.02 : -0.02, .slew_for = 1e6});
+    lab.link({0, 1, 120'000, 100});
+    lab.link(seed % 4 < 2
+                 ? Lab::Link{1, 0, 120'000, 20, 300'000}
+                 : Lab::Link{.from = 1, .delay = 120'000, .per_second = 100, .later_by = 2e5, .changes_at = -5e5});
+    lab.run();
+    EXPECT_TRUE(lab.score(0, 1).variation_holds) << seed;
+    EXPECT_TRUE(lab.score(1, 0).variation_holds) << seed;
+  }
+}
+
 TEST(Slews, AFewWanPacketsRefuteNone) {
   int solved = 0;
   for (int seed = 0; seed < 1000; ++seed) {

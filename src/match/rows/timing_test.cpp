@@ -109,5 +109,40 @@ TEST(Witnesses, TheOnlyOneAfterABlindSpellDoesNotBoundAFreeClock) {
   EXPECT_EQ(delay_error(lab, Segment::wan), std::nullopt);
 }
 
+TEST(Witnesses, CopiesThatABlindHandOffLetPassDoNotDiscreditGoodClocks) {
+  Lab lab({"ah", "bh1", "bh2", "be"});
+  for (uint64_t n = 0; n < 12; ++n) {
+    lab.see("bh2", 2100ms + n * 70ms, {n});
+    lab.see("be", 2100ms + n * 70ms + (n % 3 == 0 ? -500us : 30us), {n});
+  }
+  lab.blind("bh1", 2000ms, 3000ms);
+  Matcher matcher = lab.matcher();
+  const Verdict verdict = Lab::judge(matcher, 2, Segment::ingress);
+  const Entry& entry = *std::ranges::find(verdict.segments.at(0).entries, "bh2", &Entry::from);
+  ASSERT_GT(entry.path.timed, 0);
+  EXPECT_LT(entry.circumstances.at(entry.path.circumstances).delay_error.value_or(1s), 60us);
+}
+
+TEST(Copies, EitherMayBeTheFirstWhereTheFarClocksAreFree) {
+  Lab lab({"ah", "bh1", "bh2"});
+  for (uint64_t n = 0; n < 40; ++n) {
+    lab.see("ah", n * 100ms, {n});
+    // The second probe has each first, at a delay that varies by 5 ms. Its clock is 20 ms ahead.
+    lab.see("bh1", n * 100ms + 100ms, {n});
+    lab.see("bh2", n * 100ms + 90ms + n % 2 * 5ms + 20ms, {n});
+  }
+  for (const char* probe : {"bh1", "bh2"}) {
+    lab.tamper(probe, [](batch::Batch& batch) {
+      batch.header.clock.anchor.reset();
+      batch.header.clock.axis_error = 150ms;
+    });
+  }
+  Matcher matcher = lab.matcher();
+  const Verdict verdict = Lab::judge(matcher, 2, Segment::end_to_end);
+  const Entry& entry = verdict.segments.at(0).entries.at(0);
+  ASSERT_GT(entry.path.timed, 0);
+  EXPECT_GE(entry.circumstances.at(entry.path.circumstances).variation_error, 5ms);
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab
