@@ -9,9 +9,8 @@ namespace sojourn::analyze {
 namespace {
 
 constexpr Nanos most_jitter = 2s;
-/// What one-way traffic is taken to need across the WAN, when its stamps cannot be right as they are. Any delay up to
-/// 300 ms then leaves a capture within the 250 ms that verdicts allow for.
-constexpr Nanos usual_wan_delay = 55ms;
+/// What one-way traffic is taken to need across the WAN, when its stamps cannot be right as they are.
+constexpr Nanos usual_wan_delay = 20ms;
 constexpr Nanos longest_lan_delay = 5ms;
 /// Beyond this it is a clock that stepped.
 constexpr Nanos latest_packet = 10s;

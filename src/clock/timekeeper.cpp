@@ -113,8 +113,16 @@ void Timekeeper::allow_for_slews(Method& method, Node from, Node to, bool is_sit
   const auto crossed = traffic_.find({from, to});
   if (crossed == traffic_.end() || crossed->second.leads.empty()) return;
   const PairTraffic& timed = crossed->second;
-  method.movement =
-      std::max(graph.unrefuted_slew(from, to, timed.departures), graph.unrefuted_slew(to, from, timed.arrivals));
+  Span departures = timed.departures;
+  Span arrivals = timed.arrivals;
+  for (const auto& [pair, other] : traffic_) {
+    // With no finite bound, a row compares these delays with those to the other probes of the stage.
+    if (method.error() != unbounded || pair.first != from || !timelines_[to].shares_stage_with(timelines_[pair.second]))
+      continue;
+    departures.include(other.departures);
+    arrivals.include(Span{other.departures.low + timed.leads.low, other.departures.high + timed.leads.low});
+  }
+  method.movement = std::max(graph.unrefuted_slew(from, to, departures), graph.unrefuted_slew(to, from, arrivals));
   if (!is_site_adrift || !graph.may_slew_unseen(from) || !graph.may_slew_unseen(to)) return;
   // They may be one machine's clocks. Its slew stretches each delay, and shows in no hop.
   const Us least = timed.leads.low - correction(method.departure->ruler, timelines_[from], timed.departures);
