@@ -148,7 +148,8 @@ const Pairing& Leg::pair(const Group& group, std::span<const Passage> senders, s
   PairingRules rules = rules_given(spread, neighbours_.custom_between(nodes));
   rules.judged = judged;
   rules.drops_arrivals =
-      !arrivals.empty() && neighbours_.far_blind().find(arrivals.front().at, arrivals.back().at) != nullptr;
+      !arrivals.empty() &&
+      neighbours_.far_blind().find(arrivals.front().at, arrivals.back().at + in_micros(batch::fold_window)) != nullptr;
   rules.echo = std::max(rules.echo, echo);
   // Copies of a longer run leave a surplus.
   if (spread.packets < Spread::fewest && senders.size() == 2 && arrivals.size() > 1 && took_several_carriers(group))

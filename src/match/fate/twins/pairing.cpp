@@ -259,8 +259,11 @@ class Pairer {
         if (facts.may_be_copy || (arrival.doubtful && (!facts.proves || unclear_senders)))
           kind = Pairing::Arrival::unclear;
         const auto candidates = senders_.first(facts.end_sender).subspan(facts.first_sender);
-        const bool are_its_own =
-            pairing_.senders[facts.owner].arrival == index || (strays_.empty() && !rules_.drops_arrivals);
+        const bool is_timed = pairing_.senders[facts.owner].arrival == index;
+        const bool next_is_due =
+            facts.end_sender < senders_.size() &&
+            senders_[facts.end_sender].at + rules_.delays.least <= arrival.at + in_micros(batch::fold_window);
+        const bool are_its_own = rules_.drops_arrivals ? is_timed && !next_is_due : is_timed || strays_.empty();
         credit(facts.owner, index, candidates, are_its_own ? arrival.copies : 0);
       } else if (left > 0 && accounted == left && !arrival.shaded &&
                  arrival.at - rules_.possible.least < rules_.senders_known_until &&

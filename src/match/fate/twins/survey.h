@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/twins/leaks.h"
 #include "match/fate/twins/leg.h"
 
 namespace sojourn::match {
@@ -33,11 +34,12 @@ class Survey {
     return *clocks_may_lie_;
   }
 
-  const std::optional<Blindness>& leak(Stage from, Stage to) {
+  const Leaks& leaks(Stage from, Stage to) {
     const auto [known, is_new] = leaks_.try_emplace({from, to});
-    if (is_new) known->second = suspected_leak(window_, from, to);
+    if (is_new) known->second = leaks_between(window_, from, to);
     return known->second;
   }
+  const std::optional<Blindness>& leak(Stage from, Stage to) { return leaks(from, to).likely; }
 
   Leg& leg(Stage from, Stage to) {
     const auto [known, is_new] = legs_.try_emplace({from, to}, window_, *this, from, to);
@@ -58,7 +60,7 @@ class Survey {
   std::array<std::optional<FlowSet>, stage_count> runs_;
   std::optional<NodeSet> copying_;
   std::optional<bool> clocks_may_lie_;
-  std::map<std::pair<Stage, Stage>, std::optional<Blindness>> leaks_;
+  std::map<std::pair<Stage, Stage>, Leaks> leaks_;
   std::map<std::pair<Stage, Stage>, Leg> legs_;
 };
 

@@ -1,9 +1,6 @@
 #include "match/fate/twins/wildcards.h"
 
-#include "match/fate/loss/caught.h"
-#include "match/fate/loss/clock_agreement.h"
-#include "match/fate/strangers.h"
-#include "match/fate/twins/carriers.h"
+#include "match/fate/loss/ledger.h"
 #include "match/fate/twins/survey.h"
 
 namespace sojourn::match {
@@ -11,7 +8,6 @@ namespace {
 
 constexpr size_t most_retransmissions = 6;
 constexpr size_t most_between_strays = 8;
-constexpr size_t most_late_packets = 256;
 /// A tap with no steady frames is silent for this long between packets.
 constexpr Time longest_pause = 1'000'000;
 
@@ -85,54 +81,9 @@ bool back_off(std::span<const Passage> senders) {
   return gaps.packets > 0 && 2 * gaps.range.most > 3 * gaps.range.least;
 }
 
-std::optional<Blindness> leak_shown_by_strangers(Window& window, const Stretch& stretch, Time memory) {
-  const Time usual_memory = std::exchange(window.memory, memory);
-  // Where a clock lies, every packet seems to arrive before it left.
-  const Ledger ledger(window, stretch, std::max(stretch.slack, -agreement_of(window).delays.least));
-  window.memory = usual_memory;
-  std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
-  // A stranger beside a blind spell is no sign against the tap, but shows that the spell hides twins beyond its ends.
-  const Time spread = std::min(ledger.delays().most - ledger.delays().least, usual_longest_delay) + copy_spacing;
-  for (const Loose& stranger : ledger.strangers()) {
-    const Time left = stranger.at - ledger.delays().least;
-    const Trail& flow = stranger.account->trail;
-    const bool is_beside_one = stranger.hidden_by != nullptr || ledger.was_blind(left, left + distrust);
-    if (is_beside_one && flow.matched.size() > flow.missing && !ledger.was_blind(left - spread, left + copy_spacing))
-      misses.push_back({left - spread, left, Reason::inconclusive, flow.nodes});
-  }
-  if (misses.empty()) return std::nullopt;
-  Blindness leak{INT64_MAX, INT64_MIN, Reason::inconclusive};
-  for (const Blindness& miss : misses) {
-    if (miss.reason == Reason::tap_missed_packets) leak.reason = miss.reason;
-    leak.nodes |= miss.nodes;
-    leak.begin = std::min(leak.begin, miss.begin - distrust);
-    leak.end = std::max(leak.end, miss.end + distrust);
-  }
-  return leak;
-}
-
 }  // namespace
 
 bool drops_frames(const Blindness& span) { return !is_absence(span.reason) && span.reason != Reason::tap_silent; }
-
-std::optional<Blindness> suspected_leak(Window& window, Stage from, Stage to) {
-  Stretch stretch = forward_stretch(window, from, to);
-  stretch.slack = window.axis_error(from).largest + window.axis_error(to).largest;
-  if (const auto misses = missed_copies(window, stretch); !misses.empty()) {
-    Blindness leak{misses.front().begin - distrust, misses.back().end + distrust, Reason::tap_missed_packets};
-    for (const Blindness& miss : misses) leak.nodes |= miss.nodes;
-    return leak;
-  }
-  const Strangers strangers(window, stretch, window.witness_slots(), stretch.slack);
-  const size_t seeming = strangers.confirmed(window.memory).size();
-  if (seeming == 0) return std::nullopt;
-  const auto leak = leak_shown_by_strangers(window, stretch, window.memory);
-  // Reading far back is dear, and only a few can be that late.
-  if (!leak || seeming > most_late_packets) return leak;
-  // If most were, the rest are later still.
-  if (strangers.confirmed(window.longest_memory()).size() * like_numbers <= seeming) return std::nullopt;
-  return leak_shown_by_strangers(window, stretch, window.longest_memory());
-}
 
 Wildcards::Wildcards(Window& window, Survey& survey, Stage from, Stage to)
     : window_(window), survey_(survey), from_(from), to_(to) {
@@ -159,6 +110,9 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
         group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
   }
   if (!is_endless && !doubt && (gross || has_spare)) doubt = seen_upstream(group, senders.size());
+  if (const auto& leak = survey_.leaks(from_, to_).possible;
+      !is_endless && !doubt && has_spare && leak && leak->touches(senders.front().at, arrivals.back().at))
+    doubt = doubt_of(&*leak);
   const bool unseen = is_endless || doubt;
   // A long stream that is odd throughout has taken another carrier.
   const bool odd_means_unseen = unseen && senders.size() < fewest_in_a_rhythm;
@@ -177,7 +131,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
       if (goes_on && on_its_way) return true;
       if (span.reason == Reason::tap_silent && seen_upstream(group, senders.size())) return true;
       // An arrival too many is as likely a twin's that left just then as a copy.
-      if (has_spare && is_more_than_a_pause(span) && (arrival.odd || custom.empty()) &&
+      if (has_spare && (is_more_than_a_pause(span) || span.end >= window_.end()) && (arrival.odd || custom.empty()) &&
           span.end > arrival.at - usual_longest_delay - window_.slack)
         return true;
       if (custom.empty()) return let_packets_pass(span);

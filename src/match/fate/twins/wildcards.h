@@ -29,10 +29,6 @@ struct Customs {
 /// Whether frames surely went unrecorded.
 [[nodiscard]] bool drops_frames(const Blindness& span);
 
-/// When the first of two stages may have missed packets unawares: the second has some that it lacks, from hosts that it
-/// otherwise sees. That is too little to blame a tap, but an arrival may then be anybody's twin.
-[[nodiscard]] std::optional<Blindness> suspected_leak(Window& window, Stage from, Stage to);
-
 class Wildcards {
  public:
   Wildcards(Window& window, Survey& survey, Stage from, Stage to);

@@ -1,0 +1,18 @@
+// When a stage may have missed packets unawares. It takes less to doubt an arrival's sender than to blame a tap.
+#pragma once
+
+#include "match/fate/packet.h"
+
+namespace sojourn::match {
+
+struct Leaks {
+  /// Any arrival from this time may be a missed twin's.
+  std::optional<Blindness> likely;
+  /// An arrival too many may. This takes only one stranger in a flow that the stage sees, and includes the other.
+  std::optional<Blindness> possible;
+};
+
+/// Of the first of two stages, by the packets that only the second has.
+[[nodiscard]] Leaks leaks_between(Window& window, Stage from, Stage to);
+
+}  // namespace sojourn::match
