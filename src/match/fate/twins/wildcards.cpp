@@ -155,7 +155,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     arrival.shaded = unseen || arrival.contested ||
                      blind_.find(arrival.at - 2 * std::abs(likely.most) - copy_spacing, arrival.at + window_.slack,
                                  [&](const Blindness& other) {
-                                   return goes_on || cuts_in(other) || closest_twins() != INT64_MAX;
+                                   return goes_on || cuts_in(window_, blind_, other) || closest_twins() != INT64_MAX;
                                  }) != nullptr;
   }
   if (is_stream && !custom.empty()) contest_chance_fits(senders, arrivals, custom.hull(), window_.end());
@@ -177,19 +177,18 @@ Time Wildcards::closest_twins() {
   return closest_twins_.emplace(closest);
 }
 
-/// Whether traffic surely went on during it. A capture often ends, or falls silent, just because the traffic does.
-bool Wildcards::cuts_in(const Blindness& span) const {
+bool cuts_in(const Window& window, const Spells& blind, const Blindness& span) {
   const auto lasts_to = [&](Time edge) {
     const auto alike = [&](const Blindness& other) { return other.nodes == span.nodes && !drops_frames(other); };
     // One absence may be told in several spans, each with its own reason.
     for (const Blindness* part = &span; part != nullptr;) {
       if (part->touches(edge, edge)) return true;
       const Time next = edge < part->begin ? part->begin - 1 : part->end;
-      part = blind_.find(next, next, alike);
+      part = blind.find(next, next, alike);
     }
     return false;
   };
-  return drops_frames(span) || (is_absence(span.reason) && !lasts_to(window_.begin()) && !lasts_to(window_.end() - 1));
+  return drops_frames(span) || (is_absence(span.reason) && !lasts_to(window.begin()) && !lasts_to(window.end() - 1));
 }
 
 /// Whether a probe of an earlier stage saw the bytes more often than the first stage did.

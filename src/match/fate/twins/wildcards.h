@@ -29,6 +29,10 @@ struct Customs {
 /// Whether frames surely went unrecorded.
 [[nodiscard]] bool drops_frames(const Blindness& span);
 
+/// Whether traffic surely went on during one of the spells. A capture often ends, or falls silent, just because the
+/// traffic does.
+[[nodiscard]] bool cuts_in(const Window& window, const Spells& blind, const Blindness& span);
+
 class Wildcards {
  public:
   Wildcards(Window& window, Survey& survey, Stage from, Stage to);
@@ -47,8 +51,7 @@ class Wildcards {
  private:
   [[nodiscard]] std::optional<Doubt> out_of_sight(const Group& group, Time since);
   [[nodiscard]] std::optional<Doubt> seen_upstream(const Group& group, size_t senders);
-  [[nodiscard]] bool cuts_in(const Blindness& span) const;
-  bool let_packets_pass(const Blindness& span) { return cuts_in(span) || has_strangers(); }
+  bool let_packets_pass(const Blindness& span) { return cuts_in(window_, blind_, span) || has_strangers(); }
   bool has_strangers();
 
   Time closest_twins();
