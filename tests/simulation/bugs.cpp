@@ -51,7 +51,7 @@ class BentRegistry final : public Registry {
   }
   void swap(std::vector<Swap> swaps, std::function<void(Result<std::vector<bool>>)> done) override {
     // Founding is left alone, or no run would get as far as a row.
-    const Bug bug = !swaps.empty() && swaps.front().writes.size() == 1 ? bug_ : Bug::none;
+    const Bug bug = !swaps.empty() && !swaps.front().writes.contains(cluster::charter_key) ? bug_ : Bug::none;
     if (bug == Bug::dawdle_over_swaps) return host_.schedule(7s, [this, swaps, done] { host_.swap(swaps, done); });
     if (bug == Bug::assume_swaps_win)
       done = [done, count = swaps.size()](const auto&) { done(std::vector<bool>(count, true)); };
