@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "cluster/charter/charter_keys.h"
+
 namespace sojourn::simulation {
 namespace {
 
