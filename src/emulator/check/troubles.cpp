@@ -5,10 +5,11 @@
 namespace sojourn::emulator {
 namespace {
 
-/// A verdict may look this much further back than the loss wait, for a twin or a slow packet's departure.
-constexpr double look_back_s = 4;
+/// A verdict may look this much further back than the loss wait, for a twin or a slow packet's departure. It
+/// reads whole slots.
+constexpr double look_back_s = 4.25;
 /// It looks this far if a tap seems to have missed packets, which may be slow ones from an earlier spell.
-constexpr double longest_look_back_s = 12;
+constexpr double longest_look_back_s = 12.25;
 /// Without a common clock, a delay is known only as well as the fastest packets' is, which take up to this long.
 constexpr Nanos unanchored_doubt = 700ms;
 

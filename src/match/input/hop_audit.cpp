@@ -38,7 +38,10 @@ Batches batches_around(const Route& route, NodeSet others, const Held& held) {
 bool covers(const batch::Header& header, const batch::HopSample& sample) {
   const auto& listed = header.hop_samples;
   if (!listed.empty() && listed.front().source == 0) return false;
-  return header.records <= listed.size() || std::ranges::any_of(listed, [&](const batch::HopSample& other) {
+  // Both directions have the same room, so the shorter list is complete.
+  const size_t its_way = std::ranges::count(listed, sample.direction, &batch::HopSample::direction);
+  return header.records <= listed.size() || 2 * its_way < listed.size() ||
+         std::ranges::any_of(listed, [&](const batch::HopSample& other) {
            return other.direction == sample.direction && other.digest >= sample.digest;
          });
 }
@@ -151,8 +154,10 @@ std::vector<Blindness> audit_hops(const Window& window, Stage stage, Stage sibli
     // A host that the stage does not list counts once, since it may be a router.
     if (miss.nodes != 0 || !std::exchange(host.is_counted, true)) misses.push_back(miss);
   }
-  const Reason reason = is_beyond_chance(misses.size(), missing) ? Reason::tap_missed_packets : Reason::inconclusive;
-  if (reason == Reason::inconclusive && misses.size() < least_misses + misses_for_each_missing * missing)
+  const bool stand_out = misses.size() >= least_misses + misses_for_each_missing * missing;
+  const Reason reason =
+      stand_out && is_beyond_chance(misses.size(), missing) ? Reason::tap_missed_packets : Reason::inconclusive;
+  if (!stand_out)
     misses = of_known_hosts.size() >= least_misses_of_known_hosts ? of_known_hosts : std::vector<Blindness>();
   const NodeSet guilty = guilty_among(audited, misses);
   for (Blindness& miss : misses) miss = {miss.begin, miss.end, reason, guilty};

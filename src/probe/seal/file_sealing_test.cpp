@@ -181,6 +181,18 @@ TEST_F(Silence, OfTwentyMillisecondsIsSuspectOnlyIfBothDirectionsLackFrames) {
   }
 }
 
+TEST_F(Silence, IsNotSuspectForLackOfAFewClumps) {
+  tap.both_ways = true;
+  std::vector<Nanos> stamps;
+  for (const Nanos clump : every(1500us, t0, t0 + 2s)) {
+    if (clump < t0 + 1240ms || clump > t0 + 1250ms)
+      std::ranges::copy(every(10us, clump, clump + 60us), back_inserter(stamps));
+  }
+  tap.consume(stamps);
+  end();
+  EXPECT_TRUE(tap.vouches(t0, t0 + 1990ms));
+}
+
 TEST_F(Silence, IsNotSuspectIfItsFramesFollowInABurst) {
   tap.both_ways = true;
   tap.consume(every(500us, t0, t0 + 1240ms));

@@ -1,6 +1,7 @@
 #include "probe/seal/silence.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace sojourn::probe {
@@ -28,6 +29,8 @@ constexpr Nanos standby_after = 30s;
 /// A shorter silence is just what a burst of loss looks like, unless both directions lack frames.
 constexpr Nanos least_blink = 5ms;
 constexpr int64_t frames_missing_each_way = 12;
+/// The hole must be beyond chance at the rate that follows it too, since one direction may just have stopped.
+constexpr double clumps_after_a_blink = 20;
 constexpr Nanos least_brief_pause = 2ms;
 /// A tap of any rate is overdue after a few times its longest recent gap, and this long.
 constexpr Nanos least_overdue = 4s;
@@ -72,7 +75,13 @@ bool SilenceWatch::is_blink(Nanos silence) const {
   const int64_t missing = silence / std::max(recent_spacing(), 1ns);
   const bool both_ways = std::ranges::min(recent_by_direction_) * silence >= frames_missing_each_way * recent_time();
   return missing >= (both_ways ? frames_missing_in_long : frames_missing_in_short) &&
-         silence > short_pause_factor * brief_pauses_.usual_pause();
+         silence > short_pause_factor * brief_pauses_.usual_pause() && clumps_in(silence) >= frames_missing_in_long;
+}
+
+double SilenceWatch::clumps_in(Nanos time) const {
+  const int64_t millis = recent_time() / 1ms + 1;
+  const int64_t empty = std::max<int64_t>(millis - recent_millis_, 1);
+  return std::log(static_cast<double>(millis) / static_cast<double>(empty)) * static_cast<double>(time / 1us) / 1e3;
 }
 
 Nanos SilenceWatch::overdue_after() const {
@@ -106,15 +115,19 @@ void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out
   if (!after_burst || silence > most_tolerance) return;
   if (silence >= least_pause) pauses_.add(until, silence, suspect);
   const bool blink = !suspect && silence <= long_silence && is_blink(silence);
-  if (blink) blinks_.push_back({last_frame_, until, until + silence, silence / std::max(recent_spacing(), 1ns)});
+  if (blink) {
+    const int64_t missing = silence / std::max(recent_spacing(), 1ns);
+    const auto enough = static_cast<int64_t>(clumps_after_a_blink * static_cast<double>(missing) / clumps_in(silence));
+    blinks_.push_back({last_frame_, until, until + silence, missing, std::max(enough, missing / 2)});
+  }
   brief_pauses_.add(until, silence, suspect || blink);
 }
 
 void SilenceWatch::judge_blinks(Nanos now, std::vector<packet::Impairment>& out) {
   std::erase_if(blinks_, [&](const Blink& blink) {
     if (blink.judged_at > now) return false;
-    const bool as_before = blink.frames_after >= std::max(frames_in_a_burst, blink.frames_missing / 2) &&
-                           4 * blink.frames_after < 7 * blink.frames_missing;
+    const bool as_before =
+        blink.frames_after >= blink.frames_expected && 4 * blink.frames_after < 7 * blink.frames_missing;
     if (as_before) out.push_back({blink.begin + 1ns, blink.end - 1ns, Reason::tap_silent});
     return true;
   });
@@ -136,9 +149,14 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
     recent_frames_ += sign * counted.frames;
     for (size_t way = 0; way < 2; ++way) recent_by_direction_[way] += sign * counted.by_direction[way];
   };
+  // The end of a block of frames may cut a millisecond in two.
+  const auto are_apart = [](const Tick& one, const Tick& other) { return one.stamp / 1ms != other.stamp / 1ms; };
+  recent_millis_ += recent_.empty() || are_apart(recent_.back(), tick) ? 1 : 0;
   count(recent_.emplace_back(tick), 1);
-  for (; !recent_.empty() && recent_.front().stamp < last_frame_ - rate_window; recent_.pop_front())
+  for (; !recent_.empty() && recent_.front().stamp < last_frame_ - rate_window; recent_.pop_front()) {
+    recent_millis_ -= recent_.size() == 1 || are_apart(recent_[0], recent_[1]) ? 1 : 0;
     count(recent_.front(), -1);
+  }
   pauses_.forget_before(last_frame_ - habit_window);
   brief_pauses_.forget_before(last_frame_ - habit_window);
   sparse_gaps_.forget_before(last_frame_ - rhythm_window);

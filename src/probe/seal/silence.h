@@ -61,7 +61,8 @@ class SilenceWatch {
     Nanos end{};
     Nanos judged_at{};
     int64_t frames_missing = 0;
-    int64_t frames_after = 0;  ///< In as long a time.
+    int64_t frames_expected = 0;  ///< After it, at the least.
+    int64_t frames_after = 0;     ///< In as long a time.
   };
 
   void add(const Tick& tick, std::vector<packet::Impairment>& out);
@@ -70,6 +71,9 @@ class SilenceWatch {
   /// How long the present silence may last before it is suspect. Unset if the tap was not busy.
   [[nodiscard]] std::optional<Nanos> tolerance() const;
   [[nodiscard]] bool is_blink(Nanos silence) const;
+  /// Copies, fragments and bursts come together, so a hole is as unlikely as the clumps that it lacks, not the frames.
+  /// Their rate follows from the share of milliseconds that have none.
+  [[nodiscard]] double clumps_in(Nanos time) const;
   /// The same as tolerance(), for a tap of any rate.
   [[nodiscard]] Nanos overdue_after() const;
   [[nodiscard]] Nanos recent_time() const;
@@ -83,6 +87,7 @@ class SilenceWatch {
   Nanos reported_until_ = Nanos::min();
   std::deque<Tick> recent_;
   uint64_t recent_frames_ = 0;
+  int64_t recent_millis_ = 0;  // Those that had frames.
   std::array<int64_t, 2> recent_by_direction_{};
   Habit pauses_;
   Habit brief_pauses_;

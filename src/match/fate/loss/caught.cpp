@@ -31,6 +31,23 @@ bool is_absence(Reason reason) {
          reason == clock_step;
 }
 
+/// Those that did not leave while the first stage said that it was blind, if they took as long as most packets do.
+std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Ledger& ledger) {
+  std::optional<Time> slowest;
+  for_each_lone_crossing(stretch, stretch.slots, ClockAgreement::most_witnesses,
+                         [&](const Sighting& sent, const Sighting& seen) {
+                           slowest = std::max(slowest.value_or(0), seen.at() - sent.at());
+                         });
+  std::vector<const Loose*> strangers;
+  for (const Loose& one : ledger.strangers()) {
+    if (one.may_be_late) continue;
+    if (one.hidden_by == nullptr ||
+        (slowest && !ledger.was_blind(one.at - 2 * *slowest - copy_spacing - stretch.slack, one.at + distrust)))
+      strangers.push_back(&one);
+  }
+  return strangers;
+}
+
 /// What the first stage saw of a flow or a host.
 struct Kin {
   size_t matched = 0;
@@ -59,10 +76,10 @@ struct Sign {
 
 class Signs {
  public:
-  explicit Signs(const Ledger& ledger) : ledger_(ledger) {
-    for (const Loose& one : ledger.strangers()) {
-      if (one.hidden_by != nullptr) continue;
-      ++unexplained_;
+  Signs(const Ledger& ledger, std::span<const Loose* const> unexplained)
+      : ledger_(ledger), unexplained_(unexplained.size()) {
+    for (const Loose* stranger : unexplained) {
+      const Loose& one = *stranger;
       Kin& flow = flows_[one.account];
       if (flow.strangers++ == 0) flow.first_stranger = one.at;
       ++hosts_[one.account->host()].strangers;
@@ -83,7 +100,7 @@ class Signs {
       });
     }
     mark_moved();
-    for (const Loose& one : ledger.strangers()) add(one);
+    for (const Loose* stranger : unexplained) add(*stranger);
     // Strays from anywhere hit a few known hosts by chance.
     const auto is_another = [&](const Sign& sign) { return sign.kin != signs_.front().kin; };
     const bool are_enough = signs_.size() > more_than_strays || std::ranges::count_if(signs_, is_another) > 1;
@@ -100,12 +117,12 @@ class Signs {
   /// and anything may be put into a tunnel or behind a NAT. So it takes a flow that goes on steadily, flows of two
   /// subnets, several hosts, or a spell that is seen to end.
   [[nodiscard]] bool are_proof() const {
-    if (signs_.size() > more_than_strays) {
+    if (signs_.size() >= steady_matches) {
       const Time last = signs_.back().stranger->at;
       const Time gap = (last - signs_.front().stranger->at) / std::ssize(signs_);
       const Kin& kin = *signs_.back().kin;
       const Trails hosts(ledger_, by_host);
-      if (kin.last_seen > last + std::max(distrust, gaps_that_end_a_spell * gap) &&
+      if (kin.last_seen > last + std::max(distrust, 2 * gaps_that_end_a_spell * gap) &&
           hosts.of(*signs_.back().stranger->account).matched_within(last, INT64_MAX) >= kin.strangers)
         return true;
     }
@@ -153,7 +170,7 @@ class Signs {
   }
 
   void add(const Loose& stranger) {
-    if (stranger.hidden_by != nullptr || stranger.is_elsewhere) return;
+    if (stranger.is_elsewhere) return;
     const Kin& flow = flows_.at(stranger.account);
     if (flow.has_moved) return;
     for (const Kin* kin : {&flow, &std::as_const(hosts_).at(stranger.account->host())}) {
@@ -168,7 +185,7 @@ class Signs {
   }
 
   const Ledger& ledger_;
-  size_t unexplained_ = 0;
+  size_t unexplained_;
   // Only those that have strangers.
   boost::unordered_flat_map<const Account*, Kin> flows_;
   boost::unordered_flat_map<uint64_t, Kin> hosts_;
@@ -185,14 +202,16 @@ bool was_lately_blind(const Window& window, const Stretch& stretch) {
 }
 
 /// The window's arrivals that are known to have taken over half the loss wait.
-size_t count_slow_arrivals(const Window& window, const Stretch& stretch) {
+size_t count_slow_arrivals(const Window& window, const Stretch& stretch, const Ledger& ledger) {
   const SlotRange slots = window.deep_slots(window.memory);
   const Time slow = window.loss_wait / 2 + stretch.slack;
   size_t count = 0;
   stretch.track.groups().for_each_irregular(window.slots, {slow / slot_time - 1}, [&](const Group& group) {
     const Sighting* sent = lone_sighting(group.within(stretch.from, slots), copy_spacing);
     const Sighting* arrival = lone_sighting(group.within(stretch.to, window.slots), copy_spacing);
-    count += sent != nullptr && arrival != nullptr && arrival->at() - sent->at() > slow;
+    // What comes during a blind spell may be a twin.
+    count += sent != nullptr && arrival != nullptr && arrival->at() - sent->at() > slow &&
+             !ledger.was_blind(arrival->at() - usual_longest_delay, arrival->at());
   });
   return count;
 }
@@ -241,6 +260,18 @@ void add_passers_by(const Window& window, std::vector<Blindness>& misses) {
       });
 }
 
+/// Whether a ledger of the hop within a site is worth its cost. A tap that says it is blind leaves strangers too.
+bool may_show_misses(Window& window, const Stretch& hop) {
+  const SlotRange slots = slots_to_audit(window, hop);
+  if (!Ledger::may_have_strangers(window, hop, slots, hop.slack)) return false;
+  if (records_in(hop.track.blocks(hop.to, window.slots)) <= records_of_a_thin_stretch) return true;
+  const Spells blind(window.blindness_to_twins(window.to));
+  const Time room = hop.slack + copy_spacing;
+  return std::ranges::any_of(Strangers(window, hop, slots, hop.slack).confirmed(), [&](const Stranger& one) {
+    return blind.find(one.sighting->at() - room, one.sighting->at() + room) == nullptr;
+  });
+}
+
 /// A stage that sees nothing of a path's steady traffic has no flow that it otherwise sees.
 std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger) {
   const Track& track = *window.route.track;
@@ -271,16 +302,14 @@ std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger
 std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
                                  double share_missing) {
   if (ledger.strangers().empty()) return {};
-  const Signs signs(ledger);
+  std::vector<const Loose*> missed = unexplained_strangers(stretch, ledger);
+  if (missed.empty()) return {};
+  const Signs signs(ledger, missed);
   if (signs.all().empty()) return {};
   const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
   const NodeSet named = with_their_partners(signs.nodes_of_flows(), stage, ledger);
-  std::vector<const Loose*> missed;
-  if (signs.speak_for_all()) {
-    for (const Loose& stranger : ledger.strangers()) {
-      if (stranger.hidden_by == nullptr) missed.push_back(&stranger);
-    }
-  } else {
+  if (!signs.speak_for_all()) {
+    missed.clear();
     std::ranges::transform(signs.all(), std::back_inserter(missed), &Sign::stranger);
   }
 
@@ -294,7 +323,7 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
     missed = in_bursts(signs.all());
   // Slow packets go missing as they leave, and most have a sender once they arrive.
   const bool was_blind = !missed.empty() && was_lately_blind(window, stretch);
-  if (missed.empty() || (was_blind && missed.size() <= count_slow_arrivals(window, stretch))) return {};
+  if (missed.empty() || (was_blind && missed.size() <= count_slow_arrivals(window, stretch, ledger))) return {};
   const bool may_be_slow = was_blind && missed.size() <= more_than_strays + 2 * ledger.missing().size();
 
   // A few may also be the missing packets of their own direction in disguise.
@@ -351,7 +380,7 @@ std::vector<Blindness> misses_within_site(Window& window, const std::function<do
   Stretch hop =
       sibling > window.to ? forward_stretch(window, window.to, sibling) : reverse_stretch(window, sibling, window.to);
   hop.slack += error.largest;
-  if (Ledger::may_have_strangers(window, hop, slots_to_audit(window, hop), hop.slack))
+  if (may_show_misses(window, hop))
     std::ranges::copy(misses_in(window, hop, Ledger(window, hop, hop.slack), share_missing()), back_inserter(misses));
   return misses;
 }

@@ -89,5 +89,48 @@ TEST(Blame, HopSamplesThatCanBeComparedOnlyOneWayShowNothing) {
   EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.lost = 1}));
 }
 
+TEST(Suspicion, AFewMissesCountHoweverManyPacketsAreTrulyLost) {
+  Lab lab;
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.see("ah", n * 10ms, {n});
+    if (n % 5 != 0 && n != 401) lab.see("bh", n * 10ms + 20ms, {n});
+    if (n != 330 && n != 400 && n != 470) lab.see("bh", n * 10ms, {.id = n, .backwards = true});
+    if (n % 10 != 5) lab.see("ah", n * 10ms + 20ms, {.id = n, .backwards = true});
+  }
+  EXPECT_EQ(lab.sum(Segment::wan, {}, 4, 5).counts, (Counts{.delivered = 79, .unknown = 21}));
+}
+
+TEST(Suspicion, TheHopWithinTheFarSiteShowsALeakWhileTheWayBackIsCut) {
+  Lab lab({"ah", "bh", "be"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    const bool leaks = n / 100 == 4 && n % 10 == 0;
+    lab.see("ah", n * 10ms, {n});
+    for (const bool backwards : {false, true}) {
+      lab.see("bh", n * 10ms + 20ms, {.id = backwards ? ~n : n, .backwards = backwards});
+      if (!leaks) lab.see("be", n * 10ms + 20ms, {.id = backwards ? ~n : n, .backwards = backwards});
+    }
+  }
+  for (const char* probe : {"bh", "be"}) lab.tamper(probe, [](batch::Batch& batch) { batch.header.hop_samples = {}; });
+  EXPECT_EQ(lab.sum(Segment::end_to_end).counts, (Counts{.delivered = 790, .unknown = 10}));
+  EXPECT_THAT(lab.sum(Segment::end_to_end).causes, ElementsAre(Cause{Reason::tap_missed_packets, "be"}));
+}
+
+TEST(Suspicion, AHandOffThatListsNothingOneWayHidesNoHopSample) {
+  Lab lab({"ah", "bh", "bh2", "be"});
+  for (const char* probe : {"ah", "bh"}) lab.see(probe, 5s, {1});
+  const auto list = [&](const std::string& probe, batch::Direction direction, uint64_t shift) {
+    lab.tamper(probe, [=](batch::Batch& batch) {
+      batch.header.records += 1000;
+      for (uint64_t n = 0; n < 16; ++n)
+        batch.header.hop_samples.push_back({(2 * n + shift) << 16 | batch.header.slot % 256, 0, direction, 1});
+    });
+  };
+  list("be", batch::Direction::outbound, 0);
+  list("bh", batch::Direction::outbound, 1);
+  list("bh2", batch::Direction::inbound, 100);
+  EXPECT_THAT(lab.sum(Segment::ingress).causes, IsEmpty());
+  EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.lost = 1}));
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab
