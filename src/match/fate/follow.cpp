@@ -28,7 +28,7 @@ class Follower {
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
     twins_.prepare(others_);
     for (const Group* group : others_) follow(*group);
-    if (blind || leaks) doubt_first_departures();
+    if (blind || leaks) doubt_unseen_copies();
     fragments.judge(followed_.packets, patience_);
     followed_.open = patience_.open();
     return std::move(followed_);
@@ -41,21 +41,24 @@ class Follower {
     if (repeat == Origins::Repeat::no && !follow_lone(group)) twins_.follow(group);
   }
 
-  /// Where a carrier's tap was blind, its copy may have entered first, and be the one that the far stage saw first.
-  void doubt_first_departures() {
-    if (window_.from != stage_count / 2 || std::has_single_bit(window_.route.stages[window_.from])) return;
-    const Spells& blind = survey_.segment().blind();
+  /// Where one carrier's tap was blind, its copy of a packet may be what the far stage saw first, or all that a later
+  /// stage saw.
+  void doubt_unseen_copies() {
+    if (std::has_single_bit(window_.route.stages[window_.from])) return;
     for (Packet& packet : followed_.packets) {
-      if (packet.fate != Fate::delivered || packet.arrival == nullptr) continue;
+      const bool is_in_wan = window_.segment == Segment::wan && packet.seen_later;
+      if (packet.fate != Fate::delivered ||
+          !(is_in_wan || (window_.segment == Segment::ingress && packet.arrival != nullptr)))
+        continue;
       NodeSet others = ~NodeSet{0};
       for (const Sighting& seen : packet.group->within(window_.from, window_.slots))
         others &= packet.left_once ? ~only(seen.node) : ~only(packet.sent->node);
-      const auto hides_it = [&](const Blindness& span) {
-        return (span.nodes & others) != 0 && (drops_frames(span) || span.reason == Reason::tap_silent);
-      };
-      if (blind.find(packet.sent->at() - copy_spacing, packet.sent->at(), hides_it) != nullptr &&
-          origins_.took_several_carriers(*packet.group))
-        packet.arrival = nullptr;
+      const Blindness* span = survey_.segment().blind().find(
+          packet.sent->at() - copy_spacing, packet.sent->at(), [&](const Blindness& one) {
+            return (one.nodes & others) != 0 && (drops_frames(one) || one.reason == Reason::tap_silent);
+          });
+      if (span != nullptr && is_in_wan) packet.give_up(span->reason, span->nodes);
+      if (span != nullptr && !is_in_wan && origins_.took_several_carriers(*packet.group)) packet.arrival = nullptr;
     }
   }
 
@@ -75,6 +78,8 @@ class Follower {
     Carriers carriers(window_);
     if (carriers.may_be_two_copies(followed_.plain.extremes())) pick_out_plain_packets(blocks, {0, INT64_MIN});
     std::erase_if(others_, [&](const Group* group) { return carriers.split(*group, followed_.shares); });
+    const auto is_in_doubt = [](const Share& share) { return share.fate == Fate::unknown; };
+    if (carriers.is_unsure() && std::ranges::any_of(followed_.shares, is_in_doubt)) patience_.await_the_whole_wait();
     // Such packets are not plain, and may be all that shows a carrier's delays.
     if (followed_.shares.size() >= Spread::fewest) add_witnesses();
     for (const Share& share : followed_.shares) {

@@ -47,7 +47,7 @@ struct Carriers::Votes {
   }
 };
 
-Carriers::Carriers(const Window& window) : window_(window) {
+Carriers::Carriers(Window& window) : window_(window) {
   const Route& route = window.route;
   const NodeSet near = route.stages[window.from];
   const NodeSet far = route.stages[window.to];
@@ -71,11 +71,11 @@ Carriers::Set Carriers::carriers_of(std::span<const Sighting> sightings) const {
   return carriers;
 }
 
-void Carriers::vote(bool forward, Votes& votes) const {
-  const Stretch way = (forward ? forward_stretch : reverse_stretch)(window_, window_.from, window_.to);
-  const Spells entry_blind(window_.blindness(forward ? window_.from : window_.to, window_.slots));
-  const Spells exit_blind(window_.blindness(forward ? window_.to : window_.from, window_.slots));
-  const SlotRange sent_in{window_.witness_slots().begin, window_.own_slots.end};
+void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
+  Stretch way = (forward ? forward_stretch : reverse_stretch)(window_, window_.from, window_.to);
+  way.slots.begin = sent_in.begin < way.slots.begin ? window_.deep_slots().begin : way.slots.begin;
+  const Spells entry_blind(window_.blindness(forward ? window_.from : window_.to, way.slots));
+  const Spells exit_blind(window_.blindness(forward ? window_.to : window_.from, way.slots));
   std::optional<Time> last_change;
   for_each_sample(way.track.blocks(way.from, sent_in), most_votes, [&](const Group& group, const Block& block) {
     const auto near = group.within(way.from, way.slots);
@@ -111,21 +111,48 @@ void Carriers::vote(bool forward, Votes& votes) const {
         ++(left == came ? votes.alike : votes.astray);
       }
       last_change = change;
-    } else if (!std::has_single_bit(left) && exit_saw_all && forward) {
+    } else if (!std::has_single_bit(left) && exit_saw_all && forward && block.slot < window_.own_slots.end) {
       ++votes.halved;
       votes.halved_by |= came;
     }
   });
 }
 
+/// With no far tap to help: whether what comes in by two of the near site's carriers always does so at the same
+/// instant.
+bool Carriers::arrive_as_one(SlotRange seen_in) const {
+  const Stage stage = opposite(window_.from);
+  const Time doubt = 2 * window_.axis_error(window_.from).largest + steady_lag;
+  std::array<size_t, 2> votes{};
+  for_each_sample(window_.route.reverse->blocks(stage, seen_in), most_votes, [&](const Group& group, const Block&) {
+    const auto seen = group.within(stage, seen_in);
+    if (lone_sighting(seen, window_.loss_wait) != nullptr && std::popcount(carriers_of(seen)) > 1)
+      ++votes[std::abs(lag_of(seen)) <= doubt ? 1 : 0];
+  });
+  return doubt <= in_micros(batch::fold_window) && votes[0] == 0 && votes[1] >= 2 * convincing_votes;
+}
+
 Carriers::Taps Carriers::survey() {
-  Votes votes;
-  vote(true, votes);
-  vote(false, votes);
   for (const Blindness& span : window_.blindness(window_.from, window_.slots))
     for_each_node(span.nodes, [&](Node node) { blind_ |= carrier_of_[node]; });
+  const Taps taps = weigh({window_.witness_slots().begin, window_.own_slots.end});
+  if (taps != Taps::unclear) return taps;
+  // A thin lane has too few packets in one window.
+  bool held = true;
+  for (const Stage stage : {window_.from, window_.to}) {
+    held &= window_.require_deep(*window_.route.track, stage);
+    held &= window_.require_deep(*window_.route.reverse, opposite(stage));
+  }
+  return held ? weigh({window_.deep_slots().begin + slots_per_second, window_.slots.end}) : taps;
+}
+
+Carriers::Taps Carriers::weigh(SlotRange sent_in) {
+  Votes votes;
+  vote(true, sent_in, votes);
+  vote(false, sent_in, votes);
   exclusive_ = {votes.exclusive(0), votes.exclusive(1)};
-  if (votes.astray * convincing_votes > votes.all) return Taps::overlapping;
+  if (votes.astray * convincing_votes > votes.all || (votes.apart == 0 && arrive_as_one(sent_in)))
+    return Taps::overlapping;
   if (votes.alike > convincing_votes * votes.apart / 2) {
     if (votes.halved > 0 || (votes.working & ~(exclusive_[0] & exclusive_[1])) == 0) return Taps::separate;
     // Two carriers may have the same delay, and a few packets may meet the same jitter on both.

@@ -24,7 +24,7 @@ struct Share {
 
 class Carriers {
  public:
-  explicit Carriers(const Window& window);
+  explicit Carriers(Window& window);
 
   /// Appends a share for each carrier by which the group left. False if it is to be followed whole.
   bool split(const Group& group, std::list<Share>& shares);
@@ -32,6 +32,9 @@ class Carriers {
   /// Whether one of these seems to have changed carriers, though packets go over several at once. Its own copy may be
   /// lost, and the other have left unseen.
   bool may_be_two_copies(std::span<const PlainPacket> packets);
+
+  /// Later slots could still show how the taps are placed.
+  [[nodiscard]] bool is_unsure() const { return taps_ == Taps::unclear; }
 
  private:
   /// A bit for each carrier: that of its first near probe.
@@ -41,11 +44,13 @@ class Carriers {
 
   [[nodiscard]] Set carriers_of(std::span<const Sighting> sightings) const;
   [[nodiscard]] Taps survey();
+  [[nodiscard]] Taps weigh(SlotRange sent_in);
+  [[nodiscard]] bool arrive_as_one(SlotRange seen_in) const;
   bool split_by_count(const Group& group, std::list<Share>& shares);
-  void vote(bool forward, Votes& votes) const;
+  void vote(bool forward, SlotRange sent_in, Votes& votes) const;
   void add_share(const Group& group, Set carrier, std::list<Share>& shares) const;
 
-  const Window& window_;
+  Window& window_;
   std::array<Set, node_count> carrier_of_{};  // 0 for a probe that is on none of them.
   Set unmatched_ = 0;                         // No far probe has their names.
   Set blind_ = 0;                             // Their near taps say that they missed something in the window.

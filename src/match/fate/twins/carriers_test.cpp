@@ -207,5 +207,98 @@ TEST(Carriers, WithNothingToTellByTheSecondCopyIsUnknown) {
   EXPECT_EQ(wan_from(lab, "ahB").counts, Counts{1});
 }
 
+TEST(Carriers, EachCopyIsADuplicateInIngressFromTheCapturesFirstPacketToItsLast) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 80; ++n) replicate(lab, n * 100ms + 1ms, {n}, 160ms, 10ms);
+  for (const std::string probe : {"ae", "ahR", "ahB"}) {
+    lab.blind(probe, -30s, 0s, Reason::not_capturing);
+    lab.blind(probe, 7910ms, 20s, Reason::not_capturing);
+  }
+  EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.delivered = 80, .duplicates = 160}));
+}
+
+TEST(Carriers, StragglersOfTrafficThatHasStoppedAreNotCountedAgain) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 200; ++n) replicate(lab, n * 10ms + 1ms, {n}, n % 4 == 0 ? 8s : 25ms, 10ms);
+  EXPECT_EQ(lab.sum(Segment::ingress).counts.sent(), 200);
+  EXPECT_EQ(lab.sum(Segment::ingress).counts.delivered, 200);
+}
+
+TEST(Carriers, CloseTwinsThatEachLoseACopyAreNotTakenForOnePacket) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, 20ms, 10ms);
+  replicate(lab, 3004ms, {.id = 1000, .src_port = 7}, {}, 10ms);
+  replicate(lab, 3010ms, {.id = 1000, .src_port = 7}, 20ms, {});
+  EXPECT_EQ(lab.sum(Segment::ingress, 7).counts.sent(), 2);
+  EXPECT_EQ(lab.sum(Segment::ingress, 7).counts.duplicates, 0);
+}
+
+TEST(Carriers, ATapThatMissesCopiesUnawaresMayHaveMissedATwin) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  const auto miss_on_red = [&](Nanos sent, const Bytes& bytes) {
+    lab.see("ahB", sent, bytes);
+    lab.see("bhB", sent + 10ms, bytes);
+    lab.see("bhR", sent + 25ms, bytes);
+  };
+  for (uint64_t n = 0; n < 800; ++n) {
+    if (n % 7 == 0) miss_on_red(n * 10ms + 1ms, {n});
+    if (n % 7 != 0) replicate(lab, n * 10ms + 1ms, {n}, 25ms, 10ms);
+  }
+  const Bytes twin{.id = 1000, .src_port = 7};
+  replicate(lab, 3004ms, twin, {}, 10ms);
+  miss_on_red(3104ms, twin);
+  EXPECT_EQ(lab.flow(7).counts, (Counts{.delivered = 2, .unknown = 1}));
+}
+
+TEST(Carriers, ACopyThatABlindTapLetInFirstIsNotTimedForTheOther) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, unless(n % 2 == 0, 10ms), 10ms + 400us);
+  lab.blind("bhR", 3012ms, 3018ms);
+  const Bytes bytes{.id = 1000, .src_port = 7};
+  replicate(lab, 3004ms, bytes, {}, {});
+  lab.see("bhB", 3014ms + 400us, bytes);
+  lab.see("be", 3014ms + 390us, bytes);
+  EXPECT_EQ(lab.sum(Segment::ingress, 7).counts, Counts{1});
+  EXPECT_THAT(lab.sum(Segment::ingress, 7).delays_us, testing::IsEmpty());
+}
+
+TEST(Carriers, ALaterStageDoesNotDeliverACopyIfTheOtherMayHavePassedUnseen) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, 25ms, 10ms);
+  lab.blind("ahB", 3003ms, 3005ms);
+  lab.blind("bhB", 3013ms, 3015ms);
+  const Bytes bytes{.id = 1000, .src_port = 7};
+  lab.see("ae", 3004ms - 50us, bytes);
+  lab.see("ahR", 3004ms, bytes);
+  lab.see("be", 3014ms + 50us, bytes);
+  EXPECT_EQ(lab.flow(7).counts, (Counts{.unknown = 1}));
+}
+
+TEST(Carriers, AFewHostsThatUseBothCountOnceEndToEnd) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  for (uint64_t n = 0; n < 4000; ++n) {
+    if (n % 20 == 0) {
+      replicate(lab, n * 2ms + 1ms, {.id = n, .src_port = 7}, 25ms, 10ms);
+    } else {
+      lab.see("ahB", n * 2ms + 1ms, {n});
+      lab.see("bhB", n * 2ms + 11ms, {n});
+    }
+  }
+  EXPECT_EQ(lab.sum(Segment::end_to_end, 7).counts.sent(), 200);
+  EXPECT_EQ(lab.sum(Segment::end_to_end, 7).counts.delivered, 200);
+}
+
+TEST(Carriers, AnswersShowThatTapsOverlapThoughTheFarTapIsBlind) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  lab.blind("bhR", -30s, 20s);
+  for (uint64_t n = 0; n < 800; ++n) {
+    for (const std::string probe : {"ahR", "ahB"}) {
+      lab.see(probe, n * 10ms + 1ms, {n});
+      lab.see(probe, n * 10ms + 5ms, {.id = n, .backwards = true});
+    }
+  }
+  EXPECT_EQ(lab.sum().counts.sent(), 800);
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

@@ -494,5 +494,43 @@ TEST(Copies, OneMadeUpstreamDoesNotDeliverALostTwin) {
   EXPECT_EQ(lab.sum(Segment::ingress).counts.delivered, 1);
 }
 
+TEST(Copies, RunsOfThreeThatMostlyLoseOneDoNotShowThatATapDoubles) {
+  Lab lab;
+  for (uint64_t n = 0; n < 80; ++n) {
+    for (uint64_t frame = 0; frame < (n % 4 == 0 ? 3 : 2); ++frame)
+      lab.cross(n * 100ms + 1ms + frame * 50us, 20ms, {n});
+  }
+  EXPECT_EQ(lab.sum().counts.sent(), 180);
+}
+
+TEST(Copies, ATwinThatTheFirstStageMissedIsNoCopyWhereTheSiteMakesNone) {
+  Lab lab({"ae", "ah", "bh", "be"});
+  const auto send = [&](Nanos time, const Bytes& bytes, bool seen) {
+    if (seen) lab.see("ae", time - 50us, bytes);
+    lab.cross(time, 20ms, bytes);
+    lab.see("be", time + 20ms + 50us, bytes);
+  };
+  for (uint64_t n = 0; n < 80; ++n) send(n * 100ms + 1ms, {.id = 10 + n, .src_port = 9}, true);
+  send(3010ms, {1}, true);
+  send(3075ms, {1}, false);
+  for (const Segment segment : {Segment::wan, Segment::ingress}) {
+    EXPECT_EQ(lab.sum(segment, Bytes().src_port).counts.sent(), 2);
+    EXPECT_EQ(lab.sum(segment, Bytes().src_port).counts.duplicates, 0);
+  }
+}
+
+TEST(Copies, AnswersShowThatATapSeesOneFlowsFramesThreeTimes) {
+  Lab lab;
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Bytes answer{.id = n, .src_port = static_cast<uint16_t>(n % 5), .backwards = true};
+    lab.see("bh", n * 10ms + 1ms, answer);
+    for (const Nanos lag : {0us, 10us, 20us}) {
+      lab.see("ah", n * 10ms + 1ms + lag, {n});
+      lab.see("ah", n * 10ms + 21ms + lag, answer);
+    }
+  }
+  EXPECT_EQ(lab.sum().counts.sent(), 800);
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

@@ -37,6 +37,7 @@ struct FrameVote {
   bool folded = true;
   bool dropping = false;
   bool arrives_once = false;
+  uint32_t arrived = 0;  ///< Frames at the far stage. Only a run loses some of its own and not others.
 
   void count(std::span<const Sighting> sightings, const Sighting& own) {
     uint32_t records = 0;
@@ -60,23 +61,29 @@ struct Ballot {
   uint32_t noes = 0;
   uint32_t apart = 0;
   uint32_t arrive_once = 0;
+  uint32_t arrive_in_part = 0;
+  uint32_t arrive_in_full = 0;
   boost::container::flat_set<FlowId> flows;
 
   Ballot(std::span<const FrameVote> votes, NodeSet nodes, uint32_t frames) {
     uint32_t overruns = 0;
+    uint32_t longer = 0;
     for (const FrameVote& vote : votes) {
       if ((nodes & only(vote.node)) == 0) continue;
       if (vote.frames == 0 || vote.frames % frames != 0)
         ++(vote.dropping && vote.frames > 0 && vote.frames < frames ? overruns : noes);
+      longer += vote.frames == frames + 1 && !vote.dropping ? 1 : 0;
       // Twins that are stamped apart must not win for want of a vote against them.
       if (vote.frames != frames || vote.in_a_run || (vote.dropping && !vote.folded)) continue;
       ++ayes;
       apart += vote.folded ? 0 : 1;
       arrive_once += vote.arrives_once ? 1 : 0;
+      arrive_in_part += vote.arrived > 0 && vote.arrived < frames ? 1 : 0;
+      arrive_in_full += vote.arrived == frames ? 1 : 0;
       if (flows.size() < convincing_flows) flows.insert(vote.flow);
     }
-    // One flow's runs must not win that way either.
-    noes += flows.size() < convincing_flows ? overruns / 3 : overruns / overruns_for_a_vote;
+    // One flow's runs must not win that way either, nor by losing a packet each.
+    noes += flows.size() < convincing_flows ? overruns / 3 + convincing_votes * longer : overruns / overruns_for_a_vote;
   }
 };
 
@@ -140,6 +147,13 @@ std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
                                                    .dropping = blind.find(own.at(), own.at(), overruns) != nullptr,
                                                    .arrives_once = far.size() == 1 && far[0].copies == 0});
     vote.count(seen, own);
+    for (const Sighting& sighting : far.first(std::min(far.size(), most_frames))) vote.arrived += 1 + sighting.copies;
+    // Two carriers make two arrivals of one packet, but each of their hand-offs has it once.
+    if (vote.frames > 2 && !vote.arrives_once && stage + 1 < window.to && window.require(stage + 1)) {
+      const auto next = group.within(stage + 1, window.slots);
+      vote.arrives_once = lone_sighting(next, side_by_side + window.slack) != nullptr &&
+                          std::ranges::none_of(next, [](const Sighting& sighting) { return sighting.copies > 0; });
+    }
     const bool shared = std::ranges::any_of(seen, [&](const Sighting& other) { return other.node != own.node; });
     if (vote.frames == 2 && shared && was_a_run_before(window, group, stage)) vote.frames = 0;
   };
@@ -153,6 +167,19 @@ std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
     for_each_sample(track.blocks(stage, window.slots), many_votes, cast);
   }
   return votes;
+}
+
+/// How many flows of the other direction pass a probe with this many frames to a packet, up to a convincing number.
+size_t flows_coming_back(const Window& window, Stage stage, Node node, uint32_t frames) {
+  boost::container::flat_set<FlowId> flows;
+  for_each_sample(window.route.reverse->blocks(opposite(stage), window.slots), many_votes,
+                  [&](const Group& group, const Block& block) {
+                    if (block.node != node || flows.size() == convincing_flows) return;
+                    for (const Sighting& seen : group.within(opposite(stage), {block.slot, block.slot + 1})) {
+                      if (seen.node == node && seen.copies + 1U == frames) flows.insert(group.flow);
+                    }
+                  });
+  return flows.size();
 }
 
 void learn_copying(Window& window, Stage stage, Habits& habits) {
@@ -176,10 +203,11 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
       if (own.ayes < convincing_votes || own.ayes < copied_share * own.noes) continue;
       // A flow's runs of identical acknowledgements look the same, unless the far stage has them only once, or no
       // packet at either end comes alone.
-      if (own.flows.size() == convincing_flows ||
+      if (own.flows.size() + flows_coming_back(window, stage, node, frames) >= convincing_flows ||
           (own.ayes >= convincing_copies && 4 * own.arrive_once > 3 * own.ayes) ||
-          (Ballot(votes, all, frames).noes == 0 && copies_every_frame(window, stage) &&
-           copies_every_frame(window, window.from) && copies_every_frame(window, window.to)))
+          ((own.arrive_in_part == 0 || own.arrive_in_full == 0) && Ballot(votes, all, frames).noes == 0 &&
+           copies_every_frame(window, stage) && copies_every_frame(window, window.from) &&
+           copies_every_frame(window, window.to)))
         habits.copies[node] = frames - 1;
     }
   });

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t most_stragglers = 256;
 /// So many records show a loss of one in a hundred at each of two probes.
 constexpr size_t enough_records = 2048;
-constexpr size_t fewest_mirrored = 4;
+constexpr size_t fewest_for_a_habit = 4;
 
 NodeSet probes_of(std::span<const Sighting> sightings) {
   NodeSet nodes = 0;
@@ -72,68 +72,91 @@ Origins::Repeat Origins::overdue(const Group& group) {
 }
 
 bool Origins::left_once(const Group& group) {
-  const Track& track = *window_.route.track;
-  const auto shows_twins = [&](Stage stage, SlotRange range) {
-    const auto sent = group.within(stage, range);
-    return !sent.empty() && !is_one_packet(stage, sent);
-  };
   for (Stage stage = 0; stage < window_.from; ++stage) {
-    if (!window_.require(stage) || shows_twins(stage, window_.slots)) return false;
+    if (!window_.require(stage) || !are_side_by_side(stage, group.within(stage, window_.slots))) return false;
   }
   const auto near = group.within(window_.from, slots());
   const DelayRange passed = times_of(near);
   // A twin may have been held up on its way, and arrive after its sibling.
   const Time memory = passed.most - passed.least > window_.loss_wait / 2 ? window_.longest_memory() : late_memory;
   const SlotRange deep = window_.deep_slots(std::max(memory, memory_));
-  StageSet vouching = 0;
+  int firm = 0;
+  int likely = 0;
+  bool is_one = false;
   for (Stage stage = 0; stage < window_.from; ++stage) {
-    if (!window_.require_deep(track, stage, std::max(memory, memory_)) || shows_twins(stage, deep)) return false;
+    if (!window_.require_deep(*window_.route.track, stage, std::max(memory, memory_))) return false;
     const auto sent = group.within(stage, deep);
     if (sent.empty()) continue;
     const Time doubt = window_.axis_error(stage).largest + window_.axis_error(window_.from).largest;
     const auto is_alike = [&](const Sighting& sighting) { return same_bytes(sighting, sent[0]); };
+    const Time left = times_of(sent).least;
     // On a loose axis, a twin may seem to leave after it has passed, and after the window.
-    if (sent[0].at() > passed.least + doubt + side_by_side || passed.most + doubt >= window_.end() ||
-        !std::ranges::all_of(near, is_alike))
+    if (!are_side_by_side(stage, sent) || !std::ranges::all_of(near, is_alike) || left > passed.least + doubt + 1 ||
+        passed.most + doubt >= window_.end())
       return false;
-    const Time since = sent[0].at() - (sent[0].at() > passed.least ? doubt : 0);
-    if (Shedding(track, {stage}, deep).keeps(group, sent[0]) && vouches(stage, since, passed.most + doubt))
-      vouching |= 1U << stage;
+    // A run that is sprayed over several probes has a frame at each, like one packet that they all see.
+    if (!has_one_each(stage, sent) || !(is_one || std::has_single_bit(probes_of(sent)) ||
+                                        survey_.habits(stage).mirrored || is_mirrored(stage, group.flow)))
+      continue;
+    is_one = true;
+    if (!Shedding(*window_.route.track, {stage}, deep).keeps(group, sent[0])) continue;
+    const Word word = word_of(stage, left > passed.least ? passed.least - doubt : left, passed.most + doubt);
+    firm += word == Word::firm ? 1 : 0;
+    likely += word != Word::none ? 1 : 0;
   }
   // Two stages do not both miss a twin unawares.
-  return std::has_single_bit(vouching) ? !survey_.leak(std::countr_zero(vouching), window_.from) : vouching != 0;
+  return likely > 1 || (firm > 0 && !may_be_missed_twins(group));
 }
 
-bool Origins::is_one_packet(Stage stage, std::span<const Sighting> sightings) {
-  if (sightings.size() == 1 && sightings[0].copies == 0) return !sightings[0].flooded;
+bool Origins::may_be_missed_twins(const Group& group) {
+  const Stage handoffs = 1;
+  const auto repeats = [&](const Group& other) {
+    const auto seen = other.within(handoffs, window_.slots);
+    return seen.size() > other.within(0, window_.slots).size() && std::has_single_bit(probes_of(seen)) &&
+           !are_side_by_side(handoffs, seen);
+  };
+  if (window_.from < handoffs || !window_.require(handoffs) || !repeats(group)) return false;
+  if (!site_repeats_) {
+    site_repeats_ = 0;
+    window_.route.track->groups().for_each_irregular(window_.slots, any_scatter, [&](const Group& other) {
+      *site_repeats_ += !other.within(0, window_.slots).empty() && repeats(other) ? 1 : 0;
+    });
+  }
+  return *site_repeats_ < fewest_for_a_habit;
+}
+
+bool Origins::are_side_by_side(Stage stage, std::span<const Sighting> sightings) const {
+  if (sightings.empty()) return true;
   if (sightings.size() > node_count || is_flood(sightings)) return false;
   const DelayRange times = times_of(sightings);
-  if (times.most - times.least > side_by_side + 2 * window_.axis_error(stage).largest) return false;
-  // A run that is sprayed over its probes has a frame at each, like the copies for two carriers. But then a stage
-  // before them has seen the run.
-  const Habits& habits = survey_.habits(stage);
-  std::array<uint32_t, node_count> frames{};
-  for (const Sighting& sighting : sightings) {
-    if ((frames[sighting.node] += 1 + sighting.copies) > 1U + habits.copies[sighting.node]) return false;
-  }
-  return stage > first_stage(window_) || habits.mirrored || std::has_single_bit(probes_of(sightings));
+  return times.most - times.least <= side_by_side + 2 * window_.axis_error(stage).largest;
 }
 
-/// Whether no twin can have passed the stage unrecorded by its own word, if the bytes were seen from then to then.
-bool Origins::vouches(Stage stage, Time from, Time to) {
-  if (!hiding_[stage]) {
+/// Whether no probe has more frames than it makes of one packet.
+bool Origins::has_one_each(Stage stage, std::span<const Sighting> sightings) {
+  std::array<uint32_t, node_count> frames{};
+  return std::ranges::all_of(sightings, [&](const Sighting& sighting) {
+    const uint32_t seen = frames[sighting.node] += 1 + sighting.copies;
+    return seen == 1 || seen <= 1U + survey_.habits(stage).copies[sighting.node];
+  });
+}
+
+/// How sure a stage is that it missed no twin of bytes that were seen from then to then.
+Origins::Word Origins::word_of(Stage stage, Time from, Time to) {
+  if (!watches_[stage]) {
     std::vector<Blindness> spans = window_.blindness_to_twins(stage);
     std::ranges::copy(window_.blindness(stage, {window_.deep_slots().begin, window_.slots.begin}),
                       std::back_inserter(spans));
-    // A capture ends, or falls silent, with the traffic. If it had hidden a twin, it would have hidden other packets.
-    const Stretch stretch = forward_stretch(window_, stage, window_.from);
-    if (Strangers(window_, stretch, window_.witness_slots(), window_.slack)
-            .confirmed(std::max(memory_, late_memory))
-            .empty())
-      std::erase_if(spans, [](const Blindness& span) { return span.reason == Reason::tap_silent; });
-    hiding_[stage].emplace(std::move(spans));
+    const Strangers strangers(window_, forward_stretch(window_, stage, window_.from), window_.witness_slots(),
+                              window_.slack);
+    watches_[stage] = {Spells(std::move(spans)), !strangers.confirmed(std::max(memory_, late_memory)).empty()};
   }
-  return hiding_[stage]->find(INT64_MIN, to, drops_frames) == nullptr && hiding_[stage]->find(from, to) == nullptr;
+  const Spells& blind = watches_[stage]->blind;
+  // A tap that hides a twin hides other packets too, which are then strangers.
+  const bool has_strangers = watches_[stage]->has_strangers;
+  const auto hides = [&](const Blindness& span) { return has_strangers || cuts_in(window_, blind, span); };
+  if (blind.find(INT64_MIN, to, drops_frames) != nullptr || blind.find(from, to, hides) != nullptr) return Word::none;
+  return has_strangers || blind.find(from, to) != nullptr ? Word::likely : Word::firm;
 }
 
 bool Origins::took_several_carriers(const Group& group) {
@@ -160,7 +183,8 @@ bool Origins::twins_mingle(const Group& group, Stage stage) {
     if (is_flood(sent)) return true;
     match::find_passages(sent, sightings[0], survey_.habits(origin), false, passages_);
     // The gap has room for twice the lag between two copies.
-    if (shortest_gap(passages_) > survey_.habits(stage).mirror_gap * 3 / 2) return false;
+    const Time jitter = origin < stage_count / 2 && stage >= stage_count / 2 ? side_by_side : 0;
+    if (shortest_gap(passages_) > std::max(survey_.habits(stage).mirror_gap * 3 / 2, jitter)) return false;
     // If each probe has a copy of every twin, their order tells.
     std::array<size_t, node_count> frames{};
     for (const Sighting& sighting : sightings) frames[sighting.node] += 1 + sighting.copies;
@@ -187,26 +211,26 @@ bool Origins::has_separate_ways(Stage stage) {
                                   (at_once && survey_.habits(stage).mirror_gap > 3 * *at_once));
 }
 
-bool Origins::is_mirrored(FlowId flow) {
-  if (!mirrored_) {
-    const Time at_once = survey_.habits(window_.from).at_once.value_or(-1);
+bool Origins::is_mirrored(Stage stage, FlowId flow) {
+  if (!mirrored_[stage]) {
+    const Time at_once = survey_.habits(stage).at_once.value_or(-1);
     boost::unordered_flat_map<FlowId, std::pair<size_t, size_t>> records;  // Mirrored, and all.
     size_t mirrored = 0;
-    for (const Block& block : window_.route.track->blocks(window_.from, window_.witness_slots())) {
+    for (const Block& block : window_.route.track->blocks(stage, window_.witness_slots())) {
       for_each_group(block.groups, [&](const Group& group) {
-        const auto near = group.within(window_.from, window_.slots);
+        const auto near = group.within(stage, window_.slots);
         if (near.size() > 1 && lone_sighting(near, at_once) == nullptr) return;
         ++records[group.flow].second;
         records[group.flow].first += near.size() > 1 ? 1 : 0;
         mirrored += near.size() > 1 ? 1 : 0;
       });
     }
-    mirrored_.emplace();
+    mirrored_[stage].emplace();
     for (const auto& [id, counts] : records) {
-      if (mirrored >= 2 * fewest_mirrored && 4 * counts.first >= 3 * counts.second) mirrored_->insert(id);
+      if (mirrored >= 2 * fewest_for_a_habit && 4 * counts.first >= 3 * counts.second) mirrored_[stage]->insert(id);
     }
   }
-  return mirrored_->contains(flow);
+  return mirrored_[stage]->contains(flow);
 }
 
 }  // namespace sojourn::match

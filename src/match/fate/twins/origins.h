@@ -24,6 +24,8 @@ class Origins {
 
   /// Whether a stage before the near one vouches that only one packet had the group's bytes.
   [[nodiscard]] bool left_once(const Group& group);
+  /// Whether one hand-off saw the bytes leave again, later, though the source site is not seen to make such copies.
+  [[nodiscard]] bool may_be_missed_twins(const Group& group);
   /// For a segment behind the WAN: whether the bytes left by several carriers at once.
   [[nodiscard]] bool took_several_carriers(const Group& group);
   /// Whether the stage's probes each get a copy of their own, and twins left too close together to tell whose.
@@ -33,20 +35,29 @@ class Origins {
     match::find_passages(group.within(stage, window_.slots), kind, survey_.habits(stage), twins_mingle(group, stage),
                          passages);
   }
-  /// Whether nearly all of a flow's packets pass several of the near stage's probes at once.
-  [[nodiscard]] bool is_mirrored(FlowId flow);
+  /// Whether nearly all of a flow's packets pass several of a stage's probes at once.
+  [[nodiscard]] bool is_mirrored(Stage stage, FlowId flow);
 
  private:
-  [[nodiscard]] bool is_one_packet(Stage stage, std::span<const Sighting> sightings);
-  [[nodiscard]] bool vouches(Stage stage, Time from, Time to);
+  enum class Word : uint8_t { none, likely, firm };
+  /// How well a stage kept watch over the window.
+  struct Watch {
+    Spells blind;
+    bool has_strangers = false;
+  };
+
+  [[nodiscard]] bool are_side_by_side(Stage stage, std::span<const Sighting> sightings) const;
+  [[nodiscard]] bool has_one_each(Stage stage, std::span<const Sighting> sightings);
+  [[nodiscard]] Word word_of(Stage stage, Time from, Time to);
   [[nodiscard]] bool has_separate_ways(Stage stage);
 
   Window& window_;
   Survey& survey_;
   Time memory_ = 0;
   std::array<std::optional<bool>, stage_count> separate_;
-  std::array<std::optional<Spells>, stage_count> hiding_;
-  std::optional<FlowSet> mirrored_;
+  std::array<std::optional<Watch>, stage_count> watches_;
+  std::optional<size_t> site_repeats_;
+  std::array<std::optional<FlowSet>, stage_count> mirrored_;
   std::vector<Passage> passages_;
 };
 

@@ -29,17 +29,17 @@ void drop_copies_at_first_stage(const Window& window, Survey& survey, Origins& o
                                 std::span<const Passage> arrivals, std::vector<Passage>& senders) {
   const Habits& habits = survey.habits(window.from);
   const bool are_images = are_mirror_images(habits, senders) && !survey.sends_runs(window.from, flow) &&
-                          (arrivals.size() < 2 || origins.is_mirrored(flow));
+                          (arrivals.size() < 2 || origins.is_mirrored(window.from, flow));
   if (are_images || (arrivals.size() < 2 && are_one_taps_copies(survey, habits, senders))) keep_the_first(senders);
 }
 
 /// Repeats that an earlier stage saw only once were made on the way. Returns how far they trail, with some room.
-Time drop_copies_made_upstream(const Pairing& upstream, std::vector<Passage>& senders) {
+Time drop_copies_made_upstream(const Pairing& upstream, bool may_be_twins, std::vector<Passage>& senders) {
   Time echo = 0;
   size_t kept = 0;
   for (size_t index = 0; index < senders.size(); ++index) {
     const Passage sender = senders[index];
-    if (upstream.arrivals[index] == Pairing::Arrival::copy) {
+    if (upstream.arrivals[index] == Pairing::Arrival::copy && !may_be_twins) {
       echo = std::max(echo, sender.at - senders[kept - 1].at + copy_spacing);
       if (share_a_row(std::span(senders).first(kept))) senders[kept - 1].copies += 1 + sender.copies;
       continue;
@@ -127,8 +127,8 @@ Time find_senders(Window& window, Survey& survey, Origins& origins, const Group&
   std::vector<Passage> earlier;
   if (const auto stage = stage_upstream(window, group, kind)) {
     origins.find_passages(group, *stage, kind, earlier);
-    echo =
-        drop_copies_made_upstream(survey.leg(*stage, window.from).pair(group, earlier, senders, window.slots), senders);
+    const Pairing& upstream = survey.leg(*stage, window.from).pair(group, earlier, senders, window.slots);
+    echo = drop_copies_made_upstream(upstream, *stage == 0 && origins.may_be_missed_twins(group), senders);
     doubt_copies_by_other_ways(earlier, senders);
     if (origins.took_several_carriers(group))
       doubt_other_carriers_copies(group.within(window.from, window.slots), survey.habits(window.from), senders);

@@ -129,7 +129,8 @@ void TwinFollower::doubt_copies_in_a_torn_run(const Group& group, size_t first) 
     if (!window_.own_slots.contains(sender.sighting->slot)) continue;
     Packet& packet = packets_[first++];
     if (sender.copies == 0 || survey_.habits(window_.from).copies[sender.sighting->node] == 0 ||
-        !survey_.segment().was_blind_to(*sender.sighting) || (!is_run && !survey_.sends_runs(window_.from, group.flow)))
+        !survey_.segment().was_blind_to(*sender.sighting) ||
+        (!is_run && !survey_.sends_runs(window_.from, group.flow)) || origins_.left_once(group))
       continue;
     packet.duplicates = 0;
     packets_.push_back({.sent = sender.sighting, .group = &group, .count = sender.copies});

@@ -1,0 +1,35 @@
+#include "batch/reassembly.h"
+
+#include <gmock/gmock.h>
+
+namespace sojourn::batch {
+namespace {
+
+TEST(Reassembly, AWholeCopyMakesUpForATornOneThoughAnotherDatagramCameBetween) {
+  for (const Nanos copy_after : {600us, 3000us}) {
+    std::vector<packet::FragmentFrame> frames;
+    const auto send = [&](Nanos stamp, uint32_t content, bool whole) {
+      // All have one identification.
+      const packet::FragmentFrame frame{.stamp = stamp, .datagram = uint64_t{7} << 32, .is_on_lane = true};
+      frames.push_back(frame);
+      frames.back().end = 552;
+      frames.back().content = content;
+      frames.back().digest = uint64_t{content} << 32;
+      if (!whole) return;
+      frames.push_back(frame);
+      frames.back().begin = 552;
+      frames.back().is_last = true;
+    };
+    send(1ms, 1, false);
+    send(1300us, 2, true);
+    send(1ms + copy_after, 1, true);
+    Evidence evidence;
+    Reassembly().follow(frames, ClockEvidence(), 2s, 100,
+                        [&](config::SiteId, Direction) -> Evidence& { return evidence; });
+    // A later one has a record of its own.
+    EXPECT_EQ(evidence.incomplete.size(), copy_after <= fold_window ? 0 : 1);
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::batch

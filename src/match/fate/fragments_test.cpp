@@ -1,0 +1,76 @@
+// Datagrams that arrive without all their fragments, beside copies, twins and other datagrams of the same name.
+#include <gmock/gmock.h>
+
+#include "match/lab_test.h"
+
+namespace sojourn::match::lab {
+namespace {
+
+constexpr uint32_t name = 77;
+constexpr uint32_t own_name = 78;
+
+void add_evidence(Lab& lab, const std::string& probe, Nanos time, const std::function<void(batch::Evidence&)>& add) {
+  lab.tamper(probe, [=](batch::Batch& batch) {
+    if (batch.header.slot != slot_at(std::chrono::seconds(start) + time)) return;
+    edit_slices(batch, [&](batch::Slice& slice) { add(slice.evidence); });
+  });
+}
+
+/// The probe sees its first fragment alone.
+void see_torn(Lab& lab, const std::string& probe, Nanos time, const Bytes& bytes) {
+  lab.see(probe, time, bytes);
+  add_evidence(lab, probe, time, [=](batch::Evidence& evidence) {
+    evidence.incomplete.push_back(
+        {static_cast<uint32_t>(bytes.digest() >> 32), static_cast<uint32_t>(time % slot_length / 1us), name, own_name});
+    evidence.pieces.push_back({own_name, 0, 552});
+  });
+}
+
+TEST(Fragments, OnlyAnOrphanMakesUpForWhatIsMissing) {
+  // Pieces that have a start are another datagram's, whose own name is the same by chance.
+  for (const uint32_t begin : {0, 552}) {
+    Lab lab;
+    lab.add_background();
+    lab.see("ah", 3001ms, {1});
+    see_torn(lab, "bh", 3021ms, {1});
+    add_evidence(lab, "bh", 3300ms, [=](batch::Evidence& evidence) {
+      evidence.pieces.push_back({name, begin, batch::to_the_end});
+    });
+    EXPECT_EQ(lab.flow().counts, (begin == 0 ? Counts{.lost = 1} : Counts{.delivered = 1}));
+  }
+}
+
+TEST(Fragments, OneThatIsTornIsLostHoweverNearTheEndOfItsWait) {
+  Lab lab;
+  lab.add_background();
+  lab.see("ah", 3001ms, {1});
+  lab.tamper("bh", [](batch::Batch& batch) { batch.header.clock.axis_error = 200ms; });
+  see_torn(lab, "bh", 4901ms, {1});
+  EXPECT_EQ(lab.flow().counts, Counts{.lost = 1});
+}
+
+TEST(Fragments, ACopyThatEnteredTornAnswersOnlyForWhatItHad) {
+  Lab lab({"ae", "bh1", "bh2", "be"});
+  lab.see("ae", 3001ms, {1});
+  lab.see("bh1", 3011ms, {1});
+  see_torn(lab, "bh2", 3061ms, {1});
+  see_torn(lab, "be", 3062ms, {1});
+  EXPECT_EQ(lab.sum(Segment::ingress).counts.delivered, 1);
+  EXPECT_EQ(lab.sum(Segment::ingress).counts.sent(), 1);
+}
+
+TEST(Fragments, AWholeTwinDoesNotVouchForOneThatOnlyALaterStageSaw) {
+  Lab lab({"ah", "bh", "be"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.cross(n * 10ms + 3ms, 20ms, {.id = 100 + n, .src_port = 9});
+    lab.see("be", n * 10ms + 24ms, {.id = 100 + n, .src_port = 9});
+  }
+  lab.see("ah", 3001ms, {1});
+  see_torn(lab, "be", 3022ms, {1});
+  lab.cross(3301ms, 20ms, {1});
+  lab.see("be", 3322ms, {1});
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 1, .unknown = 1}));
+}
+
+}  // namespace
+}  // namespace sojourn::match::lab
