@@ -39,15 +39,14 @@ class Surges {
     usual_ = std::ranges::min(frames_);
   }
 
-  /// What comes from outside while this path's packets cross is another's, so the median of that is usual.
+  /// What comes from outside while this path's packets cross is another's, and so is usual.
   void discount(const BySlot<Fared>& slots) {
     const double worst = std::ranges::max(slots, {}, &Fared::share_missing).share_missing();
-    BySlot<uint64_t> calm;
-    for (size_t index = 0; index < slots.size(); ++index) {
-      if (slots[index].packets > 0 && 2 * slots[index].share_missing() < worst) calm.push_back(frames_[index]);
+    const auto is_calm = [&](const Fared& slot) { return 2 * slot.share_missing() < worst; };
+    for (Slot index = trip_slots; index + 1 < std::ssize(slots); ++index) {
+      if (std::all_of(slots.begin() + index - trip_slots, slots.begin() + index + 2, is_calm))
+        usual_ = std::max(usual_, frames_[index]);
     }
-    std::ranges::sort(calm);
-    if (!calm.empty()) usual_ = calm[(calm.size() - 1) / 2];
   }
 
   [[nodiscard]] NodeSet nodes() const { return nodes_; }

@@ -111,7 +111,7 @@ class Inquiry {
       : window_(window), outside_(outside), ledger_(ledger), suspects_(suspects_of(window, ledger, packets)) {
     const Trails hosts(ledger, by_host);
     for (Suspect& one : suspects_) one.alibi = hosts.of(*one.account).matched.empty() ? Alibi::none : Alibi::flow;
-    odds_ = mark_outages(ledger, suspects_, [](Gap gap) { return gap.is_proved; });
+    odds_ = mark_outages(ledger, suspects_, [&](Gap gap) { return gap.is_proved || is_unheard(gap); });
     weigh();
   }
 
@@ -147,6 +147,12 @@ class Inquiry {
     const Time delay = ledger_.matched() > 0 ? std::min(ledger_.delays().most, 2 * ledger_.median_delay()) : 0;
     return outside_.cover(Ends(flow), sent - window_.slack,
                           sent + std::max(delay, usual_longest_delay) + window_.slack);
+  }
+
+  [[nodiscard]] bool is_unheard(Gap gap) const {
+    const auto missing = between(suspects_, gap.from, gap.to);
+    const auto is_heard = [&](const Suspect& one) { return when_due(*one.account, one.at).nodes != 0; };
+    return like_numbers * std::ranges::count_if(missing, is_heard) < missing.size();
   }
 
   void weigh() {

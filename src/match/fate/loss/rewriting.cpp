@@ -71,8 +71,12 @@ class Weighing {
         for_each_pool(kin, [&](const Pool& pool) { weigh(pool, kin, true); });
     }
     if (sampled_) excuse_unsampled_kin();
-    excuse_whole_flows();
+    excuse_whole_flows([](const Suspect&) { return true; });
     for (const Kin kin : all_kin) for_each_pool(kin, [&](const Pool& pool) { pair_off(pool, kin); });
+    // The ledger takes a twin that arrives at another probe for a copy.
+    excuse_whole_flows([&](const Suspect& one) {
+      return one.packet != nullptr && one.packet->group->within(window.from, window.slots).size() > 1;
+    });
   }
 
   void give_up(bool clocks_may_lie) const {
@@ -272,14 +276,14 @@ class Weighing {
   }
 
   /// A middlebox that may have one packet of a flow that never crosses may have them all.
-  void excuse_whole_flows() {
+  void excuse_whole_flows(auto wanted) {
     boost::unordered_flat_map<const Account*, const Stray*> flows;
     for (const Suspect& suspect : suspects_) {
       if (by(suspect) != nullptr && suspect.account->trail.matched.empty()) flows.emplace(suspect.account, by(suspect));
     }
     for (const Suspect& suspect : suspects_) {
       const auto flow = flows.find(suspect.account);
-      if (flow != flows.end()) by(suspect) = flow->second;
+      if (flow != flows.end() && wanted(suspect)) by(suspect) = flow->second;
     }
   }
 
