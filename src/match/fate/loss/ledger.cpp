@@ -5,8 +5,8 @@
 namespace sojourn::match {
 namespace {
 
-/// With more records than this, flows would share tags, and witnesses would add little.
-constexpr size_t most_quiet_records = 1024;
+/// With more records than this at the last stage, flows would share tags, and witnesses would add little.
+constexpr size_t most_quiet_records = 512;
 constexpr size_t most_late_packets = 64;
 /// Slow packets still reach a host's old place after it has moved, and are answered from there.
 constexpr size_t stragglers_one_in = 8;
@@ -15,10 +15,9 @@ constexpr uint64_t first_untagged_name = uint64_t{1} << 32;
 uint64_t name_of(uint16_t flow_tag, uint16_t server_tag) { return uint64_t{server_tag} << 16 | flow_tag; }
 
 bool is_quiet(const Stretch& stretch) {
-  const auto near = stretch.track.blocks(stretch.from, stretch.slots);
   const auto far = stretch.track.blocks(stretch.to, stretch.slots);
   const auto has_witnesses = [](const Block& block) { return !block.evidence.witnesses.empty(); };
-  return records_in(near) + records_in(far) <= most_quiet_records && std::ranges::any_of(far, has_witnesses);
+  return records_in(far) <= most_quiet_records && std::ranges::any_of(far, has_witnesses);
 }
 
 /// Whether a stage would list this witness, had it passed in these slots.
@@ -107,15 +106,17 @@ Account& Ledger::open(const batch::Witness& witness) {
   return *(account = &accounts_.emplace_back(key, false, name, witness.server, witness.is_tunnel));
 }
 
-void Ledger::enter(Account& account, Time sent, Node node, std::optional<Time> arrived, bool counts_if_missing) {
+void Ledger::enter(Account& account, Loose packet, std::optional<Time> arrived, bool counts_if_missing) {
+  const Time sent = packet.at;
+  packet.account = &account;
   if (!arrived) {
-    if (counts_if_missing) missing_.push_back({sent, &account, node});
+    if (counts_if_missing) missing_.push_back(packet);
     return;
   }
   ++matched_;
   last_match_ = std::max(last_match_, sent);
   account.trail.matched.push_back(sent);
-  account.trail.nodes |= only(node);
+  account.trail.nodes |= only(packet.node);
   const Time delay = *arrived - sent;
   slowest_ = std::max(slowest_, delay);
   if (-lead_ <= delay && delay <= window_.loss_wait) timings_.push_back(delay);
@@ -133,7 +134,8 @@ void Ledger::enter_records() {
       if (!seen.empty() && last_sent > sent.at() + copy_spacing && last_sent <= seen.front().at()) return;
       // A packet that may have expired must not take another's stranger.
       const Remark* remark = seen.empty() ? block.remarks.on(group, sent) : nullptr;
-      enter(open(group.flow), sent.at(), sent.node, seen.empty() ? std::nullopt : std::optional(seen.front().at()),
+      enter(open(group.flow), {.at = sent.at(), .node = static_cast<Node>(sent.node), .is_extra = sent.watch_only != 0},
+            seen.empty() ? std::nullopt : std::optional(seen.front().at()),
             stretch_.shedding.keeps(group, sent) && (remark == nullptr || remark->hop_limit == 0));
     });
   }
@@ -154,7 +156,8 @@ void Ledger::enter_witnesses() {
 
   for (const auto& [id, sent] : witnesses_at(stretch_.track, stretch_.from, stretch_.slots)) {
     const auto far = arrived.find(id);
-    enter(open(*sent.witness), sent.at, sent.node, far != arrived.end() ? std::optional(far->second.at) : std::nullopt,
+    enter(open(*sent.witness), {.at = sent.at, .node = sent.node, .is_extra = true},
+          far != arrived.end() ? std::optional(far->second.at) : std::nullopt,
           would_list(stretch_, stretch_.to, {slot_holding(sent.at - window_.slack), slot_holding(sent.at + trip) + 1},
                      id.first));
   }

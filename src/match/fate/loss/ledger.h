@@ -67,6 +67,8 @@ struct Loose {
   bool may_be_late = false;
   /// For a stranger: the same bytes came before. The missing packets include only the first of identical ones.
   bool is_repeat = false;
+  /// For a missing packet: the base rate did not keep it.
+  bool is_extra = false;
 };
 
 class Ledger {
@@ -101,7 +103,7 @@ class Ledger {
  private:
   Account& open(FlowId flow);
   Account& open(const batch::Witness& witness);
-  void enter(Account& account, Time sent, Node node, std::optional<Time> arrived, bool counts_if_missing);
+  void enter(Account& account, Loose packet, std::optional<Time> arrived, bool counts_if_missing);
   void enter_records();
   void enter_witnesses();
   void close();

@@ -36,6 +36,7 @@ struct Cover {
   NodeSet nodes = 0;
   /// The most that one batch had. An outage in part of the window must not make the rest look like loss.
   uint64_t peak = 0;
+  size_t batches = 0;
   Tie tie = Tie::tunnel;
 };
 
@@ -58,6 +59,7 @@ class Outside {
         uint64_t frames = first.hash == packet::hidden_end ? first.frames : 0;
         for (const uint16_t tag : {ends.server, ends.client}) frames += frames_of(*traffic, tag, cover.tie);
         cover.nodes |= frames > 0 ? only(node) : 0;
+        cover.batches += frames > 0 ? 1 : 0;
         cover.peak = std::max(cover.peak, frames);
       }
     }
@@ -104,6 +106,14 @@ boost::unordered_flat_set<Address> addressed_hosts(const Stretch& back) {
   return hosts;
 }
 
+/// Missing packets that nothing speaks for, and that outside frames could be.
+struct Heard {
+  size_t packets = 0;
+  size_t samples = 0;  // Those that stand for unsampled ones.
+
+  void add(const Loose& packet) { *this = {packets + 1, samples + (packet.is_extra ? 0 : 1)}; }
+};
+
 /// Outside traffic is ordinary, so it counts only where it follows the missing packets more than the matched ones.
 class Inquiry {
  public:
@@ -124,20 +134,20 @@ class Inquiry {
     for (const Suspect& suspect : suspects_) {
       const Account& flow = *suspect.account;
       if (suspect.packet == nullptr || suspect.alibi == Alibi::flow) continue;
-      const auto open = open_.find(&flow);
-      const size_t missing = open != open_.end() ? open->second : 0;
-      if (!is_at_work_ && !singles_out_flows(missing, 0, odds_)) continue;
+      const auto known = heard_by_flow_.find(&flow);
+      const Heard heard = known != heard_by_flow_.end() ? known->second : Heard();
+      if (!is_at_work_ && !singles_out_flows(heard.packets, 0, odds_)) continue;
       // An outage that spares the way through the NAT leaves the outside traffic as it was.
       const uint64_t meanwhile = outside_.frames_in_slot(slot_holding(suspect.at + ledger_.median_delay()));
-      if (suspect.alibi == Alibi::outage && 4 * meanwhile <= 3 * peak) continue;
+      if (suspect.alibi == Alibi::outage && heard.packets == 0 && 4 * meanwhile <= 3 * peak) continue;
       const Cover cover =
           outside_.cover(Ends(flow), suspect.at - window_.slack, suspect.at + window_.loss_wait + window_.slack);
       if (takes_all_ && flow.is_icmp()) suspect.packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
       if (cover.nodes == 0 || (cover.tie == Tie::tunnel && addressed.contains(flow.flow.src))) continue;
-      const unsigned rate = ledger_.has_witnesses() ? 0 : suspect.packet->sent->one_in_log2;
+      const unsigned rate = window_.one_in_log2(suspect.packet->sent->node);
       const uint64_t most =
           outside_.cover(Ends(flow), window_.begin(), window_.end()).peak * std::popcount(cover.nodes);
-      if (undercounted || (can_hide(most * slots, missing, rate) && can_hide(peak * slots, heard_, rate)))
+      if (undercounted || (can_hide(most * slots, heard.samples, rate) && can_hide(peak * slots, heard_.samples, rate)))
         suspect.packet->give_up(reason, cover.nodes);
     }
   }
@@ -153,6 +163,11 @@ class Inquiry {
     const auto missing = between(suspects_, gap.from, gap.to);
     const auto is_heard = [&](const Suspect& one) { return when_due(*one.account, one.at).nodes != 0; };
     return like_numbers * std::ranges::count_if(missing, is_heard) < missing.size();
+  }
+
+  /// Its server hears from outside at other times too.
+  [[nodiscard]] bool is_public(const Account& flow) const {
+    return outside_.cover(Ends(flow), window_.begin(), window_.end()).batches > like_numbers * flow.trail.missing;
   }
 
   void weigh() {
@@ -178,16 +193,17 @@ class Inquiry {
       if (suspect.alibi != Alibi::none || suspect.in_outage) continue;
       const Cover cover = when_due(*suspect.account, suspect.at);
       ++open;
-      ++open_[suspect.account];
-      heard_ += cover.nodes != 0 ? 1 : 0;
+      if (cover.nodes == 0) continue;
+      heard_.add(suspect);
+      heard_by_flow_[suspect.account].add(suspect);
       if (cover.tie < Tie::likely_end) continue;
       ++tied;
       named += cover.tie == Tie::named_end ? 1 : 0;
       tied_flows.insert(suspect.account);
-      if (!reached.contains(suspect.account->server)) unreached += 1;
+      if (!reached.contains(suspect.account->server) || !is_public(*suspect.account)) ++unreached;
     }
     takes_all_ = crossing == 0 && 2 * tied > open;
-    is_at_work_ = crossing == 0 || singles_out_flows(heard_, heard_with_one_match, odds_) ||
+    is_at_work_ = crossing == 0 || singles_out_flows(heard_.packets, heard_with_one_match, odds_) ||
                   unreached * crossing > 2 * open * crossing_heard;
     // One flow's end may share its bit with another's for good.
     is_proved_ = std::max(named, tied_flows.size()) >= long_run &&
@@ -200,8 +216,8 @@ class Inquiry {
   const Ledger& ledger_;
   std::vector<Suspect> suspects_;
   double odds_ = 0;
-  boost::unordered_flat_map<const Account*, size_t> open_;  // Each flow's missing packets that nothing speaks for.
-  size_t heard_ = 0;                                        // Those of them that outside frames could be.
+  Heard heard_;
+  boost::unordered_flat_map<const Account*, Heard> heard_by_flow_;
   bool is_at_work_ = false;
   bool is_proved_ = false;
   bool takes_all_ = false;  // Then pings that a router took before the far stage leave no trace at all.

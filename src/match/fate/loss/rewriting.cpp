@@ -1,5 +1,6 @@
 #include "match/fate/loss/rewriting.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
 #include "match/fate/loss/suspects.h"
@@ -221,13 +222,30 @@ class Weighing {
   void note_disguises(const Pool& pool, Kin kin, size_t missing) {
     const Stray* stray = pool.strays.front();
     const bool is_edit = kin == Kin::flow;
-    // Only TCP is edited in place.
-    if (is_edit && !stray->account->is_tcp()) return;
-    const size_t count = std::min<size_t>(missing, std::ranges::count(pool.strays, nullptr, &Stray::hidden_by));
-    disguises_ += count;
+    // Only TCP is edited in place. In a flow that crosses, strangers may as well be late.
+    if (is_edit && (pool.is_reached || !stray->account->is_tcp())) return;
+    disguises_ += std::min<size_t>(missing, std::ranges::count(pool.strays, nullptr, &Stray::hidden_by));
     // An edited flow that only the far stage sampled looks translated.
     const Stray*& first = is_edit || (edits_ != nullptr && stray->account->is_tcp()) ? edits_ : translates_;
-    if (count > 0 && (first == nullptr || stray < first)) first = stray;
+    if (first == nullptr || stray < first) first = stray;
+  }
+
+  /// A NAT shows even if no server was sampled at both ends: one new address uses several servers, and the same
+  /// services as the missing packets.
+  [[nodiscard]] const Stray* find_translated() const {
+    boost::unordered_flat_set<std::pair<uint8_t, uint16_t>> services;
+    for (const Suspect& one : suspects_) {
+      if (one.alibi == Alibi::none) services.emplace(one.account->flow.proto, one.account->flow.dst_port);
+    }
+    const Trails hosts(ledger_, by_host);
+    boost::unordered_flat_map<Address, uint32_t> first_servers;
+    for (const Stray& stray : strays_) {
+      const Account& one = *stray.account;
+      if (one.flow.dst_port == 0 || !services.contains({one.flow.proto, one.flow.dst_port})) continue;
+      if (hosts.of(one).matched.size() + hosts.of(one).missing > 0 || stray.joined) continue;
+      if (first_servers.emplace(one.flow.src, one.server).first->second != one.server) return &stray;
+    }
+    return nullptr;
   }
 
   [[nodiscard]] static bool come_in_a_burst(const std::vector<Stray*>& strays, const std::vector<Suspect*>& suspects) {
@@ -264,14 +282,20 @@ class Weighing {
 
   /// A quiet flow's disguised packets may all have been passed over, so a middlebox on others speaks for it too.
   void excuse_unsampled_kin() {
-    const auto is_open = [](const Suspect& one) { return one.alibi == Alibi::none && !one.in_outage; };
-    const size_t unexplained =
-        std::ranges::count_if(suspects_, [&](const Suspect& one) { return is_open(one) && by(one) == nullptr; });
+    if (translates_ == nullptr) translates_ = find_translated();
+    size_t unexplained = 0;
+    boost::unordered_flat_map<const Account*, size_t> runs;  // Of packets that left while strangers came.
+    for (const Suspect& one : suspects_) {
+      if (one.alibi != Alibi::none || one.in_outage || by(one) != nullptr) continue;
+      ++unexplained;
+      const Time due = one.at + ledger_.median_delay();
+      runs[one.account] += between(strays_, due, due + usual_longest_delay).empty() ? 0 : 1;
+    }
     if (unexplained > most_lost_for_each_disguised * strays_.size() + long_run) return;
-    for (const Suspect& suspect : suspects_) {
-      if (suspect.alibi != Alibi::none || by(suspect) != nullptr || suspect.account->trail.missing >= long_run)
+    for (const Suspect& one : suspects_) {
+      if (one.alibi != Alibi::none || by(one) != nullptr || (runs[one.account] >= long_run && ledger_.matched() > 0))
         continue;
-      by(suspect) = translates_ != nullptr || !suspect.account->is_tcp() ? translates_ : edits_;
+      by(one) = translates_ != nullptr || !one.account->is_tcp() ? translates_ : edits_;
     }
   }
 

@@ -33,7 +33,10 @@ std::vector<Suspect> suspects_of(const Window& window, Ledger& ledger, std::span
   std::vector<Suspect> own;
   for (Packet& packet : packets) {
     if (packet.fate == Fate::missing && packet.group->within(window.to, window.slots).empty())
-      own.push_back({{packet.sent->at(), &ledger.account_of(packet.group->flow)}, &packet});
+      own.push_back({{.at = packet.sent->at(),
+                      .account = &ledger.account_of(packet.group->flow),
+                      .is_extra = packet.sent->watch_only != 0},
+                     &packet});
   }
   const auto place = [](const Loose& packet) { return std::pair(packet.at, packet.account->name); };
   std::ranges::sort(own, {}, place);
