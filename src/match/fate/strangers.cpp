@@ -36,8 +36,8 @@ class StrangerTest {
 
 Strangers::Strangers(Window& window, const Stretch& stretch, SlotRange seen_in, Time lead)
     : window_(window), stretch_(stretch), lead_(lead) {
-  const StrangerTest test(stretch, window.slots, lead);
-  const Scatter harmless{seen_in.begin - window.slots.begin, lead + copy_spacing};
+  const StrangerTest test(stretch, stretch.slots, lead);
+  const Scatter harmless{seen_in.begin - stretch.slots.begin, lead + copy_spacing};
   stretch.track.groups().for_each_irregular(seen_in, harmless, [&](const Group& group) {
     for (const Sighting& arrival : group.within(stretch.to, seen_in)) {
       if (test.passes({&group, &arrival})) seeming_.push_back({&group, &arrival});

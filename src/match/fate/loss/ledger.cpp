@@ -83,10 +83,18 @@ Ledger::Ledger(Window& window, const Stretch& stretch, Time lead)
     : window_(window),
       stretch_(stretch),
       lead_(window.assumed ? std::max(lead, usual_longest_delay) : lead),
+      memory_(std::min(window.memory + window.begin() - time_of(stretch.slots.begin), window.longest_memory())),
       quiet_(is_quiet(stretch)) {
   enter_records();
   if (quiet_) enter_witnesses();
   close();
+}
+
+Ledger Ledger::deepened() const {
+  Stretch deep = stretch_;
+  deep.slots = window_.deep_slots();
+  deep.shedding = Shedding(deep.track, {deep.from, deep.to}, deep.slots);
+  return {window_, deep, lead_};
 }
 
 Account& Ledger::open(FlowId flow) {
@@ -139,7 +147,7 @@ void Ledger::enter_records() {
             stretch_.shedding.keeps(group, sent) && (remark == nullptr || remark->hop_limit == 0));
     });
   }
-  for (const auto& [group, sighting] : Strangers(window_, stretch_, slots, lead_).confirmed(window_.memory)) {
+  for (const auto& [group, sighting] : Strangers(window_, stretch_, slots, lead_).confirmed(memory_)) {
     // Other probes' sightings are copies, and bytes that seem to leave after they arrive were not rewritten.
     const Sighting& first = group->within(stretch_.to, slots).front();
     if (sighting->node != first.node || !group->within(stretch_.from, slots).empty()) continue;
@@ -162,9 +170,9 @@ void Ledger::enter_witnesses() {
                      id.first));
   }
   if (strange_witnesses(stretch_, stretch_.slots, trip).empty() ||
-      !window_.require_deep(stretch_.track, stretch_.from, window_.memory))
+      !window_.require_deep(stretch_.track, stretch_.from, memory_))
     return;
-  const SlotRange sent_in = window_.deep_slots(window_.memory);
+  const SlotRange sent_in = window_.deep_slots(memory_);
   const bool has_unlisted = std::ranges::any_of(stretch_.track.blocks(stretch_.from, sent_in),
                                                 [](const Block& block) { return !block.evidence.witness_zero_bits; });
   for (const Seen& seen : strange_witnesses(stretch_, sent_in, trip))

@@ -82,6 +82,9 @@ class Ledger {
   /// False if a ledger would have no stranger in `seen_in`. It costs far less.
   [[nodiscard]] static bool may_have_strangers(Window& window, const Stretch& stretch, SlotRange seen_in, Time lead);
 
+  /// The same over the deep slots, which both stages must have joined.
+  [[nodiscard]] Ledger deepened() const;
+
   [[nodiscard]] const std::deque<Account>& accounts() const { return accounts_; }
   [[nodiscard]] const Account& account_of(FlowId flow) { return open(flow); }
   [[nodiscard]] size_t matched() const { return matched_; }
@@ -112,7 +115,8 @@ class Ledger {
   Window& window_;
   Stretch stretch_;
   Time lead_;
-  bool quiet_;  // Witnesses are entered too, and so flows go by their tags.
+  Time memory_;  // How far before the window a stranger's sender is looked for.
+  bool quiet_;   // Witnesses are entered too, and so flows go by their tags.
   Spells blind_;
   std::deque<Account> accounts_;
   boost::unordered_flat_map<uint64_t, Account*> by_name_;

@@ -136,7 +136,9 @@ class Inquiry {
       if (suspect.packet == nullptr || suspect.alibi == Alibi::flow) continue;
       const auto known = heard_by_flow_.find(&flow);
       const Heard heard = known != heard_by_flow_.end() ? known->second : Heard();
-      if (!is_at_work_ && !singles_out_flows(heard.packets, 0, odds_)) continue;
+      const bool is_at_edge = suspect.in_outage && suspect.alibi == Alibi::none &&
+                              when_due(flow, suspect.at).tie == Tie::named_end && !is_public(flow);
+      if (!is_at_work_ && !is_at_edge && !singles_out_flows(heard.packets, 0, odds_)) continue;
       // An outage that spares the way through the NAT leaves the outside traffic as it was.
       const uint64_t meanwhile = outside_.frames_in_slot(slot_holding(suspect.at + ledger_.median_delay()));
       if (suspect.alibi == Alibi::outage && heard.packets == 0 && 4 * meanwhile <= 3 * peak) continue;

@@ -9,6 +9,7 @@ namespace {
 constexpr double least_odds = 1.0 / 64;
 /// Of taking ordinary loss just before an outage for its beginning.
 constexpr double chance_of_wrong_edge = 1e-5;
+constexpr ptrdiff_t matches_beside = 4;
 
 bool has_flow_alibi(const Suspect& suspect) { return suspect.alibi == Alibi::flow; }
 
@@ -66,15 +67,23 @@ double mark_outages(const Ledger& ledger, std::span<Suspect> suspects, const std
   }
 
   const double odds = odds_of_loss(ledger, suspects);
-  const double edge = std::log(chance_of_wrong_edge) / std::log(odds / (1 + odds));
+  // Slow packets may outlast an outage, and so cut its end into gaps. The loss next to a gap shows that.
+  const auto edge_beside = [&](Time from, Time to) {
+    const auto lost = static_cast<double>(std::ranges::count_if(between(suspects, from, to), has_flow_alibi));
+    const double local = std::max(odds, lost / matches_beside);
+    return std::log(chance_of_wrong_edge) / std::log(local / (1 + local));
+  };
   for (const std::span<Suspect> run : outages) {
-    double before = 0;
-    auto after = static_cast<double>(std::ranges::count_if(run, has_flow_alibi));
-    for (Suspect& suspect : run) {
+    const ptrdiff_t next = std::ranges::upper_bound(matched, run.front().at) - matched.begin();
+    const double first =
+        edge_beside(next > matches_beside ? matched[next - matches_beside - 1] : INT64_MIN, run.front().at - 1);
+    const double last = edge_beside(
+        run.back().at + 1, next + matches_beside < std::ssize(matched) ? matched[next + matches_beside] : INT64_MAX);
+    const auto lost = static_cast<double>(std::ranges::count_if(run, has_flow_alibi));
+    for (double before = 0; Suspect & suspect : run) {
       if (has_flow_alibi(suspect)) {
         ++before;
-        --after;
-      } else if (std::min(before, after) >= edge) {
+      } else if (before >= first && lost - before >= last) {
         suspect.alibi = Alibi::outage;
       }
     }

@@ -1,5 +1,6 @@
 #include "match/fate/loss/unproven.h"
 
+#include "match/fate/loss/suspects.h"
 #include "match/fate/spells.h"
 
 namespace sojourn::match {
@@ -7,6 +8,8 @@ namespace {
 
 /// A rewrite leaves this many packets missing and no stranger under once in 100,000 times.
 constexpr size_t enough_for_a_stranger = 16;
+/// Among so many, a middlebox on one packet in a hundred leaves no stranger under once in 20,000 times.
+constexpr size_t ample_arrivals = 1024;
 
 /// Of the slots in which a packet was due: how many there are, and in how many the far stage lists only some packets.
 std::pair<Slot, Slot> unlisted_slots(const Window& window, Time sent) {
@@ -55,11 +58,54 @@ void excuse_kind(Window& window, bool only_tcp, const std::function<Ledger&()>& 
   }
 }
 
+/// Whether earlier strangers show a middlebox that takes any packet, and one that takes TCP.
+std::pair<bool, bool> middleboxes_in(const Ledger& ledger) {
+  const Trails servers(ledger, [](const Account& one) { return uint64_t{one.server}; });
+  bool takes_any = false;
+  bool takes_tcp = false;
+  for (const Loose& stranger : ledger.strangers()) {
+    const Account& flow = *stranger.account;
+    if (stranger.hidden_by != nullptr || stranger.may_be_late || !servers.of(flow).matched.empty()) continue;
+    takes_any |= flow.is_tunnel || (flow.trail.missing == 0 && servers.of(flow).missing > 0 && !flow.is_icmp());
+    takes_tcp |= flow.is_tcp() && flow.trail.missing > 0;
+  }
+  return {takes_any, takes_any || takes_tcp};
+}
+
+/// An outage or a blind spell leaves a window too little traffic to show a middlebox on a few of its flows.
+void excuse_by_earlier_strangers(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+  const Track& track = *window.route.track;
+  const size_t arrived = records_in(track.blocks(window.to, window.slots));
+  const auto is_missing = [](const Packet& packet) { return packet.fate == Fate::missing; };
+  if (arrived > ample_arrivals || std::ranges::none_of(packets, is_missing)) return;
+  if (records_in(track.blocks(window.from, window.slots)) < arrived + arrived / like_numbers + long_run &&
+      window.blindness(window.from, window.slots).empty() && window.blindness(window.to, window.slots).empty())
+    return;
+  const Trails all(ledger(), all_together);
+  const auto is_suspect = [&](Ledger& in, const Packet& packet) {
+    const Time sent = packet.sent->at();
+    return is_missing(packet) && in.account_of(packet.group->flow).trail.matched.empty() &&
+           all.at(0).matched_within(sent - usual_longest_delay, sent) > 0 &&
+           all.at(0).matched_within(sent, sent + usual_longest_delay) > 0;
+  };
+  if (ledger().lists_all() ||
+      std::ranges::none_of(packets, [&](auto& packet) { return is_suspect(ledger(), packet); }) ||
+      !window.require_deep(track, window.from) || !window.require_deep(track, window.to))
+    return;
+  Ledger deep = ledger().deepened();
+  const auto [takes_any, takes_tcp] = middleboxes_in(deep);
+  for (Packet& packet : packets) {
+    if (is_suspect(deep, packet) && (track.flow(packet.group->flow).proto == tcp ? takes_tcp : takes_any))
+      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+  }
+}
+
 }  // namespace
 
 void excuse_unproven(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
   if (window.route.network->one_in == 1) return;
   for (const bool only_tcp : {true, false}) excuse_kind(window, only_tcp, ledger, packets);
+  excuse_by_earlier_strangers(window, ledger, packets);
 }
 
 }  // namespace sojourn::match
