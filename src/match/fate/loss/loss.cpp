@@ -7,6 +7,7 @@
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/detour.h"
+#include "match/fate/loss/cut_off.h"
 #include "match/fate/loss/expired.h"
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/rewriting.h"
@@ -154,7 +155,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   std::vector<Blindness> bypassed = misses_within_site(window, share_missing);
   for (Blindness& miss : bypassed) miss.reason = agreement.may_lie ? Reason::clock_uncertain : miss.reason;
   distrust_around(std::move(bypassed));
-  excuse_pings(window, packets);
+  excuse_cut_off(window, backward, packets);
 
   if (agreement.doubted == 0 && suspects.any() &&
       Ledger::may_have_strangers(window, back, slots_to_audit(window, back), back_lead) &&
