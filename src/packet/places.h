@@ -17,12 +17,8 @@ inline constexpr Place place_count = 3 * places_of_a_kind;
   return (load<uint32_t>(address) & 0xffffff) * 0x9e370080 >> 23;
 }
 
-[[gnu::always_inline]] inline Place destination_place(const uint8_t* address, bool ipv6) {
-  return subnet_number(address, ipv6);
-}
-[[gnu::always_inline]] inline Place source_place(const uint8_t* address, bool ipv6) {
-  return places_of_a_kind + subnet_number(address, ipv6);
-}
+inline Place destination_place(const uint8_t* address, bool ipv6) { return subnet_number(address, ipv6); }
+inline Place source_place(const uint8_t* address, bool ipv6) { return places_of_a_kind + subnet_number(address, ipv6); }
 /// For the sender of an echo reply or of ESP. It is often a router, which may sit before a tap that its subnet is
 /// behind.
 inline Place host_place(const uint8_t* address, bool ipv6) {
