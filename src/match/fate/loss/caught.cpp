@@ -260,6 +260,27 @@ void add_passers_by(const Window& window, std::vector<Blindness>& misses) {
       });
 }
 
+/// A probe with no clock source takes the collectors' time, and is misplaced beside one with a source if that is wrong.
+bool share_an_axis(const Window& window, Stage sibling, const Stretch& hop) {
+  bool borrows = false;
+  bool has_source = false;
+  bool disputes = false;
+  for_each_node(window.route.stages[window.to] | window.route.stages[sibling], [&](Node node) {
+    for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+      (held.header->clock.anchor ? has_source : borrows) = true;
+      disputes |= held.disputes_collectors;
+    }
+  });
+  if (!borrows || !has_source) return true;
+  // A probe that has just started has heard no collector to dispute.
+  ptrdiff_t votes = 0;
+  for_each_lone_crossing(hop, hop.slots, ClockAgreement::most_witnesses,
+                         [&](const Sighting& sent, const Sighting& seen) {
+                           votes += std::abs(seen.at() - sent.at()) <= hop.slack + copy_spacing ? 1 : -1;
+                         });
+  return !disputes && votes > 0;
+}
+
 /// Whether a ledger of the hop within a site is worth its cost. A tap that says it is blind leaves strangers too.
 bool may_show_misses(Window& window, const Stretch& hop) {
   const SlotRange slots = slots_to_audit(window, hop);
@@ -367,20 +388,21 @@ std::vector<Blindness> misses_within_site(Window& window, const std::function<do
   window.require(sibling);
   for (Stage stage = window.to + 1; stage < stage_count; ++stage) window.require(stage);
   if (window.lacking() != 0) return {};
-  std::vector<Blindness> misses = audit_hops(window, window.to, sibling);
+  std::vector<Blindness> misses;
   if (std::any_of(route.stages.begin() + window.to + 1, route.stages.end(), std::identity()) &&
       window.run_alike(route.stages[window.from] | route.stages[window.to], window.slots))
     add_passers_by(window, misses);
+  if (route.stages[sibling] == 0) return misses;
 
   // What passes from the far stage to its sibling is spared the rewriting and the outages of the way between sites.
-  const AxisError error = window.axis_error(sibling);
-  if (route.stages[sibling] == 0 || sibling == window.from || error.largest > most_slack_within_site ||
-      !window.run_alike(route.stages[sibling] | route.stages[window.to], window.slots))
-    return misses;
   Stretch hop =
       sibling > window.to ? forward_stretch(window, window.to, sibling) : reverse_stretch(window, sibling, window.to);
-  hop.slack += error.largest;
-  if (may_show_misses(window, hop))
+  const Time error = window.axis_error(sibling).largest;
+  hop.slack += error;
+  if (!share_an_axis(window, sibling, hop)) return misses;
+  std::ranges::copy(audit_hops(window, window.to, sibling), std::back_inserter(misses));
+  if (sibling != window.from && error <= most_slack_within_site &&
+      window.run_alike(route.stages[sibling] | route.stages[window.to], window.slots) && may_show_misses(window, hop))
     std::ranges::copy(misses_in(window, hop, Ledger(window, hop, hop.slack), share_missing()), back_inserter(misses));
   return misses;
 }
