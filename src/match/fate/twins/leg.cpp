@@ -74,16 +74,6 @@ bool Leg::took_another_carrier(const Group& group) {
   return (own & ~theirs) != 0;
 }
 
-/// With no neighbours to show an echo, only the next stage can tell that the packets were copied onto several carriers.
-bool Leg::took_several_carriers(const Group& group) {
-  if (!crosses_carriers()) return false;
-  window_.require(from_ + 1);
-  const auto next = group.within(from_ + 1, window_.slots);
-  const auto carrier_of = [&](const Sighting& seen) -> auto& { return window_.route.taps[seen.node].probe->carrier; };
-  return next.size() > group.within(from_, window_.slots).size() &&
-         std::ranges::adjacent_find(next, std::not_equal_to(), carrier_of) != next.end();
-}
-
 bool Leg::may_have_missed_the_first_copy(const Group& group, const Sighting& sent, const Sighting& arrival) {
   if (neighbours_.far_blind().empty()) return false;
   const Custom& custom = neighbours_.custom_between(only(sent.node) | neighbours_.way_of(group) | only(arrival.node));
@@ -151,9 +141,6 @@ const Pairing& Leg::pair(const Group& group, std::span<const Passage> senders, s
       !arrivals.empty() &&
       neighbours_.far_blind().find(arrivals.front().at, arrivals.back().at + in_micros(batch::fold_window)) != nullptr;
   rules.echo = std::max(rules.echo, echo);
-  // Copies of a longer run leave a surplus.
-  if (spread.packets < Spread::fewest && senders.size() == 2 && arrivals.size() > 1 && took_several_carriers(group))
-    rules.echo = std::max(rules.echo, rules.possible.most);
   // Bytes that nobody saw early in the window are taken to have had no senders before it.
   const Time early = time_of(window_.witness_slots().begin);
   if ((senders.size() > 1 && senders[0].at < early) ||
@@ -207,18 +194,7 @@ void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage
     if (beat <= narrow.delays.most - narrow.delays.least) narrow.echo = std::max(rules.echo, early);
   }
   pair_up(senders, arrivals, narrow, pairing);
-  if (spread.packets < Spread::fewest) return pair_by_rhythm(senders, arrivals, rules, pairing);
-
-  // The neighbours' range does not hold for a few packets that all took other delays. If one fits, the rest may be its
-  // copies.
-  if (senders.size() < 2 || senders.size() >= fewest_in_a_rhythm || !std::ranges::all_of(arrivals, &Passage::odd))
-    return;
-  for (size_t index = 1; index < arrivals.size(); ++index) {
-    const bool follows = arrivals[index].doubtful || arrivals[index].at - arrivals[index - 1].at <= usual_longest_echo;
-    if (follows && pairing.arrivals[index] != Pairing::Arrival::packet) return;
-  }
-  pair_up(senders, arrivals, rules, alternative_);
-  if (count_of(Fate::delivered, alternative_) > count_of(Fate::delivered, pairing)) std::swap(pairing, alternative_);
+  if (narrow.lacks_neighbours) pair_by_rhythm(senders, arrivals, rules, pairing);
 }
 
 /// Pairs at each steady delay, and claims what holds for all of them.
@@ -232,11 +208,12 @@ void Leg::pair_by_rhythm(std::span<const Passage> senders, std::span<const Passa
   const auto own = std::span(std::ranges::find_if(senders, judged), senders.end());
   if (steady.empty() || (!is_known && seeing_all(own.first(std::ranges::count_if(own, judged))) == 0)) return;
   Pairing least;
+  Pairing other;
   for (const Spread& delays : steady) {
     rules.delays = {delays.range.least - delays.width() / 2, delays.range.most + delays.width() / 2};
-    pair_up(senders, arrivals, rules, alternative_);
-    if (least.senders.empty() || count_of(Fate::delivered, alternative_) < count_of(Fate::delivered, least))
-      std::swap(least, alternative_);
+    pair_up(senders, arrivals, rules, other);
+    if (least.senders.empty() || count_of(Fate::delivered, other) < count_of(Fate::delivered, least))
+      std::swap(least, other);
   }
   if (count_of(Fate::delivered, least) <= counted) return;
   for (size_t index = 0; index < senders.size() && !is_known; ++index) {

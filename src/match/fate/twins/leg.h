@@ -38,7 +38,6 @@ class Leg {
                                       std::span<const Passage> arrivals, const PairingRules& rules,
                                       const Spread& spread);
   [[nodiscard]] bool took_another_carrier(const Group& group);
-  [[nodiscard]] bool took_several_carriers(const Group& group);
   [[nodiscard]] Spread spread_between(NodeSet nodes) const;
   PairingRules rules_given(const Spread& spread, const Custom& custom);
   std::optional<Doubt> mark(const Group& group, std::span<const Passage> senders, std::span<Passage> arrivals,
@@ -58,7 +57,6 @@ class Leg {
   std::optional<DelayRange> overdue_;
 
   Pairing pairing_;
-  Pairing alternative_;
   std::optional<Doubt> doubt_;
 };
 
