@@ -276,6 +276,20 @@ Alignment cut_into_stretches(std::span<const Meeting> all_meetings, const Breaks
   return stretches;
 }
 
+/// Slow and fast carriers can together spread leads as far as a step would. A cut that changes little only costs
+/// frames.
+Alignment without_idle_cuts(const Alignment& stretches) {
+  Alignment kept;
+  for (const Stretch& stretch : stretches) {
+    if (kept.empty() || stretch.first_frame == UINT64_MAX || abs(stretch.shift - kept.back().shift) > most_wander / 2) {
+      kept.push_back(stretch);
+    } else {
+      kept.back().end_frame = stretch.end_frame;
+    }
+  }
+  return kept;
+}
+
 /// Meetings show only the steps between them. Before the first and after the last, the capture's own stamps must.
 Alignment with_outer_setback(Alignment stretches, std::span<const Meeting> meetings, std::optional<Setback> setback) {
   if (setback && setback->frame <= meetings.front().frame) {
@@ -357,7 +371,7 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
       const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
       if (meetings.empty() || (!may_guess && !need_no_guess(meetings))) return false;
       const Alignment stretches = cut_into_stretches(meetings, chart_may_step ? Breaks() : timelines[index].breaks);
-      settle(index, with_outer_setback(stretches, meetings, timelines[index].setback));
+      settle(index, with_outer_setback(without_idle_cuts(stretches), meetings, timelines[index].setback));
       if (is_adrift) on_adrift(index);
       return true;
     });

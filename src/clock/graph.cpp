@@ -12,10 +12,6 @@ namespace {
 
 /// Within a window, a crystal's rate stays this close to some constant.
 constexpr double wander = 1e-6;
-/// A LAN's queues move its floor by less.
-constexpr Us least_fast_slew = 200;
-/// Limits are a sample, so where traffic begins or ends they miss this much of it.
-constexpr Us sampling_gap = 60'000;
 /// Far above rounding in doubles, and far below what a stamp resolves.
 constexpr Us negligible = 0.01;
 
@@ -89,7 +85,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
   std::ranges::copy_if(limits, std::back_inserter(uncleared_), [&](const auto& entry) {
     return may_slew_unseen(entry.first.first) || may_slew_unseen(entry.first.second);
   });
-  clear_of_slews(traffic, limits);
+  clear_of_slews(steps, traffic, limits);
   for (size_t node = 0; node < steps.size(); ++node) {
     if (!pinned(node)) clear_of(steps[node], node, traffic, limits);
   }
@@ -133,7 +129,8 @@ Freedom Graph::freedom_along(Pair pair) const {
   const size_t from = vertex_of(pair.first);
   const size_t to = vertex_of(pair.second);
   Freedom freedom = freedom_between(from, to);
-  if (freedom.slew > 0 && unsteady_.contains(std::minmax(from, to))) freedom.slew = fastest_slew;
+  const bool has_epochs = timelines_[pair.first].stepped() || timelines_[pair.second].stepped();
+  if (!has_epochs && unsteady_.contains(std::minmax(from, to))) freedom.slew = fastest_slew;
   return freedom;
 }
 
@@ -162,31 +159,24 @@ void Graph::sift(Pair pair, std::vector<Limit>& limits) const {
 std::vector<std::pair<size_t, Leg>> Graph::legs_of(Node node, const Limits& limits) const {
   std::vector<std::pair<size_t, Leg>> legs;
   for (const auto& [pair, found] : limits) {
-    if (pair.first == node) legs.emplace_back(vertex_of(pair.second), Leg{found, true});
-    if (pair.second == node) legs.emplace_back(vertex_of(pair.first), Leg{found, false});
+    const bool is_hop = share_site(pair.first, pair.second);
+    if (pair.first == node) legs.emplace_back(vertex_of(pair.second), Leg{found, true, is_hop});
+    if (pair.second == node) legs.emplace_back(vertex_of(pair.first), Leg{found, false, is_hop});
   }
   return legs;
 }
 
-Us Graph::movement(Node node, size_t other, Span span) const {
+std::vector<Leg> Graph::uncleared_legs(Node node, size_t other) const {
   std::vector<Leg> legs;
   for (const auto& [vertex, leg] : legs_of(node, uncleared_)) {
     if (vertex == other) legs.push_back(leg);
   }
-  return most_movement(legs, span, freedom_between(node, other).drift);
+  return legs;
 }
 
 Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
-  return span.empty() || !may_slew_unseen(node) ? 0 : movement(node, vertex_of(other), span);
-}
-
-bool Graph::is_shown_steady(Node node, size_t other, Span span) const {
-  const auto is_steady = [&](Span part) {
-    return movement(node, other, part) <= freedom_between(node, other).drift * part.width() + least_fast_slew;
-  };
-  // Where traffic begins or ends, no one leg need reach both ends.
-  return span.empty() || is_steady(span) ||
-         (is_steady({span.low, span.middle()}) && is_steady({span.middle(), span.high}));
+  if (span.empty() || !may_slew_unseen(node)) return 0;
+  return most_movement(uncleared_legs(node, vertex_of(other)), span, freedom_between(node, vertex_of(other)).drift);
 }
 
 std::optional<Step> Graph::jump_of(Node node, const Limits& limits) const {
@@ -251,7 +241,7 @@ void Graph::allow_for(const Slews& slews, Node node, size_t other) {
   }
 }
 
-void Graph::clear_of_slews(const Traffic& traffic, Limits& limits) {
+void Graph::clear_of_slews(std::span<const std::optional<Step>> steps, const Traffic& traffic, Limits& limits) {
   std::vector<std::tuple<Node, size_t, Slews>> found;
   for (size_t node = 0; node < timelines_.size(); ++node) {
     if (!may_slew(node)) continue;
@@ -259,7 +249,8 @@ void Graph::clear_of_slews(const Traffic& traffic, Limits& limits) {
     const Span timed = span_at_site(span_of_packets, node, traffic, limits);
     for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
       found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
-      if (may_slew_unseen(node) && !is_shown_steady(node, other, reach_of(outward, inward, timed)))
+      if (may_slew_unseen(node) && !is_shown_steady(uncleared_legs(node, other), reach_of(outward, inward, timed),
+                                                    steps[node], freedom_between(node, other).drift))
         unsteady_.insert(std::minmax(node, other));
     });
   }

@@ -84,10 +84,9 @@ class Graph {
   [[nodiscard]] Span span_at_site(SpanOf span_of, Node node, const Traffic& traffic, const Limits& limits) const;
   [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
   [[nodiscard]] Freedom freedom_along(Pair pair) const;
-  [[nodiscard]] Us movement(Node node, size_t other, Span span) const;
-  [[nodiscard]] bool is_shown_steady(Node node, size_t other, Span span) const;
+  [[nodiscard]] std::vector<Leg> uncleared_legs(Node node, size_t other) const;
   void allow_for(const Slews& slews, Node node, size_t other);
-  void clear_of_slews(const Traffic& traffic, Limits& limits);
+  void clear_of_slews(std::span<const std::optional<Step>> steps, const Traffic& traffic, Limits& limits);
   void clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits);
   void add_anchor_edges(Node node);
 

@@ -12,6 +12,7 @@ namespace sojourn::clock {
 struct Leg {
   std::span<const Limit> limits;
   bool outward = false;
+  bool is_hop = false;  ///< Within a site.
 
   [[nodiscard]] Us Limit::*own_clock() const { return outward ? &Limit::sent : &Limit::received; }
   [[nodiscard]] Us Limit::*other_clock() const { return outward ? &Limit::received : &Limit::sent; }

@@ -8,7 +8,13 @@
 
 namespace sojourn::clock {
 
+/// Limits are a sample, so where traffic begins or ends they miss this much of it.
+inline constexpr Us sampling_gap = 60'000;
+
 /// Within `span` of the clock that the legs are seen from, drift included. With no legs it is what any slew could do.
 [[nodiscard]] Us most_movement(std::span<const Leg> legs, Span span, double drift);
+
+/// Whether the legs show that the clock only drifted within `span`, but for the step if there is one.
+[[nodiscard]] bool is_shown_steady(std::span<const Leg> legs, Span span, const std::optional<Step>& step, double drift);
 
 }  // namespace sojourn::clock
