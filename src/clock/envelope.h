@@ -20,6 +20,7 @@ struct Freedom {
   double drift = 0;   ///< Their rates differ by no more than this.
   double wander = 0;  ///< Within a window, that difference stays this close to some constant.
   double slew = 0;    ///< For a while, a daemon may add this much to it unseen.
+  bool bows = false;  ///< A chord also allows for a quiet slew that begins or ends under it.
 };
 
 /// ntpd's and the kernel's rate, which passes for drift.
@@ -66,10 +67,14 @@ class Envelope {
     if (next == nearby_.end()) return from(last);
     const Us since = reading - last.*Clock;
     const Us until = (*next).*Clock - reading;
-    // A fast slew may have come all at once, next to either limit.
-    const Us between = freedom_.slew > quiet_slew ? std::max(last.lead(), next->lead())
-                                                  : (last.lead() * until + next->lead() * since) / (since + until);
-    return std::min({from(last), from(*next), between});
+    const Us gap = since + until;
+    // A slew that is fast, or that the two show, may have come all at once, next to either.
+    const bool is_sudden =
+        freedom_.slew > quiet_slew || std::abs(next->lead() - last.lead()) > freedom_.drift * gap + 2 * least_step;
+    const Us between =
+        is_sudden ? std::max(last.lead(), next->lead()) : (last.lead() * until + next->lead() * since) / gap;
+    const Us bow = freedom_.bows ? quiet_slew * since * until / gap : 0;
+    return std::min({from(last), from(*next), between + bow});
   }
 
   template <Us Limit::*Clock>

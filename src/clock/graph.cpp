@@ -118,7 +118,7 @@ Freedom Graph::freedom_between(size_t a, size_t b) const {
     freedom.drift += timelines_[vertex].drift() * 1.002;
     freedom.wander += wander;
     if (may_slew_unseen(vertex)) freedom.slew = quiet_slew;
-    is_corrected |= surely_moved_[vertex] || timelines_[vertex].stepped();
+    is_corrected |= (surely_moved_[vertex] && hidden_steps_[vertex] > 0) || timelines_[vertex].stepped();
   }
   // Limits are missing beside a step or a plain slew because it was found, and has been allowed for.
   if (is_corrected) freedom.slew = 0;
@@ -129,6 +129,11 @@ Freedom Graph::freedom_along(Pair pair) const {
   const size_t from = vertex_of(pair.first);
   const size_t to = vertex_of(pair.second);
   Freedom freedom = freedom_between(from, to);
+  // Of two hops between the same clocks, one whose limits lie far apart must not undercut the other.
+  freedom.bows = std::ranges::count_if(uncleared_, [&](const auto& other) {
+                   const auto [sender, receiver] = other.first;
+                   return vertex_of(sender) == from && vertex_of(receiver) == to && share_site(sender, receiver);
+                 }) > 1;
   const bool has_epochs = timelines_[pair.first].stepped() || timelines_[pair.second].stepped();
   if (!has_epochs && unsteady_.contains(std::minmax(from, to))) freedom.slew = fastest_slew;
   return freedom;
@@ -174,9 +179,35 @@ std::vector<Leg> Graph::uncleared_legs(Node node, size_t other) const {
   return legs;
 }
 
+Us Graph::movement(Node node, size_t other, Span span) const {
+  return most_movement(uncleared_legs(node, other), span, freedom_between(node, other).drift);
+}
+
+Us Graph::movement_against_outsiders(Node node, Span span) const {
+  Us least = movement(node, true_time(), span);
+  for (size_t other = 0; other < timelines_.size(); ++other) {
+    if (!pinned(other) && !share_site(node, other)) least = std::min(least, movement(node, other, span));
+  }
+  return least;
+}
+
 Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
   if (span.empty() || !may_slew_unseen(node)) return 0;
-  return most_movement(uncleared_legs(node, vertex_of(other)), span, freedom_between(node, vertex_of(other)).drift);
+  const Us direct = movement(node, vertex_of(other), span);
+  const Us drifted = freedom_between(node, vertex_of(other)).drift * span.width();
+  if (direct <= drifted) return direct;
+  // Between edges only one direction is followed. The other shows in the hand-offs' traffic.
+  Us indirect = movement_against_outsiders(node, span);
+  for (const auto& [pair, found] : uncleared_) {
+    const Node neighbour = pair.first == node ? pair.second : pair.first;
+    if ((pair.first != node && pair.second != node) || found.empty() || !share_site(node, neighbour) ||
+        !may_slew_unseen(neighbour))
+      continue;
+    const Us lead = std::ranges::min(found, {}, &Limit::lead).lead() * (pair.first == node ? 1 : -1);
+    indirect = std::min(indirect, movement(node, neighbour, span) +
+                                      movement_against_outsiders(neighbour, {span.low + lead, span.high + lead}));
+  }
+  return std::min(direct, indirect + drifted);
 }
 
 std::optional<Step> Graph::jump_of(Node node, const Limits& limits) const {

@@ -85,6 +85,9 @@ class Graph {
   [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
   [[nodiscard]] Freedom freedom_along(Pair pair) const;
   [[nodiscard]] std::vector<Leg> uncleared_legs(Node node, size_t other) const;
+  [[nodiscard]] Us movement(Node node, size_t other, Span span) const;
+  /// Against true time or a clock at another site, whichever shows less.
+  [[nodiscard]] Us movement_against_outsiders(Node node, Span span) const;
   void allow_for(const Slews& slews, Node node, size_t other);
   void clear_of_slews(std::span<const std::optional<Step>> steps, const Traffic& traffic, Limits& limits);
   void clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits);

@@ -18,13 +18,7 @@ constexpr Us least_fast_slew = 200;
 
 using Leads = std::span<const Lowest>;
 
-/// What one leg says of a rise of its floor.
-struct Rise {
-  Us most = unbounded;
-  Us shown = 0;  ///< The part that neither queues nor drift explain.
-  Us bump = 0;   ///< How far a standing queue lifted it meanwhile.
-};
-
+/// How far a standing queue lifted the floor. It may have hidden a slew, and come back level by chance.
 Us bump_of(Leads leads, Us floor) {
   Us bump = 0;
   for (; std::ssize(leads) >= enough_judges; leads = leads.subspan(enough_judges))
@@ -32,10 +26,10 @@ Us bump_of(Leads leads, Us floor) {
   return bump;
 }
 
-/// Within `span`, of the floor under `leads`, which are in order of time. Any one packet after the span shows that the
-/// floor was no higher there. That it was no lower before takes several, which lie close above it.
-Rise rise_of(Leads leads, Span span, double drift) {
-  if (std::ssize(leads) < least_judges) return {};
+/// How far the floor under `leads`, which are in order of time, can have risen within `span`. Any one packet after the
+/// span shows that the floor was no higher there. That it was no lower before takes several, which lie close above it.
+Us most_rise(Leads leads, Span span, double drift) {
+  if (std::ssize(leads) < least_judges) return unbounded;
   const auto start = std::ranges::upper_bound(leads, span.low, {}, &Lowest::time);
   const auto first = start - std::min(start - leads.begin(), most_judges);
   std::vector<Lowest> judges(first, std::max(start, first + std::min(leads.end() - first, enough_judges)));
@@ -54,20 +48,9 @@ Rise rise_of(Leads leads, Span span, double drift) {
     fall = std::max(fall, floor - one.lead);
   }
   const Us explained = queue + drift * (since.back().time - since.front().time);
-  const Us moved = std::max(rise, fall);
+  const Us moved = std::max({rise, fall, start < end ? bump_of(Leads(start, end), floor) : 0});
   const Us unjudged = start == first ? fastest_slew * (first->time - span.low) : drift * (span.low - (start - 1)->time);
-  return {.most = queue + moved + (distrust_of_a_shift - 1) * std::max(0.0, moved - explained) + unjudged,
-          .shown = end == leads.end() ? 0 : std::max(0.0, rise - explained),
-          .bump = start < end ? bump_of(Leads(start, end), floor) : 0};
-}
-
-/// A leg that was lifted meanwhile may have come back level by chance, so it cannot overrule one that shows a shift.
-Us least_of(std::span<const Rise> rises) {
-  Us shown = 0;
-  for (const Rise& rise : rises) shown = std::max(shown, rise.shown);
-  Us least = unbounded;
-  for (const Rise& rise : rises) least = std::min(least, rise.most + std::min(rise.bump, 2 * shown));
-  return least;
+  return queue + moved + (distrust_of_a_shift - 1) * std::max(0.0, moved - explained) + unjudged;
 }
 
 std::vector<Lowest> leads_of(const Leg& leg) {
@@ -122,18 +105,20 @@ bool only_drifted_on(Span side, std::span<const Leg> legs, Span span, double dri
 }  // namespace
 
 Us most_movement(std::span<const Leg> legs, Span span, double drift) {
-  std::vector<Rise> if_gaining;
-  std::vector<Rise> if_losing;
+  Us gained = (fastest_slew + drift) * span.width();
+  Us lost = gained;
   for (const Leg& leg : legs) {
     std::vector<Lowest> leads = leads_of(leg);
     // A clock that gains raises the leads of the packets that come to it.
-    (leg.outward ? if_losing : if_gaining).push_back(rise_of(leads, span, drift));
+    Us& if_rising = leg.outward ? lost : gained;
+    Us& if_falling = leg.outward ? gained : lost;
+    if_rising = std::min(if_rising, most_rise(leads, span, drift));
     // A fall is a rise, with time running backwards.
     std::ranges::reverse(leads);
     for (Lowest& one : leads) one.time = -one.time;
-    (leg.outward ? if_gaining : if_losing).push_back(rise_of(leads, {-span.high, -span.low}, drift));
+    if_falling = std::min(if_falling, most_rise(leads, {-span.high, -span.low}, drift));
   }
-  return std::min(std::max(least_of(if_gaining), least_of(if_losing)), (fastest_slew + drift) * span.width());
+  return std::max(gained, lost);
 }
 
 bool is_shown_steady(std::span<const Leg> legs, Span span, const std::optional<Step>& step, double drift) {
