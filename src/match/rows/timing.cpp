@@ -132,7 +132,7 @@ boost::container::small_vector<const Sighting*, 2> Timing::copies_of(const Packe
 
 /// Whether copies of it entered at several probes, so close together on a loose axis that the first may be any of them.
 bool Timing::has_no_first_departure(const Packet& packet) {
-  if (packet.duplicates == 0 || !has_loose_axis(window_, window_.from)) return false;
+  if (!has_loose_axis(window_, window_.from)) return false;
   const Time doubt = 2 * window_.axis_error(window_.from).largest;
   const auto is_beside_it = [&](const Sighting& seen) {
     return seen.node != packet.sent->node && std::abs(seen.at() - packet.sent->at()) <= doubt;
