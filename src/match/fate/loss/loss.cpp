@@ -14,6 +14,7 @@
 #include "match/fate/loss/unproven.h"
 #include "match/fate/spells.h"
 #include "match/fate/strangers.h"
+#include "match/fate/twins/carriers.h"
 
 namespace sojourn::match {
 namespace {
@@ -155,6 +156,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   std::vector<Blindness> bypassed = misses_within_site(window, share_missing);
   for (Blindness& miss : bypassed) miss.reason = agreement.may_lie ? Reason::clock_uncertain : miss.reason;
   distrust_around(std::move(bypassed));
+  if (agreement.doubted == 0 && suspects.any()) distrust_around(missed_copies(window, back));
   excuse_cut_off(window, backward, packets);
 
   if (agreement.doubted == 0 && suspects.any() &&
