@@ -198,11 +198,6 @@ void check_against_truth(Stage& stage, const Groups& rows) {
   for (const std::string& example : score.examples) spdlog::info(example);
   for (const auto& [fault, count] : score.faults) {
     const std::string name = boost::describe::enum_to_string(fault, "");
-    // A known failure: under wrong clocks, a row now and then gives a reason that is not true.
-    if (fault == Fault::false_cause && mishaps.wrong_time_given && std::getenv("SOJOURN_OPEN_CHECKS") == nullptr) {
-      stage.outcome.counts["false causes under wrong collectors' clocks"] += count;
-      continue;
-    }
     const auto example = std::ranges::find_if(score.examples, [&](auto& text) { return text.starts_with(name); });
     stage.report(promise_broken_by(fault), example != score.examples.end() ? *example : name);
   }
