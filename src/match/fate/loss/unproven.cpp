@@ -1,5 +1,7 @@
 #include "match/fate/loss/unproven.h"
 
+#include <boost/container/flat_set.hpp>
+
 #include "match/fate/loss/suspects.h"
 #include "match/fate/spells.h"
 
@@ -58,6 +60,15 @@ void excuse_kind(Window& window, bool only_tcp, const std::function<Ledger&()>& 
   }
 }
 
+/// Whether a packet is missing, in a flow of which nothing matches, while others match before and after it.
+bool is_alone(Ledger& ledger, const Trail& all, const Packet& packet) {
+  if (packet.fate != Fate::missing) return false;
+  const Time sent = packet.sent->at();
+  const Trail& flow = ledger.account_of(packet.group->flow).trail;
+  return flow.matched.empty() && all.matched_within(sent - usual_longest_delay, sent) > 0 &&
+         all.matched_within(sent, sent + usual_longest_delay) > 0;
+}
+
 /// Whether earlier strangers show a middlebox that takes any packet, and one that takes TCP.
 std::pair<bool, bool> middleboxes_in(const Ledger& ledger) {
   const Trails servers(ledger, [](const Account& one) { return uint64_t{one.server}; });
@@ -76,26 +87,59 @@ std::pair<bool, bool> middleboxes_in(const Ledger& ledger) {
 void excuse_by_earlier_strangers(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
   const Track& track = *window.route.track;
   const size_t arrived = records_in(track.blocks(window.to, window.slots));
-  const auto is_missing = [](const Packet& packet) { return packet.fate == Fate::missing; };
-  if (arrived > ample_arrivals || std::ranges::none_of(packets, is_missing)) return;
   if (records_in(track.blocks(window.from, window.slots)) < arrived + arrived / like_numbers + long_run &&
       window.blindness(window.from, window.slots).empty() && window.blindness(window.to, window.slots).empty())
     return;
   const Trails all(ledger(), all_together);
-  const auto is_suspect = [&](Ledger& in, const Packet& packet) {
-    const Time sent = packet.sent->at();
-    return is_missing(packet) && in.account_of(packet.group->flow).trail.matched.empty() &&
-           all.at(0).matched_within(sent - usual_longest_delay, sent) > 0 &&
-           all.at(0).matched_within(sent, sent + usual_longest_delay) > 0;
-  };
   if (ledger().lists_all() ||
-      std::ranges::none_of(packets, [&](auto& packet) { return is_suspect(ledger(), packet); }) ||
+      std::ranges::none_of(packets, [&](auto& packet) { return is_alone(ledger(), all.at(0), packet); }) ||
       !window.require_deep(track, window.from) || !window.require_deep(track, window.to))
     return;
   Ledger deep = ledger().deepened();
   const auto [takes_any, takes_tcp] = middleboxes_in(deep);
   for (Packet& packet : packets) {
-    if (is_suspect(deep, packet) && (track.flow(packet.group->flow).proto == tcp ? takes_tcp : takes_any))
+    if (is_alone(deep, all.at(0), packet) && (track.flow(packet.group->flow).proto == tcp ? takes_tcp : takes_any))
+      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+  }
+}
+
+/// The senders of ESP or of echo replies in some blocks, and with `subnets` all source subnets too.
+boost::container::flat_set<packet::Place> senders_in(std::span<const Block> blocks, bool subnets) {
+  boost::container::flat_set<packet::Place> senders;
+  for (const Block& block : blocks) {
+    for (const batch::PlaceCount count : block.evidence.places.counts()) {
+      if (count.place >= (subnets ? 1 : 2) * packet::places_of_a_kind) senders.insert(count.place);
+    }
+  }
+  return senders;
+}
+
+/// Whether the far stage counted ESP, in the slots that the packet was due, from a host that the near stage never did.
+bool meets_a_tunnel(const Window& window, Time sent) {
+  const Track& track = *window.route.track;
+  const Slot end = std::min(slot_holding(sent + window.slack + usual_longest_delay) + 1, window.slots.end);
+  const auto far = track.blocks(window.to, {std::max(slot_holding(sent - window.slack), window.slots.begin), end});
+  const auto near = track.blocks(window.from, window.slots);
+  if (senders_in(far, false).empty() ||
+      std::ranges::any_of(near, [](auto& block) { return block.evidence.places.empty() && !block.groups.empty(); }))
+    return false;
+  std::vector<packet::Place> joined;
+  std::ranges::set_difference(senders_in(far, true), senders_in(near, true), std::back_inserter(joined));
+  // An echo reply counts under its subnet as well.
+  return !joined.empty() && joined.front() >= 2 * packet::places_of_a_kind;
+}
+
+/// Sampling may pass over all the packets of a tunnel that takes a few flows, but they are counted.
+void excuse_by_counted_tunnel(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+  std::optional<Trails> all;
+  for (Packet& packet : packets) {
+    if (packet.fate != Fate::missing) continue;
+    const Time sent = packet.sent->at();
+    if (!all && !meets_a_tunnel(window, sent)) continue;
+    if (!all) all.emplace(ledger(), all_together);
+    const auto is_tunnel = [](const Loose& one) { return one.account->is_tunnel; };
+    if (ledger().lists_all() || std::ranges::any_of(ledger().strangers(), is_tunnel)) return;
+    if (is_alone(ledger(), all->at(0), packet) && meets_a_tunnel(window, sent))
       packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
@@ -105,6 +149,10 @@ void excuse_by_earlier_strangers(Window& window, const std::function<Ledger&()>&
 void excuse_unproven(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
   if (window.route.network->one_in == 1) return;
   for (const bool only_tcp : {true, false}) excuse_kind(window, only_tcp, ledger, packets);
+  if (records_in(window.route.track->blocks(window.to, window.slots)) > ample_arrivals ||
+      std::ranges::count(packets, Fate::missing, &Packet::fate) == 0)
+    return;
+  excuse_by_counted_tunnel(window, ledger, packets);
   excuse_by_earlier_strangers(window, ledger, packets);
 }
 
