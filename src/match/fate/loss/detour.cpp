@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "match/fate/loss/outside.h"
+#include "match/fate/loss/outside_traffic.h"
 
 namespace sojourn::match {
 namespace {
@@ -15,99 +15,88 @@ constexpr Slot trip_slots = 2;
 /// Ordinary loss takes no notice of surges. Packets must go missing in them this many times as often as otherwise.
 constexpr size_t contrast = 4;
 
-template <typename Value>
-using BySlot = boost::container::small_vector<Value, 32>;
-
 struct Fared {
   size_t packets = 0;
   size_t missing = 0;
+  size_t heard = 0;  // The missing ones that some outside frame could be.
 
   [[nodiscard]] double share_missing() const { return static_cast<double>(missing) / static_cast<double>(packets + 1); }
-};
-
-/// The far stage's outside frames beyond the usual.
-class Surges {
- public:
-  explicit Surges(const Window& window) : first_(window.slots.begin), frames_(window.slots.end - first_) {
-    for_each_node(window.route.stages[window.to], [&](Node node) {
-      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
-        const uint64_t frames = frames_in(held.header->outside);
-        frames_[held.slot - first_] += frames;
-        nodes_ |= frames > 0 ? only(node) : 0;
-      }
-    });
-    usual_ = std::ranges::min(frames_);
-  }
-
-  /// What comes from outside while this path's packets cross is another's, and so is usual.
-  void discount(const BySlot<Fared>& slots) {
-    const double worst = std::ranges::max(slots, {}, &Fared::share_missing).share_missing();
-    const auto is_calm = [&](const Fared& slot) { return 2 * slot.share_missing() < worst; };
-    for (Slot index = trip_slots; index + 1 < std::ssize(slots); ++index) {
-      if (std::all_of(slots.begin() + index - trip_slots, slots.begin() + index + 2, is_calm))
-        usual_ = std::max(usual_, frames_[index]);
-    }
-  }
-
-  [[nodiscard]] NodeSet nodes() const { return nodes_; }
-  [[nodiscard]] uint64_t peak() const { return std::ranges::max(frames_) - usual_; }
-  [[nodiscard]] bool meet(Slot sent) const {
-    const auto at = [&](Slot slot) {
-      return frames_.begin() + std::clamp<Slot>(slot - first_, 0, std::ssize(frames_));
-    };
-    const uint64_t most = usual_ + static_cast<uint64_t>(deviations * std::sqrt(usual_));
-    return std::any_of(at(sent - 1), at(sent + trip_slots + 1), [&](uint64_t frames) { return frames > most; });
-  }
-
- private:
-  Slot first_;
-  BySlot<uint64_t> frames_;
-  uint64_t usual_ = 0;
-  NodeSet nodes_ = 0;
+  void add(const Fared& more) { *this = {packets + more.packets, missing + more.missing, heard + more.heard}; }
 };
 
 /// From the window's first slot, leaving out the last ones, whose packets may be on their way.
-BySlot<Fared> fared_by_slot(const Window& window) {
-  BySlot<Fared> slots;
+std::vector<Fared> fared_by_slot(const Window& window, const Outside& outside) {
+  const Track& track = *window.route.track;
+  std::vector<Fared> slots;
   for (Slot slot = window.slots.begin; slot < std::max(window.slots.end - trip_slots, window.own_slots.end); ++slot) {
     Fared& fared = slots.emplace_back();
-    for (const Block& block : window.route.track->blocks(window.from, {slot, slot + 1})) {
+    for (const Block& block : track.blocks(window.from, {slot, slot + 1})) {
       fared.packets += block.groups.size();
       for_each_group(block.groups, [&](const Group& group) {
-        fared.missing += group.within(window.to, window.slots).empty() ? 1 : 0;
+        if (!group.within(window.to, window.slots).empty()) return;
+        const Cover cover = outside.cover(Ends(track.flow(group.flow)), time_of(slot - 1), time_of(slot + trip_slots));
+        fared.add({0, 1, cover.nodes != 0 ? 1U : 0U});
       });
     }
   }
   return slots;
 }
 
+/// The most frames in a slot while this path's packets crossed. Those are another's.
+uint64_t usual_frames(const Window& window, const Outside& outside, std::span<const Fared> slots) {
+  const double worst = std::ranges::max(slots, {}, &Fared::share_missing).share_missing();
+  const auto is_calm = [&](const Fared& slot) { return 2 * slot.share_missing() < worst; };
+  uint64_t usual = outside.least();
+  for (Slot index = trip_slots; index + 1 < std::ssize(slots); ++index) {
+    if (std::ranges::all_of(slots.subspan(index - trip_slots, trip_slots + 2), is_calm))
+      usual = std::max(usual, outside.frames_in(window.slots.begin + index));
+  }
+  return usual;
+}
+
+bool meets_a_surge(const Outside& outside, uint64_t usual, Slot sent) {
+  const uint64_t most = usual + static_cast<uint64_t>(deviations * std::sqrt(usual));
+  for (Slot slot = sent - 1; slot <= sent + trip_slots; ++slot) {
+    if (outside.frames_in(slot) > most) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void excuse_detoured(const Window& window, std::span<Packet> packets) {
-  Surges surges(window);
+  const Outside outside(window);
+  uint64_t usual = outside.least();
   const auto is_suspect = [&](const Packet& packet) {
-    return packet.fate == Fate::missing && surges.meet(packet.sent->slot);
+    return packet.fate == Fate::missing && meets_a_surge(outside, usual, packet.sent->slot);
   };
-  if (surges.peak() == 0 || std::ranges::none_of(packets, is_suspect)) return;
+  if (outside.nodes() == 0 || std::ranges::none_of(packets, is_suspect)) return;
 
-  const BySlot<Fared> slots = fared_by_slot(window);
-  surges.discount(slots);
+  const std::vector<Fared> slots = fared_by_slot(window, outside);
+  usual = usual_frames(window, outside, slots);
   Fared in_surges;
   Fared otherwise;
-  Slot surging_slots = 0;
-  for (Slot slot = window.slots.begin; const Fared& one : slots) {
-    const bool surging = surges.meet(slot++);
+  uint64_t surging_slots = 0;
+  uint64_t surplus = 0;
+  for (Slot slot = window.slots.begin; const Fared& fared : slots) {
+    const bool surging = meets_a_surge(outside, usual, slot);
     surging_slots += surging ? 1 : 0;
-    Fared& fared = surging ? in_surges : otherwise;
-    fared = {fared.packets + one.packets, fared.missing + one.missing};
+    surplus += std::max(outside.frames_in(slot++), usual) - usual;
+    (surging ? in_surges : otherwise).add(fared);
   }
   // Half a missing packet is added, so that a few calm packets which all arrived prove little.
   if (2 * in_surges.missing * (otherwise.packets + 1) <= contrast * (2 * otherwise.missing + 1) * in_surges.packets)
     return;
-  // A surge may be another lane's, so it proves no cause.
   for (Packet& packet : packets) {
-    if (is_suspect(packet) && can_hide(surges.peak() * surging_slots, in_surges.missing, packet.sent->one_in_log2))
-      packet.give_up(Reason::inconclusive, surges.nodes());
+    if (!is_suspect(packet)) continue;
+    const unsigned rate = window.one_in_log2(packet.sent->node);
+    // A tunnel of an unknown kind shows no tie to its packets. It must then stand out, and bring about as many.
+    const bool is_as_large = surplus <= 2 * in_surges.missing << rate && in_surges.missing << rate <= 2 * surplus &&
+                             outside.peak() >= 2 * usual;
+    const bool is_tied = 2 * in_surges.heard > in_surges.missing &&
+                         can_hide((outside.peak() - usual) * surging_slots, in_surges.missing, rate);
+    // A surge may be another lane's, so it proves no cause.
+    if (is_tied || is_as_large) packet.give_up(Reason::inconclusive, outside.nodes());
   }
 }
 

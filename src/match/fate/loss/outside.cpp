@@ -2,101 +2,14 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "match/fate/loss/outside_traffic.h"
 #include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
 namespace {
 
-/// So many samples may stand for no more frames than themselves, by chance or because they are one heartbeat.
-constexpr uint64_t lucky_samples = 24;
 /// A NAT is named if this share of the packets that nothing speaks for had their servers hear from outside in time.
 constexpr double share_that_proves = 0.85;
-
-/// Witnesses have no more of an end than its leading 16 bits.
-constexpr int untagged_bits = 16;
-uint16_t tag_of(uint32_t end) { return end >> untagged_bits; }
-
-/// The ends of a flow that a NAT may have left alone.
-struct Ends {
-  uint16_t server;
-  uint16_t client;
-
-  explicit Ends(const FlowKey& flow)
-      : server(batch::server_tag(flow)), client(tag_of(end_of(flow, packet::Side::source))) {}
-  explicit Ends(const Account& account) : Ends(account.flow) {
-    if (!account.has_addresses) server = client = account.server;
-  }
-};
-
-/// What ties outside frames to a flow, weakest first. A batch may not say which ends its frames had.
-enum class Tie : uint8_t { tunnel, untold, likely_end, named_end };
-
-/// The outside frames that could be a flow's packets.
-struct Cover {
-  NodeSet nodes = 0;
-  /// The most that one batch had. An outage in part of the window must not make the rest look like loss.
-  uint64_t peak = 0;
-  size_t batches = 0;
-  Tie tie = Tie::tunnel;
-};
-
-/// What the far probes saw of outside traffic.
-class Outside {
- public:
-  explicit Outside(const Window& window) : first_(window.slots.begin), slots_(window.slots.end - first_) {
-    for_each_node(window.route.stages[window.to], [&](Node node) {
-      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
-        if (!held.header->outside.ends.empty()) slots_[held.slot - first_].emplace_back(node, &held.header->outside);
-      }
-    });
-  }
-
-  [[nodiscard]] Cover cover(Ends ends, Time from, Time to) const {
-    Cover cover;
-    for (Slot slot = std::max(slot_holding(from), first_); slot <= slot_holding(to) && holds(slot); ++slot) {
-      for (const auto& [node, traffic] : slots_[slot - first_]) {
-        const batch::OutsideTraffic::End& first = traffic->ends.front();
-        uint64_t frames = first.hash == packet::hidden_end ? first.frames : 0;
-        for (const uint16_t tag : {ends.server, ends.client}) frames += frames_of(*traffic, tag, cover.tie);
-        cover.nodes |= frames > 0 ? only(node) : 0;
-        cover.batches += frames > 0 ? 1 : 0;
-        cover.peak = std::max(cover.peak, frames);
-      }
-    }
-    return cover;
-  }
-
-  [[nodiscard]] uint64_t frames_in_slot(Slot slot) const {
-    uint64_t frames = 0;
-    if (!holds(slot)) return frames;
-    for (const auto& [node, traffic] : slots_[slot - first_]) frames += frames_in(*traffic);
-    return frames;
-  }
-
-  [[nodiscard]] uint64_t peak() const {
-    uint64_t peak = 0;
-    for (Slot slot = first_; holds(slot); ++slot) peak = std::max(peak, frames_in_slot(slot));
-    return peak;
-  }
-
- private:
-  [[nodiscard]] bool holds(Slot slot) const { return first_ <= slot && slot - first_ < std::ssize(slots_); }
-
-  /// At most.
-  static uint64_t frames_of(const batch::OutsideTraffic& traffic, uint16_t tag, Tie& tie) {
-    const uint32_t least = std::max<uint32_t>(uint32_t{tag} << untagged_bits, packet::hidden_end + 1);
-    const auto named = std::ranges::lower_bound(traffic.ends, least, {}, &batch::OutsideTraffic::End::hash);
-    const uint64_t frames = named != traffic.ends.end() ? (tag_of(named->hash) == tag ? named->frames : 0)
-                            : traffic.may_hold(least)   ? traffic.unnamed_frames
-                                                        : 0;
-    const Tie unnamed = traffic.unnamed_ends.empty() ? Tie::untold : Tie::likely_end;
-    if (frames > 0) tie = std::max(tie, named != traffic.ends.end() ? Tie::named_end : unnamed);
-    return frames;
-  }
-
-  Slot first_;
-  std::vector<boost::container::small_vector<std::pair<Node, const batch::OutsideTraffic*>, 2>> slots_;
-};
 
 /// The hosts at the source site that the far stage saw packets for, under their own addresses.
 boost::unordered_flat_set<Address> addressed_hosts(const Stretch& back) {
@@ -140,7 +53,7 @@ class Inquiry {
                               when_due(flow, suspect.at).tie == Tie::named_end && !is_public(flow);
       if (!is_at_work_ && !is_at_edge && !singles_out_flows(heard.packets, 0, odds_)) continue;
       // An outage that spares the way through the NAT leaves the outside traffic as it was.
-      const uint64_t meanwhile = outside_.frames_in_slot(slot_holding(suspect.at + ledger_.median_delay()));
+      const uint64_t meanwhile = outside_.frames_in(slot_holding(suspect.at + ledger_.median_delay()));
       if (suspect.alibi == Alibi::outage && heard.packets == 0 && 4 * meanwhile <= 3 * peak) continue;
       const Cover cover =
           outside_.cover(Ends(flow), suspect.at - window_.slack, suspect.at + window_.loss_wait + window_.slack);
@@ -227,16 +140,6 @@ class Inquiry {
 
 }  // namespace
 
-uint64_t frames_in(const batch::OutsideTraffic& traffic) {
-  uint64_t frames = traffic.unnamed_frames;
-  for (const auto& end : traffic.ends) frames += end.frames;
-  return frames;
-}
-
-bool can_hide(uint64_t frames, uint64_t samples, unsigned one_in_log2) {
-  return frames * like_numbers >= std::max(samples, (samples - std::min(samples, lucky_samples)) << one_in_log2);
-}
-
 void excuse_gone_outside(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
   const Outside outside(window);
   const auto is_suspect = [&](const Packet& packet) {
@@ -244,7 +147,8 @@ void excuse_gone_outside(const Window& window, const std::function<Ledger&()>& l
     return packet.fate == Fate::missing &&
            outside.cover(ends, packet.sent->at() - window.slack, window.end()).nodes != 0;
   };
-  if (std::ranges::any_of(packets, is_suspect)) Inquiry(window, outside, ledger(), packets).excuse();
+  if (outside.nodes() != 0 && std::ranges::any_of(packets, is_suspect))
+    Inquiry(window, outside, ledger(), packets).excuse();
 }
 
 }  // namespace sojourn::match

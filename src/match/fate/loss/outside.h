@@ -8,11 +8,6 @@
 
 namespace sojourn::match {
 
-[[nodiscard]] uint64_t frames_in(const batch::OutsideTraffic& traffic);
-
-/// Whether so many outside frames are enough to be the packets that so many samples stand for.
-[[nodiscard]] bool can_hide(uint64_t frames, uint64_t samples, unsigned one_in_log2);
-
 /// Makes unknown the missing packets that may have passed the far stage with an address of no site.
 void excuse_gone_outside(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
 

@@ -242,6 +242,17 @@ TEST(Rewriting, AFailoverOntoATunnelAndBackIsNotLossUnlessTheTunnelWasAsBusyBefo
   }
 }
 
+TEST(Rewriting, ASurgeToOtherServersHidesAnOutageOnlyIfItIsAsLarge) {
+  for (const uint32_t frames : {25, 500}) {
+    Lab lab;
+    add_flow(lab, 1000, [](Bytes bytes, uint64_t n) { return n / 100 == 4 ? std::nullopt : std::optional(bytes); });
+    lab.tamper("bh", [=](batch::Batch& batch) {
+      if (second_of(batch.header.slot) == start + 4) batch.header.outside.ends = {{1, frames}};
+    });
+    EXPECT_EQ(lab.sum().counts, frames == 25 ? (Counts{.delivered = 700, .unknown = 100}) : (Counts{700, 100}));
+  }
+}
+
 TEST(Rewriting, SurgesOfOutsideTrafficHideNoOrdinaryLoss) {
   Lab lab;
   add_flow(lab, 1000, lose_some);
@@ -307,6 +318,19 @@ TEST(Tunnel, HidesAFlowOfOnePacketOnlyIfSomethingCameWhenItWasDue) {
     EXPECT_EQ(lab.flow(7).counts, (Counts{.lost = 1}));
     EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
   }
+}
+
+TEST(Nat, ShowsByItsAddressWhereNoServerIsSampledAtBothEnds) {
+  Lab lab({"ah", "bh"}, 16);
+  lab.add_background();
+  for (uint8_t n = 0; n < 30; ++n)
+    lab.cross(n * 200ms, 20ms, {.id = 200U + n, .src_port = static_cast<uint16_t>(100 + n)});
+  for (uint8_t n = 0; n < 4; ++n)
+    lab.see("ah", 3s + n * 100ms,
+            {.id = n, .host = static_cast<uint8_t>(10 + n), .server = static_cast<uint8_t>(10 + n)});
+  for (const uint8_t server : {20, 21})
+    lab.see("bh", 3500ms, {.id = server, .src_port = server, .host = 99, .server = server});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 4}));
 }
 
 TEST(Nat, HidesIdenticalPacketsThatLeaveByDifferentProbes) {

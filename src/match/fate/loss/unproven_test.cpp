@@ -84,5 +84,38 @@ TEST(ThinPath, NotIfTheyWereDueWhileTheFarTapWasBlind) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
 }
 
+TEST(LittleTraffic, StrangersFromBeforeAnOutageSpeakForTheFirstPacketsAfterIt) {
+  for (const bool has_nat : {true, false}) {
+    Lab lab({"ah", "bh"}, 16);
+    for (uint64_t n = 0; n < 800; ++n) {
+      lab.see("ah", n * 10ms, {.id = 100 + n, .src_port = 9});
+      if (n < 200 || n >= 600) lab.see("bh", n * 10ms + 20ms, {.id = 100 + n, .src_port = 9});
+    }
+    lab.see("ah", 1500ms, {.id = 1, .src_port = 7, .dst_port = 22});
+    if (has_nat) lab.see("bh", 1700ms, {.id = 2, .src_port = 50'000, .dst_port = 22, .host = 99});
+    lab.see("ah", 6500ms, {.id = 3, .dst_port = 80});
+    EXPECT_EQ(lab.flow().counts, has_nat ? Counts{.unknown = 1} : Counts{.lost = 1});
+  }
+}
+
+TEST(LittleTraffic, ATunnelThatWasOnlyCountedSpeaksForAFlowThatNeverMatches) {
+  constexpr packet::Place subnet = packet::places_of_a_kind + 5;
+  constexpr packet::Place host = 2 * packet::places_of_a_kind + 5;
+  for (const bool is_echo_reply : {false, true}) {
+    Lab lab({"ah", "bh"}, 16);
+    lab.add_background();
+    lab.see("ah", 3s, {1});
+    for (const std::string probe : {"ah", "bh"}) {
+      lab.tamper(probe, [=](batch::Batch& batch) {
+        std::vector<batch::PlaceCount> counts{{packet::places_of_a_kind, 400}};
+        if (probe == "bh") counts.push_back({host, 1});
+        if (probe == "bh" && is_echo_reply) counts.push_back({subnet, 1});
+        edit_slices(batch, [&](batch::Slice& slice) { slice.evidence.places = batch::Places(counts); });
+      });
+    }
+    EXPECT_EQ(lab.flow().counts, is_echo_reply ? Counts{.lost = 1} : Counts{.unknown = 1});
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab
