@@ -190,9 +190,8 @@ void Ledger::close() {
     delays_ = {std::ranges::min(timings_), std::ranges::max(timings_)};
   }
   // Packets of later seconds that are still on their way are not missing.
-  const Time in_flight = window_.end() - (timed ? delays_.most : 0) - window_.slack;
-  std::erase_if(missing_,
-                [&](const Loose& packet) { return packet.at >= std::max(in_flight, time_of(window_.own_slots.end)); });
+  missing_until_ = std::max(window_.end() - (timed ? delays_.most : 0) - window_.slack, time_of(window_.own_slots.end));
+  std::erase_if(missing_, [&](const Loose& packet) { return packet.at >= missing_until_; });
   for (const Loose& packet : missing_) ++by_name_.at(packet.account->name)->trail.missing;
   for (Account& account : accounts_) std::ranges::sort(account.trail.matched);
   // Under other keys every packet is a stranger.

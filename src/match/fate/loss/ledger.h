@@ -98,6 +98,8 @@ class Ledger {
   /// Of the packets that matched within the loss wait, or all that is possible if none did.
   [[nodiscard]] DelayRange delays() const { return delays_; }
   [[nodiscard]] bool has_witnesses() const { return quiet_; }
+  /// What left later may be on its way, and is not listed as missing.
+  [[nodiscard]] Time missing_until() const { return missing_until_; }
   /// Zero if none matched.
   [[nodiscard]] Time median_delay() const { return median_delay_; }
   /// Whether both stages list every packet, as a record or a witness. Each disguised packet then leaves a stranger.
@@ -125,6 +127,7 @@ class Ledger {
   Time slowest_ = 0;  // Late packets too.
   std::vector<Time> timings_;
   Time median_delay_ = 0;
+  Time missing_until_ = 0;
   std::vector<Loose> missing_;
   std::vector<Loose> strangers_;
   DelayRange delays_;

@@ -180,39 +180,48 @@ class Weighing {
            2 * std::ranges::count_if(pool.strays, &Stray::joined) > std::ssize(pool.strays);
   }
 
+  /// `is_plain` if the strangers are disguises by their very looks.
   void weigh(const Pool& pool, Kin kin, bool is_plain) {
-    std::vector<Suspect*> open;
-    std::vector<Suspect*> crossing;
-    for (Suspect* one : pool.suspects) {
-      if (one->alibi == Alibi::none) open.push_back(one);
-      if (one->alibi == Alibi::flow && !one->in_outage) crossing.push_back(one);
-    }
-    const size_t missing = std::ranges::count(open, false, &Suspect::in_outage);
-    const size_t strangers = pool.strays.size();
-    const size_t tunnelled =
-        std::ranges::count_if(pool.strays, [](const Stray* one) { return one->account->is_tunnel; });
+    const size_t tunnelled = std::ranges::count_if(pool.strays, [](auto* one) { return one->account->is_tunnel; });
     is_plain |= tunnelled > 0;
+    // The ledger lists no missing packet for a copy, nor for what left as the window ended.
+    const size_t strangers = std::ranges::count_if(pool.strays, [&](const Stray* one) {
+      return !one->is_repeat && one->at - ledger_.median_delay() < ledger_.missing_until();
+    });
+    std::vector<Suspect*> open = pool.suspects;
+    std::erase_if(open, [](const Suspect* one) { return one->alibi != Alibi::none; });
     if (kin == Kin::none) disguises_ += std::min(tunnelled, open.size());
-    const size_t cut_off = std::ranges::count_if(
-        open, [](const Suspect* one) { return !one->in_outage && one->account->trail.matched.empty(); });
-    const bool are_alike = missing <= strangers + (strangers >= long_run ? noise_in(strangers) : 0) && !is_native(pool);
-    if (!open.empty() && (is_plain || are_alike || singles_out_flows(cut_off, pool.flows_with_one_match, odds_))) {
-      const size_t each = is_plain || kin < Kin::protocol ? most_lost_for_each_disguised : like_numbers;
-      const bool are_enough = missing <= each * strangers + long_run;
-      if (are_enough || come_in_a_burst(pool.strays, open)) {
-        excuse_due(pool, open, kin, are_enough);
-        if (kin < Kin::protocol) note_disguises(pool, kin, open.size());
-        if (strangers <= open.size() + noise_in(open.size())) return spend(pool.strays);
-      }
-    }
+    const bool hides = !open.empty() && excuse_open(pool, open, kin, is_plain);
+    if (hides && kin < Kin::protocol) note_disguises(pool, kin, open.size());
+    if (hides && strangers <= open.size() + noise_in(open.size())) return spend(pool.strays);
 
     // What is left over shows that the middlebox takes only some packets of a flow.
-    const size_t spare = strangers - std::min(strangers, missing);
+    std::vector<Suspect*> crossing = pool.suspects;
+    std::erase_if(crossing, [](const Suspect* one) { return one->alibi != Alibi::flow || one->in_outage; });
+    const size_t spare = strangers - std::min<size_t>(strangers, std::ranges::count(open, false, &Suspect::in_outage));
     if (!crossing.empty() && spare >= more_than_strays + (sampled_ ? noise_in(strangers) : 0) && !is_native(pool) &&
         crossing.size() <= spare + (sampled_ || is_plain ? noise_in(spare) + spare / like_numbers : 0)) {
       excuse_due(pool, crossing, Kin::none, false);
       spend(pool.strays);
+    } else if (hides && kin == Kin::none) {
+      for (Stray* stray : pool.strays)
+        stray->spent = stray->is_repeat || !within(open, stray->at - usual_.most, stray->at - usual_.least).empty();
     }
+  }
+
+  /// Excuses the packets that have no alibi, if the strangers show a middlebox.
+  bool excuse_open(const Pool& pool, const std::vector<Suspect*>& open, Kin kin, bool is_plain) {
+    const size_t strangers = pool.strays.size();
+    const size_t missing = std::ranges::count(open, false, &Suspect::in_outage);
+    const size_t cut_off = std::ranges::count_if(
+        open, [](const Suspect* one) { return !one->in_outage && one->account->trail.matched.empty(); });
+    const bool are_alike = missing <= strangers + (strangers >= long_run ? noise_in(strangers) : 0) && !is_native(pool);
+    if (!is_plain && !are_alike && !singles_out_flows(cut_off, pool.flows_with_one_match, odds_)) return false;
+    const size_t each = is_plain || kin < Kin::protocol ? most_lost_for_each_disguised : like_numbers;
+    const bool are_enough = missing <= each * strangers + long_run;
+    if (!are_enough && !come_in_a_burst(pool.strays, open)) return false;
+    excuse_due(pool, open, kin, are_enough);
+    return true;
   }
 
   static void spend(const std::vector<Stray*>& strays) {

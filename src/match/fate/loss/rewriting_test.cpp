@@ -333,6 +333,18 @@ TEST(Nat, ShowsByItsAddressWhereNoServerIsSampledAtBothEnds) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 4}));
 }
 
+TEST(Tunnel, WhosePacketsArriveTwiceHidesNoOtherFlowsLoss) {
+  Lab lab;
+  add_flow(lab, 2000, lose_some);
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.see("ah", n * 10ms, {n});
+    for (const Nanos delay : {20ms, 50ms}) lab.see("bh", n * 10ms + delay, {.id = ~n, .src_port = 0, .dst_port = 0});
+  }
+  set_portless_protocol(lab, "bh", esp);
+  EXPECT_EQ(lab.flow(2000).counts, (Counts{792, 8}));
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 800}));
+}
+
 TEST(Nat, HidesIdenticalPacketsThatLeaveByDifferentProbes) {
   Lab lab({"ah1", "ah2", "bh"});
   for (uint64_t n = 0; n < 80; ++n) {
