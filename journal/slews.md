@@ -86,3 +86,43 @@ was dropped. Where the floors moved by under 5 ms, such limits are now loosened 
 
 One burst that waited 0.7 s in both directions was reported as a step of 1.03 s. Within that second's window a step really would give the same
 packets, so the bound must stay wide. Only the claim was wrong: a step is now named only if both directions show it, and the one that slows down was level until then.
+
+## Ask what shows that a clock was steady
+
+**Problem.** Of 30,000 mixes on 0.4.0, 25 had a variation outside its bound and 12 had good clocks degraded. Of 400 mixes with a slew of 500 ppm, 6 broke a bound.
+Sorted by cause, few were what we had expected:
+
+| Cause | What we did |
+|---|---|
+| Two carriers and free clocks at the far end: the copy that we timed was not the first. Most of the wrong variations. | The variation's bound doubles the delay's, unless the same two probes have every packet |
+| A queue or a new route hid one direction's half of a slew, so no slew was found | `steadiness.h`, below |
+| A whole site slewed, and stretched a 150 ms wait between two copies by 2% | Hops at a site with no source allow a tenth of their longest delay |
+| A blind hand-off let a copy pass, which reached the edge before the one that we saw | Blindness of any tap of the stage excuses an early packet, unless most are early |
+| A twin that left before the window arrived before the one in it, at the traffic's end | An early witness is looked up in the deep slots. A lie needs a run of early packets at one probe. |
+| `analyze` placed one tap by one-way traffic, 280 ms off, and its site followed | Such a tap waits until its neighbours are placed |
+| `analyze` took the last twin for a step | A step needs a break in the capture's own stamps |
+
+**The mechanism.** Every earlier rule searched for a slew, and took its absence for steadiness. Now a direction *vouches* for a span of time: its floor at the start, judged by up to
+32 packets, against any one packet after the end. The clock moved no more than the best direction leaves open. That one number bounds the variation, and decides whether
+limits are carried at 500 ppm or at 100,000. It replaced the rule of four WAN packets and the search for an unrefuted shift.
+
+| Step, each on top of the last | Mixes with a bound broken |
+|---|---|
+| 0.4.0 | 6 of 400 at 500 ppm |
+| Vouching, for the variation and for carrying limits | 1 of those 400. Of fresh ones, 5 of 900 at 500 ppm, 2 of 400 at 3,000, and 4 of 900 at 20,000 or more. |
+| Drift across a gap counts. A standing queue vouches for nothing. A step no longer switches the allowance off. A hop must not outrun the drift anywhere. Of two hops, the sparse one allows for a bow. | None of those twelve |
+
+**What failed.**
+
+- Asking for steadiness over the whole second degraded 12% of the rows of `clocks-over-lan`, which had none: where traffic begins, nothing vouches. Asking only while packets pass left 5%, and
+  letting two legs vouch for a half each left none. The last step above brought back 0.4 to 0.9%.
+- The bow of 500 ppm on every chord is sound, and took the bound of a steady hop with one packet a second from under 400 µs to 608. It is kept to parallel hops, where it mended two mixes.
+- Forgiving a neighbour nothing once it lies 20 µs over the hull cost 8 µs on a hop with ten packets a second, and mended one mix of two.
+- Guessing 55 ms for a one-way WAN keeps any delay up to 300 ms within the axis's tolerance, but moved packets of short paths into the second before. It stays 20 ms.
+
+**Two sites that slew as one** broke a bound in 180 of 400 mixes, by the slew times the delay. Both directions then grow alike, as after any change of route, and the captures are those of a longer path.
+Allowing for it would add a tenth of the delay to every variation's bound between free clocks. We chose to state it.
+
+**Wrong guesses.** We took the ten mixes with an untrue `not_capturing` for misplaced captures. The reason was true: on an assumed axis a verdict reads a second further back than the checker allowed.
+Sliced frames at 1 in 16 broke 21 of 150 mixes, and none was the product's fault. In 14 the emulator bent packets for a sliced tap that did not exist, and in the rest it
+expected a shorter hash than `analyze` had needed.

@@ -85,7 +85,9 @@ void spare_sources(const config::Network& network, std::span<const Timeline> tim
 Traffic traffic_of(const config::Network& network, Second second, std::span<const Timeline> timelines,
                    std::span<const Crossing> crossings) {
   std::vector<Crossing> hops = hop_crossings(timelines, second, hop_depth(timelines, crossings));
-  const auto saw_all = [&](const Timeline& tap) { return tap.saw_all(timelines.front().slots()); };
+  const auto saw_all = [&](const Timeline& tap) {
+    return tap.slots() == timelines.front().slots() && tap.saw_all(tap.slots());
+  };
   if (std::ranges::all_of(timelines, saw_all)) return summarise(timelines, second, crossings, hops);
   std::vector<Crossing> packets(crossings.begin(), crossings.end());
   spare_sources(network, timelines, packets);

@@ -423,6 +423,29 @@ TEST(Slews, OneThatPassesForDriftShowsOnAHop) {
   }
 }
 
+TEST(Slews, NoLimitOfAThinHopIsCarriedAcrossOne) {
+  for (int seed = 0; seed < 100; ++seed) {
+    Lab lab(seed);
+    lab.add(disciplined);
+    lab.add({.step_at = lab.uniform(0, 1e6), .slew = seed % 2 == 0 ? 0.02 : -0.02, .slew_for = 1e6});
+    lab.link({0, 1, 30, 10, 20});
+    lab.link({1, 0, 30, 0.7, 20});
+    lab.run(8, 1);
+    EXPECT_EQ(lab.score(0, 1).outside_bound, 0) << seed;
+  }
+}
+
+TEST(Slews, AWholeSitesStretchesALongHop) {
+  Lab lab(1);
+  for (int tap = 0; tap < 2; ++tap) lab.add({.axis_error = 0, .step_at = -1e7, .slew = 0.02, .slew_for = 2e7});
+  lab.both_ways({0, 1, 30, 200, 30'000, 0.1});
+  lab.run();
+  const Lab::Score score = lab.score(0, 1);
+  EXPECT_GT(score.worst_miss, 500);
+  EXPECT_EQ(score.outside_bound, 0);
+  EXPECT_TRUE(score.variation_holds);
+}
+
 TEST(Slews, JitterBesideANoticedStepCostsNoBound) {
   for (int seed = 0; seed < 600; ++seed) {
     Lab lab(seed);

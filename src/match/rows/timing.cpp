@@ -115,17 +115,21 @@ void Timing::time_packets(Followed& followed) {
                 [&](Node from) { widen_variation(followed, from, contested[from]); });
 }
 
-/// Its sighting at each far probe, if several saw it.
+/// Its sighting at each far probe, if several saw it, and the axis can tell it from a twin's.
 boost::container::small_vector<const Sighting*, 2> Timing::copies_of(const Packet& packet) const {
   boost::container::small_vector<const Sighting*, 2> copies;
   if (std::has_single_bit(packet.to) || packet.arrival == nullptr) return copies;
   const auto far = packet.group->within(window_.to, window_.slots);
+  const Time doubt = 2 * window_.axis_error(window_.to).largest;
   for_each_node(packet.to, [&](Node node) {
     const auto distance = [&](const Sighting& seen) {
       return seen.node == node ? std::abs(seen.at() - packet.arrival->at()) : INT64_MAX;
     };
     const auto copy = std::ranges::min_element(far, {}, distance);
-    if (copy != far.end() && copy->node == node) copies.push_back(&*copy);
+    const auto is_as_near = [&](const Sighting& seen) { return distance(seen) <= doubt; };
+    if (copy != far.end() && copy->node == node &&
+        (node == packet.arrival->node || std::ranges::count_if(far, is_as_near) < 2))
+      copies.push_back(&*copy);
   });
   return copies;
 }
@@ -155,8 +159,12 @@ std::optional<clock::Span> Timing::possible_delays(const Sighting& sent, const S
 /// The axis cannot tell which of two copies came first. The one that can have been fastest has a bound that holds for
 /// both. Returns whether it surely was.
 bool Timing::choose_first_arrival(Packet& packet) const {
+  if (std::popcount(packet.to) < 2) return true;
   const auto copies = copies_of(packet);
-  if (copies.size() < 2) return true;
+  if (std::ssize(copies) < std::popcount(packet.to)) {
+    forget_arrival(packet);
+    return false;
+  }
   boost::container::small_vector<std::pair<clock::Span, const Sighting*>, 2> bounded;
   for (const Sighting* copy : copies) {
     if (const auto delays = possible_delays(*packet.sent, *copy)) bounded.emplace_back(*delays, copy);
