@@ -34,6 +34,29 @@ between the two. It now lasts until they are, and a queue counts rows as well as
 That was still more than the limits add up to. A stream's page took a block from each of 48 shards before it looked at its own size, so it
 could be many times its limit. It now ends with the block that fills it, and the shard that is furthest behind goes first.
 
+The limit on unsent answers still had two faults. It dropped the reader who had *begun* first, which is the slow one who does read. And it made
+room at once, so the collector rendered all 300 pages only to throw them away, while other readers waited.
+
+| Option | Verdict |
+|---|---|
+| Only lower the limit | More honest readers are cut off, and the wasted work stays |
+| Always serve short pages | Every export pays for a rare fault, and a ranking has no pages |
+| Render as the socket drains | The rows would be held in place of their text, and they are no smaller |
+| **Make nothing large while 48 MiB is unsent, and drop only those who take nothing for 3 s** | Chosen. Pages go on meanwhile, at 200 rows. |
+
+A socket takes megabytes before it blocks, which hides progress and is memory too, so it is now given 128 KiB ahead.
+
+One collector under `demo --scenario reference --sites 6 --fraction 0.25` (39,000 flow rows a second), on a busy machine, one run each.
+300 connections ask for 50,000 flow rows each and read nothing for 20 s. One reader takes a 12.7 MB page at about 1 MB/s, and another asks for 100 rows each second.
+
+| Unread | Peak before | After | The slow reader before | After | The small query before | After |
+|---|---|---|---|---|---|---|
+| Streams | 552 MiB from 131 | 267 from 126 | Cut off | Whole | 20 s | Under 0.1 s |
+| Pages | 554 from 140 | 239 from 133 | Cut off | Whole | 20 s | Under 0.1 s |
+| Rankings | 627 from 159 | 306 from 142 | Cut off | Whole | 21 s | Under 0.1 s |
+
+The changes were not measured apart. A large ranking or a stream of flows still waits behind those that are never read, about 3 s for every 48 MiB.
+
 ## Replaced keys
 
 **Problem.** A probe's old key went on working after it was replaced.

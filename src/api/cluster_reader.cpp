@@ -5,11 +5,25 @@
 namespace sojourn::api {
 namespace {
 
-/// A queue starts no query while its turns may hold this many rows, which take over 1 KiB each until they are sent.
-constexpr size_t most_rows_of_a_kind = 80'000;
-/// Queries with a higher limit have a row for each path, and are far smaller than it.
-constexpr uint32_t largest_page_rows = 50'000;
+/// A queue's turns may hold this many rows, which take over 1 KiB each until they are sent.
+constexpr size_t most_rows_of_a_kind = 60'000;
+/// A query with no limit has a row for each path.
+constexpr uint32_t rows_of_a_sum = 25'000;
+/// An answer this short fits in its socket, so even every connection can have one.
+constexpr uint32_t short_page_rows = 200;
 constexpr Second oldest_live_end = 30;
+
+size_t rows_of(const results::Query& query) { return query.limit == results::no_limit ? rows_of_a_sum : query.limit; }
+
+/// A stream's page has whole blocks, and those of flows may be large.
+bool has_whole_blocks(const results::Query& query) {
+  return query.after && (query.evidence || query.kind == results::RowKind::flow);
+}
+
+/// Its reader must follow `next` in any case.
+bool may_be_short(const results::Query& query) {
+  return query.order == results::Order::time && query.limit != results::no_limit && !has_whole_blocks(query);
+}
 
 std::string too_slow_note(const results::Query& query) {
   const results::Position next = results::resume_position(query).value_or(results::Position{});
@@ -44,10 +58,11 @@ std::function<void(T)> ClusterReader::back_here(std::function<void(T)> done) {
   };
 }
 
-ClusterReader::ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& service)
+ClusterReader::ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& service, HasRoom has_room)
     : loop_(loop),
       service_loop_(service_loop),
       service_(service),
+      has_room_(std::move(has_room)),
       history_(loop, 250ms, 1s,
                [this](auto done) {
                  service_loop_.post([this, done = back_here(std::move(done))] {
@@ -83,21 +98,30 @@ void ClusterReader::share_query(std::string key, results::Query query, const Rep
 }
 
 void ClusterReader::start_queued(Queue& queue) {
-  for (auto next = queue.waiting.begin();
-       next != queue.waiting.end() && queue.turns < queue.most_turns && queue.rows < most_rows_of_a_kind;) {
-    if (!next->key.empty() && queue.running.contains(next->key)) {
+  const bool has_room = has_room_();
+  // Once one large query must wait, so must those behind it, or they could keep it waiting for ever.
+  bool takes_large = has_room;
+  for (auto next = queue.waiting.begin(); next != queue.waiting.end() && queue.turns < queue.most_turns;) {
+    const results::Query& query = next->query;
+    const bool is_cut = !has_room && may_be_short(query);
+    const bool is_large = !is_cut && (query.limit > short_page_rows || has_whole_blocks(query));
+    const bool is_behind_its_like = !next->key.empty() && queue.running.contains(next->key);
+    if (is_large && !is_behind_its_like) takes_large &= queue.rows + rows_of(query) <= most_rows_of_a_kind;
+    if (is_behind_its_like || (is_large && !takes_large)) {
       ++next;
       continue;
     }
+    if (is_cut) next->query.limit = std::min(query.limit, short_page_rows);
     Waiting waiting = std::move(*next);
     next = queue.waiting.erase(next);
     std::erase_if(waiting.readers, std::mem_fn(&Reply::abandoned));
     if (!waiting.readers.empty()) start(queue, std::move(waiting));
   }
+  if (!has_room && !queue.waiting.empty()) queue.retry = loop_.after(50ms, [this, &queue] { start_queued(queue); });
 }
 
 void ClusterReader::start(Queue& queue, Waiting waiting) {
-  const size_t rows = std::min(waiting.query.limit, largest_page_rows);
+  const size_t rows = rows_of(waiting.query);
   ++queue.turns;
   queue.rows += rows;
   const auto end_turn = [&loop = loop_, alive = std::weak_ptr(alive_), &queue, rows](void*) {

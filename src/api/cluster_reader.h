@@ -30,12 +30,18 @@ class ClusterReader {
   /// Makes the response to an answer, and hands it on.
   using Respond = std::function<void(results::Answer, std::function<void(Response)>)>;
 
-  ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& service);
+  /// False while readers have yet to take much of what was made for them.
+  using HasRoom = std::function<bool()>;
+
+  ClusterReader(Loop& loop, Loop& service_loop, cluster::Service& service, HasRoom has_room);
+
+  [[nodiscard]] bool has_room() const { return has_room_(); }
 
   /// Starts at once, so it is for queries that readers share.
   void query(results::Query query, Answered done);
   /// Waits its turn among queries of its kind, and is dropped if `reader` has gone by then. The turn lasts until the
   /// function that `respond` is given has been destroyed, so answers cannot pile up before they are rendered.
+  /// While there is no room, a page is cut short, and a large answer that cannot be waits.
   void queue_query(results::Query query, const Reply& reader, Respond respond) {
     share_query("", std::move(query), reader, std::move(respond));
   }
@@ -69,6 +75,7 @@ class ClusterReader {
     std::multiset<std::string> running;  ///< The keys of those that the cluster has not answered.
     size_t turns = 0;
     size_t rows = 0;  ///< The most that those turns may hold.
+    Timer retry;
   };
 
   void start_queued(Queue& queue);
@@ -80,6 +87,7 @@ class ClusterReader {
   Loop& loop_;
   Loop& service_loop_;
   cluster::Service& service_;
+  HasRoom has_room_;
   /// For paths, flows and surveys, so that none holds up a quicker kind.
   std::array<Queue, 3> queues_{{{8}, {8}, {2}}};
   /// A turn may end as the loop's unfinished work is destroyed, after this reader.

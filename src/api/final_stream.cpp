@@ -22,9 +22,10 @@ std::optional<uint32_t> id_of(const std::optional<std::string>& name) {
 
 }  // namespace
 
-void FinalStream::read(results::Query query, Nanos wait, Reply reply) {
+void FinalStream::read(results::Query query, Nanos wait, Unseen unseen, Reply reply) {
   Place place = place_at(*std::exchange(query.after, std::nullopt));
-  const auto reader = std::make_shared<Reader>(Reader{std::move(query), std::move(place), std::move(reply)});
+  const auto reader =
+      std::make_shared<Reader>(Reader{std::move(query), std::move(place), std::move(reply), std::move(unseen)});
   reader->deadline = loop_.after(wait, [this, weak = std::weak_ptr(reader)] {
     const ReaderPtr late = weak.lock();
     late->overdue = true;
@@ -55,7 +56,8 @@ void FinalStream::advance(const ReaderPtr& reader) {
     reader->unavailable = unavailable_;
     return park(reader);
   }
-  if (reader->query.kind == results::RowKind::flow || !serve_from_memory(reader)) ask_cluster(reader);
+  if (reader->query.kind == results::RowKind::flow || !cluster_.has_room() || !serve_from_memory(reader))
+    ask_cluster(reader);
 }
 
 bool FinalStream::serve_from_memory(const ReaderPtr& reader) {
@@ -88,7 +90,7 @@ bool FinalStream::serve_from_memory(const ReaderPtr& reader) {
   if (page.rows() == 0) {
     park(reader);
   } else {
-    reader->reply(make_response(json_type, std::move(page).finish(reader->cursor(), unavailable_)));
+    reader->reply(make_response(json_type, std::move(page).finish(reader->cursor(), unavailable_, reader->unseen)));
   }
   return true;
 }
@@ -102,6 +104,7 @@ void FinalStream::ask_cluster(const ReaderPtr& reader) {
     reader->unavailable = answer.unavailable;
     if (answer.rows.empty())
       return !reader->overdue && (moved || advances != advances_) ? advance(reader) : park(reader);
+    answer.unseen = reader->unseen;
     loop_.compute(
         Pool::read, [answer = std::move(answer), next = reader->cursor()] { return write_page(answer, next); },
         [send = std::move(send)](std::string body) { send(make_response(json_type, std::move(body))); });
@@ -111,7 +114,7 @@ void FinalStream::ask_cluster(const ReaderPtr& reader) {
 
 void FinalStream::park(const ReaderPtr& reader) {
   if (!reader->overdue) return parked_.push_back(reader);
-  reader->reply(make_response(json_type, PageWriter().finish(reader->cursor(), reader->unavailable)));
+  reader->reply(make_response(json_type, PageWriter().finish(reader->cursor(), reader->unavailable, reader->unseen)));
 }
 
 std::optional<std::vector<config::SiteId>> FinalStream::wanted_sites() {

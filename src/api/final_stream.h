@@ -12,6 +12,7 @@
 
 #include "api/cluster_reader.h"
 #include "api/page.h"
+#include "api/unseen.h"
 
 namespace sojourn::api {
 
@@ -21,7 +22,7 @@ class FinalStream {
   FinalStream(Loop& loop, ClusterReader& cluster) : loop_(loop), cluster_(cluster) {}
 
   /// Replies once the query, which must have `after`, has a row, or with none after `wait`.
-  void read(results::Query query, Nanos wait, Reply reply);
+  void read(results::Query query, Nanos wait, Unseen unseen, Reply reply);
   /// Some shard may have a new block.
   void wake();
 
@@ -52,6 +53,7 @@ class FinalStream {
     results::Query query;  ///< Without its `after`.
     Place place;
     Reply reply;
+    Unseen unseen;
     std::vector<std::string> unavailable;
     Timer deadline;
     bool overdue = false;

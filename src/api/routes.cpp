@@ -93,24 +93,29 @@ void Routes::render(std::string_view content_type, Write write, std::function<vo
       std::move(done));
 }
 
-Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service)
+Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, ClusterReader::HasRoom has_room)
     : loop_(loop),
       started_(service_loop.steady_now()),
-      cluster_(loop, service_loop, service),
+      cluster_(loop, service_loop, service, std::move(has_room)),
       stream_(loop, cluster_),
       finder_(loop, cluster_),
       status_(loop, 100ms, [this] { answer_status(); }),
-      metrics_(loop, 250ms, 250ms, [this](auto done) {
-        cluster_.overview([this, done](const auto& overview) {
-          std::vector<Series> series = counters_.series();
-          std::ranges::move(watch_counters_.series(), std::back_inserter(series));
-          render(
-              metrics_type,
-              [overview, paths = std::move(series), uptime = loop_.steady_now() - started_] {
-                return metrics_text(*overview, paths, uptime);
-              },
-              done);
-        });
+      metrics_(loop, 250ms, 250ms,
+               [this](auto done) {
+                 cluster_.overview([this, done](const auto& overview) {
+                   std::vector<Series> series = counters_.series();
+                   std::ranges::move(watch_counters_.series(), std::back_inserter(series));
+                   render(
+                       metrics_type,
+                       [overview, paths = std::move(series), uptime = loop_.steady_now() - started_] {
+                         return metrics_text(*overview, paths, uptime);
+                       },
+                       done);
+                 });
+               }),
+      lately_unseen_(loop, 10s, 1min, [this](auto done) {
+        with_window({.last = usual_matrix_window}, {.state = results::State::final},
+                    [this, done](const results::Query& lately) { find_unseen(cluster_, lately, done); });
       }) {
   service.watch_commits({.on_final = [this] { loop_.post([this] { stream_.wake(); }); },
                          .on_own_commit =
@@ -176,8 +181,12 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
   query.step = parameters.text("step") == "all" ? 0 : parameters.integer("step", 1, INT32_MAX).value_or(1);
   query.order =
       parameters.choice<results::Order>("order", {"time", "loss", "delay", "variation"}).value_or(query.order);
-  query.notes_unseen = kind == results::RowKind::path && query.order == results::Order::time &&
-                       query.segment.value_or(results::Segment::wan) == results::Segment::wan;
+  // Among the flows of all segments, a tunnel's show in end_to_end.
+  const bool may_miss = may_miss_traffic(query, *call.network);
+  query.notes_unseen =
+      query.order == results::Order::time &&
+      (kind == results::RowKind::path ? query.segment.value_or(results::Segment::wan) == results::Segment::wan
+                                      : may_miss);
   read_limit(parameters, query);
   const bool resumed = read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
@@ -185,29 +194,36 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
 
   // A name that has left the network file still has its history, so it is a mistake only if nothing is found.
   const Result<> names = resumed ? Result<>() : check_names(query, *call.history);
-  with_window(window, std::move(query),
-              [this, open_ended, resumed, names, history = call.history, reply = call.reply](results::Query query) {
-                if (open_ended && !resumed && query.step != 0) query.end = last_second;
-                const Cursor place{query.start, query.end};
-                auto respond = [this, names, place, notes = renamings(query, *history)](
-                                   results::Answer answer, std::function<void(Response)> send) {
-                  answer.unavailable.insert(answer.unavailable.end(), notes.begin(), notes.end());
-                  if (!names && answer.rows.empty() && answer.next.empty())
-                    return send(error_response(400, names.error().message));
-                  const auto next =
-                      answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
-                  const Pool pool = answer.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
-                  auto write = [answer = std::move(answer), next] {
-                    return make_response(json_type, write_page(answer, next));
-                  };
-                  loop_.compute(pool, std::move(write), std::move(send));
-                };
-                std::string key(text_of(pack({"a query", 1}, query)));
-                cluster_.share_query(std::move(key), query, reply, [this, query, respond](auto answer, auto send) {
-                  add_final_parts(cluster_, query, std::move(answer),
-                                  [respond, send = std::move(send)](auto all) { respond(std::move(all), send); });
-                });
-              });
+  with_window(
+      window, std::move(query),
+      [this, open_ended, resumed, names, may_miss, history = call.history, reply = call.reply](results::Query query) {
+        if (open_ended && !resumed && query.step != 0) query.end = last_second;
+        const Cursor place{query.start, query.end};
+        auto respond = [this, names, place, notes = renamings(query, *history)](results::Answer answer,
+                                                                                std::function<void(Response)> send) {
+          answer.unavailable.insert(answer.unavailable.end(), notes.begin(), notes.end());
+          if (!names && answer.rows.empty() && answer.next.empty())
+            return send(error_response(400, names.error().message));
+          const auto next =
+              answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
+          const Pool pool = answer.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
+          auto write = [answer = std::move(answer), next] {
+            return make_response(json_type, write_page(answer, next));
+          };
+          loop_.compute(pool, std::move(write), std::move(send));
+        };
+        std::string key(text_of(pack({"a query", 1}, query)));
+        cluster_.share_query(std::move(key), query, reply, [this, query, may_miss, respond](auto answer, auto send) {
+          const auto finish = [respond, send = std::move(send)](auto all) { respond(std::move(all), send); };
+          add_final_parts(cluster_, query, std::move(answer), [this, query, may_miss, finish](results::Answer all) {
+            if (!may_miss || query.notes_unseen) return finish(std::move(all));
+            find_unseen(cluster_, query, [finish, all = std::move(all)](Unseen unseen) mutable {
+              all.unseen = std::move(unseen);
+              finish(std::move(all));
+            });
+          });
+        });
+      });
   return {};
 }
 
@@ -221,9 +237,12 @@ Result<> Routes::stream(const Call& call) {
   read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
   SOJOURN_TRY(check_names(query, *call.history));
-  with_window(window, std::move(query), [this, window, wait, reply = call.reply](results::Query query) {
+  const bool may_miss = may_miss_traffic(query, *call.network);
+  with_window(window, std::move(query), [this, window, wait, may_miss, reply = call.reply](results::Query query) {
     if (window.last) query.end = last_second;
-    stream_.read(std::move(query), wait, reply);
+    if (!may_miss) return stream_.read(std::move(query), wait, {}, reply);
+    lately_unseen_.get(
+        [this, query, wait, reply](const Unseen& all) { stream_.read(query, wait, part_for(query, all), reply); });
   });
   return {};
 }

@@ -5,6 +5,7 @@
 #include "api/incidents/incident_finder.h"
 #include "api/metrics.h"
 #include "api/parameters.h"
+#include "api/unseen.h"
 #include "api/watch_counters.h"
 #include "cluster/events.h"
 
@@ -13,7 +14,8 @@ namespace sojourn::api {
 /// Use only on `loop`'s thread. Construct it on `service_loop`'s, and stop both loops before destroying it.
 class Routes {
  public:
-  Routes(Loop& loop, Loop& service_loop, cluster::Service& service);
+  Routes(
+      Loop& loop, Loop& service_loop, cluster::Service& service, ClusterReader::HasRoom has_room = [] { return true; });
 
   void handle(const Request& request, const Reply& reply);
 
@@ -60,6 +62,7 @@ class Routes {
   std::vector<Reply> status_readers_;
   cluster::Paced status_;
   SharedAnswer<Response> metrics_;
+  SharedAnswer<Unseen> lately_unseen_;
   std::map<MatrixKey, SharedAnswer<Response>> matrices_;
 };
 

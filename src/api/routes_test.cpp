@@ -48,7 +48,8 @@ struct Rig {
   fakes::World world;
   fakes::Host& host = world.boot({Role::collector, "c1"});
   FakeService service{host};
-  Routes routes{host, host, service};
+  bool has_room = true;
+  Routes routes{host, host, service, [this] { return has_room; }};
 };
 
 TEST(Routes, RankWhatADeadProbeHoldsUpByItsFinalParts) {
@@ -272,7 +273,21 @@ TEST(Routes, AskForFewLargePagesAtATime) {
   std::vector<std::shared_ptr<Reply::Sink>> greedy(300);
   for (auto& sink : greedy) sink = rig.send("/api/v1/stream?kind=flow&start=0&limit=50000", [](const Response&) {});
   rig.world.run_for(1s);
-  EXPECT_EQ(std::ranges::count(rig.service.queries, 50'000U, &results::Query::limit), 2);
+  EXPECT_EQ(std::ranges::count(rig.service.queries, 50'000U, &results::Query::limit), 1);
+}
+
+TEST(Routes, WithNoRoomCutPagesShortAndKeepOtherLargeAnswersWaiting) {
+  Rig rig;
+  rig.has_room = false;
+  int answered = 0;
+  const auto ranking = rig.send("/api/v1/flows?start=0&end=60&order=loss", [&](const Response&) { ++answered; });
+  const auto stream = rig.send("/api/v1/stream?kind=flow&start=0&wait=0", [&](const Response&) { ++answered; });
+  rig.get("/api/v1/flows?start=0&limit=50000");
+  EXPECT_EQ(rig.service.queries.back().limit, 200);
+  rig.get("/api/v1/flows?start=0&end=60&order=loss&limit=100");
+  EXPECT_EQ(std::ranges::count(rig.service.queries, results::RowKind::flow, &results::Query::kind), 2);
+  rig.has_room = true;
+  EXPECT_TRUE(rig.world.run_until([&] { return answered == 2; }, 1s));
 }
 
 TEST(Routes, AreHealthyOnlyWhenReady) {

@@ -56,7 +56,7 @@ Result<std::unique_ptr<Server>> Server::start(io::EventLoop& loop, cluster::Serv
   SOJOURN_TRY(listener);
   state->listener = std::move(*listener);
   state->port = state->listener->port();
-  state->routes.emplace(state->loop, loop, service);
+  state->routes.emplace(state->loop, loop, service, std::bind_front(&Listener::has_room, state->listener.get()));
   state->thread = std::thread([&own = state->loop] { own.run(); });
   return std::unique_ptr<Server>(new Server(std::move(state)));
 }

@@ -87,7 +87,7 @@ struct Query {
   bool pools = false;  ///< For rolled-up flows: one row for all those of each direction, segment and `from`.
   std::vector<Exclusion> exclusions;  ///< For rolled-up rows.
   std::vector<Rate> rates;    ///< They tell which of 0.3.0's roll-ups may hold several. If empty, none is doubted.
-  bool notes_unseen = false;  ///< For paths in order of time, with `wan` among them: fill the answer's `unseen`.
+  bool notes_unseen = false;  ///< In order of time, with `wan` among them: fill the answer's `unseen`.
 };
 
 /// How the entry of `unavailable` begins that names lanes whose provisional rows, and sums of them, are left out.

@@ -1,5 +1,6 @@
 #include "api/http/listener.h"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -29,6 +30,9 @@ constexpr std::array<std::pair<const char*, const char*>, 4> usual_headers{{
 
 /// A reader that only shut its sending side looks as if it had left, so work that starts this soon is done regardless.
 constexpr Nanos half_close_grace = 250ms;
+
+/// The kernel would otherwise take megabytes for each connection, and hide for as long whether its reader reads.
+constexpr int most_unsent_in_a_socket = 128 << 10;
 
 Result<asio::ssl::context> load_tls(const TlsFiles& files) {
   try {
@@ -66,7 +70,7 @@ class Listener::State {
   [[nodiscard]] Result<> use_tls(TlsFiles files);
   void accept();
   /// Closes sessions until the limits hold.
-  void shed(const Session& spared);
+  void shed(const Session* spared);
 
   io::EventLoop& loop;
   const ListenerLimits limits;
@@ -82,6 +86,8 @@ class Listener::State {
   std::optional<asio::ssl::context> tls_;
   std::filesystem::file_time_type certificate_written_;
   Timer retry_;
+  Timer next_shedding_;
+  bool will_shed_ = false;
 };
 
 namespace {
@@ -93,6 +99,7 @@ class Session : public std::enable_shared_from_this<Session> {
     beast::error_code gone;
     peer_ = address_of(tcp_.socket().remote_endpoint(gone).address());
     tcp_.socket().set_option(Tcp::no_delay(true), gone);  // NOLINT(bugprone-unused-return-value)
+    ::setsockopt(tcp_.socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &most_unsent_in_a_socket, sizeof(int));
     if (tls != nullptr) tls_.emplace(tcp_, *tls);
   }
 
@@ -114,7 +121,7 @@ class Session : public std::enable_shared_from_this<Session> {
     tcp_.close();
   }
 
-  [[nodiscard]] bool is_sending() const { return unsent_bytes_ > 0; }
+  [[nodiscard]] size_t unsent_bytes() const { return unsent_bytes_; }
   [[nodiscard]] Nanos since() const { return since_; }
 
  private:
@@ -200,9 +207,17 @@ class Session : public std::enable_shared_from_this<Session> {
 
     unsent_bytes_ = body_->size();
     listener_.unsent_bytes += unsent_bytes_;
-    auto done = [self = shared_from_this()](beast::error_code error, size_t) { self->on_written(error); };
-    tls_ ? http::async_write(*tls_, answer_, done) : http::async_write(tcp_, answer_, done);
-    listener_.shed(*this);
+    serializer_.emplace(answer_);
+    write_some();
+    listener_.shed(this);
+  }
+
+  void write_some() {
+    auto done = [self = shared_from_this()](beast::error_code error, size_t) {
+      self->since_ = self->listener_.loop.steady_now();
+      error || self->serializer_->is_done() ? self->on_written(error) : self->write_some();
+    };
+    tls_ ? http::async_write_some(*tls_, *serializer_, done) : http::async_write_some(tcp_, *serializer_, done);
   }
 
   void on_written(beast::error_code error) {
@@ -238,6 +253,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<asio::steady_timer> deadline_;
   std::shared_ptr<const std::string> body_;
   http::response<http::span_body<const char>> answer_;
+  std::optional<http::response_serializer<http::span_body<const char>>> serializer_;
   size_t unsent_bytes_ = 0;
 };
 
@@ -274,20 +290,31 @@ void Listener::State::accept() {
     const auto session = std::make_shared<Session>(*this, std::move(socket), current_tls());
     sessions.insert(session);
     session->start();
-    shed(*session);
+    shed(session.get());
     accept();
   });
 }
 
-void Listener::State::shed(const Session& spared) {
+void Listener::State::shed(const Session* spared) {
   while (sessions.size() > limits.connections || unsent_bytes > limits.unsent_bytes) {
     const bool too_many = sessions.size() > limits.connections;
     Session* victim = nullptr;
     for (const auto& session : sessions) {
-      if (session.get() == &spared || !(too_many || session->is_sending())) continue;
+      if (session.get() == spared || !(too_many || session->unsent_bytes() > 0)) continue;
       if (victim == nullptr || session->since() < victim->since()) victim = session.get();
     }
-    if (victim == nullptr) return;
+    // The newest answer may be over the limit by itself.
+    const size_t newest = spared != nullptr ? spared->unsent_bytes() : 0;
+    const bool is_urgent = too_many || (spared != nullptr && unsent_bytes - newest > limits.most_unsent_bytes);
+    if (victim == nullptr || (!is_urgent && loop.steady_now() - victim->since() < limits.stall)) {
+      if (!std::exchange(will_shed_, true)) {
+        next_shedding_ = loop.after(100ms, [this] {
+          will_shed_ = false;
+          shed(nullptr);
+        });
+      }
+      return;
+    }
     victim->close();
   }
 }
@@ -311,5 +338,7 @@ Listener::Listener(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Listener::~Listener() = default;
 
 uint16_t Listener::port() const { return state_->acceptor.local_endpoint().port(); }
+
+bool Listener::has_room() const { return state_->unsent_bytes <= state_->limits.unsent_bytes; }
 
 }  // namespace sojourn::api

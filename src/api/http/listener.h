@@ -1,7 +1,7 @@
 // HTTP/1.1 on Boost.Beast, with a limit on everything that a reader can hold.
 //
 // At a limit the listener closes the connection that has been stuck the longest, and never refuses the new one, so
-// readers who stall cannot lock out those who do not.
+// readers who stall cannot lock out those who do not. A reader who takes an answer slowly is not stuck.
 #pragma once
 
 #include <filesystem>
@@ -16,7 +16,10 @@ namespace sojourn::api {
 struct ListenerLimits {
   size_t connections = 512;
   size_t request_bytes = 16 << 10;
-  size_t unsent_bytes = 256 << 20;  ///< Of all answers together.
+  /// Of all answers together. Above this, readers who have stalled are dropped, and large answers should wait.
+  size_t unsent_bytes = 48 << 20;
+  Nanos stall = 3s;
+  size_t most_unsent_bytes = 192 << 20;  ///< Above this, readers are dropped before they have stalled.
   Nanos first_request = 10s;
   Nanos next_request = 75s;
   Nanos answer = 60s;  ///< To work it out, and as long again to send it.
@@ -38,6 +41,8 @@ class Listener {
 
   /// Useful if the address gave port 0.
   [[nodiscard]] uint16_t port() const;
+  /// For another large answer.
+  [[nodiscard]] bool has_room() const;
 
   class State;
 

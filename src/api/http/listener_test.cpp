@@ -32,10 +32,13 @@ class RawReader {
     recv(socket_, &first, 1, MSG_PEEK);
   }
   /// Up to where the server closes the connection.
-  [[nodiscard]] std::string read_all() const {
+  [[nodiscard]] std::string read_all(Nanos pause = 0ns) const {
     std::string text;
     std::array<char, 65'536> piece{};
-    for (ssize_t size = 0; (size = read(socket_, piece.data(), piece.size())) > 0;) text.append(piece.data(), size);
+    for (ssize_t size = 0; (size = read(socket_, piece.data(), piece.size())) > 0;) {
+      text.append(piece.data(), size);
+      std::this_thread::sleep_for(pause);
+    }
     return text;
   }
 
@@ -125,10 +128,20 @@ TEST_F(ListenerTest, IdleConnectionsCannotLockOutAReader) {
 }
 
 TEST_F(ListenerTest, DropsTheReaderThatHasLeftAnAnswerUnreadLongest) {
-  start({.unsent_bytes = large_answer + 1});
+  start({.unsent_bytes = 1, .stall = 1h, .most_unsent_bytes = 1});
   const RawReader stalled(port, "GET /large HTTP/1.0\r\n\r\n");
   stalled.await_answer();
   EXPECT_EQ(client().get("/large")->size(), large_answer);
+  EXPECT_LT(stalled.read_all().size(), large_answer);
+}
+
+TEST_F(ListenerTest, DropsReadersThatStallButNotAnEarlierOneThatIsSlow) {
+  start({.unsent_bytes = 1, .stall = 2s});
+  const RawReader slow(port, "GET /large HTTP/1.0\r\n\r\n");
+  slow.await_answer();
+  const RawReader stalled(port, "GET /large HTTP/1.0\r\n\r\n");
+  stalled.await_answer();
+  EXPECT_GT(slow.read_all(6ms).size(), large_answer);
   EXPECT_LT(stalled.read_all().size(), large_answer);
 }
 

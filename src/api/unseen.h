@@ -1,0 +1,22 @@
+// Tells readers of `wan` whose own query cannot show it which paths have traffic that it cannot see. To them a tunnel
+// would look like a path with no trouble.
+#pragma once
+
+#include "api/cluster_reader.h"
+#include "results/row_sum.h"
+
+namespace sojourn::api {
+
+/// As in results::Answer.
+using Unseen = std::map<results::Direction, double>;
+
+/// Whether the query reads only `wan`, in a network that has edges to compare it with.
+[[nodiscard]] bool may_miss_traffic(const results::Query& query, const config::Network& network);
+
+/// For the query's sites and time.
+void find_unseen(ClusterReader& cluster, const results::Query& query, std::function<void(Unseen)> done);
+
+/// Those of the query's sites.
+[[nodiscard]] Unseen part_for(const results::Query& query, Unseen all);
+
+}  // namespace sojourn::api
