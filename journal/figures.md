@@ -22,6 +22,11 @@ shed seconds, which is when it does: 1% of the packets at 1 in 256 gives a weigh
 weight always holds, but one shed second would blur a month. The sum of the lost samples' squared weights costs one number, and equals
 Wilson's interval at one rate. `estimates_test.cpp` checks that it holds the truth in over 93% of samplings of four mixtures.
 
+An incident's share comes from the trace, which had only samples: 20% for 10 s at 1 in 1 and then 5% for 30 s at 1 in 16 read 17.6%, not 8.75%.
+Asking for the path's row afterwards needs no new field, but the answer would change when the seconds expire. My first try stored runs of
+seconds with their rate. Two older tests refused it: hours outgrew their share of the disk cap, and a run that spanned silent seconds gave
+another share from roll-ups than from seconds. A mixed roll-up now keeps each minute's weighed packets, in one bit where the rate stays.
+
 ## Time
 
 Y.1540 calls a block of time unavailable if its loss ratio passes a threshold. We use 0.75, as we recall it from the 2007 text; we could
@@ -64,6 +69,10 @@ that lost the 7 tries among 4,700 packets. A watch's line now takes its path's t
 My first design let any vanished second make the silence after it suspect, as a lost sample does. But good unsampled seconds are silent too.
 At 1 packet/s, 1 in 16 and 0.1% loss, that is 16 s in every 1,000, or 1.6%: a healthy path would never meet a limit of 1%. Hence three packets.
 
+Three are enough for doubt, but not to wake somebody. At 1 packet/s, 1 in 256 and 1% loss, three strays between two samples are common. An
+incident and an alert therefore need five within 15 s. By arithmetic that path has such a spell once in four months, while a sender that
+backs off from 200 ms tries seven times in 13 s. One function finds the spells for both.
+
 ## What `wan` cannot see
 
 A mark in the `wan` row itself needs the edge's records, so a dead edge would hold `wan` up, and a wholly tunnelled path has no row to
@@ -71,12 +80,15 @@ mark. `unavailable` would make every export of such a network fail. So a page sa
 sheets and the report's own sum. The metric cannot use that sum, since segments commit apart and a counter cannot take a guess back. It counts
 the flows that no hand-off saw, and the test holds the two within 6%.
 
+Pages of flows and a watch's line compare their own flows in the same way. A ranking reads only its leaders and the stream reads blocks, so
+neither can. The ranking asks for its period's paths as well, and all streams share one such sum every 10 s. A network with no edge asks for neither.
+
 ## Roll-ups of 0.3.0
 
 They kept their coarsest rate alone. The report used to doubt them if a period's parts differed in rate, which misses a row that is one
 mixed minute, and blurs a month for one change. Doubting every sampled one would void all history. The network file's history tells which
 can be mixed: those coarser than the finest rate that it allowed at their time, which takes in shedding. Only their weight is in doubt, so
-a month with one such minute keeps a narrow range. It misses a change that is older than the 64 kept revisions and went to a coarser rate.
+a month with one such minute keeps a narrow range. Time before the oldest kept version may have had any rate, so all of its sampled roll-ups are in doubt.
 
 ## Lists that are cut
 

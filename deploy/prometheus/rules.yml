@@ -54,6 +54,12 @@ groups:
             (sojourn_path_unavailable_seconds_total unless sojourn_path_unavailable_seconds_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_unavailable_seconds_total[5m]))
+      - record: path:sojourn_suspected_outage_seconds:increase5m
+        expr: >
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_suspected_outage_seconds_total unless sojourn_path_suspected_outage_seconds_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_suspected_outage_seconds_total[5m]))
       - record: path:sojourn_varying_packets:increase5m
         expr: >
           sum by (src_site, dst_site, segment, carrier) (
@@ -142,6 +148,18 @@ groups:
           summary: >-
             Loss from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }} in the {{ $labels.segment }}
             segment{{ with $labels.carrier }}, on {{ . }}{{ end }}
+
+      # A thin path can be dead and lose no sample.
+      - alert: SojournPathOutageSuspected
+        expr: >
+          (path:sojourn_suspected_outage_seconds:increase5m >= 5) / 300 > path:sojourn_max_loss:ratio
+          unless path:sojourn_lossy:bool
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Packets from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }}{{ with $labels.carrier }}
+            on {{ . }}{{ end }} went in and did not come out
 
       # The 99th percentile is above the threshold exactly when over 1% of packets are.
       - alert: SojournPathDelay

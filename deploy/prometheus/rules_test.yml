@@ -47,6 +47,21 @@ tests:
           - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan}
             exp_annotations: {summary: Loss from a to b in the wan segment}
 
+  - name: an outage that loses no sample raises its own alert, which ends
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_suspected_outage_seconds_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0x9 13x15}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0x25}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0+5x25}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SojournPathOutageSuspected, exp_alerts: []}
+      - eval_time: 12m
+        alertname: SojournPathOutageSuspected
+        exp_alerts:
+          - exp_labels: {severity: warning, src_site: a, dst_site: b, segment: wan, carrier: Blue}
+            exp_annotations: {summary: Packets from a to b on Blue went in and did not come out}
+      - {eval_time: 20m, alertname: SojournPathOutageSuspected, exp_alerts: []}
+
   - name: a dead probe is one alert
     interval: 1m
     input_series:

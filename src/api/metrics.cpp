@@ -124,6 +124,8 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
   if (path.watch.empty()) {
     add("unavailable_seconds_total", "The time in outages.", totals.unavailable_seconds);
     add("vanished_packets_total", "Unsampled packets of seconds in which none came out.", totals.vanished);
+    add("suspected_outage_seconds_total", "The time in outages that only unsampled packets show.",
+        totals.suspected_outage_seconds);
   }
   add("timed_packets_total", "Packets with a measured delay, weighed by their rate.", totals.timed);
   add("variation_seconds_total", "Timed packets' delay above their second's minimum.", totals.variation_us / 1e6);

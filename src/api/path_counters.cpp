@@ -18,7 +18,8 @@ bool PathCounters::is_troubled(const Key& key, Second time, const PacketTotals& 
   };
   const uint64_t decided = added.delivered + added.lost;
   const double max_loss = (sla != nullptr ? sla->max_loss_percent : std::nullopt).value_or(1) / 100;
-  const Debts more{added.unavailable_seconds > 0 ? troubling_debt : debt(added.lost, decided, max_loss),
+  const Debts more{added.unavailable_seconds + added.suspected_outage_seconds > 0 ? troubling_debt
+                                                                                  : debt(added.lost, decided, max_loss),
                    debt(added.unknown, decided + added.unknown, 0.2), debt(added.slow, added.bounded, 0.01) / one_in};
   if (std::ranges::max(more) > 0 || debts_.contains(key)) {
     Debts& debts = debts_[key];
@@ -41,18 +42,27 @@ void PathCounters::pool_calm_paths(Second time) {
   boost::unordered::erase_if(recent_, [&](const auto& path) { return time - path.second.last_failed > calm_after; });
 }
 
-uint64_t PathCounters::newly_unavailable(Recent& recent, Second time, const match::Counts& counts) {
+void PathCounters::add_outage_time(PacketTotals& added, Recent& recent, Second time, const match::Entry& entry) {
+  const match::Counts& counts = entry.path.counts;
   if (std::abs(time - recent.last_failed) > results::longest_silence + 1) {
     recent.timeline.clear();
-    recent.last_failed = time;
-    recent.counted = 0;
+    recent.last_failed = recent.begun = time;
+    recent.counted = recent.suspected = 0;
   }
-  recent.timeline.add(time, {counts.sent(), counts.delivered, counts.lost});
-  if (!results::is_outage(counts.lost, counts.sent())) return 0;
+  recent.timeline.add(time, {counts.sent(), counts.delivered, counts.lost, false, entry.vanished});
+  if (!results::is_outage(counts.lost, counts.sent()) && entry.vanished == 0) return;
   recent.last_failed = time;
   recent.timeline.settle();
-  const uint64_t total = std::max(recent.counted, recent.timeline.availability(time + 1, 1).unavailable);
-  return total - std::exchange(recent.counted, total);
+  const auto rise = [](uint64_t& counted, uint64_t total) {
+    const uint64_t before = std::exchange(counted, std::max(counted, total));
+    return counted - before;
+  };
+  added.unavailable_seconds = rise(recent.counted, recent.timeline.availability(time + 1, 1).unavailable);
+  uint64_t suspected = 0;
+  for (const SlotRange& spell : recent.timeline.vanishings()) suspected += spell.end - spell.begin;
+  added.suspected_outage_seconds = rise(recent.suspected, suspected);
+  // Stray packets may vanish for ever on a thin path, and each would have all before it read again.
+  if (entry.vanished > 0 && time - recent.begun > calm_after) recent = {.last_failed = time, .begun = time};
 }
 
 void PathCounters::add(const match::Verdict& verdict, const config::Network& network) {
@@ -70,15 +80,13 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   const config::SiteId dst = config::id_of(verdict.dst_site);
   const std::string carrier = carrier_label_of(entry);
   const config::Sla* sla = network.sla(src, dst, carrier);
-  const match::Counts& counts = entry.path.counts;
   const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
   PacketTotals added = counts_of(entry, entry.path);
   if (segment == match::Segment::egress) added.unseen = unseen_in(entry);
   if (segment == match::Segment::wan) {
     add_delays(added, entry, entry.path, sla);
     added.vanished = entry.vanished;
-    added.unavailable_seconds =
-        newly_unavailable(recent_[{src, dst, segment, config::id_of(entry.from)}], verdict.time, counts);
+    add_outage_time(added, recent_[{src, dst, segment, config::id_of(entry.from)}], verdict.time, entry);
   }
 
   Key key{src, dst, segment, config::id_of(carrier)};

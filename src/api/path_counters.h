@@ -32,13 +32,15 @@ class PathCounters {
   struct Recent {
     results::Timeline timeline;
     Second last_failed = 0;  ///< Or when the timeline began.
+    Second begun = 0;
     uint64_t counted = 0;    ///< Its unavailable seconds so far.
+    uint64_t suspected = 0;  ///< The same for those of suspected outages.
   };
 
   void add(const match::Verdict& verdict, match::Segment segment, const match::Entry& entry,
            const config::Network& network);
-  /// How many seconds this one shows to have been unavailable.
-  [[nodiscard]] static uint64_t newly_unavailable(Recent& recent, Second time, const match::Counts& counts);
+  /// Adds the seconds that this one shows to have been in outages.
+  static void add_outage_time(PacketTotals& added, Recent& recent, Second time, const match::Entry& entry);
   [[nodiscard]] bool is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
                                  const config::Sla* sla);
   void pool_calm_paths(Second time);

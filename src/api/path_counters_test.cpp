@@ -66,5 +66,18 @@ TEST_F(Pooling, AnOutageCountsByItsTimeAndTakesItsPathOutOfThePool) {
   EXPECT_EQ(own.estimated_delivered, 1600);
 }
 
+TEST_F(Pooling, SoDoesAnOutageThatLosesNoSample) {
+  for (const Second time : {1001, 1002, 1004, 1007, 1013}) {
+    match::Entry entry{.from = "p0", .circumstances = {{.one_in = 256}}};
+    entry.vanished = time == 1001 ? 3 : 1;
+    counters.add({time, "s0", "s2", 0, {}, {{.settled = true, .entries = {entry}}}}, *network);
+  }
+  const std::vector<Series> all = counters.series();
+  const auto own = std::ranges::find(all, "s2", &Series::dst_site);
+  ASSERT_NE(own, all.end());
+  EXPECT_EQ(own->totals.suspected_outage_seconds, 13);
+  EXPECT_EQ(own->totals.unavailable_seconds, 0);
+}
+
 }  // namespace
 }  // namespace sojourn::api

@@ -8,6 +8,7 @@
 #include "analyze/two_sites.h"
 #include "cli/reading.h"
 #include "io/secrets.h"
+#include "results/row_sum.h"
 
 namespace sojourn::cli {
 namespace {
@@ -105,6 +106,17 @@ auto progress_printer() {
   };
 }
 
+void note_sight(results::WanSight& sight, const match::Verdict& verdict) {
+  for (const match::SegmentVerdict& segment : verdict.segments) {
+    for (const match::Entry& entry : segment.entries) {
+      const match::Counts& counts = entry.path.counts;
+      const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
+      const results::Estimates samples{counts.delivered, counts.lost, counts.unknown, counts.pending};
+      sight.add(segment.segment, counts, entry.path.timed, one_in, samples.weighed(one_in));
+    }
+  }
+}
+
 void run(const Options& options) {
   const Input files = or_throw(options.pair.empty() ? input_from_config(options) : input_from_pair(options));
   // A fixed secret keeps the same packets on every run.
@@ -112,7 +124,9 @@ void run(const Options& options) {
       options.secrets.empty() ? packet::HashSecret{} : or_throw(io::load_hash_secret(options.secrets));
   analyze::Printer printer(stdout, row_choices.at(options.rows), options.format);
   bool has_rows = false;
+  std::map<results::Direction, results::WanSight> sights;
   const auto on_verdict = [&](match::Verdict verdict) {
+    note_sight(sights[{verdict.src_site, verdict.dst_site}], verdict);
     has_rows = true;
     printer.print(std::move(verdict));
   };
@@ -128,6 +142,9 @@ void run(const Options& options) {
   const Result<> outcome = attempt();
   or_throw(is_out_of_order && !has_rows ? attempt() : outcome);
   or_throw(printer.finish());
+  for (const auto& [direction, sight] : sights) {
+    if (sight.unseen_share() >= results::notable_unseen) on_warning(unseen_warning(direction.first, direction.second));
+  }
 }
 
 }  // namespace

@@ -193,8 +193,7 @@ void read_rows(const RowOptions& options, results::RowKind kind,
     }
     for (const auto& path : page.unseen) {
       if (!unseen.insert(path).second) continue;
-      spdlog::warn("wan lacks packets from {} to {} that pass no hand-off's tap, as in a tunnel: see end_to_end",
-                   path.first, path.second);
+      spdlog::warn("{}", unseen_warning(path.first, path.second));
     }
     if (!page.next) break;
     parameters["cursor"] = *page.next;
@@ -225,6 +224,11 @@ void add_listing_command(CLI::App& app, results::RowKind kind) {
       write_out(std::exchange(text, ""));
     });
   });
+}
+
+std::string unseen_warning(std::string_view src_site, std::string_view dst_site) {
+  return fmt::format("wan lacks packets from {} to {} that pass no hand-off's tap, as in a tunnel: see end_to_end",
+                     src_site, dst_site);
 }
 
 void write_out(std::string_view text) {

@@ -69,4 +69,6 @@ void add_listing_command(CLI::App& app, results::RowKind kind);
 /// Throws if the text cannot be written.
 void write_out(std::string_view text);
 
+[[nodiscard]] std::string unseen_warning(std::string_view src_site, std::string_view dst_site);
+
 }  // namespace sojourn::cli

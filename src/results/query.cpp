@@ -96,6 +96,9 @@ std::vector<Rate> rates_for(const Query& query, const config::History& history) 
   constexpr Second lag = 10;
   constexpr Second for_ever = second_of(latest_slot);
   std::vector<Rate> rates;
+  // A cluster's first version holds from the start of time. If that one is no longer kept, any rate may have been.
+  if (const Second known = history.front().since; known > 0 && query.start - query.step < known + lag)
+    rates.push_back({-for_ever, known + lag, 1});
   for (size_t index = 0; index < history.size() && history[index].network; ++index) {
     const Second start = index == 0 ? -for_ever : history[index].since;
     const Second end = index + 1 == history.size() ? for_ever : history[index + 1].since + lag;

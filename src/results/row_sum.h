@@ -40,7 +40,7 @@ class WanSight {
   void add(Segment segment, const auto& samples, uint64_t timed, uint32_t one_in, const Estimates& packets) {
     if (segment == Segment::wan) entered_the_wan_ += packets.sent();
     if (segment != Segment::egress) return;
-    untimed_ += (samples.delivered + samples.unknown - std::min(timed, samples.delivered)) * one_in;
+    untimed_ += (samples.delivered + samples.unknown - std::min<uint64_t>(timed, samples.delivered)) * one_in;
     left_the_edge_ += packets.delivered + packets.unknown;
   }
   [[nodiscard]] uint64_t unseen() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 #include "base/bits.h"
 
@@ -18,6 +19,11 @@ constexpr uint64_t least_proof = 3;
 constexpr int least_busy_seconds = 5;
 /// How seldom chance may leave a gap that is taken for a fall to nothing. No gap under 4 s is so rare.
 constexpr double chance_of_a_gap = 1e-6;
+
+/// A sender that backs off tries seven times in 13 s. A packet a second with 1% loss loses so many in so short a time
+/// once in four months.
+constexpr size_t least_vanished = 5;
+constexpr Second vanishing_span = 15;
 
 int64_t minute_of(Second time) { return time / minute - (time % minute < 0 ? 1 : 0); }
 
@@ -263,6 +269,32 @@ Availability Timeline::availability(Second end, uint32_t one_in, const RangeSet&
 }
 
 std::vector<Outage> Timeline::outages() const { return reckon(0, 1, {}).outages(); }
+
+std::vector<SlotRange> Timeline::vanishings() const {
+  std::vector<SlotRange> spells;
+  std::deque<Second> recent;  // When each packet went missing, since the last good second.
+  Second last_vanished = INT64_MIN;
+  bool is_open = false;
+  for (const Minutes& run : minutes_) {
+    const uint64_t missing = run.failed | run.vanished;
+    if (missing == 0 && run.good != 0) recent.clear();
+    for (uint64_t left = missing == 0 ? 0 : run.good | missing; left != 0; left &= left - 1) {
+      const Second time = run.first * minute + std::countr_zero(left);
+      const uint64_t bit = left & -left;
+      while (!recent.empty() && ((missing & bit) == 0 || time - recent.front() >= vanishing_span)) recent.pop_front();
+      is_open &= !recent.empty();
+      if ((missing & bit) == 0) continue;
+      recent.insert(recent.end(), (run.proven & bit) != 0 ? least_proof : 1, time);
+      if ((run.vanished & bit) != 0) last_vanished = time;
+      if (!is_open && recent.size() >= least_vanished && last_vanished >= recent.front()) {
+        spells.push_back({recent.front(), time});
+        is_open = true;
+      }
+      if (is_open) spells.back().end = time + 1;
+    }
+  }
+  return spells;
+}
 
 void Timeline::write(ByteWriter& out, Second time, bool with_vanished) const {
   out.varint(unrecorded_);

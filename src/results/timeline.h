@@ -65,6 +65,8 @@ class Timeline {
   /// The seconds in `left_out` were never added, and are no such silence.
   [[nodiscard]] Availability availability(Second end, uint32_t one_in, const RangeSet& left_out = {}) const;
   [[nodiscard]] std::vector<Outage> outages() const;
+  /// The stretches in which so many packets vanished, with no sample delivered, that stray losses are no likely cause.
+  [[nodiscard]] std::vector<SlotRange> vanishings() const;
 
   /// `time` is the sheet's. Without `with_vanished`, it must have no vanished packets.
   void write(ByteWriter& out, Second time, bool with_vanished) const;

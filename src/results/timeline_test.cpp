@@ -116,5 +116,22 @@ TEST(Timeline, ReadsTheSameHoweverItsSecondsWereSplitAndStored) {
   }
 }
 
+TEST(Timeline, PacketsThatVanishCloseTogetherAreASpellAndStraysAreNot) {
+  const auto spells_of = [](std::string_view seconds) {
+    Timeline timeline;
+    for (Second time = start; const char letter : seconds) timeline.add(time++, fates_of(letter));
+    std::string text;
+    for (const SlotRange& spell : timeline.vanishings())
+      text += fmt::format("{}-{} ", spell.begin - start, spell.end - start);
+    return text;
+  };
+  EXPECT_EQ(spells_of("g.Vv.v..v.....v............v....g"), "2-28 ");
+  EXPECT_EQ(spells_of("g.1v.v..v.....v.g"), "2-15 ");
+  EXPECT_EQ(spells_of("VVgVV"), "0-2 3-5 ");
+  EXPECT_EQ(spells_of("v...v...v...v...v...v...v...v"), "");
+  EXPECT_EQ(spells_of("Vgvv99g99"), "2-6 ");
+  EXPECT_EQ(spells_of("Vgvvgvv"), "");
+}
+
 }  // namespace
 }  // namespace sojourn::results

@@ -26,7 +26,8 @@ bool blinds_a_tap(Reason reason) {
 
 bool join(Trace::Volume& last, const Trace::Volume& more) {
   if (minute_of(last.begin) != minute_of(more.begin)) return false;
-  last = {std::min(last.begin, more.begin), std::max(last.end, more.end), last.sent + more.sent};
+  last = {std::min(last.begin, more.begin), std::max(last.end, more.end), last.sent + more.sent,
+          last.packets == 0 || more.packets == 0 ? 0 : last.packets + more.packets};
   return true;
 }
 
@@ -66,6 +67,41 @@ void read_list(BitReader& in, const auto& read) {
   for (uint64_t left = in.code(); left > 0 && !in.failed(); --left) read();
 }
 
+auto losses_in(auto& losses, const Trace::Volume& volume) {
+  return std::span(std::ranges::lower_bound(losses, volume.begin, {}, &Trace::Loss::time),
+                   std::ranges::lower_bound(losses, std::max(volume.begin, volume.end), {}, &Trace::Loss::time));
+}
+
+/// Most minutes have one rate, which is a power of two, and the same as the minute's before.
+void write_weights(BitWriter& out, const Trace& trace) {
+  out.bits(1, 1);
+  for (int64_t before = 0; const Trace::Volume& volume : trace.volumes) {
+    const auto losses = losses_in(trace.losses, volume);
+    const uint64_t one_in = volume.packets / std::max<uint64_t>(volume.sent, 1);
+    const bool is_plain = std::has_single_bit(one_in) && one_in * volume.sent == volume.packets &&
+                          std::ranges::all_of(losses, [&](const Trace::Loss& loss) { return loss.one_in == one_in; });
+    const auto form = static_cast<int64_t>(is_plain ? std::bit_width(one_in) : 0);
+    out.code(zigzag(form - std::exchange(before, form)));
+    if (is_plain) continue;
+    write_number(out, static_cast<int64_t>(volume.packets), count_order);
+    for (const Trace::Loss& loss : losses) write_number(out, loss.one_in);
+  }
+}
+
+/// Without them, all are at `one_in`.
+void read_weights(BitReader& in, std::span<Trace::Volume> volumes, std::span<Trace::Loss> losses, uint32_t one_in) {
+  const bool are_stored = one_in == 0 && in.bits(1) != 0;
+  for (int64_t form = 0; Trace::Volume & volume : volumes) {
+    if (are_stored) {
+      form = std::clamp<int64_t>(form + unzigzag(in.code()), 0, 32);
+      one_in = form == 0 ? 0 : uint32_t{1} << (form - 1);
+    }
+    const bool is_listed = are_stored && form == 0;
+    volume.packets = is_listed ? in.code(count_order) : volume.sent * one_in;
+    for (Trace::Loss& loss : losses_in(losses, volume)) loss.one_in = is_listed ? in.number() : one_in;
+  }
+}
+
 }  // namespace
 
 void Trace::clear() {
@@ -75,11 +111,11 @@ void Trace::clear() {
   faults.clear();
 }
 
-void Trace::add_counts(Second time, uint64_t sent, uint64_t lost) {
+void Trace::add_counts(Second time, uint64_t sent, uint64_t lost, uint32_t one_in) {
   if (sent == 0) return;
-  append(volumes, {time, time + 1, sent});
+  append(volumes, {time, time + 1, sent, sent * one_in});
   if (lost * most_samples_for_a_loss >= sent)
-    losses.push_back({time, static_cast<uint32_t>(sent), static_cast<uint32_t>(lost)});
+    losses.push_back({time, static_cast<uint32_t>(sent), static_cast<uint32_t>(lost), one_in});
 }
 
 void Trace::add_delay(Second time, int64_t median_us, std::optional<Nanos> error) {
@@ -99,7 +135,7 @@ void Trace::settle() {
   if (!std::ranges::is_sorted(losses, {}, &Loss::time)) std::ranges::sort(losses, {}, &Loss::time);
 }
 
-void Trace::write(ByteWriter& out, Second time) const {
+void Trace::write(ByteWriter& out, Second time, bool with_weights) const {
   thread_local Bytes memory;
   BitWriter bits(memory);
   bits.code(volumes.size());
@@ -124,6 +160,7 @@ void Trace::write(ByteWriter& out, Second time) const {
     bits.bits(level.degraded ? 1 : 0, 1);
     before = level;
   }
+  if (with_weights) write_weights(bits, *this);
   out.sized(bits.view());
   for (const Fault* before = nullptr; const Fault& fault : faults) {
     const bool is_new = before == nullptr || before->cause != fault.cause;
@@ -134,15 +171,17 @@ void Trace::write(ByteWriter& out, Second time) const {
   }
 }
 
-void Trace::add_stored(ByteView bytes, Second time) {
+void Trace::add_stored(ByteView bytes, Second time, uint32_t one_in) {
   ByteReader in(bytes);
   BitReader bits(in.sized());
+  std::vector<Volume> minutes;
+  const size_t earlier_losses = losses.size();
   Volume volume{time, time};
   read_list(bits, [&] {
     volume.begin = volume.end + read_number(bits);
     volume.end = volume.begin + 60 - read_number(bits) % 60;
     volume.sent = bits.code(std::min<unsigned>(std::bit_width(volume.sent), highest_code_order));
-    append(volumes, volume);
+    minutes.push_back(volume);
   });
   Loss loss{time - 1};
   read_list(bits, [&] {
@@ -159,6 +198,8 @@ void Trace::add_stored(ByteView bytes, Second time) {
     level.degraded = bits.bits(1) != 0;
     append(levels, level);
   });
+  read_weights(bits, minutes, std::span(losses).subspan(earlier_losses), one_in);
+  for (const Volume& minute : minutes) append(volumes, minute);
   for (Fault fault{.end = time}; !in.rest().empty();) {
     const auto code = static_cast<uint32_t>(in.varint());
     fault.begin = (code % 2 != 0 ? time : fault.end) + static_cast<int32_t>(unzigzag(in.varint()));

@@ -21,12 +21,14 @@ struct Trace {
     Second begin = 0;
     Second end = 0;
     uint64_t sent = 0;
+    uint64_t packets = 0;  ///< Weighed by their rate. 0 if a release that did not keep this rolled up several rates.
   };
   /// A second that lost at least one sample in 200.
   struct Loss {
     Second time = 0;
     uint32_t sent = 0;
     uint32_t lost = 0;
+    uint32_t one_in = 0;
   };
   /// Seconds in a row that had timed packets, and were alike.
   struct Level {
@@ -50,15 +52,17 @@ struct Trace {
   std::vector<Fault> faults;  ///< In order of cause first.
 
   void clear();
-  void add_counts(Second time, uint64_t sent, uint64_t lost);
+  void add_counts(Second time, uint64_t sent, uint64_t lost, uint32_t one_in = 1);
   /// `error` is unset if it has no bound.
   void add_delay(Second time, int64_t median_us, std::optional<Nanos> error);
   void add_fault(Second time, Reason reason, const std::string& probe);
   /// Adds what write() wrote for the same `time`. Damage ends the reading, and leaves the lists usable.
-  void add_stored(ByteView bytes, Second time);
+  /// `one_in` is the roll-up's if it has only one, and otherwise 0.
+  void add_stored(ByteView bytes, Second time, uint32_t one_in = 1);
   void settle();
 
-  void write(ByteWriter& out, Second time) const;
+  /// A roll-up at one rate needs no weights.
+  void write(ByteWriter& out, Second time, bool with_weights = false) const;
 };
 
 }  // namespace sojourn::results

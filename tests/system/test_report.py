@@ -202,6 +202,39 @@ def test_rows_of_wan_come_with_what_they_lack(cluster, asked):
     assert "unseen" not in cluster.get("paths", src_site="plain-a", **MINUTE, **asked)
 
 
+@pytest.mark.parametrize("route, asked", [("flows", {}), ("flows", {"order": "loss"}), ("paths", {"order": "loss"})])
+def test_so_do_its_flows_and_rankings(cluster, route, asked):
+    asked = asked | MINUTE | {"segment": "wan", "step": "all"}
+    page = cluster.get(route, **asked)
+    assert page["unseen"] == [{"src_site": "tunnel-a", "dst_site": "tunnel-b", "share": pytest.approx(0.5, abs=0.02)}]
+    assert {row["segment"] for row in page["rows"]} == {"wan"}
+    assert "unseen" not in cluster.get(route, src_site="plain-a", **asked)
+
+
+def test_a_watch_the_stream_and_analyze_say_what_wan_cannot_see(start_cluster):
+    cases = {case: CASES[case] for case in ("tunnel", "plain")}
+    slas = 'watch = [{name = "all", src_port = 5000}]\nsla = [{watch = "all", max_loss_percent = 1}]\n'
+    cluster = start_cluster(network_of(cases, slas), 1)
+    traffic = Traffic(cases)
+    for tick in range(2000):
+        traffic.send("plain", tick / 100 + 0.005)
+        traffic.send("tunnel", tick / 100 + 0.005)
+        through_a_tunnel(traffic, tick / 100 + 0.007, lost=tick % 20 == 10)
+    traffic.play(cluster, 0, 20)
+    lines = cluster.get("report", start=START, end=START + 20)["lines"]
+    assert {line["src_site"]: (line["outcome"], line["unseen_percent"]) for line in lines if line["watch"]} == {
+        "plain-a": ("met", 0),
+        "tunnel-a": ("inconclusive", pytest.approx(50, abs=2)),
+    }
+    for kind in ("path", "flow"):
+        asked = {"kind": kind, "segment": "wan", "start": START, "wait": 0}
+        assert [path["src_site"] for path in cluster.get("stream", **asked)["unseen"]] == ["tunnel-a"]
+        assert "unseen" not in cluster.get("stream", src_site="plain-a", **asked)
+    captures = [f"--capture={probe['name']}={cluster.dir.parent / probe['name']}.pcap" for probe in cluster.probes]
+    warnings = sojourn("analyze", "--config", cluster.config, *captures).stderr
+    assert re.findall(r"wan lacks packets from (\S+)", warnings) == ["tunnel-a"]
+
+
 def test_commands_and_metrics_say_what_wan_cannot_see(cluster):
     period = ("--dir", cluster.dir, "--start", START, "--end", START + 60)
     assert "from tunnel-a to tunnel-b" in sojourn("paths", *period, "--segment", "wan").stderr
@@ -375,7 +408,14 @@ sla = [{min_availability_percent = 95}, {watch = "telecommand", max_loss_percent
     for step in (1, 2):
         assert all(row["sent"] > 0 for row in cluster.rows(src_site="dead-a", step=step, **period))
     with urllib.request.urlopen(f"{cluster.collectors[0]['api']}/metrics") as reply:
-        vanished = dict(re.findall(r'vanished_packets_total{src_site="([^"]+)".* (\d+)', reply.read().decode()))
+        metrics = reply.read().decode()
+    vanished = dict(re.findall(r'vanished_packets_total{src_site="([^"]+)".* (\d+)', metrics))
+    suspected = dict(re.findall(r'suspected_outage_seconds_total{src_site="([^"]+)".* (\d+)', metrics))
+    assert (suspected["dead-a"], suspected["idle-a"], suspected["slow-a"]) == ("13", "0", "0")
+    incidents = cluster.get("incidents", **period)["incidents"]
+    assert sorted((one["summary"], one["start"] - START, one["end"] - START) for one in incidents) == [
+        (f"Suspected outage from {case}-a to {case}-b, on Blue", 100, 113) for case in ("beside", "dead", "watched")
+    ]
     assert int(vanished["dead-a"]) >= 1 and vanished["idle-a"] == vanished["slow-a"] == "0"
     rows = cluster.dir.parent / "rows.jsonl"
     asked = ("--dir", cluster.dir, "--start", START, "--end", START + 180, "--step", "60")

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include "base/codec.h"
 
@@ -52,8 +53,11 @@ struct Shape {
   enum Family : uint8_t { path, ipv4, ipv6 };
   Family family = path;
   bool has_delay = false;
+  bool has_weights = true;
 
-  [[nodiscard]] uint16_t template_id() const { return first_template + 2 * family + (has_delay ? 1 : 0); }
+  [[nodiscard]] uint16_t template_id() const {
+    return first_template + (has_weights ? 0 : 6) + 2 * family + (has_delay ? 1 : 0);
+  }
 };
 
 double error_of(const results::Delay& delay) {
@@ -73,7 +77,8 @@ Shape shape_of(const results::Row& row) {
   return {!row.flow                ? Shape::path
           : is_ipv4(row.flow->src) ? Shape::ipv4
                                    : Shape::ipv6,
-          delay && delay->error_bound && delay->min >= 0 && error_of(*delay) <= UINT32_MAX};
+          delay && delay->error_bound && delay->min >= 0 && error_of(*delay) <= UINT32_MAX,
+          row.overweight == results::Estimates()};
 }
 
 /// Gives `field` each element's name and its value as libfixbuf takes it. Templates and records both come from here.
@@ -86,7 +91,7 @@ void describe(const results::Row& row, Shape shape, Field field) {
   const auto micros = [](double value) { return static_cast<uint32_t>(std::llround(value)); };
   field("flowStartMilliseconds", row.time * 1000);
   field("flowEndMilliseconds", (row.time + row.seconds) * 1000);
-  field("samplingProbability", probability_of(row));
+  if (shape.has_weights) field("samplingProbability", probability_of(row));
   field("packetDeltaCount", row.sent());
   field("deliveredPackets", row.delivered);
   field("lostPackets", row.lost);
@@ -110,17 +115,19 @@ void describe(const results::Row& row, Shape shape, Field field) {
     field("ipDiffServCodePoint", flow.dscp);
   }
   if (const results::Delay delay = row.delay.value_or(results::Delay()); shape.has_delay) {
-    field("pathDelayMeanDeltaMicroseconds", micros(delay.mean));
+    if (shape.has_weights) field("pathDelayMeanDeltaMicroseconds", micros(delay.mean));
     field("pathDelayMinDeltaMicroseconds", micros(delay.min));
     field("pathDelayMaxDeltaMicroseconds", micros(delay.max));
     // Readers get the mean by dividing this by packetDeltaCount, so a packet that was not timed counts at the mean.
-    field("pathDelaySumDeltaMicroseconds", std::llround(delay.mean * static_cast<double>(row.sent())));
+    if (shape.has_weights)
+      field("pathDelaySumDeltaMicroseconds", std::llround(delay.mean * static_cast<double>(row.sent())));
     field("timedPackets", delay.count);
     field("delayP50Microseconds", micros(delay.p50));
     field("delayP99Microseconds", micros(delay.p99));
     field("delayErrorMicroseconds", micros(error_of(delay)));
     field("delayDegraded", truth(delay.degraded()));
   }
+  if (!shape.has_weights) return;
   field("estimatedDeliveredPackets", row.estimates().delivered);
   field("estimatedLostPackets", row.estimates().lost);
 }
@@ -213,6 +220,7 @@ struct IpfixExporter::State {
   std::unique_ptr<fbInfoModel_t, decltype(&fbInfoModelFree)> model{fbInfoModelAlloc(), fbInfoModelFree};
   std::unique_ptr<fBuf_t, decltype(&fBufFree)> buffer{nullptr, fBufFree};  // Owns the session and the exporter.
   std::chrono::steady_clock::time_point templates_sent;
+  std::set<uint16_t> later_templates;
   GError* error = nullptr;
 };
 
@@ -251,6 +259,9 @@ Result<> IpfixExporter::send(std::span<const results::Row> rows) {
   fBuf_t* buffer = state.buffer.get();
   for (const results::Row& row : rows) {
     const Shape shape = shape_of(row);
+    // Few exports have such a row, so its template goes only when it is needed.
+    if (!shape.has_weights && state.later_templates.insert(shape.template_id()).second)
+      SOJOURN_TRY(state.add_template(fBufGetSession(buffer), shape));
     ByteWriter writer;
     describe(row, shape, [&](const char*, const auto& value) { writer.fixed(value); });
     Bytes record = writer.take();

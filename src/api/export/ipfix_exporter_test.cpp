@@ -36,5 +36,20 @@ TEST_F(IpfixFile, AnythingElseIsNeitherCutNorAddedTo) {
   EXPECT_EQ(std::filesystem::file_size(settings.destination), 10);
 }
 
+TEST_F(IpfixFile, ARowWhoseWeightsAreNotKnownGoesWithoutWhatHangsOnThem) {
+  results::Row row{.one_in = 16, .delivered = 0x0102};
+  const auto has_estimate = [&] {
+    std::filesystem::remove(settings.destination);
+    or_throw(or_throw(IpfixExporter::open(settings))->send(std::array{row, row}));
+    const std::string file{std::istreambuf_iterator<char>(std::ifstream(settings.destination).rdbuf()), {}};
+    using namespace std::string_literals;
+    EXPECT_THAT(file, testing::HasSubstr("\0\0\0\0\0\0\x01\x02"s));
+    return file.find("\0\0\0\0\0\0\x10\x20"s) != std::string::npos;
+  };
+  EXPECT_TRUE(has_estimate());
+  row.overweight.delivered = 15;
+  EXPECT_FALSE(has_estimate());
+}
+
 }  // namespace
 }  // namespace sojourn::api

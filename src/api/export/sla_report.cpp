@@ -48,7 +48,7 @@ void add_incidents(SlaReport& report, const ReportInput& input) {
       if (std::ranges::all_of(incident.paths, is_covered)) times -= SlotRange{window.start, window.end};
     }
     if (!times.empty()) report.incidents.push_back(incident);
-    if (incident.kind == Trouble::outage) down |= times;
+    if (incident.kind == Trouble::outage && !incident.suspected) down |= times;
   }
   report.outage_seconds = static_cast<Second>(down.size());
 }
@@ -76,8 +76,7 @@ class Reporter {
         input_(input),
         versions_(config::versions_during(request.history, query_.start, query_.end)),
         sources_(names_of(query_.src_site, request)),
-        destinations_(names_of(query_.dst_site, request)),
-        unseen_(results::unseen_by_wan(input.paths.rows)) {}
+        destinations_(names_of(query_.dst_site, request)) {}
 
   SlaReport run() && {
     SlaReport report{.start = query_.start,
@@ -117,6 +116,7 @@ class Reporter {
 
  private:
   void add_rows(const results::Answer& answer, const std::string& watch) {
+    unseen_[watch] = results::unseen_by_wan(answer.rows);
     for (const results::Row& row : answer.rows) {
       if (row.segment != query_.segment || query_.from.value_or(row.from) != row.from) continue;
       LineKey key = key_of(row);
@@ -127,6 +127,17 @@ class Reporter {
 
   /// A watch with thresholds and no sample must not pass unnoticed.
   void add_silent_watches() {
+    for (const auto& [watch, answer] : input_.watches) {
+      for (const auto& [direction, packets] : unseen_.at(watch)) {
+        const LineKey key{direction.first, direction.second, "", {}, watch};
+        const auto is_its_line = [&](const auto& group) {
+          return group.first.watch == key.watch && group.first.src_site == key.src_site &&
+                 group.first.dst_site == key.dst_site;
+        };
+        if (!request_.carrier && sla_of(key, "") != nullptr && std::ranges::none_of(groups_, is_its_line))
+          groups_.try_emplace(key);
+      }
+    }
     const config::Network& network = *request_.history.back().network;
     const auto name_of = [&](std::optional<config::SiteId> site, const std::optional<std::string>& asked) {
       return site ? network.site(*site)->name : asked.value_or("any");
@@ -177,7 +188,7 @@ class Reporter {
 
   /// A path is listed though it has no row, if it had traffic that `wan` could not see or has thresholds of its own.
   void add_silent_paths() {
-    for (const auto& [direction, packets] : unseen_) add_if_absent({direction.first, direction.second});
+    for (const auto& [direction, packets] : unseen_.at("")) add_if_absent({direction.first, direction.second});
     // If a name changed during the period, a path that seems silent may be listed under its old one.
     const bool names_changed = std::ranges::any_of(groups_, [&](const auto& group) {
       const LineKey& key = group.first;
@@ -221,7 +232,8 @@ class Reporter {
     for (const std::string& carrier : line.other_carriers) sla = sla != nullptr ? sla : sla_of(key, carrier);
     if (sla != nullptr) line.thresholds = *sla;
 
-    const auto unseen = unseen_.find({key.src_site, key.dst_site});
+    const auto& all_unseen = unseen_.at(key.watch);
+    const auto unseen = all_unseen.find({key.src_site, key.dst_site});
     // Rows of flows count neither blind seconds nor outages, but their paths' do.
     const auto path = groups_.find({key.src_site, key.dst_site, key.carrier, key.other_carriers});
     for (const results::Row* row : path == groups_.end() || key.watch.empty() ? Rows() : path->second) {
@@ -229,7 +241,7 @@ class Reporter {
       line.blind_seconds += row->blind_seconds;
       line.time += row->availability.value_or(results::Availability());
     }
-    add_figures(line, rows, unseen == unseen_.end() || !key.watch.empty() ? 0 : unseen->second);
+    add_figures(line, rows, unseen == all_unseen.end() ? 0 : unseen->second);
     const results::Answer& answer = key.watch.empty() ? input_.paths : input_.watches.at(key.watch);
     // Being provisional is not enough: so is any period with seconds in which no probe ran.
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
@@ -258,7 +270,7 @@ class Reporter {
   std::span<const config::Version> versions_;
   Names sources_;
   Names destinations_;
-  std::map<results::Direction, uint64_t> unseen_;
+  std::map<std::string, std::map<results::Direction, uint64_t>> unseen_;  ///< By watch.
   std::map<LineKey, Rows> groups_;
 };
 
@@ -273,7 +285,7 @@ results::Query rows_for(const ReportRequest& request, const std::string& watch) 
   query.step = 0;
   query.limit = results::no_limit;
   query.by_carrier = true;
-  query.with_egress = query.segment == results::Segment::wan && watch.empty();
+  query.with_egress = query.segment == results::Segment::wan;
   query.exclusions = exclusions_of(request);
   for (const config::Watch& one : request.history.back().network->watches) {
     if (one.name != watch) continue;

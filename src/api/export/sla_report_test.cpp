@@ -117,6 +117,9 @@ TEST(SlaReport, ClaimsNeitherWeightsNorTheAbsenceOfOutagesForOldRollUps) {
   row.availability = {.unrecorded = 1000};
   const SlaReport report = report_of({{row}});
   EXPECT_EQ(report.lines.back().loss_percent, std::nullopt);
+  // The truth lies between all the lost at 1 in 1 among the rest at 1 in 16, and the reverse.
+  EXPECT_LE(report.lines.back().loss_range_percent.value().low, 100.0 * 200 / 50'200);
+  EXPECT_GE(report.lines.back().loss_range_percent.value().high, 100.0 * 3200 / 13'000);
   EXPECT_EQ(report.lines.back().loss, Outcome::inconclusive);
   EXPECT_THAT(report_json(report), HasSubstr(R"("outages":null)"));
 }

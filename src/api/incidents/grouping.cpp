@@ -44,7 +44,8 @@ bool overlap(const auto& one, const auto& other) {
 bool is_stronger(const Item* a, const Item* b) {
   const auto key = [](const Item* item) {
     const Episode& episode = *item->episode;
-    return std::tuple(item->row->other_carriers.empty(), episode.lost, episode.sent, episode.end - episode.start);
+    return std::tuple(!episode.suspected, item->row->other_carriers.empty(), episode.lost, episode.sent,
+                      episode.end - episode.start);
   };
   return key(a) > key(b);
 }
@@ -108,7 +109,8 @@ void add_paths(Incident& incident, Items items) {
 void set_times_of_an_outage(Incident& incident, const Items& items) {
   std::optional<Second> resumed;
   for (const Item* item : items) {
-    if (item->episode->trouble == Trouble::outage) incident.end = std::max(incident.end, item->episode->end);
+    if (item->episode->trouble == Trouble::outage && item->episode->suspected == incident.suspected)
+      incident.end = std::max(incident.end, item->episode->end);
   }
   for (const Item* item : items) {
     const Second until = item->episode->quiet_until;
@@ -120,6 +122,7 @@ void set_times_of_an_outage(Incident& incident, const Items& items) {
 Incident incident_of(const Item& seed, Items items) {
   const Episode& episode = *seed.episode;
   Incident incident{.kind = episode.trouble, .start = episode.start, .end = episode.end, .segment = seed.row->segment};
+  incident.suspected = episode.suspected;
   incident.site = narrow_to_a_site(seed, items);
   incident.other_carriers = seed.row->other_carriers;
   if (incident.other_carriers.empty()) {
@@ -130,8 +133,8 @@ Incident incident_of(const Item& seed, Items items) {
   if (incident.kind == Trouble::outage) set_times_of_an_outage(incident, items);
   if (seed.is_delay()) {
     incident.added_delay_ms = static_cast<double>(episode.added_us) / 1000;
-  } else {
-    incident.loss_percent = 100 * static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
+  } else if (episode.loss_share) {
+    incident.loss_percent = 100 * *episode.loss_share;
   }
   add_paths(incident, std::move(items));
   return incident;

@@ -23,6 +23,7 @@ struct Incident {
   Second start = 0;
   Second end = 0;
   bool ongoing = false;
+  bool suspected = false;                   ///< As in results::Episode.
   std::optional<results::Segment> segment;  ///< Unset for taps and clocks.
   std::string carrier;
   std::vector<std::string> other_carriers;  ///< As in a line of a report.

@@ -58,9 +58,11 @@ std::string summary_of(const Incident& incident) {
   const std::string probes = fmt::to_string(fmt::join(incident.probes, " or "));
   if (incident.kind == Trouble::bad_clock) return fmt::format("The clock of {} degraded its delays", probes);
   if (incident.reason) return fmt::format("The tap of {} was blind: {}", probes, sojourn::name_of(*incident.reason));
-  const std::string what = incident.kind == Trouble::outage ? "Outage"
+  const std::string what = incident.suspected                 ? "Suspected outage"
+                           : incident.kind == Trouble::outage ? "Outage"
                            : incident.added_delay_ms ? fmt::format("Up to {:g} ms more delay", *incident.added_delay_ms)
-                                                     : fmt::format("{:.3g}% loss", incident.loss_percent.value_or(0));
+                           : incident.loss_percent   ? fmt::format("{:.3g}% loss", *incident.loss_percent)
+                                                     : "Loss";
   const std::string carriers = carriers_of(incident);
   return fmt::format("{} {}{}{}", what, place_of(incident), carriers.empty() ? "" : ", on ", carriers);
 }
@@ -85,6 +87,7 @@ json::object json_of(const Incident& incident) {
       {"start", incident.start},
       {"end", incident.end},
       {"ongoing", incident.ongoing},
+      {"suspected", incident.suspected},
       {"segment", or_null(incident.segment, segment_name)},
       {"carrier", or_null(incident.carrier)},
       {"other_carriers", json::value_from(incident.other_carriers)},

@@ -19,5 +19,30 @@ TEST(Incidents, BackgroundLossAndJitterAreNone) {
   }
 }
 
+TEST(Incidents, WeighTheirLossByTheRateOfEachSecond) {
+  // Of 16,000 packets a second, 20% are lost for 10 s at 1 in 1, and then 5% for 30 s at 1 in 16.
+  results::Trace seconds;
+  for (Second time = 0; time < 600; ++time) {
+    const uint32_t one_in = time < 310 ? 1 : 16;
+    seconds.add_counts(time, 16'000 / one_in, time < 300 || time >= 340 ? 0 : one_in == 1 ? 3200 : 50, one_in);
+  }
+  const auto percent_after_storing = [](const results::Trace& trace, bool with_weights, uint32_t one_in) {
+    ByteWriter out;
+    trace.write(out, 0, with_weights);
+    results::Trace stored;
+    stored.add_stored(out.view(), 0, one_in);
+    results::Row row{.segment = results::Segment::wan};
+    row.episodes = results::find_episodes(stored, {});
+    const std::vector<Incident> incidents = group_incidents({&row, 1}, {});
+    EXPECT_EQ(incidents.size(), 1);
+    return incidents.at(0).loss_percent;
+  };
+  EXPECT_THAT(percent_after_storing(seconds, true, 0), testing::Optional(testing::DoubleEq(8.75)));
+  // As an earlier release stored it: at several rates, and at one.
+  EXPECT_EQ(percent_after_storing(seconds, false, 0), std::nullopt);
+  EXPECT_THAT(percent_after_storing(seconds, false, 16),
+              testing::Optional(testing::DoubleNear(100.0 * 33'500 / 190'000, 1e-9)));
+}
+
 }  // namespace
 }  // namespace sojourn::api

@@ -18,6 +18,8 @@ struct Episode {
   match::Cause cause;        ///< Of a blind tap.
   bool lost_before = false;  ///< Its counts take in the second before it.
   bool lost_after = false;
+  std::optional<double> loss_share;  ///< Of all packets. Unset if that is not known.
+  bool suspected = false;            ///< An outage that only unsampled packets show.
 
   bool operator==(const Episode&) const = default;
 };

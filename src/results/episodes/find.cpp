@@ -33,6 +33,45 @@ std::vector<Trace::Loss> losses_outside(std::span<const Episode> outages, const 
   return losses;
 }
 
+/// A second with no loss has no count of its own, so it is taken to have had as many packets as the rest of its minute.
+std::optional<double> weighed_loss(const Episode& episode, const Trace& trace) {
+  if (episode.lost == episode.sent) return 1;
+  double sent = 0;
+  double lost = 0;
+  const auto first = std::ranges::upper_bound(trace.volumes, episode.start, {}, &Trace::Volume::end);
+  for (const Trace::Volume& minute : std::span(first, trace.volumes.end())) {
+    if (minute.begin >= episode.end) break;
+    if (minute.packets == 0) return std::nullopt;
+    auto clean_packets = static_cast<double>(minute.packets);
+    Second clean_seconds = minute.end - minute.begin;
+    Second clean_inside = std::min(minute.end, episode.end) - std::max(minute.begin, episode.start);
+    auto loss = std::ranges::lower_bound(trace.losses, minute.begin, {}, &Trace::Loss::time);
+    for (; loss != trace.losses.end() && loss->time < minute.end; ++loss) {
+      const double packets = static_cast<double>(loss->sent) * loss->one_in;
+      clean_packets -= packets;
+      --clean_seconds;
+      if (loss->time < episode.start || loss->time >= episode.end) continue;
+      --clean_inside;
+      sent += packets;
+      lost += static_cast<double>(loss->lost) * loss->one_in;
+    }
+    // In an outage, the other seconds were silent.
+    if (episode.trouble == Trouble::loss && clean_seconds > 0)
+      sent += std::max(clean_packets, 0.0) * static_cast<double>(clean_inside) / static_cast<double>(clean_seconds);
+  }
+  return sent > 0 ? std::optional(lost / sent) : std::nullopt;
+}
+
+/// `episodes` are outages and bursts, which say more.
+void add_suspected_outages(const Timeline& timeline, std::vector<Episode>& episodes) {
+  RangeSet known;
+  for (const Episode& one : episodes) known |= SlotRange{one.start, std::max(one.end, one.quiet_until)};
+  for (const SlotRange& spell : timeline.vanishings()) {
+    if (!known.overlaps(spell))
+      episodes.push_back({.trouble = Trouble::outage, .start = spell.begin, .end = spell.end, .suspected = true});
+  }
+}
+
 /// Trouble seldom fills its first and last second, so some of its loss falls in the seconds around it. Of their samples
 /// it takes as many as keep its share lost. `episodes` are outages and bursts.
 void add_edges(const Trace& trace, std::vector<Episode>& episodes) {
@@ -101,7 +140,9 @@ std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline)
   std::vector<Episode> episodes;
   add_outages(trace, timeline, episodes);
   std::ranges::move(find_loss_bursts(losses_outside(episodes, trace), volumes), std::back_inserter(episodes));
+  for (Episode& episode : episodes) episode.loss_share = weighed_loss(episode, trace);
   add_edges(trace, episodes);
+  add_suspected_outages(timeline, episodes);
   std::ranges::move(find_added_delay(trace, volumes), std::back_inserter(episodes));
   add_blind_taps(trace, episodes);
   add_bad_clocks(trace, volumes, episodes);

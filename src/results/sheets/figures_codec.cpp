@@ -31,7 +31,7 @@ void write_counts(ByteWriter& out, const Figures& figures, Second time) {
     figures.timeline.write(out, time, figures.vanished > 0);
     thread_local ByteWriter trace;
     trace.clear();
-    figures.trace.write(trace, time);
+    figures.trace.write(trace, time, figures.mixture.has_value());
     out.sized(trace.view());
   }
   if (figures.mixture) put(out, *figures.mixture);

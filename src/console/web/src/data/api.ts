@@ -101,6 +101,7 @@ export interface Incident {
   summary: string;
   flows: { flow: Flow }[] | null;
   flows_partial: boolean;
+  suspected: boolean;
 }
 
 export interface Incidents {

@@ -23,7 +23,8 @@ function whereOf({ probe, site, direction, paths, src_site, dst_site }: Incident
   return `${{ outbound: "from", inbound: "to", both: "to and from" }[direction ?? "both"]} ${site}, ${counted(paths.length, "path")}`;
 }
 
-function sizeOf({ kind, loss_percent, lost, added_delay_ms, reason, paths }: Incident): string {
+function sizeOf({ kind, suspected, loss_percent, lost, added_delay_ms, reason, paths }: Incident): string {
+  if (suspected) return "suspected";
   if (kind === "delay") return `up to ${added_delay_ms} ms`;
   if (kind === "blind_tap" || kind === "bad_clock" || loss_percent === null)
     return reason ? words(reason) : counted(paths.length, "path");
