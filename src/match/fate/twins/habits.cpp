@@ -61,6 +61,7 @@ struct Ballot {
   uint32_t noes = 0;
   uint32_t apart = 0;
   uint32_t arrive_once = 0;
+  uint32_t arrive_oftener = 0;
   uint32_t arrive_in_part = 0;
   uint32_t arrive_in_full = 0;
   boost::container::flat_set<FlowId> flows;
@@ -78,6 +79,7 @@ struct Ballot {
       ++ayes;
       apart += vote.folded ? 0 : 1;
       arrive_once += vote.arrives_once ? 1 : 0;
+      arrive_oftener += vote.arrived > 0 && !vote.arrives_once ? 1 : 0;
       arrive_in_part += vote.arrived > 0 && vote.arrived < frames ? 1 : 0;
       arrive_in_full += vote.arrived == frames ? 1 : 0;
       if (flows.size() < convincing_flows) flows.insert(vote.flow);
@@ -94,11 +96,28 @@ void for_each_voter(const Window& window, Stage stage, Visit&& visit) {
   for_each_sample(track.blocks(stage, slots_to_sample(window, track, stage, most_votes)), most_votes, visit);
 }
 
+/// Whether nearly all of these probes' records have copies, on all their lanes. A slot's edge may split one off.
+bool copies_every_frame(const Window& window, NodeSet nodes, uint64_t fewest) {
+  uint64_t records = 0;
+  uint64_t copied = 0;
+  uint64_t overrun = 0;
+  for_each_node(nodes, [&](Node node) {
+    for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+      records += held.header->records;
+      copied += held.header->doubled_records;
+      if (std::ranges::count(held.header->unhealthy, Reason::capture_drops, &batch::Unhealthy::reason) > 0)
+        overrun += held.header->records - held.header->doubled_records;
+    }
+  });
+  return copied >= fewest && copied_share * (records - copied - overrun) <= records;
+}
+
 /// Whether one probe of a stage saw the group's bytes more often than its doubling explains.
 bool saw_several(const Window& window, const Group& group, Stage stage) {
   std::array<uint32_t, node_count> frames{};
   return std::ranges::any_of(group.within(stage, window.slots), [&](const Sighting& sighting) {
     const uint32_t seen = frames[sighting.node] += 1 + sighting.copies;
+    if (seen > 2 && seen == 1U + sighting.copies) return !copies_every_frame(window, only(sighting.node), copied_share);
     return seen > 2 || (seen == 2 && !doubles_other_lanes(window, sighting.node));
   });
 }
@@ -113,20 +132,22 @@ bool was_a_run_before(Window& window, const Group& group, Stage stage) {
   return false;
 }
 
-/// Whether nearly all of a stage's records have copies, on all its lanes. A slot's edge may split one off.
-bool copies_every_frame(const Window& window, Stage stage) {
-  uint64_t records = 0;
-  uint64_t copied = 0;
-  uint64_t overrun = 0;
-  for_each_node(window.route.stages[stage], [&](Node node) {
-    for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
-      records += held.header->records;
-      copied += held.header->doubled_records;
-      if (std::ranges::count(held.header->unhealthy, Reason::capture_drops, &batch::Unhealthy::reason) > 0)
-        overrun += held.header->records - held.header->doubled_records;
-    }
-  });
-  return copied >= copied_share && copied_share * (records - copied - overrun) <= records;
+/// Notes what later stages saw of a packet that has several frames.
+void follow_frames(Window& window, const Group& group, Stage stage, FrameVote& vote) {
+  const auto own = group.within(stage, window.slots);
+  const auto far = group.within(window.to, window.slots);
+  if (own.size() > most_frames || far.size() > 2 * most_frames) return;
+  const auto has_one_each = [&](std::span<const Sighting> later) {
+    std::array<ptrdiff_t, node_count> frames{};
+    const auto packets = std::ranges::count_if(own, [&](const Sighting& seen) { return seen.node == vote.node; });
+    return !later.empty() && std::ranges::all_of(later, [&](const Sighting& seen) {
+      return seen.copies == 0 && ++frames[seen.node] <= packets;
+    });
+  };
+  for (const Sighting& sighting : far) vote.arrived += 1 + sighting.copies;
+  // Two carriers make two arrivals of one packet, but each of their hand-offs has it once.
+  vote.arrives_once = has_one_each(far) || (stage + 1 < window.to && window.require(stage + 1) &&
+                                            has_one_each(group.within(stage + 1, window.slots)));
 }
 
 std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
@@ -141,19 +162,10 @@ std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
     const auto overruns = [&](const Blindness& span) {
       return span.nodes == only(own.node) && span.reason == Reason::capture_drops;
     };
-    const auto far = group.within(window.to, window.slots);
-    FrameVote& vote = votes.emplace_back(FrameVote{.node = block.node,
-                                                   .flow = group.flow,
-                                                   .dropping = blind.find(own.at(), own.at(), overruns) != nullptr,
-                                                   .arrives_once = far.size() == 1 && far[0].copies == 0});
+    FrameVote& vote = votes.emplace_back(FrameVote{
+        .node = block.node, .flow = group.flow, .dropping = blind.find(own.at(), own.at(), overruns) != nullptr});
     vote.count(seen, own);
-    for (const Sighting& sighting : far.first(std::min(far.size(), most_frames))) vote.arrived += 1 + sighting.copies;
-    // Two carriers make two arrivals of one packet, but each of their hand-offs has it once.
-    if (vote.frames > 2 && !vote.arrives_once && stage + 1 < window.to && window.require(stage + 1)) {
-      const auto next = group.within(stage + 1, window.slots);
-      vote.arrives_once = lone_sighting(next, side_by_side + window.slack) != nullptr &&
-                          std::ranges::none_of(next, [](const Sighting& sighting) { return sighting.copies > 0; });
-    }
+    if (vote.frames > 2) follow_frames(window, group, stage, vote);
     const bool shared = std::ranges::any_of(seen, [&](const Sighting& other) { return other.node != own.node; });
     if (vote.frames == 2 && shared && was_a_run_before(window, group, stage)) vote.frames = 0;
   };
@@ -182,6 +194,22 @@ size_t flows_coming_back(const Window& window, Stage stage, Node node, uint32_t 
   return flows.size();
 }
 
+/// Whether a probe has three or more frames of every packet. A flow's runs of identical acknowledgements look the same.
+bool makes_frames(const Window& window, Stage stage, std::span<const FrameVote> votes, Node node, uint32_t frames) {
+  const Ballot own(votes, only(node), frames);
+  if (own.ayes == 0 || own.ayes < copied_share * own.noes) return false;
+  // A run seldom loses all of its packets but one.
+  const uint32_t enough = copies_every_frame(window, only(node), convincing_votes) ? 2 : convincing_copies;
+  if (own.arrive_once >= enough && own.arrive_once >= copied_share * own.arrive_oftener) return true;
+  if (own.ayes < convincing_votes) return false;
+  if (own.flows.size() + flows_coming_back(window, stage, node, frames) >= convincing_flows) return true;
+  // No packet at either end comes alone, and none loses a frame that others keep.
+  const auto& stages = window.route.stages;
+  return (own.arrive_in_part == 0 || own.arrive_in_full == 0) && Ballot(votes, stages[stage], frames).noes == 0 &&
+         std::ranges::all_of(std::array{stage, window.from, window.to},
+                             [&](Stage each) { return copies_every_frame(window, stages[each], copied_share); });
+}
+
 void learn_copying(Window& window, Stage stage, Habits& habits) {
   const std::vector<FrameVote> votes = frame_votes(window, stage);
   const NodeSet all = window.route.stages[stage];
@@ -199,16 +227,7 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
     }
     for (uint32_t frames = 3;
          frames <= most_frames && std::ranges::any_of(votes, [](auto& vote) { return vote.frames > 2; }); ++frames) {
-      const Ballot own(votes, only(node), frames);
-      if (own.ayes < convincing_votes || own.ayes < copied_share * own.noes) continue;
-      // A flow's runs of identical acknowledgements look the same, unless the far stage has them only once, or no
-      // packet at either end comes alone.
-      if (own.flows.size() + flows_coming_back(window, stage, node, frames) >= convincing_flows ||
-          (own.ayes >= convincing_copies && 4 * own.arrive_once > 3 * own.ayes) ||
-          ((own.arrive_in_part == 0 || own.arrive_in_full == 0) && Ballot(votes, all, frames).noes == 0 &&
-           copies_every_frame(window, stage) && copies_every_frame(window, window.from) &&
-           copies_every_frame(window, window.to)))
-        habits.copies[node] = frames - 1;
+      if (makes_frames(window, stage, votes, node, frames)) habits.copies[node] = frames - 1;
     }
   });
 }
