@@ -29,7 +29,7 @@ class Follower {
     twins_.prepare(others_);
     for (const Group* group : others_) follow(*group);
     if (blind || leaks) doubt_unseen_copies();
-    fragments.judge(followed_.packets, patience_);
+    fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
     followed_.open = patience_.open();
     return std::move(followed_);
   }
@@ -60,6 +60,13 @@ class Follower {
       if (span != nullptr && is_in_wan) packet.give_up(span->reason, span->nodes);
       if (span != nullptr && !is_in_wan && origins_.took_several_carriers(*packet.group)) packet.arrival = nullptr;
     }
+  }
+
+  bool hides_twins() {
+    const Spells& blind = survey_.segment().blind();
+    return std::ranges::any_of(blind.all(), [&](const Blindness& span) {
+      return span.reason == Reason::tap_silent || cuts_in(window_, blind, span);
+    });
   }
 
   /// A tap that leaks hides twins like one that says that it is blind. One of them may be among the plain packets.

@@ -104,10 +104,8 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   }
   // Copies of one datagram make up for each other.
   any_whole |= (is_paired || !has_twins) && is_all(of_all);
-  const auto may_be_anothers = [&] {
-    return has_twins ? !is_paired : packet.duplicates == 0 || !window_.blindness_to_twins(window_.from).empty();
-  };
-  if (any_whole) return torn_at != 0 && may_be_anothers() ? Arrival::mixed : Arrival::whole;
+  const bool may_be_anothers = has_twins ? !is_paired : hides_twins_;
+  if (any_whole) return torn_at != 0 && may_be_anothers ? Arrival::mixed : Arrival::whole;
   if (torn_at == 0) return Arrival::none;
   const bool may_lie_elsewhere = std::ranges::any_of(track_.blocks(stage, window_.slots), [&](const Block& block) {
     return block.evidence.omits_pieces && (packet.probes & ~torn_at & only(block.node)) != 0;
@@ -115,8 +113,9 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   return may_lie_elsewhere ? Arrival::unclear : Arrival::torn;
 }
 
-void Fragments::judge(std::span<Packet> packets, Patience& patience) {
+void Fragments::judge(std::span<Packet> packets, Patience& patience, bool hides_twins) {
   if (pieces_.empty()) return;
+  hides_twins_ = hides_twins;
   for (Packet& packet : packets) {
     if (packet.fate == Fate::delivered || packet.fate == Fate::borderline) judge(packet, patience);
   }

@@ -14,8 +14,9 @@ class Fragments {
 
   /// False if every first fragment that arrived stands for a whole datagram.
   [[nodiscard]] bool may_be_torn() const { return may_be_torn_; }
-  /// Takes back the delivery of those that arrived with less than they left with.
-  void judge(std::span<Packet> packets, Patience& patience);
+  /// Takes back the delivery of those that arrived with less than they left with. If the near stage `hides_twins`, a
+  /// whole arrival does not make up for a torn one.
+  void judge(std::span<Packet> packets, Patience& patience, bool hides_twins);
 
  private:
   using Pieces = std::vector<batch::Piece>;
@@ -45,6 +46,7 @@ class Fragments {
   const Track& track_;
   boost::unordered_flat_map<std::pair<Stage, uint32_t>, std::vector<Listing>> pieces_;
   bool may_be_torn_ = false;
+  bool hides_twins_ = false;
 };
 
 }  // namespace sojourn::match

@@ -270,12 +270,15 @@ std::vector<Blindness> missed_copies(const Window& window, const Stretch& stretc
   const Time at_once =
       in_micros(batch::fold_window) + 2 * window.axis_error(window.stage_of(stretch.track, stretch.to)).largest;
   std::vector<Blindness> misses;
+  std::vector<std::pair<FlowId, Blindness>> close_misses;  // The far taps may only see each other's frames.
+  boost::unordered_flat_map<FlowId, size_t> whole;
   stretch.track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
     const auto sent = group.within(stretch.from, stretch.slots);
     const auto far = group.within(stretch.to, stretch.slots);
-    if (sent.size() != 1 || far.size() != 2 || !window.witness_slots().contains(sent[0].slot) ||
-        std::abs(far[1].at() - far[0].at()) <= at_once || !stretch.shedding.keeps(group, sent[0]))
+    if (far.size() != 2 || far[0].node == far[1].node || sent.empty() ||
+        !window.witness_slots().contains(sent[0].slot) || !stretch.shedding.keeps(group, sent[0]))
       return;
+    if (sent.size() > 1) return static_cast<void>(++whole[group.flow]);
     const std::string& own = carrier_at(sent[0].node);
     const Sighting& other = far[carrier_at(far[0].node) == own ? 1 : 0];
     const Sighting& arrival = far[carrier_at(far[0].node) == own ? 0 : 1];
@@ -284,8 +287,17 @@ std::vector<Blindness> missed_copies(const Window& window, const Stretch& stretc
       return;
     NodeSet taps = 0;
     for_each_node(near, [&](Node node) { taps |= carrier_at(node) == carrier_at(other.node) ? only(node) : 0; });
-    if (taps != 0) misses.push_back({sent[0].at(), sent[0].at() + 1, Reason::tap_missed_packets, taps});
+    if (taps == 0) return;
+    const Blindness miss{sent[0].at(), sent[0].at() + 1, Reason::tap_missed_packets, taps};
+    if (std::abs(far[1].at() - far[0].at()) > at_once) return misses.push_back(miss);
+    close_misses.emplace_back(group.flow, miss);
   });
+  // Those count only as the exceptions of a flow that usually passes both near taps.
+  boost::unordered_flat_map<FlowId, size_t> halved;
+  for (const auto& [flow, miss] : close_misses) ++halved[flow];
+  for (const auto& [flow, miss] : close_misses) {
+    if (whole[flow] >= convincing_votes + 2 * halved[flow]) misses.push_back(miss);
+  }
   if (misses.empty()) return misses;
   const Spells blind(window.blindness(window.stage_of(stretch.track, stretch.from), stretch.slots));
   std::erase_if(misses, [&](const Blindness& miss) {

@@ -203,9 +203,10 @@ bool makes_frames(const Window& window, Stage stage, std::span<const FrameVote> 
   if (own.arrive_once >= enough && own.arrive_once >= copied_share * own.arrive_oftener) return true;
   if (own.ayes < convincing_votes) return false;
   if (own.flows.size() + flows_coming_back(window, stage, node, frames) >= convincing_flows) return true;
-  // No packet at either end comes alone, and none loses a frame that others keep.
+  // No packet at either end comes alone, and none loses a frame that others keep. Six may be a doubled run.
   const auto& stages = window.route.stages;
-  return (own.arrive_in_part == 0 || own.arrive_in_full == 0) && Ballot(votes, stages[stage], frames).noes == 0 &&
+  return frames < 6 && (own.arrive_in_part == 0 || own.arrive_in_full == 0) &&
+         Ballot(votes, stages[stage], frames).noes == 0 &&
          std::ranges::all_of(std::array{stage, window.from, window.to},
                              [&](Stage each) { return copies_every_frame(window, stages[each], copied_share); });
 }

@@ -46,9 +46,11 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
   }
   if (!(across_probes || at_one_probe) || !window_.require(upstream)) return false;
   // Reading far back is dear, so it needs an arrival that the stage before has not seen leave.
-  const Strangers strangers(window_, forward_stretch(window_, upstream, window_.from), window_.own_slots,
-                            window_.slack);
-  if (strangers.seem_none()) return false;
+  const auto has_stranger = [&](const Block& block) {
+    return std::ranges::any_of(block.groups,
+                               [&](const Group* group) { return group->within(upstream, window_.slots).empty(); });
+  };
+  if (std::ranges::none_of(track.blocks(window_.from, window_.own_slots), has_stranger)) return false;
   const Time memory = across_probes || is_thin ? window_.longest_memory() : late_memory;
   if (window_.require_deep(track, window_.from, memory)) memory_ = memory;
   return memory_ > 0;

@@ -3,6 +3,9 @@
 namespace sojourn::match {
 namespace {
 
+/// Two equal gaps that are shorter may be a copy's and a twin's, by chance.
+constexpr Time longest_trail = 500'000;
+
 /// Makes copies of the rest. Returns how far they trail, with some room.
 Time keep_the_first(std::vector<Passage>& senders) {
   const Time echo = senders.back().at - senders.front().at + copy_spacing;
@@ -60,23 +63,9 @@ void doubt_repeats(std::span<Passage> senders) {
   std::ranges::sort(sorted);
   const Time beat = sorted[sorted.size() / 2];
   const auto keeps_beat = [&](Time gap) { return std::abs(gap - beat) <= std::min(beat / 8, side_by_side); };
-  const bool has_beat = std::ranges::count_if(gaps, keeps_beat) > 1;
+  const bool has_beat = std::ranges::count_if(gaps, keeps_beat) > (beat > longest_trail ? 1 : 2);
   for (size_t index = 1; index < senders.size(); ++index)
     senders[index].unclear |= !has_beat || !keeps_beat(gaps[index - 1]) || senders[index].seen_by != senders[0].seen_by;
-}
-
-/// Close repeats that pass several probes at every stage may be one packet, which each stage mirrors.
-void doubt_mirror_images(std::span<Passage> senders) {
-  for (size_t index = 1; index < senders.size(); ++index)
-    senders[index].unclear |= senders[index].doubtful && senders[index].seen_by != senders[index - 1].seen_by;
-}
-
-/// If the earlier stage may have seen one packet at two probes, so may this one, however far apart.
-void doubt_copies_by_other_ways(std::span<const Passage> earlier, std::span<Passage> senders) {
-  const auto may_be_one = [](const Passage& a, const Passage& b) { return b.doubtful && a.seen_by != b.seen_by; };
-  if (std::ranges::adjacent_find(earlier, may_be_one) == earlier.end()) return;
-  for (size_t index = 1; index < senders.size(); ++index)
-    senders[index].unclear |= senders[index].seen_by != senders[index - 1].seen_by;
 }
 
 /// For twins that were each copied onto several carriers. A sighting is surely a new packet only if its probe has had
@@ -124,12 +113,11 @@ Time find_senders(Window& window, Survey& survey, Origins& origins, const Group&
   if (origins.left_once(group)) return keep_the_first(senders);
   const auto& stages = window.route.stages;
   Time echo = 0;
-  std::vector<Passage> earlier;
   if (const auto stage = stage_upstream(window, group, kind)) {
+    std::vector<Passage> earlier;
     origins.find_passages(group, *stage, kind, earlier);
     const Pairing& upstream = survey.leg(*stage, window.from).pair(group, earlier, senders, window.slots);
     echo = drop_copies_made_upstream(upstream, *stage == 0 && origins.may_be_missed_twins(group), senders);
-    doubt_copies_by_other_ways(earlier, senders);
     if (origins.took_several_carriers(group))
       doubt_other_carriers_copies(group.within(window.from, window.slots), survey.habits(window.from), senders);
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
@@ -137,7 +125,6 @@ Time find_senders(Window& window, Survey& survey, Origins& origins, const Group&
   } else {
     drop_copies_at_first_stage(window, survey, origins, group.flow, arrivals, senders);
   }
-  if (!std::has_single_bit(nodes_of(earlier)) && std::popcount(nodes_of(arrivals)) > 1) doubt_mirror_images(senders);
   trust_a_rhythm(senders);
   return echo;
 }

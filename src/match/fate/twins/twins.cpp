@@ -89,6 +89,7 @@ void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
       if (packet.fate == Fate::unknown) packet.give_up(doubt->reason, doubt->blamed);
     }
   }
+  if (senders_.size() > 1 && origins_.took_several_carriers(group)) doubt_surplus_copies(added);
   if (std::ranges::count(added, Fate::missing, &Packet::fate) > 0) look_further(group, kind, added);
   doubt_copies_in_a_torn_run(group, first);
 }
@@ -121,10 +122,24 @@ void TwinFollower::add_packets(const Group& group, const Pairing& pairing) {
   }
 }
 
+/// A twin's copy that the near tap missed is no duplicate of its sibling's, so each keeps only those that entered.
+void TwinFollower::doubt_surplus_copies(std::span<Packet> packets) {
+  const uint32_t frames = 1 + std::ranges::max(survey_.habits(window_.to).copies);
+  auto packet = packets.begin();
+  for (const Passage& sender : senders_) {
+    if (!window_.own_slots.contains(sender.sighting->slot)) continue;
+    packet->duplicates = std::min(packet->duplicates, sender.copies + (1 + sender.copies) * frames - 1);
+    ++packet;
+  }
+}
+
 /// Where a tap that makes copies dropped frames, what is left of a close run cannot be sorted into packets and copies.
 void TwinFollower::doubt_copies_in_a_torn_run(const Group& group, size_t first) {
   const bool is_run =
       std::ranges::any_of(senders_, &Passage::unclear) || std::ranges::any_of(arrivals_, &Passage::unclear);
+  // A frame of the next second is not this row's to count.
+  auto spare_frames = static_cast<int64_t>(first) - std::ssize(packets_);
+  for (const Sighting& sighting : group.within(window_.from, window_.own_slots)) spare_frames += 1 + sighting.copies;
   for (const Passage& sender : senders_) {
     if (!window_.own_slots.contains(sender.sighting->slot)) continue;
     Packet& packet = packets_[first++];
@@ -133,7 +148,10 @@ void TwinFollower::doubt_copies_in_a_torn_run(const Group& group, size_t first) 
         (!is_run && !survey_.sends_runs(window_.from, group.flow)) || origins_.left_once(group))
       continue;
     packet.duplicates = 0;
-    packets_.push_back({.sent = sender.sighting, .group = &group, .count = sender.copies});
+    const auto count = static_cast<uint32_t>(std::clamp<int64_t>(spare_frames, 0, sender.copies));
+    if (count == 0) continue;
+    spare_frames -= count;
+    packets_.push_back({.sent = sender.sighting, .group = &group, .count = count});
     packets_.back().give_up(Reason::identical_packets, only(sender.sighting->node));
   }
 }

@@ -32,6 +32,7 @@ class TwinFollower {
  private:
   void follow_kind(const Group& group, const Sighting& kind);
   void add_packets(const Group& group, const Pairing& pairing);
+  void doubt_surplus_copies(std::span<Packet> packets);
   void doubt_copies_in_a_torn_run(const Group& group, size_t first);
   void look_further(const Group& group, const Sighting& kind, std::span<Packet> packets);
 
