@@ -1,0 +1,66 @@
+# Twins that a tap missed, and arrivals that fit by chance
+
+**Problem.** In 30,000 mixes, 0.4.0 had 47 with one carrier and no slewing clock in which a row hid a loss, counted a packet twice,
+invented a duplicate or broke a delay bound. Printing each group's sightings beside the emulator's truth sorted them:
+
+| Cause | Mixes |
+|---|---|
+| The near tap missed a twin unawares, or as it fell silent, and nothing admitted the twin | 17 |
+| A copy passed for a twin: no neighbours, or no earlier stage because of rewriting | 12 |
+| A tap that doubles and drops left two packets looking like one and its copy | 5 |
+| A twin missed in declared drops had the other carrier's delay, or was one of a close run | 3 |
+| A rhythm read into two arrivals of a run | 1 |
+| A late beat on a lost one, which is a second truth | 1 |
+| Not the pairing: torn fragments, clocks | 8 |
+
+The pairing formula was right in all of them. What fed it claimed too much.
+
+## Suspicion is enough
+
+A wildcard was admitted only for a tap that was *caught*, by the evidence that it takes to blame one, and only in the row's own second.
+An outage beside the leak, one slow packet or the second's edge defeated that.
+
+| Option | Result |
+|---|---|
+| Any stranger from a host that the tap sees | Mended the leaks. But a stray flow may share a host: `strays` got two short paths, and `leaky-edge` lost 0.2 points of decided packets. |
+| The same, needing a known flow or three hosts | `strays` was whole again. Subnets that had just moved now cost healthy paths up to 0.4%. |
+| Only the signs that stop a tap vouching | Those paths were whole, and three mixes were wrong again. All three had an arrival too many. |
+| Those signs for any arrival, and one stranger in a known flow for an arrival too many | Chosen. The weak evidence can cost only a count of duplicates, and never a distinct packet's fate. |
+
+Where there is an earlier stage it often shows the missed twin outright, so it is asked whenever an arrival is spare or grossly odd.
+
+Packets that take 6 to 12 s look like strangers. A suspicion therefore reads 12 s back before it stands, and falls if that explains
+three quarters of them. Witnesses alone never start one: late ones made false suspicions in two of 6,000 mixes.
+
+## The other carrier's delay
+
+In `end_to_end` two carriers give two usual delays, and a missed twin that left 13 ms after a lost packet passed for that packet on the
+slower one. Doubting every such arrival would lose all packets while a tap drops. Sorting the neighbours by the hand-off that they
+passed removes the ambiguity, and narrows the ranges: `declared-drops` went from 99.46% decided to 99.56%.
+
+My first version also counted a hand-off with few neighbours as an odd way, which cost `offload` 0.2 points. I had blamed the suspicion's margin,
+and made that statistical to no effect.
+
+## Chance fits
+
+A stream whose beats sometimes stray will put one on an empty beat, at a rate that follows from the strays and the empty beats in the
+window. That many arrivals, and enough more for one chance in a million, now prove nothing. They are taken from the fastest and the slowest,
+so a wrong one that remains cannot move the row's least or greatest delay. Counting arrivals that only just missed the range as strays cost
+`lone-heartbeats` 0.36 points. Leaving them out cost nothing, and mended the same mixes.
+
+With no neighbours, two arrivals were two packets unless they had caught up with each other. Now they must be spaced like two of the senders, within 5 ms.
+That made two rules idle, a second try at pairing within the whole loss wait and a look at the next stage for copies. Without them the
+named cases and 595 thin mixes with two carriers came out the same, so they are gone. Seven more rules that I tried to drop each failed a test.
+Three others failed none, but only make the pairing claim less, and stayed.
+
+## Results
+
+The sets are mixes from `scenarios/mix.py` with many twins or a stream, and a tap that misses packets, copies or a second stream. They leave out two carriers,
+slews, moved subnets, public NATs, routers, traceroutes, torn fragments, slicing and the highest rate. About one mix in 13 qualifies. Each set was fresh when run, and then
+used for the next step. The count is of mixes with a hidden loss, a double or short count, false duplicates or a broken delay bound.
+
+| Build | Set, from `--first` | Mixes | Wrong |
+|---|---|---|---|
+RESULTS
+
+`spraying` decides 0.005 to 0.009 points less, since twins that arrive much closer than they left may now be a packet and its copy.
