@@ -50,6 +50,8 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
 }  // namespace
 
 Leaks leaks_between(Window& window, Stage from, Stage to) {
+  // What a probe has yet to report would all seem missed, and the verdict cannot settle anyway.
+  if (window.lacking() != 0) return {};
   Stretch stretch = forward_stretch(window, from, to);
   stretch.slack = window.axis_error(from).largest + window.axis_error(to).largest;
   if (const auto misses = missed_copies(window, stretch); !misses.empty()) return leaks_of(misses);
