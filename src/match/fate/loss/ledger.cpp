@@ -50,7 +50,8 @@ std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in, T
   const Witnesses sent = witnesses_at(stretch.track, stretch.from, sent_in);
 
   // One that comes as the window begins left before it, perhaps unlisted. As it ends, one may seem not to have left.
-  const SlotRange seen_in{stretch.slots.begin + 3, slot_holding(time_of(sent_in.end) - stretch.slack - copy_spacing)};
+  const SlotRange seen_in{stretch.slots.begin + 3, sent_in.end};
+  const Time last = time_of(sent_in.end) - stretch.slack - copy_spacing - batch::witness_step_us;
   int zero_bits = 0;  // A late one may have left at any time.
   for (const Block& block : stretch.track.blocks(stretch.from, sent_in))
     zero_bits = std::max<int>(zero_bits, block.evidence.witness_zero_bits.value_or(0));
@@ -58,7 +59,7 @@ std::vector<Seen> strange_witnesses(const Stretch& stretch, SlotRange sent_in, T
   for (const auto& [id, seen] : witnesses_at(stretch.track, stretch.to, seen_in)) {
     const SlotRange left_in{std::max(slot_holding(seen.at - trip), stretch.slots.begin),
                             slot_holding(seen.at + stretch.slack + copy_spacing) + 1};
-    if (!sent.contains(id) && std::countl_zero(id.first) >= zero_bits &&
+    if (seen.at < last && !sent.contains(id) && std::countl_zero(id.first) >= zero_bits &&
         would_list(stretch, stretch.from, stretch.track.blocks(stretch.from, left_in).empty() ? stretch.slots : left_in,
                    id.first))
       strangers.push_back(seen);

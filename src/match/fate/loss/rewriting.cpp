@@ -55,6 +55,12 @@ std::span<One* const> within(const std::vector<One*>& packets, Time from, Time t
   return {first, std::ranges::upper_bound(first, packets.end(), to, {}, &One::at)};
 }
 
+/// How much wider the delays may range than the few packets that matched show.
+Time unseen_spread(const Ledger& ledger) {
+  const Time spread = ledger.matched() > 0 ? ledger.delays().most - ledger.delays().least : 0;
+  return spread * static_cast<Time>(more_than_strays) / static_cast<Time>(ledger.matched() + more_than_strays);
+}
+
 class Weighing {
  public:
   Weighing(const Window& window, Ledger& ledger, const Ledger& back, std::span<Packet> packets)
@@ -291,7 +297,8 @@ class Weighing {
 
   /// A quiet flow's disguised packets may all have been passed over, so a middlebox on others speaks for it too.
   void excuse_unsampled_kin() {
-    if (translates_ == nullptr) translates_ = find_translated();
+    const Stray* gateway = find_translated();
+    if (translates_ == nullptr) translates_ = gateway;
     size_t unexplained = 0;
     boost::unordered_flat_map<const Account*, size_t> runs;  // Of packets that left while strangers came.
     for (const Suspect& one : suspects_) {
@@ -300,7 +307,8 @@ class Weighing {
       const Time due = one.at + ledger_.median_delay();
       runs[one.account] += between(strays_, due, due + usual_longest_delay).empty() ? 0 : 1;
     }
-    if (unexplained > most_lost_for_each_disguised * strays_.size() + long_run) return;
+    const bool is_sure = gateway != nullptr || disguises_ >= more_than_strays;
+    if (!is_sure && unexplained > most_lost_for_each_disguised * strays_.size() + long_run) return;
     for (const Suspect& one : suspects_) {
       if (one.alibi != Alibi::none || by(one) != nullptr || (runs[one.account] >= long_run && ledger_.matched() > 0))
         continue;
@@ -346,7 +354,7 @@ class Weighing {
   const Ledger& ledger_;
   const bool sampled_ = !ledger_.lists_all();
   // How long a disguised packet takes: as long as the others, by a slower way, and at the very most.
-  const Time blur_ = jitter + (ledger_.has_witnesses() ? batch::witness_step_us : 0);
+  const Time blur_ = jitter + unseen_spread(ledger_) + (ledger_.has_witnesses() ? batch::witness_step_us : 0);
   const DelayRange usual_{ledger_.delays().least - blur_, ledger_.delays().most + blur_};
   const DelayRange possible_{std::min(usual_.least, -window_.slack - blur_), window_.loss_wait + window_.slack + blur_};
   const DelayRange likely_{possible_.least, std::min(std::max(2 * usual_.most, usual_longest_delay), possible_.most)};

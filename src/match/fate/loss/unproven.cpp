@@ -1,5 +1,6 @@
 #include "match/fate/loss/unproven.h"
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
 #include "match/fate/loss/suspects.h"
@@ -60,13 +61,33 @@ void excuse_kind(Window& window, bool only_tcp, const std::function<Ledger&()>& 
   }
 }
 
-/// Whether a packet is missing, in a flow of which nothing matches, while others match before and after it.
-bool is_alone(Ledger& ledger, const Trail& all, const Packet& packet) {
-  if (packet.fate != Fate::missing) return false;
+/// The far stage's slices of the slots in which a packet was due. An outage leaves none.
+std::span<const Block> when_due(const Window& window, const Packet& packet) {
   const Time sent = packet.sent->at();
-  const Trail& flow = ledger.account_of(packet.group->flow).trail;
-  return flow.matched.empty() && all.matched_within(sent - usual_longest_delay, sent) > 0 &&
-         all.matched_within(sent, sent + usual_longest_delay) > 0;
+  const SlotRange due{slot_holding(sent - window.slack), slot_holding(sent + window.slack + usual_longest_delay) + 1};
+  return window.route.track->blocks(window.to,
+                                    {std::max(due.begin, window.slots.begin), std::min(due.end, window.slots.end)});
+}
+
+/// Whether a packet is missing while others arrive, in a flow of which nothing matches.
+bool is_alone(const Window& window, Ledger& ledger, const Packet& packet) {
+  return packet.fate == Fate::missing && !when_due(window, packet).empty() &&
+         ledger.account_of(packet.group->flow).trail.matched.empty();
+}
+
+/// Whether the flow of a missing packet has another that is missing, and none that matches.
+bool a_flow_keeps_losing(const Window& window, std::span<const Packet> packets) {
+  boost::container::flat_map<FlowId, ptrdiff_t> missing;  // Far below zero once one matches.
+  for (const Packet& packet : packets) {
+    if (packet.fate == Fate::missing) missing.emplace(packet.group->flow, 0);
+  }
+  for (const Block& block : window.route.track->blocks(window.from, window.slots)) {
+    for (const Group* group : block.groups) {
+      const auto flow = missing.find(group->flow);
+      if (flow != missing.end()) flow->second += group->within(window.to, window.slots).empty() ? 1 : INT32_MIN;
+    }
+  }
+  return std::ranges::any_of(missing, [](const auto& flow) { return flow.second > 1; });
 }
 
 /// Whether earlier strangers show a middlebox that takes any packet, and one that takes TCP.
@@ -87,18 +108,18 @@ std::pair<bool, bool> middleboxes_in(const Ledger& ledger) {
 void excuse_by_earlier_strangers(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
   const Track& track = *window.route.track;
   const size_t arrived = records_in(track.blocks(window.to, window.slots));
-  if (records_in(track.blocks(window.from, window.slots)) < arrived + arrived / like_numbers + long_run &&
-      window.blindness(window.from, window.slots).empty() && window.blindness(window.to, window.slots).empty())
-    return;
-  const Trails all(ledger(), all_together);
-  if (ledger().lists_all() ||
-      std::ranges::none_of(packets, [&](auto& packet) { return is_alone(ledger(), all.at(0), packet); }) ||
+  const bool is_worth_it =
+      records_in(track.blocks(window.from, window.slots)) >= arrived + arrived / like_numbers + long_run ||
+      !window.blindness(window.from, window.slots).empty() || !window.blindness(window.to, window.slots).empty() ||
+      a_flow_keeps_losing(window, packets);
+  if (!is_worth_it || ledger().lists_all() ||
+      std::ranges::none_of(packets, [&](auto& packet) { return is_alone(window, ledger(), packet); }) ||
       !window.require_deep(track, window.from) || !window.require_deep(track, window.to))
     return;
   Ledger deep = ledger().deepened();
   const auto [takes_any, takes_tcp] = middleboxes_in(deep);
   for (Packet& packet : packets) {
-    if (is_alone(deep, all.at(0), packet) && (track.flow(packet.group->flow).proto == tcp ? takes_tcp : takes_any))
+    if (is_alone(window, deep, packet) && (track.flow(packet.group->flow).proto == tcp ? takes_tcp : takes_any))
       packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
@@ -114,12 +135,9 @@ boost::container::flat_set<packet::Place> senders_in(std::span<const Block> bloc
   return senders;
 }
 
-/// Whether the far stage counted ESP, in the slots that the packet was due, from a host that the near stage never did.
-bool meets_a_tunnel(const Window& window, Time sent) {
-  const Track& track = *window.route.track;
-  const Slot end = std::min(slot_holding(sent + window.slack + usual_longest_delay) + 1, window.slots.end);
-  const auto far = track.blocks(window.to, {std::max(slot_holding(sent - window.slack), window.slots.begin), end});
-  const auto near = track.blocks(window.from, window.slots);
+/// Whether the far stage counted ESP in these slices from a host that the near stage never did.
+bool meets_a_tunnel(const Window& window, std::span<const Block> far) {
+  const auto near = window.route.track->blocks(window.from, window.slots);
   if (senders_in(far, false).empty() ||
       std::ranges::any_of(near, [](auto& block) { return block.evidence.places.empty() && !block.groups.empty(); }))
     return false;
@@ -131,15 +149,16 @@ bool meets_a_tunnel(const Window& window, Time sent) {
 
 /// Sampling may pass over all the packets of a tunnel that takes a few flows, but they are counted.
 void excuse_by_counted_tunnel(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
-  std::optional<Trails> all;
+  const auto is_tunnel = [](const Loose& one) { return one.account->is_tunnel; };
+  boost::container::flat_map<std::pair<const Block*, size_t>, bool> meets;  // By the slices that were due.
   for (Packet& packet : packets) {
     if (packet.fate != Fate::missing) continue;
-    const Time sent = packet.sent->at();
-    if (!all && !meets_a_tunnel(window, sent)) continue;
-    if (!all) all.emplace(ledger(), all_together);
-    const auto is_tunnel = [](const Loose& one) { return one.account->is_tunnel; };
-    if (ledger().lists_all() || std::ranges::any_of(ledger().strangers(), is_tunnel)) return;
-    if (is_alone(ledger(), all->at(0), packet) && meets_a_tunnel(window, sent))
+    const auto far = when_due(window, packet);
+    const auto [known, is_new] = meets.try_emplace({far.data(), far.size()});
+    if (is_new)
+      known->second =
+          meets_a_tunnel(window, far) && !ledger().lists_all() && std::ranges::none_of(ledger().strangers(), is_tunnel);
+    if (known->second && is_alone(window, ledger(), packet))
       packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }
