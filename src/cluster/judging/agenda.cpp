@@ -15,8 +15,8 @@ constexpr Second live_margin_seconds = 4;
 constexpr Slot loose_clock_slots = 4;
 /// Working on in order is cheapest. But seconds this late have missed their promise, and newer ones need not.
 constexpr Second longest_lag_seconds = 8;
-/// Seconds this far overdue can still be on time, or nearly. They are tried once they are likely to
-/// settle, and wait neither for company nor for the rest of a backlog.
+/// Seconds this far overdue can still be on time, or nearly. They are tried once they are likely to settle, and wait
+/// neither for company nor for their shard's turn at the backlog.
 constexpr Second pressing_seconds = 10;
 constexpr Second backlog_seconds = 10;
 constexpr Second longest_backlog_run = 30;
@@ -74,8 +74,10 @@ void Agenda::review_lane(size_t index, const store::FinalRanges& final, bool swe
   if (changed.overlaps(seconds_before(live_from_))) lane.backlog_grew_at = climate_.now;
   lane.holed = (low.holed | high.holed) & lane.shown;
   make_due(lane, (live_due(lane, std::min(low.progress, high.progress), sweeping) & lane.stale) | backlog_due(lane));
-  const SlotRange pressing{overdue_before_ - pressing_seconds, overdue_before_};
-  if (changed.overlaps(pressing)) make_due(lane, changed & pressing & low.nearly_complete & high.nearly_complete);
+  if (changed.overlaps(seconds_before(overdue_before_))) {
+    const RangeSet recent = lane.wide | SlotRange{overdue_before_ - pressing_seconds, overdue_before_};
+    press(lane, changed & recent & low.nearly_complete & high.nearly_complete);
+  }
   if (sweeping) lane.resting |= (lane.stale & SlotRange{live_from_, shown_before_}) - lane.due;
   is_gathering_ |= lane.stale.overlaps(seconds_before(live_from_));
 }
@@ -94,8 +96,8 @@ void Agenda::review_open(size_t index, const store::FinalRanges& final) {
         seconds_before(std::min(shown_before_, lane.open.empty() ? latest_slot : lane.open.hull().begin)));
     lane.stale |= opened;
     lane.open = std::move(open);
-    for (RangeSet* set : {&lane.stale, &lane.due, &lane.backlog, &lane.shown, &lane.debut, &lane.asked, &lane.wide,
-                          &lane.shelved, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
+    for (RangeSet* set : {&lane.stale, &lane.due, &lane.pressing, &lane.backlog, &lane.shown, &lane.debut, &lane.asked,
+                          &lane.wide, &lane.shelved, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
       if (!set->empty()) *set &= lane.open;
     }
   }
@@ -172,6 +174,13 @@ void Agenda::make_due(LaneState& lane, const RangeSet& seconds) {
   any_backlog_ |= old;
 }
 
+void Agenda::press(LaneState& lane, const RangeSet& seconds) {
+  const RangeSet old = (seconds & seconds_before(live_from_)) - lane.due;
+  make_due(lane, seconds - old);
+  lane.pressing |= old;
+  any_pressing_ |= old;
+}
+
 void Agenda::shed_lag() {
   const SlotRange late = seconds_before(overdue_before_);
   for (LaneState& lane : states_) {
@@ -206,7 +215,11 @@ Slot Agenda::oldest_live_slot() const {
 
 std::optional<Docket> Agenda::take_live(const store::FinalRanges& final) {
   const SlotRange due = any_due_.hull();
-  return take(&LaneState::due, is_urgent(due.begin) ? just(due.begin) : due, final);
+  return take(&LaneState::due, any_due_, is_urgent(due.begin) ? just(due.begin) : due, final);
+}
+
+std::optional<Docket> Agenda::take_pressing(const store::FinalRanges& final) {
+  return take(&LaneState::pressing, any_pressing_, just(any_pressing_.hull().end - 1), final);
 }
 
 std::optional<Docket> Agenda::take_backlog(const store::FinalRanges& final) {
@@ -218,7 +231,7 @@ std::optional<Docket> Agenda::take_backlog(const store::FinalRanges& final) {
     ripe |= lane.backlog & lane.ripe;
   }
   const Second begin = ripe.empty() ? any_backlog_.hull().end - longest_backlog_run : ripe.hull().begin;
-  return take(&LaneState::backlog, {begin, begin + longest_backlog_run}, final);
+  return take(&LaneState::backlog, any_backlog_, {begin, begin + longest_backlog_run}, final);
 }
 
 bool Agenda::is_watched(const LaneState& lane) const { return !climate_.commits || climate_.now < lane.watched_until; }
@@ -231,20 +244,21 @@ bool Agenda::needs_rows(const LaneState& lane, Second second) const {
          (is_watched(lane) && (has_waited || (is_time_to_show && !lane.shown.contains(second))));
 }
 
-std::optional<Docket> Agenda::take(RangeSet LaneState::*queue, SlotRange seconds, const store::FinalRanges& final) {
+std::optional<Docket> Agenda::take(RangeSet LaneState::*queue, RangeSet& any, SlotRange seconds,
+                                   const store::FinalRanges& final) {
   std::vector<RangeSet> asked(states_.size());
   for (size_t index = 0; index < states_.size(); ++index) {
     if ((states_[index].*queue).overlaps(seconds)) asked[index] = states_[index].*queue & seconds;
   }
   auto taken = docket(asked, final);
   if (taken) seconds.end = taken->questions.back().second + 1;
-  (queue == &LaneState::due ? any_due_ : any_backlog_) -= seconds;
+  any -= seconds;
   if (!taken) return taken;
   for (Question& question : taken->questions) {
     LaneState& lane = states_[question.lane_index];
     const SlotRange second = just(question.second);
     lane.*queue -= second;
-    question.needs_rows = queue == &LaneState::backlog || needs_rows(lane, question.second);
+    question.needs_rows = queue == &LaneState::due ? needs_rows(lane, question.second) : queue == &LaneState::backlog;
     if (!question.needs_rows) continue;
     lane.stale -= second;
     if (!lane.shown.contains(second)) lane.debut.add(second);

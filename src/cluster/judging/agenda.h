@@ -51,6 +51,10 @@ class Agenda {
   [[nodiscard]] Slot oldest_live_slot() const;
   /// The oldest second if it is urgent, and otherwise all that are due.
   [[nodiscard]] std::optional<Docket> take_live(const store::FinalRanges& final);
+  /// Some seconds have left the live window for want of earlier input, which has since grown.
+  [[nodiscard]] bool has_pressing() const { return !any_pressing_.empty(); }
+  /// The newest of them, which is the likeliest to be on time.
+  [[nodiscard]] std::optional<Docket> take_pressing(const store::FinalRanges& final);
   [[nodiscard]] bool has_backlog() const { return !any_backlog_.empty(); }
   [[nodiscard]] bool is_gathering() const { return is_gathering_; }
   /// The oldest that can finish, or else the newest that cannot.
@@ -101,16 +105,17 @@ class Agenda {
  private:
   struct LaneState {
     RangeSet open;
-    RangeSet ripe;     ///< Open, with all of its usual reach there.
-    RangeSet stale;    ///< Input has come since its rows were made.
-    RangeSet due;      ///< Came due while live.
-    RangeSet backlog;  ///< Came due when it was old.
-    RangeSet in_hand;  ///< Its rows are being made.
-    RangeSet shown;    ///< Its rows have been made at least once.
-    RangeSet debut;    ///< In hand for the first time.
-    RangeSet asked;    ///< A reader waits for its first rows.
-    RangeSet wide;     ///< Reads beyond the usual reach.
-    RangeSet holed;    ///< Shown, and not worth judging again until its probes' backlog comes.
+    RangeSet ripe;      ///< Open, with all of its usual reach there.
+    RangeSet stale;     ///< Input has come since its rows were made.
+    RangeSet due;       ///< Came due while live.
+    RangeSet pressing;  ///< No longer live, but worth a try ahead of the backlog.
+    RangeSet backlog;   ///< Came due when it was old.
+    RangeSet in_hand;   ///< Its rows are being made.
+    RangeSet shown;     ///< Its rows have been made at least once.
+    RangeSet debut;     ///< In hand for the first time.
+    RangeSet asked;     ///< A reader waits for its first rows.
+    RangeSet wide;      ///< Reads beyond the usual reach.
+    RangeSet holed;     ///< Shown, and not worth judging again until its probes' backlog comes.
     RangeSet shelved;
     RangeSet resting;                 ///< No new input since the last sweep, or if old since `gathered_at`.
     std::array<RangeSet, 2> unshown;  ///< By results::RowKind.
@@ -132,8 +137,9 @@ class Agenda {
   [[nodiscard]] bool is_watched(const LaneState& lane) const;
   [[nodiscard]] bool needs_rows(const LaneState& lane, Second second) const;
   void make_due(LaneState& lane, const RangeSet& seconds);
+  void press(LaneState& lane, const RangeSet& seconds);
   void shed_lag();
-  [[nodiscard]] std::optional<Docket> take(RangeSet LaneState::*queue, SlotRange seconds,
+  [[nodiscard]] std::optional<Docket> take(RangeSet LaneState::*queue, RangeSet& any, SlotRange seconds,
                                            const store::FinalRanges& final);
 
   AtlasPtr atlas_;
@@ -143,6 +149,7 @@ class Agenda {
   std::map<size_t, RangeSet> idle_;  // By lane index.
   // These hold at least the union over the lanes, so that an agenda with nothing to do is quick to ask.
   RangeSet any_due_;
+  RangeSet any_pressing_;
   RangeSet any_backlog_;
   bool opened_older_ = false;
   bool spares_idle_ = false;

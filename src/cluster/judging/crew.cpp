@@ -88,7 +88,11 @@ void Crew::hand_out_work() {
     if (!next.next_live()) break;
     next.judge_live();
   }
-  if (!is_late_) hand_out_backlog();
+  if (is_late_) return;
+  for (Worker& worker : workers_) {
+    while (shop_.jobs < shop_.most_jobs && worker.can_judge_pressing()) worker.judge_pressing();
+  }
+  hand_out_backlog();
 }
 
 void Crew::begin_round() {

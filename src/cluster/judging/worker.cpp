@@ -133,6 +133,15 @@ void Worker::judge_live() {
   });
 }
 
+bool Worker::can_judge_pressing() const {
+  return can_judge() && !live_.busy && agenda_->has_pressing() && committing();
+}
+
+/// The live judge has most of their input in memory.
+void Worker::judge_pressing() {
+  if (auto docket = agenda_->take_pressing(final())) run(live_, std::move(*docket), &Judge::hear_live);
+}
+
 bool Worker::can_judge_backlog() const {
   return can_judge() && !backlog_.busy && agenda_->has_backlog() && !(tray_.is_full() && committing());
 }

@@ -75,6 +75,8 @@ class Worker {
   /// The second that judge_live() would start with, if it can start.
   [[nodiscard]] std::optional<Second> next_live() const;
   void judge_live();
+  [[nodiscard]] bool can_judge_pressing() const;
+  void judge_pressing();
   /// It is part of the way through a run of old seconds, and holds their input in memory.
   [[nodiscard]] bool is_in_backlog() const { return backlog_.judge != nullptr; }
   [[nodiscard]] bool can_judge_backlog() const;
