@@ -216,8 +216,12 @@ Score RouteChecker::finish() {
     }
     if (!total_flows_ || totals.shed) dues = totals.dues;
     // Each stray may excuse one loss.
-    const uint64_t excused = crosses_wan(ends) ? std::min({truth_.strays(), dues.hidden_losses, dues.undecided}) : 0;
-    for (uint64_t* count : {&dues.packets, &dues.undecided, &dues.losses, &dues.hidden_losses}) *count -= excused;
+    const auto excuse = [strays = crosses_wan(ends) ? truth_.strays() : 0](uint64_t& missed, uint64_t& owed) {
+      owed -= std::min(strays, missed);
+      missed -= std::min(strays, missed);
+    };
+    excuse(dues.hidden_losses, dues.losses);
+    excuse(dues.undecided, dues.packets);
     score_.add_path(name_row(ends.segment, nullptr), dues);
   }
   return std::move(score_);
