@@ -150,6 +150,9 @@ def mix(number: int) -> str:
     if "both_carriers" in rules:
         # Hand-offs that see each other's copies give the captures of a second truth (second_truth_test.cpp).
         rules = re.sub(r'-[*h].?"\nsees_siblings', '-e*"\nsees_siblings', rules)
+    if "cycle = " in rules:
+        # So does a late beat that lands exactly on a lost one.
+        rules = rules.replace("delay_ms = 2300", "delay_ms = 2345")
     top = table("", seed=number % 10**8, one_in=one_in, least_decided_share=0).lstrip()
     return top + table("[sites]", edges=edges, handoffs=handoffs) + traffic + rules
 
