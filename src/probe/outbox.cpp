@@ -99,7 +99,9 @@ void Outbox::plan_lead_in() {
   has_sent_live_ = true;
   const Slot live = slots_of(newest_.front()).begin;
   const bool is_long = oldest_unacknowledged().value_or(live) < live - long_outage_slots;
-  if (is_long) lead_in_ = {live - lead_in_slots, live};
+  if (!is_long) return;
+  lead_in_ = {live - lead_in_slots, live};
+  read_ahead_.clear();
 }
 
 std::optional<SlotRange> Outbox::newest_of_lead_in() const {
@@ -150,8 +152,11 @@ void Outbox::defer(SlotRange slots) {
 SlotRange Outbox::backlog_to_read() const {
   RangeSet unread = owed_ - out_;
   if (!newest_.empty()) unread -= SlotRange{slots_of(newest_.front()).begin, latest_slot};
-  if (const RangeSet first = unread & lead_in(); !first.empty() && !newest_of_lead_in()) {
-    return {first.hull().end - 1, first.hull().end};
+  if (const RangeSet first = unread & lead_in(); !first.empty()) {
+    // Nothing older is read meanwhile: it may lie in the lead-in too, and would go out of turn.
+    const Slot end = first.hull().end;
+    const std::optional<SlotRange> read = newest_of_lead_in();
+    return read && read->end >= end ? SlotRange{} : SlotRange{end - 1, end};
   }
   size_t bytes = 0;
   for (const auto& [slots, report] : read_ahead_) {

@@ -275,6 +275,17 @@ TEST_P(BudgetTest, WhatTheFirstLiveVerdictsReadDoesNotWaitForTheBacklog) {
   EXPECT_FALSE(current(probes.front()));
 }
 
+TEST_P(BudgetTest, NorForTheStartOfAShortOutage) {
+  world.run_for(5s);
+  set_cut(probes.front(), true);
+  const Nanos cut = world.now();
+  world.run_for(12s);
+  world.heal_all();
+  const Slot wanted = slot_at(world.now() - 6s);
+  while (!from(probes.front()).covered.contains({wanted, slot_at(cut + 12s)})) world.run_for(50ms);
+  EXPECT_FALSE(from(probes.front()).covered.overlaps({slot_at(cut + 1s), wanted - slots_per_second}));
+}
+
 TEST_P(BudgetTest, NorForTheBacklogOfAnEarlierRun) {
   TestProbe& probe = probes.front();
   world.run_for(5s);
