@@ -107,10 +107,12 @@ Status Overview::status() {
   Status status{the_.agreement.self(), the_.peers.wall_now(), the_.agreement.charter().revisions.back().version};
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) status.probes.push_back(view_of(probe));
   std::ranges::sort(status.probes, {}, &ProbeView::name);
+  ShardSet described = 0;
   for (const Seat& seat : the_.agreement.charter().seats) {
     const Peer* peer = the_.peers.find(seat.member.name);
     if (peer == nullptr || peer->reachable) {
       add_digest(status, digests_[seat.member.name], seat.member);
+      described |= digests_[seat.member.name].shards;
     } else {
       status.collectors.push_back({.name = peer->name,
                                    .address = seat.member.address,
@@ -119,7 +121,7 @@ Status Overview::status() {
   }
   if (the_.agreement.charter().seat(the_.agreement.self()) == nullptr)
     add_digest(status, digests_[the_.agreement.self()], {the_.agreement.self(), {}});
-  note_unfinished_here(status);
+  note_unfinished_here(status, the_.peers.condition().able | (all_shards & ~described));
   // Two replicas may act for one shard.
   const auto tidy = [](auto& list, auto key) {
     std::ranges::stable_sort(list, {}, key);
@@ -133,8 +135,9 @@ Status Overview::status() {
   return status;
 }
 
-/// A digest may be from before a replay that has since been acknowledged.
-void Overview::note_unfinished_here(Status& status) const {
+/// A digest may be from before a replay that has since been acknowledged, and a shard that is changing hands is in
+/// none. What this collector does not know to be final then counts as unfinished.
+void Overview::note_unfinished_here(Status& status, ShardSet shards) const {
   const Atlas& atlas = *the_.agreement.atlas();
   const SlotRange older{earliest_slot, status.oldest_unfinished.value_or(latest_slot)};
   boost::unordered_flat_map<config::SiteId, RangeSet> reported;
@@ -144,7 +147,7 @@ void Overview::note_unfinished_here(Status& status) const {
     reported[site] = atlas.readers(slots, Reach::usual) & older;
   }
   RangeSet open;
-  for (const Shard shard : each(the_.peers.condition().able)) {
+  for (const Shard shard : each(shards)) {
     for (const LaneLife& life : atlas.lanes(shard)) {
       open |= ((reported[life.lane.low] | reported[life.lane.high]) & life.seconds) -
               the_.chains.tip(shard).final->seconds(life.lane);

@@ -31,7 +31,7 @@ class Overview {
 
  private:
   [[nodiscard]] Digest digest() const;
-  void note_unfinished_here(Status& status) const;
+  void note_unfinished_here(Status& status, ShardSet shards) const;
   [[nodiscard]] ProbeView view_of(const config::Probe& probe) const;
 
   Parts the_;

@@ -56,6 +56,9 @@ class Agenda {
   /// The newest of them, which is the likeliest to be on time.
   [[nodiscard]] std::optional<Docket> take_pressing(const store::FinalRanges& final);
   [[nodiscard]] bool has_backlog() const { return !any_backlog_.empty(); }
+  [[nodiscard]] std::optional<Second> next_backlog() const {
+    return has_backlog() ? std::optional(any_backlog_.hull().begin) : std::nullopt;
+  }
   [[nodiscard]] bool is_gathering() const { return is_gathering_; }
   /// The oldest that can finish, or else the newest that cannot.
   [[nodiscard]] std::optional<Docket> take_backlog(const store::FinalRanges& final);

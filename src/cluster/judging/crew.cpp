@@ -16,8 +16,8 @@ constexpr Nanos round_spacing_per_peer = 5ms;
 constexpr Nanos late_tick = 100ms;
 constexpr Nanos strain_lasts = 2s;
 constexpr Nanos least_time_between_logs = 5s;
-/// Each holds one shard's window of input in memory.
-constexpr size_t most_backlog_runs = 2;
+/// The rest may each work through a run of old seconds, which holds one shard's window of input in memory.
+constexpr size_t threads_for_live = 2;
 constexpr Nanos roll_up_interest = 15s;
 constexpr Nanos idle_closing_time = 500ms;
 
@@ -103,18 +103,18 @@ void Crew::begin_round() {
   }
 }
 
+/// The oldest goes first, across all shards: input is deleted only once every shard is past it.
 void Crew::hand_out_backlog() {
   auto runs = static_cast<size_t>(std::ranges::count_if(workers_, &Worker::is_in_backlog));
-  const size_t most_runs = std::min(most_backlog_runs, shop_.most_jobs / 2);
-  const size_t first = turn_;
-  for (size_t step = 0; step < shard_count && shop_.jobs < shop_.most_jobs; ++step) {
-    Worker& worker = workers_[(first + step) % shard_count];
-    if (!worker.can_judge_backlog()) continue;
-    if (!worker.is_in_backlog()) {
-      if (runs >= most_runs) continue;
-      ++runs;
-      turn_ = first + step + 1;
-    }
+  const size_t most_runs = std::max(shop_.most_jobs / 2, shop_.most_jobs - threads_for_live);
+  std::vector<std::pair<Second, Shard>> waiting;
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    if (const auto second = workers_[shard].next_backlog()) waiting.emplace_back(*second, shard);
+  }
+  std::ranges::sort(waiting);
+  for (const auto& [second, shard] : waiting) {
+    Worker& worker = workers_[shard];
+    if (shop_.jobs >= shop_.most_jobs || (!worker.is_in_backlog() && runs++ >= most_runs)) continue;
     worker.judge_backlog();
   }
 }

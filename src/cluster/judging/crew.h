@@ -40,7 +40,6 @@ class Crew {
   Nanos any_late_until_{};
   Nanos quiet_until_{};
   bool is_late_ = false;
-  size_t turn_ = 0;
   std::array<Nanos, 3> wanted_until_{};  // By RollUps.
   Nanos idle_closed_by_{};
   Paced review_;

@@ -142,8 +142,8 @@ void Worker::judge_pressing() {
   if (auto docket = agenda_->take_pressing(final())) run(live_, std::move(*docket), &Judge::hear_live);
 }
 
-bool Worker::can_judge_backlog() const {
-  return can_judge() && !backlog_.busy && agenda_->has_backlog() && !(tray_.is_full() && committing());
+std::optional<Second> Worker::next_backlog() const {
+  return can_judge() && !backlog_.busy && !(tray_.is_full() && committing()) ? agenda_->next_backlog() : std::nullopt;
 }
 
 void Worker::judge_backlog() {
@@ -303,6 +303,7 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
 
 void Worker::describe(Digest& digest) const {
   if (!acting_) return;
+  digest.shards |= only(shard_);
   const Atlas& atlas = agenda_->atlas();
   const Second now = whole_second(shop_.wall_now());
   for (size_t index = 0; index < agenda_->lanes().size(); ++index) {

@@ -79,7 +79,8 @@ class Worker {
   void judge_pressing();
   /// It is part of the way through a run of old seconds, and holds their input in memory.
   [[nodiscard]] bool is_in_backlog() const { return backlog_.judge != nullptr; }
-  [[nodiscard]] bool can_judge_backlog() const;
+  /// The oldest second that waits for judge_backlog(), if it can start.
+  [[nodiscard]] std::optional<Second> next_backlog() const;
   void judge_backlog();
 
   /// Starts on the rows of live seconds that the query lacks. Returns whether it should wait for them.

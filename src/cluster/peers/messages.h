@@ -85,6 +85,7 @@ struct Digest {
   std::vector<Hearing> hearings;
   std::optional<Second> newest_final;
   std::optional<Second> newest_row;
+  ShardSet shards = 0;  ///< Those that the next three cover.
   std::optional<Second> oldest_unfinished;
   std::vector<Holdup> holdups;
   std::vector<DegradedPath> degraded;
