@@ -171,7 +171,9 @@ void Standing::describe(Condition& condition) {
   condition.intact = intact_ & held_;
   condition.whole = whole_ & held_;
   condition.able = usable & caught_up_ & ~puller_.behind();
-  condition.live = usable & live_shards();
+  // While too few disks take new input, no replica gets any. Handing shards on would only void the work that frees
+  // them.
+  condition.live = (intake_.awaits_room() ? held_ : usable) & live_shards();
 }
 
 }  // namespace sojourn::cluster

@@ -45,6 +45,10 @@ class Intake {
   [[nodiscard]] bool can_make_copies() const;
   /// Enough replicas are in reach, but too few of them have a disk that takes new input.
   [[nodiscard]] bool is_short_of_disks() const;
+  /// That is so, and this disk is sound but down to its reserve.
+  [[nodiscard]] bool awaits_room() const {
+    return !write_error_ && store_.room() == store::Room::for_late_input && is_short_of_disks();
+  }
   /// What is durable here.
   [[nodiscard]] const store::Inventory& inventory() const { return inventory_; }
   /// The slots of which this or any other collector is known to have held a batch.

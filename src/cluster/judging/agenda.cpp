@@ -19,7 +19,7 @@ constexpr Second longest_lag_seconds = 8;
 /// neither for company nor for their shard's turn at the backlog.
 constexpr Second pressing_seconds = 10;
 constexpr Second backlog_seconds = 10;
-constexpr Second longest_backlog_run = 15;
+constexpr Second longest_backlog_run = 30;
 constexpr Nanos ripe_backlog_quiet = 300ms;
 constexpr Nanos unripe_backlog_quiet = 1500ms;
 constexpr Nanos longest_gathering = 8s;

@@ -103,7 +103,7 @@ void Crew::begin_round() {
   }
 }
 
-/// The oldest goes first, across all shards: input is deleted only once every shard is past it.
+/// The shard that is furthest behind starts first, since it keeps the most input on the disks.
 void Crew::hand_out_backlog() {
   auto runs = static_cast<size_t>(std::ranges::count_if(workers_, &Worker::is_in_backlog));
   const size_t most_runs = std::max(shop_.most_jobs / 2, shop_.most_jobs - threads_for_live);
