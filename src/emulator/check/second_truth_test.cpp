@@ -18,7 +18,10 @@ struct World {
   std::vector<Bytes> captures;
   /// From north to ops, by segment: the packets delivered, and those lost.
   std::array<std::pair<int, int>, match::segment_count> fates{};
-  size_t packets = 0;
+  std::vector<std::optional<Nanos>> delays;
+  std::vector<Packet> packets;
+  /// Between the frames that the first tap makes of each packet.
+  std::vector<Nanos> tap_gaps;
 
   explicit World(const std::string& rules) {
     const Scenario scenario = or_throw(parse_scenario(std::string(calm_network) + rules, "world"));
@@ -33,14 +36,16 @@ struct World {
       const Passages passages = truth.take(second);
       for (size_t segment = 0; segment < passages.size(); ++segment) {
         for (const Passage& passage : passages[segment]) {
-          if (passage.first == second) ++(passage.delivered ? fates[segment].first : fates[segment].second);
+          if (passage.first != second) continue;
+          ++(passage.delivered ? fates[segment].first : fates[segment].second);
+          delays.push_back(passage.delay);
         }
       }
     }
-    std::vector<Packet> made;
     for (Tick tick = 0; tick * tick_length < emulation->traffic_end(); ++tick)
-      make_packets(*emulation, route, tick, made);
-    packets = made.size();
+      make_packets(*emulation, route, tick, packets);
+    for (const Packet& packet : packets)
+      tap_gaps.push_back(sight(emulation->taps()[route.stages[0][packet.via[0]]], packet, 0).doubled_after);
   }
 };
 
@@ -48,7 +53,7 @@ void expect_same_captures_of_different_truths(const std::string& first, const st
   const World one(first);
   const World other(second);
   EXPECT_TRUE(one.captures == other.captures);
-  EXPECT_NE(std::pair(one.fates, one.packets), std::pair(other.fates, other.packets));
+  EXPECT_FALSE(one.fates == other.fates && one.packets.size() == other.packets.size() && one.delays == other.delays);
 }
 
 TEST(SecondTruth, ALastTapThatMissesOnlyArrivalsLooksLikeAnOutageBeforeIt) {
@@ -83,6 +88,61 @@ TEST(SecondTruth, ABeatThatIsLateAndLandsOnALostOneLooksLikeThatOneDelivered) {
       beats +
           R"(path = [{ from_s = 2, until_s = 2.1, delay_ms = 2300 }, { from_s = 4.3, until_s = 4.4, loss_share = 1 }])",
       beats + "path = [{ from_s = 2, until_s = 2.1, loss_share = 1 }]");
+}
+
+TEST(SecondTruth, ASlowTwinThatLandsWhenAnotherWasDueLooksLikeThatOne) {
+  const std::string beats = "stream = [{ per_second = 10, cycle = 1 }]\n";
+  const auto first_and_second = [&](std::string_view first, std::string_view second) {
+    return beats + fmt::format("path = [{{ from_s = 2, until_s = 2.1, {} }}, {{ from_s = 2.1, until_s = 2.2, {} }}]",
+                               first, second);
+  };
+  expect_same_captures_of_different_truths(first_and_second("delay_ms = 100", "loss_share = 1"),
+                                           first_and_second("loss_share = 1", "delay_ms = 0"));
+  expect_same_captures_of_different_truths(first_and_second("delay_ms = 100", "delay_ms = 150"),
+                                           first_and_second("delay_ms = 250", "delay_ms = 0"));
+}
+
+TEST(SecondTruth, ACopyThatLandsWhenALostTwinWasDueLooksLikeThatTwin) {
+  const std::string copied = "stream = [{ per_second = 1, until_s = 1 }]\npath = [{ duplicate_after_ms = 400 }]";
+  const Packet first = World(copied).packets.at(0);
+  const std::string twins = fmt::format("stream = [{{ per_second = 1, until_s = 1, run = 2, run_gap_ms = {} }}]\n",
+                                        in_seconds(first.duplicate_after) * 1e3);
+  expect_same_captures_of_different_truths(
+      twins + fmt::format("path = [{{ until_s = {0}, duplicate_after_ms = 400 }}, {{ from_s = {0}, loss_share = 1 }}]",
+                          in_seconds(first.at[0] + first.duplicate_after / 2)),
+      twins);
+}
+
+TEST(SecondTruth, AHeartbeatThatAlwaysOutlastsTheWaitLooksTimelyButForItsFirstBeats) {
+  const std::string beats = "stream = [{ per_second = 10, cycle = 1, until_s = 5 }]\n";
+  expect_same_captures_of_different_truths(beats + "path = [{ delay_ms = 2000 }]",
+                                           beats + "path = [{ until_s = 2, delay_ms = 5000 }]");
+}
+
+TEST(SecondTruth, RunsThatAllLoseTheirSecondPacketLookLikeATapThatDoubles) {
+  // Each is one flow's run of two. A second packet that follows by a minute is in no capture.
+  const auto run = [](size_t second, Nanos gap) {
+    return fmt::format("[[stream]]\nper_second = 1\nfrom_s = {}\nuntil_s = {}\nrun = 2\nrun_gap_ms = {}\n", second,
+                       second + 1, in_seconds(gap) * 1e3);
+  };
+  const auto between = [](Nanos from, Nanos until) {
+    return fmt::format("from_s = {}\nuntil_s = {}\n", in_seconds(from), in_seconds(until));
+  };
+  constexpr size_t flows = 6;
+  std::string doubled;
+  for (size_t flow = 0; flow < flows; ++flow) doubled += run(flow, 60s);
+  const World plain(doubled);
+  const auto sent = [&](size_t flow) { return plain.packets.at(2 * flow).at[0]; };
+  for (size_t flow = 0; flow < flows; ++flow)
+    doubled += "[[tap]]\nprobe = 'north-e?'\ndoubled = true\n" + between(sent(flow) - 1us, sent(flow) + 1us);
+  const std::vector<Nanos> gaps = World(doubled).tap_gaps;
+  std::string runs;
+  for (size_t flow = 0; flow < flows; ++flow) {
+    const Nanos gap = gaps.at(2 * flow);
+    runs += run(flow, gap) + "[[path]]\nhop = 'egress'\nloss_share = 1\n" +
+            between(sent(flow) + gap / 2, sent(flow) + 2 * gap);
+  }
+  expect_same_captures_of_different_truths(doubled, runs);
 }
 
 }  // namespace
