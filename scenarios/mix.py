@@ -84,6 +84,7 @@ def tap_faults(chance: Random) -> Faults:
         probe = pick(patterns)
         return table("[[clock]]", probe=probe, source="none", offset_ms=pick([3, 4000, 1e7]), drift_ppm=100, **keys)
 
+    # Two sites that slew as one give the captures of a longer path (second_truth_test.cpp).
     one_site = ["ops-*", "south-e*", "ops-h*"]
     return [
         lambda: tap(copies=pick([2, 2, 3])),
@@ -92,7 +93,7 @@ def tap_faults(chance: Random) -> Faults:
         lambda: tap(missed_share=pick([0.1, 1]), declared=True, **window(chance)),
         unreadable,
         lambda: free_clocks([*one_site, "!(north-*)"]),
-        lambda: free_clocks(one_site, slew_ppm=pick([83333, -83333, 20000]), slew_at_s=chance.randrange(6)),
+        lambda: free_clocks(one_site, slew_ppm=pick([83333, -83333, 20000, 3000, 500, -500]), slew_at_s=chance.randrange(6)),
     ]
 
 
@@ -124,10 +125,11 @@ def mix(number: int) -> str:
     edges, handoffs = pick([(2, 2)] * 4 + [(1, 1), (1, 0), (0, 2), (1, 2)])
     one_in, rate = pick([(1, 40), (1, 400), (1, 400), (1, 2000), (16, 40), (16, 400), (16, 4000), (16, 20000)])
     chatter = pick([True, True, False])
+    flows = pick([12, 300, 5000])
     traffic = table(
         "[traffic]",
         packets_per_second=rate,
-        flows=pick([12, 300, 5000]),
+        flows=flows,
         loss_share=pick([0, 0.001, 0.02, 0.1]),
         identical_share=pick([0, 0.02, 0.2]),
         most_repeat_ms=pick([400, 400, 3000]),
@@ -143,6 +145,9 @@ def mix(number: int) -> str:
     if one_in == 1:
         # The emulator bends packets to suit what `analyze` will hash, which it cannot foresee for every sliced capture.
         faults.append(lambda: table("[[framing]]", probe=probe, snap_length=pick([96, 128]), sliced=True))
+    elif rate >= 4000 and flows >= 300:
+        # Here it can: both families' frames come at once, and this length leaves each the same bytes.
+        faults.append(lambda: table("[[framing]]", probe=probe, snap_length=96, sliced=True))
     if chatter:
         # Only steady frames that stop can show that a mirror is gone.
         faults.append(lambda: table("[[tap]]", probe=probe, missed_share=1, lldp_gap_s=1, **window(chance)))

@@ -23,8 +23,8 @@ struct World {
   /// Between the frames that the first tap makes of each packet.
   std::vector<Nanos> tap_gaps;
 
-  explicit World(const std::string& rules) {
-    const Scenario scenario = or_throw(parse_scenario(std::string(calm_network) + rules, "world"));
+  explicit World(const std::string& rules, std::string_view network = calm_network) {
+    const Scenario scenario = or_throw(parse_scenario(std::string(network) + rules, "world"));
     const EmulationPtr emulation = or_throw(Emulation::create(scenario, 1));
     for (size_t tap = 0; tap < emulation->taps().size(); ++tap) {
       SiteFeed feed(emulation, or_throw(emulation->network()), {}, {tap});
@@ -143,6 +143,50 @@ TEST(SecondTruth, RunsThatAllLoseTheirSecondPacketLookLikeATapThatDoubles) {
             between(sent(flow) + gap / 2, sent(flow) + 2 * gap);
   }
   expect_same_captures_of_different_truths(doubled, runs);
+}
+
+/// Every frame is one of the stream's, so a clock shows only in their stamps.
+void expect_same_captures_of_different_delays(const std::string& first, const std::string& second,
+                                              const std::string& stream = "stream = [{ per_second = 1 }]\n") {
+  constexpr std::string_view bare_network = R"(
+    one_in = 1
+    sites = { count = 2, edges = 1, handoffs = 0, least_delay_ms = 20, most_delay_ms = 20 }
+    traffic = { packets_per_second = 0, loss_share = 0, jitter = false, chatter = false }
+  )";
+  const World one(stream + first, bare_network);
+  const World other(stream + second, bare_network);
+  EXPECT_TRUE(one.captures == other.captures);
+  EXPECT_NE(one.delays, other.delays);
+}
+
+TEST(SecondTruth, ADeclaredClockThatIsWrongByLessThanTheDelayLooksLikeAnotherDelay) {
+  expect_same_captures_of_different_delays(
+      R"(clock = [{ probe = "ops-*", max_error_us = 0, step_at_s = 0, step_ms = 2 }])",
+      R"(clock = [{ probe = "ops-*", max_error_us = 0 }]
+         path = [{ delay_ms = 2 }])");
+}
+
+TEST(SecondTruth, AFreeClockFarFromTheAxisMakesATimelyPacketLookLate) {
+  expect_same_captures_of_different_delays(
+      R"(clock = [{ probe = "ops-*", source = "none", step_at_s = 0, step_ms = 700 }]
+         path = [{ delay_ms = 1900 }])",
+      R"(clock = [{ probe = "ops-*", source = "none" }]
+         path = [{ delay_ms = 2600 }])");
+}
+
+TEST(SecondTruth, AFreeClockThatMovesAgainstAChangeOfDelayLooksSteady) {
+  expect_same_captures_of_different_delays(
+      R"(clock = [{ probe = "ops-*", source = "none", step_at_s = 4, step_ms = -2 }]
+         path = [{ from_s = 4, delay_ms = 2 }])",
+      R"(clock = [{ probe = "ops-*", source = "none" }])");
+}
+
+TEST(SecondTruth, TwoSitesThatSlewAsOneLookLikeALongerPath) {
+  expect_same_captures_of_different_delays(
+      R"(clock = [{ source = "none", slew_ppm = 50000, slew_at_s = 0.01, slew_for_s = 0.01 }])",
+      R"(clock = [{ source = "none" }]
+         path = [{ delay_ms = 0.5 }])",
+      "stream = [{ per_second = 100, until_s = 0.01 }]\n");
 }
 
 }  // namespace

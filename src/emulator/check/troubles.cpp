@@ -145,7 +145,8 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
   const size_t tap = *named;
   const Span span = around(row.time, loss_wait_s_ + look_back_s, loss_wait_s_ + distrust_s);
   const Span long_span = around(row.time, loss_wait_s_ + longest_look_back_s, loss_wait_s_ + distrust_s);
-  const Span wait = around(row.time, loss_wait_s_, loss_wait_s_);
+  // On an axis that nothing vouches for, a twin's departure is sought twice both ends' errors further back.
+  const Span wait = around(row.time, loss_wait_s_ + 4 * axis_error_s_, loss_wait_s_);
   const bool beyond_capture =
       wait.from_s <= in_seconds(Emulation::capture_begin) || wait.until_s >= in_seconds(emulation_.capture_end());
   switch (cause.reason) {
