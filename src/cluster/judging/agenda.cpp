@@ -175,7 +175,8 @@ void Agenda::make_due(LaneState& lane, const RangeSet& seconds) {
 }
 
 void Agenda::press(LaneState& lane, const RangeSet& seconds) {
-  const RangeSet old = (seconds & seconds_before(live_from_)) - lane.due;
+  // While nothing can be committed, only provisional rows are of use, and a try makes none.
+  const RangeSet old = climate_.commits ? (seconds & seconds_before(live_from_)) - lane.due : RangeSet();
   make_due(lane, seconds - old);
   lane.pressing |= old;
   any_pressing_ |= old;

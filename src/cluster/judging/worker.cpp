@@ -133,9 +133,7 @@ void Worker::judge_live() {
   });
 }
 
-bool Worker::can_judge_pressing() const {
-  return can_judge() && !live_.busy && agenda_->has_pressing() && committing();
-}
+bool Worker::can_judge_pressing() const { return can_judge() && !live_.busy && agenda_->has_pressing(); }
 
 /// The live judge has most of their input in memory.
 void Worker::judge_pressing() {
