@@ -22,11 +22,15 @@ struct World {
   std::vector<Packet> packets;
   /// Between the frames that the first tap makes of each packet.
   std::vector<Nanos> tap_gaps;
+  int unanswered = 0;  ///< On the WAN.
 
-  explicit World(const std::string& rules, std::string_view network = calm_network) {
-    const Scenario scenario = or_throw(parse_scenario(std::string(network) + rules, "world"));
+  /// Only north's and ops's captures are kept, since a verdict reads no others.
+  explicit World(const std::string& rules, std::string_view network = calm_network, uint32_t sites = 2) {
+    Scenario scenario = or_throw(parse_scenario(std::string(network) + rules, "world"));
+    scenario.sites.count = sites;
     const EmulationPtr emulation = or_throw(Emulation::create(scenario, 1));
     for (size_t tap = 0; tap < emulation->taps().size(); ++tap) {
+      if (emulation->taps()[tap].site > 1) continue;
       SiteFeed feed(emulation, or_throw(emulation->network()), {}, {tap});
       CaptureWriter(emulation->taps()[tap]).append(or_throw(feed.take(tap, 12s)), captures.emplace_back());
     }
@@ -36,6 +40,7 @@ struct World {
       const Passages passages = truth.take(second);
       for (size_t segment = 0; segment < passages.size(); ++segment) {
         for (const Passage& passage : passages[segment]) {
+          unanswered += passage.unanswered && segment == static_cast<size_t>(Segment::wan) ? 1 : 0;
           if (passage.first != second) continue;
           ++(passage.delivered ? fates[segment].first : fates[segment].second);
           delays.push_back(passage.delay);
@@ -49,9 +54,9 @@ struct World {
   }
 };
 
-void expect_same_captures_of_different_truths(const std::string& first, const std::string& second) {
-  const World one(first);
-  const World other(second);
+void expect_same_captures_of_different_truths(const std::string& first, const std::string& second, uint32_t sites = 2) {
+  const World one(first, calm_network, sites);
+  const World other(second, calm_network, sites);
   EXPECT_TRUE(one.captures == other.captures);
   EXPECT_FALSE(one.fates == other.fates && one.packets.size() == other.packets.size() && one.delays == other.delays);
 }
@@ -74,6 +79,22 @@ TEST(SecondTruth, PacketsThatAFirstTapMissesAndThatAreThenLostLookUnsent) {
 TEST(SecondTruth, PingsThatARouterTakesAndDoesNotAnswerLookLostBehindIt) {
   const std::string pings = "stream = [{ per_second = 10, to_router = true }]\n";
   expect_same_captures_of_different_truths(pings, pings + R"(path = [{ hop = "ingress", loss_share = 1 }])");
+}
+
+/// Its answers are cut off from 2.5 s to 6 s. Until they come, it may as well be down, and move only then.
+TEST(SecondTruth, ASubnetThatMovesAndWhoseAnswersDoNotComeLooksDown) {
+  const auto world = [](int moved_at_s, std::string_view cut, std::string_view more) {
+    return fmt::format(R"(stream = [{{ per_second = 10, answered = true, moved_to = "south", moved_at_s = {} }}]
+                          path = [{{ {}, from_s = 2.5, until_s = 6.1, loss_share = 1 }}{}])",
+                       moved_at_s, cut, more);
+  };
+  for (const char* cut : {R"(src = "ops", hop = "egress")", R"(src = "north", hop = "ingress")"}) {
+    expect_same_captures_of_different_truths(
+        world(3, cut, ""), world(6, cut, R"(, { src = "north", from_s = 3, until_s = 6, loss_share = 1 })"), 3);
+    EXPECT_NEAR(World(world(3, cut, ""), calm_network, 3).unanswered, 11, 1)
+        << "from 4.1 s on, an answer comes within the wait";
+  }
+  EXPECT_EQ(World(world(3, R"(src = "south")", ""), calm_network, 3).unanswered, 0);
 }
 
 TEST(SecondTruth, ACopyOnEachCarrierLooksLikeADuplicateWhereHandOffsSeeEachOthersFrames) {

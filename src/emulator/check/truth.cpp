@@ -8,6 +8,9 @@ namespace {
 /// Paths of the Internet are shorter than this.
 constexpr uint8_t ample_ttl = 41;
 
+/// A verdict reads 4 s before its loss wait, but that runs from the start of the second.
+constexpr Nanos answers_recalled = 3s;
+
 constexpr Nanos tap_copies_span = 100us;
 
 Second second_at(Nanos unix_time) { return std::chrono::floor<std::chrono::seconds>(unix_time).count(); }
@@ -146,6 +149,8 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.expired = packet.expired_from <= ends.far_stage;
   passage.short_lived = packet.sent.ttl < ample_ttl;
   passage.bypassed = packet.bypasses(ends.far_stage) || (packet.before_move && crosses_wan(ends) && !passage.delivered);
+  passage.unanswered =
+      packet.guest_of != no_site && crosses_wan(ends) && passage.delivered && !is_answered_around(entered);
   passage.identical = packet.identical;
   passage.same_hash = packet.same_hash || packet.is_second_copy;
   passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;
@@ -165,6 +170,27 @@ bool RouteTruth::is_witnessed(const Packet& packet) const {
     }
   }
   return false;
+}
+
+bool RouteTruth::is_answered_around(Nanos entered) {
+  if (!answers_) {
+    answers_.emplace();
+    std::vector<Packet> packets;
+    for (Tick tick = 0; route_.reverse && tick * tick_length < emulation_.traffic_end(); ++tick) {
+      const Route& back = emulation_.routes()[*route_.reverse];
+      packets.clear();
+      make_packets(emulation_, back, tick, packets);
+      for (const Packet& packet : packets) {
+        for (int stage = stage_count / 2; stage < stage_count && packet.guest_of != no_site; ++stage) {
+          const auto captures = [&](size_t tap) { return sight(emulation_.taps()[tap], packet, stage).captured; };
+          if (std::ranges::any_of(back.stages[stage], captures)) answers_->insert(packet.at[stage]);
+        }
+      }
+    }
+  }
+  const Nanos loss_wait = std::chrono::milliseconds(emulation_.scenario().loss_wait_ms);
+  const auto first = answers_->lower_bound(entered - loss_wait - answers_recalled);
+  return first != answers_->end() && *first <= entered + loss_wait;
 }
 
 SecondRange seconds_of(const Emulation& emulation) {

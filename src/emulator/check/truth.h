@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "emulator/check/troubles.h"
 
@@ -22,6 +23,8 @@ struct Passage {
   bool expired = false;      ///< Its TTL could not take it that far, so it is neither delivered nor lost.
   bool short_lived = false;  ///< It left with a TTL that a long path might use up.
   bool bypassed = false;     ///< Its way leads past none of the far stage's taps, or may seem to.
+  /// It went to a subnet's new home, and no answer came back to a tap. A subnet that is down gives the same captures.
+  bool unanswered = false;
   bool identical = false;
   bool same_hash = false;  ///< It differs from others only beyond the hashed bytes.
   bool watch_only = false;
@@ -58,6 +61,8 @@ class RouteTruth {
   [[nodiscard]] Nanos enter(std::span<const Packet> copies, int stage, Passage& passage) const;
   void leave(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered, Passage& passage) const;
   [[nodiscard]] bool is_witnessed(const Packet& packet) const;
+  /// Whether a moved subnet's answer was captured at the source site, within what a verdict on that time reads.
+  [[nodiscard]] bool is_answered_around(Nanos entered);
 
   const Emulation& emulation_;
   const Route& route_;
@@ -67,6 +72,7 @@ class RouteTruth {
   Tick next_tick_ = 0;
   uint64_t strays_ = 0;
   uint64_t kept_strays_ = 0;
+  std::optional<std::set<Nanos>> answers_;
   std::vector<Packet> packets_;
   std::map<Second, Passages> seconds_;
 };
