@@ -258,13 +258,16 @@ Alignment cut_into_stretches(std::span<const Meeting> all_meetings, const Breaks
       if (std::ranges::any_of(next, [&](const Meeting& meeting) { return limits.is_confirmed_by(meeting); })) continue;
       // A few at the very end may be late packets, twins or a step. Where nothing tells which, the rest is not used.
       const bool is_few = next.size() < strays_that_make_a_step && !set_back;
-      if (is_few && !may_step_between(last_admitted, meetings[i], limits.jump_to(meetings[i]), breaks)) continue;
-      stretches.push_back({stretch.first_frame, last_admitted.frame + 1, limits.shift()});
+      const bool may_step = may_step_between(last_admitted, meetings[i], limits.jump_to(meetings[i]), breaks);
+      if (is_few && !may_step) continue;
+      // So may a few at the very start.
+      const bool drops_start = stretches.empty() && i < strays_that_make_a_step && !may_step;
+      if (!drops_start) stretches.push_back({stretch.first_frame, last_admitted.frame + 1, limits.shift()});
       if (is_few) {
         stretches.push_back({.first_frame = UINT64_MAX});
         return stretches;
       }
-      stretch.first_frame = meetings[i].frame;
+      stretch.first_frame = drops_start ? 0 : meetings[i].frame;
       limits = Limits(wander);
       queued = nullptr;
     }

@@ -197,6 +197,16 @@ TEST(Alignment, ATwinAtTheEndIsNoStepUnlessTheStampsBreakThere) {
   }
 }
 
+TEST(Alignment, NorIsALatePacketAtTheStart) {
+  std::array<std::vector<Landmark>, 2> marks;
+  for (uint64_t packet = 0; packet < 100; ++packet) {
+    marks[0].push_back({packet, packet, packet * 3s + (packet < 4 ? 2s : 30ms), 3});
+    marks[1].push_back({packet, packet * 100, packet * 3s, 0});
+  }
+  const Timeline unbroken{.landmarks = marks[1], .breaks = std::span<const Break>()};
+  EXPECT_EQ(align(std::vector<Timeline>{{true, marks[0]}, unbroken})[1], Alignment{{}});
+}
+
 TEST(Alignment, FollowsHoursOfDrift) {
   const auto drift = [](uint64_t packet) -> Nanos { return packet * Nanos(1500); };
   const Alignment alignment = align_pair(true, drift, 1'000'000)[1];

@@ -41,8 +41,9 @@ void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t fir
   crossings.resize(first);
   for (auto& [hop, witnesses] : hops) {
     std::ranges::sort(witnesses, {}, delay_on_axis);
-    const auto after_a_few = witnesses.begin() + (std::ssize(witnesses) + 4) / 5;
-    if (after_a_few == witnesses.end()) continue;
+    const ptrdiff_t few = std::max<ptrdiff_t>(2, (std::ssize(witnesses) + 4) / 5);
+    if (few >= std::ssize(witnesses)) continue;
+    const auto after_a_few = witnesses.begin() + few;
     const Time usual = delay_on_axis(*after_a_few);
     const auto kept = std::ranges::lower_bound(witnesses.begin(), after_a_few,
                                                std::max(-slack, usual - usual_head_start), {}, delay_on_axis);
