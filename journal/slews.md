@@ -112,11 +112,14 @@ limits are carried at 500 ppm or at 100,000. It replaced the rule of four WAN pa
 | Vouching, for the variation and for carrying limits | 1 of those 400. Of fresh ones, 5 of 900 at 500 ppm, 2 of 400 at 3,000, and 4 of 900 at 20,000 or more. |
 | Drift across a gap counts. A standing queue vouches for nothing. A step no longer switches the allowance off. A hop must not outrun the drift anywhere. Of two hops, the sparse one allows for a bow. | None of those twelve |
 
+Fresh again, 800 at 500 ppm had two delays outside, by 0.6 and 15 µs, and 1,500 with any free clock had one, where a twin was taken for a copy. In the first the slew began
+within the second, and we had read the clock only at its two ends. How far the hull sags between them now widens the other side.
+
 **What failed.**
 
 - Asking for steadiness over the whole second degraded 12% of the rows of `clocks-over-lan`, which had none: where traffic begins, nothing vouches. Asking only while packets pass left 5%, and
   letting two legs vouch for a half each left none. The last step above brought back 0.4 to 0.9%.
-- The bow of 500 ppm on every chord is sound, and took the bound of a steady hop with one packet a second from under 400 µs to 608. It is kept to parallel hops, where it mended two mixes.
+- The bow of 500 ppm on every chord is sound, and took the bound of a steady hop with one packet a second from under 400 µs to 608. It is kept to clocks with several hops to one source, where it mended three mixes.
 - Forgiving a neighbour nothing once it lies 20 µs over the hull cost 8 µs on a hop with ten packets a second, and mended one mix of two.
 - Guessing 55 ms for a one-way WAN keeps any delay up to 300 ms within the axis's tolerance, but moved packets of short paths into the second before. It stays 20 ms.
 

@@ -129,11 +129,15 @@ Freedom Graph::freedom_along(Pair pair) const {
   const size_t from = vertex_of(pair.first);
   const size_t to = vertex_of(pair.second);
   Freedom freedom = freedom_between(from, to);
-  // Of two hops between the same clocks, one whose limits lie far apart must not undercut the other.
-  freedom.bows = std::ranges::count_if(uncleared_, [&](const auto& other) {
-                   const auto [sender, receiver] = other.first;
-                   return vertex_of(sender) == from && vertex_of(receiver) == to && share_site(sender, receiver);
-                 }) > 1;
+  // Traffic that splits over several hops between the same two clocks can leave one with limits far apart, whose chord
+  // must not undercut the others.
+  const auto hops = [&](size_t first, size_t second) {
+    return std::ranges::count_if(uncleared_, [&](const auto& other) {
+      const auto [sender, receiver] = other.first;
+      return vertex_of(sender) == first && vertex_of(receiver) == second && share_site(sender, receiver);
+    });
+  };
+  freedom.bows = std::max(hops(from, to), hops(to, from)) > 1;
   const bool has_epochs = timelines_[pair.first].stepped() || timelines_[pair.second].stepped();
   if (!has_epochs && unsteady_.contains(std::minmax(from, to))) freedom.slew = fastest_slew;
   return freedom;

@@ -36,6 +36,26 @@ Us correction(const Ruler& ruler, const Timeline& timeline, Span span) {
   return added;
 }
 
+/// A slew that begins or ends within `span` bends the clock, and a hull follows a bend only from one side. Gives how
+/// far the other clock may lie below the line between its two ends, and above it.
+Span bend_within(Span span, const Graph& graph, Node node, size_t vertex) {
+  constexpr int pieces = 4;
+  const auto at = [&](double share) {
+    return graph.readings_when(node, std::lerp(span.low, span.high, share), Pace::steady)[vertex].span;
+  };
+  const Span first = at(0);
+  const Span last = at(1);
+  Span bend{0, 0};
+  for (int piece = 1; piece < pieces; ++piece) {
+    const double share = 1.0 * piece / pieces;
+    const Span between = at(share);
+    bend.low = std::min(bend.low, between.high - std::lerp(first.high, last.high, share));
+    bend.high = std::max(bend.high, between.low - std::lerp(first.low, last.low, share));
+  }
+  // A crystal wanders by less, and no hop is this short.
+  return {bend.low < -least_step / 2 ? bend.low : 0, bend.high > least_step / 2 ? bend.high : 0};
+}
+
 }  // namespace
 
 Us Timekeeper::Method::error() const { return departure->error + arrival->error + scale_error + rounding; }
@@ -70,8 +90,9 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const Us tilt = tight ? std::clamp(at_last.middle() - at_first.middle(), change.low, change.high) : change.middle();
   const Us bow = freedom.wander * span.width() / 2;
   const Us blur = timeline.lateness() + 1;
-  const Span offset{std::min(at_first.low, at_last.low - tilt) - bow - timeline.lateness(),
-                    std::max(at_first.high, at_last.high - tilt) + bow + 1};
+  const Span bend = tight && graph.may_slew_unseen(node) ? bend_within(span, graph, node, vertex) : Span{0, 0};
+  const Span offset{std::min(at_first.low, at_last.low - tilt) + bend.low - bow - timeline.lateness(),
+                    std::max(at_first.high, at_last.high - tilt) + bend.high + bow + 1};
   // Such a clock is the likely cause of a contradiction, whichever claims were dropped to end it.
   const Us bent = graph.may_slew_unseen(node) ? solved_.contradiction : 0;
   const double slope = span.width() > 0 ? tilt / span.width() : 0;
