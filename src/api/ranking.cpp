@@ -45,9 +45,10 @@ void add_final_parts(ClusterReader& cluster, const results::Query& query, result
                      ClusterReader::Answered done) {
   if (!lacks_open_sums(query, answer)) return done(std::move(answer));
   cluster.overview([&cluster, query, answer = std::move(answer), done = std::move(done)](const auto& overview) {
+    // Nothing is awaited in `before`, but a sum over seconds in which no probe ran is not called final.
     results::Query before = query;
-    before.state = results::State::final;
-    results::Query since = before;
+    results::Query since = query;
+    since.state = results::State::final;
     before.end = since.start =
         std::clamp(overview->status.oldest_unfinished.value_or(query.end), query.start, query.end);
     since.step = since.end - since.start > most_ranked_seconds ? 60 : 1;

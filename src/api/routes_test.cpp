@@ -71,6 +71,8 @@ TEST(Routes, RankWhatADeadProbeHoldsUpByItsFinalParts) {
   EXPECT_EQ(std::pair(page.rows[0].time, page.rows[0].lost), std::pair(Second{400}, uint64_t{8}));
   EXPECT_EQ(page.unavailable.size(), 1);
   EXPECT_EQ(std::pair(rig.service.queries[1].start, rig.service.queries[2].end), std::pair(Second{900}, Second{900}));
+  EXPECT_EQ(rig.service.queries[1].state, results::State::final);
+  EXPECT_EQ(rig.service.queries[2].state, std::nullopt);
 }
 
 TEST(Routes, NameWhatWasTooMuchToReadInTimeAndStopReading) {
