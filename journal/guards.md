@@ -55,7 +55,8 @@ One collector under `demo --scenario reference --sites 6 --fraction 0.25` (39,00
 | Pages | 554 from 140 | 239 from 133 | Cut off | Whole | 20 s | Under 0.1 s |
 | Rankings | 627 from 159 | 306 from 142 | Cut off | Whole | 21 s | Under 0.1 s |
 
-The changes were not measured apart. A large ranking or a stream of flows still waits behind those that are never read, about 3 s for every 48 MiB.
+With three collectors the peaks after were 247, 292 and 313 MiB. The changes were not measured apart. A large ranking or a new stream of flows still waits behind those that are never read, about 3 s for every
+48 MiB, and may time out. A request with a cursor shows that its reader reads, and goes ahead of them.
 
 ## Replaced keys
 

@@ -20,6 +20,9 @@ bool has_whole_blocks(const results::Query& query) {
   return query.after && (query.evidence || query.kind == results::RowKind::flow);
 }
 
+/// Its reader has taken a page before.
+bool is_resumed(const results::Query& query) { return !query.cursor.empty() || (query.after && !query.after->empty()); }
+
 /// Its reader must follow `next` in any case.
 bool may_be_short(const results::Query& query) {
   return query.order == results::Order::time && query.limit != results::no_limit && !has_whole_blocks(query);
@@ -92,7 +95,11 @@ void ClusterReader::share_query(std::string key, results::Query query, const Rep
   if (same != queue.waiting.end()) {
     same->readers.push_back(reader);
   } else {
-    queue.waiting.push_back({std::move(key), std::move(query), {reader}, std::move(respond)});
+    // Each answer that is never read keeps the room for seconds, so those who are known to read go ahead.
+    const auto place = !has_room_() && is_resumed(query)
+                           ? std::ranges::find_if_not(queue.waiting, is_resumed, &Waiting::query)
+                           : queue.waiting.end();
+    queue.waiting.insert(place, {std::move(key), std::move(query), {reader}, std::move(respond)});
   }
   start_queued(queue);
 }

@@ -292,6 +292,26 @@ TEST(Routes, WithNoRoomCutPagesShortAndKeepOtherLargeAnswersWaiting) {
   EXPECT_TRUE(rig.world.run_until([&] { return answered == 2; }, 1s));
 }
 
+TEST(Routes, WithNoRoomPutAReaderWhoHasTakenAPageFirst) {
+  Rig rig;
+  rig.service.commit(0, {path_row(5)});
+  const std::string stream = "/api/v1/stream?kind=flow&start=0&limit=50000";
+  const std::string cursor = rig.page(stream).next.value();
+  rig.service.commit(0, {path_row(6)});
+  rig.world.run_for(1s);
+  rig.has_room = false;
+  int unread = 0;
+  std::vector<std::shared_ptr<Reply::Sink>> greedy(20);
+  for (auto& sink : greedy) sink = rig.send(stream, [&](const Response&) { ++unread; });
+  rig.world.run_for(1s);
+  std::optional<int> served_after;
+  const auto reader = rig.send(stream + "&cursor=" + cursor, [&](const Response&) { served_after = unread; });
+  rig.world.run_for(1s);
+  rig.has_room = true;
+  rig.world.run_for(1s);
+  EXPECT_EQ(served_after, 0);
+}
+
 TEST(Routes, AreHealthyOnlyWhenReady) {
   Rig rig;
   EXPECT_EQ(rig.get("/healthz").status, 200);
