@@ -33,17 +33,16 @@ bool is_absence(Reason reason) {
 
 /// Those that did not leave while the first stage said that it was blind, if they took as long as most packets do.
 std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Ledger& ledger) {
-  std::optional<Time> slowest;
+  std::vector<Time> delays;
   for_each_lone_crossing(stretch, stretch.slots, ClockAgreement::most_witnesses,
-                         [&](const Sighting& sent, const Sighting& seen) {
-                           slowest = std::max(slowest.value_or(0), seen.at() - sent.at());
-                         });
+                         [&](const Sighting& sent, const Sighting& seen) { delays.push_back(seen.at() - sent.at()); });
+  std::ranges::sort(delays);
+  const Time trip = delays.empty() ? 0 : 2 * delays[delays.size() * 3 / 4] + copy_spacing + stretch.slack;
   std::vector<const Loose*> strangers;
   for (const Loose& one : ledger.strangers()) {
-    if (one.may_be_late) continue;
-    if (one.hidden_by == nullptr ||
-        (slowest && !ledger.was_blind(one.at - 2 * *slowest - copy_spacing - stretch.slack, one.at + distrust)))
-      strangers.push_back(&one);
+    const bool is_hidden =
+        one.hidden_by != nullptr && (delays.empty() || ledger.was_blind(one.at - trip, one.at + distrust));
+    if (!is_hidden && !one.may_be_late) strangers.push_back(&one);
   }
   return strangers;
 }
@@ -108,8 +107,6 @@ class Signs {
   }
 
   [[nodiscard]] std::span<const Sign> all() const { return signs_; }
-  /// A tap misses packets of quiet flows too, so all strangers count unless they are too many to have one cause.
-  [[nodiscard]] bool speak_for_all() const { return signs_.size() * like_numbers >= unexplained_; }
   /// A host's flows may pass several probes, so only a flow says which of them missed it.
   [[nodiscard]] NodeSet nodes_of_flows() const { return of_flows_; }
 
@@ -323,16 +320,14 @@ std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger
 std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
                                  double share_missing) {
   if (ledger.strangers().empty()) return {};
-  std::vector<const Loose*> missed = unexplained_strangers(stretch, ledger);
-  if (missed.empty()) return {};
-  const Signs signs(ledger, missed);
+  const std::vector<const Loose*> strangers = unexplained_strangers(stretch, ledger);
+  if (strangers.empty()) return {};
+  const Signs signs(ledger, strangers);
   if (signs.all().empty()) return {};
   const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
   const NodeSet named = with_their_partners(signs.nodes_of_flows(), stage, ledger);
-  if (!signs.speak_for_all()) {
-    missed.clear();
-    std::ranges::transform(signs.all(), std::back_inserter(missed), &Sign::stranger);
-  }
+  std::vector<const Loose*> missed;
+  std::ranges::transform(signs.all(), std::back_inserter(missed), &Sign::stranger);
 
   // Each one that sampling kept stands for many.
   const bool few = missed.size() <= (window.route.network->one_in > 1 ? 1 : more_than_strays);
@@ -344,7 +339,7 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
     missed = in_bursts(signs.all());
   // Slow packets go missing as they leave, and most have a sender once they arrive.
   const bool was_blind = !missed.empty() && was_lately_blind(window, stretch);
-  if (missed.empty() || (was_blind && missed.size() <= count_slow_arrivals(window, stretch, ledger))) return {};
+  if (missed.empty() || (was_blind && 2 * missed.size() <= count_slow_arrivals(window, stretch, ledger))) return {};
   const bool may_be_slow = was_blind && missed.size() <= more_than_strays + 2 * ledger.missing().size();
 
   // A few may also be the missing packets of their own direction in disguise.
