@@ -41,24 +41,27 @@ class Follower {
     if (repeat == Origins::Repeat::no && !follow_lone(group)) twins_.follow(group);
   }
 
-  /// Where one carrier's tap was blind, its copy of a packet may be what the far stage saw first, or all that a later
-  /// stage saw.
+  /// Where one carrier's tap was blind, its copy of a packet may be all that a later stage saw. In `ingress`, it may be
+  /// what the far stage saw first.
   void doubt_unseen_copies() {
     if (std::has_single_bit(window_.route.stages[window_.from])) return;
     for (Packet& packet : followed_.packets) {
       const bool is_in_wan = window_.segment == Segment::wan && packet.seen_later;
-      if (packet.fate != Fate::delivered ||
-          !(is_in_wan || (window_.segment == Segment::ingress && packet.arrival != nullptr)))
-        continue;
+      const bool is_timed = packet.fate == Fate::delivered && packet.arrival != nullptr;
+      const bool may_have_arrived =
+          packet.fate == Fate::missing && !packet.group->within(window_.to, window_.slots).empty();
+      if (!is_in_wan && !(window_.segment == Segment::ingress && (is_timed || may_have_arrived))) continue;
       NodeSet others = ~NodeSet{0};
       for (const Sighting& seen : packet.group->within(window_.from, window_.slots))
         others &= packet.left_once ? ~only(seen.node) : ~only(packet.sent->node);
+      const Time reach = may_have_arrived ? window_.loss_wait : copy_spacing;
       const Blindness* span = survey_.segment().blind().find(
-          packet.sent->at() - copy_spacing, packet.sent->at(), [&](const Blindness& one) {
+          packet.sent->at() - reach, packet.sent->at() + (may_have_arrived ? reach : 0), [&](const Blindness& one) {
             return (one.nodes & others) != 0 && (drops_frames(one) || one.reason == Reason::tap_silent);
           });
-      if (span != nullptr && is_in_wan) packet.give_up(span->reason, span->nodes);
-      if (span != nullptr && !is_in_wan && origins_.took_several_carriers(*packet.group)) packet.arrival = nullptr;
+      if (span == nullptr || (!is_in_wan && !origins_.took_several_carriers(*packet.group))) continue;
+      packet.arrival = nullptr;
+      if (!is_timed) packet.give_up(span->reason, span->nodes);
     }
   }
 

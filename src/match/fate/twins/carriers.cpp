@@ -26,6 +26,7 @@ Time lag_of(std::span<const Sighting> sightings) {
 struct Carriers::Votes {
   size_t all = 0;
   size_t astray = 0;  ///< Seen to arrive on a carrier by which they did not leave.
+  size_t unseen = 0;  ///< The same, or they left while a tap was blind, and took one delay on both.
   size_t apart = 0;   ///< Arrived twice, each copy at a delay of its own.
   size_t alike = 0;   ///< Arrived twice, as two taps would see one frame.
   size_t halved = 0;  ///< Left twice and arrived once.
@@ -108,7 +109,7 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
         ++votes.apart;
       } else if (2 * way.slack <= side_by_side || (last_change && (entry_saw_all || left == came))) {
         // Under loose clocks only the next packet can show that.
-        ++(left == came ? votes.alike : votes.astray);
+        ++(left == came ? votes.alike : entry_saw_all ? votes.astray : votes.unseen);
       }
       last_change = change;
     } else if (!std::has_single_bit(left) && exit_saw_all && forward && block.slot < window_.own_slots.end) {
@@ -150,6 +151,7 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   Votes votes;
   vote(true, sent_in, votes);
   vote(false, sent_in, votes);
+  if (votes.unseen > convincing_votes * votes.apart / 2) votes.astray += votes.unseen;
   exclusive_ = {votes.exclusive(0), votes.exclusive(1)};
   if (votes.astray * convincing_votes > votes.all || (votes.apart == 0 && arrive_as_one(sent_in)))
     return Taps::overlapping;

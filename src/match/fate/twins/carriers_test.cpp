@@ -274,6 +274,26 @@ TEST(Carriers, ALaterStageDoesNotDeliverACopyIfTheOtherMayHavePassedUnseen) {
   EXPECT_EQ(lab.flow(7).counts, (Counts{.unknown = 1}));
 }
 
+TEST(Carriers, NorIsAPacketLostInIngressIfItsUnseenCopyMayHaveArrived) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, unless(n % 2 == 0, 9ms), 10ms);
+  lab.blind("bhR", 3012ms, 3018ms);
+  const Bytes twin{.id = 1000, .src_port = 7};
+  replicate(lab, 3004ms, twin, {}, {});
+  lab.see("be", 3013ms + 50us, twin);
+  lab.see("bhB", 3014ms, twin);
+  replicate(lab, 3304ms, twin, {}, 10ms);
+  EXPECT_EQ(lab.sum(Segment::ingress, 7).counts.lost, 0);
+  EXPECT_EQ(lab.sum(Segment::ingress, 7).counts.sent(), 2);
+}
+
+TEST(Carriers, CopiesThatKeepTheirCarriersDelaysCountOnceWhileTheSourceDropsFrames) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, 160ms, 10ms);
+  for (const std::string probe : {"ae", "ahR", "ahB"}) lab.blind(probe, 2s, 5s);
+  EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.delivered = 800, .duplicates = 1600}));
+}
+
 TEST(Carriers, AFewHostsThatUseBothCountOnceEndToEnd) {
   Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
   for (uint64_t n = 0; n < 4000; ++n) {

@@ -101,6 +101,9 @@ bool Origins::left_once(const Group& group) {
                                         survey_.habits(stage).mirrored || is_mirrored(stage, group.flow)))
       continue;
     is_one = true;
+    if (stage == window_.from - 1 && (sent.size() > 1 || !survey_.sends_runs(stage, group.flow)) &&
+        came_by_each_carrier(left, near))
+      return true;
     if (!Shedding(*window_.route.track, {stage}, deep).keeps(group, sent[0])) continue;
     const Word word = word_of(stage, left > passed.least ? passed.least - doubt : left, passed.most + doubt);
     firm += word == Word::firm ? 1 : 0;
@@ -108,6 +111,28 @@ bool Origins::left_once(const Group& group) {
   }
   // Two stages do not both miss a twin unawares.
   return likely > 1 || (firm > 0 && !may_be_missed_twins(group));
+}
+
+/// Whether each near probe has one sighting, as long after the bytes left as other packets take by its carrier. A twin
+/// would have to pass unseen, and just then.
+bool Origins::came_by_each_carrier(Time left, std::span<const Sighting> near) {
+  if (window_.from != stage_count / 2 || !has_one_each(window_.from, near)) return false;
+  if (carriers_delays_.empty()) {
+    std::array<std::vector<Witness>, node_count> witnesses;
+    const Track& track = *window_.route.track;
+    const auto witness = [&](const Group& group, const Block& block) {
+      const auto sent = group.within(window_.from - 1, window_.slots);
+      if (sent.empty() || !are_side_by_side(window_.from - 1, sent)) return;
+      for (const Sighting& seen : group.within(window_.from, {block.slot, block.slot + 1})) {
+        if (seen.node == block.node) witnesses[seen.node].push_back({seen.at() - times_of(sent).least, group.flow});
+      }
+    };
+    for_each_sample(track.blocks(window_.from, window_.witness_slots()), most_stragglers, witness);
+    for (std::vector<Witness>& each : witnesses)
+      carriers_delays_.emplace_back(each.size() >= Spread::fewest ? std::move(each) : std::vector<Witness>());
+  }
+  return std::ranges::all_of(
+      near, [&](const Sighting& seen) { return carriers_delays_[seen.node].oddness(seen.at() - left) == 0; });
 }
 
 bool Origins::may_be_missed_twins(const Group& group) {

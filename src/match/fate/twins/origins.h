@@ -49,6 +49,7 @@ class Origins {
   [[nodiscard]] bool are_side_by_side(Stage stage, std::span<const Sighting> sightings) const;
   [[nodiscard]] bool has_one_each(Stage stage, std::span<const Sighting> sightings);
   [[nodiscard]] Word word_of(Stage stage, Time from, Time to);
+  [[nodiscard]] bool came_by_each_carrier(Time left, std::span<const Sighting> near);
   [[nodiscard]] bool has_separate_ways(Stage stage);
 
   Window& window_;
@@ -58,6 +59,7 @@ class Origins {
   std::array<std::optional<Watch>, stage_count> watches_;
   std::optional<size_t> site_repeats_;
   std::array<std::optional<FlowSet>, stage_count> mirrored_;
+  std::vector<Custom> carriers_delays_;  // To each near probe.
   std::vector<Passage> passages_;
 };
 

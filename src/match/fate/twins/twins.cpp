@@ -135,8 +135,11 @@ void TwinFollower::doubt_surplus_copies(std::span<Packet> packets) {
 
 /// Where a tap that makes copies dropped frames, what is left of a close run cannot be sorted into packets and copies.
 void TwinFollower::doubt_copies_in_a_torn_run(const Group& group, size_t first) {
-  const bool is_run =
-      std::ranges::any_of(senders_, &Passage::unclear) || std::ranges::any_of(arrivals_, &Passage::unclear);
+  const auto repeat_at_once = [](const Passage& a, const Passage& b) {
+    return b.unclear && (a.seen_by & b.seen_by) != 0;
+  };
+  const bool is_run = std::ranges::any_of(senders_, &Passage::unclear) ||
+                      std::ranges::adjacent_find(arrivals_, repeat_at_once) != arrivals_.end();
   // A frame of the next second is not this row's to count.
   auto spare_frames = static_cast<int64_t>(first) - std::ssize(packets_);
   for (const Sighting& sighting : group.within(window_.from, window_.own_slots)) spare_frames += 1 + sighting.copies;
