@@ -79,9 +79,6 @@ group of false loss: where the answers are cut off, or come from a public addres
 - **An outage can be cut out by the strangers' times.** Their delay is not known, and a slower carrier made false loss at its
   edges. A margin of packets is left there, by the share of traffic that is disguised.
 
-## What is left
+## What was left
 
-Where only a few hosts are rewritten, a lone packet of an unknown host is either a stray's neighbour or one of theirs. Fewer
-unknowns there means more false loss, and I leaned towards unknown. So some paths beside a middlebox, or with ten strays a second,
-find under 99% of the loss that the checker counts as owed. A public NAT on another lane can still be blamed for an outage on this
-one: outside traffic does not say which site it came from.
+A lone packet beside a middlebox, and a public NAT on another lane, still gave wrong rows. [Alibis](alibis.md) have replaced the rules for both.

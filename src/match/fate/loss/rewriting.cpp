@@ -341,8 +341,12 @@ class Weighing {
         }
         if (stray->spent || stray->joined || waiting.empty() || waiting.back()->at < stray->at - due.most) continue;
         stray->spent = true;
-        by(*waiting.back()) = stray;
-        waiting.pop_back();
+        // A tunnel's packet says nothing of which it is, so all that left just then are unknown.
+        const bool may_be_any = alibi == Alibi::none && stray->account->is_tunnel && ledger_.matched() > 0;
+        do {
+          by(*waiting.back()) = stray;
+          waiting.pop_back();
+        } while (may_be_any && !waiting.empty() && waiting.back()->at >= stray->at - usual_.most);
       }
     }
   }
