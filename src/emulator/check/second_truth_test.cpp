@@ -134,6 +134,63 @@ TEST(SecondTruth, ACopyThatLandsWhenALostTwinWasDueLooksLikeThatTwin) {
       twins);
 }
 
+TEST(SecondTruth, ACopyOfBytesThatNoSourceTapSawLooksLikeATwin) {
+  for (const auto& [stream, taps] :
+       {std::pair("stray = true", ""), {"stray = false", "tap = [{ probe = 'north-*', missed_share = 1 }]\n"}}) {
+    // A second packet that follows by a minute is in no capture.
+    const auto twins = [&, stream = stream, taps = taps](double gap_ms) {
+      return fmt::format("stream = [{{ per_second = 1, until_s = 1, run = 2, run_gap_ms = {}, {} }}]\n{}", gap_ms,
+                         stream, taps);
+    };
+    const std::string copied = twins(60'000) + "path = [{ until_s = 2, duplicate_after_ms = 400 }]";
+    const World one(copied);
+    const World other(twins(in_seconds(one.packets.at(0).duplicate_after) * 1e3));
+    EXPECT_TRUE(one.captures == other.captures);
+    EXPECT_NE(one.packets.at(0).duplicated_from, other.packets.at(0).duplicated_from);
+  }
+}
+
+TEST(SecondTruth, ACopyBehindANatLooksLikeAnotherHostsPacket) {
+  const std::string pings = R"(
+      stream = [{ per_second = 1, until_s = 1, to_router = true }, { per_second = 1, until_s = 1, to_router = true }]
+      [[path]]
+      rewrite = "nat"
+  )";
+  const std::vector<Packet> sent = World(pings).packets;
+  const auto [first, second] = std::minmax(sent.at(0).at[1], sent.at(1).at[1]);
+  const double between = in_seconds(first + second) / 2;
+  const std::string copied =
+      pings +
+      fmt::format("[[path]]\nuntil_s = {0}\nduplicate_after_ms = 5000\n[[path]]\nfrom_s = {0}\nloss_share = 1\n",
+                  between);
+  const Nanos trail = std::ranges::max(World(copied).packets, {}, &Packet::duplicate_after).duplicate_after;
+  expect_same_captures_of_different_truths(
+      copied,
+      pings + fmt::format("[[path]]\nfrom_s = {}\ndelay_ms = {}\n", between, in_seconds(first + trail - second) * 1e3));
+}
+
+TEST(SecondTruth, ARunOfThreeThatLosesTwoLooksLikeATapThatMakesThreeFrames) {
+  const auto run = [](Nanos gap) {
+    return fmt::format("stream = [{{ per_second = 1, until_s = 1, run = 3, run_gap_ms = {} }}]\n",
+                       in_seconds(gap) * 1e3);
+  };
+  const std::string tripled = run(60s) + "tap = [{ probe = 'north-e?', copies = 3 }]";
+  const World world(tripled);
+  const Nanos gap = world.tap_gaps.at(0);
+  const World other(run(gap) + fmt::format("path = [{{ hop = 'egress', from_s = {}, loss_share = 1 }}]",
+                                           in_seconds(world.packets.at(0).at[0] + gap / 2)));
+  EXPECT_TRUE(world.captures == other.captures);
+  EXPECT_NE(world.fates, other.fates);
+}
+
+TEST(SecondTruth, HandOffsThatSeeEachOthersFramesLookLikeASecondCarrierThatIsDown) {
+  const std::string stream = "[[stream]]\nsrc = 'north'\nper_second = 10\n";
+  const int other_carrier = 2 - World(stream).packets.at(0).via[1];
+  expect_same_captures_of_different_truths(
+      stream + "[[tap]]\nprobe = 'north-h?'\nsees_siblings = true\n",
+      stream + fmt::format("[[path]]\nboth_carriers = true\n[[path]]\ncarrier = {}\nloss_share = 1\n", other_carrier));
+}
+
 TEST(SecondTruth, AHeartbeatThatAlwaysOutlastsTheWaitLooksTimelyButForItsFirstBeats) {
   const std::string beats = "stream = [{ per_second = 10, cycle = 1, until_s = 5 }]\n";
   expect_same_captures_of_different_truths(beats + "path = [{ delay_ms = 2000 }]",

@@ -11,6 +11,9 @@ constexpr uint8_t ample_ttl = 41;
 /// A verdict reads 4 s before its loss wait, but that runs from the start of the second.
 constexpr Nanos answers_recalled = 3s;
 
+/// Fewer leave a verdict under 8 packets by which to learn a tap's habit.
+constexpr double fewest_samples_per_second = 2.5;
+
 constexpr Nanos tap_copies_span = 100us;
 
 Second second_at(Nanos unix_time) { return std::chrono::floor<std::chrono::seconds>(unix_time).count(); }
@@ -152,6 +155,7 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.unanswered =
       packet.guest_of != no_site && crosses_wan(ends) && passage.delivered && !is_answered_around(entered);
   passage.identical = packet.identical;
+  passage.copies_are_moot = passage.near_copies > 0 && are_copies_moot(copies, ends);
   passage.same_hash = packet.same_hash || packet.is_second_copy;
   passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;
   passage.measurable = !packet.identical && !passage.borderline && !passage.bypassed &&
@@ -161,6 +165,30 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   for (Second second = passage.first; second <= passage.last; ++second) {
     seconds_[second][static_cast<size_t>(ends.segment)].push_back(passage);
   }
+}
+
+bool RouteTruth::are_copies_moot(std::span<const Packet> copies, const SegmentEnds& ends) const {
+  const auto any_tap = [&](int stage, const auto& test) {
+    return std::ranges::any_of(route_.stages[stage], [&](size_t index) {
+      const Tap& tap = emulation_.taps()[index];
+      return std::ranges::any_of(copies, [&](const Packet& packet) { return test(tap, packet); });
+    });
+  };
+  const auto sees_it = [](int stage) {
+    return [=](const Tap& tap, const Packet& packet) { return sight(tap, packet, stage).seen; };
+  };
+  // The WAN made them, and no tap before it has the same bytes.
+  const Packet& packet = copies.front();
+  if (ends.segment == Segment::ingress && (copies.size() > 1 || packet.duplicated_from == ends.near_stage) &&
+      (packet.rewritten_from == ends.near_stage || !(any_tap(0, sees_it(0)) || any_tap(1, sees_it(1)))))
+    return true;
+  // A tap made them in one of its rarer ways, and the lane has too few samples to show that.
+  const auto is_rare = [&](const TapRule& rule) {
+    return rule.copies > 2 || rule.each_copy || (rule.sees_siblings && ends.segment == Segment::wan);
+  };
+  return route_.packets_per_second < fewest_samples_per_second * emulation_.scenario().one_in &&
+         any_tap(ends.near_stage,
+                 [&](const Tap& tap, const Packet&) { return std::ranges::any_of(tap.rules, is_rare); });
 }
 
 bool RouteTruth::is_witnessed(const Packet& packet) const {

@@ -26,7 +26,8 @@ struct Passage {
   /// It went to a subnet's new home, and no answer came back to a tap. A subnet that is down gives the same captures.
   bool unanswered = false;
   bool identical = false;
-  bool same_hash = false;  ///< It differs from others only beyond the hashed bytes.
+  bool same_hash = false;        ///< It differs from others only beyond the hashed bytes.
+  bool copies_are_moot = false;  ///< Its copies may as well be other packets (second_truth_test.cpp).
   bool watch_only = false;
   bool may_be_absent = false;  ///< It was seen only inside a merged frame.
   bool measurable = false;     ///< Nothing keeps a right answer from deciding it.
@@ -60,6 +61,7 @@ class RouteTruth {
   /// Fills in what the near stage saw. Returns when it first did, or `never`.
   [[nodiscard]] Nanos enter(std::span<const Packet> copies, int stage, Passage& passage) const;
   void leave(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered, Passage& passage) const;
+  [[nodiscard]] bool are_copies_moot(std::span<const Packet> copies, const SegmentEnds& ends) const;
   [[nodiscard]] bool is_witnessed(const Packet& packet) const;
   /// Whether a moved subnet's answer was captured at the source site, within what a verdict on that time reads.
   [[nodiscard]] bool is_answered_around(Nanos entered);
