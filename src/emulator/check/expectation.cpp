@@ -56,7 +56,7 @@ void Claim::add(const results::Row& row) {
 void Expectation::count(const Passage& passage, bool sure) {
   ++(passage.expired ? expired_ : passage.delivered ? possible_delivered_ : possible_lost_);
   if (sure && !passage.expired) ++(passage.delivered ? sure_delivered_ : sure_lost_);
-  unanswered_ += passage.unanswered ? 1 : 0;
+  seeming_lost_ += passage.seems_lost || passage.unanswered ? 1 : 0;
   identical_ += passage.identical ? 1 : 0;
   near_copies_ += passage.near_copies;
   far_copies_ += passage.far_copies;
@@ -74,7 +74,7 @@ void Expectation::add(const Passage& passage, bool sure) {
 std::optional<Fault> Expectation::judge_counts(const Claim& claim, bool may_fall_short) const {
   const uint64_t possible = possible_delivered_ + possible_lost_;
   if (claim.sent() > 0 && possible + expired_ == 0) return Fault::extra_row;
-  if (claim.lost > possible_lost_ + unanswered_) return Fault::false_loss;
+  if (claim.lost > possible_lost_ + seeming_lost_) return Fault::false_loss;
   // A copy that cannot be told from a second packet may be called unknown, but never delivered or lost.
   if (claim.delivered + claim.lost > possible || claim.sent() > possible + expired_ + near_copies_)
     return Fault::double_count;
@@ -83,7 +83,7 @@ std::optional<Fault> Expectation::judge_counts(const Claim& claim, bool may_fall
   if (may_fall_short) return {};
   if (claim.sent() < sure_delivered_ + sure_lost_) return claim.sent() == 0 ? Fault::missing_row : Fault::short_count;
   if (claim.lost + claim.undecided < sure_lost_) return Fault::missed_loss;
-  if (claim.delivered + claim.undecided + unanswered_ < sure_delivered_) return Fault::false_loss;
+  if (claim.delivered + claim.undecided + seeming_lost_ < sure_delivered_) return Fault::false_loss;
   return {};
 }
 

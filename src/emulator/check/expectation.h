@@ -43,8 +43,8 @@ class Expectation {
   uint64_t sure_lost_ = 0;
   uint64_t possible_delivered_ = 0;
   uint64_t possible_lost_ = 0;
+  uint64_t seeming_lost_ = 0;
   uint64_t expired_ = 0;
-  uint64_t unanswered_ = 0;
   uint64_t identical_ = 0;
   uint64_t near_copies_ = 0;
   uint64_t far_copies_ = 0;

@@ -10,7 +10,9 @@ namespace {
 
 constexpr std::string_view calm_network = R"(
   one_in = 1
-  sites = { count = 2, least_delay_ms = 20, most_delay_ms = 20 }
+  sites.count = 2
+  sites.least_delay_ms = 20
+  sites.most_delay_ms = 20
   traffic = { packets_per_second = 0, loss_share = 0, jitter = false }
 )";
 
@@ -66,6 +68,23 @@ TEST(SecondTruth, ALastTapThatMissesOnlyArrivalsLooksLikeAnOutageBeforeIt) {
   expect_same_captures_of_different_truths(
       stream + R"(tap = [{ probe = "ops-e?", from_s = 2, until_s = 4, missed_share = 1, inbound_only = true }])",
       stream + R"(path = [{ hop = "ingress", from_s = 2, until_s = 4, loss_share = 1 }])");
+}
+
+TEST(SecondTruth, ALastTapThatLeaksWithNoTelltalesLooksLikeLossBeforeItBesideStrays) {
+  for (const std::string way_back :
+       {"", R"(, { src = "ops", rewrite = "nat" })", R"(, { src = "ops", loss_share = 1 })"}) {
+    const auto world = [&](const std::string& stray, const std::string& loss, const std::string& taps) {
+      return fmt::format(R"(
+          sites.handoffs = 0
+          stream = [{{ per_second = 10 }}, {{ src = "ops", dst = "north", per_second = 10, from_s = 2, until_s = 4{} }}]
+          path = [{{ src = "north", hop = "ingress", from_s = 2, until_s = 4, loss_share = {} }}{}]
+          tap = [{}])",
+                         stray, loss, way_back, taps);
+    };
+    expect_same_captures_of_different_truths(
+        world("", "0", R"({ probe = "ops-e?", from_s = 2, until_s = 4, missed_share = 0.999999 })"),
+        world(", stray = true", "1", ""));
+  }
 }
 
 TEST(SecondTruth, PacketsThatAFirstTapMissesAndThatAreThenLostLookUnsent) {

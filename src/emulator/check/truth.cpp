@@ -154,6 +154,7 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.bypassed = packet.bypasses(ends.far_stage) || (packet.before_move && crosses_wan(ends) && !passage.delivered);
   passage.unanswered =
       packet.guest_of != no_site && crosses_wan(ends) && passage.delivered && !is_answered_around(entered);
+  passage.seems_lost = passage.delivered && !passage.delay && seems_lost(copies, ends, entered);
   passage.identical = packet.identical;
   passage.copies_are_moot = passage.near_copies > 0 && are_copies_moot(copies, ends);
   passage.same_hash = packet.same_hash || packet.is_second_copy;
@@ -189,6 +190,27 @@ bool RouteTruth::are_copies_moot(std::span<const Packet> copies, const SegmentEn
   return route_.packets_per_second < fewest_samples_per_second * emulation_.scenario().one_in &&
          any_tap(ends.near_stage,
                  [&](const Tap& tap, const Packet&) { return std::ranges::any_of(tap.rules, is_rare); });
+}
+
+bool RouteTruth::seems_lost(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered) {
+  bool unnoticed = false;
+  for (const Packet& packet : copies) {
+    for (int stage = ends.far_stage; stage < stage_count; ++stage) {
+      const auto saw_it = [&](size_t tap) { return sight(emulation_.taps()[tap], packet, stage).seen; };
+      const bool is_rewritten = ends.near_stage < packet.rewritten_from && packet.rewritten_from <= stage;
+      const bool in_time =
+          packet.at[stage] != never && packet.at[stage] - entered <= from_millis(emulation_.scenario().loss_wait_ms);
+      if (in_time && !(is_rewritten && stage > ends.far_stage) && std::ranges::any_of(route_.stages[stage], saw_it))
+        return false;
+    }
+    const Nanos time = packet.at[ends.far_stage];
+    if (time == never || packet.bypasses(ends.far_stage)) continue;
+    const size_t index = route_.stages[ends.far_stage][packet.via[ends.far_stage]];
+    const Tap& tap = emulation_.taps()[index];
+    unnoticed = unnoticed || (!sight(tap, packet, ends.far_stage).captured &&
+                              telltales_.try_emplace(index, emulation_, tap).first->second.are_too_few(time));
+  }
+  return unnoticed;
 }
 
 bool RouteTruth::is_witnessed(const Packet& packet) const {

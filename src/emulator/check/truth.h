@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "emulator/check/telltales.h"
 #include "emulator/check/troubles.h"
 
 namespace sojourn::emulator {
@@ -25,6 +26,7 @@ struct Passage {
   bool bypassed = false;     ///< Its way leads past none of the far stage's taps, or may seem to.
   /// It went to a subnet's new home, and no answer came back to a tap. A subnet that is down gives the same captures.
   bool unanswered = false;
+  bool seems_lost = false;  ///< It was delivered, but a far tap missed it and nothing gives that tap away.
   bool identical = false;
   bool same_hash = false;        ///< It differs from others only beyond the hashed bytes.
   bool copies_are_moot = false;  ///< Its copies may as well be other packets (second_truth_test.cpp).
@@ -62,6 +64,7 @@ class RouteTruth {
   [[nodiscard]] Nanos enter(std::span<const Packet> copies, int stage, Passage& passage) const;
   void leave(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered, Passage& passage) const;
   [[nodiscard]] bool are_copies_moot(std::span<const Packet> copies, const SegmentEnds& ends) const;
+  [[nodiscard]] bool seems_lost(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered);
   [[nodiscard]] bool is_witnessed(const Packet& packet) const;
   /// Whether a moved subnet's answer was captured at the source site, within what a verdict on that time reads.
   [[nodiscard]] bool is_answered_around(Nanos entered);
@@ -77,6 +80,7 @@ class RouteTruth {
   std::optional<std::set<Nanos>> answers_;
   std::vector<Packet> packets_;
   std::map<Second, Passages> seconds_;
+  std::map<size_t, Telltales> telltales_;  // By tap.
 };
 
 struct SecondRange {
