@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "match/fate/loss/caught.h"
 #include "match/fate/loss/loss.h"
 #include "match/rows/vanished.h"
 

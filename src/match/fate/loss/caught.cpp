@@ -2,11 +2,11 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "match/fate/loss/caught_signs.h"
 #include "match/fate/loss/clock_agreement.h"
-#include "match/fate/loss/loss.h"
 #include "match/fate/strangers.h"
+#include "match/fate/twins/wildcards.h"
 #include "match/input/hop_audit.h"
-#include "packet/numbers.h"
 
 namespace sojourn::match {
 namespace {
@@ -15,21 +15,10 @@ namespace {
 constexpr Time burst_length = 500'000;
 /// Misses that could hide this share of the packets count, however many more are truly lost.
 constexpr double share_that_matters = 0.02;
-/// A flow that matches this often is no run of stragglers.
-constexpr size_t steady_matches = 16;
-constexpr size_t stragglers_one_in = 8;
-/// Misses that come at random leave a gap of this many times their mean less than once in a million times.
-constexpr Time gaps_that_end_a_spell = 14;
 constexpr Time longest_distrust = 2'500'000;
 constexpr size_t records_of_a_thin_stretch = 2048;
 /// With a looser axis, a packet may seem to reach a site's second stage well before its first.
 constexpr Time most_slack_within_site = 100'000;
-
-bool is_absence(Reason reason) {
-  using enum Reason;
-  return reason == not_capturing || reason == spool_lost || reason == retired || reason == never_reported ||
-         reason == clock_step;
-}
 
 /// Those that did not leave while the first stage said that it was blind, if they took as long as most packets do.
 std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Ledger& ledger) {
@@ -47,153 +36,12 @@ std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Le
   return strangers;
 }
 
-/// What the first stage saw of a flow or a host.
-struct Kin {
-  size_t matched = 0;
-  size_t missing = 0;
-  size_t strangers = 0;
-  Time first_seen = INT64_MAX;
-  Time last_seen = INT64_MIN;
-  Time first_stranger = 0;
-  NodeSet nodes = 0;
-  bool has_moved = false;
-
-  void saw(Time first, Time last) {
-    first_seen = std::min(first_seen, first);
-    last_seen = std::max(last_seen, last);
-  }
-  /// Something between the stages edits it: few of its packets match, and it has as many missing as strangers.
-  [[nodiscard]] bool is_rewritten() const { return 2 * strangers > matched && like_numbers * missing >= strangers; }
-};
-
-/// A stranger whose flow or host goes on passing the first stage.
-struct Sign {
-  const Loose* stranger;
-  const Kin* kin;
-  bool is_of_flow;
-};
-
-class Signs {
- public:
-  Signs(const Ledger& ledger, std::span<const Loose* const> unexplained)
-      : ledger_(ledger), unexplained_(unexplained.size()) {
-    for (const Loose* stranger : unexplained) {
-      const Loose& one = *stranger;
-      Kin& flow = flows_[one.account];
-      if (flow.strangers++ == 0) flow.first_stranger = one.at;
-      ++hosts_[one.account->host()].strangers;
-    }
-    for (const Account& account : ledger.accounts()) {
-      const Trail& trail = account.trail;
-      if (trail.matched.empty()) continue;
-      for_kin_of(account, [&](Kin& kin) {
-        kin.matched += trail.matched.size();
-        kin.nodes |= trail.nodes;
-        kin.saw(trail.matched.front(), trail.matched.back());
-      });
-    }
-    for (const Loose& one : ledger.missing()) {
-      for_kin_of(*one.account, [&](Kin& kin) {
-        ++kin.missing;
-        kin.saw(one.at, one.at);
-      });
-    }
-    mark_moved();
-    for (const Loose* stranger : unexplained) add(*stranger);
-    // Strays from anywhere hit a few known hosts by chance.
-    const auto is_another = [&](const Sign& sign) { return sign.kin != signs_.front().kin; };
-    const bool are_enough = signs_.size() > more_than_strays || std::ranges::count_if(signs_, is_another) > 1;
-    if (of_flows_ == 0 && (!are_enough || 2 * signs_.size() < unexplained_)) signs_.clear();
-  }
-
-  [[nodiscard]] std::span<const Sign> all() const { return signs_; }
-  /// A host's flows may pass several probes, so only a flow says which of them missed it.
-  [[nodiscard]] NodeSet nodes_of_flows() const { return of_flows_; }
-
-  /// Whether only a tap's misses can have left them. A host that moves leaves some while its slow packets still pass,
-  /// and anything may be put into a tunnel or behind a NAT. So it takes a flow that goes on steadily, flows of two
-  /// subnets, several hosts, or a spell that is seen to end.
-  [[nodiscard]] bool are_proof() const {
-    if (signs_.size() >= steady_matches) {
-      const Time last = signs_.back().stranger->at;
-      const Time gap = (last - signs_.front().stranger->at) / std::ssize(signs_);
-      const Kin& kin = *signs_.back().kin;
-      const Trails hosts(ledger_, by_host);
-      if (kin.last_seen > last + std::max(distrust, 2 * gaps_that_end_a_spell * gap) &&
-          hosts.of(*signs_.back().stranger->account).matched_within(last, INT64_MAX) >= kin.strangers)
-        return true;
-    }
-    boost::unordered_flat_set<uint64_t> subnets;
-    boost::unordered_flat_set<uint64_t> hosts;
-    for (const auto& [stranger, kin, is_of_flow] : signs_) {
-      const Account& account = *stranger->account;
-      if (account.flow.proto == packet::protocol::esp || kin->first_seen >= stranger->at - ledger_.delays().least)
-        continue;
-      if (account.has_addresses && is_of_flow) subnets.insert(by_source_subnet(account));
-      if (account.has_addresses && !is_of_flow) hosts.insert(account.host());
-      if (subnets.size() > 1 || hosts.size() > more_than_strays ||
-          (is_of_flow && account.trail.matched_within(stranger->at, INT64_MAX) >= steady_matches + 2 * kin->strangers))
-        return true;
-    }
-    return false;
-  }
-
- private:
-  void for_kin_of(const Account& account, auto visit) {
-    if (const auto flow = flows_.find(&account); flow != flows_.end()) visit(flow->second);
-    if (const auto host = hosts_.find(account.host()); host != hosts_.end()) visit(host->second);
-  }
-
-  /// Only stragglers of such a flow pass the stage any longer. A tap that bad would miss the other flows too.
-  void mark_moved() {
-    const auto has_left = [](const Account* account, const Kin& flow) {
-      return flow.strangers > more_than_strays &&
-             account->trail.matched_within(flow.first_stranger, INT64_MAX) * stragglers_one_in < flow.strangers;
-    };
-    Time since = INT64_MAX;
-    size_t other_strangers = unexplained_;
-    for (const auto& [account, flow] : flows_) {
-      if (!has_left(account, flow)) continue;
-      since = std::min(since, flow.first_stranger);
-      other_strangers -= flow.strangers;
-    }
-    size_t other_matches = 0;
-    for (const Account& account : ledger_.accounts()) {
-      const auto flow = flows_.find(&account);
-      if (flow == flows_.end() || !has_left(&account, flow->second))
-        other_matches += account.trail.matched_within(since, INT64_MAX);
-    }
-    for (auto& [account, flow] : flows_) flow.has_moved = other_matches > other_strangers && has_left(account, flow);
-  }
-
-  void add(const Loose& stranger) {
-    if (stranger.is_elsewhere) return;
-    const Kin& flow = flows_.at(stranger.account);
-    if (flow.has_moved) return;
-    for (const Kin* kin : {&flow, &std::as_const(hosts_).at(stranger.account->host())}) {
-      if (kin->is_rewritten()) return;
-      if (kin->matched > 0 && kin->last_seen > stranger.at) {
-        of_flows_ |= flow.nodes;
-        return signs_.push_back({&stranger, kin, kin == &flow});
-      }
-      // A busy flow that is seen no more has moved.
-      if (flow.matched > more_than_strays) return;
-    }
-  }
-
-  const Ledger& ledger_;
-  size_t unexplained_;
-  // Only those that have strangers.
-  boost::unordered_flat_map<const Account*, Kin> flows_;
-  boost::unordered_flat_map<uint64_t, Kin> hosts_;
-  std::vector<Sign> signs_;
-  NodeSet of_flows_ = 0;
-};
-
 /// Whether slow packets may have left unseen, as far back as the verdict looks.
 bool was_lately_blind(const Window& window, const Stretch& stretch) {
   // Every capture begins with an absence, so that counts only for as long as packets are waited for.
-  const auto let_pass = [&](const Blindness& span) { return !is_absence(span.reason) || span.end > window.begin(); };
+  const auto let_pass = [&](const Blindness& span) {
+    return drops_frames(span) || span.reason == Reason::tap_silent || span.end > window.begin();
+  };
   return std::ranges::any_of(
       window.blindness(window.stage_of(stretch.track, stretch.from), window.deep_slots(window.memory)), let_pass);
 }
@@ -225,7 +73,7 @@ NodeSet with_their_partners(NodeSet named, NodeSet stage, const Ledger& ledger) 
 }
 
 /// `signs` are in order.
-std::vector<const Loose*> in_bursts(std::span<const Sign> signs) {
+std::vector<const Loose*> in_bursts(std::span<const Signs::Sign> signs) {
   std::vector<const Loose*> caught;
   for (size_t index = 0; index < signs.size(); ++index) {
     const Time at = signs[index].stranger->at;
@@ -327,7 +175,7 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
   const NodeSet named = with_their_partners(signs.nodes_of_flows(), stage, ledger);
   std::vector<const Loose*> missed;
-  std::ranges::transform(signs.all(), std::back_inserter(missed), &Sign::stranger);
+  std::ranges::transform(signs.all(), std::back_inserter(missed), &Signs::Sign::stranger);
 
   // Each one that sampling kept stands for many.
   const bool few = missed.size() <= (window.route.network->one_in > 1 ? 1 : more_than_strays);

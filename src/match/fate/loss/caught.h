@@ -18,6 +18,9 @@ inline constexpr Time distrust = 1'000'000;
 [[nodiscard]] std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
                                                double share_missing);
 
+/// When the near stage missed packets of the second unawares, as the far stage's records show. Both must be held.
+[[nodiscard]] std::vector<Blindness> misses_at_entry(Window& window);
+
 /// When the far stage missed packets that its site's other stage or a later one saw, on this lane or, by its site's
 /// headers, on any other.
 [[nodiscard]] std::vector<Blindness> misses_within_site(Window& window, const std::function<double()>& share_missing);

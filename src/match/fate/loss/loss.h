@@ -9,7 +9,4 @@ namespace sojourn::match {
 /// can account for it. Otherwise it becomes unknown. No packet may be pending.
 void decide_losses(Window& window, std::span<Packet> packets);
 
-/// When the near stage missed packets of the second unawares, as the far stage's records show. Both must be held.
-[[nodiscard]] std::vector<Blindness> misses_at_entry(Window& window);
-
 }  // namespace sojourn::match

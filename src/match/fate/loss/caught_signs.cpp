@@ -1,0 +1,116 @@
+#include "match/fate/loss/caught_signs.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "packet/numbers.h"
+
+namespace sojourn::match {
+namespace {
+
+constexpr size_t stragglers_one_in = 8;
+constexpr Time least_calm = 1'000'000;
+
+}  // namespace
+
+void Signs::for_kin_of(const Account& account, auto visit) {
+  if (const auto flow = flows_.find(&account); flow != flows_.end()) visit(flow->second);
+  if (const auto host = hosts_.find(account.host()); host != hosts_.end()) visit(host->second);
+}
+
+Signs::Signs(const Ledger& ledger, std::span<const Loose* const> unexplained)
+    : ledger_(ledger), unexplained_(unexplained.size()) {
+  for (const Loose* stranger : unexplained) {
+    const Loose& one = *stranger;
+    Kin& flow = flows_[one.account];
+    if (flow.strangers++ == 0) flow.first_stranger = one.at;
+    ++hosts_[one.account->host()].strangers;
+  }
+  for (const Account& account : ledger.accounts()) {
+    const Trail& trail = account.trail;
+    if (trail.matched.empty()) continue;
+    for_kin_of(account, [&](Kin& kin) {
+      kin.matched += trail.matched.size();
+      kin.nodes |= trail.nodes;
+      kin.saw(trail.matched.front(), trail.matched.back());
+    });
+  }
+  for (const Loose& one : ledger.missing()) {
+    for_kin_of(*one.account, [&](Kin& kin) {
+      ++kin.missing;
+      kin.saw(one.at, one.at);
+    });
+  }
+  mark_moved();
+  for (const Loose* stranger : unexplained) add(*stranger);
+  // Strays from anywhere hit a few known hosts by chance.
+  const auto is_another = [&](const Sign& sign) { return sign.kin != signs_.front().kin; };
+  const bool are_enough = signs_.size() > more_than_strays || std::ranges::count_if(signs_, is_another) > 1;
+  if (of_flows_ == 0 && (!are_enough || 2 * signs_.size() < unexplained_)) signs_.clear();
+}
+
+void Signs::mark_moved() {
+  const auto has_left = [](const Account* account, const Kin& flow) {
+    return flow.strangers > more_than_strays &&
+           account->trail.matched_within(flow.first_stranger, INT64_MAX) * stragglers_one_in < flow.strangers;
+  };
+  Time since = INT64_MAX;
+  size_t other_strangers = unexplained_;
+  for (const auto& [account, flow] : flows_) {
+    if (!has_left(account, flow)) continue;
+    since = std::min(since, flow.first_stranger);
+    other_strangers -= flow.strangers;
+  }
+  size_t other_matches = 0;
+  for (const Account& account : ledger_.accounts()) {
+    const auto flow = flows_.find(&account);
+    if (flow == flows_.end() || !has_left(&account, flow->second))
+      other_matches += account.trail.matched_within(since, INT64_MAX);
+  }
+  for (auto& [account, flow] : flows_) flow.has_moved = other_matches > other_strangers && has_left(account, flow);
+}
+
+void Signs::add(const Loose& stranger) {
+  if (stranger.is_elsewhere) return;
+  const Kin& flow = flows_.at(stranger.account);
+  if (flow.has_moved) return;
+  for (const Kin* kin : {&flow, &std::as_const(hosts_).at(stranger.account->host())}) {
+    if (kin->is_rewritten()) return;
+    if (kin->matched > 0 && kin->last_seen > stranger.at) {
+      of_flows_ |= flow.nodes;
+      return signs_.push_back({&stranger, kin, kin == &flow});
+    }
+    // A busy flow that is seen no more has moved.
+    if (flow.matched > more_than_strays) return;
+  }
+}
+
+bool Signs::are_seen_to_end() const {
+  if (signs_.size() < steady_matches) return false;
+  const auto& [last, kin, is_of_flow] = signs_.back();
+  // So few misses give only a rough idea of their rate.
+  const Time gap = 2 * (last->at - signs_.front().stranger->at) / std::ssize(signs_);
+  if (kin->last_seen <= last->at + std::max(least_calm, gaps_that_end_a_spell * gap)) return false;
+  size_t matched_since = 0;
+  for (const Account& account : ledger_.accounts())
+    matched_since += account.host() == last->account->host() ? account.trail.matched_within(last->at, INT64_MAX) : 0;
+  return matched_since >= kin->strangers;
+}
+
+bool Signs::are_proof() const {
+  if (are_seen_to_end()) return true;
+  boost::unordered_flat_set<uint64_t> subnets;
+  boost::unordered_flat_set<uint64_t> hosts;
+  for (const auto& [stranger, kin, is_of_flow] : signs_) {
+    const Account& account = *stranger->account;
+    if (account.flow.proto == packet::protocol::esp || kin->first_seen >= stranger->at - ledger_.delays().least)
+      continue;
+    if (account.has_addresses && is_of_flow) subnets.insert(by_source_subnet(account));
+    if (account.has_addresses && !is_of_flow) hosts.insert(account.host());
+    if (subnets.size() > 1 || hosts.size() > more_than_strays ||
+        (is_of_flow && account.trail.matched_within(stranger->at, INT64_MAX) >= steady_matches + 2 * kin->strangers))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,69 @@
+// Which of a ledger's strangers are signs that its first stage missed packets, and whether they prove it.
+#pragma once
+
+#include "match/fate/loss/ledger.h"
+
+namespace sojourn::match {
+
+/// A flow that matches this often is no run of stragglers.
+inline constexpr size_t steady_matches = 16;
+/// Misses that come at random leave a gap of this many times their mean less than once in a million times.
+inline constexpr Time gaps_that_end_a_spell = 14;
+
+class Signs {
+ public:
+  /// What the first stage saw of a flow or a host.
+  struct Kin {
+    size_t matched = 0;
+    size_t missing = 0;
+    size_t strangers = 0;
+    Time first_seen = INT64_MAX;
+    Time last_seen = INT64_MIN;
+    Time first_stranger = 0;
+    NodeSet nodes = 0;
+    bool has_moved = false;
+
+    void saw(Time first, Time last) {
+      first_seen = std::min(first_seen, first);
+      last_seen = std::max(last_seen, last);
+    }
+    /// Something between the stages edits it: few of its packets match, and it has as many missing as strangers.
+    [[nodiscard]] bool is_rewritten() const { return 2 * strangers > matched && like_numbers * missing >= strangers; }
+  };
+
+  /// A stranger whose flow or host goes on passing the first stage.
+  struct Sign {
+    const Loose* stranger;
+    const Kin* kin;
+    bool is_of_flow;
+  };
+
+  /// `unexplained` are some of the ledger's strangers, in order.
+  Signs(const Ledger& ledger, std::span<const Loose* const> unexplained);
+
+  /// In order.
+  [[nodiscard]] std::span<const Sign> all() const { return signs_; }
+  /// A host's flows may pass several probes, so only a flow says which of them missed it.
+  [[nodiscard]] NodeSet nodes_of_flows() const { return of_flows_; }
+  /// Whether only a tap's misses can have left them. A host that moves leaves some while its slow packets still pass,
+  /// and anything may be put into a tunnel or behind a NAT. So it takes a flow that goes on steadily, flows of two
+  /// subnets, several hosts, or a spell that is seen to end.
+  [[nodiscard]] bool are_proof() const;
+
+ private:
+  void for_kin_of(const Account& account, auto visit);
+  /// Only stragglers of such a flow pass the stage any longer. A tap that bad would miss the other flows too.
+  void mark_moved();
+  void add(const Loose& stranger);
+  [[nodiscard]] bool are_seen_to_end() const;
+
+  const Ledger& ledger_;
+  size_t unexplained_;
+  // Only those that have strangers.
+  boost::unordered_flat_map<const Account*, Kin> flows_;
+  boost::unordered_flat_map<uint64_t, Kin> hosts_;
+  std::vector<Sign> signs_;
+  NodeSet of_flows_ = 0;
+};
+
+}  // namespace sojourn::match
