@@ -27,7 +27,8 @@ class Places {
 
   [[nodiscard]] bool empty() const { return bytes_.empty(); }
   [[nodiscard]] ByteView bytes() const { return {bytes_.data(), bytes_.size()}; }
-  /// In order of place. Each count is rounded down to a power of two. Damaged bytes give some other such list.
+  /// In order of place. Counts are rounded down: a destination's to a power of 2, others to one of 4. Damaged bytes
+  /// give some other such list.
   [[nodiscard]] std::vector<PlaceCount> counts() const;
 
   bool operator==(const Places&) const = default;

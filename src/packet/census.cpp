@@ -20,10 +20,12 @@ Census::Census(config::NetworkPtr network)
     : network_(std::move(network)),
       most_quiet_frames_(std::min(most_quiet_samples * network_->one_in, most_singled_out)),
       paces_(2 * network_->sites.size()),
-      by_place_(paces_.size() * place_count) {}
+      by_place_(paces_.size()),
+      was_quiet_(paces_.size()) {}
 
 void Census::single_out(Way way, const Frame& frame, Sampled& out) {
   singled_out_.push_back(&frame);
+  was_quiet_[way] = true;
   count_unhashed(way, 1, std::exchange(sums_[way], 0) - one_packet, frame.stamp, out);
 }
 
@@ -48,19 +50,28 @@ void Census::sum_up(Nanos stamp, Sampled& out) {
     pace.frames += sum / one_packet;
     if (!is_slot_over(pace.since, stamp)) return false;
     if (std::exchange(pace, {stamp}).frames < most_quiet_frames_) sums_[way] = 0;
+    if (sums_[way] == 0) was_quiet_[way] = true;
     return sums_[way] == 0;
   });
 }
 
 void Census::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {
-  for (const uint32_t index : open_places_) {
-    const Way way = index / place_count;
-    // A count that has wrapped round is listed again for each full turn.
-    const uint32_t packets = static_cast<uint16_t>(std::exchange(by_place_[index], 0) - 1) + 1U;
-    out.push_back(
-        {stamp, network_->sites[way / 2].id, direction_of(way), static_cast<Place>(index % place_count), packets});
+  // Nearly all counts are zero, and this many are tested at once.
+  constexpr size_t stride = 32;
+  static constexpr std::array<uint32_t, stride> zeros{};
+  for (Way way = 0; way < by_place_.size(); ++way) {
+    if (sums_[way] == 0 && !was_quiet_[way]) continue;
+    was_quiet_[way] = false;
+    for (size_t first = 0; first < place_count; first += stride) {
+      uint32_t* const counts = &by_place_[way][first];
+      if (std::memcmp(counts, zeros.data(), sizeof zeros) == 0) continue;
+      for (size_t index = 0; index < stride; ++index) {
+        if (counts[index] == 0) continue;
+        out.push_back({stamp, network_->sites[way / 2].id, direction_of(way), static_cast<Place>(first + index),
+                       std::exchange(counts[index], 0)});
+      }
+    }
   }
-  open_places_.clear();
 }
 
 void Census::note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out) const {

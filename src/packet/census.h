@@ -55,21 +55,18 @@ class Census {
 
   /// ESP counts under its sender alone, since it says nothing of the subnets that are behind a tap.
   [[gnu::always_inline]] void count_places(Way way, const IpPacket& packet) {
-    const size_t first = size_t{way} * place_count;
+    uint32_t* const counts = by_place_[way].data();
     // One test lets TCP and UDP pass, where two would often be mispredicted.
     if (may_name_host[packet.proto]) [[unlikely]] {
-      if (packet.proto == protocol::esp) return count_place(first + host_place(packet.src, packet.ipv6));
-      if (packet.held > 0 && packet.transport[0] == (packet.ipv6 ? echo_reply_v6 : echo_reply))
-        count_place(first + host_place(packet.src, packet.ipv6));
+      const bool is_esp = packet.proto == protocol::esp;
+      if (is_esp || (packet.held > 0 && packet.transport[0] == (packet.ipv6 ? echo_reply_v6 : echo_reply)))
+        ++counts[host_place(packet.src, packet.ipv6)];
+      if (is_esp) return;
     }
-    count_place(first + destination_place(packet.dst, packet.ipv6));
-    count_place(first + source_place(packet.src, packet.ipv6));
+    // Sums in a wide type fold into the instruction's address.
+    ++counts[size_t{subnet_number(packet.dst, packet.ipv6)}];
+    ++counts[size_t{subnet_number(packet.src, packet.ipv6)} + places_of_a_kind];
   }
-  [[gnu::always_inline]] void count_place(size_t index) {
-    if (by_place_[index]++ == 0) [[unlikely]]
-      open_place(index);
-  }
-  [[gnu::noinline]] void open_place(size_t index) { open_places_.push_back(index); }
   [[gnu::cold]] void single_out(Way way, const Frame& frame, Sampled& out);
   void note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out) const;
 
@@ -77,8 +74,8 @@ class Census {
   config::NetworkPtr network_;
   uint64_t most_quiet_frames_;  // In a slot.
   std::vector<Pace> paces_;
-  std::vector<uint16_t> by_place_;     // For each way, and within it each place.
-  std::vector<uint32_t> open_places_;  // Indices into by_place_, once for each time that a count has left zero.
+  std::vector<std::array<uint32_t, place_count>> by_place_;  // For each way.
+  std::vector<bool> was_quiet_;                              // At some time since its places were summed up.
   std::vector<Way> busy_ways_;
   std::vector<const Frame*> singled_out_;
 };

@@ -29,7 +29,7 @@ class Series {
   std::vector<int64_t> counts_;
 };
 
-/// A count may be half the truth, or hold a tap's copies.
+/// A destination's count may be half the truth and a source's a quarter, or either may hold a tap's copies.
 class Volumes {
  public:
   /// False if a probe left out its places, for want of budget or because it ran an earlier release.
