@@ -73,8 +73,18 @@ class Envelope {
         freedom_.slew > quiet_slew || std::abs(next->lead() - last.lead()) > freedom_.drift * gap + 2 * least_step;
     const Us between =
         is_sudden ? std::max(last.lead(), next->lead()) : (last.lead() * until + next->lead() * since) / gap;
-    const Us bow = freedom_.bows ? quiet_slew * since * until / gap : 0;
+    const bool bows =
+        freedom_.bows || is_lifted({nearby_.begin(), next}, true) || is_lifted({next, nearby_.end()}, false);
+    const Us bow = bows ? quiet_slew * since * until / gap : 0;
     return std::min({from(last), from(*next), between + bow});
+  }
+
+  /// Whether the last few of these, or the first few, all lie clear of the hull. A bend further on has pulled it away.
+  [[nodiscard]] bool is_lifted(std::span<const Limit> side, bool at_end) const {
+    constexpr size_t few = 3;
+    return side.size() >= few && std::ranges::all_of(at_end ? side.last(few) : side.first(few), [&](const Limit& one) {
+             return one.lead() > steady_lead<&Limit::sent>(one.sent) + least_step / 2;
+           });
   }
 
   template <Us Limit::*Clock>

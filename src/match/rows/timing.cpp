@@ -105,13 +105,12 @@ void Timing::time_packets(Followed& followed) {
   std::array<NodeSet, node_count> contested{};
   for (Packet& packet : followed.packets) {
     if (packet.arrival == nullptr) continue;
-    const bool is_first = is_anchored_ || choose_first_arrival(packet);
+    const bool is_first = (is_anchored_ && solution_->anchors_sufficed()) || choose_first_arrival(packet);
     if (packet.arrival == nullptr) continue;
     if (!is_first) contested[packet.sent->node] |= packet.to;
     packet.delay_us =
         stopwatch(packet.sent->node, packet.arrival->node).delay_us(stamp_of(*packet.sent), stamp_of(*packet.arrival));
   }
-  if (is_anchored_) return;
   for_each_node(window_.route.stages[window_.from],
                 [&](Node from) { widen_variation(followed, from, contested[from]); });
 }

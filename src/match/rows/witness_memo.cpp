@@ -24,15 +24,17 @@ bool copies_enter_apart(const Window& window, const Stretch& stretch) {
   constexpr size_t votes_for_each_doubt = 4;
   size_t apart = 0;
   size_t together = 0;
-  for_each_sample(stretch.track.blocks(stretch.from, window.witness_slots()), most_votes,
-                  [&](const Group& group, const Block&) {
-                    const auto near = group.within(stretch.from, stretch.slots);
-                    const auto far = group.within(stretch.to, stretch.slots);
-                    if (near.size() < 2 || far.empty() || !lone_sighting(near, copy_spacing + stretch.slack)) return;
-                    size_t frames = 0;
-                    for (const Sighting& seen : far) frames += seen.node == far[0].node ? 1 + seen.copies : 0;
-                    ++(frames > 1U + near[0].copies ? apart : together);
-                  });
+  for_each_sample(
+      stretch.track.blocks(stretch.from, window.witness_slots()), most_votes, [&](const Group& group, const Block&) {
+        const auto near = group.within(stretch.from, stretch.slots);
+        const auto far = group.within(stretch.to, stretch.slots);
+        if (near.size() < 2 || far.empty() || !lone_sighting(near, copy_spacing + stretch.slack)) return;
+        size_t frames = 0;
+        for (const Sighting& seen : far) frames += seen.node == far[0].node ? 1 + seen.copies : 0;
+        // The near tap's own copies do not reach the far one.
+        const bool is_one = frames == 1 || (frames <= 1U + near[0].copies && doubles_other_lanes(window, far[0].node));
+        ++(is_one ? together : apart);
+      });
   return together < votes_for_each_doubt * (apart + 1);
 }
 
