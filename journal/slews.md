@@ -119,7 +119,7 @@ within the second, and we had read the clock only at its two ends. How far the h
 
 - Asking for steadiness over the whole second degraded 12% of the rows of `clocks-over-lan`, which had none: where traffic begins, nothing vouches. Asking only while packets pass left 5%, and
   letting two legs vouch for a half each left none. The last step above brought back 0.4 to 0.9%.
-- The bow of 500 ppm on every chord is sound, and took the bound of a steady hop with one packet a second from under 400 µs to 608. It is kept to clocks with several hops to one source, and to chords beside three packets that the hull has left behind. That mended four mixes.
+- The bow of 500 ppm on every chord is sound, and took the bound of a steady hop with one packet a second from under 400 µs to 608. It is kept to clocks with several hops to one source, and to chords beside four packets that the hull has left behind. That mended four mixes.
 - Forgiving a neighbour nothing once it lies 20 µs over the hull cost 8 µs on a hop with ten packets a second, and mended one mix of two.
 - Guessing 55 ms for a one-way WAN keeps any delay up to 300 ms within the axis's tolerance, but moved packets of short paths into the second before. It stays 20 ms.
 

@@ -81,7 +81,7 @@ class Envelope {
 
   /// Whether the last few of these, or the first few, all lie clear of the hull. A bend further on has pulled it away.
   [[nodiscard]] bool is_lifted(std::span<const Limit> side, bool at_end) const {
-    constexpr size_t few = 3;
+    constexpr size_t few = 4;
     return side.size() >= few && std::ranges::all_of(at_end ? side.last(few) : side.first(few), [&](const Limit& one) {
              return one.lead() > steady_lead<&Limit::sent>(one.sent) + least_step / 2;
            });
