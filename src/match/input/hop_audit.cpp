@@ -11,6 +11,7 @@ constexpr size_t least_misses = 4;
 constexpr size_t misses_for_each_missing = 4;
 /// Hosts whose other samples both stages list are not rewritten, however many packets are lost between the two.
 constexpr size_t least_misses_of_known_hosts = 2;
+constexpr size_t most_lost_one_in = 16;
 /// A sample is looked for in the slots on either side too, which must leave room for the hop.
 constexpr Time most_audited_axis_error = 100'000;
 
@@ -88,6 +89,15 @@ struct Host {
   bool is_counted = false;
 };
 
+size_t count_listed(const Window& window, NodeSet nodes, batch::Direction direction) {
+  size_t listed = 0;
+  for_each_node(nodes, [&](Node node) {
+    for (const Held& held : window.route.taps[node].holdings->batches(window.slots))
+      listed += std::ranges::count(held.header->hop_samples, direction, &batch::HopSample::direction);
+  });
+  return listed;
+}
+
 void count_shared(const Window& window, NodeSet audited, NodeSet others, batch::Direction direction,
                   boost::unordered_flat_map<uint16_t, Host>& hosts) {
   boost::unordered_flat_set<uint64_t> digests;
@@ -143,7 +153,8 @@ std::vector<Blindness> audit_hops(const Window& window, Stage stage, Stage sibli
     ++missing;
     if (const auto host = hosts.find(one.sample.source); host != hosts.end()) ++host->second.missing;
   });
-  if (lacked.size() <= missing) return {};
+  // More than loss would leave, and as many as are lacking, are rewritten.
+  if (lacked.size() <= missing && missing * most_lost_one_in > count_listed(window, audited, direction)) return {};
   count_shared(window, audited, others, direction, hosts);
 
   std::vector<Blindness> misses;

@@ -115,6 +115,21 @@ TEST(Suspicion, TheHopWithinTheFarSiteShowsALeakWhileTheWayBackIsCut) {
   EXPECT_THAT(lab.sum(Segment::end_to_end).causes, ElementsAre(Cause{Reason::tap_missed_packets, "be"}));
 }
 
+TEST(Suspicion, TwoHopSamplesOfAKnownHostCountBesideLossWithinTheSite) {
+  Lab lab({"ah", "bh", "be"});
+  for (const char* probe : {"ah", "bh"}) lab.see(probe, 5s, {1});
+  for (const uint64_t host_lacked : {1, 2}) {
+    lab.tamper(host_lacked == 1 ? "be" : "bh", [=](batch::Batch& batch) {
+      const uint64_t slot = batch.header.slot - first_slot_of(start);
+      for (uint64_t n = 0; n < 16; ++n) {
+        if (n != host_lacked || slot < 20 || slot > 20 + host_lacked)
+          batch.header.hop_samples.push_back({.digest = n << 16 | slot % 256, .source = static_cast<uint16_t>(1 + n)});
+      }
+    });
+  }
+  EXPECT_THAT(lab.sum(Segment::ingress).causes, ElementsAre(Cause{Reason::inconclusive, "be"}));
+}
+
 TEST(Suspicion, AHandOffThatListsNothingOneWayHidesNoHopSample) {
   Lab lab({"ah", "bh", "bh2", "be"});
   for (const char* probe : {"ah", "bh"}) lab.see(probe, 5s, {1});
