@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "match/fate/loss/outside_traffic.h"
+#include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
 namespace {
@@ -13,7 +14,7 @@ constexpr double deviations = 5;
 /// A packet is taken to reach the far stage from one slot before its own, given the axis error, to this many after.
 constexpr Slot trip_slots = 2;
 /// Ordinary loss takes no notice of surges. Packets must go missing in them this many times as often as otherwise.
-constexpr size_t contrast = 4;
+constexpr double contrast = 4;
 
 struct Fared {
   size_t packets = 0;
@@ -85,7 +86,10 @@ void excuse_detoured(const Window& window, std::span<Packet> packets) {
     (surging ? in_surges : otherwise).add(fared);
   }
   // Half a missing packet is added, so that a few calm packets which all arrived prove little.
-  if (2 * in_surges.missing * (otherwise.packets + 1) <= contrast * (2 * otherwise.missing + 1) * in_surges.packets)
+  const double expected = (static_cast<double>(otherwise.missing) + 0.5) / static_cast<double>(otherwise.packets + 1) *
+                          static_cast<double>(in_surges.packets);
+  if (static_cast<double>(in_surges.missing) <= contrast * expected ||
+      !is_beyond_chance(in_surges.missing, expected, 0.05))
     return;
   for (Packet& packet : packets) {
     if (!is_suspect(packet)) continue;

@@ -90,7 +90,7 @@ bool a_flow_keeps_losing(const Window& window, std::span<const Packet> packets) 
   return std::ranges::any_of(missing, [](const auto& flow) { return flow.second > 1; });
 }
 
-/// Whether earlier strangers show a middlebox that takes any packet, and one that takes TCP.
+/// Whether the strangers show a middlebox that takes any packet, and one that takes TCP.
 std::pair<bool, bool> middleboxes_in(const Ledger& ledger) {
   const Trails servers(ledger, [](const Account& one) { return uint64_t{one.server}; });
   bool takes_any = false;
@@ -112,7 +112,7 @@ void excuse_by_earlier_strangers(Window& window, const std::function<Ledger&()>&
       records_in(track.blocks(window.from, window.slots)) >= arrived + arrived / like_numbers + long_run ||
       !window.blindness(window.from, window.slots).empty() || !window.blindness(window.to, window.slots).empty() ||
       a_flow_keeps_losing(window, packets);
-  if (!is_worth_it || ledger().lists_all() ||
+  if (!is_worth_it || ledger().lists_all() || middleboxes_in(ledger()).second ||
       std::ranges::none_of(packets, [&](auto& packet) { return is_alone(window, ledger(), packet); }) ||
       !window.require_deep(track, window.from) || !window.require_deep(track, window.to))
     return;
