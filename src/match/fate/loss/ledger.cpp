@@ -6,7 +6,9 @@ namespace sojourn::match {
 namespace {
 
 /// With more records than this at the last stage, flows would share tags, and witnesses would add little.
-constexpr size_t most_quiet_records = 512;
+constexpr size_t most_quiet_records = 1024;
+/// Beyond this, witnesses count only if they are the rule, as beside one busy flow.
+constexpr size_t few_records = 256;
 constexpr size_t most_late_packets = 64;
 /// Slow packets still reach a host's old place after it has moved, and are answered from there.
 constexpr size_t stragglers_one_in = 8;
@@ -16,8 +18,12 @@ uint64_t name_of(uint16_t flow_tag, uint16_t server_tag) { return uint64_t{serve
 
 bool is_quiet(const Stretch& stretch) {
   const auto far = stretch.track.blocks(stretch.to, stretch.slots);
+  size_t beside_witnesses = 0;
+  for (const Block& block : far) beside_witnesses += block.evidence.witness_zero_bits ? block.groups.size() : 0;
   const auto has_witnesses = [](const Block& block) { return !block.evidence.witnesses.empty(); };
-  return records_in(far) <= most_quiet_records && std::ranges::any_of(far, has_witnesses);
+  const size_t records = records_in(far);
+  return (records <= few_records || (records <= most_quiet_records && 2 * beside_witnesses > records)) &&
+         std::ranges::any_of(far, has_witnesses);
 }
 
 /// Whether a stage would list this witness, had it passed in these slots.
