@@ -25,6 +25,19 @@ Leaks leaks_of(std::span<const Blindness> misses) {
   return {leak, leak};
 }
 
+/// Such strangers are no sign of a leak, and reading back for their senders would wait for a probe's backlog.
+bool all_follow_blindness(Window& window, const Stretch& stretch) {
+  const Spells blind(window.blindness_to_twins(stretch.from));
+  const SlotRange seen_in = window.witness_slots();
+  Slot clear_from = seen_in.begin;
+  for (Slot slot = seen_in.begin; slot <= seen_in.end; ++slot) {
+    if (slot < seen_in.end && blind.find(time_of(slot) - usual_longest_delay, time_of(slot + 1)) == nullptr) continue;
+    if (clear_from < slot && !Strangers(window, stretch, {clear_from, slot}, stretch.slack).seem_none()) return false;
+    clear_from = slot + 1;
+  }
+  return true;
+}
+
 /// `signs` is set to the number of strangers on which the answer rests.
 Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, size_t& signs) {
   const Time usual_memory = std::exchange(window.memory, memory);
@@ -56,6 +69,7 @@ Leaks leaks_between(Window& window, Stage from, Stage to) {
   stretch.slack = window.axis_error(from).largest + window.axis_error(to).largest;
   if (const auto misses = missed_copies(window, stretch); !misses.empty()) return leaks_of(misses);
   const Strangers strangers(window, stretch, window.witness_slots(), stretch.slack);
+  if (strangers.seem_none() || all_follow_blindness(window, stretch)) return {};
   const size_t seeming = strangers.confirmed(window.memory).size();
   if (seeming == 0) return {};
   size_t signs = 0;
