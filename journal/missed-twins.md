@@ -1,17 +1,17 @@
 # Twins that a tap missed, and arrivals that fit by chance
 
-**Problem.** In 30,000 mixes, 0.4.0 had 47 with one carrier and no slewing clock in which a row hid a loss, counted a packet twice,
+**Problem.** In about 28,000 mixes, 0.4.0 had 47 with one carrier and no slewing clock in which a row hid a loss, counted a packet twice,
 invented a duplicate or broke a delay bound. Printing each group's sightings beside the emulator's truth sorted them:
 
 | Cause | Mixes |
 |---|---|
-| The near tap missed a twin unawares, or as it fell silent, and nothing admitted the twin | 17 |
-| A copy passed for a twin: no neighbours, or no earlier stage because of rewriting | 12 |
-| A tap that doubles and drops left two packets looking like one and its copy | 5 |
+| The near tap missed a twin unawares, or as it fell silent, and nothing admitted the twin | 19 |
+| A copy passed for a twin: no neighbours, or no earlier stage because of rewriting | 10 |
+| A tap that doubles and drops left two packets looking like one and its copy | 6 |
 | A twin missed in declared drops had the other carrier's delay, or was one of a close run | 3 |
 | A rhythm read into two arrivals of a run | 1 |
 | A late beat on a lost one, which is a second truth | 1 |
-| Not the pairing: torn fragments, clocks | 8 |
+| Not the pairing: torn fragments, clocks | 7 |
 
 The pairing formula was right in all of them. What fed it claimed too much.
 
@@ -30,7 +30,11 @@ An outage beside the leak, one slow packet or the second's edge defeated that.
 Where there is an earlier stage it often shows the missed twin outright, so it is asked whenever an arrival is spare or grossly odd.
 
 Packets that take 6 to 12 s look like strangers. A suspicion therefore reads 12 s back before it stands, and falls if that explains
-three quarters of them. Witnesses alone never start one: late ones made false suspicions in two of 6,000 mixes.
+three quarters of them. Witnesses alone never start one: late ones made false suspicions in three of 6,000 mixes.
+
+That look was at first taken on every attempt at a verdict, also while a probe had yet to report and all its packets seemed missed. It broke the 10 s promise in
+8 of 60 seeds of `simulate --mode overload`. It now waits for the reports, and is skipped where a blind spell explains every stranger. Those 60 seeds then
+run the same with it as without.
 
 ## The other carrier's delay
 
@@ -57,10 +61,19 @@ Three others failed none, but only make the pairing claim less, and stayed.
 
 The sets are mixes from `scenarios/mix.py` with many twins or a stream, and a tap that misses packets, copies or a second stream. They leave out two carriers,
 slews, moved subnets, public NATs, routers, traceroutes, torn fragments, slicing and the highest rate. About one mix in 13 qualifies. Each set was fresh when run, and then
-used for the next step. The count is of mixes with a hidden loss, a double or short count, false duplicates or a broken delay bound.
+used for the next step. From the fifth line on, the builds also have new rules for clocks and copies, which caused some of the failures. The count is of mixes with a hidden loss, a double or short count, false duplicates or a broken delay bound.
 
 | Build | Set, from `--first` | Mixes | Wrong |
 |---|---|---|---|
-RESULTS
+| 0.4.0 | 7000000 | 3,000 | 16 |
+| Suspicion, keeping step, hand-offs | The same | 3,000 | 8 |
+| Close runs, a silent tap | 7100000 | 3,000 | 3 |
+| Chance fits, the ends of a capture | 7200000 | 4,000 | 2 |
+| Only the signs that stop a tap vouching | 7300000 | 4,000 | 5 |
+| Weak evidence for an arrival too many | 7400000 | 4,000 | 7 |
+| Two rules dropped | 7500000 | 4,000 | 5 |
+
+Three of the last twelve were runs 2 ms apart, with a copy standing in for a lost packet. They looked like a second truth, but were not: other runs
+had copies too, folded into their records, where the search for echoes did not count them.
 
 `spraying` decides 0.005 to 0.009 points less, since twins that arrive much closer than they left may now be a packet and its copy.

@@ -108,6 +108,8 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     const bool seems_alone = senders.size() == 1 && arrivals.size() == 1;
     doubt = out_of_sight(
         group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
+    // The drops may be long past, and the twins are plain to see.
+    if (doubt && !seems_alone) doubt->reason = Reason::identical_packets;
   }
   if (!is_endless && !doubt && (gross || has_spare)) doubt = seen_upstream(group, senders.size());
   if (const auto& leak = survey_.leaks(from_, to_).possible;
