@@ -294,6 +294,19 @@ TEST(Carriers, CopiesThatKeepTheirCarriersDelaysCountOnceWhileTheSourceDropsFram
   EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.delivered = 800, .duplicates = 1600}));
 }
 
+TEST(Carriers, ATunnelsPacketsThatUseBothCountOnceInIngress) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) {
+    for (const auto& [carrier, delay] : {std::pair("B", 10ms), {"R", 60ms}}) {
+      if (delay > 10ms && n % 10 != 0) continue;
+      lab.see(std::string("ah") + carrier, n * 10ms + 1ms, {n});
+      lab.see(std::string("bh") + carrier, n * 10ms + 1ms + delay, {n});
+      lab.see("be", n * 10ms + 1050us + delay, {n});
+    }
+  }
+  EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.delivered = 800, .duplicates = 160}));
+}
+
 TEST(Carriers, AFewHostsThatUseBothCountOnceEndToEnd) {
   Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
   for (uint64_t n = 0; n < 4000; ++n) {

@@ -84,6 +84,7 @@ bool Origins::left_once(const Group& group) {
   const SlotRange deep = window_.deep_slots(std::max(memory, memory_));
   int firm = 0;
   int likely = 0;
+  bool is_seen = false;
   bool is_one = false;
   for (Stage stage = 0; stage < window_.from; ++stage) {
     if (!window_.require_deep(*window_.route.track, stage, std::max(memory, memory_))) return false;
@@ -96,9 +97,9 @@ bool Origins::left_once(const Group& group) {
     if (!are_side_by_side(stage, sent) || !std::ranges::all_of(near, is_alike) || left > passed.least + doubt + 1 ||
         passed.most + doubt >= window_.end())
       return false;
-    // A run that is sprayed over several probes has a frame at each, like one packet that they all see.
-    if (!has_one_each(stage, sent) || !(is_one || std::has_single_bit(probes_of(sent)) ||
-                                        survey_.habits(stage).mirrored || is_mirrored(stage, group.flow)))
+    const bool is_earliest = !std::exchange(is_seen, true);
+    if (!has_one_each(stage, sent) ||
+        !(is_one || std::has_single_bit(probes_of(sent)) || (is_earliest && are_images(group, stage, sent))))
       continue;
     is_one = true;
     if (stage == window_.from - 1 && (sent.size() > 1 || !survey_.sends_runs(stage, group.flow)) &&
@@ -111,6 +112,15 @@ bool Origins::left_once(const Group& group) {
   }
   // Two stages do not both miss a twin unawares.
   return likely > 1 || (firm > 0 && !may_be_missed_twins(group));
+}
+
+/// A run that is sprayed over several probes has a frame at each, like one packet that they all see.
+bool Origins::are_images(const Group& group, Stage stage, std::span<const Sighting> sightings) {
+  const Habits& habits = survey_.habits(stage);
+  if (habits.mirrored || is_mirrored(stage, group.flow)) return true;
+  // A tunnel mixes such packets with others. A flow that sent runs would leave some whole at one probe.
+  return stage > first_stage(window_) && habits.at_once && lone_sighting(sightings, *habits.at_once) != nullptr &&
+         !survey_.sends_runs(stage, group.flow);
 }
 
 /// Whether each near probe has one sighting, as long after the bytes left as other packets take by its carrier. A twin
