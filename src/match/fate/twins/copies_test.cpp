@@ -2,6 +2,7 @@
 #include <random>
 
 #include "match/fate/twins/delays_test.h"
+#include "match/fate/twins/passage.h"
 
 namespace sojourn::match::lab {
 namespace {
@@ -517,6 +518,16 @@ TEST(Copies, ATwinThatTheFirstStageMissedIsNoCopyWhereTheSiteMakesNone) {
     EXPECT_EQ(lab.sum(segment, Bytes().src_port).counts.sent(), 2);
     EXPECT_EQ(lab.sum(segment, Bytes().src_port).counts.duplicates, 0);
   }
+}
+
+TEST(Copies, ADoublingTapsNextTwinIsNoCopyHoweverLooseTheClocks) {
+  Habits habits{.copy_gap = 1000, .mirrored = true, .spread = 520'000, .mirror_gap = 500'000};
+  habits.copies[1] = 1;
+  const auto at = [](Node node, uint32_t offset_us) { return Sighting{{.node = node, .offset_us = offset_us}, {}}; };
+  const std::array sightings{at(0, 0), at(0, 100'000), at(1, 140'000), at(1, 240'000)};
+  std::vector<Passage> passages;
+  find_passages(sightings, sightings[0], habits, false, passages);
+  EXPECT_THAT(passages, testing::AllOf(testing::SizeIs(2), testing::Each(testing::Field(&Passage::copies, 1))));
 }
 
 TEST(Copies, AnswersShowThatATapSeesOneFlowsFramesThreeTimes) {

@@ -19,6 +19,8 @@ class PassageFinder {
 
   void add(const Sighting& sighting, bool folded) {
     const NodeSet node = only(sighting.node);
+    const bool follows_closely =
+        sighting.at() - std::exchange(last_at_[sighting.node], sighting.at()) <= habits_.copy_gap;
     bool doubtful = false;
     bool unclear = false;
     size_t original = passages_.size();
@@ -35,7 +37,7 @@ class PassageFinder {
       const bool is_unusual = may_mirror && (mingle_ || habits_.is_unusual({sighting, *earlier.sighting}));
       unclear |= is_unusual;
       if (same_probe
-              ? copies_due_[index][sighting.node] > 0 &&
+              ? copies_due_[index][sighting.node] > 0 && follows_closely &&
                     apart <= habits_.copy_gap + (earlier.sighting->node != sighting.node ? habits_.mirror_gap : 0)
               : may_mirror && !is_unusual)
         original = index;
@@ -60,6 +62,7 @@ class PassageFinder {
   const Habits& habits_;
   bool mingle_;
   std::vector<Passage>& passages_;
+  std::array<Time, node_count> last_at_{};
   boost::container::small_vector<ExtraFrames, 16> copies_due_;  // For each passage.
 };
 
