@@ -74,5 +74,16 @@ TEST(Chance, TwoTwinsAndACopyAreNoStreamWhereNoEarlierStageSawThem) {
   EXPECT_LE(lab.sum(Segment::ingress).counts.delivered, 2);
 }
 
+TEST(Chance, ACopyThatIsFoldedIntoOneRunShowsThatAnothersMayBeNoPacket) {
+  Lab lab;
+  for (uint64_t n = 0; n < 3; ++n) {
+    lab.cross(3100ms + n * 2ms, 20ms, {1});
+    lab.see("ah", 3500ms + n * 2ms, {2});
+  }
+  lab.see("bh", 3'122'500us, {1});
+  for (const Nanos time : {3'520'000us, 3'521'600us, 3'524'000us}) lab.see("bh", time, {2});
+  EXPECT_LE(lab.flow().counts.delivered, 5);
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

@@ -60,7 +60,11 @@ Time longest_echo(Window& window, Stage from, Stage to, DelayRange possible, boo
       return;
     // A stream that passed a blind tap has a surplus for that reason.
     if (blind && std::abs(sent.back().at() - sent.front().at()) > copy_spacing) return;
-    const Time gap = gap_of_a_surplus(seen, packets_among(window, sent), at_once);
+    const size_t packets = packets_among(window, sent);
+    // A copy that lands within a close run is folded into one of its records.
+    const bool is_folded = packets > 1 && !doubles_other_lanes(window, seen[0].node) &&
+                           seen[0].node == seen.back().node && packets_among(window, seen) > packets;
+    const Time gap = std::max<Time>(gap_of_a_surplus(seen, packets, at_once), is_folded ? 1 : 0);
     // So has a packet whose twin was held up since before the window.
     if (gap > std::max(longest, usual_longest_echo) && window.require_deep(track, from) &&
         group.within(from, window.deep_slots()).size() > sent.size())

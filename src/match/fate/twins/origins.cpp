@@ -46,10 +46,12 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
   }
   if (!(across_probes || at_one_probe) || !window_.require(upstream)) return false;
   // Reading far back is dear, so it needs an arrival that the stage before has not seen leave.
-  const auto has_stranger = [&](const Block& block) {
-    return std::ranges::any_of(block.groups,
-                               [&](const Group* group) { return group->within(upstream, window_.slots).empty(); });
+  const Shedding shedding(track, {upstream}, window_.slots);
+  const auto is_stranger = [&](const Group* group) {
+    return group->within(upstream, window_.slots).empty() &&
+           shedding.keeps(*group, group->within(window_.from, window_.own_slots).front());
   };
+  const auto has_stranger = [&](const Block& block) { return std::ranges::any_of(block.groups, is_stranger); };
   if (std::ranges::none_of(track.blocks(window_.from, window_.own_slots), has_stranger)) return false;
   const Time memory = across_probes || is_thin ? window_.longest_memory() : late_memory;
   if (window_.require_deep(track, window_.from, memory)) memory_ = memory;

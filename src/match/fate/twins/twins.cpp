@@ -181,8 +181,11 @@ void TwinFollower::look_further(const Group& group, const Sighting& kind, std::s
     // With no twin in sight, only a loose axis leaves the pairing open. That matters because the far stage missed it.
     if (!doubt && pairing != nullptr && senders_.size() == 1 && arrivals_.size() == 1) {
       const auto blind = window_.blindness(window_.to, window_.slots);
-      doubt =
-          blind.empty() ? Doubt{Reason::clock_uncertain, senders_[0].seen_by} : Doubt{blind[0].reason, blind[0].nodes};
+      if (!blind.empty()) {
+        doubt = Doubt{blind[0].reason, blind[0].nodes};
+      } else if (window_.assumed || window_.axis_error(stage).assumed || survey_.clocks_may_lie()) {
+        doubt = Doubt{Reason::clock_uncertain, senders_[0].seen_by};
+      }
     }
     auto packet = packets.begin();
     for (size_t index = 0; index < senders_.size(); ++index) {
