@@ -12,6 +12,7 @@ constexpr size_t misses_for_each_missing = 4;
 /// Hosts whose other samples both stages list are not rewritten, however many packets are lost between the two.
 constexpr size_t least_misses_of_known_hosts = 2;
 constexpr size_t most_lost_one_in = 16;
+constexpr size_t most_misplaced_one_in = 2;
 /// A sample is looked for in the slots on either side too, which must leave room for the hop.
 constexpr Time most_audited_axis_error = 100'000;
 
@@ -89,30 +90,14 @@ struct Host {
   bool is_counted = false;
 };
 
-size_t count_listed(const Window& window, NodeSet nodes, batch::Direction direction) {
-  size_t listed = 0;
+void for_each_listed(const Window& window, NodeSet nodes, batch::Direction direction, auto visit) {
   for_each_node(nodes, [&](Node node) {
-    for (const Held& held : window.route.taps[node].holdings->batches(window.slots))
-      listed += std::ranges::count(held.header->hop_samples, direction, &batch::HopSample::direction);
-  });
-  return listed;
-}
-
-void count_shared(const Window& window, NodeSet audited, NodeSet others, batch::Direction direction,
-                  boost::unordered_flat_map<uint16_t, Host>& hosts) {
-  boost::unordered_flat_set<uint64_t> digests;
-  const auto for_each_of_hosts = [&](NodeSet nodes, auto visit) {
-    for_each_node(nodes, [&](Node node) {
-      for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
-        for (const batch::HopSample& sample : held.header->hop_samples) {
-          if (sample.direction == direction && hosts.contains(sample.source)) visit(sample);
-        }
+    for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
+      for (const batch::HopSample& sample : held.header->hop_samples) {
+        if (sample.direction == direction) visit(sample);
       }
-    });
-  };
-  for_each_of_hosts(audited, [&](const batch::HopSample& sample) { digests.insert(sample.digest); });
-  for_each_of_hosts(
-      others, [&](const batch::HopSample& sample) { hosts.at(sample.source).shared += digests.erase(sample.digest); });
+    }
+  });
 }
 
 /// A host's flows may pass several probes, so one is named alone only if nearly all the hosts are listed by it.
@@ -137,30 +122,39 @@ std::vector<Blindness> audit_hops(const Window& window, Stage stage, Stage sibli
   const auto direction = is_edge ? batch::Direction::outbound : batch::Direction::inbound;
   const unsigned first_node = std::countr_zero(audited) / config::most_probes_per_site * config::most_probes_per_site;
 
-  std::vector<std::pair<uint16_t, Blindness>> lacked;
+  std::vector<std::pair<batch::HopSample, Blindness>> lacked;
   for_each_unshared(window, others, audited, direction, [&](const Held& held, const Unshared& one) {
     // Rewriting can be told from misses only where the samples can be compared the other way too.
     if (batches_around(window.route, others, held).empty()) return;
     const Time at = time_of(held.slot) + one.sample.offset_us;
-    lacked.push_back({one.sample.source, {at, at, Reason::inconclusive, one.source_at << first_node}});
+    lacked.push_back({one.sample, {at, at, Reason::inconclusive, one.source_at << first_node}});
   });
   if (lacked.size() < least_misses_of_known_hosts) return {};
 
+  boost::unordered_flat_set<uint64_t> listed;
+  for_each_listed(window, audited, direction, [&](const batch::HopSample& sample) { listed.insert(sample.digest); });
+  // A clock that lies puts its samples in other slots.
+  const size_t misplaced = std::erase_if(lacked, [&](const auto& one) { return listed.contains(one.first.digest); });
+  if (misplaced * most_misplaced_one_in > lacked.size()) return {};
+
   boost::unordered_flat_map<uint16_t, Host> hosts;
-  for (const auto& [source, miss] : lacked) ++hosts[source].lacked;
+  for (const auto& [sample, miss] : lacked) ++hosts[sample.source].lacked;
   size_t missing = 0;
   for_each_unshared(window, audited, others, direction, [&](const Held&, const Unshared& one) {
     ++missing;
     if (const auto host = hosts.find(one.sample.source); host != hosts.end()) ++host->second.missing;
   });
   // More than loss would leave, and as many as are lacking, are rewritten.
-  if (lacked.size() <= missing && missing * most_lost_one_in > count_listed(window, audited, direction)) return {};
-  count_shared(window, audited, others, direction, hosts);
+  if (lacked.size() <= missing && missing * most_lost_one_in > listed.size()) return {};
+  for_each_listed(window, others, direction, [&](const batch::HopSample& sample) {
+    if (const auto host = hosts.find(sample.source); host != hosts.end())
+      host->second.shared += listed.erase(sample.digest);
+  });
 
   std::vector<Blindness> misses;
   std::vector<Blindness> of_known_hosts;
-  for (const auto& [source, miss] : lacked) {
-    Host& host = hosts.at(source);
+  for (const auto& [sample, miss] : lacked) {
+    Host& host = hosts.at(sample.source);
     if (2 * host.shared > host.lacked && host.lacked > 2 * host.missing) of_known_hosts.push_back(miss);
     // A host that the stage does not list counts once, since it may be a router.
     if (miss.nodes != 0 || !std::exchange(host.is_counted, true)) misses.push_back(miss);

@@ -126,10 +126,23 @@ bool share_an_axis(const Window& window, Stage sibling, const Stretch& hop) {
   return !disputes && votes > 0;
 }
 
+/// A clock that lies puts packets at the hop's end before its start, and the window's last ones then seem strangers.
+bool shows_a_lie(const Window& window, const Stretch& hop) {
+  const Time room = hop.slack + copy_spacing;
+  size_t early = 0;
+  hop.track.groups().for_each_irregular(window.slots, {.reversal = room}, [&](const Group& group) {
+    const Sighting* sent = lone_sighting(group.within(hop.from, window.slots), room);
+    const Sighting* arrival = lone_sighting(group.within(hop.to, window.slots), room);
+    early += sent != nullptr && arrival != nullptr && arrival->at() < sent->at() - room ? 1 : 0;
+  });
+  // One may be a twin of a packet that the tap missed.
+  return early > 1;
+}
+
 /// Whether a ledger of the hop within a site is worth its cost. A tap that says it is blind leaves strangers too.
 bool may_show_misses(Window& window, const Stretch& hop) {
   const SlotRange slots = slots_to_audit(window, hop);
-  if (!Ledger::may_have_strangers(window, hop, slots, hop.slack)) return false;
+  if (!Ledger::may_have_strangers(window, hop, slots, hop.slack) || shows_a_lie(window, hop)) return false;
   if (records_in(hop.track.blocks(hop.to, window.slots)) <= records_of_a_thin_stretch) return true;
   const Spells blind(window.blindness_to_twins(window.to));
   const Time room = hop.slack + copy_spacing;

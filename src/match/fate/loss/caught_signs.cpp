@@ -43,9 +43,7 @@ Signs::Signs(const Ledger& ledger, std::span<const Loose* const> unexplained)
   mark_moved();
   for (const Loose* stranger : unexplained) add(*stranger);
   // Strays from anywhere hit a few known hosts by chance.
-  const auto is_another = [&](const Sign& sign) { return sign.kin != signs_.front().kin; };
-  const bool are_enough = signs_.size() > more_than_strays || std::ranges::count_if(signs_, is_another) > 1;
-  if (of_flows_ == 0 && (!are_enough || 2 * signs_.size() < unexplained_)) signs_.clear();
+  if (of_flows_ == 0 && (signs_.size() <= more_than_strays || 2 * signs_.size() < unexplained_)) signs_.clear();
 }
 
 void Signs::mark_moved() {
