@@ -54,7 +54,7 @@ and not if that is rewritten or lost before the next tap. The checker now excuse
 
 | Option for these | Outcome |
 |---|---|
-| A surplus of strangers over missing packets on the way back | Not built. Ten strays a second give the same surplus, and at 1 in 16 it lies within two deviations of chance. |
+| A surplus of strangers over missing packets on the way back | Not built. Ten strays a second give the same surplus, and at 1 in 16 I reckon it at about two deviations of chance. |
 | Compare the stages' exact counts | Not built. Doubling taps and copies on two carriers unbalance them. The emulator's busy captures hold only sampled packets, so it could not be tested there. |
 | Read a third site's headers | Not built. Its outage would delay lanes that it has no part in. |
 | **The probe looks for TCP acknowledgements of data that it never saw** | Built, for a probe with no partner. It needs no second tap, and speaks for all lanes. |
@@ -72,12 +72,14 @@ The emulator's TCP has no real sequence numbers, so only unit tests and one gene
   the collectors' clocks were wrong. It now stops where packets arrive before they leave, or one probe disputes the time that another borrows.
   The same check mended the `skewed` mode's old failures: 0 of seeds 1 to 300 fail, with untrue reasons counted.
 - **Three strangers from known hosts are a sign.** With 20,000 flows, scanning strays hit three by chance, in 3 of 20 seeds of `strays`. It takes seven.
-- **Strangers no more numerous than the slow arrivals are slow too.** That hid two leaks in 1,200 leaky mixes. They must be half as many.
+- **Strangers no more numerous than the slow arrivals are slow too.** That, and timing a blind spell by the slowest packet, hid two leaks in 1,200
+  leaky mixes. They must be half as many.
 
 ## What is left
 
 A site with one stage is still caught lane by lane, unless its probe has no partner and carries TCP. Where a lane sends nothing out through the
-leaky probe, another lane shows the leak and this one has false loss: mixes 1017783, 1025221 and 1029247.
+leaky probe, another lane shows the leak and this one has false loss: mixes 1017783, 1025221 and 1029247. So has `leaky-mirror` at 1 in 1,
+in seeds 27 and 33 of the first 60. 0.4.0 had it in 2 of the first 20. Letting two known hosts count on thin paths changed neither, and was dropped.
 
 A leak on thin traffic is a second truth only in part. In 1,500 mixes that all had a leak, at every rate, 8 had false loss that the checker does not excuse.
 Two were on busy paths. In the other six the telltales were few, or on another lane.
