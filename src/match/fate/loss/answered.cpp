@@ -47,6 +47,13 @@ boost::unordered_flat_map<Address, Host> answering_hosts(const Ledger& forth, co
   };
   gather(forth, &FlowKey::dst, &Host::questions);
   gather(back, &FlowKey::src, &Host::answers);
+  // Answers that go round the far stage while it sees the questions say nothing once those stop.
+  erase_if(hosts, [](const auto& entry) {
+    const Host& host = entry.second;
+    const std::vector<Time>& asked = host.questions.matched;
+    return !asked.empty() && between(host.strangers, asked.front() + usual_longest_delay, asked.back()).size() >
+                                 1 + host.answers.matched.size();
+  });
   return hosts;
 }
 

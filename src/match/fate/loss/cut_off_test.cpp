@@ -101,6 +101,21 @@ TEST_F(CutOff, AnswersShowAMoveThoughNoneIsSampled) {
   expect_unknown(Reason::address_moved);
 }
 
+TEST_F(CutOff, AnswersThatNeverPassedTheFarTapDoNotShowAMove) {
+  ask();
+  hear("10.2.0.9", 0s);
+  const Sum sum = lab.sum(Segment::wan, {}, 3, 4);
+  EXPECT_EQ(sum.counts, (Counts{.unknown = 3}));
+  EXPECT_THAT(sum.causes, ElementsAre(Cause{Reason::inconclusive, "bh"}));
+}
+
+TEST_F(CutOff, AnOutageIsLossThoughTheFarTapSeesOnlyArrivals) {
+  places.clear();
+  ask();
+  hear("10.2.0.9", 0s);
+  EXPECT_EQ(lab.sum(Segment::wan, {}, 3, 4).counts, (Counts{.lost = 3}));
+}
+
 TEST_F(CutOff, AnswersSpeakForSecondsAfterTheyStop) {
   ask();
   hear("10.2.0.9", 3200ms, 4200ms);

@@ -1,0 +1,136 @@
+#include "match/fate/loss/whereabouts.h"
+
+#include "match/fate/loss/ledger.h"
+
+namespace sojourn::match {
+namespace {
+
+Stage last_listener(const Window& window, bool everywhere) { return everywhere ? window.to - 1 : window.from; }
+
+bool lack_places(const Window& window, SlotRange slots, bool everywhere) {
+  const Route& route = window.route;
+  bool reported = Volumes::are_reported(*route.track, window.from, slots) &&
+                  Volumes::are_reported(*route.track, window.to, slots) &&
+                  Volumes::are_reported(*route.reverse, opposite(window.to), slots);
+  for (Stage stage = window.from; stage <= last_listener(window, everywhere); ++stage)
+    reported &= Volumes::are_reported(*route.reverse, opposite(stage), slots);
+  return !reported;
+}
+
+bool is_source(packet::Place place) { return place >= packet::places_of_a_kind; }
+
+}  // namespace
+
+Whereabouts::Whereabouts(const Window& window, SlotRange slots, bool everywhere)
+    : slots_(slots),
+      trip_((usual_longest_delay + window.slack) / slot_time + 1),
+      by_samples_(lack_places(window, slots, everywhere)),
+      sent_(*window.route.track, window.from, slots, by_samples_),
+      arrived_(*window.route.track, window.to, slots, by_samples_),
+      left_(*window.route.reverse, opposite(window.to), slots, by_samples_),
+      far_blind_(window.blindness(window.to, slots)) {
+  for (Stage stage = window.from; stage <= last_listener(window, everywhere); ++stage)
+    heard_.emplace_back(*window.route.reverse, opposite(stage), slots, by_samples_);
+}
+
+Silence Whereabouts::silence_of(const Address& host, bool to_the_end) const {
+  const Series& sent = sent_[to_subnet(host)];
+  const Series& arrived = arrived_[to_subnet(host)];
+  // Later packets may be on their way.
+  const Slot due_end = slots_.end - trip_;
+  int64_t lead = -trickle * arrived.sum(to_the_end ? SlotRange{due_end, slots_.end}
+                                                   : SlotRange{slots_.begin, slots_.begin + trip_});
+  int64_t best_lead = 1;
+  Silence best;
+  Silence run;
+  for (Slot step = 0; step < due_end - slots_.begin; ++step) {
+    const Slot slot = to_the_end ? due_end - 1 - step : slots_.begin + step;
+    run.slots = to_the_end ? SlotRange{slot, slots_.end} : SlotRange{slots_.begin, slot + 1};
+    run.asked += sent[slot];
+    run.asked_alone += is_singled_out(host, slot) ? sent[slot] : 0;
+    lead += sent[slot] - trickle * arrived[to_the_end ? slot : slot + trip_];
+    if (lead >= best_lead) std::tie(best, best_lead) = std::pair(run, lead);
+  }
+  return best;
+}
+
+/// It did not get what it was sent in the slot, though others got theirs from before it until after.
+bool Whereabouts::is_singled_out(const Address& host, Slot slot) const {
+  const Series& arrived = arrived_[to_subnet(host)];
+  const int64_t sent = sent_[to_subnet(host)][slot];
+  const auto others_cross = [&](Slot at) {
+    return (arrived_.all()[at] - arrived[at]) * trickle > sent_.all()[slot] - sent;
+  };
+  return 2 * arrived.sum({slot, slot + trip_ + 1}) <= sent && others_cross(slot - 1) && others_cross(slot) &&
+         others_cross(slot + trip_);
+}
+
+bool Whereabouts::is_overtaken(const Address& host) const {
+  const Series& sent = sent_[to_subnet(host)];
+  for (Slot slot = slots_.begin; slot < slots_.end; ++slot) {
+    if (sent[slot] > 0 && arrived_.all().sum({slot + 1, slot + trip_ + 1}) * trickle > sent_.all()[slot]) return true;
+  }
+  return false;
+}
+
+bool Whereabouts::has_stopped(const Address& host) const {
+  const Series& arrived = arrived_[to_subnet(host)];
+  const SlotRange last{slots_.end - slots_per_second, slots_.end};
+  return arrived.sum(last) * trickle < arrived.peak() && arrived.sum(slots_) >= least_run &&
+         arrived_.all().sum(last) - arrived.sum(last) >= least_answers;
+}
+
+int64_t Whereabouts::strangers(packet::Place source, SlotRange slots, bool sure) const {
+  int64_t most = 0;
+  for (const Volumes& stage : heard_) {
+    int64_t heard = 0;
+    for (Slot slot = slots.begin + trip_; slot < slots.end; ++slot) {
+      if (!sure || far_blind_.find(time_of(slot - trip_), time_of(slot + 1)) == nullptr) heard += stage[source][slot];
+    }
+    most = std::max(most, heard);
+  }
+  return left_[source].sum(slots) * trickle <= most ? most : 0;
+}
+
+bool Whereabouts::answers_another_way(const Address& host, SlotRange silent) const {
+  const SlotRange rest =
+      silent.end == slots_.end ? SlotRange{slots_.begin, silent.begin} : SlotRange{silent.end + trip_, slots_.end};
+  return 2 * arrived_[to_subnet(host)].sum(rest) > sent_[to_subnet(host)].sum(rest) &&
+         strangers(from_subnet(host), rest) >= least_answers;
+}
+
+bool Whereabouts::sees_the_way_back(const Address& host) const {
+  return left_.all().peak() > 0 || heard_from_others(host).sum(slots_) < least_answers;
+}
+
+bool Whereabouts::hears_a_gateway(const Address& host, SlotRange silent) const {
+  const Series& sent = sent_[to_subnet(host)];
+  for (const auto& [place, heard] : heard_.front().by_place()) {
+    if (!is_source(place) || strangers(place, silent) < least_answers) continue;
+    for (Slot slot = silent.begin; slot < silent.end; ++slot) {
+      if (sent[slot] > 0 && heard[slot] * trickle >= sent[slot]) return true;
+    }
+  }
+  return false;
+}
+
+bool Whereabouts::hears_nobody(const Address& host, SlotRange silent) const {
+  const Series& sent = sent_[to_subnet(host)];
+  for (Slot slot = silent.begin, mute = 0; slot < silent.end; ++slot) {
+    mute = sent[slot - trip_] > 0 && heard_.front().all()[slot] == 0 ? mute + 1 : 0;
+    if (mute == slots_per_second) return heard_from_others(host).peak() >= least_answers;
+  }
+  return false;
+}
+
+Series Whereabouts::heard_from_others(const Address& host) const {
+  Series others(slots_);
+  for (const auto& [place, heard] : heard_.front().by_place()) {
+    if (!is_source(place) || place == from_subnet(host) || place == packet::place_of(host, packet::host_place))
+      continue;
+    for (Slot slot = slots_.begin; slot < slots_.end; ++slot) others.add(slot, heard[slot]);
+  }
+  return others;
+}
+
+}  // namespace sojourn::match
