@@ -1,6 +1,7 @@
 #include "match/fate/loss/cut_off.h"
 
 #include <boost/container/flat_set.hpp>
+#include <ranges>
 
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/whereabouts.h"
@@ -15,21 +16,22 @@ struct Matches {
 };
 using MatchesBySubnet = boost::unordered_flat_map<packet::Place, Matches>;
 
-/// Stops once every subnet has a match, unless `to_the_end`.
-void note_matches(const Window& window, SlotRange slots, bool to_the_end, MatchesBySubnet& subnets) {
+/// Walks from one end of the window until every subnet has a match. Only within the second is its time exact.
+void note_matches(const Window& window, auto blocks, Time Matches::*end, MatchesBySubnet& subnets) {
   const Track& track = *window.route.track;
+  const bool wants_first = end == &Matches::first;
   size_t unmatched = subnets.size();
-  for (const Block& block : track.blocks(window.from, slots)) {
+  for (const Block& block : blocks) {
     for (const Group* group : block.groups) {
-      const auto sent = group->within(window.from, window.slots);
+      if (unmatched == 0 && !window.own_slots.contains(block.slot)) return;
       // Of twins, the first may be the one that arrived.
-      if (group->within(window.to, window.slots).empty() || !slots.contains(sent.front().slot)) continue;
+      const Sighting& sent = group->within(window.from, window.slots).front();
+      if (sent.slot != block.slot || group->within(window.to, window.slots).empty()) continue;
       const auto found = subnets.find(to_subnet(track.flow(group->flow).dst));
       if (found == subnets.end()) continue;
-      Matches& matches = found->second;
-      unmatched -= matches.last < time_of(slots.begin) ? 1 : 0;
-      matches = {std::min(matches.first, sent.front().at()), std::max(matches.last, sent.front().at())};
-      if (unmatched == 0 && !to_the_end) return;
+      Time& time = found->second.*end;
+      unmatched -= time == Matches().*end ? 1 : 0;
+      time = wants_first ? std::min(time, sent.at()) : std::max(time, sent.at());
     }
   }
 }
@@ -39,10 +41,10 @@ class Inquiry {
  public:
   Inquiry(Window& window, const std::function<Ledger&()>& back) : window_(window), back_(back) {}
 
-  /// For a subnet to which no sampled packet gets through any longer, or yet.
-  [[nodiscard]] std::optional<Reason> about_subnet(const Address& host, bool to_the_end) {
-    const Silence silence = usual().silence_of(host, to_the_end);
-    if (silence.asked_alone >= least_run) return about_singled_out(host, silence, to_the_end);
+  /// For a subnet to which no sampled packet gets through in the slots `unmatched`, which are open at one end.
+  [[nodiscard]] std::optional<Reason> about_subnet(const Address& host, SlotRange unmatched, bool to_the_end) {
+    const Silence silence = usual().silence_of(host, unmatched, to_the_end);
+    if (silence.asked_alone >= least_run) return about_singled_out(host, silence, unmatched, to_the_end);
     // A near stage that goes blind counts neither the questions nor the answers.
     if (to_the_end && usual().has_stopped(host) && is_near_blind({window_.own_slots.begin, window_.slots.end}))
       return Reason::inconclusive;
@@ -69,7 +71,8 @@ class Inquiry {
   }
 
   /// The path works, so the subnet is down or elsewhere. Any sign of an answer will do.
-  [[nodiscard]] std::optional<Reason> about_singled_out(const Address& host, const Silence& silence, bool to_the_end) {
+  [[nodiscard]] std::optional<Reason> about_singled_out(const Address& host, const Silence& silence,
+                                                        SlotRange unmatched, bool to_the_end) {
     const auto proof = [&](const Whereabouts& counts, SlotRange silent) -> std::optional<Reason> {
       if (counts.strangers(from_subnet(host), silent) < least_answers) return std::nullopt;
       return counts.answers_another_way(host, silent) ? Reason::inconclusive : Reason::address_moved;
@@ -77,7 +80,7 @@ class Inquiry {
     if (const auto reason = proof(usual(), silence.slots)) return reason;
     const Whereabouts* counts = deep();
     if (counts == nullptr) return std::nullopt;
-    const SlotRange silent = to_the_end ? counts->silence_of(host, true).slots : silence.slots;
+    const SlotRange silent = to_the_end ? counts->silence_of(host, unmatched, true).slots : silence.slots;
     if (const auto reason = proof(*counts, silent)) return reason;
     return inconclusive_if(counts->strangers(from_subnet(host), silent, false) > 0 || answered_at_first(host, silent) ||
                            counts->hears_a_gateway(host, silent) || hears_strangers(silence) ||
@@ -217,32 +220,31 @@ void excuse_cut_off(Window& window, const std::function<Ledger&()>& back, std::s
     if (is_suspect(packet)) subnets.try_emplace(to_subnet(flow_of(packet).dst));
   }
   if (subnets.empty()) return;
-  const SlotRange own = window.own_slots;
-  note_matches(window, {window.slots.begin, own.begin}, false, subnets);
-  note_matches(window, {own.end, window.slots.end}, false, subnets);
-  const auto is_steady = [&](const auto& subnet) {
-    return subnet.second.first < time_of(own.begin) && subnet.second.last >= time_of(own.end);
-  };
-  if (!std::ranges::all_of(subnets, is_steady)) note_matches(window, own, true, subnets);
+  const std::span<const Block> blocks = window.route.track->blocks(window.from, window.slots);
+  note_matches(window, blocks, &Matches::first, subnets);
+  note_matches(window, std::views::reverse(blocks), &Matches::last, subnets);
 
   Inquiry inquiry(window, back);
-  enum Question : uint8_t { has_left, has_not_come, is_router };
-  boost::unordered_flat_map<std::pair<Question, uint64_t>, std::optional<Reason>> known;
+  boost::unordered_flat_map<Address, std::optional<Reason>> routers;
+  std::array<boost::unordered_flat_map<packet::Place, std::optional<Reason>>, 2> silences;
   for (Packet& packet : packets) {
     if (!is_suspect(packet)) continue;
     const FlowKey& flow = flow_of(packet);
-    const auto ask = [&](Question question) {
-      const auto [answer, is_new] =
-          known.try_emplace({question, question == is_router ? boost::hash_value(flow.dst) : to_subnet(flow.dst)});
-      if (is_new)
-        answer->second =
-            question == is_router ? inquiry.about_ping(flow.dst) : inquiry.about_subnet(flow.dst, question == has_left);
-      return answer->second;
+    const auto ask = [&](SlotRange unmatched, bool to_the_end) {
+      const auto [known, is_new] = silences[to_the_end ? 1 : 0].try_emplace(to_subnet(flow.dst));
+      if (is_new) known->second = inquiry.about_subnet(flow.dst, unmatched, to_the_end);
+      return known->second;
     };
-    const Matches& matches = subnets.at(to_subnet(flow.dst));
-    std::optional<Reason> reason = packet::is_icmp(flow) ? ask(is_router) : std::nullopt;
-    if (!reason && matches.last <= packet.sent->at() + copy_spacing) reason = ask(has_left);
-    if (!reason && matches.first >= packet.sent->at()) reason = ask(has_not_come);
+    std::optional<Reason> reason;
+    if (packet::is_icmp(flow)) {
+      const auto [router, is_new] = routers.try_emplace(flow.dst);
+      if (is_new) router->second = inquiry.about_ping(flow.dst);
+      reason = router->second;
+    }
+    const auto [first, last] = subnets.at(to_subnet(flow.dst));
+    const Time sent = packet.sent->at();
+    if (!reason && last <= sent + copy_spacing) reason = ask({slot_holding(last), latest_slot}, true);
+    if (!reason && first >= sent) reason = ask({earliest_slot, slot_holding(first) + 1}, false);
     if (reason) packet.give_up(*reason, window.route.stages[window.to]);
   }
 }

@@ -33,7 +33,7 @@ Whereabouts::Whereabouts(const Window& window, SlotRange slots, bool everywhere)
     heard_.emplace_back(*window.route.reverse, opposite(stage), slots, by_samples_);
 }
 
-Silence Whereabouts::silence_of(const Address& host, bool to_the_end) const {
+Silence Whereabouts::silence_of(const Address& host, SlotRange within, bool to_the_end) const {
   const Series& sent = sent_[to_subnet(host)];
   const Series& arrived = arrived_[to_subnet(host)];
   // Later packets may be on their way.
@@ -45,6 +45,8 @@ Silence Whereabouts::silence_of(const Address& host, bool to_the_end) const {
   Silence run;
   for (Slot step = 0; step < due_end - slots_.begin; ++step) {
     const Slot slot = to_the_end ? due_end - 1 - step : slots_.begin + step;
+    // Packets that expire on the way would pass for a silence, even while the others arrive.
+    if (!within.contains(slot)) break;
     run.slots = to_the_end ? SlotRange{slot, slots_.end} : SlotRange{slots_.begin, slot + 1};
     run.asked += sent[slot];
     run.asked_alone += is_singled_out(host, slot) ? sent[slot] : 0;
@@ -61,8 +63,11 @@ bool Whereabouts::is_singled_out(const Address& host, Slot slot) const {
   const auto others_cross = [&](Slot at) {
     return (arrived_.all()[at] - arrived[at]) * trickle > sent_.all()[slot] - sent;
   };
-  return 2 * arrived.sum({slot, slot + trip_ + 1}) <= sent && others_cross(slot - 1) && others_cross(slot) &&
-         others_cross(slot + trip_);
+  const auto may_cross = [&](Slot at) {
+    return others_cross(at) || far_blind_.find(time_of(at), time_of(at + 1)) != nullptr;
+  };
+  return 2 * arrived.sum({slot, slot + trip_ + 1}) <= sent && may_cross(slot - 1) && others_cross(slot) &&
+         (may_cross(slot + trip_) || sent_.all()[slot + trip_] == 0);
 }
 
 bool Whereabouts::is_overtaken(const Address& host) const {
@@ -106,7 +111,7 @@ bool Whereabouts::sees_the_way_back(const Address& host) const {
 bool Whereabouts::hears_a_gateway(const Address& host, SlotRange silent) const {
   const Series& sent = sent_[to_subnet(host)];
   for (const auto& [place, heard] : heard_.front().by_place()) {
-    if (!is_source(place) || strangers(place, silent) < least_answers) continue;
+    if (!is_source(place) || strangers(place, silent, false) < least_answers) continue;
     for (Slot slot = silent.begin; slot < silent.end; ++slot) {
       if (sent[slot] > 0 && heard[slot] * trickle >= sent[slot]) return true;
     }

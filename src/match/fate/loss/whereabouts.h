@@ -33,7 +33,7 @@ class Whereabouts {
   [[nodiscard]] Slot trip() const { return trip_; }
 
   /// The one that runs to the window's end, or else from its start, in which most is sent and least arrives.
-  [[nodiscard]] Silence silence_of(const Address& host, bool to_the_end) const;
+  [[nodiscard]] Silence silence_of(const Address& host, SlotRange within, bool to_the_end) const;
   [[nodiscard]] bool ever_reaches(const Address& host) const { return arrived_[to_subnet(host)].sum(slots_) > 0; }
   /// Whether other packets arrived just after one to the subnet left.
   [[nodiscard]] bool is_overtaken(const Address& host) const;
