@@ -59,6 +59,51 @@ boost::unordered_flat_map<Address, Host> answering_hosts(const Ledger& forth, co
 
 }  // namespace
 
+MovedSources::MovedSources(const Ledger& back) {
+  struct Subnet {
+    Time last_match = INT64_MIN;
+    std::vector<Time> missing;  // Since then.
+    size_t translated = 0;
+  };
+  boost::unordered_flat_map<uint64_t, Subnet> subnets;
+  // Pings go to routers too, and a tunnel's packets answer nothing.
+  const auto may_ask = [](const Account& one) { return one.has_addresses && !one.is_icmp() && !one.is_tunnel; };
+  for (const Account& one : back.accounts()) {
+    if (!may_ask(one) || one.trail.matched.empty()) continue;
+    Time& last_match = subnets[by_destination_subnet(one)].last_match;
+    last_match = std::max(last_match, one.trail.matched.back());
+  }
+  boost::unordered_flat_map<uint32_t, uint64_t> subnet_by_asker;
+  for (const Loose& one : back.missing()) {
+    if (!may_ask(*one.account)) continue;
+    Subnet& subnet = subnets[by_destination_subnet(*one.account)];
+    if (one.at <= subnet.last_match) continue;
+    subnet.missing.push_back(one.at);
+    subnet_by_asker.emplace(end_of(one.account->flow, packet::Side::source), by_destination_subnet(*one.account));
+  }
+  // Packets to a NAT's address go missing as well, but they come out again, translated.
+  for (const Loose& one : back.strangers()) {
+    const auto subnet = subnet_by_asker.find(end_of(one.account->flow, packet::Side::source));
+    if (subnet != subnet_by_asker.end() && one.hidden_by == nullptr) ++subnets.at(subnet->second).translated;
+  }
+  for (const auto& [key, subnet] : subnets) {
+    // In an outage nothing comes out.
+    const auto overtaken =
+        static_cast<size_t>(std::ranges::lower_bound(subnet.missing, back.last_match()) - subnet.missing.begin());
+    if (overtaken > like_numbers * subnet.translated + 1) since_.emplace(key, subnet.last_match);
+  }
+  for (const Account& one : back.accounts()) {
+    const auto since = may_ask(one) ? since_.find(by_destination_subnet(one)) : since_.end();
+    if (since != since_.end()) since_.emplace(tags_of(reversed(one.flow)), Time{since->second});
+  }
+}
+
+bool MovedSources::sent(const Loose& stranger) const {
+  const Account& answer = *stranger.account;
+  const auto since = since_.find(answer.has_addresses ? by_source_subnet(answer) : answer.name);
+  return since != since_.end() && stranger.at > since->second && !answer.is_tunnel;
+}
+
 void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets) {
   const auto hosts = answering_hosts(forth, back);
   const Time trip = usual_longest_delay + window.slack;

@@ -8,6 +8,18 @@ namespace sojourn::match {
 
 inline FlowKey reversed(const FlowKey& flow) { return {flow.dst, flow.src, flow.dst_port, flow.src_port, flow.proto}; }
 
+/// Picks out the strangers that answer packets to a subnet which has left the first stage. They are no disguise.
+class MovedSources {
+ public:
+  /// `back` is the ledger of the direction opposite to the strangers'.
+  explicit MovedSources(const Ledger& back);
+
+  [[nodiscard]] bool sent(const Loose& stranger) const;
+
+ private:
+  boost::unordered_flat_map<uint64_t, Time> since_;  // By subnet, and by the tags of answers: the last match.
+};
+
 /// Makes unknown the missing packets to hosts that answer although nothing to or from them matches any longer, or yet.
 void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets);
 
