@@ -36,6 +36,20 @@ Span span_of_packets(Node node, std::span<const Timeline> /*timelines*/, const T
   return used;
 }
 
+/// The times of the nearest limits before `span` and after it.
+template <Us Limit::*Clock>
+Span bracket(LimitLists lists, Span span) {
+  Us before = -unbounded;
+  Us after = unbounded;
+  for (const std::span<const Limit> limits : lists) {
+    for (const Limit& limit : limits) {
+      if (limit.*Clock <= span.low) before = std::max(before, limit.*Clock);
+      if (limit.*Clock >= span.high) after = std::min(after, limit.*Clock);
+    }
+  }
+  return {before == -unbounded ? span.low : before, after == unbounded ? span.high : after};
+}
+
 /// The time over which limits are carried to the span in use. Beyond where either direction ends, the other is left to
 /// find_slews().
 Span reach_of(LimitLists outward, LimitLists inward, Span used) {
@@ -49,6 +63,11 @@ Span reach_of(LimitLists outward, LimitLists inward, Span used) {
   Span reach = used;
   reach.include(std::max(out.low, in.low));
   reach.include(std::min(out.high, in.high));
+  if (reach.width() < 8 * sampling_gap) {
+    // One direction has only a packet or two, and the other's limits are still carried to them.
+    reach.include(bracket<&Limit::sent>(outward, used));
+    reach.include(bracket<&Limit::received>(inward, used));
+  }
   const Span covered{std::min(out.low, in.low), std::max(out.high, in.high)};
   if (std::abs(reach.low - covered.low) < sampling_gap) reach.low = covered.low + sampling_gap;
   if (std::abs(reach.high - covered.high) < sampling_gap) reach.high = covered.high - sampling_gap;
