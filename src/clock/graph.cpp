@@ -300,7 +300,8 @@ void Graph::clear_of_slews(std::span<const std::optional<Step>> steps, const Tra
   for (size_t node = 0; node < timelines_.size(); ++node) {
     if (!may_slew(node)) continue;
     const Span used = span_at_site(span_in_use, node, traffic, limits);
-    const Span timed = span_at_site(span_of_packets, node, traffic, limits);
+    const Span passing = span_at_site(span_of_packets, node, traffic, limits);
+    const Span timed = passing.empty() ? used : passing;
     for_each_peer(node, limits, [&](size_t other, LimitLists outward, LimitLists inward) {
       found.emplace_back(node, other, find_slews(outward, inward, freedom_between(node, other).drift, used));
       if (may_slew_unseen(node) && !is_shown_steady(uncleared_legs(node, other), reach_of(outward, inward, timed),

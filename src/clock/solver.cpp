@@ -61,13 +61,25 @@ bool follows_a_blind_spell(std::span<const Timeline> timelines, const Crossing& 
   });
 }
 
-/// Leaves out the packets that seem to disprove a source, and that a blind spell explains. A wrong clock moves every
+/// Whether another hand-off may have missed a copy that came just before, which the edge folded into one record with
+/// this. A tap that leaks does not say so.
+bool may_be_the_second_copy(std::span<const Timeline> timelines, const Crossing& crossing) {
+  const Timeline& from = timelines[crossing.from];
+  const Timeline& to = timelines[crossing.to];
+  const auto is_sibling = [&](const Timeline& tap) { return &tap != &from && tap.shares_stage_with(from); };
+  return from.probe().site == to.probe().site && from.probe().position == config::Position::handoff &&
+         std::ranges::any_of(timelines, is_sibling) &&
+         from.true_time(crossing.sent)->low - to.true_time(crossing.received)->high <= in_us(batch::fold_window);
+}
+
+/// Leaves out the packets that seem to disprove a source, and that a missed frame explains. A wrong clock moves every
 /// packet, so where most of many do so, they count.
 void spare_sources(const config::Network& network, std::span<const Timeline> timelines,
                    std::vector<Crossing>& crossings) {
   constexpr size_t many = 8;
   const auto is_explained = [&](const Crossing& crossing) {
-    return breaks_causality(network, timelines, crossing) && follows_a_blind_spell(timelines, crossing);
+    return breaks_causality(network, timelines, crossing) &&
+           (follows_a_blind_spell(timelines, crossing) || may_be_the_second_copy(timelines, crossing));
   };
   if (std::ranges::none_of(crossings, is_explained)) return;
   std::map<Pair, std::pair<size_t, size_t>> early_of_all;
@@ -85,10 +97,8 @@ void spare_sources(const config::Network& network, std::span<const Timeline> tim
 Traffic traffic_of(const config::Network& network, Second second, std::span<const Timeline> timelines,
                    std::span<const Crossing> crossings) {
   std::vector<Crossing> hops = hop_crossings(timelines, second, hop_depth(timelines, crossings));
-  const auto saw_all = [&](const Timeline& tap) {
-    return tap.slots() == timelines.front().slots() && tap.saw_all(tap.slots());
-  };
-  if (std::ranges::all_of(timelines, saw_all)) return summarise(timelines, second, crossings, hops);
+  const auto is_anchored = [](const Timeline& tap) { return tap.has_anchors(); };
+  if (std::ranges::count_if(timelines, is_anchored) < 2) return summarise(timelines, second, crossings, hops);
   std::vector<Crossing> packets(crossings.begin(), crossings.end());
   spare_sources(network, timelines, packets);
   spare_sources(network, timelines, hops);

@@ -122,6 +122,7 @@ Us most_movement(std::span<const Leg> legs, Span span, double drift) {
 }
 
 bool is_shown_steady(std::span<const Leg> legs, Span span, const std::optional<Step>& step, double drift) {
+  if (std::ranges::none_of(legs, [](const Leg& leg) { return std::ssize(leg.limits) >= least_judges; })) return false;
   if (!step) return only_drifted(legs, span, drift);
   return only_drifted_on({-unbounded, step->when.low}, legs, span, drift) &&
          only_drifted_on({step->when.high, unbounded}, legs, span, drift);

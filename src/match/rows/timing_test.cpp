@@ -109,18 +109,23 @@ TEST(Witnesses, TheOnlyOneAfterABlindSpellDoesNotBoundAFreeClock) {
   EXPECT_EQ(delay_error(lab, Segment::wan), std::nullopt);
 }
 
-TEST(Witnesses, CopiesThatABlindHandOffLetPassDoNotDiscreditGoodClocks) {
+void expect_missed_copies_to_spare_good_clocks(bool is_declared) {
   Lab lab({"ah", "bh1", "bh2", "be"});
   for (uint64_t n = 0; n < 12; ++n) {
     lab.see("bh2", 2100ms + n * 70ms, {n});
     lab.see("be", 2100ms + n * 70ms + (n % 3 == 0 ? -500us : 30us), {n});
   }
-  lab.blind("bh1", 2000ms, 3000ms);
+  if (is_declared) lab.blind("bh1", 2000ms, 3000ms);
   Matcher matcher = lab.matcher();
   const Verdict verdict = Lab::judge(matcher, 2, Segment::ingress);
   const Entry& entry = *std::ranges::find(verdict.segments.at(0).entries, "bh2", &Entry::from);
   ASSERT_GT(entry.path.timed, 0);
   EXPECT_LT(entry.circumstances.at(entry.path.circumstances).delay_error.value_or(1s), 60us);
+}
+
+TEST(Witnesses, CopiesThatAHandOffMissedDoNotDiscreditGoodClocks) {
+  expect_missed_copies_to_spare_good_clocks(true);
+  expect_missed_copies_to_spare_good_clocks(false);
 }
 
 TEST(Copies, EitherMayBeTheFirstWhereTheFarClocksAreFree) {
