@@ -129,3 +129,6 @@ Allowing for it would add a tenth of the delay to every variation's bound betwee
 **Wrong guesses.** We took the ten mixes with an untrue `not_capturing` for misplaced captures. The reason was true: on an assumed axis a verdict reads a second further back than the checker allowed.
 Sliced frames at 1 in 16 broke 21 of 150 mixes, and none was the product's fault. In 14 the emulator bent packets for a sliced tap that did not exist, and in the rest it
 expected a shorter hash than `analyze` had needed.
+
+**Sparing good clocks can hide bad ones.** Dropping two witnesses beside a blind spell, and not one, mended a free clock's bound. It also left none of the few checks between anchors, so a clock that was
+half a second wrong passed in the first second of a capture, in 1 seed of 16. Anchors keep the old rule.

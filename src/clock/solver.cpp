@@ -73,10 +73,10 @@ bool may_be_the_second_copy(std::span<const Timeline> timelines, const Crossing&
 }
 
 /// Leaves out the packets that seem to disprove a source, and that a missed frame explains. A wrong clock moves every
-/// packet, so where most of many do so, they count.
+/// packet, so where several and most do so, they count.
 void spare_sources(const config::Network& network, std::span<const Timeline> timelines,
                    std::vector<Crossing>& crossings) {
-  constexpr size_t many = 8;
+  constexpr size_t several = 3;
   const auto is_explained = [&](const Crossing& crossing) {
     return breaks_causality(network, timelines, crossing) &&
            (follows_a_blind_spell(timelines, crossing) || may_be_the_second_copy(timelines, crossing));
@@ -90,7 +90,7 @@ void spare_sources(const config::Network& network, std::span<const Timeline> tim
   }
   std::erase_if(crossings, [&](const Crossing& crossing) {
     const auto [early, all] = early_of_all.at({crossing.from, crossing.to});
-    return (early < many || 4 * early < 3 * all) && is_explained(crossing);
+    return (early < several || 4 * early < 3 * all) && is_explained(crossing);
   });
 }
 

@@ -31,7 +31,8 @@ void drop_a_lone_early_witness(std::vector<clock::Crossing>& crossings, ptrdiff_
 
 /// A tap that was blind may have missed a twin, whose arrival would then seem to disprove a good clock, or be the
 /// tightest limit on a free one. Missed twins are few, while a wrong clock moves every packet that it stamps.
-void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t first, const Spells& blind, Time slack) {
+void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t first, const Spells& blind, Time slack,
+                          ptrdiff_t fewest) {
   constexpr Time usual_head_start = 2000;
   std::map<std::pair<clock::Node, clock::Node>, std::vector<clock::Crossing>> hops;
   for (const clock::Crossing& witness : std::span(crossings).subspan(first)) {
@@ -41,7 +42,7 @@ void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t fir
   crossings.resize(first);
   for (auto& [hop, witnesses] : hops) {
     std::ranges::sort(witnesses, {}, delay_on_axis);
-    const ptrdiff_t few = std::max<ptrdiff_t>(2, (std::ssize(witnesses) + 4) / 5);
+    const ptrdiff_t few = std::max(fewest, (std::ssize(witnesses) + 4) / 5);
     if (few >= std::ssize(witnesses)) continue;
     const auto after_a_few = witnesses.begin() + few;
     const Time usual = delay_on_axis(*after_a_few);
@@ -298,8 +299,9 @@ void Timing::add_witnesses(Stage from, Stage to, size_t most) {
     crossing.to = places_[crossing.to];
   }
   drop_a_lone_early_witness(crossings_, known, window_.slack);
+  // Between anchors there are only a few, and one that is left must still prompt a closer look.
   if (auto blind = window_.blindness_to_twins(from); !blind.empty())
-    drop_early_witnesses(crossings_, known, Spells(std::move(blind)), window_.slack);
+    drop_early_witnesses(crossings_, known, Spells(std::move(blind)), window_.slack, is_anchored_ ? 1 : 2);
 }
 
 void Timing::add_witnesses_from_sites() {
