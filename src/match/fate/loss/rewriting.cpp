@@ -71,10 +71,10 @@ class Weighing {
     odds_ = mark_outages(ledger, suspects_, [&](Gap gap) { return strangers_stop(gap.from, gap.to); });
     for (const Kin kin : all_kin) {
       for_each_pool(kin, [&](const Pool& pool) {
-        weigh(pool, kin, kin == Kin::flow || (kin < Kin::protocol && !pool.is_reached));
+        weigh(pool, kin, kin < Kin::protocol && (!pool.is_reached || (kin == Kin::flow && !is_native(pool))));
       });
       // Once some pools show a NAT, a shared end is no coincidence in the others.
-      if (translates_ != nullptr && kin < Kin::protocol)
+      if (translates_ != nullptr && (kin == Kin::server || kin == Kin::client))
         for_each_pool(kin, [&](const Pool& pool) { weigh(pool, kin, true); });
     }
     if (sampled_) excuse_unsampled_kin();
@@ -239,6 +239,8 @@ class Weighing {
     const bool is_edit = kin == Kin::flow;
     // Only TCP is edited in place. In a flow that crosses, strangers may as well be late.
     if (is_edit && (pool.is_reached || !stray->account->is_tcp())) return;
+    // A router's echo replies share their end with every other ping to their host.
+    if (stray->account->is_icmp()) return;
     disguises_ += std::min<size_t>(missing, std::ranges::count(pool.strays, nullptr, &Stray::hidden_by));
     // An edited flow that only the far stage sampled looks translated.
     const Stray*& first = is_edit || (edits_ != nullptr && stray->account->is_tcp()) ? edits_ : translates_;

@@ -345,6 +345,15 @@ TEST(Tunnel, WhosePacketsArriveTwiceHidesNoOtherFlowsLoss) {
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 800}));
 }
 
+TEST(Rewriting, AFlowThatLeavesTheNearTapKeepsItsEarlierLoss) {
+  Lab lab;
+  for (uint64_t n = 0; n < 800; ++n) {
+    if (n < 400) lab.see("ah", n * 10ms, {n});
+    if (n != 399) lab.see("bh", n * 10ms + 20ms, {n});
+  }
+  EXPECT_EQ(lab.flow().counts, (Counts{399, 1}));
+}
+
 TEST(Nat, HidesIdenticalPacketsThatLeaveByDifferentProbes) {
   Lab lab({"ah1", "ah2", "bh"});
   for (uint64_t n = 0; n < 80; ++n) {
