@@ -28,7 +28,7 @@ class Follower {
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
     twins_.prepare(others_);
     for (const Group* group : others_) follow(*group);
-    if (blind || leaks) doubt_unseen_copies();
+    doubt_unseen_copies(blind || leaks);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
     followed_.open = patience_.open();
     return std::move(followed_);
@@ -43,11 +43,11 @@ class Follower {
 
   /// Where one carrier's tap was blind, its copy of a packet may be all that a later stage saw. In `ingress`, it may be
   /// what the far stage saw first.
-  void doubt_unseen_copies() {
+  void doubt_unseen_copies(bool is_troubled) {
     if (std::has_single_bit(window_.route.stages[window_.from])) return;
     for (Packet& packet : followed_.packets) {
       const bool is_in_wan = window_.segment == Segment::wan && packet.seen_later;
-      const bool is_timed = packet.fate == Fate::delivered && packet.arrival != nullptr;
+      const bool is_timed = is_troubled && packet.fate == Fate::delivered && packet.arrival != nullptr;
       const bool may_have_arrived =
           packet.fate == Fate::missing && !packet.group->within(window_.to, window_.slots).empty();
       if (!is_in_wan && !(window_.segment == Segment::ingress && (is_timed || may_have_arrived))) continue;

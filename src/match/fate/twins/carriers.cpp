@@ -20,6 +20,63 @@ Time lag_of(std::span<const Sighting> sightings) {
   return high.at() - low.at();
 }
 
+/// Copies that arrived by a carrier whose near tap has no record of them.
+std::vector<Blindness> missed_departures(const Window& window, const Stretch& stretch) {
+  const NodeSet near = window.route.stages[window.stage_of(stretch.track, stretch.from)];
+  const auto carrier_at = [&](Node node) -> auto& { return window.route.taps[node].probe->carrier; };
+  const Time at_once =
+      in_micros(batch::fold_window) + 2 * window.axis_error(window.stage_of(stretch.track, stretch.to)).largest;
+  std::vector<Blindness> misses;
+  std::vector<std::pair<FlowId, Blindness>> close_misses;  // The far taps may only see each other's frames.
+  boost::unordered_flat_map<FlowId, size_t> whole;
+  stretch.track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
+    const auto sent = group.within(stretch.from, stretch.slots);
+    const auto far = group.within(stretch.to, stretch.slots);
+    if (far.size() != 2 || far[0].node == far[1].node || sent.empty() ||
+        !window.witness_slots().contains(sent[0].slot) || !stretch.shedding.keeps(group, sent[0]))
+      return;
+    if (sent.size() > 1) return static_cast<void>(++whole[group.flow]);
+    const std::string& own = carrier_at(sent[0].node);
+    const Sighting& other = far[carrier_at(far[0].node) == own ? 1 : 0];
+    const Sighting& arrival = far[carrier_at(far[0].node) == own ? 0 : 1];
+    if (own.empty() || carrier_at(arrival.node) != own || carrier_at(other.node) == own ||
+        other.at() + stretch.slack < sent[0].at())
+      return;
+    NodeSet taps = 0;
+    for_each_node(near, [&](Node node) { taps |= carrier_at(node) == carrier_at(other.node) ? only(node) : 0; });
+    if (taps == 0) return;
+    const Blindness miss{sent[0].at(), sent[0].at() + 1, Reason::tap_missed_packets, taps};
+    if (std::abs(far[1].at() - far[0].at()) > at_once) return misses.push_back(miss);
+    close_misses.emplace_back(group.flow, miss);
+  });
+  // Those count only as the exceptions of a flow that usually passes both near taps.
+  boost::unordered_flat_map<FlowId, size_t> halved;
+  for (const auto& [flow, miss] : close_misses) ++halved[flow];
+  for (const auto& [flow, miss] : close_misses) {
+    if (whole[flow] >= convincing_votes + 2 * halved[flow]) misses.push_back(miss);
+  }
+  return misses;
+}
+
+/// Packets that reach the edge twice from one hand-off, where most such have passed two. The site itself may have
+/// copied them.
+std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stretch) {
+  const NodeSet near = window.route.stages[window.stage_of(stretch.track, stretch.from)];
+  std::vector<Blindness> misses;
+  size_t whole = 0;
+  stretch.track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
+    const auto sent = group.within(stretch.from, stretch.slots);
+    const auto far = group.within(stretch.to, stretch.slots);
+    if (far.empty() || far.size() > 2 || far.size() + far.front().copies + (far.size() > 1 ? far[1].copies : 0) != 2 ||
+        sent.empty() || sent[0].copies > 0 || !window.witness_slots().contains(sent[0].slot))
+      return;
+    whole += sent.size() == 2 && sent[0].node != sent[1].node ? 1 : 0;
+    if (sent.size() == 1)
+      misses.push_back({sent[0].at(), sent[0].at() + 1, Reason::inconclusive, near & ~only(sent[0].node)});
+  });
+  return whole >= convincing_votes + 2 * misses.size() ? misses : std::vector<Blindness>();
+}
+
 }  // namespace
 
 /// By packets that each probe saw once at most, in both directions.
@@ -266,42 +323,11 @@ void Carriers::add_share(const Group& group, Set carrier, std::list<Share>& shar
 }
 
 std::vector<Blindness> missed_copies(const Window& window, const Stretch& stretch) {
-  const NodeSet near = window.route.stages[window.stage_of(stretch.track, stretch.from)];
-  if (stretch.from != 1 || stretch.to != 2 || std::has_single_bit(near)) return {};
-  const auto carrier_at = [&](Node node) -> auto& { return window.route.taps[node].probe->carrier; };
-  const Time at_once =
-      in_micros(batch::fold_window) + 2 * window.axis_error(window.stage_of(stretch.track, stretch.to)).largest;
-  std::vector<Blindness> misses;
-  std::vector<std::pair<FlowId, Blindness>> close_misses;  // The far taps may only see each other's frames.
-  boost::unordered_flat_map<FlowId, size_t> whole;
-  stretch.track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
-    const auto sent = group.within(stretch.from, stretch.slots);
-    const auto far = group.within(stretch.to, stretch.slots);
-    if (far.size() != 2 || far[0].node == far[1].node || sent.empty() ||
-        !window.witness_slots().contains(sent[0].slot) || !stretch.shedding.keeps(group, sent[0]))
-      return;
-    if (sent.size() > 1) return static_cast<void>(++whole[group.flow]);
-    const std::string& own = carrier_at(sent[0].node);
-    const Sighting& other = far[carrier_at(far[0].node) == own ? 1 : 0];
-    const Sighting& arrival = far[carrier_at(far[0].node) == own ? 0 : 1];
-    if (own.empty() || carrier_at(arrival.node) != own || carrier_at(other.node) == own ||
-        other.at() + stretch.slack < sent[0].at())
-      return;
-    NodeSet taps = 0;
-    for_each_node(near, [&](Node node) { taps |= carrier_at(node) == carrier_at(other.node) ? only(node) : 0; });
-    if (taps == 0) return;
-    const Blindness miss{sent[0].at(), sent[0].at() + 1, Reason::tap_missed_packets, taps};
-    if (std::abs(far[1].at() - far[0].at()) > at_once) return misses.push_back(miss);
-    close_misses.emplace_back(group.flow, miss);
-  });
-  // Those count only as the exceptions of a flow that usually passes both near taps.
-  boost::unordered_flat_map<FlowId, size_t> halved;
-  for (const auto& [flow, miss] : close_misses) ++halved[flow];
-  for (const auto& [flow, miss] : close_misses) {
-    if (whole[flow] >= convincing_votes + 2 * halved[flow]) misses.push_back(miss);
-  }
+  const Stage stage = window.stage_of(stretch.track, stretch.from);
+  if (stretch.to != stretch.from + 1 || stretch.from == 0 || std::has_single_bit(window.route.stages[stage])) return {};
+  std::vector<Blindness> misses = (stretch.from == 1 ? missed_departures : missed_arrivals)(window, stretch);
   if (misses.empty()) return misses;
-  const Spells blind(window.blindness(window.stage_of(stretch.track, stretch.from), stretch.slots));
+  const Spells blind(window.blindness(stage, stretch.slots));
   std::erase_if(misses, [&](const Blindness& miss) {
     return blind.find(miss.begin - stretch.slack - side_by_side, miss.end + stretch.slack + side_by_side, miss.nodes) !=
            nullptr;

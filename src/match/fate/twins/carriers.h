@@ -60,8 +60,8 @@ class Carriers {
   std::array<Set, 2> exclusive_{};
 };
 
-/// When the first stage's tap on one carrier missed, unawares, a copy that arrived by it, in order. Such an arrival is
-/// no stranger, since the other carrier's tap saw the same bytes.
+/// When the first stage's tap on one carrier missed, unawares, a copy that the next stage saw, in order. Such an
+/// arrival is no stranger, since the other carrier's tap saw the same bytes.
 [[nodiscard]] std::vector<Blindness> missed_copies(const Window& window, const Stretch& stretch);
 
 }  // namespace sojourn::match

@@ -307,6 +307,17 @@ TEST(Carriers, ATunnelsPacketsThatUseBothCountOnceInIngress) {
   EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.delivered = 800, .duplicates = 160}));
 }
 
+TEST(Carriers, AFarHandOffThatLeaksIsSuspectedWhenTheEdgeSeesItsCopies) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(n % 7 == 0 ? 7 : 9)};
+    replicate(lab, n * 10ms + 1ms, bytes, unless(n % 7 == 0, n % 2 == 0 ? 9ms : 11ms), 10ms);
+    if (n % 7 == 0) lab.see("be", n * 10ms + 10990us, bytes);
+  }
+  EXPECT_EQ(lab.sum(Segment::ingress, 7).counts.lost, 0);
+  EXPECT_THAT(lab.sum(Segment::ingress, 7).delays_us, testing::IsEmpty());
+}
+
 TEST(Carriers, AFewHostsThatUseBothCountOnceEndToEnd) {
   Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
   for (uint64_t n = 0; n < 4000; ++n) {

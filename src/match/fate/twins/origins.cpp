@@ -161,7 +161,9 @@ bool Origins::may_be_missed_twins(const Group& group) {
       *site_repeats_ += !other.within(0, window_.slots).empty() && repeats(other) ? 1 : 0;
     });
   }
-  return *site_repeats_ < fewest_for_a_habit;
+  // A first stage that misses many packets leaves many such repeats too.
+  return *site_repeats_ < fewest_for_a_habit || !window_.require_deep(*window_.route.track, 0) ||
+         watch_of(0).has_strangers;
 }
 
 bool Origins::are_side_by_side(Stage stage, std::span<const Sighting> sightings) const {
@@ -180,19 +182,22 @@ bool Origins::has_one_each(Stage stage, std::span<const Sighting> sightings) {
   });
 }
 
+const Origins::Watch& Origins::watch_of(Stage stage) {
+  if (watches_[stage]) return *watches_[stage];
+  std::vector<Blindness> spans = window_.blindness_to_twins(stage);
+  std::ranges::copy(window_.blindness(stage, {window_.deep_slots().begin, window_.slots.begin}),
+                    std::back_inserter(spans));
+  const Strangers strangers(window_, forward_stretch(window_, stage, window_.from), window_.witness_slots(),
+                            window_.slack);
+  return watches_[stage].emplace(
+      Watch{Spells(std::move(spans)), !strangers.confirmed(std::max(memory_, late_memory)).empty()});
+}
+
 /// How sure a stage is that it missed no twin of bytes that were seen from then to then.
 Origins::Word Origins::word_of(Stage stage, Time from, Time to) {
-  if (!watches_[stage]) {
-    std::vector<Blindness> spans = window_.blindness_to_twins(stage);
-    std::ranges::copy(window_.blindness(stage, {window_.deep_slots().begin, window_.slots.begin}),
-                      std::back_inserter(spans));
-    const Strangers strangers(window_, forward_stretch(window_, stage, window_.from), window_.witness_slots(),
-                              window_.slack);
-    watches_[stage] = {Spells(std::move(spans)), !strangers.confirmed(std::max(memory_, late_memory)).empty()};
-  }
-  const Spells& blind = watches_[stage]->blind;
+  const Spells& blind = watch_of(stage).blind;
   // A tap that hides a twin hides other packets too, which are then strangers.
-  const bool has_strangers = watches_[stage]->has_strangers;
+  const bool has_strangers = watch_of(stage).has_strangers;
   const auto hides = [&](const Blindness& span) { return has_strangers || cuts_in(window_, blind, span); };
   if (blind.find(INT64_MIN, to, drops_frames) != nullptr || blind.find(from, to, hides) != nullptr) return Word::none;
   return has_strangers || blind.find(from, to) != nullptr ? Word::likely : Word::firm;

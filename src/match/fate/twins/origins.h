@@ -48,6 +48,8 @@ class Origins {
 
   [[nodiscard]] bool are_side_by_side(Stage stage, std::span<const Sighting> sightings) const;
   [[nodiscard]] bool has_one_each(Stage stage, std::span<const Sighting> sightings);
+  /// Its deep slots must have been required.
+  [[nodiscard]] const Watch& watch_of(Stage stage);
   [[nodiscard]] Word word_of(Stage stage, Time from, Time to);
   [[nodiscard]] bool are_images(const Group& group, Stage stage, std::span<const Sighting> sightings);
   [[nodiscard]] bool came_by_each_carrier(Time left, std::span<const Sighting> near);
