@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
+#include "match/fate/loss/answered.h"
 #include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
@@ -17,7 +18,6 @@ constexpr Time jitter = 1000;
 
 struct Stray : Loose {
   bool in_place = false;  // The near stage has its flow too.
-  bool joined = false;    // It comes from a subnet that has moved.
   bool spent = false;
 };
 
@@ -104,22 +104,16 @@ class Weighing {
   }
 
  private:
-  /// Pings go to routers too.
-  static uint64_t by_subnet_of_replies(const Account& one) { return one.is_icmp() ? 0 : by_destination_subnet(one); }
-
   void gather_strays(const Ledger& back) {
-    const Trails replies(back, by_subnet_of_replies);
-    const size_t strange_replies = std::ranges::count(back.strangers(), nullptr, &Loose::hidden_by);
+    const MovedSources moved(back);
     for (const Loose& stranger : ledger_.strangers()) {
       const Account& flow = *stranger.account;
+      const bool may_be_edited = flow.is_tcp() && flow.trail.matched.empty() && flow.trail.missing > 0;
+      if (moved.sent(stranger) && !may_be_edited) continue;
       const bool crosses = !flow.trail.matched.empty();
       if (crosses && (stranger.hidden_by != nullptr || stranger.may_be_late)) continue;
       in_crossing_flows_ += crosses ? 1 : 0;
-      // Replies to a translated address come out translated, and those to a host that has moved do not come out.
-      const Trail& to_it = replies.at(by_source_subnet(flow));
-      const bool moved = !to_it.matched_after(stranger.at) && to_it.missing > like_numbers * strange_replies + 1 &&
-                         ledger_.matched() > 0 && stranger.at < back.last_match();
-      strays_.push_back({stranger, (crosses || flow.trail.missing > 0) && !flow.is_tunnel, moved});
+      strays_.push_back({stranger, (crosses || flow.trail.missing > 0) && !flow.is_tunnel});
     }
   }
 
@@ -182,8 +176,7 @@ class Weighing {
 
   /// With so few packets missing, the strangers are traffic that joined the path between the stages.
   [[nodiscard]] bool is_native(const Pool& pool) const {
-    return pool.strays.size() > 2 * pool.suspects.size() + (sampled_ ? long_run : more_than_strays) ||
-           2 * std::ranges::count_if(pool.strays, &Stray::joined) > std::ssize(pool.strays);
+    return pool.strays.size() > 2 * pool.suspects.size() + (sampled_ ? long_run : more_than_strays);
   }
 
   /// `is_plain` if the strangers are disguises by their very looks.
@@ -259,7 +252,7 @@ class Weighing {
     for (const Stray& stray : strays_) {
       const Account& one = *stray.account;
       if (one.flow.dst_port == 0 || !services.contains({one.flow.proto, one.flow.dst_port})) continue;
-      if (hosts.of(one).matched.size() + hosts.of(one).missing > 0 || stray.joined) continue;
+      if (hosts.of(one).matched.size() + hosts.of(one).missing > 0) continue;
       if (first_servers.emplace(one.flow.src, one.server).first->second != one.server) return &stray;
     }
     return nullptr;
@@ -341,7 +334,7 @@ class Weighing {
         for (; next != pool.suspects.end() && (*next)->at <= stray->at - usual_.least; ++next) {
           if ((*next)->alibi == alibi) waiting.push_back(*next);
         }
-        if (stray->spent || stray->joined || waiting.empty() || waiting.back()->at < stray->at - due.most) continue;
+        if (stray->spent || waiting.empty() || waiting.back()->at < stray->at - due.most) continue;
         stray->spent = true;
         // A tunnel's packet says nothing of which it is, so all that left just then are unknown.
         const bool may_be_any = alibi == Alibi::none && stray->account->is_tunnel && ledger_.matched() > 0;
