@@ -1,5 +1,7 @@
 #include "match/fate/twins/leaks.h"
 
+#include <cmath>
+
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/strangers.h"
@@ -10,6 +12,21 @@ namespace {
 
 /// Reading far back is dear, and only so many strangers can be that late.
 constexpr size_t most_late_packets = 256;
+/// One packet in this many.
+constexpr Time sparsest_leak = 100;
+/// Of the chance that a leak took only twins. A leak is itself rare.
+constexpr int64_t convincing_halvings = 6;
+constexpr size_t enough_groups = 256;
+
+struct TwinShare {
+  double packets = 0;
+  double twins = 0;
+
+  void add(bool has_twins) {
+    ++packets;
+    twins += has_twins ? 1 : 0;
+  }
+};
 
 void include(std::optional<Blindness>& leak, const Blindness& miss) {
   if (!leak) leak = {miss.begin, miss.end, Reason::inconclusive};
@@ -31,7 +48,8 @@ bool all_follow_blindness(Window& window, const Stretch& stretch) {
   const SlotRange seen_in = window.witness_slots();
   Slot clear_from = seen_in.begin;
   for (Slot slot = seen_in.begin; slot <= seen_in.end; ++slot) {
-    if (slot < seen_in.end && blind.find(time_of(slot) - usual_longest_delay, time_of(slot + 1)) == nullptr) continue;
+    const Time left = time_of(slot) - usual_longest_delay;
+    if (slot < seen_in.end && blind.find(left, left) == nullptr) continue;
     if (clear_from < slot && !Strangers(window, stretch, {clear_from, slot}, stretch.slack).seem_none()) return false;
     clear_from = slot + 1;
   }
@@ -44,7 +62,13 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
   // Where a clock lies, every packet seems to arrive before it left.
   const Ledger ledger(window, stretch, std::max(stretch.slack, -agreement_of(window).delays.least));
   window.memory = usual_memory;
-  Leaks leaks = leaks_of(misses_in(window, stretch, ledger, 0));
+  const std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
+  Leaks leaks = leaks_of(misses);
+  // Strays from a known host are too sparse to hide a twin at just the time when another was lost.
+  if (leaks.likely && leaks.likely->reason == Reason::inconclusive &&
+      std::ssize(misses) * sparsest_leak * (window.end() - window.begin()) <
+          static_cast<Time>(ledger.matched()) * (misses.back().end - misses.front().end))
+    leaks.likely.reset();
   const Time spread = std::min(ledger.delays().most - ledger.delays().least, usual_longest_delay) + copy_spacing;
   signs = 0;
   for (const Loose& stranger : ledger.strangers()) {
@@ -55,12 +79,45 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
     ++signs;
     include(leaks.possible, miss);
     // One that a blind spell explains only if it was slow is no sign against the tap, but a twin may be as slow.
-    if (stranger.hidden_by != nullptr && flow.matched.size() > flow.missing) include(leaks.likely, miss);
+    if (stranger.hidden_by != nullptr) include(leaks.likely, miss);
   }
   return leaks;
 }
 
 }  // namespace
+
+bool surplus_may_be_twins(const Window& window, Stage from, const Habits& near, Stage to, const Habits& far) {
+  const Track& track = *window.route.track;
+  const auto packets_in = [](std::span<const Sighting> sightings, const Habits& habits) {
+    std::array<size_t, node_count> frames{};
+    size_t most = 0;
+    for (const Sighting& sighting : sightings) {
+      frames[sighting.node] += 1 + sighting.copies;
+      most = std::max(most, 1 + (frames[sighting.node] - 1) / (1 + habits.copies[sighting.node]));
+    }
+    return most;
+  };
+  TwinShare of_all;
+  boost::unordered_flat_map<FlowId, TwinShare> by_flow;
+  for_each_sample(track.blocks(from, window.slots), enough_groups, [&](const Group& group, const Block&) {
+    const bool has_twins = packets_in(group.within(from, window.slots), near) > 1;
+    for (TwinShare* share : {&of_all, &by_flow[group.flow]}) share->add(has_twins);
+  });
+  if (of_all.twins == 0) return false;
+  const Spells blind(window.blindness_to_twins(from));
+  // Whole numbers, since the order of the groups must not matter.
+  int64_t halvings = 0;
+  track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
+    const auto sent = group.within(from, window.slots);
+    const auto seen = group.within(to, window.slots);
+    if (sent.empty() || packets_in(seen, far) <= packets_in(sent, near) ||
+        blind.find(sent.front().at(), seen.back().at()) != nullptr)
+      return;
+    const TwinShare& flow = by_flow[group.flow];
+    halvings += std::ilogb((flow.packets + 1) / (flow.twins + of_all.twins / of_all.packets));
+  });
+  return halvings < convincing_halvings;
+}
 
 Leaks leaks_between(Window& window, Stage from, Stage to) {
   // What a probe has yet to report would all seem missed, and the verdict cannot settle anyway.

@@ -1,7 +1,7 @@
 // When a stage may have missed packets unawares. It takes less to doubt an arrival's sender than to blame a tap.
 #pragma once
 
-#include "match/fate/packet.h"
+#include "match/fate/twins/habits.h"
 
 namespace sojourn::match {
 
@@ -14,5 +14,10 @@ struct Leaks {
 
 /// Of the first of two stages, by the packets that only the second has.
 [[nodiscard]] Leaks leaks_between(Window& window, Stage from, Stage to);
+
+/// Whether the arrivals too many are so few, and twins so common, that a leak may have taken only twins. It would then
+/// have left no stranger.
+[[nodiscard]] bool surplus_may_be_twins(const Window& window, Stage from, const Habits& near, Stage to,
+                                        const Habits& far);
 
 }  // namespace sojourn::match

@@ -22,6 +22,30 @@ TEST(Leaks, AFlowThatGoesRoundTheTapPutsNoCopyInDoubt) {
   EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 1, .duplicates = 1}));
 }
 
+TEST(Leaks, WhereTwinsAreCommonItTakesSeveralArrivalsTooManyToShowCopies) {
+  for (const uint32_t copied : {1, 8}) {
+    Lab lab;
+    for (uint64_t n = 0; n < 80; ++n) {
+      lab.cross(n * 100ms, 20ms, {10 + n, 9});
+      if (n % 4 == 0) lab.cross(n * 100ms + 50ms, 20ms, {10 + n, 9});
+    }
+    for (uint64_t n = 0; n < copied; ++n) {
+      lab.cross(3100ms + n * 1ms, 20ms, {n});
+      lab.see("bh", 3300ms + n * 1ms, {n});
+    }
+    EXPECT_EQ(lab.flow().counts, (Counts{.delivered = copied, .duplicates = copied > 1 ? copied : 0}));
+  }
+}
+
+TEST(Leaks, SparseStraysFromAKnownHostPutNoUsualDelayInDoubt) {
+  Lab lab;
+  for (uint64_t n = 0; n < 8000; ++n) lab.cross(n * 1ms, 20ms + n % 11 * 1ms, {100 + n, 9});
+  for (const Nanos time : {3100ms, 3105ms}) lab.cross(time, 20ms, {1});
+  for (uint16_t n = 0; n < 16; ++n)
+    lab.see("bh", n * 500ms, {.id = 10U + n, .src_port = static_cast<uint16_t>(20 + n)});
+  EXPECT_EQ(lab.flow(9).counts, Counts{8000});
+}
+
 TEST(Leaks, AnEarlierStageShowsTheOnlyPacketThatWasMissed) {
   for (const bool first_arrives : {true, false}) {
     Lab lab({"ae", "ah", "bh"});

@@ -103,18 +103,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
   const bool is_endless = rules.senders_known_from != INT64_MIN;
   const bool has_spare = std::ranges::count(arrivals, false, &Passage::unclear) > std::ssize(senders);
   std::optional<Doubt> doubt;
-  if (!is_endless && (gross || has_spare)) {
-    // That a packet which seems alone has a twin, and one far past the loss wait at that, is one surprise too many.
-    const bool seems_alone = senders.size() == 1 && arrivals.size() == 1;
-    doubt = out_of_sight(
-        group, seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin));
-    // The drops may be long past, and the twins are plain to see.
-    if (doubt && !seems_alone) doubt->reason = Reason::identical_packets;
-  }
-  if (!is_endless && !doubt && (gross || has_spare)) doubt = seen_upstream(group, senders.size());
-  if (const auto& leak = survey_.leaks(from_, to_).possible;
-      !is_endless && !doubt && has_spare && leak && leak->touches(senders.front().at, arrivals.back().at))
-    doubt = doubt_of(&*leak);
+  if (!is_endless && (gross || has_spare)) doubt = unseen_twin(group, senders, arrivals, has_spare);
   const bool unseen = is_endless || doubt;
   // A long stream that is odd throughout has taken another carrier.
   const bool odd_means_unseen = unseen && senders.size() < fewest_in_a_rhythm;
@@ -131,7 +120,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     const auto explains = [&](const Blindness& span) {
       const bool on_its_way = (span.nodes & ways) != 0;
       if (goes_on && on_its_way) return true;
-      if (span.reason == Reason::tap_silent && seen_upstream(group, senders.size())) return true;
+      if (!is_absence(span.reason) && is_seen_more_often(group, senders.size(), from_)) return true;
       // An arrival too many is as likely a twin's that left just then as a copy.
       if (has_spare && (is_more_than_a_pause(span) || span.end >= window_.end()) && (arrival.odd || custom.empty()) &&
           span.end > arrival.at - usual_longest_delay - window_.slack)
@@ -164,6 +153,28 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
   return doubt;
 }
 
+/// For a group with an arrival that is grossly odd, or one too many.
+std::optional<Doubt> Wildcards::unseen_twin(const Group& group, std::span<const Passage> senders,
+                                            std::span<const Passage> arrivals, bool has_spare) {
+  const Doubt twins{Reason::identical_packets, window_.route.stages[from_]};
+  // That a packet which seems alone has a twin, and one far past the loss wait at that, is one surprise too many.
+  const bool seems_alone = senders.size() == 1 && arrivals.size() == 1;
+  const Time since = seems_alone ? arrivals[0].at - window_.loss_wait * 3 / 2 : time_of(window_.deep_slots().begin);
+  // The drops may be long past, and twins that are plain to see are the better reason.
+  if (const auto doubt = out_of_sight(group, since)) return seems_alone ? doubt : Doubt{twins.reason, doubt->blamed};
+  // More at a stage in between may be copies, if they also arrive.
+  if (is_seen_more_often(group, senders.size(), has_spare ? from_ : to_)) return twins;
+  if (!has_spare) return std::nullopt;
+  const auto& leak = survey_.leaks(from_, to_).possible;
+  if (leak && leak->touches(senders.front().at, arrivals.back().at)) return doubt_of(&*leak);
+  for (Stage stage = 0; stage < from_; ++stage) {
+    if (!group.within(stage, window_.slots).empty()) return std::nullopt;
+  }
+  if (!surplus_may_be_twins_)
+    surplus_may_be_twins_ = surplus_may_be_twins(window_, from_, survey_.habits(from_), to_, survey_.habits(to_));
+  return *surplus_may_be_twins_ ? std::optional(twins) : std::nullopt;
+}
+
 Time Wildcards::closest_twins() {
   if (closest_twins_) return *closest_twins_;
   Time closest = INT64_MAX;
@@ -193,16 +204,17 @@ bool cuts_in(const Window& window, const Spells& blind, const Blindness& span) {
   return drops_frames(span) || (is_absence(span.reason) && !lasts_to(window.begin()) && !lasts_to(window.end() - 1));
 }
 
-/// Whether a probe of an earlier stage saw the bytes more often than the first stage did.
-std::optional<Doubt> Wildcards::seen_upstream(const Group& group, size_t senders) {
-  for (Stage stage = 0; stage < from_; ++stage) {
+/// Whether a probe of another stage before `end` saw the bytes more often than the first stage did.
+bool Wildcards::is_seen_more_often(const Group& group, size_t senders, Stage end) {
+  for (Stage stage = 0; stage < end; ++stage) {
+    if (stage == from_) continue;
     window_.require(stage);
     std::array<size_t, node_count> seen{};
     for (const Sighting& sighting : group.within(stage, window_.slots)) {
-      if (++seen[sighting.node] > senders) return Doubt{Reason::identical_packets, window_.route.stages[from_]};
+      if (++seen[sighting.node] > senders) return true;
     }
   }
-  return std::nullopt;
+  return false;
 }
 
 bool Wildcards::has_strangers() {

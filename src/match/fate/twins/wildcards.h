@@ -50,7 +50,9 @@ class Wildcards {
 
  private:
   [[nodiscard]] std::optional<Doubt> out_of_sight(const Group& group, Time since);
-  [[nodiscard]] std::optional<Doubt> seen_upstream(const Group& group, size_t senders);
+  [[nodiscard]] std::optional<Doubt> unseen_twin(const Group& group, std::span<const Passage> senders,
+                                                 std::span<const Passage> arrivals, bool has_spare);
+  [[nodiscard]] bool is_seen_more_often(const Group& group, size_t senders, Stage end);
   bool let_packets_pass(const Blindness& span) { return cuts_in(window_, blind_, span) || has_strangers(); }
   bool has_strangers();
 
@@ -64,6 +66,7 @@ class Wildcards {
   std::optional<Spells> deep_blind_;
   std::optional<Time> closest_twins_;
   std::optional<bool> has_strangers_;
+  std::optional<bool> surplus_may_be_twins_;
 };
 
 }  // namespace sojourn::match
