@@ -106,7 +106,8 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
   if (!is_endless && (gross || has_spare)) doubt = unseen_twin(group, senders, arrivals, has_spare);
   const bool unseen = is_endless || doubt;
   // A long stream that is odd throughout has taken another carrier.
-  const bool odd_means_unseen = unseen && senders.size() < fewest_in_a_rhythm;
+  const bool odd_means_unseen =
+      (is_endless || (doubt && (gross || custom.empty()))) && senders.size() < fewest_in_a_rhythm;
   const bool is_stream = std::max(senders.size(), arrivals.size()) >= fewest_in_a_stream;
   const bool goes_on = is_stream && (!custom.empty() || !back_off(senders));
   const NodeSet ways = nodes_of(senders);
