@@ -2,6 +2,7 @@
 
 #include "match/fate/spells.h"
 #include "match/fate/twins/habits.h"
+#include "match/fate/twins/wildcards.h"
 
 namespace sojourn::match {
 namespace {
@@ -62,19 +63,29 @@ std::vector<Blindness> missed_departures(const Window& window, const Stretch& st
 /// copied them.
 std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stretch) {
   const NodeSet near = window.route.stages[window.stage_of(stretch.track, stretch.from)];
-  std::vector<Blindness> misses;
-  size_t whole = 0;
+  // Each edge by itself, since one may double its frames. While it drops some, their number says nothing.
+  NodeSet edges = window.route.stages[window.stage_of(stretch.track, stretch.to)];
+  for (const Blindness& span : window.blindness(window.stage_of(stretch.track, stretch.to), stretch.slots))
+    edges &= drops_frames(span) ? ~span.nodes : edges;
+  std::array<std::vector<Blindness>, node_count> halved;
+  std::array<size_t, node_count> whole{};
   stretch.track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
     const auto sent = group.within(stretch.from, stretch.slots);
     const auto far = group.within(stretch.to, stretch.slots);
-    if (far.empty() || far.size() > 2 || far.size() + far.front().copies + (far.size() > 1 ? far[1].copies : 0) != 2 ||
-        sent.empty() || sent[0].copies > 0 || !window.witness_slots().contains(sent[0].slot))
+    if (far.empty() || far.size() + far.front().copies + (far.size() > 1 ? far[1].copies : 0) != 2 ||
+        far.front().node != far.back().node || sent.empty() || sent[0].copies > 0 ||
+        !window.witness_slots().contains(sent[0].slot))
       return;
-    whole += sent.size() == 2 && sent[0].node != sent[1].node ? 1 : 0;
+    whole[far[0].node] += sent.size() == 2 && sent[0].node != sent[1].node ? 1 : 0;
     if (sent.size() == 1)
-      misses.push_back({sent[0].at(), sent[0].at() + 1, Reason::inconclusive, near & ~only(sent[0].node)});
+      halved[far[0].node].push_back({sent[0].at(), sent[0].at() + 1, Reason::inconclusive, near & ~only(sent[0].node)});
   });
-  return whole >= convincing_votes + 2 * misses.size() ? misses : std::vector<Blindness>();
+  std::vector<Blindness> misses;
+  for_each_node(edges, [&](Node edge) {
+    if (whole[edge] >= convincing_votes + 2 * halved[edge].size())
+      misses.insert(misses.end(), halved[edge].begin(), halved[edge].end());
+  });
+  return misses;
 }
 
 }  // namespace
