@@ -96,7 +96,9 @@ class Inquiry {
       const bool is_clear = usual().is_most_of_the_traffic(silence) && trickle * answers > 2 * silence.asked;
       return is_clear ? Reason::address_moved : Reason::inconclusive;
     }
-    const auto [hearing, askers] = askers_hearing(host, silence.slots);
+    // Outside traffic has no finer time than its slot, so the last answers to come may be to this second's packets.
+    const Slot lead = silence.slots.begin >= window_.own_slots.begin ? usual().trip() : 0;
+    const auto [hearing, askers] = askers_hearing(host, {silence.slots.begin - lead, silence.slots.end});
     return inconclusive_if(2 * hearing > askers || is_answered_in_samples(host, silence.slots));
   }
 
