@@ -56,7 +56,8 @@ Troubles::Troubles(const Emulation& emulation, const Route& route, const Mishaps
     : emulation_(emulation),
       route_(route),
       loss_wait_s_(emulation.scenario().loss_wait_ms / 1e3),
-      thinned_(mishaps.thinned) {
+      thinned_(mishaps.thinned),
+      stated_errors_s_(mishaps.stated_errors_s) {
   for (const std::vector<size_t>& stage : route.stages) {
     for (const size_t tap : stage) {
       std::vector<Spell>& spells = spells_[tap] = spells_of(emulation.taps()[tap]);
@@ -136,6 +137,22 @@ bool Troubles::has_doubtful_clocks() const {
   return !std::ranges::all_of(spells_, [&](auto& tap) { return is_true_to_its_word(emulation_.taps()[tap.first]); });
 }
 
+double Troubles::stated_slack_s(const SegmentEnds& ends, Span span) const {
+  double slack_s = 0;
+  for (const int stage : {ends.near_stage, ends.far_stage}) {
+    double largest_s = 0;
+    for (const auto& [tap, errors] : stated_errors_s_) {
+      if (std::ranges::count(route_.stages[stage], tap) == 0) continue;
+      for (const auto& [second, error_s] : errors) {
+        if (span.from_s <= static_cast<double>(second) && static_cast<double>(second) < span.until_s)
+          largest_s = std::max(largest_s, error_s);
+      }
+    }
+    slack_s += largest_s;
+  }
+  return slack_s;
+}
+
 bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, const SegmentEnds& ends,
                         Doubts doubts) const {
   const auto is_named = [&](size_t tap) { return emulation_.taps()[tap].name == cause.probe; };
@@ -143,7 +160,8 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
   const auto named = std::ranges::find_if(route_.stages[stage], is_named);
   if (named == route_.stages[stage].end()) return false;
   const size_t tap = *named;
-  const Span span = around(row.time, loss_wait_s_ + look_back_s, loss_wait_s_ + distrust_s);
+  const double slack_s = stated_slack_s(ends, around(row.time, 0, loss_wait_s_ + distrust_s));
+  const Span span = around(row.time, loss_wait_s_ + look_back_s + 2 * slack_s, loss_wait_s_ + distrust_s + slack_s);
   const Span long_span = around(row.time, loss_wait_s_ + longest_look_back_s, loss_wait_s_ + distrust_s);
   // On an axis that nothing vouches for, a twin's departure is sought twice both ends' errors further back.
   const Span wait = around(row.time, loss_wait_s_ + 4 * axis_error_s_, loss_wait_s_);

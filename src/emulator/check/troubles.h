@@ -25,6 +25,8 @@ struct Mishaps {
   std::vector<Window> thinned;
   /// When the probes did not all run the same settings.
   std::vector<Window> unsettled;
+  /// For each tap by its index, the error that its probe stated for its place on the axis, by the second of the run.
+  std::map<size_t, std::map<Second, double>> stated_errors_s;
   /// The collectors, from which a probe with no clock source takes its time, had wrong clocks.
   bool wrong_time_given = false;
 };
@@ -85,6 +87,8 @@ class Troubles {
   [[nodiscard]] bool has_strays(const SegmentEnds& ends, Span span) const;
   [[nodiscard]] bool was_caught(int stage, const results::Row& row, Span span) const;
   [[nodiscard]] bool has_doubtful_clocks() const;
+  /// A verdict reads further by the errors that its two stages state.
+  [[nodiscard]] double stated_slack_s(const SegmentEnds& ends, Span span) const;
 
   const Emulation& emulation_;
   const Route& route_;
@@ -93,6 +97,7 @@ class Troubles {
   double axis_error_s_ = 0;
   std::map<size_t, std::vector<Spell>> spells_;
   std::vector<Window> thinned_;
+  std::map<size_t, std::map<Second, double>> stated_errors_s_;
   bool any_spell_ = false;
 };
 
