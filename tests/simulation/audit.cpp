@@ -161,6 +161,8 @@ emulator::Mishaps mishaps_of(Stage& stage) {
                account.offered.at(other).header.incarnation == batch.header.incarnation;
       };
       if (!is_same_run(slot - 1) || !is_same_run(slot + 1)) absent.add(slot);
+      double& stated = mishaps.stated_errors_s[tap][second_of(slot) - plan.emulation->start()];
+      stated = std::max(stated, emulator::in_seconds(batch.header.clock.axis_error));
       for (const Slot near : {slot, slot + 1}) fingerprints[near].insert(batch.header.fingerprint);
     }
     mishaps.absences[tap] = windows_of(absent);
