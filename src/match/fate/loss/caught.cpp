@@ -224,7 +224,8 @@ std::vector<Blindness> misses_at_entry(Window& window) {
   const Stretch stretch = forward_stretch(window, window.from, window.to);
   if (Strangers(window, stretch, {window.own_slots.begin, window.slots.end}, window.slack).seem_none()) return {};
   // Where a clock lies, every packet seems to arrive before it left.
-  const Time lead = std::max(window.slack, -agreement_of(window).delays.least);
+  const ClockAgreement agreement = agreement_of(window);
+  const Time lead = std::max(window.slack, -agreement.delays.least);
   const Ledger ledger(window, stretch, lead);
   const Time begin = time_of(window.own_slots.begin);
   const Time end = time_of(window.own_slots.end);
@@ -233,6 +234,7 @@ std::vector<Blindness> misses_at_entry(Window& window) {
   std::erase_if(misses, [&](const Blindness& miss) {
     return !miss.touches(begin, end - 1) || (few && miss.reason == Reason::inconclusive);
   });
+  for (Blindness& miss : misses) miss.reason = agreement.may_lie ? Reason::clock_uncertain : miss.reason;
   if (const std::optional<Reason> reason = why_all_are_strangers(window, ledger))
     misses.push_back({begin, end, *reason, window.route.stages[window.from]});
   return misses;
