@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "match/fate/loss/answered.h"
 #include "match/fate/loss/caught_signs.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/strangers.h"
@@ -36,29 +37,37 @@ std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Le
   return strangers;
 }
 
-/// Whether slow packets may have left unseen, as far back as the verdict looks.
-bool was_lately_blind(const Window& window, const Stretch& stretch) {
+/// When slow packets may have left unseen, as far back as the verdict looks.
+Spells recent_blindness(const Window& window, const Stretch& stretch) {
+  std::vector<Blindness> spans =
+      window.blindness(window.stage_of(stretch.track, stretch.from), window.deep_slots(window.memory));
   // Every capture begins with an absence, so that counts only for as long as packets are waited for.
-  const auto let_pass = [&](const Blindness& span) {
-    return drops_frames(span) || span.reason == Reason::tap_silent || span.end > window.begin();
-  };
-  return std::ranges::any_of(
-      window.blindness(window.stage_of(stretch.track, stretch.from), window.deep_slots(window.memory)), let_pass);
+  std::erase_if(spans, [&](const Blindness& span) {
+    return !drops_frames(span) && span.reason != Reason::tap_silent && span.end <= window.begin();
+  });
+  return Spells(std::move(spans));
 }
 
-/// The window's arrivals that are known to have taken over half the loss wait.
-size_t count_slow_arrivals(const Window& window, const Stretch& stretch, const Ledger& ledger) {
+/// Whether the strangers are few beside the slow arrivals that have a sender, and as slow a one could have left blind.
+bool are_slow(std::span<const Loose* const> strangers, const Spells& blind, const Window& window,
+              const Stretch& stretch) {
   const SlotRange slots = window.deep_slots(window.memory);
   const Time slow = window.loss_wait / 2 + stretch.slack;
   size_t count = 0;
+  Time slowest = 0;
   stretch.track.groups().for_each_irregular(window.slots, {slow / slot_time - 1}, [&](const Group& group) {
     const Sighting* sent = lone_sighting(group.within(stretch.from, slots), copy_spacing);
     const Sighting* arrival = lone_sighting(group.within(stretch.to, window.slots), copy_spacing);
     // What comes during a blind spell may be a twin.
-    count += sent != nullptr && arrival != nullptr && arrival->at() - sent->at() > slow &&
-             !ledger.was_blind(arrival->at() - usual_longest_delay, arrival->at());
+    if (sent == nullptr || arrival == nullptr || arrival->at() - sent->at() <= slow ||
+        blind.find(arrival->at() - usual_longest_delay, arrival->at()) != nullptr)
+      return;
+    ++count;
+    slowest = std::max(slowest, arrival->at() - sent->at());
   });
-  return count;
+  return 2 * strangers.size() <= count && std::ranges::all_of(strangers, [&](const Loose* one) {
+           return blind.find(one->at - slowest * 3 / 2, one->at) != nullptr;
+         });
 }
 
 /// The probes of a stage that cannot be told from `named`. Only a flow that keeps to one probe says which missed it.
@@ -179,7 +188,7 @@ std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger
 }  // namespace
 
 std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
-                                 double share_missing) {
+                                 double share_missing, const Ledger* opposite) {
   if (ledger.strangers().empty()) return {};
   const std::vector<const Loose*> strangers = unexplained_strangers(stretch, ledger);
   if (strangers.empty()) return {};
@@ -198,16 +207,18 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   const auto could_hide = static_cast<double>(missed.size() * like_numbers * (few ? 1 : 2 * like_numbers));
   if (could_hide < std::min(share_missing, share_that_matters) * static_cast<double>(passed))
     missed = in_bursts(signs.all());
-  // Slow packets go missing as they leave, and most have a sender once they arrive.
-  const bool was_blind = !missed.empty() && was_lately_blind(window, stretch);
-  if (missed.empty() || (was_blind && 2 * missed.size() <= count_slow_arrivals(window, stretch, ledger))) return {};
-  const bool may_be_slow = was_blind && missed.size() <= more_than_strays + 2 * ledger.missing().size();
+  const Spells blind = recent_blindness(window, stretch);
+  if (missed.empty() || (!blind.empty() && are_slow(missed, blind, window, stretch))) return {};
+  // Slow packets go missing as they leave, in like numbers.
+  const bool may_be_slow = !blind.empty() && missed.size() <= more_than_strays + 2 * ledger.missing().size();
 
   // A few may also be the missing packets of their own direction in disguise.
   const DelayRange delays = ledger.delays();
   const size_t meanwhile =
       between(ledger.missing(), missed.front()->at - delays.most - burst_length, missed.back()->at).size();
   const bool is_proved = signs.are_proof() && (missed.size() > std::min(meanwhile, more_than_strays)) && !may_be_slow;
+  if (!is_proved && opposite != nullptr)
+    std::erase_if(missed, [moved = MovedSources(*opposite)](const Loose* one) { return moved.sent(*one); });
   const bool merges = largest_segment(stretch.track.blocks(stretch.from, stretch.slots)) >
                       largest_segment(stretch.track.blocks(stretch.to, stretch.slots));
   std::vector<Blindness> misses;

@@ -14,9 +14,9 @@ inline constexpr Time distrust = 1'000'000;
 
 /// When the packets that the first stage of `stretch` seems to have missed passed it, in order. Lone misses count only
 /// if they could be like in number to `share_missing` of the packets. The reason is `offload` where the stage may have
-/// seen the packet merged into another.
+/// seen the packet merged into another. The `opposite` direction's ledger shows which hosts have moved.
 [[nodiscard]] std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
-                                               double share_missing);
+                                               double share_missing, const Ledger* opposite = nullptr);
 
 /// When the near stage missed packets of the second unawares, as the far stage's records show. Both must be held.
 [[nodiscard]] std::vector<Blindness> misses_at_entry(Window& window);

@@ -100,6 +100,18 @@ TEST(Suspicion, AFewMissesCountHoweverManyPacketsAreTrulyLost) {
   EXPECT_EQ(lab.sum(Segment::wan, {}, 4, 5).counts, (Counts{.delivered = 79, .unknown = 21}));
 }
 
+TEST(Suspicion, SlowPacketsExplainNoStrangerThatComesLongAfterABlindSpell) {
+  Lab lab;
+  lab.blind("bh", -1s, 0s);
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.see("ah", n * 10ms, {n});
+    if (n != 450) lab.see("bh", n * 10ms + 20ms, {n});
+    if (n != 440 && n != 460) lab.see("bh", n * 10ms, {.id = ~n, .backwards = true});
+    lab.see("ah", n * 10ms + (n % 10 == 5 ? 1500ms : 20ms), {.id = ~n, .backwards = true});
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 799, .unknown = 1}));
+}
+
 TEST(Suspicion, TheHopWithinTheFarSiteShowsALeakWhileTheWayBackIsCut) {
   Lab lab({"ah", "bh", "be"});
   for (uint64_t n = 0; n < 800; ++n) {

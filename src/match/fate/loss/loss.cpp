@@ -6,8 +6,8 @@
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
-#include "match/fate/loss/detour.h"
 #include "match/fate/loss/cut_off.h"
+#include "match/fate/loss/detour.h"
 #include "match/fate/loss/expired.h"
 #include "match/fate/loss/outside.h"
 #include "match/fate/loss/rewriting.h"
@@ -157,12 +157,12 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   for (Blindness& miss : bypassed) miss.reason = agreement.may_lie ? Reason::clock_uncertain : miss.reason;
   distrust_around(std::move(bypassed));
   if (agreement.doubted == 0 && suspects.any()) distrust_around(missed_copies(window, back));
-  excuse_cut_off(window, backward, packets);
+  if (agreement.doubted == 0) excuse_cut_off(window, backward, packets);
 
   if (agreement.doubted == 0 && suspects.any() &&
       Ledger::may_have_strangers(window, back, slots_to_audit(window, back), back_lead) &&
       !backward().strangers().empty()) {
-    distrust_around(misses_in(window, back, backward(), share_missing()));
+    distrust_around(misses_in(window, back, backward(), share_missing(), &forward()));
     excuse_answered(window, forward(), backward(), packets);
   }
   window.strangers_may_be_late |= !suspected.empty();
