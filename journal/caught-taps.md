@@ -73,7 +73,7 @@ The emulator's TCP has no real sequence numbers, so only unit tests and one gene
   The same check mended the `skewed` mode's old failures: 0 of seeds 1 to 300 fail, with untrue reasons counted.
 - **Three strangers from known hosts are a sign.** With 20,000 flows, scanning strays hit three by chance, in 3 of 20 seeds of `strays`. It takes seven.
 - **Strangers no more numerous than the slow arrivals are slow too.** That, and timing a blind spell by the slowest packet, hid two leaks in 1,200
-  leaky mixes. They must be half as many.
+  leaky mixes. They must be half as many, and come within reach of a blind spell.
 
 ## What is left
 
