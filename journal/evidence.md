@@ -39,6 +39,7 @@ taken every 50 ms of the axis, so they are exact unless a batch is being steered
 I first gave them to directions with under 2 samples' worth of packets a slot, thinking that samples speak for any busier one.
 They do not where only some hosts are rewritten. At 8 samples' worth, 1,000 mixes with false loss fell from 17 to 5, and those with any
 wrong row from 90 to 69, for 0.03 byte a record. A small fix for fragments went into the same run.
+A small batch now lists [all of them](alibis.md#evidence-from-the-probe).
 
 ## Which frames show that a mirror works
 

@@ -44,8 +44,6 @@ struct Account {
   bool is_tunnel = false;
   Trail trail;
 
-  /// Its flow tag if the direction is quiet, and otherwise no tag.
-  [[nodiscard]] uint64_t tag() const { return name <= UINT32_MAX ? name & UINT16_MAX : name; }
   [[nodiscard]] bool is_tcp() const { return flow.proto == tcp; }
   [[nodiscard]] bool is_icmp() const { return flow.proto == icmp || flow.proto == icmp_v6; }
   /// Some devices rewrite TCP alone, so a host's other packets say nothing of it.

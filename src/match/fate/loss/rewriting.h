@@ -1,8 +1,8 @@
 // Tells loss from rewriting.
 //
 // A NAT, a tunnel or a firewall that changes hashed bytes leaves a stranger for each packet that it hides. So strangers
-// are set against the missing packets that they could be, closest kin first. Where the two come in like numbers, nobody
-// can say which is which, and all are unknown. Any other stranger accounts for one packet at most.
+// are set against the missing packets that they could be, closest kin first. Where they show such a middlebox, the
+// packets with no alibi are unknown. Any other stranger accounts for one packet at most (journal/alibis.md).
 #pragma once
 
 #include "match/fate/loss/ledger.h"
