@@ -57,6 +57,15 @@ TEST(Chance, ABeatThatStraysOntoAnEmptyOneLendsItNeitherFateNorDelay) {
   EXPECT_GE(third.counts.delivered, 90);
 }
 
+TEST(Chance, ATwinThatLeavesAfterWideJitterEndsMayOvertakeItsSibling) {
+  Lab lab;
+  for (uint64_t n = 0; n < 10; ++n) lab.cross(3s + n * 80ms, 110ms + n * 7 % 10 * 31ms, {10 + n, 9});
+  lab.cross(3598ms, 492ms, {1});
+  lab.cross(3972ms, 12ms, {1});
+  EXPECT_EQ(lab.flow().counts, Counts{2});
+  EXPECT_THAT(lab.flow().delays_us, testing::IsEmpty());
+}
+
 TEST(Chance, TwoOfACloseRunKeepNoRhythm) {
   Lab lab;
   lab.cross(3'997'530us, 7140us, {1});

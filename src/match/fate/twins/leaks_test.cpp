@@ -59,6 +59,19 @@ TEST(Leaks, AnEarlierStageShowsTheOnlyPacketThatWasMissed) {
   }
 }
 
+TEST(Leaks, SoDoesALaterOneIfATroubledTapsPacketIsSlightlyEarly) {
+  Lab lab({"ae", "ah", "bh"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.see("ae", n * 10ms, {10 + n, 9});
+    lab.cross(n * 10ms + 50us, 20ms, {10 + n, 9});
+  }
+  lab.blind("ae", 2500ms, 2501ms);
+  lab.cross(3490ms, 20ms, {1});
+  lab.see("ae", 3500ms, {1});
+  lab.see("ah", 3500ms + 50us, {1});
+  EXPECT_EQ(lab.sum(Segment::end_to_end, 1000).counts, (Counts{.unknown = 1}));
+}
+
 TEST(Leaks, AnArrivalTooManyMayHaveLeftAfterTheCaptureEnded) {
   Lab lab;
   lab.add_background();

@@ -83,13 +83,13 @@ bool Shortcuts::follow_spaced(const Group& group, Sightings near, Sightings far)
   for (size_t index = 0; index < far.size(); ++index) {
     const Time delay = far[index].at() - near[index].at();
     if (delay < delays->least || delay > delays->most) return false;
+    // Where delays move that much, a twin may be far faster than the second's own packets, and overtake this one.
+    if (gap > 2 * copy_spacing && index + 1 < near.size() && near[index + 1].at() < far[index].at()) return false;
   }
   // While the far tap is blind, only slow packets are plain, and an arrival at their delay may be a later twin's.
   if (far.size() < near.size() && (near[far.size()].slot < window_.own_slots.end ||
                                    near[far.size()].at() + delays->most < window_.end() || is_blind(window_.to)))
     return false;
-  // Where a queue moves, a later twin may be far faster than the second's own packets.
-  if (far.size() < near.size() && near[far.size()].at() < far.back().at() && gap > 2 * copy_spacing) return false;
   if (const auto stage = upstream()) {
     const Sightings before = group.within(*stage, window_.slots);
     if (!keep_step(before, near) || !are_spaced(window_, before, near[0], side_by_side)) return false;

@@ -89,6 +89,7 @@ Wildcards::Wildcards(Window& window, Survey& survey, Stage from, Stage to)
     : window_(window), survey_(survey), from_(from), to_(to) {
   std::vector<Blindness> spans = window.blindness_to_twins(from);
   if (const auto& leak = survey.leak(from, to)) spans.push_back(*leak);
+  is_troubled_ = !std::ranges::all_of(spans, is_absence, &Blindness::reason);
   blind_ = Spells(std::move(spans));
 }
 
@@ -96,9 +97,11 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
                                      const PairingRules& rules, const Customs& customs) {
   const Custom& custom = customs.own;
   const Custom& by_any_way = customs.by_any_way;
-  const bool gross = custom.empty()
-                         ? !arrivals.empty() && arrivals[0].at + window_.slack + gross_oddness < senders[0].at
-                         : mark_the_odd(senders, arrivals, custom);
+  bool gross = custom.empty() ? !arrivals.empty() && arrivals[0].at + window_.slack + gross_oddness < senders[0].at
+                              : mark_the_odd(senders, arrivals, custom);
+  // A tap that misses some packets by its own word may miss others.
+  gross = gross || (is_troubled_ && std::ranges::any_of(arrivals, &Passage::odd) &&
+                    is_seen_more_often(group, senders.size(), to_));
 
   const bool is_endless = rules.senders_known_from != INT64_MIN;
   const bool has_spare = std::ranges::count(arrivals, false, &Passage::unclear) > std::ssize(senders);

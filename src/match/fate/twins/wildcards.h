@@ -63,6 +63,7 @@ class Wildcards {
   Stage from_;
   Stage to_;
   Spells blind_;
+  bool is_troubled_ = false;  // It was blind while it was capturing.
   std::optional<Spells> deep_blind_;
   std::optional<Time> closest_twins_;
   std::optional<bool> has_strangers_;
