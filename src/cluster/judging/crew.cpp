@@ -16,8 +16,8 @@ constexpr Nanos round_spacing_per_peer = 5ms;
 constexpr Nanos late_tick = 100ms;
 constexpr Nanos strain_lasts = 2s;
 constexpr Nanos least_time_between_logs = 5s;
-/// The rest may each work through a run of old seconds, which holds one shard's window of input in memory.
-constexpr size_t threads_for_live = 2;
+/// Each holds one shard's window of input in memory. Four were a sixth quicker, for 80 MiB more.
+constexpr size_t most_backlog_runs = 2;
 constexpr Nanos roll_up_interest = 15s;
 constexpr Nanos idle_closing_time = 500ms;
 
@@ -106,7 +106,7 @@ void Crew::begin_round() {
 /// The shard that is furthest behind starts first, since it keeps the most input on the disks.
 void Crew::hand_out_backlog() {
   auto runs = static_cast<size_t>(std::ranges::count_if(workers_, &Worker::is_in_backlog));
-  const size_t most_runs = std::max(shop_.most_jobs / 2, shop_.most_jobs - threads_for_live);
+  const size_t most_runs = std::min(most_backlog_runs, shop_.most_jobs / 2);
   std::vector<std::pair<Second, Shard>> waiting;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (const auto second = workers_[shard].next_backlog()) waiting.emplace_back(*second, shard);
