@@ -20,14 +20,9 @@ size_t bytes_of(const VerdictPtr& verdict) {
   return bytes;
 }
 
-/// To take in what the judgement awaits. Returns whether they grew.
-bool widen(SlotRange& slots, const match::Judgement& judgement, SlotRange widest) {
-  const SlotRange before = slots;
-  for (const auto& [probe, slot] : judgement.awaited) {
-    slots.begin = std::clamp(slot, widest.begin, slots.begin);
-    if (slot >= slots.end) slots.end = widest.end;
-  }
-  return slots != before;
+/// `slots`, grown to take in an awaited one.
+SlotRange reaching(SlotRange slots, Slot awaited, SlotRange widest) {
+  return {std::clamp(awaited, widest.begin, slots.begin), awaited >= slots.end ? widest.end : slots.end};
 }
 
 }  // namespace
@@ -116,12 +111,12 @@ void Judge::update_gaps(config::ProbeId probe, const Usable& usable) {
   for (const batch::Gap& gap : given) matcher_->add(gap);
 }
 
-bool Judge::feed(const Docket& docket, config::Lane lane, SlotRange slots, Findings& findings) {
+bool Judge::feed(const Docket& docket, config::Lane lane, auto slots_of, Findings& findings) {
   bool fed = false;
   for (const config::SiteId site : {lane.low, lane.high}) {
     const std::vector<config::ProbeId>& present = network_->site(site)->probes;
     for (const auto& [probe, usable] : docket.input.at(site)->probes) {
-      if (std::ranges::count(present, probe) > 0) fed |= feed(probe, usable, slots, findings);
+      if (std::ranges::count(present, probe) > 0) fed |= feed(probe, usable, slots_of(probe), findings);
     }
   }
   return fed;
@@ -159,14 +154,21 @@ Finding Judge::answer(const Docket& docket, const Question& question, Findings& 
     return matcher_->judge(question.lane, question.second, question.wanted,
                            question.needs_rows ? match::Unsettled::rows : match::Unsettled::nothing);
   };
-  // The rest stays on the disk unless the verdict asks for it.
-  SlotRange fed = era.likely_reach(question.second);
-  feed(docket, question.lane, fed, findings);
+  const SlotRange likely = era.likely_reach(question.second);
+  feed(
+      docket, question.lane, [&](config::ProbeId) { return likely; }, findings);
   match::Judgement judgement = judge();
-  const SlotRange widest = era.reach(question.second, Reach::widest);
-  while (widen(fed, judgement, widest) && feed(docket, question.lane, fed, findings)) judgement = judge();
-  const SlotRange usual = era.reach(question.second, Reach::usual);
-  const bool reads_wide = fed.begin < usual.begin || fed.end > usual.end;
+  // The rest stays on the disk, but for the probes that the verdict asks for: most that read far back need one stage.
+  bool reads_wide = false;
+  const auto awaited_of = [&](config::ProbeId probe) {
+    const auto awaited = std::ranges::find(judgement.awaited, probe, [](const auto& one) { return one.first; });
+    if (awaited == judgement.awaited.end()) return SlotRange{};
+    const SlotRange slots = reaching(likely, awaited->second, era.reach(question.second, Reach::widest));
+    const SlotRange usual = era.reach(question.second, Reach::usual);
+    reads_wide |= slots.begin < usual.begin || slots.end > usual.end;
+    return slots;
+  };
+  while (!judgement.awaited.empty() && feed(docket, question.lane, awaited_of, findings)) judgement = judge();
   if (std::exchange(misled_, false)) {
     // A matcher that keeps its slices cannot be misled again, and feeding it finds what is missing.
     start_afresh(docket, nullptr);

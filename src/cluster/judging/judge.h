@@ -76,7 +76,7 @@ class Judge {
   SharedBytes reread(const batch::Header& header, config::SiteId peer, batch::Direction direction);
   void update_gaps(config::ProbeId probe, const Usable& usable);
   /// Returns whether anything was added.
-  bool feed(const Docket& docket, config::Lane lane, SlotRange slots, Findings& findings);
+  bool feed(const Docket& docket, config::Lane lane, auto slots_of, Findings& findings);
   bool feed(config::ProbeId probe, const Usable& usable, SlotRange slots, Findings& findings);
   [[nodiscard]] Finding answer(const Docket& docket, const Question& question, Findings& findings);
 
