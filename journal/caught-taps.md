@@ -81,5 +81,8 @@ A site with one stage is still caught lane by lane, unless its probe has no part
 leaky probe, another lane shows the leak and this one has false loss: mixes 1017783, 1025221 and 1029247. So has `leaky-mirror` at 1 in 1,
 in seeds 27 and 33 of the first 60. 0.4.0 had it in 2 of the first 20. Letting two known hosts count on thin paths changed neither, and was dropped.
 
+With two stages the same happens when the hop samples hold fewer than two of the other lane's misses, or rewriting within the site drowns
+them (mix 3102070). I kept two as the least: by my reckoning, one would hide 3% of all loss behind a mirror that drops a frame in 10,000.
+
 A leak on thin traffic is a second truth only in part. In 1,500 mixes that all had a leak, at every rate, 8 had false loss that the checker does not excuse.
 Two were on busy paths. In the other six the telltales were few, or on another lane.
