@@ -340,6 +340,23 @@ TEST(Saving, AFullDiskRefusesAndLosesNothing) {
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 10s), "");
 }
 
+TEST(Saving, TheStatusForgetsNoUnfinishedSecondWhileFullDisksHandShardsOn) {
+  Rig rig(8, 3, 2);
+  rig.all_go_live();
+  rig.world.run_for(4s);
+  rig.probes["s1-h"].cut = true;
+  const Second waiting = rig.now() + 1;
+  rig.world.run_for(4s);
+  for (const char* with_room : {"c1", "c2", "c3", "c1"}) {
+    for (auto& [name, server] : rig.servers) server.disk->set_capacity(name == with_room ? uint64_t{1} << 40 : 0);
+    for (int look = 0; look < 30; ++look) {
+      for (const auto& [name, server] : rig.servers)
+        ASSERT_LE(rig.status(name).oldest_unfinished.value_or(rig.now()), waiting) << name;
+      rig.world.run_for(50ms);
+    }
+  }
+}
+
 TEST_P(AnySize, RefusesSoonWhatABriefFailureOfTheDisksDropped) {
   Rig rig(8, GetParam(), 2);
   Collector& collector = *rig.servers["c1"].collector;
