@@ -59,7 +59,12 @@ class Follower {
           packet.sent->at() - reach, packet.sent->at() + (may_have_arrived ? reach : 0), [&](const Blindness& one) {
             return (one.nodes & others) != 0 && (drops_frames(one) || one.reason == Reason::tap_silent);
           });
-      if (span == nullptr || (!is_in_wan && !origins_.took_several_carriers(*packet.group))) continue;
+      if (span == nullptr) continue;
+      // Behind a rewrite, only the far stage's frames show that there was a copy.
+      const bool was_doubled = is_timed && packet.arrival->copies > packet.sent->copies &&
+                               window_.require(window_.from - 1) &&
+                               packet.group->within(window_.from - 1, window_.slots).empty();
+      if (!is_in_wan && !was_doubled && !origins_.took_several_carriers(*packet.group)) continue;
       packet.arrival = nullptr;
       if (!is_timed) packet.give_up(span->reason, span->nodes);
     }
@@ -104,6 +109,7 @@ class Follower {
                   .count = packet.count,
                   .fate = share.fate.value_or(Fate::unknown),
                   .blamed = only(packet.sent->node)};
+        if (!share.fate && share.hidden_by) packet.give_up(share.hidden_by->reason, share.hidden_by->nodes);
       }
     }
   }

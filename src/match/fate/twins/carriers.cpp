@@ -140,12 +140,19 @@ Carriers::Set Carriers::carriers_of(std::span<const Sighting> sightings) const {
   return carriers;
 }
 
+const Blindness* Carriers::blindness_on(Set carriers) const {
+  const auto found = std::ranges::find_if(
+      blind_, [&](const Blindness& span) { return (carrier_of_[std::countr_zero(span.nodes)] & carriers) != 0; });
+  return found != blind_.end() ? &*found : nullptr;
+}
+
 void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
   Stretch way = (forward ? forward_stretch : reverse_stretch)(window_, window_.from, window_.to);
   way.slots.begin = sent_in.begin < way.slots.begin ? window_.deep_slots().begin : way.slots.begin;
   const Spells entry_blind(window_.blindness(forward ? window_.from : window_.to, way.slots));
   const Spells exit_blind(window_.blindness(forward ? window_.to : window_.from, way.slots));
   std::optional<Time> last_change;
+  Time last_far_lag = 0;
   for_each_sample(way.track.blocks(way.from, sent_in), most_votes, [&](const Group& group, const Block& block) {
     const auto near = group.within(way.from, way.slots);
     const auto far = group.within(way.to, way.slots);
@@ -173,14 +180,16 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
       const bool is_one_frame_at_near = std::abs(lag_of(near)) <= 2 * way.slack + steady_lag;
       const bool jitters =
           left == came && is_one_frame_at_near && std::abs(change - last_change.value_or(change)) > steady_lag;
+      const bool is_steady = std::abs(lag_of(far) - std::exchange(last_far_lag, lag_of(far))) <= steady_lag;
       if (jitters || change > 2 * way.slack) {
         ++votes.apart;
-      } else if (2 * way.slack <= side_by_side || (last_change && (entry_saw_all || left == came))) {
+      } else if (2 * way.slack <= side_by_side || (last_change && (left == came || (entry_saw_all && is_steady)))) {
         // Under loose clocks only the next packet can show that.
         ++(left == came ? votes.alike : entry_saw_all ? votes.astray : votes.unseen);
       }
       last_change = change;
-    } else if (!std::has_single_bit(left) && exit_saw_all && forward && block.slot < window_.own_slots.end) {
+    } else if (!std::has_single_bit(left) && forward && block.slot < window_.own_slots.end && exit_saw_all &&
+               !exit_blind.find(sent->at(), arrival->at() + window_.loss_wait / 4, drops_frames)) {
       ++votes.halved;
       votes.halved_by |= came;
     }
@@ -202,8 +211,7 @@ bool Carriers::arrive_as_one(SlotRange seen_in) const {
 }
 
 Carriers::Taps Carriers::survey() {
-  for (const Blindness& span : window_.blindness(window_.from, window_.slots))
-    for_each_node(span.nodes, [&](Node node) { blind_ |= carrier_of_[node]; });
+  blind_ = window_.blindness(window_.from, window_.slots);
   const Taps taps = weigh({window_.witness_slots().begin, window_.own_slots.end});
   if (taps != Taps::unclear) return taps;
   // A thin lane has too few packets in one window.
@@ -266,7 +274,7 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const bool left_together = is_one_packet || std::ranges::find_first_of(few, few, side_by_side) != few.end();
   // An arrival on a carrier by which nothing left may have changed carriers, unless a tap was blind to its leaving.
   const bool strayed = (came & ~left) != 0;
-  const bool left_unseen = (came & blind_) != 0;
+  const bool left_unseen = blindness_on(came) != nullptr;
   if (taps_ == Taps::overlapping || (!separate && !left_together && !left_unseen)) return false;
   if (strayed && !left_unseen && taps_ != Taps::separate && (!separate || (came & left) == 0)) return false;
   // Of what may be one packet, the copy that counts is the first that arrived, if any did.
@@ -274,6 +282,7 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   for_each_node(left, [&](Node first) {
     add_share(group, only(first), shares);
     if (!separate && left_together && first != counted) shares.back().fate = Fate::unknown;
+    if (const Blindness* span = blindness_on(came & ~left)) shares.back().hidden_by = *span;
     shares.back().may_have_strayed = strayed || (!separate && (came & ~only(first)) != 0);
   });
   return true;

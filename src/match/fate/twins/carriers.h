@@ -19,7 +19,8 @@ struct Share {
   /// Set if its own sightings cannot decide it: its tap may only have seen another carrier's frame, or the far stage
   /// does not tell carriers apart.
   std::optional<Fate> fate;
-  bool may_have_strayed = false;  ///< Another carrier has an arrival that may be its own.
+  std::optional<Blindness> hidden_by;  ///< Another carrier's near tap was blind to what arrived by it.
+  bool may_have_strayed = false;       ///< Another carrier has an arrival that may be its own.
 };
 
 class Carriers {
@@ -43,6 +44,7 @@ class Carriers {
   struct Votes;
 
   [[nodiscard]] Set carriers_of(std::span<const Sighting> sightings) const;
+  [[nodiscard]] const Blindness* blindness_on(Set carriers) const;
   [[nodiscard]] Taps survey();
   [[nodiscard]] Taps weigh(SlotRange sent_in);
   [[nodiscard]] bool arrive_as_one(SlotRange seen_in) const;
@@ -53,7 +55,7 @@ class Carriers {
   Window& window_;
   std::array<Set, node_count> carrier_of_{};  // 0 for a probe that is on none of them.
   Set unmatched_ = 0;                         // No far probe has their names.
-  Set blind_ = 0;                             // Their near taps say that they missed something in the window.
+  std::vector<Blindness> blind_;              // The near taps, by their own word.
   std::optional<Taps> taps_;
   std::optional<bool> copies_arrive_;
   // At the near site and the far one: the carriers whose frames have passed unseen by any other carrier's tap.

@@ -318,6 +318,17 @@ TEST(Carriers, AFarHandOffThatLeaksIsSuspectedWhenTheEdgeSeesItsCopies) {
   EXPECT_THAT(lab.sum(Segment::ingress, 7).delays_us, testing::IsEmpty());
 }
 
+TEST(Carriers, ALonePacketOverBothIsNotDeliveredTwiceUnderLooseClocks) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  for (const std::string probe : {"ahR", "ahB"})
+    lab.tamper(probe, [](batch::Batch& batch) { batch.header.clock.axis_error = 250ms; });
+  lab.see("ahB", 3076ms, {1});
+  lab.see("ahR", 3146ms, {1});
+  lab.see("bhR", 3336ms, {1});
+  lab.see("bhB", 3406ms, {1});
+  EXPECT_LE(lab.sum(Segment::end_to_end).counts.delivered, 1);
+}
+
 TEST(Carriers, AFewHostsThatUseBothCountOnceEndToEnd) {
   Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
   for (uint64_t n = 0; n < 4000; ++n) {

@@ -37,18 +37,25 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
   bool at_one_probe = false;
   for (const Group* group : others) {
     const auto near = group->within(window_.from, window_.slots);
-    if (across_probes || near.size() < 2 || std::abs(near[1].at() - near[0].at()) <= in_micros(batch::fold_window))
-      continue;
+    if (across_probes || near.size() < 2) continue;
+    const bool at_once = std::abs(near[1].at() - near[0].at()) <= in_micros(batch::fold_window);
+    if (at_once && near[0].node == near[1].node) continue;
     window_.require(upstream);
+    // Sightings at once are taps that see each other's frames, unless the bytes also left by several.
     const auto sent = group->within(upstream, window_.slots);
-    if (!sent.empty() && lone_sighting(sent, window_.slack + copy_spacing) == nullptr) continue;
+    if (sent.empty() ? at_once
+                     : lone_sighting(sent, window_.slack + copy_spacing) == nullptr || (at_once && sent.size() == 1))
+      continue;
     (std::has_single_bit(probes_of(near)) ? at_one_probe : across_probes) = true;
   }
   if (!(across_probes || at_one_probe) || !window_.require(upstream)) return false;
-  // Reading far back is dear, so it needs an arrival that the stage before has not seen leave.
+  // Reading far back is dear, so it needs an arrival that no earlier stage has seen leave.
   const Shedding shedding(track, {upstream}, window_.slots);
   const auto is_stranger = [&](const Group* group) {
-    return group->within(upstream, window_.slots).empty() &&
+    const auto lacks_it = [&](Stage stage) {
+      return window_.require(stage) && group->within(stage, window_.slots).empty();
+    };
+    return lacks_it(upstream) && lacks_it(first_stage(window_)) &&
            shedding.keeps(*group, group->within(window_.from, window_.own_slots).front());
   };
   const auto has_stranger = [&](const Block& block) { return std::ranges::any_of(block.groups, is_stranger); };

@@ -68,6 +68,12 @@ void doubt_repeats(std::span<Passage> senders) {
     senders[index].unclear |= !has_beat || !keeps_beat(gaps[index - 1]) || senders[index].seen_by != senders[0].seen_by;
 }
 
+/// Close repeats that pass several probes at every stage may be one packet, which each stage mirrors.
+void doubt_mirror_images(std::span<Passage> senders) {
+  for (size_t index = 1; index < senders.size(); ++index)
+    senders[index].unclear |= senders[index].doubtful && senders[index].seen_by != senders[index - 1].seen_by;
+}
+
 /// For twins that were each copied onto several carriers. A sighting is surely a new packet only if its probe has had
 /// its copy of all those before.
 void doubt_other_carriers_copies(std::span<const Sighting> sightings, const Habits& habits,
@@ -80,6 +86,19 @@ void doubt_other_carriers_copies(std::span<const Sighting> sightings, const Habi
     sender.unclear |= frames < packets * (1 + habits.copies[node]);
     packets += sender.unclear ? 0 : 1;
   }
+}
+
+/// The pairing takes the last sightings for the copies. If an earlier one may be a copy instead, they stay, in doubt.
+Time sort_out_carriers_copies(const Pairing& upstream, std::span<const Sighting> sightings, const Habits& habits,
+                              std::vector<Passage>& senders) {
+  std::vector<Passage> all = senders;
+  const Time echo = drop_copies_made_upstream(upstream, false, senders);
+  doubt_other_carriers_copies(sightings, habits, senders);
+  if (senders.size() >= fewest_in_a_rhythm || std::ranges::none_of(senders, &Passage::unclear)) return echo;
+  senders = std::move(all);
+  drop_copies_made_upstream(upstream, true, senders);
+  doubt_other_carriers_copies(sightings, habits, senders);
+  return echo;
 }
 
 /// Copies keep no beat, so a fast heartbeat's packets are not in doubt for following each other closely.
@@ -113,18 +132,24 @@ Time find_senders(Window& window, Survey& survey, Origins& origins, const Group&
   if (origins.left_once(group)) return keep_the_first(senders);
   const auto& stages = window.route.stages;
   Time echo = 0;
+  std::vector<Passage> earlier;
   if (const auto stage = stage_upstream(window, group, kind)) {
-    std::vector<Passage> earlier;
     origins.find_passages(group, *stage, kind, earlier);
     const Pairing& upstream = survey.leg(*stage, window.from).pair(group, earlier, senders, window.slots);
-    echo = drop_copies_made_upstream(upstream, *stage == 0 && origins.may_be_missed_twins(group), senders);
-    if (origins.took_several_carriers(group))
-      doubt_other_carriers_copies(group.within(window.from, window.slots), survey.habits(window.from), senders);
+    if (origins.took_several_carriers(group)) {
+      echo = sort_out_carriers_copies(upstream, group.within(window.from, window.slots), survey.habits(window.from),
+                                      senders);
+    } else {
+      echo = drop_copies_made_upstream(upstream, *stage == 0 && origins.may_be_missed_twins(group), senders);
+    }
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
     doubt_repeats(senders);
   } else {
     drop_copies_at_first_stage(window, survey, origins, group.flow, arrivals, senders);
   }
+  const bool may_be_images =
+      std::popcount(nodes_of(arrivals)) > 1 || (earlier.empty() && !survey.habits(window.from).at_once);
+  if (!std::has_single_bit(nodes_of(earlier)) && may_be_images) doubt_mirror_images(senders);
   trust_a_rhythm(senders);
   return echo;
 }
