@@ -17,7 +17,7 @@ beside its true journey, and sorted them by cause.
 
 The pairing asks which arrival is whose. For a repeat, a simpler question nearly always settles it: did one packet leave? If so,
 every later sighting is a copy, and no delay matters. `Origins` asks that before the pairing, and replaced the rule for overdue
-copies and two doubts about mirror images.
+copies and one doubt about mirror images.
 
 What counts as proof took three tries.
 
@@ -66,8 +66,9 @@ cause lay in copies:
 | 700, all with a troubled tap or a stream | 0 |
 | 2,200 | 1 |
 | 2,200 | 3 |
+| 2,000, all with a second fault in a tap | 6, and 21 with an untrue reason from the round before's fix |
 
-All but one had a second fault in a tap. The rate is not falling fast, so more such pairs of faults probably remain.
+Nearly all had a second fault in a tap or a clock. The rate is not falling fast, so more such pairs of faults probably remain.
 
 ## Surprises
 
@@ -78,6 +79,18 @@ All but one had a second fault in a tap. The rate is not falling fast, so more s
   two shared a record.
 - I thought that copies which arrive at once could not show a leak, since taps that see each other's frames look the same. They can,
   as the exceptions in a flow that usually passes both.
+
+## Mistakes
+
+- I deleted a second doubt about mirror images because no unit test needed it and 900 mixes passed. Hand-offs with no clock source did:
+  one packet was delivered twice in three mixes of a search among free clocks. It is back, with a test.
+- Suspecting a far hand-off when the edge sees a packet twice was first counted over all edges together. One edge that doubled its frames
+  then put its hand-offs under suspicion, in 21 of 2,000 mixes.
+- Any arrival that the source's hand-offs had not seen made a thin lane read 14 s back. A hand-off that drops frames under overload made that
+  every second, and three seeds of the overload simulation missed their 10 s. The source's edge must now lack the packet too.
+
+One known mix stays wrong. A busy lane stopped using two carriers, and a copy arrived 4 s late. Catching it would make every busy lane with
+a stray keep 14 s joined.
 
 ## Cost
 
