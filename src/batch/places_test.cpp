@@ -31,7 +31,7 @@ TEST(Places, DamagedBytesGiveSoundPlacesInOrder) {
   std::mt19937 random(2);
   for (int round = 0; round < 2000; ++round) {
     Bytes bytes(random() % 40);
-    for (uint8_t& byte : bytes) byte = random() & random();
+    for (uint8_t& byte : bytes) byte = random() % 256 >> random() % 8;
     const std::vector<PlaceCount> read = Places::from_bytes(bytes).counts();
     EXPECT_EQ(std::ranges::adjacent_find(read, std::greater_equal(), &PlaceCount::place), read.end());
     EXPECT_TRUE(read.empty() || read.back().place < packet::place_count);

@@ -1,10 +1,8 @@
 #include "match/fate/loss/cut_off.h"
 
-#include <boost/container/flat_set.hpp>
 #include <ranges>
 
-#include "match/fate/loss/answered.h"
-#include "match/fate/loss/whereabouts.h"
+#include "match/fate/loss/cut_off_signs.h"
 
 namespace sojourn::match {
 namespace {
@@ -44,7 +42,9 @@ class Inquiry {
   /// For a subnet to which no sampled packet gets through in the slots `unmatched`, which are open at one end.
   [[nodiscard]] std::optional<Reason> about_subnet(const Address& host, SlotRange unmatched, bool to_the_end) {
     const Silence silence = usual().silence_of(host, unmatched, to_the_end);
-    if (silence.asked_alone >= least_run) return about_singled_out(host, silence, unmatched, to_the_end);
+    // Packets that expire make a subnet look singled out.
+    if (silence.asked_alone >= least_run && !signs().questions_to(host).may_expire)
+      return about_singled_out(host, silence, unmatched, to_the_end);
     // A near stage that goes blind counts neither the questions nor the answers.
     if (to_the_end && usual().has_stopped(host) && is_near_blind({window_.own_slots.begin, window_.slots.end}))
       return Reason::inconclusive;
@@ -54,15 +54,17 @@ class Inquiry {
   [[nodiscard]] std::optional<Reason> about_ping(const Address& host) {
     const packet::Place answerer = packet::place_of(host, packet::host_place);
     if (usual().left(answerer) > 0) return std::nullopt;
-    if (usual().ever_reaches(host) && usual().strangers(answerer, window_.slots) == 0 && !answers_within_site(answerer))
+    // A router's answer that is lost on its way back has still passed its site's hand-offs.
+    if (usual().ever_reaches(host) && usual().strangers(answerer, window_.slots) == 0 &&
+        at_far_handoffs(*window_.route.reverse)[answerer].peak() == 0)
       return std::nullopt;
     const Whereabouts* counts = deep();
     if (counts == nullptr || counts->left(answerer) > 0) return std::nullopt;
     if (counts->strangers(answerer, window_.deep_slots()) > 0 && counts->sees_the_way_back(host))
       return Reason::address_moved;
     // Routers need not answer, and nothing shows that this subnet has ever been behind the tap.
-    return inconclusive_if(!counts->ever_reaches(host) &&
-                           (counts->is_overtaken(host) || askers_hearing(host, window_.slots).first > 0));
+    return inconclusive_if(!counts->ever_reaches(host) && (counts->is_overtaken(host) || ends_within_site(host) ||
+                                                           signs().askers_hearing_outside(host, window_.slots) > 0));
   }
 
  private:
@@ -82,117 +84,63 @@ class Inquiry {
     if (counts == nullptr) return std::nullopt;
     const SlotRange silent = to_the_end ? counts->silence_of(host, unmatched, true).slots : silence.slots;
     if (const auto reason = proof(*counts, silent)) return reason;
-    return inconclusive_if(counts->strangers(from_subnet(host), silent, false) > 0 || answered_at_first(host, silent) ||
-                           counts->hears_a_gateway(host, silent) || hears_strangers(silence) ||
-                           askers_hearing(host, silent).first > 0 || hears_from_outside(packet::hidden_end, silent) ||
-                           counts->hears_nobody(host, silent) || is_near_blind(silent));
+    return inconclusive_if(
+        counts->strangers(from_subnet(host), silent, false) > 0 ||
+        signs().answered_at_first(host, silent, window_.deep_slots(), false) || counts->hears_a_gateway(host, silent) ||
+        counts->hears_nobody(host, silent) || is_near_blind(silent) ||
+        may_answer_in_disguise(host, {silent.begin + usual().trip(), silent.end}, silence.slots, silence.asked));
   }
 
   /// Nothing gets through. Strays and slow packets come in an outage too, so it takes more to doubt one.
   [[nodiscard]] std::optional<Reason> about_outage(const Address& host, const Silence& silence) {
-    if (usual().answers_another_way(host, silence.slots)) return std::nullopt;
-    const int64_t answers = usual().strangers(from_subnet(host), silence.slots);
+    const SlotRange silent = silence.slots;
+    if (usual().answers_another_way(host, silent)) return std::nullopt;
+    const int64_t answers = usual().strangers(from_subnet(host), silent);
     if (answers >= least_answers + usual().left(from_subnet(host)) / (2 * trickle)) {
       const bool is_clear = usual().is_most_of_the_traffic(silence) && trickle * answers > 2 * silence.asked;
       return is_clear ? Reason::address_moved : Reason::inconclusive;
     }
-    // Outside traffic has no finer time than its slot, so the last answers to come may be to this second's packets.
-    const Slot lead = silence.slots.begin >= window_.own_slots.begin ? usual().trip() : 0;
-    const auto [hearing, askers] = askers_hearing(host, {silence.slots.begin - lead, silence.slots.end});
-    return inconclusive_if(2 * hearing > askers || is_answered_in_samples(host, silence.slots));
+    // The subnet may have moved just before the outage, and then only the answers to this second's packets come.
+    const bool is_fresh = silent.begin >= window_.own_slots.begin;
+    const SlotRange answering{silent.begin + (is_fresh ? 0 : usual().trip()), silent.end};
+    const Questions& questions = signs().questions_to(host);
+    if (2 * signs().askers_hearing_outside(host, answering) > questions.askers.size() ||
+        signs().askers_hear_strangers(host, silent))
+      return Reason::inconclusive;
+    if (std::cmp_greater_equal(questions.overtaken, least_answers) && !questions.may_expire &&
+        may_answer_in_disguise(host, answering, silent,
+                               static_cast<int64_t>(questions.overtaken) * window_.route.network->one_in))
+      return Reason::inconclusive;
+    if (!is_fresh) return std::nullopt;
+    for (Stage stage = window_.from + 1; stage < window_.to; ++stage) window_.require(stage);
+    return inconclusive_if(signs().answered_at_first(host, silent, window_.slots, true));
   }
 
-  /// As a silence begins, counts cannot tell new answers from the last old ones. Samples can.
-  [[nodiscard]] bool answered_at_first(const Address& host, SlotRange silent) {
-    const Track& track = *window_.route.reverse;
-    const SlotRange read = window_.deep_slots();
-    const SlotRange first{std::max(silent.begin - 1, read.begin + usual().trip()),
-                          std::min(silent.begin + usual().trip(), read.end)};
-    return std::ranges::any_of(track.blocks(opposite(window_.from), first), [&](const Block& block) {
-      return std::ranges::any_of(block.groups, [&](const Group* group) {
-        return to_subnet(track.flow(group->flow).src) == to_subnet(host) &&
-               group->within(opposite(window_.to), read).empty();
-      });
-    });
+  [[nodiscard]] bool may_answer_in_disguise(const Address& host, SlotRange answering, SlotRange silent, int64_t asked) {
+    return signs().are_strangers_enough(silent, asked) || signs().askers_hearing_outside(host, answering) > 0 ||
+           signs().hears_outside(packet::hidden_end, answering);
   }
 
   [[nodiscard]] bool is_near_blind(SlotRange slots) const { return !window_.blindness(window_.from, slots).empty(); }
 
-  /// A router's answer that is lost on its way back has still passed its site's hand-offs.
-  [[nodiscard]] bool answers_within_site(packet::Place answerer) const {
-    const Stage handoffs = window_.to - 1;
-    if (window_.to != stage_count - 1 || window_.from == handoffs) return false;
-    window_.require(handoffs);
-    const Track& track = *window_.route.reverse;
-    const bool by_samples = !Volumes::are_reported(track, opposite(handoffs), window_.slots);
-    return Volumes(track, opposite(handoffs), window_.slots, by_samples)[answerer].sum(window_.slots) > 0;
+  /// Of either track. Empty unless the segment runs from them, or past them, to the edges.
+  [[nodiscard]] Volumes at_far_handoffs(const Track& track) const {
+    const Stage handoffs = stage_count - 2;
+    const bool are_passed = window_.from <= handoffs && handoffs < window_.to && window_.require(handoffs);
+    const SlotRange slots = are_passed ? window_.slots : SlotRange();
+    const Stage stage = window_.stage_of(track, handoffs);
+    return {track, stage, slots, !Volumes::are_reported(track, stage, slots)};
   }
 
-  /// The ends to which a subnet's answers go. A NAT on their way back leaves those alone.
-  [[nodiscard]] boost::container::flat_set<uint32_t> askers_of(const Address& host) const {
-    const Track& track = *window_.route.track;
-    std::vector<uint32_t> ends;
-    for (const Block& block : track.blocks(window_.from, window_.slots)) {
-      for_each_group(block.groups, [&](const Group& group) {
-        const FlowKey& flow = track.flow(group.flow);
-        if (to_subnet(flow.dst) == to_subnet(host)) ends.push_back(end_of(reversed(flow), packet::Side::destination));
-      });
-    }
-    return {ends.begin(), ends.end()};
+  /// Whether packets to the subnet came as far as its site's hand-offs, and next to no others that could show an outage
+  /// there.
+  [[nodiscard]] bool ends_within_site(const Address& host) {
+    const Volumes entered = at_far_handoffs(*window_.route.track);
+    const int64_t own = entered[to_subnet(host)].sum(window_.slots);
+    return own > 0 && entered.all().sum(window_.slots) - own < least_run;
   }
 
-  /// How many of a subnet's askers get packets from outside, and how many there are.
-  [[nodiscard]] std::pair<size_t, size_t> askers_hearing(const Address& host, SlotRange silent) {
-    const auto askers = askers_of(host);
-    const SlotRange slots{silent.begin + usual().trip(), silent.end};
-    return {std::ranges::count_if(askers, [&](uint32_t end) { return hears_from_outside(end, slots); }), askers.size()};
-  }
-
-  [[nodiscard]] std::span<const Loose> strangers_in(SlotRange silent) const {
-    const Stretch back = reverse_stretch(window_, window_.from, window_.to);
-    if (!Ledger::may_have_strangers(window_, back, {std::max(silent.begin - 1, window_.slots.begin), silent.end},
-                                    window_.slack))
-      return {};
-    return between(back_().strangers(), time_of(silent.begin - 1), time_of(silent.end));
-  }
-
-  /// Answers that are wrapped, or translated at both ends, say nothing of themselves but their number.
-  [[nodiscard]] bool hears_strangers(const Silence& silence) const {
-    return std::ssize(strangers_in(silence.slots)) * window_.route.network->one_in * 2 * trickle >= silence.asked;
-  }
-
-  [[nodiscard]] bool is_answered_in_samples(const Address& host, SlotRange silent) {
-    const std::span<const Loose> strangers = strangers_in(silent);
-    if (strangers.empty()) return false;
-    const auto askers = askers_of(host);
-    // A silence's first slot may still have a trickle.
-    const Time last_old_answer =
-        time_of(silent.begin) + slot_time / 2 + std::min(back_().delays().most, usual_longest_delay) + window_.slack;
-    return std::ranges::any_of(strangers, [&](const Loose& one) {
-      const FlowKey& flow = one.account->flow;
-      // Where the way back translates between the stages, the answers to earlier packets are strangers too. And all
-      // of a host's pings have one end.
-      const bool is_new = !one.account->trail.matched.empty() || one.at >= last_old_answer;
-      const bool is_telling = to_subnet(flow.src) == to_subnet(host) || (is_new && !packet::is_icmp(flow));
-      return one.hidden_by == nullptr && is_telling && askers.contains(end_of(flow, packet::Side::destination));
-    });
-  }
-
-  /// By name, or by its bit in most of the batches that have bits.
-  [[nodiscard]] bool hears_from_outside(uint32_t end, SlotRange slots) const {
-    bool heard = false;
-    for_each_node(window_.route.stages[window_.from], [&](Node node) {
-      int lead = 0;
-      for (const Held& held : window_.route.taps[node].holdings->batches(slots)) {
-        const batch::OutsideTraffic& outside = held.header->outside;
-        heard |= outside.names(end);
-        if (!outside.unnamed_ends.empty()) lead += outside.may_hold(end) ? 1 : -1;
-      }
-      heard |= lead > 0;
-    });
-    return heard;
-  }
-
+  const AnswerSigns& signs() { return signs_ ? *signs_ : signs_.emplace(window_, back_, usual().trip()); }
   const Whereabouts& usual() { return usual_ ? *usual_ : usual_.emplace(window_, window_.slots, false); }
 
   /// Null if the verdict must be tried again.
@@ -206,6 +154,7 @@ class Inquiry {
 
   Window& window_;
   const std::function<Ledger&()>& back_;
+  std::optional<AnswerSigns> signs_;
   std::optional<Whereabouts> usual_;
   std::optional<Whereabouts> deep_;
 };

@@ -144,6 +144,31 @@ TEST_F(CutOff, NoAnswerCanComeWhileTheWayBackIsDown) {
   expect_unknown(Reason::inconclusive);
 }
 
+TEST_F(CutOff, ASubnetThatFallsSilentJustBeforeAnOutageMayBeAnsweringThroughATunnel) {
+  const auto lost_in_second_3 = [](Nanos outage_from) {
+    Lab lab;
+    for (uint64_t n = 0; n < 800; ++n) {
+      lab.see("ah", n * 10ms, {.id = n, .server = server});
+      lab.see("ah", n * 10ms, {.id = 1000 + n, .src_port = 9});
+      if (n * 10ms < 3200ms) lab.see("bh", n * 10ms + 5ms, {.id = n, .server = server});
+      if (n * 10ms < outage_from) {
+        lab.see("bh", n * 10ms + 5ms, {.id = 1000 + n, .src_port = 9});
+        lab.see("ah", n * 10ms + 10ms, {.id = 2000 + n, .src_port = 4500, .backwards = true, .host = 7, .server = 7});
+      }
+    }
+    for (const char* probe : {"ah", "bh"}) {
+      lab.tamper(probe, [](batch::Batch& batch) {
+        edit_slices(batch, [](batch::Slice& slice) {
+          for (batch::FlowRun& run : slice.runs) run.flow.dst[14] = run.flow.dst[15] == server ? 200 : 0;
+        });
+      });
+    }
+    return lab.sum(Segment::wan, Bytes().src_port, 3, 4).counts.lost;
+  };
+  EXPECT_EQ(lost_in_second_3(3200ms), 80);
+  EXPECT_EQ(lost_in_second_3(3300ms), 0);
+}
+
 TEST_F(CutOff, ARouterIsKnownByItsAnswersThoughItsSubnetIsBehindTheTap) {
   pings = true;
   ask(0s);

@@ -1,0 +1,118 @@
+#include "match/fate/loss/cut_off_signs.h"
+
+#include "match/fate/loss/answered.h"
+
+namespace sojourn::match {
+namespace {
+
+/// A packet that arrives shows that the path was open to those that left this long before it.
+constexpr Time just_before = slot_time;
+
+struct Sent {
+  std::vector<uint32_t> askers;
+  std::vector<Time> missing;
+  Time last_match = INT64_MIN;
+};
+
+}  // namespace
+
+AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, Slot trip)
+    : window_(window), back_(back), trip_(trip) {
+  const Track& track = *window.route.track;
+  const SlotRange around{window.own_slots.begin - trip, window.own_slots.end + trip};
+  boost::unordered_flat_map<packet::Place, Sent> subnets;
+  std::vector<Time> matched;
+  for (const Block& block : track.blocks(window.from, window.slots)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const FlowKey& flow = track.flow(group.flow);
+      const Sighting& first = group.within(window.from, window.slots).front();
+      Sent& sent = subnets[to_subnet(flow.dst)];
+      sent.askers.push_back(end_of(reversed(flow), packet::Side::destination));
+      if (!block.holds(first)) return;
+      const Remark* remark = block.remarks.on(group, first);
+      if (remark != nullptr && remark->hop_limit != 0) questions_[to_subnet(flow.dst)].may_expire = true;
+      const bool arrived = !group.within(window.to, window.slots).empty();
+      if (arrived) sent.last_match = std::max(sent.last_match, first.at());
+      if (around.contains(block.slot)) (arrived ? matched : sent.missing).push_back(first.at());
+    });
+  }
+  std::ranges::sort(matched);
+  for (const auto& [subnet, sent] : subnets) {
+    Questions& questions = questions_[subnet];
+    questions.askers.insert(sent.askers.begin(), sent.askers.end());
+    questions.overtaken = std::ranges::count_if(sent.missing, [&, since = sent.last_match](Time at) {
+      const auto next = std::ranges::upper_bound(matched, at);
+      // At the end of an outage the packets before it did not arrive either.
+      return at > since && next != matched.begin() && next != matched.end() && *next - next[-1] <= just_before;
+    });
+  }
+}
+
+bool AnswerSigns::answered_at_first(const Address& host, SlotRange silent, SlotRange read, bool only_askers) const {
+  const Track& track = *window_.route.reverse;
+  const SlotRange first{std::max(silent.begin - 1, read.begin + trip_), std::min(silent.begin + trip_, read.end)};
+  const auto is_answer = [&](const Group* group) {
+    const FlowKey& flow = track.flow(group->flow);
+    return to_subnet(flow.src) == to_subnet(host) && group->within(opposite(window_.to), read).empty() &&
+           (!only_askers || questions_to(host).askers.contains(end_of(flow, packet::Side::destination)));
+  };
+  for (Stage stage = window_.from; stage < window_.to; ++stage) {
+    for (const Block& block : track.blocks(opposite(stage), first)) {
+      if (std::ranges::any_of(block.groups, is_answer)) return true;
+    }
+  }
+  return false;
+}
+
+bool AnswerSigns::askers_hear_strangers(const Address& host, SlotRange silent) const {
+  const std::span<const Loose> strangers = strangers_in(silent);
+  if (strangers.empty()) return false;
+  // A silence's first slot may still have a trickle.
+  const Time last_old_answer =
+      time_of(silent.begin) + slot_time / 2 + std::min(back_().delays().most, usual_longest_delay) + window_.slack;
+  return std::ranges::any_of(strangers, [&](const Loose& one) {
+    const FlowKey& flow = one.account->flow;
+    // Where the way back translates between the stages, the answers to earlier packets are strangers too. And all of a
+    // host's pings have one end.
+    const bool is_new = !one.account->trail.matched.empty() || one.at >= last_old_answer;
+    const bool is_telling = to_subnet(flow.src) == to_subnet(host) || (is_new && !packet::is_icmp(flow));
+    return one.hidden_by == nullptr && is_telling &&
+           questions_to(host).askers.contains(end_of(flow, packet::Side::destination));
+  });
+}
+
+bool AnswerSigns::are_strangers_enough(SlotRange silent, int64_t asked) const {
+  return std::ssize(strangers_in(silent)) * window_.route.network->one_in * 2 * trickle >= asked;
+}
+
+size_t AnswerSigns::askers_hearing_outside(const Address& host, SlotRange slots) const {
+  return std::ranges::count_if(questions_to(host).askers, [&](uint32_t end) { return hears_outside(end, slots); });
+}
+
+/// By name, or by a bit that other ends seldom set so steadily: in most batches, or in a long run of them.
+bool AnswerSigns::hears_outside(uint32_t end, SlotRange slots) const {
+  bool heard = false;
+  for_each_node(window_.route.stages[window_.from], [&](Node node) {
+    int lead = 0;
+    int run = 0;
+    for (const Held& held : window_.route.taps[node].holdings->batches(slots)) {
+      const batch::OutsideTraffic& outside = held.header->outside;
+      heard |= outside.names(end);
+      if (outside.unnamed_ends.empty()) continue;
+      lead += outside.may_hold(end) ? 1 : -1;
+      run = outside.may_hold(end) ? run + 1 : 0;
+      heard |= run == least_run;
+    }
+    heard |= lead > 0;
+  });
+  return heard;
+}
+
+std::span<const Loose> AnswerSigns::strangers_in(SlotRange silent) const {
+  const SlotRange slots{std::max(silent.begin - 1, window_.slots.begin), silent.end};
+  if (!Ledger::may_have_strangers(window_, reverse_stretch(window_, window_.from, window_.to), slots, window_.slack))
+    return {};
+  return between(back_().strangers(), time_of(slots.begin), time_of(slots.end));
+}
+
+}  // namespace sojourn::match

@@ -1,0 +1,49 @@
+// What samples and outside traffic say of a silent subnet, where counts by subnet cannot: who asks it, and whether
+// anything that comes back may be its answers in disguise.
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <functional>
+
+#include "match/fate/loss/ledger.h"
+#include "match/fate/loss/whereabouts.h"
+
+namespace sojourn::match {
+
+/// The sampled packets to one subnet.
+struct Questions {
+  boost::container::flat_set<uint32_t> askers;  ///< The ends that answers go to, which a NAT on their way leaves alone.
+  bool may_expire = false;                      ///< Some left with a low hop limit.
+  size_t overtaken = 0;  ///< Those around the second, after its last match, that a packet just behind them outlived.
+};
+
+/// A subnet is named by any of its hosts.
+class AnswerSigns {
+ public:
+  /// Reads every record of the near stage. `back` gives the ledger of the other direction.
+  AnswerSigns(Window& window, const std::function<Ledger&()>& back, Slot trip);
+
+  [[nodiscard]] const Questions& questions_to(const Address& host) const { return questions_.at(to_subnet(host)); }
+
+  /// As a silence begins, counts cannot tell new answers from the last old ones. Samples can, even of answers that get
+  /// only part of the way. The stages in between must be held in the slots `read`.
+  [[nodiscard]] bool answered_at_first(const Address& host, SlotRange silent, SlotRange read, bool only_askers) const;
+  /// Whether a stranger goes to one of the subnet's askers, and cannot be the answer to a packet before its silence.
+  [[nodiscard]] bool askers_hear_strangers(const Address& host, SlotRange silent) const;
+  /// Answers that are wrapped, or translated at both ends, say nothing of themselves but their number.
+  [[nodiscard]] bool are_strangers_enough(SlotRange silent, int64_t asked) const;
+
+  /// How many of the subnet's askers get packets from outside.
+  [[nodiscard]] size_t askers_hearing_outside(const Address& host, SlotRange slots) const;
+  [[nodiscard]] bool hears_outside(uint32_t end, SlotRange slots) const;
+
+ private:
+  [[nodiscard]] std::span<const Loose> strangers_in(SlotRange silent) const;
+
+  Window& window_;
+  const std::function<Ledger&()>& back_;
+  Slot trip_;
+  boost::unordered_flat_map<packet::Place, Questions> questions_;
+};
+
+}  // namespace sojourn::match
