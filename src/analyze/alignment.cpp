@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <set>
 
 namespace sojourn::analyze {
 namespace {
@@ -305,6 +306,32 @@ Alignment with_outer_setback(Alignment stretches, std::span<const Meeting> meeti
   return stretches;
 }
 
+/// The first hole in the capture's stamps that could hold a step, and after which no meeting shows that it holds none.
+std::optional<uint64_t> unrefuted_hole(std::span<const Meeting> meetings, Nanos shift, const Breaks& breaks) {
+  if (!breaks) return std::nullopt;
+  uint64_t confirmed = 0;
+  for (const Meeting& meeting : meetings) {
+    if (abs(meeting.lead + shift) <= most_wander) confirmed = meeting.frame;
+  }
+  const auto hole =
+      std::ranges::find_if(*breaks, [&](const Break& one) { return one.frame > confirmed && one.size > most_wander; });
+  return confirmed == 0 || hole == breaks->end() ? std::nullopt : std::optional(hole->frame);
+}
+
+/// A site's captures may be stamped by one machine. So where one stepped, another's last frames may lie past that step.
+void cut_beside_steps(std::span<const Timeline> timelines, std::span<const std::optional<uint64_t>> holes,
+                      std::span<Alignment> alignments) {
+  std::set<config::SiteId> stepped;
+  for (size_t index = 0; index < timelines.size(); ++index) {
+    if (alignments[index].size() > 1) stepped.insert(timelines[index].site);
+  }
+  for (size_t index = 0; index < timelines.size(); ++index) {
+    if (!holes[index] || alignments[index].size() > 1 || !stepped.contains(timelines[index].site)) continue;
+    alignments[index].back().end_frame = *holes[index];
+    alignments[index].push_back({.first_frame = UINT64_MAX});
+  }
+}
+
 /// Whether the meetings place a capture with no guess at a WAN's delay.
 bool need_no_guess(std::span<const Meeting> meetings) {
   return std::ranges::any_of(meetings, [&](const Meeting& meeting) {
@@ -353,6 +380,7 @@ class Chart {
 
 std::vector<Alignment> align(std::span<const Timeline> timelines, const std::function<void(size_t)>& on_adrift) {
   std::vector<Alignment> alignments(timelines.size());
+  std::vector<std::optional<uint64_t>> holes(timelines.size());
   std::vector<size_t> waiting;
   Chart chart;
   bool is_adrift = false;       // All that are tied to the first have been placed.
@@ -375,6 +403,7 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
       if (meetings.empty() || (!may_guess && !need_no_guess(meetings))) return false;
       const Alignment stretches = cut_into_stretches(meetings, chart_may_step ? Breaks() : timelines[index].breaks);
       settle(index, with_outer_setback(without_idle_cuts(stretches), meetings, timelines[index].setback));
+      holes[index] = unrefuted_hole(meetings, alignments[index].back().shift, timelines[index].breaks);
       if (is_adrift) on_adrift(index);
       return true;
     });
@@ -389,6 +418,7 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
       waiting.erase(waiting.begin());
     }
   }
+  cut_beside_steps(timelines, holes, alignments);
   return alignments;
 }
 

@@ -68,6 +68,24 @@ TEST(Alignment, ACaptureWithOneWayTrafficWaitsForItsNeighbours) {
   EXPECT_LE(abs(placed[1].at(0).shift + 1h), 40us);
 }
 
+TEST(Alignment, FramesPastAHoleAreNotPlacedWhereANeighbourStepped) {
+  const auto last_capture = [](Nanos step, config::SiteId site) {
+    std::array<std::vector<Landmark>, 3> marks;
+    for (uint64_t packet = 0; packet < 100; ++packet) {
+      marks[0].push_back({packet, packet, packet * 10ms, 1});
+      marks[1].push_back({packet, packet, packet * 10ms + 30ms + (packet < 50 ? 0s : step), 2});
+      if (packet < 50) marks[2].push_back({packet, packet, packet * 10ms + 30ms, 3});
+    }
+    const std::array holes{Break{.frame = 50, .size = 1500ms}};
+    return align(std::vector<Timeline>{{.declared = true, .landmarks = marks[0]},
+                                       {.landmarks = marks[1], .site = 1},
+                                       {.landmarks = marks[2], .breaks = holes, .site = site}})[2];
+  };
+  EXPECT_EQ(last_capture(1500ms, 1), (Alignment{{0, 50}, {UINT64_MAX}}));
+  EXPECT_EQ(last_capture(1500ms, 2), Alignment{{}});
+  EXPECT_EQ(last_capture(0ms, 1), Alignment{{}});
+}
+
 TEST(Alignment, NamesACaptureThatNothingPlaces) {
   const std::vector<Landmark> sent{{1, 0, 0s, 0}};
   const std::vector<Landmark> rewritten{{2, 0, 1h, 2}};

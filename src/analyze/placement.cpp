@@ -93,7 +93,8 @@ std::vector<Timeline> Placement::timelines() const {
                          .landmarks = surveys_[i].landmarks,
                          .setback = surveys_[i].setback,
                          .declared_error = is_declared ? clock.max_error : 0ns,
-                         .breaks = surveys_[i].breaks});
+                         .breaks = surveys_[i].breaks,
+                         .site = probe_of(captures_[i]).site});
   }
   return timelines;
 }

@@ -64,8 +64,14 @@ Limit vote(std::span<Limit> voters, double drift) {
 Envelope::Envelope(std::vector<Limit> limits, Freedom freedom) : hull_(std::move(limits)), freedom_(freedom) {
   sort_by_time(hull_);
   if (freedom.slew > 0) {
+    const auto are_far_apart = [](const Limit& one, const Limit& next) {
+      return quiet_slew * (next.sent - one.sent) / 4 > least_step;
+    };
+    has_gap_ = std::ranges::adjacent_find(hull_, are_far_apart) != hull_.end();
     drop_implied(hull_, freedom.drift + freedom.slew);
     nearby_ = hull_;
+    // Packets in a standing queue fill no gap. Where a fast slew is allowed for, none is dropped but beside a jump.
+    if (freedom.slew <= quiet_slew) has_gap_ = std::ranges::adjacent_find(hull_, are_far_apart) != hull_.end();
   }
   size_t kept = 0;
   for (const Limit limit : hull_) {

@@ -20,7 +20,6 @@ struct Freedom {
   double drift = 0;   ///< Their rates differ by no more than this.
   double wander = 0;  ///< Within a window, that difference stays this close to some constant.
   double slew = 0;    ///< For a while, a daemon may add this much to it unseen.
-  bool bows = false;  ///< A chord also allows for a quiet slew that begins or ends under it.
 };
 
 /// ntpd's and the kernel's rate, which passes for drift.
@@ -47,6 +46,8 @@ class Envelope {
     return received - most_lead<&Limit::received>(received, pace);
   }
   [[nodiscard]] const std::vector<Limit>& corners() const { return hull_; }
+  /// Whether two neighbouring limits are so far apart that a quiet slew between them would count.
+  [[nodiscard]] bool has_gap() const { return has_gap_; }
 
  private:
   template <Us Limit::*Clock>
@@ -73,18 +74,9 @@ class Envelope {
         freedom_.slew > quiet_slew || std::abs(next->lead() - last.lead()) > freedom_.drift * gap + 2 * least_step;
     const Us between =
         is_sudden ? std::max(last.lead(), next->lead()) : (last.lead() * until + next->lead() * since) / gap;
-    const bool bows =
-        freedom_.bows || is_lifted({nearby_.begin(), next}, true) || is_lifted({next, nearby_.end()}, false);
-    const Us bow = bows ? quiet_slew * since * until / gap : 0;
+    // A quiet slew may have begun or ended under the chord.
+    const Us bow = quiet_slew * since * until / gap;
     return std::min({from(last), from(*next), between + bow});
-  }
-
-  /// Whether the last few of these, or the first few, all lie clear of the hull. A bend further on has pulled it away.
-  [[nodiscard]] bool is_lifted(std::span<const Limit> side, bool at_end) const {
-    constexpr size_t few = 4;
-    return side.size() >= few && std::ranges::all_of(at_end ? side.last(few) : side.first(few), [&](const Limit& one) {
-             return one.lead() > steady_lead<&Limit::sent>(one.sent) + least_step / 2;
-           });
   }
 
   template <Us Limit::*Clock>
@@ -105,6 +97,7 @@ class Envelope {
   std::vector<Limit> hull_;    ///< The lower convex hull of lead over time.
   std::vector<Limit> nearby_;  ///< If a clock may slew: each limit that is the tightest at its own instant.
   Freedom freedom_;
+  bool has_gap_ = false;
 };
 
 /// A wrong clock moves every packet. A few limits far below all the others come from records that were wrongly paired.

@@ -100,13 +100,16 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     if (doubts.rates[pair.first] || doubts.rates[pair.second]) continue;
     limits.emplace_back(pair, limits_of(pair, crossed));
   }
-  const std::vector<std::optional<Step>> steps = sift_and_find_steps(limits);
+  std::vector<std::optional<Step>> steps = sift_and_find_steps(limits);
+  share_within_sites(steps, limits);
+  const std::vector<std::optional<Step>> nearer = nearer_steps(steps, traffic, limits);
   std::ranges::copy_if(limits, std::back_inserter(uncleared_), [&](const auto& entry) {
     return may_slew_unseen(entry.first.first) || may_slew_unseen(entry.first.second);
   });
   clear_of_slews(steps, traffic, limits);
   for (size_t node = 0; node < steps.size(); ++node) {
     if (!pinned(node)) clear_of(steps[node], node, traffic, limits);
+    if (nearer[node]) clear_of(nearer[node], node, traffic, limits);
   }
   for (auto& [pair, found] : limits) {
     // Only now, since a step is placed by what the clock read as packets arrived, and not a delay before.
@@ -118,6 +121,8 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     if (from != to) {
       edges_.push_back({from, to, Envelope(std::move(found), freedom_along(pair)),
                         min_delay > 0 ? Basis::declared : Basis::traffic});
+      // A WAN's own delay leaves room for any quiet slew, unless it is declared.
+      has_thin_hop_ |= (share_site(pair.first, pair.second) || min_delay > 0) && edges_.back().envelope.has_gap();
       continue;
     }
     for (const Limit& limit : found) pinned_contradiction_ = std::max(pinned_contradiction_, -limit.lead());
@@ -148,15 +153,6 @@ Freedom Graph::freedom_along(Pair pair) const {
   const size_t from = vertex_of(pair.first);
   const size_t to = vertex_of(pair.second);
   Freedom freedom = freedom_between(from, to);
-  // Traffic that splits over several hops between the same two clocks can leave one with limits far apart, whose chord
-  // must not undercut the others.
-  const auto hops = [&](size_t first, size_t second) {
-    return std::ranges::count_if(uncleared_, [&](const auto& other) {
-      const auto [sender, receiver] = other.first;
-      return vertex_of(sender) == first && vertex_of(receiver) == second && share_site(sender, receiver);
-    });
-  };
-  freedom.bows = std::max(hops(from, to), hops(to, from)) > 1;
   const bool has_epochs = timelines_[pair.first].stepped() || timelines_[pair.second].stepped();
   if (!has_epochs && unsteady_.contains(std::minmax(from, to))) freedom.slew = fastest_slew;
   return freedom;
@@ -334,6 +330,40 @@ std::vector<std::optional<Step>> Graph::sift_and_find_steps(Limits& limits) cons
     if (!steps[node] || step->evidence > steps[node]->evidence) steps[node] = step;
   }
   return steps;
+}
+
+void Graph::share_within_sites(std::span<std::optional<Step>> steps, const Limits& limits) const {
+  for (const auto& [pair, found] : limits) {
+    if (found.empty() || steps[pair.first].has_value() == steps[pair.second].has_value() ||
+        !share_site(pair.first, pair.second))
+      continue;
+    const auto [shown, node] = steps[pair.first] ? pair : Pair(pair.second, pair.first);
+    if (!may_slew_unseen(node)) continue;
+    const Us lead = std::ranges::min(found, {}, &Limit::lead).lead() * (node == pair.second ? 1 : -1);
+    Step step = *steps[shown];
+    step.when = {step.when.low + lead, step.when.high + lead};
+    step.shown_both_ways = false;
+    const auto clears = [&](const auto& leg) { return leg.first == true_time() && disproves(leg.second, step); };
+    if (std::ranges::none_of(legs_of(node, limits), clears)) steps[node] = step;
+  }
+}
+
+std::vector<std::optional<Step>> Graph::nearer_steps(std::span<const std::optional<Step>> steps, const Traffic& traffic,
+                                                     const Limits& limits) const {
+  std::vector<std::optional<Step>> nearer(steps.size());
+  for (size_t node = 0; node < steps.size(); ++node) {
+    if (!steps[node] || !may_slew(node)) continue;
+    const Span used = span_in_use(node, timelines_, traffic);
+    if (steps[node]->within(used)) continue;
+    Limits rest = limits;
+    for (auto& [pair, found] : rest) {
+      if (pair.first == node) keep_clear_of(*steps[node], used, &Limit::sent, found);
+      if (pair.second == node) keep_clear_of(*steps[node], used, &Limit::received, found);
+    }
+    nearer[node] = step_of(node, rest);
+    if (!nearer[node]) nearer[node] = jump_of(node, rest);
+  }
+  return nearer;
 }
 
 void Graph::clear_of(const std::optional<Step>& step, Node node, const Traffic& traffic, Limits& limits) {

@@ -50,6 +50,8 @@ class Graph {
   [[nodiscard]] bool share_site(Node a, Node b) const {
     return timelines_[a].probe().site == timelines_[b].probe().site;
   }
+  /// Whether a quiet slew can hide between two packets of some hop.
+  [[nodiscard]] bool has_thin_hop() const { return has_thin_hop_; }
   /// Whether both directions show that step.
   [[nodiscard]] bool surely_moved(Node node) const { return surely_moved_[node]; }
 
@@ -79,6 +81,11 @@ class Graph {
   [[nodiscard]] std::optional<Step> jump_of(Node node, const Limits& limits) const;
   void sift(Pair pair, std::vector<Limit>& limits) const;
   [[nodiscard]] std::vector<std::optional<Step>> sift_and_find_steps(Limits& limits) const;
+  /// A clock whose hop shows no step has made any that its neighbour made, though its own packets may not show it.
+  void share_within_sites(std::span<std::optional<Step>> steps, const Limits& limits) const;
+  /// The clearest step may lie outside the span in use, and be only stragglers. These are the ones that it outshone.
+  [[nodiscard]] std::vector<std::optional<Step>> nearer_steps(std::span<const std::optional<Step>> steps,
+                                                              const Traffic& traffic, const Limits& limits) const;
   /// Its free neighbours take their time through it, so their packets count too.
   template <typename SpanOf>
   [[nodiscard]] Span span_at_site(SpanOf span_of, Node node, const Traffic& traffic, const Limits& limits) const;
@@ -102,6 +109,7 @@ class Graph {
   NodeSet surely_moved_;
   std::set<std::pair<size_t, size_t>> unsteady_;  // Pairs of vertices, lower first, between which a fast slew may hide.
   Us pinned_contradiction_ = 0;
+  bool has_thin_hop_ = false;
 };
 
 /// The operator's word on the least delay between two probes, or 0.

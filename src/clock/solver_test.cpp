@@ -117,11 +117,14 @@ TEST(AnchoredSites, TwoAnchorsGiveTheSumOfTheirErrors) {
 }
 
 TEST(AnchoredSites, EachHopAddsItsDelayAtAnyRate) {
-  for (const double rate : {10, 100, 1000}) {
+  for (const double rate : {100, 1000}) {
     const TwoSites sites{.hops_per_second = rate};
     EXPECT_NEAR(sites.edges().error, 118, 5) << rate;
     EXPECT_NEAR(sites.two_hops().error, 222, 8) << rate;
   }
+  // A thin one adds the slew that its gaps can hide: see Slews.OneThatPassesForDriftHidesInNoGapOfAThinHop.
+  EXPECT_NEAR(TwoSites{.hops_per_second = 10}.edges().error, 154, 5);
+  EXPECT_NEAR(TwoSites{.hops_per_second = 10}.two_hops().error, 294, 8);
 }
 
 TEST(AnchoredSites, AFloodOfEvidenceDoesNotBeatTheHop) {
@@ -137,10 +140,11 @@ TEST(AnchoredSites, ALongerWindowHelpsOnlyASparseHop) {
   const auto error = [](double rate, Slot slots) {
     return TwoSites{.hops_per_second = rate, .slots_before = slots, .slots_after = slots}.edges().error;
   };
-  for (const Slot slots : {2, 6, 18}) EXPECT_NEAR(error(10, slots), 119, 6) << slots;
+  for (const auto& [slots, expected] : {std::pair(2, 160), {6, 172}, {18, 157}})
+    EXPECT_NEAR(error(10, slots), expected, 6) << slots;
   EXPECT_GT(error(1, 2), error(1, 6));
   EXPECT_GT(error(1, 6), error(1, 18));
-  EXPECT_LT(error(1, 18), 200);
+  EXPECT_LT(error(1, 18), 570);
 }
 
 TEST(AnchoredSites, HopsOf90PassAndHopsOf100DoNot) {
@@ -163,16 +167,16 @@ TEST(AnchoredSites, DeclaredHopDelaysOrMoreAnchorsMendLongHops) {
 TEST(AnchoredSites, TheRoundTripDoesNotMatter) { EXPECT_NEAR(TwoSites{.round_trip = 600'000}.edges().error, 117, 4); }
 
 TEST(AnchoredSites, HopSamplesServeAQuietLane) {
-  EXPECT_NEAR((TwoSites{.hops_per_second = 16, .as_hop_samples = true}.edges().error), 118, 5);
+  EXPECT_NEAR((TwoSites{.hops_per_second = 16, .as_hop_samples = true}.edges().error), 142, 5);
 }
 
 TEST(AnchoredSites, AWindowThatEndsEarlyCostsLittle) {
   EXPECT_LT(
       (TwoSites{.hops_per_second = 16, .as_hop_samples = true, .slots_before = 1, .slots_after = 1}.edges().error),
-      135);
+      155);
 }
 
-TEST(AnchoredSites, OnePacketASecondStillGivesABound) { EXPECT_LT(TwoSites{.hops_per_second = 1}.edges().error, 400); }
+TEST(AnchoredSites, OnePacketASecondStillGivesABound) { EXPECT_LT(TwoSites{.hops_per_second = 1}.edges().error, 750); }
 
 TEST(AnchoredSites, StalledSoftwareStampsAreOutvoted) {
   for (const double rate : {30, 100, 1000}) {
@@ -375,6 +379,23 @@ TEST(Steps, OneDirectionAloneShowsALargeOne) {
   }
 }
 
+TEST(Steps, AWholeSitesShowsInAPacketThatWasUnderWay) {
+  int straddled = 0;
+  for (int seed = 0; seed < 200; ++seed) {
+    Lab lab(seed);
+    const Lab::Tap stepping{.axis_error = 0, .step_at = lab.uniform(1e5, 9e5), .step = seed % 2 == 0 ? 2000.0 : -2000};
+    lab.add(stepping);
+    lab.add(stepping);
+    lab.both_ways({0, 1, 50, 2000, 20, 0.5});
+    lab.run(2, 2);
+    const Lab::Score score = lab.score(0, 1);
+    straddled += score.worst_miss > 1000 ? 1 : 0;
+    EXPECT_EQ(score.outside_bound, 0) << seed;
+    EXPECT_TRUE(score.variation_holds) << seed;
+  }
+  EXPECT_GT(straddled, 10);
+}
+
 TEST(Slews, TheTruthIsWithinTheBoundWhereverOneBeginsAndEnds) {
   int bounded = 0;
   for (int seed = 0; seed < 400; ++seed) {
@@ -420,6 +441,42 @@ TEST(Slews, OneThatPassesForDriftShowsOnAHop) {
     const Lab::Score score = lab.score(0, 1);
     EXPECT_EQ(score.outside_bound, 0) << "seed " << seed << " at " << slewing.step_at;
     EXPECT_TRUE(score.variation_holds) << "seed " << seed << " at " << slewing.step_at;
+  }
+}
+
+/// The WAN's packets are timed through one thin hop, between whose packets the slew begins or ends. The hop's round
+/// trip is that of AnchoredSites, but divides unevenly, which no packet can show.
+TEST(Slews, OneThatPassesForDriftHidesInNoGapOfAThinHop) {
+  struct Hop {
+    double per_second;
+    Slot slots;
+    bool as_samples = false;
+  };
+  for (const Hop hop : {Hop{1, 8}, {1, 18}, {10, 2}, {10, 6}, {10, 8}, {10, 18}, {16, 8, true}, {16, 1, true}}) {
+    int escapes = 0;
+    int bounded = 0;
+    double furthest = 0;
+    for (int seed = 0; seed < 1000; ++seed) {
+      Lab lab(seed);
+      const Lab::Tap exact{.source = ClockSource::chrony, .claimed_error = 1, .axis_error = 1000};
+      lab.add(exact);
+      lab.add({.position = Position::edge,
+               .step_at = lab.uniform(-1e6, 1e6),
+               .slew = seed % 2 == 0 ? 500e-6 : -500e-6,
+               .slew_for = lab.uniform(1e5, 2e6)});
+      lab.add({.site = 1, .source = exact.source, .claimed_error = 1, .axis_error = 1000});
+      lab.link({0, 1, seed % 4 < 2 ? 20.0 : 80.0, hop.per_second, 20, 0.5, hop.as_samples});
+      lab.link({1, 0, seed % 4 < 2 ? 80.0 : 20.0, hop.per_second, 20, 0.5, hop.as_samples});
+      lab.link({1, 2, 10'000, 30});
+      lab.run(hop.slots, hop.slots);
+      const Lab::Score score = lab.score(1, 2);
+      escapes += score.outside_bound > 0 ? 1 : 0;
+      bounded += score.bound.delay_error ? 1 : 0;
+      furthest = std::max(furthest, score.worst_miss - score.error);
+    }
+    EXPECT_EQ(escapes, 0) << hop.per_second << " a second, " << hop.slots << " slots: by up to " << furthest << " us";
+    // A slew that shows may leave no bound at all.
+    EXPECT_GT(bounded, 400) << hop.per_second << " a second, " << hop.slots << " slots";
   }
 }
 

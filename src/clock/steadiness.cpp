@@ -50,7 +50,14 @@ Us most_rise(Leads leads, Span span, double drift) {
   const Us explained = queue + drift * (since.back().time - since.front().time);
   const Us moved = std::max({rise, fall, start < end ? bump_of(Leads(start, end), floor) : 0});
   const Us unjudged = start == first ? fastest_slew * (first->time - span.low) : drift * (span.low - (start - 1)->time);
-  return queue + moved + (distrust_of_a_shift - 1) * std::max(0.0, moved - explained) + unjudged;
+  // With too few packets before the span, a slew may have ended just inside it, and their own waits hide that.
+  Us hidden = 0;
+  if (start - first < least_judges) {
+    const Leads near(first, first + std::min(leads.end() - first, most_judges));
+    hidden = std::min(std::ranges::max(near, {}, &Lowest::lead).lead - floor,
+                      fastest_slew * (near[least_judges - 1].time - span.low));
+  }
+  return std::max(queue, hidden) + moved + (distrust_of_a_shift - 1) * std::max(0.0, moved - explained) + unjudged;
 }
 
 std::vector<Lowest> leads_of(const Leg& leg) {

@@ -56,6 +56,20 @@ Span bend_within(Span span, const Graph& graph, Node node, size_t vertex) {
   return {bend.low < -least_step / 2 ? bend.low : 0, bend.high > least_step / 2 ? bend.high : 0};
 }
 
+/// A thin hop may hold the clock at both ends of `span`, and not between them. Gives what the other clock can have led
+/// by there, less a `tilt` that grows evenly.
+Span offsets_within(Span span, Us tilt, const Graph& graph, Node node, size_t vertex) {
+  constexpr int pieces = 16;
+  Span offsets;
+  for (int piece = 1; piece < pieces; ++piece) {
+    const double share = 1.0 * piece / pieces;
+    const Us reading = std::lerp(span.low, span.high, share);
+    const Span other = graph.readings_when(node, reading, Pace::may_slew)[vertex].span;
+    offsets.include(Span{other.low - reading - tilt * share, other.high - reading - tilt * share});
+  }
+  return offsets;
+}
+
 }  // namespace
 
 Us Timekeeper::Method::error() const { return departure->error + arrival->error + scale_error + rounding; }
@@ -91,8 +105,9 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const Us bow = freedom.wander * span.width() / 2;
   const Us blur = timeline.lateness() + 1;
   const Span bend = tight && graph.may_slew_unseen(node) ? bend_within(span, graph, node, vertex) : Span{0, 0};
-  const Span offset{std::min(at_first.low, at_last.low - tilt) + bend.low - bow - timeline.lateness(),
-                    std::max(at_first.high, at_last.high - tilt) + bend.high + bow + 1};
+  Span offset{std::min(at_first.low, at_last.low - tilt) + bend.low - bow - timeline.lateness(),
+              std::max(at_first.high, at_last.high - tilt) + bend.high + bow + 1};
+  if (graph.has_thin_hop()) offset.include(offsets_within(span, tilt, graph, node, vertex));
   // Such a clock is the likely cause of a contradiction, whichever claims were dropped to end it.
   const Us bent = graph.may_slew_unseen(node) ? solved_.contradiction : 0;
   const double slope = span.width() > 0 ? tilt / span.width() : 0;
@@ -149,6 +164,8 @@ void Timekeeper::allow_for_slews(Method& method, Node from, Node to, bool is_sit
   const Us least = timed.leads.low - correction(method.departure->ruler, timelines_[from], timed.departures);
   const Us longest = method.error() == unbounded ? 0 : std::max(0.0, least + method.error());
   method.scale_wobble = fastest_slew * (longest + timed.leads.width());
+  // Nor does its step, except in a packet that was under way.
+  method.scale_wobble += timed.lone_excess;
   method.scale_error += method.scale_wobble;
 }
 

@@ -6,6 +6,8 @@
 #include <memory>
 #include <tuple>
 
+#include "clock/floors.h"
+
 namespace sojourn::clock {
 namespace {
 
@@ -76,6 +78,33 @@ bool ends_hidden(std::span<const Timeline> timelines, const PairBins& pair, Us f
   return fast.high < slow.low;
 }
 
+/// How far the second's slowest packet and its fastest stand out from those that were not under way with them.
+Us lone_excess(std::span<const Timeline> timelines, Second second, Pair pair, Span leads,
+               std::span<const Crossing> crossings) {
+  constexpr Us least_excess = 200;
+  constexpr Us together = 500;
+  const Timeline& from = timelines[pair.first];
+  const Timeline& to = timelines[pair.second];
+  if (leads.width() < least_excess || from.probe().site != to.probe().site || from.has_anchors() || to.has_anchors())
+    return 0;
+  std::vector<Lowest> packets;
+  for (const Crossing& crossing : crossings) {
+    if (Pair(crossing.from, crossing.to) == pair && second_of(crossing.sent.slot) == second &&
+        is_timed(timelines, crossing))
+      packets.push_back({lead_of(timelines, crossing), from.reading(crossing.sent)});
+  }
+  const auto [fastest, slowest] =
+      std::ranges::minmax(packets, {}, [](const Lowest& one) { return std::pair(one.lead, one.time); });
+  // With no others, all of the difference may be a step.
+  Span others{slowest.lead, fastest.lead};
+  for (const Lowest& one : packets) {
+    if (std::abs(one.time - fastest.time) > together) others.low = std::min(others.low, one.lead);
+    if (std::abs(one.time - slowest.time) > together) others.high = std::max(others.high, one.lead);
+  }
+  const Us excess = std::max(others.low - fastest.lead, slowest.lead - others.high);
+  return excess < least_excess ? 0 : excess;
+}
+
 }  // namespace
 
 Traffic summarise(std::span<const Timeline> timelines, Second second, std::span<const Crossing> crossings,
@@ -107,7 +136,9 @@ Traffic summarise(std::span<const Timeline> timelines, Second second, std::span<
   for (size_t i = 0; i < pairs.size(); ++i) {
     const PairBins& pair = pairs[i];
     if (!pair.bins) continue;
-    PairTraffic& kept = traffic[Pair(i / nodes, i % nodes)] = {{}, pair.departures, pair.arrivals, pair.leads};
+    const Pair ends(i / nodes, i % nodes);
+    PairTraffic& kept = traffic[ends] = {{}, pair.departures, pair.arrivals, pair.leads};
+    kept.lone_excess = lone_excess(timelines, second, ends, pair.leads, crossings);
     kept.fastest.reserve(pair.count + 1);
     Us fastest = unbounded;
     pair.for_each_bin([&](const Bin& bin) {

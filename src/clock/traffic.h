@@ -16,6 +16,9 @@ struct PairTraffic {
   Span departures;
   Span arrivals;
   Span leads;  ///< Arrival's reading less departure's.
+  /// On a hop with no source, how far one packet's lead stands out. Both clocks may have stepped while it was under
+  /// way.
+  Us lone_excess = 0;
 };
 
 using Traffic = std::map<Pair, PairTraffic>;

@@ -1,0 +1,14 @@
+"""Mixes in which a clock with no source once gave a wrong row, through `analyze`, against the emulator's truth."""
+
+from pathlib import Path
+
+import pytest
+from harness import sojourn
+
+MIXES = sorted(Path(__file__).with_name("clock_mixes").glob("*.toml"))
+
+
+@pytest.mark.parametrize("mix", MIXES, ids=lambda mix: mix.stem)
+def test_no_row_is_wrong(mix):
+    table = sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, check=False).stdout
+    assert "1 runs: 0 with a wrong row" in table and " 0 refused" in table, table
