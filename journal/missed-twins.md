@@ -36,6 +36,13 @@ That look was at first taken on every attempt at a verdict, also while a probe h
 8 of 60 seeds of `simulate --mode overload`. It now waits for the reports, and is skipped where a blind spell explains every stranger. Those 60 seeds then
 run the same with it as without.
 
+Two later corrections:
+
+- Strays from one known host made a standing suspicion, and `strays` was short at 3 of 20 seeds. A leak that is not proved must now take one packet in 100 to
+  put a usual delay in doubt.
+- On a thin path a leak may take a twin and nothing else. So where no earlier stage vouches, arrivals too many are copies only once the share of twins
+  in their flows makes that less likely than 1 in 64. That mended three of eleven wrong mixes with leaks, most of them on paths thinner than `mix.py` gives a leak.
+
 ## The other carrier's delay
 
 In `end_to_end` two carriers give two usual delays, and a missed twin that left 13 ms after a lost packet passed for that packet on the
@@ -76,4 +83,18 @@ used for the next step. From the fifth line on, the builds also have new rules f
 Three of the last twelve were runs 2 ms apart, with a copy standing in for a lost packet. They looked like a second truth, but were not: other runs
 had copies too, folded into their records, where the search for echoes did not count them.
 
-`spraying` decides 0.005 to 0.009 points less, since twins that arrive much closer than they left may now be a packet and its copy.
+## Cost
+
+Looking for leaks takes 1.25% of the matcher's instructions, under callgrind on `matcher_bench live` with 12 sites of the reference load.
+
+With one seed, five named cases decide less than in 0.4.0 by up to 0.05 points, all in packets that have a twin or pass a leaking tap:
+
+| Case | Before | After |
+|---|---|---|
+| `oversubscribed-mirror` at 1 in 1 | 99.861% | 99.819% |
+| `overrun-doubling` at 1 in 16 | 99.368% | 99.349% |
+| `repeats-in-a-queue` at 1 in 16 | 99.700% | 99.684% |
+| `leaky-edge` at 1 in 1 | 98.882% | 98.872% |
+| `spraying` at 1 in 16 | 100% | 99.991% |
+
+`blind-site`, `declared-drops`, `offload` and `unknown-tag` gained about 0.1 points each. The code did not shrink: two rules went, and more came.

@@ -23,6 +23,17 @@ TEST(Chance, ALateCopyOfOneTwinDoesNotDeliverTheOther) {
   EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 1, .unknown = 1}));
 }
 
+TEST(Chance, NorDoesOneThatOnlyAnotherCarriersDelaysLeaveRoomFor) {
+  Lab lab({"ah1", "ah2", "bh1", "bh2"});
+  for (uint64_t n = 0; n < 40; ++n) {
+    lab.see(n % 2 == 0 ? "ah1" : "ah2", 2s + n * 80ms, {10 + n, 9});
+    lab.see(n % 2 == 0 ? "bh1" : "bh2", 2s + n * 80ms + (n % 2 == 0 ? 250ms : 400ms), {10 + n, 9});
+  }
+  for (const Nanos time : {3450ms, 3520ms}) lab.see("ah1", time, {1});
+  for (const Nanos time : {3700ms, 3800ms}) lab.see("bh1", time, {1});
+  EXPECT_EQ(lab.flow().counts.delivered, 1);
+}
+
 TEST(Chance, NorDoesAQuickOneWhereJitterIsWide) {
   Lab lab;
   for (uint64_t n = 0; n < 80; ++n) lab.cross(n * 100ms, 20ms + n * 37 % 80 * 1ms, {10 + n, 9});

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t none = Pairing::none;
 /// More twins than this are not looked through, which bounds the work on a flood.
 constexpr size_t most_in_one_row = 256;
+/// A twin that is later than this behind another was more likely held up than copied.
+constexpr Time slowest_unseen_echo = 400'000;
 
 template <typename T>
 using Few = boost::container::small_vector<T, 8>;
@@ -109,9 +111,11 @@ class Pairer {
     }
   }
 
-  /// With nothing to narrow the range, only their spacing shows that two arrivals are two packets.
+  /// Where no neighbours vouch for the second delay, only their spacing shows that two arrivals are two packets.
   [[nodiscard]] bool is_out_of_step(const Passage& before, const Passage& arrival) const {
-    if (!rules_.lacks_neighbours || senders_.size() < 2 || senders_.size() >= fewest_in_a_rhythm) return false;
+    const bool is_unvouched =
+        rules_.lacks_neighbours || (arrival.odd && !before.odd && arrival.at - before.at <= slowest_unseen_echo);
+    if (!is_unvouched || senders_.size() < 2 || senders_.size() >= fewest_in_a_rhythm) return false;
     for (size_t later = 1; later < senders_.size(); ++later) {
       for (const Passage& earlier : senders_.first(later)) {
         if (std::abs(senders_[later].at - earlier.at - (arrival.at - before.at)) <= side_by_side) return false;
