@@ -107,11 +107,11 @@ class Inquiry {
     if (2 * signs().askers_hearing_outside(host, answering) > questions.askers.size() ||
         signs().askers_hear_strangers(host, silent))
       return Reason::inconclusive;
+    if (!is_fresh) return std::nullopt;
     if (std::cmp_greater_equal(questions.overtaken, least_answers) && !questions.may_expire &&
         may_answer_in_disguise(host, answering, silent,
                                static_cast<int64_t>(questions.overtaken) * window_.route.network->one_in))
       return Reason::inconclusive;
-    if (!is_fresh) return std::nullopt;
     for (Stage stage = window_.from + 1; stage < window_.to; ++stage) window_.require(stage);
     return inconclusive_if(signs().answered_at_first(host, silent, window_.slots, true));
   }

@@ -12,6 +12,7 @@ struct Sent {
   std::vector<uint32_t> askers;
   std::vector<Time> missing;
   Time last_match = INT64_MIN;
+  bool gets_strangers = false;  // Around the second.
 };
 
 }  // namespace
@@ -19,7 +20,7 @@ struct Sent {
 AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, Slot trip)
     : window_(window), back_(back), trip_(trip) {
   const Track& track = *window.route.track;
-  const SlotRange around{window.own_slots.begin - trip, window.own_slots.end + trip};
+  const SlotRange around{std::max(window.own_slots.begin - trip, window.slots.begin), window.own_slots.end + trip};
   boost::unordered_flat_map<packet::Place, Sent> subnets;
   std::vector<Time> matched;
   for (const Block& block : track.blocks(window.from, window.slots)) {
@@ -36,10 +37,18 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
       if (around.contains(block.slot)) (arrived ? matched : sent.missing).push_back(first.at());
     });
   }
+  for (const Block& block : track.blocks(window.to, {around.begin, std::min(around.end + trip, window.slots.end)})) {
+    for_each_group(block.groups, [&](const Group& group) {
+      const auto sent = subnets.find(to_subnet(track.flow(group.flow).dst));
+      if (sent != subnets.end() && group.within(window.from, window.slots).empty()) sent->second.gets_strangers = true;
+    });
+  }
   std::ranges::sort(matched);
   for (const auto& [subnet, sent] : subnets) {
     Questions& questions = questions_[subnet];
     questions.askers.insert(sent.askers.begin(), sent.askers.end());
+    // Packets that arrive edited go missing too.
+    if (sent.gets_strangers) continue;
     questions.overtaken = std::ranges::count_if(sent.missing, [&, since = sent.last_match](Time at) {
       const auto next = std::ranges::upper_bound(matched, at);
       // At the end of an outage the packets before it did not arrive either.

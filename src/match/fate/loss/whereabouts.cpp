@@ -1,5 +1,7 @@
 #include "match/fate/loss/whereabouts.h"
 
+#include <cmath>
+
 #include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
@@ -49,15 +51,16 @@ Silence Whereabouts::silence_of(const Address& host, SlotRange within, bool to_t
     if (!within.contains(slot)) break;
     run.slots = to_the_end ? SlotRange{slot, slots_.end} : SlotRange{slots_.begin, slot + 1};
     run.asked += sent[slot];
-    run.asked_alone += is_singled_out(host, slot) ? sent[slot] : 0;
+    run.asked_alone += singled_out(host, slot);
     lead += sent[slot] - trickle * arrived[to_the_end ? slot : slot + trip_];
     if (lead >= best_lead) std::tie(best, best_lead) = std::pair(run, lead);
   }
   return best;
 }
 
-/// It did not get what it was sent in the slot, though others got theirs from before it until after.
-bool Whereabouts::is_singled_out(const Address& host, Slot slot) const {
+/// How many more packets it would have got from the slot had it fared like the others, if it got next to none and they
+/// crossed from before the slot until after.
+int64_t Whereabouts::singled_out(const Address& host, Slot slot) const {
   const Series& arrived = arrived_[to_subnet(host)];
   const int64_t sent = sent_[to_subnet(host)][slot];
   const auto others_cross = [&](Slot at) {
@@ -66,8 +69,12 @@ bool Whereabouts::is_singled_out(const Address& host, Slot slot) const {
   const auto may_cross = [&](Slot at) {
     return others_cross(at) || far_blind_.find(time_of(at), time_of(at + 1)) != nullptr;
   };
-  return 2 * arrived.sum({slot, slot + trip_ + 1}) <= sent && may_cross(slot - 1) && others_cross(slot) &&
-         (may_cross(slot + trip_) || sent_.all()[slot + trip_] == 0);
+  if (2 * arrived.sum({slot, slot + trip_ + 1}) > sent || !may_cross(slot - 1) || !others_cross(slot) ||
+      (!may_cross(slot + trip_) && sent_.all()[slot + trip_] > 0))
+    return 0;
+  const int64_t crossed = arrived_.all()[slot] - arrived[slot];
+  return std::lround(static_cast<double>(sent) * static_cast<double>(crossed) /
+                     static_cast<double>(std::max(crossed, sent_.all()[slot] - sent)));
 }
 
 bool Whereabouts::is_overtaken(const Address& host) const {

@@ -20,7 +20,7 @@ inline packet::Place from_subnet(const Address& host) { return packet::place_of(
 struct Silence {
   SlotRange slots;
   int64_t asked = 0;        ///< The packets sent to it.
-  int64_t asked_alone = 0;  ///< Those sent while other subnets got theirs.
+  int64_t asked_alone = 0;  ///< Those that would have arrived, to judge by other subnets'.
 };
 
 /// A subnet is named by any of its hosts.
@@ -59,7 +59,7 @@ class Whereabouts {
   [[nodiscard]] bool hears_nobody(const Address& host, SlotRange silent) const;
 
  private:
-  [[nodiscard]] bool is_singled_out(const Address& host, Slot slot) const;
+  [[nodiscard]] int64_t singled_out(const Address& host, Slot slot) const;
   [[nodiscard]] Series heard_from_others(const Address& host) const;
 
   SlotRange slots_;

@@ -1,0 +1,86 @@
+# A subnet that has moved, and a router that is pinged
+
+Packets to a subnet that has moved, or pings to a router before the tap, vanish as lost ones do. Only their answers tell them
+apart. Release 0.4.0 looked for those among the samples, in five circles of hosts, and had two further guesses. Of 30,000 mixes,
+156 had false loss beside a moved subnet or a pinged router, or an untrue `address_moved`.
+
+## Why they failed
+
+| Cause | Example |
+|---|---|
+| Every answer was passed over | 50 answers a second at 1 in 16, for the half second before an outage |
+| The answers came translated, wrapped or through a public NAT | Nothing from the subnet was ever a stranger |
+| The answers stopped before the window began | An outage on the way back |
+| Something else was taken for an answer | A tunnel's other direction, or a stray, during an outage |
+| The emulator routed an ESP packet by the address inside it | See below |
+
+The rule was the wrong way round. It called the packets lost unless it found answers. Now a subnet that gets nothing while others get
+theirs is lost only if no answer came **and one would have been recognised**.
+
+## The evidence
+
+| Option | Outcome |
+|---|---|
+| Ask the third site, whose probes see the packets arrive | Not built. Every verdict with a loss would wait for every probe of the network. They name the prefix in the status instead. |
+| No new evidence: lost only once so many were asked that an answer must have been sampled | Not built. At 1 in 16 that takes some 200 packets in the window, so a quiet subnet that is down would be unknown for ever. |
+| A Bloom filter of subnets for each direction | Not built. 64 bits fill up at a site with a few dozen subnets. |
+| Which subnets were present | Not built. If 3% of 400 packets a second are slow, the old place is "present" in every slot for seconds after the move. |
+| **A rounded count for each subnet** | Chosen |
+
+A subnet's number is its last byte added to a hash of the rest, so one site's subnets never collide and are cheap to list. Echo replies
+and ESP count by host, since a router often shares its subnet with hosts that are behind the tap.
+
+Measured with `records_bench` on the reference load with `every_frame = true`: bytes over 30 s, with TLS, TCP, IP and Ethernet, and
+instructions over 1 s under `callgrind --toggle-collect='*Sealer::consume*'`.
+
+| | Bytes a record | Instructions a frame |
+|---|---|---|
+| 0.4.0 | 9.64 | 356 |
+| Each count's log2; a list of the counters touched | 9.98 | 404 |
+| Log4 for sources, as a rise; counters scanned once a slot | 9.95 | 390 |
+| Gaps of up to 4 places in 4 bits | 9.90 | 391 |
+
+The aim was a probe about as cheap as before, and by instructions it is missed by a tenth. I guessed that the counts took the bytes,
+and they did not: most of a list of 17 places was the 13 bits for each gap. I also first measured without `every_frame`, which makes
+only the kept packets and showed 9.91.
+
+The matcher reads the counts only for a subnet with no sampled match before or after a missing packet. On six sites of the reference
+kind the rule takes 0.7% of the instructions under `judge_segment`.
+
+## The rule
+
+A *silence* runs to one end of the window, and is the stretch in which most is sent and least arrives. An arrival weighs as eight
+packets sent, so that stragglers do not end it. It never reaches past a sampled match.
+
+| During the silence | Answers that bypass the far tap | A sign of answers in disguise, or no way back | Neither |
+|---|---|---|---|
+| Other subnets cross | `address_moved` | `inconclusive` | Lost |
+| Nothing crosses | `inconclusive`, or `address_moved` if the subnet is the whole path | Lost, unless its own askers hear something | Lost |
+
+What went wrong on the way:
+
+- A silence could end in the thin traffic after an outage, and so look singled out. Each slot now has to be dark by itself, and
+  counts only by the share of others' packets that crossed.
+- A traceroute's packets made a silence, since they are counted at the near tap alone. Leaving them out of the counts is no cure: a
+  TTL can cross the threshold between two taps.
+- A tap that sees only arrivals makes every answer a stranger. Answers that bypassed it while the questions still passed say nothing.
+- Counts cannot tell the first answers from a new home from the last ones from the old. Samples can, so both are read.
+
+The old rule for single hosts stays, on samples, with one circle: the host must answer the very host that loses packets to it.
+
+A moved subnet's answers also hid other hosts' loss in the other direction, since each stranger could be a rewritten packet. Of 120
+mixes that were short with a moved subnet, skipping the strangers that the rewriting rule already doubted left 81. Telling a NAT's
+address from a moved subnet by whether its askers' packets come out translated left 54.
+
+## What is not the matcher's
+
+The emulator let a router take a ping that IPsec had wrapped, and sent a wrapped packet to the new home of the address inside it.
+Nothing on the way can read that address. A wrapped packet now goes where its tunnel goes, which alone cleared 28 of the 156.
+
+A subnet that moves while its answers cannot come back gives, at both sites, the very captures of one that is down.
+`second_truth_test.cpp` builds the pair, and the checker excuses a moved packet only while no answer is captured.
+
+## The price
+
+The rules grew from 200 lines to 870. A subnet that is really down is `inconclusive`, not lost, while the way back is silent, is
+rewritten, or has an encrypted tunnel from outside.
