@@ -119,7 +119,7 @@ within the second, and we had read the clock only at its two ends. How far the h
 
 - Asking for steadiness over the whole second degraded 12% of the rows of `clocks-over-lan`, which had none: where traffic begins, nothing vouches. Asking only while packets pass left 5%, and
   letting two legs vouch for a half each left none. The last step above brought back 0.4 to 0.9%.
-- The bow of 500 ppm on every chord is sound, and took the bound of a steady hop with one packet a second from under 400 µs to 608. It is kept to clocks with several hops to one source, and to chords beside four packets that the hull has left behind. That mended four mixes.
+- The bow of 500 ppm on every chord is sound, and took the bound of a steady hop with one packet a second from under 400 µs to 608. At first we kept it to clocks with several hops to one source, and to chords beside four packets that the hull has left behind, which mended four mixes. The next section undoes that.
 - Forgiving a neighbour nothing once it lies 20 µs over the hull cost 8 µs on a hop with ten packets a second, and mended one mix of two.
 - Guessing 55 ms for a one-way WAN keeps any delay up to 300 ms within the axis's tolerance, but moved packets of short paths into the second before. It stays 20 ms.
 
@@ -132,3 +132,40 @@ expected a shorter hash than `analyze` had needed.
 
 **Sparing good clocks can hide bad ones.** Dropping two witnesses beside a blind spell, and not one, mended a free clock's bound. It also left none of the few checks between anchors, so a clock that was
 half a second wrong passed in the first second of a capture, in 1 seed of 16. Anchors keep the old rule.
+
+## The bow on every chord
+
+**Problem.** Twice we had kept the bow off a single thin hop, because tests promised tighter bounds there. The promise that counts is that a bound holds, so we asked whether those
+figures were true. We built the slew: 500 ppm at a random time, on a hop with the tests' round trip of 100 µs, divided 20 to 80, with 1,000 seeds for each rate and window that the tests use.
+
+| Packets a second, each way | Seeds with a delay outside its bound, before | By up to | After | A steady path's bound, before and after |
+|---|---|---|---|---|
+| 1 | 66 to 89 | 218 µs | 0 | under 400, 711 µs |
+| 10 | 13 to 22 | 45 µs | 0 | 118, 154 µs |
+| 16, as hop samples | 8 | 26 µs | 0 | 118, 142 µs |
+| 100 or 1,000 | Not run | | | 118, 118 µs |
+
+**What we did.** Every chord bows, which deleted both special cases. A clock was also read only at the two ends of a second, where a thin hop may have packets and none between. It is now read at 15 more
+instants, but only if some hop has a gap of over 160 ms, in which the bow passes the 20 µs that are forgiven. Of 14 named cases with clocks, only `one-way` has more degraded rows, 69.6% for 69.1%.
+Interfaces are untouched, since their stamps never slew.
+
+**What failed.** Looking for gaps only among the limits that count took a change of route for a gap, and a busy hop's bound from under 70 µs to 103. Our first run at 16 a second found no escape,
+because the test's two probes were both hand-offs, which share no hop samples, so every bound was null. The test now counts its bounds.
+
+**Left.** In 1 of those 8,000 runs a variation was 10 µs outside its bound of 152: the clock drifted one way and then slewed the other, and we measure its movement from end to end.
+
+**One packet is no floor.** A slew began 80 ms before a second's last packet arrived. One packet came after that, and its own wait hid the slew. With fewer than four packets beyond the span, the floor there is now
+doubted by the longest wait nearby.
+
+## Steps in the mixes
+
+Of 300 mixes with a step of 2, 60 or 1,500 ms, six were wrong, for five causes. A sixth cause came from fresh mixes.
+
+| Cause | What we did |
+|---|---|
+| Stragglers at the window's end looked like a larger step, and each clock had only one | Where the clearest lies outside the second, we search the rest again |
+| An edge's few packets from before the step shared a bin with faster ones, and only the hand-off showed it | A step counts for a neighbour whose hop shows none, unless its own traffic refutes it |
+| A whole site stepped while one packet was on a hop | A lone extreme widens that hop's bounds |
+| A twin left in the frames that `analyze` omits at a step, and was counted as its sibling's duplicate | A break in a capture hides twins, as dropped frames do |
+| A step came after a capture's last shared packet | Where a neighbour stepped, frames past a hole are left out |
+| The witnesses from before a step in the first 0.2 s were dropped as missed twins | Several that agree and come first are kept |

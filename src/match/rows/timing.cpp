@@ -29,6 +29,17 @@ void drop_a_lone_early_witness(std::vector<clock::Crossing>& crossings, ptrdiff_
   if (std::any_of(crossings.begin() + first, crossings.end(), refutes_it)) crossings.erase(early);
 }
 
+/// Missed twins come among other packets, each early by its own amount. Several that agree, and that all arrive before
+/// the rest, passed before a clock stepped. Both are in order of delay.
+bool precede_a_step(std::span<const clock::Crossing> early, std::span<const clock::Crossing> rest) {
+  constexpr size_t several = 2;
+  constexpr Time agreement = 2000;
+  const auto arrival = [](const clock::Crossing& witness) { return at(witness.received); };
+  return early.size() >= several && !rest.empty() &&
+         delay_on_axis(early.back()) - delay_on_axis(early.front()) <= agreement &&
+         arrival(std::ranges::max(early, {}, arrival)) < arrival(std::ranges::min(rest, {}, arrival));
+}
+
 /// A tap that was blind may have missed a twin, whose arrival would then seem to disprove a good clock, or be the
 /// tightest limit on a free one. Missed twins are few, while a wrong clock moves every packet that it stamps.
 void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t first, const Spells& blind, Time slack,
@@ -48,7 +59,9 @@ void drop_early_witnesses(std::vector<clock::Crossing>& crossings, ptrdiff_t fir
     const Time usual = delay_on_axis(*after_a_few);
     const auto kept = std::ranges::lower_bound(witnesses.begin(), after_a_few,
                                                std::max(-slack, usual - usual_head_start), {}, delay_on_axis);
-    crossings.insert(crossings.end(), kept, witnesses.end());
+    const bool is_step = delay_on_axis(witnesses.front()) >= -slack &&
+                         precede_a_step({witnesses.begin(), kept}, {kept, witnesses.end()});
+    crossings.insert(crossings.end(), is_step ? witnesses.begin() : kept, witnesses.end());
   }
 }
 
