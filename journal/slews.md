@@ -169,3 +169,10 @@ Of 300 mixes with a step of 2, 60 or 1,500 ms, six were wrong, for five causes. 
 | A twin left in the frames that `analyze` omits at a step, and was counted as its sibling's duplicate | A break in a capture hides twins, as dropped frames do |
 | A step came after a capture's last shared packet | Where a neighbour stepped, frames past a hole are left out |
 | The witnesses from before a step in the first 0.2 s were dropped as missed twins | Several that agree and come first are kept |
+
+Then 700 fresh mixes with a step had 10 wrong, of which the last change mended two, and 1,000 more had 6. Of those 14, eleven have 2.5 sampled packets a second and a step of 1.5 s. In eight of the eleven, too few packets
+follow the step to place them, so their rows say `clock_step` and count nothing. In three, a packet lands in the wrong second. The others are a step 10 ms into the traffic, a false loss of one packet where a tap that doubles
+frames steps back, and a false loss beside a tap that leaks.
+
+**What failed.** A site with one-way traffic is placed by a guess of 20 ms, which may fall on its slower carrier. Tying the hand-offs by the packets that both send, and moving the site to suit the faster one, mended three of nine wrong
+seeds in 60 of one such mix, and broke a bound in another. We left it out.
