@@ -98,6 +98,17 @@ TEST(Leaks, TheHandOffsShowThatADelayIsAnotherCarriers) {
   EXPECT_EQ(lab.sum(Segment::end_to_end, 1000).counts, (Counts{.unknown = 1}));
 }
 
+TEST(Leaks, ARunThatOnlyTheHandOffSawOnceIsNoPacketWithCopies) {
+  Lab lab({"ae", "ah", "bh", "be"});
+  lab.see("ah", 3'500'050us, {1});
+  for (const Nanos time : {3500ms, 3502ms, 3504ms}) {
+    lab.see("ae", time, {1});
+    lab.see("bh", time + 20ms, {1});
+    lab.see("be", time + 20'050us, {1});
+  }
+  EXPECT_EQ(lab.sum(Segment::ingress).counts.sent(), 3);
+}
+
 TEST(Leaks, WhatIsLeftOfARunIsNotTimedAsOnePacket) {
   Lab lab;
   lab.add_background();

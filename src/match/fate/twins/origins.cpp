@@ -107,6 +107,8 @@ bool Origins::left_once(const Group& group) {
         passed.most + doubt >= window_.end())
       return false;
     const bool is_earliest = !std::exchange(is_seen, true);
+    // A run that a later stage saw only one of has as many frames again here.
+    if (is_earliest && !has_one_each(stage, sent) && !has_one_each(window_.from, near)) return false;
     if (!has_one_each(stage, sent) ||
         !(is_one || std::has_single_bit(probes_of(sent)) || (is_earliest && are_images(group, stage, sent))))
       continue;
