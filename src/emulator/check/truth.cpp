@@ -151,7 +151,9 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   leave(copies, ends, entered, passage);
   passage.expired = packet.expired_from <= ends.far_stage;
   passage.short_lived = packet.sent.ttl < ample_ttl;
-  passage.bypassed = packet.bypasses(ends.far_stage) || (packet.before_move && crosses_wan(ends) && !passage.delivered);
+  passage.bypassed = packet.bypasses(ends.far_stage) ||
+                     (packet.is_diverted && ends.near_stage < packet.rewritten_from && crosses_wan(ends)) ||
+                     (packet.before_move && crosses_wan(ends) && !passage.delivered);
   passage.unanswered =
       packet.guest_of != no_site && crosses_wan(ends) && passage.delivered && !is_answered_around(entered);
   passage.seems_lost = passage.delivered && !passage.delay && seems_lost(copies, ends, entered);
