@@ -207,9 +207,11 @@ Origins::Word Origins::word_of(Stage stage, Time from, Time to) {
   const Spells& blind = watch_of(stage).blind;
   // A tap that hides a twin hides other packets too, which are then strangers.
   const bool has_strangers = watch_of(stage).has_strangers;
-  const auto hides = [&](const Blindness& span) { return has_strangers || cuts_in(window_, blind, span); };
-  if (blind.find(INT64_MIN, to, drops_frames) != nullptr || blind.find(from, to, hides) != nullptr) return Word::none;
-  return has_strangers || blind.find(from, to) != nullptr ? Word::likely : Word::firm;
+  // A twin that left in a break of the capture may still have been under way.
+  const auto hides = [&](const Blindness& span) { return cuts_in(window_, blind, span); };
+  const bool was_blind = blind.find(from, to) != nullptr;
+  if (blind.find(INT64_MIN, to, hides) != nullptr || (has_strangers && was_blind)) return Word::none;
+  return has_strangers || was_blind ? Word::likely : Word::firm;
 }
 
 bool Origins::took_several_carriers(const Group& group) {
