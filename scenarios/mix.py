@@ -61,7 +61,7 @@ def path_faults(chance: Random) -> Faults:
     ]
 
 
-def tap_faults(chance: Random) -> Faults:
+def tap_faults(chance: Random, may_step: bool) -> Faults:
     """Each leaves evidence, however thin the traffic is."""
     pick = chance.choice
 
@@ -86,6 +86,14 @@ def tap_faults(chance: Random) -> Faults:
 
     # Two sites that slew as one give the captures of a longer path (second_truth_test.cpp).
     one_site = ["ops-*", "south-e*", "ops-h*"]
+
+    def corrected_clocks() -> str:
+        if may_step and chance.random() < 0.5:
+            at = round(chance.uniform(0, 8), 2)
+            return free_clocks(one_site, step_ms=pick([2, -2, 60, -60, 1500, -1500]), step_at_s=at)
+        slew = pick([83333, -83333, 20000, 3000, 500, -500])
+        return free_clocks(one_site, slew_ppm=slew, slew_at_s=chance.randrange(6))
+
     return [
         lambda: tap(copies=pick([2, 2, 3])),
         overrun,
@@ -93,7 +101,7 @@ def tap_faults(chance: Random) -> Faults:
         lambda: tap(missed_share=pick([0.1, 1]), declared=True, **window(chance)),
         unreadable,
         lambda: free_clocks([*one_site, "!(north-*)"]),
-        lambda: free_clocks(one_site, slew_ppm=pick([83333, -83333, 20000, 3000, 500, -500]), slew_at_s=chance.randrange(6)),
+        corrected_clocks,
     ]
 
 
@@ -136,7 +144,8 @@ def mix(number: int) -> str:
         retransmitted_share=pick([0, 0.5]),
         chatter=chatter,
     )
-    faults = path_faults(chance) + tap_faults(chance) + stream_faults(chance)
+    # At 2.5 sampled packets a second, too few follow a step to place it, and steps still give wrong rows.
+    faults = path_faults(chance) + tap_faults(chance, may_step=rate > 10 * one_in) + stream_faults(chance)
     probe = f"{pick(SITES)}-{pick(['e1', 'h1', 'h*'])}"
     if rate >= 400 * one_in:
         # Only many packets coming back can show that a last tap leaks.
