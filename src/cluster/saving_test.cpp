@@ -340,19 +340,19 @@ TEST(Saving, AFullDiskRefusesAndLosesNothing) {
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 10s), "");
 }
 
-TEST(Saving, TheStatusForgetsNoUnfinishedSecondWhileFullDisksHandShardsOn) {
-  Rig rig(8, 3, 2);
-  rig.all_go_live();
-  rig.world.run_for(4s);
-  rig.probes["s1-h"].cut = true;
-  const Second waiting = rig.now() + 1;
-  rig.world.run_for(4s);
-  for (const char* with_room : {"c1", "c2", "c3", "c1"}) {
-    for (auto& [name, server] : rig.servers) server.disk->set_capacity(name == with_room ? uint64_t{1} << 40 : 0);
-    for (int look = 0; look < 30; ++look) {
-      for (const auto& [name, server] : rig.servers)
-        ASSERT_LE(rig.status(name).oldest_unfinished.value_or(rig.now()), waiting) << name;
-      rig.world.run_for(50ms);
+TEST(Saving, TheStatusForgetsNoUnfinishedSecondWhileItsShardChangesHands) {
+  for (const auto& [victim, reader] : {std::pair("c1", "c2"), {"c2", "c3"}, {"c3", "c1"}}) {
+    Rig rig(2, 3, 2);
+    rig.all_go_live();
+    rig.world.run_for(4s);
+    rig.probes["s1-h"].cut = true;
+    const Second waiting = rig.now() + 1;
+    rig.servers[reader].disk->set_capacity(0);
+    rig.world.run_for(6s);
+    rig.crash(victim, false);
+    for (int look = 0; look < 100; ++look) {
+      ASSERT_LE(rig.status(reader).oldest_unfinished.value_or(rig.now()), waiting) << reader;
+      rig.world.run_for(5ms);
     }
   }
 }

@@ -227,6 +227,20 @@ TEST_F(UplinkTest, APausedProbeBlamesNoCollector) {
   EXPECT_EQ(probe.probe->view().uplink.failovers, 0);
 }
 
+TEST_F(UplinkTest, SendsAShortOutageBackwardsThoughItsBatchesAreTooLargeToReadAhead) {
+  link_mbps = 500;
+  add_probe(network_text(1, declared_clock, link_mbps)).packets_per_second = 25'000;
+  probes.front().boot();
+  world.run_for(2s);
+  set_cut(probes.front(), true);
+  const Nanos cut = world.now();
+  world.run_for(12s);
+  world.heal_all();
+  const Slot wanted = slot_at(world.now() - 6s);
+  while (!from(probes.front()).covered.contains({wanted, slot_at(cut + 12s)})) world.run_for(50ms);
+  EXPECT_FALSE(from(probes.front()).covered.overlaps({slot_at(cut + 1s), wanted - slots_per_second}));
+}
+
 /// The parameter is the link's speed in Mb/s.
 class BudgetTest : public ProbeRig, public testing::WithParamInterface<size_t> {
  protected:
@@ -273,17 +287,6 @@ TEST_P(BudgetTest, WhatTheFirstLiveVerdictsReadDoesNotWaitForTheBacklog) {
   world.run_for(7s);
   EXPECT_TRUE(from(probes.front()).covered.contains({slot_at(healed - 6s), slot_at(healed + 10s)}));
   EXPECT_FALSE(current(probes.front()));
-}
-
-TEST_P(BudgetTest, NorForTheStartOfAShortOutage) {
-  world.run_for(5s);
-  set_cut(probes.front(), true);
-  const Nanos cut = world.now();
-  world.run_for(12s);
-  world.heal_all();
-  const Slot wanted = slot_at(world.now() - 6s);
-  while (!from(probes.front()).covered.contains({wanted, slot_at(cut + 12s)})) world.run_for(50ms);
-  EXPECT_FALSE(from(probes.front()).covered.overlaps({slot_at(cut + 1s), wanted - slots_per_second}));
 }
 
 TEST_P(BudgetTest, NorForTheBacklogOfAnEarlierRun) {
