@@ -55,9 +55,11 @@ std::span<One* const> within(const std::vector<One*>& packets, Time from, Time t
   return {first, std::ranges::upper_bound(first, packets.end(), to, {}, &One::at)};
 }
 
-/// How much wider the delays may range than the few packets that matched show.
+/// How much wider the delays may range than the few packets that matched show. They may all have taken one carrier, so
+/// even equal delays leave room in proportion to their length.
 Time unseen_spread(const Ledger& ledger) {
-  const Time spread = ledger.matched() > 0 ? ledger.delays().most - ledger.delays().least : 0;
+  if (ledger.matched() == 0) return 0;
+  const Time spread = ledger.delays().most - ledger.delays().least + std::abs(ledger.median_delay());
   return spread * static_cast<Time>(more_than_strays) / static_cast<Time>(ledger.matched() + more_than_strays);
 }
 

@@ -37,6 +37,17 @@ TEST(Tunnel, HidesEveryFlowThoughItSharesAnEndWithOne) {
   }
 }
 
+TEST(Tunnel, ItsOnePacketAfterAnOutageNeedNotBeAsSlowAsTheOneThatMatches) {
+  Lab lab;
+  for (uint64_t n = 0; n < 80; ++n) lab.see("ah", 1s + n * 30ms, {.id = 100 + n, .src_port = 9});
+  lab.see("ah", 3900ms, {1});
+  lab.see("bh", 3909ms, {.id = 2, .src_port = 0, .dst_port = 0});
+  lab.cross(3950ms, 14ms, {.id = 3, .src_port = 8});
+  set_portless_protocol(lab, "bh", esp);
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+  EXPECT_EQ(lab.flow(9).counts, (Counts{.lost = 80}));
+}
+
 TEST(Nat, AThinSampledLaneWeighsEveryStrangerInTheWindow) {
   Lab lab({"ah", "bh"}, 16);
   for (uint64_t n = 0; n < 16; ++n) lab.cross(n * 500ms, 20ms, {.id = 100 + n, .src_port = 9});
