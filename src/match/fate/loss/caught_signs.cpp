@@ -85,6 +85,8 @@ void Signs::add(const Loose& stranger) {
 bool Signs::are_seen_to_end() const {
   if (signs_.size() < steady_matches) return false;
   const auto& [last, kin, is_of_flow] = signs_.back();
+  // Whoever sends into a tunnel by another way may just have stopped.
+  if (last->account->flow.proto == packet::protocol::esp) return false;
   // So few misses give only a rough idea of their rate.
   const Time gap = 2 * (last->at - signs_.front().stranger->at) / std::ssize(signs_);
   if (kin->last_seen <= last->at + std::max(least_calm, gaps_that_end_a_spell * gap)) return false;
