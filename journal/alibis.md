@@ -27,7 +27,7 @@ flows that never match is those odds times the number of flows that match exactl
 | Counts of ESP by sender | Kept. They show a tunnel whose packets were all passed over. |
 | Counts by source subnet, to show a NAT's address | Tried and dropped. It did not settle the one mix that it was for, and took about 4% of the matcher's time. |
 | Near count less far count, as the true loss | Not built. A packet may count in the next slot, which at 2,000 a second blurs the sum by more than one sample stands for. |
-| Witnesses for busier directions of a small site | Not built. It would settle what is left below, but at 8,000 packets a second 1 in 16 would cost nearly what 1 in 1 does. |
+| Witnesses for busier directions of a small site | Kept, after first being rejected for its cost. [See below](#a-few-rewritten-flows-on-a-busier-lane). |
 
 ## What each step gained
 
@@ -45,6 +45,38 @@ Sweeps of `scenarios FILES --seeds 1 --one-in 0`, in mixes. Other rules changed 
 | All | 314 with a public NAT | 37 wrong, 49 short | 0, 16 |
 
 The changes within a step were not measured apart.
+
+## A few rewritten flows on a busier lane
+
+About 4 mixes in 30,000 still had false loss. A middlebox took a few percent of a lane of some 2,000 packets a second, and the far stage
+happened to sample none of them. The ends pick rewritten packets independently, so if a window samples 5 on average, none is a stranger once in 150 times.
+No rule can help: one lone flow's missing packet looks the same when it is lost.
+
+| Option | Outcome |
+|---|---|
+| Counts by subnet, or by flow | Not built. Sequence rewriting keeps addresses and sizes, and no count is exact to one packet at a slot's edge. |
+| A tag from each of a few TCP flows that a hash picks | Not built. By estimate 4 flows a slice miss a middlebox on 5% of flows in 1 window of 140. They would add about 0.36 byte a record at the reference load, and a flow hash to every frame. |
+| Select on bytes that rewriting spares | Not built. Both ends would then keep the same packets, and each missing one would have its stranger. But without sequence and acknowledgement numbers, a flow's bare ACKs over IPv6 are alike, so sampling would keep all or none of them. It would not help with NAT, and old and new probes could not be compared. |
+| **Busier directions share the room that a small batch has left** | Chosen. It needs no new format and no new rule, and helps with NAT and tunnels too. |
+
+The ceiling is the one that quiet directions already had: 1,024 entries a batch, or about 37 KB/s. More probes now reach it. A probe with 4,096 packets a slot
+or more is unchanged. With four directions of 2,000 packets a second, about a quarter of the packets are listed, so a window has some 20 chances of a stranger where it had 5.
+
+| Runs | Before | After |
+|---|---|---|
+| 150 seeds, sequence rewriting of 5% of hosts, 4,000 packets a second, `unkept_apart` | 17 wrong, 16 short | 0, 0 |
+| 17 mixes that were wrong beside a middlebox | 17 wrong | 0, or 1 with `unkept_apart` |
+| 2,000 fresh mixes at 1 in 16 and 400 packets a second or more | 1 wrong, 60 short | 1, 72 |
+| CPU for 10 runs at 4,000 packets a second, emulator included: no loss, and 2% loss | 1.5 s, 1.4 s | 1.7 s, 2.2 s |
+| The same for the 150 seeds, where every verdict meets rewriting | 30 s | 113 s |
+
+Four of the 17 are at 1 in 1, and were mended by another change. With one match, or a few on one carrier, the range of usual delays had almost no width, and a
+tunnel's packet that was 4 ms faster excused nothing. The allowance for unseen delays now grows with the delay itself.
+
+The emulator distorts both mix figures. A route of over 1,000 packets a second lacks its unkept packets, so a probe seems to list all of it. That flatters the wrong rows, and makes strays
+16 times too large a share. Of the 18 mixes that became short, 3 stay so with `unkept_apart`.
+
+I also let a tunnel's packet excuse the last 400 ms when nothing matches. One keepalive a second then hid a third of a blackout, so that went.
 
 ## Wrong guesses
 
@@ -66,9 +98,9 @@ rules for windows with little traffic, which each removed about 3 wrong mixes in
 
 ## What is left
 
-- **Sequence rewriting of a few flows, on a sampled lane that is too busy for witnesses.** If the far stage samples none of their
-  packets within seconds, a missing one is lost: about 4 mixes in 30,000. No count shows it, since addresses and sizes are kept. A NAT can
-  do the same more rarely. Doubting every quiet TCP flow that loses two packets would name an untrue cause about as often, by my estimate.
+- **Sequence rewriting of a few flows, on a lane with no witnesses or too few.** That is a lane of a probe with over 16,000 packets a second, one of over 4,000
+  itself, or a window that an outage leaves under a second of traffic. If the far stage lists none of their packets, a missing one is lost. A NAT can
+  do the same more rarely. The mixes' sites are too small to show this often. Doubting every quiet TCP flow that loses two packets would name an untrue cause about as often, by my estimate.
 - **A lone packet beside a middlebox.** When sampled, nothing ties it to a stranger or rules that out. It is unknown, and such a path
   falls short of finding 99% of its losses.
 - **A lone packet whose server hears from outside just then.** Another lane's NAT does that by chance. Calling it lost would be wrong

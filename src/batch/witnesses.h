@@ -1,4 +1,4 @@
-// Chooses the unsampled packets that quiet directions report (journal/evidence.md).
+// Chooses the unsampled packets that quiet directions and small batches report (journal/evidence.md).
 #pragma once
 
 #include "batch/shedding.h"

@@ -35,6 +35,32 @@ TEST(Witnesses, ALargeBatchListsTheUsualFew) {
   EXPECT_EQ(evidence.witness_zero_bits, 4);
 }
 
+/// One direction that kept 64 of its 1,088 packets, each of another flow, in a batch with so many other records.
+Evidence busier_beside(size_t records) {
+  std::vector<Draft> drafts(2);
+  for (const auto& [slice, count] : {std::pair(&drafts[0].slice, records), std::pair(&drafts[1].slice, size_t{64})}) {
+    slice->records.resize(count);
+    slice->runs.resize(count, {.count = 1});
+  }
+  Evidence& evidence = drafts[1].slice.evidence;
+  evidence.traffic = {1088, 69'632};
+  for (uint32_t n = 0; n < 1024; ++n) evidence.witnesses.push_back({.id = n << 22});
+  choose_witnesses(drafts, SIZE_MAX / 2);
+  return evidence;
+}
+
+TEST(Witnesses, ABusierDirectionListsTheWholeShareThatFitsInASmallBatch) {
+  const Evidence evidence = busier_beside(500);
+  EXPECT_EQ(evidence.witnesses.size(), 256);
+  EXPECT_EQ(evidence.witness_zero_bits, 2);
+}
+
+TEST(Witnesses, ABusierDirectionListsNoneIfTheyWouldBeFewerThanItsRecords) {
+  const Evidence evidence = busier_beside(900);
+  EXPECT_TRUE(evidence.witnesses.empty());
+  EXPECT_EQ(evidence.witness_zero_bits, std::nullopt);
+}
+
 TEST(Witnesses, OneBusyFlowDoesNotMakeADirectionBusy) {
   std::vector<Draft> drafts(1);
   drafts[0].slice = {.runs = {{.count = 25}}, .records = std::vector<Record>(25), .evidence = {.witnesses = {{}}}};

@@ -5,6 +5,9 @@ namespace {
 
 /// A direction that yields more samples than this in a slot shows by them what becomes of its packets.
 constexpr uint64_t most_quiet_samples = 8;
+/// But they may miss a middlebox on a few of its flows, and a probe with so few frames in a slot has time for more.
+constexpr uint64_t small_probe_frames = 4096;
+constexpr uint64_t most_quiet_samples_if_small = 64;
 constexpr uint64_t most_singled_out = 1024;
 
 /// A stamp that runs backwards wraps round, and so ends it too.
@@ -18,7 +21,6 @@ Direction direction_of(Way way) { return way % 2 == 1 ? Direction::outbound : Di
 
 Census::Census(config::NetworkPtr network)
     : network_(std::move(network)),
-      most_quiet_frames_(std::min(most_quiet_samples * network_->one_in, most_singled_out)),
       paces_(2 * network_->sites.size()),
       by_place_(paces_.size()),
       was_quiet_(paces_.size()) {}
@@ -37,7 +39,7 @@ void Census::count_unhashed(Way way, uint32_t packets, uint32_t bytes, Nanos sta
   note(way, packets, bytes, stamp, out);
   Pace& pace = paces_[way];
   if (is_slot_over(pace.since, stamp)) pace = {stamp};
-  if (++pace.frames < most_quiet_frames_) return;
+  if (++pace.frames < most_quiet_frames()) return;
   sums_[way] = busy;
   busy_ways_.push_back(way);
 }
@@ -49,7 +51,7 @@ void Census::sum_up(Nanos stamp, Sampled& out) {
     Pace& pace = paces_[way];
     pace.frames += sum / one_packet;
     if (!is_slot_over(pace.since, stamp)) return false;
-    if (std::exchange(pace, {stamp}).frames < most_quiet_frames_) sums_[way] = 0;
+    if (std::exchange(pace, {stamp}).frames < most_quiet_frames()) sums_[way] = 0;
     if (sums_[way] == 0) was_quiet_[way] = true;
     return sums_[way] == 0;
   });
@@ -74,7 +76,16 @@ void Census::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {
   }
 }
 
-void Census::note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out) const {
+uint64_t Census::most_quiet_frames() const {
+  const bool is_small = network_->one_in > 1 && std::max(frames_before_, all_.frames) < small_probe_frames;
+  return std::min((is_small ? most_quiet_samples_if_small : most_quiet_samples) * network_->one_in, most_singled_out);
+}
+
+void Census::note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out) {
+  // A busy direction's sum is stamped a little before the quiet ones' latest frames.
+  if (is_slot_over(all_.since, stamp) && is_slot_over(stamp, all_.since))
+    frames_before_ = std::exchange(all_, {stamp}).frames;
+  all_.frames += packets;
   out.lane_frames.push_back({.stamp = stamp,
                              .peer = network_->sites[way / 2].id,
                              .direction = direction_of(way),

@@ -68,11 +68,14 @@ class Census {
     ++counts[size_t{subnet_number(packet.src, packet.ipv6)} + places_of_a_kind];
   }
   [[gnu::cold]] void single_out(Way way, const Frame& frame, Sampled& out);
-  void note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out) const;
+  void note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sampled& out);
+  /// In a slot.
+  [[nodiscard]] uint64_t most_quiet_frames() const;
 
   std::array<uint64_t, 2 * config::most_sites> sums_{};  // Zero for a quiet way. Otherwise `busy`, packets and bytes.
   config::NetworkPtr network_;
-  uint64_t most_quiet_frames_;  // In a slot.
+  Pace all_;                    // Of all directions together.
+  uint64_t frames_before_ = 0;  // In the slot before that.
   std::vector<Pace> paces_;
   std::vector<std::array<uint32_t, place_count>> by_place_;  // For each way.
   std::vector<bool> was_quiet_;                              // At some time since its places were summed up.

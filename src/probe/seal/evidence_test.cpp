@@ -104,7 +104,7 @@ TEST_F(EvidenceTest, BothEndsOfAQuietDirectionNameAllThePacketsThatTheyPassOver)
 
 TEST_F(EvidenceTest, WitnessesGiveWayToTheBudgetAndABusyDirectionHasNone) {
   for (int n = 0; n < 100; ++n) send(n * 10ms);
-  for (int n = 0; n < 4000; ++n) send(1s + n * 500us);
+  for (int n = 0; n < 10'000; ++n) send(1s + n * 200us);
   const auto roomy = seal("a");
   const auto tight = seal("a", 0ns, 450);
   EXPECT_EQ(roomy.at(1).evidence.witnesses.size() + roomy.at(1).records.size(), 25);
@@ -114,6 +114,18 @@ TEST_F(EvidenceTest, WitnessesGiveWayToTheBudgetAndABusyDirectionHasNone) {
   EXPECT_EQ(tight.at(1).evidence.witnesses.at(0), roomy.at(1).evidence.witnesses.at(0));
   EXPECT_TRUE(roomy.at(8).evidence.witnesses.empty());
   EXPECT_EQ(roomy.at(8).evidence.witness_zero_bits, std::nullopt);
+}
+
+TEST_F(EvidenceTest, ASmallProbeWitnessesABusierDirectionOnlyWhileItIsSmall) {
+  for (int n = 0; n < 4000; ++n) send(n * 500us);
+  EXPECT_EQ(seal("a").at(4).evidence.witness_zero_bits, 0);
+
+  // The same direction, beside 20,000 packets a second to another site.
+  frames.clear();
+  for (int n = 0; n < 44'000; ++n) send(n * 500us / 11, n % 11 == 0 ? ipv4 : Ip{"10.1.0.1", "10.3.0.1"});
+  const batch::Evidence evidence = seal("a").at(4).evidence;
+  EXPECT_EQ(evidence.traffic.value_or(batch::Traffic()).packets, 500);
+  EXPECT_TRUE(evidence.witnesses.empty());
 }
 
 TEST_F(EvidenceTest, ASubnetThatHasMovedIsNamedWhereItNowAppearsUntilItLeaves) {

@@ -43,7 +43,10 @@ using Witnesses = boost::unordered_flat_map<std::pair<uint32_t, uint16_t>, Seen>
 
 /// The first sighting of each.
 Witnesses witnesses_at(const Track& track, Stage stage, SlotRange slots) {
+  size_t count = 0;
+  for (const Block& block : track.blocks(stage, slots)) count += block.evidence.witnesses.size();
   Witnesses witnesses;
+  witnesses.reserve(count);
   for (const Block& block : track.blocks(stage, slots)) {
     for (const batch::Witness& witness : block.evidence.witnesses)
       witnesses.try_emplace({witness.id, witness.flow}, &witness, time_of(block.slot) + witness.offset_us, block.node);
@@ -183,8 +186,11 @@ void Ledger::enter_witnesses() {
   const bool has_unlisted = std::ranges::any_of(stretch_.track.blocks(stretch_.from, sent_in),
                                                 [](const Block& block) { return !block.evidence.witness_zero_bits; });
   for (const Seen& seen : strange_witnesses(stretch_, sent_in, trip))
-    strangers_.push_back(
-        {.at = seen.at, .account = &open(*seen.witness), .node = seen.node, .may_be_late = has_unlisted});
+    strangers_.push_back({.at = seen.at,
+                          .account = &open(*seen.witness),
+                          .node = seen.node,
+                          .may_be_late = has_unlisted,
+                          .is_extra = true});
 }
 
 void Ledger::close() {
@@ -239,6 +245,8 @@ void Ledger::mark_elsewhere(Trails::Key key) {
     for (Loose* stranger : strangers) stranger->is_elsewhere = true;
   }
 }
+
+bool Ledger::is_thin() const { return records_in(stretch_.track.blocks(stretch_.to, stretch_.slots)) <= few_records; }
 
 bool Ledger::lists_all() const {
   if (stretch_.shedding.base_bits > 0) return false;

@@ -65,7 +65,7 @@ struct Loose {
   bool may_be_late = false;
   /// For a stranger: the same bytes came before. The missing packets include only the first of identical ones.
   bool is_repeat = false;
-  /// For a missing packet: the base rate did not keep it.
+  /// The base rate did not keep it: it is a witness, or a missing packet of a watch.
   bool is_extra = false;
 };
 
@@ -96,6 +96,8 @@ class Ledger {
   /// Of the packets that matched within the loss wait, or all that is possible if none did.
   [[nodiscard]] DelayRange delays() const { return delays_; }
   [[nodiscard]] bool has_witnesses() const { return quiet_; }
+  /// Whether the last stage has so few records that witnesses must speak for all of its traffic.
+  [[nodiscard]] bool is_thin() const;
   /// What left later may be on its way, and is not listed as missing.
   [[nodiscard]] Time missing_until() const { return missing_until_; }
   /// Zero if none matched.

@@ -117,6 +117,18 @@ class Weighing {
       in_crossing_flows_ += crosses ? 1 : 0;
       strays_.push_back({stranger, (crosses || flow.trail.missing > 0) && !flow.is_tunnel});
     }
+    if (ledger_.has_witnesses() && !ledger_.is_thin()) drop_stray_witnesses();
+  }
+
+  /// A busier lane's witnesses are there to show a middlebox on a few of its flows. They also show many more strays
+  /// than its samples do, and each would hide a loss. So a few that have no kin among the missing packets do not count.
+  void drop_stray_witnesses() {
+    boost::unordered_flat_set<uint32_t> servers;
+    for (const Suspect& suspect : suspects_) servers.insert(suspect.account->server);
+    const auto has_no_kin = [&](const Stray& one) {
+      return one.is_extra && !one.in_place && !one.account->is_tunnel && !servers.contains(one.account->server);
+    };
+    if (std::cmp_less(std::ranges::count_if(strays_, has_no_kin), long_run)) std::erase_if(strays_, has_no_kin);
   }
 
   /// Rewriting begins and ends, so the flow must match between the packet and the last stranger, or the first.
