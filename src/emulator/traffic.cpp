@@ -146,7 +146,7 @@ class Journey {
       if (packet_.is_public_at(stage)) packet_.keep_rewritten = Keep::no;
       // A wrapped packet goes where its tunnel goes, and is unwrapped behind the far taps.
       if (is_tunnel(rule.rewrite) && rule.hop != Hop::ingress && (packet_.bypassed & far_edge) != 0) {
-        packet_.is_diverted = true;
+        packet_.tunnelled_past = packet_.bypassed & far_site;
         packet_.bypassed &= ~far_site;
         packet_.guest_of = no_site;
       }

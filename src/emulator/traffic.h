@@ -63,8 +63,8 @@ struct Packet {
   bool same_hash = false;         ///< Another has the same hashed bytes.
   bool is_second_copy = false;    ///< It is the packet before it in the list, on another carrier.
   bool stray = false;
-  bool is_diverted = false;  ///< A tunnel takes it past the far taps, although its destination is not behind them.
-  bool before_move = false;  ///< Its destination moves so soon that its verdict can see that.
+  uint8_t tunnelled_past = 0;  ///< A bit for each stage that it would have bypassed but for a tunnel.
+  bool before_move = false;    ///< Its destination moves so soon that its verdict can see that.
 
   [[nodiscard]] Keep keep_at(int stage) const { return stage >= rewritten_from ? keep_rewritten : keep; }
   [[nodiscard]] bool bypasses(int stage) const { return (bypassed >> stage & 1) != 0; }

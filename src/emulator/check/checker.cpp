@@ -215,13 +215,11 @@ Score RouteChecker::finish() {
       dues += total.truth.dues(total.claim);
     }
     if (!total_flows_ || totals.shed) dues = totals.dues;
-    // Each stray may excuse one loss.
-    const auto excuse = [strays = crosses_wan(ends) ? truth_.strays() : 0](uint64_t& missed, uint64_t& owed) {
-      owed -= std::min(strays, missed);
-      missed -= std::min(strays, missed);
-    };
-    excuse(dues.hidden_losses, dues.losses);
-    excuse(dues.undecided, dues.packets);
+    // Each stray may excuse one loss. That need not count as undecided, since its flow's decided twins make up for it.
+    const uint64_t losses = crosses_wan(ends) ? std::min(truth_.strays(), dues.hidden_losses) : 0;
+    const uint64_t packets = std::min(losses, dues.undecided);
+    for (uint64_t* count : {&dues.losses, &dues.hidden_losses}) *count -= losses;
+    for (uint64_t* count : {&dues.packets, &dues.undecided}) *count -= packets;
     score_.add_path(name_row(ends.segment, nullptr), dues);
   }
   return std::move(score_);

@@ -72,7 +72,8 @@ TEST(SecondTruth, ALastTapThatMissesOnlyArrivalsLooksLikeAnOutageBeforeIt) {
 
 TEST(SecondTruth, ALastTapThatLeaksWithNoTelltalesLooksLikeLossBeforeItBesideStrays) {
   for (const std::string way_back :
-       {"", R"(, { src = "ops", rewrite = "nat" })", R"(, { src = "ops", loss_share = 1 })"}) {
+       {"", R"(, { src = "ops", rewrite = "nat" })", R"(, { src = "ops", rewrite = "ipsec" })",
+        R"(, { src = "ops", loss_share = 1 })"}) {
     const auto world = [&](const std::string& stray, const std::string& loss, const std::string& taps) {
       return fmt::format(R"(
           sites.handoffs = 0

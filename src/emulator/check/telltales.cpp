@@ -8,7 +8,6 @@ namespace {
 
 /// Every verdict on a packet reads at least this far on either side of its arrival.
 constexpr Nanos near_enough = 1s;
-constexpr ptrdiff_t fewest = 2;
 
 bool is_leak(const TapRule& rule) {
   return rule.missed_share > 0 && !rule.is_total() && !rule.declared && rule.disguise == Disguise::none;
@@ -75,9 +74,9 @@ void Telltales::follow(const Route& route, const TapRule& leak) {
   }
 }
 
-bool Telltales::are_too_few(Nanos time) const {
+bool Telltales::are_lacking(Nanos time) const {
   const auto is_near = [&](Nanos telltale) { return std::chrono::abs(telltale - time) <= near_enough; };
-  return std::ranges::count_if(times_, is_near) < fewest &&
+  return std::ranges::none_of(times_, is_near) &&
          std::ranges::any_of(tap_.rules, [&](const TapRule& rule) { return is_leak(rule) && rule.covers(time); }) &&
          !owns_up(emulation_, {static_cast<size_t>(&tap_ - emulation_.taps().data())}, time);
 }

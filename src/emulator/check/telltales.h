@@ -2,7 +2,7 @@
 //
 // An arrival that a last tap misses leaves the same captures as one lost just before it (second_truth_test.cpp). Only
 // what the tap misses on its way to another one tells the two apart: a packet that comes there unchanged, in a flow
-// that the tap goes on seeing. Even one of those may be a stray.
+// that the tap goes on seeing.
 #pragma once
 
 #include "emulator/traffic.h"
@@ -14,8 +14,8 @@ class Telltales {
   /// `emulation` must outlive this.
   Telltales(const Emulation& emulation, const Tap& tap);
 
-  /// Whether the tap was leaking at `time`, with next to nothing on any of its lanes to show for it.
-  [[nodiscard]] bool are_too_few(Nanos time) const;
+  /// Whether the tap was leaking at `time`, with nothing on any of its lanes to show for it.
+  [[nodiscard]] bool are_lacking(Nanos time) const;
 
  private:
   void follow(const Route& route, const TapRule& leak);

@@ -34,13 +34,18 @@ bool has_untraced_neighbours(const Emulation& emulation, const Route& route) {
 }
 
 /// Whether some packets reach a later stage from the route's far site that its own taps did not see leave as they are.
-bool far_site_sends_strangers(const Emulation& emulation, const Route& route) {
-  const auto rewrites = [](const PathRule& rule) { return rule.rewrite != Rewrite::none; };
-  const auto is_answered_elsewhere = [](const StreamRule& rule) { return !rule.moved_to.empty(); };
+bool far_site_sends_strangers(const Emulation& emulation, const Route& route, double from_s, double until_s) {
+  const auto rewrites = [&](const PathRule& rule) {
+    return rule.rewrite != Rewrite::none && rule.overlaps(from_s, until_s);
+  };
+  const auto strays = [&](const StreamRule& rule) { return rule.stray && rule.overlaps(from_s, until_s); };
+  const auto is_answered_elsewhere = [&](const StreamRule& rule) {
+    return !rule.moved_to.empty() && rule.moved_at_s <= until_s;
+  };
   return std::ranges::any_of(emulation.routes(), [&](const Route& other) {
     if (other.dst == route.dst) return std::ranges::any_of(other.streams, is_answered_elsewhere);
     return other.src == route.dst &&
-           (std::ranges::any_of(other.rules, rewrites) || std::ranges::any_of(other.streams, &StreamRule::stray));
+           (std::ranges::any_of(other.rules, rewrites) || std::ranges::any_of(other.streams, strays));
   });
 }
 
@@ -167,6 +172,11 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
   const Span wait = around(row.time, loss_wait_s_ + 4 * axis_error_s_, loss_wait_s_);
   const bool beyond_capture =
       wait.from_s <= in_seconds(Emulation::capture_begin) || wait.until_s >= in_seconds(emulation_.capture_end());
+  // As in `was_caught`, a healthy tap may be named beside its partner, though never alone.
+  const auto is_named_and_troubled = [&](size_t one) {
+    return std::ranges::count(row.unknown_because, emulation_.taps()[one].name, &match::Cause::probe) > 0 &&
+           has_any(one, long_span);
+  };
   switch (cause.reason) {
     case Reason::capture_drops:
       return has(tap, {Kind::drops}, span);
@@ -209,8 +219,9 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
              has_strays(ends, span) || has_untraced_neighbours(emulation_, route_) ||
              std::ranges::any_of(route_.stages[ends.near_stage],
                                  [&](size_t near) { return has_any(near, long_span); }) ||
-             std::ranges::any_of(route_.stages[stage], [&](size_t one) { return has_any(one, long_span); }) ||
-             (stage == ends.far_stage && far_site_sends_strangers(emulation_, route_));
+             std::ranges::any_of(route_.stages[stage], is_named_and_troubled) ||
+             (stage == ends.far_stage &&
+              far_site_sends_strangers(emulation_, route_, long_span.from_s, long_span.until_s));
     default:
       return false;
   }

@@ -6,12 +6,14 @@ namespace sojourn::emulator {
 namespace {
 
 /// Whether a row from north to ops may say `inconclusive` of ops-h1, 20 s in.
-bool may_be_inconclusive(const std::string& rules) {
+bool may_be_inconclusive(const std::string& rules, bool beside_its_partner = false) {
   const Scenario scenario = or_throw(parse_scenario("one_in = 1\nseconds = 30\n" + rules, "rules"));
   const EmulationPtr emulation = or_throw(Emulation::create(scenario, 1));
   results::Row row;
   row.time = emulation->start() + 20;
   row.one_in = 1;
+  row.unknown_because.push_back({Reason::inconclusive, "ops-h1"});
+  if (beside_its_partner) row.unknown_because.push_back({Reason::inconclusive, "ops-h2"});
   return Troubles(*emulation, emulation->routes().front(), {})
       .bear_out({Reason::inconclusive, "ops-h1"}, row, {results::Segment::wan, 1, 2}, {});
 }
@@ -20,9 +22,16 @@ TEST(Troubles, AFarTapMayBeSuspectedOnlyIfItsSiteSendsStrangersOrItWasLatelyBlin
   EXPECT_FALSE(may_be_inconclusive(""));
   EXPECT_FALSE(may_be_inconclusive(R"(path = [{ src = "south", rewrite = "nat" }])"));
   EXPECT_TRUE(may_be_inconclusive(R"(path = [{ src = "ops", rewrite = "nat" }])"));
+  EXPECT_FALSE(may_be_inconclusive(R"(path = [{ src = "ops", rewrite = "nat", until_s = 5 }])"));
   EXPECT_FALSE(may_be_inconclusive(R"(tap = [{ probe = "ops-h1", until_s = 5, missed_share = 0.1 }])"));
   EXPECT_FALSE(may_be_inconclusive(R"(tap = [{ probe = "ops-e1", until_s = 9, missed_share = 0.1 }])"));
   EXPECT_TRUE(may_be_inconclusive(R"(tap = [{ probe = "ops-h1", until_s = 9, missed_share = 0.1 }])"));
+}
+
+TEST(Troubles, AHealthyFarTapMayBeSuspectedOnlyBesideItsLeakyPartner) {
+  const std::string leak = R"(tap = [{ probe = "ops-h2", missed_share = 0.1 }])";
+  EXPECT_FALSE(may_be_inconclusive(leak));
+  EXPECT_TRUE(may_be_inconclusive(leak, true));
 }
 
 }  // namespace

@@ -152,7 +152,8 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.expired = packet.expired_from <= ends.far_stage;
   passage.short_lived = packet.sent.ttl < ample_ttl;
   passage.bypassed = packet.bypasses(ends.far_stage) ||
-                     (packet.is_diverted && ends.near_stage < packet.rewritten_from && crosses_wan(ends)) ||
+                     ((packet.tunnelled_past >> ends.far_stage & 1) != 0 && ends.near_stage < packet.rewritten_from &&
+                      crosses_wan(ends)) ||
                      (packet.before_move && crosses_wan(ends) && !passage.delivered);
   passage.unanswered =
       packet.guest_of != no_site && crosses_wan(ends) && passage.delivered && !is_answered_around(entered);
@@ -210,7 +211,7 @@ bool RouteTruth::seems_lost(std::span<const Packet> copies, const SegmentEnds& e
     const size_t index = route_.stages[ends.far_stage][packet.via[ends.far_stage]];
     const Tap& tap = emulation_.taps()[index];
     unnoticed = unnoticed || (!sight(tap, packet, ends.far_stage).captured &&
-                              telltales_.try_emplace(index, emulation_, tap).first->second.are_too_few(time));
+                              telltales_.try_emplace(index, emulation_, tap).first->second.are_lacking(time));
   }
   return unnoticed;
 }
