@@ -49,7 +49,7 @@ Suspicion hides little. Of 45 short mixes among about 2,000 fresh ones, switchin
 ## Leaks that nothing shows
 
 An arrival that a last tap misses leaves the same captures as one lost just before it. Only what the tap misses on the way *out* tells them apart,
-and not if that is rewritten or lost before the next tap. The checker now excuses a loss if the tap left fewer than two such
+and not if that is rewritten or lost before the next tap. The checker now excuses a loss if the tap left no such
 [telltales](../docs/emulator.md) within a second, on any lane. That is most of the 37, nearly all with rewriting on the way back.
 
 | Option for these | Outcome |
