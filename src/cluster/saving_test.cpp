@@ -347,8 +347,11 @@ TEST(Saving, TheStatusForgetsNoUnfinishedSecondWhileItsShardChangesHands) {
     rig.world.run_for(4s);
     rig.probes["s1-h"].cut = true;
     const Second waiting = rig.now() + 1;
-    rig.servers[reader].disk->set_capacity(0);
-    rig.world.run_for(6s);
+    rig.world.run_for(4s);
+    for (auto& [name, server] : rig.servers) {
+      if (name != victim) server.disk->set_capacity(0);
+    }
+    rig.world.run_for(1200ms);
     rig.crash(victim, false);
     for (int look = 0; look < 100; ++look) {
       ASSERT_LE(rig.status(reader).oldest_unfinished.value_or(rig.now()), waiting) << reader;
