@@ -73,7 +73,7 @@ class Follower {
   bool hides_twins() {
     const Spells& blind = survey_.segment().blind();
     return std::ranges::any_of(blind.all(), [&](const Blindness& span) {
-      return span.reason == Reason::tap_silent || cuts_in(window_, blind, span);
+      return span.reason == Reason::tap_silent || cuts_in(window_.slots, blind, span);
     });
   }
 

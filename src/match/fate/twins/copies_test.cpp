@@ -34,6 +34,26 @@ TEST(Copies, ATapThatCopiesSomeFlowsCountsThemOnce) {
   }
 }
 
+/// One packet is seen to leave, after a time without captures, and arrives twice.
+Counts repeat_after_absence(Nanos from, Nanos until, Reason reason, Nanos again) {
+  Lab lab({"ae", "ah", "bhR", "bhB", "be"});
+  for (const std::string probe : {"ae", "ah"}) {
+    lab.blind(probe, from, until, reason);
+    lab.see(probe, 3000ms, {1});
+  }
+  for (const std::string probe : {"bhR", "be"}) lab.see(probe, 3020ms, {1});
+  for (const std::string probe : {"bhB", "be"}) lab.see(probe, again, {1});
+  return lab.sum(Segment::ingress).counts;
+}
+
+TEST(Copies, TheStartOfACaptureHidesNoTwinFromLaterSeconds) {
+  EXPECT_EQ(repeat_after_absence(-30s, 2s, Reason::not_capturing, 6020ms).sent(), 1);
+}
+
+TEST(Copies, ATwinMayHaveLeftDuringAClocksStep) {
+  EXPECT_EQ(repeat_after_absence(2500ms, 2900ms, Reason::clock_step, 3320ms).duplicates, 0);
+}
+
 TEST(Copies, ARunAtADoublingTapIsNotOnePacket) {
   Lab lab;
   for (uint64_t n = 0; n < 100; ++n) {

@@ -208,7 +208,7 @@ Origins::Word Origins::word_of(Stage stage, Time from, Time to) {
   // A tap that hides a twin hides other packets too, which are then strangers.
   const bool has_strangers = watch_of(stage).has_strangers;
   // A twin that left in a break of the capture may still have been under way.
-  const auto hides = [&](const Blindness& span) { return cuts_in(window_, blind, span); };
+  const auto hides = [&](const Blindness& span) { return cuts_in(window_.deep_slots(), blind, span); };
   const bool was_blind = blind.find(from, to) != nullptr;
   if (blind.find(INT64_MIN, to, hides) != nullptr || (has_strangers && was_blind)) return Word::none;
   return has_strangers || was_blind ? Word::likely : Word::firm;

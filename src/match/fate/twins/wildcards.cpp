@@ -147,11 +147,12 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
         (arrival.at - overdue->most < rules.senders_known_from || senders_at(senders, arrival.at, *overdue) > 0);
     arrival.contested =
         span != nullptr || may_be_overdue || (is_odd && (odd_means_unseen || (has_rival && senders.size() > 1)));
-    arrival.shaded = unseen || arrival.contested ||
-                     blind_.find(arrival.at - 2 * std::abs(likely.most) - copy_spacing, arrival.at + window_.slack,
-                                 [&](const Blindness& other) {
-                                   return goes_on || cuts_in(window_, blind_, other) || closest_twins() != INT64_MAX;
-                                 }) != nullptr;
+    arrival.shaded =
+        unseen || arrival.contested ||
+        blind_.find(arrival.at - 2 * std::abs(likely.most) - copy_spacing, arrival.at + window_.slack,
+                    [&](const Blindness& other) {
+                      return goes_on || cuts_in(window_.slots, blind_, other) || closest_twins() != INT64_MAX;
+                    }) != nullptr;
   }
   if (is_stream && !custom.empty()) contest_chance_fits(senders, arrivals, custom.hull(), window_.end());
   return doubt;
@@ -194,7 +195,7 @@ Time Wildcards::closest_twins() {
   return closest_twins_.emplace(closest);
 }
 
-bool cuts_in(const Window& window, const Spells& blind, const Blindness& span) {
+bool cuts_in(SlotRange slots, const Spells& blind, const Blindness& span) {
   const auto lasts_to = [&](Time edge) {
     const auto alike = [&](const Blindness& other) { return other.nodes == span.nodes && !drops_frames(other); };
     // One absence may be told in several spans, each with its own reason.
@@ -205,7 +206,8 @@ bool cuts_in(const Window& window, const Spells& blind, const Blindness& span) {
     }
     return false;
   };
-  return drops_frames(span) || (is_absence(span.reason) && !lasts_to(window.begin()) && !lasts_to(window.end() - 1));
+  return drops_frames(span) ||
+         (is_absence(span.reason) && !lasts_to(time_of(slots.begin)) && !lasts_to(time_of(slots.end) - 1));
 }
 
 /// Whether a probe of another stage before `end` saw the bytes more often than the first stage did.

@@ -29,9 +29,9 @@ struct Customs {
 /// Whether frames surely went unrecorded.
 [[nodiscard]] bool drops_frames(const Blindness& span);
 
-/// Whether traffic surely went on during one of the spells. A capture often ends, or falls silent, just because the
-/// traffic does.
-[[nodiscard]] bool cuts_in(const Window& window, const Spells& blind, const Blindness& span);
+/// Whether traffic surely went on during one of the spells, which are those of `slots`. A capture often ends, or
+/// falls silent, just because the traffic does.
+[[nodiscard]] bool cuts_in(SlotRange slots, const Spells& blind, const Blindness& span);
 
 class Wildcards {
  public:
@@ -53,7 +53,7 @@ class Wildcards {
   [[nodiscard]] std::optional<Doubt> unseen_twin(const Group& group, std::span<const Passage> senders,
                                                  std::span<const Passage> arrivals, bool has_spare);
   [[nodiscard]] bool is_seen_more_often(const Group& group, size_t senders, Stage end);
-  bool let_packets_pass(const Blindness& span) { return cuts_in(window_, blind_, span) || has_strangers(); }
+  bool let_packets_pass(const Blindness& span) { return cuts_in(window_.slots, blind_, span) || has_strangers(); }
   bool has_strangers();
 
   Time closest_twins();
