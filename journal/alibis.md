@@ -66,7 +66,7 @@ or more is unchanged. With four directions of 2,000 packets a second, about a qu
 |---|---|---|
 | 150 seeds, sequence rewriting of 5% of hosts, 4,000 packets a second, `unkept_apart` | 17 wrong, 16 short | 0, 0 |
 | 17 mixes that were wrong beside a middlebox | 17 wrong | 0, or 1 with `unkept_apart` |
-| 2,000 fresh mixes at 1 in 16 and 400 packets a second or more | 1 wrong, 60 short | 1, 72 |
+| 2,000 fresh mixes at 1 in 16 and 400 packets a second or more | 1 wrong, 81 short | 1, 87 |
 | CPU for 10 runs at 4,000 packets a second, emulator included: no loss, and 2% loss | 1.5 s, 1.4 s | 1.7 s, 2.2 s |
 | The same for the 150 seeds, where every verdict meets rewriting | 30 s | 113 s |
 
@@ -74,7 +74,10 @@ Four of the 17 are at 1 in 1, and were mended by another change. With one match,
 tunnel's packet that was 4 ms faster excused nothing. The allowance for unseen delays now grows with the delay itself.
 
 The emulator distorts both mix figures. A route of over 1,000 packets a second lacks its unkept packets, so a probe seems to list all of it. That flatters the wrong rows, and makes strays
-16 times too large a share. Of the 18 mixes that became short, 3 stay so with `unkept_apart`.
+16 times too large a share. Of the 13 mixes that became short, 3 stay so with `unkept_apart`.
+
+I expected more witnesses to cost only bytes. But they show more strays too, and each hid a loss: `strays` at 1 in 16 fell from 98.7% of its losses found to 89.6%. On a busier lane, under 20
+strange witnesses with no kin among the missing packets now excuse nothing, and it finds 99.8%. A middlebox that changes both ends of a few flows is thus seen only by samples, as before.
 
 I also let a tunnel's packet excuse the last 400 ms when nothing matches. One keepalive a second then hid a third of a blackout, so that went.
 
