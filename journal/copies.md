@@ -88,6 +88,13 @@ Nearly all had a second fault in a tap or a clock. The rate is not falling fast,
   then put its hand-offs under suspicion, in 21 of 2,000 mixes.
 - Any arrival that the source's hand-offs had not seen made a thin lane read 14 s back. A hand-off that drops frames under overload made that
   every second, and three seeds of the overload simulation missed their 10 s. The source's edge must now lack the packet too.
+- A twin can leave during a clock's step, so any break in the capture in the 4 s before a window came to void a stage's word. A break
+  was told from the capture's start by the window's own edge, though, so the start voided it too. Of 30,000 fresh mixes, 545 left
+  copies in `sent`, where 0.4% had before. Judged by the edge of those 4 s, 128 of the 545 still do. Undoing the rule left the same
+  32 of a sample of 109 short, but the step's twins need it.
+- A packet that left by two carriers was compared with the delays from its first probe alone. If that carrier's copy was held up, the
+  other's seemed odd too, and the packet stayed unknown. It is now compared with the delays from every probe that saw it. Of 600 mixes
+  with two carriers or overlapping taps, 21 are short instead of 22, and none is wrong.
 
 One known mix stays wrong. A busy lane stopped using two carriers, and a copy arrived 4 s late. Catching it would make every busy lane with
 a stray keep 14 s joined.

@@ -54,6 +54,29 @@ TEST(Copies, ATwinMayHaveLeftDuringAClocksStep) {
   EXPECT_EQ(repeat_after_absence(2500ms, 2900ms, Reason::clock_step, 3320ms).duplicates, 0);
 }
 
+TEST(Copies, TheSlowerCarriersCopyDeliversAPacketWhoseOtherCopyWasHeldUp) {
+  Lab lab({"ahR", "ahB", "bhR", "bhB"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    const std::string carrier = n % 2 == 0 ? "R" : "B";
+    const Nanos delay = (n % 2 == 0 ? 20ms : 35ms) + n % 11 * 20us;
+    const Bytes bytes{.id = 100 + n, .src_port = static_cast<uint16_t>(n % 50 + 1)};
+    // Where twins are common, a leak that hid only one of them would leave no stranger.
+    for (Nanos time = n * 10ms; time <= n * 10ms + (n % 3 == 0 ? 300ms : 0ms); time += 300ms) {
+      lab.see("ah" + carrier, time, bytes);
+      lab.see("bh" + carrier, time + delay, bytes);
+    }
+  }
+  for (uint64_t n = 0; n < 200; ++n) {
+    const Nanos time = n * 40ms + 3ms;
+    const Bytes bytes{.id = 1000 + n};
+    lab.see("ahR", time, bytes);
+    lab.see("ahB", time + 10us, bytes);
+    lab.see("bhR", time + (n == 90 ? 200ms : 20ms), bytes);
+    lab.see("bhB", time + 35'100us, bytes);
+  }
+  EXPECT_EQ(lab.sum(Segment::end_to_end, 1000).counts.delivered, 200);
+}
+
 TEST(Copies, ARunAtADoublingTapIsNotOnePacket) {
   Lab lab;
   for (uint64_t n = 0; n < 100; ++n) {

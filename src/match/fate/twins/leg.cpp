@@ -134,6 +134,8 @@ const Pairing& Leg::pair(const Group& group, std::span<const Passage> senders, s
     return pairing_;
   }
   NodeSet nodes = nodes_of(senders) | neighbours_.way_of(group) | nodes_of(arrivals);
+  // A lone packet that left by two carriers may arrive first by either.
+  if (senders.size() == 1) nodes |= senders[0].seen_by;
   Spread spread = spread_between(nodes);
   PairingRules rules = rules_given(spread, neighbours_.custom_between(nodes));
   rules.judged = judged;
