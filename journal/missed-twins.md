@@ -98,3 +98,26 @@ With one seed, five named cases decide less than in 0.4.0 by up to 0.05 points, 
 | `spraying` at 1 in 16 | 100% | 99.991% |
 
 `blind-site`, `declared-drops`, `offload` and `unknown-tag` gained about 0.1 points each. The code did not shrink: two rules went, and more came.
+
+## The last nine
+
+A later sweep of 30,000 fresh mixes left 40 with a wrong row. Nine were missing rows, hidden losses, wrong delays or false duplicates, and
+they had eight causes. Two more were looked at on the way.
+
+| Mix | Cause | Change |
+|---|---|---|
+| 3208440 | Repeats in doubt were counted like a flood, at one probe only. What only the other carrier brought had no row. | Each passage counts at the probe that saw it first. |
+| 3226604 | The same code counted a doubling tap's frames as duplicates, which the second before had counted too. | Repeats in doubt count no duplicates. It is also mended by not taking a capture's start for a break in it. |
+| 3211169 | A twin that the source dropped arrived 8.7 s later, and passed for a copy. The search for senders went 12 s back, and that for drops only 4 s. | Both go equally far. |
+| 3227006 | While a far tap was silent, four answers took one delay on both carriers. That outvoted nothing, and the taps were taken to overlap. | It takes eight. With fewer, the earlier packets decide. |
+| 3210663 | A twin from before the window delivered the last packet of the traffic, after 813 ms. No neighbour showed that to be odd. | With no neighbours, a delay over 400 ms is odd if other arrivals also lack a sender. Healthy slow paths read no further back. |
+| 3212538 | Both twins were held up, one past the loss wait. The neighbours' range gave the first one's arrival to the second. | The range does not apply to such a pair. |
+| 3229850 | A beat that took 794 ms gave a lost one a delay below all others. | That arrival is untimed. |
+| 3222010 | An edge came back from silence still leaking. Its strangers were put down to the silence, so a missed twin was a duplicate. | No duplicates for 400 ms after such a spell. |
+| 3214783 | A slot's edge split a tap's three frames, which looked like a missed twin. | Frames within 1 ms are one packet there too. |
+| 3224767 | The emulator foresees what `analyze` will hash from an IPv6 frame, but the sliced hand-offs see only a tunnel's IPv4. With `ipv6_share = 0` the mix passes. | None. The emulator is at fault. |
+| 3220032 | A packet took 1.978 s, and landed within the range of its lost twin. It is reported lost. | None. It is of the kind under "Limits", but no test builds its second truth. |
+
+For 3229850 I first asked for 20 ms below the fastest neighbour. That did nothing: one neighbour had itself been 67 ms faster than the rest.
+
+On 419 related mixes, none was wrong before or after, and the same 21 were short. The 30 named cases with twins, copies or blind taps gave the same figures with one seed.

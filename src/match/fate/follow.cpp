@@ -2,6 +2,7 @@
 
 #include "match/fate/fragments.h"
 #include "match/fate/lone.h"
+#include "match/fate/loss/ledger.h"
 #include "match/fate/twins/twins.h"
 
 namespace sojourn::match {
@@ -37,7 +38,7 @@ class Follower {
  private:
   void follow(const Group& group) {
     const Origins::Repeat repeat = origins_.overdue(group);
-    if (repeat == Origins::Repeat::unclear) twins_.give_up_on(group);
+    if (repeat == Origins::Repeat::unclear) twins_.doubt_repeats(group);
     if (repeat == Origins::Repeat::no && !follow_lone(group)) twins_.follow(group);
   }
 
@@ -134,7 +135,11 @@ class Follower {
       DelayRange range{delay_of(fastest), delay_of(followed_.plain.extremes()[index + 1])};
       if (range.most - range.least > gross_oddness || followed_.plain.size() < Spread::ample) {
         const Custom& custom = survey_.custom(fastest.sent.node, fastest.arrival.node);
-        if (!custom.empty() && std::max(custom.oddness(range.least), custom.oddness(range.most)) > gross_oddness) {
+        if (custom.empty() && range.most > usual_longest_delay && survey_.has_stragglers()) {
+          found = true;
+          range.most = usual_longest_delay;
+        } else if (!custom.empty() &&
+                   std::max(custom.oddness(range.least), custom.oddness(range.most)) > gross_oddness) {
           found = true;
           range = {std::max(range.least, custom.hull().least), std::min(range.most, custom.hull().most)};
         }

@@ -227,7 +227,9 @@ Carriers::Taps Carriers::weigh(SlotRange sent_in) {
   Votes votes;
   vote(true, sent_in, votes);
   vote(false, sent_in, votes);
-  if (votes.unseen > convincing_votes * votes.apart / 2) votes.astray += votes.unseen;
+  // A few packets may take the same delay on two carriers by chance.
+  if (votes.unseen >= convincing_votes && votes.unseen > convincing_votes * votes.apart / 2)
+    votes.astray += votes.unseen;
   exclusive_ = {votes.exclusive(0), votes.exclusive(1)};
   if (votes.astray * convincing_votes > votes.all || (votes.apart == 0 && arrive_as_one(sent_in)))
     return Taps::overlapping;

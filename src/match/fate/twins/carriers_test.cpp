@@ -355,5 +355,37 @@ TEST(Carriers, AnswersShowThatTapsOverlapThoughTheFarTapIsBlind) {
   EXPECT_EQ(lab.sum().counts.sent(), 800);
 }
 
+TEST(Carriers, AFewAnswersThatTakeOneDelayOnBothShowNoOverlapWhileATapIsSilent) {
+  Lab lab = with_carriers({"ahR", "ahB", "bhR", "bhB"});
+  lab.blind("bhR", 5s, 20s, Reason::tap_silent);
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, unless(n >= 498, 12ms), 10ms);
+  for (uint64_t n = 0; n < 3; ++n) {
+    const Bytes answer{.id = 1000 + n, .backwards = true};
+    lab.see("bhB", 7s + n * 100ms, answer);
+    for (const char* probe : {"ahR", "ahB"}) lab.see(probe, 7010ms + n * 100ms, answer);
+  }
+  EXPECT_EQ(wan_from(lab, "ahR").counts.sent(), 800);
+  EXPECT_EQ(wan_from(lab, "ahB").counts, Counts{800});
+}
+
+TEST(Carriers, RepeatsInDoubtCountWhicheverProbeSawThem) {
+  for (const auto& [first, second] : {std::pair("bhR", "bhB"), {"bhB", "bhR"}}) {
+    Lab lab = with_carriers();
+    const auto enter = [&](const char* probe, Nanos time, uint64_t id) {
+      lab.see(probe, time, {id});
+      lab.see("be", time + 50us, {id});
+    };
+    for (uint64_t n = 0; n < 200; ++n) {
+      enter(first, n * 20ms + 1ms, 10 + n);
+      enter(second, n * 20ms + 1900us, 10 + n);
+    }
+    for (int beat = 0; beat < 24; ++beat) {
+      enter(first, beat * 160ms + 5ms, 1);
+      if (beat % 4 != 3) enter(second, beat * 160ms + 5900us, 1);
+    }
+    EXPECT_EQ(lab.sum(Segment::ingress).counts.sent(), 224);
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

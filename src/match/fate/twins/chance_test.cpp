@@ -105,5 +105,33 @@ TEST(Chance, ACopyThatIsFoldedIntoOneRunShowsThatAnothersMayBeNoPacket) {
   EXPECT_LE(lab.flow().counts.delivered, 5);
 }
 
+TEST(Chance, WhereOneTwinIsLateAnOddArrivalMayBeEithers) {
+  Lab lab;
+  lab.add_background();
+  lab.cross(2900ms, 200ms, {2, 9});
+  lab.cross(2986ms, 436ms, {1});
+  lab.cross(3190ms, 2335ms, {1});
+  EXPECT_EQ(lab.sum(Segment::wan, 1000, 3, 4).counts, (Counts{.unknown = 1}));
+}
+
+TEST(Chance, AHeldUpBeatLendsALostOneNoDelayBelowAllOthers) {
+  Lab lab;
+  for (uint64_t n = 0; n < 200; ++n) lab.cross(n * 40ms, n == 90 ? 160ms : 227ms, {10 + n, 9});
+  for (int beat = 0; beat < 18; ++beat) {
+    lab.see("ah", 2872ms + beat * 160ms, {1});
+    if (beat != 6) lab.see("bh", 2872ms + beat * 160ms + (beat == 2 ? 790ms : 227ms), {1});
+  }
+  EXPECT_THAT(lab.flow().delays_us,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Ge(226'999))));
+}
+
+TEST(Chance, AStragglerFromBeforeTheWindowDoesNotDeliverATwinWithNoNeighbours) {
+  Lab lab;
+  lab.cross(5500ms, 3300ms, {2, 9});
+  lab.cross(5560ms, 3250ms, {1});
+  lab.see("ah", 8005ms, {1});
+  EXPECT_EQ(lab.sum(Segment::wan, 1000, 8, 9).counts, (Counts{.unknown = 1}));
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

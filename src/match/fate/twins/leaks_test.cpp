@@ -131,5 +131,43 @@ TEST(Leaks, TwoFramesOfARunAreNoCopyWhereADoublingFarTapDrops) {
   EXPECT_EQ(lab.flow().counts.duplicates, 0);
 }
 
+TEST(Leaks, ATapThatHasJustComeBackMayHaveMissedATwin) {
+  Lab lab;
+  for (uint64_t n = 0; n < 800; ++n) {
+    if (n < 100 || n >= 475) lab.see("ah", n * 10ms, {10 + n, 9});
+    lab.see("bh", n * 10ms + 50us, {10 + n, 9});
+  }
+  lab.blind("ah", 1s, 4750ms, Reason::tap_silent);
+  lab.cross(4767ms, 50us, {1});
+  lab.see("bh", 4816ms, {1});
+  EXPECT_EQ(lab.flow().counts, Counts{1});
+}
+
+TEST(Leaks, ATwinThatWasDroppedLongAgoIsNoCopyWhenItArrives) {
+  Lab lab({"ae", "ah", "bh1", "bh2", "be"});
+  for (const char* probe : {"ae", "ah"}) {
+    lab.blind(probe, 1300ms, 3300ms);
+    lab.see(probe, 4570ms, {1});
+  }
+  for (const Nanos time : {4580ms, 11'430ms}) {
+    lab.see("bh1", time, {1});
+    lab.see("be", time + 50us, {1});
+  }
+  EXPECT_EQ(lab.sum(Segment::ingress).counts.sent(), 2);
+}
+
+TEST(Leaks, ATapsFramesThatASlotsEdgeSplitsAreNoMissedTwin) {
+  Lab lab({"ae", "ah", "bh", "be"});
+  const auto pass = [&](Nanos time, Nanos delay, const Bytes& bytes) {
+    lab.see("ae", time - 50us, bytes);
+    for (const Nanos lag : {0us, 8us}) lab.see("ah", time + lag, bytes);
+    lab.see("bh", time + delay, bytes);
+    lab.see("be", time + delay + 50us, bytes);
+  };
+  for (uint64_t n = 0; n < 800; ++n) pass(n * 10ms + 3ms, 20ms, {10 + n, 9});
+  pass(3'499'996us, 300ms, {1});
+  EXPECT_EQ(lab.sum(Segment::end_to_end, 1000).counts, Counts{1});
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

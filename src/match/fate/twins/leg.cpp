@@ -23,6 +23,32 @@ bool repeat_at_another_delay(std::span<const Passage> senders, std::span<const P
   return spread.width() <= room && (spread.range.least > delays.most || spread.range.most < delays.least);
 }
 
+/// Whether a few twins all took odd delays, and one of them surely none of `delays`. The others need not have either.
+bool all_strayed(std::span<const Passage> senders, std::span<const Passage> arrivals, DelayRange delays) {
+  const auto fits_nobody = [&](const Passage& arrival) {
+    return std::ranges::none_of(senders, [&](const Passage& sender) {
+      return arrival.at - sender.at >= delays.least && arrival.at - sender.at <= delays.most;
+    });
+  };
+  return senders.size() < fewest_in_a_stream && std::ranges::all_of(arrivals, &Passage::odd) &&
+         arrivals.size() == senders.size() && std::ranges::any_of(arrivals, fits_nobody);
+}
+
+/// An arrival that would be faster than any neighbour is more likely that of an earlier twin which has none.
+void untime_the_too_fast(std::span<const Passage> senders, std::span<const Passage> arrivals, Time fastest,
+                         Time slowest, Pairing& pairing) {
+  const Passage* unanswered = nullptr;
+  for (size_t index = 0; index < senders.size(); ++index) {
+    uint32_t& arrival = pairing.senders[index].arrival;
+    if (arrival == Pairing::none) {
+      unanswered = &senders[index];
+    } else if (unanswered != nullptr && arrivals[arrival].odd && arrivals[arrival].at - unanswered->at <= slowest &&
+               arrivals[arrival].at - senders[index].at < fastest - Spread::least_margin) {
+      arrival = Pairing::none;
+    }
+  }
+}
+
 PairingRules widest_rules(const Window& window, Stage from, Stage to) {
   const Time slack = window.axis_error(from).largest + window.axis_error(to).largest;
   return {.delays = {-slack - 1, window.loss_wait + slack},
@@ -183,7 +209,8 @@ void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage
                        const Spread& spread, Pairing& pairing) {
   PairingRules narrow = rules;
   narrow.lacks_neighbours = spread.packets < Spread::fewest;
-  if (senders.size() > 1) narrow.delays = spread.narrow(rules.delays);
+  if (senders.size() > 1 && !all_strayed(senders, arrivals, spread.narrow(rules.delays)))
+    narrow.delays = spread.narrow(rules.delays);
   if (senders.size() >= fewest_in_a_rhythm) {
     // A stream's earlier packets met other queues, and their arrivals would shift the count.
     if (spread.packets >= Spread::fewest)
@@ -196,7 +223,8 @@ void Leg::pair_by_time(std::span<const Passage> senders, std::span<const Passage
     if (beat <= narrow.delays.most - narrow.delays.least) narrow.echo = std::max(rules.echo, early);
   }
   pair_up(senders, arrivals, narrow, pairing);
-  if (narrow.lacks_neighbours) pair_by_rhythm(senders, arrivals, rules, pairing);
+  if (narrow.lacks_neighbours) return pair_by_rhythm(senders, arrivals, rules, pairing);
+  untime_the_too_fast(senders, arrivals, spread.range.least, rules.possible.most, pairing);
 }
 
 /// Pairs at each steady delay, and claims what holds for all of them.

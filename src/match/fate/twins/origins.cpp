@@ -117,6 +117,8 @@ bool Origins::left_once(const Group& group) {
         came_by_each_carrier(left, near))
       return true;
     if (!Shedding(*window_.route.track, {stage}, deep).keeps(group, sent[0])) continue;
+    // A twin that the stage dropped long ago may be as late as a copy would be.
+    if (std::ranges::any_of(window_.blindness(stage, {deep.begin, window_.deep_slots().begin}), drops_frames)) continue;
     const Word word = word_of(stage, left > passed.least ? passed.least - doubt : left, passed.most + doubt);
     firm += word == Word::firm ? 1 : 0;
     likely += word != Word::none ? 1 : 0;

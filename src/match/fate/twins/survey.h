@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/strangers.h"
 #include "match/fate/twins/leaks.h"
 #include "match/fate/twins/leg.h"
 
@@ -34,6 +35,15 @@ class Survey {
     return *clocks_may_lie_;
   }
 
+  /// Whether something arrives that did not leave in the window.
+  bool has_stragglers() {
+    if (!has_stragglers_) {
+      const Stretch stretch = forward_stretch(window_, window_.from, window_.to);
+      has_stragglers_ = !Strangers(window_, stretch, window_.witness_slots(), window_.slack).seem_none();
+    }
+    return *has_stragglers_;
+  }
+
   const Leaks& leaks(Stage from, Stage to) {
     const auto [known, is_new] = leaks_.try_emplace({from, to});
     if (is_new) known->second = leaks_between(window_, from, to);
@@ -60,6 +70,7 @@ class Survey {
   std::array<std::optional<FlowSet>, stage_count> runs_;
   std::optional<NodeSet> copying_;
   std::optional<bool> clocks_may_lie_;
+  std::optional<bool> has_stragglers_;
   std::map<std::pair<Stage, Stage>, Leaks> leaks_;
   std::map<std::pair<Stage, Stage>, Leg> legs_;
 };

@@ -53,6 +53,20 @@ void TwinFollower::follow(const Group& group) {
   for (const Sighting* kind : kinds) follow_kind(group, *kind);
 }
 
+void TwinFollower::doubt_repeats(const Group& group) {
+  const auto near = group.within(window_.from, window_.slots);
+  const auto is_alike = [&](const Sighting& sighting) { return same_bytes(sighting, near[0]); };
+  if (is_flood(near) || !std::ranges::all_of(near, is_alike)) return give_up_on(group);
+  origins_.find_passages(group, window_.from, near[0], senders_);
+  for (const Passage& sender : senders_) {
+    if (!window_.own_slots.contains(sender.sighting->slot)) continue;
+    // No duplicates, since an earlier second may have counted all these frames as its own packet's.
+    packets_.push_back({.sent = sender.sighting, .group = &group});
+    packets_.back().give_up(Reason::identical_packets, only(sender.sighting->node));
+  }
+}
+
+/// Counts all that the near stage saw of the group in the second as unknown.
 void TwinFollower::give_up_on(const Group& group) {
   const auto own = group.within(window_.from, window_.own_slots);
   // Two probes may have seen the same flood, so only one of them counts it.

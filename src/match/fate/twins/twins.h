@@ -23,13 +23,14 @@ class TwinFollower {
   void prepare(std::span<const Group* const> groups);
   /// For a group that the near stage saw in the second. Earlier and later stages are required where they can help.
   void follow(const Group& group);
-  /// Counts all that the near stage saw of it in the second as unknown.
-  void give_up_on(const Group& group);
+  /// For bytes that passed before, and may be copies: each passage in the second is unknown.
+  void doubt_repeats(const Group& group);
   /// Makes a packet that seems to be alone unknown, if its arrival may be that of a twin which the window does not
   /// show.
   void contest(Packet& packet);
 
  private:
+  void give_up_on(const Group& group);
   void follow_kind(const Group& group, const Sighting& kind);
   void add_packets(const Group& group, const Pairing& pairing);
   void doubt_surplus_copies(std::span<Packet> packets);

@@ -99,6 +99,10 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
   const Custom& by_any_way = customs.by_any_way;
   bool gross = custom.empty() ? !arrivals.empty() && arrivals[0].at + window_.slack + gross_oddness < senders[0].at
                               : mark_the_odd(senders, arrivals, custom);
+  // With no neighbours, a slow arrival among stragglers may be one too.
+  const bool may_straggle = custom.empty() && senders.size() == 1 && arrivals.size() == 1 &&
+                            arrivals[0].at - senders[0].at > usual_longest_delay && survey_.has_stragglers();
+  gross |= may_straggle;
   // A tap that misses some packets by its own word may miss others.
   gross = gross || (is_troubled_ && std::ranges::any_of(arrivals, &Passage::odd) &&
                     is_seen_more_often(group, senders.size(), to_));
@@ -138,17 +142,24 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
     const ptrdiff_t left = senders_at(senders, arrival.at, {rules.possible.least, INT32_MAX});
     if (span != nullptr && (left > 0 || arrivals.size() == 1)) doubt = doubt_of(span);
     // With no neighbours to go by, only a delay that is nearer the loss wait than zero is odd, or one below zero.
-    const bool is_odd = custom.empty()
-                            ? senders_at(senders, arrival.at, {-window_.slack - gross_oddness, rules.timely / 2}) == 0
-                            : arrival.odd;
+    const bool is_odd =
+        custom.empty()
+            ? may_straggle || senders_at(senders, arrival.at, {-window_.slack - gross_oddness, rules.timely / 2}) == 0
+            : arrival.odd;
     const bool has_rival = senders.front().at < arrival.at - rules.timely || (arrivals.size() == 1 && left > 1);
     const bool may_be_overdue =
         overdue && senders.size() > 1 &&
         (arrival.at - overdue->most < rules.senders_known_from || senders_at(senders, arrival.at, *overdue) > 0);
     arrival.contested =
         span != nullptr || may_be_overdue || (is_odd && (odd_means_unseen || (has_rival && senders.size() > 1)));
+    // A tap that has just come back may still leak, and the strangers that would show it are put down to its blindness.
+    const auto is_trouble = [](const Blindness& other) {
+      return !is_absence(other.reason) && is_more_than_a_pause(other);
+    };
+    const bool follows_trouble =
+        has_spare && blind_.find(arrival.at - usual_longest_delay, arrival.at, is_trouble) != nullptr;
     arrival.shaded =
-        unseen || arrival.contested ||
+        unseen || arrival.contested || follows_trouble ||
         blind_.find(arrival.at - 2 * std::abs(likely.most) - copy_spacing, arrival.at + window_.slack,
                     [&](const Blindness& other) {
                       return goes_on || cuts_in(window_.slots, blind_, other) || closest_twins() != INT64_MAX;
@@ -216,7 +227,11 @@ bool Wildcards::is_seen_more_often(const Group& group, size_t senders, Stage end
     if (stage == from_) continue;
     window_.require(stage);
     std::array<size_t, node_count> seen{};
+    std::array<Time, node_count> last{};
     for (const Sighting& sighting : group.within(stage, window_.slots)) {
+      // Closer ones are a tap's copies, split by a slot's edge.
+      const Time before = std::exchange(last[sighting.node], sighting.at());
+      if (seen[sighting.node] > 0 && std::abs(sighting.at() - before) <= in_micros(batch::fold_window)) continue;
       if (++seen[sighting.node] > senders) return true;
     }
   }
