@@ -89,6 +89,10 @@ I also let a tunnel's packet excuse the last 400 ms when nothing matches. One ke
   Matches on both sides, with no stranger between, now do too.
 - **An outage is a gap between matches.** Slow packets outlast it, and cut its end into gaps in which a disguised packet may pass too.
   The loss beside a gap now sets how far inside a packet must be.
+- **Lost packets mark an outage's start to the millisecond.** A witness's time is rounded down by up to 16 ms, so one lost in the outage gave its alibi to a
+  NAT's packet that left 2 ms before it. The start now allows for that step.
+- **With no match, a tunnel's packet is the last one that left.** Beside a public NAT of all other flows it was not, in 2 mixes of 30,000. If the others' servers hear from
+  outside just then, it may be any of the last 400 ms. With the change above, 433 mixes beside a middlebox kept their 0 wrong and 34 short.
 - **A surge of outside traffic is what exceeds the quietest slot.** Another lane's traffic starts and swings, and that hid whole outages.
   The median of calm slots was no better. It must exceed all of them, and either be tied to the missing packets or be as large as they are.
 - **Strangers beyond the missing packets are a surplus.** Copies and the window's last packets are not listed as missing. With two

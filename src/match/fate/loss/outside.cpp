@@ -57,7 +57,8 @@ class Inquiry {
       if (suspect.alibi == Alibi::outage && heard.packets == 0 && 4 * meanwhile <= 3 * peak) continue;
       const Cover cover =
           outside_.cover(Ends(flow), suspect.at - window_.slack, suspect.at + window_.loss_wait + window_.slack);
-      if (takes_all_ && flow.is_icmp()) suspect.packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
+      if ((takes_all_ && flow.is_icmp()) || may_be_tunnelled(suspect.at))
+        suspect.packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
       if (cover.nodes == 0 || (cover.tie == Tie::tunnel && addressed.contains(flow.flow.src))) continue;
       const unsigned rate = window_.one_in_log2(suspect.packet->sent->node);
       const uint64_t most =
@@ -72,6 +73,20 @@ class Inquiry {
     const Time delay = ledger_.matched() > 0 ? std::min(ledger_.delays().most, 2 * ledger_.median_delay()) : 0;
     return outside_.cover(Ends(flow), sent - window_.slack,
                           sent + std::max(delay, usual_longest_delay) + window_.slack);
+  }
+
+  /// Where the NAT takes all but a tunnel's flows, nothing matches, so no delay says which packet the tunnel's was.
+  /// That the others are heard just then tells this from a keepalive in a blackout.
+  [[nodiscard]] bool may_be_tunnelled(Time sent) const {
+    const Time last = sent + usual_longest_delay + window_.slack;
+    const auto is_tunnel = [](const Loose& one) { return one.account->is_tunnel; };
+    if (ledger_.matched() > 0 ||
+        std::ranges::none_of(between(ledger_.strangers(), sent - window_.slack, last), is_tunnel))
+      return false;
+    const auto soon = between(suspects_, sent, last);
+    const auto next = soon.first(std::min(soon.size(), long_run));
+    const auto is_tied = [&](const Suspect& one) { return when_due(*one.account, one.at).tie >= Tie::likely_end; };
+    return 2 * std::ranges::count_if(next, is_tied) >= std::ssize(next);
   }
 
   [[nodiscard]] bool is_unheard(Gap gap) const {

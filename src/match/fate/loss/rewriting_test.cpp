@@ -121,6 +121,55 @@ TEST(Rewriting, AFewFramesFromOutsideHideNoBlackout) {
   }
 }
 
+FlowKey flow_to(uint16_t src_port, uint16_t dst_port) {
+  return {or_throw(parse_address("10.1.0.1")), or_throw(parse_address("10.2.0.1")), src_port, dst_port, 6};
+}
+
+Slot lab_slot(Nanos time) { return slot_at(std::chrono::seconds(start) + time); }
+
+TEST(Tunnel, BesideANatOfAllElseItsPacketMayBeAnyThatJustLeft) {
+  Lab lab;
+  add_flow(lab, 2000, lose_all);
+  lab.see("ah", 3701ms, {1});
+  lab.see("bh", 3750ms, {.id = 2, .src_port = 0, .dst_port = 0});
+  set_portless_protocol(lab, "bh", esp);
+  lab.tamper("bh", [](batch::Batch& batch) {
+    if (batch.header.slot >= lab_slot(3500ms))
+      batch.header.outside.ends = {{end_of(flow_to(2000, 2001), packet::Side::destination), 25}};
+  });
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+}
+
+TEST(Rewriting, WitnessesThatAreLostInAnOutageDoNotMoveItsStartEarlier) {
+  Lab lab({"ah", "bh"}, 16);
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Bytes bytes{.id = 100 + n, .src_port = 9, .dst_port = 80};
+    lab.see("ah", n * 10ms + 1ms, bytes);
+    if (n < 332 || n >= 450) lab.see("bh", n * 10ms + 21ms, bytes);
+  }
+  lab.see("ah", 3318ms, {.id = 1, .host = 2});
+  const auto list_witnesses = [](batch::Batch& batch, bool is_near) {
+    const auto witness = [](uint32_t id, uint32_t offset_us) {
+      return batch::Witness{id, offset_us, batch::flow_tag(flow_to(9, 80)), batch::server_tag(flow_to(9, 80)), true};
+    };
+    edit_slices(batch, [&](batch::Slice& slice) {
+      slice.evidence.witness_zero_bits = 0;
+      if (batch.header.slot == lab_slot(2500ms)) slice.evidence.witnesses = {witness(1, is_near ? 0 : 16'000)};
+      // These left between 3,320 and 3,330 ms.
+      for (uint32_t id = 2; id < 12 && is_near && batch.header.slot == lab_slot(3250ms); ++id)
+        slice.evidence.witnesses.push_back(witness(id, 64'000));
+    });
+  };
+  lab.tamper("ah", [&](batch::Batch& batch) { list_witnesses(batch, true); });
+  lab.tamper("bh", [&](batch::Batch& batch) {
+    list_witnesses(batch, false);
+    if (batch.header.slot == lab_slot(2500ms)) batch.header.outside.ends = {{2, 5}};
+    if (batch.header.slot == lab_slot(3250ms))
+      batch.header.outside.ends = {{end_of(flow_to(1000, 443), packet::Side::destination), 1}};
+  });
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1}));
+}
+
 TEST(Rewriting, ATapThatWasJustBlindCannotShowThatTheyAreFew) {
   Lab lab;
   for (uint64_t n = 0; n < 300; ++n) lab.see("ah", 2s + n * 4ms, {n});

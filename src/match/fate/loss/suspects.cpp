@@ -73,6 +73,8 @@ double mark_outages(const Ledger& ledger, std::span<Suspect> suspects, const std
     const double local = std::max(odds, lost / matches_beside);
     return std::log(chance_of_wrong_edge) / std::log(local / (1 + local));
   };
+  // A witness's time is rounded down, so one that was lost in the outage may seem to have left before it.
+  const Time blur = ledger.has_witnesses() ? batch::witness_step_us : 0;
   for (const std::span<Suspect> run : outages) {
     const ptrdiff_t next = std::ranges::upper_bound(matched, run.front().at) - matched.begin();
     const double first =
@@ -80,10 +82,11 @@ double mark_outages(const Ledger& ledger, std::span<Suspect> suspects, const std
     const double last = edge_beside(
         run.back().at + 1, next + matches_beside < std::ssize(matched) ? matched[next + matches_beside] : INT64_MAX);
     const auto lost = static_cast<double>(std::ranges::count_if(run, has_flow_alibi));
+    Time begun = INT64_MAX;
     for (double before = 0; Suspect & suspect : run) {
       if (has_flow_alibi(suspect)) {
-        ++before;
-      } else if (before >= first && lost - before >= last) {
+        if (++before >= first) begun = std::min(begun, suspect.at + blur);
+      } else if (suspect.at >= begun && lost - before >= last) {
         suspect.alibi = Alibi::outage;
       }
     }
