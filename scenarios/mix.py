@@ -143,6 +143,8 @@ def mix(number: int) -> str:
         most_repeat_ms=pick([400, 400, 3000]),
         retransmitted_share=pick([0, 0.5]),
         chatter=chatter,
+        # A probe lists witnesses up to about this rate, so it must see the packets that sampling passes over.
+        unkept_apart=rate == 4000,
     )
     # At 2.5 sampled packets a second, too few follow a step to place it, and steps still give wrong rows.
     faults = path_faults(chance) + tap_faults(chance, may_step=rate > 10 * one_in) + stream_faults(chance)
