@@ -28,6 +28,7 @@ HERE = Path(__file__).parent
 LEAD_S = 15  # For the cluster to form.
 SETTLE_S = 15
 RECORDED_COLLECTORS = 3
+UNREPORTED_S = 1  # What a killed probe has captured but not yet delivered.
 SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT}
 MEAN_STOLEN_S, MEAN_LEFT_S = 0.25, 0.5
 Process = subprocess.Popen[bytes]
@@ -196,6 +197,9 @@ class Readers(Machine):
     def begin(self, past: list[Fault]) -> None:
         start, record = f"--start={self.options.start}", f"--out={self.data / 'record'}"
         check = ["emulate", "check", *self.load, start, *shlex.split(self.options.check)]
+        for fault in self.case.faults:
+            if fault.do == "kill_probe":
+                check += [f"--dead={fault.on}", f"--dead-from={fault.at - UNREPORTED_S}"]
         self.wait_until(-3)
         self.check = self.spawn("truth", [self.options.sojourn, *check, *self.rig.api_options(sys.maxsize)])
         command = [sys.executable, HERE / "record.py", start, f"--duration={self.case.duration}", record]

@@ -98,6 +98,9 @@ void add_check(CLI::App& parent) {
       ->check(CLI::Range(0, 86'400))
       ->capture_default_str();
   command->add_option("--history", check.history, "Write every path row that is read to this file, as JSON Lines");
+  CLI::Option* dead = command->add_option("--dead", check.dead, "A probe that is killed (repeat for each)");
+  command->add_option("--dead-from", check.dead_from_s, "The second of the run from which they owe no records")
+      ->needs(dead);
   command->callback([options] {
     if (!options->token_file.empty()) options->access.token = or_throw(api::read_token(options->token_file));
     for (const std::string& url : options->urls) options->check.apis.emplace_back(options->access).url = url;

@@ -13,6 +13,7 @@ namespace {
 
 using emulator::Emulation;
 using emulator::Fault;
+using emulator::Mishaps;
 using emulator::Route;
 using emulator::Score;
 using results::Row;
@@ -28,11 +29,11 @@ constexpr size_t reading_threads = 24;
 /// Reads one route's rows, a few seconds at a time.
 class RouteAudit {
  public:
-  RouteAudit(const Emulation& emulation, size_t route, const Apis& apis, Second flows_from)
+  RouteAudit(const Emulation& emulation, size_t route, const Apis& apis, Second flows_from, const Mishaps& mishaps)
       : emulation_(emulation),
         route_(emulation.routes()[route]),
         client_(apis, route, request_timeout),
-        checker_(emulation, route_, flows_from),
+        checker_(emulation, route_, flows_from, mishaps),
         flows_from_(flows_from) {}
 
   /// `record`, if given, is told that this is the last reading.
@@ -92,13 +93,13 @@ void for_each_route(const Emulation& emulation, const std::function<void(size_t)
 
 }  // namespace
 
-Result<> await_final_rows(const Emulation& emulation, const Apis& apis, Nanos patience) {
+Result<> await_final_rows(const Emulation& emulation, const Apis& apis, Nanos patience, const Mishaps& mishaps) {
   const Nanos deadline = wall_now() + patience;
   std::atomic<bool> all_final = true;
   std::string example;
   for_each_route(emulation, [&](size_t route) {
     for (; all_final; std::this_thread::sleep_for(retry_pause)) {
-      RouteAudit reading(emulation, route, apis, seconds_of(emulation).end);
+      RouteAudit reading(emulation, route, apis, seconds_of(emulation).end, mishaps);
       const Score score = reading.run(nullptr, 0ns);
       const bool is_final = !reading.gave_up() && !score.faults.contains(Fault::not_final);
       if (is_final && !score.faults.contains(Fault::missing_row) && !score.faults.contains(Fault::short_count)) return;
@@ -111,7 +112,8 @@ Result<> await_final_rows(const Emulation& emulation, const Apis& apis, Nanos pa
   return {};
 }
 
-Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_t flow_seconds) {
+Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_t flow_seconds,
+            const Mishaps& mishaps) {
   const int64_t skipped = emulation.traffic_end() / 1s - flow_seconds;
   const Second flows_from = skipped > 0 ? emulation.start() + skipped : 0;
   std::vector<Score> scores(emulation.routes().size());
@@ -119,7 +121,7 @@ Score audit(const Emulation& emulation, const Apis& apis, Record& record, int64_
   for_each_route(emulation, [&](size_t route) {
     if (given_up || abandoned())
       return scores[route].report(Fault::missing_row, "not read, since the cluster had stopped answering");
-    RouteAudit reading(emulation, route, apis, flows_from);
+    RouteAudit reading(emulation, route, apis, flows_from, mishaps);
     scores[route] = reading.run(&record, read_patience);
     if (reading.gave_up()) given_up = true;
   });

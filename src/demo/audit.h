@@ -3,16 +3,18 @@
 
 #include "demo/cluster_client.h"
 #include "demo/record.h"
+#include "emulator/check/troubles.h"
 #include "emulator/emulation.h"
 
 namespace sojourn::demo {
 
 /// Waits until every row of the run is final and no packet is missing, for at most `patience`. Fails if a row was then
 /// still provisional, or could not be read.
-Result<> await_final_rows(const emulator::Emulation& emulation, const Apis& apis, Nanos patience);
+Result<> await_final_rows(const emulator::Emulation& emulation, const Apis& apis, Nanos patience,
+                          const emulator::Mishaps& mishaps = {});
 
 /// Checks every path row, the flow rows of the last `flow_seconds` of traffic, and the record of earlier readings.
 [[nodiscard]] emulator::Score audit(const emulator::Emulation& emulation, const Apis& apis, Record& record,
-                                    int64_t flow_seconds);
+                                    int64_t flow_seconds, const emulator::Mishaps& mishaps = {});
 
 }  // namespace sojourn::demo

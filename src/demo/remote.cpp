@@ -80,13 +80,19 @@ Result<> run_feed(const emulator::EmulationPtr& emulation, const FeedSettings& s
 
 Result<> run_check(const emulator::EmulationPtr& emulation, const CheckSettings& settings) {
   for (const api::ClientSettings& api : settings.apis) SOJOURN_TRY(api::Client::open(api));
+  emulator::Mishaps mishaps;
+  for (const std::string& probe : settings.dead) {
+    const auto tap = std::ranges::find(emulation->taps(), probe, &emulator::Tap::name);
+    if (tap == emulation->taps().end()) return fail("--dead names {}, which is no probe of this scenario", probe);
+    mishaps.absences[static_cast<size_t>(tap - emulation->taps().begin())] = {{.from_s = settings.dead_from_s}};
+  }
   Record record;
   if (!settings.history.empty()) SOJOURN_TRY(record.keep_in(settings.history));
   Readers readers(emulation, settings.apis, settings.readers, record);
   std::this_thread::sleep_for(emulation->capture_end() - time_into(*emulation));
-  await_final_rows(*emulation, settings.apis, settings.patience);
+  await_final_rows(*emulation, settings.apis, settings.patience, mishaps);
   const ReadFigures reads = readers.stop();
-  const emulator::Score score = audit(*emulation, settings.apis, record, settings.flow_seconds);
+  const emulator::Score score = audit(*emulation, settings.apis, record, settings.flow_seconds, mishaps);
   fmt::print("{}{}{}", score.summary(), describe_reads(*emulation, reads), describe_time_to_final(*emulation, reads));
   return score.outcome();
 }

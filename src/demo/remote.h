@@ -26,6 +26,8 @@ struct CheckSettings {
   int64_t flow_seconds = 60;
   Nanos patience = 180s;          ///< For the last rows to become final, once the captures have ended.
   std::filesystem::path history;  ///< If not empty, gets every path row that a reader is given.
+  std::vector<std::string> dead;  ///< Probes that are killed from outside.
+  double dead_from_s = 0;         ///< From when in the run their records may be missing.
 };
 
 /// Reads the cluster during the run, and then checks it. Prints to standard output. Fails if any answer was wrong.

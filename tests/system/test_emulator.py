@@ -99,3 +99,8 @@ def test_separate_processes_feed_and_check_one_run(start_cluster, tmp_path):
     other_seed = [6 if word == 5 else word for word in run]
     wrong = sojourn("emulate", "check", *other_seed, *apis, "--readers", 0, "--patience", 0, check=False)
     assert wrong.returncode == 1 and "wrong answers" in wrong.stderr
+
+    # A dead probe excuses only its own rows.
+    again = ["emulate", "check", *other_seed, *apis, "--readers", 0, "--patience", 0]
+    assert "wrong answers" in sojourn(*again, "--dead=north-h1", check=False).stderr
+    assert "nobody, which is no probe" in sojourn(*again, "--dead=nobody", check=False).stderr
