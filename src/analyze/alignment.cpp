@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <optional>
-#include <set>
 
 namespace sojourn::analyze {
 namespace {
@@ -15,6 +15,8 @@ constexpr Nanos usual_wan_delay = 20ms;
 constexpr Nanos longest_lan_delay = 5ms;
 /// Beyond this it is a clock that stepped.
 constexpr Nanos latest_packet = 10s;
+/// No slew moves a clock far within this.
+constexpr Nanos last_moments = 1s;
 constexpr ptrdiff_t meetings_for_each_twin = 20;
 /// Fewer strays in a row than this are late packets, not a step.
 constexpr size_t strays_that_make_a_step = 8;
@@ -128,6 +130,11 @@ class Limits {
     return (meeting.downstream ? at_most_ : at_least_) && admits(meeting);
   }
 
+  /// Whether both directions agree as closely as a hop's do, which late packets and twins would not.
+  [[nodiscard]] bool is_pinned() const {
+    return at_most_ && at_least_ && abs(at_most_->tightest - at_least_->tightest) <= longest_lan_delay;
+  }
+
   /// A clock moves the leads of both directions alike, and a queue moves only its own. `answer` runs the other way.
   [[nodiscard]] bool is_queued(const Meeting& stray, const Meeting& answer) const {
     const auto& own = stray.downstream ? at_most_ : at_least_;
@@ -216,15 +223,31 @@ std::vector<const Meeting*> answers_to(std::span<const Meeting> meetings) {
 
 using Breaks = std::optional<std::span<const Break>>;
 
+std::span<const Break> breaks_between(const Meeting& before, const Meeting& after, std::span<const Break> breaks) {
+  const auto past = [&](const Meeting& meeting) {
+    return std::ranges::upper_bound(breaks, meeting.frame, {}, &Break::frame);
+  };
+  return {past(before), past(after)};
+}
+
 /// Whether the capture's own stamps leave room for a step between two meetings. One forward leaves a hole of its own
 /// size. One back may fall in a silence, but is unlikely to fill it.
 bool may_step_between(const Meeting& before, const Meeting& after, Nanos size, const Breaks& breaks) {
-  if (!breaks) return true;
-  const auto past = [&](const Meeting& meeting) {
-    return std::ranges::upper_bound(*breaks, meeting.frame, {}, &Break::frame);
-  };
-  return std::any_of(past(before), past(after),
-                     [&](const Break& one) { return size < 0ns || one.size >= size - most_wander; });
+  return !breaks || std::ranges::any_of(breaks_between(before, after, *breaks),
+                                        [&](const Break& one) { return size < 0ns || one.size >= size - most_wander; });
+}
+
+/// The frames between two meetings that cannot be placed on either side of a step. There are none if just one break
+/// could hold the step, and has its size.
+std::pair<uint64_t, uint64_t> frames_around_step(const Meeting& before, const Meeting& after, Nanos size,
+                                                 const Breaks& breaks) {
+  const std::pair all(before.frame + 1, after.frame);
+  if (!breaks) return all;
+  const std::span between = breaks_between(before, after, *breaks);
+  const auto may_hold = [&](const Break& one) { return size < 0ns ? one.size < 0ns : one.size >= size - most_wander; };
+  if (std::ranges::count_if(between, may_hold) != 1) return all;
+  const Break& only = *std::ranges::find_if(between, may_hold);
+  return abs(only.size - size) <= most_wander / 2 ? std::pair(only.frame, only.frame) : all;
 }
 
 Alignment cut_into_stretches(std::span<const Meeting> all_meetings, const Breaks& breaks) {
@@ -259,16 +282,20 @@ Alignment cut_into_stretches(std::span<const Meeting> all_meetings, const Breaks
       if (std::ranges::any_of(next, [&](const Meeting& meeting) { return limits.is_confirmed_by(meeting); })) continue;
       // A few at the very end may be late packets, twins or a step. Where nothing tells which, the rest is not used.
       const bool is_few = next.size() < strays_that_make_a_step && !set_back;
-      const bool may_step = may_step_between(last_admitted, meetings[i], limits.jump_to(meetings[i]), breaks);
-      if (is_few && !may_step) continue;
-      // So may a few at the very start.
-      const bool drops_start = stretches.empty() && i < strays_that_make_a_step && !may_step;
-      if (!drops_start) stretches.push_back({stretch.first_frame, last_admitted.frame + 1, limits.shift()});
+      const Nanos jump = limits.jump_to(meetings[i]);
+      const bool may_step = may_step_between(last_admitted, meetings[i], jump, breaks);
+      // The slowest packets come last, however many they are.
+      const bool straggles = slow && !set_back && meetings.back().stamp() - meetings[i].stamp() <= last_moments;
+      if ((is_few || straggles) && !may_step) continue;
+      // A few at the very start are as doubtful.
+      const bool drops_start = stretches.empty() && i < strays_that_make_a_step && !may_step && !limits.is_pinned();
+      const auto [end, resumption] = frames_around_step(last_admitted, meetings[i], jump, is_few ? Breaks() : breaks);
+      if (!drops_start) stretches.push_back({stretch.first_frame, end, limits.shift()});
       if (is_few) {
         stretches.push_back({.first_frame = UINT64_MAX});
         return stretches;
       }
-      stretch.first_frame = drops_start ? 0 : meetings[i].frame;
+      stretch.first_frame = drops_start ? 0 : resumption;
       limits = Limits(wander);
       queued = nullptr;
     }
@@ -306,28 +333,64 @@ Alignment with_outer_setback(Alignment stretches, std::span<const Meeting> meeti
   return stretches;
 }
 
-/// The first hole in the capture's stamps that could hold a step, and after which no meeting shows that it holds none.
-std::optional<uint64_t> unrefuted_hole(std::span<const Meeting> meetings, Nanos shift, const Breaks& breaks) {
+/// Packets that left just before a step forward look late, and are set aside if faster ones overtook them. At the
+/// capture's start that may be all of them, but then every one is late by just the size of the hole that follows.
+Alignment with_early_step(Alignment stretches, std::span<const Meeting> meetings, const Breaks& breaks) {
+  constexpr ptrdiff_t several = 3;
+  if (!breaks) return stretches;
+  const Stretch first = stretches.front();
+  const auto hole = std::ranges::find_if(
+      *breaks, [&](const Break& one) { return one.frame > meetings.front().frame && one.size > most_wander; });
+  if (hole == breaks->end() || hole->frame >= first.end_frame || hole->frame > meetings.back().frame) return stretches;
+  const std::span before(meetings.begin(), std::ranges::lower_bound(meetings, hole->frame, {}, &Meeting::frame));
+  const auto fits_a_step = [&](const Meeting& meeting) {
+    const Nanos lead = meeting.lead + first.shift;
+    return abs(lead) > most_wander && abs(lead + hole->size) <= most_wander;
+  };
+  if (std::ssize(before) < several || !std::ranges::all_of(before, fits_a_step)) return stretches;
+  stretches.front().first_frame = hole->frame;
+  stretches.insert(stretches.begin(), {0, hole->frame, first.shift + hole->size});
+  return stretches;
+}
+
+/// A hole in a capture's stamps that could hold a step.
+struct Hole {
+  uint64_t frame = 0;
+  Nanos steady_until{};  ///< The aligned time of the last meeting that shows no step.
+};
+
+/// The first after which no meeting shows that it holds none.
+std::optional<Hole> unrefuted_hole(std::span<const Meeting> meetings, Nanos shift, const Breaks& breaks) {
   if (!breaks) return std::nullopt;
-  uint64_t confirmed = 0;
+  Meeting confirmed;
   for (const Meeting& meeting : meetings) {
-    if (abs(meeting.lead + shift) <= most_wander) confirmed = meeting.frame;
+    if (abs(meeting.lead + shift) <= most_wander) confirmed = meeting;
   }
-  const auto hole =
-      std::ranges::find_if(*breaks, [&](const Break& one) { return one.frame > confirmed && one.size > most_wander; });
-  return confirmed == 0 || hole == breaks->end() ? std::nullopt : std::optional(hole->frame);
+  const auto hole = std::ranges::find_if(
+      *breaks, [&](const Break& one) { return one.frame > confirmed.frame && one.size > most_wander; });
+  if (confirmed.frame == 0 || hole == breaks->end()) return std::nullopt;
+  return Hole{hole->frame, confirmed.stamp() + shift};
+}
+
+/// The aligned time by which a capture's last step was surely over.
+Nanos end_of_steps(std::span<const Landmark> landmarks, const Alignment& alignment) {
+  if (alignment.size() == 1) return Nanos::min();
+  const auto next = std::ranges::lower_bound(landmarks, alignment.back().first_frame, {}, &Landmark::frame);
+  return next == landmarks.end() ? Nanos::max() : next->stamp + alignment.back().shift + most_wander / 4;
 }
 
 /// A site's captures may be stamped by one machine. So where one stepped, another's last frames may lie past that step.
-void cut_beside_steps(std::span<const Timeline> timelines, std::span<const std::optional<uint64_t>> holes,
+void cut_beside_steps(std::span<const Timeline> timelines, std::span<const std::optional<Hole>> holes,
                       std::span<Alignment> alignments) {
-  std::set<config::SiteId> stepped;
+  std::map<config::SiteId, Nanos> steady_from;
   for (size_t index = 0; index < timelines.size(); ++index) {
-    if (alignments[index].size() > 1) stepped.insert(timelines[index].site);
+    Nanos& latest = steady_from.try_emplace(timelines[index].site, Nanos::min()).first->second;
+    latest = std::max(latest, end_of_steps(timelines[index].landmarks, alignments[index]));
   }
   for (size_t index = 0; index < timelines.size(); ++index) {
-    if (!holes[index] || alignments[index].size() > 1 || !stepped.contains(timelines[index].site)) continue;
-    alignments[index].back().end_frame = *holes[index];
+    if (!holes[index] || alignments[index].size() > 1) continue;
+    if (holes[index]->steady_until > steady_from.at(timelines[index].site)) continue;
+    alignments[index].back().end_frame = holes[index]->frame;
     alignments[index].push_back({.first_frame = UINT64_MAX});
   }
 }
@@ -380,7 +443,7 @@ class Chart {
 
 std::vector<Alignment> align(std::span<const Timeline> timelines, const std::function<void(size_t)>& on_adrift) {
   std::vector<Alignment> alignments(timelines.size());
-  std::vector<std::optional<uint64_t>> holes(timelines.size());
+  std::vector<std::optional<Hole>> holes(timelines.size());
   std::vector<size_t> waiting;
   Chart chart;
   bool is_adrift = false;       // All that are tied to the first have been placed.
@@ -401,8 +464,10 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
     return std::erase_if(waiting, [&](size_t index) {
       const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
       if (meetings.empty() || (!may_guess && !need_no_guess(meetings))) return false;
-      const Alignment stretches = cut_into_stretches(meetings, chart_may_step ? Breaks() : timelines[index].breaks);
-      settle(index, with_outer_setback(without_idle_cuts(stretches), meetings, timelines[index].setback));
+      const Breaks breaks = chart_may_step ? Breaks() : timelines[index].breaks;
+      const Alignment stretches =
+          with_early_step(without_idle_cuts(cut_into_stretches(meetings, breaks)), meetings, breaks);
+      settle(index, with_outer_setback(stretches, meetings, timelines[index].setback));
       holes[index] = unrefuted_hole(meetings, alignments[index].back().shift, timelines[index].breaks);
       if (is_adrift) on_adrift(index);
       return true;

@@ -225,6 +225,80 @@ TEST(Alignment, NorIsALatePacketAtTheStart) {
   EXPECT_EQ(align(std::vector<Timeline>{{true, marks[0]}, unbroken})[1], Alignment{{}});
 }
 
+/// A packet that the second capture holds as its `frame`. The first capture is declared.
+struct Shared {
+  uint64_t frame = 0;
+  Nanos first_stamp{};
+  Nanos lead{};
+  bool arrives = true;  ///< At the second.
+};
+
+Alignment align_shared(std::span<const Shared> packets, const std::vector<Break>& breaks, bool same_site = false) {
+  std::array<std::vector<Landmark>, 2> marks;
+  for (const auto& [frame, stamp, lead, arrives] : packets) {
+    const uint8_t last_stage = same_site ? 1 : 3;
+    marks[0].push_back({frame, frame, stamp, arrives ? uint8_t{0} : last_stage});
+    marks[1].push_back({frame, frame, stamp + lead, arrives ? last_stage : uint8_t{0}});
+  }
+  return align(std::vector<Timeline>{{true, marks[0]}, {.landmarks = marks[1], .breaks = breaks}})[1];
+}
+
+/// A packet every 10 ms, each way in turn.
+void add_exchange(std::vector<Shared>& packets, uint64_t from, uint64_t until, Nanos offset, Nanos delay = 30ms) {
+  for (uint64_t frame = from; frame < until; ++frame) {
+    const bool arrives = frame % 2 == 0;
+    packets.push_back({frame, frame * 10ms, offset + (arrives ? delay : -delay), arrives});
+  }
+}
+
+TEST(Alignment, AStepInABlackoutLiesAtTheOnlyBreakOfItsSize) {
+  std::vector<Shared> packets;
+  add_exchange(packets, 0, 100, 0s);
+  add_exchange(packets, 500, 600, 1500ms);
+  EXPECT_EQ(align_shared(packets, {{200, 300ms}, {300, 1510ms}}), (Alignment{{0, 300}, {300, UINT64_MAX, -1500ms}}));
+  const Alignment with_gap{{0, 100}, {500, UINT64_MAX, -1500ms}};
+  EXPECT_EQ(align_shared(packets, {{200, 2s}, {300, 1510ms}}), with_gap);
+  EXPECT_EQ(align_shared(packets, {{300, 3s}}), with_gap);
+}
+
+TEST(Alignment, ManyStragglersAtTheEndAreNoStep) {
+  std::vector<Shared> packets;
+  add_exchange(packets, 0, 100, 0s);
+  for (uint64_t frame = 100; frame < 120; ++frame) packets.push_back({frame, 1s, frame * 5ms});
+  EXPECT_EQ(align_shared(packets, {}), Alignment{{}});
+  EXPECT_EQ(align_shared(packets, {{100, 500ms}}).size(), 2);
+}
+
+TEST(Alignment, AFewHopsEachWayShowAStepAtTheStart) {
+  std::vector<Shared> packets;
+  add_exchange(packets, 0, 6, 1500ms, 40us);
+  add_exchange(packets, 400, 500, 0s, 40us);
+  EXPECT_EQ(align_shared(packets, {}, true), (Alignment{{0, 6, -1500ms}, {400, UINT64_MAX}}));
+}
+
+TEST(Alignment, FindsAStepBeforeWhichEveryPacketWasOvertaken) {
+  std::vector<Shared> packets;
+  for (uint64_t frame = 0; frame < 5; ++frame) packets.push_back({frame, 200ms + frame * 1ms, -1650ms, false});
+  add_exchange(packets, 6, 100, 0s);
+  EXPECT_EQ(align_shared(packets, {{5, 1500ms}}), (Alignment{{0, 5, 1500ms}, {5, UINT64_MAX}}));
+  EXPECT_EQ(align_shared(packets, {{5, 700ms}}), Alignment{{}});
+}
+
+TEST(Alignment, AHoleHidesNoStepThatTheCaptureHasOutlived) {
+  std::array<std::vector<Landmark>, 3> marks;
+  for (uint64_t packet = 0; packet < 100; ++packet) {
+    marks[0].push_back({packet, packet, packet * 10ms, 1});
+    marks[1].push_back({packet, packet, packet * 10ms + 30ms + (packet < 50 ? 0ms : 1500ms), 2});
+    marks[2].push_back({packet, packet, packet * 10ms + 30ms, 2});
+  }
+  const std::array holes{Break{.frame = 100, .size = 1500ms}};
+  const auto placed = align(std::vector<Timeline>{{.declared = true, .landmarks = marks[0]},
+                                                  {.landmarks = marks[1], .site = 1},
+                                                  {.landmarks = marks[2], .breaks = holes, .site = 1}});
+  EXPECT_EQ(placed[1].size(), 2);
+  EXPECT_EQ(placed[2], Alignment{{}});
+}
+
 TEST(Alignment, FollowsHoursOfDrift) {
   const auto drift = [](uint64_t packet) -> Nanos { return packet * Nanos(1500); };
   const Alignment alignment = align_pair(true, drift, 1'000'000)[1];
