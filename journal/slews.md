@@ -176,3 +176,32 @@ frames steps back, and a false loss beside a tap that leaks.
 
 **What failed.** A site with one-way traffic is placed by a guess of 20 ms, which may fall on its slower carrier. Tying the hand-offs by the packets that both send, and moving the site to suit the faster one, mended three of nine wrong
 seeds in 60 of one such mix, and broke a bound in another. We left it out.
+
+## Eleven of 30,000 fresh mixes
+
+With steps in the mixes, eleven wrong ones had a free clock or a degraded good one. We printed each capture's stretches and breaks, and ran the unexplained mixes again without their clock rule.
+No two of the seven that were the clock's failed in the same way. Five were in placing, where we had made too little use of a capture's own stamps.
+
+| Mix | Cause | What we did |
+|---|---|---|
+| 3224717 | A step during a 4 s blackout cost every frame between two shared packets | The only break of the step's size is the step. Packets decided went from 73.9 to 91.5%. |
+| 3227412 | A step 30 ms into the traffic: every packet before it was overtaken, and set aside as late | If three or more precede the first hole, and all are off by its size, it is a step |
+| 3229811 | 600 ms of jitter left over eight stragglers at the end, which passed for a step | In a capture's last second, slow packets need a break to be a step, however many they are |
+| 3226369 | A step hid among declared drops, and the five hops before it passed for twins | Both directions agreeing within 5 ms are neither twins nor late packets |
+| 3216315 | An edge stepped alone, and the hand-offs lost their last frames for it | A shared packet after the neighbour's step refutes it |
+| 3222871 | A queue 0.7 s after a step raised the usual delay above the step | Where a side's delays spread over 20 ms, its 48 nearest limits give the usual delay |
+| 3217539 | A hand-off leaked the faster carrier's copy, so the edge seemed to have the slower one 150 ms early | No hop sample counts that the edge may have seen again when the hand-off did |
+
+Of 800 other fresh mixes with a free clock, half of them with a step, the same 7 are wrong before and after, all with a step at 2.5 sampled packets a second. The 14 named cases with clocks are as decided and as
+degraded as before.
+
+**What failed.** Using the nearest limits on every side made jitter pass for a jump, and cost one bound in the test of jitter beside a noticed step.
+
+**Not the clock's, and not fixed here.**
+
+| Mix | What we found |
+|---|---|
+| 3214783 | A slot's edge splits a tap's three copies into two records, 8 µs apart. The matcher takes them for twins, and names `identical_packets` for a late packet. |
+| 3219598 | An untrue `tap_silent` behind IPsec, in the same 485 rows without the clock rule |
+| 3220032 | A false loss of a twin that took 1.98 s, also without the clock rule |
+| 3225970 | False duplicates among twins behind IPsec, after silent taps. Without the clock rule two delays are wrong instead. We did not trace it, so the clock may still play a part. |

@@ -278,6 +278,7 @@ TEST(Alignment, AFewHopsEachWayShowAStepAtTheStart) {
 
 TEST(Alignment, FindsAStepBeforeWhichEveryPacketWasOvertaken) {
   std::vector<Shared> packets;
+  packets.reserve(100);
   for (uint64_t frame = 0; frame < 5; ++frame) packets.push_back({frame, 200ms + frame * 1ms, -1650ms, false});
   add_exchange(packets, 6, 100, 0s);
   EXPECT_EQ(align_shared(packets, {{5, 1500ms}}), (Alignment{{0, 5, 1500ms}, {5, UINT64_MAX}}));

@@ -72,22 +72,34 @@ struct Hop {
 
 bool is_edge(const Timeline* timeline) { return timeline->probe().position == config::Position::edge; }
 
-/// Whether a hand-off's inbound samples show this digest, or are too full to, around a slot.
-bool may_have_passed(const Timeline& handoff, uint64_t digest, Slot around) {
-  for (Slot slot = around - 1; slot <= around + 1; ++slot) {
-    const batch::Header* header = handoff.header(slot);
-    if (header == nullptr) continue;
-    bool is_covered = header->records <= header->hop_samples.size();
-    for (const batch::HopSample& sample : header->hop_samples) {
-      if (sample.direction == batch::Direction::outbound) continue;
-      if (sample.digest == digest) return true;
-      is_covered |= sample.digest > digest;
-    }
-    const bool has_inbound =
-        std::ranges::count(header->hop_samples, batch::Direction::inbound, &batch::HopSample::direction) > 0;
-    if (slot == around && has_inbound && !is_covered) return true;
+bool shows_inbound(const batch::Header* header, uint64_t digest) {
+  return header != nullptr && std::ranges::any_of(header->hop_samples, [&](const batch::HopSample& sample) {
+           return sample.direction == batch::Direction::inbound && sample.digest == digest;
+         });
+}
+
+/// Whether a slot's inbound samples show this digest, or are too full to.
+bool may_hold_inbound(const batch::Header* header, uint64_t digest) {
+  if (header == nullptr) return false;
+  bool has_inbound = false;
+  bool is_covered = header->records <= header->hop_samples.size();
+  for (const batch::HopSample& sample : header->hop_samples) {
+    if (sample.direction == batch::Direction::outbound) continue;
+    has_inbound = true;
+    is_covered |= sample.digest > digest;
   }
-  return false;
+  return (has_inbound && !is_covered) || shows_inbound(header, digest);
+}
+
+bool may_have_passed(const Timeline& handoff, uint64_t digest, Slot around) {
+  return may_hold_inbound(handoff.header(around), digest) || shows_inbound(handoff.header(around - 1), digest) ||
+         shows_inbound(handoff.header(around + 1), digest);
+}
+
+/// Whether the edge may have seen an inbound packet again when the hand-off did. What it saw earlier may then be a
+/// faster carrier's copy, which the other hand-off missed without saying so.
+bool may_have_come_again(const Timeline& edge, const Crossing& crossing, uint64_t digest) {
+  return crossing.received.slot < crossing.sent.slot && may_hold_inbound(edge.header(crossing.sent.slot), digest);
 }
 
 /// Whether two hand-offs have an inbound sample in common.
@@ -150,7 +162,9 @@ std::vector<Crossing> join(Site site, size_t depth) {
       return !is_edge(other) && other != site[hop.crossing.to] &&
              may_have_passed(*other, hop.digest, hop.crossing.sent.slot);
     };
-    if (has_copies && !outbound && std::ranges::any_of(site, may_have_brought_it)) continue;
+    if (has_copies && !outbound &&
+        (std::ranges::any_of(site, may_have_brought_it) || may_have_come_again(*site[edge], crossing, hop.digest)))
+      continue;
     if (!arrived_unseen(site, crossing, outbound)) joined.push_back(crossing);
   }
   return joined;

@@ -22,6 +22,14 @@ Span level_of(std::span<const Limit> side) {
   return {std::ranges::min(leads), *usual};
 }
 
+/// As level_of(), but a long queue far from the jump says nothing of the waits beside it.
+Span level_beside(std::span<const Limit> side, bool is_earlier) {
+  constexpr size_t beside = 48;
+  const Span whole = level_of(side);
+  if (side.size() <= beside || whole.width() < plain_jump) return whole;
+  return {whole.low, std::min(whole.high, level_of(is_earlier ? side.last(beside) : side.first(beside)).high)};
+}
+
 /// Where the lowest lead so far drops most, walking from `first` to `last`: how many limits come before, and by how
 /// much.
 template <typename Iterator>
@@ -50,8 +58,8 @@ std::optional<Step> find_jump(const Leg& leg, double drift) {
 
   const bool rises = rise > fall;
   const size_t split = rises ? limits.size() - after_rise : before_fall;
-  const Span earlier = level_of(std::span(limits).first(split));
-  const Span later = level_of(std::span(limits).subspan(split));
+  const Span earlier = level_beside(std::span(limits).first(split), true);
+  const Span later = level_beside(std::span(limits).subspan(split), false);
   const Us variation = (2 * split > limits.size() ? earlier : later).width();
   const bool variation_known = std::max(split, limits.size() - split) >= enough_to_know_variation;
   const Us last_before = limits[split - 1].*leg.own_clock();
