@@ -99,6 +99,17 @@ Nearly all had a second fault in a tap or a clock. The rate is not falling fast,
 One known mix stays wrong. A busy lane stopped using two carriers, and a copy arrived 4 s late. Catching it would make every busy lane with
 a stray keep 14 s joined.
 
+## Torn datagrams that passed for whole
+
+A sweep of 30,000 fresh mixes found three, with two causes.
+
+- Twins left 12 and 18 ms apart by different hand-offs, and one was torn (mixes 3200397 and 3209156). The pairing counted two packets.
+  The fragment rule took any sighting within 20 ms at another probe for a copy, so the whole one made up for the torn one.
+  It now follows the pairing's count. My first version then called the torn one lost even where the other might be its copy.
+  A unit test showed that, and both are now unknown.
+- The near tap's clock stepped just after a first fragment (3210502). The datagram seemed to enter torn, so its torn arrival was all that
+  it owed. It is now unknown if the near stage was blind within 20 ms.
+
 ## Cost
 
 It is not smaller: these files grew by about 600 lines. Under callgrind, on the reference load with 12 sites, `Origins` takes under

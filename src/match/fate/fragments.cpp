@@ -76,8 +76,9 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   };
   const auto near = group.within(window_.from, window_.slots);
   const bool has_twins = !packet.left_once && std::ranges::any_of(near, [&](const Sighting& other) {
-    return other.node == packet.sent->node ? is_apart(other, *packet.sent)
-                                           : std::abs(other.at() - packet.sent->at()) > copy_spacing;
+    if (other.node == packet.sent->node) return is_apart(other, *packet.sent);
+    // Another probe's sighting, however close, is a twin unless it was counted as a copy.
+    return packet.duplicates == 0 || std::abs(other.at() - packet.sent->at()) > copy_spacing;
   });
   // Each copy answers only for what it entered with.
   std::vector<Pieces> sent;
@@ -116,14 +117,32 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
 void Fragments::judge(std::span<Packet> packets, Patience& patience, bool hides_twins) {
   if (pieces_.empty()) return;
   hides_twins_ = hides_twins;
+  for (const Packet& packet : packets) {
+    if (packet.fate == Fate::unknown) unsorted_.insert(packet.group);
+  }
   for (Packet& packet : packets) {
     if (packet.fate == Fate::delivered || packet.fate == Fate::borderline) judge(packet, patience);
   }
 }
 
+/// One that arrived torn is delivered only if it entered so, and a blind tap may have missed the rest of it.
+void Fragments::doubt_torn_entry(Packet& packet) {
+  const Time sent = packet.sent->at();
+  const Scope scope{packet.probes, sent + window_.loss_wait + window_.slack};
+  if (packet.arrival == nullptr || !pieces_of(window_.from, *packet.group, *packet.sent, scope) ||
+      !pieces_of(window_.to, *packet.group, *packet.arrival, scope))
+    return;
+  if (!near_blind_) near_blind_ = Spells(window_.blindness(window_.from, window_.slots));
+  const Blindness* span = near_blind_->find(sent - copy_spacing, sent + copy_spacing);
+  if (span == nullptr) return;
+  packet.arrival = nullptr;
+  packet.to = 0;
+  packet.give_up(span->reason, span->nodes);
+}
+
 void Fragments::judge(Packet& packet, Patience& patience) {
   const Arrival at_far = packet.seen_later ? Arrival::none : arrival_at(window_.to, packet);
-  if (at_far == Arrival::whole) return;
+  if (at_far == Arrival::whole) return doubt_torn_entry(packet);
   Arrival best = at_far;
   for (Stage stage = window_.to + 1; stage < stage_count; ++stage) {
     window_.require(stage);
@@ -136,7 +155,7 @@ void Fragments::judge(Packet& packet, Patience& patience) {
     return packet.arrival != nullptr && arrival.at() > packet.arrival->at() &&
            !pieces_of(window_.to, *packet.group, arrival, {packet.probes, window_.end()});
   };
-  if (senders > 1 && (packet.duplicates > 0 || arrivals.size() > senders) &&
+  if (senders > 1 && (packet.duplicates > 0 || arrivals.size() > senders || unsorted_.contains(packet.group)) &&
       std::ranges::any_of(arrivals, is_whole_copy))
     best = std::max(best, Arrival::mixed);
   // What a later stage saw whole may be a twin.

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "match/fate/patience.h"
+#include "match/fate/spells.h"
 
 namespace sojourn::match {
 
@@ -40,11 +42,14 @@ class Fragments {
   [[nodiscard]] std::optional<Pieces> pieces_of(Stage stage, const Group& group, const Sighting& sighting,
                                                 Scope scope) const;
   [[nodiscard]] Arrival arrival_at(Stage stage, const Packet& packet) const;
+  void doubt_torn_entry(Packet& packet);
   void judge(Packet& packet, Patience& patience);
 
   Window& window_;
   const Track& track_;
   boost::unordered_flat_map<std::pair<Stage, uint32_t>, std::vector<Listing>> pieces_;
+  boost::unordered_flat_set<const Group*> unsorted_;  // Some sighting of these may be a twin or a copy.
+  std::optional<Spells> near_blind_;
   bool may_be_torn_ = false;
   bool hides_twins_ = false;
 };

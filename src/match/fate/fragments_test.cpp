@@ -72,5 +72,30 @@ TEST(Fragments, AWholeTwinDoesNotVouchForOneThatOnlyALaterStageSaw) {
   EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 1, .unknown = 1}));
 }
 
+TEST(Fragments, AWholeTwinOnAnotherHandOffMakesUpForNothing) {
+  Lab lab({"ah1", "ah2", "bh1", "bh2"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.see(n % 2 == 0 ? "ah1" : "ah2", n * 10ms + 3ms, {100 + n, 9});
+    lab.see(n % 2 == 0 ? "bh1" : "bh2", n * 10ms + 9ms, {100 + n, 9});
+  }
+  lab.see("ah1", 3001ms, {1});
+  see_torn(lab, "bh1", 3007ms, {1});
+  lab.see("ah2", 3016ms, {1});
+  lab.see("bh2", 3022ms, {1});
+  // The second may also be the first one's copy.
+  EXPECT_EQ(lab.sum(Segment::end_to_end, 1000).counts, (Counts{.unknown = 2}));
+}
+
+TEST(Fragments, OneThatSeemsToEnterTornAsItsTapGoesBlindIsNotDelivered) {
+  for (const bool goes_blind : {false, true}) {
+    Lab lab;
+    lab.add_background();
+    see_torn(lab, "ah", 3101ms, {1});
+    if (goes_blind) lab.blind("ah", 3102ms, 3104ms);
+    see_torn(lab, "bh", 3121ms, {1});
+    EXPECT_EQ(lab.flow().counts, (goes_blind ? Counts{.unknown = 1} : Counts{.delivered = 1}));
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab
