@@ -75,6 +75,17 @@ The emulator's TCP has no real sequence numbers, so only unit tests and one gene
 - **Strangers no more numerous than the slow arrivals are slow too.** That, and timing a blind spell by the slowest packet, hid two leaks in 1,200
   leaky mixes. They must be half as many, and come within reach of a blind spell.
 
+## Healthy taps named in 30,000 fresh mixes
+
+| Mix | Cause | Change |
+|---|---|---|
+| 3209708 | A packet was lost in `egress`, and its slow twin reached the far site. It seemed to have passed the hand-offs unseen. | The hand-offs' records are searched 4 s further back for a twin. |
+| 3224342 | Rewritten packets took both carriers, so the hop audit counted each of them twice. | It counts each digest once. |
+| 3208628 | One hand-off saw its sibling's frames, and the edge doubled. Flows that passed one hand-off seemed to have lost a copy. | At a doubling edge, two hand-offs' sightings count as copies only if they are over 100 us apart. |
+| 3208889, 3216030 | The edge's clock was behind, so it had both copies in the window while a hand-off had only the first. | Arrivals within the clocks' error of the window's end do not count. |
+
+I first ignored every edge that doubles. But two carriers of like delay make an edge look the same, and a unit test of a real leak failed.
+
 ## What is left
 
 A site with one stage is still caught lane by lane, unless its probe has no partner and carries TCP. Where a lane sends nothing out through the

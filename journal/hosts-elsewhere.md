@@ -80,6 +80,16 @@ Nothing on the way can read that address. A wrapped packet now goes where its tu
 A subnet that moves while its answers cannot come back gives, at both sites, the very captures of one that is down.
 `second_truth_test.cpp` builds the pair, and the checker excuses a moved packet only while no answer is captured.
 
+## Two untrue reasons in 30,000 fresh mixes
+
+In mix 3213243, one stranger came 0.3 ms before a packet to its host went missing, and passed for an answer from elsewhere. Its timing fits
+a slow ping that left during a blind spell, whose reply was lost. A lone stranger that comes first now gives `inconclusive`, not `address_moved`.
+
+Mix 3214513 is not fixed. During an outage of 3.5 s within the far site, two pings went to a subnet that nothing in the window reached.
+Other packets arrived soon after one to that subnet left, as they do at an outage's edge. So it may be a router's, and the pings are
+`inconclusive` where they were lost. Asking for arrivals on both sides of the ping might mend that. I did not try it: on thin paths it
+risks false loss for real routers, which is the worse error.
+
 ## The price
 
 The rules grew from 200 lines to 870. A subnet that is really down is `inconclusive`, not lost, while the way back is silent, is

@@ -71,12 +71,13 @@ const std::vector<Unshared>& unshared_of(const Route& route, NodeSet others, con
   return *(held.unshared = std::make_shared<const std::vector<Unshared>>(std::move(unshared)));
 }
 
-/// Visits (batch, sample) for those of `nodes` that `others` lack.
+/// Visits (batch, sample) for those of `nodes` that `others` lack. A packet that several probes list is one packet.
 void for_each_unshared(const Window& window, NodeSet nodes, NodeSet others, batch::Direction direction, auto visit) {
+  boost::unordered_flat_set<uint64_t> visited;
   for_each_node(nodes, [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches({window.slots.begin + 1, window.slots.end - 1})) {
       for (const Unshared& one : unshared_of(window.route, others, held)) {
-        if (one.sample.direction == direction) visit(held, one);
+        if (one.sample.direction == direction && visited.insert(one.sample.digest).second) visit(held, one);
       }
     }
   });

@@ -122,7 +122,9 @@ void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, st
                           come_from_elsewhere(std::min(sent + trip, last), INT64_MAX);
     const bool has_not_come = !host.questions.matched_before(std::max(sent, first - 2 * trip)) &&
                               come_from_elsewhere(INT64_MIN, std::max(sent, first - trip));
-    if (has_left || has_not_come) packet.give_up(Reason::address_moved, window.route.stages[window.to]);
+    // A lone stranger that came first may be a slow question, and this packet the answer to it.
+    const Reason reason = host.strangers.size() == 1 && last <= sent ? Reason::inconclusive : Reason::address_moved;
+    if (has_left || has_not_come) packet.give_up(reason, window.route.stages[window.to]);
   }
 }
 

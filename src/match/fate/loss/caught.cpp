@@ -94,7 +94,7 @@ std::vector<const Loose*> in_bursts(std::span<const Signs::Sign> signs) {
 }
 
 /// Packets that the near stage and a later one both saw, and the far stage did not.
-void add_passers_by(const Window& window, std::vector<Blindness>& misses) {
+void add_passers_by(Window& window, std::vector<Blindness>& misses) {
   const Route& route = window.route;
   const Shedding shedding(*route.track, {window.to}, window.slots);
   const Time spread = copy_spacing + window.slack;
@@ -109,6 +109,9 @@ void add_passers_by(const Window& window, std::vector<Blindness>& misses) {
               group.within(stage, {std::max<Slot>(sent->slot - 1, window.slots.begin), window.slots.end}), spread);
           if (later == nullptr || !same_bytes(*sent, *later) || later->at() + spread + distrust >= window.end())
             continue;
+          // The later stage may have seen a slow twin, which passed the far one before the window.
+          if (!window.require_deep(*route.track, window.to) || !group.within(window.to, window.deep_slots()).empty())
+            return;
           return misses.push_back({sent->at(), later->at(), Reason::tap_missed_packets, route.stages[window.to]});
         }
       });

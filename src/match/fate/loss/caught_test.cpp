@@ -159,5 +159,42 @@ TEST(Suspicion, AHandOffThatListsNothingOneWayHidesNoHopSample) {
   EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.lost = 1}));
 }
 
+TEST(Blame, NotForALostPacketWhoseSlowTwinReachesALaterStage) {
+  Lab lab({"ae", "ah", "bh"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    lab.see("ae", n * 10ms, {10 + n, 9});
+    if (n != 450) lab.cross(n * 10ms + 50us, 20ms, {10 + n, 9});
+  }
+  lab.see("ae", 1300ms, {1});
+  lab.cross(1300ms + 50us, 3400ms, {1});
+  lab.see("ae", 4200ms, {1});
+  EXPECT_EQ(lab.sum(Segment::egress, 9).counts, (Counts{.delivered = 799, .lost = 1}));
+}
+
+TEST(Blame, NotForRewrittenHopSamplesThatTwoHandOffsList) {
+  Lab lab({"ah", "bh", "bh2", "be"});
+  for (const char* probe : {"ah", "bh"}) lab.see(probe, 5s, {1});
+  for (const std::string probe : {"bh", "bh2", "be"}) {
+    lab.tamper(probe, [=](batch::Batch& batch) {
+      const uint64_t slot = batch.header.slot % 256;
+      const auto list = [&](uint64_t n, uint16_t source) {
+        batch.header.hop_samples.push_back({n << 16 | slot, 0, batch::Direction::outbound, source});
+      };
+      for (uint64_t n = 0; n < 8; ++n) list(n, 1);
+      // The edge lists a third as many of the rewritten host's packets.
+      for (uint64_t n = 0; n < (probe == "be" ? 1 : 3); ++n) list(n + (probe == "be" ? 10 : 20), 2);
+    });
+  }
+  EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.lost = 1}));
+}
+
+TEST(Blame, NoMoveIsProvedByOneStrangerThatCameBeforeTheQuestion) {
+  Lab lab;
+  lab.add_background();
+  lab.see("ah", 3500ms, {.id = 1, .backwards = true, .server = 9});
+  lab.see("ah", 3501ms, {.id = 2, .server = 9});
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::inconclusive, "bh"}));
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

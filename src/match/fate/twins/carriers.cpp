@@ -67,6 +67,8 @@ std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stre
   NodeSet edges = window.route.stages[window.stage_of(stretch.track, stretch.to)];
   for (const Blindness& span : window.blindness(window.stage_of(stretch.track, stretch.to), stretch.slots))
     edges &= drops_frames(span) ? ~span.nodes : edges;
+  NodeSet doubling = 0;
+  for_each_node(edges, [&](Node edge) { doubling |= doubles_other_lanes(window, edge) ? only(edge) : 0; });
   std::array<std::vector<Blindness>, node_count> halved;
   std::array<size_t, node_count> whole{};
   stretch.track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
@@ -76,7 +78,12 @@ std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stre
         far.front().node != far.back().node || sent.empty() || sent[0].copies > 0 ||
         !window.witness_slots().contains(sent[0].slot))
       return;
-    whole[far[0].node] += sent.size() == 2 && sent[0].node != sent[1].node ? 1 : 0;
+    // Under loose clocks, the other hand-off may place its copy beyond the window.
+    if (far.back().at() + stretch.slack >= window.end()) return;
+    // Two taps' views of one frame, which the edge's tap then doubled, are no copies.
+    if (sent.size() == 2 && sent[0].node != sent[1].node &&
+        (std::abs(lag_of(sent)) > steady_lag || (doubling & only(far[0].node)) == 0))
+      ++whole[far[0].node];
     if (sent.size() == 1)
       halved[far[0].node].push_back({sent[0].at(), sent[0].at() + 1, Reason::inconclusive, near & ~only(sent[0].node)});
   });

@@ -387,5 +387,33 @@ TEST(Carriers, RepeatsInDoubtCountWhicheverProbeSawThem) {
   }
 }
 
+TEST(Carriers, AnEdgeThatDoublesCastsNoSuspicionOnAHandOffThatAFlowAvoids) {
+  Lab lab({"ae", "ah1", "ah2", "bh1", "bh2"});
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Bytes bytes{.id = 10 + n, .src_port = static_cast<uint16_t>(n % 7 == 0 ? 7 : 9), .backwards = true};
+    for (const char* probe : {"bh1", "bh2"}) lab.see(probe, n * 10ms, bytes);
+    if (n % 7 != 0) lab.see("ah1", n * 10ms + 5ms, bytes);
+    lab.see("ah2", n * 10ms + 5ms, bytes);
+    for (const Nanos lag : {50us, 60us}) lab.see("ae", n * 10ms + 5ms + lag, bytes);
+  }
+  for (const Nanos lag : {0us, 10us}) lab.see("ae", 3501ms + lag, {1});
+  EXPECT_EQ(lab.sum(Segment::egress).counts.lost, 1);
+}
+
+TEST(Carriers, ACopyThatALooseClockPutsBeyondTheWindowIsNoMiss) {
+  Lab lab = with_carriers();
+  lab.tamper("ae", [](batch::Batch& batch) { batch.header.clock.axis_error = 200ms; });
+  for (uint64_t n = 0; n < 4000; ++n) {
+    const Bytes bytes{.id = 10 + n, .backwards = true};
+    for (const auto& [carrier, delay] : {std::pair("R", 10ms), {"B", 25ms}}) {
+      lab.see(std::string("bh") + carrier, n * 2ms, bytes);
+      lab.see(std::string("ah") + carrier, n * 2ms + delay, bytes);
+      lab.see("ae", n * 2ms + delay - 40ms, bytes);
+    }
+  }
+  lab.see("ae", 3901ms, {1});
+  EXPECT_EQ(lab.sum(Segment::egress).counts, Counts{.lost = 1});
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab
