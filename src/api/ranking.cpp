@@ -27,6 +27,17 @@ void keep_worst_parts(const results::Query& query, std::vector<results::Row>& ro
   rows.resize(std::min<size_t>(rows.size(), query.limit));
 }
 
+/// Both directions of the lanes that wait, if the status names them all. Other lanes have whole sums.
+std::optional<std::vector<results::SitePair>> held_up(const cluster::Status& status) {
+  if (status.holdups.empty() || status.unlisted_holdups > 0) return std::nullopt;
+  std::set<results::SitePair> directions;
+  for (const cluster::Holdup& holdup : status.holdups) {
+    directions.emplace(config::id_of(holdup.site), config::id_of(holdup.other_site));
+    directions.emplace(config::id_of(holdup.other_site), config::id_of(holdup.site));
+  }
+  return std::vector(directions.begin(), directions.end());
+}
+
 void ask_for_parts(ClusterReader& cluster, std::vector<results::Query> parts, results::Answer all,
                    ClusterReader::Answered done) {
   std::erase_if(parts, [](const results::Query& part) { return part.start >= part.end; });
@@ -47,7 +58,8 @@ void add_final_parts(ClusterReader& cluster, const results::Query& query, result
   cluster.overview([&cluster, query, answer = std::move(answer), done = std::move(done)](const auto& overview) {
     // Nothing is awaited in `before`, but a sum over seconds in which no probe ran is not called final.
     results::Query before = query;
-    results::Query since = query;
+    before.directions = held_up(overview->status);
+    results::Query since = before;
     since.state = results::State::final;
     before.end = since.start =
         std::clamp(overview->status.oldest_unfinished.value_or(query.end), query.start, query.end);

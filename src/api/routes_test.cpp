@@ -75,6 +75,20 @@ TEST(Routes, RankWhatADeadProbeHoldsUpByItsFinalParts) {
   EXPECT_EQ(rig.service.queries[2].state, std::nullopt);
 }
 
+TEST(Routes, RankByPartsOnlyTheLanesThatWait) {
+  Rig rig;
+  rig.service.state.oldest_unfinished = 900;
+  rig.service.state.holdups = {{"north", "ops", 900}};
+  rig.service.answer = {.unavailable = {"some provisional rows of north <-> ops"}};
+  const auto sink = rig.send("/api/v1/flows?start=400&end=1000&step=all&order=loss", [](const Response&) {});
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.service.queries.size() == 3; }, 1s));
+  const results::SitePair out{config::id_of("north"), config::id_of("ops")};
+  for (const size_t part : {1, 2}) {
+    EXPECT_THAT(rig.service.queries[part].directions,
+                testing::Optional(testing::UnorderedElementsAre(out, results::SitePair{out.second, out.first})));
+  }
+}
+
 TEST(Routes, NameWhatWasTooMuchToReadInTimeAndStopReading) {
   for (const char* route : {"incidents?", "matrix?", "report?", "report?carrier=Blue&"}) {
     Rig rig;

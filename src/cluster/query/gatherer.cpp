@@ -122,7 +122,7 @@ void Gatherer::query(results::Query query, std::function<void(results::Answer)> 
 void Gatherer::begin(const GatheringPtr& gathering, ShardSet shards) {
   results::Query& query = gathering->query;
   // Not for a follower, whose place must move on in every shard.
-  if (!query.after) query.directions = directions_of_flows(*agreement_.atlas(), query);
+  if (!query.after && !query.directions) query.directions = directions_of_flows(*agreement_.atlas(), query);
   if (query.directions) {
     ShardSet needed = 0;
     for (const auto& [src_site, dst_site] : *query.directions) needed |= shard_between(src_site, dst_site);
