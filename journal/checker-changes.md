@@ -42,6 +42,8 @@ Counts are the further mixes that fail without the change, of the first 3,000 an
 | Packets are bent only for taps that exist | | | Right. Not undone. |
 | A late heartbeat takes 2,345 ms, not 2,300 | | | Wider than its second truth, which needs a lost beat. It hides nothing in the 183 such mixes of 30,000. |
 | Slow slews, steps and sliced samples join the mixes | | | Harder, but 83,333 ppm is drawn half as often or less, and at least 48 of the 320 mixes of `make test` are new ones. **Steps are left out at 2.5 samples a second, where they are known to give wrong rows.** |
+| Mixes at 4,000 packets a second also make the unsampled packets | | | Truer and harder. At a0d1abd, 5 of 378 such mixes have false loss with it and none without. That began at 5534848. |
+| `emulate check --dead` owes no records of a killed probe | | | Right: the simulation's rule for an absent probe, from 1 s before the kill. |
 
 The first four narrowings fail none of the 10,000, and the wrapped ping's fails none of the mixes tried. What is still wider was left,
 because the product fails without it. Those are faults to fix, not limits.
@@ -55,7 +57,8 @@ A leak can be excused at length: mix 3102909 has 768 rows of false loss, since a
 | Five of `AnchoredSites` | Thin hops' bounds grew: 118 to 154 µs at 10 packets a second, and under 400 to under 750 µs at one | Looser, and rightly. The old solver fails the new slew test at each rate and window, in 8 to 89 of 1,000 seeds. Some thin hops are now degraded. |
 | `Rewriting.OneStranger...` | At 1 in 16 a stranger excuses one packet, not four | As exact |
 | `WitnessesGiveWay...`, `AskForFewLargePages...`, `ClaimsNeitherWeights...` | New figures for new behaviour | As exact |
-| `DropsTheReader...`, `LostBlocks...`, the console's `ailing` | The same assertions in a new setting, and a new test for the old setting | As strict |
+| `DropsTheReader...`, `LostBlocks...` | The same assertions in a new setting, and a new test for the new behaviour | As strict |
+| The console's `ailing` | It waited for an empty ranking, which was the bug | As strict: only its wait changed |
 | The codec's random witnesses | One kind each | As strict: two flags now mean a third kind |
 | The simulation's audit | Untrue reasons count under wrong clocks too | Stricter |
 | The simulation's planted bugs, the backup's orders, format versions, moved tests | Follow the code | As strict |
