@@ -352,6 +352,68 @@ rows were right through a restart of all collectors under load.
 
 Not tried: `replace` with a machine that is really destroyed, ten sites returning to three centres, and any load above the reference.
 
+## After 0.4.0: rows stay right, and catching up is slower
+
+The cases, the judge and the set-up are those of the last round, on three or four rigs side by side. Before each run we set every clock from one
+machine. On fresh machines we first touched 1.6 GiB of memory a core, since handing out new pages had slowed earlier first runs. The delay between centres was lifted
+15 s or more after the traffic, and every comparison with the truth finished. In `replace` the machine lost power, and was back within a second with an empty disk.
+Times are the worst for the 30 s after any of the case's faults, at whichever collector had the rows first.
+
+### The first round, at ff458aa
+
+| Case | Centres | p99, max | Also | Most memory | History | Truth |
+|---|---|---|---|---|---|---|
+| `calm` | 3 | 3.2, 3.8 s | | 824 MiB | No violation | Right |
+| `kill` | 3 | 3.5, 5.3 s | | **1,097** | No violation | Right |
+| `blackout` | 3 | 4.8, **17.4 s** | **Live again in 9.4 s**, backlog in 41 s | **1,098** | **41 `late`** | Right |
+| `freeze-and-cut` | 3 | 5.0, 6.8 s | Worst reader 8.5 s | **1,531** | No violation | Right |
+| `disks` | 3 | 4.3, 5.8 s | | **1,168** | No violation | Right |
+| `second-fault` | 3 | 3.9, 5.3 s | | **1,766** | **38,867 `served_late`** | Right |
+| `replace` | 3 | 3.7, 5.7 s | | **1,082** | No violation | Right |
+| `no-etcd` | 3 | 3.3, 3.7 s | Live again in 4.5 s, backlog in 43 s | **1,156** | **351 `served_late`** | Right |
+| The same on 0.4.0 | 3 | 3.3, 5.3 s | 4.8 s and 48 s | **1,352** | **93 `served_late`** | Right |
+| `stolen-cpu` | 3 | **5.9**, 7.9 s | Worst reader **10.8 s** | **1,371** | No violation | Right |
+| `every-disk` | 1 | 3.5, 4.8 s | | **1,311** | No violation | Right |
+| `one-site` | 1 | 3.0, 5.3 s | Live again in **5.3 s**, backlog in 39 s | **1,091** | No violation | Right |
+| `dead-probe` | 1 | 2.9, 4.5 s | Final 9.4 s after `retire` | 872 | No violation | **Failed** |
+| The same, with the check told of the kill | 1 | 2.8, 3.3 s | 6.2 s | 863 | No violation | Right |
+
+`ten-sites` has [its own table](#ten-sites-return-more-slowly). The `served_late` rows that the log shows for `no-etcd` are of the outage's own seconds, at 10.1 to 11.5 s,
+and mostly at the collector that had just restarted. No earlier round ran that case in three centres.
+
+**`dead-probe` could not pass.** It gave 19,355 `missing_row`, 7,104 `false_cause` and 156 `short_count`. The examples that we read were the killed probe's seconds and their paths' totals, and
+those seconds rightly said `retired`. `emulate check` was never told of the kill, so it owed that probe's records. On 0.4.0 the comparison had not finished, which hid this.
+We could have filtered its log by the probe's name, but the log holds only examples. It now takes `--dead`, and excuses that one tap by the rule that the simulation
+uses, from 1 s before the kill. All other rows were then right, and no path was short of its goals.
+
+### Ten sites return more slowly
+
+The first run took 46 s over its backlog, where 0.4.0 had taken 34 and 36. Machines differ, so we ran 0.4.0 on the same ones. The rigs are A, B and C. Every run's rows were right.
+
+| Build | Rig | Centres | p99, max | Live again | Backlog | Most memory | History |
+|---|---|---|---|---|---|---|---|
+| ff458aa | C | 1 | 4.6, 6.6 s | 4.4 s | 46 s | **1,392 MiB** | No violation |
+| 0.4.0 | C | 1 | 2.9, 3.8 s | 4.6 s | 32 s | 972 | No violation |
+| ff458aa | B | 3 | 5.4, 6.8 s | **5.2 s** | 54 s | **1,229** | No violation |
+| 0.4.0 | B | 3 | 3.7, 5.4 s | **5.9 s** | 42 s | **1,042** | No violation |
+| 0c7fd2f | A | 1 | 6.5, **30.1 s**; later **33.3 s** | 4.7 s | 59.9 s | **1,371** | **11,017 `late`, 498 `never_final`** |
+| 0c7fd2f, profiled | C | 1 | 5.4, **12.3 s** | **5.1 s** | 52 s | **1,267** | **4 `late`** |
+| 0.4.0, profiled | B | 1 | **31, 37.6 s** | 4.3 s | **64 s** | **1,919** | **14,559 `late`, 3,744 `backlog_late`, 7,551 `never_final`, 106 `served_late`** |
+| fca1631 | B | 1 | 4.7, 5.8 s | 4.2 s | 41 s | **1,269** | No violation |
+| fca1631, with no ranking by parts | A | 1 | 6.2, 7.7 s | 4.7 s | 46 s | **1,147** | No violation |
+| The same | C | 1 | 3.8, 5.1 s | 4.4 s | 46 s | **1,233** | No violation |
+
+- **The case runs at the edge of an 8 GiB disk.** Input piles up until the backlog is final, and a collector [takes only late input](../docs/cluster.md#limits) once two thirds of its disk are full.
+  Every run reached that, about 5,500 MiB, except 0.4.0's best, which peaked at 5,238. It comes near +75, just when each newer build has its first slow seconds. If the oldest seconds are
+  not nearly done by then, live ones wait for tens of seconds. 0.4.0 does so too. In the two profiled runs one collector was also writing out its profile then, but rig A had no profiler.
+  A larger disk was not tried.
+- **Clocks cost more.** One collector's profile had 0.35 core in `clock::` before the cut, against 0.15 on 0.4.0, and 0.51 against 0.20 during the catch-up. `Graph::readings_when` had five times the
+  samples, and `most_rise` and `leads_of` were new. The two ran on different rigs, and the rest of the profile was about a quarter higher too.
+- **Our wrong guess was the rankings.** The worst 100 flows took 0.5 to 3.1 s at the median, against 0.2 to 0.4 s on 0.4.0, and a ranking now reads the parts of what is held up. With that switched off,
+  neither the ranking nor the backlog was faster.
+
+Our own mistake: we stopped three more runs before any of their processes had started, and they count for nothing.
+
 ## Growth before 0.2.0
 
 `growth` has 250 sites, 1,000 probes and 25 M records/s. Twelve 8-core collectors took it, fed by fifteen machines.
