@@ -103,6 +103,12 @@ I also let a tunnel's packet excuse the last 400 ms when nothing matches. One ke
 These rules went from 1,149 lines to about 1,600, and `rewriting.cpp` is a little longer than it was. The growth is the shared alibis, and two
 rules for windows with little traffic, which each removed about 3 wrong mixes in 30,000. The ratios of 4 and 16 missing packets to a stranger are still chosen, not derived.
 
+## Listed whole, but not for long
+
+With more lanes listed whole, 5 of 378 mixes at 4,000 packets a second had new false loss. They showed only once the emulator made all unkept packets at that rate.
+A far witness counts as a stranger only if the near stage would have listed it throughout the 4 s before the window. So one partly listed slot there halved the strangers, while the
+window still passed for complete, and a missing packet with no stranger was lost. Such a window now counts as sampled. Doubting every busier lane also mended the five, but would have left the same fault on thin ones.
+
 ## What is left
 
 - **Sequence rewriting of a few flows, on a lane with no witnesses or too few.** That is a lane of a probe with over 16,000 packets a second, one of over 4,000

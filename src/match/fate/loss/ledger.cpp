@@ -185,6 +185,8 @@ void Ledger::enter_witnesses() {
   const SlotRange sent_in = window_.deep_slots(memory_);
   const bool has_unlisted = std::ranges::any_of(stretch_.track.blocks(stretch_.from, sent_in),
                                                 [](const Block& block) { return !block.evidence.witness_zero_bits; });
+  omits_strangers_ = std::ranges::any_of(stretch_.track.blocks(stretch_.from, sent_in),
+                                         [](const Block& block) { return block.evidence.witness_zero_bits > 0; });
   for (const Seen& seen : strange_witnesses(stretch_, sent_in, trip))
     strangers_.push_back({.at = seen.at,
                           .account = &open(*seen.witness),
@@ -249,7 +251,7 @@ void Ledger::mark_elsewhere(Trails::Key key) {
 bool Ledger::is_thin() const { return records_in(stretch_.track.blocks(stretch_.to, stretch_.slots)) <= few_records; }
 
 bool Ledger::lists_all() const {
-  if (stretch_.shedding.base_bits > 0) return false;
+  if (stretch_.shedding.base_bits > 0 || omits_strangers_) return false;
   const auto lists_all_at = [&](Stage stage) {
     return std::ranges::all_of(stretch_.track.blocks(stage, stretch_.slots),
                                [](const Block& block) { return block.evidence.witness_zero_bits == 0; });

@@ -117,8 +117,9 @@ class Ledger {
   Window& window_;
   Stretch stretch_;
   Time lead_;
-  Time memory_;  // How far before the window a stranger's sender is looked for.
-  bool quiet_;   // Witnesses are entered too, and so flows go by their tags.
+  Time memory_;                   // How far before the window a stranger's sender is looked for.
+  bool quiet_;                    // Witnesses are entered too, and so flows go by their tags.
+  bool omits_strangers_ = false;  // Those that could have left unlisted before the window.
   Spells blind_;
   std::deque<Account> accounts_;
   boost::unordered_flat_map<uint64_t, Account*> by_name_;

@@ -1,11 +1,11 @@
-"""Mixes in which a clock with no source once gave a wrong row, through `analyze`, against the emulator's truth."""
+"""Mixes that once gave a wrong row, through `analyze`, against the emulator's truth."""
 
 from pathlib import Path
 
 import pytest
 from harness import sojourn
 
-MIXES = sorted(Path(__file__).with_name("clock_mixes").glob("*.toml"))
+MIXES = sorted(Path(__file__).with_name("mended_mixes").glob("*.toml"))
 
 
 @pytest.mark.parametrize("mix", MIXES, ids=lambda mix: mix.stem)
