@@ -205,3 +205,27 @@ degraded as before.
 | 3219598 | An untrue `tap_silent` behind IPsec, in the same 485 rows without the clock rule |
 | 3220032 | A false loss of a twin that took 1.98 s, also without the clock rule |
 | 3225970 | False duplicates among twins behind IPsec, after silent taps. Without the clock rule two delays are wrong instead. We did not trace it, so the clock may still play a part. |
+
+## What the fixes cost
+
+**Problem.** The fixes above were not timed. At the reference load, where one site in ten has no source, the clocks came to take 0.35 of a core on each collector, where 0.4.0 took 0.15. That slowed the catch-up after an outage.
+We allowed only changes that leave every result the same, bit for bit.
+
+The figures are instructions within `clock::Solution`, by callgrind, for `matcher_bench live` on the reference load cut to 4 sites, 31,000 packets a second and 40,000 flows. That keeps a lane's rate, and has one site without a source.
+
+| Change, each on top of the last | Millions | Gain |
+|---|---|---|
+| None | 346.7 | |
+| A leg's leads are put in order once for the graph, and not for each question. Most are in order already. | 289.2 | 57.4 |
+| An edge is read in three stages: its lowest corner, its hull, its neighbouring limits. It stops at the first that cannot beat the bound in hand. | 259.4 | 29.9 |
+| `most_rise` keeps the nine fastest judges without a sort, and walks back from the span's end only while a packet can matter | 248.8 | 10.6 |
+| No more legs are asked once one has settled the answer. A loop is inlined. | 242.7 | 6.0 |
+| The search for packets that disprove a source skips probes that have none, and copies the crossings only if it finds one | 229.9 | 12.8 |
+| For comparison, 0.4.0 | 155.7 | |
+
+So 61% of the added work is gone. Most of the rest is work that 0.4.0 did not do: it read the graph 1,890 times, and the bends and thin hops bring that to 10,247.
+
+**How we know that nothing changed.** `sojourn scenarios` prints the same for 14 named cases and 300 mixes with a drifting clock. Its tables are rounded, so we also hashed the bits of every pair's bounds and rulers in a
+temporary build. All 150,497 gave the same sum.
+
+**What failed.** We expected the pairs of a lane to ask the graph about the same instants. Remembering its answers saved only 1.8 million, since each pair has a span of its own, so we took it out. A tighter loop over the hull's corners cost 0.7 million more.

@@ -79,6 +79,8 @@ Envelope::Envelope(std::vector<Limit> limits, Freedom freedom) : hull_(std::move
     hull_[kept++] = limit;
   }
   hull_.resize(kept);
+  for (const Limit& corner : hull_)
+    least_lead_ = std::min(least_lead_, corner.lead() - 1e-12 * std::abs(corner.lead()));
 }
 
 void drop_strays(std::vector<Limit>& limits) {

@@ -39,22 +39,28 @@ class Envelope {
  public:
   Envelope(std::vector<Limit> limits, Freedom freedom);
 
-  /// The most that the second clock can read while the first reads `sent`.
-  [[nodiscard]] Us latest_received(Us sent, Pace pace) const { return sent + most_lead<&Limit::sent>(sent, pace); }
-  /// The least that the first clock can read while the second reads `received`.
-  [[nodiscard]] Us earliest_sent(Us received, Pace pace) const {
-    return received - most_lead<&Limit::received>(received, pace);
+  /// The most that the second clock can read while the first reads `sent`, or `known` if that is less.
+  [[nodiscard]] Us latest_received(Us sent, Pace pace, Us known = unbounded) const {
+    return tighten<&Limit::sent>(sent, pace, sent, known);
+  }
+  /// The least that the first clock can read while the second reads `received`, or `known` if that is more.
+  [[nodiscard]] Us earliest_sent(Us received, Pace pace, Us known) const {
+    return -tighten<&Limit::received>(received, pace, -received, -known);
   }
   [[nodiscard]] const std::vector<Limit>& corners() const { return hull_; }
   /// Whether two neighbouring limits are so far apart that a quiet slew between them would count.
   [[nodiscard]] bool has_gap() const { return has_gap_; }
 
  private:
+  /// The lesser of `known` and `base` plus the most lead. Each stage can only raise the lead, and costs more than the
+  /// last.
   template <Us Limit::*Clock>
-  [[nodiscard]] Us most_lead(Us reading, Pace pace) const {
-    const Us steady = steady_lead<Clock>(reading);
+  [[nodiscard]] Us tighten(Us reading, Pace pace, Us base, Us known) const {
+    if (base + least_lead_ >= known) return known;
+    const Us steady = base + steady_lead<Clock>(reading);
+    if (steady >= known) return known;
     if (pace == Pace::steady || nearby_.empty()) return steady;
-    return std::max(steady, slewed_lead<Clock>(reading) - least_step);
+    return std::clamp(base + (slewed_lead<Clock>(reading) - least_step), steady, known);
   }
 
   template <Us Limit::*Clock>
@@ -97,6 +103,7 @@ class Envelope {
   std::vector<Limit> hull_;    ///< The lower convex hull of lead over time.
   std::vector<Limit> nearby_;  ///< If a clock may slew: each limit that is the tightest at its own instant.
   Freedom freedom_;
+  Us least_lead_ = unbounded;  ///< At any instant, less a hair for the rounding of chords.
   bool has_gap_ = false;
 };
 

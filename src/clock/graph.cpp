@@ -103,9 +103,10 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
   std::vector<std::optional<Step>> steps = sift_and_find_steps(limits);
   share_within_sites(steps, limits);
   const std::vector<std::optional<Step>> nearer = nearer_steps(steps, traffic, limits);
-  std::ranges::copy_if(limits, std::back_inserter(uncleared_), [&](const auto& entry) {
-    return may_slew_unseen(entry.first.first) || may_slew_unseen(entry.first.second);
-  });
+  for (size_t node = 0; node < timelines.size(); ++node) {
+    if (!may_slew_unseen(node)) continue;
+    for (const auto& [other, leg] : legs_of(node, limits)) uncleared_[{node, other}].emplace_back(leg);
+  }
   clear_of_slews(steps, traffic, limits);
   for (size_t node = 0; node < steps.size(); ++node) {
     if (!pinned(node)) clear_of(steps[node], node, traffic, limits);
@@ -190,12 +191,9 @@ std::vector<std::pair<size_t, Leg>> Graph::legs_of(Node node, const Limits& limi
   return legs;
 }
 
-std::vector<Leg> Graph::uncleared_legs(Node node, size_t other) const {
-  std::vector<Leg> legs;
-  for (const auto& [vertex, leg] : legs_of(node, uncleared_)) {
-    if (vertex == other) legs.push_back(leg);
-  }
-  return legs;
+std::span<const Course> Graph::uncleared_legs(Node node, size_t other) const {
+  const auto found = uncleared_.find({node, other});
+  return found == uncleared_.end() ? std::span<const Course>() : found->second;
 }
 
 Us Graph::movement(Node node, size_t other, Span span) const {
@@ -217,14 +215,15 @@ Us Graph::unrefuted_slew(Node node, Node other, Span span) const {
   if (direct <= drifted) return direct;
   // Between edges only one direction is followed. The other shows in the hand-offs' traffic.
   Us indirect = movement_against_outsiders(node, span);
-  for (const auto& [pair, found] : uncleared_) {
-    const Node neighbour = pair.first == node ? pair.second : pair.first;
-    if ((pair.first != node && pair.second != node) || found.empty() || !share_site(node, neighbour) ||
-        !may_slew_unseen(neighbour))
-      continue;
-    const Us lead = std::ranges::min(found, {}, &Limit::lead).lead() * (pair.first == node ? 1 : -1);
-    indirect = std::min(indirect, movement(node, neighbour, span) +
-                                      movement_against_outsiders(neighbour, {span.low + lead, span.high + lead}));
+  for (size_t neighbour = 0; neighbour < timelines_.size(); ++neighbour) {
+    if (!share_site(node, neighbour) || !may_slew_unseen(neighbour)) continue;
+    const Us along_hop = movement(node, neighbour, span);
+    for (const Course& hop : uncleared_legs(node, neighbour)) {
+      if (hop.leads.empty()) continue;
+      const Us lead = std::ranges::min(hop.leads, {}, &Lowest::lead).lead * (hop.outward ? 1 : -1);
+      indirect =
+          std::min(indirect, along_hop + movement_against_outsiders(neighbour, {span.low + lead, span.high + lead}));
+    }
   }
   return std::min(direct, indirect + drifted);
 }
@@ -411,13 +410,13 @@ std::vector<Reading> Graph::readings_when(size_t vertex, Us reading, Pace pace) 
     for (const Edge& edge : edges_) {
       Reading& from = readings[edge.from];
       Reading& to = readings[edge.to];
-      const Us high = highs[edge.from] ? edge.envelope.latest_received(from.span.high, pace) : unbounded;
+      const Us high = highs[edge.from] ? edge.envelope.latest_received(from.span.high, pace, to.span.high) : unbounded;
       if (high < to.span.high - negligible) {
         to.span.high = high;
         to.high_basis = std::max(from.high_basis, edge.basis);
         high_moved.set(edge.to);
       }
-      const Us low = lows[edge.to] ? edge.envelope.earliest_sent(to.span.low, pace) : -unbounded;
+      const Us low = lows[edge.to] ? edge.envelope.earliest_sent(to.span.low, pace, from.span.low) : -unbounded;
       if (low > from.span.low + negligible) {
         from.span.low = low;
         from.low_basis = std::max(to.low_basis, edge.basis);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 #include <set>
 
 #include "clock/slews.h"
@@ -91,7 +92,7 @@ class Graph {
   [[nodiscard]] Span span_at_site(SpanOf span_of, Node node, const Traffic& traffic, const Limits& limits) const;
   [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
   [[nodiscard]] Freedom freedom_along(Pair pair) const;
-  [[nodiscard]] std::vector<Leg> uncleared_legs(Node node, size_t other) const;
+  [[nodiscard]] std::span<const Course> uncleared_legs(Node node, size_t other) const;
   [[nodiscard]] Us movement(Node node, size_t other, Span span) const;
   /// Against true time or a clock at another site, whichever shows less.
   [[nodiscard]] Us movement_against_outsiders(Node node, Span span) const;
@@ -105,7 +106,8 @@ class Graph {
   std::vector<Edge> edges_;
   std::vector<Us> hidden_steps_;
   std::vector<Us> blurs_;
-  Limits uncleared_;  // Those of the clocks that may slew unseen, from both sides of any step or slew.
+  // By each clock that may slew unseen and the vertex at the other end, from both sides of any step or slew.
+  std::map<std::pair<size_t, size_t>, std::vector<Course>> uncleared_;
   NodeSet surely_moved_;
   std::set<std::pair<size_t, size_t>> unsteady_;  // Pairs of vertices, lower first, between which a fast slew may hide.
   Us pinned_contradiction_ = 0;

@@ -74,35 +74,38 @@ bool may_be_the_second_copy(std::span<const Timeline> timelines, const Crossing&
 
 /// Leaves out the packets that seem to disprove a source, and that a missed frame explains. A wrong clock moves every
 /// packet, so where several and most do so, they count.
-void spare_sources(const config::Network& network, std::span<const Timeline> timelines,
-                   std::vector<Crossing>& crossings) {
+/// Gives those that are kept, or nothing if no packet is in question, which spares a copy.
+std::optional<std::vector<Crossing>> spare_sources(const config::Network& network, std::span<const Timeline> timelines,
+                                                   std::span<const Crossing> crossings) {
   constexpr size_t several = 3;
   const auto is_explained = [&](const Crossing& crossing) {
-    return breaks_causality(network, timelines, crossing) &&
+    return timelines[crossing.from].has_anchors() && timelines[crossing.to].has_anchors() &&
+           breaks_causality(network, timelines, crossing) &&
            (follows_a_blind_spell(timelines, crossing) || may_be_the_second_copy(timelines, crossing));
   };
-  if (std::ranges::none_of(crossings, is_explained)) return;
+  if (std::ranges::none_of(crossings, is_explained)) return std::nullopt;
   std::map<Pair, std::pair<size_t, size_t>> early_of_all;
   for (const Crossing& crossing : crossings) {
     auto& [early, all] = early_of_all[{crossing.from, crossing.to}];
     early += is_explained(crossing) ? 1 : 0;
     ++all;
   }
-  std::erase_if(crossings, [&](const Crossing& crossing) {
+  std::vector<Crossing> kept(crossings.begin(), crossings.end());
+  std::erase_if(kept, [&](const Crossing& crossing) {
     const auto [early, all] = early_of_all.at({crossing.from, crossing.to});
     return (early < several || 4 * early < 3 * all) && is_explained(crossing);
   });
+  return kept;
 }
 
 Traffic traffic_of(const config::Network& network, Second second, std::span<const Timeline> timelines,
                    std::span<const Crossing> crossings) {
-  std::vector<Crossing> hops = hop_crossings(timelines, second, hop_depth(timelines, crossings));
+  const std::vector<Crossing> hops = hop_crossings(timelines, second, hop_depth(timelines, crossings));
   const auto is_anchored = [](const Timeline& tap) { return tap.has_anchors(); };
   if (std::ranges::count_if(timelines, is_anchored) < 2) return summarise(timelines, second, crossings, hops);
-  std::vector<Crossing> packets(crossings.begin(), crossings.end());
-  spare_sources(network, timelines, packets);
-  spare_sources(network, timelines, hops);
-  return summarise(timelines, second, packets, hops);
+  const auto fewer_packets = spare_sources(network, timelines, crossings);
+  const auto fewer_hops = spare_sources(network, timelines, hops);
+  return summarise(timelines, second, fewer_packets ? *fewer_packets : crossings, fewer_hops ? *fewer_hops : hops);
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 #include "clock/steadiness.h"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
+#include <tuple>
 
 namespace sojourn::clock {
 namespace {
@@ -18,11 +21,40 @@ constexpr Us least_fast_slew = 200;
 
 using Leads = std::span<const Lowest>;
 
+std::vector<Lowest> mirror(Leads leads) {
+  std::vector<Lowest> mirrored(leads.rbegin(), leads.rend());
+  for (Lowest& one : mirrored) one.time = -one.time;
+  return mirrored;
+}
+
+[[gnu::always_inline]] inline Us lowest_of(Leads leads) {
+  // Four at a time, so that no comparison waits for the last.
+  Us lowest = unbounded;
+  for (; leads.size() >= 4; leads = leads.subspan(4))
+    lowest = std::min(lowest, std::min(std::min(leads[0].lead, leads[1].lead), std::min(leads[2].lead, leads[3].lead)));
+  for (const Lowest& one : leads) lowest = std::min(lowest, one.lead);
+  return lowest;
+}
+
+/// The lowest leads in order, as far as any rank that is asked for.
+std::array<Us, most_judges / 4 + 1> fastest_of(Leads judges) {
+  std::array<Us, most_judges / 4 + 1> fastest{};
+  fastest.fill(unbounded);
+  // Without branches, which would be a coin's toss.
+  for (const Lowest& judge : judges) {
+#pragma GCC unroll 8
+    for (size_t i = fastest.size() - 1; i > 0; --i)
+      fastest[i] = std::min(fastest[i], std::max(fastest[i - 1], judge.lead));
+    fastest[0] = std::min(fastest[0], judge.lead);
+  }
+  return fastest;
+}
+
 /// How far a standing queue lifted the floor. It may have hidden a slew, and come back level by chance.
 Us bump_of(Leads leads, Us floor) {
   Us bump = 0;
   for (; std::ssize(leads) >= enough_judges; leads = leads.subspan(enough_judges))
-    bump = std::max(bump, std::ranges::min(leads.first(enough_judges), {}, &Lowest::lead).lead - floor);
+    bump = std::max(bump, lowest_of(leads.first(enough_judges)) - floor);
   return bump;
 }
 
@@ -32,21 +64,23 @@ Us most_rise(Leads leads, Span span, double drift) {
   if (std::ssize(leads) < least_judges) return unbounded;
   const auto start = std::ranges::upper_bound(leads, span.low, {}, &Lowest::time);
   const auto first = start - std::min(start - leads.begin(), most_judges);
-  std::vector<Lowest> judges(first, std::max(start, first + std::min(leads.end() - first, enough_judges)));
-  std::ranges::sort(judges, {}, &Lowest::lead);
-  const Us floor = judges.front().lead;
+  const Leads judges(first, std::max(start, first + std::min(leads.end() - first, enough_judges)));
+  const auto fastest = fastest_of(judges);
+  const Us floor = fastest.front();
   const auto rank = std::max(std::ssize(judges) / 4, std::min(std::ssize(judges), telling_rank) - 1);
-  const Us queue = judges[rank].lead - floor;
+  const Us queue = fastest[rank] - floor;
 
   const auto end = std::ranges::lower_bound(leads, span.high, {}, &Lowest::time);
   const Leads since(first, end + std::min(leads.end() - end, most_judges));
-  Us rise = unbounded;
-  Us fall = 0;
-  for (const Lowest& one : since) {
+  const Us lowest = lowest_of(since);
+  Us at_end = unbounded;
+  for (const Lowest& one : std::views::reverse(since)) {
     const Us to_go = span.high - one.time;
-    rise = std::min(rise, one.lead + std::max(fastest_slew * to_go, -drift * to_go) - floor);
-    fall = std::max(fall, floor - one.lead);
+    if (to_go > 0 && lowest + fastest_slew * to_go >= at_end) break;  // Earlier packets say less still.
+    at_end = std::min(at_end, one.lead + std::max(fastest_slew * to_go, -drift * to_go));
   }
+  const Us rise = at_end - floor;
+  const Us fall = std::max(0.0, floor - lowest);
   const Us explained = queue + drift * (since.back().time - since.front().time);
   const Us moved = std::max({rise, fall, start < end ? bump_of(Leads(start, end), floor) : 0});
   const Us unjudged = start == first ? fastest_slew * (first->time - span.low) : drift * (span.low - (start - 1)->time);
@@ -60,50 +94,53 @@ Us most_rise(Leads leads, Span span, double drift) {
   return std::max(queue, hidden) + moved + (distrust_of_a_shift - 1) * std::max(0.0, moved - explained) + unjudged;
 }
 
-std::vector<Lowest> leads_of(const Leg& leg) {
-  std::vector<Lowest> leads;
-  leads.reserve(leg.limits.size());
-  for (const Limit& limit : leg.limits) leads.push_back({limit.lead(), limit.*leg.own_clock()});
-  std::ranges::sort(leads, {}, [](const Lowest& one) { return std::pair(one.time, one.lead); });
-  return leads;
+/// How far the clock can have gained, or else lost. It stops at the first leg that shows no more than `enough`.
+Us most_change(std::span<const Course> legs, bool gained, Span span, double drift, Us enough) {
+  Us change = (fastest_slew + drift) * span.width();
+  for (const Course& leg : legs) {
+    if (change <= enough) break;
+    // A clock that gains raises the leads of the packets that come to it.
+    change = std::min(change, leg.outward == gained ? most_rise(leg.mirrored, {-span.high, -span.low}, drift)
+                                                    : most_rise(leg.leads, span, drift));
+  }
+  return change;
 }
 
 /// A hop's queues are short, so a packet that lies further under its neighbours than drift can put it shows a slew that
 /// is too slow, or too near the end of the evidence, to have moved the floor far.
-bool outruns_drift(const Leg& hop, double drift) {
+bool outruns_drift(Leads leads, double drift) {
   constexpr size_t beside = 5;
-  const std::vector<Lowest> leads = leads_of(hop);
   const auto is_under = [&](const Lowest& one, Leads others) {
     return std::ranges::all_of(others, [&](const Lowest& other) {
       return one.lead + least_step + drift * std::abs(one.time - other.time) < other.lead;
     });
   };
   for (size_t first = 0; first + beside < leads.size(); ++first) {
-    const Leads run = Leads(leads).subspan(first, beside + 1);
+    const Leads run = leads.subspan(first, beside + 1);
     if (is_under(run.front(), run.last(beside)) || is_under(run.back(), run.first(beside))) return true;
   }
   return false;
 }
 
-bool only_drifted(std::span<const Leg> legs, Span span, double drift) {
+bool only_drifted(std::span<const Course> legs, Span span, double drift) {
   if (span.empty()) return true;
-  if (std::ranges::any_of(legs, [&](const Leg& leg) { return leg.is_hop && outruns_drift(leg, drift); })) return false;
+  if (std::ranges::any_of(legs, [&](const Course& leg) { return leg.is_hop && outruns_drift(leg.leads, drift); }))
+    return false;
   const auto is_level = [&](Span part) {
-    return most_movement(legs, part, drift) <= drift * part.width() + least_fast_slew;
+    const Us allowed = drift * part.width() + least_fast_slew;
+    return most_change(legs, true, part, drift, allowed) <= allowed &&
+           most_change(legs, false, part, drift, allowed) <= allowed;
   };
   // Where traffic begins or ends, no one leg need reach both ends.
   return is_level(span) || (is_level({span.low, span.middle()}) && is_level({span.middle(), span.high}));
 }
 
 /// By the limits within `side` alone, and as far as they reach.
-bool only_drifted_on(Span side, std::span<const Leg> legs, Span span, double drift) {
-  std::vector<std::vector<Limit>> limits(legs.size());
-  std::vector<Leg> parts(legs.begin(), legs.end());
-  for (size_t i = 0; i < legs.size(); ++i) {
-    std::ranges::copy_if(legs[i].limits, std::back_inserter(limits[i]), [&](const Limit& limit) {
-      return side.low < limit.*legs[i].own_clock() && limit.*legs[i].own_clock() < side.high;
-    });
-    parts[i].limits = limits[i];
+bool only_drifted_on(Span side, std::span<const Course> legs, Span span, double drift) {
+  std::vector<Course> parts(legs.begin(), legs.end());
+  for (Course& part : parts) {
+    std::erase_if(part.leads, [&](const Lowest& one) { return one.time <= side.low || one.time >= side.high; });
+    part.mirrored = mirror(part.leads);
   }
   return only_drifted(
       parts, {std::max(span.low, side.low + sampling_gap), std::min(span.high, side.high - sampling_gap)}, drift);
@@ -111,25 +148,24 @@ bool only_drifted_on(Span side, std::span<const Leg> legs, Span span, double dri
 
 }  // namespace
 
-Us most_movement(std::span<const Leg> legs, Span span, double drift) {
-  Us gained = (fastest_slew + drift) * span.width();
-  Us lost = gained;
-  for (const Leg& leg : legs) {
-    std::vector<Lowest> leads = leads_of(leg);
-    // A clock that gains raises the leads of the packets that come to it.
-    Us& if_rising = leg.outward ? lost : gained;
-    Us& if_falling = leg.outward ? gained : lost;
-    if_rising = std::min(if_rising, most_rise(leads, span, drift));
-    // A fall is a rise, with time running backwards.
-    std::ranges::reverse(leads);
-    for (Lowest& one : leads) one.time = -one.time;
-    if_falling = std::min(if_falling, most_rise(leads, {-span.high, -span.low}, drift));
-  }
-  return std::max(gained, lost);
+Course::Course(const Leg& leg) : leads(leg.limits.size()), outward(leg.outward), is_hop(leg.is_hop) {
+  std::ranges::transform(leg.limits, leads.begin(), [clock = leg.own_clock()](const Limit& limit) {
+    return Lowest{limit.lead(), limit.*clock};
+  });
+  const auto earlier = [](const Lowest& a, const Lowest& b) {
+    return std::tie(a.time, a.lead) < std::tie(b.time, b.lead);
+  };
+  if (!std::ranges::is_sorted(leads, earlier)) std::ranges::sort(leads, earlier);
+  mirrored = mirror(leads);
 }
 
-bool is_shown_steady(std::span<const Leg> legs, Span span, const std::optional<Step>& step, double drift) {
-  if (std::ranges::none_of(legs, [](const Leg& leg) { return std::ssize(leg.limits) >= least_judges; })) return false;
+Us most_movement(std::span<const Course> legs, Span span, double drift) {
+  const Us gained = most_change(legs, true, span, drift, -unbounded);
+  return std::max(gained, most_change(legs, false, span, drift, gained));
+}
+
+bool is_shown_steady(std::span<const Course> legs, Span span, const std::optional<Step>& step, double drift) {
+  if (std::ranges::none_of(legs, [](const Course& leg) { return std::ssize(leg.leads) >= least_judges; })) return false;
   if (!step) return only_drifted(legs, span, drift);
   return only_drifted_on({-unbounded, step->when.low}, legs, span, drift) &&
          only_drifted_on({step->when.high, unbounded}, legs, span, drift);

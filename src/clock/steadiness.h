@@ -4,6 +4,7 @@
 // can hide either half, so finding no slew proves nothing. One direction whose floor stays level does.
 #pragma once
 
+#include "clock/floors.h"
 #include "clock/jumps.h"
 
 namespace sojourn::clock {
@@ -11,10 +12,21 @@ namespace sojourn::clock {
 /// Limits are a sample, so where traffic begins or ends they miss this much of it.
 inline constexpr Us sampling_gap = 60'000;
 
+/// A leg's leads in order of time. Each pair of probes asks about a span of its own, so they are put in order once.
+struct Course {
+  explicit Course(const Leg& leg);
+
+  std::vector<Lowest> leads;
+  std::vector<Lowest> mirrored;  ///< With time running backwards, in which a fall is a rise.
+  bool outward;
+  bool is_hop;
+};
+
 /// Within `span` of the clock that the legs are seen from, drift included. With no legs it is what any slew could do.
-[[nodiscard]] Us most_movement(std::span<const Leg> legs, Span span, double drift);
+[[nodiscard]] Us most_movement(std::span<const Course> legs, Span span, double drift);
 
 /// Whether the legs show that the clock only drifted within `span`, but for the step if there is one.
-[[nodiscard]] bool is_shown_steady(std::span<const Leg> legs, Span span, const std::optional<Step>& step, double drift);
+[[nodiscard]] bool is_shown_steady(std::span<const Course> legs, Span span, const std::optional<Step>& step,
+                                   double drift);
 
 }  // namespace sojourn::clock
