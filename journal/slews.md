@@ -223,7 +223,8 @@ The figures are instructions within `clock::Solution`, by callgrind, for `matche
 | The search for packets that disprove a source skips probes that have none, and copies the crossings only if it finds one | 229.9 | 12.8 |
 | For comparison, 0.4.0 | 155.7 | |
 
-So 61% of the added work is gone. Most of the rest is work that 0.4.0 did not do: it read the graph 1,890 times, and the bends and thin hops bring that to 10,247.
+So 61% of the added instructions are gone. Much of the rest is work that 0.4.0 did not do: it read the graph 1,890 times, and the bends and thin hops bring that to 10,247.
+On the whole reference load, `perf` gave `clock::` 0.84 CPU seconds in 0.4.0, 1.46 before these changes and 1.11 after, in one run each on a shared machine.
 
 **How we know that nothing changed.** `sojourn scenarios` prints the same for 14 named cases and 300 mixes with a drifting clock. Its tables are rounded, so we also hashed the bits of every pair's bounds and rulers in a
 temporary build. All 150,497 gave the same sum.
