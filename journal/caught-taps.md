@@ -57,7 +57,7 @@ and not if that is rewritten or lost before the next tap. The checker now excuse
 | A surplus of strangers over missing packets on the way back | Not built. Ten strays a second give the same surplus, and at 1 in 16 I reckon it at about two deviations of chance. |
 | Compare the stages' exact counts | Not built. Doubling taps and copies on two carriers unbalance them. The emulator's busy captures hold only sampled packets, so it could not be tested there. |
 | Read a third site's headers | Not built. Its outage would delay lanes that it has no part in. |
-| **The probe looks for TCP acknowledgements of data that it never saw** | Built, for a probe with no partner. It needs no second tap, and speaks for all lanes. |
+| **The probe looks for TCP acknowledgements of data that it never saw** | Built (9ee5434) for a probe with no partner, and **taken out**. It needs no second tap, and speaks for all lanes. But the reference captures in `tests/system/captures` acknowledge segments that count as lost, as any generated TCP may, and it turned their known answers to unknown. It had mended no mix, since the emulator has no real TCP. It wants a trial on real traffic first. |
 
 The audit counts a segment only if its acknowledgement comes before the next segment. Following every hole would catch more, but
 needs a list for each connection. It reads at most 8,192 frames a slot: 2.6% of the samples that `perf` gave to parsing, sealing and slicing, in

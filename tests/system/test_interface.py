@@ -185,24 +185,6 @@ def test_udp_that_offload_merged_is_not_loss_but_lost_jumbo_frames_are(size, mer
     assert (sum(row["lost"] for row in rows) == 0) == merged
 
 
-@pytest.mark.parametrize("leaks", [False, True])
-def test_a_lone_tap_that_one_lanes_acknowledgements_catch_vouches_for_no_other_lane(leaks, tmp_path):
-    world = World({"a": "e1", "b": "e1", "c": "e1"})
-    client, server = world.host("a"), world.host("b")
-    for number in range(SECONDS * 100):
-        time = T0 + number * 10 * MS
-        data = Packet(client, server, 6, 5000, 443, bytes(100), seq=number * 100)
-        world.send(time, "a", "b", data)
-        world.send(time + 25 * MS, "b", "a", Packet(server, client, 6, 443, 5000, ack=number * 100 + 100))
-    # The thin lane runs one way, so nothing on it could show a leak.
-    world.send(T0 + 2500 * MS, "c", "b", reach=2 if leaks else 1)
-    world.taps["b-e1"].blind = lambda time: leaks and T0 + 2 * S < time < T0 + 3 * S and time % (100 * MS) // MS == 20
-    world.chatter(T0 - 2 * S, T0 + (SECONDS + 4) * S)
-    rows = [row for row in analyze(world, tmp_path) if row["src_site"] == "c" and not row["flow"] and row["sent"]]
-    because = [{"reason": "tap_missed_packets", "probe": "b-e1"}] if leaks else []
-    assert [(row["lost"], row["unknown_because"]) for row in rows] == [(not leaks, because)] * 2
-
-
 def test_a_last_tap_that_is_blind_too_briefly_to_notice_is_not_loss(tmp_path):
     world = World(TWO_TAPS)
     world.taps["b-h1"].blind = lambda time: T0 + 2300 * MS < time < T0 + 2500 * MS

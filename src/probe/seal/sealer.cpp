@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "batch/slicer.h"
-#include "probe/seal/ack_audit.h"
 #include "probe/seal/axis.h"
 #include "probe/seal/intake.h"
 
@@ -79,9 +78,7 @@ struct Sealer::State {
         axis(clock_of(*settings.sampler.network, settings.probe), settings.capture),
         intake(settings.sampler, settings.wire_budget_bytes,
                {may_be_standby, settings.capture == packet::CaptureKind::stream}),
-        epoch(author()) {
-    follow_partners(*settings.sampler.network);
-  }
+        epoch(author()) {}
 
   [[nodiscard]] uint64_t author() const { return settings.incarnation + settings.generation; }
 
@@ -102,7 +99,6 @@ struct Sealer::State {
     intake.samplers().plan(to_axis, intake.sealed_until());
     if (progress.watching_since) intake.watch_from(*progress.watching_since);
     intake.add(block, times, progress.shift, to_axis);
-    audit_acknowledgements(block, progress.shift);
     slicer.note(intake.take_outside_frames());
     if (block.ended) return finish();
     if (!progress.read_through) return;
@@ -295,23 +291,8 @@ struct Sealer::State {
     return report;
   }
 
-  void audit_acknowledgements(const packet::CaptureBlock& block, Nanos shift) {
-    if (!ack_audit) return;
-    // Drops that the capture owns up to need no second reason.
-    if (!block.impairments.empty()) return ack_audit->start_over();
-    std::vector<packet::Impairment> misses;
-    ack_audit->follow(block.frames, misses);
-    for (const packet::Impairment& miss : misses) intake.impair({miss.begin + shift, miss.end + shift, miss.reason});
-  }
-
-  void follow_partners(const config::Network& network) {
-    if (has_partner(network, settings.probe)) return ack_audit.reset();
-    if (!ack_audit) ack_audit.emplace();
-  }
-
   SealerSettings settings;
   bool may_be_standby;
-  std::optional<AckAudit> ack_audit;
   double drift_ppm;
   std::unique_ptr<CaptureClock> clock;
   Axis axis;
@@ -356,7 +337,6 @@ void Sealer::observe(const Result<SourceReading>& reading) {
 
 void Sealer::reconfigure(const packet::SamplerSettings& sampler, size_t wire_budget_bytes, Slot from) {
   state_->intake.samplers().schedule(sampler, wire_budget_bytes, from);
-  state_->follow_partners(*sampler.network);
 }
 
 std::optional<batch::Report> Sealer::place(batch::Report report) const {
