@@ -59,7 +59,7 @@ and not if that is rewritten or lost before the next tap. The checker now excuse
 | Read a third site's headers | Not built. Its outage would delay lanes that it has no part in. |
 | **The probe looks for TCP acknowledgements of data that it never saw** | Built (9ee5434) for a probe with no partner, and **taken out**. It needs no second tap, and speaks for all lanes. But the reference captures in `tests/system/captures` acknowledge segments that count as lost, as any generated TCP may, and it turned their known answers to unknown. It had mended no mix, since the emulator has no real TCP. It wants a trial on real traffic first. |
 
-The audit counts a segment only if its acknowledgement comes before the next segment. Following every hole would catch more, but
+The audit counted a segment only if its acknowledgement comes before the next segment. Following every hole would catch more, but
 needs a list for each connection. It reads at most 8,192 frames a slot: 2.6% of the samples that `perf` gave to parsing, sealing and slicing, in
 `packets_bench` on the reference load with one edge and one hand-off. The reference load's own probes have partners and pay nothing.
 The emulator's TCP has no real sequence numbers, so only unit tests and one generated capture exercise it. It has not met real traffic.
