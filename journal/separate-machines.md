@@ -356,7 +356,7 @@ Not tried: `replace` with a machine that is really destroyed, ten sites returnin
 
 The cases, the judge and the set-up are those of the last round, on three or four rigs side by side. Before each run we set every clock from one
 machine. On fresh machines we first touched 1.6 GiB of memory a core, since handing out new pages had slowed earlier first runs. The delay between centres was lifted
-15 s or more after the traffic, and every comparison with the truth finished. In `replace` the machine lost power, and was back within a second with an empty disk.
+15 s or more after the traffic, and every comparison with the truth finished. In `replace` the machine lost power, and was back within 2 s with an empty disk.
 Times are the worst for the 30 s after any of the case's faults, at whichever collector had the rows first.
 
 ### The first round, at ff458aa
@@ -413,6 +413,49 @@ The first run took 46 s over its backlog, where 0.4.0 had taken 34 and 36. Machi
   neither the ranking nor the backlog was faster.
 
 Our own mistake: we stopped three more runs before any of their processes had started, and they count for nothing.
+
+### The last round, at 90a884b
+
+By now adbbd3e had cut the clocks' work, and c266ccf ranked by parts only the lanes that wait. The machines were new ones, and each case ran once. The one change to the product
+since, fa7a2be, removes an audit that only a probe with no partner runs, and the reference load has none.
+
+| Case | Centres | p99, max | Also | Most memory | History | Truth |
+|---|---|---|---|---|---|---|
+| `calm` | 3 | 3.2, 4.6 s | | 845 MiB | No violation | Right |
+| `kill` | 3 | 3.4, 4.6 s | | **1,051** | No violation | Right |
+| `blackout` | 3 | 5.0, **17.4 s** | **Live again in 10.3 s**, backlog in 39 s | **1,281** | **17 `late`, 4 `served_late`** | Right |
+| `freeze-and-cut` | 3 | 4.7, 6.6 s | Worst reader 8.8 s | **1,362** | No violation | Right |
+| `disks` | 3 | 3.9, 5.5 s | | **1,188** | No violation | Right |
+| `second-fault` | 3 | 4.4, 5.4 s | The returning collector's stream took about 24 s to catch up | **1,737** | **34,674 `served_late`** | Right |
+| `replace` | 3 | 4.0, 6.3 s | | **1,146** | No violation | Right |
+| `no-etcd` | 3 | 3.2, 3.9 s | Live again in 4.3 s, backlog in 37 s | **1,232** | **365 `served_late`** | Right |
+| `ten-sites` | 3 | 6.0, 9.6 s | Live again in **5.6 s**, backlog in 47 s | **1,263** | No violation | Right |
+| `ten-sites` | 1 | 4.0, 6.4 s | Live again in 4.3 s, backlog in 36 s | **1,059** | No violation | Right |
+| `one-site` | 1 | 3.0, 4.4 s | Live again in 5.0 s, backlog in 37 s | **1,059** | No violation | Right |
+| `dead-probe` | 1 | 2.8, 3.4 s | Final 5.9 s after `retire` | 877 | No violation | Right |
+| `steady` | 3 | 3.2, 5.6 s | | 908 | No violation | Right |
+| `every-disk` | 3 | 3.8, 5.2 s | | **1,275** | No violation | Right |
+| `stolen-cpu` | 3 | 4.8, 7.3 s | | **1,398** | No violation | Right |
+| `overload` | 1 | **57, 60 s** after it | All final about 100 s after it | **1,414** | **`late`, `backlog_late`, `served_late`, `never_final`** | Right |
+
+No reader saw a final row change, vanish unnamed or lose a loss, in any run of either round. The lone site never sent more than 18.02 Mb/s in 100 ms, of 20.
+
+- **`ten-sites` won back over half of what it had lost**: its backlog took 36 and 47 s, against 46 and 54 in the first round, and 32 and 42 on 0.4.0. These are other machines and one run each.
+  Both runs still reached the disk's limit, and in three centres a live second came within 0.4 s of the promise.
+- **`blackout` still breaks the promise of 10 s**, for 17 groups of rows where 0.4.0 had 210. The examples in the log are all of the first second that is owed after the restart.
+- **Catching up takes 1.39 times the memory** of `steady` in three centres, against a goal of 1.25.
+- **`overload` is as before.** The disks reached their limit 12 s after the cores came back. The history's readers stopped before all was final, hence `never_final`, so its times are lower bounds.
+
+`upgrade.py` at 90a884b, on one machine, held every one of its checks:
+
+| Check | From | Outcome |
+|---|---|---|
+| `stored-data` | 0.4.0 | 188,073 final rows kept every field on each collector. The old spool completed the old input, and a backup restored 257,690 rows. |
+| `stored-data` | 0.3.0 | The same, for 198,677 rows |
+| `roll-ups` | 0.4.0 | 9,515 rows kept every field on each collector |
+| `under-load --together --probes-first` | 0.4.0 | Rows were right. The slowest took 17.6 s, since new probes spool until the collectors change, 10 s in. |
+
+Not tried: a machine that is really destroyed, a disk over 8 GiB, and any load above the reference.
 
 ## Growth before 0.2.0
 
