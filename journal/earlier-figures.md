@@ -175,3 +175,43 @@ can mislead, and [testing.md](../docs/testing.md) what the simulation leaves ope
 | Probe | The kernel's copy a fifth, and mispredicting the IP family 8% ([journal](packet-hash.md)) | A safe way to map a file |
 | Growth | The event loop, of which coverage and surveys are nearly half ([journal](growth.md)) | Several loops, each with some shards |
 | Memory in a catch-up | Tighter limits on waiting seconds did not lower the peak ([journal](catch-up-memory.md)) | A heap profile at the peak, at full size |
+
+## 0.4.0
+
+`sojourn bench --duration 150 --flow-seconds 1 --seed 57` on the idle machine, three runs of each release in turn. Generators make only the
+packets that sampling keeps. Roll-ups begin after 95 s, and the goal for cores is set over 200 s, so these runs flatter CPU and stored bytes.
+
+| Measure | 0.4.0, at 570bbb9 | 0.3.0, at 870588f | Goal |
+|---|---|---|---|
+| Wrong answers | None | None | None |
+| Packets decided | 99.9992%, and all distinct ones | The same | 99.9% |
+| Time to final, p99 | 2.34 to 2.35 s | 2.34 to 2.35 s | No worse |
+| Time to final, max | 3.00 to 3.09 s | 2.94 to 3.06 s | 10 s |
+| Median with nothing unmatched and good clocks | 0.56 to 0.59 s | 0.55 to 0.56 s | No worse: **just missed** |
+| Collectors' cores, steady | 4.42 to 4.93 | 3.96 to 4.31 | 1.3: **missed** |
+| etcd's cores, steady | 0.58 to 0.66 | 0.59 to 0.61 | 0.3: **missed** |
+| All probes' cores, steady | 5.16 to 5.50 | 4.84 to 5.07 | |
+| Largest collector | 719 to 757 MiB | 574 to 631 MiB | A budget of 1 GiB that nothing exceeds: **not built** |
+| Wire bytes a record, with TLS, TCP and IP | 9.44 | 9.28 | 10 |
+| Stored bytes a record, for one copy | 3.46 to 3.52 | 3.45 to 3.50 | 2: **missed** |
+| Reports in a link's busiest 100 ms: at least; as the relay read them | 0.89%; 1.00 to 1.05% | 0.89%; 0.96 to 1.08% | Under 1%. The relay's stalls bunch bytes; `one-site`, below, meters a real link. |
+| Reading the matrix, p99, mostly from its cache | 6 to 9 ms | 6 ms | |
+| Reading the minute's worst 100 flows, slowest | 164 to 258 ms | 140 to 270 ms | 200 ms: **missed** in one run of each |
+| Reading a site's last 5 s, p99 | 63 to 83 ms | 54 to 86 ms | |
+
+By medians, 0.4.0's collectors take **12% more CPU and 17% more memory**, which had not levelled off. Its probes take 6% more CPU, on 5% more
+generated frames. The host held back the most CPU in the first pair of runs, which gave the top of the ranges for cores and for the worst 100 flows.
+Three pairs with `--duration 30 --seed 41`, at 3938e0e, agree: 4.27 to 4.47 cores against 3.77 to 4.01, and 711 to 726 MiB against 589 to 599.
+
+Three pairs with `--duration 30 --seed 71` put a development build of 0.5.0 (b2f51f4) at 4.89 to 5.03 cores and 704 to 725 MiB, against 0.4.0's 4.27 to 4.59 and 647 to 660.
+
+| Fresh mixes, as the rules for wrong rows were reworked | Wrong | Short |
+|---|---|---|
+| 0.4.0: 30,000 from 1000000 | 803 | 2,321 |
+| a09d447: 6,000 | 11 | 202 |
+| A later development build: 10,000 | 10 | 199 |
+| 0b23a4a, with clock steps in the mixes: 30,000 | 40 | 1,038 |
+| 90a884b, with about 30 of those 40 mended, and all packets made at 4,000 a second: 30,000 | 34 | 586 |
+
+Mending causes took the count from 803 to about 40. Mending the rest one by one hardly moved it, since each fresh sweep draws on a long tail of
+unlike causes. [The checker changed too](checker-changes.md). On 0.4.0, 2 of 2,920 runs of the named cases were wrong, and 3 of 20,500 simulation seeds failed.
