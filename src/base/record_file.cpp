@@ -64,7 +64,7 @@ void frame_record(ByteWriter& out, const std::function<void()>& write) {
 Result<SharedBytes> read_record(const File& file, Extent extent) {
   auto bytes = file.read(extent.offset, extent.size);
   SOJOURN_TRY(bytes);
-  if (!is_intact(*bytes)) return fail("the record at byte {} is damaged", extent.offset);
+  if (!is_intact(*bytes)) return fail(Error{fmt::format("the record at byte {} is damaged", extent.offset), true});
   const SharedBytes record(std::move(*bytes));
   return record.share(record.view().subspan(record_header_bytes));
 }
@@ -112,7 +112,7 @@ Result<std::optional<SharedBytes>> load_whole(Disk& disk, const std::string& nam
   const auto file = disk.open(name);
   SOJOURN_TRY(file);
   auto payload = read_record(**file, {0, static_cast<uint32_t>((*file)->size())});
-  if (!payload) return fail("{}: {}", name, payload.error().message);
+  if (!payload) return fail(Error{fmt::format("{}: {}", name, payload.error().message), payload.error().is_damage});
   return std::move(*payload);
 }
 

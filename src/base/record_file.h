@@ -22,7 +22,7 @@ void frame_record(ByteWriter& out, ByteView payload);
 /// The same with no copy, for the payload that `write` adds to `out`.
 void frame_record(ByteWriter& out, const std::function<void()>& write);
 
-/// The payload of the record at `extent`, or an error if it is damaged.
+/// The payload of the record at `extent`, or an error, which says whether the record is damaged.
 [[nodiscard]] Result<SharedBytes> read_record(const File& file, Extent extent);
 
 struct Scan {

@@ -13,6 +13,8 @@ namespace sojourn {
 /// Names the cause in words for an operator, and the remedy where there is one.
 struct Error {
   std::string message;
+  /// The bytes were read, and are wrong. Any other failure to read may pass, and proves nothing gone.
+  bool is_damage = false;
 };
 
 template <typename T = void>

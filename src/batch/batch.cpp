@@ -7,7 +7,7 @@
 namespace sojourn::batch {
 namespace {
 
-constexpr Format report_format{"a report", 4};
+constexpr Format report_format{"a report", 5};
 
 bool is_named(Reason reason) { return boost::describe::enum_to_string(reason, nullptr) != nullptr; }
 bool is_named(Direction direction) { return direction <= Direction::inbound; }
@@ -64,34 +64,46 @@ Result<> check(const Gap& gap) {
   return {};
 }
 
-void get_earlier(ByteReader& in, uint8_t /*version*/, auto& field) { get(in, field); }
-void get_earlier(ByteReader& in, uint8_t /*version*/, OutsideTraffic& outside) {
-  get(in, outside.ends);
-  get(in, outside.unnamed_frames);
-}
-void get_earlier(ByteReader& in, uint8_t version, std::vector<HopSample>& hops) {
-  if (version == 3) return get(in, hops);
-  hops.resize(in.count());
-  for (HopSample& hop : hops) {
-    get(in, hop.digest);
-    get(in, hop.offset_us);
-    get(in, hop.direction);
+// Spools and collectors' disks may still hold earlier versions. Each version has only added fields at the ends of
+// structs, so an earlier one is told by how many fields it had. The rest keep their defaults.
+template <typename T>
+constexpr std::array<size_t, report_format.version - 1> fields_by_version{};
+template <>
+constexpr std::array<size_t, 4> fields_by_version<Header>{12, 13, 14, 14};
+template <>
+constexpr std::array<size_t, 4> fields_by_version<ClockEvidence>{8, 8, 8, 8};
+template <>
+constexpr std::array<size_t, 4> fields_by_version<HopSample>{3, 3, 5, 5};
+template <>
+constexpr std::array<size_t, 4> fields_by_version<OutsideTraffic>{2, 2, 2, 3};
+template <>
+constexpr std::array<size_t, 4> fields_by_version<Batch>{2, 2, 2, 2};
+template <>
+constexpr std::array<size_t, 4> fields_by_version<Gap>{4, 4, 4, 4};
+
+template <typename T>
+void get_earlier(ByteReader& in, uint8_t version, T& value) {
+  if constexpr (std::is_same_v<T, std::vector<HopSample>>) {
+    value.resize(in.count());
+    for (HopSample& hop : value) get_earlier(in, version, hop);
+  } else if constexpr (fields_by_version<T>[0] == 0) {
+    get(in, value);
+  } else {
+    boost::pfr::for_each_field(value, [&](auto& field, size_t index) {
+      if (index < fields_by_version<T>[version - 1]) get_earlier(in, version, field);
+    });
   }
 }
 
-/// Spools and collectors' disks may still hold earlier versions. Versions 2 and 3 each added a field to the header.
 Result<Report> unpack_earlier_version(const SharedBytes& bytes) {
   ByteReader in(bytes);
   const auto version = in.fixed<uint8_t>();
-  if (in.varint() != Report(Batch{}).index()) return unpack<Report>({report_format.name, version}, bytes);
-  const size_t fields = boost::pfr::tuple_size_v<Header> - (3 - version);
-  Batch batch;
-  boost::pfr::for_each_field(batch.header, [&](auto& field, size_t index) {
-    if (index < fields) get_earlier(in, version, field);
-  });
-  get(in, batch.slices);
-  if (in.failed() || !in.rest().empty()) return fail("{} is damaged or cut short", report_format.name);
-  return batch;
+  const uint64_t choice = in.varint();
+  Report report = choice == 0 ? Report(Batch{}) : Report(Gap{});
+  std::visit([&](auto& content) { get_earlier(in, version, content); }, report);
+  if (choice != report.index() || in.failed() || !in.rest().empty())
+    return fail("{} is damaged or cut short", report_format.name);
+  return report;
 }
 
 }  // namespace

@@ -74,6 +74,7 @@ struct HopSample {
   Direction direction = Direction::outbound;
   uint16_t source = 0;    ///< source_tag(), or 0 in a report of version 1 or 2, which also leaves out repeated digests.
   bool repeated = false;  ///< The digest has or lately had another record, so it times nothing.
+  uint16_t flow = 0;      ///< flow_tag(), or 0 before version 5.
 
   bool operator==(const HopSample&) const = default;
 };
@@ -120,6 +121,8 @@ struct Header {
   OutsideTraffic outside;
   /// A direction with no slice carried no packet. False if the budget had no room to count them all.
   bool counts_every_direction = false;
+  /// Of the cluster's network file that the probe followed. 0 if it followed its own file, and before version 5.
+  uint64_t network_version = 0;
 
   bool operator==(const Header&) const = default;
 };

@@ -135,7 +135,7 @@ TEST(SliceCodec, EveryCutAndAnotherVersionAreRefused) {
     for (size_t size = 0; size < bytes.size(); ++size) ASSERT_FALSE(decode_slice(ByteView(bytes).first(size), decoded));
     bytes[0] = 9;
     EXPECT_EQ(decode_slice(bytes, decoded).error().message,
-              "a slice has format version 9, but this release reads versions 2 to 4");
+              "a slice has format version 9, but this release reads versions 2 to 5");
   }
 }
 
@@ -221,15 +221,20 @@ TEST(Reports, EveryStoredVersionsAreRead) {
   const Bytes fourth{4, 0, 7, 8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1, 0,   0, 1, 3,
                      4, 1, 2, 1, 5,  0, 0, 2, 0, 1, 9, 3, 6, 2, 0, 130, 1, 0};
   batch.header.outside.unnamed_ends = {0, 130};
-  EXPECT_EQ(encode_report(batch), fourth);
+  EXPECT_TRUE(or_throw(decode_report(Bytes(fourth))) == Report(batch));
+  EXPECT_TRUE(or_throw(decode_report(Bytes{4, 1, 7, 2, 6, 9, static_cast<uint8_t>(Reason::spool_lost)})) ==
+              Report(Gap{7, {1, 3}, 9, Reason::spool_lost}));
+  batch.header.hop_samples.front().flow = 11;
+  batch.header.network_version = 12;
+  EXPECT_TRUE(or_throw(decode_report(encode_report(batch))) == Report(batch));
 }
 
 TEST(Wire, RefusesAnotherVersion) {
   Bytes bytes = or_throw(WireEncoder().encode(Gap{1, {5, 9}, 7, Reason::not_capturing}));
-  EXPECT_EQ(bytes[0], 6);
+  EXPECT_EQ(bytes[0], 7);
   bytes[0] = 4;
   EXPECT_EQ(WireDecoder().decode(SharedBytes(Bytes(bytes))).error().message,
-            "a report came in wire format 4, but this release reads version 6; run one release throughout");
+            "a report came in wire format 4, but this release reads version 7; run one release throughout");
 }
 
 TEST(Wire, AKeyCrossesOnce) {
