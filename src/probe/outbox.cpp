@@ -1,7 +1,5 @@
 #include "probe/outbox.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 namespace sojourn::probe {
@@ -170,39 +168,42 @@ SlotRange Outbox::backlog_to_read() const {
 }
 
 void Outbox::work() {
-  if (working_) return;
+  if (working_since_) return;
   const bool write = woken_ || flush_due_;
   const SlotRange wanted = take_back_from_ ? SlotRange() : backlog_to_read();
   if (!write && wanted.empty()) return;
 
-  working_ = true;
+  working_since_ = loop_.steady_now();
   writing_ = write;
   woken_ = flush_due_ = false;
   if (write) flush_timer_.reset();
   out_.add(wanted);
   loop_.compute(
       Pool::disk,
-      [this, write, wanted, from = take_back_from_, give_up = giving_up_,
+      [this, write, wanted, from = take_back_from_, give_up = giving_up_, now = loop_.steady_now(),
        sealed = write ? hooks_.collect() : std::vector<Sealed>(),
        acknowledged = write ? std::exchange(unsaved_acknowledgements_, {}) : RangeSet(),
        place = may_place_ ? hooks_.place : Placer()]() mutable {
         Outcome outcome;
+        spool_->note_time(now);
         if (from) outcome.taken_back_from = spool_->take_back(from->first, from->second);
         if (write) outcome.fresh = spool_->append(std::move(sealed), acknowledged, place);
         if (write && give_up) std::ranges::move(spool_->give_up_unsaved(), std::back_inserter(outcome.fresh));
         if (!wanted.empty()) {
           auto backlog = spool_->read(wanted, read_ahead_bytes);
-          if (!backlog) spdlog::warn("cannot read the spool: {}", backlog.error().message);
+          if (!backlog) outcome.unread = {wanted.begin, std::min(wanted.end, spool_->end_of_file_at(wanted.begin))};
           outcome.backlog = std::move(backlog).value_or(std::vector<Report>());
         }
         outcome.usage = spool_->usage();
+        outcome.inherited = spool_->take_inherited();
         return outcome;
       },
       [this, wanted](Outcome outcome) { finish_work(std::move(outcome), wanted); });
 }
 
 void Outbox::finish_work(Outcome outcome, SlotRange wanted) {
-  working_ = writing_ = false;
+  working_since_.reset();
+  writing_ = false;
   usage_ = std::move(outcome.usage);
   if (outcome.taken_back_from) forget_from(*outcome.taken_back_from);
   failing_since_ = usage_.problem.empty() ? std::nullopt : std::optional(failing_since_.value_or(loop_.steady_now()));
@@ -215,7 +216,11 @@ void Outbox::finish_work(Outcome outcome, SlotRange wanted) {
     if (std::holds_alternative<batch::Gap>(report)) owed_gaps_.add(slots_of(report));
     if (live_first_) add_live(std::move(report));
   }
-  if (!wanted.empty()) outcome.backlog.empty() ? defer(wanted) : put_back(wanted);
+  owed_.add(outcome.inherited);
+  // The files behind one that fails go meanwhile.
+  if (!outcome.unread.empty()) wanted.begin = outcome.unread.end;
+  if (!wanted.empty()) outcome.backlog.empty() && outcome.unread.empty() ? defer(wanted) : put_back(wanted);
+  if (!outcome.unread.empty()) defer(outcome.unread);
   for (Report& report : outcome.backlog) {
     const SlotRange slots = slots_of(report);
     if (std::holds_alternative<batch::Gap>(report)) owed_gaps_.add(slots);

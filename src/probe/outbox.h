@@ -60,11 +60,15 @@ class Outbox {
   }
   /// How long the disk has refused every write.
   [[nodiscard]] Nanos failing_for() const { return failing_since_ ? loop_.steady_now() - *failing_since_ : 0ns; }
+  /// How long the disk has been at its present job.
+  [[nodiscard]] Nanos busy_for() const { return working_since_ ? loop_.steady_now() - *working_since_ : 0ns; }
 
  private:
   struct Outcome {
     std::vector<batch::Report> fresh;
     std::vector<batch::Report> backlog;
+    SlotRange unread;
+    SlotRange inherited;
     SpoolUsage usage;
     std::optional<Slot> taken_back_from;
   };
@@ -103,7 +107,7 @@ class Outbox {
   bool in_outage_ = false;
   bool oldest_first_ = false;
   bool has_sent_live_ = false;
-  bool working_ = false;
+  std::optional<Nanos> working_since_;
   bool writing_ = false;
   bool woken_ = false;
   bool flush_due_ = false;

@@ -16,10 +16,10 @@ using packet::CaptureKind;
 constexpr Nanos chore_interval = 1s;
 constexpr Nanos time_to_stop = 2s;
 constexpr Nanos longest_wait_for_future = 10min;
-/// A batch is never sent unsaved. Once the disk has refused writes for this long, rows turn unknown rather than wait.
-constexpr Nanos disk_patience = 10min;
-/// The same for a probe that could otherwise exit.
+/// A batch is never sent unsaved. A probe that could otherwise exit waits this long for a disk that refuses writes.
 constexpr Nanos last_disk_patience = 30s;
+/// A disk job that takes longer makes rows late.
+constexpr Nanos longest_disk_job = 5s;
 /// The sealer is given a new order this long before it applies, and holds one at a time.
 constexpr Slot order_lead_slots = 2 * slots_per_second;
 /// A file could be read to its end under outdated settings before the cluster's come, so it waits this long for them.
@@ -91,9 +91,12 @@ class Probe::State {
   ProbeView view() {
     const Member* collector = uplink_.collector();
     const auto newest = handover_.newest_batch();
+    SpoolUsage spool = outbox_.usage();
+    if (outbox_.busy_for() > longest_disk_job)
+      spool.problem = fmt::format("the spool's disk has not answered for {} s", outbox_.busy_for() / 1s);
     return {status(),
             uplink_.counts(),
-            outbox_.usage(),
+            std::move(spool),
             collector != nullptr ? collector->name : "",
             newest ? std::optional(newest->header.slot) : std::nullopt,
             certificate_expires_};

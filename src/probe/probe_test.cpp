@@ -397,5 +397,33 @@ TEST_P(ProbeFaultTest, EverySlotEndsAsOneBatchOrAGap) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ProbeFaultTest, testing::Range<uint64_t>(0, 30));
 
+TEST_F(ProbeTest, SendsTheFilesBehindOnesThatFailToRead) {
+  TestProbe& probe = add_probe();
+  probe.boot();
+  world.run_for(2s);
+  set_cut(probe, true);
+  world.run_for(150s);
+  const std::vector<FileInfo> files = or_throw(probe.disk->list("spool/"));
+  for (const size_t position : {0, 1}) probe.disk->set_unreadable(files.at(position).name);
+  const Slot returned = slot_at(world.now());
+  set_cut(probe, false);
+  world.run_for(30s);
+  EXPECT_TRUE(from(probe).covered.contains({returned - 25 * slots_per_second, returned}));
+  for (const size_t position : {0, 1}) probe.disk->set_unreadable(files.at(position).name, 0, 0);
+  world.run_for(30s);
+  EXPECT_TRUE(current(probe));
+  EXPECT_EQ(probe.probe->view().spool.slots_lost, 0);
+}
+
+TEST_F(ProbeTest, SaysThatItsDiskHangs) {
+  TestProbe& probe = add_probe();
+  probe.boot();
+  world.run_for(2s);
+  EXPECT_EQ(probe.probe->view().spool.problem, "");
+  probe.host->set_pool_delay(Pool::disk, 1000h);
+  world.run_for(10s);
+  EXPECT_NE(probe.probe->view().spool.problem, "");
+}
+
 }  // namespace
 }  // namespace sojourn::probe

@@ -10,6 +10,7 @@ struct Content {
   size_t synced = 0;
   /// A sync of these bytes failed. They still read well, but no later sync writes them.
   std::vector<std::pair<size_t, size_t>> never_written;
+  std::pair<uint64_t, uint64_t> unreadable;
 };
 using Files = std::map<std::string, std::shared_ptr<Content>>;
 
@@ -91,6 +92,8 @@ class FakeDisk::FakeFile final : public File {
     const std::scoped_lock lock(disk_->mutex);
     if (const uint64_t read = disk_->reads++; read >= disk_->failing_reads.first && read < disk_->failing_reads.second)
       return fail("Input/output error");
+    if (offset < content_->unreadable.second && offset + size > content_->unreadable.first)
+      return fail("Input/output error");
     if (offset + size > content_->bytes.size()) return fail("the file ends before byte {}", offset + size);
     disk_->bytes_read += size;
     const ByteView part = ByteView(content_->bytes).subspan(offset, size);
@@ -127,6 +130,11 @@ void FakeDisk::set_capacity(uint64_t bytes) {
 void FakeDisk::fail_read_after(uint64_t good, uint64_t bad) {
   const std::scoped_lock lock(state_->mutex);
   state_->failing_reads = {state_->reads + good, state_->reads + good + bad};
+}
+
+void FakeDisk::set_unreadable(const std::string& name, uint64_t begin, uint64_t end) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->files.at(name)->unreadable = {begin, end};
 }
 
 void FakeDisk::set_failing(bool failing) {

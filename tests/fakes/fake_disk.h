@@ -23,6 +23,8 @@ class FakeDisk final : public Disk {
   void set_failing(bool failing);
   /// The `bad` reads after the next `good` ones fail.
   void fail_read_after(uint64_t good, uint64_t bad = 1);
+  /// Reads that touch these bytes of the file fail, until an empty range is given.
+  void set_unreadable(const std::string& name, uint64_t begin = 0, uint64_t end = UINT64_MAX);
   /// Flips one byte of a random file.
   void damage(std::mt19937_64& random);
   /// Called before each change to the disk, so that a test can cut the power in the middle of a job.

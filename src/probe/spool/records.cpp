@@ -3,6 +3,11 @@
 #include "batch/link/messages.h"
 
 namespace sojourn::probe {
+namespace {
+
+tl::unexpected<Error> as_damage(const Error& error) { return fail(Error{error.message, true}); }
+
+}  // namespace
 
 void write_report(ByteWriter& out, const batch::Report& report, bool placed) {
   const SpoolRecord record = StoredReport{batch::slots_of(report), placed, batch::encode_report(report)};
@@ -16,7 +21,7 @@ Result<> scan_spool_file(const File& file, const std::function<void(Extent, Spoo
   SOJOURN_TRY(scan_records(file, [&](Extent extent, ByteView payload) {
     auto record = unpack<SpoolRecord>(spool_format, payload);
     if (record) return visit(extent, std::move(*record));
-    understood = fail(record.error());
+    understood = as_damage(record.error());
   }));
   return understood;
 }
@@ -25,10 +30,12 @@ Result<batch::Report> read_report(const File& file, Extent extent) {
   const auto payload = read_record(file, extent);
   SOJOURN_TRY(payload);
   const auto record = unpack<SpoolRecord>(spool_format, *payload);
-  SOJOURN_TRY(record);
+  if (!record) return as_damage(record.error());
   const auto* stored = std::get_if<StoredReport>(&*record);
-  if (stored == nullptr) return fail("the record at byte {} is not a report", extent.offset);
-  return batch::decode_report(stored->report);
+  if (stored == nullptr) return as_damage({fmt::format("the record at byte {} is not a report", extent.offset)});
+  auto report = batch::decode_report(stored->report);
+  if (!report) return as_damage(report.error());
+  return report;
 }
 
 }  // namespace sojourn::probe

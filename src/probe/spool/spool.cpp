@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/salvaged.h"
 #include "batch/link/messages.h"
 
 namespace sojourn::probe {
@@ -15,12 +16,19 @@ using batch::slots_of;
 
 constexpr Slot least_spool_slots = least_spool_time / slot_length;
 constexpr uint64_t least_free_bytes = 256 << 20;
-constexpr size_t most_unsaved_unplaced = 240;
-/// A gap cannot be taken back, so a file that fails to open is tried this often before it counts as lost.
-constexpr size_t most_failed_reads = 10;
+/// What one file adds to the age of those before it, at most. Its slots may span far more, if a clock leapt.
+constexpr Slot most_age_per_file = 60 * slots_per_second;
 const std::string file_note = "file";
 
 bool is_open_ended(const Report& report) { return slots_of(report).end == latest_slot; }
+
+/// How long reports have been made since the oldest file ended, at least.
+Slot age_of_oldest(const Segments& segments) {
+  Slot age = 0;
+  for (size_t next = 2; next < segments.all().size(); ++next)
+    age += std::clamp<Slot>(segments.all()[next].first - segments.all()[next - 1].first, 0, most_age_per_file);
+  return age;
+}
 
 }  // namespace
 
@@ -44,16 +52,19 @@ Result<std::unique_ptr<Spool>> Spool::open(Disk& disk, SpoolSettings settings, u
 Result<> Spool::recover() {
   std::optional<uint64_t> found;  // The number of the segment with the ledger.
   for (const Segment& segment : placed_.all() | std::views::reverse) {
-    const auto file = placed_.file_of(segment);
-    SOJOURN_TRY(file);
-    if (!*file) continue;
-    // The last run may have been killed between its write and its sync.
-    if (const auto synced = (*file)->sync(); !synced) spdlog::warn(synced.error().message);
-    SOJOURN_TRY(scan_spool_file(**file, [&](Extent, SpoolRecord record) {
-      if (!std::holds_alternative<Ledger>(record)) return;
-      ledger_ = std::get<Ledger>(std::move(record));
-      found = segment.number;
-    }));
+    const auto scanned = placed_.file_of(segment).and_then([&](const std::shared_ptr<File>& file) {
+      if (!file) return Result<>();
+      // The last run may have been killed between its write and its sync.
+      if (const auto synced = file->sync(); !synced) spdlog::warn(synced.error().message);
+      return scan_spool_file(*file, [&](Extent, SpoolRecord record) {
+        if (!std::holds_alternative<Ledger>(record)) return;
+        ledger_ = std::get<Ledger>(std::move(record));
+        found = segment.number;
+      });
+    });
+    if (!scanned && scanned.error().is_damage) return scanned;
+    if (!scanned) spdlog::warn("cannot read the spool's ledger: {}", scanned.error().message);
+    end_is_unread_ |= !scanned;
     if (found) break;
   }
   if (found && ledger_.probe != settings_.probe) return fail("it holds the spool of another probe");
@@ -71,7 +82,7 @@ Result<> Spool::recover() {
     ledger_.owed.add({ledger_.resume_at, placed_.all().back().first});
     ledger_.resume_at = placed_.all().back().first;
   }
-  while (!unplaced_.all().empty() && unplaced_.all().front().number < ledger_.next_unplaced) unplaced_.remove(0);
+  remove_admitted_segments();
   saved_until_ = ledger_.resume_at;
   unplaced_.number_from(ledger_.next_unplaced);
   return {};
@@ -89,13 +100,14 @@ Result<> Spool::make_way_for_file() {
   while (!placed_.all().empty()) placed_.remove(0);
   ledger_.owed = ledger_.owed_gaps = {};
   saved_until_ = ledger_.resume_at = earliest_slot;
+  end_is_unread_ = false;
   return {};
 }
 
 SpoolUsage Spool::usage() const {
   SpoolUsage usage{.bytes = placed_.bytes() + unplaced_.bytes(),
                    .reported_until = ledger_.resume_at,
-                   .holds_unplaced = !unplaced_.all().empty() || !unsaved_unplaced_.empty(),
+                   .holds_unplaced = admitted_segments() < unplaced_.all().size() || !unsaved_unplaced_.empty(),
                    .holds_unsaved = !unsaved_.empty(),
                    .slots_lost = slots_lost_,
                    .problem = problem_};
@@ -111,8 +123,8 @@ std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& ac
     unsaved_unplaced_.push_back(std::move(one));
   }
 
-  const bool placed_some = !unplaced_.all().empty() && unsaved_.empty() && place_oldest(place);
-  const bool none_ahead = unplaced_.all().size() == (placed_some ? 1 : 0);
+  const bool placed_some = admitted_segments() < unplaced_.all().size() && unsaved_.empty() && place_oldest(place);
+  const bool none_ahead = admitted_segments() == unplaced_.all().size();
   for (; none_ahead && !unsaved_unplaced_.empty(); unsaved_unplaced_.pop_front()) {
     Sealed& next = unsaved_unplaced_.front();
     auto report = next.placed ? std::move(next.report) : place ? place(next.report) : std::optional<Report>();
@@ -123,14 +135,18 @@ std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& ac
   std::vector<Report> ready;
   if (!unsaved_.empty() || !acknowledged.empty() || placed_some || !problem_.empty()) ready = commit();
   // Room is found where it costs least. The newest segment goes last, since it holds the ledger.
-  if (placed_some) unplaced_.remove(0);
-  if (!problem_.empty() && (reserve_.release() || placed_some)) ready = commit();
+  if (!problem_.empty() && reserve_.release()) ready = commit();
   if (!problem_.empty() && remove_acknowledged(0)) ready = commit();
+  // Until a write succeeds, these are the only copy. They go sooner only if that write needs their room.
+  if (!problem_.empty() && disk_.free_bytes() < usage().unsaved_bytes && remove_admitted_segments()) ready = commit();
   save_unplaced();
   for (size_t bytes = usage().unsaved_bytes; bytes > settings_.unsaved_bytes; ready.push_back(give_up_oldest())) {
     bytes -= batch::bytes_held_by(unsaved_.front());
   }
-  while (unsaved_unplaced_.size() > most_unsaved_unplaced) unsaved_unplaced_.pop_front();
+  size_t unplaced_bytes = 0;
+  for (const Sealed& one : unsaved_unplaced_) unplaced_bytes += batch::bytes_held_by(one.report);
+  for (; unplaced_bytes > settings_.unsaved_bytes; unsaved_unplaced_.pop_front())
+    unplaced_bytes -= batch::bytes_held_by(unsaved_unplaced_.front().report);
   remove_acknowledged(1);
   drop_oldest_if_short_of_room();
   return ready;
@@ -173,6 +189,13 @@ void Spool::admit(Report report) {
   const SlotRange slots = slots_of(report);
   if (slots.empty() || slots.end <= ledger_.resume_at) return;
   auto* gap = std::get_if<batch::Gap>(&report);
+  if (std::exchange(end_is_unread_, false)) {
+    const Slot first = gap != nullptr && !is_open_ended(report) ? slots.end : slots.begin;
+    inherited_ = {ledger_.resume_at, std::max(ledger_.resume_at, first)};
+    ledger_.owed.add(inherited_);
+    ledger_.resume_at = inherited_.end;
+    return admit(std::move(report));
+  }
   if (slots.begin > ledger_.resume_at && (gap == nullptr || is_open_ended(report))) {
     admit(lose({ledger_.resume_at, slots.begin}));
   }
@@ -185,7 +208,7 @@ void Spool::admit(Report report) {
 
 bool Spool::place_oldest(const Placer& place) {
   if (!place && !sealer_has_placed_) return false;
-  const Segment oldest = unplaced_.all().front();
+  const Segment oldest = unplaced_.all()[admitted_segments()];
   std::vector<Report> reports;
   bool placeable = true;
   const auto collect = [&](Extent, SpoolRecord record) {
@@ -198,20 +221,35 @@ bool Spool::place_oldest(const Placer& place) {
     placeable &= moved.has_value();
     if (moved) reports.push_back(std::move(*moved));
   };
-  const auto scanned = unplaced_.file_of(oldest).and_then(
-      [&](const std::shared_ptr<File>& file) { return file ? scan_spool_file(*file, collect) : Result<>(); });
-  if (!scanned && ++failed_reads_ < most_failed_reads) return false;
+  const auto scanned = read_patiently(unplaced_, oldest, [&](const File& file) {
+    reports.clear();
+    return scan_spool_file(file, collect);
+  });
+  if (!scanned) return false;
   // What a sealer that places its own reports cannot place, nobody ever will.
   if (!placeable && !sealer_has_placed_) return false;
 
-  failed_reads_ = 0;
   for (Report& report : reports) admit(std::move(report));
   // A later run would place them elsewhere. They are sent only once this is saved, and it then ignores the file.
   ledger_.next_unplaced = oldest.number + 1;
+  if (unplaced_.is_tail(oldest)) unplaced_.close_tail();
   return true;
 }
 
+size_t Spool::admitted_segments() const {
+  return std::ranges::lower_bound(unplaced_.all(), ledger_.next_unplaced, {}, &Segment::number) -
+         unplaced_.all().begin();
+}
+
+bool Spool::remove_admitted_segments() {
+  const size_t count = admitted_segments();
+  for (size_t left = count; left > 0; --left) unplaced_.remove(0);
+  return count > 0;
+}
+
 std::vector<Report> Spool::commit() {
+  // A new file would say where the unread one ends, which is not known yet.
+  if (end_is_unread_) return {};
   ByteWriter out;
   Index added;
   for (const Report& report : unsaved_) {
@@ -226,6 +264,7 @@ std::vector<Report> Spool::commit() {
   note_outcome(offset);
   if (!offset) return {};
   saved_until_ = ledger_.resume_at;
+  remove_admitted_segments();
   if (*offset == 0) indexes_.erase(indexes_.lower_bound(placed_.all().back().number - 1), indexes_.end());
   Index& index = indexes_[placed_.all().back().number];
   for (const auto& [slots, extent] : added) index[slots] = {*offset + extent.offset, extent.size};
@@ -237,7 +276,6 @@ void Spool::save_unplaced() {
   if (unsaved_unplaced_.empty()) return;
   ByteWriter out;
   for (const Sealed& sealed : unsaved_unplaced_) write_report(out, sealed.report, sealed.placed);
-  newest_unplaced_ = batch::due_slot(slots_of(unsaved_unplaced_.back().report));
   const auto offset = unplaced_.append(batch::due_slot(slots_of(unsaved_unplaced_.front().report)), out.view());
   note_outcome(offset);
   if (offset) unsaved_unplaced_.clear();
@@ -272,14 +310,14 @@ bool Spool::remove_acknowledged(size_t kept) {
 }
 
 void Spool::drop_oldest_if_short_of_room() {
-  const auto expendable = [&](const Segments& segments, Slot newest) {
-    return settings_.cap_bytes && segments.all().size() > 1 && newest - segments.all()[1].first > least_spool_slots &&
-           (placed_.bytes() + unplaced_.bytes() > *settings_.cap_bytes || disk_.free_bytes() < least_free_bytes);
+  const auto expendable = [&](const Segments& segments) {
+    return settings_.cap_bytes && segments.all().size() > least_spool_slots / most_age_per_file &&
+           (placed_.bytes() + unplaced_.bytes() > *settings_.cap_bytes || disk_.free_bytes() < least_free_bytes) &&
+           age_of_oldest(segments) >= least_spool_slots;
   };
-  for (const auto& [segments, newest] :
-       {std::pair(&placed_, ledger_.resume_at), std::pair(&unplaced_, newest_unplaced_)}) {
-    if (expendable(*segments, newest)) segments->measure();
-    while (expendable(*segments, newest)) segments->remove(0);
+  for (Segments* segments : {&placed_, &unplaced_}) {
+    if (expendable(*segments)) segments->measure();
+    while (expendable(*segments)) segments->remove(0);
   }
 }
 
@@ -307,11 +345,10 @@ Result<std::vector<Report>> Spool::read(SlotRange slots, size_t enough_bytes) {
        ++position) {
     const auto outcome = read_segment(position, {next, std::min(slots.end, slots_of_segment(position).end)}, take);
     if (outcome) continue;
-    if (!reports.empty()) return reports;
-    if (++failed_reads_ < most_failed_reads) return fail(outcome.error());
-    failed_reads_ = 0;
+    if (const Slot first = placed_.all()[position].first; next < first) reports.emplace_back(lose({next, first}));
+    if (reports.empty()) return fail(outcome.error());
+    return reports;
   }
-  failed_reads_ = 0;
   if (bytes >= enough_bytes) return reports;
   if (const Slot end = std::min(slots.end, ledger_.resume_at); next < end) reports.emplace_back(lose({next, end}));
   if (slots.end == latest_slot) {
@@ -320,20 +357,50 @@ Result<std::vector<Report>> Spool::read(SlotRange slots, size_t enough_bytes) {
   return reports;
 }
 
+Slot Spool::end_of_file_at(Slot slot) const {
+  const auto after = std::ranges::upper_bound(placed_.all(), slot, {}, &Segment::first);
+  return after == placed_.all().end() ? latest_slot : after->first;
+}
+
 Result<> Spool::read_segment(size_t position, SlotRange slots, const std::function<bool(Report)>& take) {
-  const auto file = placed_.file_of(placed_.all()[position]);
-  SOJOURN_TRY(file);
-  if (!*file) return {};
-  const auto index = index_of(placed_.all()[position], **file);
-  SOJOURN_TRY(index);
+  const Segment& segment = placed_.all()[position];
   const Slot segment_end = slots_of_segment(position).end;
-  for (const auto& [held, extent] : **index) {
-    // What reaches past the segment's end was superseded by a later run.
-    if (held.end <= slots.begin || held.begin >= slots.end || held.end > segment_end) continue;
-    auto report = read_report(**file, extent);
-    if (report && !take(std::move(*report))) break;
+  return read_patiently(placed_, segment, [&](const File& file) -> Result<> {
+    const auto index = index_of(segment, file);
+    SOJOURN_TRY(index);
+    for (const auto& [held, extent] : **index) {
+      // What reaches past the segment's end was superseded by a later run.
+      if (held.end <= slots.begin || held.begin >= slots.end || held.end > segment_end) continue;
+      auto report = read_report(file, extent);
+      if (!report && !report.error().is_damage) return fail(report.error());
+      if (report && !take(std::move(*report))) break;
+    }
+    return {};
+  });
+}
+
+Result<> Spool::read_patiently(const Segments& series, const Segment& segment,
+                               const std::function<Result<>(const File&)>& read) {
+  const std::string name = series.name_of(segment);
+  const auto file = series.file_of(segment);
+  const auto outcome =
+      file.and_then([&](const std::shared_ptr<File>& open) { return open ? read(*open) : Result<>(); });
+  if (outcome) {
+    patience_.note_success(name);
+    return {};
   }
+  const Nanos failing_for = patience_.note_failure(name, outcome.error());
+  if (failing_for < file_patience || (failing_for < disk_patience && !works_but_for(name))) return outcome;
+  if (file) std::ignore = read(Salvaged(**file));
   return {};
+}
+
+bool Spool::works_but_for(const std::string& name) const {
+  if (!problem_.empty()) return false;
+  return std::ranges::any_of(placed_.all() | std::views::reverse | std::views::take(2), [&](const Segment& other) {
+    const std::shared_ptr<File> file = placed_.file_of(other).value_or(nullptr);
+    return placed_.name_of(other) != name && file && file->read(0, record_header_bytes).has_value();
+  });
 }
 
 Result<const Spool::Index*> Spool::index_of(const Segment& segment, const File& file) {

@@ -5,6 +5,7 @@
 // for and cannot be found, it gives a gap.
 #pragma once
 
+#include "probe/spool/patience.h"
 #include "probe/spool/records.h"
 #include "probe/spool/reserve.h"
 #include "probe/spool/segments.h"
@@ -46,6 +47,10 @@ class Spool {
 
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] SpoolUsage usage() const;
+  /// Only the passing of this time makes it give up on a file that fails to read.
+  void note_time(Nanos steady) { patience_.note_time(steady); }
+  /// Slots that have become owed with no report from append(): those of an earlier run whose ledger could not be read.
+  [[nodiscard]] SlotRange take_inherited() { return std::exchange(inherited_, {}); }
 
   /// Saves `sealed` and the acknowledgements in one synced write, and returns the reports that may now be sent. They
   /// are in order and tile the axis: holes become gaps, and what overlaps earlier reports is cut. Unplaced reports, and
@@ -61,8 +66,10 @@ class Spool {
   [[nodiscard]] std::vector<batch::Report> give_up_unsaved();
 
   /// Reports that tile the start of `slots`, which must have been returned and still be owed. Stops once it has about
-  /// `enough_bytes`.
+  /// `enough_bytes`. A failure concerns only the file that holds the first slot.
   [[nodiscard]] Result<std::vector<batch::Report>> read(SlotRange slots, size_t enough_bytes);
+  /// Where the file that holds `slot` ends.
+  [[nodiscard]] Slot end_of_file_at(Slot slot) const;
 
  private:
   using Index = std::map<SlotRange, Extent>;
@@ -72,8 +79,12 @@ class Spool {
   [[nodiscard]] Result<> make_way_for_file();
 
   void admit(batch::Report report);
-  /// True if the reports of the oldest unplaced segment have been admitted.
+  /// True if the reports of the oldest unplaced segment that still waits have been admitted.
   bool place_oldest(const Placer& place);
+  /// How many unplaced segments, from the oldest, have been admitted. They stay until that is saved.
+  [[nodiscard]] size_t admitted_segments() const;
+  /// True if it freed any room.
+  bool remove_admitted_segments();
   /// Returns the reports that it has saved.
   std::vector<batch::Report> commit();
   void save_unplaced();
@@ -85,6 +96,11 @@ class Spool {
 
   [[nodiscard]] SlotRange slots_of_segment(size_t position) const;
   [[nodiscard]] Result<> read_segment(size_t position, SlotRange slots, const std::function<bool(batch::Report)>& take);
+  /// Runs `read` on the segment's file, unless that is gone. It fails for as long as a failure may pass. After that,
+  /// `read` gets what can be salvaged.
+  [[nodiscard]] Result<> read_patiently(const Segments& series, const Segment& segment,
+                                        const std::function<Result<>(const File&)>& read);
+  [[nodiscard]] bool works_but_for(const std::string& name) const;
   [[nodiscard]] Result<const Index*> index_of(const Segment& segment, const File& file);
   [[nodiscard]] batch::Gap lose(SlotRange slots);
 
@@ -97,9 +113,10 @@ class Spool {
   std::deque<batch::Report> unsaved_;  // Admitted, and not yet returned.
   std::deque<Sealed> unsaved_unplaced_;
   Slot saved_until_ = earliest_slot;
-  Slot newest_unplaced_ = earliest_slot;
   bool sealer_has_placed_ = false;
-  size_t failed_reads_ = 0;  // In a row.
+  bool end_is_unread_ = false;  // The newest file could not be read, so it may hold any slot before this run's first.
+  SlotRange inherited_;
+  ReadPatience patience_;
   uint64_t slots_lost_ = 0;
   std::string problem_;
   Reserve reserve_;

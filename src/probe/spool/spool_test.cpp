@@ -245,13 +245,83 @@ TEST_F(SpoolTest, TheCapDropsOnlyWhatIsOlderThanSixHours) {
   settings.cap_bytes = 1000;
   restart();
   begin_at(0);
-  for (Slot slot = 0; slot < 7 * hour; slot += 60) append({batch_at(slot), gap(slot + 1, slot + 60)});
+  fill({0, 7 * hour}, 1);
   const std::vector<Report> left = read_owed();
   const SlotRange dropped = std::get<batch::Gap>(left.front()).slots;
   EXPECT_EQ(std::get<batch::Gap>(left.front()).reason, Reason::spool_lost);
   EXPECT_EQ(dropped.begin, 0);
   EXPECT_THAT(dropped.end, testing::AllOf(testing::Gt(hour / 2), testing::Le(hour)));
-  EXPECT_EQ(left.size(), 1 + 2 * (7 * hour - dropped.end) / 60);
+  EXPECT_EQ(left.size(), 1 + 7 * hour - dropped.end);
+}
+
+TEST_F(SpoolTest, AClockThatLeapsAgesNoReport) {
+  constexpr Slot day = 86400 * slots_per_second;
+  settings.cap_bytes = 1000;
+  restart();
+  begin_at(0);
+  fill({0, 600});
+  append({gap(600, day)});
+  fill({day, day + 600});
+  EXPECT_EQ(owed(), fmt::format("0-600 600..{}:not_capturing {}-{}", day, day, day + 600));
+}
+
+TEST_F(SpoolTest, ReadsThatFailForMinutesLoseNothing) {
+  begin_at(0);
+  fill({0, 100});
+  disk->fail_read_after(0, INT64_MAX);
+  for (Nanos now{}; now < disk_patience; now += 1s) {
+    spool->note_time(now);
+    ASSERT_FALSE(spool->read({0, 100}, SIZE_MAX));
+  }
+  disk->fail_read_after(0, 0);
+  EXPECT_EQ(owed(), "0-100");
+}
+
+TEST_F(SpoolTest, EachUnreadableFileCostsOnlyItself) {
+  begin_at(0);
+  fill({0, 800});
+  disk->set_unreadable(files().at(0).name);
+  disk->set_unreadable(files().at(1).name);
+  for (const Slot slot : {0, 237}) EXPECT_FALSE(spool->read({slot, 800}, SIZE_MAX));
+  EXPECT_EQ(describe(or_throw(spool->read({spool->end_of_file_at(237), 800}, SIZE_MAX))), "477-800");
+  spool->note_time(file_patience);
+  EXPECT_EQ(owed(), "0..477:spool_lost 477-800");
+}
+
+TEST_F(SpoolTest, AnUnreadableSectorCostsOnlyItsBatches) {
+  begin_at(0);
+  fill({0, 300}, 5000);
+  restart();
+  disk->set_unreadable(files().at(0).name, 10 * 4096, 11 * 4096);
+  EXPECT_FALSE(spool->read({0, 300}, SIZE_MAX));
+  spool->note_time(file_patience);
+  EXPECT_GE(std::ranges::count(read_owed(), 0, &Report::index), 298);
+}
+
+TEST_F(SpoolTest, StartsBesideAnUnreadableNewestFileAndSendsItOnceItReads) {
+  begin_at(0);
+  fill({0, 300});
+  const std::string newest = files().back().name;
+  disk->set_unreadable(newest);
+  restart();
+  acknowledge({0, 10});
+  EXPECT_EQ(append({gap(237, 310), batch_at(310)}), "310-311");
+  EXPECT_EQ(spool->take_inherited(), SlotRange(237, 310));
+  disk->set_unreadable(newest, 0, 0);
+  EXPECT_EQ(owed(), "10-300 300..310:spool_lost 310-311");
+}
+
+TEST_F(SpoolTest, UnplacedReportsStayUntilTheirPlacingIsSaved) {
+  std::mt19937_64 random(1);
+  append({gap(earliest_slot, 0, false), batch_at(0, 100, false), batch_at(1, 100, false)});
+  disk->set_failing(true);
+  EXPECT_EQ(append({}, moved_by(40)), "");
+  append({}, moved_by(40));
+  disk->crash(random);
+  disk->set_failing(false);
+  restart();
+  EXPECT_EQ(append({}, moved_by(40)), "..40:not_capturing 40-42");
+  EXPECT_THAT(or_throw(disk->list("unplaced/")), testing::IsEmpty());
 }
 
 TEST_F(SpoolTest, UnplacedReportsWaitOnDiskAndArePlacedOnce) {
