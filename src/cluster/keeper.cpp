@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/record_file.h"
+#include "cluster/charter/counters.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -104,7 +105,7 @@ void Keeper::keep() {
   for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
   memory_.intact = the_.duty.standing().undoubted(memory_.intact) | the_.peers.condition().intact;
   memory_.losses_before = the_.duty.loss_mark().level_before();
-  memory_.generation += checked_ ? 1 : 0;
+  if (checked_) memory_.generation = next_generation(memory_.generation, the_.peers.wall_now());
   const uint64_t version = agreement.charter().version;
   const SharedBytes charter = version != saved_charter_ ? agreement.encoded_charter() : SharedBytes();
 

@@ -194,6 +194,84 @@ TEST(Backup, NoCollectorStartsOnHalfARestoreAndASecondTryFinishesIt) {
   rig.expect_to_measure();
 }
 
+TEST(Restore, ASecondOneFromTheSameBackupUsesNoHeightOrVersionAgain) {
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  results::Query follower{.start = rig_start, .end = latest_slot, .limit = 1'000'000, .after = results::Heights()};
+  std::set<uint64_t> versions{1};
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(3) + fmt::format("# {}\n", round)}));
+    EXPECT_TRUE(versions.insert(rig.status("c1").network_version).second);
+    follower.after = rig.ask("c1", follower).heights;
+    const Second lost_at = rig.now();
+    rig.lose_all(3, true);
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    rig.expect_to_measure();
+    const auto is_new = [&, end = rig.now() - 3](const results::Row& row) {
+      return row.time >= lost_at && row.time < end;
+    };
+    const auto all = std::ranges::count_if(rig.final_rows(results::RowKind::path, rig.now()), is_new);
+    EXPECT_GT(all, 0);
+    EXPECT_EQ(std::ranges::count_if(rig.ask("c1", follower).rows, is_new), all) << round;
+  }
+}
+
+TEST(Restore, ASiteThatTheBackupLacksIsNamedAndFollowedAndNoOldDiskTakesItAway) {
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  const auto add_site = [&] {
+    ASSERT_TRUE(rig.order(order::Apply{"four.toml", network_text(4)}));
+    rig.sites = 4;
+    rig.probes["s3-e"] = {3, true};
+    rig.probes["s3-h"] = {3, false};
+    for (const char* name : {"s3-e", "s3-h"}) rig.go_live(name);
+  };
+  for (int order = 0; order < 4; ++order)
+    ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(3) + fmt::format("# {}\n", order)}));
+  add_site();
+  rig.world.run_for(40s);
+  const results::Query path{.start = rig.now() - 20, .end = rig.now() - 10, .src_site = "s3", .dst_site = "s0"};
+  const auto rows = rig.ask("c1", path).rows;
+  ASSERT_EQ(rows.size(), 40U);
+  results::Query follower{.start = rig_start, .end = latest_slot, .limit = 1'000'000, .after = results::Heights()};
+  follower.after = rig.ask("c1", follower).heights;
+  auto old_disk = rig.servers["c3"].disk->clone();
+
+  for (const char* name : {"s3-e", "s3-h"}) rig.probes[name].live = false;
+  rig.sites = 3;
+  rig.lose_all(3, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  add_site();
+  rig.expect_to_measure();
+  EXPECT_THAT(rig.ask("c1", path).unavailable, Contains(HasSubstr("has lost the results")));
+  EXPECT_THAT(rig.ask("c1", follower).rows, Contains(testing::Field(&results::Row::src_site, "s3")));
+
+  const uint64_t version = rig.status("c1").network_version;
+  rig.crash("c3", false);
+  rig.servers["c3"].disk = std::move(old_disk);
+  rig.start("c3");
+  rig.expect_to_measure();
+  EXPECT_EQ(rig.status("c3").network_version, version);
+  EXPECT_EQ(rig.ask("c1", path).rows.size(), rows.size());
+}
+
+TEST(Restore, ARetirementInTheBackupDoesNotCostTheProbesNextSpool) {
+  Saved rig;
+  rig.probes["s1-h"].cut = true;
+  rig.world.run_for(3s);
+  ASSERT_TRUE(rig.order(order::Retire{"s1-h"}));
+  ASSERT_TRUE(rig.save());
+  rig.probes["s1-h"].cut = false;
+  rig.world.run_for(5s);
+  rig.probes["s1-h"].cut = true;
+  const Second from = rig.now() + 25;
+  rig.lose_all(3, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.world.run_for(30s);
+  rig.probes["s1-h"].cut = false;
+  EXPECT_EQ(rig.await_final("c1", from, from + 5, 30s), "");
+}
+
 /// It has rows on both sides of a write-off.
 TEST(BackupFormat, DISABLED_WriteFixture) {
   Saved rig(2);

@@ -263,16 +263,9 @@ void Agreement::found() {
   });
 }
 
-void Agreement::restore(ShardRecords records, const Spans& spans, Done done) {
+void Agreement::restore(const Charter& charter, const ShardRecords& records, const Spans& spans, Done done) {
   // An earlier attempt may have landed meanwhile. Writing again could undo what has turned final since.
   if (!rolled_back_) return done({});
-  Charter charter = charter_;
-  // Collectors that stopped just as they founded the cluster have saved its charter and no placement.
-  const ShardRecords first = first_placement(charter.seats);
-  for (Shard shard = 0; shard < shard_count; ++shard) {
-    if (records[shard].placement.replicas.empty()) records[shard].placement = first[shard].placement;
-  }
-  ++charter.version;  // Swaps from before the loss, should any still land, then fail.
   write_everything(charter, records, spans, std::move(done));
 }
 

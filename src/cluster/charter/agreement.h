@@ -65,8 +65,8 @@ class Agreement {
   void amend(std::function<Result<bool>(Charter&)> edit, Done done, Premise premise = Premise::charter, int tries = 5);
   /// Succeeds once no swap that was begun before the call can land, and this copy has those that did.
   void fence(Done done);
-  /// Writes this charter, `records` and no other spans than these over a registry that was rolled back or lost.
-  void restore(ShardRecords records, const Spans& spans, Done done);
+  /// Writes all of these, and no other spans, over a registry that was rolled back or lost.
+  void restore(const Charter& charter, const ShardRecords& records, const Spans& spans, Done done);
   void read_spans(std::function<void(Result<Spans>)> done);
   void record_generation(uint64_t generation);
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/charter/counters.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -17,8 +19,6 @@ constexpr Second revision_lead_seconds = 3;
 constexpr Second replay_age_seconds = 24 * 3600;
 /// A restart is quicker than this, and copying a shard is slower.
 constexpr Nanos absent_after = 60s;
-/// A founder that remembers a cluster shows it at once, and then an empty etcd is a lost one.
-constexpr Nanos founders_awaited = 2s;
 
 template <typename Reply>
 Outcome outcome_of(const Reply& reply) {
@@ -29,24 +29,15 @@ Outcome outcome_of(const Reply& reply) {
 
 Steward::Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Chains& chains,
                  Recovery& recovery)
-    : loop_(loop),
-      agreement_(agreement),
-      peers_(peers),
-      intake_(intake),
-      chains_(chains),
-      recovery_(recovery),
-      started_(loop.steady_now()) {
+    : loop_(loop), agreement_(agreement), peers_(peers), intake_(intake), chains_(chains), recovery_(recovery) {
   agreement.on_reach.listen([this] { found_if_vacant(); });
   repeat(loop, 250ms, [this] { balance(); });
 }
 
 void Steward::found_if_vacant() {
   if (!agreement_.vacant() || agreement_.charter().seat(agreement_.self()) == nullptr) return;
-  // A newcomer that finds etcd lost reaches nobody, since members turn it away, and must not found a rival cluster.
-  const size_t founders = peers_.all().size() + 1;
-  const size_t present = std::ranges::count_if(peers_.all(), &Peer::reachable) + 1;
-  if (present == founders || (2 * present > founders && loop_.steady_now() - started_ > founders_awaited))
-    agreement_.found();
+  // Any one founder may remember a cluster, and shows it before it is in reach. An empty etcd is then a lost one.
+  if (std::ranges::all_of(peers_.all(), &Peer::reachable)) agreement_.found();
 }
 
 void Steward::serve(std::unique_ptr<Connection> connection) {
@@ -111,7 +102,8 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
     auto& revisions = charter.revisions;
     *changed = revisions.back().text != text;
     if (!*changed) return false;
-    const config::Revision next{revisions.back().version + 1, first_second_of_revision(), text};
+    const config::Revision next{next_file_version(revisions.back().version, charter.version),
+                                first_second_of_revision(), text};
     // One that a fast clock dated far ahead must not hold up its successors.
     std::erase_if(revisions, [&](const config::Revision& one) { return one.in_force_from >= next.in_force_from; });
     if (revisions.size() >= most_revisions) revisions.erase(revisions.begin());

@@ -46,7 +46,6 @@ class Steward {
   const Intake& intake_;
   const Chains& chains_;
   Recovery& recovery_;
-  Nanos started_;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;
   uint64_t last_connection_ = 0;
   std::deque<std::pair<FetchHistory, Reply>> pieces_asked_;  // By backups. The first is being read.

@@ -286,8 +286,10 @@ void Chains::backfill() {
     if (backfills_ >= most_backfills || loop_.steady_now() < chain.backfill_at) continue;
     if (!archive_.lacking(shard)) chain.asked_in_vain.clear();
     auto wanted = archive_.wanted(shard);
-    if (Peer* source = wanted ? next_source(shard, chain.asked_in_vain) : nullptr)
-      backfill(shard, *source, std::move(*wanted));
+    if (!wanted) continue;
+    Peer* source = std::exchange(chain.giver, nullptr);
+    if (source == nullptr || !source->reachable) source = next_source(shard, chain.asked_in_vain);
+    if (source != nullptr) backfill(shard, *source, std::move(*wanted));
   }
 }
 
@@ -316,7 +318,9 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
     chains_[shard].asked_in_vain.clear();
     loop_.compute(
         Pool::disk, [this, shard, piece = std::move(*reply)] { return archive_.take(shard, piece); },
-        [this, finish, rest = backfill_ration_.note(loop_.steady_now() - asked, peers_)](const Result<>& taken) {
+        [=, this, &source, rest = backfill_ration_.note(loop_.steady_now() - asked, peers_)](const Result<>& taken) {
+          // Holes are otherwise filled from the replicas in turn, so that these share the work.
+          if (taken && !(has_holes && has(source.shards, shard))) chains_[shard].giver = &source;
           if (!taken) spdlog::warn("cannot restore results: {}", taken.error().message);
           finish(rest, taken ? 0ms : 1s);
           on_advance.raise();

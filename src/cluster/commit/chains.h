@@ -57,7 +57,8 @@ class Chains {
     bool busy = false;
     uint64_t turn = 0;  ///< Picks the peer to ask next.
     Nanos backfill_at{};
-    std::set<std::string> asked_in_vain;                    ///< For history.
+    Peer* giver = nullptr;                ///< It has had more history to give, and may be the only one.
+    std::set<std::string> asked_in_vain;  ///< For history.
     std::pair<Head, std::set<std::string>> sought_in_vain;  ///< A head that is not here, and who lacks it too.
   };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/charter/counters.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -38,8 +40,9 @@ void Standing::follow_placement() {
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const uint64_t version = agreement_.records()[shard].placement.version;
     const uint64_t seen = std::exchange(watches_[shard].placement_version, version);
+    if (version == seen || (seen == 0 && is_first_version(version))) continue;
     // Across more than one step the shard may have been away and come back.
-    if (version > 1 && version != seen && (version > seen + 1 || !has(before & held, shard))) broken |= only(shard);
+    if (version > seen + 1 || !has(before & held, shard)) broken |= only(shard);
   }
   caught_up_ &= ~broken;
   for (const Shard shard : each(broken)) watches_[shard].reached_at.reset();

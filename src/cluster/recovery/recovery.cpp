@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/charter/balance.h"
+#include "cluster/charter/counters.h"
 #include "cluster/input/needs.h"
 #include "cluster/recovery/salvage.h"
 #include "store/archive/history.h"
@@ -21,9 +23,6 @@ constexpr Nanos status_lasts = 3s;
 /// A status that lists no unacknowledged batch says nothing of those that were sealed while it travelled.
 constexpr Nanos status_travels = 1s;
 constexpr Nanos second_look_after = 4s;
-/// A cluster that is restored from a backup cannot know how high its chains had grown. It skips more heights than a
-/// year adds, so that no follower's cursor lies beyond its new blocks.
-constexpr uint64_t heights_skipped_by_a_restore = uint64_t{1} << 27;
 
 /// The staged blocks are listed first, so that one which is committed meanwhile is not missed.
 TakeStock::Reply with_archive(TakeStock::Reply stocks, const store::Archive& archive) {
@@ -42,13 +41,19 @@ bool come_from_a_backup(const ShardRecords& records) {
          std::ranges::any_of(records, [](const ShardRecord& record) { return record.head.height > 0; });
 }
 
+std::string describe(const Peer& peer) {
+  return peer.problem.empty() ? peer.name : fmt::format("{} ({})", peer.name, peer.problem);
+}
+
 std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
   constexpr size_t most_named = 12;
   RangeSet seconds;
   std::vector<std::string> lanes;
+  bool has_unlisted = false;
   for (const Bridge& bridge : bridges) {
     if (bridge.seconds.empty()) continue;
     seconds |= bridge.seconds;
+    has_unlisted |= atlas.lanes(bridge.block.header.shard).empty();
     for (const auto& [lane, life] : atlas.lanes(bridge.block.header.shard))
       lanes.push_back(fmt::format("{} <-> {}", atlas.site_name(lane.low), atlas.site_name(lane.high)));
   }
@@ -62,6 +67,7 @@ std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
     lanes.resize(most_named);
     lanes.push_back(fmt::format("and {} more site pairs", count - most_named));
   }
+  if (has_unlisted) lanes.emplace_back("and any site that only a later network file had");
   return fmt::format("Any results {} are gone, for {}. Answers name the hole, and measuring goes on.",
                      store::describe_period(seconds), fmt::join(lanes, ", "));
 }
@@ -91,12 +97,12 @@ void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
         return attempt->reply({Kind::try_another, current.error().message});
       std::vector<std::string> silent;
       for (Peer* peer : the_.peers.all())
-        peer->heard_through < sounded_at ? silent.push_back(peer->name) : attempt->heard.push_back(peer);
+        peer->heard_through < sounded_at ? silent.push_back(describe(*peer)) : attempt->heard.push_back(peer);
       if (silent.size() > (order.without_one ? 1 : 0)) {
-        attempt->objection = {Kind::try_another,
-                              fmt::format("{} cannot be reached, and may know of newer results. Start every "
-                                          "collector; if one is gone for good, add --without-one",
-                                          fmt::join(silent, " and "))};
+        return attempt->reply(
+            {Kind::try_another, fmt::format("{} cannot be reached, and may know of newer results. Start every "
+                                            "collector; if one is gone for good, add --without-one",
+                                            fmt::join(silent, " and "))});
       }
       current ? look_for_losses(attempt) : restore_etcd(attempt);
     });
@@ -116,7 +122,6 @@ void Recovery::ask_all(const AttemptPtr& attempt, const Request& request, std::v
 }
 
 void Recovery::restore_etcd(const AttemptPtr& attempt) {
-  if (attempt->objection) return attempt->reply(*attempt->objection);
   ask_all(
       attempt, ListStaged{}, {},
       [this, attempt, staged = the_.chains.staged(all_shards)](const std::vector<ListStaged::Reply>& replies) mutable {
@@ -132,19 +137,45 @@ void Recovery::choose_heads(const AttemptPtr& attempt, std::span<const StagedBlo
                               return peer->reachable && peer->condition.synced;
                             });
   for (const auto& [shard, record] : salvage_heads(records, staged, all_remember)) records[shard] = record;
-  for (const Shard shard : each(come_from_a_backup(records) ? all_shards : 0)) {
-    Head& head = records[shard].head;
-    if (head.height > 0 || !agreement.atlas()->lanes(shard).empty())
-      head = {head.height + heights_skipped_by_a_restore};
-  }
-  take_stock(attempt, [this, attempt] { write_heads(attempt); });
+  take_stock(attempt, [this, attempt] { weigh_the_disks(attempt); });
 }
 
-void Recovery::write_heads(const AttemptPtr& attempt) {
+/// A collector that has stayed up knows how far the cluster had come. Otherwise every disk may have been put back, and
+/// only the probes can tell: they have had reports acknowledged that no disk holds.
+void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
+  const auto stayed_up = [](const Peer* peer) { return peer->condition.synced; };
+  if (the_.agreement.synced() || std::ranges::any_of(attempt->heard, stayed_up))
+    return write_heads(attempt, Memory::living);
+  if (come_from_a_backup(attempt->records)) return write_heads(attempt, Memory::outdated);
+  if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
+  const Look look = look_for_input(*attempt);
+  if (look.lost.empty()) return write_heads(attempt, Memory::saved);
+  const std::optional<Look> confirmed = look_twice(look);
+  if (confirmed && !confirmed->awaited.empty()) return write_heads(attempt, Memory::outdated);
+  attempt->reply({Kind::under_way, "Looking for reports that rows wait for."});
+}
+
+void Recovery::write_heads(const AttemptPtr& attempt, Memory memory) {
+  const Nanos now = the_.peers.wall_now();
+  Charter charter = the_.agreement.charter();
+  // Swaps from before the loss, should any still land, then fail.
+  charter.version = memory == Memory::living ? charter.version + 1 : version_after_loss(charter.version, now);
+  // A probe may have come back since, and its spool must be waited for.
+  if (memory == Memory::outdated) charter.retired.clear();
+  const ShardRecords first = first_placement(charter.seats);
   Spans spans;
-  for (Shard shard = 0; shard < shard_count; ++shard)
-    spans[shard] = span_at(attempt->records[shard].head, attempt->stocks[shard]);
-  the_.agreement.restore(attempt->records, spans, [this, attempt](const Result<>& restored) {
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    auto& [head, placement] = attempt->records[shard];
+    // A backup has none. Nor have collectors that stopped just as they founded the cluster.
+    if (placement.replicas.empty()) placement = first[shard].placement;
+    if (memory == Memory::outdated) {
+      // Also where it has no lane, since the network file may have had more sites.
+      head = {height_after_loss(head.height, now)};
+      placement.version = version_after_loss(placement.version, now);
+    }
+    spans[shard] = span_at(head, attempt->stocks[shard]);
+  }
+  the_.agreement.restore(charter, attempt->records, spans, [this, attempt](const Result<>& restored) {
     if (!restored) return attempt->reply({Kind::try_another, restored.error().message});
     deeds_.emplace_back("etcd is restored from the collectors.");
     look_for_losses(attempt);
@@ -249,6 +280,16 @@ Recovery::Look Recovery::look_for_input(const Attempt& attempt) const {
   return look;
 }
 
+/// A report that is on its way also looks lost, but not for long.
+std::optional<Recovery::Look> Recovery::look_twice(Look look) {
+  if (!first_look_ || look.at - first_look_->at > 2 * second_look_after) first_look_ = look;
+  if (look.at - first_look_->at < second_look_after) return std::nullopt;
+  for (auto& [probe, slots] : look.lost) slots &= first_look_->lost[probe];
+  look.awaited &= first_look_->awaited;
+  first_look_.reset();
+  return look;
+}
+
 bool Recovery::awaits_probes(const Attempt& attempt) const {
   const auto is_heard = [&](const config::Probe& probe) { return attempt.owed_from.contains(probe.id); };
   return the_.loop.steady_now() - started_ < probes_awaited &&
@@ -261,18 +302,27 @@ ShardSet Recovery::searched() const {
   return shards;
 }
 
-void Recovery::write_off(const AttemptPtr& attempt) {
+Result<std::vector<Bridge>> Recovery::plan_bridges(const Attempt& attempt, const RangeSet& unlisted) const {
   std::vector<Bridge> bridges;
   for (Shard shard = 0; shard < shard_count; ++shard) {
-    Aftermath found = aftermath(*attempt, shard);
-    found.span = attempt->spans[shard];
-    auto bridge = plan_bridge(shard, attempt->records[shard].head, attempt->stocks[shard], has(searched(), shard),
+    Aftermath found = aftermath(attempt, shard);
+    if (attempt.spans.contains(shard)) found.span = attempt.spans.at(shard);
+    found.unlisted = unlisted;
+    auto bridge = plan_bridge(shard, attempt.records[shard].head, attempt.stocks[shard], has(searched(), shard),
                               *the_.agreement.atlas(), found);
-    if (!bridge) return attempt->reply({Kind::refused, bridge.error().message});
+    SOJOURN_TRY(bridge);
     if (*bridge) bridges.push_back(std::move(**bridge));
   }
+  return bridges;
+}
+
+void Recovery::write_off(const AttemptPtr& attempt) {
+  const auto planned = plan_bridges(*attempt, {}).and_then([&](const std::vector<Bridge>& listed) {
+    return plan_bridges(*attempt, time_of_loss(listed, attempt->stocks));
+  });
+  if (!planned) return attempt->reply({Kind::refused, planned.error().message});
+  const std::vector<Bridge>& bridges = *planned;
   if (bridges.empty()) return give_up_input(attempt);
-  if (attempt->objection) return attempt->reply(*attempt->objection);
   if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   std::vector<results::Block> blocks;
   std::ranges::transform(bridges, std::back_inserter(blocks), &Bridge::block);
@@ -291,22 +341,19 @@ void Recovery::write_off(const AttemptPtr& attempt) {
 
 /// Where no block went with the input, its seconds were never final, and can turn so as unknown.
 void Recovery::give_up_input(const AttemptPtr& attempt) {
-  const Look look = attempt->objection ? Look() : look_for_input(*attempt);
+  const Look look = look_for_input(*attempt);
   if (look.lost.empty()) {
     if (deeds_.empty()) deeds_.emplace_back("etcd has everything that the collectors know.");
     return attempt->reply({Kind::done, fmt::to_string(fmt::join(std::exchange(deeds_, {}), "\n"))});
   }
-  // A report that is on its way also looks lost, but not for long.
-  if (!first_look_ || look.at - first_look_->at > 2 * second_look_after) first_look_ = look;
-  if (look.at - first_look_->at >= second_look_after) {
+  if (const std::optional<Look> confirmed = look_twice(look)) {
     RangeSet seconds;
-    for (const auto& [probe, slots] : look.lost) {
-      for (const SlotRange range : slots & first_look_->lost[probe]) {
+    for (const auto& [probe, slots] : confirmed->lost) {
+      for (const SlotRange range : slots) {
         the_.ledger.add({probe, range, earlier_runs, Reason::never_reported});
         seconds |= seconds_of(look.awaited & range);
       }
     }
-    first_look_.reset();
     if (!seconds.empty()) {
       spdlog::error(deeds_.emplace_back(
           fmt::format("Some acknowledged reports {} are gone. Rows that waited for them turn final as unknown.",

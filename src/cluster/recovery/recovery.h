@@ -36,7 +36,6 @@ class Recovery {
     /// are sounded, so that every earlier batch which any of them holds is known here when it is looked for.
     std::map<config::ProbeId, Slot> owed_from;
     std::vector<Peer*> heard;
-    std::optional<Outcome> objection;  ///< To any change, while a collector that may know more is out of reach.
     ShardRecords records;
     std::array<std::vector<Stock>, shard_count> stocks;
     Spans spans;
@@ -46,14 +45,22 @@ class Recovery {
     std::map<config::ProbeId, RangeSet> lost;
     RangeSet awaited;  ///< Those of them that some second reads.
   };
+  /// What the collectors know of the time before etcd was lost.
+  enum class Memory : uint8_t {
+    living,    ///< One of them has run since.
+    saved,     ///< What is on their disks, and nothing shows that there was more.
+    outdated,  ///< The cluster had gone further than any disk shows.
+  };
   using AttemptPtr = std::shared_ptr<Attempt>;
 
   void restore_etcd(const AttemptPtr& attempt);
   void choose_heads(const AttemptPtr& attempt, std::span<const StagedBlock> staged);
-  void write_heads(const AttemptPtr& attempt);
+  void weigh_the_disks(const AttemptPtr& attempt);
+  void write_heads(const AttemptPtr& attempt, Memory memory);
   void look_for_losses(const AttemptPtr& attempt);
   void take_stock(const AttemptPtr& attempt, const Task& done);
   void take_own_stock(const Peers::Respond<TakeStock>& respond) const;
+  [[nodiscard]] Result<std::vector<Bridge>> plan_bridges(const Attempt& attempt, const RangeSet& unlisted) const;
   void write_off(const AttemptPtr& attempt);
   void give_up_input(const AttemptPtr& attempt);
   /// `unstaged` are the shards whose bridge some replica in reach has not saved.
@@ -68,6 +75,8 @@ class Recovery {
   /// Of all those of the shard's probes.
   [[nodiscard]] Aftermath aftermath(const Attempt& attempt, Shard shard) const;
   [[nodiscard]] Look look_for_input(const Attempt& attempt) const;
+  /// What was lost at an earlier look too. Nothing until enough time has passed since that.
+  [[nodiscard]] std::optional<Look> look_twice(Look look);
   [[nodiscard]] bool awaits_probes(const Attempt& attempt) const;
   /// The shards whose replicas have all looked everywhere for what they lack.
   [[nodiscard]] ShardSet searched() const;

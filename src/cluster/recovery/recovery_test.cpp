@@ -282,5 +282,53 @@ TEST(Recovery, AHoleBelowTheHeadStopsTheStreamOnlyUntilItIsWrittenOff) {
   EXPECT_EQ(rig.fault_in("c1", rig.begin, rig.begin + 3), "");
 }
 
+TEST(Recovery, DisksThatGoBackWhileEtcdIsLostChangeNoRowAndRepeatNone) {
+  Disaster rig(3);
+  const Second copied_at = rig.now();
+  Disks copies = rig.copy_disks();
+  rig.world.run_for(20s);
+  const results::Answer streamed = rig.follow("c1");
+  const Second lost_at = rig.now();
+  rig.world.etcd().entries.clear();
+  rig.swap_disks(std::move(copies), 2s);
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  rig.expect_to_measure_from(lost_at + widest_look_back);
+  const results::Answer hole = rig.paths("c1", copied_at, lost_at);
+  EXPECT_THAT(hole.rows, IsEmpty());
+  EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
+  results::Query rest{.start = rig.begin, .end = rig.now() - 4, .limit = 1'000'000, .after = streamed.heights};
+  EXPECT_EQ(rig.ask("c2", rest).rows.size(),
+            rig.ask("c2", {.start = lost_at, .end = rest.end, .limit = rest.limit}).rows.size());
+}
+
+TEST(Recovery, EmptyCollectorsFoundNoRivalWhileOneWithADiskIsOff) {
+  Disaster rig(3);
+  const Second lost_at = rig.now();
+  for (const char* name : {"c1", "c2", "c3"}) rig.crash(name, false);
+  rig.world.etcd().entries.clear();
+  for (const char* name : {"c1", "c2"}) {
+    rig.fit_new_disk(name);
+    rig.start(name);
+  }
+  rig.world.run_for(20s);
+  EXPECT_THAT(rig.world.etcd().entries, IsEmpty());
+  rig.start("c3");
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.expect_to_measure_from(lost_at + widest_look_back);
+  EXPECT_EQ(rig.fault_in("c1", rig.begin, lost_at - 4), "");
+}
+
+TEST(Recovery, DoesNotSayThatAllIsWellWithoutHearingEveryCollector) {
+  Disaster rig(3);
+  Rig other(2, 3, 3);
+  other.world.run_for(2s);
+  rig.crash("c3", false);
+  rig.servers["c3"].disk = other.servers["c3"].disk->clone();
+  rig.start("c3");
+  const auto outcome = rig.order(order::Recover{});
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("another cluster"));
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

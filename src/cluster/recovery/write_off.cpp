@@ -117,6 +117,27 @@ RangeSet seconds_of(const RangeSet& slots) {
   return seconds;
 }
 
+RangeSet time_of_loss(std::span<const Bridge> bridges, std::span<const std::vector<Stock>> stocks) {
+  // Every shard skips to the same height.
+  std::map<int64_t, SlotRange> by_height;
+  const auto note = [&](const BlockHeader& header) {
+    const FinalRanges final = FinalRanges::decode(header.final_ranges.view()).value_or(FinalRanges());
+    for (const auto& [hole, closed_before] : final.write_offs) {
+      SlotRange& seconds = by_height.try_emplace(hole.heights.end, earliest_slot, earliest_slot).first->second;
+      if (hole.seconds.empty()) continue;
+      // A shard that begins earlier had seconds waiting, or no block at all.
+      seconds = {std::max(seconds.begin, hole.seconds.hull().begin), std::max(seconds.end, hole.seconds.hull().end)};
+    }
+  };
+  for (const Bridge& bridge : bridges) note(bridge.block.header);
+  for (const std::vector<Stock>& of_shard : stocks) {
+    for (const Stock& stock : of_shard) {
+      if (stock.tip) note(*stock.tip);
+    }
+  }
+  return by_height.empty() ? RangeSet() : by_height.rbegin()->second;
+}
+
 RangeSet span_at(const Head& head, std::span<const Stock> stocks) {
   const BlockHeader* kept = newest_kept(head, stocks);
   if (kept == nullptr || kept->height < head.height) return {};
@@ -138,6 +159,10 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
     const store::Hole hole{heights, {}, kept != nullptr ? results::hash_of(*kept) : results::Hash{}};
     store::WriteOff write_off =
         write_off_head(hole, first_second(*final, stocks, atlas), atlas.lanes(shard), atlas, aftermath, *final);
+    if (const bool was_skipped = head.hash == results::Hash{};
+        was_skipped && write_off.hole.seconds.empty() && !aftermath.unlisted.empty()) {
+      write_off = {{heights, aftermath.unlisted, hole.parent}, aftermath.unlisted.hull().end};
+    }
     named = write_off.hole.seconds;
     final->write_offs.push_back(std::move(write_off));
   } else {

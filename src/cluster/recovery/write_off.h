@@ -17,6 +17,8 @@ struct Aftermath {
   RangeSet forgotten_slots;
   /// The seconds that had anything final at the head. Empty if etcd went with the blocks.
   RangeSet span;
+  /// The seconds that lanes may have had which only a lost network file knew.
+  RangeSet unlisted;
 };
 
 /// Those that any of `slots` lies in.
@@ -27,6 +29,9 @@ struct Bridge {
   RangeSet seconds;  ///< Those that it adds to what answers name as lost.
   RangeSet span;
 };
+
+/// The seconds that the shards with lanes name for the newest skip of heights, in `bridges` or in earlier ones.
+[[nodiscard]] RangeSet time_of_loss(std::span<const Bridge> bridges, std::span<const std::vector<Stock>> stocks);
 
 /// Empty if no collector has that block.
 [[nodiscard]] RangeSet span_at(const Head& head, std::span<const Stock> stocks);

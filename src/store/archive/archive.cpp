@@ -91,7 +91,7 @@ Result<> Archive::State::commit(Shard shard, uint64_t height, const Hash& hash) 
   const HistoryPtr history = library.history(shard);
   const RangeSet now_decided = decided_heights(*history);
   staging.forget(shard, now_decided);
-  if (height > latest_slot || !now_decided.contains(static_cast<int64_t>(height))) {
+  if (height > greatest_height || !now_decided.contains(static_cast<int64_t>(height))) {
     return fail("block {} of shard {} is not staged", height, shard);
   }
   if (const auto held = library.reader().hash_at(*history, static_cast<int64_t>(height)); held && *held != hash) {
@@ -255,7 +255,7 @@ Result<> Archive::stage(std::span<const Block> blocks) {
 
 std::optional<Block> Archive::find(Shard shard, uint64_t height, const results::Hash& hash) const {
   if (auto staged = state_->staging.find(shard, height, hash)) return staged;
-  if (height > latest_slot) return std::nullopt;
+  if (height > greatest_height) return std::nullopt;
   auto block = state_->library.reader().block_at(*state_->library.history(shard), static_cast<int64_t>(height));
   return block && results::hash_of(block->header) == hash ? std::optional(std::move(*block)) : std::nullopt;
 }
@@ -351,7 +351,7 @@ Result<> Archive::drop(Shard shard) {
   if (state_->job && state_->job->shard() == shard) state_->job.reset();
   state_->backfiller.abandon(shard);
   state_->backfiller.set_wish(shard, std::nullopt);
-  state_->staging.forget(shard, Range{0, latest_slot + 1});
+  state_->staging.forget(shard, Range{0, greatest_height + 1});
   return state_->library.drop(shard);
 }
 

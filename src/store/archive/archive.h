@@ -10,6 +10,9 @@ namespace sojourn::store {
 using results::Block;
 using results::Shard;
 
+/// A set of heights up to here can still be stored as a RangeSet.
+inline constexpr int64_t greatest_height = 2 * latest_slot - 1;
+
 /// A shard's highest committed block.
 struct Tip {
   results::BlockHeader header;

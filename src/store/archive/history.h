@@ -58,7 +58,7 @@ struct History {
   /// The heights that have been written off, and have not turned up since.
   [[nodiscard]] RangeSet lost() const;
   /// The seconds of those of `heights`.
-  [[nodiscard]] RangeSet lost_seconds(Range heights = {1, latest_slot}) const;
+  [[nodiscard]] RangeSet lost_seconds(Range heights = {1, greatest_height + 1}) const;
   /// Those that no block can make final again.
   [[nodiscard]] RangeSet seconds_lost_for_good() const;
   /// Damage took the newest blocks, but not what was made from them.

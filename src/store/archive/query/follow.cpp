@@ -154,7 +154,7 @@ class Follower {
 
 std::optional<int64_t> height_in(const std::optional<results::Heights>& heights, Shard shard) {
   if (!heights || !heights->contains(shard)) return std::nullopt;
-  return static_cast<int64_t>(std::min<uint64_t>(heights->at(shard), latest_slot));
+  return static_cast<int64_t>(std::min<uint64_t>(heights->at(shard), greatest_height));
 }
 
 }  // namespace

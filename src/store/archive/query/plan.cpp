@@ -101,6 +101,8 @@ DirectionFilter direction_filter_of(const Query& query) {
 bool may_hold_path(const Query& query, const History& history) {
   if (!query.src_site || !query.dst_site || history.outruns_tip()) return true;
   const auto lane = config::Lane::between(config::id_of(*query.src_site), config::id_of(*query.dst_site));
+  // Blocks that were written off may have had lanes that no other block knows.
+  if (shard_of(lane) == history.shard && !history.write_offs().empty()) return true;
   return history.tip && !history.tip->final_ranges.seconds(lane, 0).empty();
 }
 

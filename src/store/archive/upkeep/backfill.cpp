@@ -125,7 +125,7 @@ Result<> take_blocks(Library& library, Shard shard, const std::vector<Block>& bl
 bool is_sound(const Piece& piece, const ArchiveLayout& layout) {
   const auto& [tier, heights, fingerprint, sheets] = piece.start;
   const auto spans = [&](int64_t length) { return heights == aligned_around(heights.begin, length); };
-  return heights.begin > 0 && heights.begin < latest_slot && piece.age >= 0 && piece.age < latest_slot &&
+  return heights.begin > 0 && heights.begin < greatest_height && piece.age >= 0 && piece.age < latest_slot &&
          ((tier == Tier::minutes &&
            (spans(layout.page_blocks) || spans(layout.quire_blocks()) || spans(layout.book_blocks()))) ||
           (tier == Tier::hours && (spans(layout.book_blocks()) || spans(layout.volume_blocks())))) &&
@@ -136,7 +136,7 @@ bool is_sound(const Piece& piece, const ArchiveLayout& layout) {
 
 Result<> check_block(const Block& block) {
   const results::BlockHeader& header = block.header;
-  if (header.height == 0 || header.height > latest_slot || results::hash_of_body(block.body) != header.body) {
+  if (header.height == 0 || header.height > greatest_height || results::hash_of_body(block.body) != header.body) {
     return fail("block {} of shard {} does not match its header", header.height, header.shard);
   }
   SOJOURN_TRY(results::sheets_of(block.body));
@@ -172,7 +172,7 @@ std::optional<Bytes> Backfiller::request(Shard shard, bool with_wish) const {
 Result<Bytes> Backfiller::give(Shard shard, ByteView lacking, size_t about_bytes, Second now) const {
   const auto want = unpack<Want>(want_format, lacking);
   SOJOURN_TRY(want);
-  if (want->tip < 0 || want->tip > latest_slot) return fail("{} is damaged", want_format.name);
+  if (want->tip < 0 || want->tip > greatest_height) return fail("{} is damaged", want_format.name);
   const HistoryPtr history = library_.history(shard);
   const auto encode = [](const Gift& gift) { return pack(gift_format, gift); };
   if (const RangeSet blocks = history->blocks() & want->at(Tier::seconds); !blocks.empty()) {
