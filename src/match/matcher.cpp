@@ -29,6 +29,7 @@ struct SiteInput {
   const config::Site* site = nullptr;
   std::vector<const config::Probe*> probes;  // In the site's order.
   std::vector<Holdings> holdings;            // For each of them.
+  std::vector<SlotRange> terms;              // Likewise.
   clock::SiteMemo memo;
 
   [[nodiscard]] StageSet stages(batch::Direction direction) const {
@@ -40,6 +41,15 @@ struct SiteInput {
     Time largest = 0;
     for (const Holdings& probe : holdings) largest = std::max(largest, probe.axis_error(slots).largest);
     return largest;
+  }
+  [[nodiscard]] bool is_absent(size_t position, Second second) const {
+    const SlotRange slots{std::max(first_slot_of(second), terms[position].begin),
+                          std::min(first_slot_of(second + 1), terms[position].end)};
+    if (std::ssize(holdings[position].batches(slots)) == slots.end - slots.begin) return false;
+    for (Slot slot = slots.begin; slot < slots.end; ++slot) {
+      if (holdings[position].batches({slot, slot + 1}).empty() && holdings[position].gap_reason(slot)) return true;
+    }
+    return false;
   }
   [[nodiscard]] bool holds(SlotRange slots) const {
     return std::ranges::all_of(holdings,
@@ -142,6 +152,30 @@ bool have_reported(const config::Network& network, const SiteInput& low, const S
   return low.holds(slots) && high.holds(slots);
 }
 
+NodeSet absent_probes(config::Lane lane, std::span<SiteInput* const> sites, Second second) {
+  NodeSet absent = 0;
+  for (const SiteInput* site : sites) {
+    for (size_t position = 0; position < site->probes.size(); ++position)
+      absent |= site->is_absent(position, second) ? only(node_of(site->site->id, lane, position)) : 0;
+  }
+  return absent;
+}
+
+/// Otherwise a probe may have filed the lane's packets under another.
+bool run_one_file(std::span<SiteInput* const> sites, Second second) {
+  std::optional<uint64_t> fingerprint;
+  for (const SiteInput* site : sites) {
+    for (const Holdings& probe : site->holdings) {
+      for (const Held& held : probe.batches({first_slot_of(second), first_slot_of(second + 1)})) {
+        if (fingerprint.value_or(held.fingerprint) != held.fingerprint) return false;
+        if (held.troubled && held.header->site != site->site->id) return false;
+        fingerprint = held.fingerprint;
+      }
+    }
+  }
+  return true;
+}
+
 uint64_t key_of(config::Lane lane) { return uint64_t{lane.low} << 32 | lane.high; }
 
 }  // namespace
@@ -164,7 +198,9 @@ struct Matcher::State {
     if (const auto known = sites.find(id); known != sites.end()) return known->second.get();
     const config::Site* site = network->site(id);
     if (site == nullptr) return nullptr;
-    auto input = std::make_unique<SiteInput>(SiteInput{site, {}, std::vector<Holdings>(site->probes.size())});
+    const size_t probes = site->probes.size();
+    auto input =
+        std::make_unique<SiteInput>(SiteInput{site, {}, std::vector<Holdings>(probes), std::vector<SlotRange>(probes)});
     for (const config::ProbeId probe : site->probes) input->probes.push_back(network->probe(probe));
     return sites.emplace(id, std::move(input)).first->second.get();
   }
@@ -224,6 +260,10 @@ void Matcher::add(const batch::Gap& gap) {
   ++state_->revisions;
 }
 
+void Matcher::expect(config::ProbeId probe, SlotRange term) {
+  if (const auto [site, position] = state_->seat(probe); site != nullptr) site->terms[position] = term;
+}
+
 void Matcher::forget(SlotRange slots) {
   if (slots.empty()) return;
   for (auto& [id, site] : state_->sites) {
@@ -239,8 +279,10 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
   const config::Network& network = *state_->network;
   const std::array sites{state_->site(lane.low), state_->site(lane.high)};
   if (sites[0] == nullptr || sites[1] == nullptr || lane.low >= lane.high) return judgement;
+  const NodeSet absent = absent_probes(lane, sites, second);
   // In a large network most lanes have no slice at all.
-  const bool is_idle = !state_->lanes.contains(key_of(lane)) && have_reported(network, *sites[0], *sites[1], second);
+  const bool is_idle = !state_->lanes.contains(key_of(lane)) && absent == 0 && run_one_file(sites, second) &&
+                       have_reported(network, *sites[0], *sites[1], second);
   for (int direction = 0; direction < 2; ++direction) {
     Verdict& verdict = judgement.verdicts[direction];
     verdict = {second, sites[direction]->site->name, sites[1 - direction]->site->name,
@@ -264,7 +306,7 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
       const Segment segment = verdict.segment;
       Progress& progress = open.progress[std::countr_zero(segment_bit(direction, segment))];
       SegmentJudgement judged =
-          judge_segment(route, segment, second, unsettled == Unsettled::rows, progress, witnesses, flows);
+          judge_segment(route, segment, second, absent, unsettled == Unsettled::rows, progress, witnesses, flows);
       if (!judged.verdict.settled) judgement.settled &= ~segment_bit(direction, segment);
       judgement.awaited.insert(judgement.awaited.end(), judged.awaited.begin(), judged.awaited.end());
       add_blame(judgement.clock_blame[direction], judged.clock_blame);

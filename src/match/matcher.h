@@ -59,6 +59,8 @@ class Matcher {
   void add(const std::shared_ptr<const batch::Header>& shared, std::span<const batch::EncodedSlice> slices);
   /// Closes as unknown those of its slots that have no batch. Replaces the probe's earlier gap with the same start.
   void add(const batch::Gap& gap);
+  /// The probe's gaps among these slots get rows on every path, and its others only where traffic was seen.
+  void expect(config::ProbeId probe, SlotRange term);
   /// Frees the batches of these slots. They may be added again.
   void forget(SlotRange slots);
 

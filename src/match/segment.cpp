@@ -29,16 +29,45 @@ bool is_capturing(const Window& window) {
   return found;
 }
 
+/// Whether a probe of the far stage shows that the near one's batch was made under an outdated network file.
+bool is_outdated(const Held& near, const Tap& far) {
+  return std::ranges::any_of(far.holdings->batches({near.slot, near.slot + 1}), [&](const Held& held) {
+    return held.fingerprint == near.fingerprint ? held.header->site != far.probe->site
+                                                : near.header->network_version < held.header->network_version;
+  });
+}
+
+/// A probe whose network file lacks the far site has no slices for it, so its silence proves nothing.
+void add_outdated(const Window& window, std::vector<Blindness>& blind) {
+  const Route& route = window.route;
+  NodeSet silent = route.stages[window.from];
+  for (const Block& block : route.track->blocks(window.from, window.own_slots)) silent &= ~only(block.node);
+  for_each_node(silent, [&](Node node) {
+    for (const Held& held : route.taps[node].holdings->batches(window.own_slots)) {
+      bool outdated = false;
+      for_each_node(route.stages[window.to], [&](Node far) { outdated |= is_outdated(held, route.taps[far]); });
+      if (outdated) blind.push_back({time_of(held.slot), time_of(held.slot + 1), Reason::settings_differ, only(node)});
+    }
+  });
+}
+
 /// When the near stage was blind during the second, by its own word or as the far stage's records show.
-std::vector<Blindness> blindness_at_entry(Window& window) {
+std::vector<Blindness> blindness_at_entry(Window& window, NodeSet absent) {
   std::vector<Blindness> blind = window.blindness(window.from, window.own_slots);
   if (!blind.empty()) {
     // Any stage can show that the path is in use, so only all of them together can show that it is not.
     if (has_traffic(window) && is_capturing(window)) return blind;
     for (Stage stage = 0; stage < stage_count; ++stage) window.require(stage);
-    return {};
+    // A probe that was off or ran another site's settings has no memory of the paths in use.
+    std::erase_if(blind, [&](const Blindness& span) {
+      return (span.nodes & absent) == 0 && span.reason != Reason::settings_differ;
+    });
+    return blind;
   }
-  return window.require(window.from) && window.require(window.to) ? misses_at_entry(window) : blind;
+  if (!window.require(window.from) || !window.require(window.to)) return blind;
+  add_outdated(window, blind);
+  std::ranges::copy(misses_at_entry(window), std::back_inserter(blind));
+  return blind;
 }
 
 std::vector<std::string> late_probes(const Window& window) {
@@ -64,12 +93,13 @@ std::vector<std::string> late_probes(const Window& window) {
 
 class SegmentJudge {
  public:
-  SegmentJudge(const Route& route, Segment segment, Second second, bool provisional, Progress& progress,
+  SegmentJudge(const Route& route, Segment segment, Second second, NodeSet absent, bool provisional, Progress& progress,
                WitnessMemo& witnesses)
       : route_(route),
         segment_(segment),
         ends_(*ends_of(route.track->stages(), segment)),
         second_(second),
+        absent_(absent),
         provisional_(provisional),
         progress_(progress),
         witnesses_(witnesses) {}
@@ -112,7 +142,7 @@ class SegmentJudge {
     timing_.reset();
     follow_to_the_first_closed_horizon();
     if (is_pointless()) return true;
-    blind_ = blindness_at_entry(*window_);
+    blind_ = blindness_at_entry(*window_, absent_);
     timing_.emplace(*window_, followed_, witnesses_);
     if (window_->lacking() == 0) decide_losses(*window_, followed_.packets);
     if (window_->must_join_deep) return false;
@@ -185,6 +215,7 @@ class SegmentJudge {
   Segment segment_;
   SegmentEnds ends_;
   Second second_;
+  NodeSet absent_;
   bool provisional_;
   Progress& progress_;
   WitnessMemo& witnesses_;
@@ -218,9 +249,10 @@ std::optional<SegmentEnds> ends_of(StageSet stages, Segment segment) {
   return has(ends.from) && has(ends.to) ? std::optional(ends) : std::nullopt;
 }
 
-SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, bool provisional, Progress& progress,
-                               WitnessMemo& witnesses, FlowIndex& flows) {
-  SegmentJudgement judgement = SegmentJudge(route, segment, second, provisional, progress, witnesses).run(flows);
+SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, NodeSet absent, bool provisional,
+                               Progress& progress, WitnessMemo& witnesses, FlowIndex& flows) {
+  SegmentJudgement judgement =
+      SegmentJudge(route, segment, second, absent, provisional, progress, witnesses).run(flows);
   judgement.verdict.segment = segment;
   return judgement;
 }

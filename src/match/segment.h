@@ -28,8 +28,10 @@ struct Progress {
   Straggler straggler;
 };
 
-/// The segment must exist. If it is not settled, it has entries only if `provisional`.
-[[nodiscard]] SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, bool provisional,
-                                             Progress& progress, WitnessMemo& witnesses, FlowIndex& flows);
+/// The segment must exist. If it is not settled, it has entries only if `provisional`. The `absent` probes have a
+/// gap in the second, and were expected to see.
+[[nodiscard]] SegmentJudgement judge_segment(const Route& route, Segment segment, Second second, NodeSet absent,
+                                             bool provisional, Progress& progress, WitnessMemo& witnesses,
+                                             FlowIndex& flows);
 
 }  // namespace sojourn::match

@@ -67,6 +67,18 @@ void merge_leaders(const Query& query, std::vector<Answer>& parts, std::vector<L
 
 }  // namespace
 
+Silence& Silence::operator|=(const Silence& more) {
+  awaited |= more.awaited;
+  unwatched |= more.unwatched;
+  return *this;
+}
+
+Silence& Silence::operator-=(const RangeSet& seconds) {
+  awaited -= seconds;
+  unwatched -= seconds;
+  return *this;
+}
+
 Position position_of(const Row& row) {
   return {row.time, row.src_site, row.dst_site, row.flow.value_or(FlowKey{}), row.segment, row.from};
 }
@@ -117,6 +129,13 @@ Segments segments_of(const Query& query) {
                        : every_segment;
 }
 
+bool wants_path(const Query& query, SitePair path) {
+  return (!query.src_site || config::id_of(*query.src_site) == path.first) &&
+         (!query.dst_site || config::id_of(*query.dst_site) == path.second) &&
+         (!query.src_sites || std::ranges::binary_search(*query.src_sites, path.first)) &&
+         (!query.directions || std::ranges::binary_search(*query.directions, path));
+}
+
 std::function<bool(config::Lane)> lane_filter(const Query& query) {
   const auto id_of = [](const std::optional<std::string>& site) {
     return site ? std::optional(config::id_of(*site)) : std::nullopt;
@@ -134,6 +153,7 @@ bool comes_first(Order order, const Row& a, const Row& b) {
 
 void append_page(Answer& all, Answer page) {
   move_onto(all.rows, page.rows);
+  for (const auto& [path, silence] : page.silences) all.silences[path] |= silence;
   for (std::string& gap : page.unavailable) {
     if (std::ranges::count(all.unavailable, gap) == 0) all.unavailable.push_back(std::move(gap));
   }
@@ -154,6 +174,7 @@ Answer merge(const Query& query, std::vector<Answer> parts) {
     merge_sorted(query, parts, merged);
   }
   for (Answer& part : parts) merged.unseen.merge(part.unseen);
+  for (Answer& part : parts) merged.silences.merge(part.silences);
   for (Answer& part : parts) move_onto(merged.unavailable, part.unavailable);
   std::ranges::sort(merged.unavailable);
   merged.unavailable.erase(std::ranges::unique(merged.unavailable).begin(), merged.unavailable.end());

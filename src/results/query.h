@@ -88,6 +88,9 @@ struct Query {
   std::vector<Exclusion> exclusions;  ///< For rolled-up rows.
   std::vector<Rate> rates;    ///< They tell which of 0.3.0's roll-ups may hold several. If empty, none is doubted.
   bool notes_unseen = false;  ///< In order of time, with `wan` among them: fill the answer's `unseen`.
+  /// Before `lives_until`, a site has no rows to come outside its life, so those seconds count as final.
+  std::map<config::SiteId, RangeSet> lives;
+  Second lives_until = earliest_slot;
 };
 
 /// How the entry of `unavailable` begins that names lanes whose provisional rows, and sums of them, are left out.
@@ -98,6 +101,20 @@ struct Leader {
   int64_t score = 0;
   Position position;
 };
+
+/// Seconds of one direction that have no row, and may have had traffic.
+struct Silence {
+  RangeSet awaited;    ///< Their records have yet to come, or to be matched.
+  RangeSet unwatched;  ///< No probe of either site was capturing.
+
+  [[nodiscard]] bool empty() const { return awaited.empty() && unwatched.empty(); }
+  Silence& operator|=(const Silence& more);
+  Silence& operator-=(const RangeSet& seconds);
+};
+using Silences = std::map<SitePair, Silence>;
+
+/// How the entries of `unavailable` begin that name an answer's `silences`.
+inline constexpr std::string_view silent_seconds = "some seconds of";
 
 struct Answer {
   std::vector<Row> rows;
@@ -111,6 +128,7 @@ struct Answer {
   std::vector<Leader> leaders;  ///< Worst first. Leaves out rows with no loss, or with no figure to rank them by.
   /// The notable shares of packets that left a site's edge in this page's time, and are in no row of `wan`.
   std::map<std::pair<std::string, std::string>, double> unseen;
+  Silences silences;
 };
 
 /// A page holds the rows at or after its cursor, and before its `next`.
@@ -134,6 +152,7 @@ struct Cursor {
 
 [[nodiscard]] Segments segments_of(const Query& query);
 
+[[nodiscard]] bool wants_path(const Query& query, SitePair path);
 /// Tells whether a lane has the sites that the query names.
 [[nodiscard]] std::function<bool(config::Lane)> lane_filter(const Query& query);
 

@@ -66,16 +66,14 @@ class Reference {
       }
       for (const SlotRange gap : RangeSet({earliest_slot, latest_slot}) - account.acknowledged)
         matcher_.add(batch::Gap{probe.id, gap});
+      matcher_.expect(probe.id, {account.acknowledged.hull().begin, latest_slot});
       doubtful_[probe.site] |= stage.receipts.doubtful(probe.id);
-      reported_[probe.site] |= account.acknowledged;
     }
   }
 
   /// Nothing if the receipts leave it open.
   std::optional<Groups> rows(config::Lane lane, Second second) {
     if ((doubtful_[lane.low] | doubtful_[lane.high]).overlaps(match::reach(*network_, second, axis_error_))) return {};
-    // A cluster has no rows for a time of which it has heard nothing.
-    if (!(reported_[lane.low] | reported_[lane.high]).overlaps(match::reach(*network_, second, 0ns))) return Groups();
     std::vector<Row> rows;
     for (const match::Verdict& verdict : matcher_.judge(lane, second).verdicts) {
       for (const auto kind : {results::RowKind::path, results::RowKind::flow})
@@ -89,7 +87,6 @@ class Reference {
   match::Matcher matcher_;
   Nanos axis_error_{};
   std::map<config::SiteId, RangeSet> doubtful_;
-  std::map<config::SiteId, RangeSet> reported_;
 };
 
 /// Segments turn final apart, so each may equal any one of `choices`.

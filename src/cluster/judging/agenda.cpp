@@ -88,8 +88,11 @@ void Agenda::review_open(size_t index, const store::FinalRanges& final) {
   const LaneLife& life = lanes()[index];
   LaneState& lane = states_[index];
   const RangeSet near = low.near | high.near;
-  const RangeSet unfinished = life.seconds - final.seconds(life.lane);
-  if (RangeSet open = near & unfinished; open != lane.open) {
+  const RangeSet finished = final.seconds(life.lane);
+  const RangeSet unfinished = life.seconds - finished;
+  const RangeSet complete = unfinished & low.complete & high.complete;
+  if (std::exchange(lane.near_end, near.hull().end) != near.hull().end) lane.near_end_at = climate_.now;
+  if (RangeSet open = (near & unfinished) | review_idle(index, near, complete - near, finished); open != lane.open) {
     const RangeSet opened = open - lane.open;
     if (opened.overlaps(seconds_before(live_from_))) lane.backlog_grew_at = climate_.now;
     opened_older_ |= opened.overlaps(
@@ -101,27 +104,33 @@ void Agenda::review_open(size_t index, const store::FinalRanges& final) {
       if (!set->empty()) *set &= lane.open;
     }
   }
-  if (std::exchange(lane.near_end, near.hull().end) != near.hull().end) lane.near_end_at = climate_.now;
-  const RangeSet complete = unfinished & low.complete & high.complete;
-  lane.ripe = complete & near;
-  review_idle(index, near, complete - near);
+  lane.ripe = complete & lane.open;
 }
 
-void Agenda::review_idle(size_t index, const RangeSet& near, const RangeSet& rowless) {
+RangeSet Agenda::review_idle(size_t index, RangeSet near, const RangeSet& unseen, const RangeSet& final) {
+  RangeSet absent;
+  for (const size_t end : {0, 1}) {
+    for (const RangeSet& some : survey_.site(index, end).absent) absent |= unseen & some;
+  }
+  // The batches beside an absence may be deleted before all of it has been judged.
+  for (const SlotRange range : absent) near |= final & SlotRange{range.begin - 1, range.end + 1};
   const auto closable = [&](RollUps wanted) {
     const Second present = second_of(slot_at(climate_.wall_now));
-    return rowless & closable_seconds(near, climate_.now - states_[index].near_end_at, present, wanted);
+    return unseen & closable_seconds(near, climate_.now - states_[index].near_end_at, present, wanted);
   };
   RangeSet idle = closable(RollUps::hours);
   if (!idle.empty()) {
     const RangeSet most = std::exchange(idle, closable(climate_.roll_ups));
     spares_idle_ |= idle != most;
   }
+  absent &= idle | states_[index].open;
+  idle -= absent;
   if (idle.empty()) {
     idle_.erase(index);
   } else {
     idle_[index] = std::move(idle);
   }
+  return absent;
 }
 
 RangeSet Agenda::live_due(LaneState& lane, Slot progress, bool sweeping) const {
@@ -383,6 +392,35 @@ RangeSet Agenda::outdated_and_overdue(size_t lane_index, SlotRange seconds) cons
   const RangeSet& shown = states_[lane_index].shown;
   seconds.end = std::min(seconds.end, first_short_of(wait_slots_, first_slot_of(shown_before_)));
   return !seconds.empty() && shown.overlaps(seconds) ? outdated(lane_index) & shown & seconds : RangeSet();
+}
+
+size_t Agenda::entry_of(const Survey::Site& source, match::Segment segment) const {
+  using enum config::Position;
+  const bool is_first = segment == match::Segment::egress || segment == match::Segment::end_to_end;
+  const bool has_it = std::ranges::any_of(source.input->probes, [&](const auto& probe) {
+    return atlas_->probe(probe.first)->position == (is_first ? edge : handoff);
+  });
+  return static_cast<size_t>(is_first == has_it ? edge : handoff);
+}
+
+RangeSet Agenda::overdue_to_show(size_t lane_index, SlotRange seconds) const {
+  const LaneState& lane = states_[lane_index];
+  const SlotRange live{std::max(seconds.begin, live_from_), std::min(seconds.end, shown_before_)};
+  return lane.open.overlaps(live) ? (lane.open & live) - (lane.shown - lane.debut) : RangeSet();
+}
+
+RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
+  const Survey::Site& source = survey_.site(lane_index, direction);
+  // A path in use has rows that wait for longer than this, and an idle one need not be named for every slow batch.
+  const SlotRange overdue{seconds.begin, std::min(seconds.end, shown_before_ - 1)};
+  if (!source.unheard[0].overlaps(overdue) && !source.unheard[1].overlaps(overdue)) return {};
+  return source.unheard.at(entry_of(source, segment)) & overdue & lanes()[lane_index].seconds;
+}
+
+RangeSet Agenda::unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
+  const Survey::Site& source = survey_.site(lane_index, direction);
+  if (!source.absent[0].overlaps(seconds) && !source.absent[1].overlaps(seconds)) return {};
+  return (source.absent.at(entry_of(source, segment)) & seconds & lanes()[lane_index].seconds) - open(lane_index);
 }
 
 bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {

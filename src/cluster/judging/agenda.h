@@ -92,7 +92,7 @@ class Agenda {
   /// Whether it keeps some open that a reader of roll-ups would have closed.
   [[nodiscard]] bool spares_idle_seconds() const { return spares_idle_; }
   [[nodiscard]] bool has_ripe_seconds() const;
-  /// The seconds that have a batch in reach, and are not wholly final.
+  /// The seconds that have a batch in reach or are to get blind rows, and are not wholly final.
   [[nodiscard]] const RangeSet& open(size_t lane_index) const { return states_[lane_index].open; }
   /// Open seconds whose provisional rows are not on the board, and will not be soon.
   [[nodiscard]] RangeSet unshown(size_t lane_index, results::RowKind kind) const;
@@ -100,6 +100,12 @@ class Agenda {
   [[nodiscard]] RangeSet outdated(size_t lane_index) const;
   /// Those of them among `seconds` that have been shown, and by the clock should be final.
   [[nodiscard]] RangeSet outdated_and_overdue(size_t lane_index, SlotRange seconds) const;
+  /// Those of `seconds` that are live, and should have been shown by now.
+  [[nodiscard]] RangeSet overdue_to_show(size_t lane_index, SlotRange seconds) const;
+  /// Those in which a probe at the source has yet to be heard. Having no row then says nothing about the traffic.
+  [[nodiscard]] RangeSet unheard(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const;
+  /// Those that the source's probes missed, and that get no blind rows since no probe of the lane was capturing.
+  [[nodiscard]] RangeSet unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const;
   /// Whether the lane's open seconds among these lack input that may once have counted, here or at another replica.
   [[nodiscard]] bool may_have_lost_input(size_t lane_index, SlotRange seconds) const;
   /// The lane's probes that lack some of that second's reach.
@@ -132,7 +138,10 @@ class Agenda {
 
   void review_lane(size_t index, const store::FinalRanges& final, bool sweeping);
   void review_open(size_t index, const store::FinalRanges& final);
-  void review_idle(size_t index, const RangeSet& near, const RangeSet& rowless);
+  /// `unseen` are complete, and have no batch in reach. Returns those that are to get blind rows.
+  [[nodiscard]] RangeSet review_idle(size_t index, RangeSet near, const RangeSet& unseen, const RangeSet& final);
+  /// The position of the probes that first see the segment's packets, in the newest file that has the site.
+  [[nodiscard]] size_t entry_of(const Survey::Site& source, match::Segment segment) const;
   [[nodiscard]] RangeSet live_due(LaneState& lane, Slot progress, bool sweeping) const;
   [[nodiscard]] RangeSet backlog_due(LaneState& lane) const;
   /// Earlier seconds have had all that is coming from the probes that keep up, and time to turn final.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/judging/term.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -176,6 +178,7 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
   usable.covered = usable.batches;
   usable.claimed_through = claimed_through(probe, usable.known);
   add_gaps(usable, vantage, probe, taken);
+  if (const Ledger::Page* page = ledger_.page(probe)) usable.term = term_of(page->runs, usable.known);
   return usable;
 }
 

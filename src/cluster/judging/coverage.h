@@ -20,6 +20,7 @@ struct Usable {
   /// No later slot has ever counted as covered, at any replica. An earlier one may have, even if it does not now.
   Slot claimed_through = earliest_slot;
   bool fleeting = false;  ///< It changes with time alone.
+  SlotRange term;         ///< See term.h.
 
   bool operator==(const Usable&) const = default;
 };

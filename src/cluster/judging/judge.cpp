@@ -101,6 +101,7 @@ void Judge::forget_before(Slot slot) {
 }
 
 void Judge::update_gaps(config::ProbeId probe, const Usable& usable) {
+  matcher_->expect(probe, usable.term);
   std::vector<batch::Gap>& given = gaps_[probe];
   if (given == usable.gaps) return;
   for (batch::Gap& gap : given) {

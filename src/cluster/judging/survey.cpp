@@ -17,6 +17,12 @@ constexpr Nanos pace_check_period = 100ms;
 
 Slot end_of(const RangeSet& slots) { return slots.empty() ? earliest_slot : slots.hull().end; }
 
+RangeSet seconds_with(const RangeSet& slots) {
+  RangeSet seconds;
+  for (const SlotRange range : slots) seconds.add({second_of(range.begin), second_of(range.end - 1) + 1});
+  return seconds;
+}
+
 }  // namespace
 
 Survey::Survey(const Atlas& atlas, Shard shard) : atlas_(atlas), shard_(shard) {
@@ -96,9 +102,27 @@ void Survey::make_news(Site& site) const {
     if (!holes.empty())
       site.holed |= RangeSet(era.seconds) - era.seconds_within(RangeSet(all_time) - holes, era.likely_reach(0));
   }
+  find_silences(site);
   site.added = {};
   site.news_by.reset();
   site.has_news = true;
+}
+
+void Survey::find_silences(Site& site) const {
+  site.unheard = site.absent = {};
+  for (const auto& [id, usable] : site.input->probes) {
+    RangeSet gaps;
+    for (const batch::Gap& gap : usable.gaps) gaps.add(gap.slots);
+    const RangeSet absent = seconds_with(gaps & usable.term);
+    const RangeSet unheard = seconds_with(RangeSet(usable.term) - usable.covered);
+    for (const Era& era : atlas_.eras()) {
+      if (!absent.overlaps(era.seconds) && !unheard.overlaps(era.seconds)) continue;
+      const config::Probe* probe = era.network->probe(id);
+      if (probe == nullptr || probe->site != site.id) continue;
+      site.absent.at(static_cast<size_t>(probe->position)) |= absent & era.seconds;
+      site.unheard.at(static_cast<size_t>(probe->position)) |= unheard & era.seconds;
+    }
+  }
 }
 
 Slot Survey::progress_of(const Site& site, Nanos now) const {

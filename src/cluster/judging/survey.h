@@ -21,6 +21,9 @@ class Survey {
     RangeSet complete;         ///< Seconds with all of their usual reach.
     RangeSet nearly_complete;  ///< With all of their likely reach.
     RangeSet holed;            ///< Their likely reach lacks slots of a probe that has sent later ones.
+    /// By config::Position: seconds in the term of such a probe, which has yet to account for them, or has a gap.
+    std::array<RangeSet, 2> unheard;
+    std::array<RangeSet, 2> absent;
     /// Its probes that keep up have reported through this. `latest_slot` if none does.
     Slot progress = earliest_slot;
 
@@ -50,6 +53,7 @@ class Survey {
  private:
   void take_in(Site& site, SiteInputPtr input, Nanos now);
   void make_news(Site& site) const;
+  void find_silences(Site& site) const;
   [[nodiscard]] Slot progress_of(const Site& site, Nanos now) const;
 
   const Atlas& atlas_;

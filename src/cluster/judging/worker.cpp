@@ -155,11 +155,8 @@ void Worker::judge_backlog() {
 
 void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, const Docket&)> hear) {
   for (Question& question : taken.questions) {
-    // What is about to turn final is not judged again, unless a reader waits or its commit fails to come.
-    if (!committing() || agenda_->is_asked_for(question.lane_index, {question.second, question.second + 1})) continue;
-    const match::SegmentSet settled = tray_.settled(question.second, question.lane_index);
-    if ((question.wanted & settled) != 0) agenda_->ask_again(question);
-    question.wanted &= ~settled;
+    // What is about to turn final is not judged again, but a draft must be whole: the commit may fail to come.
+    if (committing() && !question.needs_rows) question.wanted &= ~tray_.settled(question.second, question.lane_index);
   }
   bench.busy = true;
   bench.started_at = shop_.loop.steady_now();
@@ -258,6 +255,25 @@ bool Worker::prepare(const results::Query& query) {
   return waits;
 }
 
+void Worker::note_silences(size_t lane_index, const results::Query& query, SlotRange seconds,
+                           results::Silences& all) const {
+  const config::Lane lane = agenda_->lanes()[lane_index].lane;
+  const RangeSet unshown = acting_ ? agenda_->overdue_to_show(lane_index, seconds) : RangeSet();
+  for (int direction = 0; direction < 2; ++direction) {
+    const results::SitePair path = direction == 0 ? std::pair(lane.low, lane.high) : std::pair(lane.high, lane.low);
+    if (!results::wants_path(query, path)) continue;
+    for (int index = 0; index < match::segment_count; ++index) {
+      const auto segment = static_cast<match::Segment>(index);
+      if (query.segment.value_or(segment) != segment) continue;
+      results::Silence silence{agenda_->unheard(lane_index, direction, segment, seconds) | unshown,
+                               agenda_->unwatched(lane_index, direction, segment, seconds)};
+      if (silence.empty()) continue;
+      silence -= final().seconds(lane, match::segment_bit(direction, segment));
+      if (!silence.empty()) all[path] |= silence;
+    }
+  }
+}
+
 void Worker::collect(const results::Query& query, Provisional& provisional) {
   SlotRange seconds = seconds_read_by(query);
   if (seconds.begin < shop_.heads_known_from) {
@@ -270,7 +286,9 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   std::vector<RangeSet> unshown;
   for (size_t index = 0; index < agenda_->lanes().size(); ++index) {
     const config::Lane lane = agenda_->lanes()[index].lane;
-    if (!concerns(lane) || !agenda_->open(index).overlaps(seconds)) continue;
+    if (!concerns(lane)) continue;
+    note_silences(index, query, seconds, provisional.silences);
+    if (!agenda_->open(index).overlaps(seconds)) continue;
     const RangeSet absent = (acting_ ? agenda_->unshown(index, query.kind) : agenda_->open(index) & past) & seconds;
     if (agenda_->open(index).overlaps(shown_with_losses) &&
         (agenda_->may_have_lost_input(index, shown_with_losses) ||

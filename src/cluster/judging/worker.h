@@ -41,6 +41,7 @@ struct Provisional {
   std::vector<VerdictPtr> verdicts;
   std::vector<std::pair<Shard, Docket>> dockets;  ///< What is not in memory, and must be judged for this reader.
   std::set<config::Lane> incomplete;              ///< The dockets leave some of these lanes' rows out.
+  results::Silences silences;                     ///< `verdicts` and `dockets` may still have rows for some.
 
   void lack(std::span<const LaneLife> lanes) {
     for (const LaneLife& life : lanes) incomplete.insert(life.lane);
@@ -103,6 +104,7 @@ class Worker {
   [[nodiscard]] bool can_judge() const;
   void run(Bench& bench, Docket docket, std::function<Findings(Judge&, const Docket&)> hear);
   void note(const Docket& docket, Findings findings, uint64_t job);
+  void note_silences(size_t lane_index, const results::Query& query, SlotRange seconds, results::Silences& all) const;
   [[nodiscard]] bool committing() const;
   [[nodiscard]] const store::FinalRanges& final() const { return *shop_.chains.tip(shard_).final; }
 

@@ -33,6 +33,9 @@ config::Lane lane_between(const std::string& src_site, const std::string& dst_si
 void leave_out(Provisional& provisional, ShardSet shards) {
   const auto is_left_out = [shards](config::Lane lane) { return has(shards, store::shard_of(lane)); };
   std::erase_if(provisional.incomplete, is_left_out);
+  std::erase_if(provisional.silences, [&](const auto& silence) {
+    return is_left_out(config::Lane::between(silence.first.first, silence.first.second));
+  });
   std::erase_if(provisional.dockets, [&](const auto& docket) { return has(shards, docket.first); });
   std::erase_if(provisional.verdicts, [&](const VerdictPtr& verdict) {
     return is_left_out(lane_between(verdict->src_site, verdict->dst_site));
@@ -62,14 +65,54 @@ void judge_dockets(store::InputStore& store, Provisional& provisional) {
   }
 }
 
-std::string describe_lanes(const Atlas& atlas, std::vector<config::Lane> lanes, const results::Query& query) {
+std::string describe_pairs(const Atlas& atlas, const auto& pairs, std::string_view arrow) {
   constexpr size_t most_named = 40;
-  std::ranges::stable_partition(lanes, results::lane_filter(query));
   std::vector<std::string> names;
-  for (const config::Lane lane : std::span(lanes).first(std::min(lanes.size(), most_named)))
-    names.push_back(fmt::format("{} <-> {}", atlas.site_name(lane.low), atlas.site_name(lane.high)));
-  if (lanes.size() > most_named) names.push_back(fmt::format("and {} more site pairs", lanes.size() - most_named));
+  for (const auto& [one, other] : std::span(pairs).first(std::min(pairs.size(), most_named)))
+    names.push_back(fmt::format("{} {} {}", atlas.site_name(one), arrow, atlas.site_name(other)));
+  if (pairs.size() > most_named) names.push_back(fmt::format("and {} more site pairs", pairs.size() - most_named));
   return fmt::to_string(fmt::join(names, ", "));
+}
+
+std::string describe_lanes(const Atlas& atlas, std::vector<config::Lane> lanes, const results::Query& query) {
+  std::ranges::stable_partition(lanes, results::lane_filter(query));
+  return lanes.empty() ? "sites that have left the network file" : describe_pairs(atlas, lanes, "<->");
+}
+
+/// Those that no provisional row fills, in lanes that are not named anyway.
+results::Silences silences_left(Provisional& provisional) {
+  results::Silences silences = std::move(provisional.silences);
+  for (const VerdictPtr& verdict : provisional.verdicts) {
+    if (silences.empty()) break;
+    const auto silence = silences.find({config::id_of(verdict->src_site), config::id_of(verdict->dst_site)});
+    if (silence != silences.end()) silence->second -= SlotRange{verdict->time, verdict->time + 1};
+  }
+  std::erase_if(silences, [&](const auto& silence) {
+    const auto [src_site, dst_site] = silence.first;
+    return silence.second.empty() || provisional.incomplete.contains(config::Lane::between(src_site, dst_site));
+  });
+  return silences;
+}
+
+void name_silences(results::Answer& answer, const Atlas& atlas) {
+  for (const auto& [kind, why] : {std::pair(&results::Silence::awaited, "their records have yet to come or be matched"),
+                                  std::pair(&results::Silence::unwatched, "no probe of either site was capturing")}) {
+    std::vector<results::SitePair> paths;
+    for (const auto& [path, silence] : answer.silences) {
+      if (!(silence.*kind).empty()) paths.push_back(path);
+    }
+    if (paths.empty()) continue;
+    answer.unavailable.push_back(
+        fmt::format("{} {}: {}", results::silent_seconds, describe_pairs(atlas, paths, "->"), why));
+  }
+}
+
+std::map<config::SiteId, RangeSet> lives_in(const Atlas& atlas) {
+  std::map<config::SiteId, RangeSet> lives;
+  for (const Era& era : atlas.eras()) {
+    for (const config::Site& site : era.network->sites) lives[site.id].add(era.seconds);
+  }
+  return lives;
 }
 
 }  // namespace
@@ -119,6 +162,12 @@ Second Answerer::final_until(ShardSet shards, Second start, Nanos fresh_for) {
     until = range == finished.seconds.end() ? start : std::min(until, range->end);
   }
   return until;
+}
+
+Second Answerer::end_of_final_seconds() const {
+  Second end = earliest_slot;
+  for (const Shard shard : each(agreement_.held())) end = std::max(end, chains_.tip(shard).final->end());
+  return end;
 }
 
 bool Answerer::is_final_summary(const ShardQuery& request) {
@@ -248,8 +297,8 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
   return provisional;
 }
 
-Answerer::Found Answerer::read(const ShardQuery& request, ShardSet shards, Provisional provisional,
-                               const Atlas& atlas) const {
+Answerer::Found Answerer::read(ShardQuery request, ShardSet shards, Provisional provisional, const Atlas& atlas) const {
+  if (request.query.lives_until != earliest_slot) request.query.lives = lives_in(atlas);
   const auto others_may_know_better = [&](Shard shard) {
     return !request.last_resort && (archive_.suspects_damage(shard) || archive_.lacks_for(request.query, shard));
   };
@@ -264,6 +313,8 @@ Answerer::Found Answerer::read(const ShardQuery& request, ShardSet shards, Provi
       archive_.answer(request.query, {listed.data(), listed.size()}, provisional.verdicts, provisional.losses_before);
   if (!found.answer.unavailable.empty() && std::ranges::any_of(listed, others_may_know_better))
     return {.declined = shards};
+  found.answer.silences = silences_left(provisional);
+  name_silences(found.answer, atlas);
   const std::set<config::Lane>& incomplete = provisional.incomplete;
   if (incomplete.empty()) return found;
   leave_out_open_sums(found.answer, incomplete);
@@ -283,6 +334,8 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
     if (loop_.steady_now() - waiting.since < longest_wait_to_judge) return false;
     for (const auto& [shard, docket] : std::exchange(provisional.dockets, {})) provisional.lack(docket);
   }
+  if (waiting.request.query.step != 1 && agreement_.atlas()->eras().size() > 1)
+    waiting.request.query.lives_until = end_of_final_seconds();
   const bool judges = !provisional.dockets.empty();
   const size_t weight = weight_of(waiting.request.query);
   judging_ |= judges;
@@ -291,7 +344,7 @@ bool Answerer::start(Waiting& waiting, ShardSet shards) {
       Pool::read,
       [this, shards, provisional = std::move(provisional), request = std::move(waiting.request), packs = waiting.packs,
        atlas = agreement_.atlas()]() mutable {
-        Found found = read(request, shards, std::move(provisional), *atlas);
+        Found found = read(std::move(request), shards, std::move(provisional), *atlas);
         found.is_whole = found.answer.unavailable.empty();
         if (packs) found.packed = pack(answer_format, std::exchange(found.answer, {}));
         return found;

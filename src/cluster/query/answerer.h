@@ -55,6 +55,8 @@ class Answerer {
 
   [[nodiscard]] bool is_final_summary(const ShardQuery& request);
   void share_summary(Waiting waiting);
+  /// No new version of the network file can reach back before this.
+  [[nodiscard]] Second end_of_final_seconds() const;
   /// The part of the query for which provisional rows are sought.
   [[nodiscard]] results::Query provisional_part(results::Query query) const;
   void enqueue(Waiting waiting);
@@ -67,8 +69,7 @@ class Answerer {
   /// Leaves `waiting` as it is and returns false if it must wait its turn to judge.
   bool start(Waiting& waiting, ShardSet shards);
   /// Runs off the loop.
-  [[nodiscard]] Found read(const ShardQuery& request, ShardSet shards, Provisional provisional,
-                           const Atlas& atlas) const;
+  [[nodiscard]] Found read(ShardQuery request, ShardSet shards, Provisional provisional, const Atlas& atlas) const;
 
   Loop& loop_;
   const Agreement& agreement_;
@@ -89,7 +90,7 @@ class Answerer {
   Timer retry_;
 };
 
-inline constexpr Format answer_format{"another collector's answer", 3};
+inline constexpr Format answer_format{"another collector's answer", 4};
 
 /// Names shards in an answer's `unavailable` by the paths that they hold, first those that the query asks about.
 [[nodiscard]] std::string describe_shards(const Atlas& atlas, ShardSet shards, const results::Query& query);

@@ -82,14 +82,13 @@ void Gatherer::end_round(uint64_t round, bool confirmed) {
 }
 
 ShardSet Gatherer::shards_of(const results::Query& query) const {
-  const Atlas& atlas = *agreement_.atlas();
   ShardSet shards = 0;
-  if (query.src_site && query.dst_site) {
-    shards = shard_between(config::id_of(*query.src_site), config::id_of(*query.dst_site));
-    return atlas.lanes(store::first_of(shards)).empty() ? 0 : shards;
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    // Rows outlast the versions of the network file that had their sites.
+    if (!agreement_.atlas()->lanes(shard).empty() || agreement_.records()[shard].head.height > 0) shards |= only(shard);
   }
-  for (Shard shard = 0; shard < shard_count; ++shard) shards |= atlas.lanes(shard).empty() ? 0 : only(shard);
-  return shards;
+  if (!query.src_site || !query.dst_site) return shards;
+  return shards & shard_between(config::id_of(*query.src_site), config::id_of(*query.dst_site));
 }
 
 void Gatherer::query(results::Query query, std::function<void(results::Answer)> done) {

@@ -213,9 +213,13 @@ const Standing& Plan::standing(uint32_t direction) {
   standing.part = std::min(index, parts_.size() - 1);
   if (owner == histories_.end()) return standing;
   standing.doubtful = doubtful_[index];
+  const auto life_of = [&](config::SiteId site) {
+    return query_.lives.contains(site) ? query_.lives.at(site) : Range{};
+  };
+  const RangeSet lifeless = RangeSet({earliest_slot, query_.lives_until}) - (life_of(lane.low) & life_of(lane.high));
   for (int segment = 0; segment < match::segment_count; ++segment) {
     const auto bit = match::segment_bit(src == lane.low ? 0 : 1, static_cast<match::Segment>(segment));
-    standing.final_seconds[segment] = (*owner)->tip->final_ranges.seconds(lane, bit);
+    standing.final_seconds[segment] = (*owner)->tip->final_ranges.seconds(lane, bit) | lifeless;
   }
   return standing;
 }

@@ -1,0 +1,138 @@
+// A past second has a row, or is named, or its sending probe saw it empty.
+#include <gmock/gmock.h>
+
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using results::State;
+using testing::AllOf;
+using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Silences : public testing::Test {
+ protected:
+  Silences() {
+    rig.all_go_live();
+    rig.world.run_for(10s);
+  }
+
+  results::Answer from_s0(Second begin, Second end, uint32_t step = 1, const std::string& far = "s1") {
+    return rig.ask(
+        "c1",
+        {.start = begin, .end = end, .step = step, .src_site = "s0", .dst_site = far, .segment = match::Segment::wan});
+  }
+
+  /// Returns the first second of it.
+  Second switch_off(Nanos time) {
+    const Slot stopped = slot_at(rig.world.now() + 10ms);
+    rig.world.run_for(10ms);
+    for (const char* name : both_sites) rig.probes[name].live = false;
+    rig.world.run_for(time);
+    for (const char* name : both_sites) {
+      Rig::Probe& probe = rig.probes[name];
+      probe.live = true;
+      rig.offer(name, batch::Gap{config::id_of(name), {stopped - 1, slot_at(rig.world.now())}, ++probe.incarnation});
+    }
+    return second_of(stopped) + 1;
+  }
+
+  void remove_s2() {
+    for (const char* name : {"s2-e", "s2-h"}) rig.probes[name].live = false;
+    text = network_text(2);
+    ASSERT_TRUE(rig.order(order::Apply{"test", text}));
+  }
+
+  static constexpr std::array both_sites{"s0-e", "s0-h", "s1-e", "s1-h"};
+  Rig rig{1, 3, 3};
+  std::string text;
+};
+
+TEST_F(Silences, TimeInWhichBothSitesProbesWereOffGetsBlindRows) {
+  const Second off = switch_off(40s);
+  rig.world.run_for(15s);
+  const results::Answer answer = from_s0(off, off + 38);
+  EXPECT_THAT(answer.unavailable, IsEmpty());
+  EXPECT_THAT(answer.rows, SizeIs(38));
+  EXPECT_THAT(
+      answer.rows,
+      Each(AllOf(Field(&results::Row::state, State::final),
+                 Field(&results::Row::unknown_because, ElementsAre(match::Cause{Reason::not_capturing, "s0-h"})))));
+  EXPECT_THAT(from_s0(rig_start - 30, rig_start - 5).rows, IsEmpty()) << "no probe had reported yet";
+}
+
+TEST_F(Silences, WholeHoursWithNoProbeAreNamed) {
+  const Second hour = rig_start / 3600 * 3600 - 10 * 3600;
+  Rig old(1, 3, 2);
+  for (const Second begin : {hour, hour + 3 * 3600}) {
+    for (const char* name : both_sites) old.replay(name, begin, begin + 10);
+    old.world.run_for(10s);
+  }
+  const results::Answer answer = old.paths("c1", hour + 3600, hour + 7200);
+  EXPECT_THAT(answer.unavailable, ElementsAre(AllOf(HasSubstr("s0 -> s1"), HasSubstr("no probe"))));
+  EXPECT_EQ(answer.silences.begin()->second.unwatched, RangeSet({hour + 3600, hour + 7200}));
+  EXPECT_THAT(old.paths("c1", hour + 4 * 3600, old.now()).unavailable, IsEmpty()) << "the files have ended";
+}
+
+TEST_F(Silences, APathIsNamedWhileBothOfItsEndsAreLate) {
+  const Second cut = rig.now();
+  for (const char* name : both_sites) rig.probes[name].cut = true;
+  rig.world.run_for(30s);
+  for (Second second = cut; second < cut + 25; ++second) {
+    const results::Answer answer = from_s0(second, second + 1);
+    EXPECT_NE(answer.rows.empty(), answer.unavailable.empty()) << second - cut;
+  }
+  EXPECT_THAT(from_s0(cut + 10, cut + 25, 0).unavailable, Contains(HasSubstr("s0 -> s1")));
+  EXPECT_THAT(from_s0(cut, cut + 25, 1, "s2").unavailable, IsEmpty()) << "its rows say what they wait for";
+
+  for (const char* name : both_sites) rig.probes[name].cut = false;
+  EXPECT_EQ(rig.await_final("c1", cut, cut + 30, 30s), "");
+  EXPECT_THAT(from_s0(cut, cut + 30).unavailable, IsEmpty());
+}
+
+TEST_F(Silences, RecentSecondsAreShownOrNamedWhileACollectorsSwapsHang) {
+  for (int turn = 0; turn < 18; ++turn) {
+    const std::string name = fmt::format("c{}", turn % 3 + 1);
+    rig.world.set_cut(name, fakes::etcd_name, true);
+    for (int look = 0; look < 4; ++look) {
+      rig.world.run_for(730ms + turn * 20ms);
+      const Second end = rig.now() - 1;
+      const results::Answer answer = rig.paths("c1", end - 4, end);
+      if (answer.unavailable.empty()) {
+        EXPECT_THAT(answer.rows, SizeIs(4 * 6)) << turn << " " << look;
+      }
+    }
+    rig.world.set_cut(name, fakes::etcd_name, false);
+    rig.world.run_for(4s);
+  }
+}
+
+TEST_F(Silences, ASumThatOutlastsItsSiteTurnsFinal) {
+  const Second begin = rig.now() - 5;
+  remove_s2();
+  ASSERT_TRUE(rig.order(order::Retire{"s2-e"}));
+  ASSERT_TRUE(rig.order(order::Retire{"s2-h"}));
+  rig.world.run_for(40s);
+  EXPECT_THAT(from_s0(begin, begin + 30, 0, "s2").rows, ElementsAre(Field(&results::Row::state, State::final)));
+}
+
+TEST_F(Silences, RowsOutlastTheVersionsOfTheNetworkFileThatHadTheirSite) {
+  const Second end = rig.now() - 5;
+  const results::Answer before = rig.paths("c1", rig_start, end);
+  remove_s2();
+  for (int version = 0; version < 66; ++version) {
+    rig.world.run_for(1s);
+    ASSERT_TRUE(rig.order(order::Apply{"test", text += "#\n"}));
+  }
+  EXPECT_EQ(rig.paths("c2", rig_start, end).rows, before.rows);
+  EXPECT_THAT(from_s0(end - 2, end, 1, "s2").rows, SizeIs(2));
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
