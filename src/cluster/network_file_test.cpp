@@ -51,6 +51,16 @@ TEST(LargeFiles, ThatRepeatEachOtherAreAllKept) {
   EXPECT_EQ(or_throw(decode_charter(join_charter(split_charter(encoded)))).revisions.size(), 11U);
 }
 
+TEST(LongerLossWait, FindsTheInputThatItsFirstSecondsReadBack) {
+  Rig rig(1, 3, 2);
+  rig.all_go_live();
+  rig.world.run_for(70s);
+  const Second begin = rig.now();
+  ASSERT_TRUE(rig.order(order::Apply{"slow.toml", "[matching]\nloss_wait_ms = 45000\n" + network_text(2)}));
+  const Second changed = rig.servers["c1"].collector->directory()->revisions.back().in_force_from;
+  EXPECT_EQ(rig.await_final("c1", begin, changed + 10, 130s), "");
+}
+
 TEST(RemovedProbe, DeliversWhatItCapturedWhileListedAndNothingLater) {
   Rig rig(1, 3, 3);
   rig.all_go_live();

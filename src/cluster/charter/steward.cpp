@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/charter/counters.h"
+#include "match/matcher.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -16,6 +17,8 @@ constexpr size_t most_connections = 64;
 constexpr Nanos backup_rest = 1s;
 /// Long enough for every connected probe to hear of a revision before it counts.
 constexpr Second revision_lead_seconds = 3;
+/// Until etcd has taken a revision, input goes on being deleted by the old one's reach.
+constexpr Second slow_etcd_seconds = 10;
 constexpr Second replay_age_seconds = 24 * 3600;
 /// A restart is quicker than this, and copying a shard is slower.
 constexpr Nanos absent_after = 60s;
@@ -74,7 +77,7 @@ void Steward::amend(std::function<Result<bool>(Charter&)> edit, std::function<Ou
 }
 
 /// A cluster that has only replayed old captures, or seen nothing, uses the new file for whatever it is given next.
-Second Steward::first_second_of_revision() const {
+Second Steward::first_second_of_revision(const config::Network& network) const {
   const Atlas& atlas = *agreement_.atlas();
   // This clock may be behind, and seconds that probes have reported must keep their file.
   const Second now = second_of(std::max(slot_at(peers_.wall_now()), intake_.known_through()));
@@ -86,24 +89,27 @@ Second Steward::first_second_of_revision() const {
       std::ranges::all_of(agreement_.records(), [](const ShardRecord& record) { return record.head.height == 0; });
   const Second last = agreement_.charter().revisions.back().in_force_from;
   if (seen.empty() && unused) return last;
-  if (!seen.empty() && seen.hull().end < now - replay_age_seconds) return std::max(last, seen.hull().end);
-  return now + revision_lead_seconds;
+  // Its first second must read no further back than input has been kept.
+  const Slot growth = atlas.era_at(now).reach(0, Reach::widest).begin - match::reach(network, 0, 24h).begin;
+  const Second delay = growth > 0 ? second_of(growth) + slow_etcd_seconds : 0;
+  if (!seen.empty() && seen.hull().end < now - replay_age_seconds) return std::max(last, seen.hull().end + delay);
+  return now + revision_lead_seconds + delay;
 }
 
 void Steward::carry_out(const order::Apply& order, const Reply& reply) {
-  if (const auto parsed = config::parse_network(order.text, order.file_name); !parsed)
-    return reply({Kind::refused, parsed.error().message});
+  const auto parsed = config::parse_network(order.text, order.file_name);
+  if (!parsed) return reply({Kind::refused, parsed.error().message});
   // The others may be at work without it, and its clock alone could date the version before seconds that are final.
   const size_t present = std::ranges::count_if(peers_.all(), &Peer::reachable) + 1;
   if (2 * present < peers_.all().size() + 1)
     return reply({Kind::try_another, agreement_.self() + " reaches too few collectors to date a new version"});
   const auto changed = std::make_shared<bool>(false);
-  const auto edit = [this, changed, text = order.text](Charter& charter) {
+  const auto edit = [this, changed, network = *parsed, text = order.text](Charter& charter) {
     auto& revisions = charter.revisions;
     *changed = revisions.back().text != text;
     if (!*changed) return false;
     const config::Revision next{next_file_version(revisions.back().version, charter.version),
-                                first_second_of_revision(), text};
+                                first_second_of_revision(*network), text};
     // One that a fast clock dated far ahead must not hold up its successors.
     std::erase_if(revisions, [&](const config::Revision& one) { return one.in_force_from >= next.in_force_from; });
     if (revisions.size() >= most_revisions) revisions.erase(revisions.begin());
@@ -119,7 +125,7 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
                                            wait > 0 ? fmt::format(" in {} s", wait) : "")};
   };
   // A version for time that has passed must not land after some of that time has turned final under the old one.
-  const bool backdated = first_second_of_revision() <= second_of(slot_at(peers_.wall_now()));
+  const bool backdated = first_second_of_revision(**parsed) <= second_of(slot_at(peers_.wall_now()));
   amend(edit, outcome, reply, backdated ? Agreement::Premise::charter_and_heads : Agreement::Premise::charter);
 }
 
