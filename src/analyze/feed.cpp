@@ -50,7 +50,7 @@ Result<Feed::Reports> Feed::seal_some() {
     if (alignment_.size() == 1) SOJOURN_TRY(lookout_.check(capture_, *block, before, sealer_.counts()));
     frames_read_ += block->frames.size();
     ended_ = block->ended;
-    if (ended_ && sealer_.frames_too_late() > 0) {
+    if (ended_ && sealer_.frames_too_late() > 0 && !sealer_.has_two_clocks()) {
       lookout_.warn(capture_, std::array{fmt::format(
                                   "{} frames lie too far out of order, and are left out; sort the file with reordercap",
                                   sealer_.frames_too_late())});

@@ -44,6 +44,7 @@ struct ClockEvidence {
   Nanos stamp_lateness{};  ///< An ordinary stamp is late by no more than this. An anchor's error already covers it.
   bool timed = true;       ///< False if the clock ran unevenly: the records then count for loss, but give no delay.
   std::optional<Anchor> anchor;
+  bool confirms_collectors = false;  ///< It has heard their time, and its source agrees. Never before version 5.
 
   /// The probe's source says that the collectors' time is wrong, and with it the axis of probes that have no source.
   [[nodiscard]] bool disputes_collectors() const { return axis_assumed && anchor; }

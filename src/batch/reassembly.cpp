@@ -46,10 +46,15 @@ bool Reassembly::make_way(const packet::FragmentFrame& frame, Datagram& datagram
 }
 
 void Reassembly::add(const packet::FragmentFrame& frame, const ClockEvidence& clock) {
+  if (frame.wrapping != 0 && frame.begin > 0) {
+    if (whole_wrappings_.size() == most_datagrams) whole_wrappings_.clear();
+    whole_wrappings_.insert(frame.wrapping);
+  }
   Datagram& datagram = datagrams_[frame.datagram];
   if (!make_way(frame, datagram)) return;
   if (frame.begin == 0 && (datagram.pieces.empty() || !datagram.has_first())) {
     datagram.content = frame.content;
+    datagram.wrapping = frame.wrapping;
     datagram.first_seen = frame.stamp;
   }
   if (!std::exchange(datagram.has_news, true)) touched_.push_back(frame.datagram);
@@ -76,7 +81,7 @@ void Reassembly::add(const packet::FragmentFrame& frame, const ClockEvidence& cl
   }
 }
 
-void Reassembly::tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf& evidence_of) {
+void Reassembly::tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf& evidence_of) const {
   datagram.has_news = false;
   datagram.is_told |= !datagram.untold.empty();
   // An orphan's first fragment may have taken another hand-off, since routers balance load by ports that it lacks.
@@ -90,6 +95,7 @@ void Reassembly::tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf
   evidence.incomplete.insert(evidence.incomplete.end(), datagram.untold.begin(), datagram.untold.end());
   for (Piece piece : datagram.pieces) {
     if (datagram.is_told) piece.datagram = *datagram.own_name;
+    if (datagram.wrapping != 0 && !whole_wrappings_.contains(datagram.wrapping)) piece.end = 0;
     evidence.pieces.push_back(piece);
   }
   datagram.untold.clear();

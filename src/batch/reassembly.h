@@ -7,6 +7,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 
 #include "batch/batch.h"
@@ -27,6 +28,10 @@ void add_piece(Pieces& pieces, Piece piece) {
   }
   pieces.insert(pieces.erase(first, last), piece);
 }
+
+/// A capture filter that names a port passes only first fragments. A tap that has seen no others of some wrapping lists
+/// an empty piece: it cannot tell what came of the datagram.
+inline bool is_cut_off(std::span<const Piece> pieces) { return !pieces.empty() && pieces.back().end == 0; }
 
 /// Serves one probe, slot after slot.
 class Reassembly {
@@ -49,6 +54,7 @@ class Reassembly {
     bool has_copy = false;   ///< Of its first fragment.
     bool had_extra = false;  ///< A later fragment came after it was whole, and was no such copy's.
     uint32_t content = 0;
+    uint32_t wrapping = 0;
     Nanos first_seen{};  ///< Its first fragment.
     std::optional<uint32_t> own_name;
 
@@ -59,11 +65,12 @@ class Reassembly {
   void add(const packet::FragmentFrame& frame, const ClockEvidence& clock);
   /// Makes way if the frame is of another datagram with the same identification. False if it is a needless copy.
   bool make_way(const packet::FragmentFrame& frame, Datagram& datagram);
-  static void tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf& evidence_of);
+  void tell(Datagram& datagram, size_t& orphans_left, const EvidenceOf& evidence_of) const;
 
   boost::unordered_flat_map<uint64_t, Datagram> datagrams_;
-  std::vector<uint64_t> touched_;   // In this slot, in order of time.
-  std::vector<Datagram> replaced_;  // In this slot, with something to tell.
+  boost::unordered_flat_set<uint32_t> whole_wrappings_;  // Those of which the tap has seen a later fragment.
+  std::vector<uint64_t> touched_;                        // In this slot, in order of time.
+  std::vector<Datagram> replaced_;                       // In this slot, with something to tell.
 };
 
 }  // namespace sojourn::batch

@@ -31,5 +31,17 @@ TEST(Reassembly, AWholeCopyMakesUpForATornOneThoughAnotherDatagramCameBetween) {
   }
 }
 
+TEST(Reassembly, CallsAWrappedDatagramTornOnlyOnceItHasSeenALaterFragmentOfThatWrapping) {
+  for (const bool is_filtered : {true, false}) {
+    std::vector<packet::FragmentFrame> frames{
+        {.datagram = uint64_t{7} << 32, .end = 552, .is_on_lane = true, .digest = 1, .wrapping = 3}};
+    if (!is_filtered) frames.push_back({.datagram = uint64_t{8} << 32, .begin = 552, .end = 600, .wrapping = 3});
+    Evidence evidence;
+    Reassembly().follow(frames, ClockEvidence(), 2s, 100,
+                        [&](config::SiteId, Direction) -> Evidence& { return evidence; });
+    EXPECT_EQ(is_cut_off(evidence.pieces), is_filtered);
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::batch

@@ -116,9 +116,16 @@ Sighting Admission::recall(const Frame& frame) {
 
 bool Admission::note_if_fragment(const Sighting& sighting, Nanos stamp, Sampled& out) const {
   const IpPacket& outer = layers_.outermost();
-  const IpPacket& split = outer.fragment != Fragment::whole ? outer : *sighting.packet;
+  if (outer.fragment == Fragment::whole && sighting.packet->fragment == Fragment::whole) return false;
+  const Route route = route_of(outer);
+  // What wraps a packet within this site and only here is no part of its way between sites.
+  const bool is_local = layers_.is_tunnel() && route.src == home_ && route.dst == home_;
+  const bool is_outer = outer.fragment != Fragment::whole && !is_local;
+  const IpPacket& split = is_outer ? outer : *sighting.packet;
   if (split.fragment == Fragment::whole) return false;
   FragmentFrame& fragment = out.fragments.emplace_back(fragment_of(split, stamp));
+  if (is_outer && outer.proto == protocol::udp && !route.crosses())
+    fragment.wrapping = static_cast<uint32_t>(name_of_datagram(outer.flow(), 0)) | 1;
   fragment.is_on_lane = sighting.route.is_lane_of(home_);
   if (fragment.is_on_lane) {
     fragment.peer = peer_of(sighting.route);
@@ -174,6 +181,7 @@ bool Admission::refuse_unreadable(const Frame& frame, Sampled& out) {
 bool Admission::refuse(const Frame& frame, Found found, Sampled& out) {
   if (found == Found::unknown && blind_spots_.may_hide_packet(frame, layers_, out))
     return refuse_unreadable(frame, out);
+  if (found == Found::unknown && layers_.obstacle().kind == Obstacle::ip_version) found = Found::malformed;
   if (found == Found::ends_early) found = blind_spots_.is_sliced(frame, out) ? Found::cut_short : Found::malformed;
   if (found == Found::malformed) return skip(counts_.malformed);
   if (found == Found::cut_short) {

@@ -80,6 +80,8 @@ std::string name_of(Obstacle obstacle) {
       return "an unknown header beneath MPLS labels";
     case Obstacle::udp_port:
       return fmt::format("a tunnel to UDP port {}", obstacle.number);
+    case Obstacle::ip_version:
+      return fmt::format("something other than IP after EtherType {:#06x}", obstacle.number);
     case Obstacle::ip_protocol:
       return fmt::format("a tunnel of IP protocol {}", obstacle.number);
   }

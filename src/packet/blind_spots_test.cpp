@@ -48,6 +48,29 @@ void expect_blind(const Bytes& frame, const std::string& named, uint16_t link_ty
   EXPECT_THAT(out.warnings, ElementsAre(HasSubstr(named)));
 }
 
+TEST(BlindSpots, ATagLeftInACookedFrameIsReadAndAnyOtherFalseTypeIsNamed) {
+  for (const Bytes& ip : {ipv4(17, udp(counting(30))), ipv6(17, udp(counting(30)))}) {
+    for (const char* tag : {"8123", "4523", "6023", "0005 8100 0007"}) {
+      const Bytes tagged = hex(tag) + type_of(ip) + ip;
+      EXPECT_EQ(sample({Bytes(14) + type_of(ip) + tagged}, link::cooked).samples.size(), 1) << tag;
+      EXPECT_EQ(sample({type_of(ip) + Bytes(18) + tagged}, link::cooked2).samples.size(), 1) << tag;
+    }
+    expect_blind(macs() + type_of(ip) + hex("010203040506") + ip, "other than IP");
+  }
+}
+
+TEST(BlindSpots, AMirrorsFragmentsAreNotItsPackets) {
+  const auto first_fragment = [](const Ip& outer) {
+    const Bytes whole = udp(hex("08000000 00000100") + ethernet(ipv4(17, udp(counting(200)))), 4789);
+    return ethernet(outer(17, Bytes(whole.begin(), whole.begin() + 200)));
+  };
+  const Sampled local = sample({first_fragment({"10.1.9.1", "10.1.9.2", 0x2000})});
+  EXPECT_EQ(local.samples.size(), 1);
+  EXPECT_THAT(local.fragments, IsEmpty());
+  EXPECT_NE(sample({first_fragment({"192.0.2.1", "192.0.2.2", 0x2000})}).fragments.at(0).wrapping, 0);
+  EXPECT_EQ(sample({first_fragment({"10.1.9.1", "10.2.9.2", 0x2000})}).fragments.at(0).wrapping, 0);
+}
+
 TEST(BlindSpots, AHeaderThatIsNotReadBlindsTheTapAndIsNamed) {
   for (const Bytes& ip : {ipv4(17, udp({})), ipv4(6, tcp(counting(900))), ipv6(17, udp(counting(30)))}) {
     const Bytes tagged = hex("8abc 0102030405") + type_of(ip) + ip;

@@ -66,10 +66,10 @@ class Walker {
         return typed(rest, 2, 4);
       case link::cooked:
         if (rest.held > 1) may_conceal_ = !is_to_group(rest.at[1]);
-        return typed(rest, 14, 16);
+        return cooked(rest, 14, 16);
       case link::cooked2:
         if (rest.held > 10) may_conceal_ = !is_to_group(rest.at[10]);
-        return typed(rest, 0, 20);
+        return cooked(rest, 0, 20);
       case link::mpls:
         return mpls(rest);
       case link::erf:
@@ -122,10 +122,25 @@ class Walker {
     return payload(load_be16(rest.at + type_at), rest.after(size));
   }
 
+  /// The kernel may give a tagged frame's inner type here, and leave the rest of the tag in front of the packet.
+  Found cooked(Rest rest, uint32_t type_at, uint32_t size) {
+    const Rest tag = rest.after(size);
+    if (tag.held < 4) return typed(rest, type_at, size);
+    const uint16_t type = load_be16(rest.at + type_at);
+    const uint16_t next = load_be16(tag.at + 2);
+    const bool is_tag = (type == ethertype::ipv4 || type == ethertype::ipv6) && !fills_frame(tag) &&
+                        (next == type ? looks_like_ip(tag.after(4)) : next == ethertype::vlan && !looks_like_ip(tag));
+    return is_tag ? typed(tag, 2, 4) : payload(type, tag);
+  }
+
   [[gnu::always_inline]] Found payload(uint16_t type, Rest rest) {
     if (--steps_left_ < 0) return Found::malformed;
-    if (type == ethertype::ipv4) return arrive(false, rest, out_);
-    return type == ethertype::ipv6 ? arrive(true, rest, out_) : other_payload(type, rest);
+    if (type != ethertype::ipv4 && type != ethertype::ipv6) return other_payload(type, rest);
+    const Found found = type == ethertype::ipv4 ? arrive(false, rest, out_) : arrive(true, rest, out_);
+    // With a wrong version it may be the header in front that is misread, and a sound packet may follow.
+    if (found != Found::malformed || rest.at[0] >> 4 == (type == ethertype::ipv4 ? 4 : 6)) return found;
+    may_conceal_ = false;
+    return unknown(Obstacle::ip_version, type);
   }
 
   [[gnu::noinline]] Found other_payload(uint16_t type, Rest rest) {

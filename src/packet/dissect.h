@@ -23,7 +23,7 @@ enum class Fragment : uint8_t { whole, first, later };
 
 /// A header that is not read.
 struct Obstacle {
-  enum Kind : uint8_t { link_type, erf_type, ether_type, llc, ppp_protocol, labels, udp_port, ip_protocol };
+  enum Kind : uint8_t { link_type, erf_type, ether_type, llc, ppp_protocol, labels, udp_port, ip_protocol, ip_version };
 
   Kind kind = link_type;
   bool may_conceal = false;  ///< What follows may be a packet even if it shows no IP header, as when it is encrypted.

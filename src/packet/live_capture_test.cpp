@@ -315,6 +315,34 @@ TEST_P(LiveUnderlay, WhatTheNicMissesIsAnImpairmentAndWhatNobodyWantsIsNot) {
   EXPECT_TRUE(impaired(down, Reason::link_down));
 }
 
+class LiveLegs : public LiveUnderlay {
+ protected:
+  bool is_down() {
+    impairments.clear();
+    const Nanos asked = now() + 100ms;
+    read_through(asked + 100ms);
+    return impaired(asked, Reason::link_down);
+  }
+};
+
+TEST_P(LiveLegs, OneThatIsDownAtTheStartOrVanishesBlindsTheTapButOneTakenOutDoesNot) {
+  ASSERT_TRUE(ip("link set wire down"));
+  capture = or_throw(open_interface("upper"));
+  EXPECT_TRUE(is_down());
+  ASSERT_TRUE(ip("link set nic nomaster"));
+  read_through(now() + 1200ms);
+  EXPECT_FALSE(is_down());
+  ASSERT_TRUE(ip("link set wire up\nlink set nic master upper"));
+  read_through(now() + 1200ms);
+  ASSERT_TRUE(ip("link del wire"));
+  read_through(now() + 1200ms);
+  EXPECT_TRUE(is_down());
+}
+
+INSTANTIATE_TEST_SUITE_P(Bridge, LiveLegs,
+                         testing::Values("link add leg up type veth\nlink set veth0 up\nlink add upper up type bridge\n"
+                                         "link set leg master upper\nlink set nic master upper"));
+
 INSTANTIATE_TEST_SUITE_P(
     Kinds, LiveUnderlay,
     testing::Values("link add upper up link nic type macvlan", "link add upper up link nic type vlan id 5",

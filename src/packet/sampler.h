@@ -100,6 +100,8 @@ struct FragmentFrame {
   Direction direction = Direction::outbound;
   uint32_t content = 0;            ///< Of a first fragment: bits of its selection hash.
   std::optional<uint64_t> digest;  ///< If it was kept.
+  /// A hash of the addresses, if they are UDP's and do not lead from one site to another, as a remote mirror's. Or 0.
+  uint32_t wrapping = 0;
 };
 
 /// One of the frames whose addresses are both at other sites, and of which at most one is noted in a millisecond.

@@ -18,8 +18,13 @@ std::vector<std::string> Underlay::survey(const Interface& upper) {
         fmt::format("over {} interfaces are beneath it, and drops of the rest read as loss", most_watched));
     links.resize(most_watched);
   }
-  std::erase_if(by_index_,
-                [&](const auto& entry) { return std::ranges::count(links, entry.first, &LinkState::index) == 0; });
+  // One that was taken out is no longer needed. One that vanished is missed until another takes its place.
+  const bool has_newcomer =
+      std::ranges::any_of(links, [&](const LinkState& link) { return !by_index_.contains(link.index); });
+  std::erase_if(by_index_, [&](const auto& entry) {
+    return std::ranges::count(links, entry.first, &LinkState::index) == 0 &&
+           (has_newcomer || upper.link_state_of(entry.first));
+  });
   for (LinkState& link : links) {
     // A newcomer may have dropped frames before it was noticed.
     if (surveyed_) link.drops = {};
@@ -35,15 +40,21 @@ std::vector<LinkTrouble> Underlay::check(const Interface& upper) {
     lower.sinks.fill();
     const std::optional<LinkState> link = upper.link_state_of(index);
     // A bond of two mirror ports stays up with one of them, and is then blind in one direction.
-    if (lower.has_been_up && !(link && link->has_stayed_up_since(lower.link)))
-      troubles.push_back({Reason::link_down, fmt::format("{}, beneath it, is or was down", lower.link.name)});
-    if (!link) continue;
+    if (!link) {
+      troubles.push_back(
+          {Reason::link_down,
+           fmt::format("{}, beneath it, is gone; if it is not needed, restart the probe", lower.link.name)});
+      continue;
+    }
+    if (!link->has_stayed_up_since(lower.link)) {
+      troubles.push_back({Reason::link_down,
+                          fmt::format("{}, beneath it, is or was down; if it is not needed, take it out", link->name)});
+    }
     if (const char* counter = link->risen_since(lower.link)) {
       troubles.push_back({Reason::capture_drops,
                           fmt::format("{}, beneath it, is dropping frames: {} has risen", link->name, counter)});
     }
     lower.link = *link;
-    lower.has_been_up |= link->up;
   }
   return troubles;
 }

@@ -27,7 +27,6 @@ class Underlay {
 
     LinkState link;
     SelfFillingSinks sinks;
-    bool has_been_up = link.up;  ///< A port that was never in use takes no frames away.
   };
 
   std::map<int, Lower> by_index_;

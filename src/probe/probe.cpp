@@ -65,6 +65,7 @@ class Probe::State {
         uplink_(loop, transport, outbox_, settings_.name, incarnation_, uplink_hooks()) {
     follow_orders();
     do_chores();
+    read_clock();
     directory_timer_ = loop_.after(directory_patience, [this] { awaits_directory_ = false; });
   }
 
@@ -180,13 +181,22 @@ class Probe::State {
       if (loop_.steady_now() >= late_warning_due_) warn_of_late_frames();
       do_chores();
     });
-    const config::ClockSettings& clock = self().clock;
+  }
+
+  void read_clock() {
+    // A stream's batches wait for the next reading.
+    const Nanos interval = settings_.capture == CaptureKind::stream ? slot_length : chore_interval;
+    clock_timer_ = loop_.after(interval, [this] { read_clock(); });
+    const config::ClockSettings clock =
+        handover_.with_sealer([](const Sealer& sealer) { return sealer.clock_source(); });
     if (!clock.is_read() || std::exchange(reading_clock_, true)) return;
     loop_.compute(
         Pool::compute, [clock] { return read_clock_source(clock); },
-        [this](const Result<SourceReading>& reading) {
+        [this, clock](const Result<SourceReading>& reading) {
           reading_clock_ = false;
-          handover_.with_sealer([&](Sealer& sealer) { sealer.observe(reading); });
+          handover_.with_sealer([&](Sealer& sealer) {
+            if (sealer.clock_source() == clock) sealer.observe(reading);
+          });
         });
   }
 
@@ -365,6 +375,7 @@ class Probe::State {
   std::optional<Second> certificate_expires_;
   Timer directory_timer_;
   Timer chore_timer_;
+  Timer clock_timer_;
   Timer stop_timer_;
   Timer end_timer_;
 };

@@ -108,6 +108,7 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   const bool may_be_anothers = has_twins ? !is_paired : hides_twins_;
   if (any_whole) return torn_at != 0 && may_be_anothers ? Arrival::mixed : Arrival::whole;
   if (torn_at == 0) return Arrival::none;
+  if (batch::is_cut_off(of_all)) return Arrival::cut_off;
   const bool may_lie_elsewhere = std::ranges::any_of(track_.blocks(stage, window_.slots), [&](const Block& block) {
     return block.evidence.omits_pieces && (packet.probes & ~torn_at & only(block.node)) != 0;
   });
@@ -125,19 +126,26 @@ void Fragments::judge(std::span<Packet> packets, Patience& patience, bool hides_
   }
 }
 
-/// One that arrived torn is delivered only if it entered so, and a blind tap may have missed the rest of it.
+/// One that arrived torn is delivered only if it entered so, which takes a full list of what entered.
 void Fragments::doubt_torn_entry(Packet& packet) {
   const Time sent = packet.sent->at();
   const Scope scope{packet.probes, sent + window_.loss_wait + window_.slack};
-  if (packet.arrival == nullptr || !pieces_of(window_.from, *packet.group, *packet.sent, scope) ||
-      !pieces_of(window_.to, *packet.group, *packet.arrival, scope))
-    return;
+  if (packet.arrival == nullptr) return;
+  const std::optional<Pieces> entered = pieces_of(window_.from, *packet.group, *packet.sent, scope);
+  if (!entered || !pieces_of(window_.to, *packet.group, *packet.arrival, scope)) return;
+  const auto give_up = [&](Reason reason, NodeSet nodes) {
+    packet.arrival = nullptr;
+    packet.to = 0;
+    packet.give_up(reason, nodes);
+  };
+  if (batch::is_cut_off(*entered)) return give_up(Reason::frames_cut_short, only(packet.sent->node));
   if (!near_blind_) near_blind_ = Spells(window_.blindness(window_.from, window_.slots));
-  const Blindness* span = near_blind_->find(sent - copy_spacing, sent + copy_spacing);
-  if (span == nullptr) return;
-  packet.arrival = nullptr;
-  packet.to = 0;
-  packet.give_up(span->reason, span->nodes);
+  if (const Blindness* span = near_blind_->find(sent - copy_spacing, sent + copy_spacing))
+    return give_up(span->reason, span->nodes);
+  for (const Block& block : track_.blocks(window_.from, window_.slots)) {
+    if (block.evidence.omits_pieces && block.node != packet.sent->node && (packet.probes & only(block.node)) != 0)
+      return give_up(Reason::over_budget, only(block.node));
+  }
 }
 
 void Fragments::judge(Packet& packet, Patience& patience) {
@@ -166,6 +174,7 @@ void Fragments::judge(Packet& packet, Patience& patience) {
   packet.fate = Fate::missing;
   const NodeSet far = window_.route.stages[window_.to];
   if (best == Arrival::mixed) packet.give_up(Reason::identical_packets, only(packet.sent->node));
+  if (best == Arrival::cut_off) packet.give_up(Reason::frames_cut_short, far);
   if (best == Arrival::unclear) packet.give_up(Reason::over_budget, far);
   // The rest may have been lost beyond the far stage.
   if (at_far == Arrival::none) packet.give_up(Reason::tap_missed_packets, far);

@@ -22,7 +22,7 @@ class Fragments {
 
  private:
   using Pieces = std::vector<batch::Piece>;
-  enum class Arrival : uint8_t { none, torn, unclear, mixed, whole };
+  enum class Arrival : uint8_t { none, torn, cut_off, unclear, mixed, whole };
 
   /// What one block has under one name.
   struct Listing {

@@ -17,12 +17,12 @@ void add_evidence(Lab& lab, const std::string& probe, Nanos time, const std::fun
 }
 
 /// The probe sees its first fragment alone.
-void see_torn(Lab& lab, const std::string& probe, Nanos time, const Bytes& bytes) {
+void see_torn(Lab& lab, const std::string& probe, Nanos time, const Bytes& bytes, uint32_t end = 552) {
   lab.see(probe, time, bytes);
   add_evidence(lab, probe, time, [=](batch::Evidence& evidence) {
     evidence.incomplete.push_back(
         {static_cast<uint32_t>(bytes.digest() >> 32), static_cast<uint32_t>(time % slot_length / 1us), name, own_name});
-    evidence.pieces.push_back({own_name, 0, 552});
+    evidence.pieces.push_back({own_name, 0, end});
   });
 }
 
@@ -95,6 +95,27 @@ TEST(Fragments, OneThatSeemsToEnterTornAsItsTapGoesBlindIsNotDelivered) {
     see_torn(lab, "bh", 3121ms, {1});
     EXPECT_EQ(lab.flow().counts, (goes_blind ? Counts{.unknown = 1} : Counts{.delivered = 1}));
   }
+}
+
+TEST(Fragments, OneThatAFilterMayHaveTornIsUnknownAndRealLossBesideItIsFound) {
+  Lab lab;
+  lab.add_background();
+  lab.see("ah", 3101ms, {1});
+  see_torn(lab, "bh", 3121ms, {1}, 0);
+  lab.see("ah", 3102ms, {2});
+  EXPECT_EQ(lab.flow().counts, (Counts{.lost = 1, .unknown = 1}));
+  EXPECT_THAT(lab.flow().causes, testing::ElementsAre(Cause{Reason::frames_cut_short, "bh"}));
+}
+
+TEST(Fragments, OneThatSeemsToEnterTornBesideAnUnfinishedListIsNotDelivered) {
+  Lab lab({"ah", "ah2", "bh"});
+  lab.add_background();
+  see_torn(lab, "ah", 3101ms, {1});
+  lab.see("ah2", 3101ms, {2, 9});
+  lab.see("bh", 3121ms, {2, 9});
+  add_evidence(lab, "ah2", 3101ms, [](batch::Evidence& evidence) { evidence.omits_pieces = true; });
+  see_torn(lab, "bh", 3121ms, {1});
+  EXPECT_EQ(lab.flow().counts, Counts{.unknown = 1});
 }
 
 }  // namespace

@@ -16,6 +16,9 @@ constexpr Nanos agreement = 25ms;
 constexpr Nanos tolerated_miss = 250ms;
 /// So are collectors whose time is so vague that it needs more room than this, as when they have just given two.
 constexpr Nanos most_room = 2s;
+/// How long after a step a source may still give the old offset, and how long its next answer is waited for.
+constexpr Nanos source_lag = 50ms;
+constexpr Nanos answer_patience = 1500ms;
 
 }  // namespace
 
@@ -27,12 +30,23 @@ void Axis::observe(HostTime now) {
   steady_to_wall_ = steady_to_wall_.value_or(now.wall - now.steady);
 }
 
-void Axis::observe(const Result<SourceReading>& reading, const Progress& progress) {
-  if (fixed()) return;
-  if (!reading) return source_.note_failure(reading.error());
-  source_.add({reading->as_of + progress.shift, reading->offset - progress.shift, reading->error});
+std::optional<Stretch> Axis::observe(const Result<SourceReading>& reading, const Progress& progress) {
+  if (fixed()) return std::nullopt;
+  if (!reading) {
+    source_.note_failure(reading.error());
+    return std::nullopt;
+  }
+  source_answered_ = now_.steady;
   const Nanos time = reading->as_of + progress.shift;
+  const std::optional<Nanos> jumped_since = source_.add({time, reading->offset - progress.shift, reading->error});
   if (const auto anchor = source_.anchor(time, time)) last_anchor_ = {time, anchor->offset_at_start, anchor->error};
+  return jumped_since ? std::optional(Stretch{*jumped_since, time}) : std::nullopt;
+}
+
+std::optional<Nanos> Axis::checked_until(const Progress& progress) const {
+  if (capture_ != packet::CaptureKind::stream || !source_answered_ || now_.steady - *source_answered_ > answer_patience)
+    return std::nullopt;
+  return *source_answered_ - source_lag - progress.to_steady;
 }
 
 void Axis::reconfigure(const config::ClockSettings& settings) {
@@ -87,6 +101,8 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
   const Nanos room = collectors_miss_ > 0ns ? collectors_miss_ + 2 * collectors_.from_steady(now_.steady)->error : 0ns;
   const bool disputed = collectors_miss_ > tolerated_miss || room > most_room;
   clock.axis_assumed = clock.anchor ? disputed : fixed();
+  clock.confirms_collectors = clock.anchor && capture_ != packet::CaptureKind::file && collectors_miss_ <= 0ns &&
+                              collectors_.from_steady(now_.steady);
   if (!disputed) clock.axis_error += room;
 }
 

@@ -13,13 +13,18 @@ class Axis {
   Axis(const config::ClockSettings& settings, packet::CaptureKind capture);
 
   void observe(const RoundTrip& round_trip) { collectors_.add(round_trip); }
-  void observe(const Result<SourceReading>& reading, const Progress& progress);
+  /// Returns the stretch in which the source and the own clock parted, if the reading shows that they did.
+  std::optional<Stretch> observe(const Result<SourceReading>& reading, const Progress& progress);
   void observe(HostTime now);
   void restart_source() { source_.forget(); }
   /// No anchor rests on withdrawn settings. The own clock and its drift are fixed at the start, so a change to or from
   /// `declared` gives no anchor until a restart.
   void reconfigure(const config::ClockSettings& settings);
 
+  [[nodiscard]] const config::ClockSettings& source() const { return source_.settings(); }
+  /// A stream's stamps may step by too little for its frames to show. Only the source's next reading does, so later
+  /// time should not be sealed yet. Unset if there is nothing to wait for.
+  [[nodiscard]] std::optional<Nanos> checked_until(const Progress& progress) const;
   /// The own clock is the axis.
   [[nodiscard]] bool fixed() const { return declared() || capture_ == packet::CaptureKind::file; }
   /// From the own clock, when it reads `time`. Unset until more than the machine's clock is known.
@@ -46,7 +51,8 @@ class Axis {
   CollectorTime collectors_;
   std::optional<Nanos> steady_to_wall_;
   HostTime now_;
-  Nanos collectors_miss_{};  ///< As of the last batch.
+  std::optional<Nanos> source_answered_;  ///< On the steady clock.
+  Nanos collectors_miss_{};               ///< As of the last batch.
 };
 
 }  // namespace sojourn::probe

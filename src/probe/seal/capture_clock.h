@@ -38,6 +38,7 @@ struct BlockTimes {
   std::vector<Stretch> steps;
   std::vector<packet::Impairment> impairments;  ///< On the probe's own clock.
   bool restarted = false;                       ///< The own clock is not the one it was before the step.
+  bool has_two_clocks = false;
 };
 
 /// Times are on the probe's own clock.

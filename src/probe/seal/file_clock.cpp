@@ -1,4 +1,6 @@
 // A file is in no hurry, so it waits long for frames that are out of order.
+#include <utility>
+
 #include "probe/seal/capture_clock.h"
 
 namespace sojourn::probe {
@@ -6,6 +8,10 @@ namespace {
 
 constexpr Nanos roomy_wait = 30s;
 constexpr Nanos crowded_wait = 2s;
+/// Stamps that keep leaping this far ahead and falling back are two clocks'. Less may be a writer's buffering.
+constexpr Nanos least_clock_gap = 1500ms;
+/// Files that were joined end to end fall back too, but only once each.
+constexpr int setbacks_of_two_clocks = 3;
 
 /// Takes half the instructions of std::is_sorted, and sees every frame.
 bool is_in_order(std::span<const packet::Frame> frames) {
@@ -30,7 +36,7 @@ class FileClock final : public CaptureClock {
     Nanos confirmed = confirmed_.value_or(tamed(Nanos::min()));
     std::span<const packet::Frame> frames = block.frames;
     std::array<packet::Frame, 3> ends;
-    if (frames.size() > ends.size() && in_order) {
+    if (frames.size() > ends.size() && in_order && (setbacks_ == 0 || previous - last_setback_.end > roomy_wait)) {
       // Of frames that are in order, no others can matter.
       ends = {frames.front(), frames[frames.size() - 2], frames.back()};
       frames = ends;
@@ -41,11 +47,14 @@ class FileClock final : public CaptureClock {
         // One of the two is wrong, and its packet really passed near the other.
         for (const Nanos time : {previous, stamp}) times.impairments.push_back({time, time, Reason::clock_step});
       }
+      has_leapt_ |= stamp - previous > least_clock_gap;
+      if (previous - stamp > least_clock_gap) note_setback({stamp, previous}, times);
       // It takes two frames to move on, so that a lone stamp from the future does not close everything before it.
       if (previous_ || &frame != frames.data()) confirmed = std::max(confirmed, std::min(previous, stamp));
       highest = std::max(highest, stamp);
       previous = stamp;
     }
+    for (const Stretch& step : times.steps) times.impairments.push_back({step.begin, step.end, Reason::clock_step});
     previous_ = previous;
     confirmed_ = confirmed;
     progress.reached = highest;
@@ -54,6 +63,29 @@ class FileClock final : public CaptureClock {
   }
 
  private:
+  void note_setback(Stretch setback, BlockTimes& times) {
+    const Nanos later_by = setback.begin - last_setback_.begin;
+    const bool recurs = std::exchange(has_leapt_, false) && setbacks_ > 0 && later_by > -least_clock_gap &&
+                        later_by < roomy_wait &&
+                        std::chrono::abs(setback.end - last_setback_.end - later_by) < least_clock_gap;
+    setbacks_ = recurs ? std::min(setbacks_ + 1, setbacks_of_two_clocks) : 1;
+    if (!recurs) doubted_from_ = setback.begin - (setback.end - setback.begin);
+    last_setback_ = setback;
+    if (setbacks_ < setbacks_of_two_clocks) return;
+    // Either clock may be the true one, so the frames of both may belong anywhere between them.
+    const Stretch doubted{std::exchange(doubted_from_, setback.begin), setback.end};
+    if (!times.steps.empty() && times.steps.back().end >= doubted.begin) {
+      times.steps.back().end = std::max(times.steps.back().end, doubted.end);
+    } else {
+      times.steps.push_back(doubted);
+    }
+    times.has_two_clocks = true;
+  }
+
+  Stretch last_setback_;
+  int setbacks_ = 0;
+  bool has_leapt_ = false;  // Since then. Interfaces that take turns fall back too, but go on from where they were.
+  Nanos doubted_from_{};
   std::optional<Nanos> previous_;
   std::optional<Nanos> confirmed_;
 };

@@ -91,6 +91,17 @@ TEST_F(FileSealing, InterfacesThatTakeTurnsArePutInOrder) {
   EXPECT_TRUE(tap.vouches(t0, t0 + 99s));
 }
 
+TEST_F(FileSealing, StampsOfTwoClocksVouchForNothingAndTimeNothing) {
+  std::vector<Nanos> stamps = every(10ms, t0, t0 + 60s);
+  for (size_t arriving = 1; arriving < stamps.size(); arriving += 3) stamps[arriving] += 5s;
+  for (size_t first = 0; first < stamps.size(); first += 100)
+    tap.consume({stamps.begin() + first, stamps.begin() + first + 100});
+  end();
+  for (const Nanos time : every(100ms, t0 + 10ms, t0 + 64s)) ASSERT_NE(tap.health_at(time), "healthy");
+  for (const batch::Header* header : tap.headers()) EXPECT_FALSE(header->clock.timed);
+  EXPECT_TRUE(tap.sealer.has_two_clocks());
+}
+
 TEST_F(FileSealing, AWildStampCostsOnlyItsOwnInstant) {
   for (const Nanos wild : {Nanos(0), Nanos(t0 + 24h * 365 * 30), Nanos::max(), Nanos::min()}) {
     tap = TestTap(packet::CaptureKind::file, no_source);

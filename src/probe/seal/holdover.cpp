@@ -6,37 +6,47 @@ namespace sojourn::probe {
 namespace {
 
 constexpr size_t most_readings = 128;
+/// So that they span minutes, however often the source is asked.
+constexpr Nanos least_spacing = 900ms;
 constexpr Nanos probation = 60s;
-/// The source is asked every second, so an older reading means that it has stopped answering.
+/// The source is asked at least every second, so an older reading means that it has stopped answering.
 constexpr Nanos fresh_for = 3s;
 
 }  // namespace
 
 void Holdover::reconfigure(const config::ClockSettings& settings) {
   if (settings == settings_) return;
-  if (settings.source != settings_.source) *this = Holdover(settings);
+  if (settings.source != settings_.source || settings.path != settings_.path) *this = Holdover(settings);
   settings_ = settings;
   forget();
 }
 
-void Holdover::add(SourceReading reading) {
-  if (!settings_.is_read()) return;  // It was asked for before the source was withdrawn.
+std::optional<Nanos> Holdover::add(SourceReading reading) {
+  if (!settings_.is_read()) return std::nullopt;  // It was asked for before the source was withdrawn.
   failure_.clear();
   reading.error += settings_.max_error;
+  std::optional<Nanos> jumped_since;
   if (!readings_.empty()) {
-    if (reading.as_of <= readings_.back().as_of) return;
-    const SourceReading expected = carried(readings_.back(), reading.as_of);
+    if (reading.as_of <= readings_.back().as_of) return std::nullopt;
+    // A source that is thrown gives a loose reading or two, which agree with both sides of the jump.
+    const SourceReading& surest = *std::ranges::min_element(
+        readings_, {}, [&](const SourceReading& kept) { return carried(kept, reading.as_of).error; });
+    const SourceReading expected = carried(surest, reading.as_of);
     const Nanos miss = std::chrono::abs(reading.offset - expected.offset);
     if (miss > reading.error + expected.error) {
+      jumped_since = surest.as_of;
       forget();
       distrusted_until_ = reading.as_of + probation;
       distrust_ = fmt::format("the clock source jumped by {} µs, which its own bound rules out", miss / 1us);
     }
   }
   if (reading.as_of >= distrusted_until_) distrust_.clear();
+  if (readings_.size() > 1 && readings_.back().as_of - readings_[readings_.size() - 2].as_of < least_spacing)
+    readings_.pop_back();
   if (readings_.size() == most_readings) readings_.pop_front();
   readings_.push_back(reading);
   measure_rate();
+  return jumped_since;
 }
 
 void Holdover::forget() {
@@ -68,7 +78,7 @@ SourceReading Holdover::carried(const SourceReading& reading, Nanos to) const {
 }
 
 std::optional<batch::Anchor> Holdover::anchor(Nanos start, Nanos end) const {
-  if (readings_.empty() || start < distrusted_until_) return std::nullopt;
+  if (readings_.empty() || !distrust_.empty() || start < distrusted_until_) return std::nullopt;
   const auto distance = [&](const SourceReading& reading) { return std::chrono::abs(reading.as_of - start); };
   const SourceReading& nearest = *std::ranges::min_element(readings_, {}, distance);
   const SourceReading first = carried(nearest, start);

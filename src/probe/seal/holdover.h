@@ -18,7 +18,9 @@ class Holdover {
 
   /// Forgets the readings if the settings differ, since their errors were worked out under the old ones.
   void reconfigure(const config::ClockSettings& settings);
-  void add(SourceReading reading);
+  [[nodiscard]] const config::ClockSettings& settings() const { return settings_; }
+  /// If the reading shows a jump, returns the time of the reading that it was held against.
+  std::optional<Nanos> add(SourceReading reading);
   void note_failure(const Error& error) { failure_ = error.message; }
   /// For when the clock that the readings describe has restarted.
   void forget();

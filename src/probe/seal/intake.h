@@ -25,6 +25,7 @@ class Intake {
   /// The capture has run since then, with or without frames.
   void watch_from(Nanos time) { silence_.watch_from(time); }
   void impair(const packet::Impairment& impairment);
+  void note_step(Stretch step) { steps_.push_back(step); }
   /// For the start of a batch that is about to be sealed, which after a step may overlap the last one.
   void impair_unsealed(const packet::Impairment& impairment) { health_.add(impairment); }
 
@@ -36,6 +37,7 @@ class Intake {
   [[nodiscard]] Nanos sealed_until() const { return sealed_until_; }
 
   [[nodiscard]] std::vector<packet::OutsideFrame> take_outside_frames() { return std::exchange(outside_frames_, {}); }
+  void warn(std::string text) { sampled_.warnings.push_back(std::move(text)); }
   [[nodiscard]] std::vector<std::string> take_warnings() { return std::exchange(sampled_.warnings, {}); }
   [[nodiscard]] const Foreigners& foreigners() const { return foreigners_; }
   void drop_before(Nanos time);

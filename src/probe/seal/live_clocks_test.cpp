@@ -265,5 +265,52 @@ TEST_F(Source, IsDistrustedForAMinuteAfterItContradictsItself) {
   expect_true_anchors();
 }
 
+TEST_F(Source, IsNotBelievedAgainForBeingLostWhileDistrusted) {
+  live.source_lie = 3ms;
+  live.run(20s);
+  live.source_lie.reset();
+  live.run(70s);
+  EXPECT_FALSE(anchor());
+}
+
+TEST_F(Source, CannotHideAJumpBehindALooseReading) {
+  live.source_lie.reset();
+  live.run(1s);
+  live.tap.sealer.observe(SourceReading{live.stamp_at(live.now), live.now - live.stamp_at(live.now) + 400us, 2300us});
+  live.source_lie = 2ms;
+  live.run(3s);
+  EXPECT_FALSE(anchor());
+  EXPECT_THAT(live.tap.sealer.clock_problem(), testing::HasSubstr("jumped"));
+}
+
+TEST_F(Source, ThatTakesAnothersPlaceIsNotHeldAgainstIt) {
+  live.source_lie = 2ms;
+  live.run(3s);
+  live.tap.sealer.reconfigure(TestTap::sampler_for(R"({ source = "chrony", path = "/run/other.sock" })", ""), SIZE_MAX,
+                              slot_at(live.now + 1s));
+  while (live.tap.sealer.clock_source().path.empty()) live.run(10ms);
+  live.source_lie = 0ns;
+  live.run(3s);
+  EXPECT_TRUE(anchor());
+  EXPECT_EQ(live.tap.sealer.clock_problem(), "");
+}
+
+TEST(Steps, OneTooSmallForAStreamsFramesToShowCarriesNoAnchorAcross) {
+  for (const Nanos step : {-5ms, 5ms}) {
+    Live live(CaptureKind::stream, chrony_clock);
+    live.source_lie = 0ns;
+    live.run(5100ms);
+    live.offset = step;
+    live.run(5s);
+    for (const auto& [id, axis_time, header, offset_us] : live.tap.records()) {
+      const bool is_after = live.truth[id] >= t0 + 5100ms;
+      if (!header->clock.timed) continue;
+      ASSERT_EQ(header->clock.epoch != 7, is_after);
+      ASSERT_FALSE(is_after && header->clock.anchor);
+    }
+    EXPECT_EQ(live.missing(t0 + 1s, t0 + 8s), 0);
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::probe

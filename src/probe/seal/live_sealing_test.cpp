@@ -277,5 +277,29 @@ TEST(Stream, OneWildDeclaredStampClosesNothing) {
   EXPECT_TRUE(live.tap.vouches(t0 + 6s, t0 + 10s));
 }
 
+TEST(Returns, AMirrorThatFlapsVouchesForNoneOfItsSilences) {
+  Live live(CaptureKind::interface, declared_clock);
+  std::vector<Nanos> silences;
+  for (const auto& [on, off] : {std::pair(5000ms, 5000ms), {100ms, 3500ms}, {100ms, 5000ms}, {30ms, 15000ms}}) {
+    live.frame_gap = 2ms;
+    live.run(on);
+    live.frame_gap = 0ns;
+    std::ranges::copy(every(100ms, live.now + 20ms, live.now + off - 20ms), std::back_inserter(silences));
+    live.run(off);
+  }
+  live.frame_gap = 2ms;
+  live.run(3s);
+  for (const Nanos time : silences) ASSERT_EQ(live.tap.health_at(time), "tap_silent") << (time - t0) / 1ms;
+  EXPECT_TRUE(live.tap.vouches(live.now - 2900ms, live.now - 1s));
+}
+
+TEST(Returns, ABusyTapThatIsLeftWithSlowTrafficSoonVouchesAgain) {
+  Live live(CaptureKind::interface, declared_clock);
+  live.run(5s);
+  live.frame_gap = 1s;
+  live.run(20s);
+  EXPECT_TRUE(live.tap.vouches(t0 + 9s, t0 + 20s));
+}
+
 }  // namespace
 }  // namespace sojourn::probe

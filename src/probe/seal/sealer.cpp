@@ -90,6 +90,11 @@ struct Sealer::State {
     BlockTimes times;
     clock->read(block, now, intake.samples_held() > crowded_samples, times);
     if (times.restarted) axis.restart_source();
+    if (times.has_two_clocks && !std::exchange(has_two_clocks, true)) {
+      intake.warn(
+          "the stamps keep falling back by seconds, as if two clocks made them, so that time is unknown; capture "
+          "again with one clock for both directions");
+    }
     const Progress& progress = clock->progress();
     if (!block.frames.empty()) newest = tamed(block.frames.back().stamp) + progress.shift;
     if (block.read_through) newest = tamed(*block.read_through) + progress.shift;
@@ -105,6 +110,7 @@ struct Sealer::State {
     Nanos through =
         intake.judge_silence(short_of_uncounted_drops(block, *progress.read_through), progress.awaited_from);
     if (progress.awaited_from && progress.writer_lags) through = std::min(through, *progress.awaited_from);
+    through = std::min(through, axis.checked_until(progress).value_or(through));
     const bool ready = progress.settled && (renumbering || now.steady - *started >= collector_patience);
     if (ready || intake.samples_held() > most_samples_held) seal_until(through, through);
   }
@@ -307,6 +313,7 @@ struct Sealer::State {
   Nanos stated_error{};
   Nanos last_frame{};
   Nanos silence_vouched{};
+  bool has_two_clocks = false;
   bool ended = false;
   std::vector<Sealed> finished;
 };
@@ -331,9 +338,13 @@ void Sealer::observe(const RoundTrip& round_trip) {
 }
 
 void Sealer::observe(const Result<SourceReading>& reading) {
-  state_->axis.observe(reading, state_->clock->progress());
+  const std::optional<Stretch> jump = state_->axis.observe(reading, state_->clock->progress());
+  // An interface's own clock is the crystal, so there it was the source that moved.
+  if (jump && state_->settings.capture == packet::CaptureKind::stream) state_->intake.note_step(*jump);
   state_->find_axis();
 }
+
+config::ClockSettings Sealer::clock_source() const { return state_->axis.source(); }
 
 void Sealer::reconfigure(const packet::SamplerSettings& sampler, size_t wire_budget_bytes, Slot from) {
   state_->intake.samplers().schedule(sampler, wire_budget_bytes, from);
@@ -364,6 +375,7 @@ std::optional<Nanos> Sealer::present() const {
 
 packet::FrameCounts Sealer::counts() const { return state_->intake.samplers().counts(); }
 uint64_t Sealer::frames_too_late() const { return state_->intake.frames_too_late(); }
+bool Sealer::has_two_clocks() const { return state_->has_two_clocks; }
 std::string Sealer::clock_problem() const { return state_->axis.problem(); }
 
 }  // namespace sojourn::probe

@@ -46,6 +46,8 @@ class Sealer {
   [[nodiscard]] std::vector<std::string> misplaced_subnets() const;
 
   void observe(const RoundTrip& round_trip);
+  /// The source that readings must come from. A new network file changes it only once it is in force.
+  [[nodiscard]] config::ClockSettings clock_source() const;
   void observe(const Result<SourceReading>& reading);
   /// Takes effect from `from`, or from the next slot if that has passed.
   void reconfigure(const packet::SamplerSettings& sampler, size_t wire_budget_bytes, Slot from);
@@ -64,6 +66,8 @@ class Sealer {
   [[nodiscard]] packet::FrameCounts counts() const;
   /// Those that came after their batch was sealed.
   [[nodiscard]] uint64_t frames_too_late() const;
+  /// Whether a file seems stamped by two clocks, which sorting it would only hide.
+  [[nodiscard]] bool has_two_clocks() const;
   /// Why the clock source is not trusted, or empty.
   [[nodiscard]] std::string clock_problem() const;
 

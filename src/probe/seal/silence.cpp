@@ -25,6 +25,9 @@ constexpr Nanos least_pause = 25ms;
 constexpr int short_pause_factor = 8;
 constexpr Nanos longest_short_pause = 1250ms;
 constexpr Nanos standby_after = 30s;
+/// Traffic has resumed if this many frames have come, no more than this many times as far apart as before.
+constexpr int64_t frames_in_a_return = 4;
+constexpr int64_t most_slowing = 4;
 
 /// A shorter silence is just what a burst of loss looks like, unless both directions lack frames.
 constexpr Nanos least_blink = 5ms;
@@ -39,6 +42,11 @@ constexpr size_t ticks_in_a_rhythm = 4;
 /// Before the first frame, and between those that begin a rhythm.
 constexpr Nanos longest_start = 1s;
 constexpr Nanos longest_first_gap = 30s;
+
+Nanos tolerance_at(Nanos spacing) {
+  return std::min(std::max(long_silence, frames_missing_in_long * spacing),
+                  std::max(short_silence, frames_missing_in_short * spacing));
+}
 
 }  // namespace
 
@@ -59,12 +67,21 @@ Nanos SilenceWatch::Habit::usual_pause() const {
 
 Nanos SilenceWatch::recent_time() const { return std::min(rate_window, last_frame_ - *first_frame_); }
 
-std::optional<Nanos> SilenceWatch::tolerance() const {
+std::optional<Nanos> SilenceWatch::busy_spacing() const {
   if (recent_.empty() || last_frame_ - recent_.front().stamp < least_busy_time) return std::nullopt;
-  const Nanos spacing = recent_spacing();
-  const Nanos by_rate = std::min(std::max(long_silence, frames_missing_in_long * spacing),
-                                 std::max(short_silence, frames_missing_in_short * spacing));
-  if (by_rate > most_tolerance) return std::nullopt;
+  return tolerance_at(recent_spacing()) <= most_tolerance ? std::optional(recent_spacing()) : std::nullopt;
+}
+
+std::optional<Nanos> SilenceWatch::resumed_spacing() const {
+  if (!return_ || return_->frames < frames_in_a_return) return std::nullopt;
+  const bool keeps_pace = last_frame_ - return_->at <= most_slowing * return_->frames * return_->spacing_before;
+  return keeps_pace ? std::optional(return_->spacing_before) : std::nullopt;
+}
+
+std::optional<Nanos> SilenceWatch::tolerance() const {
+  const std::optional<Nanos> spacing = busy_spacing() ? busy_spacing() : resumed_spacing();
+  if (!spacing) return std::nullopt;
+  const Nanos by_rate = tolerance_at(*spacing);
   const Nanos usual = pauses_.usual_pause();
   return std::clamp(std::max(2 * usual, std::min(short_pause_factor * usual, longest_short_pause)), by_rate,
                     most_tolerance);
@@ -105,10 +122,12 @@ void SilenceWatch::report(Nanos until, std::vector<packet::Impairment>& out) {
 void SilenceWatch::judge_pause(Nanos until, std::vector<packet::Impairment>& out) {
   const Nanos silence = until - last_frame_;
   const bool was_overdue = reported_until_ > last_frame_ || silence > overdue_after();
-  if (silence > least_overdue / 2) sparse_gaps_.add(until, silence, was_overdue);
+  const bool is_flapping = silence > least_overdue / 2 && !busy_spacing() && resumed_spacing();
+  if (silence > least_overdue / 2 && !is_flapping) sparse_gaps_.add(until, silence, was_overdue);
   const std::optional<Nanos> tolerated = silence >= least_pause ? tolerance() : std::nullopt;
   const bool suspect = tolerated && silence > *tolerated;
   if (suspect || was_overdue) report(until, out);
+  if (suspect) return_ = {until, busy_spacing().value_or(return_ ? return_->spacing_before : 0ns)};
   const bool after_burst =
       std::cmp_greater_equal(recent_frames_, frames_in_a_burst) && silence >= frames_in_a_burst * recent_spacing();
   // An idle spell says nothing about the rhythm of the traffic that follows it.
@@ -145,6 +164,8 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
   for (Blink& blink : blinks_) blink.frames_after += tick.frames;
   last_frame_ = std::max(last_frame_, tick.last);
   ++ticks_seen_;
+  if (return_) return_->frames += tick.frames;
+  if (return_ && last_frame_ - return_->at > rate_window) return_.reset();
   const auto count = [this](const Tick& counted, int64_t sign) {
     recent_frames_ += sign * counted.frames;
     for (size_t way = 0; way < 2; ++way) recent_by_direction_[way] += sign * counted.by_direction[way];

@@ -65,9 +65,20 @@ class SilenceWatch {
     int64_t frames_after = 0;     ///< In as long a time.
   };
 
+  /// The end of a suspect silence. A mirror that flaps comes back too briefly to show its rate anew.
+  struct Return {
+    Nanos at{};
+    Nanos spacing_before{};
+    int64_t frames = 0;
+  };
+
   void add(const Tick& tick, std::vector<packet::Impairment>& out);
   void judge_pause(Nanos until, std::vector<packet::Impairment>& out);
   void judge_blinks(Nanos now, std::vector<packet::Impairment>& out);
+  /// The time between frames lately, if the tap was busy.
+  [[nodiscard]] std::optional<Nanos> busy_spacing() const;
+  /// That of before the last suspect silence, if frames have come at about that pace since.
+  [[nodiscard]] std::optional<Nanos> resumed_spacing() const;
   /// How long the present silence may last before it is suspect. Unset if the tap was not busy.
   [[nodiscard]] std::optional<Nanos> tolerance() const;
   [[nodiscard]] bool is_blink(Nanos silence) const;
@@ -94,6 +105,7 @@ class SilenceWatch {
   Habit sparse_gaps_;
   size_t ticks_seen_ = 0;
   std::deque<Blink> blinks_;
+  std::optional<Return> return_;
 };
 
 }  // namespace sojourn::probe

@@ -70,21 +70,25 @@ bool matched_before_a_blackout(Window& window) {
 
 /// Whether one of the segment's probes takes its time from collectors that another one's source shows to be wrong.
 /// A probe that has just started may have heard no collector. Then traffic that arrives, and none in time, says as
-/// much.
+/// much. A source that disputes the collectors and one that confirms them cannot both be right, unless traffic bears
+/// them out.
 bool axes_differ(const Window& window, bool is_witnessed) {
   bool borrows = false;
   bool disputes = false;
+  bool confirms = false;
   bool has_started = false;
   for_each_node(window.route.stages[window.from] | window.route.stages[window.to], [&](Node node) {
     const std::span<const Held> batches = window.route.taps[node].holdings->batches(window.slots);
     for (const Held& held : batches) {
       borrows |= !held.header->clock.anchor;
       disputes |= held.disputes_collectors;
+      confirms |= held.header->clock.confirms_collectors;
     }
     has_started |= !batches.empty() && batches.back().header->clock.anchor &&
                    (batches.front().slot > window.slots.begin ||
                     batches.front().header->incarnation != batches.back().header->incarnation);
   });
+  if (disputes && (confirms || has_started) && !is_witnessed) return true;
   return borrows && (disputes || (has_started && !is_witnessed &&
                                   records_in(window.route.track->blocks(window.to, window.slots)) > 0));
 }
