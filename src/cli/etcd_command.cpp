@@ -6,8 +6,10 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <cstdlib>
+#include <thread>
 
 #include "cli/named_cluster.h"
+#include "etcd/checked_key.h"
 #include "etcd/membership.h"
 #include "launch/child.h"
 
@@ -33,8 +35,9 @@ void prepare_environment() {
   setenv("GOMAXPROCS", "2", 0);
 }
 
-/// Forks before any lookup has begun, since a child would inherit that thread's locks but not the thread.
-void promote_after_exec(const etcd::MemberSettings& settings) {
+/// A child sees to the member's vote and to renewals. It forks before any lookup has begun, since it would inherit that
+/// thread's locks but not the thread.
+void attend_after_exec(const etcd::MemberSettings& settings, etcd::CheckedKey& key) {
   std::array<int, 2> ends{};
   const pid_t parent = getpid();
   const pid_t child = pipe2(ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
@@ -42,16 +45,23 @@ void promote_after_exec(const etcd::MemberSettings& settings) {
   if (child > 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   close(ends[1]);
-  if (char none = 0; getppid() == parent && read(ends[0], &none, 1) == 0 && etcd::await_vote(settings))
-    spdlog::info("{} has its vote", settings.name);
-  _exit(0);
+  if (char none = 0; getppid() != parent || read(ends[0], &none, 1) != 0) _exit(0);
+  const std::jthread promoter([&settings] {
+    if (etcd::await_vote(settings)) spdlog::info("{} has its vote", settings.name);
+  });
+  for (;; std::this_thread::sleep_for(500ms)) {
+    if (const Result<> refreshed = key.refresh(); !refreshed) spdlog::warn(refreshed.error().message);
+  }
 }
 
 /// This process becomes etcd, so that its pid can be signalled as etcd's.
 void run(Options& options) {
   options.settings.members = members_in(options.members);
   if (options.remove) return or_throw(etcd::remove_member(options.settings));
-  promote_after_exec(options.settings);
+  etcd::CheckedKey key = or_throw(
+      etcd::CheckedKey::open(io::credentials_of(options.settings.secrets, {Role::etcd, options.settings.name})));
+  options.settings.checked_key = key.path();
+  attend_after_exec(options.settings, key);
   const std::vector<std::string> command = or_throw(etcd::prepare_member(options.settings));
   prepare_environment();
   throw std::runtime_error(launch::exec(command).message + "; install the etcd-server package");

@@ -174,7 +174,7 @@ std::vector<std::string> server_command(const MemberSettings& settings, const En
     command.insert(
         command.end(),
         {side + "client-cert-auth", side + "trusted-ca-file=" + credentials.authority.string(),
-         side + "cert-file=" + credentials.certificate.string(), side + "key-file=" + credentials.key.string()});
+         side + "cert-file=" + settings.checked_key.string(), side + "key-file=" + settings.checked_key.string()});
   }
   return command;
 }

@@ -17,6 +17,7 @@ struct MemberSettings {
   std::vector<Member> members;
   std::filesystem::path data_dir;
   std::filesystem::path secrets;
+  std::filesystem::path checked_key;  ///< Where etcd reads its certificate and key.
 };
 
 /// The command that runs this member. With an empty data folder it first joins the others' cluster, or waits until most
