@@ -21,7 +21,12 @@ struct Options {
 
 void give(const Options& options, const cluster::Order& order) {
   const Administrator& administrator = options.administrator;
-  fmt::print("{}\n", or_throw(administrator.give(administrator.members(), order, patience)));
+  std::vector<Member> members = administrator.members();
+  // One that is leaving does not see its own removal through, and may be the only one that was named.
+  if (const auto* change = std::get_if<order::ChangeMembers>(&order);
+      change != nullptr && change->add && change->remove)
+    members.push_back(*change->add);
+  fmt::print("{}\n", or_throw(administrator.give(members, order, patience)));
 }
 
 void apply(const Options& options) {

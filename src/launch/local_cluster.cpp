@@ -36,11 +36,9 @@ Result<> readiness_of(const Process& collector) {
   return {};
 }
 
-bool has_lost_results(const Process& collector) {
+std::string status_of(const Process& collector) {
   auto client = api::Client::open({.url = collector.api, .timeout = 2s});
-  if (!client) return false;
-  const auto status = client->get("/api/v1/status");
-  return status && status->find("no collector holds") != std::string::npos;
+  return client ? client->get("/api/v1/status").value_or("") : "";
 }
 
 bool has_data(const Process& process) { return !std::filesystem::is_empty(process.data_dir); }
@@ -79,10 +77,11 @@ struct LocalCluster::State {
   }
 
   Result<> order(const std::string& command) {
-    const Process& collector = layout.collectors.front();
-    const Child child({program(), command, "--config", layout.network_file(), "--secrets", layout.secrets(),
-                       "--collector", collector.name + "=" + collector.address},
-                      layout.log_of(command), -1);
+    std::vector<std::string> words{program(),   command,         "--config", layout.network_file(),
+                                   "--secrets", layout.secrets()};
+    for (const Process& collector : layout.collectors)
+      words.insert(words.end(), {"--collector", collector.name + "=" + collector.address});
+    const Child child(words, layout.log_of(command), -1);
     for (; child.running(); std::this_thread::sleep_for(20ms)) {
       if (must_stop()) return fail("stopped while waiting for {}", command);
     }
@@ -94,7 +93,13 @@ struct LocalCluster::State {
   /// Without cluster.json the operator could not give the order that such a cluster waits for.
   Result<> await_ready(const Process& collector) {
     return await(collector.name, [&]() -> Result<> {
-      if (Result<> ready = readiness_of(collector); ready || !has_lost_results(collector)) return ready;
+      Result<> ready = readiness_of(collector);
+      if (ready) return ready;
+      const std::string status = status_of(collector);
+      const auto says = [&](const std::string& problem) { return status.find(problem) != std::string::npos; };
+      // One that was removed is never ready, and runs so that it can be added again.
+      if (says('"' + collector.name + " is not a member")) return {};
+      if (!says("run `sojourn recover`")) return ready;
       SOJOURN_TRY(order("recover"));
       return readiness_of(collector);
     });
@@ -117,7 +122,6 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem:
   auto lock = io::open_folder(home);
   SOJOURN_TRY(lock);
   std::filesystem::remove(Layout{home}.cluster_file());
-  const bool resuming = std::filesystem::exists(home / "ports");
   const auto ports = claim_ports(home / "ports", collectors, must_stop);
   SOJOURN_TRY(ports);
   auto layout = lay_out(**network, home, ports->ports);
@@ -141,7 +145,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem:
     SOJOURN_TRY(state.await(member.name, has_started));
   }
   // The cluster keeps its own copy of the network file, which the file may have moved on from since the last run.
-  if (resuming) SOJOURN_TRY(state.order("apply"));
+  if (!founding || etcd_lost) SOJOURN_TRY(state.order("apply"));
   return cluster;
 }
 

@@ -1,0 +1,29 @@
+"""`up` starts again from whatever state an operator's steps have left."""
+
+import shutil
+import signal
+
+from harness import sojourn, wait_for
+from known_traffic import NETWORK, play
+
+
+def test_up_finishes_a_rebuilding_of_etcd_that_was_interrupted(start_cluster):
+    cluster = start_cluster(NETWORK, collectors=1)
+    play(cluster)
+    rows = cluster.rows(state="final")
+    cluster.stop_and_keep_ports()
+    shutil.rmtree(cluster.process("e1")["data_dir"])
+    cluster.run("e1")
+    wait_for(lambda: any(cluster.dir.glob("**/member/wal/*.wal")))
+    cluster.signal("e1", signal.SIGKILL)
+    cluster.stop()
+    cluster.start()
+    assert rows and cluster.rows(state="final") == rows
+
+
+def test_up_passes_over_a_collector_that_was_removed(start_cluster):
+    cluster = start_cluster(NETWORK)
+    sojourn("remove-collector", "c1", "--dir", cluster.dir)
+    cluster.stop()
+    cluster.start()
+    assert [collector["name"] for collector in cluster.get("status", 1)["collectors"]] == ["c2", "c3"]
