@@ -24,6 +24,10 @@ std::string record_key(Shard shard) { return fmt::format("state/shard/{:02}", sh
 std::string generation_key(const std::string& collector) { return "state/disk/" + collector; }
 const std::string span_prefix = "span/";
 std::string span_key(Shard shard) { return fmt::format("{}{:02}", span_prefix, shard); }
+std::string win_prefix(const std::string& collector) { return fmt::format("won/{}/", collector); }
+std::string win_key(const std::string& collector, Shard shard) {
+  return fmt::format("{}{:02}", win_prefix(collector), shard);
+}
 
 struct Stamp {
   uint64_t cluster = 0;
@@ -184,6 +188,8 @@ void Agreement::swap(std::vector<Change> changes, uint64_t charter_version,
     swaps.push_back({{{stamp_key, value_of(Stamp{charter_.cluster, charter_version})},
                       {record_key(change.shard), value_of(change.base)}},
                      {{record_key(change.shard), value_of(change.next)}}});
+    if (change.next.head != change.base.head)
+      swaps.back().writes[win_key(self_, change.shard)] = value_of(change.next.head);
     if (change.span && *change.span != spans_written_[change.shard])
       swaps.back().writes[span_key(change.shard)] = value_of_span(*change.span);
   }
@@ -277,6 +283,15 @@ void Agreement::read_spans(std::function<void(Result<Spans>)> done) {
       if (auto span = find_value<RangeSet>(*entries, span_key(shard)); !span.empty()) spans[shard] = std::move(span);
     }
     done(std::move(spans));
+  });
+}
+
+void Agreement::read_wins(std::function<void(Result<Wins>)> done) {
+  registry_.read(win_prefix(self_), [this, done = std::move(done)](const Result<Registry::Entries>& entries) {
+    if (!entries) return done(fail("cannot reach etcd: {}", entries.error().message));
+    Wins wins;
+    for (Shard shard = 0; shard < shard_count; ++shard) wins[shard] = find_value<Head>(*entries, win_key(self_, shard));
+    done(std::move(wins));
   });
 }
 

@@ -68,6 +68,9 @@ class Agreement {
   /// Writes all of these, and no other spans, over a registry that was rolled back or lost.
   void restore(const Charter& charter, const ShardRecords& records, const Spans& spans, Done done);
   void read_spans(std::function<void(Result<Spans>)> done);
+  /// For each shard, the newest head that a swap of this collector has made.
+  using Wins = std::map<Shard, Head>;
+  void read_wins(std::function<void(Result<Wins>)> done);
   void record_generation(uint64_t generation);
 
   Signal on_charter;

@@ -10,6 +10,8 @@ constexpr Nanos stage_limit = 5s;
 constexpr Nanos longest_wait_for_company = 10ms;
 /// Between data centres a swap takes two round trips, and other shards' rounds need not wait for it.
 constexpr size_t most_swaps_in_flight = 6;
+constexpr size_t most_uncertain = 8;  // For one shard.
+constexpr Nanos settle_again_after = 100ms;
 
 VerdictPtr without_final(const VerdictPtr& verdict, int direction, match::SegmentSet newly_final) {
   const auto is_final_already = [&](const match::SegmentVerdict& segment) {
@@ -49,13 +51,7 @@ Proposal build_block(Shard shard, const Chains::Tip& parent, std::span<const Fin
 
 Proposer::Proposer(Loop& loop, Agreement& agreement, Peers& peers, Chains& chains)
     : loop_(loop), agreement_(agreement), peers_(peers), chains_(chains), swap_(loop, 0ns, [this] { swap(); }) {
-  agreement.on_head.listen([this] {
-    for (auto next = uncertain_.begin(); next != uncertain_.end();) {
-      const Head& head = agreement_.records()[next->first].head;
-      if (head.hash == next->second.hash) note_commit(next->second);
-      next = head.height >= next->second.block.header.height ? uncertain_.erase(next) : std::next(next);
-    }
-  });
+  agreement.on_head.listen([this] { settle(); });
 }
 
 void Proposer::propose(Proposal proposal, const ShardRecord& base, uint64_t charter_version,
@@ -115,8 +111,12 @@ void Proposer::swap() {
   std::vector<AttemptPtr> attempts;
   std::vector<Agreement::Change> changes;
   for (const AttemptPtr& attempt : std::exchange(staged_, {})) {
-    if (attempt->charter_version == version && attempt->change.base == agreement_.records()[attempt->change.shard]) {
+    const Shard shard = attempt->change.shard;
+    // A win would overwrite the proof of the one before.
+    if (attempt->charter_version == version && attempt->change.base == agreement_.records()[shard] &&
+        !is_unsettled(shard)) {
       changes.push_back(attempts.emplace_back(attempt)->change);
+      swapping_ |= only(shard);
     } else {
       ++swaps_lost_;
       attempt->done(false);
@@ -130,17 +130,52 @@ void Proposer::swap() {
       const bool committed = won && has(*won, attempt->change.shard);
       // A slow peer's reply may keep the attempt alive, but must not keep its verdicts.
       Proposal proposal = std::exchange(attempt->proposal, {});
+      swapping_ &= ~only(attempt->change.shard);
       if (committed) note_commit(proposal);
-      if (!won) uncertain_[attempt->change.shard] = std::move(proposal);
+      if (!won) note_uncertain(std::move(proposal));
       swaps_lost_ += won && !committed ? 1 : 0;
       attempt->done(committed);
     }
+    settle();
     if (!staged_.empty()) swap_.request();
+  });
+}
+
+void Proposer::note_uncertain(Proposal proposal) {
+  std::vector<Proposal>& proposals = uncertain_[proposal.block.header.shard];
+  std::erase_if(proposals, [&](const Proposal& earlier) { return earlier.hash == proposal.hash; });
+  if (proposals.size() >= most_uncertain) proposals.erase(proposals.begin());
+  proposals.push_back(std::move(proposal));
+}
+
+bool Proposer::is_unsettled(Shard shard) const {
+  const auto found = uncertain_.find(shard);
+  return found != uncertain_.end() &&
+         found->second.front().block.header.height <= agreement_.records()[shard].head.height;
+}
+
+/// The head does not tell who won it, since another replica may have built the very same block.
+void Proposer::settle() {
+  ShardSet shards = 0;
+  for (const auto& [shard, proposals] : uncertain_) shards |= is_unsettled(shard) ? only(shard) : 0;
+  shards &= ~swapping_;
+  if (shards == 0 || std::exchange(settling_, true)) return;
+  agreement_.read_wins([this, shards](Result<Agreement::Wins> wins) {
+    for (const Shard shard : each(wins ? shards : 0)) {
+      auto node = uncertain_.extract(shard);
+      const auto winner = std::ranges::find(node.mapped(), (*wins)[shard].hash, &Proposal::hash);
+      if (winner != node.mapped().end()) note_commit(*winner);
+    }
+    loop_.schedule(wins ? 0ms : settle_again_after, [this] {
+      settling_ = false;
+      settle();
+    });
   });
 }
 
 void Proposer::note_commit(Proposal& proposal) {
   ++blocks_committed_;
+  uncertain_.erase(proposal.block.header.shard);
   if (on_commit) on_commit(std::move(proposal.verdicts));
 }
 

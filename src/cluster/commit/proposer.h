@@ -50,6 +50,10 @@ class Proposer {
   void stage();
   void note_copy(const AttemptPtr& attempt, bool here, bool staged);
   void swap();
+  void note_uncertain(Proposal proposal);
+  /// The shard's head has reached the height of proposals that may have won it.
+  [[nodiscard]] bool is_unsettled(Shard shard) const;
+  void settle();
   void note_commit(Proposal& proposal);
 
   Loop& loop_;
@@ -58,7 +62,10 @@ class Proposer {
   Chains& chains_;
   std::vector<AttemptPtr> unstaged_;
   std::vector<AttemptPtr> staged_;
-  std::map<Shard, Proposal> uncertain_;  // Their swaps timed out.
+  /// Their swaps timed out. A shard's are all for one height.
+  std::map<Shard, std::vector<Proposal>> uncertain_;
+  ShardSet swapping_ = 0;
+  bool settling_ = false;
   size_t expected_ = 0;
   size_t swaps_in_flight_ = 0;
   uint64_t blocks_committed_ = 0;
