@@ -502,6 +502,71 @@ TEST(Faults, ALoneClockThatStepsAheadClosesNoTimeThatIsYetToCome) {
   rig.expect_everything_final();
 }
 
+TEST(Faults, ABlockIsCountedByOneCollectorHoweverSwapsTimeOut) {
+  Rig rig(1, 3, 3);
+  std::map<std::tuple<Second, std::string, std::string>, int> counts;
+  const auto count = [&](const std::vector<std::shared_ptr<const match::Verdict>>& verdicts) {
+    for (const auto& verdict : verdicts) {
+      for (const match::SegmentVerdict& one : verdict->segments)
+        counts[{verdict->time, verdict->src_site, verdict->dst_site}] +=
+            one.settled && one.segment == match::Segment::wan ? 1 : 0;
+    }
+  };
+  for (const auto& [name, server] : rig.servers) server.collector->watch_commits({.on_own_commit = count});
+  rig.all_go_live();
+  const Second begin = rig.now() + 1;
+  for (int round = 0; round < 18; ++round) {
+    rig.world.etcd().timeout_chance = round < 9 ? 0 : 0.5;
+    rig.world.set_cut(fmt::format("c{}", round % 3 + 1), fakes::etcd_name, true);
+    rig.world.run_for(3s);
+    rig.world.heal_all();
+    rig.world.run_for(1100ms);
+  }
+  rig.world.etcd().timeout_chance = 0;
+  const Second end = rig.now();
+  ASSERT_EQ(rig.await_final("c1", begin, end, 20s), "");
+  rig.world.run_for(2s);
+  for (const results::Row& row : rig.paths("c1", begin, end).rows)
+    EXPECT_EQ((counts[{row.time, row.src_site, row.dst_site}]), 1) << row.time - begin;
+}
+
+TEST(Changes, AProcessThatOnlyHasAMembersNameDoesNotDisplaceIt) {
+  for (const Nanos delay : {1ms, 35ms}) {
+    Running rig;
+    for (const char* name : {"c2", "c3"}) rig.world.link("c1", name).delay = rig.world.link(name, "c1").delay = delay;
+    // The one that starts last is at the address.
+    rig.crash("c1", false);
+    rig.start("c1");
+    const Rig::Server old_machine = std::exchange(rig.servers["c1"], {rig.servers["c1"].disk->clone()});
+    rig.start("c1");
+    rig.world.run_for(3s);
+    for (int look = 0; look < 50; ++look) {
+      rig.world.run_for(70ms);
+      ASSERT_THAT(rig.status("c2").problems, IsEmpty());
+    }
+    rig.crash("c3", false);
+    rig.world.run_for(5s);
+    rig.expect_everything_final();
+  }
+}
+
+TEST(Changes, EmptyFoundersLearnOfTheirClusterFromALaterMember) {
+  Rig rig(1, 3, 2);
+  rig.start("c4");
+  ASSERT_TRUE(rig.order(order::ChangeMembers{Member{"c4", {"host", 1}}, {}}));
+  for (const char* name : {"c1", "c2", "c3"}) {
+    rig.crash(name, false);
+    rig.fit_new_disk(name);
+  }
+  rig.world.etcd().entries.clear();
+  for (const char* name : {"c1", "c2", "c3"}) {
+    rig.start(name);
+    rig.world.run_for(200ms);
+  }
+  rig.world.run_for(2s);
+  EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("rolled back")));
+}
+
 /// One collector suffers at a time, as the fault model allows, while etcd and the probes' links misbehave throughout.
 void misbehave(Running& rig) {
   auto& random = rig.world.random();

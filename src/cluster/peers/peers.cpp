@@ -3,12 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <deque>
 
 namespace sojourn::cluster {
 namespace {
 
-constexpr Format format{"a message between collectors", 4};
+constexpr Format format{"a message between collectors", 5};
 constexpr Nanos beat_period = 100ms;
 // Silence is counted in beats, so a collector whose own loop is late does not blame its peers for it.
 constexpr int unreachable_after_beats = 7;
@@ -20,6 +19,7 @@ constexpr size_t look_at_queue_bytes = 1 << 20;
 constexpr size_t congested_bytes = 16 << 20;  // On one connection.
 constexpr size_t largest_queue_bytes = 256 << 20;
 constexpr size_t largest_message_bytes = 256 << 20;
+constexpr size_t largest_hello_bytes = 256;
 
 // The connections to one peer, by number.
 constexpr size_t control_stream = 0;
@@ -96,13 +96,17 @@ struct Peers::Link : Peer {
   size_t stripe = 0;
   size_t stripe_filled = 0;
   Nanos stripe_since{};
-  Nanos dialled{};
   int beats_since_dial = 0;
   int silent_beats = 0;  // Since its echo last advanced. A busy peer's echoes come late, but they come.
 
   std::deque<std::unique_ptr<Connection>> unnamed;  // Their hello will say which they are.
   std::array<std::unique_ptr<Connection>, stream_count> in;
+  std::array<uint64_t, stream_count> in_sessions{};
   uint64_t session = 0;
+  // Two processes may have its name, as when its old machine boots. The member is the one at the seat's address.
+  uint64_t answering = 0;  // The session there. 0 until it has answered this dial.
+  uint64_t doubted = 0;    // One that has said hello since, and that this dial is to confirm.
+  uint64_t impostor = 0;
   Nanos last_beat{};  // On its clock.
 };
 
@@ -161,6 +165,7 @@ void Peers::set_condition(const Condition& condition) {
 }
 
 void Peers::tick() {
+  if (agreement_.founded()) strangers_.clear();
   beats_with_one_peer_ = std::ranges::count_if(members_, &Peer::reachable) == 1
                              ? std::min(beats_with_one_peer_ + 1, last_after_beats + 1)
                              : 0;
@@ -186,7 +191,7 @@ void Peers::hold_clock_vote() {
 }
 
 void Peers::dial(Link& link) {
-  link.dialled = loop_.steady_now();
+  link.answering = 0;
   link.beats_since_dial = 0;
   for (size_t number = 0; number < stream_count; ++number) {
     Stream& stream = link.streams[number] = {transport_.connect({link.name, *link.address})};
@@ -195,14 +200,16 @@ void Peers::dial(Link& link) {
       hang_up(link);
     };
     stream.out->start({.on_open = [this, &link, number] { greet(link, number); },
-                       .on_message = [](const SharedBytes&) {},
-                       .on_close = on_close});
+                       .on_message = [this, &link](const SharedBytes& bytes) { note_answer(link, bytes); },
+                       .on_close = on_close,
+                       .largest_message = largest_hello_bytes});
   }
 }
 
 /// Whoever is sending must not be called back, so the loss is judged afterwards.
 void Peers::hang_up(Link& link) {
   link.streams = {};
+  link.answering = 0;
   loop_.post([this, &link] { judge_reach(link); });
 }
 
@@ -272,7 +279,7 @@ bool Peers::congested(const Peer& peer) const {
 
 void Peers::accept(std::unique_ptr<Connection> connection) {
   Peer* peer = find(connection->peer().name);
-  if (peer == nullptr) return;
+  if (peer == nullptr) return hear_stranger(std::move(connection));
   auto& link = static_cast<Link&>(*peer);
   if (link.unnamed.size() >= most_unnamed) link.unnamed.pop_front();
   Connection* accepted = link.unnamed.emplace_back(std::move(connection)).get();
@@ -285,6 +292,37 @@ void Peers::accept(std::unique_ptr<Connection> connection) {
   accepted->start({.on_message = on_message, .on_close = on_close, .largest_message = largest_message_bytes});
 }
 
+/// Members that joined after the founders may be the only ones to remember the cluster.
+void Peers::hear_stranger(std::unique_ptr<Connection> connection) {
+  if (agreement_.founded()) return;
+  if (strangers_.size() >= most_collectors * stream_count) strangers_.pop_front();
+  const auto on_message = [this](const SharedBytes& bytes) {
+    const auto message = unpack<Message>(format, bytes);
+    const auto* news = message ? std::get_if<News>(&message->body) : nullptr;
+    if (news != nullptr && !agreement_.founded() && !news->charter.empty())
+      std::ignore = agreement_.learn_charter(news->charter);
+  };
+  strangers_.emplace_back(std::move(connection))
+      ->start({.on_message = on_message, .on_close = [](const Error&) {}, .largest_message = largest_message_bytes});
+}
+
+void Peers::note_answer(Link& link, const SharedBytes& bytes) {
+  const auto message = unpack<Message>(format, bytes);
+  const auto* hello = message ? std::get_if<Hello>(&message->body) : nullptr;
+  if (hello == nullptr) return;
+  link.answering = hello->session;
+  if (link.impostor == link.answering) link.impostor = 0;
+  if (const uint64_t doubted = std::exchange(link.doubted, 0); doubted != 0 && doubted != link.answering) {
+    link.impostor = doubted;
+    spdlog::warn("turning away a process that calls itself {}, but is not the one at {}", link.name,
+                 format_endpoint(link.address.value_or(Endpoint())));
+  }
+  for (size_t number = 0; number < stream_count; ++number) {
+    if (link.in_sessions[number] != link.answering) link.in[number] = nullptr;
+  }
+  judge_reach(link);
+}
+
 void Peers::adopt(Link& link, Connection* connection, const SharedBytes& bytes) {
   const auto place = std::ranges::find(link.unnamed, connection, &std::unique_ptr<Connection>::get);
   std::unique_ptr<Connection> adopted = std::move(*place);
@@ -295,8 +333,18 @@ void Peers::adopt(Link& link, Connection* connection, const SharedBytes& bytes) 
   if (hello->cluster != 0 && agreement_.founded() && hello->cluster != agreement_.charter().cluster)
     return refuse(link, "it belongs to another cluster");
   if (hello->stream >= stream_count) return refuse(link, "it opened a connection of an unknown kind");
+  if (hello->session == link.impostor) return;
+  // After a power loss our connection to its last run still looks open.
+  if (link.address && link.answering != 0 && link.answering != hello->session) {
+    link.doubted = hello->session;
+    dial(link);
+  }
   link.in[hello->stream] = std::move(adopted);
-  if (hello->stream == control_stream) receive(link, *hello);
+  link.in_sessions[hello->stream] = hello->session;
+  if (hello->stream == control_stream) {
+    connection->send(encode({0, false, Hello{session_, agreement_.charter().cluster}}));
+    receive(link, *hello);
+  }
   judge_reach(link);
 }
 
@@ -331,10 +379,8 @@ void Peers::receive(Link& link, const Hello& hello) {
   link.inventory = {};
   link.saved_runs.clear();
   link.condition = {};
-  // After a power loss our connection to its last run still looks open.
-  const uint64_t before = std::exchange(link.session, hello.session);
-  const bool stale = before != 0 && before != hello.session && loop_.steady_now() - link.dialled > beat_period;
-  if (link.address && (stale || !link.control().out)) dial(link);
+  link.session = hello.session;
+  if (link.address && !link.control().out) dial(link);
 }
 
 void Peers::receive(Link& link, const Beat& beat) {

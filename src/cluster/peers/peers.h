@@ -3,6 +3,8 @@
 // none queues behind another, and no queue can make a busy collector look dead.
 #pragma once
 
+#include <deque>
+
 #include "cluster/charter/agreement.h"
 #include "cluster/peers/clock_vote.h"
 #include "cluster/peers/messages.h"
@@ -111,6 +113,8 @@ class Peers {
   void transmit(Peer& peer, const Message& message) { transmit(std::array{&peer}, message); }
   void transmit(std::span<Peer* const> peers, const Message& message);
   void put(Link& link, Stream& stream, const SharedBytes& encoded);
+  void note_answer(Link& link, const SharedBytes& bytes);
+  void hear_stranger(std::unique_ptr<Connection> connection);
   void adopt(Link& link, Connection* connection, const SharedBytes& bytes);
   void receive(Link& link, const SharedBytes& bytes);
   void receive(Link& link, const Hello& hello);
@@ -133,6 +137,7 @@ class Peers {
   Condition condition_;
   std::map<std::string, std::unique_ptr<Link>> links_;
   std::vector<Peer*> members_;
+  std::deque<std::unique_ptr<Connection>> strangers_;
   std::map<uint64_t, Call> calls_;
   std::array<std::function<void(Peer&, Message)>, std::variant_size_v<Body>> handlers_;
   std::vector<std::function<void(Peer&)>> greetings_;
