@@ -25,14 +25,22 @@ Result<std::optional<SharedBytes>> load_charter(Disk& disk, const std::vector<Se
   return SharedBytes(encode_charter(std::move(*charter)));
 }
 
-}  // namespace
-
-Result<> finish_restoring(Disk& disk, Charter charter) {
+Bytes encode_restored(Charter charter) {
   // The new machines may have other names and addresses. If etcd has survived, its charter is newer and counts instead.
   charter.seats.clear();
   charter.version = 1;
-  SOJOURN_TRY(save_whole(disk, restoring_file, encode_charter(std::move(charter))));
+  return encode_charter(std::move(charter));
+}
+
+}  // namespace
+
+Result<> finish_restoring(Disk& disk, Charter charter) {
+  SOJOURN_TRY(save_whole(disk, restoring_file, encode_restored(std::move(charter))));
   return disk.rename(restoring_file, charter_file);
+}
+
+bool is_just_restored(Disk& disk, Charter charter) {
+  return load_whole(disk, charter_file).value_or(std::nullopt) == SharedBytes(encode_restored(std::move(charter)));
 }
 
 Result<Recalled> recall(Disk& disk, const std::string& name, const std::vector<Seat>& founders) {
@@ -139,25 +147,36 @@ void Keeper::keep() {
                     });
 }
 
-void Keeper::drop_moved_shards() {
-  if (!the_.agreement.can_commit()) return;
+ShardSet Keeper::moved_shards() const {
+  if (!the_.agreement.can_commit()) return 0;
   ShardSet moved = the_.chains.kept() & ~the_.agreement.held();
   for (const Peer* peer : the_.peers.all()) {
     // What it said before it knew of the move, or of what this disk holds, does not count.
     const bool heard = peer->is_steady(the_.loop.steady_now()) && peer->heard_through > the_.agreement.placed_at();
     moved &= ~peer->shards | (heard ? peer->condition.settled() : 0);
   }
-  if (moved == 0) return;
-  the_.chains.drop(moved);
-  the_.intake.forget_shards(moved);
+  return moved;
+}
+
+void Keeper::drop_moved_shards() {
+  const ShardSet moved = moved_shards();
+  if (moved == 0 || std::exchange(offering_, true)) return;
+  the_.chains.find_spare(moved, [this, placed_at = the_.agreement.placed_at()](ShardSet spare) {
+    offering_ = false;
+    spare &= moved_shards();
+    if (spare == 0 || placed_at != the_.agreement.placed_at()) return;
+    the_.chains.drop(spare);
+    the_.intake.forget_shards(spare);
+  });
 }
 
 void Keeper::maintain_archive() {
   the_.loop.compute(
       Pool::disk,
-      [this, now = the_.peers.wall_now(), network = the_.agreement.atlas()->newest(),
+      [this, now = the_.peers.wall_now(), input_bytes = the_.store.stored_bytes(),
+       network = the_.agreement.atlas()->newest(),
        followed = each(the_.agreement.held() & ~the_.peers.condition().acting)] {
-        return the_.archive.maintain(now, network->retention, {followed.data(), followed.size()});
+        return the_.archive.maintain(now, network->retention, {followed.data(), followed.size()}, input_bytes);
       },
       [this](const Result<>& outcome) {
         archive_problem_ = outcome ? std::nullopt : std::optional(outcome.error());

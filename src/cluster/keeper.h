@@ -30,6 +30,8 @@ struct Recalled {
 inline const std::string restoring_file = "restoring";
 /// Gives a disk that holds a backup's results its charter, and lets a collector start on it.
 [[nodiscard]] Result<> finish_restoring(Disk& disk, Charter charter);
+/// Whether finish_restoring() gave it this charter, and no collector has run on it since.
+[[nodiscard]] bool is_just_restored(Disk& disk, Charter charter);
 
 class Keeper {
  public:
@@ -57,6 +59,8 @@ class Keeper {
   void hurry();
   void keep_after(Nanos delay);
   void keep();
+  /// Those that are no longer held here, and whose replicas have caught up.
+  [[nodiscard]] ShardSet moved_shards() const;
   void drop_moved_shards();
   void maintain_archive();
 
@@ -65,6 +69,7 @@ class Keeper {
   Timer next_;  // Unset while a save is under way.
   bool hurried_ = false;
   bool checked_ = false;
+  bool offering_ = false;
   uint64_t saved_charter_ = 0;
   Nanos kept_at_{};
   uint64_t free_bytes_ = 0;

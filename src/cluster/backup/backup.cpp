@@ -51,19 +51,44 @@ Result<Cluster> find_cluster(std::span<const Member> given, const Ask& ask) {
   return cluster;
 }
 
-/// Makes an empty folder a backup, or checks that it is this cluster's.
-Result<> claim(Disk& folder, const Cluster& cluster) {
-  const auto manifest = find_manifest(folder);
-  SOJOURN_TRY(manifest);
-  if (*manifest) {
-    const auto charter = decode_charter((*manifest)->charter.view());
-    SOJOURN_TRY(charter);
-    return charter->cluster == cluster.charter.cluster ? Result<>() : fail("the folder holds another cluster's backup");
+/// Only its blocks can then show whose backup it is.
+Result<> check_chains(Disk& folder, const Cluster& cluster, const Ask& ask) {
+  const auto archive = store::Archive::open(folder);
+  SOJOURN_TRY(archive);
+  Orders orders;
+  for (const Shard shard : (*archive)->shards()) {
+    const auto tip = (*archive)->tip(shard);
+    if (!tip) continue;
+    for (const Member& source : cluster.sources)
+      orders.emplace_back(source, FetchBlock{shard, {tip->header.height, tip->hash}});
   }
-  const auto files = folder.list("");
-  SOJOURN_TRY(files);
-  if (!files->empty()) return fail("the folder is no backup, and holds {}; give an empty one", files->front().name);
-  return save_manifest(folder, {cluster.manifest.charter, {}});
+  const auto has_it = [](const Result<std::string>& reply) {
+    return read<FetchBlock::Reply>(reply).value_or(std::nullopt).has_value();
+  };
+  if (orders.empty() || std::ranges::any_of(ask(orders), has_it)) return {};
+  return fail("the backup's manifest is damaged, and this cluster has none of its newest blocks");
+}
+
+/// Makes an empty folder a backup, or checks that it is this cluster's. Returns the manifest that this run is to leave.
+Result<Manifest> claim(Disk& folder, const Cluster& cluster, const Ask& ask, bool rereads) {
+  const auto found = find_manifest(folder);
+  if (!found && rereads) return check_chains(folder, cluster, ask).map([&] { return cluster.manifest; });
+  if (!found) return fail("{}; add --reread to write it again", found.error().message);
+  if (!*found) {
+    SOJOURN_TRY(check_empty(folder));
+    SOJOURN_TRY(save_manifest(folder, {cluster.manifest.charter, {}}));
+    return cluster.manifest;
+  }
+  const auto charter = decode_charter((*found)->charter.view());
+  SOJOURN_TRY(charter);
+  if (charter->cluster != cluster.charter.cluster) return fail("the folder holds another cluster's backup");
+  // The collectors in reach may be behind those of the last run.
+  Manifest manifest = cluster.manifest;
+  if (charter->version > cluster.charter.version) manifest.charter = (*found)->charter;
+  for (const auto& [shard, head] : (*found)->heads) {
+    if (head.height > manifest.heads[shard].height) manifest.heads[shard] = head;
+  }
+  return manifest;
 }
 
 /// Copies one shard: its head, and then the history below. The caller carries each order and its reply.
@@ -87,7 +112,15 @@ class ShardCopier {
   /// One source's gift may show what another must give, such as the roll-up of heights that have expired. So all are
   /// asked again after each.
   void take(const Result<std::string>& reply) {
-    const bool helped = has_head_ ? take_piece(reply) : take_head(reply);
+    bool helped = has_head_ ? take_piece(reply) : take_head(reply);
+    // One source may have been short of room, and the others may still have it.
+    if (!helped && in_vain_ + 1 == sources_.size() && word_of_expiry_ && all_answered_) {
+      const auto before = archive_->wanted(shard_);
+      saved_ = archive_->take(shard_, *word_of_expiry_);
+      helped = archive_->wanted(shard_) != before;
+    }
+    if (helped) word_of_expiry_.reset();
+    all_answered_ |= helped;
     in_vain_ = helped ? 0 : in_vain_ + 1;
     turn_ += helped ? 0 : 1;
   }
@@ -118,7 +151,12 @@ class ShardCopier {
   bool take_piece(const Result<std::string>& reply) {
     const auto piece = read<FetchHistory::Reply>(reply);
     if (!piece) cause_ = piece.error();
+    all_answered_ &= piece && *piece;
     if (!piece || !*piece || (*piece)->bytes.empty()) return false;
+    if ((*piece)->is_word_of_expiry()) {
+      word_of_expiry_ = **piece;
+      return false;
+    }
     bytes_ += (*piece)->bytes.size();
     saved_ = archive_->take(shard_, **piece);
     return true;
@@ -131,6 +169,8 @@ class ShardCopier {
   size_t turn_;  // Shards begin with different sources, so that these share the work.
   size_t in_vain_ = 0;
   bool has_head_ = false;
+  bool all_answered_ = true;  // Of those asked in vain.
+  std::optional<store::Backfill> word_of_expiry_;
   Result<> saved_;
   std::optional<Error> cause_;
   uint64_t bytes_ = 0;
@@ -161,7 +201,8 @@ Result<> run(store::Archive& archive, std::span<ShardCopier> copiers, const Ask&
 Result<BackupSummary> back_up(Disk& folder, std::span<const Member> collectors, const Ask& ask, bool rereads) {
   const auto cluster = find_cluster(collectors, ask);
   SOJOURN_TRY(cluster);
-  SOJOURN_TRY(claim(folder, *cluster));
+  const auto manifest = claim(folder, *cluster, ask, rereads);
+  SOJOURN_TRY(manifest);
   const auto opened = store::Archive::open(folder);
   SOJOURN_TRY(opened);
   store::Archive& archive = **opened;
@@ -182,7 +223,7 @@ Result<BackupSummary> back_up(Disk& folder, std::span<const Member> collectors, 
   }
   const auto expired = std::ranges::count_if(
       expired_before, [&](const auto& before) { return archive.expired_blocks(before.first) != before.second; });
-  SOJOURN_TRY(save_manifest(folder, cluster->manifest));
+  SOJOURN_TRY(save_manifest(folder, *manifest));
   if (expired > 0) {
     summary.warnings.push_back(fmt::format(
         "some seconds of {} shards had expired before they were copied, so only their roll-ups are saved", expired));

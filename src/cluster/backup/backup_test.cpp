@@ -272,6 +272,88 @@ TEST(Restore, ARetirementInTheBackupDoesNotCostTheProbesNextSpool) {
   EXPECT_EQ(rig.await_final("c1", from, from + 5, 30s), "");
 }
 
+TEST(Restore, ACollectorKeepsShardsThatAreNotItsOwnUntilTheReplicasHaveWhatTheyWroteOff) {
+  for (const char* name : {"c1", "c3"}) {
+    Saved rig(5);
+    const Second end = rig.now() - 4;
+    const auto paths = rig.final_rows(results::RowKind::path, end);
+    ASSERT_TRUE(rig.save());
+    rig.lose_all(0, false);
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    ASSERT_TRUE(rig.await_settled(20s));
+    rig.crash(name, false);
+    rig.fit_new_disk(name);
+    ASSERT_TRUE(restore(rig.folder, *rig.servers[name].disk));
+    rig.start(name);
+    rig.world.run_for(20s);
+    EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == paths) << name;
+  }
+}
+
+TEST(Backup, OneCollectorsExpirySpreadsNeitherToNewDisksNorToABackup) {
+  Saved rig;
+  const Second end = rig.now() - 4;
+  const auto paths = rig.final_rows(results::RowKind::path, end);
+  rig.world.run_for(290s);
+  const auto expire_at = [&](const std::string& name) {
+    rig.crash(name, false);
+    auto archive = or_throw(store::Archive::open(*rig.servers[name].disk));
+    for (int call = 0; call < 10; ++call) or_throw(archive->maintain({}, {.disk_cap_bytes = 1}));
+    archive.reset();
+    rig.start(name);
+  };
+  const auto replace_disk = [&](const std::string& name) {
+    rig.crash(name, false);
+    rig.fit_new_disk(name);
+    rig.start(name);
+    return rig.await_settled(30s);
+  };
+  expire_at("c2");
+  for (const char* name : {"c1", "c3", "c1"}) ASSERT_TRUE(replace_disk(name));
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == paths);
+  EXPECT_THAT(or_throw(rig.save()).warnings, IsEmpty());
+
+  expire_at("c1");
+  ASSERT_TRUE(replace_disk("c3"));
+  EXPECT_THAT(rig.paths("c3", rig_start, end).unavailable, Contains(HasSubstr("have expired")));
+  for (const FileInfo& file : or_throw(rig.folder.list(""))) or_throw(rig.folder.remove(file.name));
+  EXPECT_THAT(or_throw(rig.save()).warnings, Contains(HasSubstr("had expired")));
+}
+
+TEST(Backup, SurvivesADamagedManifestAndHasBothCopiesWrittenAgain) {
+  Saved rig;
+  const auto spoil = [&](const std::string& name) { or_throw(or_throw(rig.folder.create(name))->append(Bytes(40))); };
+  spoil("manifest.new");
+  ASSERT_TRUE(rig.save()) << "a first run that failed is no obstacle";
+  spoil("manifest");
+  fakes::FakeDisk restored;
+  for (int run = 0; run < 2; ++run) EXPECT_THAT(or_throw(restore(rig.folder, restored)).warnings, IsEmpty());
+  spoil("manifest.copy");
+  EXPECT_THAT(rig.save().error().message, HasSubstr("--reread"));
+  ASSERT_TRUE(rig.save(true));
+  fakes::FakeDisk mended;
+  EXPECT_THAT(or_throw(restore(rig.folder, mended)).warnings, IsEmpty());
+
+  for (const char* name : {"manifest", "manifest.copy"}) spoil(name);
+  rig.lose_all(0, true);
+  rig.world.run_for(5s);
+  EXPECT_THAT(rig.save(true).error().message, HasSubstr("none of its newest blocks"));
+}
+
+TEST(Backup, KeepsItsNewerSettingsWhenOnlyAStaleCollectorAnswers) {
+  Saved rig;
+  rig.isolate("c2", true);
+  ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(3) + "# the second version\n"}));
+  ASSERT_TRUE(rig.save());
+  for (const char* name : {"c1", "c3"}) rig.crash(name, false);
+  ASSERT_TRUE(rig.save());
+  rig.world.heal_all();
+  for (const char* name : {"c1", "c3"}) rig.start(name);
+  rig.lose_all(3, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  EXPECT_EQ(rig.status("c1").network_version, 2U);
+}
+
 /// It has rows on both sides of a write-off.
 TEST(BackupFormat, DISABLED_WriteFixture) {
   Saved rig(2);

@@ -8,15 +8,29 @@ namespace sojourn::cluster {
 namespace {
 
 constexpr Format format{"the backup's manifest", 1};
-const std::string manifest_file = "manifest";
+/// Nothing can be restored without one.
+const std::array<std::string, 2> manifest_files{"manifest", "manifest.copy"};
 
 }  // namespace
 
+Result<> check_empty(Disk& folder) {
+  const auto files = folder.list("");
+  SOJOURN_TRY(files);
+  for (const FileInfo& file : *files) {
+    if (file.name != manifest_files.front() + ".new")
+      return fail("the folder is no backup, and holds {}; give an empty one", file.name);
+  }
+  return {};
+}
+
 Result<std::optional<Manifest>> find_manifest(Disk& folder) {
-  const auto bytes = load_whole(folder, manifest_file);
-  SOJOURN_TRY(bytes);
-  if (!*bytes) return std::nullopt;
-  return unpack<Manifest>(format, **bytes);
+  Result<std::optional<Manifest>> outcome;
+  for (const std::string& name : manifest_files) {
+    const auto bytes = load_whole(folder, name);
+    if (bytes && *bytes) return unpack<Manifest>(format, **bytes);
+    if (!bytes) outcome = fail(bytes.error());
+  }
+  return outcome;
 }
 
 Result<Manifest> load_manifest(Disk& folder) {
@@ -27,7 +41,8 @@ Result<Manifest> load_manifest(Disk& folder) {
 }
 
 Result<> save_manifest(Disk& folder, const Manifest& manifest) {
-  return save_whole(folder, manifest_file, pack(format, manifest));
+  for (const std::string& name : manifest_files) SOJOURN_TRY(save_whole(folder, name, pack(format, manifest)));
+  return {};
 }
 
 Result<std::unique_ptr<store::Archive>> open_backup(Disk& folder) {

@@ -12,6 +12,8 @@ struct Manifest {
   std::map<Shard, Head> heads;
 };
 
+/// Fails unless the folder holds nothing, or only what a first save_manifest() left when it failed.
+[[nodiscard]] Result<> check_empty(Disk& folder);
 /// Nothing if the folder has none.
 [[nodiscard]] Result<std::optional<Manifest>> find_manifest(Disk& folder);
 [[nodiscard]] Result<Manifest> load_manifest(Disk& folder);

@@ -70,6 +70,10 @@ Result<BackupSummary> restore(Disk& backup, Disk& data_folder) {
   SOJOURN_TRY(charter);
   const auto files = backup.list("results/");
   SOJOURN_TRY(files);
+  // One command may fill several folders, and must be safe to repeat when a later one has failed.
+  if (is_just_restored(data_folder, *charter)) {
+    if (auto summary = check_copy(data_folder, *manifest); summary && summary->warnings.empty()) return summary;
+  }
   SOJOURN_TRY(clear(data_folder));
   for (const FileInfo& file : *files) SOJOURN_TRY(copy_file(backup, data_folder, file));
   auto summary = check_copy(data_folder, *manifest);

@@ -15,6 +15,8 @@ constexpr size_t least_backfill_bytes = 4 << 10;
 constexpr size_t most_backfill_bytes = 2 << 20;
 constexpr Nanos fetch_limit = 10s;
 constexpr Nanos former_replica_patience = 10s;
+/// For a replica that restarts. Until expiry is believed, the roll-ups that outlive the blocks are not copied.
+constexpr Nanos poll_patience = 60s;
 
 Chains::Tip tip_of(const store::Archive& archive, Shard shard) {
   const auto tip = archive.tip(shard);
@@ -75,6 +77,16 @@ void Chains::serve_peers() {
   });
   peers_.serve<ListStaged>([this](const ListStaged& request, const Peers::Respond<ListStaged>& respond) {
     respond(staged(request.shards));
+  });
+  peers_.serve<Offer>([this](const Offer& offer, const Peers::Respond<Offer>& respond) {
+    Offer::Reply wants;
+    for (const Shard shard : each(offer.shards & agreement_.held())) {
+      auto wanted = archive_.wanted(shard);
+      if (!wanted) continue;
+      wants[shard] = std::move(*wanted);
+      chains_[shard].giver = peers_.find(offer.giver);
+    }
+    respond(std::move(wants));
   });
   peers_.serve<FetchBlock>([this](const FetchBlock& request, const auto& respond) { give(request, respond); });
   peers_.serve<FetchHistory>([this](const FetchHistory& request, const auto& respond) { give(request, respond); });
@@ -280,15 +292,39 @@ Peer* Chains::next_source(Shard shard, const std::set<std::string>& asked) {
   return other == peers_.all().end() ? source : *other;
 }
 
+std::optional<store::Backfill> Chains::weigh(Shard shard, const Peer& source, const store::Backfill& reply) {
+  std::optional<Poll>& poll = chains_[shard].poll;
+  const Nanos now = loop_.steady_now();
+  if (reply.is_word_of_expiry()) {
+    chains_[shard].asked_in_vain.erase(source.name);
+    if (!poll) poll = {reply, now};
+  } else if (!reply.bytes.empty()) {
+    poll.reset();
+    return reply;
+  }
+  if (!poll) return std::nullopt;
+  poll->asked.insert(source.name);
+  const auto has_had_its_turn = [&](const Peer* peer) {
+    const Nanos patience = has(peer->shards, shard) ? poll_patience : former_replica_patience;
+    return poll->asked.contains(peer->name) || now - (peer->reachable ? poll->began : peer->reachable_at) > patience;
+  };
+  if (!std::ranges::all_of(peers_.all(), has_had_its_turn)) return std::nullopt;
+  return std::exchange(poll, std::nullopt)->word;
+}
+
 void Chains::backfill() {
   for (const Shard shard : each(agreement_.held())) {
     Chain& chain = chains_[shard];
     if (backfills_ >= most_backfills || loop_.steady_now() < chain.backfill_at) continue;
     if (!archive_.lacking(shard)) chain.asked_in_vain.clear();
     auto wanted = archive_.wanted(shard);
-    if (!wanted) continue;
+    if (!wanted) {
+      chain.poll.reset();
+      continue;
+    }
     Peer* source = std::exchange(chain.giver, nullptr);
-    if (source == nullptr || !source->reachable) source = next_source(shard, chain.asked_in_vain);
+    if (source == nullptr || !source->reachable)
+      source = next_source(shard, chain.poll ? chain.poll->asked : chain.asked_in_vain);
     if (source != nullptr) backfill(shard, *source, std::move(*wanted));
   }
 }
@@ -305,8 +341,9 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
   };
   const bool has_holes = tip(shard).head.height > 0 && archive_.lacking(shard);
   const auto take = [=, this, &source, asked = loop_.steady_now()](std::optional<FetchHistory::Reply> answer) {
-    FetchHistory::Reply reply = std::move(answer).value_or(std::nullopt);
-    if (reply && reply->bytes.empty() && has_holes && !chains_[shard].asked_in_vain.contains(source.name)) {
+    const FetchHistory::Reply reply = std::move(answer).value_or(std::nullopt);
+    auto piece = reply ? weigh(shard, source, *reply) : std::nullopt;
+    if (!piece && reply && reply->bytes.empty() && has_holes && !chains_[shard].asked_in_vain.contains(source.name)) {
       return loop_.compute(
           Pool::read, [this, shard] { return archive_.missing_parents(shard); },
           [=, this, &source](Parents parents) {
@@ -314,10 +351,10 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
           });
     }
     // With no holes it only awaits a roll-up, which can wait.
-    if (!reply || reply->bytes.empty()) return finish(0ns, reply && !has_holes ? 2s : 200ms);
+    if (!piece) return finish(0ns, reply && !has_holes && !chains_[shard].poll ? 2s : 200ms);
     chains_[shard].asked_in_vain.clear();
     loop_.compute(
-        Pool::disk, [this, shard, piece = std::move(*reply)] { return archive_.take(shard, piece); },
+        Pool::disk, [this, shard, piece = std::move(*piece)] { return archive_.take(shard, piece); },
         [=, this, &source, rest = backfill_ration_.note(loop_.steady_now() - asked, peers_)](const Result<>& taken) {
           // Holes are otherwise filled from the replicas in turn, so that these share the work.
           if (taken && !(has_holes && has(source.shards, shard))) chains_[shard].giver = &source;
@@ -351,6 +388,42 @@ uint64_t Chains::drops(ShardSet shards) const {
   uint64_t drops = 0;
   for (const Shard shard : each(shards)) drops += drops_[shard];
   return drops;
+}
+
+void Chains::find_spare(ShardSet shards, std::function<void(ShardSet)> done) {
+  struct Answers {
+    ShardSet shards = 0;
+    size_t awaited = 1;
+    std::vector<std::pair<Shard, Bytes>> wants;
+  };
+  const auto answers = std::make_shared<Answers>(Answers{shards});
+  const Task count = [this, answers, done = std::move(done)] {
+    if (--answers->awaited == 0) keep_spare(std::move(answers->wants), answers->shards, done);
+  };
+  for (Peer* peer : peers_.all()) {
+    const ShardSet offered = shards & peer->shards;
+    if (offered == 0) continue;
+    ++answers->awaited;
+    peers_.call(*peer, Offer{agreement_.self(), offered}, fetch_limit, [=](std::optional<Offer::Reply> reply) {
+      if (!reply) answers->shards &= ~offered;
+      if (reply) answers->wants.insert(answers->wants.end(), reply->begin(), reply->end());
+      count();
+    });
+  }
+  count();
+}
+
+void Chains::keep_spare(std::vector<std::pair<Shard, Bytes>> wants, ShardSet shards,
+                        std::function<void(ShardSet)> done) {
+  const auto look = [this, wants = std::move(wants), shards] {
+    ShardSet spare = shards;
+    for (const auto& [shard, wanted] : wants) {
+      if (shard >= shard_count || !has(spare, shard)) continue;
+      if (const auto piece = archive_.give(shard, wanted, 1); !piece || !piece->bytes.empty()) spare &= ~only(shard);
+    }
+    return spare;
+  };
+  loop_.compute(Pool::disk, look, std::move(done));
 }
 
 void Chains::drop(ShardSet shards) {

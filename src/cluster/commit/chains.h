@@ -30,6 +30,7 @@ class Chains {
   [[nodiscard]] ShardSet bereft() const;
   /// The held shards, and those that have moved away but whose new replicas are still catching up.
   [[nodiscard]] ShardSet kept() const { return kept_; }
+  [[nodiscard]] bool may_have_lost_staged() const { return archive_.may_have_lost_staged(); }
   [[nodiscard]] const std::optional<Error>& disk_problem() const { return disk_problem_; }
 
   /// Calls `done` once the blocks are durable, or cannot be.
@@ -38,6 +39,9 @@ class Chains {
   /// To another collector, or to a backup.
   void give(const FetchBlock& request, const Peers::Respond<FetchBlock>& respond) const;
   void give(const FetchHistory& request, const Peers::Respond<FetchHistory>& respond) const;
+  /// Gives those of `shards` in which every replica has said what it wants, and none of that is here. Being whole is
+  /// not enough, since a disk that has turned up may hold what they have written off.
+  void find_spare(ShardSet shards, std::function<void(ShardSet)> done);
   void drop(ShardSet shards);
   /// Grows whenever one of `shards` is dropped.
   [[nodiscard]] uint64_t drops(ShardSet shards) const;
@@ -47,6 +51,13 @@ class Chains {
   Signal on_contest_decided;
 
  private:
+  /// One collector's word that history has expired, while the others are asked whether they still have it.
+  struct Poll {
+    store::Backfill word;
+    Nanos began{};
+    std::set<std::string> asked;
+  };
+
   struct Chain {
     Tip tip;
     /// Heads beyond the tip, by height. A slow disk commits these while it still stages later ones.
@@ -60,6 +71,7 @@ class Chains {
     Peer* giver = nullptr;                ///< It has had more history to give, and may be the only one.
     std::set<std::string> asked_in_vain;  ///< For history.
     std::pair<Head, std::set<std::string>> sought_in_vain;  ///< A head that is not here, and who lacks it too.
+    std::optional<Poll> poll;
   };
 
   using Parents = std::map<uint64_t, results::Hash>;
@@ -74,6 +86,9 @@ class Chains {
   [[nodiscard]] Peer* next_source(Shard shard);
   [[nodiscard]] Peer* next_source(Shard shard, const std::set<std::string>& asked);
   [[nodiscard]] bool nobody_has_more(Shard shard) const;
+  /// Returns what to take from a reply: a gift at once, and word of expiry only when nobody has had a gift.
+  [[nodiscard]] std::optional<store::Backfill> weigh(Shard shard, const Peer& source, const store::Backfill& reply);
+  void keep_spare(std::vector<std::pair<Shard, Bytes>> wants, ShardSet shards, std::function<void(ShardSet)> done);
   void verify_shrunk_shards();
   void backfill();
   void backfill(Shard shard, Peer& source, Bytes lacking);

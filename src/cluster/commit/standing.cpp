@@ -23,7 +23,8 @@ Standing::Standing(Loop& loop, Agreement& agreement, Peers& peers, Intake& intak
       intake_(intake),
       chains_(chains),
       puller_(puller),
-      held_(agreement.held()) {
+      held_(agreement.held()),
+      needs_fence_(chains.may_have_lost_staged()) {
   for (Shard shard = 0; shard < shard_count; ++shard)
     watches_[shard] = {agreement.records()[shard].placement.version, loop.steady_now()};
   intake.on_damage.listen([this] {

@@ -10,7 +10,8 @@
 
 namespace sojourn::cluster {
 
-/// Opens a connection, and voids what the sender's earlier connections said of its disk.
+/// Opens a connection, and voids what the sender's earlier connections said of its disk. The other end
+/// answers that of a control connection with its own, which shows who is at that address.
 struct Hello {
   uint64_t session = 0;  ///< Differs for each run of the process.
   uint64_t cluster = 0;
@@ -121,6 +122,13 @@ struct FetchHistory {
   uint64_t about_bytes = 0;
 };
 
+/// From a collector that is about to delete its copy of shards which have moved.
+struct Offer {
+  using Reply = std::map<Shard, Bytes>;  ///< What the replica would ask for in a FetchHistory, if anything.
+  std::string giver;
+  ShardSet shards = 0;
+};
+
 struct StagedBlock {
   Shard shard = 0;
   Head head;
@@ -158,9 +166,10 @@ struct ShardQuery {
   bool stored_only = false;  ///< No provisional verdict can add to the answer.
 };
 
-using Body = std::variant<Hello, News, Beat, Notice, LedgerNews, Delivery, Digest, Pull, Stage, Stage::Reply,
-                          FetchBlock, FetchBlock::Reply, FetchHistory, FetchHistory::Reply, ShardQuery,
-                          ShardQuery::Reply, ListStaged, ListStaged::Reply, TakeStock, TakeStock::Reply>;
+using Body =
+    std::variant<Hello, News, Beat, Notice, LedgerNews, Delivery, Digest, Pull, Stage, Stage::Reply, FetchBlock,
+                 FetchBlock::Reply, FetchHistory, FetchHistory::Reply, ShardQuery, ShardQuery::Reply, ListStaged,
+                 ListStaged::Reply, TakeStock, TakeStock::Reply, Offer, Offer::Reply>;
 
 struct Message {
   uint64_t call = 0;  ///< Pairs a request with its reply. 0 in other messages.

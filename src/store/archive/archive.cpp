@@ -1,8 +1,11 @@
 #include "store/archive/archive.h"
 
+#include <ranges>
+
 #include "store/archive/query/inquiry.h"
 #include "store/archive/staging.h"
 #include "store/archive/upkeep/backfill.h"
+#include "store/archive/upkeep/default_cap.h"
 #include "store/archive/upkeep/expiry.h"
 #include "store/archive/upkeep/roll_up.h"
 #include "store/archive/upkeep/scrubber.h"
@@ -41,7 +44,7 @@ RangeSet decided_heights(const History& history) {
 }  // namespace
 
 struct Archive::State {
-  State(Disk& disk, ArchiveLayout layout) : library(disk, layout), staging(disk) {}
+  State(Disk& disk, ArchiveLayout layout) : library(disk, layout), staging(disk), default_cap(disk) {}
 
   Result<> commit(Shard shard, uint64_t height, const Hash& hash);
   std::map<uint64_t, Hash> missing_parents(Shard shard);
@@ -50,10 +53,12 @@ struct Archive::State {
 
   void advance_clock(Nanos wall_now);
   void sweep_caches();
+  Result<bool> expire(const config::Retention& retention, uint64_t passing_bytes);
   Result<> repair();
   Result<> seal();
   Result<> checkpoint_if_due();
   Result<> checkpoint();
+  Result<> sync_pages();
   std::optional<Recipe> own_recipe(const History& history, bool is_followed);
   std::vector<Recipe> own_recipes(std::span<const Shard> followed);
   Result<> roll_up(std::span<const Shard> followed);
@@ -69,6 +74,8 @@ struct Archive::State {
   std::optional<Second> last_wall_second;
   Second last_checkpoint = 0;
   Second last_cache_sweep = 0;
+  DefaultCap default_cap;
+  uint64_t losses_made_up_for = 0;
   bool over_cap = false;
   std::unique_ptr<RollUp> job;
   size_t next_turn = 0;
@@ -140,6 +147,14 @@ void Archive::State::sweep_caches() {
   library.reader().drop_idle();
 }
 
+Result<bool> Archive::State::expire(const config::Retention& retention, uint64_t passing_bytes) {
+  const uint64_t stored = stored_bytes();
+  const uint64_t cap = retention.disk_cap_bytes
+                           ? *retention.disk_cap_bytes
+                           : default_cap.follow(stored + passing_bytes + library.disk().free_bytes(), stored, clock);
+  return expire_some(library, retention, cap, clock, stored);
+}
+
 Result<> Archive::State::repair() {
   Result<> outcome;
   for (const Suspect& suspect : library.reader().suspects()) {
@@ -171,10 +186,29 @@ Result<> Archive::State::checkpoint_if_due() {
 Result<> Archive::State::checkpoint() {
   last_checkpoint = clock;
   for (const HistoryPtr& history : library.histories()) staging.forget(history->shard, decided_heights(*history));
-  return staging.checkpoint([&]() -> Result<> {
-    for (const HistoryPtr& history : library.histories()) SOJOURN_TRY(library.sync_pages(history->shard));
-    return {};
+  return staging.checkpoint([this] { return sync_pages(); });
+}
+
+/// A page that was rewritten may have lost blocks of which the logs have the last copy.
+Result<> Archive::State::sync_pages() {
+  for (const HistoryPtr& history : library.histories()) SOJOURN_TRY(library.sync_pages(history->shard));
+  const uint64_t losses = library.losses();
+  if (losses == losses_made_up_for) return {};
+  const auto logged = staging.logged([&](const results::BlockHeader& header) {
+    return library.history(header.shard)->lacking(Tier::seconds).contains(static_cast<int64_t>(header.height));
   });
+  SOJOURN_TRY(logged);
+  // The newest first, since only the tip or a child shows which proposal won.
+  for (const Block& block : *logged | std::views::reverse) {
+    const auto& header = block.header;
+    const auto tip = library.history(header.shard)->tip;
+    const Hash hash = results::hash_of(header);
+    if (hash == tip->hash || hash == missing_parents(header.shard)[header.height])
+      SOJOURN_TRY(library.add_blocks(header.shard, {&block, 1}));
+  }
+  losses_made_up_for = losses;
+  for (const HistoryPtr& history : library.histories()) SOJOURN_TRY(library.sync_pages(history->shard));
+  return library.losses() == losses ? Result<>() : fail("the disk keeps losing blocks that were written to it");
 }
 
 std::optional<Recipe> Archive::State::own_recipe(const History& history, bool is_followed) {
@@ -365,13 +399,14 @@ results::Answer Archive::answer(const results::Query& query, std::span<const Sha
   return Inquiry(state_->library, state_->provisional_sheets, query).answer(shards, {verdicts, losses_before});
 }
 
-Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, std::span<const Shard> followed) {
+Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, std::span<const Shard> followed,
+                           uint64_t passing_bytes) {
   State& state = *state_;
   const std::lock_guard lock(state.upkeep);
   state.advance_clock(wall_now);
   state.sweep_caches();
   // Each runs even if an earlier one failed: on a full disk it is expiry that lets the others work again.
-  const auto over_cap = expire_some(state.library, retention, state.clock, state.stored_bytes());
+  const auto over_cap = state.expire(retention, passing_bytes);
   state.over_cap = over_cap.value_or(true);
   state.scrubber.work(state.clock, state.stored_bytes());
   for (const Result<>& outcome :
@@ -387,5 +422,7 @@ Result<> Archive::sync() {
 }
 
 uint64_t Archive::stored_bytes() const { return state_->stored_bytes(); }
+
+bool Archive::may_have_lost_staged() const { return state_->staging.had_unreadable_logs(); }
 
 }  // namespace sojourn::store

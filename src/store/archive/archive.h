@@ -23,6 +23,9 @@ struct Tip {
 /// A piece of a shard's history on its way to a replica that lacks it: blocks, or roll-ups that have outlived theirs.
 struct Backfill {
   SharedBytes bytes;  ///< Empty if the giver has nothing that the asker lacks.
+
+  /// The giver has none of it, and says that some has expired. Take that only once no other has it either.
+  [[nodiscard]] bool is_word_of_expiry() const;
 };
 
 /// Files cover aligned ranges of heights, so two replicas' files are either nested or apart, and one can always replace
@@ -99,12 +102,15 @@ class Archive {
   /// Does a bounded amount of scrubbing, repairing, rolling up and expiring. Call about once a second. It may compute
   /// for much of that second, so keep it off the thread that stages blocks. Copying a roll-up costs far less than
   /// making it, so those of `followed` are left to another replica for a while, and wanted() asks for them.
+  /// `passing_bytes` of the disk hold what will go by itself, and count as free.
   [[nodiscard]] Result<> maintain(Nanos wall_now, const config::Retention& retention,
-                                  std::span<const Shard> followed = {});
+                                  std::span<const Shard> followed = {}, uint64_t passing_bytes = 0);
   /// Makes every commit durable as a commit, which maintain() does only now and then.
   [[nodiscard]] Result<> sync();
   /// Does not block.
   [[nodiscard]] uint64_t stored_bytes() const;
+  /// Part of the staged blocks could not be read at the start.
+  [[nodiscard]] bool may_have_lost_staged() const;
 
  private:
   struct State;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "samples/archive_rig.h"
+#include "store/archive/upkeep/default_cap.h"
 
 namespace sojourn::store {
 namespace {
@@ -262,6 +263,109 @@ TEST_F(Faults, AnUnreadableSectorCostsOnlyItsBlocks) {
     expect_same(replica, reference);
   }
   replica.archive.reset();
+}
+
+TEST_F(Faults, AnUnreadableSectorInALogOfStagedBlocksCostsOnlyTimeAndIsTriedAgain) {
+  std::vector<Block> blocks = chains.finalize({midnight}, 100);
+  or_throw(replica.archive->stage(blocks));
+  BadSector disk(*replica.disk);
+  disk.bad_name = or_throw(disk.list("results/staged/")).front().name;
+  replica.archive = or_throw(Archive::open(disk, small_layout));
+  EXPECT_TRUE(replica.archive->may_have_lost_staged());
+  EXPECT_THAT(replica.archive->staged(0), IsEmpty());
+  replica.commit({&blocks[1], 1});
+  replica.maintain(1min);
+  replica.reopen();
+  EXPECT_EQ(replica.archive->staged(0).size(), 1);
+}
+
+TEST_F(Faults, AStagedBlockOutlivesAFailedRead) {
+  const auto blocks = next_blocks();
+  or_throw(replica.archive->stage(blocks));
+  replica.reopen();
+  replica.disk->fail_read_after(0, 2);
+  for (const auto& [header, body] : blocks) EXPECT_FALSE(replica.archive->commit(header.shard, 1, hash_of(header)));
+  replica.maintain(1min);
+  for (const auto& [header, body] : blocks) EXPECT_TRUE(replica.archive->commit(header.shard, 1, hash_of(header)));
+}
+
+TEST_F(Faults, ALogIsNotRemovedWithBlocksThatTheirPageHasLost) {
+  for (Second second = 0; second < 3; ++second) {
+    head = chains.finalize({midnight + second}, 100);
+    reference.commit(head);
+    replica.commit(head);
+  }
+  Disk& disk = *replica.disk;
+  const FileInfo page = or_throw(disk.list("results/0/page_1")).front();
+  or_throw(or_throw(disk.open(page.name))->truncate(0));
+  or_throw(or_throw(disk.open(page.name))->append(Bytes(page.size)));
+  replica.archive->verify(0);
+  replica.maintain(1min);
+  replica.reopen();
+  EXPECT_TRUE(is_whole(replica));
+  expect_same(replica, reference);
+}
+
+TEST(DefaultCap, RisesAtOnceAndFallsAfterHoursEvenAcrossARestart) {
+  constexpr uint64_t gib = 1 << 30;
+  fakes::FakeDisk disk;
+  EXPECT_EQ(DefaultCap(disk).follow(100 * gib, 50 * gib, 0), 80 * gib);
+  DefaultCap cap(disk);
+  EXPECT_EQ(cap.follow(50 * gib, 50 * gib, 10), 80 * gib);
+  EXPECT_EQ(cap.follow(90 * gib, 50 * gib, 3600), 80 * gib);
+  EXPECT_EQ(cap.follow(50 * gib, 50 * gib, 7300), 72 * gib);
+  EXPECT_EQ(cap.follow(50 * gib, 50 * gib, 15'000), 40 * gib);
+  EXPECT_EQ(cap.follow(0, 0, 23'000), gib);
+  EXPECT_EQ(cap.follow(200 * gib, 0, 23'001), 160 * gib);
+}
+
+TEST_F(Faults, OnASmallDiskResultsKeepToTheirShareAndWaitingInputCountsAsFree) {
+  constexpr uint64_t capacity = 1'000'000;
+  Replica crowded;
+  for (Replica* one : {&replica, &crowded}) one->disk->set_capacity(capacity);
+  or_throw(or_throw(crowded.disk->create("input"))->append(Bytes(capacity / 10)));
+  for (int block = 0; block < 200; ++block) {
+    grow(replica, 1, 5min);
+    crowded.commit(head);
+    for (int call = 0; call < 3; ++call)
+      or_throw(crowded.archive->maintain(crowded.wall += 100s, {}, {}, capacity / 10));
+  }
+  for (const Replica* one : {&replica, &crowded})
+    EXPECT_NEAR(one->archive->stored_bytes(), 0.77 * capacity, 0.04 * capacity);
+}
+
+TEST_F(Faults, WordOfExpiryTakesNothingThatIsHeld) {
+  for (const Nanos later : {20h, 50h}) {
+    chains = Chains(11);
+    reference = Replica();
+    Replica source;
+    Replica late;
+    source.retention = {.flow_seconds = 10h, .flow_minutes = 30h};
+    late.retention = {.flow_seconds = 1000h, .flow_minutes = 2000h};
+    for (int block = 0; block < 6; ++block) {
+      grow(source, 1);
+      late.commit(head);
+    }
+    grow(source, 20);
+    source.maintain(later);
+    late.commit(head);
+    late.backfill_from(source);
+    late.maintain();
+    late.reopen();
+    ASSERT_TRUE(is_whole(late));
+    expect_honest(late, reference);
+    for (Query held : {views[1], views[3]}) {
+      held.end = midnight + 540;
+      EXPECT_EQ(late.read(held).rows, reference.read(held).rows);
+      EXPECT_THAT(late.read(held).unavailable, IsEmpty());
+    }
+    late.retention = source.retention;
+    late.maintain(40h);
+    EXPECT_THAT(or_throw(late.disk->list("results/0/page_5.")), IsEmpty());
+    late.backfill_from(source);
+    expect_honest(late, reference);
+    EXPECT_EQ(late.read(views[4]).rows, reference.read(views[4]).rows);
+  }
 }
 
 TEST_F(Faults, AFileThatSomeoneRemovedIsFetchedAgain) {

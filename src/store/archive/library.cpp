@@ -184,7 +184,7 @@ Result<> Library::expire(Shard shard, const ByTier<Expired>& more) {
     const std::lock_guard lock(page_mutex(shard));
     publish(shard, [&](History& history) {
       for (const auto& [first, page] : history.pages) {
-        if (expired[index_of(Tier::seconds)].heights.contains(first)) pages.push_back(first);
+        if (expired[index_of(Tier::seconds)].heights.contains(page->heights)) pages.push_back(first);
       }
       for (const int64_t first : pages) history.pages.erase(first);
       history.change_shelves([&](Shelves& changed) {
@@ -220,6 +220,7 @@ Result<> Library::repair_blocks(Shard shard, Range heights) {
   spdlog::warn("rewrote blocks {} to {} of shard {} after a fault of the disk; {} are intact", heights.begin,
                heights.end - 1, shard, page->blocks.size());
   unsafe_pages_.erase({shard, heights.begin});
+  losses_ += page->held == (before->blocks() & heights) ? 0 : 1;
   publish(shard, [&](History& history) {
     history.pages[heights.begin] = std::make_shared<const Page>(std::move(*page));
     if (pack) history.change_shelves([&](Shelves& shelves) { shelves.remove(*pack); });

@@ -31,10 +31,12 @@ class Library {
   [[nodiscard]] Result<> seal(const Page& page, Second stamp);
   /// Replaces the packs inside its heights, or removes it if it is no longer needed.
   [[nodiscard]] Result<> install(const PackPtr& pack);
-  /// Records that heights have expired, and removes their files.
+  /// Records that heights have expired, and removes the files that hold no others.
   [[nodiscard]] Result<> expire(Shard shard, const ByTier<Expired>& more);
   /// Checks a file and takes out what is damaged, which then counts as lacking.
   [[nodiscard]] Result<> repair(const Suspect& suspect);
+  /// Grows whenever a repair takes out a block.
+  [[nodiscard]] uint64_t losses() const { return losses_; }
   [[nodiscard]] Result<> drop(Shard shard);
   [[nodiscard]] std::unique_ptr<PackWriter> start_pack(const Pack& pack);
 
@@ -57,6 +59,7 @@ class Library {
   std::array<std::mutex, 64> page_mutexes_;
   bool version_marked_ = false;
   uint64_t drafts_ = 0;
+  uint64_t losses_ = 0;
   /// Pages whose sync failed. A later sync of the same file proves nothing, so they are copied.
   std::set<std::pair<Shard, int64_t>> unsafe_pages_;
 

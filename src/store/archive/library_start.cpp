@@ -70,7 +70,7 @@ Result<History> load_history(Disk& disk, const ArchiveLayout& layout, Shard shar
   }
   History history{.shard = shard};
   for (const int64_t first : found.pages) {
-    if (shelves.accounted(Tier::seconds).contains(first)) {
+    if (shelves.accounted(Tier::seconds).contains({first, first + layout.page_blocks})) {
       leftovers.push_back(Page::file_name(shard, first));
       continue;
     }

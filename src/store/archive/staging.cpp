@@ -1,11 +1,22 @@
 #include "store/archive/staging.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 #include <charconv>
+
+#include "base/salvaged.h"
 
 namespace sojourn::store {
 namespace {
 
 std::string log_name(uint64_t number) { return fmt::format("{}{}.v1", Staging::folder, number); }
+
+Result<Scan> scan_log(const File& log, const std::function<void(Extent, const Block&)>& visit) {
+  return scan_records(log, [&](Extent extent, ByteView payload) {
+    if (const auto block = decode_block(Bytes(payload.begin(), payload.end()))) visit(extent, *block);
+  });
+}
 
 }  // namespace
 
@@ -19,11 +30,17 @@ Result<> Staging::load(const std::vector<FileInfo>& files) {
     SOJOURN_TRY(log);
     // A killed process leaves writes that were never synced, and whatever is found here counts as durable.
     SOJOURN_TRY((*log)->sync());
-    SOJOURN_TRY(scan_records(**log, [&](Extent extent, ByteView payload) {
-      if (const auto block = decode_block(Bytes(payload.begin(), payload.end()))) remember(block->header, *log, extent);
-    }));
-    logs_[number] = *log;
+    const Salvaged salvaged(**log);
+    const auto scan =
+        scan_log(salvaged, [&](Extent extent, const Block& block) { remember(block.header, *log, extent); });
     last_number_ = std::max(last_number_, number);
+    if (!scan || salvaged.has_holes()) {
+      // The fault may pass, and the log may have a last copy. So it is left for the next start.
+      spdlog::warn("part of {} cannot be read, so some of its blocks may have to be fetched again", info.name);
+      had_unreadable_logs_ = true;
+      continue;
+    }
+    logs_[number] = *log;
     bytes_ += info.size;
   }
   return {};
@@ -44,7 +61,8 @@ Result<> Staging::add(std::span<const Block* const> blocks) {
   for (const Block* block : blocks) {
     const Key key{block->header.shard, block->header.height, results::hash_of(block->header)};
     const std::lock_guard lock(mutex_);
-    if (!staged_.contains(key)) fresh.push_back(block);
+    if (const auto found = staged_.find(key); found == staged_.end() || found->second.failed_to_read)
+      fresh.push_back(block);
   }
   return write(fresh);
 }
@@ -92,10 +110,30 @@ std::optional<Block> Staging::find(Shard shard, uint64_t height, const Hash& has
   if (const auto block = recent_.find(found->first)) return *block;
   const Staged staged = found->second;
   lock.unlock();
-  if (auto block = read_block(*staged.log, staged.extent)) return std::move(*block);
+  auto block = read_block(*staged.log, staged.extent);
+  if (block) return std::move(*block);
   lock.lock();
-  staged_.erase({shard, height, hash});
+  if (const auto again = staged_.find({shard, height, hash});
+      again != staged_.end() && again->second.log == staged.log) {
+    again->second.failed_to_read = true;
+    if (block.error().is_damage) staged_.erase(again);
+  }
   return std::nullopt;
+}
+
+Result<std::vector<Block>> Staging::logged(const std::function<bool(const results::BlockHeader&)>& wanted) {
+  std::unique_lock lock(writing_);
+  const auto logs = logs_;
+  lock.unlock();
+  std::vector<Block> blocks;
+  for (const auto& [number, log] : logs) {
+    if (log->size() == 0) continue;
+    SOJOURN_TRY(scan_log(Salvaged(*log), [&](Extent, const Block& block) {
+      if (wanted(block.header)) blocks.push_back(block);
+    }));
+  }
+  std::ranges::stable_sort(blocks, {}, [](const Block& block) { return block.header.height; });
+  return blocks;
 }
 
 std::vector<results::BlockHeader> Staging::headers(Shard shard) const {
@@ -145,7 +183,8 @@ Result<bool> Staging::vacate(const std::shared_ptr<File>& log) {
     if (auto block = find(shard, height, hash)) pointers.push_back(&blocks.emplace_back(std::move(*block)));
   }
   SOJOURN_TRY(write(pointers));
-  return true;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::none_of(staged_, [&](const auto& entry) { return entry.second.log == log; });
 }
 
 Result<> Staging::checkpoint(const std::function<Result<>()>& sync_pages) {

@@ -19,16 +19,19 @@ class Staging {
 
   /// Durable on return.
   [[nodiscard]] Result<> add(std::span<const Block* const> blocks);
-  /// Nothing if it is not staged. One found damaged is forgotten, so that it can be staged again.
+  /// Nothing if it is not staged. One that cannot be read can be staged again, and is forgotten if it is damaged.
   [[nodiscard]] std::optional<Block> find(Shard shard, uint64_t height, const Hash& hash);
   /// In order of height.
   [[nodiscard]] std::vector<results::BlockHeader> headers(Shard shard) const;
   [[nodiscard]] std::vector<Shard> shards() const;
   void forget(Shard shard, const RangeSet& heights);
 
+  /// Reads the logs through, for the blocks that `wanted` accepts, forgotten or not. In order of height.
+  [[nodiscard]] Result<std::vector<Block>> logged(const std::function<bool(const results::BlockHeader&)>& wanted);
   /// Removes the logs that hold mostly forgotten blocks, once `sync_pages` has made those durable elsewhere.
   [[nodiscard]] Result<> checkpoint(const std::function<Result<>()>& sync_pages);
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  [[nodiscard]] bool had_unreadable_logs() const { return had_unreadable_logs_; }
 
   static constexpr std::string_view folder = "results/staged/";
 
@@ -38,6 +41,7 @@ class Staging {
     results::BlockHeader header;
     std::shared_ptr<File> log;
     Extent extent;
+    bool failed_to_read = false;
   };
 
   Result<> write(std::span<const Block* const> blocks);
@@ -47,6 +51,7 @@ class Staging {
 
   Disk& disk_;
   std::atomic<uint64_t> bytes_ = 0;
+  bool had_unreadable_logs_ = false;
 
   std::mutex writing_;  // Guards the next three.
   std::map<uint64_t, std::shared_ptr<File>> logs_;

@@ -43,20 +43,51 @@ Result<Gift> give_blocks(Reader& reader, const History& history, const RangeSet&
   return blocks;
 }
 
-/// Whole packs expire, and finer tiers before coarser ones. The asker keeps the page of its tip.
+/// The asker keeps the page of its tip.
+RangeSet below_page_of(int64_t tip, const ArchiveLayout& layout) {
+  return Range{1, aligned_around(tip, layout.page_blocks).begin};
+}
+
 std::optional<ByTier<Expired>> expiry_for(const Shelves& shelves, const Want& want, const ArchiveLayout& layout) {
-  const RangeSet below_tip = Range{1, aligned_around(want.tip, layout.page_blocks).begin};
-  ByTier<Expired> news;
-  RangeSet heights;
-  for (size_t tier = news.size(); tier-- > 0;) {
-    const int64_t length = tier == index_of(Tier::seconds) ? layout.page_blocks : layout.book_blocks();
-    const RangeSet expired = shelves.expired[tier].heights & below_tip;
-    for (const Range& range : expired& want.at(all_tiers[tier])) {
-      heights |= expired & Range{aligned_around(range.begin, length).begin, aligned_around(range.end - 1, length).end};
-    }
-    if (!heights.empty()) news[tier] = {heights, shelves.expired[tier].times};
+  std::optional<ByTier<Expired>> word;
+  for (const Tier tier : all_tiers) {
+    const Expired& expired = shelves.expired[index_of(tier)];
+    const RangeSet heights = expired.heights & want.at(tier) & below_page_of(want.tip, layout);
+    if (heights.empty()) continue;
+    if (!word) word.emplace();
+    (*word)[index_of(tier)] = {heights, expired.times};
   }
-  return heights.empty() ? std::nullopt : std::optional(news);
+  return word;
+}
+
+/// Holds every second that blocks which are not held may have had a row in.
+RangeSet seconds_at(Reader& reader, const History& history, Range heights) {
+  const auto final_at = [&](int64_t height, const FinalRanges& otherwise) {
+    const auto decode = [](const Block& block) { return FinalRanges::decode(block.header.final_ranges.view()); };
+    return height < 1 ? otherwise : reader.block_at(history, height).and_then(decode).value_or(otherwise);
+  };
+  const int64_t below = (history.blocks() & Range{1, heights.begin}).hull().end - 1;
+  const int64_t above = (history.blocks() & Range{heights.end, greatest_height}).hull().begin;
+  return final_at(above, history.tip->final_ranges).gained_since(final_at(below, {})) | history.lost_seconds(heights);
+}
+
+/// Another's word settles only what is lacking here. What is held may be the last copy, and goes by its own age.
+Result<> take_expiry(Library& library, Shard shard, ByTier<Expired> word) {
+  const HistoryPtr history = library.history(shard);
+  for (const Tier tier : all_tiers) {
+    Expired& expired = word[index_of(tier)];
+    expired.heights &= history->lacking(tier) | (tier == Tier::seconds ? history->lost() : RangeSet());
+    expired.heights &= below_page_of(history->height(), library.layout());
+    RangeSet times;
+    const Second step = resolution_of(tier);
+    for (const Range& heights : expired.heights) {
+      for (const Range& range : seconds_at(library.reader(), *history, heights))
+        times.add({round_down(range.begin, step), round_up(range.end, step)});
+    }
+    expired.times &= times;
+  }
+  const bool is_news = std::ranges::any_of(word, [](const Expired& expired) { return !expired.heights.empty(); });
+  return is_news ? library.expire(shard, word) : Result<>();
 }
 
 PackPtr pack_with(const Shelves& shelves, const Backfiller::Wish& wish) {
@@ -126,13 +157,18 @@ bool is_sound(const Piece& piece, const ArchiveLayout& layout) {
   const auto& [tier, heights, fingerprint, sheets] = piece.start;
   const auto spans = [&](int64_t length) { return heights == aligned_around(heights.begin, length); };
   return heights.begin > 0 && heights.begin < greatest_height && piece.age >= 0 && piece.age < latest_slot &&
-         ((tier == Tier::minutes &&
-           (spans(layout.page_blocks) || spans(layout.quire_blocks()) || spans(layout.book_blocks()))) ||
-          (tier == Tier::hours && (spans(layout.book_blocks()) || spans(layout.volume_blocks())))) &&
+         (tier == Tier::minutes || tier == Tier::hours) &&
+         (spans(layout.page_blocks) || spans(layout.quire_blocks()) || spans(layout.book_blocks()) ||
+          (tier == Tier::hours && spans(layout.volume_blocks()))) &&
          std::ranges::all_of(piece.sheets, results::is_well_formed);
 }
 
 }  // namespace
+
+bool Backfill::is_word_of_expiry() const {
+  ByteReader in(bytes);
+  return in.fixed<uint8_t>() == gift_format.version && in.varint() == Gift(ByTier<Expired>()).index();
+}
 
 Result<> check_block(const Block& block) {
   const results::BlockHeader& header = block.header;
@@ -178,11 +214,11 @@ Result<Bytes> Backfiller::give(Shard shard, ByteView lacking, size_t about_bytes
   if (const RangeSet blocks = history->blocks() & want->at(Tier::seconds); !blocks.empty()) {
     return give_blocks(library_.reader(), *history, blocks, about_bytes).map(encode);
   }
-  if (const auto expiry = expiry_for(*history->shelves, *want, library_.layout())) return encode(*expiry);
   if (const PackPtr roll_up = roll_up_for(*history->shelves, *want)) {
     return give_piece(library_.reader(), roll_up, *want, about_bytes, now).map(encode);
   }
-  return Bytes();
+  const auto expiry = expiry_for(*history->shelves, *want, library_.layout());
+  return expiry ? encode(*expiry) : Bytes();
 }
 
 Result<> Backfiller::take_piece(Shard shard, const Piece& piece, Second now) {
@@ -214,12 +250,7 @@ Result<> Backfiller::take(Shard shard, const SharedBytes& gift, Second now) {
   SOJOURN_TRY(decoded);
   if (const auto* blocks = std::get_if<std::vector<Block>>(&*decoded)) return take_blocks(library_, shard, *blocks);
   if (const auto* piece = std::get_if<Piece>(&*decoded)) return take_piece(shard, *piece, now);
-  const auto& expired = std::get<ByTier<Expired>>(*decoded);
-  const int64_t tip_page = aligned_around(library_.history(shard)->height(), library_.layout().page_blocks).begin;
-  const auto spares_tip = [&](const Expired& tier) {
-    return tier.heights.empty() || tier.heights.hull().end <= tip_page;
-  };
-  return std::ranges::all_of(expired, spares_tip) ? library_.expire(shard, expired) : Result<>();
+  return take_expiry(library_, shard, std::get<ByTier<Expired>>(*decoded));
 }
 
 void Backfiller::abandon(Shard shard) {

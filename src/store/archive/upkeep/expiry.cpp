@@ -10,16 +10,12 @@ constexpr size_t most_packs_a_call = 64;
 constexpr ByTier<double> shares{0.5, 0.4, 0.1};
 
 struct Candidate {
-  const PackPtr* pack = nullptr;
+  Holder holder;
+  Shard shard = 0;
+  Range heights;
+  uint64_t bytes = 0;
   Second stamp = 0;
 };
-
-uint64_t cap_of(const config::Retention& retention, uint64_t stored_bytes, uint64_t free_bytes) {
-  if (retention.disk_cap_bytes) return *retention.disk_cap_bytes;
-  // Whatever else fills the disk must not squeeze the results down to nothing.
-  constexpr uint64_t least_cap = uint64_t{1} << 30;
-  return std::max(least_cap, stored_bytes / 5 * 4 + free_bytes / 5 * 4);
-}
 
 RangeSet expirable_heights(const History& history, Tier tier, const ArchiveLayout& layout) {
   const Shelves& shelves = *history.shelves;
@@ -34,7 +30,31 @@ RangeSet expirable_heights(const History& history, Tier tier, const ArchiveLayou
   return shelves.expired[index_of(Tier::minutes)].heights;
 }
 
-/// The oldest of a tier's packs that may go, oldest first.
+/// A page is never sealed if its other blocks had expired before they could be copied. It is as old as its roll-up.
+void add_stranded_pages(const History& history, std::vector<Candidate>& found) {
+  const Shelves& shelves = *history.shelves;
+  for (const auto& [first, page] : history.pages) {
+    const RangeSet rest = RangeSet(page->heights) - page->held;
+    const auto is_gone = [&](Tier tier) { return (rest - shelves.expired[index_of(tier)].heights).empty(); };
+    if (rest.empty() || !is_gone(Tier::seconds)) continue;
+    PackPtr roll_up = shelves.pack_at(Tier::minutes, first);
+    if (!roll_up) roll_up = shelves.pack_at(Tier::hours, first);
+    if (roll_up || is_gone(Tier::hours))
+      found.push_back({page, history.shard, page->heights, page->file->size(), roll_up ? roll_up->stamp : 0});
+  }
+}
+
+RangeSet times_in(Reader& reader, const Holder& holder) {
+  if (const auto* pack = std::get_if<PackPtr>(&holder)) {
+    const auto summary = reader.summary(*pack);
+    return summary ? (*summary)->times : RangeSet((*pack)->times);
+  }
+  RangeSet times;
+  for (const Page::Held& block : std::get<PagePtr>(holder)->blocks) times.add(block.times);
+  return times;
+}
+
+/// The oldest of a tier's files that may go, oldest first.
 std::vector<Candidate> candidates(const std::vector<HistoryPtr>& histories, Tier tier, const ArchiveLayout& layout) {
   std::vector<Candidate> found;
   for (const HistoryPtr& history : histories) {
@@ -44,22 +64,23 @@ std::vector<Candidate> candidates(const std::vector<HistoryPtr>& histories, Tier
     Second stamp = std::numeric_limits<Second>::max();
     const size_t first = found.size();
     for (auto at = shelf.rbegin(); at != shelf.rend() && !expirable.empty(); ++at) {
-      stamp = std::min(stamp, at->second->stamp);
-      if (expirable.contains(at->second->heights)) found.push_back({&at->second, stamp});
+      const PackPtr& pack = at->second;
+      stamp = std::min(stamp, pack->stamp);
+      if (expirable.contains(pack->heights)) found.push_back({pack, pack->shard, pack->heights, pack->bytes, stamp});
     }
     if (found.size() - first > most_packs_a_call) found.erase(found.begin() + first, found.end() - most_packs_a_call);
+    if (tier == Tier::seconds) add_stranded_pages(*history, found);
   }
-  std::ranges::stable_sort(found, {},
-                           [](const Candidate& one) { return std::pair(one.stamp, (*one.pack)->heights.begin); });
+  std::ranges::stable_sort(found, {}, [](const Candidate& one) { return std::pair(one.stamp, one.heights.begin); });
   if (found.size() > most_packs_a_call) found.resize(most_packs_a_call);
   return found;
 }
 
 }  // namespace
 
-Result<bool> expire_some(Library& library, const config::Retention& retention, Second now, uint64_t stored_bytes) {
+Result<bool> expire_some(Library& library, const config::Retention& retention, uint64_t cap, Second now,
+                         uint64_t stored_bytes) {
   const std::vector<HistoryPtr> histories = library.histories();
-  const uint64_t cap = cap_of(retention, stored_bytes, library.disk().free_bytes());
   const ByTier<Nanos> ages{retention.flow_seconds, retention.flow_minutes, retention.path_hours};
   ByTier<uint64_t> tier_bytes{};
   for (const HistoryPtr& history : histories) {
@@ -83,13 +104,11 @@ Result<bool> expire_some(Library& library, const config::Retention& retention, S
       const bool makes_way = tier == Tier::seconds && std::exchange(minutes_are_held, false);
       const bool too_much = stored_bytes > cap && (exceeds_share(tier) || makes_way);
       if (!too_old && !too_much) break;
-      const PackPtr& pack = *candidate.pack;
-      const auto summary = library.reader().summary(pack);
-      Expired& expired = expiring[pack->shard][index_of(tier)];
-      expired.heights.add(pack->heights);
-      expired.times |= summary ? (*summary)->times : RangeSet(pack->times);
-      bytes -= std::min(bytes, pack->bytes);
-      stored_bytes -= std::min(stored_bytes, pack->bytes);
+      Expired& expired = expiring[candidate.shard][index_of(tier)];
+      expired.heights.add(candidate.heights);
+      expired.times |= times_in(library.reader(), candidate.holder);
+      bytes -= std::min(bytes, candidate.bytes);
+      stored_bytes -= std::min(stored_bytes, candidate.bytes);
     }
   }
   for (const auto& [shard, expired] : expiring) SOJOURN_TRY(library.expire(shard, expired));

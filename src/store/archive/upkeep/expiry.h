@@ -8,7 +8,7 @@ namespace sojourn::store {
 
 /// `now` is on the archive's clock, and `stored_bytes` is all that the archive holds. Returns whether what is left is
 /// still above the cap.
-[[nodiscard]] Result<bool> expire_some(Library& library, const config::Retention& retention, Second now,
+[[nodiscard]] Result<bool> expire_some(Library& library, const config::Retention& retention, uint64_t cap, Second now,
                                        uint64_t stored_bytes);
 
 }  // namespace sojourn::store
