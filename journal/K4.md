@@ -1,0 +1,24 @@
+# K4: etcd was lost along with every copy of the newest blocks
+
+State: open.
+
+The project's own runs found it. Final seconds were judged again, heights were reused, and followers got rows twice or missed some. It is
+fixed in part.
+
+**Cause.** Nothing in the cluster remembered that it had gone further.
+
+**Fix.** The probes do. If no collector has stayed up, `recover` waits up to 10 s for them before it rebuilds etcd. If they have had reports
+acknowledged that no disk holds, at two looks 4 s apart, the disks went back, and it goes on as after a restore
+([operator-6](operator-6.md)): the time is closed and named, and heights skip.
+
+Skipping whenever no collector has stayed up was considered and dropped. That is also the state after a plain blackout with etcd lost, where
+nothing is gone. Each skip leaves two pages a shard that are never sealed, and with no probe heard it would name all open time as lost, for
+good.
+
+**What is left.** If no probe is heard at that `recover`, or etcd is put back from a snapshot along with the disks, no trace of the newer
+blocks is in reach before the cluster commits again. A follower's cursor is then named while it lies beyond a head. Replays that were made
+after the last backup go unnamed.
+
+**Cost.** Such a `recover` takes up to 10 s longer while some probe is not heard.
+
+**Test.** `Recovery.DisksThatGoBackWhileEtcdIsLostChangeNoRowAndRepeatNone`.
