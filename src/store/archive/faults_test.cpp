@@ -360,6 +360,13 @@ TEST_F(Faults, WordOfExpiryTakesNothingThatIsHeld) {
       EXPECT_THAT(late.read(held).unavailable, IsEmpty());
     }
     late.retention = source.retention;
+    late.maintain(1h);
+    EXPECT_THAT(or_throw(late.disk->list("results/0/page_5.")), testing::SizeIs(1))
+        << "its age counts from the copying";
+    for (int block = 0; block < 4; ++block) {
+      grow(source, 1);
+      late.commit(head);
+    }
     late.maintain(40h);
     EXPECT_THAT(or_throw(late.disk->list("results/0/page_5.")), IsEmpty());
     late.backfill_from(source);

@@ -30,17 +30,18 @@ RangeSet expirable_heights(const History& history, Tier tier, const ArchiveLayou
   return shelves.expired[index_of(Tier::minutes)].heights;
 }
 
-/// A page is never sealed if its other blocks had expired before they could be copied. It is as old as its roll-up.
+/// A page is never sealed if its other blocks had expired before they could be copied. It goes with the next pack.
 void add_stranded_pages(const History& history, std::vector<Candidate>& found) {
   const Shelves& shelves = *history.shelves;
   for (const auto& [first, page] : history.pages) {
     const RangeSet rest = RangeSet(page->heights) - page->held;
     const auto is_gone = [&](Tier tier) { return (rest - shelves.expired[index_of(tier)].heights).empty(); };
     if (rest.empty() || !is_gone(Tier::seconds)) continue;
-    PackPtr roll_up = shelves.pack_at(Tier::minutes, first);
-    if (!roll_up) roll_up = shelves.pack_at(Tier::hours, first);
-    if (roll_up || is_gone(Tier::hours))
-      found.push_back({page, history.shard, page->heights, page->file->size(), roll_up ? roll_up->stamp : 0});
+    const bool is_rolled_up =
+        shelves.pack_at(Tier::minutes, first) || shelves.pack_at(Tier::hours, first) || is_gone(Tier::hours);
+    const auto& shelf = shelves.packs[index_of(Tier::seconds)];
+    if (const auto next = shelf.upper_bound(first); is_rolled_up && next != shelf.end())
+      found.push_back({page, history.shard, page->heights, page->file->size(), next->second->stamp});
   }
 }
 
