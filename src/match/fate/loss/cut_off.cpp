@@ -55,7 +55,7 @@ class Inquiry {
     const packet::Place answerer = packet::place_of(host, packet::host_place);
     if (usual().left(answerer) > 0) return std::nullopt;
     // A router's answer that is lost on its way back has still passed its site's hand-offs.
-    if (usual().ever_reaches(host) && usual().strangers(answerer, window_.slots) == 0 &&
+    if (usual().is_behind(host) && usual().strangers(answerer, window_.slots) == 0 &&
         at_far_handoffs(*window_.route.reverse)[answerer].peak() == 0)
       return std::nullopt;
     const Whereabouts* counts = deep();
@@ -63,8 +63,8 @@ class Inquiry {
     if (counts->strangers(answerer, window_.deep_slots()) > 0 && counts->sees_the_way_back(host))
       return Reason::address_moved;
     // Routers need not answer, and nothing shows that this subnet has ever been behind the tap.
-    return inconclusive_if(!counts->ever_reaches(host) && (counts->is_overtaken(host) || ends_within_site(host) ||
-                                                           signs().askers_hearing_outside(host, window_.slots) > 0));
+    return inconclusive_if(!counts->is_behind(host) && (counts->is_overtaken(host) || ends_within_site(host) ||
+                                                        signs().askers_hearing_outside(host, window_.slots) > 0));
   }
 
  private:

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "match/fate/loss/answered.h"
+#include "match/fate/loss/partial_edits.h"
 #include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
@@ -69,7 +70,7 @@ class Weighing {
       : window_(window), ledger_(ledger), suspects_(suspects_of(window, ledger, packets)), by_(suspects_.size()) {
     gather_strays(back);
     if (strays_.empty()) return;
-    for (Suspect& suspect : suspects_) suspect.alibi = has_alibi(suspect) ? Alibi::flow : Alibi::none;
+    give_alibis();
     odds_ = mark_outages(ledger, suspects_, [&](Gap gap) { return strangers_stop(gap.from, gap.to); });
     for (const Kin kin : all_kin) {
       for_each_pool(kin, [&](const Pool& pool) {
@@ -80,6 +81,7 @@ class Weighing {
         for_each_pool(kin, [&](const Pool& pool) { weigh(pool, kin, true); });
     }
     if (sampled_) excuse_unsampled_kin();
+    if (sampled_) excuse_partly_edited();
     excuse_whole_flows([](const Suspect&) { return true; });
     for (const Kin kin : all_kin) for_each_pool(kin, [&](const Pool& pool) { pair_off(pool, kin); });
     // The ledger takes a twin that arrives at another probe for a copy.
@@ -108,10 +110,14 @@ class Weighing {
  private:
   void gather_strays(const Ledger& back) {
     const MovedSources moved(back);
+    // A NAT's outer subnet looks as if it had moved. What it sends goes to servers whose own packets go missing.
+    boost::unordered_flat_set<uint32_t> servers;
+    for (const Suspect& one : suspects_) {
+      if (one.account->trail.matched.empty() && !one.account->is_icmp()) servers.insert(one.account->server);
+    }
     for (const Loose& stranger : ledger_.strangers()) {
       const Account& flow = *stranger.account;
-      const bool may_be_edited = flow.is_tcp() && flow.trail.matched.empty() && flow.trail.missing > 0;
-      if (moved.sent(stranger) && !may_be_edited) continue;
+      if (moved.sent(stranger) && !servers.contains(flow.server)) continue;
       const bool crosses = !flow.trail.matched.empty();
       if (crosses && (stranger.hidden_by != nullptr || stranger.may_be_late)) continue;
       in_crossing_flows_ += crosses ? 1 : 0;
@@ -129,6 +135,29 @@ class Weighing {
       return one.is_extra && !one.in_place && !one.account->is_tunnel && !servers.contains(one.account->server);
     };
     if (std::cmp_less(std::ranges::count_if(strays_, has_no_kin), long_run)) std::erase_if(strays_, has_no_kin);
+  }
+
+  /// A firewall that shifts acknowledgement numbers spares a SYN. So beside one that edits TCP, a flow's first match
+  /// counts only if most of its host's packets match. Nor do matches count that their flow's strangers outnumber.
+  void give_alibis() {
+    boost::unordered_flat_map<const Account*, size_t> strangers;
+    bool edits_tcp = false;
+    for (const Stray& stray : strays_) {
+      const Trail& trail = stray.account->trail;
+      strangers[stray.account] += stray.is_repeat || trail.matched_after(stray.at) ? 0 : 1;
+      edits_tcp |= stray.account->is_tcp() && trail.missing > 0 && trail.matched.size() <= 1;
+    }
+    const auto hosts = edits_tcp ? std::optional(Trails(ledger_, by_host)) : std::nullopt;
+    for (Suspect& suspect : suspects_) {
+      const Account& flow = *suspect.account;
+      const bool is_past_matches = !flow.trail.matched_after(suspect.at);
+      const bool may_be_syn = hosts && flow.is_tcp() && flow.trail.matched.size() == 1 &&
+                              hosts->of(flow).matched.size() <= hosts->of(flow).missing;
+      const auto own = strangers.find(&flow);
+      const bool is_outnumbered = own != strangers.end() && own->second >= flow.trail.matched.size();
+      suspect.alibi =
+          !(is_past_matches && (may_be_syn || is_outnumbered)) && has_alibi(suspect) ? Alibi::flow : Alibi::none;
+    }
   }
 
   /// Rewriting begins and ends, so the flow must match between the packet and the last stranger, or the first.
@@ -208,7 +237,7 @@ class Weighing {
     if (hides && kin < Kin::protocol) note_disguises(pool, kin, open.size());
     if (hides && strangers <= open.size() + noise_in(open.size())) return spend(pool.strays);
 
-    // What is left over shows that the middlebox takes only some packets of a flow.
+    // What is left over shows that the middlebox takes only some packets of a flow, or took it for a while.
     std::vector<Suspect*> crossing = pool.suspects;
     std::erase_if(crossing, [](const Suspect* one) { return one->alibi != Alibi::flow || one->in_outage; });
     const size_t spare = strangers - std::min<size_t>(strangers, std::ranges::count(open, false, &Suspect::in_outage));
@@ -322,6 +351,18 @@ class Weighing {
       if (one.alibi != Alibi::none || by(one) != nullptr || (runs[one.account] >= long_run && ledger_.matched() > 0))
         continue;
       by(one) = translates_ != nullptr || !one.account->is_tcp() ? translates_ : edits_;
+    }
+  }
+
+  void excuse_partly_edited() {
+    std::vector<const Loose*> strangers;
+    for (const Stray& stray : strays_) strangers.push_back(&stray);
+    for (const PartialEdit& edit : find_partial_edits(ledger_, strangers, suspects_)) {
+      Pool pool;
+      for (const size_t index : edit.strangers) pool.strays.push_back(&strays_[index]);
+      for (const size_t index : edit.suspects) pool.suspects.push_back(&suspects_[index]);
+      excuse_due(pool, pool.suspects, Kin::none, true);
+      spend(pool.strays);
     }
   }
 

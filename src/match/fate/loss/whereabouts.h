@@ -34,7 +34,10 @@ class Whereabouts {
 
   /// The one that runs to the window's end, or else from its start, in which most is sent and least arrives.
   [[nodiscard]] Silence silence_of(const Address& host, SlotRange within, bool to_the_end) const;
-  [[nodiscard]] bool ever_reaches(const Address& host) const { return arrived_[to_subnet(host)].sum(slots_) > 0; }
+  /// Whether the far stage saw any packet to or from it.
+  [[nodiscard]] bool is_behind(const Address& host) const {
+    return arrived_[to_subnet(host)].sum(slots_) > 0 || left(from_subnet(host)) > 0;
+  }
   /// Whether other packets arrived just after one to the subnet left.
   [[nodiscard]] bool is_overtaken(const Address& host) const;
   /// Whether the subnet got packets as the window began and gets none as it ends, while others still do.

@@ -1,0 +1,20 @@
+// A gateway may edit some packets of a flow and pass the rest. A match is then no alibi, and where the ends sample
+// independently, each flow has too few strangers to show it. So flows are weighed together (journal/rows-12.md).
+#pragma once
+
+#include "match/fate/loss/suspects.h"
+
+namespace sojourn::match {
+
+/// Strangers, and the missing packets that they may stand for. Both are indices, in order.
+struct PartialEdit {
+  std::vector<size_t> strangers;
+  std::vector<size_t> suspects;
+};
+
+/// Each is the narrowest set of flows that has strangers and missing packets in like numbers, and too few matches to
+/// show that its strangers keep to flows of their own. The suspects' outages must have been marked.
+[[nodiscard]] std::vector<PartialEdit> find_partial_edits(const Ledger& ledger, std::span<const Loose* const> strangers,
+                                                          std::span<const Suspect> suspects);
+
+}  // namespace sojourn::match
