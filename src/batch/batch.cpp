@@ -32,14 +32,17 @@ Result<> check_clock(const ClockEvidence& clock) {
   return {};
 }
 
+bool is_too_long(const OutsideTraffic& traffic) {
+  return traffic.ends.size() > most_outside_ends || traffic.unnamed_ends.size() > most_unnamed_end_bytes;
+}
+
 Result<> check(const Batch& batch) {
   const Header& header = batch.header;
   if (!on_axis(header.slot)) return fail("a batch's slot {} is off the time axis", header.slot);
   if (header.one_in_log2 > most_one_in_log2) return fail("a batch's sampling rate is out of range");
   SOJOURN_TRY(check_clock(header.clock));
   if (header.unhealthy.size() > most_unhealthy_ranges || header.hop_samples.size() > most_hop_samples ||
-      header.outside.ends.size() > most_outside_ends || header.outside.unnamed_ends.size() > most_unnamed_end_bytes ||
-      batch.slices.size() > most_slices) {
+      is_too_long(header.outside) || is_too_long(header.outside_answers) || batch.slices.size() > most_slices) {
     return fail("a batch has too many unhealthy ranges, hop samples, outside ends or slices");
   }
   for (const Unhealthy& range : header.unhealthy) {

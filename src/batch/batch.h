@@ -13,8 +13,8 @@ namespace sojourn::batch {
 inline constexpr Nanos longest_batch = 4 * slot_length;
 inline constexpr size_t most_unhealthy_ranges = 4096;
 inline constexpr size_t most_hop_samples = 64;
-inline constexpr size_t most_outside_ends = 32;
-inline constexpr size_t most_unnamed_end_bytes = 512;
+inline constexpr size_t most_outside_ends = 1024;
+inline constexpr size_t most_unnamed_end_bytes = 4096;
 inline constexpr size_t most_slices = 65536;
 inline constexpr uint8_t most_one_in_log2 = 31;
 
@@ -124,6 +124,10 @@ struct Header {
   bool counts_every_direction = false;
   /// Of the cluster's network file that the probe followed. 0 if it followed its own file, and before version 5.
   uint64_t network_version = 0;
+  uint16_t roster = 0;  ///< roster_of() its site, in that file.
+  /// What internet services sent to the site's clients (packet::is_answer). Its many ends would crowd the servers' out
+  /// of `outside`, which holds them before version 5.
+  OutsideTraffic outside_answers;
 
   bool operator==(const Header&) const = default;
 };

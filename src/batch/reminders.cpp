@@ -13,7 +13,10 @@ constexpr Nanos active_for = 60s;
 /// A silent tap may be idle after all, so its memory fades too, but this many times slower.
 constexpr int silence_factor = 10;
 /// With so many bits for each unnamed end, few others seem to be among them.
-constexpr size_t ample_bits = 16;
+constexpr size_t ample_bits = 64;
+/// What a named end usually takes, and how many are named however small the budget is.
+constexpr size_t end_bytes = 6;
+constexpr size_t least_named_ends = 32;
 
 void set_bit(std::vector<uint8_t>& bits, size_t bit) { bits[bit / 8] |= 1U << bit % 8; }
 
@@ -34,15 +37,33 @@ void shrink(std::vector<uint8_t>& bits, size_t most_bytes) {
   bits = std::move(fewer);
 }
 
+void name_no_more(OutsideTraffic& traffic, size_t most) {
+  for (; traffic.ends.size() > most; traffic.ends.pop_back()) leave_unnamed(traffic, traffic.ends.back());
+}
+
 void keep_smallest(OutsideTraffic& traffic, OutsideTraffic::End end) {
   auto& ends = traffic.ends;
   if (ends.size() == most_outside_ends && end.hash > ends.back().hash) return leave_unnamed(traffic, end);
   auto place = std::ranges::lower_bound(ends, end.hash, {}, &OutsideTraffic::End::hash);
   if (place == ends.end() || place->hash != end.hash) place = ends.insert(place, {end.hash});
   place->frames += end.frames;
-  if (ends.size() <= most_outside_ends) return;
-  leave_unnamed(traffic, ends.back());
-  ends.pop_back();
+  name_no_more(traffic, most_outside_ends);
+}
+
+void merge(OutsideTraffic& traffic, const OutsideTraffic& more) {
+  traffic.unnamed_frames += more.unnamed_frames;
+  traffic.unnamed_ends.resize(std::max(traffic.unnamed_ends.size(), more.unnamed_ends.size()));
+  std::ranges::transform(more.unnamed_ends, traffic.unnamed_ends, traffic.unnamed_ends.begin(), std::bit_or());
+  for (const OutsideTraffic::End next : more.ends) keep_smallest(traffic, next);
+}
+
+/// Names all ends if they fit, and otherwise gives half of the room to bits. Returns the bytes that it takes.
+size_t fit(OutsideTraffic& traffic, size_t most_bytes, size_t least_named) {
+  if (traffic.unnamed_frames > 0 || traffic.ends.size() * end_bytes > most_bytes)
+    name_no_more(traffic, std::max(least_named, most_bytes / 2 / end_bytes));
+  const size_t named_bytes = std::min(traffic.ends.size() * end_bytes, most_bytes / 2);
+  shrink(traffic.unnamed_ends, most_bytes - named_bytes);
+  return std::min(traffic.ends.size() * end_bytes + traffic.unnamed_ends.size(), most_bytes);
 }
 
 }  // namespace
@@ -52,22 +73,20 @@ void OutsideEnds::note(std::span<const packet::OutsideFrame> frames) {
   for (const packet::OutsideFrame& frame : frames) {
     if (slot == by_slot_.end() || slot->first != slot_at(frame.stamp))
       slot = by_slot_.try_emplace(slot_at(frame.stamp)).first;
-    keep_smallest(slot->second, {frame.end, 1});
+    keep_smallest(slot->second[frame.is_answer ? 1 : 0], {frame.end, 1});
   }
   while (by_slot_.size() > most_waiting_slots) by_slot_.erase(std::prev(by_slot_.end()));
 }
 
-OutsideTraffic OutsideEnds::take_before(Nanos end, size_t most_bytes) {
-  OutsideTraffic traffic;
+void OutsideEnds::fill(Header& header, size_t most_bytes) {
+  header.outside = header.outside_answers = {};
+  const Nanos end = header.clock.start + header.clock.length;
   for (; !by_slot_.empty() && start_of(by_slot_.begin()->first) < end; by_slot_.erase(by_slot_.begin())) {
-    const OutsideTraffic& slot = by_slot_.begin()->second;
-    traffic.unnamed_frames += slot.unnamed_frames;
-    traffic.unnamed_ends.resize(std::max(traffic.unnamed_ends.size(), slot.unnamed_ends.size()));
-    std::ranges::transform(slot.unnamed_ends, traffic.unnamed_ends, traffic.unnamed_ends.begin(), std::bit_or());
-    for (const OutsideTraffic::End next : slot.ends) keep_smallest(traffic, next);
+    merge(header.outside, by_slot_.begin()->second[0]);
+    merge(header.outside_answers, by_slot_.begin()->second[1]);
   }
-  shrink(traffic.unnamed_ends, most_bytes);
-  return traffic;
+  const size_t kept_for_answers = std::min(header.outside_answers.ends.size() * end_bytes, most_bytes / 4);
+  fit(header.outside_answers, most_bytes - fit(header.outside, most_bytes - kept_for_answers, least_named_ends), 0);
 }
 
 void ActivePaths::note(Path path) { time_left_[path] = active_for; }

@@ -11,12 +11,12 @@ namespace sojourn::batch {
 class OutsideEnds {
  public:
   void note(std::span<const packet::OutsideFrame> frames);
-  /// Of the frames noted before `end`, or up to a slot later. Each is given once. The unnamed ends take up to
-  /// `most_bytes`.
-  [[nodiscard]] OutsideTraffic take_before(Nanos end, size_t most_bytes = most_unnamed_end_bytes);
+  /// Fills in the frames noted before the batch's end, or up to a slot later. Each is given once. They take about
+  /// `most_bytes` at most, or what a few ends need.
+  void fill(Header& header, size_t most_bytes);
 
  private:
-  std::map<Slot, OutsideTraffic> by_slot_;
+  std::map<Slot, std::array<OutsideTraffic, 2>> by_slot_;  // The answers last.
 };
 
 /// The paths that were in use when the tap last could see. Its blind batches carry an empty slice for each.

@@ -261,8 +261,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
                             return state.draft_for(peer, direction).slice.evidence;
                           });
   state.name_active_paths(header.unhealthy);
-  header.outside =
-      state.outside_ends.take_before(header.clock.start + header.clock.length, wire_budget_bytes / evidence_share);
+  state.outside_ends.fill(header, wire_budget_bytes / evidence_share);
 
   const int spill_bytes = loss_wait > longest_wait_for_one_word ? 1 : 0;
   const size_t slice_bytes = state.encode(batch, spill_bytes);

@@ -38,10 +38,18 @@ inline bool is_tunnel(const FlowKey& flow) {
   return is_encrypted(flow) || (!has_ports && !is_icmp(flow));
 }
 
+/// Whether it goes from a well-known port to a client's, as nearly all of a site's browsing does. A NAT leaves a client
+/// a port that is not well-known (RFC 4787, REQ-3), so these frames cannot be a client's in disguise.
+inline bool is_answer(const FlowKey& flow) {
+  constexpr uint16_t well_known_ports = 1024;
+  return flow.src_port < well_known_ports && flow.dst_port >= well_known_ports;
+}
+
 /// A frame, kept or not, between a site and an address of none.
 struct OutsideFrame {
   Nanos stamp{};
   uint32_t end = hidden_end;  ///< The one in a site.
+  bool is_answer = false;     ///< It comes from outside, and is_answer().
 };
 
 }  // namespace sojourn::packet
