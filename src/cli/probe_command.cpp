@@ -30,7 +30,7 @@ api::Response answer(const api::Request& request, const probe::Probe& running) {
 void run(Options& options) {
   probe::ProbeSettings& probe = options.settings.probe;
   probe.network = or_throw(config::load_network(options.config));
-  probe.collectors = collectors_in(options.collectors, probe.network);
+  probe.collectors = collectors_in(options.collectors, nullptr);
   probe.spool_cap_bytes = static_cast<uint64_t>(options.spool_gib * (1 << 30));
   if (!options.metrics.empty()) {
     options.settings.serve = [address = or_throw(parse_endpoint(options.metrics))](io::EventLoop& loop,

@@ -42,8 +42,9 @@ class Node final : public Collector {
         peers_(loop, transport, *agreement_),
         chains_(loop, *agreement_, peers_, *archive_),
         ledger_(loop, disk, *agreement_, peers_),
-        roll_(loop, *agreement_),
-        intake_(loop, *agreement_, peers_, ledger_, *store_, std::move(opened.input.inventory)),
+        roll_(loop, *agreement_, ledger_),
+        intake_(loop, *agreement_, peers_, ledger_, *store_, std::move(opened.input.inventory),
+                std::move(opened.input.unsure)),
         puller_(loop, *agreement_, peers_, intake_, chains_, *store_),
         coverage_(loop, *agreement_, peers_, intake_, ledger_, roll_),
         proposer_(loop, *agreement_, peers_, chains_),
@@ -87,10 +88,10 @@ class Node final : public Collector {
   }
 
   void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) override {
-    // A probe that was removed must not keep its last seconds waiting.
-    if (!was_listed(probe, slot_at(peers_.wall_now()))) return;
-    ledger_.hear(probe, incarnation);
-    roll_.hear(probe, status);
+    // A probe that was removed must not keep its last seconds waiting, once it has nothing more for them.
+    const Nanos now = peers_.wall_now();
+    if (was_listed(probe, std::min(slot_at(now), status.oldest_unacknowledged.value_or(latest_slot))))
+      roll_.hear(probe, incarnation, status, now);
   }
 
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return directory_; }
@@ -143,23 +144,38 @@ class Node final : public Collector {
     });
   }
 
-  void refuse_unlisted(Intake::Done done) {
-    loop_.post([done = std::move(done)] {
-      done(fail("the cluster's network file does not have this probe; add it and run `sojourn apply`"));
-    });
+  /// Whether each shard has a replica in reach that has kept its disk, or has its newest results. Folders with neither
+  /// may be bare mount points, and what they take is gone once the disks are mounted.
+  [[nodiscard]] bool carries_history() const {
+    const auto carried = [](const Condition& condition) { return condition.intact | condition.able | condition.live; };
+    ShardSet shards = carried(peers_.condition());
+    for (const Peer* peer : peers_.all()) shards |= peer->reachable ? carried(peer->condition) & peer->shards : 0;
+    return std::ranges::all_of(each(~shards), [this](Shard shard) { return chains_.is_current(shard); });
+  }
+
+  [[nodiscard]] Result<> admit(config::ProbeId probe, Slot slot) const {
+    if (!was_listed(probe, slot))
+      return fail("the cluster's network file does not have this probe; add it and run `sojourn apply`");
+    if (intake_.can_make_copies() && !carries_history())
+      return fail("no collector in reach has the newest results; mount their disks, or run `sojourn recover`");
+    return {};
+  }
+
+  void refuse(Error why, Intake::Done done) {
+    loop_.post([why = std::move(why), done = std::move(done)] { done(fail(why)); });
   }
 
   void save_gap(const batch::Gap& gap, Intake::Done done) {
-    was_listed(gap.probe, gap.slots.begin) ? intake_.save(gap, std::move(done)) : refuse_unlisted(std::move(done));
+    const Result<> admitted = admit(gap.probe, gap.slots.begin);
+    admitted ? intake_.save(gap, std::move(done)) : refuse(admitted.error(), std::move(done));
   }
 
   void save_batch(const Arrival& arrival, Intake::Done done) {
     const store::BatchId& id = arrival.parcel.id;
-    if (!was_listed(id.probe, id.slot)) return refuse_unlisted(std::move(done));
+    if (const Result<> admitted = admit(id.probe, id.slot); !admitted) return refuse(admitted.error(), std::move(done));
     // Or quick probes would use up the last room before slow ones had sent what lets the oldest input go.
     if (intake_.is_short_of_disks() && id.slot - lead_on_full_disks > roll_.oldest_offered())
-      return loop_.post(
-          [done = std::move(done)] { done(fail("the disks are nearly full, so older input goes first")); });
+      return refuse({"the disks are nearly full, so older input goes first"}, std::move(done));
     if (const config::Probe* probe = is_too_late(arrival) ? agreement_->atlas()->probe(id.probe) : nullptr) {
       overview_.note_batch_too_late();
       porter_.tell_too_late(probe->name, id.slot);
@@ -184,17 +200,13 @@ class Node final : public Collector {
   void follow_charter() {
     if (!agreement_->founded()) return;
     const Charter& charter = agreement_->charter();
-    batch::Directory directory;
+    batch::Directory directory{.charter_version = charter.version};
     const Second now = second_of(slot_at(peers_.wall_now()));
     for (const config::Revision& revision : charter.revisions) {
       if (revision.in_force_from <= now) directory.revisions.clear();
       directory.revisions.push_back(revision);
     }
     for (const Seat& seat : charter.seats) directory.collectors.push_back(seat.member);
-    // A retirement changes the charter too, and is not worth sending the network file to every probe.
-    if (directory_ && directory_->collectors == directory.collectors &&
-        directory_->revisions.back().version == directory.revisions.back().version)
-      return;
     directory_ = std::make_shared<const batch::Directory>(std::move(directory));
     porter_.publish(directory_, agreement_->atlas()->newest());
   }

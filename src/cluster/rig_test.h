@@ -28,6 +28,8 @@ class Rig {
     int site = 0;
     bool edge = false;
     uint64_t incarnation = 1;
+    uint64_t origin = 0;
+    Nanos started{};    ///< When its run began, if that was before it was first heard.
     bool live = false;  ///< It makes a batch as each slot ends.
     bool cut = false;
     Nanos axis_error = 25us;

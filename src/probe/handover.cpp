@@ -46,7 +46,9 @@ bool Handover::start_over(const SealerSettings& settings) {
 bool Handover::take_sealed() {
   const size_t before = waiting_.size();
   for (Sealed& sealed : sealer_.take()) {
-    if (const auto* whole = std::get_if<batch::Batch>(&sealed.report)) {
+    if (auto* whole = std::get_if<batch::Batch>(&sealed.report)) {
+      whole->header.network_version = network_version_;
+      whole->header.roster = roster_;
       newest_batch_ = *whole;
       if (!is_file_ && waiting_bytes_ > most_waiting_bytes) continue;
     }
@@ -60,6 +62,12 @@ std::vector<Sealed> Handover::collect() {
   const std::scoped_lock lock(mutex_);
   waiting_bytes_ = 0;
   return std::exchange(waiting_, {});
+}
+
+void Handover::follow(uint64_t network_version, uint16_t roster) {
+  const std::scoped_lock lock(mutex_);
+  network_version_ = network_version;
+  roster_ = roster;
 }
 
 bool Handover::has_room() const {

@@ -10,7 +10,7 @@
 namespace sojourn::probe {
 namespace {
 
-constexpr Format directory_format{"the saved directory", 1};
+constexpr Format directory_format{"the saved directory", 2};
 const std::string directory_file = "directory";
 
 Result<config::NetworkPtr> network_for(const std::string& probe, const config::Revision& revision) {
@@ -21,22 +21,34 @@ Result<config::NetworkPtr> network_for(const std::string& probe, const config::R
   return network;
 }
 
+Result<batch::Directory> unpack_directory(const SharedBytes& bytes) {
+  const auto first =
+      unpack<std::pair<std::vector<config::Revision>, std::vector<Member>>>({directory_format.name, 1}, bytes);
+  return first ? batch::Directory{first->first, first->second} : unpack<batch::Directory>(directory_format, bytes);
+}
+
 }  // namespace
 
-Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given)
+Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given,
+               Slot first)
     : loop_(loop), disk_(disk), probe_(std::move(probe)), given_(std::move(given)), current_{std::move(own_file)} {
+  for (const config::Collector& collector : current_.network->collectors) {
+    if (given_.empty()) filed_.push_back(collector.member);
+  }
   const auto loaded = load_whole(disk_, directory_file).and_then([&](const std::optional<SharedBytes>& bytes) {
-    return bytes ? unpack<batch::Directory>(directory_format, *bytes).map([&](const auto& saved) { adopt(saved); })
-                 : Result<>();
+    return bytes ? unpack_directory(*bytes).map([&](const auto& saved) { adopt(saved); }) : Result<>();
   });
   if (!loaded) spdlog::warn("starting from the network file given: {}", loaded.error().message);
-  advance(earliest_slot);
+  while (coming_.size() > 1 && coming_[1].from <= first) coming_.pop_front();
+  advance(first);
 }
 
 void Orders::receive(const batch::Directory& directory) {
+  if (directory.revisions.empty()) return;
   // A collector that lags must not undo what another has said.
-  if (directory.revisions.empty() || directory.revisions.back().version < newest_received_) return;
-  newest_received_ = directory.revisions.back().version;
+  const std::pair versions(directory.revisions.back().version, directory.charter_version);
+  if (versions < newest_received_) return;
+  newest_received_ = versions;
   adopt(directory);
   unsaved_ = pack(directory_format, directory);
   save();
@@ -90,12 +102,15 @@ std::vector<Member> Orders::collectors() const {
   for (const Member& member : listed_) {
     if (std::ranges::find(members, member.name, &Member::name) == members.end()) members.push_back(member);
   }
+  for (const Member& member : filed_) {
+    if (std::ranges::find(members, member) == members.end()) members.push_back(member);
+  }
   return members;
 }
 
 std::vector<Endpoint> Orders::own_traffic() const {
   std::vector<Endpoint> addresses;
-  for (const Member& member : listed_.empty() ? given_ : listed_) addresses.push_back(member.address);
+  for (const Member& member : listed_.empty() ? collectors() : listed_) addresses.push_back(member.address);
   std::ranges::sort(addresses);
   return addresses;
 }

@@ -19,8 +19,10 @@ struct Order {
 /// Use only on the loop's thread, except that the constructor reads the disk.
 class Orders {
  public:
-  /// The directory that an earlier run saved, if any, replaces `own_file`.
-  Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given);
+  /// The directory that an earlier run saved, if any, replaces `own_file`, and the first order is its version for
+  /// `first`. With no collector `given`, those of `own_file` are used.
+  Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own_file, std::vector<Member> given,
+         Slot first = earliest_slot);
 
   /// Saves the directory. A revision that is faulty, or lacks this probe, is passed over.
   void receive(const batch::Directory& directory);
@@ -31,6 +33,7 @@ class Orders {
   bool advance(Slot by);
 
   /// The directory's collectors and those given. A given address wins, since only the operator knows the way there.
+  /// Where the probe's own file has another address than the directory, either may be outdated, so both are there.
   [[nodiscard]] std::vector<Member> collectors() const;
   /// The collectors' addresses as all probes know them.
   [[nodiscard]] std::vector<Endpoint> own_traffic() const;
@@ -43,10 +46,11 @@ class Orders {
   Disk& disk_;
   std::string probe_;
   std::vector<Member> given_;
+  std::vector<Member> filed_;
   std::vector<Member> listed_;
   Order current_;
   std::deque<Order> coming_;
-  uint64_t newest_received_ = 0;
+  std::pair<uint64_t, uint64_t> newest_received_;  // The versions of its newest network file, and of its charter.
   std::optional<Bytes> unsaved_;
   bool saving_ = false;
 };

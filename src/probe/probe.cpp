@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "batch/roster.h"
 #include "probe/handover.h"
 #include "probe/orders.h"
 #include "probe/stranding.h"
@@ -57,7 +58,10 @@ class Probe::State {
         settings_(std::move(settings)),
         on_end_(std::move(on_end)),
         incarnation_(spool->ledger().incarnation),
-        orders_(loop, disk, settings_.name, settings_.network, settings_.collectors),
+        origin_(spool->ledger().origin),
+        started_(loop.steady_now()),
+        orders_(loop, disk, settings_.name, settings_.network, settings_.collectors,
+                settings_.capture == CaptureKind::file ? earliest_slot : slot_at(loop.wall_now())),
         own_traffic_(loop, settings_.resolve, orders_.own_traffic()),
         sampling_(sampler_settings()),
         handover_(sealer_settings(spool->ledger().resume_at)),
@@ -137,6 +141,7 @@ class Probe::State {
 
   Uplink::Hooks uplink_hooks() {
     return {.status = [this] { return status(); },
+            .network = [this] { return orders_.current().network; },
             .on_round_trip =
                 [this](const RoundTrip& trip) {
                   handover_.with_sealer([&](Sealer& sealer) { sealer.observe(trip); });
@@ -166,6 +171,7 @@ class Probe::State {
       handover_.with_sealer(
           [&](Sealer& sealer) { sealer.reconfigure(sampling_, batch_bytes(), orders_.current().from); });
     }
+    handover_.follow(orders_.current().version, batch::roster_of(network(), self().site));
     uplink_.configure(orders_.collectors(), budget());
   }
 
@@ -325,7 +331,9 @@ class Probe::State {
                               .records_sent = uplink_.counts().records_sent,
                               .wire_bytes_sent = uplink_.counts().wire_bytes_sent,
                               .budget_bits_per_second = static_cast<uint64_t>(budget().share * 8),
-                              .report_bits_per_second = report_bits_per_second_};
+                              .report_bits_per_second = report_bits_per_second_,
+                              .origin = origin_,
+                              .running_seconds = static_cast<uint32_t>((loop_.steady_now() - started_) / 1s)};
     handover_.with_sealer([&](const Sealer& sealer) {
       status.frames = sealer.counts();
       status.clock_problem = sealer.clock_problem();
@@ -350,6 +358,8 @@ class Probe::State {
   ProbeSettings settings_;
   std::function<void(Result<>)> on_end_;
   uint64_t incarnation_;
+  uint64_t origin_;
+  Nanos started_;
   Orders orders_;
   OwnTraffic own_traffic_;
   packet::SamplerSettings sampling_;  // As last given to the sealer.
@@ -384,7 +394,8 @@ Result<> check_settings(const ProbeSettings& settings) {
   const config::Probe* probe = settings.network->probe(config::id_of(settings.name));
   if (probe == nullptr || probe->name != settings.name)
     return fail("the network file has no probe \"{}\"", settings.name);
-  if (settings.collectors.empty()) return fail("no collector is known: give --collector, or add a [[collector]]");
+  if (settings.collectors.empty() && settings.network->collectors.empty())
+    return fail("no collector is known: give --collector, or add a [[collector]]");
   return check_budgets(*settings.network);
 }
 

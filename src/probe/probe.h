@@ -13,7 +13,7 @@ struct ProbeSettings {
   config::NetworkPtr network;  ///< In force until the cluster says otherwise.
   std::string name;
   packet::HashSecret secret{};
-  std::vector<Member> collectors;
+  std::vector<Member> collectors;  ///< Their addresses win over the cluster's. With none, the file's are used.
   packet::CaptureKind capture = packet::CaptureKind::interface;
   uint64_t spool_cap_bytes = usual_spool_cap_bytes;
   Resolver resolve;

@@ -3,18 +3,25 @@
 namespace sojourn::store {
 
 Needs Needs::within(const RangeSet& slots) const {
-  Needs some{.any = any & slots, .appends = appends};
+  Needs some{.any = any & slots, .appends = appends, .moved = moved};
   for (const auto& [lane, needed] : lanes) {
     if (RangeSet common = needed & slots; !common.empty()) some.lanes.emplace(lane, std::move(common));
   }
   return some;
 }
 
+std::span<const config::SiteId> Needs::sites_of(const batch::Header& header) const {
+  const auto found = moved.find(header.probe);
+  return found != moved.end() ? std::span(found->second) : std::span(&header.site, 1);
+}
+
 void Needs::thin(batch::Batch& batch) const {
   const batch::Header& header = batch.header;
   std::erase_if(batch.slices, [&](const batch::EncodedSlice& slice) {
-    const auto lane = lanes.find(config::Lane::between(header.site, slice.peer));
-    return lane == lanes.end() || !lane->second.contains(header.slot);
+    return std::ranges::none_of(sites_of(header), [&](config::SiteId site) {
+      const auto lane = lanes.find(config::Lane::between(site, slice.peer));
+      return lane != lanes.end() && lane->second.contains(header.slot);
+    });
   });
 }
 

@@ -16,15 +16,20 @@ struct Needs {
   RangeSet any;                                                       ///< The union over all lanes.
   /// How many calls of append() had returned when this was worked out. Later ones are not swept.
   uint64_t appends = 0;
+  /// The probes that have been at more than one site, with all of those. Each site's lanes read such a probe's batches.
+  std::map<config::ProbeId, std::vector<config::SiteId>> moved;
 
   /// Only the lanes that need some of `slots`.
   [[nodiscard]] Needs within(const RangeSet& slots) const;
+  /// The sites whose lanes read the batch.
+  [[nodiscard]] std::span<const config::SiteId> sites_of(const batch::Header& header) const;
   /// Drops the slices that no lane needs.
   void thin(batch::Batch& batch) const;
 };
 
 /// Input is deleted only once it is final, which takes room for its results and for the late input that it waits for.
-enum class Room : uint8_t { plenty, for_late_input, none };
+/// A backlog may itself wait for another, so the last room is for what the oldest seconds read.
+enum class Room : uint8_t { plenty, for_late_input, for_oldest_input, none };
 
 /// Calls block. One append(), one sweep() and any number of other calls may run at once. Its files' names start with
 /// "input/".
@@ -34,16 +39,21 @@ class InputStore {
     std::unique_ptr<InputStore> store;
     Inventory inventory;
     bool damaged = false;  ///< Something was unreadable, so parts that were once saved may be missing.
+    /// The parts that the last process may have been writing. If a sync of them failed, no later one says so.
+    Inventory unsure;
   };
 
-  /// Unless it is damaged, everything in the inventory is durable.
+  /// Unless it is damaged, everything in the inventory that append() had returned for is durable.
   [[nodiscard]] static Result<Opened> open(Disk& disk);
   virtual ~InputStore() = default;
 
   /// Durable on return. Refuses if there is no room.
   [[nodiscard]] virtual Result<> append(std::span<const Parcel> parcels) = 0;
-  /// Gives those of `shards` that it has. An error means damage; what sweep() has dropped is merely not found.
+  /// Gives those of `shards` that it has. What sweep() has dropped is merely not found. An error that is no damage may
+  /// pass.
   [[nodiscard]] virtual Result<Part> load(const BatchId& id, ShardSet shards) = 0;
+  /// Tries again the segments that failed to read at the start, and gives the parts of those that now read.
+  [[nodiscard]] virtual std::vector<Holding> read_again() = 0;
   /// Deletes what is not needed, sooner or later. Call about once a second.
   [[nodiscard]] virtual Result<> sweep(const Needs& needs) = 0;
   /// As of the last append() or sweep(). Does not block.

@@ -29,6 +29,8 @@ void Inventory::add(const Holding& holding) {
 }
 
 void Inventory::remove(const Holding& holding) {
+  const auto is_hit = [&holding](const Holding& held) { return held.slots.overlaps(holding.slots.hull()); };
+  if (std::ranges::none_of(of(holding.probe), is_hit)) return;
   for (const Holding& held : std::exchange(probes_[holding.probe], {})) {
     const ShardSet hit = held.incarnation == holding.incarnation ? holding.shards : 0;
     add({held.probe, held.incarnation, held.shards, held.slots - holding.slots});

@@ -19,8 +19,15 @@ Remnant::Remnant(const File& file, const SegmentIndex& index, const Needs& needs
     whole_ &= label.has_value();
     if (!label) continue;
     ShardSet shards = 0;
-    for (const auto& [shard, slots] : by_site[label->header->site])
-      shards |= slots.contains(entry.id.slot) ? only(shard) & label->shards : 0;
+    for (const config::SiteId site : needs.sites_of(*label->header)) {
+      for (const auto& [shard, slots] : by_site[site]) shards |= slots.contains(entry.id.slot) ? only(shard) : 0;
+    }
+    if (shards == 0) continue;
+    // A shard with no slices costs nothing, and a lane that a later network file adds may need to know that it had
+    // none.
+    ShardSet filled = 0;
+    for (const auto& [shard, extent] : label->records) filled |= only(shard);
+    shards = (shards | ~filled) & label->shards;
     if (shards == 0) continue;
     std::erase_if(label->records, [shards](const auto& record) { return !has(shards, record.first); });
     bytes_ += entry.label_size;

@@ -58,6 +58,7 @@ Result<SegmentIndex> SegmentIndex::read(const File& file) {
   const Salvaged salvaged(file);
   const auto scan = scan_records(salvaged, [&](Extent extent, ByteView payload) {
     if (std::exchange(intact_to, extent.offset + extent.size) != extent.offset) intact_from = extent.offset;
+    index.complete_ = !payload.empty() && payload.front() == footer_mark;
     if (!payload.empty() && (payload.front() == slices_mark || payload.front() == footer_mark)) return;
     const auto label = unpack<SavedLabel>(label_format, payload);
     if (!label) {
@@ -85,6 +86,7 @@ std::optional<SegmentIndex> SegmentIndex::read_footer(const File& file) {
   if (!entries) return std::nullopt;
   SegmentIndex index;
   index.add(*entries);
+  index.complete_ = true;
   return index;
 }
 

@@ -39,11 +39,14 @@ class SegmentIndex {
   [[nodiscard]] bool damaged() const { return damaged_; }
   /// The disk refused some of the file, so another try may find more.
   [[nodiscard]] bool partly_unread() const { return partly_unread_; }
+  /// It has a footer, so its writer saw every sync of its parts succeed.
+  [[nodiscard]] bool complete() const { return complete_; }
 
  private:
   std::vector<SegmentEntry> entries_;
   bool damaged_ = false;
   bool partly_unread_ = false;
+  bool complete_ = false;
 };
 
 /// Keeps its buffers from one call to the next.

@@ -39,6 +39,7 @@ struct Segment {
   uint64_t born = 0;
   uint64_t used = 0;
   uint64_t last_append = 0;
+  uint64_t kept_until = 0;
   uint64_t bytes = 0;
   RangeSet slots;
   std::optional<size_t> lanes_kept;  ///< How many lanes needed it when it was last weighed.
@@ -81,12 +82,14 @@ class SegmentStore final : public InputStore {
       // Most of it was durable long ago and may be one of only two copies, so it is listed, and soon written anew.
       segment.in_doubt = !durable;
       segment.partly_unread = segment.index->partly_unread();
+      segment.kept_until = segment.partly_unread ? unread_kept_to_age : 0;
       if (segment.partly_unread)
-        spdlog::warn("the disk fails to read {}. It is kept for 6 hours, and a restart tries it again", file.name);
+        spdlog::warn("the disk fails to read {}. It is kept for 6 hours, and tried again", file.name);
       opened.damaged |= segment.index->damaged() || !durable;
       for (const SegmentEntry& entry : segment.index->entries()) {
         segment.slots.add(entry.id.slot);
         opened.inventory.add(holding_of(entry.id, entry.shards));
+        if (!segment.index->complete()) opened.unsure.add(holding_of(entry.id, entry.shards));
       }
       stored_bytes_ += file.size;
     }
@@ -121,6 +124,22 @@ class SegmentStore final : public InputStore {
     }
   }
 
+  std::vector<Holding> read_again() override {
+    std::vector<Holding> found;
+    std::unique_lock lock(mutex_);
+    for (const SegmentPtr& segment : std::vector(segments_)) {
+      if (!segment->partly_unread || !open(*segment, lock) || segment->index->partly_unread()) continue;
+      segment->partly_unread = false;
+      // The caller has yet to work out what is needed of it.
+      segment->kept_until = sweeps_ + sealed_at_age;
+      for (const SegmentEntry& entry : segment->index->entries()) {
+        segment->slots.add(entry.id.slot);
+        found.push_back(holding_of(entry.id, entry.shards));
+      }
+    }
+    return found;
+  }
+
   Result<> sweep(const Needs& needs) override {
     std::vector<SegmentPtr> sealed;
     bool aging = false;
@@ -131,9 +150,12 @@ class SegmentStore final : public InputStore {
         if (*active && sweeps_ - (*active)->born >= sealed_at_age) *active = nullptr;
       }
       std::ranges::copy_if(segments_, std::back_inserter(sealed), [&](const SegmentPtr& segment) {
-        return !is_active(segment) && segment->last_append <= needs.appends &&
-               (!segment->partly_unread || sweeps_ > unread_kept_to_age);
+        return !is_active(segment) && segment->last_append <= needs.appends && sweeps_ > segment->kept_until;
       });
+      // The fault may have passed.
+      for (const SegmentPtr& segment : segments_) {
+        if (aging && segment->index && segment->index->partly_unread()) segment->index = nullptr;
+      }
       close_unused();
     }
     if (aging) recent_.age();
@@ -199,7 +221,10 @@ class SegmentStore final : public InputStore {
   Room measure_room() {
     const uint64_t free = disk_.free_bytes();
     const uint64_t reserve = std::min(largest_reserve_bytes, (free + stored_bytes_) / 3);
-    return room_ = free > reserve ? Room::plenty : free > reserve / 4 ? Room::for_late_input : Room::none;
+    if (free > reserve) return room_ = Room::plenty;
+    return room_ = free > reserve * 5 / 8 ? Room::for_late_input
+                   : free > reserve / 4   ? Room::for_oldest_input
+                                          : Room::none;
   }
 
   Result<SegmentPtr> create_segment() {
@@ -260,12 +285,16 @@ class SegmentStore final : public InputStore {
       if (segment->slots.contains(id.slot)) candidates.push_back(segment);
     }
     Result<> outcome;
+    const auto note = [&outcome](const Segment& segment, const Error& error) {
+      if (outcome || outcome.error().is_damage)
+        outcome = fail(Error{fmt::format("{}: {}", segment.name, error.message), error.is_damage});
+    };
     for (const SegmentPtr& segment : candidates) {
       if (const Result<> opened = open(*segment, lock); !opened) {
-        outcome = opened;
+        note(*segment, opened.error());
         continue;
       }
-      if (segment->index->damaged()) outcome = fail("{} is damaged", segment->name);
+      if (segment->index->damaged()) note(*segment, {"some of it cannot be read", !segment->index->partly_unread()});
       const std::span<const SegmentEntry> found = segment->index->find(id);
       if (found.empty()) continue;
       const boost::container::small_vector<SegmentEntry, 2> entries(found.begin(), found.end());
@@ -276,7 +305,7 @@ class SegmentStore final : public InputStore {
         const Result<> read = read_label(*file, entry).and_then([&](const Label& label) {
           return read_part(*file, label, shards, part);
         });
-        if (!read) outcome = fail("{}: {}", segment->name, read.error().message);
+        if (!read) note(*segment, read.error());
       }
       if (part.shards == shards) break;
       lock.lock();

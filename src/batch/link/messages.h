@@ -6,7 +6,7 @@
 
 namespace sojourn::batch {
 
-inline constexpr Format link_format{"the report link's message", 2};
+inline constexpr Format link_format{"the report link's message", 3};
 
 inline constexpr size_t largest_chunk_bytes = 64 << 10;
 inline constexpr size_t largest_report_bytes = 64 << 20;
@@ -36,7 +36,11 @@ struct Chunk {
   SharedBytes bytes;
 };
 
-struct DirectoryRequest {};
+/// Asks for one piece, so that pongs and receipts never queue behind a whole directory.
+struct DirectoryRequest {
+  /// For the first piece: the digest of the network file that the probe holds.
+  std::optional<uint64_t> held;
+};
 
 /// Asks to be told of each batch that comes too late.
 struct LatenessRequest {};
@@ -47,7 +51,6 @@ using ProbeMessage = std::variant<Hello, Ping, Chunk, DirectoryRequest, Lateness
 struct Pong {
   Nanos wall{};
   uint64_t directory_digest = 0;  ///< 0 while the collector has no directory for this probe.
-  uint64_t directory_bytes = 0;
 };
 
 /// Answers one report.
@@ -61,7 +64,15 @@ struct TooLate {
   Slot slot = 0;
 };
 
-using CollectorMessage = std::variant<Pong, Receipt, Directory, TooLate>;
+struct DirectoryPiece {
+  bool builds_on_held = false;
+  bool last = false;
+  SharedBytes bytes;
+};
+/// A piece is what the probe's rate carries in this time.
+inline constexpr Nanos directory_piece_time = 250ms;
+
+using CollectorMessage = std::variant<Pong, Receipt, DirectoryPiece, TooLate>;
 
 [[nodiscard]] SlotRange slots_of(const Report& report);
 /// The last slot that must have begun before a collector takes a report for `slots`.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "batch/link/directory_codec.h"
+
 namespace sojourn::batch {
 namespace {
 
@@ -59,7 +61,10 @@ void ReportClient::ping(std::optional<ProbeStatus> status) {
   send(Ping{std::move(status)});
 }
 
-void ReportClient::request_directory() { send(DirectoryRequest{}); }
+void ReportClient::request_directory(config::NetworkPtr held) {
+  held_ = std::move(held);
+  send(DirectoryRequest{digest_of_text(held_->text)});
+}
 
 bool ReportClient::has_chunk(Channel channel) const {
   return !outflows_.at(static_cast<size_t>(channel)).unsent.empty();
@@ -108,10 +113,22 @@ void ReportClient::receive(const SharedBytes& bytes) {
   if (!message) return close(message.error(), false);
   if (const auto* pong = std::get_if<Pong>(&*message)) return receive_pong(*pong);
   if (const auto* receipt = std::get_if<Receipt>(&*message)) return receive_receipt(*receipt);
+  if (const auto* piece = std::get_if<DirectoryPiece>(&*message)) return receive_piece(*piece);
   const auto events = events_;
-  if (const auto* late = std::get_if<TooLate>(&*message))
-    return events->on_too_late(std::clamp(late->slot, earliest_slot, latest_slot));
-  events->on_directory(std::get<Directory>(std::move(*message)));
+  events->on_too_late(std::clamp(std::get<TooLate>(*message).slot, earliest_slot, latest_slot));
+}
+
+void ReportClient::receive_piece(const DirectoryPiece& piece) {
+  if (!held_ || directory_.size() + piece.bytes.size() > largest_directory_bytes)
+    return close({"it sent a directory that was not asked for, or is too long"}, false);
+  directory_.insert(directory_.end(), piece.bytes.view().begin(), piece.bytes.view().end());
+  if (!piece.last) return send(DirectoryRequest{});
+  const config::NetworkPtr held = std::exchange(held_, nullptr);
+  auto directory =
+      decode_directory(std::exchange(directory_, {}), piece.builds_on_held ? std::string_view(held->text) : "");
+  if (!directory) return close(directory.error(), false);
+  const auto events = events_;
+  events->on_directory(std::move(*directory));
 }
 
 void ReportClient::receive_pong(const Pong& pong) {

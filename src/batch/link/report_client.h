@@ -24,7 +24,8 @@ class ReportClient {
   ReportClient(Loop& loop, std::unique_ptr<Connection> connection, Hello hello, ProbeStatus status, Events events);
 
   void ping(std::optional<ProbeStatus> status);
-  void request_directory();
+  /// `held` is the network file that the probe has. One request at a time.
+  void request_directory(config::NetworkPtr held);
 
   /// Whether the channel is free, and its window has room for another report. The window is what the probe's share
   /// carries in a round trip and a little more. From a refusal until the next acknowledgement it is one report.
@@ -74,6 +75,7 @@ class ReportClient {
   void receive(const SharedBytes& bytes);
   void receive_pong(const Pong& pong);
   void receive_receipt(const Receipt& receipt);
+  void receive_piece(const DirectoryPiece& piece);
   void close(Error why, bool distrusted);
 
   Loop& loop_;
@@ -87,6 +89,8 @@ class ReportClient {
   Nanos backlog_answered_at_{};
   bool refused_ = false;
   std::deque<Nanos> pings_;  // When each unanswered one was sent.
+  config::NetworkPtr held_;  // While a directory is on its way.
+  Bytes directory_;
   uint64_t pongs_ = 0;
   uint64_t cost_ = 0;
   uint64_t cost_taken_ = 0;

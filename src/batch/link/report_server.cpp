@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "batch/link/directory_codec.h"
 #include "batch/link/turnstile.h"
 #include "batch/wire.h"
 
@@ -18,22 +19,38 @@ constexpr size_t most_unanswered_bytes = window_bytes + channel_count * largest_
 constexpr size_t most_unread_reply_bytes = largest_directory_bytes + (1 << 20);
 constexpr uint64_t least_reply_rate = 1000;
 
-/// The sink's directory, encoded once for all probes.
+/// The sink's directory, encoded once for all probes that hold the same network file.
 class PublishedDirectory {
  public:
   void refresh(const ReportSink& sink) {
     auto current = sink.directory();
     if (!current || current == source_) return;
-    source_ = std::move(current);
+    // A probe that has yet to hear of a version holds one of the last directory's.
+    earlier_ = std::exchange(source_, std::move(current));
     digest = digest_of(*source_);
-    message = pack(link_format, CollectorMessage(*source_));
+    encoded_.clear();
+    bases_.clear();
+    for (const auto& directory : {earlier_, source_}) {
+      for (size_t index = 0; directory && index < directory->revisions.size(); ++index)
+        bases_[digest_of_text(directory->revisions[index].text)] = directory->revisions[index].text;
+    }
+  }
+
+  /// All of it, as one piece.
+  [[nodiscard]] DirectoryPiece for_holder_of(uint64_t held) {
+    const bool is_known = bases_.contains(held);
+    SharedBytes& bytes = encoded_[is_known ? std::optional(held) : std::nullopt];
+    if (bytes.empty()) bytes = encode_directory(*source_, is_known ? bases_[held] : "");
+    return {is_known, true, bytes};
   }
 
   uint64_t digest = 0;
-  SharedBytes message;
 
  private:
   std::shared_ptr<const Directory> source_;
+  std::shared_ptr<const Directory> earlier_;
+  std::map<uint64_t, std::string_view> bases_;
+  std::map<std::optional<uint64_t>, SharedBytes> encoded_;
 };
 
 class Session;
@@ -105,7 +122,9 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void handle(const Hello& hello) {
     incarnation_ = hello.incarnation;
-    connection_->limit_rate(std::max(hello.bytes_per_second, least_reply_rate));
+    const uint64_t rate = std::max(hello.bytes_per_second, least_reply_rate);
+    connection_->limit_rate(rate);
+    piece_bytes_ = std::min<uint64_t>(rate / (1s / directory_piece_time), largest_directory_bytes / 2);
   }
 
   void handle(const Ping& ping) {
@@ -123,13 +142,20 @@ class Session : public std::enable_shared_from_this<Session> {
     PublishedDirectory& directory = shared_.directory;
     directory.refresh(shared_.sink);
     Pong pong{shared_.wall_now()};
-    if (shared_.sink.lists(probe_)) pong = {pong.wall, directory.digest, directory.message.size()};
+    if (shared_.sink.lists(probe_)) pong.directory_digest = directory.digest;
     for (; unanswered_pings_ > 0 && connection_; --unanswered_pings_) reply(pack(link_format, CollectorMessage(pong)));
   }
 
-  void handle(const DirectoryRequest& /*request*/) {
+  void handle(const DirectoryRequest& request) {
     if (!shared_.sink.lists(probe_)) return expel("it is not in the network file");
-    if (!shared_.directory.message.empty()) reply(shared_.directory.message);
+    if (shared_.directory.digest == 0) return;
+    if (request.held) unsent_directory_ = shared_.directory.for_holder_of(*request.held);
+    SharedBytes& rest = unsent_directory_.bytes;
+    const size_t size = std::min(rest.size(), piece_bytes_);
+    const DirectoryPiece piece{unsent_directory_.builds_on_held, size == rest.size(),
+                               rest.share(rest.view().first(size))};
+    rest = rest.share(rest.view().subspan(size));
+    reply(pack(link_format, CollectorMessage(piece)));
   }
 
   void handle(const LatenessRequest& /*request*/) { wants_lateness_ = true; }
@@ -196,6 +222,8 @@ class Session : public std::enable_shared_from_this<Session> {
   Nanos last_heard_;
   std::optional<uint64_t> incarnation_;
   std::array<Inflow, channel_count> inflows_;
+  DirectoryPiece unsent_directory_;
+  size_t piece_bytes_ = 0;
   bool wants_lateness_ = false;
   size_t unanswered_pings_ = 0;
   Timer pong_timer_;

@@ -7,7 +7,7 @@
 
 namespace sojourn::batch {
 
-/// What a probe says of itself about once a second. It is shown to operators and never reaches a verdict.
+/// What a probe says of itself about once a second. It tells whom to wait for, and never reaches a verdict.
 struct ProbeStatus {
   uint64_t network_version = 0;
   packet::FrameCounts frames;
@@ -25,12 +25,16 @@ struct ProbeStatus {
   uint64_t report_bits_per_second = 0;
   uint8_t shed_bits = 0;
   std::vector<std::string> warnings;  ///< About its traffic, such as frames that it cannot read or a subnet that moved.
+  /// The incarnation that began its data folder's account of time. 0 if the folder does not remember.
+  uint64_t origin = 0;
+  uint32_t running_seconds = 0;
 };
 
 /// What the cluster tells its probes.
 struct Directory {
   std::vector<config::Revision> revisions;  ///< The one in force, and any still to come.
   std::vector<Member> collectors;
+  uint64_t charter_version = 0;  ///< Orders directories that have the same network file.
 };
 
 /// Implemented by the collector. The probe named in a call is the one that the connection's certificate proved.

@@ -19,25 +19,64 @@ constexpr Nanos longest_wait = 20s;
 constexpr Nanos longest_wait_while_failing = 1s;
 constexpr Nanos slow_write = 500ms;
 constexpr size_t largest_queue_bytes = 96 << 20;
+constexpr Nanos retry_period = 1s;
+constexpr size_t most_failed_retries = 16;
+constexpr size_t most_retries = 4096;
+/// Beyond what one second reads, so that some seconds turn final while the next arrive.
+constexpr Slot lead_on_last_room = 4 * slots_per_second;
+
+struct Retried {
+  std::vector<store::Holding> found;
+  std::vector<store::Holding> gone;
+};
+
+/// Begins at random, so that a bad sector keeps no other part waiting. A disk may take seconds over each failure.
+Retried retry(store::InputStore& store, const std::vector<store::Holding>& unread, uint64_t random) {
+  Retried retried{store.read_again(), {}};
+  std::vector<std::pair<store::BatchId, ShardSet>> parts;
+  for (const store::Holding& holding : unread) {
+    for (const SlotRange range : holding.slots) {
+      for (Slot slot = range.begin; slot < range.end; ++slot)
+        parts.emplace_back(store::BatchId{holding.probe, slot, holding.incarnation}, holding.shards);
+    }
+  }
+  for (size_t tried = 0, failed = 0; tried < std::min(parts.size(), most_retries) && failed < most_failed_retries;) {
+    const auto& [id, shards] = parts[(random % parts.size() + tried++) % parts.size()];
+    const auto part = store.load(id, shards);
+    if (!part && !part.error().is_damage) {
+      ++failed;
+      continue;
+    }
+    const ShardSet found = part ? part->shards : 0;
+    if (found != 0) retried.found.push_back(store::holding_of(id, found));
+    if (found != shards) retried.gone.push_back(store::holding_of(id, shards & ~found));
+  }
+  return retried;
+}
 
 }  // namespace
 
 Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& ledger, store::InputStore& store,
-               store::Inventory inventory)
+               store::Inventory inventory, store::Inventory unsure)
     : loop_(loop),
       agreement_(agreement),
       peers_(peers),
       ledger_(ledger),
       store_(store),
       inventory_(std::move(inventory)),
+      unsure_{{nullptr, std::move(unsure)}},
+      newest_slot_at_(loop.steady_now()),
       flush_(loop, least_sync_spacing, [this] { flush(); }),
       acknowledge_(loop, acknowledgement_spacing, [this] { acknowledge(); }) {
   for (const store::Holding& held : inventory_.list()) newest_slot_ = std::max(newest_slot_, held.slots.hull().end - 1);
-  peers.greet_with([this](Peer& peer) { peers_.send(peer, Notice{inventory_.list(), {}}); });
+  peers.greet_with([this](Peer& peer) { peers_.send(peer, Notice{inventory_.list(), {}, unsure_[nullptr].list()}); });
   peers.on<Delivery>([this](Peer&, Delivery delivery) { write(std::move(delivery.parts), {}); });
   peers.on<Notice>([this](Peer& peer, const Notice& notice) {
     for (const store::Holding& holding : notice.added) peer.inventory.add(holding);
     for (const store::Holding& holding : notice.removed) peer.inventory.remove(holding);
+    store::Inventory& unsure = unsure_[&peer];
+    for (const store::Holding& holding : notice.added) unsure.remove(holding);
+    for (const store::Holding& holding : notice.unsure) unsure.add(holding);
     note_changes(notice);
     on_input.raise();
   });
@@ -52,6 +91,7 @@ Intake::Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& led
   repeat(loop, 1s, [this] {
     if (write_error_) flush_.request();
   });
+  loop.schedule(retry_period, [this] { retry_unread(); });
 }
 
 Nanos Intake::beat_for(const config::Network& network) {
@@ -66,6 +106,7 @@ void Intake::note_changes(const Notice& notice) {
 RangeSet Intake::known_slots(config::ProbeId probe) const {
   RangeSet slots;
   for (const store::Holding& held : inventory_.of(probe)) slots |= held.slots;
+  for (const store::Holding& held : unread_.of(probe)) slots |= held.slots;
   for (const Peer* peer : peers_.all()) {
     for (const store::Holding& held : peer->inventory.of(probe)) slots |= held.slots;
   }
@@ -145,7 +186,17 @@ void Intake::save(const batch::Gap& gap, Done done) {
 }
 
 ShardSet Intake::shards_at(const Peer* peer, config::ProbeId probe, Slot slot) const {
-  return (peer != nullptr ? peer->inventory : inventory_).shards_at(probe, slot);
+  const store::Inventory& inventory = peer != nullptr ? peer->inventory : inventory_;
+  const auto unsure = unsure_.find(peer);
+  if (unsure == unsure_.end() || unsure->second.shards_at(probe, slot) == 0) return inventory.shards_at(probe, slot);
+  ShardSet shards = 0;
+  for (const store::Holding& held : inventory.of(probe)) {
+    ShardSet sure = held.slots.contains(slot) ? held.shards : 0;
+    for (const store::Holding& doubted : unsure->second.of(probe))
+      sure &= doubted.incarnation == held.incarnation && doubted.slots.contains(slot) ? ~doubted.shards : all_shards;
+    shards |= sure;
+  }
+  return shards;
 }
 
 /// A replica that has the slot gets nothing, be it a resend or another run's batch: the first to be saved stands.
@@ -175,7 +226,8 @@ bool Intake::deliver(const store::Parcel& parcel) {
 bool Intake::has_room_for(Slot slot) const {
   const store::Room room = store_.room();
   return queue_bytes_ <= largest_queue_bytes &&
-         (room == store::Room::plenty || (room == store::Room::for_late_input && slot <= newest_slot_));
+         (room == store::Room::plenty || (room == store::Room::for_late_input && slot <= newest_slot_) ||
+          (room != store::Room::none && oldest_needed_.contains(slot)));
 }
 
 std::optional<Error> Intake::disk_problem() const {
@@ -229,7 +281,8 @@ void Intake::write(std::vector<store::Parcel> parcels, Task done) {
       return inventory.shards_at(id.probe, id.slot) != 0 &&
              inventory.slots(id.probe, id.incarnation, parcel.shards).contains(id.slot);
     };
-    if (!has_room_for(id.slot) || holds(inventory_) || holds(unwritten_)) continue;
+    const bool is_sure = unsure_[nullptr].shards_at(id.probe, id.slot) == 0;
+    if (!has_room_for(id.slot) || (holds(inventory_) && is_sure) || holds(unwritten_)) continue;
     unwritten_.add(store::holding_of(id, parcel.shards));
     queue_bytes_ += parcel.bytes();
     queue_.push_back(std::move(parcel));
@@ -272,21 +325,44 @@ void Intake::note_written(const std::vector<store::Parcel>& parcels, const Resul
   if (!outcome && !write_error_) spdlog::error("cannot save input: {}", outcome.error().message);
   write_error_ = outcome ? std::nullopt : std::optional(outcome.error());
   if (!outcome) return announce_failure();
-  Notice notice;
-  notice.added.reserve(parcels.size());
+  std::vector<store::Holding> written;
+  written.reserve(parcels.size());
   for (const store::Parcel& parcel : parcels) {
-    inventory_.add(notice.added.emplace_back(store::holding_of(parcel.id, parcel.shards)));
-    newest_slot_ = std::max(newest_slot_, parcel.id.slot);
+    unsure_[nullptr].remove(written.emplace_back(store::holding_of(parcel.id, parcel.shards)));
+    if (parcel.id.slot > newest_slot_)
+      std::tie(newest_slot_, newest_slot_at_) = std::pair(parcel.id.slot, loop_.steady_now());
+  }
+  note_held(std::move(written));
+}
+
+void Intake::note_held(std::vector<store::Holding> holdings) {
+  Notice notice{std::move(holdings)};
+  for (const store::Holding& holding : notice.added) {
+    inventory_.add(holding);
+    unread_.remove(holding);
   }
   note_changes(notice);
   peers_.broadcast(std::move(notice));
   on_input.raise();
 }
 
+void Intake::retry_unread() {
+  loop_.compute(
+      Pool::disk, [this, unread = unread_.list(), random = loop_.random()] { return retry(store_, unread, random); },
+      [this](Retried retried) {
+        for (const store::Holding& holding : retried.gone) unread_.remove(holding);
+        if (!retried.found.empty()) note_held(std::move(retried.found));
+        loop_.schedule(retry_period, [this] { retry_unread(); });
+      });
+}
+
 void Intake::forget(std::vector<store::Holding> missing, bool damaged) {
   if (damaged) on_damage.raise();
   if (missing.empty()) return;
-  for (const store::Holding& holding : missing) inventory_.remove(holding);
+  for (const store::Holding& holding : missing) {
+    inventory_.remove(holding);
+    if (damaged) unread_.add(holding);
+  }
   Notice notice{{}, std::move(missing)};
   note_changes(notice);
   peers_.broadcast(std::move(notice));
@@ -297,10 +373,22 @@ void Intake::forget_shards(ShardSet shards) {
   std::vector<store::Holding> gone = inventory_.list();
   for (store::Holding& holding : gone) holding.shards &= shards;
   inventory_.remove_shards(shards);
+  unread_.remove_shards(shards);
   peers_.broadcast(Notice{{}, std::move(gone)});
 }
 
 /// Only its owner may prune an inventory: what is of no use here may be the very input of a shard that moves here next.
-void Intake::prune(const RangeSet& needed) { forget(inventory_.spent(needed), false); }
+void Intake::prune(const RangeSet& needed) {
+  forget(inventory_.spent(needed), false);
+  for (store::Holding& holding : unread_.list()) {
+    holding.slots -= needed;
+    unread_.remove(holding);
+  }
+  oldest_needed_ = {};
+  for (const SlotRange range : needed) {
+    const SlotRange reach = agreement_.atlas()->era_at(second_of(range.begin)).reach(0, Reach::widest);
+    oldest_needed_.add({range.begin, std::min(range.end, range.begin + (reach.end - reach.begin) + lead_on_last_room)});
+  }
+}
 
 }  // namespace sojourn::cluster

@@ -27,7 +27,7 @@ class Intake {
   };
 
   Intake(Loop& loop, const Agreement& agreement, Peers& peers, Ledger& ledger, store::InputStore& store,
-         store::Inventory inventory);
+         store::Inventory inventory, store::Inventory unsure);
 
   /// Batches come in groups this far apart. More probes make longer waits worthwhile.
   [[nodiscard]] static Nanos beat_for(const config::Network& network);
@@ -36,7 +36,7 @@ class Intake {
   void save(const batch::Gap& gap, Done done);
   /// Queues parts for this disk, and calls `done`, if given, once they are saved or refused.
   void write(std::vector<store::Parcel> parcels, Task done);
-  /// The disk turned out not to have these.
+  /// The disk turned out not to have these, or failed to read them. Those that it failed to read are tried again.
   void forget(std::vector<store::Holding> missing, bool damaged);
   void forget_shards(ShardSet shards);
   void prune(const RangeSet& needed);
@@ -47,10 +47,13 @@ class Intake {
   [[nodiscard]] bool is_short_of_disks() const;
   /// That is so, and this disk is sound but down to its reserve.
   [[nodiscard]] bool awaits_room() const {
-    return !write_error_ && store_.room() == store::Room::for_late_input && is_short_of_disks();
+    const store::Room room = store_.room();
+    return !write_error_ && room != store::Room::plenty && room != store::Room::none && is_short_of_disks();
   }
   /// What is durable here.
   [[nodiscard]] const store::Inventory& inventory() const { return inventory_; }
+  /// What is here but fails to read, which may pass.
+  [[nodiscard]] const store::Inventory& unread() const { return unread_; }
   /// The slots of which this or any other collector is known to have held a batch.
   [[nodiscard]] RangeSet known_slots(config::ProbeId probe) const;
   /// What is queued for this disk, or being written.
@@ -59,6 +62,8 @@ class Intake {
   [[nodiscard]] Slot known_through() const;
   /// On this disk.
   [[nodiscard]] Slot newest_slot() const { return newest_slot_; }
+  /// When that last changed, on the steady clock.
+  [[nodiscard]] Nanos newest_slot_at() const { return newest_slot_at_; }
   [[nodiscard]] uint64_t appends() const { return appends_; }
   /// Why new input cannot be saved here, if it cannot.
   [[nodiscard]] std::optional<Error> disk_problem() const;
@@ -85,10 +90,13 @@ class Intake {
   [[nodiscard]] bool deliver(const store::Parcel& parcel);
   [[nodiscard]] bool has_room_for(Slot slot) const;
   [[nodiscard]] bool disks_are_failing() const;
+  /// Those that are surely durable there.
   [[nodiscard]] ShardSet shards_at(const Peer* peer, config::ProbeId probe, Slot slot) const;
   /// `holds` takes a peer, or null for this collector.
   [[nodiscard]] ShardSet on_two_disks(const auto& holds) const;
   void note_changes(const Notice& notice);
+  void note_held(std::vector<store::Holding> holdings);
+  void retry_unread();
   void note_any_failure();
   /// This disk has dropped some parts, or is about to.
   void announce_failure();
@@ -102,6 +110,10 @@ class Intake {
   Ledger& ledger_;
   store::InputStore& store_;
   store::Inventory inventory_;
+  store::Inventory unread_;
+  /// By peer, or null for this collector. A batch that is sent again is written again, and only then acknowledged.
+  std::map<const Peer*, store::Inventory> unsure_;
+  RangeSet oldest_needed_;
   std::vector<Awaited> awaited_;
 
   std::vector<store::Parcel> queue_;
@@ -111,6 +123,7 @@ class Intake {
   bool writing_ = false;
   uint64_t appends_ = 0;
   Slot newest_slot_ = earliest_slot;  // On this disk.
+  Nanos newest_slot_at_;
   std::optional<Error> write_error_;
   Counters counters_;
   Timer gathering_;  // While the other collectors' groups of the same beat arrive.

@@ -6,8 +6,36 @@
 
 namespace sojourn::cluster {
 namespace {
-constexpr Format format{"the ledger of gaps", 1};
+constexpr Format format{"the ledger of gaps", 2};
 const std::string file_name = "ledger";
+/// One that failed to read is kept under this name, out of the way of the next, until it has been taken in.
+const std::string unread_name = "unread-ledger";
+constexpr Nanos retry_period = 2s;
+
+Result<Book> unpack_book(const SharedBytes& bytes) {
+  struct FirstRun {
+    int64_t rank = 0;
+    std::map<Reason, RangeSet> gaps;
+    std::map<Reason, Slot> endings;
+  };
+  const auto first = unpack<std::map<config::ProbeId, std::map<uint64_t, FirstRun>>>({format.name, 1}, bytes);
+  if (!first) return unpack<Book>(format, bytes);
+  Book book;
+  for (const auto& [probe, runs] : *first) {
+    for (const auto& [incarnation, run] : runs) {
+      const Nanos heard(run.rank);
+      book[probe][incarnation] = {run.rank, run.gaps, run.endings, 0, heard, run.endings.empty() ? 0ns : heard};
+    }
+  }
+  return book;
+}
+
+Result<Book> load_book(Disk& disk, const std::string& name) {
+  return load_whole(disk, name).and_then([](const std::optional<SharedBytes>& bytes) {
+    return bytes ? unpack_book(*bytes) : Book();
+  });
+}
+
 }  // namespace
 
 Ledger::Ledger(Loop& loop, Disk& disk, const Agreement& agreement, Peers& peers)
@@ -30,9 +58,9 @@ Ledger::Ledger(Loop& loop, Disk& disk, const Agreement& agreement, Peers& peers)
 }
 
 bool Ledger::load() {
-  const auto saved = load_whole(disk_, file_name).and_then([](const std::optional<SharedBytes>& bytes) {
-    return bytes ? unpack<Book>(format, *bytes) : Book();
-  });
+  const auto saved = load_book(disk_, file_name);
+  if (!saved && !saved.error().is_damage) std::ignore = disk_.rename(file_name, unread_name);
+  if (const auto unread = disk_.list(unread_name); !unread || !unread->empty()) retry_unread();
   if (!saved) {
     spdlog::warn("{}; it will be fetched from the other collectors", saved.error().message);
     return false;
@@ -46,23 +74,48 @@ bool Ledger::load() {
   return true;
 }
 
+/// The file goes only once the saved ledger has all that it held.
+void Ledger::retry_unread() {
+  loop_.compute(
+      Pool::disk, [this] { return load_book(disk_, unread_name); },
+      [this](const Result<Book>& unread) {
+        if (unread) merge(*unread, true);
+        if (unread ? saving_ || !unsaved_.empty() : !unread.error().is_damage)
+          return loop_.schedule(retry_period, [this] { retry_unread(); });
+        loop_.compute(
+            Pool::disk, [this] { return disk_.remove(unread_name); }, [](const Result<>&) {});
+      });
+}
+
 const Ledger::Page* Ledger::page(config::ProbeId probe) const {
   const auto found = pages_.find(probe);
   return found == pages_.end() ? nullptr : &found->second;
 }
 
-void Ledger::hear(config::ProbeId probe, uint64_t incarnation) {
+void Ledger::hear(config::ProbeId probe, uint64_t incarnation, Run told, bool outlives) {
   const Runs& runs = pages_[probe].runs;
-  if (const auto run = runs.find(incarnation); run != runs.end() && run->second.rank != 0) {
+  const auto run = runs.find(incarnation);
+  bool comes_first = true;
+  if (run != runs.end() && run->second.rank != 0) {
     // A collector with an empty ledger and a slow clock ranks a new run below its forerunner.
-    const bool outranked = current_run(runs)->first < incarnation && run->second.endings.empty();
-    if (!outranked) return;
+    const bool outranked = current_run(runs)->first < incarnation;
+    comes_first = (outranked || outlives) && run->second.endings.empty();
+    if (!comes_first && told.returned_in <= run->second.returned_in) return;
+    told.began = {};
   }
   const int64_t newest = runs.empty() ? 0 : current_run(runs)->second.rank;
-  merge({{probe, {{incarnation, Run{.rank = std::max(newest + 1, peers_.wall_now().count())}}}}}, true);
+  if (comes_first) told.rank = std::max(newest + 1, peers_.wall_now().count());
+  merge({{probe, {{incarnation, std::move(told)}}}}, true);
 }
 
-void Ledger::add(const batch::Gap& gap) { merge({{gap.probe, runs_of(gap)}}, true); }
+void Ledger::add(const batch::Gap& gap) {
+  Runs told = runs_of(gap);
+  Run& run = told.begin()->second;
+  const Runs& runs = pages_[gap.probe].runs;
+  const bool had_ended = runs.contains(gap.incarnation) && !runs.at(gap.incarnation).endings.empty();
+  if (!run.endings.empty() && !had_ended) run.ended = peers_.wall_now();
+  merge({{gap.probe, std::move(told)}}, true);
+}
 
 void Ledger::merge(const Book& news, bool pass_on) {
   const Nanos now = loop_.steady_now();

@@ -21,10 +21,12 @@ class Ledger {
   };
 
   Ledger(Loop& loop, Disk& disk, const Agreement& agreement, Peers& peers);
-  /// Blocks. Returns false if the file was damaged.
+  /// Blocks. Returns false if the file was damaged, or fails to read.
   [[nodiscard]] bool load();
 
-  void hear(config::ProbeId probe, uint64_t incarnation);
+  /// `told` is what the run says of itself. One that is new becomes the current run, and so does one that `outlives`
+  /// the current one.
+  void hear(config::ProbeId probe, uint64_t incarnation, Run told, bool outlives);
   void add(const batch::Gap& gap);
   [[nodiscard]] bool is_on_two_disks(const batch::Gap& gap) const;
   /// Null if nothing is known of the probe.
@@ -42,6 +44,7 @@ class Ledger {
   bool note_comeback(const Runs& runs, Nanos now);
   [[nodiscard]] Book book() const;
   void save();
+  void retry_unread();
 
   Loop& loop_;
   Disk& disk_;

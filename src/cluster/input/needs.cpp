@@ -10,6 +10,12 @@ store::Needs work_out_needs(const Atlas& atlas, const Intake& intake, const Chai
     near[site] = atlas.readers(slots, Reach::widest);
   }
   store::Needs needs{.appends = intake.appends()};
+  if (atlas.eras().size() > 1) {
+    for (const auto& [site, probes] : atlas.sites()) {
+      for (const config::ProbeId probe : probes) needs.moved[probe].push_back(site);
+    }
+    std::erase_if(needs.moved, [](const auto& probe) { return probe.second.size() == 1; });
+  }
   needs.lanes.reserve(std::popcount(chains.kept()) * atlas.lanes(0).size());
   // Most lanes are alike.
   RangeSet last_open;

@@ -91,7 +91,7 @@ Served load_parts(store::InputStore& store, const Pull& request) {
     const store::BatchId id{wanted.probe, wanted.slots.hull().begin, wanted.incarnation};
     auto loaded = store.load(id, wanted.shards);
     const ShardSet found = loaded ? loaded->shards : 0;
-    if (!loaded) spdlog::warn("saved input is damaged: {}", loaded.error().message);
+    if (!loaded) spdlog::warn("cannot read saved input: {}", loaded.error().message);
     served.damaged |= !loaded;
     if (found != wanted.shards) served.missing.push_back(store::holding_of(id, wanted.shards & ~found));
     if (found != 0) bytes += served.delivery.parts.emplace_back(store::pack_parcel(loaded->batch(), found)).bytes();

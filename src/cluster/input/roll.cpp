@@ -13,57 +13,115 @@ constexpr Nanos removed_silence = 30s;
 /// A status that was on its way when the probe died must not end its retirement.
 constexpr Nanos least_retirement = 1s;
 constexpr Nanos offer_lasts = 1min;
+/// A copy of a probe that has been silent for this long gives way to one that is heard.
+constexpr Nanos copy_silence = 5s;
+
+Slot offered_from(const Roll::Heard& heard) { return heard.status.oldest_unacknowledged.value_or(latest_slot); }
 
 }  // namespace
 
-Roll::Roll(Loop& loop, Agreement& agreement) : loop_(loop), agreement_(agreement), started_(loop.steady_now()) {
+Roll::Roll(Loop& loop, Agreement& agreement, Ledger& ledger)
+    : loop_(loop), agreement_(agreement), ledger_(ledger), started_(loop.steady_now()) {
   const Task follow = [this] {
     const auto before = std::exchange(retired_, {});
-    for (const config::ProbeId probe : agreement_.charter().retired) {
-      retired_[probe] = before.contains(probe) ? before.at(probe) : loop_.steady_now();
-    }
+    const Retirement fresh{loop_.steady_now(), agreement_.charter().version};
+    for (const config::ProbeId probe : agreement_.charter().retired)
+      retired_[probe] = before.contains(probe) ? before.at(probe) : fresh;
   };
   follow();
   agreement.on_charter.listen(follow);
+  repeat(loop, 1s, [this] { end_retirements(); });
 }
 
-void Roll::hear(config::ProbeId probe, const batch::ProbeStatus& status) {
+void Roll::hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status, Nanos wall) {
   const Nanos now = loop_.steady_now();
-  heard_[probe] = {agreement_.self(), now, status};
-  if (!retired_.contains(probe) || now - retired_[probe] < least_retirement || std::exchange(amending_, true)) return;
-  agreement_.amend([probe](Charter& charter) { return std::erase(charter.retired, probe) > 0; },
+  // The ledger holds the return until etcd has taken it, through restarts too.
+  const bool returns = retired_.contains(probe) && now - retired_[probe].at >= least_retirement;
+  const Run told{.origin = status.origin,
+                 .began = wall - std::chrono::seconds(status.running_seconds),
+                 .returned_in = returns ? agreement_.charter().version : 0};
+  note(probe, {agreement_.self(), now, status});
+  ledger_.hear(probe, incarnation, told, outlives_current_run(probe, status.origin));
+  if (returns) end_retirements();
+}
+
+void Roll::note(config::ProbeId probe, Heard heard) {
+  auto& copies = heard_[probe];
+  const uint64_t origin = heard.status.origin;
+  if (!copies.contains(origin) || copies[origin].at <= heard.at) copies[origin] = std::move(heard);
+  const Nanos last = last_heard(probe);
+  std::erase_if(copies, [last](const auto& copy) { return last - copy.second.at >= copy_silence; });
+}
+
+bool Roll::outlives_current_run(config::ProbeId probe, uint64_t origin) const {
+  const Ledger::Page* page = ledger_.page(probe);
+  if (page == nullptr || page->runs.empty()) return false;
+  const Run& current = current_run(page->runs)->second;
+  if (current.origin == origin) return false;
+  return !current.endings.empty() || (loop_.steady_now() - started_ >= copy_silence &&
+                                      std::ranges::count(origins_in_touch(probe), current.origin) == 0);
+}
+
+bool Roll::has_returned(config::ProbeId probe) const {
+  const Ledger::Page* page = ledger_.page(probe);
+  const auto retired = retired_.find(probe);
+  return page != nullptr && retired != retired_.end() && std::ranges::any_of(page->runs, [&](const auto& run) {
+           return run.second.returned_in >= retired->second.version;
+         });
+}
+
+void Roll::end_retirements() {
+  const auto returned = std::bind_front(&Roll::has_returned, this);
+  if (std::ranges::none_of(agreement_.charter().retired, returned) || std::exchange(amending_, true)) return;
+  agreement_.amend([returned](Charter& charter) { return std::erase_if(charter.retired, returned) > 0; },
                    [this](const Result<>&) { amending_ = false; });
 }
 
 void Roll::merge(const std::string& collector, std::span<const Hearing> hearings) {
-  for (const Hearing& hearing : hearings) {
-    const Nanos at = loop_.steady_now() - hearing.age;
-    if (!heard_.contains(hearing.probe) || heard_[hearing.probe].at < at)
-      heard_[hearing.probe] = {collector, at, hearing.status};
-  }
+  for (const Hearing& hearing : hearings)
+    note(hearing.probe, {collector, loop_.steady_now() - hearing.age, hearing.status});
 }
 
 std::vector<Hearing> Roll::own_hearings() const {
   std::vector<Hearing> hearings;
-  for (const auto& [probe, heard] : heard_) {
-    if (heard.collector == agreement_.self()) hearings.push_back({probe, loop_.steady_now() - heard.at, heard.status});
+  for (const auto& [probe, copies] : heard_) {
+    for (const auto& [origin, heard] : copies) {
+      if (heard.collector == agreement_.self())
+        hearings.push_back({probe, loop_.steady_now() - heard.at, heard.status});
+    }
   }
   return hearings;
 }
 
 const Roll::Heard* Roll::heard(config::ProbeId probe) const {
   const auto found = heard_.find(probe);
-  return found == heard_.end() ? nullptr : &found->second;
+  if (found == heard_.end()) return nullptr;
+  const Nanos last = last_heard(probe);
+  const auto order = [last](const auto& copy) {
+    return std::tuple(last - copy.second.at >= retired_silence, offered_from(copy.second), -copy.second.at);
+  };
+  return &std::ranges::min_element(found->second, {}, order)->second;
+}
+
+std::vector<uint64_t> Roll::origins_in_touch(config::ProbeId probe) const {
+  std::vector<uint64_t> origins;
+  if (const auto found = heard_.find(probe); found != heard_.end()) {
+    for (const auto& [origin, heard] : found->second) {
+      if (loop_.steady_now() - heard.at < copy_silence) origins.push_back(origin);
+    }
+  }
+  return origins;
 }
 
 Nanos Roll::last_heard(config::ProbeId probe) const {
-  const Heard* last = heard(probe);
-  return last != nullptr ? last->at : started_;
+  const auto found = heard_.find(probe);
+  if (found == heard_.end()) return started_;
+  return std::ranges::max_element(found->second, {}, [](const auto& copy) { return copy.second.at; })->second.at;
 }
 
 std::optional<Nanos> Roll::retired_since(config::ProbeId probe) const {
-  if (const auto retired = retired_.find(probe); retired != retired_.end()) {
-    return std::max(retired->second, last_heard(probe) + retired_silence);
+  if (const auto retired = retired_.find(probe); retired != retired_.end() && !has_returned(probe)) {
+    return std::max(retired->second.at, last_heard(probe) + retired_silence);
   }
   if (agreement_.atlas()->eras().size() == 1 || agreement_.atlas()->newest()->probe(probe) != nullptr)
     return std::nullopt;
@@ -80,9 +138,10 @@ RangeSet Roll::given_up(config::ProbeId probe) const {
 
 Slot Roll::oldest_offered() const {
   Slot oldest = latest_slot;
-  for (const auto& [probe, last] : heard_) {
-    if (loop_.steady_now() - last.at < retired_silence)
-      oldest = std::min(oldest, last.status.oldest_unacknowledged.value_or(latest_slot));
+  for (const auto& [probe, copies] : heard_) {
+    for (const auto& [origin, last] : copies) {
+      if (loop_.steady_now() - last.at < retired_silence) oldest = std::min(oldest, offered_from(last));
+    }
   }
   return oldest;
 }

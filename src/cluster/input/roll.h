@@ -1,7 +1,7 @@
 // Which probes are being heard anywhere in the cluster, and which are no longer waited for.
 #pragma once
 
-#include "cluster/peers/peers.h"
+#include "cluster/input/ledger.h"
 
 namespace sojourn::cluster {
 
@@ -19,14 +19,16 @@ class Roll {
     RangeSet slots;
   };
 
-  Roll(Loop& loop, Agreement& agreement);
+  Roll(Loop& loop, Agreement& agreement, Ledger& ledger);
 
-  /// Hearing a retired probe ends its retirement.
-  void hear(config::ProbeId probe, const batch::ProbeStatus& status);
+  /// Tells the ledger of the run. Hearing a retired probe ends its retirement. `wall` is the cluster's time.
+  void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status, Nanos wall);
   void merge(const std::string& collector, std::span<const Hearing> hearings);
   [[nodiscard]] std::vector<Hearing> own_hearings() const;
-  /// Null if it has not been heard since this collector started.
+  /// Null if it has not been heard since this collector started. Of copies that run at once, the one furthest behind.
   [[nodiscard]] const Heard* heard(config::ProbeId probe) const;
+  /// The origins of the data folders with which it has just been heard.
+  [[nodiscard]] std::vector<uint64_t> origins_in_touch(config::ProbeId probe) const;
 
   /// Since when the probe has counted as retired: it is silent, and was retired or taken out of the network file.
   [[nodiscard]] std::optional<Nanos> retired_since(config::ProbeId probe) const;
@@ -39,13 +41,25 @@ class Roll {
   void note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed);
 
  private:
+  /// When this collector learned of it, and from which version of the charter.
+  struct Retirement {
+    Nanos at{};
+    uint64_t version = 0;
+  };
+
+  void note(config::ProbeId probe, Heard heard);
   [[nodiscard]] Nanos last_heard(config::ProbeId probe) const;
+  [[nodiscard]] bool outlives_current_run(config::ProbeId probe, uint64_t origin) const;
+  /// It is listed as retired, but has been heard since.
+  [[nodiscard]] bool has_returned(config::ProbeId probe) const;
+  void end_retirements();
 
   Loop& loop_;
   Agreement& agreement_;
+  Ledger& ledger_;
   Nanos started_;
-  std::map<config::ProbeId, Heard> heard_;
-  std::map<config::ProbeId, Nanos> retired_;  // When this collector learned of each.
+  std::map<config::ProbeId, std::map<uint64_t, Heard>> heard_;  // By origin.
+  std::map<config::ProbeId, Retirement> retired_;
   bool amending_ = false;
   RangeSet overdue_;
 };

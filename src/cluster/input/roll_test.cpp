@@ -12,7 +12,11 @@ TEST(Roll, GivesUpASlotAfterSixHoursOfWaitingUnlessItIsOffered) {
   fakes::Host& host = world.boot({Role::collector, "c1"});
   const Charter draft{.revisions = {{1, 0, network_text(2)}}};
   Agreement agreement(host, host, "c1", draft, or_throw(Atlas::draw(draft.revisions, nullptr)));
-  Roll roll(host, agreement);
+  fakes::FakeDisk disk;
+  Peers peers(host, host, agreement);
+  Ledger ledger(host, disk, agreement, peers);
+  ledger.on_page = [](config::ProbeId) {};
+  Roll roll(host, agreement, ledger);
   const config::ProbeId probe = config::id_of("s0-h");
   world.run_for(61s);
 
@@ -24,7 +28,7 @@ TEST(Roll, GivesUpASlotAfterSixHoursOfWaitingUnlessItIsOffered) {
   roll.note_waits(waits, 6h + 1min, SlotRange{0, 200});
   EXPECT_EQ(roll.given_up(probe), RangeSet({20, 100}));
 
-  roll.hear(probe, {.oldest_unacknowledged = 50});
+  roll.hear(probe, 1, {.oldest_unacknowledged = 50}, world.now());
   EXPECT_EQ(roll.given_up(probe), RangeSet({20, 50}));
   world.run_for(61s);
   EXPECT_EQ(roll.given_up(probe), RangeSet({20, 100}));

@@ -40,6 +40,10 @@ Runs merged(Runs into, const Runs& more) {
   for (const auto& [incarnation, added] : more) {
     Run& run = into[incarnation];
     run.rank = std::max(run.rank, added.rank);
+    run.origin = std::max(run.origin, added.origin);
+    run.began = std::max(run.began, added.began);
+    run.ended = std::max(run.ended, added.ended);
+    run.returned_in = std::max(run.returned_in, added.returned_in);
     for (const auto& [reason, slots] : added.gaps) add_gaps(run, reason, slots);
     for (const auto& [reason, from] : added.endings) {
       Slot& earliest = run.endings.try_emplace(reason, from).first->second;
@@ -56,6 +60,60 @@ bool follows_an_ending(Runs runs) {
   if (runs.size() < 2) return false;
   runs.erase(current_run(runs));
   return !current_run(runs)->second.endings.empty();
+}
+
+bool shares_folder(const Runs& runs, const Runs::value_type& run, const Runs::value_type& declarer) {
+  if (declarer.first == run.first) return true;
+  const uint64_t origin = run.second.origin;
+  if (origin == 0) {
+    // A run on an empty disk accounts for all of time. One that has merely lost such a gap from its spool does not.
+    const auto opening = run.second.gaps.find(Reason::not_capturing);
+    return opening == run.second.gaps.end() || !opening->second.contains(earliest_slot);
+  }
+  if (declarer.first == earlier_runs) return !runs.contains(origin);
+  // A run that was never heard has told nobody its origin, but incarnations grow.
+  return declarer.second.origin != 0 ? declarer.second.origin == origin : declarer.first >= origin;
+}
+
+Runs::const_iterator last_run_of(const Runs& runs, uint64_t origin) {
+  auto last = runs.end();
+  for (auto run = runs.begin(); run != runs.end(); ++run)
+    last = run->second.rank != 0 && run->second.origin == origin ? run : last;
+  return last;
+}
+
+RangeSet gaps_of_folder(const Runs& runs, const Runs::value_type& run) {
+  RangeSet gaps;
+  for (const auto& declarer : runs) {
+    if (!shares_folder(runs, run, declarer)) continue;
+    for (const auto& [reason, slots] : declarer.second.gaps)
+      gaps |= reason != batch::frameless_reason || declarer.first == run.first ? slots : RangeSet();
+  }
+  return gaps;
+}
+
+RangeSet left_to_live_run(const Runs& runs, Slot margin) {
+  const auto current = current_run(runs);
+  const Run* other = nullptr;
+  for (const auto& [incarnation, run] : runs) {
+    if (run.origin == current->second.origin || run.rank == 0 || !run.endings.empty()) continue;
+    if (last_run_of(runs, run.origin)->first == incarnation && (other == nullptr || other->rank < run.rank))
+      other = &run;
+  }
+  if (other == nullptr) return {};
+  const auto first_run_began = [&runs](uint64_t origin) {
+    Nanos began = Nanos::max();
+    for (const auto& [incarnation, run] : runs)
+      began = run.rank != 0 && run.origin == origin ? std::min(began, run.began) : began;
+    return slot_at(began);
+  };
+  const RangeSet gaps = gaps_of_folder(runs, *current);
+  const auto& endings = current->second.endings;
+  const Slot end = endings.empty() ? latest_slot : endings.begin()->second;
+  if (!gaps.contains(earliest_slot) && end != earliest_slot) return {};
+  const Slot begin = end == earliest_slot ? end : gaps.begin()->end;
+  if (begin >= first_run_began(current->second.origin) - replay_age_slots) return {};
+  return RangeSet({first_run_began(other->origin), latest_slot}) - SlotRange{begin - margin, end + margin};
 }
 
 }  // namespace sojourn::cluster

@@ -10,11 +10,15 @@
 namespace sojourn::cluster {
 
 struct Run {
-  /// Orders the runs by when a collector first heard each. 0 if its reports came only through a later run.
+  /// Orders the runs by when each became the current one. 0 if its reports came only through a later run.
   int64_t rank = 0;
   std::map<Reason, RangeSet> gaps;
   /// Gaps that run to the end of the axis. They count only while no later run has been heard.
   std::map<Reason, Slot> endings;
+  uint64_t origin = 0;  ///< Tells its data folder from others, as in ProbeStatus.
+  Nanos began{};        ///< These two are Unix times, or 0 if not known.
+  Nanos ended{};
+  uint64_t returned_in = 0;  ///< The newest version of the charter that had it retired when it was heard.
 
   bool operator==(const Run&) const = default;
 };
@@ -35,5 +39,18 @@ using Book = std::map<config::ProbeId, Runs>;
 [[nodiscard]] Runs::const_iterator current_run(const Runs& runs);
 /// Whether the run before that one declared its input ended.
 [[nodiscard]] bool follows_an_ending(Runs runs);
+/// Whether the gaps of `declarer` are those of the data folder that `run` has. Where another folder has nothing, this
+/// one may yet have batches.
+[[nodiscard]] bool shares_folder(const Runs& runs, const Runs::value_type& run, const Runs::value_type& declarer);
+/// The last run with this origin, or end().
+[[nodiscard]] Runs::const_iterator last_run_of(const Runs& runs, uint64_t origin);
+/// The slots for which the folder of `run` has said that it has nothing.
+[[nodiscard]] RangeSet gaps_of_folder(const Runs& runs, const Runs::value_type& run);
+/// If the current run replays the past, the time that a live run with another folder may be spooling out of reach. It
+/// leaves out the replay, and `margin` slots on each side.
+[[nodiscard]] RangeSet left_to_live_run(const Runs& runs, Slot margin);
+
+/// Input that is older than this when its run begins is a replay.
+inline constexpr Slot replay_age_slots = 60 * slots_per_second;
 
 }  // namespace sojourn::cluster

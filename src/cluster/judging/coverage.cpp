@@ -12,7 +12,10 @@ namespace {
 /// second set of files is being replayed. Their endings pause briefly, and for old seconds longer if it is a replay.
 constexpr Nanos live_comeback_grace = 3s;
 constexpr Nanos replay_comeback_grace = 30s;
-constexpr Slot live_slots = 60 * slots_per_second;
+/// Streams that end this close together, and leave no probe reporting, are a measurement that is over.
+constexpr Slot ending_together = 10 * slots_per_second;
+constexpr Nanos all_quiet_after = 2s;
+constexpr Slot most_clock_lead = 10min / slot_length;
 /// What has no event of its own, such as a wait running out, is noticed this late at most.
 constexpr Nanos view_lasts = 1s;
 /// And what is known to change with time, such as an ending. A whole fleet may be in that state at once.
@@ -94,7 +97,7 @@ const SiteInputPtr& Coverage::site(const Vantage& vantage, config::SiteId id) co
 void Coverage::renew(View& view, const Vantage& vantage, config::SiteId id) const {
   std::shared_ptr<SiteInput> changed;
   if (!view.input) {
-    view.input = changed = std::make_shared<SiteInput>();
+    view.input = changed = std::make_shared<SiteInput>(SiteInput{.atlas = atlas_});
     for (const config::ProbeId probe : atlas_->sites().at(id)) changed->probes.emplace_back(probe, Usable());
   }
   view.fleeting = false;
@@ -175,6 +178,11 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
       if (counts && has(held.shards, vantage.shard)) taken |= held.slots;
     }
   }
+  for (const store::Holding& unread : intake_.unread().of(probe)) {
+    usable.known |= unread.slots;
+    // Only the longest wait closes it, unless another replica can give it.
+    if (has(unread.shards, vantage.shard)) taken |= unread.slots - roll_.given_up(probe);
+  }
   usable.covered = usable.batches;
   usable.claimed_through = claimed_through(probe, usable.known);
   add_gaps(usable, vantage, probe, taken);
@@ -205,14 +213,14 @@ RangeSet Coverage::paused_slots(const Vantage& vantage) const {
   if (since < live_comeback_grace) return all_time;
   if (!any_replays_)
     any_replays_ = std::ranges::any_of(places_, [this](const auto& place) { return replays(place.first); });
-  return *any_replays_ ? SlotRange{earliest_slot, vantage.sure_slot - live_slots} : RangeSet();
+  return *any_replays_ ? SlotRange{earliest_slot, vantage.sure_slot - replay_age_slots} : RangeSet();
 }
 
 bool Coverage::replays(config::ProbeId probe) const {
   const Ledger::Page* page = ledger_.page(probe);
   if (page == nullptr || page->runs.empty()) return false;
   const auto run = current_run(page->runs);
-  const Slot old_before = slot_at(Nanos(run->second.rank) + live_comeback_grace) - live_slots;
+  const Slot old_before = slot_at(run->second.began + live_comeback_grace) - replay_age_slots;
   const auto has_old_batch = [&](const store::Inventory& inventory) {
     return std::ranges::any_of(inventory.of(probe), [&](const store::Holding& held) {
       return held.incarnation == run->first && held.slots.overlaps({earliest_slot, old_before});
@@ -220,6 +228,32 @@ bool Coverage::replays(config::ProbeId probe) const {
   };
   return (has_old_batch(intake_.inventory()) || std::ranges::any_of(peers_.all(), has_old_batch, &Peer::inventory)) &&
          follows_an_ending(page->runs);
+}
+
+RangeSet Coverage::left_to_other_copies(config::ProbeId probe, const Runs& runs, bool& fleeting) const {
+  const SlotRange reach = atlas_->eras().back().reach(0, Reach::widest);
+  RangeSet slots = left_to_live_run(runs, reach.end - reach.begin);
+  for (const uint64_t origin : roll_.origins_in_touch(probe)) {
+    if (origin == current_run(runs)->second.origin) continue;
+    const auto other = last_run_of(runs, origin);
+    if (other != runs.end() && !other->second.endings.empty()) continue;
+    fleeting = true;
+    slots |= RangeSet(all_time) - (other != runs.end() ? gaps_of_folder(runs, *other) : RangeSet());
+  }
+  return slots;
+}
+
+/// A run speaks only for the time before it ended, since the next may be spooling out of reach. But when all input has
+/// ended, the last seconds would wait for ever, so what they read is closed too.
+Slot Coverage::end_of_ending(const Vantage& vantage, const Run& run, Slot from) const {
+  // A live run's own time axis tells when it ended, whatever the collectors' clocks say.
+  Slot end = from >= slot_at(run.began) ? from : slot_at(run.ended);
+  const Slot newest = std::max(intake_.newest_slot(), from - 1);
+  if (newest < std::max(from, end) + ending_together && vantage.now - intake_.newest_slot_at() >= all_quiet_after) {
+    const RangeSet last_seconds = atlas_->readers(SlotRange{newest, newest + 1}, Reach::usual);
+    end = std::max(end, atlas_->reach(last_seconds, Reach::widest).hull().end);
+  }
+  return std::min(end, vantage.sure_slot);
 }
 
 void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId probe, RangeSet& taken) const {
@@ -235,11 +269,9 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
     // Until the newest gap is confirmed, no other may close its slots under another reason.
     usable.fleeting = page->changed_at > vantage.sure_through;
     if (usable.fleeting) return;
-    const auto& [incarnation, run] = *current_run(page->runs);
-    // A run on an empty disk accounts for all of time, and may yet send batches where earlier runs had none.
-    // One that has merely lost such a gap from its spool may still pass on the gaps of earlier runs.
-    const auto opening = run.gaps.find(Reason::not_capturing);
-    const bool from_scratch = opening != run.gaps.end() && opening->second.contains(earliest_slot);
+    const auto& current = *current_run(page->runs);
+    const auto& [incarnation, run] = current;
+    const RangeSet spared = left_to_other_copies(probe, page->runs, usable.fleeting);
     RangeSet paused = paused_slots(vantage);
     // The edges of what it has already sent need not wait.
     if (!paused.empty()) {
@@ -247,27 +279,35 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
       for (const SlotRange sent : usable.batches)
         paused -= SlotRange{sent.begin + reach.begin - slots_per_second, sent.end + reach.end};
     }
-    // Earlier runs' openings pause in any case: a run that has only said hello may yet account for all of time.
+    // So do earlier runs' openings, unless they are known to be this folder's.
     const bool may_come_back = !run.endings.empty() && page->runs.size() < ledger_.last_comeback().runs;
-    for (const auto& [declarer, declared] : page->runs) {
-      for (const auto& [reason, slots] : declared.gaps) {
-        const bool is_given_up = declarer == earlier_runs && reason == Reason::never_reported;  // By `recover`.
-        if (!is_given_up && (reason == batch::frameless_reason || (from_scratch && declarer != incarnation))) continue;
-        const bool pauses = slots.contains(earliest_slot) && (may_come_back || declarer != incarnation);
-        close(pauses ? slots - (paused & *slots.begin()) : slots, declarer, reason);
+    for (const auto& declarer : page->runs) {
+      const bool is_own = shares_folder(page->runs, current, declarer);
+      for (const auto& [reason, slots] : declarer.second.gaps) {
+        const bool is_given_up = declarer.first == earlier_runs && reason == Reason::never_reported;  // By `recover`.
+        if (!is_given_up && (reason == batch::frameless_reason || !is_own)) continue;
+        const bool may_be_foreign = run.origin == 0 && declarer.first != incarnation;
+        const bool pauses = slots.contains(earliest_slot) && (may_come_back || may_be_foreign);
+        close((pauses ? slots - (paused & *slots.begin()) : slots) - spared, declarer.first, reason);
       }
     }
     if (frameless_.holds(probe))
-      close(frameless_.closed_by(probe, run, *atlas_, vantage.now, vantage.sure_slot), incarnation,
+      close(frameless_.closed_by(probe, run, *atlas_, vantage.now, vantage.sure_slot) - spared, incarnation,
             Reason::not_capturing);
-    usable.fleeting = !run.endings.empty() || frameless_.holds(probe);
-    // Only time that has passed can be closed, for the probe may run again at any moment.
-    for (const auto& [reason, from] : run.endings)
-      close(RangeSet({from, vantage.sure_slot}) - (may_come_back ? paused : RangeSet()), incarnation, reason);
+    usable.fleeting |= !run.endings.empty() || frameless_.holds(probe);
+    for (const auto& [reason, from] : run.endings) {
+      const RangeSet slots = RangeSet({from, end_of_ending(vantage, run, from)}) - spared;
+      close(may_come_back ? slots - paused : slots, incarnation, reason);
+    }
   }
   if (const auto since = roll_.retired_since(probe); since && *since <= vantage.sure_through) {
     usable.fleeting = true;
-    close(SlotRange{earliest_slot, vantage.sure_slot}, 0, Reason::retired);
+    // Every collector's clock may be ahead. Batches that are much older than those clocks are a replay, and tell
+    // nothing.
+    const Slot borne_out = intake_.newest_slot() + 1 + (vantage.now - intake_.newest_slot_at()) / slot_length;
+    const bool is_live = vantage.sure_slot - borne_out < most_clock_lead;
+    close(SlotRange{earliest_slot, is_live ? std::min(borne_out, vantage.sure_slot) : vantage.sure_slot}, 0,
+          Reason::retired);
   }
   if (vantage.now - vantage.sure_through < 1s) close(roll_.given_up(probe), 0, Reason::never_reported);
 }

@@ -28,6 +28,7 @@ struct Usable {
 /// One site's input, for one shard.
 struct SiteInput {
   std::vector<std::pair<config::ProbeId, Usable>> probes;  ///< In the order of Atlas::sites().
+  AtlasPtr atlas;
 };
 using SiteInputPtr = std::shared_ptr<const SiteInput>;
 
@@ -75,6 +76,10 @@ class Coverage {
   void renew(View& view, const Vantage& vantage, config::SiteId id) const;
   [[nodiscard]] ShardSet held_alike(const Vantage& vantage, config::ProbeId probe) const;
   void add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId probe, RangeSet& taken) const;
+  /// The slots that the probe may yet fill from another data folder than that of its current run.
+  [[nodiscard]] RangeSet left_to_other_copies(config::ProbeId probe, const Runs& runs, bool& fleeting) const;
+  /// Where the ending that `run` declared from `from` stops.
+  [[nodiscard]] Slot end_of_ending(const Vantage& vantage, const Run& run, Slot from) const;
   [[nodiscard]] Slot claimed_through(config::ProbeId probe, const RangeSet& known) const;
   [[nodiscard]] RangeSet paused_slots(const Vantage& vantage) const;
   /// Whether the probe has come back after its input ended, with batches that were old by then.

@@ -7,21 +7,15 @@ namespace {
 
 TEST(Coverage, ALiveProbeThatComesBackDoesNotHoldUpOldSecondsAsAReplayWould) {
   Rig rig(1, 3, 2);
-  const auto end_input = [&](const std::string& name) {
-    Rig::Probe& probe = rig.probes[name];
-    probe.live = false;
-    rig.offer(name, batch::Gap{config::id_of(name), {slot_at(rig.world.now()), latest_slot}, probe.incarnation});
-  };
-  rig.all_go_live();
-  rig.world.run_for(5s);
-  rig.probes["s1-h"].cut = true;
-  const Second ended_at = rig.now();
-  end_input("s1-h");
-  rig.world.run_for(70s);
-  end_input("s0-e");
+  const Second ended_at = rig.now() + 5;
+  for (const char* name : {"s0-e", "s0-h", "s1-e"}) rig.go_live(name);
+  rig.world.run_for(75s);
+  rig.probes["s0-e"].live = false;
+  rig.offer("s0-e",
+            batch::Gap{config::id_of("s0-e"), {slot_at(rig.world.now()), latest_slot}, rig.probes["s0-e"].incarnation});
   rig.world.run_for(1s);
   rig.go_live("s0-e");
-  rig.probes["s1-h"].cut = false;
+  rig.replay("s1-h", ended_at - 2, ended_at);
   rig.world.run_for(8s);
   const std::vector<results::Row> rows = rig.paths("c1", ended_at + 8, ended_at + 10).rows;
   ASSERT_FALSE(rows.empty());

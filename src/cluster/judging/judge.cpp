@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "batch/roster.h"
+
 namespace sojourn::cluster {
 
 namespace {
@@ -43,6 +45,8 @@ void Bin::empty_out() {
 }
 
 void Judge::prepare(const Docket& docket) {
+  version_ = docket.era.version;
+  if (!docket.input.empty()) atlas_ = docket.input.begin()->second->atlas;
   if (network_ != docket.era.network) return start_afresh(docket, std::bind_front(&Judge::reread, this));
   for (const auto& [site, input] : docket.input) {
     for (const auto& [probe, usable] : input->probes) update_gaps(probe, usable);
@@ -132,20 +136,32 @@ bool Judge::feed(config::ProbeId probe, const Usable& usable, SlotRange slots, F
       for (Slot slot = range.begin; slot < range.end; ++slot) {
         const store::BatchId id{probe, slot, incarnation};
         const auto part = store_.load(id, only(shard_));
-        if (!part) spdlog::warn("saved input is damaged: {}", part.error().message);
+        if (!part) spdlog::warn("cannot read saved input: {}", part.error().message);
         findings.damaged |= !part;
         if (!part || part->shards == 0) {
           findings.missing.push_back(store::holding_of(id, only(shard_)));
           continue;
         }
         findings.bytes_read += part->bytes();
-        matcher_->add(part->header, part->slices);
+        matcher_->add(as_judged(part->header), part->slices);
         loaded.add(slot);
         fed = true;
       }
     }
   }
   return fed;
+}
+
+/// A restore may have lost the network file that the probe followed. If its site had other probes in that, packets
+/// may have passed a tap that this verdict does not know.
+std::shared_ptr<const batch::Header> Judge::as_judged(std::shared_ptr<const batch::Header> header) const {
+  if (header->network_version <= version_ || header->roster == batch::roster_of(*network_, header->site) ||
+      std::ranges::count(atlas_->eras(), header->network_version, &Era::version) > 0)
+    return header;
+  auto doubted = std::make_shared<batch::Header>(*header);
+  const auto length_us = static_cast<uint32_t>(std::max(header->clock.length, slot_length) / 1us);
+  doubted->unhealthy.insert(doubted->unhealthy.begin(), {0, length_us, Reason::settings_differ});
+  return doubted;
 }
 
 Finding Judge::answer(const Docket& docket, const Question& question, Findings& findings) {

@@ -78,12 +78,15 @@ class Judge {
   /// Returns whether anything was added.
   bool feed(const Docket& docket, config::Lane lane, auto slots_of, Findings& findings);
   bool feed(config::ProbeId probe, const Usable& usable, SlotRange slots, Findings& findings);
+  [[nodiscard]] std::shared_ptr<const batch::Header> as_judged(std::shared_ptr<const batch::Header> header) const;
   [[nodiscard]] Finding answer(const Docket& docket, const Question& question, Findings& findings);
 
   store::InputStore& store_;
   Shard shard_;
   std::weak_ptr<Bin> bin_;
   config::NetworkPtr network_;
+  uint64_t version_ = 0;  // Of that file.
+  AtlasPtr atlas_;
   std::optional<match::Matcher> matcher_;
   bool misled_ = false;  // The matcher has asked again for a slice that is damaged or gone.
   boost::unordered_flat_map<config::ProbeId, RangeSet> loaded_;

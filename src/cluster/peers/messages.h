@@ -63,6 +63,7 @@ struct Beat {
 struct Notice {
   std::vector<store::Holding> added;
   std::vector<store::Holding> removed;
+  std::vector<store::Holding> unsure;  ///< Of those added, the ones that a killed process may have failed to sync.
 };
 
 struct LedgerNews {

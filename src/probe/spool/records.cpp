@@ -7,6 +7,15 @@ namespace {
 
 tl::unexpected<Error> as_damage(const Error& error) { return fail(Error{error.message, true}); }
 
+Result<SpoolRecord> unpack_record(ByteView payload) {
+  if (payload.size() < 2 || payload[0] != 1) return unpack<SpoolRecord>(spool_format, payload);
+  // Version 1 differs only in that its ledger ends before the origin.
+  Bytes bytes(payload.begin(), payload.end());
+  bytes[0] = spool_format.version;
+  if (bytes[1] == SpoolRecord(Ledger()).index()) bytes.push_back(0);
+  return unpack<SpoolRecord>(spool_format, bytes);
+}
+
 }  // namespace
 
 void write_report(ByteWriter& out, const batch::Report& report, bool placed) {
@@ -19,7 +28,7 @@ void write_ledger(ByteWriter& out, const Ledger& ledger) { frame_record(out, pac
 Result<> scan_spool_file(const File& file, const std::function<void(Extent, SpoolRecord)>& visit) {
   Result<> understood;
   SOJOURN_TRY(scan_records(file, [&](Extent extent, ByteView payload) {
-    auto record = unpack<SpoolRecord>(spool_format, payload);
+    auto record = unpack_record(payload);
     if (record) return visit(extent, std::move(*record));
     understood = as_damage(record.error());
   }));
@@ -29,7 +38,7 @@ Result<> scan_spool_file(const File& file, const std::function<void(Extent, Spoo
 Result<batch::Report> read_report(const File& file, Extent extent) {
   const auto payload = read_record(file, extent);
   SOJOURN_TRY(payload);
-  const auto record = unpack<SpoolRecord>(spool_format, *payload);
+  const auto record = unpack_record(payload->view());
   if (!record) return as_damage(record.error());
   const auto* stored = std::get_if<StoredReport>(&*record);
   if (stored == nullptr) return as_damage({fmt::format("the record at byte {} is not a report", extent.offset)});

@@ -7,7 +7,7 @@
 
 namespace sojourn::probe {
 
-inline constexpr Format spool_format{"the spool", 1};
+inline constexpr Format spool_format{"the spool", 2};
 
 struct StoredReport {
   SlotRange slots;
@@ -23,6 +23,7 @@ struct Ledger {
   RangeSet owed;                   ///< Not acknowledged. What is owed and cannot be found is declared a gap.
   RangeSet owed_gaps;              ///< The part of that which is known to be gaps, so that batches can be counted.
   uint64_t next_unplaced = 0;      ///< The unplaced segments before this number have been placed.
+  uint64_t origin = 0;             ///< The incarnation that began with an empty spool, or 0 if that is not known.
 };
 
 using SpoolRecord = std::variant<StoredReport, Ledger>;

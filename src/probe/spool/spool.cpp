@@ -19,6 +19,7 @@ constexpr uint64_t least_free_bytes = 256 << 20;
 /// What one file adds to the age of those before it, at most. Its slots may span far more, if a clock leapt.
 constexpr Slot most_age_per_file = 60 * slots_per_second;
 const std::string file_note = "file";
+constexpr Format note_format{"the note of the capture file", 1};
 
 bool is_open_ended(const Report& report) { return slots_of(report).end == latest_slot; }
 
@@ -44,8 +45,10 @@ Result<std::unique_ptr<Spool>> Spool::open(Disk& disk, SpoolSettings settings, u
   SOJOURN_TRY(spool->recover());
   SOJOURN_TRY(spool->make_way_for_file());
   spool->ledger_.incarnation = std::max(spool->ledger_.incarnation + 1, least_incarnation);
+  if (spool->placed_.all().empty() && spool->unplaced_.all().empty())
+    spool->ledger_.origin = spool->ledger_.incarnation;
   spool->commit();
-  std::ignore = save_whole(disk, file_note, pack(spool_format, settings.file_begins.value_or(Nanos::min())));
+  std::ignore = save_whole(disk, file_note, pack(note_format, settings.file_begins.value_or(Nanos::min())));
   return spool;
 }
 
@@ -92,7 +95,7 @@ Result<> Spool::recover() {
 Result<> Spool::make_way_for_file() {
   if (!settings_.file_begins || slot_at(*settings_.file_begins) + 1 >= ledger_.resume_at) return {};
   const std::optional<SharedBytes> note = load_whole(disk_, file_note).value_or(std::nullopt);
-  if (note && unpack<Nanos>(spool_format, *note).value_or(Nanos::min()) == settings_.file_begins) return {};
+  if (note && unpack<Nanos>(note_format, *note).value_or(Nanos::min()) == settings_.file_begins) return {};
   if (!(ledger_.owed - ledger_.owed_gaps).empty() || !unplaced_.all().empty()) {
     if (!note) return {};  // Most likely it is the same file.
     return fail("it holds unsent reports from later than this capture; give the capture a --data-dir of its own");

@@ -354,9 +354,9 @@ TEST_F(SpoolTest, CarriesOnWithAFileIfItHasNoNoteOfWhichItRead) {
 TEST_F(SpoolTest, RefusesAnotherProbesSpoolAndANewerFormat) {
   EXPECT_THAT(Spool::open(*disk, {.probe = 8}, 1).error().message, HasSubstr("another probe"));
   ByteWriter out;
-  frame_record(out, pack({"", 2}, 0));
+  frame_record(out, pack({"", 3}, 0));
   or_throw(or_throw(disk->open(files().back().name))->append(out.view()));
-  EXPECT_THAT(Spool::open(*disk, settings, 1).error().message, HasSubstr("format version 2"));
+  EXPECT_THAT(Spool::open(*disk, settings, 1).error().message, HasSubstr("format version 3"));
 }
 
 }  // namespace

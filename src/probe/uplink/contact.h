@@ -19,7 +19,6 @@ struct Contact {
   Nanos round_trip{};             ///< The shortest on this connection, or else on the last.
   Nanos wall_offset{};            ///< Its wall clock is at least the steady clock plus this.
   uint64_t directory_digest = 0;
-  uint64_t directory_bytes = 0;
   bool downloading = false;
   bool has_answered = false;  ///< On the last connection that opened.
   Nanos excused_until{};      ///< Silence before this is not its fault.

@@ -66,7 +66,9 @@ void Uplink::tick() {
   const bool was_paused = now - std::exchange(ticked_at_, now) > 3 * tick_interval;
   const auto ping_is_due = [&](const Contact& contact) {
     const Nanos interval = in_use(contact) ? active_ping_interval : standby_ping_interval;
-    return contact.ready() && now - contact.pinged_at > interval - tick_interval / 2;
+    // A machine that has lost power resets the connection only once it is sent something.
+    const bool is_open = contact.ready() || contact.is_open_but_mute(now, budget_.handshake_time);
+    return is_open && now - contact.pinged_at > interval - tick_interval / 2;
   };
   const bool active_pings = active_ != nullptr && ping_is_due(*active_);
   for (Contact& contact : contacts_) {
@@ -189,7 +191,11 @@ void Uplink::keep_two_connected() {
   for (Contact& contact : contacts_) {
     // A warm connection is kept until a better one has answered.
     const bool takes_a_dial = contact.dialling() && !contact.is_open_but_mute(now, budget_.handshake_time);
-    const bool surplus = (contact.ready() ? proven : promising) >= 2 || (takes_a_dial && dials_left == 0);
+    const bool is_other_way = std::ranges::any_of(contacts_, [&](const Contact& other) {
+      return &other != &contact && other.member.name == contact.member.name && other.ready();
+    });
+    const bool surplus =
+        (contact.ready() ? proven : promising) >= 2 || (takes_a_dial && dials_left == 0) || is_other_way;
     if (surplus && !in_use(contact)) hang_up(contact);
     if (takes_a_dial && contact.client) --dials_left;
     // In turn, so that a collector that never answers does not take every dial.
@@ -198,7 +204,8 @@ void Uplink::keep_two_connected() {
       next = &contact;
     }
     if (contact.shunned_until > now || is_still_stuck(contact)) continue;
-    promising += contact.ready() || contact.failed_dials == 0 ? 1 : 0;
+    const bool may_answer = contact.failed_dials == 0 && !is_other_way && (takes_a_dial || !contact.client);
+    promising += contact.ready() || may_answer ? 1 : 0;
     proven += contact.ready() ? 1 : 0;
   }
   const auto is_fresh_redial = [&](const Contact& contact) {
@@ -353,7 +360,6 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
   contact.has_answered = true;
   contact.wall_offset = pong.wall - now;
   contact.directory_digest = pong.directory_digest;
-  contact.directory_bytes = pong.directory_bytes;
   hooks_.on_round_trip({ping_sent, pong.wall, now});
   if (first) begin_using(contact, ping_sent);
   if (&contact == active_) fetch_directory();
@@ -364,12 +370,9 @@ void Uplink::fetch_directory() {
   if (contact.downloading || contact.directory_digest == 0 || contact.directory_digest == directory_digest_) return;
   directory_digest_ = contact.directory_digest;
   contact.downloading = true;
-  // TCP's slow start takes some round trips more.
-  const std::chrono::duration<double> transfer(
-      static_cast<double>(std::min<uint64_t>(contact.directory_bytes, batch::largest_directory_bytes)) /
-      budget_.paced_rate);
-  contact.excused_until = loop_.steady_now() + 2 * std::chrono::ceil<Nanos>(transfer) + 4 * contact.round_trip;
-  contact.client->request_directory();
+  // Pongs wait behind a piece, and TCP's slow start takes some round trips more.
+  contact.excused_until = loop_.steady_now() + 2 * batch::directory_piece_time + 4 * contact.round_trip;
+  contact.client->request_directory(hooks_.network());
   pay(contact);
 }
 

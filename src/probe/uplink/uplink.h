@@ -26,6 +26,7 @@ class Uplink {
  public:
   struct Hooks {
     std::function<batch::ProbeStatus()> status;
+    std::function<config::NetworkPtr()> network;  ///< The file that the probe follows.
     std::function<void(const RoundTrip&)> on_round_trip;
     std::function<void(const batch::Directory&)> on_directory;
     Task on_acknowledged;

@@ -1,0 +1,211 @@
+// Nothing closes time that a probe can still fill.
+#include <gmock/gmock.h>
+
+#include "cluster/events.h"
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using results::State;
+
+class Closing : public testing::Test {
+ protected:
+  Closing() {
+    for (auto& [name, probe] : rig.probes) probe.origin = 2;
+    rig.all_go_live();
+    rig.world.run_for(8s);
+  }
+
+  /// Reports as a second copy of the probe, which has a data folder of its own.
+  void report_as_copy(const batch::Report& report) {
+    const Rig::Server& server = rig.servers["c1"];
+    server.host->post([&server, report] {
+      server.collector->hear(id, copy, {.origin = copy});
+      server.collector->save(report, [](const Result<>& saved) { EXPECT_TRUE(saved); });
+    });
+    rig.world.run_for(100ms);
+  }
+
+  void replay_as_copy(Second begin, Second end) {
+    report_as_copy(batch::Gap{id, {earliest_slot, first_slot_of(begin)}, copy});
+    for (Slot slot = first_slot_of(begin); slot < first_slot_of(end); ++slot) {
+      batch::Batch batch = rig.batch_of(name, slot);
+      batch.header.incarnation = copy;
+      report_as_copy(batch);
+    }
+    report_as_copy(batch::Gap{id, {first_slot_of(end), latest_slot}, copy});
+  }
+
+  /// Returns the first slot that it has not reported.
+  Slot end_stream(const std::string& probe) {
+    rig.world.run_for(slot_length - rig.world.now() % slot_length + slot_length / 2);
+    rig.probes[probe].live = false;
+    const Slot end = slot_at(rig.world.now());
+    rig.offer(probe, batch::Gap{config::id_of(probe), {end, latest_slot}, rig.probes[probe].incarnation});
+    return end;
+  }
+
+  /// The probe's uplink is down while `meanwhile` runs and for 20 s more, and all of that time must be measured.
+  void expect_outage_measured(const Task& meanwhile = [] {}) {
+    probe.cut = true;
+    const Second begin = rig.now() + 4;
+    meanwhile();
+    rig.world.run_for(20s);
+    probe.cut = false;
+    EXPECT_EQ(rig.await_final("c2", begin, rig.now(), 20s), "");
+  }
+
+  static constexpr uint64_t copy = 1000;
+  static inline const std::string name = "s1-h";
+  static inline const config::ProbeId id = config::id_of(name);
+  Rig rig{1, 3, 2};
+  Rig::Probe& probe = rig.probes[name];
+};
+
+TEST_F(Closing, TheEndOfAStreamLeavesLaterTimeToARunThatIsOutOfReach) {
+  const Slot ended = end_stream(name);
+  rig.world.run_for(4s);
+  probe.live = true;
+  rig.offer(name, batch::Gap{id, {ended, slot_at(rig.world.now())}, ++probe.incarnation});
+  expect_outage_measured();
+}
+
+TEST_F(Closing, WhenAllStreamsEndTheirLastSecondsTurnFinal) {
+  for (const auto& [each, state] : rig.probes) {
+    end_stream(each);
+    rig.world.run_for(1s);
+  }
+  rig.world.run_for(15s);
+  EXPECT_EQ(rig.status("c1").oldest_unfinished, std::nullopt);
+}
+
+TEST_F(Closing, AReplayUnderALiveProbesNameLeavesItsLaterBacklogs) {
+  replay_as_copy(rig.now() - 86'400, rig.now() - 86'398);
+  rig.world.run_for(40s);
+  expect_outage_measured();
+}
+
+TEST_F(Closing, AReplayLeavesTheBacklogOfALiveProbeThatIsOutOfReach) {
+  expect_outage_measured([this] {
+    rig.world.run_for(20s);
+    replay_as_copy(rig.now() - 86'400, rig.now() - 86'398);
+  });
+}
+
+TEST_F(Closing, ASecondCopyLeavesTheBacklogOfTheFirst) {
+  probe.lag = 20 * slots_per_second;
+  const Second begin = rig.now() + 1;
+  const Rig::Server& server = rig.servers["c2"];
+  repeat(*server.host, 1s,
+         [this, &server] { server.collector->hear(id, probe.incarnation, {.origin = probe.origin}); });
+  rig.world.run_for(15s);
+  report_as_copy(batch::Gap{id, {earliest_slot, slot_at(rig.world.now())}, copy});
+  EXPECT_EQ(rig.await_final("c2", begin, rig.now(), 40s), "");
+}
+
+TEST_F(Closing, AProbesGapsCountAgainOnceASecondCopyHasStopped) {
+  report_as_copy(batch::Gap{id, {earliest_slot, slot_at(rig.world.now())}, copy});
+  rig.world.run_for(8s);
+  const Second begin = rig.now();
+  probe.live = false;
+  rig.world.run_for(10s);
+  probe.live = true;
+  rig.offer(name, batch::Gap{id, {first_slot_of(begin), slot_at(rig.world.now())}, probe.incarnation});
+  rig.world.run_for(8s);
+  const auto rows = rig.paths("c1", begin, begin + 10).rows;
+  EXPECT_EQ(std::ranges::count(rows, State::final, &results::Row::state), 20);
+}
+
+TEST(Replay, ThatIsResumedKeepsTheRestOfItsFile) {
+  constexpr Second then = 1'400'000'000;
+  Rig rig(3, 3, 2);
+  for (auto& [name, probe] : rig.probes) {
+    probe.origin = probe.incarnation + 1;
+    rig.replay(name, then + 86'400, then + 86'410);
+  }
+  rig.world.run_for(10s);
+  for (auto& [name, probe] : rig.probes) {
+    probe.origin = probe.incarnation + 1;
+    rig.replay(name, then, then + 60);
+  }
+  Rig::Probe& stopped = rig.probes["s1-h"];
+  const Slot stop = first_slot_of(then + 10);
+  stopped.unacknowledged.erase(stopped.unacknowledged.lower_bound({stop, 0}), stopped.unacknowledged.end());
+  rig.world.run_for(40s);
+  ++stopped.incarnation;
+  for (Slot slot = stop; slot < first_slot_of(then + 60); ++slot) {
+    rig.offer("s1-h", rig.batch_of("s1-h", slot));
+    rig.world.run_for(100ms);
+  }
+  EXPECT_EQ(rig.await_final("c1", then + 1, then + 55, 10s), "");
+}
+
+TEST_F(Closing, AReturnEndsARetirementThoughEtcdIsAwayAndCollectorsRestart) {
+  probe.cut = true;
+  ASSERT_TRUE(rig.order(order::Retire{name}));
+  rig.world.run_for(8s);
+  const auto set_etcd_cut = [this](bool cut) {
+    for (const auto& [collector, server] : rig.servers) rig.world.set_cut(collector, fakes::etcd_name, cut);
+  };
+  set_etcd_cut(true);
+  probe.cut = false;
+  rig.world.run_for(15s);
+  expect_outage_measured([&] {
+    rig.world.run_for(1s);
+    for (const char* collector : {"c1", "c2", "c3"}) rig.crash(collector, false);
+    for (const char* collector : {"c1", "c2", "c3"}) rig.start(collector);
+    rig.world.run_for(15s);
+    set_etcd_cut(false);
+  });
+  EXPECT_FALSE(rig.status("c1").probes.back().retired);
+}
+
+TEST(RemovedProbe, IsWaitedForWhileItDeliversWhatItCapturedWhenListed) {
+  Rig rig(1, 3, 3);
+  rig.all_go_live();
+  rig.world.run_for(3s);
+  const Second begin = rig.now() + 1;
+  rig.probes["s2-h"].lag = 100 * slots_per_second;
+  rig.world.run_for(105s);
+  ASSERT_TRUE(rig.order(order::Apply{"fewer.toml", network_text(2)}));
+  const Second removed = rig.servers["c1"].collector->directory()->revisions.back().in_force_from;
+  EXPECT_EQ(rig.await_final("c2", begin, removed, 120s), "");
+}
+
+TEST(Replay, IsNotWhatAProbeIsThatWasLongOutOfReach) {
+  Rig rig(1, 3, 2);
+  const Second begin = rig.now();
+  rig.replay("s0-e", begin - 20, begin - 10);
+  rig.world.run_for(1s);
+  Rig::Probe& late = rig.probes["s0-e"];
+  late.cut = true;
+  late.started = rig.world.now();
+  for (const char* name : {"s0-e", "s0-h", "s1-e"}) rig.go_live(name);
+  rig.world.run_for(100s);
+  rig.replay("s1-h", begin - 20, begin - 10);
+  rig.world.run_for(1s);
+  late.cut = false;
+  rig.world.run_for(15s);
+  const auto rows = rig.ask("c1", {.start = begin + 20, .end = begin + 22, .src_site = "s0"}).rows;
+  ASSERT_FALSE(rows.empty());
+  for (const results::Row& row : rows) EXPECT_EQ(row.state, State::final) << row.time;
+}
+
+TEST(FastClock, ClosesNoTimeThatIsYetToComeForARetiredProbe) {
+  Rig rig(1, 1, 2);
+  rig.crash("c1", false);
+  rig.start("c1");
+  rig.servers["c1"].host->set_clock_offset(8s);
+  rig.all_go_live();
+  rig.world.run_for(11min);
+  for (const char* name : {"s1-e", "s1-h"}) rig.probes[name].live = false;
+  for (const char* name : {"s1-e", "s1-h"}) ASSERT_TRUE(rig.order(order::Retire{name}));
+  rig.world.run_for(10s);
+  for (const char* name : {"s1-e", "s1-h"}) rig.go_live(name);
+  const Second back = rig.now() + 1;
+  EXPECT_EQ(rig.await_final("c1", back, back + 8, 20s), "");
+}
+
+}  // namespace
+}  // namespace sojourn::cluster

@@ -1,0 +1,172 @@
+// Acknowledged input stays, and stays readable, until every second that reads it is final.
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "batch/roster.h"
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using results::State;
+using testing::IsEmpty;
+
+std::vector<results::Row> unfinished(Rig& rig, Second begin, Second end) {
+  return rig.ask("c1", {.start = begin, .end = end, .state = State::provisional}).rows;
+}
+
+void set_input_unreadable(fakes::FakeDisk& disk, bool unreadable) {
+  for (const FileInfo& file : or_throw(disk.list("input/")))
+    disk.set_unreadable(file.name, 0, unreadable ? UINT64_MAX : 0);
+}
+
+TEST(Keeping, CollectorsOnBareMountPointsAcknowledgeNothing) {
+  for (const int collectors : {1, 3}) {
+    Rig rig(1, collectors, 2);
+    rig.all_go_live();
+    rig.world.run_for(8s);
+    const Second begin = rig.now();
+    std::map<std::string, std::unique_ptr<fakes::FakeDisk>> others;
+    const auto restart_on_other_disks = [&] {
+      for (auto& [name, server] : rig.servers) {
+        rig.crash(name, false);
+        std::swap(server.disk, others.try_emplace(name, std::make_unique<fakes::FakeDisk>()).first->second);
+      }
+      for (const auto& [name, server] : rig.servers) rig.start(name);
+    };
+    restart_on_other_disks();
+    rig.world.run_for(20s);
+    restart_on_other_disks();
+    EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 20s), "") << collectors;
+  }
+}
+
+TEST(Keeping, ARenamedSitesLanesFindTheBatchesThatHaveItsOtherName) {
+  Rig rig(1, 3, 3);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  const Second begin = rig.now();
+  rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = true;
+  rig.world.run_for(10s);
+  ASSERT_TRUE(rig.order(order::Apply{"renamed.toml", boost::replace_all_copy(network_text(3), "\"s0\"", "\"t0\"")}));
+  rig.world.run_for(80s);
+  rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = false;
+  rig.world.run_for(20s);
+  EXPECT_THAT(unfinished(rig, begin, begin + 60), IsEmpty());
+}
+
+TEST(Keeping, ALostNetworkFileMakesLossUnknownOnlyWhereItHadOtherProbes) {
+  constexpr Second then = 1'400'000'000;
+  for (const bool same_probes : {true, false}) {
+    Rig rig(1, 1, 2);
+    const config::NetworkPtr network = rig.servers["c1"].collector->network();
+    for (auto& [name, probe] : rig.probes) {
+      rig.replay(name, then, then + 20);
+      for (auto& [key, waiting] : probe.unacknowledged) {
+        auto* batch = std::get_if<batch::Batch>(&waiting.first);
+        if (batch == nullptr) continue;
+        batch->header.network_version = 2;
+        batch->header.roster = batch::roster_of(*network, batch->header.site) ^ (same_probes ? 0 : 1);
+      }
+    }
+    EXPECT_EQ(rig.await_final("c1", then + 1, then + 15, 10s).empty(), same_probes);
+    EXPECT_THAT(unfinished(rig, then, then + 20), IsEmpty());
+    uint64_t lost = 0;
+    for (const results::Row& row : rig.paths("c1", then, then + 20).rows) lost += row.lost;
+    EXPECT_EQ(lost > 0, same_probes);
+  }
+}
+
+TEST(Keeping, InputThatFailsToReadForAWhileCountsOnceItReads) {
+  for (const bool restart : {false, true}) {
+    Rig rig(1, 1, 2);
+    rig.all_go_live();
+    rig.world.run_for(3s);
+    const Second begin = rig.now();
+    rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = true;
+    rig.world.run_for(30s);
+    set_input_unreadable(*rig.servers["c1"].disk, true);
+    if (restart) {
+      rig.crash("c1", false);
+      rig.start("c1");
+    }
+    rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = false;
+    rig.world.run_for(20s);
+    set_input_unreadable(*rig.servers["c1"].disk, false);
+    EXPECT_EQ(rig.await_final("c1", begin, begin + 30, 20s), "") << restart;
+  }
+}
+
+TEST(Keeping, ALedgerThatFailsToReadAtTheStartIsTakenInLater) {
+  constexpr Second then = 1'400'000'000;
+  Rig rig(1, 1, 2);
+  for (const char* name : {"s0-e", "s0-h"}) rig.replay(name, then, then + 10);
+  rig.world.run_for(3s);
+  rig.crash("c1", false);
+  rig.servers["c1"].disk->set_unreadable("ledger");
+  rig.start("c1");
+  for (const char* name : {"s1-e", "s1-h"}) rig.replay(name, then, then + 10);
+  rig.world.run_for(3s);
+  for (const FileInfo& file : or_throw(rig.servers["c1"].disk->list("")))
+    rig.servers["c1"].disk->set_unreadable(file.name, 0, 0);
+  rig.world.run_for(10s);
+  EXPECT_THAT(unfinished(rig, then - 10, then + 20), IsEmpty());
+  EXPECT_THAT(or_throw(rig.servers["c1"].disk->list("unread")), IsEmpty());
+}
+
+TEST(Keeping, ABacklogThatWaitsForAnotherLeavesRoomForThat) {
+  Rig rig(8, 3, 3);
+  rig.all_go_live();
+  const Second begin = rig.now() + 1;
+  rig.world.run_for(2s);
+  const auto set_cut = [&rig](const std::string& site, bool cut) {
+    rig.probes[site + "-h"].cut = rig.probes[site + "-e"].cut = cut;
+  };
+  set_cut("s1", true);
+  set_cut("s2", true);
+  for (auto& [name, server] : rig.servers) server.disk->set_capacity(4'000'000);
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.probes["s0-h"].unacknowledged.size() > 40; }, 1h));
+  set_cut("s1", false);
+  rig.world.run_for(60s);
+  set_cut("s2", false);
+  EXPECT_EQ(rig.await_final("c1", begin, begin + 60, 120s), "");
+}
+
+TEST(Keeping, ABatchWhoseSyncFailedInAKilledProcessIsWrittenAgainBeforeItIsAcknowledged) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Rig rig(seed, 1, 2);
+    rig.all_go_live();
+    rig.world.run_for(3s);
+    const Second begin = rig.now();
+    rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = true;
+    rig.world.run_for(3s);
+    for (auto& [name, probe] : rig.probes) probe.cut = true;
+    rig.world.run_for(1s);
+    rig.crash("c1", false);
+    fakes::FakeDisk& disk = *rig.servers["c1"].disk;
+    {
+      // What the process leaves if it is killed before it learns that the sync has failed.
+      fakes::FakeDisk scratch;
+      const auto& report = rig.probes["s0-h"].unacknowledged.begin()->second.first;
+      const auto parcel = store::pack_parcel(std::get<batch::Batch>(report), all_shards);
+      or_throw(or_throw(store::InputStore::open(scratch)).store->append(std::array{parcel}));
+      const auto written = or_throw(scratch.open(or_throw(scratch.list("input/")).front().name));
+      const auto file = or_throw(disk.create("input/000000009999"));
+      or_throw(file->append(or_throw(written->read(0, written->size()))));
+      disk.set_failing(true);
+      ASSERT_FALSE(file->sync());
+      disk.set_failing(false);
+    }
+    rig.start("c1");
+    rig.probes["s0-h"].cut = rig.probes["s0-e"].cut = false;
+    rig.world.run_for(3s);
+    rig.crash("c1", true);
+    rig.start("c1");
+    rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = false;
+    EXPECT_EQ(rig.await_final("c1", begin, begin + 8, 15s), "") << seed;
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::cluster

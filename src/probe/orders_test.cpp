@@ -1,0 +1,110 @@
+// What a probe takes from the cluster's directory, and how soon.
+#include "probe/orders.h"
+
+#include <gmock/gmock.h>
+
+#include "batch/roster.h"
+#include "probe/probe_rig_test.h"
+
+namespace sojourn::probe {
+namespace {
+
+class OrdersTest : public ProbeRig {
+ protected:
+  void publish(batch::Directory directory) {
+    const auto shared = std::make_shared<const batch::Directory>(std::move(directory));
+    for (const auto& [name, collector] : collectors) collector->published = shared;
+  }
+  [[nodiscard]] Second now() const { return second_of(slot_at(world.now())); }
+};
+
+TEST_F(OrdersTest, ARestartTakesUpTheClockOfTheVersionInForce) {
+  TestProbe& probe = add_probe(network_text(1, "{ source = 'none' }"));
+  publish({{{1, 0, probe.settings.network->text}, {2, now() + 3, network_text()}}, {}});
+  probe.boot();
+  world.run_for(8s);
+  ASSERT_THAT(from(probe).status.clock_problem, testing::HasSubstr("restart the probe"));
+  probe.crash();
+  probe.boot();
+  world.run_for(5s);
+  EXPECT_EQ(from(probe).status.clock_problem, "");
+  const batch::Header& newest = from(probe).batches.rbegin()->second;
+  EXPECT_TRUE(newest.clock.anchor);
+  EXPECT_EQ(newest.network_version, 2U);
+  EXPECT_EQ(newest.roster, batch::roster_of(*probe.settings.network, newest.site));
+}
+
+TEST_F(OrdersTest, ANewAddressOfACollectorIsUsedUnlessOneIsGiven) {
+  const Member old{"c1", {"old", 1}};
+  const Member moved{"c1", {"new", 1}};
+  const std::string text = network_text() + "[[collector]]\nname = 'c1'\naddress = 'old:1'\n";
+  const config::NetworkPtr network = or_throw(config::parse_network(text, "test"));
+  fakes::Host& host = world.boot({Role::probe, "p0"});
+  fakes::FakeDisk disk;
+  Orders filed(host, disk, "p0", network, {}, earliest_slot);
+  Orders given(host, disk, "p0", network, {old}, earliest_slot);
+  for (Orders* orders : {&filed, &given}) {
+    orders->receive({{{1, 0, text}}, {moved}, 6});
+    orders->receive({{{1, 0, text}}, {old}, 5});
+  }
+  EXPECT_THAT(filed.collectors(), testing::ElementsAre(moved, old));
+  EXPECT_THAT(given.collectors(), testing::ElementsAre(old));
+  host.crash(false);
+}
+
+TEST_F(OrdersTest, ALargeFileReachesAProbeOnAThinLinkAndHoldsUpNoReport) {
+  link_mbps = 16;
+  const auto text = [this](int one_in, uint64_t seed) {
+    std::mt19937_64 random(seed);
+    std::string padded = network_text(one_in, declared_clock, link_mbps);
+    while (padded.size() < 90'000) padded += fmt::format("# {:x}\n", random());
+    return padded;
+  };
+  TestProbe& probe = add_probe(text(64, 1));
+  publish({{{1, 0, text(64, 1)}}, {}});
+  probe.boot();
+  world.run_for(10s);
+  const Nanos begin = world.now();
+  publish({{{1, 0, text(64, 1)}, {2, now() + 3, text(32, 1)}}, {}});
+  world.run_for(4s);
+  EXPECT_EQ(from(probe).status.network_version, 2U) << "a small change is in time";
+  publish({{{2, 0, text(32, 1)}, {3, now() + 3, text(32, 2)}}, {}});
+  world.run_for(120s);
+  EXPECT_EQ(from(probe).status.network_version, 3U);
+  EXPECT_EQ(probe.probe->view().uplink.failovers, 0U);
+  EXPECT_LT(worst_lag(probe, begin, world.now() - 3s), 2s);
+}
+
+TEST_F(OrdersTest, ADataFolderKeepsItsOrigin) {
+  TestProbe& probe = add_probe();
+  std::vector<uint64_t> origins;
+  for (const bool new_disk : {true, false, true}) {
+    if (new_disk) probe.disk = std::make_unique<fakes::FakeDisk>();
+    probe.boot();
+    world.run_for(3s);
+    origins.push_back(from(probe).status.origin);
+    probe.crash();
+  }
+  EXPECT_NE(origins[0], 0U);
+  EXPECT_EQ(origins[1], origins[0]);
+  EXPECT_GT(origins[2], origins[0]);
+}
+
+TEST_F(OrdersTest, CollectorsThatLosePowerBeforeTheirFirstPongKeepNoOtherFromBeingDialled) {
+  TestProbe& probe = add_probe();
+  std::vector<std::string> dialled;
+  probe.boot();
+  const auto two_are_dead = [&] {
+    for (auto& [name, collector] : collectors) {
+      if (collector->connections == 0 || std::ranges::count(dialled, name) > 0) continue;
+      dialled.push_back(name);
+      collector->host.crash(true);
+    }
+    return dialled.size() == 2;
+  };
+  ASSERT_TRUE(world.run_until(two_are_dead, 2s));
+  EXPECT_TRUE(world.run_until([&] { return !probe.probe->view().collector.empty(); }, 4s));
+}
+
+}  // namespace
+}  // namespace sojourn::probe
