@@ -17,6 +17,12 @@ ShardSet shard_between(config::SiteId src_site, config::SiteId dst_site) {
   return only(store::shard_of(config::Lane::between(src_site, dst_site)));
 }
 
+bool is_beyond_a_head(const results::Query& query, const ShardRecords& records) {
+  return query.after && std::ranges::any_of(*query.after, [&](const auto& place) {
+           return place.first < shard_count && place.second > records[place.first].head.height;
+         });
+}
+
 }  // namespace
 
 struct Gatherer::Gathering {
@@ -96,10 +102,15 @@ void Gatherer::query(results::Query query, std::function<void(results::Answer)> 
   const auto gathering = std::make_shared<Gathering>(Gathering{std::move(query), std::move(done), deadline});
   // A follower of the chains gets later blocks next time, so it need only learn when this collector is cut off.
   const results::Query& asked = gathering->query;
-  if (asked.after && !asked.after->empty() && !asked.evidence && loop_.steady_now() < confirmed_until_)
+  if (asked.after && !asked.after->empty() && !asked.evidence && loop_.steady_now() < confirmed_until_ &&
+      !is_beyond_a_head(asked, agreement_.records()))
     return begin(gathering, shards_of(asked));
   confirm([this, gathering](bool confirmed) {
     const ShardSet shards = shards_of(gathering->query);
+    if (confirmed && is_beyond_a_head(gathering->query, agreement_.records())) {
+      gathering->unavailable.emplace_back(
+          "the rows up to this cursor, which is from another cluster or from before a loss; start again without it");
+    }
     if (!confirmed) {
       gathering->unavailable.push_back(
           fmt::format("the newest rows of {}: {} reaches neither etcd nor every other collector",
