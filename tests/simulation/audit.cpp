@@ -54,6 +54,19 @@ std::vector<Row> with_gaps_alike(std::vector<Row> rows) {
   return rows;
 }
 
+/// What collectors may have taken for the probe's term when they judged `second`. Its first gap may not have reached
+/// them, and an ending holds only until they hear the next run.
+std::vector<SlotRange> terms_of(const Receipts::Account& account, Second second) {
+  const SlotRange own{first_slot_of(second), first_slot_of(second + 1)};
+  const Slot first = account.acknowledged.empty() ? latest_slot : account.acknowledged.hull().begin;
+  std::vector<SlotRange> terms{{first, latest_slot}};
+  if (first > own.begin) terms.push_back({std::min(first, account.opened_at), latest_slot});
+  for (const auto& [incarnation, slots] : account.endings) {
+    if (RangeSet(slots).overlaps(own)) terms.push_back({first, slots.begin});
+  }
+  return terms;
+}
+
 /// What the rows must be under one version of the network file.
 class Reference {
  public:
@@ -66,14 +79,32 @@ class Reference {
       }
       for (const SlotRange gap : RangeSet({earliest_slot, latest_slot}) - account.acknowledged)
         matcher_.add(batch::Gap{probe.id, gap});
-      matcher_.expect(probe.id, {account.acknowledged.hull().begin, latest_slot});
+      accounts_[probe.id] = &account;
       doubtful_[probe.site] |= stage.receipts.doubtful(probe.id);
     }
   }
 
-  /// Nothing if the receipts leave it open.
-  std::optional<Groups> rows(config::Lane lane, Second second) {
+  /// Those that are right. None if the receipts leave it open.
+  std::vector<Groups> rows(config::Lane lane, Second second) {
     if ((doubtful_[lane.low] | doubtful_[lane.high]).overlaps(match::reach(*network_, second, axis_error_))) return {};
+    std::vector<config::ProbeId> probes = network_->site(lane.low)->probes;
+    std::ranges::copy(network_->site(lane.high)->probes, std::back_inserter(probes));
+    std::vector<Groups> choices;
+    add_choices(lane, second, probes, choices);
+    return choices;
+  }
+
+ private:
+  void add_choices(config::Lane lane, Second second, std::span<const config::ProbeId> probes,
+                   std::vector<Groups>& choices) {
+    if (probes.empty()) return choices.push_back(judge(lane, second));
+    for (const SlotRange term : terms_of(*accounts_.at(probes.front()), second)) {
+      matcher_.expect(probes.front(), term);
+      add_choices(lane, second, probes.subspan(1), choices);
+    }
+  }
+
+  Groups judge(config::Lane lane, Second second) {
     std::vector<Row> rows;
     for (const match::Verdict& verdict : matcher_.judge(lane, second).verdicts) {
       for (const auto kind : {results::RowKind::path, results::RowKind::flow})
@@ -82,8 +113,8 @@ class Reference {
     return group(std::move(rows));
   }
 
- private:
   config::NetworkPtr network_;
+  std::map<config::ProbeId, const Receipts::Account*> accounts_;
   match::Matcher matcher_;
   Nanos axis_error_{};
   std::map<config::SiteId, RangeSet> doubtful_;
@@ -221,10 +252,12 @@ void check_against_receipts(Stage& stage, const Groups& rows) {
       const auto lane = config::Lane::between(config::id_of(emulator::site_name(route.src)),
                                               config::id_of(emulator::site_name(route.dst)));
       std::vector<Groups> choices;
+      bool is_known = true;
       for (const config::Revision* revision : revisions) {
-        if (auto expected = reference_of(*revision).rows(lane, second)) choices.push_back(std::move(*expected));
+        std::vector<Groups> expected = reference_of(*revision).rows(lane, second);
+        is_known &= !expected.empty();
+        std::ranges::move(expected, std::back_inserter(choices));
       }
-      const bool is_known = choices.size() == revisions.size();
       ++stage.outcome.counts[is_known ? "lane seconds with a reference" : "lane seconds without a reference"];
       if (is_known) compare(stage, route, second, choices, rows);
     }

@@ -8,6 +8,7 @@ void Receipts::offer(const batch::Report& report) {
   if (const auto* gap = std::get_if<batch::Gap>(&report)) {
     Account& account = accounts_[gap->probe];
     if (gap->slots.end == latest_slot) return void(account.endings.try_emplace(gap->incarnation, gap->slots));
+    if (gap->slots.begin == earliest_slot) account.opened_at = std::min(account.opened_at, gap->slots.end);
     return account.declared_gone.add(gap->slots);
   }
   const auto& batch = std::get<batch::Batch>(report);

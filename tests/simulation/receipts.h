@@ -16,6 +16,7 @@ class Receipts {
     RangeSet acknowledged;  ///< Batches.
     std::vector<batch::ClockEvidence> acknowledged_clocks;
     RangeSet declared_gone;
+    Slot opened_at = latest_slot;  ///< The earliest end of a gap that runs from the start of the axis.
     /// Gaps that run to the end of the axis, by incarnation. Each holds until a later run is acknowledged.
     std::map<uint64_t, SlotRange> endings;
     /// A gap was declared before the batch was acknowledged, or two runs offered it. Either outcome is right.
