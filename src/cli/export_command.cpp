@@ -1,4 +1,7 @@
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
+#include <thread>
 
 #include "api/export/ipfix_exporter.h"
 #include "base/transport.h"
@@ -6,6 +9,9 @@
 
 namespace sojourn::cli {
 namespace {
+
+/// TCP does not say when its bytes have been read, but a receiver that dies with some unread resets the connection.
+constexpr Nanos time_to_read = 3s;
 
 struct Options {
   RowOptions rows;
@@ -19,14 +25,32 @@ std::string check_destination(const std::string& text) {
   return fmt::format("write tcp://{0} or udp://{0} for a receiver, or ./{0} for a file", text);
 }
 
+std::unique_ptr<api::IpfixExporter> reconnect(const api::IpfixSettings& settings) {
+  for (;;) {
+    std::this_thread::sleep_for(1s);
+    if (auto exporter = api::IpfixExporter::open(settings)) return std::move(*exporter);
+  }
+}
+
 void run(Options& options) {
   if (!options.rows.follow) options.rows.parameters["state"] = "final";
+  const bool reconnects = options.rows.follow && options.ipfix.destination.starts_with("tcp://");
   // Opened at the first answer, so that a mistaken request does not empty the file.
   std::unique_ptr<api::IpfixExporter> exporter;
-  read_rows(options.rows, options.kind == "flow" ? results::RowKind::flow : results::RowKind::path, [&](auto rows) {
+  const auto take = [&](std::span<const results::Row> rows) {
     if (!exporter) exporter = or_throw(api::IpfixExporter::open(options.ipfix));
-    or_throw(exporter->send(rows));
-  });
+    for (;;) {
+      const bool had_read_all = exporter->is_closed_by_receiver();
+      const Result<> sent = exporter->send(rows);
+      if (!reconnects) or_throw(sent);
+      if (sent) return true;
+      spdlog::warn("{}; waiting for the receiver", sent.error().message);
+      exporter = reconnect(options.ipfix);
+      if (!had_read_all) return false;
+    }
+  };
+  read_rows(options.rows, options.kind == "flow" ? results::RowKind::flow : results::RowKind::path,
+            {take, reconnects ? time_to_read : 0s});
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <fstream>
 #include <thread>
 
@@ -51,10 +52,41 @@ std::string load_cursor(const std::filesystem::path& file) {
   return cursor;
 }
 
-/// The cursor is saved only after its rows were handed over, so a crash may repeat a page but never skips one.
-void save_cursor(const std::filesystem::path& file, const std::string& cursor) {
-  or_throw(io::replace_file(file, cursor + '\n'));
-}
+/// Moves past rows only once they are sure to have arrived, so a failure may repeat some but never skips one.
+class Bookmark {
+ public:
+  Bookmark(const RowOptions& options, Nanos unsure_for)
+      : file_(options.cursor_file),
+        has_start_(options.parameters.contains("start")),
+        unsure_for_(unsure_for),
+        sure_(file_.empty() ? "" : load_cursor(file_)) {}
+
+  /// With no cursor and no start, the stream begins at the newest rows.
+  [[nodiscard]] bool can_go_back() const { return has_start_ || !sure_.empty(); }
+  [[nodiscard]] const std::string& sure() const { return sure_; }
+
+  /// The rows before `cursor` have been handed over.
+  void pass(const std::string& cursor) {
+    const auto now = std::chrono::steady_clock::now();
+    unsure_.emplace_back(now, cursor);
+    const size_t before = unsure_.size();
+    for (; !unsure_.empty() && (!can_go_back() || now - unsure_.front().first >= unsure_for_); unsure_.pop_front())
+      sure_ = unsure_.front().second;
+    if (!file_.empty() && unsure_.size() != before) or_throw(io::replace_file(file_, sure_ + '\n'));
+  }
+
+  const std::string& go_back() {
+    unsure_.clear();
+    return sure_;
+  }
+
+ private:
+  std::filesystem::path file_;
+  bool has_start_;
+  Nanos unsure_for_;
+  std::string sure_;
+  std::deque<std::pair<std::chrono::steady_clock::time_point, std::string>> unsure_;
+};
 
 }  // namespace
 
@@ -169,14 +201,14 @@ void add_row_options(CLI::App& command, RowOptions& options) {
       ->excludes(follow);
 }
 
-void read_rows(const RowOptions& options, results::RowKind kind,
-               const std::function<void(std::span<const results::Row>)>& take) {
+void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& sink) {
   Collectors collectors(options.api, options.follow);
   const std::string noun = kind == results::RowKind::path ? "path" : "flow";
   const std::string route = options.follow ? "/api/v1/stream" : fmt::format("/api/v1/{}s", noun);
   ApiParameters parameters = options.parameters;
   if (options.follow) parameters.insert({{"kind", noun}, {"wait", "2"}});
-  if (!options.cursor_file.empty()) parameters["cursor"] = load_cursor(options.cursor_file);
+  Bookmark bookmark(options, sink.unsure_for);
+  if (!bookmark.sure().empty()) parameters["cursor"] = bookmark.sure();
   const bool ranked = parameters.contains("order") && parameters["order"] != "time";
   size_t wanted = ranked && options.limit == SIZE_MAX ? usual_ranking_rows : options.limit;
 
@@ -185,9 +217,16 @@ void read_rows(const RowOptions& options, results::RowKind kind,
   while (wanted > 0) {
     parameters["limit"] = std::to_string(ranked ? wanted : std::min(wanted, page_rows));
     const api::Page page = or_throw(api::parse_page(collectors.get(target_of(route, parameters))));
-    const auto rows = std::span(page.rows).first(std::min(wanted, page.rows.size()));
-    take(rows);
-    wanted -= rows.size();
+    // A cursor cannot stand inside one of the stream's pages.
+    const auto rows =
+        std::span(page.rows).first(std::min(options.cursor_file.empty() ? wanted : SIZE_MAX, page.rows.size()));
+    bool arrived = sink.take(rows);
+    while (!arrived && !bookmark.can_go_back()) arrived = sink.take(rows);
+    if (!arrived) {
+      parameters["cursor"] = bookmark.go_back();
+      continue;
+    }
+    wanted -= std::min(wanted, rows.size());
     for (const std::string& gap : page.unavailable) {
       if (gaps.insert(gap).second) spdlog::warn("unavailable: {}", gap);
     }
@@ -197,7 +236,7 @@ void read_rows(const RowOptions& options, results::RowKind kind,
     }
     if (!page.next) break;
     parameters["cursor"] = *page.next;
-    if (!options.cursor_file.empty() && rows.size() == page.rows.size()) save_cursor(options.cursor_file, *page.next);
+    bookmark.pass(*page.next);
   }
   if (!gaps.empty() && !options.follow) throw std::runtime_error("the answer is incomplete: see the warnings");
 }
@@ -214,15 +253,18 @@ void add_listing_command(CLI::App& app, results::RowKind kind) {
   pass_on(command, options->parameters, "state", "provisional or final")->excludes("--follow");
   pass_on(command, options->parameters, "order", "time, or worst first by loss, delay or variation")
       ->excludes("--follow");
-  command.add_option("--limit", options->limit, "Stop after this many rows")
+  command
+      .add_option("--limit", options->limit,
+                  "Stop after this many rows, or with --cursor-file at the end of their page")
       ->check(CLI::Range(1, INT32_MAX).description(""));
   add_format_option(command, options->format);
   command.callback([options, kind] {
     std::string text = results::heading(options->format);
-    read_rows(*options, kind, [&](std::span<const results::Row> rows) {
+    read_rows(*options, kind, {[&](std::span<const results::Row> rows) {
       for (const results::Row& row : rows) results::append_line(text, row, options->format);
       write_out(std::exchange(text, ""));
-    });
+      return true;
+    }});
   });
 }
 

@@ -59,9 +59,14 @@ struct RowOptions {
 /// Everything in RowOptions but the limit and the filters on flows.
 void add_row_options(CLI::App& command, RowOptions& options);
 
+struct RowSink {
+  /// Returns false if these rows, or those of the last `unsure_for`, may not have arrived. They then come again.
+  std::function<bool(std::span<const results::Row>)> take;
+  Nanos unsure_for{};
+};
+
 /// Hands over each page's rows. Throws at the end if some results were out of reach.
-void read_rows(const RowOptions& options, results::RowKind kind,
-               const std::function<void(std::span<const results::Row>)>& take);
+void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& sink);
 
 /// Adds `paths` or `flows`.
 void add_listing_command(CLI::App& app, results::RowKind kind);

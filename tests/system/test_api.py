@@ -69,8 +69,7 @@ def test_answers_and_parameters_are_as_described(cluster, path):
         others = {key: value for key, value in usual.items() if name != "last" or key not in WINDOW}
         example = NORTH if name == "src_site" else item.get("example", "")
         assert check_answer(cluster, path, **others | {name: example}) == 200, name
-        takes_any_site = path.endswith("evidence") and name.endswith("_site")
-        assert check_answer(cluster, path, **others | {name: "?"}) == (200 if takes_any_site else 400), name
+        assert check_answer(cluster, path, **others | {name: "?"}) == 400, name
     refusal = json.loads(fetch(cluster, path, nonsense=1, **usual)[2])["error"]
     assert set(refusal.split(" takes ")[1].split(", ")) == set(described)
 
@@ -228,3 +227,31 @@ def test_ipfix_over_the_network(cluster, tmp_path, kind):
         source.setblocking(False)
         (tmp_path / "paths.ipfix").write_bytes(source.makefile("rb").read())
     assert [record["cflow.packets"] for record in decode_ipfix(tmp_path / "paths.ipfix")] == ["100"] * SECONDS
+
+
+def test_a_limit_with_a_cursor_file_takes_whole_pages(cluster, tmp_path):
+    command = ["flows", "--dir", cluster.dir, *SELECTION, "--format", "jsonl", "--follow", "--limit", 1]
+    rows = []
+    while len(rows) < 2 * SECONDS:
+        rows += sojourn(*command, "--cursor-file", tmp_path / "place").stdout.splitlines()
+    assert len(set(rows)) == len(rows)
+
+
+def test_ipfix_over_tcp_sends_again_what_a_receiver_did_not_read(cluster, tmp_path):
+    command = ["export", "--dir", cluster.dir, *SELECTION, "--to"]
+    sojourn(*command, tmp_path / "whole.ipfix")
+    size = (tmp_path / "whole.ipfix").stat().st_size
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+        server.settimeout(60)
+        exporter = subprocess.Popen([SOJOURN, *command, f"tcp://127.0.0.1:{server.getsockname()[1]}", "--follow"])
+        try:
+            with server.accept()[0] as link:
+                # It reads the templates, and dies at the first rows.
+                while int.from_bytes((head := link.recv(18, socket.MSG_WAITALL))[16:]) == 2:
+                    link.recv(int.from_bytes(head[2:4]) - len(head), socket.MSG_WAITALL)
+            with server.accept()[0] as link:
+                (tmp_path / "flows.ipfix").write_bytes(link.recv(size, socket.MSG_WAITALL))
+        finally:
+            exporter.kill()
+    assert len(decode_ipfix(tmp_path / "flows.ipfix")) == 2 * SECONDS

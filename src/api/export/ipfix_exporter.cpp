@@ -10,6 +10,7 @@
 #include <fstream>
 #include <set>
 
+#include "api/export/tcp_stream.h"
 #include "base/codec.h"
 
 namespace sojourn::api {
@@ -179,7 +180,8 @@ struct IpfixExporter::State {
 
   Result<fbExporter_t*> connect(bool append) {
     is_udp = destination.starts_with("udp://");
-    if (!is_udp && !destination.starts_with("tcp://")) {
+    is_tcp = destination.starts_with("tcp://");
+    if (!is_udp && !is_tcp) {
       syncs = append && destination != "-";
       if (syncs) SOJOURN_TRY(cut_torn_message(destination));
       file.reset(destination == "-" ? stdout : std::fopen(destination.c_str(), append ? "ab" : "wb"));
@@ -188,8 +190,14 @@ struct IpfixExporter::State {
     }
     auto address = parse_endpoint(std::string_view(destination).substr(std::strlen("udp://")));
     SOJOURN_TRY(address);
+    if (is_tcp) {
+      const auto stream = open_tcp_stream(*address);
+      if (!stream) return fail("cannot export to {}: {}", destination, stream.error().message);
+      file.reset(*stream);
+      return fbExporterAllocFP(file.get());
+    }
     std::string port = std::to_string(address->port);
-    fbConnSpec_t spec{.transport = is_udp ? FB_UDP : FB_TCP, .host = address->host.data(), .svc = port.data()};
+    fbConnSpec_t spec{.transport = FB_UDP, .host = address->host.data(), .svc = port.data()};
     return fbExporterAllocNet(&spec);
   }
 
@@ -215,6 +223,7 @@ struct IpfixExporter::State {
 
   std::string destination;
   bool is_udp = false;
+  bool is_tcp = false;
   bool syncs = false;
   std::unique_ptr<FILE, int (*)(FILE*)> file{nullptr, std::fclose};
   std::unique_ptr<fbInfoModel_t, decltype(&fbInfoModelFree)> model{fbInfoModelAlloc(), fbInfoModelFree};
@@ -278,7 +287,11 @@ Result<> IpfixExporter::send(std::span<const results::Row> rows) {
       (state.syncs && fdatasync(fileno(state.file.get())) != 0 && errno != EINVAL)) {
     return fail("cannot write {}: {}", state.destination, std::strerror(errno));
   }
+  if (const Result<> acknowledged = state.is_tcp ? await_acknowledgement(state.file.get()) : Result<>(); !acknowledged)
+    return fail("cannot export to {}: {}", state.destination, acknowledged.error().message);
   return {};
 }
+
+bool IpfixExporter::is_closed_by_receiver() const { return state_->is_tcp && is_closed_by_peer(state_->file.get()); }
 
 }  // namespace sojourn::api

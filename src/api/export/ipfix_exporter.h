@@ -21,8 +21,11 @@ class IpfixExporter {
   [[nodiscard]] static Result<std::unique_ptr<IpfixExporter>> open(const IpfixSettings& settings);
   ~IpfixExporter();
 
-  /// On success every row has left this process. With `append` it is on disk, so a cursor may pass it.
+  /// On success every row has left this process. With `append` it is on disk, and over TCP the receiver's machine has
+  /// it.
   [[nodiscard]] Result<> send(std::span<const results::Row> rows);
+  /// A TCP receiver has closed its end with nothing unread.
+  [[nodiscard]] bool is_closed_by_receiver() const;
 
  private:
   struct State;
