@@ -42,6 +42,8 @@ class FakeService final : public cluster::Service {
     if (announce) events.on_final();
   }
 
+  void use(config::NetworkPtr network) { network_ = std::move(network); }
+
   void query(results::Query query, std::function<void(results::Answer)> done) override {
     queries.push_back(query);
     loop_.schedule(latency, [this, query, done] { done(query.after ? follow(query) : answer); });

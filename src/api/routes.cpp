@@ -4,6 +4,7 @@
 #include "api/page.h"
 #include "api/ranking.h"
 #include "api/views.h"
+#include "config/history.h"
 #include "console/assets.h"
 #include "openapi.h"
 #include "results/evidence.h"
@@ -40,6 +41,11 @@ Second start_of_long_row(Second start, Second end, results::RowKind kind) {
   const Second length = end - start;
   const Second unit = length > 7 * 24 * hour && kind == results::RowKind::path ? hour : length > hour ? 60 : 1;
   return start - (start % unit + unit) % unit;
+}
+
+/// Whether every version of the network file since `time` is kept. A cluster's first holds from the start of time.
+bool is_remembered(const config::History& history, Second time) {
+  return history.front().since <= std::max<Second>(time, 0);
 }
 
 results::RowKind read_kind(Parameters& parameters) {
@@ -115,7 +121,9 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
                }),
       lately_unseen_(loop, 10s, 1min, [this](auto done) {
         with_window({.last = usual_matrix_window}, {.state = results::State::final},
-                    [this, done](const results::Query& lately) { find_unseen(cluster_, lately, done); });
+                    [this, done](const results::Query& lately) {
+                      find_unseen(cluster_, lately, [done](results::Answer found) { done(std::move(found.unseen)); });
+                    });
       }) {
   service.watch_commits({.on_final = [this] { loop_.post([this] { stream_.wake(); }); },
                          .on_own_commit =
@@ -199,11 +207,16 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
       [this, open_ended, resumed, names, may_miss, history = call.history, reply = call.reply](results::Query query) {
         if (open_ended && !resumed && query.step != 0) query.end = last_second;
         const Cursor place{query.start, query.end};
-        auto respond = [this, names, place, notes = renamings(query, *history)](results::Answer answer,
-                                                                                std::function<void(Response)> send) {
+        const bool may_be_renamed =
+            !resumed && (query.src_site || query.dst_site) && !is_remembered(*history, query.start);
+        auto respond = [this, names, place, may_be_renamed, notes = renamings(query, *history)](
+                           results::Answer answer, std::function<void(Response)> send) {
           answer.unavailable.insert(answer.unavailable.end(), notes.begin(), notes.end());
           if (!names && answer.rows.empty() && answer.next.empty())
             return send(error_response(400, names.error().message));
+          if (may_be_renamed && answer.rows.empty() && answer.next.empty())
+            answer.unavailable.emplace_back(
+                "rows under a site's former name: this period's network file is no longer kept");
           const auto next =
               answer.next.empty() ? std::nullopt : std::optional(Cursor{place.start, place.end, answer.next});
           const Pool pool = answer.rows.size() <= small_page_rows ? Pool::compute : Pool::read;
@@ -217,8 +230,11 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
           const auto finish = [respond, send = std::move(send)](auto all) { respond(std::move(all), send); };
           add_final_parts(cluster_, query, std::move(answer), [this, query, may_miss, finish](results::Answer all) {
             if (!may_miss || query.notes_unseen) return finish(std::move(all));
-            find_unseen(cluster_, query, [finish, all = std::move(all)](Unseen unseen) mutable {
-              all.unseen = std::move(unseen);
+            find_unseen(cluster_, query, [finish, all = std::move(all)](results::Answer found) mutable {
+              all.unseen = std::move(found.unseen);
+              if (all.unavailable.empty() && !(found.expired.seconds | found.expired.minutes).empty())
+                all.unavailable.emplace_back(
+                    "the share of packets that pass no hand-off: some of its rows have expired");
               finish(std::move(all));
             });
           });
@@ -236,7 +252,7 @@ Result<> Routes::stream(const Call& call) {
   query.after.emplace();
   read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
-  SOJOURN_TRY(check_names(query, *call.history));
+  if (window.last || is_remembered(*call.history, window.start)) SOJOURN_TRY(check_names(query, *call.history));
   const bool may_miss = may_miss_traffic(query, *call.network);
   with_window(window, std::move(query), [this, window, wait, may_miss, reply = call.reply](results::Query query) {
     if (window.last) query.end = last_second;
@@ -258,6 +274,7 @@ Result<> Routes::evidence(const Call& call) {
   Window window = read_window(parameters, usual_rows_window);
   read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
+  if (window.last || is_remembered(*call.history, window.start)) SOJOURN_TRY(check_names(query, *call.history));
   with_window(window, std::move(query), [this, reply = call.reply](const results::Query& query) {
     cluster_.queue_query(query, reply, [this, query](results::Answer answer, auto send) {
       const bool finished = answer.evidence.empty() && answer.heights == query.after;
@@ -339,28 +356,31 @@ Result<> Routes::report(const Call& call) {
 Result<> Routes::incidents(const Call& call) {
   Parameters& parameters = call.parameters;
   const Window window = read_window(parameters, usual_report_window);
+  const results::Query ends{.src_site = parameters.text("src_site"), .dst_site = parameters.text("dst_site")};
+  const auto site = parameters.text("site");
   const IncidentQuery wanted{
-      .src_site = parameters.text("src_site"),
-      .dst_site = parameters.text("dst_site"),
-      .site = parameters.text("site"),
       .carrier = parameters.text("carrier"),
       .segment = read_segment(parameters),
       .kind = parameters.choice<Trouble>("kind", {"outage", "loss", "delay", "blind_tap", "bad_clock"}),
       .flows = static_cast<uint32_t>(parameters.integer("flows", 0, 100).value_or(usual_incident_flows))};
   SOJOURN_TRY(parameters.check());
-  Result<> names =
-      check_names({.src_site = wanted.src_site, .dst_site = wanted.dst_site}, *call.history, wanted.carrier);
-  if (wanted.site && !check_names({.src_site = wanted.site}, *call.history))
-    names = fail("site: the network file has no site named \"{}\"", *wanted.site);
-  with_window(window, {}, [this, wanted = wanted, names, reply = call.reply](const results::Query& period) mutable {
-    wanted.start = period.start;
-    wanted.end = period.end;
-    finder_.find(wanted, [this, period, names, reply](IncidentList list) {
-      if (!names && list.incidents.empty()) return reply(error_response(400, names.error().message));
-      render(
-          json_type, [period, list = std::move(list)] { return incidents_json(period, list); }, reply);
-    });
-  });
+  Result<> names = check_names(ends, *call.history, wanted.carrier);
+  if (site && !check_names({.src_site = site}, *call.history))
+    names = fail("site: the network file has no site named \"{}\"", *site);
+  with_window(window, ends,
+              [this, wanted = wanted, site, names, history = call.history,
+               reply = call.reply](const results::Query& period) mutable {
+                wanted.start = period.start;
+                wanted.end = period.end;
+                wanted.src_site = config::all_names(*history, period.src_site, period.start, period.end);
+                wanted.dst_site = config::all_names(*history, period.dst_site, period.start, period.end);
+                wanted.site = config::all_names(*history, site, period.start, period.end);
+                finder_.find(wanted, [this, period, names, reply](IncidentList list) {
+                  if (!names && list.incidents.empty()) return reply(error_response(400, names.error().message));
+                  render(
+                      json_type, [period, list = std::move(list)] { return incidents_json(period, list); }, reply);
+                });
+              });
   return {};
 }
 

@@ -456,5 +456,22 @@ TEST(Stream, StopsAskingOnceNobodyReads) {
   EXPECT_EQ(rig.service.queries.size(), 0);
 }
 
+TEST(Routes, AReportWidensOnlyTheEndsOfMaintenanceWhoseFinerRowsHaveExpired) {
+  constexpr Second day = 1'767'225'600;
+  Rig rig;
+  rig.service.use(
+      or_throw(config::parse_network("maintenance = [{start = 2026-01-01T00:10:05Z, end = 2026-01-01T02:10:05Z},"
+                                     "{start = 2026-01-01T05:00:05Z, end = 2026-01-01T05:10:05Z}]\n" +
+                                         test_network()->text,
+                                     "test")));
+  rig.service.answer = {.unavailable = {"seconds have expired"},
+                        .expired = {SlotRange{day, day + 9000}, SlotRange{day, day + 3600}}};
+  rig.get(fmt::format("/api/v1/report?start={}&end={}", day, day + 86'400));
+  std::vector<SlotRange> windows;
+  for (const results::Exclusion& one : rig.service.queries.back().exclusions)
+    windows.push_back({one.start - day, one.end - day});
+  EXPECT_THAT(windows, ElementsAre(SlotRange{0, 7860}, SlotRange{18'005, 18'605}));
+}
+
 }  // namespace
 }  // namespace sojourn::api

@@ -9,7 +9,7 @@ bool may_miss_traffic(const results::Query& query, const config::Network& networ
          std::ranges::count(network.probes, config::Position::edge, &config::Probe::position) > 0;
 }
 
-void find_unseen(ClusterReader& cluster, const results::Query& query, std::function<void(Unseen)> done) {
+void find_unseen(ClusterReader& cluster, const results::Query& query, ClusterReader::Answered done) {
   cluster.query({.start = query.start,
                  .end = query.end,
                  .step = 0,
@@ -19,7 +19,7 @@ void find_unseen(ClusterReader& cluster, const results::Query& query, std::funct
                  .state = query.state == results::State::final ? query.state : std::nullopt,
                  .limit = results::no_limit,
                  .notes_unseen = true},
-                [done = std::move(done)](results::Answer answer) { done(std::move(answer.unseen)); });
+                std::move(done));
 }
 
 Unseen part_for(const results::Query& query, Unseen all) {

@@ -13,8 +13,8 @@ using Unseen = std::map<results::Direction, double>;
 /// Whether the query reads only `wan`, in a network that has edges to compare it with.
 [[nodiscard]] bool may_miss_traffic(const results::Query& query, const config::Network& network);
 
-/// For the query's sites and time.
-void find_unseen(ClusterReader& cluster, const results::Query& query, std::function<void(Unseen)> done);
+/// Answers with the `unseen` of the query's sites and time.
+void find_unseen(ClusterReader& cluster, const results::Query& query, ClusterReader::Answered done);
 
 /// Those of the query's sites.
 [[nodiscard]] Unseen part_for(const results::Query& query, Unseen all);

@@ -125,9 +125,10 @@ struct Cell {
     raise(percentile_error, row.delay->percentile_error.value_or(0));
   }
 
-  void add_unseen(uint64_t packets) {
+  void add_unseen(results::Missed packets) {
     sum.add_unseen(packets);
-    if (sum.unseen_share() >= results::notable_unseen) flags |= partly_unknown;
+    if (static_cast<double>(sum.missed) >= results::notable_unseen * static_cast<double>(sum.packets.sent()))
+      flags |= partly_unknown;
   }
 };
 
@@ -249,7 +250,7 @@ std::string matrix_json(const results::Query& query, const results::Answer& answ
     total.add(row);
   }
   for (const auto& [direction, packets] :
-       query.with_egress ? results::unseen_by_wan(answer.rows) : std::map<results::Direction, uint64_t>()) {
+       query.with_egress ? results::unseen_by_wan(answer.rows) : std::map<results::Direction, results::Missed>()) {
     cells[{index_of(direction.first), index_of(direction.second)}].add_unseen(packets);
     total.add_unseen(packets);
   }

@@ -106,15 +106,20 @@ auto progress_printer() {
   };
 }
 
-void note_sight(results::WanSight& sight, const match::Verdict& verdict) {
+results::WanSight sight_of(const match::Verdict& verdict) {
+  results::WanSight sight;
   for (const match::SegmentVerdict& segment : verdict.segments) {
     for (const match::Entry& entry : segment.entries) {
       const match::Counts& counts = entry.path.counts;
-      const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
+      const match::Circumstances& circumstances = entry.circumstances.at(entry.path.circumstances);
+      const uint32_t one_in = circumstances.one_in;
       const results::Estimates samples{counts.delivered, counts.lost, counts.unknown, counts.pending};
       sight.add(segment.segment, counts, entry.path.timed, one_in, samples.weighed(one_in));
+      sight.add_time(segment.segment, 0, 0,
+                     std::ranges::count(circumstances.unknown_because, entry.from, &match::Cause::probe) > 0);
     }
   }
+  return sight;
 }
 
 void run(const Options& options) {
@@ -126,7 +131,7 @@ void run(const Options& options) {
   bool has_rows = false;
   std::map<results::Direction, results::WanSight> sights;
   const auto on_verdict = [&](match::Verdict verdict) {
-    note_sight(sights[{verdict.src_site, verdict.dst_site}], verdict);
+    sights[{verdict.src_site, verdict.dst_site}] += sight_of(verdict);
     has_rows = true;
     printer.print(std::move(verdict));
   };

@@ -44,6 +44,14 @@ std::vector<std::string> former_names(const History& history, std::string_view s
   return names;
 }
 
+std::vector<std::string> all_names(const History& history, const std::optional<std::string>& site, Second start,
+                                   Second end) {
+  if (!site) return {};
+  std::vector<std::string> names = former_names(history, *site, start, end);
+  names.push_back(*site);
+  return names;
+}
+
 bool has_path(const Network& network, SiteId src_site, SiteId dst_site, std::string_view carrier) {
   const Site* src = network.site(src_site);
   const auto is_on_it = [&](ProbeId probe) { return network.probe(probe)->carrier == carrier; };

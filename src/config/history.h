@@ -15,6 +15,10 @@ namespace sojourn::config {
 [[nodiscard]] std::vector<std::string> former_names(const History& history, std::string_view site, Second start,
                                                     Second end);
 
+/// Those and its own. Empty if no site is given.
+[[nodiscard]] std::vector<std::string> all_names(const History& history, const std::optional<std::string>& site,
+                                                 Second start, Second end);
+
 /// Whether it has both sites and, unless it is empty, that carrier at the source.
 [[nodiscard]] bool has_path(const Network& network, SiteId src_site, SiteId dst_site, std::string_view carrier);
 

@@ -32,6 +32,12 @@ void move_onto(std::vector<T>& all, std::vector<T>& more) {
   all.insert(all.end(), std::make_move_iterator(more.begin()), std::make_move_iterator(more.end()));
 }
 
+void add_gaps(Answer& all, const Answer& part) {
+  for (const auto& [path, silence] : part.silences) all.silences[path] |= silence;
+  all.expired.seconds |= part.expired.seconds;
+  all.expired.minutes |= part.expired.minutes;
+}
+
 /// Moves each row once, since rows are large. A part vouches only for what lies before its `next`.
 void merge_sorted(const Query& query, std::vector<Answer>& parts, Answer& merged) {
   std::optional<Position> horizon;
@@ -66,6 +72,24 @@ void merge_leaders(const Query& query, std::vector<Answer>& parts, std::vector<L
 }
 
 }  // namespace
+
+bool Exclusion::covers_path(std::string_view src_site, std::string_view dst_site) const {
+  return site.empty() || site == src_site || site == dst_site;
+}
+
+bool Exclusion::covers_probe(std::string_view name) const { return std::ranges::count(probes, name) > 0; }
+
+RangeSet excluded_seconds(std::span<const Exclusion> exclusions, const Row& row) {
+  RangeSet seconds;
+  for (const Exclusion& one : exclusions) {
+    const auto is_its_carrier = [&](const std::string& name) { return one.covers_carrier(name); };
+    if (one.covers_path(row.src_site, row.dst_site) && (one.covers_probe(row.from) || is_its_carrier(row.carrier) ||
+                                                        std::ranges::any_of(row.other_carriers, is_its_carrier))) {
+      seconds |= SlotRange{one.start, one.end};
+    }
+  }
+  return seconds;
+}
 
 Silence& Silence::operator|=(const Silence& more) {
   awaited |= more.awaited;
@@ -153,7 +177,7 @@ bool comes_first(Order order, const Row& a, const Row& b) {
 
 void append_page(Answer& all, Answer page) {
   move_onto(all.rows, page.rows);
-  for (const auto& [path, silence] : page.silences) all.silences[path] |= silence;
+  add_gaps(all, page);
   for (std::string& gap : page.unavailable) {
     if (std::ranges::count(all.unavailable, gap) == 0) all.unavailable.push_back(std::move(gap));
   }
@@ -174,7 +198,7 @@ Answer merge(const Query& query, std::vector<Answer> parts) {
     merge_sorted(query, parts, merged);
   }
   for (Answer& part : parts) merged.unseen.merge(part.unseen);
-  for (Answer& part : parts) merged.silences.merge(part.silences);
+  for (const Answer& part : parts) add_gaps(merged, part);
   for (Answer& part : parts) move_onto(merged.unavailable, part.unavailable);
   std::ranges::sort(merged.unavailable);
   merged.unavailable.erase(std::ranges::unique(merged.unavailable).begin(), merged.unavailable.end());

@@ -33,13 +33,22 @@ struct Position {
 /// For answers with a row for each path and probe, which the size of the network bounds.
 inline constexpr uint32_t no_limit = INT32_MAX;
 
-/// Seconds that a sum leaves out, on the paths to or from `site` that enter at one of `probes`. Empty takes all.
+/// Seconds that a sum leaves out, on the paths to or from `site` that cross `carrier`. Empty takes all.
 struct Exclusion {
   Second start = 0;
   Second end = 0;
   std::string site;
-  std::vector<std::string> probes;
+  std::string carrier;
+  std::vector<std::string> probes;  ///< The carrier's, since rows of 0.3.0 name none.
+
+  [[nodiscard]] bool covers_path(std::string_view src_site, std::string_view dst_site) const;
+  /// `name` is that of a row's `from`, or of one of its carriers.
+  [[nodiscard]] bool covers_probe(std::string_view name) const;
+  [[nodiscard]] bool covers_carrier(std::string_view name) const { return carrier.empty() || carrier == name; }
 };
+
+/// Those that a row with these names lacks.
+[[nodiscard]] RangeSet excluded_seconds(std::span<const Exclusion> exclusions, const Row& row);
 
 /// A rate that the network file asked for at some time, for all flows or for a watch's.
 struct Rate {
@@ -116,6 +125,12 @@ using Silences = std::map<SitePair, Silence>;
 /// How the entries of `unavailable` begin that name an answer's `silences`.
 inline constexpr std::string_view silent_seconds = "some seconds of";
 
+/// The times for which a query needed seconds, or minutes, that have expired.
+struct Expiry {
+  RangeSet seconds;
+  RangeSet minutes;
+};
+
 struct Answer {
   std::vector<Row> rows;
   /// Empty on the last page. A page that cost too much to fill may be short, or empty, and still have a next.
@@ -129,6 +144,7 @@ struct Answer {
   /// The notable shares of packets that left a site's edge in this page's time, and are in no row of `wan`.
   std::map<std::pair<std::string, std::string>, double> unseen;
   Silences silences;
+  Expiry expired;
 };
 
 /// A page holds the rows at or after its cursor, and before its `next`.

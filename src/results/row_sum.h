@@ -7,18 +7,25 @@
 
 namespace sojourn::results {
 
+/// Packets that left a site's edge, and are in none of its `wan` rows.
+struct Missed {
+  uint64_t all = 0;
+  uint64_t bypassing = 0;  ///< Those of them that a late or blind hand-off does not explain.
+};
+
 struct RowSum {
   uint64_t delivered = 0;  ///< This and the next three count samples.
   uint64_t lost = 0;
   uint64_t unknown = 0;
   uint64_t pending = 0;
-  Estimates packets;  ///< Its unknown packets include the unseen.
+  Estimates packets;  ///< Its unknown packets include the missed.
   Estimates overweight;
-  uint64_t unseen = 0;  ///< Packets that may have taken this path, and that its entry probes did not see.
+  uint64_t missed = 0;  ///< Packets that may have taken this path, and that its entry probes did not see.
+  uint64_t unseen = 0;  ///< Those of them that passed no hand-off's tap.
   uint32_t coarsest = 1;
 
   void add(const Row& row);
-  void add_unseen(uint64_t more);
+  void add_unseen(Missed more);
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
   [[nodiscard]] double unseen_share() const;
@@ -43,10 +50,16 @@ class WanSight {
     untimed_ += (samples.delivered + samples.unknown - std::min<uint64_t>(timed, samples.delivered)) * one_in;
     left_the_edge_ += packets.delivered + packets.unknown;
   }
-  [[nodiscard]] uint64_t unseen() const;
+  /// Takes the same row's time. One that counts no seconds is a single one, which `is_blind` or not.
+  void add_time(Segment segment, uint32_t active_seconds, uint32_t blind_seconds, bool is_blind);
+  /// Adds another interval, less what its late or blind hand-offs explain.
+  WanSight& operator+=(const WanSight& interval);
+  [[nodiscard]] Missed missed() const;
   [[nodiscard]] double unseen_share() const;
 
  private:
+  uint32_t seconds_ = 0;
+  uint32_t blind_seconds_ = 0;
   uint64_t untimed_ = 0;
   uint64_t left_the_edge_ = 0;
   uint64_t entered_the_wan_ = 0;
@@ -54,6 +67,6 @@ class WanSight {
 
 /// The packets that left a site's edge and are in none of its `wan` rows, as when a tunnel hides them from the
 /// hand-offs. `rows` are path rows of one interval, from all probes. A direction with none is left out.
-[[nodiscard]] std::map<Direction, uint64_t> unseen_by_wan(std::span<const Row> rows);
+[[nodiscard]] std::map<Direction, Missed> unseen_by_wan(std::span<const Row> rows);
 
 }  // namespace sojourn::results

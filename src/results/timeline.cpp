@@ -50,7 +50,7 @@ uint64_t read_mask(ByteReader& in) {
 /// Is shown the seconds that are not silent, in order.
 class Timeline::Reckoner {
  public:
-  Reckoner(bool sampled, const RangeSet& left_out) : sampled_(sampled), left_out_(&left_out) {}
+  explicit Reckoner(bool sampled) : sampled_(sampled) {}
 
   [[nodiscard]] const Availability& sum() const { return sum_; }
   [[nodiscard]] const std::vector<Outage>& outages() const { return outages_; }
@@ -128,10 +128,8 @@ class Timeline::Reckoner {
     if (!sampled_ || ailing_ || after_unclear_ || silence_before(time) < 3) return 0;
     const int busy = std::popcount(recent_);
     if (busy < least_busy_seconds || 2 * busy < remembered_) return 0;
-    RangeSet silence = SlotRange{time - silence_before(time), time};
-    silence -= *left_out_;
     const double chance_of_no_sample = (remembered_ - busy + 1.0) / (remembered_ + 2);
-    const auto length = static_cast<Second>(silence.size());
+    const auto length = silence_before(time);
     return std::pow(chance_of_no_sample, length) < chance_of_a_gap ? length : 0;
   }
 
@@ -161,7 +159,6 @@ class Timeline::Reckoner {
   }
 
   bool sampled_;
-  const RangeSet* left_out_;
   uint64_t recent_ = 0;  ///< Which of the last `remembered_` seconds had samples. The newest is the highest bit.
   int remembered_ = 0;
   Availability sum_;
@@ -227,12 +224,28 @@ void Timeline::settle() {
   for (const Minutes& more : std::exchange(minutes_, {})) append(more);
 }
 
+RangeSet Timeline::silent_among(RangeSet seconds) const {
+  RangeSet heard;
+  for (const Minutes& run : minutes_) {
+    const SlotRange all{run.first * minute, (run.first + run.count) * minute};
+    if (!seconds.overlaps(all)) continue;
+    if (run.count > 1) heard.add(all);
+    for (uint64_t left = run.good | run.troubled(); left != 0; left &= left - 1)
+      heard.add(all.begin + std::countr_zero(left));
+  }
+  return seconds -= heard;
+}
+
 Timeline::Reckoner Timeline::reckon(Second end, uint32_t one_in, const RangeSet& left_out) const {
-  Reckoner reckoner(one_in > 1, left_out);
+  Reckoner reckoner(one_in > 1);
+  const RangeSet cut = left_out.empty() ? RangeSet() : silent_among(left_out);
+  const auto at = [&](Second time) {
+    return cut.empty() ? time : time - (cut & SlotRange{earliest_slot, time}).size();
+  };
   for (const Minutes& run : minutes_) {
     const Second start = run.first * minute;
     if (run.good == whole_minute) {
-      reckoner.good(start, start + run.count * minute, UINT64_MAX);
+      reckoner.good(at(start), at(start + run.count * minute), UINT64_MAX);
       continue;
     }
     if (run.troubled() == 0) {
@@ -241,13 +254,13 @@ Timeline::Reckoner Timeline::reckon(Second end, uint32_t one_in, const RangeSet&
         const int first = std::countr_zero(left);
         const uint64_t silent = ~(left >> first);
         const int length = std::countr_zero(silent & silent >> 1 & silent >> 2);
-        reckoner.good(start + first, start + first + length, left >> first);
+        reckoner.good(at(start + first), at(start + first + length), left >> first);
         left &= ~low_bits(first + length);
       }
       continue;
     }
     for (uint64_t left = run.good | run.troubled(); left != 0; left &= left - 1) {
-      const Second time = start + std::countr_zero(left);
+      const Second time = at(start + std::countr_zero(left));
       const uint64_t bit = left & -left;
       if ((run.failed & bit) != 0) {
         reckoner.failed(time, (run.proven & bit) != 0);
@@ -258,7 +271,7 @@ Timeline::Reckoner Timeline::reckon(Second end, uint32_t one_in, const RangeSet&
       }
     }
   }
-  reckoner.finish(end);
+  reckoner.finish(at(end));
   return reckoner;
 }
 

@@ -62,7 +62,7 @@ class Timeline {
   [[nodiscard]] bool has_unrecorded() const { return unrecorded_ > 0; }
 
   /// `end` is that of the row's interval. Unless `one_in` is 1, a silence may hide packets that were sent and lost.
-  /// The seconds in `left_out` were never added, and are no such silence.
+  /// The silent seconds in `left_out` are cut out of time, so what comes after them follows straight on.
   [[nodiscard]] Availability availability(Second end, uint32_t one_in, const RangeSet& left_out = {}) const;
   [[nodiscard]] std::vector<Outage> outages() const;
   /// The stretches in which so many packets vanished, with no sample delivered, that stray losses are no likely cause.
@@ -90,6 +90,7 @@ class Timeline {
 
   void append(const Minutes& more);
   [[nodiscard]] Reckoner reckon(Second end, uint32_t one_in, const RangeSet& left_out) const;
+  [[nodiscard]] RangeSet silent_among(RangeSet seconds) const;
 
   std::vector<Minutes> minutes_;
   uint64_t unrecorded_ = 0;

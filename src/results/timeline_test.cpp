@@ -133,5 +133,16 @@ TEST(Timeline, PacketsThatVanishCloseTogetherAreASpellAndStraysAreNot) {
   EXPECT_EQ(spells_of("Vgvvgvv"), "");
 }
 
+TEST(Timeline, SecondsThatAreLeftOutCountInNoState) {
+  const std::string window(600, '.');
+  const RangeSet left_out({start + 3, start + 603});
+  EXPECT_EQ(availability_of("g99" + window + "99g", 1, left_out),
+            (Availability{.available = 2, .unavailable = 4, .outages = 1}));
+  EXPECT_EQ(availability_of("g99" + window, 1, left_out),
+            (Availability{.available = 1, .unavailable = 2, .outages = 1}));
+  EXPECT_EQ(availability_of("g......g", 1, RangeSet({start + 2, start + 6})), (Availability{.available = 4}));
+  EXPECT_EQ(availability_of("g.gg.g", 1, RangeSet({start + 1, start + 5})), (Availability{.available = 4}));
+}
+
 }  // namespace
 }  // namespace sojourn::results

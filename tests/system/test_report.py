@@ -6,6 +6,7 @@ import struct
 import urllib.request
 from collections import defaultdict
 from dataclasses import replace
+from datetime import datetime, timezone
 
 import pytest
 from browser import Page, chromium
@@ -454,3 +455,30 @@ def test_rows_that_an_older_release_exported_still_verify(tmp_path, version, los
     sojourn("verify", rows, "--evidence", evidence)
     (tmp_path / "forged").write_text(rows.read_text().replace(f'"lost":{lost},', f'"lost":{lost + 1},'))
     assert sojourn("verify", tmp_path / "forged", "--evidence", evidence, check=False).returncode == 1
+
+
+def window(begin, end, more=""):
+    times = (datetime.fromtimestamp(START + at, timezone.utc).strftime("%FT%TZ") for at in (begin, end))
+    return "{{start = {}, end = {}{}}}".format(*times, more)
+
+
+def test_a_line_leaves_out_its_maintenance_and_a_carrier_answers_for_the_paths_asked_for(start_cluster):
+    cases = {name: CASES["hub" if name == "hub" else "dead"] for name in ("hub", "early", "short", "long")}
+    windows = window(10, 30, ', site = "early-a"'), window(50, 55, ', carrier = "Blue"')
+    network = network_of(cases, f"sla = [{{min_availability_percent = 80}}]\nmaintenance = [{', '.join(windows)}]\n")
+    cluster, traffic = start_cluster(network, 1), Traffic(cases)
+    cuts = {"hub": (51, 54), "early": (8, 32), "short": (40, 43), "long": (36, 48)}
+    for tick in range(1200):
+        for case, (begin, end) in cuts.items():
+            traffic.send(case, tick / 20 + 0.005, lost=20 * begin <= tick < 20 * end)
+    traffic.play(cluster, 0, 60)
+    assert line_of(cluster, "hub", MINUTE)["lost"] == 0
+    early = line_of(cluster, "early", MINUTE)
+    assert (early["unavailable_seconds"], early["suspect_seconds"], early["outcome"]) == (4, 0, "met")
+
+    apply(cluster, network.replace('"short-a"', '"renamed"'))
+    wait_for(lambda: "renamed" in str(cluster.get("network")))
+    report = cluster.get("report", carrier="Blue", src_site="renamed", **MINUTE)
+    assert report["outage_minutes"] == pytest.approx(3 / 60, abs=0.051)
+    assert [(one["start"] - START, one["end"] - START, one["lost"]) for one in report["incidents"]] == [(40, 43, 60)]
+    assert [one["src_site"] for one in cluster.get("incidents", site="renamed", **MINUTE)["incidents"]] == ["short-a"]

@@ -30,29 +30,29 @@ class Job : public std::enable_shared_from_this<Job> {
   void ask_for_paths() {
     cluster_.query_all_pages(rows_for(request_), reader_, deadline_,
                              [self = shared_from_this()](results::Answer answer) {
-                               const auto has_expired = [](const std::string& note) {
-                                 return note.find("have expired") != std::string::npos;
-                               };
-                               if (std::ranges::any_of(answer.unavailable, has_expired) && self->widen_maintenance())
-                                 return self->ask_for_paths();
+                               if (self->widen_maintenance(answer.expired)) return self->ask_for_paths();
                                self->input_.paths = std::move(answer);
                                self->ask_for_incidents();
                              });
   }
 
  private:
-  /// The seconds or minutes at a window's ends are gone, so it must end where coarser rows do.
-  bool widen_maintenance() {
+  /// Where the seconds or minutes at a window's end are gone, it must end where coarser rows do.
+  bool widen_maintenance(const results::Expiry& expired) {
+    bool widened = false;
     for (const Second unit : {60, 3600}) {
-      bool widened = false;
+      const auto around = [&, &gone = unit == 60 ? expired.seconds : expired.minutes](Second time) {
+        const SlotRange whole{time - time % unit, time - time % unit + unit};
+        const bool must_move = whole.begin != time && gone.overlaps(whole);
+        widened |= must_move;
+        return must_move ? whole : SlotRange{time, time};
+      };
       for (config::Maintenance& window : request_.maintenance) {
-        widened |= window.start % unit != 0 || window.end % unit != 0;
-        window.start -= window.start % unit;
-        window.end += (unit - window.end % unit) % unit;
+        window.start = around(window.start).begin;
+        window.end = around(window.end).end;
       }
-      if (widened) return true;
     }
-    return false;
+    return widened;
   }
 
   /// These come last, since a long period's flows can take all the time that there is.
@@ -71,8 +71,12 @@ class Job : public std::enable_shared_from_this<Job> {
       input_.incidents_unavailable = {"there was no time left to read them; ask for a shorter period"};
       return ask_for_watch(input_.watches.begin());
     }
-    const results::Query asked = rows_for(request_);
-    finder_.find({asked.start, asked.end, asked.src_site, asked.dst_site, {}, request_.carrier, asked.segment},
+    const results::Query& asked = request_.query;
+    finder_.find({.start = asked.start,
+                  .end = asked.end,
+                  .carrier = request_.carrier,
+                  .segment = asked.segment,
+                  .only = {names_of(asked.src_site, request_), names_of(asked.dst_site, request_), asked.from}},
                  [self = shared_from_this()](IncidentList list) {
                    self->input_.incidents = std::move(list.incidents);
                    self->input_.incidents_unavailable = std::move(list.unavailable);

@@ -16,7 +16,7 @@ constexpr double slow_percent = 1;
 
 double percent(uint64_t part, uint64_t whole) { return 100 * static_cast<double>(part) / static_cast<double>(whole); }
 
-void add_counts(ReportLine& line, Rows rows, uint64_t unseen) {
+void add_counts(ReportLine& line, Rows rows, results::Missed missed) {
   for (const results::Row* row : rows) {
     if (std::ranges::count(line.from, row->from) == 0) line.from.push_back(row->from);
     line.provisional |= row->state == results::State::provisional;
@@ -27,7 +27,7 @@ void add_counts(ReportLine& line, Rows rows, uint64_t unseen) {
       line.worst_second = row->worst_second;
     }
   }
-  line.sum.add_unseen(unseen);
+  line.sum.add_unseen(missed);
   const results::Estimates& packets = line.sum.packets;
   if (const auto range = line.sum.loss_range()) line.loss_range_percent = {100 * range->low, 100 * range->high};
   const uint64_t decided = packets.lost + packets.delivered;
@@ -75,7 +75,7 @@ void take_in(std::optional<double>& worst_ms, std::optional<Bounds>& range_ms, c
 void add_delays(ReportLine& line, Rows rows) {
   double sum_ms = 0;
   double longest_ms = 0;
-  uint64_t unplaced = line.sum.unseen;  // Open packets that no row's range allows for.
+  uint64_t unplaced = line.sum.missed;  // Open packets that no row's range allows for.
   bool all_bounded = true;
   for (const results::Row* row : rows) {
     longest_ms = std::max<double>(longest_ms, row->loss_wait_ms);
@@ -126,8 +126,13 @@ Outcome judge_time(const ReportLine& line) {
 
 }  // namespace
 
-void add_figures(ReportLine& line, Rows rows, uint64_t unseen) {
-  add_counts(line, rows, unseen);
+void add_unwatched(ReportLine& line, uint64_t seconds) {
+  for (uint64_t* sum : {&line.unwatched_seconds, &line.active_seconds, &line.blind_seconds, &line.time.unknown})
+    *sum += seconds;
+}
+
+void add_figures(ReportLine& line, Rows rows, results::Missed missed) {
+  add_counts(line, rows, missed);
   add_time(line, rows);
   add_delays(line, rows);
 }

@@ -5,8 +5,9 @@
 
 namespace sojourn::api {
 
-/// `unseen` is as in results::RowSum.
-void add_figures(ReportLine& line, std::span<const results::Row* const> rows, uint64_t unseen);
+/// Seconds in which no probe ran. Call it before add_figures().
+void add_unwatched(ReportLine& line, uint64_t seconds);
+void add_figures(ReportLine& line, std::span<const results::Row* const> rows, results::Missed missed);
 
 /// Sets the outcomes from `line.thresholds`. None is worse than `worst`, and none but no_threshold better than `best`.
 void judge(ReportLine& line, Outcome best, Outcome worst);

@@ -2,6 +2,8 @@
 #include "api/export/sla_report.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "api/export/report_line.h"
 #include "base/range_set.h"
@@ -25,27 +27,24 @@ struct LineKey {
   auto operator<=>(const LineKey&) const = default;
 };
 
-/// The site under each of its names in the period. Empty for any site.
-Names names_of(const std::optional<std::string>& site, const ReportRequest& request) {
-  if (!site) return {};
-  Names names = config::former_names(request.history, *site, request.query.start, request.query.end);
-  names.push_back(*site);
-  return names;
-}
+/// A path that was seen to be idle for all but this share of the period has no line.
+constexpr double negligible_blindness = 0.05;
 
 bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) > 0; }
 
 /// Leaves out the incidents that lie wholly in maintenance, and counts the rest of each outage once.
-void add_incidents(SlaReport& report, const ReportInput& input) {
+void add_incidents(SlaReport& report, const ReportInput& input, std::span<const results::Exclusion> exclusions) {
   report.has_all_incidents = input.incidents_unavailable.empty();
   RangeSet down;
   for (const Incident& incident : input.incidents) {
-    RangeSet times = SlotRange{std::max(incident.start, report.start), std::min(incident.end, report.end)};
-    for (const config::Maintenance& window : report.maintenance) {
-      const auto is_covered = [&](const PathHit& path) {
-        return window.site.empty() || window.site == path.src_site || window.site == path.dst_site;
-      };
-      if (std::ranges::all_of(incident.paths, is_covered)) times -= SlotRange{window.start, window.end};
+    const RangeSet whole = SlotRange{std::max(incident.start, report.start), std::min(incident.end, report.end)};
+    RangeSet times;
+    for (const PathHit& path : incident.paths) {
+      times |=
+          whole -
+          excluded_seconds(
+              exclusions,
+              {.src_site = path.src_site, .dst_site = path.dst_site, .from = path.from, .carrier = incident.carrier});
     }
     if (!times.empty()) report.incidents.push_back(incident);
     if (incident.kind == Trouble::outage && !incident.suspected) down |= times;
@@ -53,17 +52,16 @@ void add_incidents(SlaReport& report, const ReportInput& input) {
   report.outage_seconds = static_cast<Second>(down.size());
 }
 
-/// A window's carrier as its probes, since rows of 0.3.0 name none.
 std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
   std::vector<results::Exclusion> exclusions;
   for (const config::Maintenance& window : request.maintenance) {
-    results::Exclusion exclusion{window.start, window.end, window.site};
+    results::Exclusion exclusion{window.start, window.end, window.site, window.carrier};
     for (const config::Version& version : config::versions_during(request.history, window.start, window.end)) {
       for (const config::Probe& probe : version.network->probes) {
         if (!window.carrier.empty() && probe.carrier == window.carrier) exclusion.probes.push_back(probe.name);
       }
     }
-    if (window.carrier.empty() || !exclusion.probes.empty()) exclusions.push_back(std::move(exclusion));
+    exclusions.push_back(std::move(exclusion));
   }
   return exclusions;
 }
@@ -74,6 +72,7 @@ class Reporter {
       : request_(request),
         query_(request.query),
         input_(input),
+        exclusions_(exclusions_of(request)),
         versions_(config::versions_during(request.history, query_.start, query_.end)),
         sources_(names_of(query_.src_site, request)),
         destinations_(names_of(query_.dst_site, request)) {}
@@ -90,6 +89,7 @@ class Reporter {
     };
     add_rows(input_.paths, "");
     add_notes(input_.paths.unavailable, "");
+    std::erase_if(groups_, [&](const auto& group) { return is_idle(group.second); });
     if (!query_.from) add_silent_paths();
     for (const auto& [watch, answer] : input_.watches) {
       add_rows(answer, watch);
@@ -110,7 +110,7 @@ class Reporter {
       if (key.watch.empty()) all.insert(all.end(), rows.begin(), rows.end());
     }
     if (request_.carrier) report.total = total_of(report.lines, all);
-    add_incidents(report, input_);
+    add_incidents(report, input_, exclusions_);
     return report;
   }
 
@@ -129,13 +129,7 @@ class Reporter {
   void add_silent_watches() {
     for (const auto& [watch, answer] : input_.watches) {
       for (const auto& [direction, packets] : unseen_.at(watch)) {
-        const LineKey key{direction.first, direction.second, "", {}, watch};
-        const auto is_its_line = [&](const auto& group) {
-          return group.first.watch == key.watch && group.first.src_site == key.src_site &&
-                 group.first.dst_site == key.dst_site;
-        };
-        if (!request_.carrier && sla_of(key, "") != nullptr && std::ranges::none_of(groups_, is_its_line))
-          groups_.try_emplace(key);
+        if (hides_a_carrier(direction, packets, watch)) add_carriers_lines(direction, watch);
       }
     }
     const config::Network& network = *request_.history.back().network;
@@ -166,12 +160,8 @@ class Reporter {
   [[nodiscard]] bool is_an_unused_crossing(const LineKey& key, const Rows& rows) const {
     const auto has_samples = [](const results::Row* row) { return row->sent() > 0 || !row->waiting_for.empty(); };
     if (key.other_carriers.empty() || std::ranges::any_of(rows, has_samples)) return false;
-    for (auto other = groups_.lower_bound({key.src_site, key.dst_site});
-         other != groups_.end() && other->first.src_site == key.src_site && other->first.dst_site == key.dst_site;
-         ++other) {
-      if (std::ranges::any_of(other->second, has_samples)) return true;
-    }
-    return false;
+    return std::ranges::any_of(lines_of({key.src_site, key.dst_site}),
+                               [&](const auto& other) { return std::ranges::any_of(other.second, has_samples); });
   }
 
   /// Rows of 0.3.0 name no carrier, and take those of the network file that was in force.
@@ -186,9 +176,81 @@ class Reporter {
     return {row.src_site, row.dst_site, std::move(carriers.own), std::move(carriers.others)};
   }
 
-  /// A path is listed though it has no row, if it had traffic that `wan` could not see or has thresholds of its own.
+  /// A probe that was off has blind rows even on the paths that nobody uses.
+  [[nodiscard]] bool is_idle(const Rows& rows) const {
+    using enum Reason;
+    const auto is_an_absence = [](const match::Cause& cause) {
+      constexpr std::array absences{not_capturing, retired, never_reported, spool_lost, clock_step, settings_differ};
+      return std::ranges::count(absences, cause.reason) > 0;
+    };
+    return std::ranges::all_of(rows, [&](const results::Row* row) {
+      return row->sent() == 0 && row->waiting_for.empty() && row->active_seconds == row->blind_seconds &&
+             row->availability.value_or(results::Availability()).suspect == 0 && is_negligible(row->blind_seconds) &&
+             std::ranges::any_of(row->unknown_because, is_an_absence);
+    });
+  }
+
+  [[nodiscard]] bool is_negligible(int64_t seconds) const {
+    return static_cast<double>(seconds) <= negligible_blindness * static_cast<double>(query_.end - query_.start);
+  }
+
+  /// The lines of one path, and of its watches.
+  [[nodiscard]] std::ranges::subrange<std::map<LineKey, Rows>::const_iterator> lines_of(
+      const results::Direction& direction) const {
+    return std::ranges::subrange(groups_.lower_bound({direction.first, direction.second}),
+                                 groups_.lower_bound({direction.first, direction.second + '\0'}));
+  }
+
+  /// Whether the packets that `wan` missed could be the traffic of a carrier that has no row.
+  [[nodiscard]] bool hides_a_carrier(const results::Direction& direction, results::Missed missed,
+                                     const std::string& watch) const {
+    uint64_t seen = 0;
+    for (const auto& [key, rows] : lines_of(direction)) {
+      for (const results::Row* row : rows) seen += key.watch == watch ? row->estimates().sent() : 0;
+    }
+    return static_cast<double>(missed.bypassing) >= results::notable_unseen * static_cast<double>(seen + missed.all);
+  }
+
+  /// One for each carrier that the path's packets may have taken, and that has none.
+  void add_carriers_lines(const results::Direction& direction, const std::string& watch) {
+    const auto& [src_site, dst_site] = direction;
+    const config::Network& network = *versions_.back().network;
+    const config::Network& then = config::has_path(network, id_of(src_site), id_of(dst_site), "")
+                                      ? network
+                                      : config::newest_with(request_.history, id_of(src_site), id_of(dst_site), "");
+    std::set<LineKey> keys;
+    const config::Site* source = then.site(id_of(src_site));
+    for (const config::ProbeId id : source != nullptr ? source->probes : std::vector<config::ProbeId>()) {
+      auto [own, others] = match::carriers_of(then, query_.segment.value(), then.probe(id)->name, dst_site, {});
+      if (!own.empty()) keys.insert({src_site, dst_site, std::move(own), std::move(others), watch});
+    }
+    if (keys.empty()) keys.insert({src_site, dst_site, "", {}, watch});
+    for (const LineKey& key : keys) {
+      const auto is_its_line = [&](const auto& group) {
+        return group.first.watch == watch && (key.carrier.empty() || group.first.carrier == key.carrier);
+      };
+      if ((watch.empty() || sla_of(key, key.carrier) != nullptr) &&
+          std::ranges::none_of(lines_of(direction), is_its_line))
+        groups_.try_emplace(key);
+    }
+  }
+
+  [[nodiscard]] std::string name_of_site(config::SiteId id) const {
+    for (const config::Version& version : request_.history) {
+      if (const config::Site* site = version.network->site(id)) return site->name;
+    }
+    return {};
+  }
+
+  /// A path is listed though it has no row, if it may have had traffic that was not seen or has thresholds of its own.
   void add_silent_paths() {
-    for (const auto& [direction, packets] : unseen_.at("")) add_if_absent({direction.first, direction.second});
+    for (const auto& [direction, packets] : unseen_.at("")) {
+      if (hides_a_carrier(direction, packets, "")) add_carriers_lines(direction, "");
+    }
+    for (const auto& [path, silence] : input_.paths.silences) {
+      if (!silence.awaited.empty() || !is_negligible(silence.unwatched.size()))
+        add_carriers_lines({name_of_site(path.first), name_of_site(path.second)}, "");
+    }
     // If a name changed during the period, a path that seems silent may be listed under its old one.
     const bool names_changed = std::ranges::any_of(groups_, [&](const auto& group) {
       const LineKey& key = group.first;
@@ -222,6 +284,17 @@ class Reporter {
     return config::newest_with(request_.history, src, dst, key.carrier).sla(src, dst, carrier, key.watch);
   }
 
+  [[nodiscard]] results::Silence silence_of(const LineKey& key) const {
+    const auto found = input_.paths.silences.find({id_of(key.src_site), id_of(key.dst_site)});
+    if (found == input_.paths.silences.end()) return {};
+    results::Silence silence = found->second;
+    silence -= excluded_seconds(exclusions_, {.src_site = key.src_site,
+                                              .dst_site = key.dst_site,
+                                              .carrier = key.carrier,
+                                              .other_carriers = key.other_carriers});
+    return silence;
+  }
+
   [[nodiscard]] ReportLine line_of(const LineKey& key, const Rows& rows) const {
     ReportLine line{key.src_site, key.dst_site, key.carrier, key.other_carriers, key.watch};
     if (!key.other_carriers.empty())
@@ -241,11 +314,16 @@ class Reporter {
       line.blind_seconds += row->blind_seconds;
       line.time += row->availability.value_or(results::Availability());
     }
-    add_figures(line, rows, unseen == all_unseen.end() ? 0 : unseen->second);
+    const results::Silence silence = silence_of(key);
+    add_unwatched(
+        line, silence.unwatched.size() * std::max<int64_t>(path == groups_.end() ? 0 : std::ssize(path->second), 1));
+    add_figures(line, rows, unseen == all_unseen.end() ? results::Missed() : unseen->second);
     const results::Answer& answer = key.watch.empty() ? input_.paths : input_.watches.at(key.watch);
     // Being provisional is not enough: so is any period with seconds in which no probe ran.
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
-    const bool is_whole = answer.unavailable.empty() && std::ranges::none_of(rows, is_awaited);
+    const auto is_of_silences = [](const std::string& note) { return note.starts_with(results::silent_seconds); };
+    const bool is_whole = std::ranges::all_of(answer.unavailable, is_of_silences) && silence.awaited.empty() &&
+                          std::ranges::none_of(rows, is_awaited);
     judge(line, is_whole ? Outcome::met : Outcome::inconclusive,
           is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
     return line;
@@ -254,12 +332,16 @@ class Reporter {
   /// Paths have their own thresholds, so its outcomes are the worst of theirs.
   [[nodiscard]] ReportLine total_of(std::span<const ReportLine> lines, const Rows& rows) const {
     ReportLine total{.carrier = request_.carrier.value()};
-    uint64_t unseen = 0;
+    results::Missed missed;
     for (const ReportLine& line : lines) {
-      unseen += line.sum.unseen;
+      // A watch's packets are among its path's.
+      if (line.watch.empty()) {
+        missed = {missed.all + line.sum.missed, missed.bypassing + line.sum.unseen};
+        add_unwatched(total, line.unwatched_seconds);
+      }
       for (const auto check : line_outcomes) total.*check = std::max(total.*check, line.*check);
     }
-    add_figures(total, rows, unseen);
+    add_figures(total, rows, missed);
     total.from.clear();
     return total;
   }
@@ -267,10 +349,11 @@ class Reporter {
   const ReportRequest& request_;
   const results::Query& query_;
   const ReportInput& input_;
+  std::vector<results::Exclusion> exclusions_;
   std::span<const config::Version> versions_;
   Names sources_;
   Names destinations_;
-  std::map<std::string, std::map<results::Direction, uint64_t>> unseen_;  ///< By watch.
+  std::map<std::string, std::map<results::Direction, results::Missed>> unseen_;  ///< By watch.
   std::map<LineKey, Rows> groups_;
 };
 
@@ -278,6 +361,10 @@ class Reporter {
 
 const char* name_of(Outcome outcome) {
   return std::array{"no_threshold", "met", "inconclusive", "breached"}.at(static_cast<size_t>(outcome));
+}
+
+Names names_of(const std::optional<std::string>& site, const ReportRequest& request) {
+  return config::all_names(request.history, site, request.query.start, request.query.end);
 }
 
 results::Query rows_for(const ReportRequest& request, const std::string& watch) {

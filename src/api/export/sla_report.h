@@ -28,6 +28,7 @@ struct ReportLine {
   uint64_t active_seconds = 0;  ///< This and the next two are summed over the probes in `from`.
   uint64_t blind_seconds = 0;
   results::Availability time;
+  uint64_t unwatched_seconds = 0;    ///< They have no rows, and are among the active, the blind and the unknown.
   bool has_unrecorded_time = false;  ///< 0.3.0 rolled it up, so its outages are not known.
   std::optional<results::WorstSecond> worst_second;
   std::optional<double> loss_percent;
@@ -83,6 +84,8 @@ struct ReportInput {
 
 /// For the rows that the report is made from: those of paths, or of one watch.
 [[nodiscard]] results::Query rows_for(const ReportRequest& request, const std::string& watch = "");
+/// The site under each of its names in the period. Empty for any site.
+[[nodiscard]] std::vector<std::string> names_of(const std::optional<std::string>& site, const ReportRequest& request);
 [[nodiscard]] SlaReport make_report(const ReportRequest& request, const ReportInput& input);
 
 [[nodiscard]] std::string report_json(const SlaReport& report);

@@ -179,5 +179,74 @@ TEST(SlaReport, KeepsNamesAsText) {
   EXPECT_THAT(report_html(report), Not(HasSubstr("=<b>")));
 }
 
+ReportRequest request_for(const std::string& carrier) {
+  return {{.end = 1000, .segment = results::Segment::wan}, carrier, {{0, network_with("Blue", "Blue")}}};
+}
+
+results::Row blue_row() {
+  results::Row row = good_row();
+  row.carrier = "Blue";
+  return row;
+}
+
+const results::SitePair southbound{config::id_of("north"), config::id_of("ops")};
+const results::SitePair northbound{southbound.second, southbound.first};
+
+TEST(SlaReport, TimeWithNoProbeCountsAgainstItsOwnPathsCoverage) {
+  const auto total = [](results::SitePair path, results::Silence silence) {
+    const results::Answer paths{
+        .rows = {blue_row()}, .unavailable = {"some seconds of it"}, .silences = {{path, silence}}};
+    return make_report(request_for("Blue"), {paths}).total.value();
+  };
+  EXPECT_EQ(total(southbound, {.unwatched = SlotRange{0, 10}}).outcome, Outcome::met);
+  EXPECT_DOUBLE_EQ(total(southbound, {.unwatched = SlotRange{0, 1000}}).coverage_percent, 50);
+  EXPECT_EQ(total(southbound, {.awaited = SlotRange{0, 10}}).outcome, Outcome::inconclusive);
+  EXPECT_EQ(total(northbound, {.unwatched = SlotRange{0, 10}}).outcome, Outcome::met);
+  EXPECT_EQ(total(northbound, {.unwatched = SlotRange{0, 500}}).outcome, Outcome::inconclusive);
+  EXPECT_EQ(total(northbound, {.awaited = SlotRange{0, 10}}).outcome, Outcome::inconclusive);
+}
+
+TEST(SlaReport, AProbesRestartMakesNoLineForAnIdlePath) {
+  const auto total = [](uint32_t seconds) {
+    results::Row blind = path_row(0, "ops-h1");
+    blind.delivered = 0;
+    blind.active_seconds = blind.blind_seconds = seconds;
+    blind.unknown_because = {{Reason::not_capturing, "ops-h1"}};
+    return make_report(request_for("Blue"), {{{blue_row(), blind}}}).total.value().outcome;
+  };
+  EXPECT_EQ(total(5), Outcome::met);
+  EXPECT_EQ(total(500), Outcome::inconclusive);
+}
+
+results::Row untimed_egress(const std::string& from) {
+  results::Row row = path_row(0, from);
+  row.segment = results::Segment::egress;
+  row.delivered = 50'000;
+  row.active_seconds = 1000;
+  return row;
+}
+
+TEST(SlaReport, APathThatIsWhollyInATunnelCountsAgainstItsCarrier) {
+  const SlaReport report = make_report(request_for("Blue"), {{{blue_row(), untimed_egress("ops-e1")}}});
+  ASSERT_EQ(report.lines.size(), 2);
+  EXPECT_EQ(report.lines[1].sum.unseen_share(), 1);
+  EXPECT_EQ(report.total.value().outcome, Outcome::inconclusive);
+}
+
+TEST(SlaReport, WhatALateOrBlindHandOffMissedIsUnknownButNoTunnel) {
+  const auto sum = [](const std::function<void(results::Row&)>& change) {
+    results::Row wan = blue_row();
+    wan.delivered = 0;
+    change(wan);
+    return make_report(request_for("Blue"), {{{untimed_egress("north-e1"), wan}}}).lines.at(0).sum;
+  };
+  for (const results::RowSum& explained :
+       {sum([](auto& row) { row.waiting_for = {"north-h1"}; }), sum([](auto& row) { row.blind_seconds = 1000; })}) {
+    EXPECT_EQ(explained.unseen, 0);
+    EXPECT_EQ(explained.packets.unknown, 50'000);
+  }
+  EXPECT_GT(sum([](auto& row) { row.blind_seconds = 5; }).unseen_share(), 0.98);
+}
+
 }  // namespace
 }  // namespace sojourn::api

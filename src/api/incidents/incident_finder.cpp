@@ -20,11 +20,14 @@ constexpr Second longest_search_for_flows = 300;
 /// A second is usually final this long after its loss wait.
 constexpr Nanos usual_lag = 4s;
 
+bool is_among(const SiteNames& names, const std::string& site) {
+  return names.empty() || std::ranges::count(names, site) > 0;
+}
+
 bool is_wanted(const Incident& incident, const IncidentQuery& query) {
   const auto is_hit = [&](const PathHit& path) {
-    return query.src_site.value_or(path.src_site) == path.src_site &&
-           query.dst_site.value_or(path.dst_site) == path.dst_site &&
-           (!query.site || query.site == path.src_site || query.site == path.dst_site);
+    return is_among(query.src_site, path.src_site) && is_among(query.dst_site, path.dst_site) &&
+           (is_among(query.site, path.src_site) || is_among(query.site, path.dst_site));
   };
   return incident.start < query.end && incident.end > query.start &&
          query.kind.value_or(incident.kind) == incident.kind && (!query.segment || query.segment == incident.segment) &&
@@ -52,7 +55,7 @@ results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
 void IncidentFinder::find(const IncidentQuery& query, Done done) {
   look(query,
        {results::hour_of(query.start) - hour - results::usual_span, results::hour_of(query.end - 1) + hour,
-        query.segment == results::Segment::wan},
+        query.segment == results::Segment::wan, query.only},
        most_widenings, std::move(done));
 }
 
@@ -89,7 +92,7 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
   });
 }
 
-void IncidentFinder::fetch(Context context, std::function<void(Shared)> done) {
+void IncidentFinder::fetch(const Context& context, std::function<void(Shared)> done) {
   const results::Query query{.start = context.start,
                              .end = context.end,
                              .step = 0,
@@ -99,7 +102,12 @@ void IncidentFinder::fetch(Context context, std::function<void(Shared)> done) {
                              .by_carrier = true,
                              .episodes = true};
   cluster_.query_all_pages(
-      query, std::nullopt, cluster_.deadline(), [this, done = std::move(done)](results::Answer answer) {
+      query, std::nullopt, cluster_.deadline(),
+      [this, only = context.only, done = std::move(done)](results::Answer answer) {
+        std::erase_if(answer.rows, [&](const results::Row& row) {
+          return !is_among(only.src_site, row.src_site) || !is_among(only.dst_site, row.dst_site) ||
+                 only.from.value_or(row.from) != row.from;
+        });
         cluster_.history([this, done,
                           rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
           const Second lately = (loop_.wall_now() - history->back().network->loss_wait - usual_lag) / 1s;

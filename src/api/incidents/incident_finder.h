@@ -7,17 +7,29 @@
 
 namespace sojourn::api {
 
+/// A site under each of its names. Empty for any site.
+using SiteNames = std::vector<std::string>;
+
+struct PathFilter {
+  SiteNames src_site;
+  SiteNames dst_site;
+  std::optional<std::string> from;
+
+  auto operator<=>(const PathFilter&) const = default;
+};
+
 /// An incident is listed if it overlaps the period and meets every condition given.
 struct IncidentQuery {
   Second start = 0;
   Second end = 0;
-  std::optional<std::string> src_site;
-  std::optional<std::string> dst_site;
-  std::optional<std::string> site;
+  SiteNames src_site;
+  SiteNames dst_site;
+  SiteNames site;
   std::optional<std::string> carrier;
   std::optional<results::Segment> segment;
   std::optional<Trouble> kind;
   uint32_t flows = 0;  ///< How many of its worst flows each of the newest incidents names.
+  PathFilter only;     ///< Incidents are made from these paths alone, so their times and figures are no other's.
 };
 
 struct IncidentList {
@@ -40,13 +52,14 @@ class IncidentFinder {
     Second start = 0;
     Second end = 0;
     bool only_wan = false;
+    PathFilter only;
 
     auto operator<=>(const Context&) const = default;
   };
   using Shared = std::shared_ptr<const IncidentList>;
 
   void look(const IncidentQuery& query, Context context, int widenings, Done done);
-  void fetch(Context context, std::function<void(Shared)> done);
+  void fetch(const Context& context, std::function<void(Shared)> done);
   void add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit = 1);
 
   Loop& loop_;

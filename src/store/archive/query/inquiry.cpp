@@ -30,7 +30,7 @@ Result<Answer> Inquiry::attempt(std::span<const HistoryPtr> histories, Verdicts 
 }
 
 Result<Answer> Inquiry::read(Plan& plan) {
-  std::vector<Answer> answers(1, {.unavailable = plan.unavailable()});
+  std::vector<Answer> answers(1, {.unavailable = plan.unavailable(), .expired = plan.expired()});
   size_t unmerged_rows = 0;
   for (const std::vector<Source>& sources : plan.parts()) {
     Scanner scanner(library_.reader(), plan, sources);
@@ -39,6 +39,7 @@ Result<Answer> Inquiry::read(Plan& plan) {
     answer->unseen = scanner.unseen();
     if (plan.parts().size() == 1) {
       answer->unavailable = plan.unavailable();
+      answer->expired = plan.expired();
       return answer;
     }
     unmerged_rows += answers.emplace_back(std::move(*answer)).rows.size();

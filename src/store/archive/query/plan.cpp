@@ -177,6 +177,7 @@ RangeSet Plan::note_gaps(Reader& reader, const History& history) {
                                              ? "; path rows with a step of whole hours reach further back"
                                              : ""));
       doubtful |= gone;
+      if (has_coarser) (tier == Tier::seconds ? expired_.seconds : expired_.minutes) |= gone;
     }
     for (const Range& hole : history.lacking(tier)) {
       // What lacks is not known, but the block after it, a roll-up of it or the record of its expiry bounds its times.

@@ -79,6 +79,7 @@ class Plan {
   /// Sets of sources that share no direction, and that can thus be answered one after the other.
   [[nodiscard]] const std::vector<std::vector<Source>>& parts() const { return parts_; }
   [[nodiscard]] const std::vector<std::string>& unavailable() const { return unavailable_; }
+  [[nodiscard]] const results::Expiry& expired() const { return expired_; }
   [[nodiscard]] Directions& directions() { return directions_; }
   /// Valid for the life of the plan.
   [[nodiscard]] const Standing& standing(uint32_t direction);
@@ -104,6 +105,7 @@ class Plan {
   std::vector<RangeSet> doubtful_;  ///< Beside the histories.
   std::vector<std::vector<Source>> parts_;
   std::vector<std::string> unavailable_;
+  results::Expiry expired_;
   Directions directions_;
   std::unordered_map<uint32_t, Standing> standings_;
 };

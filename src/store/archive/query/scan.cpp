@@ -82,33 +82,22 @@ std::span<const Figures* const> without_plain_egress(std::span<const Figures* co
   return rows.subspan(plain);
 }
 
-bool covers(const results::Exclusion& one, const Direction& direction) {
-  return one.site.empty() || one.site == direction.first || one.site == direction.second;
-}
-
-bool covers(const results::Exclusion& one, const std::string& from) {
-  return one.probes.empty() || std::ranges::count(one.probes, from) > 0;
-}
-
-RangeSet excluded_seconds(const Query& query, const Direction& direction, const std::string& from) {
-  RangeSet seconds;
-  for (const results::Exclusion& one : query.exclusions) {
-    if (covers(one, direction) && covers(one, from)) seconds |= SlotRange{one.start, one.end};
-  }
-  return seconds;
-}
-
 /// No sheet lies only partly in an exclusion, since the plan then reads finer ones.
 std::function<bool(const results::Label&, Second)> skipper_of(const Query& query, const Direction& direction,
                                                               const results::Labels& labels) {
   std::vector<const results::Exclusion*> exclusions;
   for (const results::Exclusion& one : query.exclusions) {
-    if (covers(one, direction)) exclusions.push_back(&one);
+    if (one.covers_path(direction.first, direction.second)) exclusions.push_back(&one);
   }
   if (exclusions.empty()) return {};
   return [exclusions, &labels](const results::Label& label, Second time) {
     return std::ranges::any_of(exclusions, [&](const results::Exclusion* one) {
-      return time >= one->start && time < one->end && covers(*one, labels.probe(label.from));
+      const auto is_its_carrier = [&](results::ProbeNumber number) {
+        return one->covers_carrier(number == results::no_carrier ? std::string_view() : labels.probe(number));
+      };
+      return time >= one->start && time < one->end &&
+             (is_its_carrier(label.carrier) || std::ranges::any_of(label.other_carriers, is_its_carrier) ||
+              one->covers_probe(labels.probe(label.from)));
     });
   };
 }
@@ -177,10 +166,13 @@ results::MergeRules Scanner::rules_for(const Direction& direction, const Selecti
 
 void Scanner::note_sight(uint32_t direction, std::span<const Figures* const> rows) {
   sights_.resize(std::max<size_t>(sights_.size(), direction + 1));
+  results::WanSight sight;
   for (const Figures* row : rows) {
-    sights_[direction].add(labels_[row->terms.label].segment, *row, row->timed_samples(), row->terms.one_in,
-                           row->estimates());
+    const match::Segment segment = labels_[row->terms.label].segment;
+    sight.add(segment, *row, row->timed_samples(), row->terms.one_in, row->estimates());
+    sight.add_time(segment, row->active_seconds, row->blind_seconds, labels_.is_blind(row->terms.label));
   }
+  sights_[direction] += sight;
 }
 
 std::map<Direction, double> Scanner::unseen() {
@@ -231,7 +223,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     results::fill_row(row, figures, labels_);
     if (row.availability && !asked.exclusions.empty()) {
       row.availability =
-          figures.timeline.availability(interval.end, row.one_in, excluded_seconds(asked, direction, row.from));
+          figures.timeline.availability(interval.end, row.one_in, excluded_seconds(asked.exclusions, row));
     }
     row.state = states[index_of(row.segment)];
     if (asked.kind == RowKind::flow) row.flow = flow;
