@@ -43,11 +43,13 @@ bool is_to_group(const packet::Frame& frame, const packet::Layers& layers) {
   return found.is_multicast() || (may_be_broadcast && is_to_all);
 }
 
-Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes) {
+/// Lowers `held_by_all` to the transport bytes that the capture holds of every packet.
+Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_t& held_by_all) {
   Sightings sightings;
   uint64_t largest_hash = UINT64_MAX;
   packet::Layers layers;
   SOJOURN_TRY(read_through(capture, [&](const packet::CaptureBlock& block) {
+    held_by_all = std::min<uint32_t>(held_by_all, packet::transport_bytes_held(block.frames));
     for (const packet::Frame& frame : block.frames) {
       if (layers.read_outermost(frame) != packet::Found::ip) continue;
       layers.open_tunnels([](const packet::IpPacket&) {});
@@ -82,14 +84,25 @@ Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
 }
 
 Result<Leads> leads_between(const Capture& a, const Capture& b) {
-  // Frames that are cut very short hold fewer.
-  for (const uint32_t compared_bytes : {telling_bytes, packet::fewest_hashed_bytes}) {
-    const auto at_a = sight(a, compared_bytes);
+  Leads leads;
+  uint32_t held_by_all = packet::most_hashed_bytes;
+  bool has_repeats = false;
+  const auto compare = [&](uint32_t compared_bytes) -> Result<> {
+    const auto at_a = sight(a, compared_bytes, held_by_all);
     SOJOURN_TRY(at_a);
-    const auto at_b = sight(b, compared_bytes);
+    const auto at_b = sight(b, compared_bytes, held_by_all);
     SOJOURN_TRY(at_b);
-    if (Leads leads = leads_of(*at_a, *at_b); !leads.empty()) return leads;
-  }
+    leads.merge(leads_of(*at_a, *at_b));
+    has_repeats = std::ranges::any_of(
+        *at_a, [&](const auto& entry) { return entry.second.repeated && !leads.contains(entry.second.hosts); });
+    return {};
+  };
+  SOJOURN_TRY(compare(telling_bytes));
+  // Some packets, such as QUIC's, begin alike.
+  if (has_repeats && held_by_all > telling_bytes) SOJOURN_TRY(compare(held_by_all));
+  // Frames that are cut very short hold fewer.
+  if (leads.empty()) SOJOURN_TRY(compare(packet::fewest_hashed_bytes));
+  if (!leads.empty()) return leads;
   for (const Capture* capture : {&a, &b}) {
     SOJOURN_TRY(read_through(*capture, [&](const packet::CaptureBlock& block) -> Result<> {
       for (const packet::Frame& frame : block.frames) {

@@ -21,6 +21,9 @@ inline constexpr uint8_t most_one_in_log2 = 31;
 /// What a bound rests on, strongest first.
 enum class Basis : uint8_t { anchor, declared, holdover, traffic };
 
+/// Whether the probe's source surely agrees with the collectors' time, or surely does not. Unknown before version 5.
+enum class Concord : uint8_t { unknown, agrees, differs };
+
 /// True time is the probe's clock plus an offset, give or take `error`. The offset runs linearly over the batch.
 struct Anchor {
   Nanos offset_at_start{};
@@ -44,7 +47,7 @@ struct ClockEvidence {
   Nanos stamp_lateness{};  ///< An ordinary stamp is late by no more than this. An anchor's error already covers it.
   bool timed = true;       ///< False if the clock ran unevenly: the records then count for loss, but give no delay.
   std::optional<Anchor> anchor;
-  bool confirms_collectors = false;  ///< It has heard their time, and its source agrees. Never before version 5.
+  Concord concord = Concord::unknown;
 
   /// The probe's source says that the collectors' time is wrong, and with it the axis of probes that have no source.
   [[nodiscard]] bool disputes_collectors() const { return axis_assumed && anchor; }

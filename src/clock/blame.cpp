@@ -60,15 +60,17 @@ std::string blame_end(const config::Network& network, std::span<const Timeline> 
                       const End& end) {
   const Timeline& timeline = timelines[end.node];
   const std::string& name = timeline.probe().name;
-  if (const Us size = graph.hidden_step(end.node); size > 0 && graph.surely_moved(end.node)) {
+  // Only an interface's stamps are late, and they are on the crystal, which never steps.
+  const Us size = timeline.lateness() > 0 ? 0 : graph.hidden_step(end.node);
+  if (size > 0 && graph.surely_moved(end.node)) {
     return fmt::format("a clock at or next to {} stepped, or slewed fast, by about {:.0f} µs: give it a steady source",
                        name, size);
   }
-  if (graph.hidden_step(end.node) > 0 && is_lent_time(timelines, timeline)) {
+  if (size > 0 && is_lent_time(timelines, timeline)) {
     return fmt::format(
         "one direction's delay at {} jumped by about {:.0f} µs, and nothing shows that a queue did it and not its "
         "clock: give it a source",
-        name, graph.hidden_step(end.node));
+        name, size);
   }
   if (!timeline.has_anchors()) return blame_unanchored(network, timelines, end);
   if (timeline.probe().clock.source == config::ClockSource::declared) {

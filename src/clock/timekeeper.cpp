@@ -73,8 +73,8 @@ Span offsets_within(Span span, Us tilt, const Graph& graph, Node node, size_t ve
 /// Whether the first one's source disputes the collectors' time while the other's confirms it. One of them is wrong.
 bool are_at_odds(const Timeline& one, const Timeline& other) {
   for (Slot slot = one.slots().begin; slot < one.slots().end; ++slot) {
-    if (one.header(slot) != nullptr && one.header(slot)->clock.disputes_collectors() && other.header(slot) != nullptr &&
-        other.header(slot)->clock.confirms_collectors)
+    if (one.header(slot) != nullptr && one.header(slot)->clock.concord == batch::Concord::differs &&
+        other.header(slot) != nullptr && other.header(slot)->clock.concord == batch::Concord::agrees)
       return true;
   }
   return false;

@@ -60,18 +60,22 @@ Admission::Admission(const SamplerSettings& settings)
 
 bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   if (const Found found = layers_.read_outermost(frame); found != Found::ip) return refuse(frame, found, out);
-  const bool is_readable = open_tunnels(sighting);
+  const bool is_readable = open_tunnels(frame, sighting);
   const IpPacket& packet = *sighting.packet;
   const IpPacket& carrier = *sighting.carrier;
   const Route route = sighting.route;
+  if (layers_.is_tunnel()) blind_spots_.note_tunnel(frame, layers_.outermost());
   if (layers_.outermost().proto == protocol::gre)
     blind_spots_.follow_mirror(layers_.outermost(), packet, frame.stamp, out);
   if (!is_readable) return refuse(frame, Found::cut_short, out);
 
-  sighting.is_fragment = note_if_fragment(sighting, frame.stamp, out);
+  sighting.is_fragment = note_if_fragment(frame, sighting, out);
   const auto rate = route.is_lane_of(home_) ? rates_.one_in_log2(carrier) : std::nullopt;
   note_outside(carrier, route, frame.stamp, out);
   if (!rate) return refuse_off_lane(frame, carrier, route, out);
+  if (!layers_.is_tunnel() && blind_spots_.bypasses_mirror(frame)) note_if_hollow(frame, &carrier, out);
+  if (!layers_.is_tunnel() && carrier.fragment != Fragment::later && !is_mirror_protocol(carrier))
+    blind_spots_.note_bare(frame);
   const bool is_merged =
       frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged;
   if (packet.fragment != Fragment::later && !is_merged && packet.held >= std::min(packet.length, hashed_limit_)) {
@@ -96,34 +100,44 @@ bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
 Sighting Admission::recall(const Frame& frame) {
   Sighting sighting;
   std::ignore = layers_.read_outermost(frame);
-  open_tunnels(sighting);
+  open_tunnels(frame, sighting);
   sighting.one_in_log2 = *rates_.one_in_log2(*sighting.carrier);
   return sighting;
 }
 
-[[gnu::always_inline]] inline bool Admission::open_tunnels(Sighting& sighting) {
+[[gnu::always_inline]] inline bool Admission::open_tunnels(const Frame& frame, Sighting& sighting) {
   sighting.carrier = &layers_.outermost();
   sighting.route = route_of(*sighting.carrier);
-  const bool hidden = layers_.open_tunnels([&](const IpPacket& inner) __attribute__((always_inline)) {
-    if (const Route inner_route = route_of(inner); inner_route.crosses()) {
-      sighting.route = inner_route;
-      sighting.carrier = &inner;
-    }
-  });
+  const bool hidden = layers_.open_tunnels(
+      [&](const IpPacket& inner) __attribute__((always_inline)) {
+        if (const Route inner_route = route_of(inner); inner_route.crosses()) {
+          sighting.route = inner_route;
+          sighting.carrier = &inner;
+        }
+      },
+      [&](const IpPacket& tunnel) { return blind_spots_.is_anothers_mirror(frame, tunnel); });
   sighting.packet = &layers_.innermost();
   return !hidden;
 }
 
-bool Admission::note_if_fragment(const Sighting& sighting, Nanos stamp, Sampled& out) const {
+bool Admission::is_on_a_lane(const Frame& frame) {
+  if (layers_.read_outermost(frame) != Found::ip) return false;
+  Sighting sighting;
+  open_tunnels(frame, sighting);
+  return sighting.route.is_lane_of(home_);
+}
+
+bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, Sampled& out) const {
   const IpPacket& outer = layers_.outermost();
   if (outer.fragment == Fragment::whole && sighting.packet->fragment == Fragment::whole) return false;
   const Route route = route_of(outer);
-  // What wraps a packet within this site and only here is no part of its way between sites.
-  const bool is_local = layers_.is_tunnel() && route.src == home_ && route.dst == home_;
+  // A mirror's wrapping, and any that stays within this site, is no part of a packet's way between sites.
+  const bool is_local =
+      layers_.is_tunnel() && (is_mirror_protocol(outer) || (route.src == home_ && route.dst == home_));
   const bool is_outer = outer.fragment != Fragment::whole && !is_local;
   const IpPacket& split = is_outer ? outer : *sighting.packet;
   if (split.fragment == Fragment::whole) return false;
-  FragmentFrame& fragment = out.fragments.emplace_back(fragment_of(split, stamp));
+  FragmentFrame& fragment = out.fragments.emplace_back(fragment_of(split, frame.stamp));
   if (is_outer && outer.proto == protocol::udp && !route.crosses())
     fragment.wrapping = static_cast<uint32_t>(name_of_datagram(outer.flow(), 0)) | 1;
   fragment.is_on_lane = sighting.route.is_lane_of(home_);

@@ -63,6 +63,9 @@ class Admission {
     return Fate::skipped;
   }
 
+  /// For any frame, with nothing counted.
+  [[nodiscard]] bool is_on_a_lane(const Frame& frame);
+
   /// Whether a packet in a tunnel gives the flow.
   [[nodiscard, gnu::always_inline]] bool is_carrier(const IpPacket& inner) const {
     return quick_lanes_.surely_holds(inner) || route_of(inner).crosses();
@@ -94,8 +97,8 @@ class Admission {
 
  private:
   /// After Layers::read_outermost(). False if a packet in a tunnel is cut off unseen.
-  bool open_tunnels(Sighting& sighting);
-  bool note_if_fragment(const Sighting& sighting, Nanos stamp, Sampled& out) const;
+  bool open_tunnels(const Frame& frame, Sighting& sighting);
+  bool note_if_fragment(const Frame& frame, const Sighting& sighting, Sampled& out) const;
   bool refuse(const Frame& frame, Found found, Sampled& out);
   bool refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out);
   bool refuse_unreadable(const Frame& frame, Sampled& out);
@@ -118,7 +121,7 @@ class Admission {
   FlowRates rates_;
   SiteTable::Index home_;
   QuickLanes quick_lanes_;
-  BlindSpots blind_spots_{sites_, home_};
+  BlindSpots blind_spots_{sites_, home_, network_->loss_wait};
   uint32_t hashed_limit_;
   FrameCounts counts_;
   Layers layers_;

@@ -19,10 +19,11 @@ constexpr size_t most_sessions = 4096;
 /// A number that is this little behind belongs to a copy or a straggler. Any other step back is a restart.
 constexpr uint32_t most_overtaken = 4096;
 constexpr Nanos longest_overtaking = 10ms;
+constexpr Nanos session_check_period = 50ms;
 constexpr size_t most_topics = 16;
 constexpr Nanos warning_period = 1min;
 /// Beyond those of obstacles.
-enum Topic : uint32_t { slicing = 1U << 24, mirror_drops };
+enum Topic : uint32_t { slicing = 1U << 24, mirror_drops, mirror_silent };
 
 /// Calls `is_wanted` with each packet that seems to start in the first `depth` bytes, until it says yes.
 bool search(Rest rest, uint32_t depth, auto is_wanted) {
@@ -158,13 +159,14 @@ void BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   const uint64_t key = session_of(tunnel, *numbering);
   if (sessions_.size() == most_sessions && !sessions_.contains(key)) sessions_.clear();
   Session& session = sessions_.try_emplace(key, Session{numbering->number, stamp}).first->second;
-  if (!session.is_mirror) {
-    // What a tunnel on the path lacks was lost there. It carries one direction of a lane, where a mirror has both.
+  if (!session.has_outbound || !session.has_inbound) {
+    // What a tunnel on the path lacks was lost there. It carries one direction of a lane, and nothing that stays here.
     const Route route = route_of(inner);
     session.has_outbound |= route.is_lane_of(home_) && route.src == home_;
     session.has_inbound |= route.is_lane_of(home_) && route.dst == home_;
-    session.is_mirror =
-        (session.has_outbound && session.has_inbound) || (numbering->is_erspan && !route_of(tunnel).crosses());
+    session.has_local |= route.src == home_ && route.dst == home_ && &inner != &tunnel;
+    session.is_mirror |= int{session.has_outbound} + int{session.has_inbound} + int{session.has_local} > 1 ||
+                         (numbering->is_erspan && !route_of(tunnel).crosses());
   }
   const bool is_straggler = session.number - numbering->number - 1 < most_overtaken &&
                             (stamp < session.stamp || !is_due(stamp, session.stamp, longest_overtaking));
@@ -179,6 +181,34 @@ void BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   }
   session.number = numbering->number;
   session.stamp = stamp;
+  if (session.is_mirror && is_due(stamp, sessions_checked_at_, session_check_period)) doubt_silent_sessions(stamp, out);
+}
+
+void BlindSpots::doubt_silent_sessions(Nanos stamp, Sampled& out) {
+  sessions_checked_at_ = stamp;
+  for (const auto& [key, session] : sessions_) {
+    const bool has_lanes = session.is_mirror && (session.has_outbound || session.has_inbound);
+    if (!has_lanes || stamp < session.stamp || !is_due(stamp, session.stamp, session_patience_)) continue;
+    out.impairments.push_back({session.stamp + 1ns, stamp, Reason::tap_silent});
+    if (may_warn(mirror_silent, stamp)) {
+      out.warnings.emplace_back(
+          "one of the mirror's sessions is silent, so missing packets are unknown; give it steady frames, or if it "
+          "is gone for good, restart the probe");
+    }
+  }
+}
+
+bool BlindSpots::is_on_the_path() {
+  if (is_on_the_path_) return true;
+  Layers layers;
+  for (const Frame& frame : std::exchange(unsearched_, {})) {
+    if (layers.read_outermost(frame) != Found::ip || layers.outermost().fragment == Fragment::later) continue;
+    const bool is_hidden = layers.open_tunnels([](const IpPacket&) {});
+    if (!is_hidden && !layers.is_tunnel() && route_of(layers.outermost()).is_lane_of(home_) &&
+        !is_mirror_protocol(layers.outermost()))
+      note_bare(frame);
+  }
+  return is_on_the_path_;
 }
 
 bool BlindSpots::may_warn(uint32_t topic, Nanos stamp) {

@@ -25,7 +25,8 @@ namespace sojourn::packet {
 class BlindSpots {
  public:
   /// `sites` must outlive it.
-  BlindSpots(const SiteTable& sites, SiteTable::Index home) : sites_(sites), home_(home) {}
+  BlindSpots(const SiteTable& sites, SiteTable::Index home, Nanos loss_wait)
+      : sites_(sites), home_(home), session_patience_(loss_wait / 2) {}
 
   /// Whether a frame that was read as far as `layers.obstacle()` may be a packet on a lane.
   [[nodiscard]] bool may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out);
@@ -40,6 +41,22 @@ class BlindSpots {
   /// Whether a frame that ends before its packet does was cut on its way to the tap, and not on the path.
   [[nodiscard]] bool is_sliced(const Frame& frame, Sampled& out);
 
+  /// Call before the frames are admitted. They must outlive that.
+  void begin_chunk(std::span<const Frame> frames) { unsearched_ = frames; }
+  /// Call with each frame that is a lane's packet in no tunnel.
+  void note_bare(const Frame& frame) { is_on_the_path_ |= !frame.own; }
+  /// A mirror that only passes the tap on its way from one site to another is a flow like any other. But a tap that
+  /// sees no packet of a lane outside it is fed by it. The answer is the same throughout a chunk.
+  [[nodiscard]] bool is_anothers_mirror(const Frame& frame, const IpPacket& tunnel) {
+    return !frame.own && is_mirror_protocol(tunnel) && route_of(tunnel).crosses() && is_on_the_path();
+  }
+  /// Call with each outermost tunnel that is opened.
+  void note_tunnel(const Frame& frame, const IpPacket& tunnel) {
+    is_sent_a_mirror_ |= frame.own && is_mirror_protocol(tunnel);
+  }
+  /// Whether a frame that is in no tunnel would have come without the mirror, though it be on a lane.
+  [[nodiscard]] bool bypasses_mirror(const Frame& frame) const { return is_sent_a_mirror_ && frame.own; }
+
   /// Call with each outermost GRE packet, and the innermost packet in it. Impairs `out` where a mirror's numbers skip.
   void follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out);
 
@@ -53,6 +70,7 @@ class BlindSpots {
     bool is_mirror = false;
     bool has_outbound = false;
     bool has_inbound = false;
+    bool has_local = false;
   };
 
   /// A stamp that runs backwards wraps round, and so is due too.
@@ -63,11 +81,19 @@ class BlindSpots {
   [[nodiscard]] Route route_of(const IpPacket& packet) const {
     return {sites_.find(packet.src, packet.ipv6), sites_.find(packet.dst, packet.ipv6)};
   }
+  /// A gap shows only with the session's next frame, and meanwhile other sessions keep the tap from seeming silent.
+  void doubt_silent_sessions(Nanos stamp, Sampled& out);
+  bool is_on_the_path();
   bool may_warn(uint32_t topic, Nanos stamp);
   void warn_of(Obstacle obstacle, Nanos stamp, Sampled& out);
 
   const SiteTable& sites_;
   SiteTable::Index home_;
+  Nanos session_patience_;
+  Nanos sessions_checked_at_ = Nanos::min();
+  bool is_sent_a_mirror_ = false;
+  bool is_on_the_path_ = false;
+  std::span<const Frame> unsearched_;
   int searches_left_ = 0;
   Nanos searching_since_ = Nanos::min();
   size_t last_runt_bytes_ = 0;

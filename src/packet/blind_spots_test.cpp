@@ -153,6 +153,63 @@ TEST(BlindSpots, AMirrorsMissingNumbersAreCaptureDrops) {
   EXPECT_THAT(out.warnings, ElementsAre(HasSubstr("192.0.2.1")));
 }
 
+TEST(BlindSpots, ASessionThatFallsSilentBesideAnotherBlindsTheTap) {
+  const Bytes ip = ipv4(17, udp(counting(9)));
+  for (const uint32_t silent_from : {100, 1500}) {
+    std::vector<Bytes> frames;
+    for (uint32_t n = 0; n < 1500; ++n) {
+      const bool is_second = n % 2 == 1 && n < silent_from;
+      frames.push_back(numbered(n < silent_from ? n / 2 : n - silent_from / 2, ip, "88be", is_second ? 2 : 1));
+    }
+    const Sampled out = sample(frames);
+    ASSERT_EQ(out.impairments.empty(), silent_from == 1500);
+    if (!out.impairments.empty()) {
+      EXPECT_LT(out.impairments[0].begin, 1100ms);
+    }
+  }
+}
+
+TEST(BlindSpots, GreThatAlsoCarriesTheSitesOwnTrafficIsAMirror) {
+  const Bytes in = Ip{ipv4.dst, ipv4.src}(17, udp(counting(9)));
+  const Bytes local = Ip{.dst = "10.1.0.2"}(17, udp(counting(9)));
+  EXPECT_EQ(sample({numbered(1, local, "6558"), numbered(2, in, "6558"), numbered(5, in, "6558")}).impairments.size(),
+            1);
+}
+
+Bytes erspan(const Ip& outer, const Bytes& ip) {
+  return ethernet(outer(47, hex("1000 88be 00000001 1000 0001 00000000") + ethernet(ip)));
+}
+
+TEST(BlindSpots, AMirrorFromOneSiteToAnotherIsAFlowOfItsOwnUnlessItFeedsTheTap) {
+  const Bytes ip = ipv4(17, udp(counting(9)));
+  const Bytes copy = erspan({"10.2.9.1", "10.1.9.1"}, ip);
+  const Sample passing = sample({copy, ethernet(ip)}).samples.at(0);
+  EXPECT_EQ(std::tuple(passing.flow.proto, passing.direction), std::tuple(47, Direction::inbound));
+  EXPECT_EQ(sample({copy, copy}).samples.at(0).flow.proto, 17);
+}
+
+TEST(BlindSpots, TheFragmentsOfErspanAreNotItsPackets) {
+  EXPECT_THAT(sample({erspan({"192.0.2.1", "192.0.2.2", 0x2000}, ipv4(17, udp(counting(90))))}).fragments, IsEmpty());
+}
+
+TEST(BlindSpots, AHostThatIsSentAMirrorDoesNotVouchByItsOwnPackets) {
+  const Bytes polled = ethernet(Ip{ipv4.dst, ipv4.src}(17, udp(counting(9))));
+  const Bytes mirrored = erspan(carrier, ipv4(17, udp(counting(9))));
+  for (const Vectors vectors : {settings_at("a").vectors, Vectors::none}) {
+    std::array frames{frame_of(polled), frame_of(mirrored), frame_of(polled)};
+    for (Nanos stamp{}; Frame & frame : frames) {
+      frame.own = true;
+      frame.stamp = stamp += 1s;
+    }
+    SamplerSettings settings = settings_at("a");
+    settings.vectors = vectors;
+    Sampled out;
+    Sampler(settings).sample(frames, out);
+    EXPECT_EQ(out.samples.size(), 3);
+    EXPECT_THAT(out.hollow_frames, ElementsAre(3s));
+  }
+}
+
 TEST(BlindSpots, PlainGreIsAMirrorOnlyIfItCarriesBothDirections) {
   const Bytes out = ipv4(17, udp(counting(9)));
   const Bytes back = Ip{ipv4.dst, ipv4.src}(17, udp(counting(9)));

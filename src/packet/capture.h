@@ -68,6 +68,8 @@ class CaptureSource {
 
 /// pcap or pcapng, plain or gzip, of any size. "-" is standard input. A pipe is a live stream.
 [[nodiscard]] Result<std::unique_ptr<CaptureSource>> open_capture(const std::filesystem::path& path);
+/// Of a capture that is a file, without the pass that a source first makes over all of it. Nothing if it has no frame.
+[[nodiscard]] std::optional<Nanos> first_stamp_of(const std::filesystem::path& path);
 [[nodiscard]] Result<std::unique_ptr<CaptureSource>> open_interface(const std::string& name);
 
 }  // namespace sojourn::packet

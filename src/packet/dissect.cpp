@@ -428,6 +428,13 @@ void locate_tunnelled(uint8_t proto, const uint8_t* transport, uint32_t held, ui
   Walker(out).tunnel(proto, {transport, held, length});
 }
 
+bool is_mirror_protocol(const IpPacket& tunnel) {
+  if (tunnel.proto == protocol::udp) return tunnel.dst_port() == port::tzsp;
+  if (tunnel.proto != protocol::gre || tunnel.fragment == Fragment::later || tunnel.held < 4) return false;
+  const uint16_t type = load_be16(tunnel.transport + 2);
+  return type == ethertype::erspan || type == ethertype::erspan3;
+}
+
 std::optional<Numbering> numbering_of(const IpPacket& tunnel) {
   if (tunnel.proto != protocol::gre || tunnel.fragment == Fragment::later || tunnel.held < 4) return std::nullopt;
   const uint16_t flags = load_be16(tunnel.transport);
@@ -435,7 +442,7 @@ std::optional<Numbering> numbering_of(const IpPacket& tunnel) {
   const uint32_t end = gre_bytes(flags);
   // PPTP has a length in its key, and is no mirror.
   if ((flags & gre_flag::sequence) == 0 || type == ethertype::ppp || tunnel.held < end + 4) return std::nullopt;
-  const bool is_erspan = type == ethertype::erspan || type == ethertype::erspan3;
+  const bool is_erspan = is_mirror_protocol(tunnel);
   return Numbering{.number = load_be32(tunnel.transport + end - 4),
                    .key = (flags & gre_flag::key) != 0 ? load_be32(tunnel.transport + end - 8) : 0,
                    .session = static_cast<uint16_t>(is_erspan ? load_be16(tunnel.transport + end + 2) & 0x3ff : 0),

@@ -98,6 +98,9 @@ inline constexpr int deepest_tunnel = 4;
 /// The packet that `outer` carries, if it is a tunnel.
 [[nodiscard]] Found find_tunnelled(const IpPacket& outer, IpPacket& out);
 
+/// ERSPAN or TZSP, which carry copies of packets that go on their own way.
+[[nodiscard]] bool is_mirror_protocol(const IpPacket& tunnel);
+
 /// Where a GRE packet stands in its sender's sequence.
 struct Numbering {
   uint32_t number = 0;

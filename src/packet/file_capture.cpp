@@ -33,6 +33,13 @@ class RecordReader {
     return {};
   }
 
+  /// Passes over one more buffer of a packed input, whose checksum comes last. True once nothing is left to check.
+  Result<bool> check_packing() {
+    if (!input_.is_packed() || input_.ended()) return true;
+    input_.consume(input_.unread().size());
+    return input_.fill(0ns).map([](bool) { return false; });
+  }
+
   [[nodiscard]] bool ended() const { return ended_; }
   /// A stream whose writer has not begun says nothing about the tap, so it is not caught up.
   [[nodiscard]] bool caught_up() const { return ended_ || (parser_ && parser_->has_read_header() && !input_.ready()); }
@@ -85,9 +92,10 @@ class DropScout {
  public:
   explicit DropScout(Input input) : reader_(std::move(input)), records_{.wants_frames = false} {}
 
-  /// Reads one buffer more, and says whether it is done. Damage ends it, and is left for the main reader to report.
-  bool advance() {
-    if (done_) return true;
+  /// Reads one buffer more, and says whether it is done. Damage is left for the main reader to report, unless it is in
+  /// the packing: that shows only later, and any frame before may be garbled.
+  Result<bool> advance() {
+    if (done_) return reader_.check_packing();
     const bool readable = reader_.read(0ns, records_).has_value();
     foreseen_.insert(foreseen_.end(), records_.impairments.begin(), records_.impairments.end());
     done_ = !readable || reader_.ended() || !reader_.may_record_drops_late();
@@ -95,7 +103,7 @@ class DropScout {
       std::ranges::sort(foreseen_, std::greater(), &Impairment::begin);
     }
     if (foreseen_.size() > most_foreseen_impairments) merge_pairs();
-    return done_;
+    return done_ ? reader_.check_packing() : false;
   }
 
   /// Appends the drops that begin by `stamp`, each once.
@@ -125,7 +133,9 @@ class FileCapture final : public CaptureSource {
       : name_(std::move(name)), reader_(std::move(input)), scout_(std::move(scout)) {}
 
   Result<CaptureBlock> read(Nanos patience) override {
-    if (scout_ && !scout_->advance()) return CaptureBlock{};
+    const Result<bool> scouted = scout_ ? scout_->advance() : true;
+    if (!scouted) return fail("{}: {}; none of it can be trusted", name_, scouted.error().message);
+    if (!*scouted) return CaptureBlock{};
     if (const Result<> read = reader_.read(patience, records_); !read)
       return fail("{}: {}", name_, read.error().message);
     if (scout_) {
@@ -170,6 +180,16 @@ class FileCapture final : public CaptureSource {
 };
 
 }  // namespace
+
+std::optional<Nanos> first_stamp_of(const std::filesystem::path& path) {
+  auto input = Input::open(path);
+  if (!input) return std::nullopt;
+  RecordReader reader(std::move(*input));
+  for (Records records; !reader.ended() && reader.read(1s, records);) {
+    if (!records.frames.empty()) return records.frames.front().stamp;
+  }
+  return std::nullopt;
+}
 
 Result<std::unique_ptr<CaptureSource>> open_capture(const std::filesystem::path& path) {
   std::string name = path == "-" ? "standard input" : path.string();

@@ -128,6 +128,26 @@ TEST(CaptureFile, GzipOfAnySizeAndSeveralMembersIsRead) {
   EXPECT_THAT(read_file(flipped).error, HasSubstr("gzip data is damaged"));
 }
 
+TEST(CaptureFile, NoFrameOfAGzipFileIsReadBeforeItsChecksum) {
+  Bytes records;
+  for (uint32_t second = 0; second < 3000; ++second) records = std::move(records) + pcap_record(second, 700);
+  Bytes flipped = gzip(pcap_header() + records);
+  flipped[flipped.size() - 6] ^= 1;
+  const Reading reading = read_file(flipped);
+  EXPECT_THAT(reading.error, HasSubstr("gzip data is damaged"));
+  EXPECT_EQ(reading.stamps.size(), 0);
+}
+
+TEST(CaptureFile, ItsFirstStampTakesNoPassOverTheRest) {
+  Bytes records;
+  for (uint32_t second = 7; second < 3000; ++second) records = std::move(records) + pcap_record(second, 700);
+  Bytes packed = gzip(pcap_header() + records);
+  packed[packed.size() - 6] ^= 1;
+  const Descriptor file(memfd_create("capture", 0));
+  write_all(file, packed);
+  EXPECT_EQ(first_stamp_of(fmt::format("/proc/self/fd/{}", file.get())), 7s + 5us);
+}
+
 TEST(CaptureFile, EachKindOfDamageIsNamed) {
   Bytes unequal = packet(2);
   unequal.back() ^= 4;

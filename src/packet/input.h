@@ -28,6 +28,7 @@ class Input {
   [[nodiscard]] Result<bool> fill(Nanos patience);
 
   [[nodiscard]] bool is_file() const { return is_file_; }
+  [[nodiscard]] bool is_packed() const { return gzip_ != nullptr; }
   [[nodiscard]] bool ended() const { return ended_; }
   /// It ended inside a gzip member.
   [[nodiscard]] bool cut_off() const { return ended_ && inside_member_; }

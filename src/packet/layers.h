@@ -18,7 +18,12 @@ class Layers {
   /// Follows tunnels inwards, calling `visit` on each packet inside. True if one is cut off unseen.
   template <typename Visit>
   [[gnu::always_inline]] bool open_tunnels(Visit visit) {
-    while (depth_ < deepest_tunnel && innermost().proto != protocol::tcp) {
+    return open_tunnels(visit, [](const IpPacket&) { return false; });
+  }
+  /// The same, but it stops at a tunnel that `stays_shut`.
+  template <typename Visit, typename StaysShut>
+  [[gnu::always_inline]] bool open_tunnels(Visit visit, StaysShut stays_shut) {
+    while (depth_ < deepest_tunnel && innermost().proto != protocol::tcp && !stays_shut(innermost())) {
       end_ = find_tunnelled(innermost(), packets_[depth_ + 1]);
       if (end_ != Found::ip) return end_ == Found::cut_short;
       visit(packets_[++depth_]);

@@ -75,12 +75,16 @@ struct Sampler::State {
     const Recipe* recipe = shortcut.recipe_for<Ipv6>(start);
     if (recipe == nullptr) [[unlikely]]
       return add_tunnelled<Ipv6>(frame, start.header, start.held, row, out);
+    if (admission.blind_spots().bypasses_mirror(frame)) [[unlikely]]
+      return Fate::unusual;
     const Fate fate = admission.admit_ordinary(
         plain_packet<Ipv6>(start), frame, out, [&](Route route) __attribute__((always_inline)) {
           note_outside<Ipv6>(frame, start.header, start.held, route, out);
         });
-    if (fate == Fate::hashed) [[likely]]
-      Shortcut::set(selection, row, plain_packet<Ipv6>(start), recipe);
+    if (fate != Fate::hashed) [[unlikely]]
+      return fate;
+    Shortcut::set(selection, row, plain_packet<Ipv6>(start), recipe);
+    admission.blind_spots().note_bare(frame);
     return fate;
   }
 
@@ -100,6 +104,7 @@ struct Sampler::State {
     const IpStart outer{header, held, Ipv6};
     const IpPacket tunnel = plain_packet<Ipv6>(outer);
     if (!is_plain<Ipv6>(outer) || held < tunnel.transport - header || tunnel.length > UINT16_MAX) return Fate::unusual;
+    if (admission.blind_spots().is_anothers_mirror(frame, tunnel)) return Fate::unusual;
     IpStart start;
     locate_tunnelled(tunnel.proto, tunnel.transport, tunnel.held, tunnel.length, start);
     if (start.header == nullptr) return Fate::unusual;
@@ -118,6 +123,7 @@ struct Sampler::State {
     const auto on_outside = [&](Route route) { admission.note_outside(tunnel, route, frame.stamp, out); };
     const Fate fate = admission.is_carrier(packet) ? admission.admit_ordinary(packet, frame, out, on_outside)
                                                    : admission.admit_ordinary(tunnel, frame, out, on_outside);
+    admission.blind_spots().note_tunnel(frame, tunnel);
     if (tunnel.proto == protocol::gre && fate != Fate::unusual)
       admission.blind_spots().follow_mirror(tunnel, packet, frame.stamp, out);
     if (fate == Fate::hashed) [[likely]]
@@ -239,13 +245,23 @@ Sampler::~Sampler() = default;
 
 void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
   for (size_t done = 0; done < frames.size(); done += KeyedHash::most_rows) {
-    state_->sample_chunk(frames.subspan(done, std::min(KeyedHash::most_rows, frames.size() - done)), out);
+    const std::span<const Frame> chunk = frames.subspan(done, std::min(KeyedHash::most_rows, frames.size() - done));
+    state_->admission.blind_spots().begin_chunk(chunk);
+    state_->sample_chunk(chunk, out);
   }
+  state_->admission.blind_spots().begin_chunk({});
 }
 
 void Sampler::sum_up(Nanos stamp, Sampled& out) { state_->admission.census().sum_up(stamp, out); }
 void Sampler::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {
   state_->admission.census().sum_up_places(stamp, out);
+}
+
+bool Sampler::cuts_a_lanes_packet(std::span<const Frame> frames) const {
+  std::vector<Frame> on_lanes;
+  std::ranges::copy_if(frames, std::back_inserter(on_lanes),
+                       [&](const Frame& frame) { return state_->admission.is_on_a_lane(frame); });
+  return transport_bytes_held(on_lanes) != UINT16_MAX;
 }
 
 uint64_t Sampler::fingerprint() const { return state_->fingerprint; }

@@ -140,6 +140,9 @@ class Sampler {
   /// The same for the places of all directions.
   void sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out);
 
+  /// Whether the capture holds too little of some lane's packet for a full hash. Other frames are never hashed.
+  [[nodiscard]] bool cuts_a_lanes_packet(std::span<const Frame> frames) const;
+
   /// Equal for two samplers exactly when they keep the same packets under the same digests.
   [[nodiscard]] uint64_t fingerprint() const;
   [[nodiscard]] const FrameCounts& counts() const;

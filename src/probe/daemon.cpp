@@ -14,32 +14,6 @@ namespace {
 constexpr Nanos read_patience = 50ms;
 constexpr Nanos wait_for_room = 2ms;
 
-/// Reads a file up to its first frames ahead of time, since the spool must know where it begins.
-class Peeked final : public packet::CaptureSource {
- public:
-  explicit Peeked(std::unique_ptr<packet::CaptureSource> source) : source_(std::move(source)) {
-    while (source_->kind() == packet::CaptureKind::file && (!first_ || is_blank(*first_)))
-      first_ = source_->read(read_patience);
-  }
-
-  [[nodiscard]] std::optional<Nanos> first_stamp() const {
-    return first_ && *first_ && !(*first_)->frames.empty() ? std::optional((*first_)->frames.front().stamp)
-                                                           : std::nullopt;
-  }
-  Result<packet::CaptureBlock> read(Nanos patience) override {
-    return first_ ? *std::exchange(first_, std::nullopt) : source_->read(patience);
-  }
-  [[nodiscard]] packet::CaptureKind kind() const override { return source_->kind(); }
-
- private:
-  static bool is_blank(const Result<packet::CaptureBlock>& block) {
-    return block && block->frames.empty() && !block->ended;
-  }
-
-  std::unique_ptr<packet::CaptureSource> source_;
-  std::optional<Result<packet::CaptureBlock>> first_;
-};
-
 Result<> capture(const std::stop_token& stop, packet::CaptureSource& source, Probe& probe) {
   bool snap_is_short = false;
   while (!stop.stop_requested()) {
@@ -116,11 +90,12 @@ Result<> run_daemon(DaemonSettings settings) {
   auto opened =
       settings.interface.empty() ? packet::open_capture(settings.file) : packet::open_interface(settings.interface);
   SOJOURN_TRY(opened);
-  Peeked source(std::move(*opened));
+  packet::CaptureSource& source = **opened;
   probe.secret = *secret;
   probe.resolve = resolve_host;
   probe.capture = source.kind();
-  probe.file_begins = source.first_stamp();
+  // A large file takes long to look through, and until the probe has said hello, collectors do not wait for it.
+  if (probe.capture == packet::CaptureKind::file) probe.file_begins = packet::first_stamp_of(settings.file);
   return run(loop, **disk, **transport, source, std::move(settings));
 }
 

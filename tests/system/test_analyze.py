@@ -133,3 +133,15 @@ def test_a_queue_in_both_directions_is_not_called_a_step():
     rows = [row for row in map(json.loads, run.stdout.splitlines()) if row["segment"] == "wan"]
     assert counts(rows, "a") == counts(rows, "b") == (100, 100, 0, 0)
     assert "step" not in run.stderr
+
+
+def test_hosts_whose_packets_all_begin_alike_are_not_left_out(tmp_path):
+    """As QUIC's do, with a long connection ID and no IP ID."""
+    world = World({"a": "e1", "b": "e1"})
+    for n in range(400):
+        for src, dst in ("a", "b"), ("b", "a"):
+            quic = world.packet(src, dst, v6=True, src_port=443, payload=bytes(20) + struct.pack("!Q", n))
+            world.send(T0 + n * 10 * MS, src, dst, quic, reach=1 if src == "a" and n in (50, 70) else 2)
+    world.chatter(T0 - S, T0 + 8 * S)
+    world.write(tmp_path)
+    assert counts(analyze(tmp_path / "a-e1.pcap", tmp_path / "b-e1.pcap"), "a") == (400, 398, 2, 0)

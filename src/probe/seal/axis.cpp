@@ -101,8 +101,10 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
   const Nanos room = collectors_miss_ > 0ns ? collectors_miss_ + 2 * collectors_.from_steady(now_.steady)->error : 0ns;
   const bool disputed = collectors_miss_ > tolerated_miss || room > most_room;
   clock.axis_assumed = clock.anchor ? disputed : fixed();
-  clock.confirms_collectors = clock.anchor && capture_ != packet::CaptureKind::file && collectors_miss_ <= 0ns &&
-                              collectors_.from_steady(now_.steady);
+  if (clock.anchor && capture_ != packet::CaptureKind::file) {
+    if (collectors_miss_ <= 0ns && collectors_.is_fresh(now_.steady)) clock.concord = batch::Concord::agrees;
+    if (collectors_miss_ > tolerated_miss && collectors_.is_lasting()) clock.concord = batch::Concord::differs;
+  }
   if (!disputed) clock.axis_error += room;
 }
 

@@ -38,7 +38,7 @@ struct BlockTimes {
   std::vector<Stretch> steps;
   std::vector<packet::Impairment> impairments;  ///< On the probe's own clock.
   bool restarted = false;                       ///< The own clock is not the one it was before the step.
-  bool has_two_clocks = false;
+  Nanos clock_gap{};                            ///< Between the two clocks that stamp a file, if there are two.
 };
 
 /// Times are on the probe's own clock.

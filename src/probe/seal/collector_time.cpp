@@ -30,6 +30,7 @@ void CollectorTime::add(const RoundTrip& round_trip) {
     dissent_ = measured;
     return;
   }
+  if (!agrees || !best_) first_agreed_ = measured.at;
   last_agreed_ = measured.at;
   if (!agrees || measured.offset.error <= known.error) best_ = measured;
   if (agrees || !slow) return;
@@ -39,6 +40,9 @@ void CollectorTime::add(const RoundTrip& round_trip) {
   const Nanos nearest = std::clamp(known.offset, middle - error, middle + error);
   best_->offset = {nearest, error + std::chrono::abs(nearest - middle)};
 }
+
+bool CollectorTime::is_fresh(Nanos steady) const { return best_ && !dissent_ && steady - last_agreed_ < memory / 2; }
+bool CollectorTime::is_lasting() const { return best_ && !dissent_ && last_agreed_ - first_agreed_ >= memory; }
 
 std::optional<Offset> CollectorTime::from_steady(Nanos steady) const {
   if (!best_) return std::nullopt;

@@ -19,6 +19,10 @@ class CollectorTime {
   void add(const RoundTrip& round_trip);
   /// From the steady clock, when it reads `steady`. Unset until a collector has been heard.
   [[nodiscard]] std::optional<Offset> from_steady(Nanos steady) const;
+  /// Whether they have just given their time, and no other lately.
+  [[nodiscard]] bool is_fresh(Nanos steady) const;
+  /// Whether they have given that time for so long that it is not one collector's passing mistake.
+  [[nodiscard]] bool is_lasting() const;
 
  private:
   struct Measured {
@@ -31,6 +35,7 @@ class CollectorTime {
   double drift_ppm_;
   std::optional<Measured> best_;
   std::optional<Nanos> first_slow_at_;  // Of the latest round trips, if they were slow.
+  Nanos first_agreed_{};
   Nanos last_agreed_{};
   std::optional<Measured> dissent_;
 };

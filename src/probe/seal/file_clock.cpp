@@ -31,7 +31,6 @@ class FileClock final : public CaptureClock {
     const bool in_order = is_in_order(block.frames);
     times.runs.push_back({block.frames.size(), 0ns, in_order});
     Progress& progress = edit_progress();
-    Nanos highest = progress.reached.value_or(Nanos::min());
     Nanos previous = previous_.value_or(tamed(block.frames.front().stamp));
     Nanos confirmed = confirmed_.value_or(tamed(Nanos::min()));
     std::span<const packet::Frame> frames = block.frames;
@@ -51,13 +50,13 @@ class FileClock final : public CaptureClock {
       if (previous - stamp > least_clock_gap) note_setback({stamp, previous}, times);
       // It takes two frames to move on, so that a lone stamp from the future does not close everything before it.
       if (previous_ || &frame != frames.data()) confirmed = std::max(confirmed, std::min(previous, stamp));
-      highest = std::max(highest, stamp);
+      if (previous - std::max(stamp, confirmed) <= roomy_wait) highest_ = std::max(highest_, previous);
       previous = stamp;
     }
     for (const Stretch& step : times.steps) times.impairments.push_back({step.begin, step.end, Reason::clock_step});
     previous_ = previous;
     confirmed_ = confirmed;
-    progress.reached = highest;
+    progress.reached = std::max(highest_, previous);
     const Nanos through = confirmed - (crowded ? crowded_wait : roomy_wait);
     progress.read_through = std::max(progress.read_through.value_or(through), through);
   }
@@ -79,13 +78,14 @@ class FileClock final : public CaptureClock {
     } else {
       times.steps.push_back(doubted);
     }
-    times.has_two_clocks = true;
+    times.clock_gap = std::max(times.clock_gap, setback.end - setback.begin);
   }
 
   Stretch last_setback_;
   int setbacks_ = 0;
   bool has_leapt_ = false;  // Since then. Interfaces that take turns fall back too, but go on from where they were.
   Nanos doubted_from_{};
+  Nanos highest_ = Nanos::min();  // But for lone stamps from the future.
   std::optional<Nanos> previous_;
   std::optional<Nanos> confirmed_;
 };

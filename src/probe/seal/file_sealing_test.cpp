@@ -99,6 +99,7 @@ TEST_F(FileSealing, StampsOfTwoClocksVouchForNothingAndTimeNothing) {
   end();
   for (const Nanos time : every(100ms, t0 + 10ms, t0 + 64s)) ASSERT_NE(tap.health_at(time), "healthy");
   for (const batch::Header* header : tap.headers()) EXPECT_FALSE(header->clock.timed);
+  EXPECT_GE(tap.headers().at(40)->clock.axis_error, 4900ms);
   EXPECT_TRUE(tap.sealer.has_two_clocks());
 }
 
@@ -114,6 +115,39 @@ TEST_F(FileSealing, AWildStampCostsOnlyItsOwnInstant) {
     EXPECT_FALSE(tap.vouches(t0 + 49s, t0 + 51s));
     EXPECT_TRUE(tap.vouches(t0 + 51s, t0 + 99s));
   }
+}
+
+TEST_F(FileSealing, EndsAtItsLastFrameThoughOneStampLayFarAhead) {
+  tap.consume(every(100ms, t0, t0 + 50s));
+  tap.consume({t0 + 24h * 400});
+  tap.consume(every(100ms, t0 + 50s, t0 + 100s));
+  end();
+  EXPECT_EQ(tap.headers().back()->slot, slot_at(t0 + 99900ms));
+}
+
+TEST_F(FileSealing, AllowsForTheTicksOfACoarseClock) {
+  for (const Nanos tick : {Nanos(1us), Nanos(15625us)}) {
+    tap = TestTap(packet::CaptureKind::file, no_source);
+    std::mt19937 random(1);
+    std::vector<Nanos> stamps;
+    for (Nanos time = t0; time < t0 + 5s; time += random() % 10'000 * 1us) stamps.push_back(time / tick * tick);
+    tap.consume(stamps);
+    end();
+    for (const batch::Header* header : tap.headers()) EXPECT_EQ(header->clock.stamp_lateness, tick > 1us ? tick : 0ns);
+  }
+}
+
+TEST_F(FileSealing, AFrameOffTheLanesThatIsCutShortensNoHash) {
+  TestTap other{packet::CaptureKind::file, no_source};
+  other.cut_bytes = 100;
+  packet::Frame local = other.frame(t0);
+  Bytes bytes(local.bytes.begin(), local.bytes.end());
+  bytes[17] = 1;
+  local.bytes = bytes;
+  other.sealer.consume({.frames = {&local, 1}, .snap_length = 64}, {});
+  other.cut_bytes = 0;
+  for (TestTap* one : {&tap, &other}) one->consume(every(10ms, t0, t0 + 2s), {.ended = true, .snap_length = 64});
+  EXPECT_EQ(other.headers().back()->fingerprint, tap.headers().back()->fingerprint);
 }
 
 TEST_F(FileSealing, YearsBetweenFramesAreGaps) {

@@ -23,6 +23,9 @@ class Samplers {
   void schedule(const packet::SamplerSettings& settings, size_t wire_budget_bytes, Slot from);
   /// Lowers `hashed_transport_bytes` for good: at once if nothing has been sampled, and otherwise from the next slot.
   void shorten_hashes(uint16_t transport_bytes);
+  [[nodiscard]] bool cuts_a_lanes_packet(std::span<const packet::Frame> frames) const {
+    return regimes_.back().sampler.cuts_a_lanes_packet(frames);
+  }
   /// Call before sampling. Sets where the changes to come begin, given the offset from the own clock to the axis.
   void plan(Nanos to_axis, Nanos sealed_until);
   /// Appends to `out`, with times as the frames have them.

@@ -5,6 +5,7 @@
 #include "batch/slicer.h"
 #include "probe/seal/axis.h"
 #include "probe/seal/intake.h"
+#include "probe/seal/stamp_grain.h"
 
 namespace sojourn::probe {
 namespace {
@@ -87,10 +88,13 @@ struct Sealer::State {
     started = started.value_or(now.steady);
     axis.observe(now);
     stamp_unit = std::max(stamp_unit, block.stamp_unit);
+    // A declared error covers the ticks.
+    if (settings.capture != packet::CaptureKind::interface && axis.source().source != config::ClockSource::declared)
+      grain.note(block.frames);
     BlockTimes times;
     clock->read(block, now, intake.samples_held() > crowded_samples, times);
     if (times.restarted) axis.restart_source();
-    if (times.has_two_clocks && !std::exchange(has_two_clocks, true)) {
+    if (times.clock_gap > clock_gap && std::exchange(clock_gap, times.clock_gap) == 0ns) {
       intake.warn(
           "the stamps keep falling back by seconds, as if two clocks made them, so that time is unknown; capture "
           "again with one clock for both directions");
@@ -124,7 +128,7 @@ struct Sealer::State {
 
   void fit_snap_length(const packet::CaptureBlock& block) {
     const std::optional<uint16_t> held = packet::transport_bytes_within(block.snap_length);
-    if (!settings.fits_snap_length || !held || packet::transport_bytes_held(block.frames) == UINT16_MAX) return;
+    if (!settings.fits_snap_length || !held || !intake.samplers().cuts_a_lanes_packet(block.frames)) return;
     settings.fits_snap_length = false;
     intake.samplers().shorten_hashes(*held);
   }
@@ -254,7 +258,8 @@ struct Sealer::State {
     const Samplers::Regime& regime = intake.samplers().in_force_at(cursor->start);
     axis.reconfigure(clock_of(*regime.settings.network, settings.probe));
     axis.describe(batch.header.clock, clock->progress());
-    allow_for_coarse_stamps(batch.header.clock, stamp_unit);
+    allow_for_coarse_stamps(batch.header.clock, std::max(stamp_unit, grain.tick()));
+    if (stepped) batch.header.clock.axis_error += clock_gap;
     slicer.fill(batch, samples, regime.wire_budget_bytes, regime.settings.network->loss_wait, intake.take_sidelights());
     cursor = {cursor->slot + 1, cursor->start + length};
     if (batch.header.frames > 0) last_frame = cursor->start;
@@ -310,10 +315,11 @@ struct Sealer::State {
   std::optional<Renumbering> renumbering;
   std::optional<Cursor> cursor;
   Nanos stamp_unit{};
+  StampGrain grain;
   Nanos stated_error{};
   Nanos last_frame{};
   Nanos silence_vouched{};
-  bool has_two_clocks = false;
+  Nanos clock_gap{};
   bool ended = false;
   std::vector<Sealed> finished;
 };
@@ -375,7 +381,7 @@ std::optional<Nanos> Sealer::present() const {
 
 packet::FrameCounts Sealer::counts() const { return state_->intake.samplers().counts(); }
 uint64_t Sealer::frames_too_late() const { return state_->intake.frames_too_late(); }
-bool Sealer::has_two_clocks() const { return state_->has_two_clocks; }
+bool Sealer::has_two_clocks() const { return state_->clock_gap > 0ns; }
 std::string Sealer::clock_problem() const { return state_->axis.problem(); }
 
 }  // namespace sojourn::probe

@@ -75,20 +75,21 @@ bool matched_before_a_blackout(Window& window) {
 bool axes_differ(const Window& window, bool is_witnessed) {
   bool borrows = false;
   bool disputes = false;
-  bool confirms = false;
+  bool accepts = false;
+  bool is_sure = false;
   bool has_started = false;
   for_each_node(window.route.stages[window.from] | window.route.stages[window.to], [&](Node node) {
     const std::span<const Held> batches = window.route.taps[node].holdings->batches(window.slots);
     for (const Held& held : batches) {
       borrows |= !held.header->clock.anchor;
-      disputes |= held.disputes_collectors;
-      confirms |= held.header->clock.confirms_collectors;
+      (held.disputes_collectors ? disputes : accepts) = true;
+      is_sure |= held.header->clock.concord != batch::Concord::unknown;
     }
     has_started |= !batches.empty() && batches.back().header->clock.anchor &&
                    (batches.front().slot > window.slots.begin ||
                     batches.front().header->incarnation != batches.back().header->incarnation);
   });
-  if (disputes && (confirms || has_started) && !is_witnessed) return true;
+  if (disputes && accepts && (is_sure || has_started) && !is_witnessed) return true;
   return borrows && (disputes || (has_started && !is_witnessed &&
                                   records_in(window.route.track->blocks(window.to, window.slots)) > 0));
 }

@@ -6,8 +6,11 @@
 namespace sojourn::match::lab {
 namespace {
 
-void dispute(batch::Batch& batch) { batch.header.clock.axis_assumed = true; }
-void confirm(batch::Batch& batch) { batch.header.clock.confirms_collectors = true; }
+void dispute(batch::Batch& batch) {
+  batch.header.clock.axis_assumed = true;
+  batch.header.clock.concord = batch::Concord::differs;
+}
+void confirm(batch::Batch& batch) { batch.header.clock.concord = batch::Concord::agrees; }
 
 TEST(Sources, OneThatAloneDisputesTheCollectorsMakesNoLoss) {
   for (const bool both_dispute : {false, true}) {

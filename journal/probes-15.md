@@ -1,0 +1,13 @@
+# probes-15: Equal short snap lengths could hide all loss
+
+State: fixed.
+
+Found by a model tester. One long local frame at one tap made all 500 losses `settings_differ`.
+
+**Cause.** A probe shortened its hash, and so changed its fingerprint, at its first cut frame, on a lane or not.
+
+**Fix.** Only a lane's packet counts.
+
+**Left.** With three sites, long packets on one lane still shorten a probe's hash for its other lanes, whose far probes may have seen none. Those rows are unknown, with that true reason, until they do. It takes a snap length under 126 bytes, of which the probe warns.
+
+**Test.** `FileSealing.AFrameOffTheLanesThatIsCutShortensNoHash`.
