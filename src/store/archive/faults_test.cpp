@@ -204,7 +204,7 @@ TEST_F(Faults, DamageThatNobodyReadsIsFoundByTheScrubOrOnRequest) {
   }
 }
 
-/// One file's first sector cannot be read, until that file is replaced.
+/// One file's first sector cannot be read, until that file is replaced or the fault passes.
 class BadSector final : public Disk {
  public:
   explicit BadSector(Disk& disk) : disk_(disk) {}
@@ -221,6 +221,7 @@ class BadSector final : public Disk {
   Result<> remove(const std::string& name) override { return disk_.remove(name); }
   Result<> rename(const std::string& from, const std::string& to) override {
     if (to == bad_name) bad_name.clear();
+    if (from == bad_name) bad_name = to;
     return disk_.rename(from, to);
   }
   [[nodiscard]] uint64_t free_bytes() const override { return disk_.free_bytes(); }
@@ -373,6 +374,35 @@ TEST_F(Faults, WordOfExpiryTakesNothingThatIsHeld) {
     expect_honest(late, reference);
     EXPECT_EQ(late.read(views[4]).rows, reference.read(views[4]).rows);
   }
+}
+
+TEST_F(Faults, AFileThatFailsToReadForAWhileComesBackWithNoReplicaToAsk) {
+  replica.retention = {.flow_seconds = 1h, .flow_minutes = 100h};
+  grow(replica, 4);
+  for (Second second = 0; second < 11; ++second) {
+    head = chains.finalize({midnight + 1000 + second}, 100);
+    replica.commit(head);
+    replica.maintain(second == 0 ? 2h : 0s);
+  }
+  Replica before;
+  before.disk = replica.disk->clone();
+  before.reopen();
+  BadSector disk(*replica.disk);
+  for (const char* prefix : {"results/0/minutes_1_", "results/0/seconds_5_", "results/0/page_13"}) {
+    SCOPED_TRACE(prefix);
+    disk.bad_name = or_throw(disk.list(prefix)).front().name;
+    for (int start = 0; start < 2; ++start) {
+      replica.archive = or_throw(Archive::open(disk, small_layout));
+      replica.archive->verify(0);
+      replica.maintain(5s);
+    }
+    disk.bad_name.clear();
+    replica.maintain(1min);
+    expect_same(replica, before);
+    EXPECT_THAT(or_throw(disk.list("")),
+                testing::Each(testing::Field(&FileInfo::name, testing::Not(HasSubstr("aside")))));
+  }
+  replica.archive.reset();
 }
 
 TEST_F(Faults, AFileThatSomeoneRemovedIsFetchedAgain) {

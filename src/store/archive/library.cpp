@@ -83,7 +83,7 @@ Result<> Library::add_block(const Block& block) {
   const auto height = static_cast<int64_t>(block.header.height);
   SOJOURN_TRY(check_links(*before, block.header, results::hash_of(block.header)));
   if (before->blocks().contains(height) || before->shelves->accounted(Tier::seconds).contains(height)) return {};
-  const auto tip = height > before->height() ? tip_of(block.header) : before->tip;
+  const auto tip = height >= before->height() ? tip_of(block.header) : before->tip;
   SOJOURN_TRY(tip);
   if (before->tip && height > before->height()) SOJOURN_TRY(check_write_offs(**tip, *before->tip));
   if (before->lost().contains(height))
@@ -203,7 +203,42 @@ Result<bool> Library::exists(const std::string& name) const {
   return disk_.list(name).map([&](const auto& files) { return !files.empty() && files.front().name == name; });
 }
 
-Result<> Library::repair_blocks(Shard shard, Range heights) {
+Result<Page> Library::salvage(Shard shard, Range heights, const std::string& name, const File& source,
+                              int64_t disowned) {
+  const std::string draft = Page::draft_name(shard, heights.begin);
+  auto file = disk_.create(draft);
+  SOJOURN_TRY(file);
+  Page page{.shard = shard, .heights = heights, .file = std::move(*file)};
+  Result<> copied;
+  const auto read_whole = Page::scan_what_reads(shard, heights, source, [&](const Block& block) {
+    if (copied && static_cast<int64_t>(block.header.height) != disowned) copied = page.append(block);
+  });
+  if (copied) copied = page.file->sync();
+  if (copied && !read_whole.value_or(false) && exists(name).value_or(true)) copied = set_aside(name);
+  if (copied) copied = disk_.rename(draft, Page::file_name(shard, heights.begin));
+  if (copied) return page;
+  std::ignore = disk_.create(draft);  // Empty, it takes no room and still warns the next start.
+  return fail(copied.error());
+}
+
+Result<Page> Library::load_page(Shard shard, Range heights) {
+  if (auto page = Page::load(disk_, shard, heights)) return page;
+  const std::string name = Page::file_name(shard, heights.begin);
+  return disk_.open(name).and_then([&](const auto& file) { return salvage(shard, heights, name, *file, 0); });
+}
+
+Result<> Library::disown(Shard shard, int64_t height) {
+  // The roll-ups go first, since after a crash only the block would show that they are wrong.
+  for (const Tier tier : {Tier::hours, Tier::minutes}) {
+    const PackPtr pack = history(shard)->shelves->pack_at(tier, height);
+    if (!pack) continue;
+    publish(shard, [&](History& history) { history.change_shelves([&](Shelves& shelves) { shelves.remove(*pack); }); });
+    SOJOURN_TRY(remove({pack}));
+  }
+  return repair_blocks(shard, aligned_around(height, layout_.page_blocks), height);
+}
+
+Result<> Library::repair_blocks(Shard shard, Range heights, int64_t disowned) {
   const std::lock_guard lock(page_mutex(shard));
   const HistoryPtr before = history(shard);
   const PackPtr pack = before->shelves->pack_at(Tier::seconds, heights.begin);
@@ -212,15 +247,16 @@ Result<> Library::repair_blocks(Shard shard, Range heights) {
 
   const auto present = pack ? exists(pack->file_name()) : true;
   SOJOURN_TRY(present);
-  const auto salvage = [&](const std::shared_ptr<File>& file) { return Page::salvage(disk_, shard, heights, *file); };
+  const std::string name = pack ? pack->file_name() : Page::file_name(shard, heights.begin);
+  const auto copy = [&](const std::shared_ptr<File>& file) { return salvage(shard, heights, name, *file, disowned); };
   auto page = !*present ? Page::create(disk_, shard, heights)
-              : pack    ? disk_.open(pack->file_name()).and_then(salvage)
-                        : salvage(old_page->file);
+              : pack    ? disk_.open(pack->file_name()).and_then(copy)
+                        : copy(old_page->file);
   SOJOURN_TRY(page);
-  spdlog::warn("rewrote blocks {} to {} of shard {} after a fault of the disk; {} are intact", heights.begin,
-               heights.end - 1, shard, page->blocks.size());
+  spdlog::warn("rewrote blocks {} to {} of shard {} after {}; {} are intact", heights.begin, heights.end - 1, shard,
+               disowned == 0 ? "a fault of the disk" : "finding one of another chain", page->blocks.size());
   unsafe_pages_.erase({shard, heights.begin});
-  losses_ += page->held == (before->blocks() & heights) ? 0 : 1;
+  losses_ += disowned != 0 || page->held == (before->blocks() & heights) ? 0 : 1;
   publish(shard, [&](History& history) {
     history.pages[heights.begin] = std::make_shared<const Page>(std::move(*page));
     if (pack) history.change_shelves([&](Shelves& shelves) { shelves.remove(*pack); });
@@ -235,6 +271,7 @@ Result<> Library::repair_roll_up(const PackPtr& pack) {
     // A file that cannot be opened may be whole, as when the process is out of descriptors.
     SOJOURN_TRY(disk_.open(pack->file_name()));
     if (int64_t budget = INT64_MAX; FileCheck(disk_, pack).work(budget)) return {};
+    SOJOURN_TRY(set_aside(pack->file_name()));
   }
   spdlog::warn("{} is damaged or missing, and will be made or fetched again", pack->file_name());
   publish(pack->shard,
@@ -258,6 +295,7 @@ Result<> Library::drop(Shard shard) {
   }
   const auto files = disk_.list(folder_of(shard));
   SOJOURN_TRY(files);
+  std::erase_if(aside_, [&](const auto& aside) { return aside.first.starts_with(folder_of(shard)); });
   for (const FileInfo& file : *files) SOJOURN_TRY(disk_.remove(file.name));
   for (const auto& shelf : dropped->shelves->packs) {
     for (const auto& [first, pack] : shelf) reader_.forget(pack);

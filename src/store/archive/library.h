@@ -35,6 +35,10 @@ class Library {
   [[nodiscard]] Result<> expire(Shard shard, const ByTier<Expired>& more);
   /// Checks a file and takes out what is damaged, which then counts as lacking.
   [[nodiscard]] Result<> repair(const Suspect& suspect);
+  /// Tries again, less and less often, the files that repair() could not read.
+  void try_those_aside(Second now);
+  /// Takes out a block of a chain that has lost to another, and the roll-ups that count it.
+  [[nodiscard]] Result<> disown(Shard shard, int64_t height);
   /// Grows whenever a repair takes out a block.
   [[nodiscard]] uint64_t losses() const { return losses_; }
   [[nodiscard]] Result<> drop(Shard shard);
@@ -49,8 +53,15 @@ class Library {
   Result<> check_links(const History& history, const results::BlockHeader& header, const Hash& hash);
   Result<> add_block(const Block& block);
   Result<> remove(const std::vector<PackPtr>& packs);
-  Result<> repair_blocks(Shard shard, Range heights);
+  Result<Page> load_page(Shard shard, Range heights);
+  /// Copies the intact blocks of the file `name`, except `disowned`, to a new page.
+  Result<Page> salvage(Shard shard, Range heights, const std::string& name, const File& source, int64_t disowned);
+  Result<> repair_blocks(Shard shard, Range heights, int64_t disowned = 0);
   Result<> repair_roll_up(const PackPtr& pack);
+  Result<> set_aside(const std::string& name);
+  /// These succeed once the file is no longer needed, and is gone.
+  Result<> take_back(const std::string& aside);
+  Result<> take_back(const std::string& aside, const PackPtr& roll_up);
   Result<bool> exists(const std::string& name) const;
 
   Disk& disk_;
@@ -60,6 +71,11 @@ class Library {
   bool version_marked_ = false;
   uint64_t drafts_ = 0;
   uint64_t losses_ = 0;
+  struct Retry {
+    Second at = 0;
+    Second wait = 1;
+  };
+  std::map<std::string, Retry> aside_;
   /// Pages whose sync failed. A later sync of the same file proves nothing, so they are copied.
   std::set<std::pair<Shard, int64_t>> unsafe_pages_;
 
@@ -69,6 +85,7 @@ class Library {
 
 [[nodiscard]] Result<std::shared_ptr<const Tip>> tip_of(const results::BlockHeader& header);
 
+inline constexpr std::string_view aside_ending = ".aside";
 inline constexpr Format expired_format{"the record of expired results", 1};
 [[nodiscard]] inline std::string expired_file_name(Shard shard) { return folder_of(shard) + "expired.v1"; }
 

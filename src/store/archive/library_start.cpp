@@ -55,7 +55,8 @@ ByTier<Expired> load_expired(Disk& disk, Shard shard) {
 }
 
 Result<History> load_history(Disk& disk, const ArchiveLayout& layout, Shard shard, Found& found,
-                             std::vector<std::string>& leftovers) {
+                             std::vector<std::string>& leftovers,
+                             const std::function<Result<Page>(Shard, Range)>& load_page) {
   Shelves shelves;
   if (found.has_expired) shelves.expired = load_expired(disk, shard);
   // A pack comes before those that it replaced, whose removal a crash may have undone.
@@ -74,7 +75,7 @@ Result<History> load_history(Disk& disk, const ArchiveLayout& layout, Shard shar
       leftovers.push_back(Page::file_name(shard, first));
       continue;
     }
-    auto page = Page::load(disk, shard, {first, first + layout.page_blocks});
+    auto page = load_page(shard, {first, first + layout.page_blocks});
     SOJOURN_TRY(page);
     history.pages[first] = std::make_shared<const Page>(std::move(*page));
   }
@@ -112,8 +113,12 @@ Result<> Library::load(const std::vector<FileInfo>& files) {
   version_marked_ = std::ranges::count(files, version_file, &FileInfo::name) > 0;
   auto inventory = take_inventory(files);
   SOJOURN_TRY(inventory);
+  for (const FileInfo& file : files) {
+    if (file.name.ends_with(aside_ending)) aside_[file.name] = {};
+  }
   for (auto& [shard, found] : inventory->shards) {
-    auto loaded = load_history(disk_, layout_, shard, found, inventory->leftovers);
+    auto loaded =
+        load_history(disk_, layout_, shard, found, inventory->leftovers, std::bind_front(&Library::load_page, this));
     SOJOURN_TRY(loaded);
     // Linux reports a failed sync once and keeps the bytes in its cache, so only the draft tells of it now.
     for (const auto& [first, page] : loaded->pages) {

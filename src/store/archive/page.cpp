@@ -91,26 +91,20 @@ Result<Page> Page::load(Disk& disk, Shard shard, Range heights) {
   const auto scan = scan_blocks(*page.file, page, [&](Extent extent, const Block& block) {
     if (auto indexed = index_block(block, extent)) insert(page, std::move(*indexed));
   });
-  if (!scan) return salvage(disk, shard, heights, *page.file);
+  SOJOURN_TRY(scan);
   if (scan->intact_end < page.file->size()) SOJOURN_TRY(page.file->truncate(scan->intact_end));
   return page;
 }
 
-Result<Page> Page::salvage(Disk& disk, Shard shard, Range heights, const File& source) {
-  const std::string draft = draft_name(shard, heights.begin);
-  auto file = disk.create(draft);
-  SOJOURN_TRY(file);
-  Page page{.shard = shard, .heights = heights, .file = std::move(*file)};
-  Result<> copied;
-  const auto scan = scan_blocks(Salvaged(source), page, [&](Extent, const Block& block) {
-    if (copied) copied = page.append(block);
-  });
-  if (!scan) copied = fail(scan.error());
-  if (copied) copied = page.file->sync();
-  if (copied) copied = disk.rename(draft, file_name(shard, heights.begin));
-  if (copied) return page;
-  std::ignore = disk.create(draft);  // Empty, it takes no room and still warns the next start.
-  return fail(copied.error());
+Result<bool> Page::scan_what_reads(Shard shard, Range heights, const File& source,
+                                   const std::function<void(const Block&)>& visit) {
+  const Salvaged salvaged(source);
+  Page seen{.shard = shard, .heights = heights};
+  SOJOURN_TRY(scan_blocks(salvaged, seen, [&](Extent, const Block& block) {
+    seen.held.add(static_cast<int64_t>(block.header.height));
+    visit(block);
+  }));
+  return !salvaged.has_holes();
 }
 
 Result<> Page::append(const Block& block) {

@@ -43,13 +43,15 @@ struct Page {
   std::shared_ptr<std::deque<PagedBlock>> owner = std::make_shared<std::deque<PagedBlock>>();
 
   [[nodiscard]] static std::string file_name(Shard shard, int64_t first_height);
-  /// What salvage() writes first. While it is there, the page is not known to be on the disk.
+  /// What a repair writes first. While it is there, the page is not known to be on the disk.
   [[nodiscard]] static std::string draft_name(Shard shard, int64_t first_height);
   [[nodiscard]] static Result<Page> create(Disk& disk, Shard shard, Range heights);
-  /// Finds the intact blocks of an unsealed file, and cuts off a torn end.
+  /// Finds the intact blocks of an unsealed file, and cuts off a torn end. Fails if part of it cannot be read.
   [[nodiscard]] static Result<Page> load(Disk& disk, Shard shard, Range heights);
-  /// Copies the intact blocks of `source`, a page or a pack, into a new file, which replaces any page of these heights.
-  [[nodiscard]] static Result<Page> salvage(Disk& disk, Shard shard, Range heights, const File& source);
+  /// Visits the intact blocks of `source`, a page or a pack. Returns whether every sector could be read, and fails if
+  /// none.
+  [[nodiscard]] static Result<bool> scan_what_reads(Shard shard, Range heights, const File& source,
+                                                    const std::function<void(const Block&)>& visit);
 
   /// Does not sync.
   [[nodiscard]] Result<> append(const Block& block);
