@@ -74,9 +74,10 @@ void Keeper::check_generation() {
   const uint64_t recorded = the_.agreement.recorded_generation().value_or(0);
   if (memory_.generation < recorded) {
     spdlog::warn("this disk is empty or older than the cluster remembers, so it catches up before it is trusted");
-    memory_.generation = recorded;
+    put_back_ = memory_.generation > 0;
     memory_.intact = 0;
   }
+  the_.chains.set_maybe_put_back(put_back_);
   the_.duty.standing().trust_disk(memory_.intact);
 }
 
@@ -113,7 +114,14 @@ void Keeper::keep() {
   for (Shard shard = 0; shard < shard_count; ++shard) memory_.records[shard] = agreement.records()[shard];
   memory_.intact = the_.duty.standing().undoubted(memory_.intact) | the_.peers.condition().intact;
   memory_.losses_before = the_.duty.loss_mark().level_before();
-  if (checked_) memory_.generation = next_generation(memory_.generation, the_.peers.wall_now());
+  // Until then the old generation stays, so that a restart finds the disk out again.
+  put_back_ &= the_.chains.unconfirmed() != 0;
+  const bool counts = checked_ && !put_back_;
+  if (counts) {
+    the_.chains.set_maybe_put_back(false);
+    memory_.generation = next_generation(std::max(memory_.generation, agreement.recorded_generation().value_or(0)),
+                                         the_.peers.wall_now());
+  }
   const uint64_t version = agreement.charter().version;
   const SharedBytes charter = version != saved_charter_ ? agreement.encoded_charter() : SharedBytes();
 
@@ -131,13 +139,18 @@ void Keeper::keep() {
     return outcome;
   };
   the_.loop.compute(Pool::disk, save_and_sweep,
-                    [this, version, generation = checked_ ? memory_.generation : 0](const Outcome& outcome) {
+                    [this, version, generation = counts ? memory_.generation : 0](const Outcome& outcome) {
                       free_bytes_ = outcome.free_bytes;
                       problems_.clear();
                       if (!outcome.saved)
                         problems_.push_back("cannot save its memory: " + outcome.saved.error().message);
                       if (!outcome.swept)
                         problems_.push_back("cannot tidy its input: " + outcome.swept.error().message);
+                      if (put_back_) {
+                        problems_.emplace_back(
+                            "has a disk that was put back in time, and helps to make nothing final in a shard until it "
+                            "has heard the other replicas; start or replace those that are down");
+                      }
                       if (archive_problem_)
                         problems_.push_back("cannot roll up or expire results: " + archive_problem_->message);
                       if (outcome.saved) saved_charter_ = version;

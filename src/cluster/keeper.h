@@ -69,6 +69,7 @@ class Keeper {
   Timer next_;  // Unset while a save is under way.
   bool hurried_ = false;
   bool checked_ = false;
+  bool put_back_ = false;
   bool offering_ = false;
   uint64_t saved_charter_ = 0;
   Nanos kept_at_{};

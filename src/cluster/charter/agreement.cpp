@@ -93,7 +93,7 @@ void Agreement::learn(const std::map<Shard, ShardRecord>& records) {
   for (const auto& [shard, record] : records) {
     if (shard >= shard_count) continue;
     ShardRecord& known = records_[shard];
-    if (record.head.height > known.head.height) {
+    if (record.head > known.head) {
       known.head = record.head;
       advanced = true;
     }
@@ -145,9 +145,7 @@ void Agreement::digest(const Registry::Entries& entries, const ShardRecords& kno
   std::map<Shard, ShardRecord> records;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const ShardRecord& record = records[shard] = find_value<ShardRecord>(entries, record_key(shard));
-    const Head& seen = known[shard].head;
-    older |= record.head.height < seen.height || (record.head.height == seen.height && record.head != seen) ||
-             record.placement.version < known[shard].placement.version;
+    older |= record.head < known[shard].head || record.placement.version < known[shard].placement.version;
   }
   if (older != std::exchange(rolled_back_, older)) {
     older ? spdlog::error("etcd was rolled back or lost, so nothing more turns final; run `sojourn recover`")

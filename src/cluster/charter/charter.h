@@ -41,7 +41,8 @@ struct Head {
   uint64_t height = 0;
   results::Hash hash{};
 
-  bool operator==(const Head&) const = default;
+  /// Should etcd fork, every collector must prefer the same of two heads.
+  auto operator<=>(const Head&) const = default;
 };
 
 struct Placement {

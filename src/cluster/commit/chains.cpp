@@ -23,6 +23,16 @@ Chains::Tip tip_of(const store::Archive& archive, Shard shard) {
   return tip ? Chains::Tip{{tip->header.height, tip->hash}, {tip, &tip->final_ranges}} : Chains::Tip{};
 }
 
+bool has_been_heard(const Peer& peer) { return peer.reachable_since != Nanos(); }
+
+/// `recover` makes these, and has heard every collector that is not gone for good.
+bool is_write_off(const results::Block& block) {
+  const auto final = store::FinalRanges::decode(block.header.final_ranges.view());
+  return final && std::ranges::any_of(final->write_offs, [&](const store::WriteOff& write_off) {
+           return write_off.hole.heights.end == static_cast<int64_t>(block.header.height);
+         });
+}
+
 }  // namespace
 
 Chains::Chains(Loop& loop, Agreement& agreement, Peers& peers, store::Archive& archive)
@@ -64,9 +74,11 @@ Chains::Chains(Loop& loop, Agreement& agreement, Peers& peers, store::Archive& a
 void Chains::serve_peers() {
   peers_.serve<Stage>([this](Stage request, const Peers::Respond<Stage>& respond) {
     ShardSet shards = 0;
+    const ShardSet unconfirmed = this->unconfirmed();
     std::erase_if(request.blocks, [&](const results::Block& block) {
       const results::BlockHeader& header = block.header;
       if (header.shard >= shard_count || !has(agreement_.held(), header.shard) || agreement_.rolled_back()) return true;
+      if (has(unconfirmed, header.shard) && !is_write_off(block)) return true;
       // A slow replica hears of the commit first, and still wants the block.
       const Head& head = agreement_.records()[header.shard].head;
       if (header.height <= head.height && results::hash_of(header) != head.hash) return true;
@@ -158,7 +170,7 @@ void Chains::advance() {
   std::vector<std::pair<Shard, Head>> targets;
   for (const Shard shard : each(agreement_.held())) {
     Chain& chain = chains_[shard];
-    chain.heads.erase(chain.heads.begin(), chain.heads.upper_bound(chain.tip.head.height));
+    std::erase_if(chain.heads, [&](const auto& head) { return Head{head.first, head.second} <= chain.tip.head; });
     while (chain.heads.size() > most_heads_remembered) chain.heads.erase(chain.heads.begin());
     const auto newest_first = chain.heads | std::views::reverse;
     const auto target =
@@ -238,9 +250,23 @@ void Chains::adopt(results::Block block, std::function<void(Result<Tip>)> done) 
       return tip_of(archive_, header.shard);
     });
   };
-  stage({std::move(block)}, [this, commit, done = std::move(done)](bool staged) {
-    staged ? loop_.compute(Pool::disk, commit, done) : done(fail("the block cannot be saved"));
-  });
+  const auto yield = [this, header = block.header] { return archive_.yield_to(header); };
+  loop_.compute(Pool::disk, yield,
+                [this, block = std::move(block), commit, done = std::move(done)](const Result<>& yielded) {
+                  if (!yielded) return done(fail(yielded.error()));
+                  stage({block}, [this, commit, done](bool staged) {
+                    staged ? loop_.compute(Pool::disk, commit, done) : done(fail("the block cannot be saved"));
+                  });
+                });
+}
+
+ShardSet Chains::unconfirmed() const {
+  ShardSet shards = 0;
+  for (const Peer* peer : peers_.all()) {
+    if (maybe_put_back_ && !has_been_heard(*peer) && !agreement_.charter().seat(peer->name)->leaving)
+      shards |= peer->shards;
+  }
+  return shards & agreement_.held();
 }
 
 ShardSet Chains::whole() const {
@@ -256,12 +282,16 @@ ShardSet Chains::whole() const {
 ShardSet Chains::bereft() const {
   ShardSet shards = 0;
   for (const Shard shard : each(agreement_.held())) {
-    const auto& [sought, asked] = chains_[shard].sought_in_vain;
-    const auto lacks_it = [&asked = asked](const Peer* peer) { return asked.contains(peer->name); };
+    const Head& sought = chains_[shard].sought_in_vain.first;
+    const auto& asked = chains_[shard].sought_in_vain.second;
+    const auto lacks_it = [&](const Peer* peer) { return asked.contains(peer->name); };
     const bool is_bereft =
         is_current(shard) ? !archive_.lacking_blocks(shard).empty() && nobody_has_more(shard)
                           : sought == agreement_.records()[shard].head && std::ranges::all_of(peers_.all(), lacks_it);
-    if (is_bereft) shards |= only(shard);
+    // On a full disk the head may be staged here, and only wait for its page.
+    const auto is_head = [&](const results::BlockHeader& header) { return results::hash_of(header) == sought.hash; };
+    if (is_bereft && (is_current(shard) || std::ranges::none_of(archive_.staged(shard), is_head)))
+      shards |= only(shard);
   }
   return shards;
 }
@@ -344,11 +374,7 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
     const FetchHistory::Reply reply = std::move(answer).value_or(std::nullopt);
     auto piece = reply ? weigh(shard, source, *reply) : std::nullopt;
     if (!piece && reply && reply->bytes.empty() && has_holes && !chains_[shard].asked_in_vain.contains(source.name)) {
-      return loop_.compute(
-          Pool::read, [this, shard] { return archive_.missing_parents(shard); },
-          [=, this, &source](Parents parents) {
-            seek_staged(shard, source, std::move(parents), [finish] { finish(0ns, 200ms); });
-          });
+      return seek_parents(shard, source, [finish] { finish(0ns, 200ms); });
     }
     // With no holes it only awaits a roll-up, which can wait.
     if (!piece) return finish(0ns, reply && !has_holes && !chains_[shard].poll ? 2s : 200ms);
@@ -359,11 +385,18 @@ void Chains::backfill(Shard shard, Peer& source, Bytes lacking) {
           // Holes are otherwise filled from the replicas in turn, so that these share the work.
           if (taken && !(has_holes && has(source.shards, shard))) chains_[shard].giver = &source;
           if (!taken) spdlog::warn("cannot restore results: {}", taken.error().message);
-          finish(rest, taken ? 0ms : 1s);
+          // Blocks of a chain that has forked may be in the way, and yield only to one that is asked for by its hash.
+          taken ? finish(rest, 0ms) : seek_parents(shard, source, [=] { finish(rest, 500ms); });
           on_advance.raise();
         });
   };
   peers_.call(source, FetchHistory{shard, std::move(lacking), backfill_ration_.size()}, fetch_limit, take);
+}
+
+void Chains::seek_parents(Shard shard, Peer& source, const Task& done) {
+  loop_.compute(
+      Pool::read, [this, shard] { return archive_.missing_parents(shard); },
+      [=, this, &source](Parents parents) { seek_staged(shard, source, std::move(parents), done); });
 }
 
 /// A commit is not synced. So after a crash, a collector that has handed the shard on may have final blocks only

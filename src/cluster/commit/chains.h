@@ -21,9 +21,7 @@ class Chains {
   Chains(Loop& loop, Agreement& agreement, Peers& peers, store::Archive& archive);
 
   [[nodiscard]] const Tip& tip(Shard shard) const { return chains_[shard].tip; }
-  [[nodiscard]] bool is_current(Shard shard) const {
-    return tip(shard).head.height >= agreement_.records()[shard].head.height;
-  }
+  [[nodiscard]] bool is_current(Shard shard) const { return tip(shard).head >= agreement_.records()[shard].head; }
   /// The held shards whose history has no hole that another collector could fill, and is not under suspicion.
   [[nodiscard]] ShardSet whole() const;
   /// The held shards that lack blocks which no collector has either, and that have not been written off.
@@ -32,6 +30,12 @@ class Chains {
   [[nodiscard]] ShardSet kept() const { return kept_; }
   [[nodiscard]] bool may_have_lost_staged() const { return archive_.may_have_lost_staged(); }
   [[nodiscard]] const std::optional<Error>& disk_problem() const { return disk_problem_; }
+
+  /// This disk may have been put back in time, until it is said not to have been.
+  void set_maybe_put_back(bool maybe) { maybe_put_back_ = maybe; }
+  /// The shards in which this disk counts as no copy of a proposal. Its etcd member may have gone back with it, and
+  /// made a majority with one that was away. Only the other replicas can show that etcd had gone further.
+  [[nodiscard]] ShardSet unconfirmed() const;
 
   /// Calls `done` once the blocks are durable, or cannot be.
   void stage(std::vector<results::Block> blocks, std::function<void(bool)> done);
@@ -92,6 +96,7 @@ class Chains {
   void verify_shrunk_shards();
   void backfill();
   void backfill(Shard shard, Peer& source, Bytes lacking);
+  void seek_parents(Shard shard, Peer& source, const Task& done);
   /// Asks for each until one is found. If none is, the source has been asked in vain.
   void seek_staged(Shard shard, Peer& source, Parents parents, const Task& done);
 
@@ -109,6 +114,7 @@ class Chains {
   std::vector<std::function<void(bool)>> queue_callers_;
   size_t queue_bytes_ = 0;
   bool writing_ = false;
+  bool maybe_put_back_ = true;
   size_t backfills_ = 0;
   Ration backfill_ration_;
   std::optional<Error> disk_problem_;

@@ -76,7 +76,9 @@ void Proposer::stage() {
     attempt->elsewhere = attempt->change.base.placement.replicas.size() == 1;
   }
   chains_.stage(std::move(blocks), [this, attempts](bool staged) {
-    for (const AttemptPtr& attempt : attempts) note_copy(attempt, true, staged);
+    const ShardSet unconfirmed = chains_.unconfirmed();
+    for (const AttemptPtr& attempt : attempts)
+      note_copy(attempt, true, staged && !has(unconfirmed, attempt->change.shard));
   });
   for (Peer* peer : peers_.all()) {
     if (!peer->reachable) continue;

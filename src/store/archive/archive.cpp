@@ -298,6 +298,20 @@ Result<> Archive::commit(Shard shard, uint64_t height, const results::Hash& hash
   return state_->commit(shard, height, hash);
 }
 
+Result<> Archive::yield_to(const results::BlockHeader& header) {
+  const auto own = static_cast<int64_t>(header.height);
+  for (const auto& [height, hash] : {std::pair(own, results::hash_of(header)), std::pair(own - 1, header.parent)}) {
+    const HistoryPtr history = state_->library.history(header.shard);
+    if (!history->blocks().contains(height) ||
+        state_->library.reader().hash_at(*history, height).value_or(hash) == hash)
+      continue;
+    const std::lock_guard lock(state_->upkeep);
+    if (state_->job && state_->job->shard() == header.shard) state_->job.reset();
+    SOJOURN_TRY(state_->library.disown(header.shard, height));
+  }
+  return {};
+}
+
 std::shared_ptr<const Tip> Archive::tip(Shard shard) const { return state_->library.history(shard)->tip; }
 
 std::vector<results::BlockHeader> Archive::staged(Shard shard) const {
@@ -408,6 +422,7 @@ Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, s
   // Each runs even if an earlier one failed: on a full disk it is expiry that lets the others work again.
   const auto over_cap = state.expire(retention, passing_bytes);
   state.over_cap = over_cap.value_or(true);
+  state.library.try_those_aside(state.clock);
   state.scrubber.work(state.clock, state.stored_bytes());
   for (const Result<>& outcome :
        {state.library.mark_version(), state.repair(), state.seal(), state.checkpoint_if_due(), state.roll_up(followed)})

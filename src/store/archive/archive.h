@@ -55,6 +55,9 @@ class Archive {
   /// ancestors from now on. Ancestors that are not held leave a hole. After a crash they may be merely staged again.
   /// Fails if it is neither staged nor committed, or if it contradicts the chain held here.
   [[nodiscard]] Result<> commit(Shard shard, uint64_t height, const results::Hash& hash);
+  /// The caller knows this block to be on the agreed chain. If the block that is held at its height, or at its
+  /// parent's, is another, that is taken out. Chains fork only if etcd has, as when a member is put back in time.
+  [[nodiscard]] Result<> yield_to(const results::BlockHeader& header);
   /// Null before the first block. Does not block.
   [[nodiscard]] std::shared_ptr<const Tip> tip(Shard shard) const;
   /// The blocks that are staged, with no committed block of their height, in order of height. Does not block.

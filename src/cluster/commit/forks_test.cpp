@@ -1,0 +1,71 @@
+// etcd can fork: a member that is put back in time makes a majority with one that was away.
+#include <gmock/gmock.h>
+
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// c3 has gone on with c1, and is cut off as c2 returns and c1 goes back.
+struct Fork : Rig {
+  Fork(bool copy_is_older, Nanos ahead) : Rig(1, 3, 3) {
+    all_go_live();
+    world.run_for(8s);
+    auto copy = servers["c1"].disk->clone();
+    world.run_for(3s);
+    crash("c2", false);
+    const Registry::Entries entries = world.etcd().entries;
+    if (!copy_is_older) copy = servers["c1"].disk->clone();
+    world.run_for(ahead);
+    crash("c1", false);
+    isolate("c3", true);
+    world.run_for(2s);
+    cut_at = now();
+    servers["c1"].disk = std::move(copy);
+    world.etcd().entries = entries;
+    for (const char* name : {"c1", "c2"}) start(name);
+  }
+
+  Second begin = rig_start + 2;
+  Second cut_at = 0;
+};
+
+TEST(Forks, ADiskThatIsKnownToBeOldHelpsToCommitNothingUntilItHasHeardEveryReplica) {
+  Fork rig(true, 15s);
+  rig.world.run_for(6s);
+  rig.crash("c1", false);
+  rig.start("c1");
+  rig.world.run_for(6s);
+  EXPECT_THAT(rig.status("c2").problems, Contains(HasSubstr("put back in time")));
+  rig.world.heal_all();
+  rig.world.run_for(2s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  for (const char* name : {"c1", "c2", "c3"}) EXPECT_EQ(rig.await_final(name, rig.begin, rig.now(), 20s), "") << name;
+}
+
+TEST(Forks, TwoChainsBecomeOneAndNoPacketCountsTwice) {
+  for (const auto& [ahead, apart] : {std::pair(15s, 8s), std::pair(8s, 8s), std::pair(4s, 15s)}) {
+    SCOPED_TRACE(ahead.count());
+    Fork rig(false, ahead);
+    rig.world.run_for(apart);
+    rig.world.heal_all();
+    rig.world.run_for(2s);
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    const Second end = rig.now();
+    ASSERT_TRUE(rig.await_settled(60s));
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    for (const char* name : {"c1", "c2", "c3"}) {
+      EXPECT_EQ(rig.await_final(name, rig.cut_at + 4, end, 20s), "") << name;
+      EXPECT_THAT(rig.status(name).problems, IsEmpty());
+      const results::Query sums{.start = rig.cut_at + 4, .end = end, .step = 0, .state = results::State::final};
+      for (const results::Row& row : rig.ask(name, sums).rows) EXPECT_LE(row.sent(), 12U * (sums.end - sums.start));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
