@@ -298,11 +298,12 @@ TEST(Faults, KeepsEveryBlockWhenEtcdIsLostInABlackout) {
 
 TEST(Faults, KeepsAnOrderWhenEtcdIsLostInABlackoutJustAfterIt) {
   Running rig;
+  for (const auto& [name, server] : rig.servers) server.host->set_pool_delay(Pool::disk, 300ms);
   rig.world.run_for(400ms);
   ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(5)}));
-  rig.world.run_for(100ms);
   rig.world.etcd().entries.clear();
   for (const char* name : {"c1", "c2", "c3"}) rig.crash(name, true);
+  rig.fit_new_disk("c1");
   for (const char* name : {"c1", "c2", "c3"}) rig.start(name);
   ASSERT_TRUE(rig.order(order::Recover{}));
   EXPECT_EQ(rig.status("c1").network_version, 2U);

@@ -13,6 +13,8 @@ namespace {
 constexpr Format format{"the collector's memory", 1};
 const std::string memory_file = "memory";
 const std::string charter_file = "charter";
+/// From a restored disk's first start until its collector is up to date.
+const std::string from_backup_file = "from-backup";
 constexpr Nanos period = 1s;
 constexpr Nanos hurried_period = 50ms;
 
@@ -21,14 +23,14 @@ Result<std::optional<SharedBytes>> load_charter(Disk& disk, const std::vector<Se
   if (!encoded || !*encoded) return encoded;
   auto charter = decode_charter((*encoded)->view());
   if (!charter || !charter->seats.empty()) return encoded;
+  std::ignore = disk.create(from_backup_file);  // Failing that, the probes show that the disk is behind.
   charter->seats = founders;
   return SharedBytes(encode_charter(std::move(*charter)));
 }
 
 Bytes encode_restored(Charter charter) {
-  // The new machines may have other names and addresses. If etcd has survived, its charter is newer and counts instead.
+  // The new machines may have other names and addresses. If etcd has survived, its charter counts instead.
   charter.seats.clear();
-  charter.version = 1;
   return encode_charter(std::move(charter));
 }
 
@@ -61,6 +63,8 @@ Result<Recalled> recall(Disk& disk, const std::string& name, const std::vector<S
 
 Keeper::Keeper(const Parts& parts, Memory memory)
     : the_(parts), memory_(std::move(memory)), kept_at_(parts.loop.steady_now()), free_bytes_(parts.disk.free_bytes()) {
+  marked_ = !the_.disk.list(from_backup_file).value_or(std::vector<FileInfo>()).empty();
+  if (marked_) the_.agreement.note_restored();
   the_.duty.loss_mark().show_losses_before(memory_.losses_before);
   the_.agreement.on_reach.listen([this] { check_generation(); });
   for (Signal* signal : {&the_.chains.on_contest_decided, &the_.agreement.on_charter, &the_.agreement.on_placement})
@@ -123,7 +127,8 @@ void Keeper::keep() {
                                          the_.peers.wall_now());
   }
   const uint64_t version = agreement.charter().version;
-  const SharedBytes charter = version != saved_charter_ ? agreement.encoded_charter() : SharedBytes();
+  const bool unmarks = marked_ && agreement.synced();
+  const SharedBytes charter = version != agreement.saved_charter() ? agreement.encoded_charter() : SharedBytes();
 
   struct Outcome {
     Result<> saved;
@@ -131,15 +136,17 @@ void Keeper::keep() {
     uint64_t free_bytes = 0;
   };
   // Heads are saved before the input behind them is deleted. Even so, a full disk must be able to free itself.
-  const auto save_and_sweep = [this, needs, tidying, charter, memory = pack(format, memory_)] {
+  const auto save_and_sweep = [this, needs, tidying, unmarks, charter, memory = pack(format, memory_)] {
     Outcome outcome{charter.empty() ? Result<>() : save_whole(the_.disk, charter_file, charter.view())};
     if (outcome.saved) outcome.saved = save_whole(the_.disk, memory_file, memory);
+    if (outcome.saved && unmarks) outcome.saved = the_.disk.remove(from_backup_file);
     if (tidying) outcome.swept = the_.store.sweep(*needs);
     outcome.free_bytes = the_.disk.free_bytes();
     return outcome;
   };
   the_.loop.compute(Pool::disk, save_and_sweep,
-                    [this, version, generation = counts ? memory_.generation : 0](const Outcome& outcome) {
+                    [this, version, unmarks, encoded = agreement.encoded_charter(),
+                     generation = counts ? memory_.generation : 0](const Outcome& outcome) {
                       free_bytes_ = outcome.free_bytes;
                       problems_.clear();
                       if (!outcome.saved)
@@ -153,7 +160,10 @@ void Keeper::keep() {
                       }
                       if (archive_problem_)
                         problems_.push_back("cannot roll up or expire results: " + archive_problem_->message);
-                      if (outcome.saved) saved_charter_ = version;
+                      marked_ &= !(outcome.saved && unmarks);
+                      if (outcome.saved &&
+                          (version < the_.agreement.charter().version || encoded == the_.agreement.encoded_charter()))
+                        the_.agreement.note_saved_charter(version);
                       if (outcome.saved) the_.duty.loss_mark().note_saved_level(memory_.losses_before);
                       if (outcome.saved && generation > 0) the_.agreement.record_generation(generation);
                       keep_after(hurried_ ? hurried_period : period);

@@ -70,8 +70,8 @@ class Keeper {
   bool hurried_ = false;
   bool checked_ = false;
   bool put_back_ = false;
+  bool marked_ = false;  // As restored from a backup.
   bool offering_ = false;
-  uint64_t saved_charter_ = 0;
   Nanos kept_at_{};
   uint64_t free_bytes_ = 0;
   std::vector<std::string> problems_;

@@ -27,3 +27,14 @@ def test_up_passes_over_a_collector_that_was_removed(start_cluster):
     cluster.stop()
     cluster.start()
     assert [collector["name"] for collector in cluster.get("status", 1)["collectors"]] == ["c2", "c3"]
+
+
+def test_up_puts_its_file_in_force_in_a_restored_folder(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK, collectors=1)
+    sojourn("backup", "--to", tmp_path / "backup", "--dir", cluster.dir)
+    cluster.stop()
+    shutil.rmtree(cluster.dir)
+    sojourn("restore", "--from", tmp_path / "backup", "--dir", cluster.dir, "--collectors", 1)
+    cluster.config.write_text(NETWORK + "# changed after the backup\n")
+    cluster.start()
+    assert cluster.get("status")["network_version"] > 1

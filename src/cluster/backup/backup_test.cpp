@@ -354,6 +354,30 @@ TEST(Backup, KeepsItsNewerSettingsWhenOnlyAStaleCollectorAnswers) {
   EXPECT_EQ(rig.status("c1").network_version, 2U);
 }
 
+TEST(Restore, IsKnownForOneBesideAnOlderDiskAndWithNoProbeHeard) {
+  Saved rig;
+  ASSERT_TRUE(rig.order(order::Retire{"s0-e"}));
+  rig.world.run_for(2s);
+  auto older = rig.servers["c3"].disk->clone();
+  ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(3) + "# the second version\n"}));
+  ASSERT_TRUE(rig.save());
+  rig.world.run_for(10s);
+  const Second lost_at = rig.now();
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  rig.lose_all(2, true);
+  rig.crash("c3", false);
+  rig.servers["c3"].disk = std::move(older);
+  rig.start("c3");
+  rig.world.run_for(3s);
+  for (const char* name : {"c1", "c2"}) {
+    rig.crash(name, false);
+    rig.start(name);
+  }
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  EXPECT_THAT(rig.paths("c1", lost_at - 5, lost_at).unavailable, Contains(HasSubstr("has lost the results")));
+  EXPECT_EQ(rig.status("c1").network_version, 2U);
+}
+
 /// It has rows on both sides of a write-off.
 TEST(BackupFormat, DISABLED_WriteFixture) {
   Saved rig(2);

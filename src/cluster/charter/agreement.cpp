@@ -64,12 +64,14 @@ ShardSet Agreement::shards_of(const std::string& collector) const {
   return shards;
 }
 
-Result<> Agreement::learn_charter(const SharedBytes& encoded) {
+Result<> Agreement::learn_charter(const SharedBytes& encoded) { return take_charter(encoded, false); }
+
+Result<> Agreement::take_charter(const SharedBytes& encoded, bool even_if_no_newer) {
   if (encoded == encoded_charter_) return {};
   auto charter = decode_charter(encoded.view());
   SOJOURN_TRY(charter);
   if (founded() && charter->cluster != charter_.cluster) return fail("it belongs to another cluster");
-  if (founded() && charter->version <= charter_.version) return {};
+  if (founded() && charter->version < charter_.version + (even_if_no_newer ? 0 : 1)) return {};
   const auto same = [](const config::Revision& a, const config::Revision& b) {
     return a.version == b.version && a.in_force_from == b.in_force_from && a.text == b.text;
   };
@@ -81,6 +83,7 @@ Result<> Agreement::learn_charter(const SharedBytes& encoded) {
   charter_ = std::move(*charter);
   encoded_charter_ = Bytes(encoded.view().begin(), encoded.view().end());
   vacant_ = false;
+  saved_charter_ = std::min(saved_charter_, charter_.version - 1);
   spans_written_.clear();
   ++changes_;
   on_charter.raise();
@@ -162,13 +165,14 @@ void Agreement::digest(const Registry::Entries& entries, const ShardRecords& kno
     note_reach(outcome.has_value());
     done(outcome);
   };
-  stamp.version > charter_.version ? read_charter(adopt) : adopt({});
+  stamp.version > charter_.version || from_backup() ? read_charter(adopt) : adopt({});
 }
 
 void Agreement::read_charter(Done done) {
   registry_.read(charter_key, [this, done = std::move(done)](Result<Registry::Entries> entries) {
     if (!entries) return done(fail("cannot reach etcd: {}", entries.error().message));
-    done(learn_charter(join_charter(*entries)));
+    // A restored charter has the version of its backup, but only a guess at the members.
+    done(take_charter(join_charter(*entries), from_backup()));
   });
 }
 

@@ -34,6 +34,14 @@ class Agreement {
   /// Grows whenever the charter or a record changes.
   [[nodiscard]] uint64_t changes() const { return changes_; }
 
+  /// The version of the charter that is on this collector's disk.
+  [[nodiscard]] uint64_t saved_charter() const { return saved_charter_; }
+  void note_saved_charter(uint64_t version) { saved_charter_ = version; }
+
+  /// The disk was restored from a backup, and this collector has not been up to date since.
+  [[nodiscard]] bool from_backup() const { return restored_ && !synced_; }
+  void note_restored() { restored_ = true; }
+
   /// The last call to the registry was answered.
   [[nodiscard]] bool reaches_etcd() const { return reaches_etcd_; }
   [[nodiscard]] bool rolled_back() const { return rolled_back_; }
@@ -81,6 +89,7 @@ class Agreement {
  private:
   void read();
   void digest(const Registry::Entries& entries, const ShardRecords& known, uint64_t known_version, Done done);
+  [[nodiscard]] Result<> take_charter(const SharedBytes& encoded, bool even_if_no_newer);
   void read_charter(Done done);
   void write_everything(const Charter& charter, const ShardRecords& records, const Spans& spans, Done done);
   void write_charter(const Charter& charter, Swap swap, std::function<void(Result<bool>)> done);
@@ -100,11 +109,13 @@ class Agreement {
   ShardSet lone_ = 0;
   Nanos placed_at_{};
   uint64_t changes_ = 0;
+  uint64_t saved_charter_ = 0;
 
   bool reaches_etcd_ = false;
   bool rolled_back_ = false;
   bool synced_ = false;
   bool vacant_ = false;
+  bool restored_ = false;
   bool reading_ = false;
   bool recording_ = false;
   std::optional<std::string> stamp_read_;

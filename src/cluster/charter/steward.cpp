@@ -15,6 +15,9 @@ using Kind = Outcome::Kind;
 constexpr size_t most_connections = 64;
 /// While a collector is strained, a backup waits this long for each piece.
 constexpr Nanos backup_rest = 1s;
+/// Well within the time that an administrator waits for a reply.
+constexpr Nanos saving_patience = 2s;
+constexpr Nanos saving_poll = 10ms;
 /// Long enough for every connected probe to hear of a revision before it counts.
 constexpr Second revision_lead_seconds = 3;
 /// Until etcd has taken a revision, input goes on being deleted by the old one's reach.
@@ -70,10 +73,25 @@ void Steward::amend(std::function<Result<bool>(Charter&)> edit, std::function<Ou
       [refused, edit = std::move(edit)](Charter& charter) {
         return edit(charter).or_else([&](const Error&) { *refused = true; });
       },
-      [refused, outcome = std::move(outcome), reply](const Result<>& amended) {
-        reply(amended ? outcome() : Outcome{*refused ? Kind::refused : Kind::try_another, amended.error().message});
+      [this, refused, outcome = std::move(outcome), reply](const Result<>& amended) {
+        if (!amended) return reply({*refused ? Kind::refused : Kind::try_another, amended.error().message});
+        reply_once_saved(agreement_.charter().version, outcome(), reply, loop_.steady_now() + saving_patience);
       },
       premise);
+}
+
+/// etcd has no backup but the collectors' disks, so an order is done only when it is on two of them.
+void Steward::reply_once_saved(uint64_t version, const Outcome& outcome, const Reply& reply, Nanos deadline) {
+  size_t in_reach = 1;
+  size_t copies = agreement_.saved_charter() >= version ? 1 : 0;
+  for (const Peer* peer : peers_.all()) {
+    in_reach += peer->reachable && !peer->condition.disk_fails ? 1 : 0;
+    copies += peer->reachable && peer->condition.saved_charter >= version ? 1 : 0;
+  }
+  if (outcome.kind != Kind::done || copies >= std::min<size_t>(2, in_reach)) return reply(outcome);
+  if (loop_.steady_now() >= deadline)
+    return reply({Kind::under_way, "The change is made. Waiting for the collectors' disks to take it."});
+  loop_.schedule(saving_poll, [=, this] { reply_once_saved(version, outcome, reply, deadline); });
 }
 
 /// A cluster that has only replayed old captures, or seen nothing, uses the new file for whatever it is given next.

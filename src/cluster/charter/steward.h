@@ -31,6 +31,7 @@ class Steward {
   void carry_out(const FetchHistory& order, const Reply& reply);
   void amend(std::function<Result<bool>(Charter&)> edit, std::function<Outcome()> outcome, const Reply& reply,
              Agreement::Premise premise = Agreement::Premise::charter);
+  void reply_once_saved(uint64_t version, const Outcome& outcome, const Reply& reply, Nanos deadline);
   [[nodiscard]] Second first_second_of_revision(const config::Network& network) const;
   [[nodiscard]] Result<bool> change_seats(Charter& charter, const order::ChangeMembers& order) const;
   [[nodiscard]] Outcome progress_of(const order::ChangeMembers& order) const;

@@ -90,6 +90,9 @@ void Chains::serve_peers() {
   peers_.serve<ListStaged>([this](const ListStaged& request, const Peers::Respond<ListStaged>& respond) {
     respond(staged(request.shards));
   });
+  peers_.serve<CopyStaged>([this](const CopyStaged& request, const Peers::Respond<CopyStaged>& respond) {
+    copy_staged(request.blocks, [respond] { respond({}); });
+  });
   peers_.serve<Offer>([this](const Offer& offer, const Peers::Respond<Offer>& respond) {
     Offer::Reply wants;
     for (const Shard shard : each(offer.shards & agreement_.held())) {
@@ -144,6 +147,26 @@ std::vector<StagedBlock> Chains::staged(ShardSet shards) const {
       blocks.push_back({shard, {header.height, results::hash_of(header)}, header.parent});
   }
   return blocks;
+}
+
+void Chains::copy_staged(const std::vector<StagedBlock>& blocks, Task done) {
+  const auto copies = std::make_shared<std::vector<results::Block>>();
+  const auto awaited = std::make_shared<size_t>(1);
+  const Task count = [this, copies, awaited, done = std::move(done)] {
+    if (--*awaited == 0) stage(std::move(*copies), [done](bool) { done(); });
+  };
+  for (const StagedBlock& block : blocks) {
+    if (block.shard >= shard_count || !has(agreement_.held(), block.shard)) continue;
+    for (Peer* peer : peers_.all()) {
+      if (!has(peer->shards, block.shard)) continue;
+      ++*awaited;
+      peers_.call(*peer, FetchBlock{block.shard, block.head}, fetch_limit, [=](std::optional<FetchBlock::Reply> reply) {
+        if (reply && *reply && results::hash_of((*reply)->header) == block.head.hash) copies->push_back(**reply);
+        count();
+      });
+    }
+  }
+  count();
 }
 
 void Chains::flush() {

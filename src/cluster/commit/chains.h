@@ -40,6 +40,8 @@ class Chains {
   /// Calls `done` once the blocks are durable, or cannot be.
   void stage(std::vector<results::Block> blocks, std::function<void(bool)> done);
   [[nodiscard]] std::vector<StagedBlock> staged(ShardSet shards) const;
+  /// Stages those of `blocks` that belong here and that another replica gives.
+  void copy_staged(const std::vector<StagedBlock>& blocks, Task done);
   /// To another collector, or to a backup.
   void give(const FetchBlock& request, const Peers::Respond<FetchBlock>& respond) const;
   void give(const FetchHistory& request, const Peers::Respond<FetchHistory>& respond) const;

@@ -65,6 +65,8 @@ void Duty::review() {
       watch.relieving_until = {};
     }
   }
+  own.from_backup = agreement_.from_backup();
+  own.saved_charter = agreement_.saved_charter();
   peers_.set_condition(own);
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (!worker(shard).acting()) watches_[shard].acting_since = now;

@@ -36,6 +36,8 @@ struct Condition {
   bool commits = false;
   bool synced = false;
   bool disk_fails = false;
+  bool from_backup = false;          ///< Its disk was restored, and it has not been up to date since.
+  uint64_t saved_charter = 0;        ///< The version on its disk.
   RollUps roll_ups = RollUps::none;  ///< What its readers have lately asked for.
   bool spares_idle_seconds = false;  ///< It would close more of them if a reader asked for roll-ups.
   bool strained = false;             ///< Its loop or some shard is late, or has just been. Repairs then give way.
@@ -142,6 +144,12 @@ struct ListStaged {
   ShardSet shards = all_shards;
 };
 
+/// For `recover`, which is about to make heads of blocks that only one disk has. Each replica stages them.
+struct CopyStaged {
+  struct Reply {};
+  std::vector<StagedBlock> blocks;
+};
+
 /// What one disk holds of one shard's chain.
 struct Stock {
   std::optional<results::BlockHeader> tip;
@@ -170,7 +178,7 @@ struct ShardQuery {
 using Body =
     std::variant<Hello, News, Beat, Notice, LedgerNews, Delivery, Digest, Pull, Stage, Stage::Reply, FetchBlock,
                  FetchBlock::Reply, FetchHistory, FetchHistory::Reply, ShardQuery, ShardQuery::Reply, ListStaged,
-                 ListStaged::Reply, TakeStock, TakeStock::Reply, Offer, Offer::Reply>;
+                 ListStaged::Reply, TakeStock, TakeStock::Reply, Offer, Offer::Reply, CopyStaged, CopyStaged::Reply>;
 
 struct Message {
   uint64_t call = 0;  ///< Pairs a request with its reply. 0 in other messages.

@@ -35,12 +35,6 @@ TakeStock::Reply with_archive(TakeStock::Reply stocks, const store::Archive& arc
   return stocks;
 }
 
-/// Only a backup has blocks that were never placed.
-bool come_from_a_backup(const ShardRecords& records) {
-  return std::ranges::all_of(records, [](const ShardRecord& record) { return record.placement.replicas.empty(); }) &&
-         std::ranges::any_of(records, [](const ShardRecord& record) { return record.head.height > 0; });
-}
-
 std::string describe(const Peer& peer) {
   return peer.problem.empty() ? peer.name : fmt::format("{} ({})", peer.name, peer.problem);
 }
@@ -136,20 +130,30 @@ void Recovery::choose_heads(const AttemptPtr& attempt, std::span<const StagedBlo
   const bool all_remember = agreement.synced() && std::ranges::all_of(the_.peers.all(), [](const Peer* peer) {
                               return peer->reachable && peer->condition.synced;
                             });
-  for (const auto& [shard, record] : salvage_heads(records, staged, all_remember)) records[shard] = record;
-  take_stock(attempt, [this, attempt] { weigh_the_disks(attempt); });
+  const auto salvaged = salvage_heads(records, staged, all_remember);
+  for (const auto& [shard, record] : salvaged) records[shard] = record;
+  const Task go_on = [this, attempt] { take_stock(attempt, [this, attempt] { weigh_the_disks(attempt); }); };
+  // A head is served at once, so it must be on two disks first.
+  const CopyStaged request{single_copies(salvaged, staged)};
+  if (request.blocks.empty()) return go_on();
+  the_.chains.copy_staged(request.blocks, [=, this] {
+    ask_all(attempt, request, {}, [go_on](const std::vector<CopyStaged::Reply>&) { go_on(); });
+  });
 }
 
-/// A collector that has stayed up knows how far the cluster had come. Otherwise every disk may have been put back, and
-/// only the probes can tell: they have had reports acknowledged that no disk holds.
+/// Collectors that have stayed up know how far the cluster had come. Other disks may have been put back, and only the
+/// probes can tell: they have had reports acknowledged that no disk holds.
 void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
-  const auto stayed_up = [](const Peer* peer) { return peer->condition.synced; };
-  if (the_.agreement.synced() || std::ranges::any_of(attempt->heard, stayed_up))
-    return write_heads(attempt, Memory::living);
-  if (come_from_a_backup(attempt->records)) return write_heads(attempt, Memory::outdated);
+  const auto from_backup = [](const Peer* peer) { return peer->condition.from_backup; };
+  if (the_.agreement.from_backup() || std::ranges::any_of(attempt->heard, from_backup))
+    return write_heads(attempt, Memory::outdated);
+  const auto stayed_up = static_cast<size_t>(
+      std::ranges::count_if(attempt->heard, [](const Peer* peer) { return peer->condition.synced; }) +
+      (the_.agreement.synced() ? 1 : 0));
+  if (stayed_up > attempt->heard.size()) return write_heads(attempt, Memory::living);
   if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   const Look look = look_for_input(*attempt);
-  if (look.lost.empty()) return write_heads(attempt, Memory::saved);
+  if (look.lost.empty()) return write_heads(attempt, stayed_up > 0 ? Memory::living : Memory::saved);
   const std::optional<Look> confirmed = look_twice(look);
   if (confirmed && !confirmed->awaited.empty()) return write_heads(attempt, Memory::outdated);
   attempt->reply({Kind::under_way, "Looking for reports that rows wait for."});
@@ -253,12 +257,20 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   std::set<config::SiteId> sites;
   for (const auto& [lane, life] : atlas.lanes(shard)) sites.insert({lane.low, lane.high});
   std::optional<Aftermath> all;
+  bool all_heard = true;
   for (const config::Probe& probe : atlas.newest()->probes) {
-    if (!sites.contains(probe.site) || !attempt.owed_from.contains(probe.id)) continue;
+    if (!sites.contains(probe.site)) continue;
+    all_heard &= attempt.owed_from.contains(probe.id);
+    if (!attempt.owed_from.contains(probe.id)) continue;
     const Aftermath one = aftermath(probe.id, attempt.owed_from.at(probe.id), shard);
     all = all ? Aftermath{all->lost_slots | one.lost_slots, all->forgotten_slots | one.forgotten_slots} : one;
   }
-  return all.value_or(Aftermath{{}, SlotRange{earliest_slot, slot_at(the_.peers.wall_now())}});
+  // Those that are heard may have been away, and say nothing of how long the others reported.
+  const SlotRange until_now{earliest_slot, slot_at(the_.peers.wall_now())};
+  if (!all) return {{}, until_now};
+  all->all_heard = all_heard;
+  if (!all_heard) all->forgotten_slots |= until_now;
+  return *all;
 }
 
 Recovery::Look Recovery::look_for_input(const Attempt& attempt) const {

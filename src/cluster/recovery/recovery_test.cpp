@@ -326,5 +326,73 @@ TEST(Recovery, DoesNotSayThatAllIsWellWithoutHearingEveryCollector) {
   EXPECT_THAT(outcome.error().message, HasSubstr("another cluster"));
 }
 
+TEST(Recovery, TheHoleEndsWithTheLostReportsIfEveryProbeIsHeard) {
+  for (const bool with_etcd : {false, true}) {
+    Disaster rig(3);
+    Disks copies = rig.copy_disks();
+    rig.world.run_for(10s);
+    const Second lost_at = rig.now();
+    if (with_etcd) rig.world.etcd().entries.clear();
+    rig.swap_disks(std::move(copies), 30s);
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    rig.expect_to_measure_from(lost_at + 4);
+    rig.expect_nothing_waits();
+  }
+}
+
+TEST(Recovery, ABlockThatOneDiskHoldsIsCopiedBeforeItBecomesAHead) {
+  Disaster rig(3);
+  for (const auto& [name, server] : rig.servers) {
+    for (const auto& [other, same] : rig.servers) rig.world.link(name, other).delay = 30ms;
+  }
+  rig.world.run_for(3500ms);
+  std::string proposer;
+  const auto staged_bytes = [&](const std::string& name) {
+    uint64_t bytes = 0;
+    for (const FileInfo& file : or_throw(rig.servers[name].disk->list("results/staged/"))) bytes += file.size;
+    return bytes;
+  };
+  std::map<std::string, uint64_t> before;
+  const auto one_proposes = [&] {
+    for (const auto& [name, server] : rig.servers) {
+      const uint64_t bytes = staged_bytes(name);
+      if (std::exchange(before.try_emplace(name, bytes).first->second, bytes) < bytes) proposer = name;
+    }
+    return !proposer.empty();
+  };
+  ASSERT_TRUE(rig.world.run_until(one_proposes, 2s));
+  rig.world.run_for(10ms);
+  rig.world.etcd().entries.clear();
+  for (const auto& [name, server] : rig.servers) rig.crash(name, true);
+  for (const auto& [name, server] : rig.servers) rig.start(name);
+  Task lose_its_disk = [&] {
+    if (rig.world.etcd().entries.empty()) return rig.world.schedule(100us, lose_its_disk);
+    rig.crash(proposer, true);
+    rig.fit_new_disk(proposer);
+    rig.start(proposer);
+  };
+  lose_its_disk();
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), Not(HasSubstr("are gone")));
+  rig.expect_to_measure_from(rig.begin);
+}
+
+TEST(Recovery, AProbeThatWasAwayDoesNotBoundTheHoleOfThoseThatAreNotHeard) {
+  Disaster rig(3);
+  Disks copies = rig.copy_disks();
+  rig.world.run_for(3s);
+  for (auto& [name, probe] : rig.probes) probe.cut = probe.site == 0;
+  rig.world.run_for(50s);
+  const Second lost_at = rig.now();
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  rig.world.etcd().entries.clear();
+  rig.swap_disks(std::move(copies), 2s);
+  for (auto& [name, probe] : rig.probes) probe.cut = probe.site != 0;
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  for (const char* site : {"s1", "s2"}) {
+    const results::Query path{.start = lost_at - 10, .end = lost_at - 5, .src_site = site, .dst_site = "s0"};
+    EXPECT_THAT(rig.ask("c1", path).unavailable, Contains(HasSubstr("has lost the results"))) << site;
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

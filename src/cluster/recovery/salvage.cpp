@@ -1,5 +1,7 @@
 #include "cluster/recovery/salvage.h"
 
+#include <algorithm>
+
 namespace sojourn::cluster {
 
 std::map<Shard, ShardRecord> salvage_heads(const ShardRecords& records, std::span<const StagedBlock> staged,
@@ -28,6 +30,19 @@ std::map<Shard, ShardRecord> salvage_heads(const ShardRecords& records, std::spa
     advanced[shard] = {{height, hash}, records[shard].placement};
   }
   return advanced;
+}
+
+std::vector<StagedBlock> single_copies(const std::map<Shard, ShardRecord>& heads, std::span<const StagedBlock> staged) {
+  std::vector<StagedBlock> single;
+  for (const auto& [shard, record] : heads) {
+    for (Head head = record.head;;) {
+      const auto block = std::ranges::find(staged, head, &StagedBlock::head);
+      if (block == staged.end()) break;
+      if (std::ranges::count(staged, head, &StagedBlock::head) == 1) single.push_back(*block);
+      head = {head.height - 1, block->parent};
+    }
+  }
+  return single;
 }
 
 }  // namespace sojourn::cluster

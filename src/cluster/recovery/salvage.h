@@ -15,4 +15,8 @@ namespace sojourn::cluster {
 [[nodiscard]] std::map<Shard, ShardRecord> salvage_heads(const ShardRecords& records,
                                                          std::span<const StagedBlock> staged, bool all_remember);
 
+/// Those of `staged` that `heads` rest on, and that have one copy.
+[[nodiscard]] std::vector<StagedBlock> single_copies(const std::map<Shard, ShardRecord>& heads,
+                                                     std::span<const StagedBlock> staged);
+
 }  // namespace sojourn::cluster

@@ -78,6 +78,12 @@ Second first_second(const FinalRanges& final, std::span<const Stock> stocks, con
   return known.hull().begin;
 }
 
+/// A later second cannot have been final, and is judged with the lost input as a gap. But a probe that is not heard may
+/// have lost later input than the others, and then a margin stands in for its word.
+RangeSet seconds_gone_with(const RangeSet& lost_slots, const Atlas& atlas, const Aftermath& aftermath) {
+  return aftermath.all_heard ? seconds_of(lost_slots) : atlas.readers(lost_slots, Reach::widest);
+}
+
 /// Seconds that may have been final are closed, and so are those whose input is gone. The rest are judged as usual.
 /// Judging a lost second again could give other rows than a reader has had, and would stream them twice.
 store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const LaneLife> lanes, const Atlas& atlas,
@@ -86,7 +92,8 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
     const RangeSet open = open_among(seconds, lanes, final);
     return open.empty() || open.hull().end <= first ? RangeSet() : SlotRange{first, open.hull().end};
   };
-  const RangeSet closing = aftermath.span | through_last_open(atlas.readers(aftermath.lost_slots, Reach::widest));
+  const RangeSet closing =
+      aftermath.span | through_last_open(seconds_gone_with(aftermath.lost_slots, atlas, aftermath));
   if (aftermath.span.empty())
     hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
   hole.seconds |= close(closing, lanes, final);
@@ -101,7 +108,7 @@ RangeSet close_the_rest(std::span<const LaneLife> lanes, const Atlas& atlas, con
     const RangeSet named = final.write_offs[index].hole.seconds;
     if (named.empty() || named.hull().end <= final.write_offs[index].closed_before) continue;
     const RangeSet slots = aftermath.lost_slots & SlotRange{earliest_slot, first_slot_of(named.hull().end)};
-    const RangeSet readers = atlas.readers(slots, Reach::widest) & SlotRange{named.hull().begin, latest_slot};
+    const RangeSet readers = seconds_gone_with(slots, atlas, aftermath) & SlotRange{named.hull().begin, latest_slot};
     const RangeSet seconds = close(readers, lanes, final);
     final.write_offs[index].hole.seconds |= seconds;
     closed |= seconds;
