@@ -10,7 +10,7 @@ namespace {
 constexpr size_t ample_records = 12;
 /// One flow's records say little of the others'.
 constexpr uint32_t most_that_count_in_a_flow = 4;
-/// A batch with fewer records than this makes up the number with witnesses, so that a quiet site is seen whole.
+/// The directions that offer witnesses make up this number with them, so that a thin lane is seen whole.
 constexpr size_t small_batch = 1024;
 
 /// Whether each packet that was counted is a record or a witness.
@@ -51,7 +51,7 @@ void choose_witnesses(std::span<Draft> drafts, size_t allowance) {
   std::vector<Slice*> busier;
   size_t room = small_batch;
   for (Draft& draft : drafts) {
-    room -= std::min(room, draft.slice.records.size());
+    if (offers_all(draft.slice)) room -= std::min(room, draft.slice.records.size());
     size_t telling = 0;
     for (const FlowRun& run : draft.slice.runs) telling += std::min(run.count, most_that_count_in_a_flow);
     (telling < ample_records ? quiet : busier).push_back(&draft.slice);

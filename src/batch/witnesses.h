@@ -1,11 +1,11 @@
-// Chooses the unsampled packets that quiet directions and small batches report (journal/evidence.md).
+// Chooses the unsampled packets that thin directions report (journal/evidence.md).
 #pragma once
 
 #include "batch/shedding.h"
 
 namespace sojourn::batch {
 
-/// A slice lists this many if it has them, and more only where the whole batch is small.
+/// A slice lists this many if it has them, and more only where few others have any.
 inline constexpr size_t usual_witnesses = 8;
 inline constexpr size_t witness_bytes = 9;
 

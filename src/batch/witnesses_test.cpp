@@ -5,9 +5,11 @@
 namespace sojourn::batch {
 namespace {
 
-/// One busy direction with so many records, and `quiet` directions that each offer 100 witnesses.
-std::vector<Draft> chosen_beside(size_t records, size_t quiet) {
+/// One direction with so many records, which are all its packets unless it `is_busy`, and `quiet` directions that each
+/// offer 100 witnesses.
+std::vector<Draft> chosen_beside(size_t records, size_t quiet, bool is_busy = false) {
   std::vector<Draft> drafts(1 + quiet);
+  drafts[0].slice.evidence.traffic = {is_busy ? 16 * records : records, 0};
   drafts[0].slice.records.resize(records);
   drafts[0].slice.runs.resize(records, {.count = 1});
   for (Draft& draft : std::span(drafts).subspan(1)) {
@@ -22,6 +24,10 @@ TEST(Witnesses, ASmallBatchListsAQuietDirectionWhole) {
   const Evidence evidence = chosen_beside(500, 1).back().slice.evidence;
   EXPECT_EQ(evidence.witnesses.size(), 100);
   EXPECT_EQ(evidence.witness_zero_bits, 0);
+}
+
+TEST(Witnesses, ABusyDirectionTakesNoRoomFromAQuietOne) {
+  EXPECT_EQ(chosen_beside(6000, 1, true).back().slice.evidence.witness_zero_bits, 0);
 }
 
 TEST(Witnesses, ManyQuietDirectionsShareTheRoom) {
@@ -41,6 +47,7 @@ Evidence busier_beside(size_t records) {
   for (const auto& [slice, count] : {std::pair(&drafts[0].slice, records), std::pair(&drafts[1].slice, size_t{64})}) {
     slice->records.resize(count);
     slice->runs.resize(count, {.count = 1});
+    slice->evidence.traffic = {count, 0};
   }
   Evidence& evidence = drafts[1].slice.evidence;
   evidence.traffic = {1088, 69'632};

@@ -5,7 +5,8 @@ namespace {
 
 /// A direction that yields more samples than this in a slot shows by them what becomes of its packets.
 constexpr uint64_t most_quiet_samples = 8;
-/// But they may miss a middlebox on a few of its flows, and a probe with so few frames in a slot has time for more.
+/// But they may miss a middlebox on a few of its flows, and a probe has time for more if its thin directions have
+/// so few frames in a slot together.
 constexpr uint64_t small_probe_frames = 4096;
 constexpr uint64_t most_quiet_samples_if_small = 64;
 constexpr uint64_t most_singled_out = 1024;
@@ -51,7 +52,8 @@ void Census::sum_up(Nanos stamp, Sampled& out) {
     Pace& pace = paces_[way];
     pace.frames += sum / one_packet;
     if (!is_slot_over(pace.since, stamp)) return false;
-    if (std::exchange(pace, {stamp}).frames < most_quiet_frames()) sums_[way] = 0;
+    const uint64_t frames = std::exchange(pace, {stamp, 0, pace.frames >= most_singled_out}).frames;
+    if (frames < most_quiet_frames()) sums_[way] = 0;
     if (sums_[way] == 0) was_quiet_[way] = true;
     return sums_[way] == 0;
   });
@@ -85,7 +87,7 @@ void Census::note(Way way, uint32_t packets, uint64_t bytes, Nanos stamp, Sample
   // A busy direction's sum is stamped a little before the quiet ones' latest frames.
   if (is_slot_over(all_.since, stamp) && is_slot_over(stamp, all_.since))
     frames_before_ = std::exchange(all_, {stamp}).frames;
-  all_.frames += packets;
+  all_.frames += paces_[way].is_beyond_witnesses ? 0 : packets;
   out.lane_frames.push_back({.stamp = stamp,
                              .peer = network_->sites[way / 2].id,
                              .direction = direction_of(way),

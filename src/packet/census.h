@@ -51,6 +51,7 @@ class Census {
   struct Pace {
     Nanos since{};
     uint64_t frames = 0;
+    bool is_beyond_witnesses = false;  // The slot before had more frames than are ever singled out.
   };
 
   /// ESP counts under its sender alone, since it says nothing of the subnets that are behind a tap.
@@ -74,7 +75,7 @@ class Census {
 
   std::array<uint64_t, 2 * config::most_sites> sums_{};  // Zero for a quiet way. Otherwise `busy`, packets and bytes.
   config::NetworkPtr network_;
-  Pace all_;                    // Of all directions together.
+  Pace all_;                    // Of all directions together, but for those beyond witnesses.
   uint64_t frames_before_ = 0;  // In the slot before that.
   std::vector<Pace> paces_;
   std::vector<std::array<uint32_t, place_count>> by_place_;  // For each way.

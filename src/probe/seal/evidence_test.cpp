@@ -116,7 +116,7 @@ TEST_F(EvidenceTest, WitnessesGiveWayToTheBudgetAndABusyDirectionHasNone) {
   EXPECT_EQ(roomy.at(8).evidence.witness_zero_bits, std::nullopt);
 }
 
-TEST_F(EvidenceTest, ASmallProbeWitnessesABusierDirectionOnlyWhileItIsSmall) {
+TEST_F(EvidenceTest, ABusierDirectionIsWitnessedHoweverBusyAnotherIs) {
   for (int n = 0; n < 4000; ++n) send(n * 500us);
   EXPECT_EQ(seal("a").at(4).evidence.witness_zero_bits, 0);
 
@@ -125,7 +125,7 @@ TEST_F(EvidenceTest, ASmallProbeWitnessesABusierDirectionOnlyWhileItIsSmall) {
   for (int n = 0; n < 44'000; ++n) send(n * 500us / 11, n % 11 == 0 ? ipv4 : Ip{"10.1.0.1", "10.3.0.1"});
   const batch::Evidence evidence = seal("a").at(4).evidence;
   EXPECT_EQ(evidence.traffic.value_or(batch::Traffic()).packets, 500);
-  EXPECT_TRUE(evidence.witnesses.empty());
+  EXPECT_EQ(evidence.witness_zero_bits, 0);
 }
 
 TEST_F(EvidenceTest, ASubnetThatHasMovedIsNamedWhereItNowAppearsUntilItLeaves) {

@@ -8,9 +8,6 @@ namespace {
 /// Slow packets still reach a host's old place after it has moved, and are answered from there.
 constexpr size_t stragglers_one_in = 8;
 
-/// What a witness tells of its flow.
-uint32_t tags_of(const FlowKey& flow) { return uint32_t{batch::server_tag(flow)} << 16 | batch::flow_tag(flow); }
-
 struct Host {
   Trail questions;
   Trail answers;

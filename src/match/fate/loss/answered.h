@@ -8,6 +8,9 @@ namespace sojourn::match {
 
 inline FlowKey reversed(const FlowKey& flow) { return {flow.dst, flow.src, flow.dst_port, flow.src_port, flow.proto}; }
 
+/// What a witness tells of its flow.
+inline uint32_t tags_of(const FlowKey& flow) { return uint32_t{batch::server_tag(flow)} << 16 | batch::flow_tag(flow); }
+
 /// Picks out the strangers that answer packets to a subnet which has left the first stage. They are no disguise.
 class MovedSources {
  public:

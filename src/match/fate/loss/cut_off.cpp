@@ -64,7 +64,7 @@ class Inquiry {
       return Reason::address_moved;
     // Routers need not answer, and nothing shows that this subnet has ever been behind the tap.
     return inconclusive_if(!counts->is_behind(host) && (counts->is_overtaken(host) || ends_within_site(host) ||
-                                                        signs().askers_hearing_outside(host, window_.slots) > 0));
+                                                        signs().askers_hearing_outside(host, window_.slots, 0) > 0));
   }
 
  private:
@@ -104,7 +104,7 @@ class Inquiry {
     const bool is_fresh = silent.begin >= window_.own_slots.begin;
     const SlotRange answering{silent.begin + (is_fresh ? 0 : usual().trip()), silent.end};
     const Questions& questions = signs().questions_to(host);
-    if (2 * signs().askers_hearing_outside(host, answering) > questions.askers.size() ||
+    if (2 * signs().askers_hearing_outside(host, answering, is_fresh ? 0 : silence.asked) > questions.askers.size() ||
         signs().askers_hear_strangers(host, silent))
       return Reason::inconclusive;
     if (!is_fresh) return std::nullopt;
@@ -117,8 +117,8 @@ class Inquiry {
   }
 
   [[nodiscard]] bool may_answer_in_disguise(const Address& host, SlotRange answering, SlotRange silent, int64_t asked) {
-    return signs().are_strangers_enough(silent, asked) || signs().askers_hearing_outside(host, answering) > 0 ||
-           signs().hears_outside(packet::hidden_end, answering);
+    return signs().are_strangers_enough(silent, asked) || signs().askers_hearing_outside(host, answering, asked) > 0 ||
+           signs().hears_a_tunnel(answering, asked);
   }
 
   [[nodiscard]] bool is_near_blind(SlotRange slots) const { return !window_.blindness(window_.from, slots).empty(); }

@@ -15,10 +15,15 @@ struct Sent {
   bool gets_strangers = false;  // Around the second.
 };
 
+/// Whether so many frames answer at least one in so many of the packets asked.
+bool are_enough(uint64_t frames, int64_t one_in, int64_t asked) {
+  return std::cmp_greater_equal(frames * one_in, asked);
+}
+
 }  // namespace
 
 AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, Slot trip)
-    : window_(window), back_(back), trip_(trip) {
+    : window_(window), back_(back), trip_(trip), outside_(window, window.from) {
   const Track& track = *window.route.track;
   const SlotRange around{std::max(window.own_slots.begin - trip, window.slots.begin), window.own_slots.end + trip};
   boost::unordered_flat_map<packet::Place, Sent> subnets;
@@ -33,6 +38,7 @@ AnswerSigns::AnswerSigns(Window& window, const std::function<Ledger&()>& back, S
       const Remark* remark = block.remarks.on(group, first);
       if (remark != nullptr && remark->hop_limit != 0) questions_[to_subnet(flow.dst)].may_expire = true;
       const bool arrived = !group.within(window.to, window.slots).empty();
+      if (arrived && outside_.nodes() != 0) served_.emplace(sent.askers.back(), to_subnet(flow.dst));
       if (arrived) sent.last_match = std::max(sent.last_match, first.at());
       if (around.contains(block.slot)) (arrived ? matched : sent.missing).push_back(first.at());
     });
@@ -94,27 +100,32 @@ bool AnswerSigns::are_strangers_enough(SlotRange silent, int64_t asked) const {
   return std::ssize(strangers_in(silent)) * window_.route.network->one_in * 2 * trickle >= asked;
 }
 
-size_t AnswerSigns::askers_hearing_outside(const Address& host, SlotRange slots) const {
-  return std::ranges::count_if(questions_to(host).askers, [&](uint32_t end) { return hears_outside(end, slots); });
+size_t AnswerSigns::askers_hearing_outside(const Address& host, SlotRange slots, int64_t asked) const {
+  if (outside_.nodes() == 0) return 0;
+  Hearings hearings(outside_);
+  std::array<uint64_t, 2> frames{};  // Of those that are not named, and of those that are.
+  for (const uint32_t asker : questions_to(host).askers) {
+    // An end that other subnets get packets from is a server's, which may well have visitors from outside.
+    if (const auto served = served_.find(asker); served != served_.end() && served->second != to_subnet(host)) continue;
+    Ends ends;
+    ends.server = ends.client = asker;
+    const Heard heard = hearings.add(ends, slots);
+    frames[heard.is_named ? 1 : 0] += heard.peak * heard.slots;
+  }
+  const bool believes_bits =
+      hearings.beat_chance() &&
+      hearings.heard() - hearings.named() >= std::min<size_t>(least_answers, questions_to(host).askers.size());
+  if (!are_enough(frames[1] + (believes_bits ? frames[0] : 0), 2 * trickle, asked)) return 0;
+  return believes_bits ? hearings.heard() : hearings.named();
 }
 
-/// By name, or by a bit that other ends seldom set so steadily: in most batches, or in a long run of them.
-bool AnswerSigns::hears_outside(uint32_t end, SlotRange slots) const {
-  bool heard = false;
-  for_each_node(window_.route.stages[window_.from], [&](Node node) {
-    int lead = 0;
-    int run = 0;
-    for (const Held& held : window_.route.taps[node].holdings->batches(slots)) {
-      const batch::OutsideTraffic& outside = held.header->outside;
-      heard |= outside.names(end);
-      if (outside.unnamed_ends.empty()) continue;
-      lead += outside.may_hold(end) ? 1 : -1;
-      run = outside.may_hold(end) ? run + 1 : 0;
-      heard |= run == least_run;
-    }
-    heard |= lead > 0;
-  });
-  return heard;
+bool AnswerSigns::hears_a_tunnel(SlotRange slots, int64_t asked) const {
+  // What it carried while the subnet was reached is another's.
+  const SlotRange reached = slots.end == window_.slots.end ? SlotRange{window_.slots.begin, slots.begin - 2 * trip_}
+                                                           : SlotRange{slots.end + 2 * trip_, window_.slots.end};
+  const Heard heard = outside_.encrypted(slots);
+  const uint64_t usual = std::min(outside_.encrypted(reached).peak, heard.peak);
+  return heard.peak > usual && are_enough((heard.peak - usual) * heard.slots, 2, asked);
 }
 
 std::span<const Loose> AnswerSigns::strangers_in(SlotRange silent) const {

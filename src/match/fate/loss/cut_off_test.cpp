@@ -138,6 +138,17 @@ TEST_F(CutOff, APublicNatMayBeTranslatingTheAnswers) {
   EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 10, .lost = 15})) << "others' outside traffic is no answer";
 }
 
+TEST_F(CutOff, AVpnMayCarryTheAnswersOnlyIfItBringsAboutAsMany) {
+  ask();
+  uint32_t frames = 2;
+  lab.tamper("ah", [&](batch::Batch& batch) {
+    if (batch.header.slot >= first_slot_of(start + 3)) batch.header.outside.ends = {{packet::hidden_end, frames}};
+  });
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 10, .lost = 15}));
+  frames = 12;
+  expect_unknown(Reason::inconclusive);
+}
+
 TEST_F(CutOff, NoAnswerCanComeWhileTheWayBackIsDown) {
   ask();
   add_steady(false, "10.2.1.1", 0s, 3s);
@@ -181,6 +192,13 @@ TEST_F(CutOff, PingsToASubnetThatWasNeverBehindTheTapProveNothing) {
   pings = true;
   ask(0s);
   expect_unknown(Reason::inconclusive, {.unknown = 25});
+}
+
+TEST_F(CutOff, PingsToASubnetWhosePacketsLeavePastTheTapAreLost) {
+  pings = true;
+  ask(0s);
+  add_steady(false, "10.2.0.9", 0s, 8s);
+  EXPECT_EQ(lab.sum().counts, (Counts{.lost = 25}));
 }
 
 TEST_F(CutOff, PingsToAHostThatIsDownAreLost) {

@@ -100,9 +100,9 @@ Ledger::Ledger(Window& window, const Stretch& stretch, Time lead)
   close();
 }
 
-Ledger Ledger::deepened() const {
+Ledger Ledger::deepened(Time memory) const {
   Stretch deep = stretch_;
-  deep.slots = window_.deep_slots();
+  deep.slots = window_.deep_slots(memory);
   deep.shedding = Shedding(deep.track, {deep.from, deep.to}, deep.slots);
   return {window_, deep, lead_};
 }

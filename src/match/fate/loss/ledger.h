@@ -80,8 +80,8 @@ class Ledger {
   /// False if a ledger would have no stranger in `seen_in`. It costs far less.
   [[nodiscard]] static bool may_have_strangers(Window& window, const Stretch& stretch, SlotRange seen_in, Time lead);
 
-  /// The same over the deep slots, which both stages must have joined.
-  [[nodiscard]] Ledger deepened() const;
+  /// The same over the deep slots of this memory, which both stages must have joined.
+  [[nodiscard]] Ledger deepened(Time memory) const;
 
   [[nodiscard]] const std::deque<Account>& accounts() const { return accounts_; }
   [[nodiscard]] const Account& account_of(FlowId flow) { return open(flow); }
@@ -157,6 +157,12 @@ inline uint64_t subnet_of(Address address) {
 }
 inline uint64_t by_source_subnet(const Account& account) { return subnet_of(account.flow.src); }
 inline uint64_t by_destination_subnet(const Account& account) { return subnet_of(account.flow.dst); }
+/// With the protocol. Zero if the port is not known.
+inline uint64_t service_of(const Account& account, uint16_t port) {
+  return port == 0 ? 0 : uint64_t{port} << 8 | account.flow.proto;
+}
+inline uint64_t by_destination_port(const Account& account) { return service_of(account, account.flow.dst_port); }
+inline uint64_t by_source_port(const Account& account) { return service_of(account, account.flow.src_port); }
 inline uint64_t all_together(const Account& /*account*/) { return 0; }
 
 /// Whether the strangers come in TCP flows whose own packets go missing: something edits them and keeps the

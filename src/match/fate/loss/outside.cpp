@@ -2,7 +2,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "match/fate/loss/outside_traffic.h"
+#include "match/fate/loss/answered.h"
+#include "match/fate/loss/calm_spell.h"
 #include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
@@ -10,69 +11,211 @@ namespace {
 
 /// A NAT is named if this share of the packets that nothing speaks for had their servers hear from outside in time.
 constexpr double share_that_proves = 0.85;
+/// A flow may have moved onto a detour just after matching this near the window's edge, too near for a surge to show.
+constexpr Time window_edge = 1'000'000;
 
-/// The hosts at the source site that the far stage saw packets for, under their own addresses.
-boost::unordered_flat_set<Address> addressed_hosts(const Stretch& back) {
-  boost::unordered_flat_set<Address> hosts;
-  for (const Block& block : back.track.blocks(back.from, back.slots))
-    for_each_group(block.groups, [&](const Group& group) { hosts.insert(back.track.flow(group.flow).dst); });
-  return hosts;
-}
+/// What a policy picks flows by, for a NAT or a tunnel. A key of zero is none.
+constexpr std::array<Trails::Key, 4> policies{[](const Account& flow) { return flow.name + 1; }, by_host,
+                                              by_destination_port, by_source_port};
 
-/// Missing packets that nothing speaks for, and that outside frames could be.
-struct Heard {
-  size_t packets = 0;
-  size_t samples = 0;  // Those that stand for unsampled ones.
-
-  void add(const Loose& packet) { *this = {packets + 1, samples + (packet.is_extra ? 0 : 1)}; }
+/// One way in which missing packets may have passed: to their own ends, or encrypted.
+struct Disguise {
+  size_t packets = 0;  // Those that nothing speaks for, and that such frames could be.
+  size_t flows_with_one_match = 0;
+  boost::unordered_flat_map<std::pair<size_t, uint64_t>, size_t> by_policy;  // Where nothing with their key matches.
+  bool is_at_work = false;
 };
 
-/// Outside traffic is ordinary, so it counts only where it follows the missing packets more than the matched ones.
 class Inquiry {
  public:
-  Inquiry(const Window& window, const Outside& outside, Ledger& ledger, std::span<Packet> packets)
+  Inquiry(Window& window, const Outside& outside, Ledger& ledger, std::span<Packet> packets)
       : window_(window), outside_(outside), ledger_(ledger), suspects_(suspects_of(window, ledger, packets)) {
-    const Trails hosts(ledger, by_host);
-    for (Suspect& one : suspects_) one.alibi = hosts.of(*one.account).matched.empty() ? Alibi::none : Alibi::flow;
+    for (Suspect& one : suspects_) one.alibi = one.account->trail.matched.empty() ? Alibi::none : Alibi::flow;
     odds_ = mark_outages(ledger, suspects_, [&](Gap gap) { return gap.is_proved || is_unheard(gap); });
+    survey_crossing_flows();
     weigh();
   }
 
-  void excuse() const {
-    const auto addressed = addressed_hosts(reverse_stretch(window_, window_.from, window_.to));
-    const Reason reason = is_proved_ ? Reason::packets_rewritten : Reason::inconclusive;
-    const bool undercounted = !window_.blindness(window_.to, window_.slots).empty();
-    const uint64_t peak = outside_.peak();
-    const uint64_t slots = window_.slots.end - window_.slots.begin;
+  void excuse() {
     for (const Suspect& suspect : suspects_) {
-      const Account& flow = *suspect.account;
-      if (suspect.packet == nullptr || suspect.alibi == Alibi::flow) continue;
-      const auto known = heard_by_flow_.find(&flow);
-      const Heard heard = known != heard_by_flow_.end() ? known->second : Heard();
-      const bool is_at_edge = suspect.in_outage && suspect.alibi == Alibi::none &&
-                              when_due(flow, suspect.at).tie == Tie::named_end && !is_public(flow);
-      if (!is_at_work_ && !is_at_edge && !singles_out_flows(heard.packets, 0, odds_)) continue;
-      // An outage that spares the way through the NAT leaves the outside traffic as it was.
-      const uint64_t meanwhile = outside_.frames_in(slot_holding(suspect.at + ledger_.median_delay()));
-      if (suspect.alibi == Alibi::outage && heard.packets == 0 && 4 * meanwhile <= 3 * peak) continue;
-      const Cover cover =
-          outside_.cover(Ends(flow), suspect.at - window_.slack, suspect.at + window_.loss_wait + window_.slack);
-      if ((takes_all_ && flow.is_icmp()) || may_be_tunnelled(suspect.at))
+      if (suspect.packet == nullptr || crosses(suspect.account->trail, suspect.at)) continue;
+      if (const NodeSet nodes = may_be_translated(suspect)) {
+        suspect.packet->give_up(is_proved_ ? Reason::packets_rewritten : Reason::inconclusive, nodes);
+      } else if (const NodeSet tunnelling = may_be_encrypted(suspect)) {
+        suspect.packet->give_up(Reason::inconclusive, tunnelling);
+      } else if ((takes_all_ && suspect.account->is_icmp()) || may_be_tunnelled(suspect.at)) {
         suspect.packet->give_up(Reason::inconclusive, window_.route.stages[window_.to]);
-      if (cover.nodes == 0 || (cover.tie == Tie::tunnel && addressed.contains(flow.flow.src))) continue;
-      const unsigned rate = window_.one_in_log2(suspect.packet->sent->node);
-      const uint64_t most =
-          outside_.cover(Ends(flow), window_.begin(), window_.end()).peak * std::popcount(cover.nodes);
-      if (undercounted || (can_hide(most * slots, heard.samples, rate) && can_hide(peak * slots, heard_.samples, rate)))
-        suspect.packet->give_up(reason, cover.nodes);
+      }
     }
   }
 
  private:
-  [[nodiscard]] Cover when_due(const Account& flow, Time sent) const {
+  [[nodiscard]] SlotRange slots_within(Time sent, Time delay) const {
+    return {slot_holding(sent - window_.slack), slot_holding(sent + delay + window_.slack) + 1};
+  }
+  [[nodiscard]] SlotRange when_due(Time sent) const {
     const Time delay = ledger_.matched() > 0 ? std::min(ledger_.delays().most, 2 * ledger_.median_delay()) : 0;
-    return outside_.cover(Ends(flow), sent - window_.slack,
-                          sent + std::max(delay, usual_longest_delay) + window_.slack);
+    return slots_within(sent, std::max(delay, usual_longest_delay));
+  }
+
+  /// Whether such packets got through unchanged around then.
+  [[nodiscard]] bool crosses(const Trail& trail, Time sent) const {
+    return trail.matched_within(std::min(sent, window_.begin() + window_edge),
+                                std::max(sent, window_.end() - window_edge)) > 0 ||
+           (trail.matched_before(sent) && trail.matched_after(sent));
+  }
+  [[nodiscard]] bool crosses(const Trail& trail) const { return crosses(trail, time_of(window_.own_slots.begin)); }
+
+  /// A tunnel's frames may be anybody's, so they count only if they are enough to be the gap's packets.
+  [[nodiscard]] bool is_unheard(Gap gap) const {
+    Hearings hearings(outside_);
+    size_t samples = 0;
+    for (const Suspect& one : between(suspects_, gap.from, gap.to)) {
+      hearings.add(Ends(*one.account), when_due(one.at));
+      samples += one.is_extra ? 0 : 1;
+    }
+    const SlotRange slots{slot_holding(gap.from), when_due(gap.to).end};
+    const Heard encrypted = outside_.encrypted(slots);
+    return hearings.are_mostly_unheard() && !(encrypted && is_enough(encrypted, samples));
+  }
+
+  [[nodiscard]] bool is_enough(const Heard& heard, size_t samples) const {
+    return is_undercounted_ || can_hide(heard.peak * (window_.slots.end - window_.slots.begin), samples,
+                                        std::countr_zero(window_.route.network->one_in));
+  }
+
+  void survey_crossing_flows() {
+    for (const Account& flow : ledger_.accounts()) {
+      const std::vector<Time>& matched = flow.trail.matched;
+      if (matched.empty()) continue;
+      const SlotRange due = when_due(matched[matched.size() / 2]);
+      const bool is_heard = static_cast<bool>(outside_.at(Ends(flow), due));
+      if (matched.size() == 1) {
+        translated_.flows_with_one_match += is_heard ? 1 : 0;
+        encrypted_.flows_with_one_match += outside_.encrypted(due) ? 1 : 0;
+      }
+      if (!crosses(flow.trail)) continue;
+      reached_.insert(flow.server);
+      ++crossing_;
+      crossing_heard_ += is_heard ? 1 : 0;
+    }
+  }
+
+  void weigh() {
+    for (const Trails::Key policy : policies) kin_.emplace_back(ledger_, policy);
+    Hearings hearings(outside_);
+    size_t open = 0;
+    size_t answered = 0;
+    boost::unordered_flat_map<uint32_t, uint64_t> frames_by_server;
+    std::vector<const Suspect*> unnamed;
+    for (const Suspect& one : suspects_) {
+      const Account& flow = *one.account;
+      if (crosses(flow.trail, one.at)) continue;
+      by_server_[{flow.server, one.in_outage}].add(one);
+      all_.add(one);
+      if (one.in_outage) continue;
+      ++open;
+      const Heard heard = hearings.add(Ends(flow), when_due(one.at));
+      if (heard.is_named) frames_by_server[flow.server] = std::max(frames_by_server[flow.server], heard.peak);
+      if (heard.is_named) note(translated_, one);
+      if (heard && !heard.is_named) unnamed.push_back(&one);
+      if (!outside_.encrypted(when_due(one.at))) continue;
+      note(encrypted_, one);
+      beside_tunnel_.add(one);
+      answered += is_answered(flow) ? 1 : 0;
+    }
+    beats_chance_ = hearings.beat_chance();
+    if (beats_chance_) {
+      for (const Suspect* one : unnamed) note(translated_, *one);
+    }
+    for (Disguise* disguise : {&translated_, &encrypted_}) {
+      disguise->is_at_work = crossing_ == 0
+                                 ? disguise->packets > 0
+                                 : singles_out_flows(disguise->packets, disguise->flows_with_one_match, odds_);
+    }
+    encrypted_.is_at_work &= like_numbers * answered <= encrypted_.packets;
+    takes_all_ = crossing_ == 0 && 2 * translated_.packets > open;
+    // A server's own visitors from outside are not about as many as its missing packets.
+    uint64_t frames = 0;
+    for (const auto& [server, peak] : frames_by_server) frames += peak;
+    is_proved_ = hearings.named() >= long_run && 2 * crossing_heard_ <= crossing_ &&
+                 static_cast<double>(hearings.heard()) >= share_that_proves * static_cast<double>(open) &&
+                 frames * slots_per_second <= like_numbers * open * window_.route.network->one_in;
+  }
+
+  void note(Disguise& disguise, const Suspect& one) const {
+    disguise.packets += one.alibi == Alibi::none || crossing_ == 0 ? 1 : 0;
+    for (size_t policy = 0; policy < policies.size(); ++policy) {
+      const uint64_t key = policies[policy](*one.account);
+      if (key != 0 && !crosses(kin_[policy].at(key), one.at)) ++disguise.by_policy[{policy, key}];
+    }
+  }
+
+  /// Whether the disguise takes more packets than ordinary loss would, of all flows or of some like this one.
+  [[nodiscard]] bool takes(const Disguise& disguise, const Account& flow) const {
+    for (size_t policy = 0; policy < policies.size() && !disguise.is_at_work; ++policy) {
+      const auto missing = disguise.by_policy.find({policy, policies[policy](flow)});
+      if (missing != disguise.by_policy.end() && singles_out_flows(missing->second, 0, odds_)) return true;
+    }
+    return disguise.is_at_work;
+  }
+
+  /// The probes at which its end heard from outside.
+  [[nodiscard]] NodeSet may_be_translated(const Suspect& suspect) {
+    const Account& flow = *suspect.account;
+    const Heard all = outside_.at(Ends(flow), window_.slots);
+    const Missed& missed = by_server_.at({flow.server, suspect.in_outage});
+    if (!all || !is_enough(all, missed.samples)) return 0;
+    if (all.is_named && 2 * all.slots > static_cast<size_t>(window_.slots.end - window_.slots.begin) &&
+        !is_undercounted_) {
+      if (!calm_) calm_.emplace(window_, all_);
+      if (calm_->explains_visitors(flow.flow, missed)) return 0;
+    }
+    if (takes(translated_, flow)) {
+      const Heard in_time = outside_.at(Ends(flow), slots_within(suspect.at, window_.loss_wait));
+      const bool is_telling = in_time.is_named || beats_chance_;
+      if (is_telling && suspect.alibi != Alibi::outage) return in_time.nodes;
+    }
+    // An outage may spare the way through the NAT.
+    const Slot arrival = slot_holding(suspect.at + ledger_.median_delay());
+    const Heard due = outside_.at(
+        Ends(flow), suspect.alibi == Alibi::outage ? SlotRange{arrival, arrival + 1} : when_due(suspect.at));
+    if (!due.is_named && !(due && beats_chance_ && takes(translated_, flow))) return 0;
+    // A server that has visitors from outside at all times says little, if both it and the sender are seen to get
+    // through.
+    const bool is_public = all.slots > like_numbers * flow.trail.missing;
+    const bool are_both_reached = reached_.contains(flow.server) && crosses(kin_[1].of(flow), suspect.at);
+    return is_public && (are_both_reached || suspect.alibi == Alibi::outage) && !takes(translated_, flow) ? 0
+                                                                                                          : due.nodes;
+  }
+
+  [[nodiscard]] NodeSet may_be_encrypted(const Suspect& suspect) {
+    const Heard all = outside_.encrypted(window_.slots);
+    if (!all || !takes(encrypted_, *suspect.account) || !is_enough(all, beside_tunnel_.samples) ||
+        is_answered(*suspect.account))
+      return 0;
+    if (!calm_beside_tunnel_) calm_beside_tunnel_.emplace(window_, beside_tunnel_);
+    if (!is_undercounted_ && calm_beside_tunnel_->explains_encrypted(beside_tunnel_)) return 0;
+    // An outage that spares the tunnel leaves its traffic as it was.
+    const Slot arrival = slot_holding(suspect.at + ledger_.median_delay());
+    if (suspect.alibi == Alibi::outage && 4 * outside_.encrypted({arrival, arrival + 1}).peak <= 3 * all.peak) return 0;
+    return outside_.encrypted(slots_within(suspect.at, window_.loss_wait)).nodes;
+  }
+
+  /// Whether the far stage sees the flow's answers leave in the clear. A tunnel would take both directions.
+  [[nodiscard]] bool is_answered(const Account& flow) {
+    if (!answered_) {
+      answered_.emplace();
+      const Track& back = *window_.route.reverse;
+      // Those at the window's edges may be from before a detour, or after it.
+      const SlotRange slots{std::min(slot_holding(window_.begin() + window_edge), window_.own_slots.begin),
+                            std::max(slot_holding(window_.end() - window_edge), window_.own_slots.end)};
+      for (const Block& block : back.blocks(opposite(window_.to), slots)) {
+        for_each_group(block.groups,
+                       [&](const Group& group) { answered_->insert(tags_of(reversed(back.flow(group.flow)))); });
+      }
+    }
+    return answered_->contains(flow.has_addresses ? tags_of(flow.flow) : flow.name);
   }
 
   /// Where the NAT takes all but a tunnel's flows, nothing matches, so no delay says which packet the tunnel's was.
@@ -85,82 +228,45 @@ class Inquiry {
       return false;
     const auto soon = between(suspects_, sent, last);
     const auto next = soon.first(std::min(soon.size(), long_run));
-    const auto is_tied = [&](const Suspect& one) { return when_due(*one.account, one.at).tie >= Tie::likely_end; };
-    return 2 * std::ranges::count_if(next, is_tied) >= std::ssize(next);
+    const auto is_named = [&](const Suspect& one) {
+      return outside_.at(Ends(*one.account), when_due(one.at)).is_named;
+    };
+    return 2 * std::ranges::count_if(next, is_named) >= std::ssize(next);
   }
 
-  [[nodiscard]] bool is_unheard(Gap gap) const {
-    const auto missing = between(suspects_, gap.from, gap.to);
-    const auto is_heard = [&](const Suspect& one) { return when_due(*one.account, one.at).nodes != 0; };
-    return like_numbers * std::ranges::count_if(missing, is_heard) < missing.size();
-  }
-
-  /// Its server hears from outside at other times too.
-  [[nodiscard]] bool is_public(const Account& flow) const {
-    return outside_.cover(Ends(flow), window_.begin(), window_.end()).batches > like_numbers * flow.trail.missing;
-  }
-
-  void weigh() {
-    size_t crossing = 0;
-    size_t crossing_heard = 0;
-    size_t heard_with_one_match = 0;
-    boost::unordered_flat_set<uint32_t> reached;
-    for (const Account& flow : ledger_.accounts()) {
-      const std::vector<Time>& matched = flow.trail.matched;
-      if (matched.empty()) continue;
-      reached.insert(flow.server);
-      ++crossing;
-      if (when_due(flow, matched[matched.size() / 2]).nodes == 0) continue;
-      ++crossing_heard;
-      heard_with_one_match += matched.size() == 1 ? 1 : 0;
-    }
-    size_t open = 0;
-    size_t tied = 0;
-    size_t named = 0;
-    size_t unreached = 0;
-    boost::unordered_flat_set<const Account*> tied_flows;
-    for (const Suspect& suspect : suspects_) {
-      if (suspect.alibi != Alibi::none || suspect.in_outage) continue;
-      const Cover cover = when_due(*suspect.account, suspect.at);
-      ++open;
-      if (cover.nodes == 0) continue;
-      heard_.add(suspect);
-      heard_by_flow_[suspect.account].add(suspect);
-      if (cover.tie < Tie::likely_end) continue;
-      ++tied;
-      named += cover.tie == Tie::named_end ? 1 : 0;
-      tied_flows.insert(suspect.account);
-      if (!reached.contains(suspect.account->server) || !is_public(*suspect.account)) ++unreached;
-    }
-    takes_all_ = crossing == 0 && 2 * tied > open;
-    is_at_work_ = crossing == 0 || singles_out_flows(heard_.packets, heard_with_one_match, odds_) ||
-                  unreached * crossing > 2 * open * crossing_heard;
-    // One flow's end may share its bit with another's for good.
-    is_proved_ = std::max(named, tied_flows.size()) >= long_run &&
-                 static_cast<double>(tied) >= share_that_proves * static_cast<double>(open) &&
-                 2 * crossing_heard <= crossing;
-  }
-
-  const Window& window_;
+  Window& window_;
   const Outside& outside_;
   const Ledger& ledger_;
+  const bool is_undercounted_ = !window_.blindness(window_.to, window_.slots).empty();
   std::vector<Suspect> suspects_;
   double odds_ = 0;
-  Heard heard_;
-  boost::unordered_flat_map<const Account*, Heard> heard_by_flow_;
-  bool is_at_work_ = false;
+  std::vector<Trails> kin_;  // For each policy.
+  // Of the flows that cross.
+  size_t crossing_ = 0;
+  size_t crossing_heard_ = 0;
+  boost::unordered_flat_set<uint32_t> reached_;
+  // Of the missing packets of other flows.
+  boost::unordered_flat_map<std::pair<uint32_t, bool>, Missed> by_server_;  // Those in outages apart.
+  Missed all_;
+  Missed beside_tunnel_;  // Outside outages, while encrypted frames came.
+  std::optional<CalmSpell> calm_;
+  std::optional<CalmSpell> calm_beside_tunnel_;
+  Disguise translated_;
+  Disguise encrypted_;
+  bool beats_chance_ = false;
   bool is_proved_ = false;
   bool takes_all_ = false;  // Then pings that a router took before the far stage leave no trace at all.
+  std::optional<boost::unordered_flat_set<uint64_t>> answered_;  // By their tags.
 };
 
 }  // namespace
 
-void excuse_gone_outside(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
-  const Outside outside(window);
+void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
+  const Outside outside(window, window.to);
   const auto is_suspect = [&](const Packet& packet) {
-    const Ends ends(window.route.track->flow(packet.group->flow));
-    return packet.fate == Fate::missing &&
-           outside.cover(ends, packet.sent->at() - window.slack, window.end()).nodes != 0;
+    if (packet.fate != Fate::missing) return false;
+    const SlotRange since{slot_holding(packet.sent->at() - window.slack), window.slots.end};
+    return outside.encrypted(since) || outside.at(Ends(window.route.track->flow(packet.group->flow)), since);
   };
   if (outside.nodes() != 0 && std::ranges::any_of(packets, is_suspect))
     Inquiry(window, outside, ledger(), packets).excuse();

@@ -9,6 +9,6 @@
 namespace sojourn::match {
 
 /// Makes unknown the missing packets that may have passed the far stage with an address of no site.
-void excuse_gone_outside(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
+void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
 
 }  // namespace sojourn::match

@@ -1,65 +1,137 @@
 #include "match/fate/loss/outside_traffic.h"
 
+#include "match/fate/loss/suspects.h"
+
 namespace sojourn::match {
 namespace {
 
 /// So many samples may stand for no more frames than themselves, by chance or because they are one heartbeat.
 constexpr uint64_t lucky_samples = 24;
 constexpr int untagged_bits = 16;
+/// Made-up ends measure the chance of a hit. Steps of the golden ratio spread them evenly.
+constexpr uint32_t decoys = 256;
+constexpr uint32_t decoy_step = 0x9e3779b1;
+/// One flow's packets share their luck, so hits vary more than a count of independent ones.
+constexpr double room_for_shared_luck = 1.25;
 
 /// At most.
-uint64_t frames_with(const batch::OutsideTraffic& traffic, uint16_t tag, Tie& tie) {
-  const uint32_t least = std::max<uint32_t>(uint32_t{tag} << untagged_bits, packet::hidden_end + 1);
+uint64_t frames_with(const batch::OutsideTraffic& traffic, uint32_t end, bool is_tag, bool& is_named) {
+  const int unknown_bits = is_tag ? untagged_bits : 0;
+  const uint32_t least = std::max<uint32_t>(end >> unknown_bits << unknown_bits, packet::hidden_end + 1);
   const auto named = std::ranges::lower_bound(traffic.ends, least, {}, &batch::OutsideTraffic::End::hash);
-  if (named != traffic.ends.end()) {
-    if (named->hash >> untagged_bits != tag) return 0;
-    tie = Tie::named_end;
-    return named->frames;
-  }
-  if (!traffic.may_hold(least)) return 0;
-  tie = std::max(tie, traffic.unnamed_ends.empty() ? Tie::untold : Tie::likely_end);
-  return traffic.unnamed_frames;
+  if (named == traffic.ends.end()) return traffic.may_hold(least) ? traffic.unnamed_frames : 0;
+  if (named->hash >> unknown_bits != end >> unknown_bits) return 0;
+  is_named = true;
+  return named->frames;
+}
+
+uint64_t frames_of(const batch::OutsideTraffic& traffic) {
+  uint64_t frames = traffic.unnamed_frames;
+  for (const batch::OutsideTraffic::End end : traffic.ends) frames += end.frames;
+  return frames;
 }
 
 }  // namespace
 
 Ends::Ends(const FlowKey& flow)
-    : server(batch::server_tag(flow)), client(end_of(flow, packet::Side::source) >> untagged_bits) {}
+    : server(end_of(flow, packet::Side::destination)),
+      client(end_of(flow, packet::Side::source)),
+      may_answer(flow.src_port < flow.dst_port) {}
 
 Ends::Ends(const Account& account) : Ends(account.flow) {
-  if (!account.has_addresses) server = client = account.server;
+  if (account.has_addresses) return;
+  server = client = account.server << untagged_bits;
+  may_answer = is_tag = true;
 }
 
-Outside::Outside(const Window& window) : range_(window.slots), slots_(range_.end - range_.begin) {
-  for_each_node(window.route.stages[window.to], [&](Node node) {
+Outside::Outside(const Window& window, Stage stage, SlotRange slots)
+    : range_(slots), slots_(range_.end - range_.begin) {
+  const auto has_frames = [](const batch::OutsideTraffic& some) {
+    return !some.ends.empty() || some.unnamed_frames > 0;
+  };
+  for_each_node(window.route.stages[stage], [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches(range_)) {
-      const batch::OutsideTraffic& traffic = held.header->outside;
-      if (traffic.ends.empty()) continue;
-      Batches& slot = slots_[held.slot - range_.begin];
-      slot.by_node.emplace_back(node, &traffic);
-      slot.frames += traffic.unnamed_frames;
-      for (const batch::OutsideTraffic::End end : traffic.ends) slot.frames += end.frames;
+      if (!has_frames(held.header->outside) && !has_frames(held.header->outside_answers)) continue;
+      slots_[held.slot - range_.begin].emplace_back(node, held.header.get());
       nodes_ |= only(node);
     }
   });
 }
 
-Cover Outside::cover(Ends ends, Time from, Time to) const {
-  Cover cover;
-  for (Slot slot = std::max(slot_holding(from), range_.begin); slot <= slot_holding(to) && slot < range_.end; ++slot) {
-    for (const auto& [node, traffic] : slots_[slot - range_.begin].by_node) {
-      const batch::OutsideTraffic::End first = traffic->ends.front();
-      uint64_t frames = first.hash == packet::hidden_end ? first.frames : 0;
-      for (const uint16_t tag : {ends.server, ends.client}) frames += frames_with(*traffic, tag, cover.tie);
-      if (frames > 0) cover = {cover.nodes | only(node), std::max(cover.peak, frames), cover.batches + 1, cover.tie};
+Heard Outside::gather(SlotRange slots, auto frames_in) const {
+  Heard heard;
+  for (Slot slot = std::max(slots.begin, range_.begin); slot < std::min(slots.end, range_.end); ++slot) {
+    uint64_t sum = 0;
+    for (const auto& [node, header] : slots_[slot - range_.begin]) {
+      const uint64_t frames = frames_in(*header, heard.is_named);
+      heard.nodes |= frames > 0 ? only(node) : 0;
+      sum += frames;
     }
+    heard.peak = std::max(heard.peak, sum);
+    heard.slots += sum > 0 ? 1 : 0;
   }
-  return cover;
+  return heard;
 }
 
-uint64_t Outside::frames_in(Slot slot) const { return range_.contains(slot) ? slots_[slot - range_.begin].frames : 0; }
-uint64_t Outside::peak() const { return std::ranges::max_element(slots_, {}, &Batches::frames)->frames; }
-uint64_t Outside::least() const { return std::ranges::min_element(slots_, {}, &Batches::frames)->frames; }
+Heard Outside::at(const Ends& ends, SlotRange slots) const {
+  return gather(slots, [&](const batch::Header& header, bool& is_named) {
+    return frames_with(header.outside, ends.server, ends.is_tag, is_named) +
+           (ends.is_tag ? 0 : frames_with(header.outside, ends.client, false, is_named)) +
+           (ends.may_answer ? frames_with(header.outside_answers, ends.server, ends.is_tag, is_named) : 0);
+  });
+}
+
+Heard Outside::encrypted(SlotRange slots) const {
+  return gather(slots, [](const batch::Header& header, bool& /*is_named*/) {
+    return header.outside.names(packet::hidden_end) ? header.outside.ends.front().frames : 0;
+  });
+}
+
+Heard Outside::all(SlotRange slots) const {
+  return gather(slots, [](const batch::Header& header, bool& /*is_named*/) {
+    return frames_of(header.outside) + frames_of(header.outside_answers);
+  });
+}
+
+double Outside::chance(const Ends& like, SlotRange slots) const {
+  const auto [known, is_new] = chances_.try_emplace({slots.begin, slots.end, like.may_answer, like.is_tag});
+  if (!is_new) return known->second;
+  Ends decoy = like;
+  for (uint32_t count = 1; count <= decoys; ++count) {
+    decoy.server = count * decoy_step;
+    decoy.client = decoy.server * decoy_step;
+    known->second += at(decoy, slots) ? 1.0 / decoys : 0;
+  }
+  return known->second;
+}
+
+Heard Hearings::add(const Ends& ends, SlotRange slots) {
+  Heard heard = outside_.at(ends, slots);
+  heard.is_named &= !ends.is_tag;
+  heard_ += heard ? 1 : 0;
+  named_ += heard.is_named ? 1 : 0;
+  if (!heard.is_named) unnamed_.push_back({ends, slots, static_cast<bool>(heard)});
+  return heard;
+}
+
+bool Hearings::beat_chance() const {
+  if (heard_ == named_) return false;
+  double lucky = 0;
+  for (const Question& one : unnamed_) {
+    const double chance = one.is_heard ? 0 : outside_.chance(one.ends, one.slots);
+    lucky += chance / std::max(1 - chance, 1.0 / decoys);
+  }
+  return lucky == 0 || is_beyond_chance(heard_ - named_, room_for_shared_luck * lucky, 1e-2);
+}
+
+bool Hearings::are_mostly_unheard() const {
+  auto could_be_unheard = static_cast<double>(named_ + unnamed_.size());
+  const double unheard = could_be_unheard - static_cast<double>(heard_);
+  if (heard_ > named_) {
+    for (const Question& one : unnamed_) could_be_unheard -= outside_.chance(one.ends, one.slots);
+  }
+  return like_numbers * (could_be_unheard - unheard) < could_be_unheard && unheard >= more_than_strays;
+}
 
 bool can_hide(uint64_t frames, uint64_t samples, unsigned one_in_log2) {
   return frames * like_numbers >= std::max(samples, (samples - std::min(samples, lucky_samples)) << one_in_log2);

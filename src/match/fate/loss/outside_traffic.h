@@ -1,52 +1,83 @@
-// What the far probes saw of traffic with an address of no site, slot by slot (packet/outside.h).
+// What a stage's probes saw of traffic with an address of no site, slot by slot (packet/outside.h).
+//
+// Such traffic is ordinary. It says something of a missing packet only if it came to that packet's own end or was
+// encrypted, and is enough to carry it (journal/rows-3.md).
 #pragma once
 
 #include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
 
-/// The ends of a flow that a NAT may have left alone. Witnesses have only 16 bits of one, so that is what is compared.
+/// The ends of a flow that a NAT may have left alone.
 struct Ends {
-  uint16_t server;
-  uint16_t client;
+  uint32_t server = 0;
+  uint32_t client = 0;
+  bool may_answer = true;  ///< In disguise, its packets may be among a batch's `outside_answers`.
+  bool is_tag = false;     ///< Only a witness's 16 bits of the server are known.
 
+  Ends() = default;
   explicit Ends(const FlowKey& flow);
   explicit Ends(const Account& account);
 };
 
-/// What ties outside frames to a flow, weakest first. A batch may not say which ends its frames had.
-enum class Tie : uint8_t { tunnel, untold, likely_end, named_end };
-
-/// The outside frames that could be a flow's packets.
-struct Cover {
+/// The outside frames that could be some packets.
+struct Heard {
   NodeSet nodes = 0;
-  /// The most that one batch had. An outage in part of the window must not make the rest look like loss.
+  /// The most in one slot. An outage in part of the window must not make the rest look like loss.
   uint64_t peak = 0;
-  size_t batches = 0;
-  Tie tie = Tie::tunnel;
+  size_t slots = 0;
+  /// Otherwise only a bit was set, as another end may have done. `peak` is then that of all unnamed ends.
+  bool is_named = false;
+
+  explicit operator bool() const { return nodes != 0; }
 };
 
 class Outside {
  public:
-  explicit Outside(const Window& window);
+  Outside(const Window& window, Stage stage, SlotRange slots);
+  Outside(const Window& window, Stage stage) : Outside(window, stage, window.slots) {}
 
-  [[nodiscard]] Cover cover(Ends ends, Time from, Time to) const;
-  /// Zero for a slot that is not the window's.
-  [[nodiscard]] uint64_t frames_in(Slot slot) const;
-  /// Of the busiest slot, and of the quietest.
-  [[nodiscard]] uint64_t peak() const;
-  [[nodiscard]] uint64_t least() const;
+  [[nodiscard]] Heard at(const Ends& ends, SlotRange slots) const;
+  [[nodiscard]] Heard encrypted(SlotRange slots) const;
+  [[nodiscard]] Heard all(SlotRange slots) const;
   [[nodiscard]] NodeSet nodes() const { return nodes_; }
+  /// That ends like these would seem to have heard in these slots, though they did not.
+  [[nodiscard]] double chance(const Ends& like, SlotRange slots) const;
 
  private:
-  struct Batches {
-    boost::container::small_vector<std::pair<Node, const batch::OutsideTraffic*>, 2> by_node;
-    uint64_t frames = 0;
-  };
+  [[nodiscard]] Heard gather(SlotRange slots, auto frames_in) const;
 
   SlotRange range_;
-  boost::container::small_vector<Batches, 32> slots_;
+  boost::container::small_vector<boost::container::small_vector<std::pair<Node, const batch::Header*>, 2>, 32> slots_;
   NodeSet nodes_ = 0;
+  mutable boost::unordered_flat_map<std::tuple<Slot, Slot, bool, bool>, double> chances_;
+};
+
+/// Tells whether some packets' ends heard from outside more often than other ends' bits would make them seem to.
+class Hearings {
+ public:
+  explicit Hearings(const Outside& outside) : outside_(outside) {}
+
+  Heard add(const Ends& ends, SlotRange slots);
+
+  [[nodiscard]] size_t heard() const { return heard_; }
+  [[nodiscard]] size_t named() const { return named_; }
+  /// Whether those that are not named are more than the unheard ones imply.
+  [[nodiscard]] bool beat_chance() const;
+  /// Whether the batches show that most heard nothing.
+  [[nodiscard]] bool are_mostly_unheard() const;
+
+ private:
+  struct Question {
+    Ends ends;
+    SlotRange slots;
+    bool is_heard;
+  };
+
+  const Outside& outside_;
+  std::vector<Question> unnamed_;
+  size_t heard_ = 0;
+  size_t named_ = 0;
 };
 
 /// Whether so many outside frames are enough to be the packets that so many samples stand for.

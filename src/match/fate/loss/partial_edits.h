@@ -17,4 +17,8 @@ struct PartialEdit {
 [[nodiscard]] std::vector<PartialEdit> find_partial_edits(const Ledger& ledger, std::span<const Loose* const> strangers,
                                                           std::span<const Suspect> suspects);
 
+/// Leaves out those that are shown to be edited packets, and so no sign that the first stage misses any: they come just
+/// when missing packets of their flows are due, or keep to the flows that lose packets. They are in order.
+[[nodiscard]] std::vector<const Loose*> without_edited(const Ledger& ledger, std::vector<const Loose*> strangers);
+
 }  // namespace sojourn::match

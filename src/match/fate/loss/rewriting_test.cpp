@@ -191,12 +191,14 @@ TEST(Rewriting, AFlowWhoseServerHearsFromOutsideIsNotLost) {
   }
 }
 
-TEST(Rewriting, APublicServersQuietClientsStillLosePackets) {
+TEST(Rewriting, APublicServersQuietClientsLosePacketsOnlyIfTheyAreSeenToGetThrough) {
   Lab lab;
   lab.add_background();
   lab.see("ah", 3s, {.id = 1, .host = 2});
   see_outside(lab, {end_of({.dst = or_throw(parse_address("10.2.0.1")), .dst_port = 443, .proto = 6},
                            packet::Side::destination)});
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 1})) << "the host may be behind a NAT";
+  lab.cross(3500ms, 20ms, {.id = 99, .src_port = 7, .host = 2});
   EXPECT_EQ(lab.flow().counts, (Counts{.lost = 1}));
   for (uint64_t n = 2; n < 10; ++n) lab.see("ah", 3s + n * 10ms, {.id = n, .host = 2});
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 9}));
@@ -234,12 +236,15 @@ TEST(Rewriting, OutsideTrafficThatCouldBeAnybodysNamesNoCause) {
   EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::inconclusive, "bh"}));
 }
 
-TEST(Rewriting, ATunnelToTheOutsideHidesNoLossOfHostsThatAreSeenBesideIt) {
+TEST(Rewriting, ATunnelToTheOutsideHidesNoLossOfFlowsThatAreAnsweredBesideIt) {
   Lab lab;
   see_outside(lab, {packet::hidden_end});
   add_flow(lab, 1000, lose_all);
   EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 800}));
   lab.add_background(true);
+  EXPECT_EQ(lab.sum().counts, (Counts{.unknown = 800})) << "the host's other flows may go round it";
+  for (uint64_t n = 0; n < 800; ++n)
+    lab.cross(n * 10ms, 20ms, {.id = n, .src_port = 1001, .dst_port = 1000, .backwards = true});
   EXPECT_EQ(lab.sum().counts, (Counts{.lost = 800}));
 }
 
@@ -391,6 +396,27 @@ TEST(Nat, ShowsByItsAddressWhereNoServerIsSampledAtBothEnds) {
   for (const uint8_t server : {20, 21})
     lab.see("bh", 3500ms, {.id = server, .src_port = server, .host = 99, .server = server});
   EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 4}));
+}
+
+TEST(Nat, ThatIsOneToOneIsNotTakenForASubnetThatHasMoved) {
+  Lab lab({"ah", "bh"}, 16);
+  lab.add_background();
+  lab.add_background(true);
+  constexpr uint8_t outer = 99;
+  for (uint64_t n = 0; n < 40; ++n) {
+    lab.see("ah", n * 200ms, {.id = n, .dst_port = 80, .host = 2});
+    lab.see("bh", n * 200ms + 100ms, {.id = 100 + n, .dst_port = 80, .host = outer});
+    lab.see("bh", n * 200ms + 110ms,
+            {.id = 200 + n, .src_port = 80, .dst_port = 1000, .backwards = true, .host = outer});
+  }
+  lab.tamper("bh", [](batch::Batch& batch) {
+    edit_slices(batch, [](batch::Slice& slice) {
+      for (batch::FlowRun& run : slice.runs) {
+        for (Address* address : {&run.flow.src, &run.flow.dst}) (*address)[14] = address->back() == outer ? 200 : 0;
+      }
+    });
+  });
+  EXPECT_EQ(lab.flow().counts, (Counts{.unknown = 40}));
 }
 
 TEST(Tunnel, WhosePacketsArriveTwiceHidesNoOtherFlowsLoss) {

@@ -75,21 +75,6 @@ bool is_alone(const Window& window, Ledger& ledger, const Packet& packet) {
          ledger.account_of(packet.group->flow).trail.matched.empty();
 }
 
-/// Whether the flow of a missing packet has another that is missing, and none that matches.
-bool a_flow_keeps_losing(const Window& window, std::span<const Packet> packets) {
-  boost::container::flat_map<FlowId, ptrdiff_t> missing;  // Far below zero once one matches.
-  for (const Packet& packet : packets) {
-    if (packet.fate == Fate::missing) missing.emplace(packet.group->flow, 0);
-  }
-  for (const Block& block : window.route.track->blocks(window.from, window.slots)) {
-    for (const Group* group : block.groups) {
-      const auto flow = missing.find(group->flow);
-      if (flow != missing.end()) flow->second += group->within(window.to, window.slots).empty() ? 1 : INT32_MIN;
-    }
-  }
-  return std::ranges::any_of(missing, [](const auto& flow) { return flow.second > 1; });
-}
-
 /// Whether the strangers show a middlebox that takes any packet, and one that takes TCP.
 std::pair<bool, bool> middleboxes_in(const Ledger& ledger) {
   const Trails servers(ledger, [](const Account& one) { return uint64_t{one.server}; });
@@ -104,22 +89,42 @@ std::pair<bool, bool> middleboxes_in(const Ledger& ledger) {
   return {takes_any, takes_any || takes_tcp};
 }
 
-/// An outage or a blind spell leaves a window too little traffic to show a middlebox on a few of its flows.
+/// Whether the strangers from senders that never match are about as many as the missing packets of such senders.
+bool stand_for_unmatched_hosts(const Ledger& ledger, const Trails& hosts) {
+  const auto is_unmatched = [&](const Loose& one) { return hosts.of(*one.account).matched.empty(); };
+  boost::container::flat_set<uint64_t> services;
+  size_t missing = 0;
+  for (const Loose& one : ledger.missing()) {
+    if (!is_unmatched(one)) continue;
+    ++missing;
+    services.insert(by_destination_port(*one.account));
+  }
+  const size_t strangers = std::ranges::count_if(ledger.strangers(), [&](const Loose& one) {
+    return one.hidden_by == nullptr && !one.may_be_late && is_unmatched(one) && one.account->flow.dst_port != 0 &&
+           services.contains(by_destination_port(*one.account));
+  });
+  return strangers > 0 && missing <= like_numbers * strangers + long_run && strangers <= like_numbers * missing;
+}
+
+/// A window may have too little traffic to show a middlebox on a few of its flows.
 void excuse_by_earlier_strangers(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
   const Track& track = *window.route.track;
-  const size_t arrived = records_in(track.blocks(window.to, window.slots));
-  const bool is_worth_it =
-      records_in(track.blocks(window.from, window.slots)) >= arrived + arrived / like_numbers + long_run ||
-      !window.blindness(window.from, window.slots).empty() || !window.blindness(window.to, window.slots).empty() ||
-      a_flow_keeps_losing(window, packets);
-  if (!is_worth_it || ledger().lists_all() || middleboxes_in(ledger()).second ||
+  // The rest of the memory tells their strangers from late packets.
+  const Time memory = std::max(window.longest_memory() - late_memory, late_memory);
+  if (ledger().lists_all() ||
       std::ranges::none_of(packets, [&](auto& packet) { return is_alone(window, ledger(), packet); }) ||
-      !window.require_deep(track, window.from) || !window.require_deep(track, window.to))
+      !window.require_deep(track, window.from, memory) || !window.require_deep(track, window.to, memory))
     return;
-  Ledger deep = ledger().deepened();
-  const auto [takes_any, takes_tcp] = middleboxes_in(deep);
+  Ledger deep = ledger().deepened(memory);
+  if (deep.strangers().empty()) return;
+  const Trails hosts(deep, by_host);
+  // The window's own strangers have been weighed.
+  const auto [takes_any, takes_tcp] = middleboxes_in(ledger()).second ? std::pair(false, false) : middleboxes_in(deep);
+  const bool takes_hosts = stand_for_unmatched_hosts(deep, hosts);
   for (Packet& packet : packets) {
-    if (is_alone(window, deep, packet) && (track.flow(packet.group->flow).proto == tcp ? takes_tcp : takes_any))
+    if (!is_alone(window, deep, packet)) continue;
+    const Account& flow = deep.account_of(packet.group->flow);
+    if ((flow.is_tcp() ? takes_tcp : takes_any) || (takes_hosts && hosts.of(flow).matched.empty()))
       packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
   }
 }

@@ -98,6 +98,18 @@ TEST(LittleTraffic, StrangersFromBeforeAnOutageSpeakForTheFirstPacketsAfterIt) {
   }
 }
 
+TEST(LittleTraffic, AStrangerTenSecondsEarlierSpeaksForAHostThatNeverMatches) {
+  for (const bool has_nat : {true, false}) {
+    Lab lab({"ah", "bh"}, 16);
+    lab.add_background();
+    if (has_nat) lab.see("bh", -5s, {.id = 2, .src_port = 50'000, .host = 99});
+    lab.see("ah", 4500ms, {.id = 3, .host = 2});
+    lab.see("ah", 4600ms, {.id = 4, .src_port = 7});
+    EXPECT_EQ(lab.flow().counts, has_nat ? Counts{.unknown = 1} : Counts{.lost = 1});
+    EXPECT_EQ(lab.flow(7).counts, Counts{.lost = 1});
+  }
+}
+
 TEST(LittleTraffic, ATunnelThatWasOnlyCountedSpeaksForAFlowThatNeverMatches) {
   constexpr packet::Place subnet = packet::places_of_a_kind + 5;
   constexpr packet::Place host = 2 * packet::places_of_a_kind + 5;
