@@ -166,9 +166,10 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
   const FlowKey flow = packet.flow();
   if (is_encrypted(flow)) out.outside_frames.push_back({stamp, hidden_end});
   // What the site itself sends to the outside is no other site's packet in disguise.
-  if (route.src != route.dst && route.src != home_)
-    out.outside_frames.push_back(
-        {stamp, end_of(flow, route.src == SiteTable::no_site ? Side::destination : Side::source)});
+  if (route.src == route.dst || route.src == home_) return;
+  const bool is_from_outside = route.src == SiteTable::no_site;
+  out.outside_frames.push_back(
+      {stamp, end_of(flow, is_from_outside ? Side::destination : Side::source), is_from_outside && is_answer(flow)});
 }
 
 bool Admission::refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out) {

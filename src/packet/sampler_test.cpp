@@ -70,6 +70,15 @@ TEST(Sampler, OutsideTrafficLeavesItsEndInASite) {
   EXPECT_EQ(ends, (std::vector{end_of(flow, Side::destination), end_of(flow, Side::source), hidden_end}));
 }
 
+TEST(Sampler, AnswersFromTheInternetAreToldFromVisitsToAServer) {
+  Bytes answer = udp({});
+  answer[0] = 0;
+  answer[1] = 53;
+  const Outcome outcome = run(settings_at("b"), {Ip{.src = "8.8.8.8"}(17, answer), Ip{.src = "8.8.8.8"}(17, udp({}))});
+  EXPECT_TRUE(outcome.outside_frames.at(0).is_answer);
+  EXPECT_FALSE(outcome.outside_frames.at(1).is_answer);
+}
+
 TEST(Sampler, TrafficOffTheLanesIsOnlyCounted) {
   SamplerSettings settings = settings_at("a", 1,
                                          "[[site]]\nname = 'rest'\nprefixes = ['128.0.0.0/1', '8000::/1']\n"

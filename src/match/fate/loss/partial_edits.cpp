@@ -36,7 +36,12 @@ struct Candidate : PartialEdit {
     return static_cast<double>(strangers.size()) / static_cast<double>(strangers.size() + matched);
   }
 
-  [[nodiscard]] bool is_plausible(size_t chance_surplus) const {
+  /// `odds` are those of a packet going missing in other flows.
+  [[nodiscard]] bool is_plausible(size_t chance_surplus, double odds) const {
+    // A few strangers may be late packets, which say nothing of ordinary loss.
+    if (strangers.size() < more_than_strays && suspects.size() > 2 * strangers.size() &&
+        !is_beyond_chance(suspects.size(), 2 * odds * static_cast<double>(matched), 0.1))
+      return false;
     // An edited packet would have a match in its flow as often as a matched one has another.
     const double expected =
         static_cast<double>(strangers.size() * matched_with_others) / static_cast<double>(matched + 1);
@@ -119,6 +124,7 @@ std::vector<PartialEdit> find_partial_edits(const Ledger& ledger, std::span<cons
     is_spent[index++] = !is_known || one->is_repeat || one->hidden_by != nullptr || flow.is_tunnel || flow.is_icmp();
     edited_flows.insert(&flow);
   }
+  const size_t missing = std::ranges::count(suspects, false, &Suspect::in_outage);
   std::vector<bool> is_taken(suspects.size());
   std::vector<PartialEdit> edits;
   for (const auto [key, chance_surplus] : policies) {
@@ -144,7 +150,9 @@ std::vector<PartialEdit> find_partial_edits(const Ledger& ledger, std::span<cons
       found->second.matched_with_others += matched > 1 ? matched : 0;
     }
     for (auto& [name, candidate] : candidates) {
-      if (candidate.suspects.empty() || !candidate.is_plausible(chance_surplus)) continue;
+      const double odds = static_cast<double>(missing - candidate.suspects.size() + 1) /
+                          static_cast<double>(ledger.matched() - candidate.matched + 1);
+      if (candidate.suspects.empty() || !candidate.is_plausible(chance_surplus, odds)) continue;
       for (const size_t index : candidate.strangers) is_spent[index] = true;
       for (const size_t index : candidate.suspects) is_taken[index] = true;
       // A busy flow with no stranger speaks for itself.
