@@ -61,6 +61,7 @@ class Node final : public Collector {
         porter_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop,
                 {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),
                  std::bind_front(&Node::hear, this)}) {
+    intake_.oldest_offered = [this] { return roll_.oldest_offered(); };
     if (!ledger_.load() || opened.input.damaged) intake_.on_damage.raise();
     follow_charter();
     agreement_->on_charter.listen([this] { follow_charter(); });

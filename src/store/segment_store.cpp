@@ -42,9 +42,9 @@ struct Segment {
   uint64_t kept_until = 0;
   uint64_t bytes = 0;
   RangeSet slots;
-  std::optional<size_t> lanes_kept;  ///< How many lanes needed it when it was last weighed.
-  bool in_doubt = false;             ///< A sync of it has failed.
-  bool partly_unread = false;        ///< At the start, so `slots` may not be all that it holds.
+  std::optional<int64_t> weight;  ///< How many slots of how many lanes needed it when it was last weighed.
+  bool in_doubt = false;          ///< A sync of it has failed.
+  bool partly_unread = false;     ///< At the start, so `slots` may not be all that it holds.
   bool owes_footer = false;
   bool is_checked_when_opened = true;
   std::shared_ptr<File> file;
@@ -166,7 +166,9 @@ class SegmentStore final : public InputStore {
         continue;
       }
       add_footer(*segment);
-      if (sweeps_ - segment->born >= thinned_at_age || segment->lanes_kept || segment->in_doubt) old.push_back(segment);
+      // A backlog arrives in any order, so a few slots may keep a segment alive. A full disk cannot wait for them.
+      const bool is_old = sweeps_ - segment->born >= thinned_at_age || room_ >= Room::for_oldest_input;
+      if (is_old || segment->weight || segment->in_doubt) old.push_back(segment);
     }
     Result<> thinned = thin_some(std::move(old), needs);
     measure_room();
@@ -222,7 +224,7 @@ class SegmentStore final : public InputStore {
     const uint64_t free = disk_.free_bytes();
     const uint64_t reserve = std::min(largest_reserve_bytes, (free + stored_bytes_) / 3);
     if (free > reserve) return room_ = Room::plenty;
-    return room_ = free > reserve * 5 / 8 ? Room::for_late_input
+    return room_ = free > reserve * 3 / 4 ? Room::for_late_input
                    : free > reserve / 4   ? Room::for_oldest_input
                                           : Room::none;
   }
@@ -322,17 +324,19 @@ class SegmentStore final : public InputStore {
     return disk_.remove(segment->name);
   }
 
-  /// Weighs segments that never were, or that half as many lanes need as last time, and rewrites those that would
+  /// Weighs segments that never were, or of which half as much is needed as last time, and rewrites those that would
   /// halve.
   Result<> thin_some(std::vector<SegmentPtr> old, const Needs& needs) {
     if (old.empty()) return {};
     std::ranges::rotate(old, old.begin() + static_cast<ptrdiff_t>(sweeps_ * most_weighed_per_sweep % old.size()));
-    std::ranges::stable_partition(old, [](const SegmentPtr& segment) { return !segment->lanes_kept; });
+    std::ranges::stable_partition(old, [](const SegmentPtr& segment) { return !segment->weight; });
     old.resize(std::min(old.size(), most_weighed_per_sweep));
     size_t thinned = 0;
     for (const SegmentPtr& segment : old) {
       const Needs own = needs.within(segment->slots);
-      if (segment->lanes_kept && own.lanes.size() > *segment->lanes_kept / 2) continue;
+      int64_t weight = 0;
+      for (const auto& [lane, slots] : own.lanes) weight += slots.size();
+      if (segment->weight && weight > *segment->weight / 2) continue;
       std::unique_lock lock(mutex_);
       SOJOURN_TRY(open(*segment, lock));
       const std::shared_ptr<const File> file = segment->file;
@@ -341,17 +345,17 @@ class SegmentStore final : public InputStore {
       Remnant remnant(*file, *index, own);
       // What fails to read stays. The fault may pass, and otherwise a load must meet it, and report the damage.
       if (remnant.whole() && (segment->in_doubt || (!index->damaged() && remnant.bytes() <= segment->bytes / 2))) {
-        const Result<> rewritten = rewrite(segment, remnant, own.lanes.size());
+        const Result<> rewritten = rewrite(segment, remnant, weight);
         if (remnant.whole()) SOJOURN_TRY(rewritten);
         ++thinned;
       }
-      segment->lanes_kept = own.lanes.size();
+      segment->weight = weight;
       if (thinned == most_thinned_per_sweep) break;
     }
     return {};
   }
 
-  Result<> rewrite(const SegmentPtr& segment, Remnant& remnant, size_t lanes) {
+  Result<> rewrite(const SegmentPtr& segment, Remnant& remnant, int64_t weight) {
     const auto fresh = create_segment();
     SOJOURN_TRY(fresh);
     const auto copied = remnant.copy_to(*(*fresh)->file);
@@ -360,7 +364,7 @@ class SegmentStore final : public InputStore {
       return fail(copied.error());
     }
     (*fresh)->note(*copied);
-    (*fresh)->lanes_kept = lanes;
+    (*fresh)->weight = weight;
     (*fresh)->owes_footer = true;
     std::unique_lock lock(mutex_);
     segments_.push_back(*fresh);

@@ -22,8 +22,6 @@ constexpr size_t largest_queue_bytes = 96 << 20;
 constexpr Nanos retry_period = 1s;
 constexpr size_t most_failed_retries = 16;
 constexpr size_t most_retries = 4096;
-/// Beyond what one second reads, so that some seconds turn final while the next arrive.
-constexpr Slot lead_on_last_room = 4 * slots_per_second;
 
 struct Retried {
   std::vector<store::Holding> found;
@@ -384,10 +382,13 @@ void Intake::prune(const RangeSet& needed) {
     holding.slots -= needed;
     unread_.remove(holding);
   }
-  oldest_needed_ = {};
-  for (const SlotRange range : needed) {
+  // The oldest seconds may be waiting for a dead probe, or for nothing, so those that probes can fill count too.
+  const Slot offered = oldest_offered();
+  oldest_needed_ = needed.contains(offered) ? SlotRange{} : SlotRange{offered, offered + slots_per_second};
+  for (const SlotRange& range : needed) {
     const SlotRange reach = agreement_.atlas()->era_at(second_of(range.begin)).reach(0, Reach::widest);
-    oldest_needed_.add({range.begin, std::min(range.end, range.begin + (reach.end - reach.begin) + lead_on_last_room)});
+    if (&range == needed.begin() || range.contains(offered))
+      oldest_needed_.add({range.begin, range.begin + (reach.end - reach.begin)});
   }
 }
 

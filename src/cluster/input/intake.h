@@ -71,6 +71,7 @@ class Intake {
 
   Signal on_input;  ///< This or a peer's inventory has changed.
   Signal on_damage;
+  std::function<Slot()> oldest_offered;                   ///< By any probe.
   std::function<void(const store::Holding&)> on_holding;  ///< For each change, ahead of on_input.
 
  private:
@@ -113,7 +114,7 @@ class Intake {
   store::Inventory unread_;
   /// By peer, or null for this collector. A batch that is sent again is written again, and only then acknowledged.
   std::map<const Peer*, store::Inventory> unsure_;
-  RangeSet oldest_needed_;
+  RangeSet oldest_needed_;  // What may have the last room.
   std::vector<Awaited> awaited_;
 
   std::vector<store::Parcel> queue_;

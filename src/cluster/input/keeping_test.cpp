@@ -133,6 +133,20 @@ TEST(Keeping, ABacklogThatWaitsForAnotherLeavesRoomForThat) {
   EXPECT_EQ(rig.await_final("c1", begin, begin + 60, 120s), "");
 }
 
+TEST(Keeping, DisksThatAnOutageOfEtcdFilledTakeEverySpoolInTurn) {
+  Rig rig(8, 3, 3);
+  rig.all_go_live();
+  const Second begin = rig.now() + 1;
+  rig.world.run_for(2s);
+  for (auto& [name, server] : rig.servers) {
+    server.disk->set_capacity(1'500'000);
+    rig.world.set_cut(name, fakes::etcd_name, true);
+  }
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.probes["s0-h"].unacknowledged.size() > 600; }, 1h));
+  for (auto& [name, server] : rig.servers) rig.world.set_cut(name, fakes::etcd_name, false);
+  EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 200s), "");
+}
+
 TEST(Keeping, ABatchWhoseSyncFailedInAKilledProcessIsWrittenAgainBeforeItIsAcknowledged) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     Rig rig(seed, 1, 2);
