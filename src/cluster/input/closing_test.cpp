@@ -176,9 +176,9 @@ TEST(RemovedProbe, IsWaitedForWhileItDeliversWhatItCapturedWhenListed) {
 TEST(Replay, IsNotWhatAProbeIsThatWasLongOutOfReach) {
   Rig rig(1, 3, 2);
   const Second begin = rig.now();
-  rig.replay("s0-e", begin - 20, begin - 10);
+  rig.replay("s0-h", begin - 20, begin - 10);
   rig.world.run_for(1s);
-  Rig::Probe& late = rig.probes["s0-e"];
+  Rig::Probe& late = rig.probes["s0-h"];
   late.cut = true;
   late.started = rig.world.now();
   for (const char* name : {"s0-e", "s0-h", "s1-e"}) rig.go_live(name);
@@ -199,10 +199,10 @@ TEST(FastClock, ClosesNoTimeThatIsYetToComeForARetiredProbe) {
   rig.servers["c1"].host->set_clock_offset(8s);
   rig.all_go_live();
   rig.world.run_for(11min);
-  for (const char* name : {"s1-e", "s1-h"}) rig.probes[name].live = false;
-  for (const char* name : {"s1-e", "s1-h"}) ASSERT_TRUE(rig.order(order::Retire{name}));
-  rig.world.run_for(10s);
-  for (const char* name : {"s1-e", "s1-h"}) rig.go_live(name);
+  for (auto& [name, probe] : rig.probes) probe.live = false;
+  for (const auto& [name, probe] : rig.probes) ASSERT_TRUE(rig.order(order::Retire{name}));
+  rig.world.run_for(3s);
+  rig.all_go_live();
   const Second back = rig.now() + 1;
   EXPECT_EQ(rig.await_final("c1", back, back + 8, 20s), "");
 }

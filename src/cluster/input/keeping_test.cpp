@@ -43,13 +43,13 @@ TEST(Keeping, CollectorsOnBareMountPointsAcknowledgeNothing) {
 }
 
 TEST(Keeping, ARenamedSitesLanesFindTheBatchesThatHaveItsOtherName) {
-  Rig rig(1, 3, 3);
+  Rig rig(1, 1, 8);
   rig.all_go_live();
   rig.world.run_for(5s);
   const Second begin = rig.now();
   rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = true;
   rig.world.run_for(10s);
-  ASSERT_TRUE(rig.order(order::Apply{"renamed.toml", boost::replace_all_copy(network_text(3), "\"s0\"", "\"t0\"")}));
+  ASSERT_TRUE(rig.order(order::Apply{"renamed.toml", boost::replace_all_copy(network_text(8), "\"s0\"", "\"t0\"")}));
   rig.world.run_for(80s);
   rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = false;
   rig.world.run_for(20s);
@@ -125,7 +125,7 @@ TEST(Keeping, ABacklogThatWaitsForAnotherLeavesRoomForThat) {
   };
   set_cut("s1", true);
   set_cut("s2", true);
-  for (auto& [name, server] : rig.servers) server.disk->set_capacity(4'000'000);
+  for (auto& [name, server] : rig.servers) server.disk->set_capacity(2'000'000);
   ASSERT_TRUE(rig.world.run_until([&] { return rig.probes["s0-h"].unacknowledged.size() > 40; }, 1h));
   set_cut("s1", false);
   rig.world.run_for(60s);
