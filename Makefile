@@ -3,7 +3,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 PYTEST = /usr/bin/python3 -m pytest -q -ra -p no:cacheprovider
 
-.PHONY: build deb demo test everything lint clean
+.PHONY: build deb demo test known-issues everything lint clean
 
 build: $(BUILD)/build.ninja
 	ninja -C $(BUILD) -j $(JOBS) sojourn
@@ -21,6 +21,10 @@ test: everything
 	scripts/install-packages scripts/test-packages.txt
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
 	SOJOURN=$(abspath $(BUILD))/bin/sojourn $(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) tests/system
+
+known-issues: build
+	scripts/install-packages scripts/test-packages.txt
+	SOJOURN=$(abspath $(BUILD))/bin/sojourn $(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) tests/known
 
 lint: everything
 	scripts/lint $(BUILD)

@@ -40,6 +40,7 @@ class Machine:
     def __init__(self, options: argparse.Namespace, rig: Rig, stack: ExitStack) -> None:
         self.options, self.rig, self.stack = options, rig, stack
         self.case = Case.read(options.case)
+        self.has_failed = False
         self.end = options.start + self.case.duration + options.linger
         self.load = [*shlex.split(options.load), f"--duration={self.case.duration}"]
         self.data, self.out = options.data, options.out
@@ -70,6 +71,8 @@ class Machine:
             self.wait_until(fault.at)
             self.impose(fault)
         self.finish()
+        if self.has_failed:
+            sys.exit("a promise or a limit was broken, or the comparison with the truth did not finish")
 
     def begin(self, past: list[Fault]) -> None:
         raise NotImplementedError
@@ -89,7 +92,8 @@ class Machine:
     def report_usage(self, *what: str) -> None:
         calm_until = min((fault.at for fault in self.case.faults), default=self.case.duration)
         times = [f"--start={self.options.start}", f"--duration={self.case.duration}", f"--calm-until={calm_until}"]
-        self.spawn("usage", [sys.executable, HERE / "usage.py", self.out / "meter.log", *times, *what]).wait()
+        usage = self.spawn("usage", [sys.executable, HERE / "usage.py", self.out / "meter.log", *times, *what])
+        self.has_failed |= usage.wait() != 0
 
 
 class Collector(Machine):
@@ -229,6 +233,7 @@ class Readers(Machine):
         if has_failed:
             shutil.copytree(self.data / "record", self.out / "record")
         print(f"the check against the truth: status {self.check.poll()} at +{time.time() - start:.0f}")
+        self.has_failed |= has_failed or self.check.poll() != 0
 
 
 def await_all(processes: list[Process], deadline: float) -> None:

@@ -1,0 +1,104 @@
+"""Open bugs that take a running cluster. journal/index.md explains the numbers."""
+
+import os
+import subprocess
+import time
+
+import pytest
+from harness import ROOT, SOJOURN, wait_for
+from players import final_rows, replay, stream_all
+from taps import MS, S, T0, World
+from test_captures import steady, totals
+
+
+def soon():
+    return (time.time_ns() // S + 2) * S
+
+
+def test_k12_a_writers_first_long_stall_loses_no_frame(start_cluster):
+    world = World({"a": "h1", "b": "h1"})
+    cluster = start_cluster(world.network())
+    start = soon()
+    for n in range(2000):
+        world.send(start + n * 10 * MS, "a", "b")
+    world.chatter(start - S, start + 24 * S)
+    streams = stream_all(cluster, world)
+    time.sleep(7)
+    streams["b-h1"].stalled = True
+    time.sleep(11)
+    streams["b-h1"].stalled = False
+    for stream in streams.values():
+        stream.finish()
+    assert totals(final_rows(cluster, start, start + 20 * S))["unknown"] == 0
+
+
+def test_k32_an_idle_streams_first_stall_makes_no_loss(start_cluster):
+    world = World({"a": "h1", "b": "h1"})
+    cluster = start_cluster(world.network())
+    start = soon()
+    for n in range(8):
+        world.send(start + n * 3500 * MS, "a", "b")
+    streams = stream_all(cluster, world)
+    time.sleep((start + 17 * S - time.time_ns()) / S)
+    streams["b-h1"].stalled = True
+    time.sleep(4.5)
+    streams["b-h1"].stalled = False
+    for stream in streams.values():
+        stream.finish()
+    assert totals(final_rows(cluster, start, start + 24 * S))["lost"] == 0
+
+
+def test_k49_a_healthy_path_that_works_in_bursts_is_met(start_cluster):
+    world = World({"a": "h1", "b": "h1"}, one_in=16)
+    world.extra_settings = "[[sla]]\nmax_loss_percent = 5\nmin_availability_percent = 99\n"
+    for n in range(20_000):
+        world.send(T0 + n // 4000 * 40 * S + n % 4000 * 7 * MS, "a", "b")
+    world.chatter(T0 - S, T0 + 204 * S)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 200 * S)
+    lines = cluster.get("report", start=T0 // S, end=T0 // S + 200, src_site="a")["lines"]
+    assert {line["outcome"] for line in lines} == {"met"}
+
+
+def test_k61_a_hub_does_not_call_transit_a_moved_subnet(start_cluster, tmp_path):
+    world = World({"a": "h1", "b": "h1", "hub": "h1"})
+    steady(world)
+    world.taps["hub-h1"].frames = list(world.taps["a-h1"].frames)
+    cluster = start_cluster(world.network(), 1)
+    world.write(tmp_path)
+    hub = cluster.run("hub-h1", "--read", tmp_path / "hub-h1.pcap", stderr=subprocess.PIPE, text=True)
+    assert "at hub" not in hub.communicate(timeout=60)[1]
+
+
+def test_k81_a_tap_with_no_first_frame_holds_no_row_for_10_s(start_cluster):
+    world = World({"a": "h1", "b": "h1"})
+    cluster = start_cluster(world.network(), 1)
+    start = soon()
+    for n in range(2000):
+        world.send(start + n * 10 * MS, "a", "b", reach=1)
+    world.taps["b-h1"].hear(start + 20 * S, world.taps["a-h1"].frames[0][1:])
+    stream_all(cluster, world)
+    wait_for(lambda: cluster.rows(start=start // S, end=start // S + 1, state="final"), 14)
+
+
+def test_probes_15_long_packets_on_one_lane_hide_no_loss_on_another(start_cluster):
+    world = World({"a": "h1", "b": "h1", "c": "h1"})
+    for tap in world.taps.values():
+        tap.format.snap = 124
+    for n in range(1000):
+        short = world.packet("a", "b", payload=b"%8d" % n)
+        world.send(T0 + n * 10 * MS, "a", "b", short, reach=2 - (n % 50 == 25))
+        world.send(T0 + n * 10 * MS, "a", "c", world.packet("a", "c", True, payload=b"%900d" % n))
+    world.chatter(T0 - S, T0 + 14 * S)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    rows = [row for row in final_rows(cluster, T0, T0 + 10 * S) if row["dst_site"] == "b"]
+    assert totals(rows)["lost"] == 20
+
+
+@pytest.mark.skipif("REHEARSE" not in os.environ, reason="set REHEARSE=1: each takes 32 idle cores for minutes")
+@pytest.mark.parametrize("case", ["blackout", "overload", "ten-sites", "second-fault", "no-etcd"])
+def test_k75_to_k82_faults_at_the_reference_load_keep_to_10_s_and_1_gib(case, tmp_path):
+    command = [ROOT / "bench" / "machines" / "rehearse", tmp_path / "out", case]
+    assert subprocess.run(command, env={**os.environ, "SOJOURN": SOJOURN}).returncode == 0
