@@ -156,7 +156,12 @@ class Probe::State {
                   awaits_directory_ = false;
                 },
             .on_acknowledged = [this] { notice_progress(); },
-            .on_distrust = [this](Error why) { end(fail(std::move(why))); }};
+            .on_distrust =
+                [this](Error why) {
+                  // A tap's traffic cannot be had again, and a folder that has had orders was set up rightly once.
+                  if (settings_.capture == CaptureKind::file || orders_.current().version == 0)
+                    end(fail(std::move(why)));
+                }};
   }
 
   void follow_orders() {

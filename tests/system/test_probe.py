@@ -10,9 +10,10 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 import pytest
-from harness import sojourn, wait_for
+from harness import SOJOURN, sojourn, wait_for
 from known_traffic import TWO_EDGES
 
 PCAP_HEADER = struct.pack("IHHIIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
@@ -109,6 +110,21 @@ def test_a_port_in_use_is_named(alone):
 def test_another_deployments_certificate_is_named(alone, start_cluster):
     collector = start_cluster(TWO_EDGES, 1).collectors[0]
     assert "certificate is not valid" in failure_of(alone | {"--collector": f"c1={collector['address']}"})
+
+
+def test_a_live_probe_that_has_reported_before_spools_while_its_certificate_is_refused(alone, start_cluster):
+    cluster = start_cluster(TWO_EDGES, 1)
+    first = cluster.run("west-e1", "--read", "-", stdin=subprocess.PIPE)
+    data = Path(cluster.process("west-e1")["data_dir"])
+    wait_for((data / "directory").exists)
+    first.terminate()
+    first.wait(30)
+    options = alone | {"--collector": f"c1={cluster.collectors[0]['address']}", "--data-dir": data, "--read": "-"}
+    command = [SOJOURN, "probe", *[word for pair in options.items() for word in pair]]
+    second = cluster.spawn(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    assert any("certificate is not valid" in line for line in second.stderr)
+    with pytest.raises(subprocess.TimeoutExpired):
+        second.wait(2)
 
 
 def test_bundles_hold_no_key_but_their_own(tmp_path, alone):

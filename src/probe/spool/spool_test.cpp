@@ -324,6 +324,14 @@ TEST_F(SpoolTest, UnplacedReportsStayUntilTheirPlacingIsSaved) {
   EXPECT_THAT(or_throw(disk->list("unplaced/")), testing::IsEmpty());
 }
 
+TEST_F(SpoolTest, UnplacedReportsWaitInMemoryAsLongAsAnyOthers) {
+  disk->set_failing(true);
+  append({gap(earliest_slot, 0, false)});
+  for (Slot slot = 0; slot < 400; ++slot) append({batch_at(slot, 100, false)});
+  disk->set_failing(false);
+  EXPECT_EQ(append({}, moved_by(0)), "..0:not_capturing 0-400");
+}
+
 TEST_F(SpoolTest, UnplacedReportsWaitOnDiskAndArePlacedOnce) {
   EXPECT_EQ(append({gap(earliest_slot, 0, false), batch_at(0, 100, false)}), "");
   restart();
