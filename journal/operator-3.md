@@ -9,8 +9,7 @@ none of its new rows.
 shard whose newest block did not know the lane.
 
 **Fix.** All 48 shards skip ([operator-6](operator-6.md)). One with no lane names the time that the others name. If a disk with the site's
-rows turns up, they are taken. They first came back as provisional, since no newer block lists them as final, so a stored row of one second
-is now final in itself.
+rows turns up, they are taken.
 
 **Cost.** After a restore a small network has 48 chains, and an answer for all paths in the hole has a note for each.
 

@@ -17,4 +17,4 @@ constant skip applies. A cursor that still lies beyond a head, as one from anoth
 **Cost.** It trusts the collectors' clock. The first `apply` after such a `recover` gets the Unix time as its version. A cursor from another
 cluster is named only until the new chains have passed it.
 
-**Tests.** `Restore.ASecondOneFromTheSameBackupUsesNoHeightOrVersionAgain`, `Restore.ACursorOfAnotherClusterIsNamed`.
+**Tests.** `Restore.ASecondOneFromTheSameBackupUsesNoHeightOrVersionAgain`, `Recovery.ACursorOfAnotherClusterIsNamed`.

@@ -252,7 +252,7 @@ TEST(Restore, ASiteThatTheBackupLacksIsNamedAndFollowedAndNoOldDiskTakesItAway) 
   rig.start("c3");
   rig.expect_to_measure();
   EXPECT_EQ(rig.status("c3").network_version, version);
-  EXPECT_EQ(rig.ask("c1", path).rows.size(), rows.size());
+  EXPECT_TRUE(rig.ask("c1", path).rows == rows);
 }
 
 TEST(Restore, ARetirementInTheBackupDoesNotCostTheProbesNextSpool) {

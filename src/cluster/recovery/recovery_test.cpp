@@ -394,5 +394,30 @@ TEST(Recovery, AProbeThatWasAwayDoesNotBoundTheHoleOfThoseThatAreNotHeard) {
   }
 }
 
+TEST(Recovery, ACursorOfAnotherClusterIsNamed) {
+  Disaster rig(3);
+  rig.world.run_for(40s);
+  const results::Query rest{.start = rig.begin, .end = latest_slot, .after = rig.follow("c1").heights};
+  EXPECT_THAT(rig.ask("c2", rest).unavailable, IsEmpty());
+  rig.world.etcd().entries.clear();
+  rig.swap_disks({}, 1s);
+  ASSERT_TRUE(rig.await_settled(10s));
+  for (int page = 0; page < 2; ++page) EXPECT_THAT(rig.ask("c1", rest).unavailable, Contains(HasSubstr("start again")));
+}
+
+TEST(Recovery, AHeadThatHasNoRoomInItsPageIsNotLost) {
+  Disaster rig(1);
+  rig.world.link("c1", fakes::etcd_name).delay = 100ms;
+  const auto wins = [&] {
+    Registry::Entries entries = rig.world.etcd().entries;
+    std::erase_if(entries, [](const auto& entry) { return !entry.first.starts_with("won/"); });
+    return entries;
+  };
+  ASSERT_TRUE(rig.world.run_until([&, before = wins()] { return wins() != before; }, 2s));
+  rig.servers["c1"].disk->set_capacity(0);
+  rig.world.run_for(2s);
+  EXPECT_THAT(rig.status("c1").problems, Not(Contains(HasSubstr("no collector holds"))));
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

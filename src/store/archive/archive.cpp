@@ -212,7 +212,7 @@ Result<> Archive::State::sync_pages() {
 }
 
 std::optional<Recipe> Archive::State::own_recipe(const History& history, bool is_followed) {
-  auto recipe = next_recipe(*history.shelves, library.layout(), over_cap ? INT64_MAX : clock - patience_for_a_quire);
+  auto recipe = next_recipe(history, library.layout(), clock - patience_for_a_quire, over_cap);
   const bool is_of_pages = recipe && recipe->inputs.front()->tier == Tier::seconds;
   const bool waits = recipe && is_followed && !over_cap &&
                      clock - recipe->stamp() < (is_of_pages ? patience_for_a_page : patience_for_a_join);

@@ -543,6 +543,41 @@ TEST(Quires, ShortPagesAreRolledUpTogetherUnlessTheyWaitTooLong) {
   EXPECT_EQ(minutes_after(160s), 1) << "the book is joined";
 }
 
+TEST(ShortHours, LetTheCapHoldBeforeABookIsWholeAndCountEachRowOnce) {
+  constexpr ArchiveLayout layout{.page_blocks = 4, .fan = 16, .quire_pages = 1};
+  Chains chains(3);
+  Replica capped(layout);
+  Replica roomy(layout);
+  capped.retention.disk_cap_bytes = 1'500'000;
+  for (Second block = 0; block < 66; ++block) {
+    const auto blocks = chains.finalize({midnight + 60 * block}, 60);
+    for (Replica* one : {&capped, &roomy}) {
+      one->commit(blocks);
+      one->maintain(1min);
+    }
+    ASSERT_LT(capped.archive->stored_bytes(), 1'650'000) << block;
+  }
+  EXPECT_THAT(capped.read(views[3]).unavailable, Contains(HasSubstr("minutes past")));
+  EXPECT_EQ(capped.read(views[4]).rows, roomy.read(views[4]).rows);
+  expect_honest(capped, roomy);
+
+  // As when a whole book of minutes has been copied from another replica.
+  const auto expected = roomy.read(views[4]).rows;
+  or_throw(roomy.disk->remove(or_throw(roomy.disk->list("results/0/hours_")).front().name));
+  Replica early(layout);
+  early.retention.disk_cap_bytes = capped.retention.disk_cap_bytes;
+  chains = Chains(3);
+  for (Second block = 0; or_throw(early.disk->list("results/0/hours_")).empty(); ++block) {
+    early.commit(chains.finalize({midnight + 60 * block}, 60));
+    early.maintain(1min);
+  }
+  const FileInfo hours = or_throw(early.disk->list("results/0/hours_")).front();
+  const Bytes bytes = or_throw(or_throw(early.disk->open(hours.name))->read(0, hours.size));
+  or_throw(or_throw(roomy.disk->create(hours.name))->append(bytes));
+  roomy.reopen();
+  EXPECT_EQ(roomy.read(views[4]).rows, expected);
+}
+
 TEST_F(Faults, AHoleDoesNotHoldBackNewerRows) {
   std::ignore = next_blocks();
   grow(replica, 5);

@@ -21,6 +21,12 @@ RangeSet widened(const RangeSet& times, Second step) {
   return wide;
 }
 
+bool has_had(const History& history, config::Lane lane) {
+  // Blocks that were written off may have had lanes that no other block knows.
+  if (shard_of(lane) == history.shard && !history.write_offs().empty()) return true;
+  return history.tip && !history.tip->final_ranges.seconds(lane, 0).empty();
+}
+
 RangeSet times_of_roll_ups(const Shelves& shelves, Tier tier, Range heights) {
   RangeSet times;
   for (int64_t height = heights.begin; height < heights.end;) {
@@ -101,9 +107,7 @@ DirectionFilter direction_filter_of(const Query& query) {
 bool may_hold_path(const Query& query, const History& history) {
   if (!query.src_site || !query.dst_site || history.outruns_tip()) return true;
   const auto lane = config::Lane::between(config::id_of(*query.src_site), config::id_of(*query.dst_site));
-  // Blocks that were written off may have had lanes that no other block knows.
-  if (shard_of(lane) == history.shard && !history.write_offs().empty()) return true;
-  return history.tip && !history.tip->final_ranges.seconds(lane, 0).empty();
+  return has_had(history, lane);
 }
 
 Second end_of_times_in(Reader& reader, const History& history, Range hole) {
@@ -154,8 +158,13 @@ void Plan::add_files(const History& history, std::vector<Source>& sources) const
   };
   for (const Tier tier : all_tiers) {
     if (served_[index_of(tier)].empty()) continue;
-    for (const PackPtr& pack : history.shelves->packs_during(tier, window))
+    for (const PackPtr& pack : history.shelves->packs_during(tier, window)) {
+      // Minutes that hours cover only in part are read whole, and those hours would count twice.
+      const PackPtr finer =
+          tier == Tier::hours ? history.shelves->pack_at(Tier::minutes, pack->heights.begin) : nullptr;
+      if (finer && !history.shelves->held[index_of(tier)].contains(finer->heights)) continue;
       add(tier, pack->heights, pack->times, pack, nullptr);
+    }
   }
   for (const auto& [first, page] : history.pages) {
     for (const Page::Held& one : page->blocks) add(Tier::seconds, page->heights, one.times, page, one.block);
@@ -205,22 +214,25 @@ const Standing& Plan::standing(uint32_t direction) {
   if (!is_new) return standing;
   const config::SiteId src = config::id_of(directions_[direction].first);
   const auto lane = config::Lane::between(src, config::id_of(directions_[direction].second));
-  const auto has_lane = [&](const HistoryPtr& history) {
-    return history->tip && !history->tip->final_ranges.seconds(lane, 0).empty();
-  };
+  const auto has_lane = [&](const HistoryPtr& history) { return has_had(*history, lane); };
   auto owner = std::ranges::find(histories_, shard_of(lane), &History::shard);
   if (owner == histories_.end() || !has_lane(*owner)) owner = std::ranges::find_if(histories_, has_lane);
   const auto index = static_cast<size_t>(owner - histories_.begin());
   standing.part = std::min(index, parts_.size() - 1);
   if (owner == histories_.end()) return standing;
   standing.doubtful = doubtful_[index];
+  // The tip does not say what is final in blocks that were written off and have turned up.
+  RangeSet turned_up;
+  for (const auto& [hole, closed_before] : (*owner)->write_offs()) {
+    if ((*owner)->blocks().overlaps(hole.heights)) turned_up |= hole.seconds & Range{earliest_slot, closed_before};
+  }
   const auto life_of = [&](config::SiteId site) {
     return query_.lives.contains(site) ? query_.lives.at(site) : Range{};
   };
   const RangeSet lifeless = RangeSet({earliest_slot, query_.lives_until}) - (life_of(lane.low) & life_of(lane.high));
   for (int segment = 0; segment < match::segment_count; ++segment) {
     const auto bit = match::segment_bit(src == lane.low ? 0 : 1, static_cast<match::Segment>(segment));
-    standing.final_seconds[segment] = (*owner)->tip->final_ranges.seconds(lane, bit) | lifeless;
+    standing.final_seconds[segment] = (*owner)->tip->final_ranges.seconds(lane, bit) | lifeless | turned_up;
   }
   return standing;
 }

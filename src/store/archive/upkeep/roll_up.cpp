@@ -23,25 +23,46 @@ std::optional<Recipe> coarsening(const Shelves& shelves, Tier from, Tier to, int
 }
 
 std::optional<Recipe> joining(const Shelves& shelves, Tier tier, int64_t length) {
-  const auto heights = first_aligned(shelves.held[index_of(tier)], length,
-                                     [&](Range range) { return shelves.pack_at(tier, range.begin)->heights != range; });
+  const auto is_in_pieces = [&](Range range) { return shelves.pack_at(tier, range.begin)->heights.end < range.end; };
+  const auto heights = first_aligned(shelves.held[index_of(tier)], length, is_in_pieces);
   return heights ? std::optional(Recipe{tier, *heights, shelves.packs_within(tier, *heights)}) : std::nullopt;
+}
+
+/// Hours for less than a book, so that its minutes can expire.
+std::optional<Recipe> short_hours(const History& history, const ArchiveLayout& layout, bool over_cap) {
+  const Shelves& shelves = *history.shelves;
+  const RangeSet has_hours = shelves.accounted(Tier::hours);
+  const RangeSet never_whole = has_hours | history.lost() | shelves.expired[index_of(Tier::minutes)].heights;
+  for (const Range& range : shelves.held[index_of(Tier::minutes)] - has_hours) {
+    for (int64_t height = range.begin; height < range.end;) {
+      const PackPtr pack = shelves.pack_at(Tier::minutes, height);
+      if (never_whole.overlaps(aligned_around(height, layout.book_blocks())) ||
+          (over_cap && shelves.expired[index_of(Tier::seconds)].heights.contains(pack->heights)))
+        return Recipe{Tier::hours, pack->heights, {pack}};
+      height = pack->heights.end;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
 Second Recipe::stamp() const { return std::ranges::max(inputs, {}, &Pack::stamp)->stamp; }
 
-std::optional<Recipe> next_recipe(const Shelves& shelves, const ArchiveLayout& layout, Second overdue_before) {
+std::optional<Recipe> next_recipe(const History& history, const ArchiveLayout& layout, Second overdue_before,
+                                  bool over_cap) {
+  const Shelves& shelves = *history.shelves;
   const auto any = [](Range) { return true; };
   const auto stands_alone = [&](Range heights) {
     const PackPtr page = shelves.pack_at(Tier::seconds, heights.begin);
-    return page->times.end - page->times.begin >= nearly_a_minute || page->stamp < overdue_before;
+    return over_cap || page->times.end - page->times.begin >= nearly_a_minute || page->stamp < overdue_before;
   };
   if (auto recipe = coarsening(shelves, Tier::seconds, Tier::minutes, layout.quire_blocks(), any)) return recipe;
   if (auto recipe = coarsening(shelves, Tier::seconds, Tier::minutes, layout.page_blocks, stands_alone)) return recipe;
   if (auto recipe = coarsening(shelves, Tier::minutes, Tier::hours, layout.book_blocks(), any)) return recipe;
+  if (auto recipe = short_hours(history, layout, over_cap)) return recipe;
   if (auto recipe = joining(shelves, Tier::minutes, layout.book_blocks())) return recipe;
+  if (auto recipe = joining(shelves, Tier::hours, layout.book_blocks())) return recipe;
   return joining(shelves, Tier::hours, layout.volume_blocks());
 }
 

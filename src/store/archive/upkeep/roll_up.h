@@ -18,9 +18,9 @@ struct Recipe {
 
 /// A pack that the shard should have and can make. One that lets finer data expire comes before one that only joins
 /// small packs. A page that spans well under a minute waits for the rest of its quire, unless it was sealed before
-/// `overdue_before`.
-[[nodiscard]] std::optional<Recipe> next_recipe(const Shelves& shelves, const ArchiveLayout& layout,
-                                                Second overdue_before);
+/// `overdue_before`. Minutes wait for the rest of their book, unless it can never be whole. Nothing waits `over_cap`.
+[[nodiscard]] std::optional<Recipe> next_recipe(const History& history, const ArchiveLayout& layout,
+                                                Second overdue_before, bool over_cap);
 
 class RollUp {
  public:

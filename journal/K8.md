@@ -1,0 +1,14 @@
+# K8: `recover` closed more seconds than it had to
+
+State: open.
+
+The project's own runs found it. It is fixed in part.
+
+**Fixed.** The hole ran on for 21 s after the last lost report, through every second that could read it. No such second can have been final.
+If all of a shard's probes are heard, the hole now ends with that report, and later seconds are judged with the lost input as a gap.
+
+**Left.** A second that may have been final is closed and named although its input is still on disk, and so is one that still waited for one
+probe. Judging it again was tried earlier, and changed final rows ([recovery](recovery.md)). etcd keeps only the seconds in which anything
+was final, not which parts.
+
+**Test.** `Recovery.TheHoleEndsWithTheLostReportsIfEveryProbeIsHeard`.
