@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <iostream>
@@ -126,7 +128,9 @@ void run(const Options& options) {
     unavailable.insert(page.unavailable.begin(), page.unavailable.end());
   }
 
-  const std::vector<Audit::Finding> findings = or_throw(audit.findings());
+  using enum Audit::Source;
+  const bool has_all = options.evidence.empty() && unavailable.empty();
+  const std::vector<Audit::Finding> findings = or_throw(audit.findings(has_all ? gave_all : may_have_hidden_some));
   for (const auto& [line, problem] : std::span(findings).first(std::min(findings.size(), most_findings_shown))) {
     write_out(fmt::format("line {}: {}\n", line, problem));
   }
@@ -135,7 +139,11 @@ void run(const Options& options) {
     throw std::runtime_error(fmt::format("{} of {} rows do not match the chain", findings.size(), audit.rows()));
   }
   // Not before: once the blocks have expired, the file of an earlier run is the only proof.
-  if (!options.save_evidence.empty()) save_evidence(options.save_evidence, pages);
+  if (!options.save_evidence.empty()) {
+    save_evidence(options.save_evidence, pages);
+    if (const size_t unproven = or_throw(audit.findings(may_have_hidden_some)).size(); unproven > 0)
+      spdlog::warn("the file alone cannot prove {} of the rolled-up rows: export and keep their seconds too", unproven);
+  }
   write_out(fmt::format("All {} rows match the chains that end in these blocks:\n", audit.rows()));
   for (const auto& [shard, head] : audit.heads()) {
     write_out(fmt::format("shard {} block {} {}\n", shard, head.first, results::to_hex(head.second)));

@@ -50,20 +50,20 @@ json::value json_of(const Row& row) {
   return json::parse(text);
 }
 
-/// Availability is not claimed by a row that was drawn from roll-ups of 0.3.0.
-std::optional<std::string> difference(const Row& truth, const std::string& claim) {
+/// Availability is not claimed by a row that was drawn from roll-ups of 0.3.0, as it may have been if `is_old`.
+std::optional<std::string> difference(const Row& truth, const std::string& claim, bool is_old) {
   std::string text;
   append_json(text, truth);
   if (text == claim) return std::nullopt;
   json::value expected = json::parse(text);
   const json::value claimed = json::parse(claim);
-  if (!claimed.as_object().contains("availability")) expected.as_object().erase("availability");
+  if (is_old && !claimed.as_object().contains("availability")) expected.as_object().erase("availability");
   return difference(expected, claimed, "");
 }
 
 /// Whether the claim is what 0.3.0 made of the same samples, or what is now made of its roll-ups. `truth` is unweighed.
 bool is_older_form(Row truth, const std::string& claim) {
-  if (!difference(truth, claim)) return true;
+  if (!difference(truth, claim, true)) return true;
   truth.availability.reset();
   if (truth.delay) truth.delay->p99_range.reset();
   if (truth.variation) truth.variation->p99_range.reset();
@@ -100,6 +100,12 @@ Result<> Audit::add_row(size_t line, std::string json) {
   scope.end = std::max(scope.end, row->time + row->seconds);
   if (scope.src_site != row->src_site) scope.src_site.reset();
   if (scope.dst_site != row->dst_site) scope.dst_site.reset();
+  // The blocks of both kinds must form one chain, and those of paths show the least.
+  if (scopes_.size() > 1) {
+    Scope& paths = scopes_.at(RowKind::path);
+    paths.start = std::min(paths.start, scopes_.at(RowKind::flow).start);
+    paths.end = std::max(paths.end, scopes_.at(RowKind::flow).end);
+  }
 
   Claims& claims = paths_[{table_of(kind), row->src_site, row->dst_site}].intervals[{row->time, row->seconds}];
   const auto [claim, is_new] = claims.try_emplace(position_of(*row), Claim{line, std::move(json)});
@@ -131,7 +137,7 @@ std::map<Shard, std::pair<uint64_t, Hash>> Audit::heads() const {
   return heads;
 }
 
-Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds,
+Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds, Source source,
                       std::vector<Finding>& findings) {
   std::vector<LazySheet> sheets;
   bool is_old = false;
@@ -162,15 +168,23 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
     return SheetMerger(labels).merge(sheets, {.kind = kind, .roll_up = seconds > 1, .weighs = weighs}, visit_rows);
   };
   std::map<size_t, std::string> problems;
+  std::set<size_t> unproven;
   SOJOURN_TRY(for_each_claim(true, [&](const Claim& claim) {
     found_lines.insert(claim.line);
-    if (auto problem = difference(row, claim.json)) problems[claim.line] = std::move(*problem);
+    if (auto problem = difference(row, claim.json, is_old)) problems[claim.line] = std::move(*problem);
+    // A path's second has one sheet for each segment, so a sum that has all of its seconds can lack nothing.
+    if (source != Source::gave_all && seconds > 1 && row.active_seconds != seconds) unproven.insert(claim.line);
   }));
   // An older release cannot have exported rows of newer sheets.
   if (!problems.empty() && is_old) {
     SOJOURN_TRY(for_each_claim(false, [&](const Claim& claim) {
       if (problems.contains(claim.line) && is_older_form(row, claim.json)) problems.erase(claim.line);
     }));
+  }
+  for (const size_t line : unproven) {
+    problems.try_emplace(line,
+                         "this evidence cannot show that the sum lacks nothing; verify its seconds instead, or verify "
+                         "it against a cluster or a backup that has them all");
   }
   for (auto& [line, problem] : problems) findings.push_back({line, std::move(problem)});
   for (const auto& [position, claim] : claims) {
@@ -184,7 +198,7 @@ bool Audit::is_bridged(Shard shard, uint64_t height, const Hash& hash, uint64_t 
   return bridge != bridges_.end() && bridge->second.second == hash && next <= bridge->second.first;
 }
 
-Result<std::vector<Audit::Finding>> Audit::findings() const {
+Result<std::vector<Audit::Finding>> Audit::findings(Source source) const {
   for (const auto& [shard, chain] : chains_) {
     for (auto parent = chain.begin(), child = std::next(parent); child != chain.end(); ++parent, ++child) {
       if (child->first > parent->first + 1 && is_bridged(shard, parent->first, parent->second.first, child->first))
@@ -197,7 +211,7 @@ Result<std::vector<Audit::Finding>> Audit::findings() const {
   std::vector<Finding> findings = findings_;
   for (const auto& [key, path] : paths_) {
     for (const auto& [interval, claims] : path.intervals)
-      SOJOURN_TRY(check(key, path, interval.first, interval.second, findings));
+      SOJOURN_TRY(check(key, path, interval.first, interval.second, source, findings));
   }
   std::ranges::sort(findings, {}, &Finding::line);
   return findings;

@@ -28,6 +28,9 @@ class Audit {
     std::optional<std::string> dst_site;
   };
 
+  /// A hidden sheet is a bare hash, so evidence cannot show that it has all the sheets of a period.
+  enum class Source : uint8_t { gave_all, may_have_hidden_some };
+
   struct Finding {
     size_t line = 0;
     std::string problem;
@@ -49,7 +52,7 @@ class Audit {
   [[nodiscard]] std::map<Shard, std::pair<uint64_t, Hash>> heads() const;
 
   /// The rows that the evidence does not bear out, in order of line. Fails if a chain is broken.
-  [[nodiscard]] Result<std::vector<Finding>> findings() const;
+  [[nodiscard]] Result<std::vector<Finding>> findings(Source source) const;
 
  private:
   struct Claim {
@@ -64,7 +67,7 @@ class Audit {
   };
   using PathKey = std::tuple<Table, std::string, std::string>;
 
-  static Result<> check(const PathKey& key, const Path& path, Second time, uint32_t seconds,
+  static Result<> check(const PathKey& key, const Path& path, Second time, uint32_t seconds, Source source,
                         std::vector<Finding>& findings);
 
   /// Whether lost heights are all that lies between these blocks.

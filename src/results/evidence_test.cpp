@@ -20,10 +20,10 @@ class Auditing : public testing::Test {
     replica.maintain();
   }
 
-  void export_rows(RowKind kind, uint32_t step) {
+  void export_rows(RowKind kind, uint32_t step, Second begin = 10, Second end = 20) {
     const Query query{.kind = kind,
-                      .start = samples::midnight + 10,
-                      .end = samples::midnight + 20,
+                      .start = samples::midnight + begin,
+                      .end = samples::midnight + end,
                       .step = step,
                       .src_site = "north",
                       .dst_site = "ops"};
@@ -46,12 +46,13 @@ class Auditing : public testing::Test {
       if (tamper) tamper(page.blocks);
       for (const Evidence& block : page.blocks) SOJOURN_TRY(audit.add_evidence(block));
     }
-    return audit.findings();
+    return audit.findings(source);
   }
 
   samples::Chains chains{2};
   samples::Replica replica;
   std::vector<std::string> lines;
+  Audit::Source source = Audit::Source::gave_all;
 };
 
 TEST_F(Auditing, TrueRowsOfEveryKindPassHoweverTheirNumbersAreSpelt) {
@@ -94,6 +95,27 @@ TEST_F(Auditing, AlteredEvidenceIsRefused) {
   EXPECT_THAT(problem([](auto& blocks) { blocks[4].sheets.pop_back(); }), HasSubstr("does not match its hash"));
   EXPECT_THAT(problem([](auto& blocks) { blocks.erase(blocks.begin() + 4); }), HasSubstr("broken"));
   EXPECT_THAT(problem([](auto& blocks) { blocks[4].header.final_ranges = {}; }), HasSubstr("broken"));
+}
+
+TEST_F(Auditing, AFileProvesASumOnlyIfItShowsEveryOneOfItsSeconds) {
+  source = Audit::Source::may_have_hidden_some;
+  export_rows(RowKind::path, 0, 0, 2);
+  std::erase_if(lines,
+                [](const std::string& line) { return line.find(R"("active_seconds":2,)") == std::string::npos; });
+  ASSERT_FALSE(lines.empty());
+  ASSERT_THAT(or_throw(audit()), IsEmpty());
+  for (std::string& line : lines) boost::replace_first(line, R"("seconds":2,)", R"("seconds":30,)");
+  const auto findings = or_throw(audit([](std::vector<Evidence>& blocks) {
+    std::erase_if(blocks, [](const Evidence& block) { return block.header.height > 2; });
+  }));
+  ASSERT_EQ(findings.size(), lines.size());
+  EXPECT_THAT(findings[0].problem, HasSubstr("cannot show that the sum lacks nothing"));
+}
+
+TEST_F(Auditing, PathsAndFlowsOfDifferentTimesFormOneChain) {
+  export_rows(RowKind::path, 1, 0, 3);
+  export_rows(RowKind::flow, 1, 25, 28);
+  EXPECT_THAT(or_throw(audit()), IsEmpty());
 }
 
 }  // namespace
