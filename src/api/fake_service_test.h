@@ -58,6 +58,7 @@ class FakeService final : public cluster::Service {
   results::Answer answer;  ///< For any query without `after`.
   std::array<std::vector<std::vector<results::Row>>, 4> chains;
   std::optional<results::Shard> unreachable;
+  uint64_t expired_blocks = 0;  ///< Of the first shard.
   std::vector<results::Query> queries;
   cluster::Status state{.answered_by = "c1", .now = 2000s, .newest_final = 999};
   cluster::CollectorView view{.name = "c1", .ready = true};
@@ -70,6 +71,10 @@ class FakeService final : public cluster::Service {
       if (unreachable == shard) {
         found.unavailable.emplace_back("a shard");
         continue;
+      }
+      if (shard == 0 && found.heights[0] < expired_blocks) {
+        found.heights[0] = expired_blocks;
+        if (query.start < query.end) found.unavailable.emplace_back("expired");
       }
       const bool capped = query.through && query.through->contains(shard);
       const uint64_t last = capped ? query.through->at(shard) : chains[shard].size();

@@ -22,6 +22,12 @@ std::optional<uint32_t> id_of(const std::optional<std::string>& name) {
 
 }  // namespace
 
+std::vector<std::string> FinalStream::Reader::notes() const {
+  std::set<std::string> all = passed;
+  all.insert(unavailable.begin(), unavailable.end());
+  return {all.begin(), all.end()};
+}
+
 void FinalStream::read(results::Query query, Nanos wait, Unseen unseen, Reply reply) {
   Place place = place_at(*std::exchange(query.after, std::nullopt));
   const auto reader =
@@ -75,6 +81,7 @@ bool FinalStream::serve_from_memory(const ReaderPtr& reader) {
   PageWriter page;
   auto piece = std::prev(found.base());
   for (; piece != pieces_.end() && page.rows() < query.limit; ++piece) {
+    reader->passed.insert(piece->unavailable.begin(), piece->unavailable.end());
     size_t json_begin = 0;
     for (const Piece::Item& item : piece->items) {
       if (item.time >= query.start && item.time < query.end && src_site.value_or(item.src_site) == item.src_site &&
@@ -90,7 +97,7 @@ bool FinalStream::serve_from_memory(const ReaderPtr& reader) {
   if (page.rows() == 0) {
     park(reader);
   } else {
-    reader->reply(make_response(json_type, std::move(page).finish(reader->cursor(), unavailable_, reader->unseen)));
+    reader->reply(make_response(json_type, std::move(page).finish(reader->cursor(), reader->notes(), reader->unseen)));
   }
   return true;
 }
@@ -102,9 +109,11 @@ void FinalStream::ask_cluster(const ReaderPtr& reader) {
   auto respond = [this, reader, advances = advances_](results::Answer answer, std::function<void(Response)> send) {
     const bool moved = *std::exchange(reader->place, place_at(answer.heights)) != answer.heights;
     reader->unavailable = answer.unavailable;
+    if (moved) reader->passed.insert(answer.unavailable.begin(), answer.unavailable.end());
     if (answer.rows.empty())
       return !reader->overdue && (moved || advances != advances_) ? advance(reader) : park(reader);
     answer.unseen = reader->unseen;
+    answer.unavailable = reader->notes();
     loop_.compute(
         Pool::read, [answer = std::move(answer), next = reader->cursor()] { return write_page(answer, next); },
         [send = std::move(send)](std::string body) { send(make_response(json_type, std::move(body))); });
@@ -114,7 +123,7 @@ void FinalStream::ask_cluster(const ReaderPtr& reader) {
 
 void FinalStream::park(const ReaderPtr& reader) {
   if (!reader->overdue) return parked_.push_back(reader);
-  reader->reply(make_response(json_type, PageWriter().finish(reader->cursor(), reader->unavailable, reader->unseen)));
+  reader->reply(make_response(json_type, PageWriter().finish(reader->cursor(), reader->notes(), reader->unseen)));
 }
 
 std::optional<std::vector<config::SiteId>> FinalStream::wanted_sites() {
@@ -169,6 +178,7 @@ void FinalStream::on_followed(Piece piece, results::Answer answer) {
   if (place_ && moved) {
     piece.before = place_;
     piece.made = now;
+    piece.unavailable = unavailable_;
     json_bytes_ += piece.json.capacity();
     pieces_.push_back(std::move(piece));
   }

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "api/cluster_reader.h"
 #include "api/page.h"
@@ -47,6 +48,7 @@ class FinalStream {
     Nanos made{};
     std::vector<Item> items;
     std::string json;
+    std::vector<std::string> unavailable;
   };
 
   struct Reader {
@@ -57,7 +59,9 @@ class FinalStream {
     std::vector<std::string> unavailable;
     Timer deadline;
     bool overdue = false;
+    std::set<std::string> passed;  ///< What was named as its place moved on, and will not be named again.
 
+    [[nodiscard]] std::vector<std::string> notes() const;
     [[nodiscard]] Cursor cursor() const { return {query.start, query.end, {}, *place}; }
   };
   using ReaderPtr = std::shared_ptr<Reader>;

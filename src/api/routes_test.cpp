@@ -473,5 +473,14 @@ TEST(Routes, AReportWidensOnlyTheEndsOfMaintenanceWhoseFinerRowsHaveExpired) {
   EXPECT_THAT(windows, ElementsAre(SlotRange{0, 7860}, SlotRange{18'005, 18'605}));
 }
 
+TEST(Routes, TheStreamNamesWhatItPassedOverThoughThePageHasNoRows) {
+  Rig rig;
+  rig.service.commit(0, {path_row(1)});
+  rig.service.expired_blocks = 1;
+  const Page page = rig.page("/api/v1/stream?start=0&wait=1");
+  EXPECT_TRUE(page.rows.empty());
+  EXPECT_THAT(page.unavailable, ElementsAre("expired"));
+}
+
 }  // namespace
 }  // namespace sojourn::api

@@ -12,6 +12,7 @@
 #include "cli/named_cluster.h"
 #include "cli/times.h"
 #include "io/replace_file.h"
+#include "results/query.h"
 
 namespace sojourn::cli {
 namespace {
@@ -133,6 +134,19 @@ std::string Collectors::get(const api::Target& target) {
   }
 }
 
+api::Page Collectors::get_page(const api::Target& target) {
+  const auto is_its_fault = [](const std::string& note) {
+    return note.ends_with(results::is_cut_off) || note.ends_with(results::none_can_answer);
+  };
+  std::optional<api::Page> best;
+  for (size_t tries = 0; tries < clients_.size(); ++tries, current_ = (current_ + 1) % clients_.size()) {
+    api::Page page = or_throw(api::parse_page(get(target)));
+    if (std::ranges::none_of(page.unavailable, is_its_fault)) return page;
+    if (!best || page.rows.size() > best->rows.size()) best = std::move(page);
+  }
+  return std::move(best).value();
+}
+
 api::Target target_of(std::string path, const ApiParameters& parameters) {
   api::Target target(std::move(path));
   for (const auto& [name, value] : parameters) target.add(name, value);
@@ -216,7 +230,7 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
   std::set<std::pair<std::string, std::string>> unseen;
   while (wanted > 0) {
     parameters["limit"] = std::to_string(ranked ? wanted : std::min(wanted, page_rows));
-    const api::Page page = or_throw(api::parse_page(collectors.get(target_of(route, parameters))));
+    const api::Page page = collectors.get_page(target_of(route, parameters));
     // A cursor cannot stand inside one of the stream's pages.
     const auto rows =
         std::span(page.rows).first(std::min(options.cursor_file.empty() ? wanted : SIZE_MAX, page.rows.size()));

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "api/client.h"
+#include "api/page.h"
 #include "results/row_text.h"
 
 namespace CLI {
@@ -29,6 +30,8 @@ class Collectors {
   Collectors(const ApiOptions& options, bool persist);
 
   [[nodiscard]] std::string get(const api::Target& target);
+  /// Also moves on from one that answers, but is cut off from the rest.
+  [[nodiscard]] api::Page get_page(const api::Target& target);
 
  private:
   std::vector<api::Client> clients_;

@@ -16,7 +16,7 @@ double badness(Order order, const Row& row) {
   constexpr double none = -std::numeric_limits<double>::infinity();
   switch (order) {
     case Order::loss:
-      return static_cast<double>(row.lost);
+      return static_cast<double>(row.estimates().lost);
     case Order::delay:
       return row.delay && row.delay->error_bound ? row.delay->max : none;
     case Order::variation:

@@ -105,6 +105,10 @@ struct Query {
 /// How the entry of `unavailable` begins that names lanes whose provisional rows, and sums of them, are left out.
 inline constexpr std::string_view open_rows = "some provisional rows";
 
+/// How the entries end that are the fault of the collector that was asked, so that another may do better.
+inline constexpr std::string_view is_cut_off = "reaches neither etcd nor every other collector";
+inline constexpr std::string_view none_can_answer = "no collector in reach can answer";
+
 /// A row that is among the worst. The higher its score, the worse.
 struct Leader {
   int64_t score = 0;

@@ -1,10 +1,12 @@
 """The HTTP API of a real cluster, and the commands that read it."""
 
 import csv
+import http.server
 import json
 import os
 import socket
 import subprocess
+import threading
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -255,3 +257,19 @@ def test_ipfix_over_tcp_sends_again_what_a_receiver_did_not_read(cluster, tmp_pa
         finally:
             exporter.kill()
     assert len(decode_ipfix(tmp_path / "flows.ipfix")) == 2 * SECONDS
+
+
+def test_a_command_moves_on_from_a_collector_that_is_cut_off(cluster):
+    class CutOff(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            note = "the newest rows of a <-> b: c9 reaches neither etcd nor every other collector"
+            body = json.dumps({"rows": [], "next": None, "unavailable": [note]}).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), CutOff) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        apis = f"http://127.0.0.1:{server.server_port},{cluster.collectors[0]['api']}"
+        assert len(sojourn("paths", "--api", apis, *SELECTION, "--format", "jsonl").stdout.splitlines()) == SECONDS

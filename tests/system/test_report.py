@@ -452,9 +452,15 @@ def test_samples_are_weighed_and_a_period_keeps_its_names(start_cluster):
 @pytest.mark.parametrize("version, lost", [("v2", 200), ("v3", 91)])
 def test_rows_that_an_older_release_exported_still_verify(tmp_path, version, lost):
     rows, evidence = (ROOT / f"tests/fixtures/evidence-{version}.{kind}" for kind in ("rows", "blocks"))
-    sojourn("verify", rows, "--evidence", evidence)
+    # No file can show that the 90 s with 40 rows lack nothing, but its figures are checked first.
+    findings = sojourn("verify", rows, "--evidence", evidence, check=False).stdout
+    assert findings.count("line ") == findings.count("cannot show that the sum lacks nothing") == (version == "v2")
+    provable = "".join(line for line in rows.read_text().splitlines(True) if '"seconds":90,' not in line)
+    (tmp_path / "provable").write_text(provable)
+    sojourn("verify", tmp_path / "provable", "--evidence", evidence)
     (tmp_path / "forged").write_text(rows.read_text().replace(f'"lost":{lost},', f'"lost":{lost + 1},'))
-    assert sojourn("verify", tmp_path / "forged", "--evidence", evidence, check=False).returncode == 1
+    forged = sojourn("verify", tmp_path / "forged", "--evidence", evidence, check=False)
+    assert forged.returncode == 1 and "but the chain has" in forged.stdout
 
 
 def window(begin, end, more=""):
@@ -482,3 +488,17 @@ def test_a_line_leaves_out_its_maintenance_and_a_carrier_answers_for_the_paths_a
     assert report["outage_minutes"] == pytest.approx(3 / 60, abs=0.051)
     assert [(one["start"] - START, one["end"] - START, one["lost"]) for one in report["incidents"]] == [(40, 43, 60)]
     assert [one["src_site"] for one in cluster.get("incidents", site="renamed", **MINUTE)["incidents"]] == ["short-a"]
+
+
+def test_the_worst_flow_lost_the_most_packets_and_not_the_most_samples(start_cluster):
+    cases = {"dead": CASES["dead"]}
+    cluster = start_cluster(network_of(cases, 'watch = [{name = "all", dst_port = 7001}]\n', 16), 1)
+    traffic = Traffic(cases)
+    for tick in range(10_000):
+        traffic.send("dead", tick / 500 + 0.0005, lost=tick % 25 == 0)
+        traffic.send("dead", tick / 500 + 0.0015, lost=tick % 4 == 0, port=8000)
+    traffic.play(cluster, 0, 20)
+    (worst,) = cluster.get("flows", start=START, end=START + 20, segment="wan", step="all", order="loss", limit=1)[
+        "rows"
+    ]
+    assert worst["flow"]["dst_port"] == 8000

@@ -248,5 +248,16 @@ TEST(SlaReport, WhatALateOrBlindHandOffMissedIsUnknownButNoTunnel) {
   EXPECT_GT(sum([](auto& row) { row.blind_seconds = 5; }).unseen_share(), 0.98);
 }
 
+TEST(SlaReport, AWatchAddsNothingToItsCarriersTotal) {
+  ReportRequest request = request_for("Blue");
+  std::string text = request.history.back().network->text + "\nwatch = [{name = 'w', dst_port = 1}]";
+  text.replace(text.find("sla = ["), 7, "sla = [{watch = 'w', max_loss_percent = 1}, ");
+  request.history = {{0, or_throw(config::parse_network(text, "test"))}};
+  const results::Answer tunnelled{{untimed_egress("north-e1")}};
+  const SlaReport report = make_report(request, {tunnelled, {{"w", tunnelled}}});
+  EXPECT_EQ(report.lines.size(), 2);
+  EXPECT_EQ(report.total.value().sum.unseen, 50'000);
+}
+
 }  // namespace
 }  // namespace sojourn::api

@@ -30,6 +30,7 @@ struct Gatherer::Gathering {
   std::function<void(results::Answer)> done;
   Nanos deadline{};
   bool stored_only = false;
+  bool is_hedge = false;  ///< It races a slow replica, and counts only if it reaches all of its shards.
   std::map<std::string, ShardSet> tried;
   ShardSet retried = 0;  ///< Every replica has declined once, and they are now asked as a last resort.
   ShardSet unreached = 0;
@@ -112,9 +113,9 @@ void Gatherer::query(results::Query query, std::function<void(results::Answer)> 
           "the rows up to this cursor, which is from another cluster or from before a loss; start again without it");
     }
     if (!confirmed) {
-      gathering->unavailable.push_back(
-          fmt::format("the newest rows of {}: {} reaches neither etcd nor every other collector",
-                      describe_shards(*agreement_.atlas(), shards, gathering->query), agreement_.self()));
+      gathering->unavailable.push_back(fmt::format("the newest rows of {}: {} {}",
+                                                   describe_shards(*agreement_.atlas(), shards, gathering->query),
+                                                   agreement_.self(), results::is_cut_off));
       // The majority may have gone on without us, and made final what is provisional here.
       // Even a majority may not know the newest blocks, and a sum without them could take a loss back.
       const auto reached = std::ranges::count_if(peers_.all(), &Peer::reachable);
@@ -205,6 +206,28 @@ std::vector<std::string> Gatherer::respondents(Shard shard, bool final_only) con
   return names;
 }
 
+/// A replica whose disk hangs neither answers nor declines, so the others are asked too while there is still time.
+Answerer::Respond Gatherer::await(const GatheringPtr& gathering, ShardSet shards, Nanos left) {
+  const auto is_over = std::make_shared<bool>(false);
+  const auto take_first = [this, gathering, shards, is_over](Answerer::Found found) {
+    if (std::exchange(*is_over, true)) return;
+    --gathering->outstanding;
+    if (found.declined != shards && found.packed.empty()) gathering->parts.push_back(std::move(found.answer));
+    if (found.declined != shards && !found.packed.empty()) gathering->packed_parts.push_back(std::move(found.packed));
+    ask(gathering, found.declined & shards);
+  };
+  const auto hedge = std::make_shared<Timer>(loop_.after(left * 3 / 8, [this, gathering, shards, take_first] {
+    const auto done = [take_first](results::Answer answer) { take_first({std::move(answer)}); };
+    ask(std::make_shared<Gathering>(
+            Gathering{gathering->query, done, gathering->deadline, gathering->stored_only, true, gathering->tried}),
+        shards);
+  }));
+  return [hedge, take_first](Answerer::Found found) {
+    *hedge = nullptr;
+    take_first(std::move(found));
+  };
+}
+
 void Gatherer::ask(const GatheringPtr& gathering, ShardSet shards) {
   const Nanos left = gathering->deadline - loop_.steady_now();
   std::map<std::pair<std::string, bool>, ShardSet> asked;
@@ -212,7 +235,7 @@ void Gatherer::ask(const GatheringPtr& gathering, ShardSet shards) {
     const std::vector<std::string> names = respondents(shard, gathering->stored_only);
     auto next =
         std::ranges::find_if(names, [&](const std::string& name) { return !has(gathering->tried[name], shard); });
-    if (next == names.end() && !has(gathering->retried, shard)) {
+    if (next == names.end() && !has(gathering->retried, shard) && !gathering->is_hedge) {
       gathering->retried |= only(shard);
       for (auto& [name, tried] : gathering->tried) tried &= ~only(shard);
       next = names.begin();
@@ -227,12 +250,7 @@ void Gatherer::ask(const GatheringPtr& gathering, ShardSet shards) {
   gathering->outstanding += asked.size();
   if (gathering->outstanding == 0) return finish(gathering);
   for (const auto& [respondent, some] : asked) {
-    const auto note = [this, gathering, some = some](Answerer::Found found) {
-      --gathering->outstanding;
-      if (found.declined != some && found.packed.empty()) gathering->parts.push_back(std::move(found.answer));
-      if (found.declined != some && !found.packed.empty()) gathering->packed_parts.push_back(std::move(found.packed));
-      ask(gathering, found.declined & some);
-    };
+    const auto note = await(gathering, some, left);
     ShardQuery request{gathering->query, some, respondent.second, gathering->stored_only};
     if (Peer* peer = peers_.find(respondent.first)) {
       peers_.call(*peer, std::move(request), left, [note, some = some](std::optional<ShardQuery::Reply> reply) {
@@ -247,8 +265,9 @@ void Gatherer::ask(const GatheringPtr& gathering, ShardSet shards) {
 
 void Gatherer::finish(const GatheringPtr& gathering) {
   if (gathering->unreached != 0) {
+    if (gathering->is_hedge) return;
     gathering->unavailable.push_back(describe_shards(*agreement_.atlas(), gathering->unreached, gathering->query) +
-                                     ": no collector in reach can answer");
+                                     ": " + std::string(results::none_can_answer));
   }
   const auto deliver = [gathering](results::Answer answer) {
     for (std::string& gap : gathering->unavailable) {

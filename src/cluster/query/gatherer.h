@@ -29,6 +29,8 @@ class Gatherer {
   [[nodiscard]] std::vector<std::string> respondents(Shard shard, bool final_only) const;
   void begin(const GatheringPtr& gathering, ShardSet shards);
   void scout(const GatheringPtr& gathering, ShardSet shards);
+  /// Returns where the answer of the replica that is asked for `shards` goes.
+  [[nodiscard]] Answerer::Respond await(const GatheringPtr& gathering, ShardSet shards, Nanos left);
   void ask(const GatheringPtr& gathering, ShardSet shards);
   void finish(const GatheringPtr& gathering);
 

@@ -101,5 +101,13 @@ TEST(Unavailable, NamesThePathsThatWereAskedForBeforeAnyOthers) {
     EXPECT_THAT(names, testing::ContainsRegex(fmt::format("s0 <-> s{0},| s{0} <-> s0,", other)));
 }
 
+TEST_F(Gathering, AReplicaThatHangsOnItsDiskCostsOnlyTime) {
+  const Second end = rig.now();
+  rig.servers["c2"].host->set_slowness({.jobs = 1e7}, *rig.servers["c2"].disk);
+  const results::Answer answer = rig.paths("c1", begin, end);
+  EXPECT_THAT(answer.unavailable, testing::Not(testing::Contains(testing::HasSubstr("no collector"))));
+  EXPECT_GE(answer.rows.size(), 20 * (end - begin - 4));
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

@@ -92,7 +92,7 @@ void SheetWriter::add_row(const Figures& figures) {
   rows_.add_row(figures);
   if (kind_ == RowKind::path || figures.lost == 0) return;
   lost_only_.terms.label = figures.terms.label;
-  lost_only_.lost = figures.lost;
+  lost_only_.lost = figures.estimates().lost;
   losses_.add_row(lost_only_);
 }
 

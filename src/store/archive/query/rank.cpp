@@ -17,7 +17,9 @@ constexpr uint64_t ranking_budget = uint64_t{4} << 30;
 constexpr int64_t least_score(Order order) { return order == Order::loss ? 0 : results::no_peak; }
 
 int64_t score_of(Order order, const Figures& figures) {
-  if (order == Order::loss) return static_cast<int64_t>(figures.lost);
+  // The table of losses has no rates, since its counts are weighed already.
+  if (order == Order::loss)
+    return static_cast<int64_t>(figures.terms.one_in == 0 ? figures.lost : figures.estimates().lost);
   return order == Order::delay ? results::delay_peak(figures) : results::variation_peak(figures);
 }
 
