@@ -96,6 +96,7 @@ class Maker {
                                .copies = rarely(UINT8_MAX),
                                .watch_only = rarely(1) == 1,
                                .hop_limit = rarely(30)});
+      slice.records.back().fall = {rarely(UINT8_MAX), std::min(rarely(UINT8_MAX), slice.records.back().copies)};
     }
     slice.runs.push_back(run);
   }

@@ -10,6 +10,8 @@ constexpr uint64_t checks_last_slots = 10min / slot_length;
 /// Past this many flows, more get no checks, and their repeats stay ambiguous.
 constexpr size_t most_checked_flows = 65536;
 constexpr uint64_t check_mask = UINT16_MAX;
+constexpr int limit_shift = 16;
+constexpr uint64_t limit_mask = uint64_t{UINT8_MAX} << limit_shift;
 
 FlowKey without_dscp(FlowKey flow) {
   flow.dscp = 0;
@@ -51,8 +53,13 @@ std::span<Kept> RepeatFinder::fold(std::span<const packet::Sample> samples) {
   Group& group = group_of(sample);
   if (group.records > 0) {
     Kept& last = kept_[group.last];
-    if (sample.stamp - last.sample->stamp <= fold_window && last.copies < UINT8_MAX) {
+    const bool has_fallen = sample.hop_limit < last.sample->hop_limit;
+    const bool is_close =
+        sample.stamp - last.sample->stamp <= fold_window && sample.hop_limit <= last.sample->hop_limit;
+    // The laps of a routing loop are no flood.
+    if ((is_close || (has_fallen && group.records == most_repeats)) && last.copies < UINT8_MAX) {
       ++last.copies;
+      last.fall.copies += has_fallen && group.highest_limit > packet::low_hop_limit ? 1 : 0;
       return;
     }
     last.repeated = true;
@@ -62,13 +69,19 @@ std::span<Kept> RepeatFinder::fold(std::span<const packet::Sample> samples) {
     }
   }
   group.last = kept_.size();
-  kept_.push_back({.sample = &sample, .repeated = seen_lately(sample) || group.records > 0});
+  Kept& kept = kept_.emplace_back(Kept{.sample = &sample, .repeated = seen_lately(sample, group) || group.records > 0});
+  // A traceroute may send the same bytes with every low limit.
+  if (group.highest_limit > packet::low_hop_limit) kept.fall.hops = group.highest_limit - sample.hop_limit;
   ++group.records;
 }
 
-[[gnu::always_inline]] inline bool RepeatFinder::seen_lately(const packet::Sample& sample) {
-  const uint64_t entry = (sample.digest & ~check_mask) | sample.check;
-  const uint64_t difference = entry ^ std::exchange(recent_entry(sample), entry);
+[[gnu::always_inline]] inline bool RepeatFinder::seen_lately(const packet::Sample& sample, Group& group) {
+  uint64_t& recent = recent_entry(sample);
+  const uint64_t entry = (sample.digest & ~(limit_mask | check_mask)) | sample.check;
+  const uint64_t difference = (entry ^ recent) & ~limit_mask;
+  const auto earlier_limit = static_cast<uint8_t>(difference == 0 ? recent >> limit_shift : 0);
+  group.highest_limit = std::max({group.highest_limit, sample.hop_limit, earlier_limit});
+  recent = entry | uint64_t{group.highest_limit} << limit_shift;
   if (difference > check_mask) return false;
   if (difference != 0) {
     const FlowKey flow = without_dscp(sample.flow);

@@ -18,6 +18,7 @@ struct Kept {
   uint32_t flow = 0;  ///< Left for the caller.
   uint32_t unrecorded = 0;
   uint8_t copies = 0;
+  Fall fall;
   bool repeated = false;  ///< Its digest has another record in this slot, or had one lately.
 };
 
@@ -34,19 +35,20 @@ class RepeatFinder {
   /// The records of this slot that have one digest and check.
   struct Group {
     uint32_t last = 0;
-    uint32_t records = 0;
+    uint8_t records = 0;
+    uint8_t highest_limit = 0;
   };
 
   void add(const packet::Sample& sample);
   Group& group_of(const packet::Sample& sample);
-  bool seen_lately(const packet::Sample& sample);
+  bool seen_lately(const packet::Sample& sample, Group& group);
   uint64_t& recent_entry(const packet::Sample& sample) { return recent_[sample.digest & (recent_.size() - 1)]; }
 
   std::vector<const packet::Sample*> by_time_;
   std::vector<Kept> kept_;
   /// By digest and check, with linear probing. At most a quarter full.
   std::vector<Group> groups_;
-  /// Each digest's leading bits and its check, placed by its last bits. A newcomer evicts what was there.
+  /// Each digest's leading bits, highest hop limit and check, placed by its last bits. A newcomer evicts it.
   std::vector<uint64_t> recent_ = std::vector<uint64_t>(1 << 17);
   boost::unordered_flat_map<FlowKey, uint64_t> checked_until_;  ///< Without DSCP, and in slots since the start.
   uint64_t slots_ = 0;

@@ -13,8 +13,16 @@ using packet::Direction;
 
 inline constexpr int least_digest_bits = 40;
 inline constexpr int most_shed_bits = 16;
-/// Copies with equal digest and check, this soon after the first, are folded into its record.
+/// Copies with equal digest and check and no higher hop limit, this soon after the first, are folded into its record.
 inline constexpr Micros fold_window = 1ms;
+
+/// How hop limits fell while the same bytes passed a tap again. Zeros before version 5.
+struct Fall {
+  uint8_t hops = 0;    ///< The record's limit is this far below the highest that its digest and check lately had.
+  uint8_t copies = 0;  ///< So many of its folded copies had a lower limit than its own.
+
+  bool operator==(const Fall&) const = default;
+};
 
 /// Two records are sightings of the same bytes if their flows are equal but for DSCP, and their digests agree in the
 /// leading bits that both carry. The flow is thus part of the identity, which lets a quiet flow use a short digest.
@@ -25,6 +33,7 @@ struct Record {
   uint8_t copies = 0;      ///< Extra copies folded in.
   bool watch_only = false;
   uint8_t hop_limit = 0;  ///< Given only if it is packet::low_hop_limit or less.
+  Fall fall;
 
   bool operator==(const Record&) const = default;
 };

@@ -10,6 +10,7 @@ namespace {
 
 /// A run's first record is marked with the run's index, and below that the bit width of its count.
 constexpr uint32_t mark_widths = 32;
+constexpr uint8_t first_version_with_falls = 5;
 constexpr size_t most_records = UINT32_MAX / mark_widths;
 
 /// For each byte of unary codes, how many zeros precede each of its ones.
@@ -71,6 +72,9 @@ Slice slice_of(const SliceView& view, Slice slice) {
   for (const auto& [records, hop_limit] : view.short_lived) {
     for (uint32_t record = records.begin; record < records.end; ++record) slice.records[record].hop_limit = hop_limit;
   }
+  for (const auto& [records, fall] : view.fallen) {
+    for (uint32_t record = records.begin; record < records.end; ++record) slice.records[record].fall = fall;
+  }
   slice.floods.assign(view.floods.begin(), view.floods.end());
   slice.evidence = view.evidence;
   return slice;
@@ -91,10 +95,11 @@ class SliceReader::Pass {
     memory.stretches_.clear();
     memory.marked_.clear();
     memory.short_lived_.clear();
+    memory.fallen_.clear();
     std::ranges::fill(run_of_, 0);
   }
 
-  std::optional<SliceView> read(bool has_hop_limits) {
+  std::optional<SliceView> read(uint8_t version) {
     SliceView view{.digest_bits = digest_bits_};
     view.shed_bits = shape_.number(most_shed_bits);
     view.watch_shed_bits = shape_.number(most_shed_bits);
@@ -107,7 +112,8 @@ class SliceReader::Pass {
       return std::nullopt;
     view.stretches = memory_.stretches_;
     view.run_of = run_of_ = run_of_.first(count_);
-    view.marked = read_marks(has_hop_limits);
+    view.marked = read_marks(version);
+    view.fallen = memory_.fallen_;
     view.short_lived = memory_.short_lived_;
     view.floods = read_floods();
     const std::span<uint64_t> digests = room_for(memory_.digests_, count_);
@@ -190,13 +196,18 @@ class SliceReader::Pass {
     return size == columns_.size();
   }
 
-  std::span<const MarkedRecords> read_marks(bool has_hop_limits) {
+  std::span<const MarkedRecords> read_marks(uint8_t version) {
     for (uint32_t record = 0; record < count_ && !shape_.failed();) {
       const uint32_t end = record + read_stretch(count_ - record);
       const uint32_t style = shape_.number(UINT8_MAX << 1 | 1);
       if (style != 0) memory_.marked_.push_back({{record, end}, static_cast<uint8_t>(style >> 1), (style & 1) != 0});
-      const uint8_t hop_limit = has_hop_limits ? shape_.number(UINT8_MAX) : 0;
+      const uint8_t hop_limit = version > oldest_slice_version ? shape_.number(UINT8_MAX) : 0;
       if (hop_limit != 0) memory_.short_lived_.push_back({{record, end}, hop_limit});
+      if (version >= first_version_with_falls) {
+        const Fall fall{static_cast<uint8_t>(shape_.number(UINT8_MAX)),
+                        static_cast<uint8_t>(shape_.number(style >> 1))};
+        if (fall != Fall()) memory_.fallen_.push_back({{record, end}, fall});
+      }
       record = end;
     }
     return memory_.marked_;
@@ -312,7 +323,7 @@ std::optional<SliceView> SliceReader::read(ByteView bytes) {
   Evidence evidence;
   if (!is_old) read_evidence(in, evidence);
   if (in.failed()) return std::nullopt;
-  auto view = Pass(*this, *front, shape, in.rest(), front->rest.last(front->bytes_of_keys())).read(!is_old);
+  auto view = Pass(*this, *front, shape, in.rest(), front->rest.last(front->bytes_of_keys())).read(bytes[0]);
   if (view) view->evidence = std::move(evidence);
   return view;
 }

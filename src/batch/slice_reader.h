@@ -50,6 +50,12 @@ struct ShortLived {
   uint8_t hop_limit = 0;
 };
 
+/// Consecutive records with one fall.
+struct FallenRecords {
+  IndexRange records;
+  Fall fall;
+};
+
 /// As in Slice, except that a run's times have not been checked for order.
 struct SliceView {
   uint8_t shed_bits = 0;
@@ -66,6 +72,7 @@ struct SliceView {
 
   std::span<const MarkedRecords> marked;
   std::span<const ShortLived> short_lived;
+  std::span<const FallenRecords> fallen;
   std::span<const Flood> floods;
   Evidence evidence;
 };
@@ -89,6 +96,7 @@ class SliceReader {
   std::vector<uint32_t> offsets_us_;
   std::vector<MarkedRecords> marked_;
   std::vector<ShortLived> short_lived_;
+  std::vector<FallenRecords> fallen_;
   std::vector<Flood> floods_;
 };
 

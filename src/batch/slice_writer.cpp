@@ -101,11 +101,11 @@ class SliceWriter {
       for (const Run& entry : runs) out.code(entry.run->count - 1);
     });
     const auto record_style = [](const Record& record) {
-      return std::pair(record.copies << 1 | (record.watch_only ? 1 : 0), record.hop_limit);
+      return std::array<int, 4>{record.copies << 1 | (record.watch_only ? 1 : 0), record.hop_limit, record.fall.hops,
+                                record.fall.copies};
     };
     write_stretches(out, std::span(slice_.records), record_style, [&](const auto& style, auto) {
-      out.code(style.first);
-      out.code(style.second);
+      for (const int number : style) out.code(number);
     });
 
     out.code(slice_.floods.size());

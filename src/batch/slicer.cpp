@@ -44,7 +44,7 @@ std::vector<HopSample> choose_hop_samples(std::span<const Kept> records, const C
       continue;
     }
     chosen.insert(place, {sample.digest, offset_in(clock, sample.stamp), sample.direction, source_tag(sample.flow),
-                          kept.repeated});
+                          kept.repeated, flow_tag(sample.flow)});
     if (chosen.size() > hop_samples_per_direction) chosen.pop_back();
     if (chosen.size() == hop_samples_per_direction) bars[direction] = chosen.back().digest;
   }
@@ -126,7 +126,8 @@ struct Slicer::State {
           .check = static_cast<uint16_t>(kept.sample->check & cursor.check_mask),
           .copies = kept.copies,
           .watch_only = kept.sample->watch_only,
-          .hop_limit = hop_limit > packet::low_hop_limit ? uint8_t{0} : std::max<uint8_t>(hop_limit, 1)};
+          .hop_limit = hop_limit > packet::low_hop_limit ? uint8_t{0} : std::max<uint8_t>(hop_limit, 1),
+          .fall = kept.fall};
       note_hops(slice.evidence, hop_limit);
     }
     for (Draft& draft : drafts) std::ranges::sort(draft.slice.floods, {}, &Flood::record);

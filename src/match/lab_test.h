@@ -28,6 +28,7 @@ struct Bytes {
   uint8_t host = 1;  ///< At site a.
   uint8_t dscp = 0;
   uint8_t server = 1;  ///< The host at site b.
+  uint8_t hop_limit = 64;
 
   [[nodiscard]] uint64_t digest() const {
     const uint64_t mixed = (id + 1) * 0x9e3779b97f4a7c15;
@@ -80,7 +81,7 @@ class Lab {
     samples_[{config::id_of(probe), slot_at(stamp)}].push_back(
         {stamp, bytes.digest(), flow, bytes.check, config::id_of(probe[0] == 'a' ? "b" : "a"),
          outbound ? packet::Direction::outbound : packet::Direction::inbound,
-         static_cast<uint8_t>(watched ? 0 : std::countr_zero(network->one_in)), bytes.watch_only});
+         static_cast<uint8_t>(watched ? 0 : std::countr_zero(network->one_in)), bytes.watch_only, bytes.hop_limit});
   }
 
   void cross(Nanos time, Nanos delay, const Bytes& bytes) {

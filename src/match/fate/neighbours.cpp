@@ -80,6 +80,7 @@ Neighbours::Neighbours(const Window& window, const Stretch& stretch, Time slowes
   const size_t found = spread_between(all_nodes).packets;
   if (found >= Spread::ample) return;
   hops_.clear();
+  by_class_ = {};
   // The path is quiet, or most of its packets have twins.
   sent_in_ = window.witness_slots();
   for_each_lone_group(stretch, sent_in_, most_witnesses * (Spread::ample / (found + 1)), witness);
@@ -103,6 +104,7 @@ void Neighbours::add(const Group& group, const Sighting& sent, const Sighting& a
   if (hop.first_of_each_flow.size() < many_flows && std::ranges::count(hop.witnesses, group.flow, &Witness::flow) == 0)
     hop.first_of_each_flow.push_back(&group);
   hop.witnesses.push_back({delay, group.flow});
+  ++by_class_[sent.dscp];
 }
 
 NodeSet Neighbours::way_of(const Group& group) const {
@@ -134,6 +136,8 @@ size_t Neighbours::flows_between(NodeSet nodes) const {
   for (const Hop& hop : hops_) flows += (hop.ends & nodes) == hop.ends ? hop.first_of_each_flow.size() : 0;
   return flows;
 }
+
+bool Neighbours::has_class(uint8_t dscp) const { return by_class_[dscp] >= fewest_for_a_scale; }
 
 std::vector<const Group*> Neighbours::examples() const {
   std::vector<const Group*> groups;

@@ -82,6 +82,8 @@ class Neighbours {
   /// Of the packets that passed between these probes.
   [[nodiscard]] Spread spread_between(NodeSet nodes) const;
   [[nodiscard]] size_t flows_between(NodeSet nodes) const;
+  /// Whether a few of the packets are of this class. Another may wait in another queue.
+  [[nodiscard]] bool has_class(uint8_t dscp) const;
   /// One packet of each flow, for each pair of probes.
   [[nodiscard]] std::vector<const Group*> examples() const;
   /// Whether hardly any of many packets passed between these probes.
@@ -106,6 +108,7 @@ class Neighbours {
   Spells far_blind_;
   SlotRange sent_in_;
   std::vector<Hop> hops_;
+  std::array<uint32_t, 64> by_class_{};
   std::deque<std::pair<NodeSet, Custom>> customs_;
 };
 

@@ -11,8 +11,9 @@ std::pair<uint64_t, uint32_t> order_of(const Remark& remark) { return {remark.gr
 
 }  // namespace
 
-Remarks::Remarks(const batch::SliceView& slice) {
-  if (slice.short_lived.empty() && slice.evidence.incomplete.empty()) return;
+Remarks::Remarks(const batch::SliceView& slice, bool is_first_stage) {
+  std::span fallen = slice.fallen.first(is_first_stage ? slice.fallen.size() : 0);
+  if (slice.short_lived.empty() && fallen.empty() && slice.evidence.incomplete.empty()) return;
   boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, batch::Incomplete> datagrams;
   for (const batch::Incomplete& one : slice.evidence.incomplete) datagrams[{one.digest_lead, one.offset_us}] = one;
   auto low = slice.short_lived.begin();
@@ -21,9 +22,11 @@ Remarks::Remarks(const batch::SliceView& slice) {
       Remark remark{.offset_us = slice.offsets_us[record]};
       if (low != slice.short_lived.end() && low->records.end == record) ++low;
       if (low != slice.short_lived.end() && low->records.begin <= record) remark.hop_limit = low->hop_limit;
+      if (!fallen.empty() && fallen.front().records.end == record) fallen = fallen.subspan(1);
+      if (!fallen.empty() && fallen.front().records.begin <= record) remark.fall = fallen.front().fall;
       const auto incomplete = datagrams.find({slice.digests[record] >> 32, remark.offset_us});
       if (incomplete != datagrams.end()) remark.incomplete = incomplete->second;
-      if (remark.hop_limit == 0 && !remark.incomplete) continue;
+      if (remark.hop_limit == 0 && remark.fall == batch::Fall() && !remark.incomplete) continue;
       remark.group_key = GroupTable::key_of_record(stretch.flow(slice.run_of[record]), slice.digests[record]);
       remarks_.push_back(remark);
     }

@@ -96,13 +96,20 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   block.largest_segment = slice->largest_segment;
   block.has_large_datagram = slice->has_large_datagram;
   block.evidence = slice->evidence;
-  block.remarks = Remarks(*slice);
+  block.remarks = Remarks(*slice, stage == std::countr_zero(stages_));
   may_be_shed_ |= block.watch_shed_bits != 0;
   for (const batch::Flood& flood : slice->floods) {
     const uint32_t tail = slice->digests[flood.record] & low_bits(tail_bits);
     floods_[{block.slot, block.node, slice->offsets_us[flood.record], tail}] =
         std::min(flood.unrecorded, most_unrecorded);
   }
+}
+
+batch::Fall Track::fall_of(const Group& group, Stage stage, const Sighting& sighting) const {
+  const Remark* remark = remark_on(blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
+  if (remark == nullptr) return {};
+  // Records that share a stamp share a remark.
+  return {remark->fall.hops, std::min<uint8_t>(remark->fall.copies, sighting.copies)};
 }
 
 uint32_t Track::unrecorded(const Sighting& sighting) const {

@@ -71,7 +71,8 @@ void CheckTies::tie(uint32_t sender, uint32_t arrival, Time delay) {
 }
 
 std::optional<CheckTies> CheckTies::find(std::span<const Passage> senders, std::span<const Passage> arrivals,
-                                         const PairingRules& rules, Spread neighbours) {
+                                         const PairingRules& rules, Spread neighbours,
+                                         const std::function<bool(const Passage&)>& may_be_twins) {
   if (senders.size() < 2) return std::nullopt;
   const Checks sent = checks_of(senders);
   if (sent.empty()) return std::nullopt;
@@ -93,10 +94,11 @@ std::optional<CheckTies> CheckTies::find(std::span<const Passage> senders, std::
   size_t distinct_arrivals = 0;
   for_each_check(sent, arrived, [&](auto candidates, auto alike) {
     distinct_arrivals += alike.size() == 1 && candidates.size() <= 1 ? 1 : 0;
+    if (candidates.size() != 1) return;
     for (const auto& [check, arrival] : alike) {
-      // Of several arrivals with one check, the first may be that of a twin which passed unseen.
-      if (candidates.size() == 1 && (alike.size() == 1 || !arrivals[arrival].contested))
-        tie_within(rules.delays, candidates, arrival);
+      // If the first of several is in doubt, so is which of them came first.
+      if (alike.size() > 1 && may_be_twins(arrivals[arrival])) return;
+      tie_within(rules.delays, candidates, arrival);
     }
   });
   // Checksums that change on the way still agree now and then by chance.
@@ -118,6 +120,7 @@ std::optional<CheckTies> CheckTies::find(std::span<const Passage> senders, std::
 void CheckTies::complete(const Pairing& others, Pairing& pairing) const {
   pairing.senders.assign(arrival_of_.size(), {});
   pairing.arrivals.assign(arrivals_.size(), Pairing::Arrival::packet);
+  pairing.originals.assign(arrivals_.size(), Pairing::none);
   for (size_t index = 0; index < others.senders.size(); ++index) {
     Pairing::Sender& sender = pairing.senders[other_senders_.origins[index]] = others.senders[index];
     if (sender.arrival != Pairing::none) sender.arrival = other_arrivals_.origins[sender.arrival];
@@ -132,8 +135,8 @@ void CheckTies::complete(const Pairing& others, Pairing& pairing) const {
       pairing.senders[sender] = {Fate::delivered, index, false, arrival.seen_by, arrival.copies, arrival.at};
     } else {
       pairing.senders[sender].duplicates += 1 + arrival.copies;
-      // As a copy, it would be counted under the arrival before it, which may be another packet's.
-      pairing.arrivals[index] = Pairing::Arrival::unclear;
+      pairing.arrivals[index] = Pairing::Arrival::copy;
+      pairing.originals[index] = arrival_of_[sender];
     }
   }
 }

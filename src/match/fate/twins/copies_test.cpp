@@ -91,11 +91,12 @@ TEST(Copies, ARunAtADoublingTapIsNotOnePacket) {
 TEST(Copies, AFewPacketsThatAreLostAndSentAgainAtOnceAreNoCopies) {
   Lab lab;
   lab.add_background();
-  for (uint64_t n = 0; n < 30; ++n) {
-    lab.see("ah", 1s + n * 200ms, {n});
-    lab.cross(1000500us + n * 200ms, 20ms, {n});
+  for (uint64_t n = 0; n < 15; ++n) {
+    lab.see("ah", 1s + n * 400ms, {n});
+    lab.cross(1000500us + n * 400ms, 20ms, {n});
+    lab.cross(1100ms + n * 400ms, 20ms, {100 + n});
   }
-  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 30, .unknown = 30}));
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 30, .unknown = 15}));
 }
 
 TEST(Copies, PacketsThatBothEndsSometimesMirrorAreNotDeliveredTwice) {

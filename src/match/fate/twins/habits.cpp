@@ -17,9 +17,7 @@ constexpr uint32_t convincing_votes = 4;
 constexpr uint32_t mirrored_share = 4;
 /// A packet that is lost and sent again at once looks copied too, but is far rarer than one in this many.
 constexpr size_t copied_share = 16;
-/// Real pairs lose exactly one of the two at most half the time.
 constexpr size_t convincing_copies = 8;
-constexpr size_t copies_for_each_exception = 3;
 
 /// A tap that drops frames leaves fewer copies of many packets. So many of those count as one against its habit.
 constexpr uint32_t overruns_for_a_vote = 16;
@@ -36,6 +34,7 @@ struct FrameVote {
   bool in_a_run = false;  ///< More follow closely.
   bool folded = true;
   bool dropping = false;
+  bool laps = false;
   bool arrives_once = false;
   uint32_t arrived = 0;  ///< Frames at the far stage. Only a run loses some of its own and not others.
 
@@ -60,6 +59,7 @@ struct Ballot {
   uint32_t ayes = 0;
   uint32_t noes = 0;
   uint32_t apart = 0;
+  uint32_t laps = 0;
   uint32_t arrive_once = 0;
   uint32_t arrive_oftener = 0;
   uint32_t arrive_in_part = 0;
@@ -78,6 +78,7 @@ struct Ballot {
       if (vote.frames != frames || vote.in_a_run || (vote.dropping && !vote.folded)) continue;
       ++ayes;
       apart += vote.folded ? 0 : 1;
+      laps += vote.laps ? 1 : 0;
       arrive_once += vote.arrives_once ? 1 : 0;
       arrive_oftener += vote.arrived > 0 && !vote.arrives_once ? 1 : 0;
       arrive_in_part += vote.arrived > 0 && vote.arrived < frames ? 1 : 0;
@@ -165,6 +166,9 @@ std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
     FrameVote& vote = votes.emplace_back(FrameVote{
         .node = block.node, .flow = group.flow, .dropping = blind.find(own.at(), own.at(), overruns) != nullptr});
     vote.count(seen, own);
+    vote.laps = vote.frames > 1 && std::ranges::any_of(seen, [&](const Sighting& one) {
+                  return one.node == own.node && track.fall_of(group, stage, one) != batch::Fall();
+                });
     if (vote.frames > 2) follow_frames(window, group, stage, vote);
     const bool shared = std::ranges::any_of(seen, [&](const Sighting& other) { return other.node != own.node; });
     if (vote.frames == 2 && shared && was_a_run_before(window, group, stage)) vote.frames = 0;
@@ -230,6 +234,9 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
          frames <= most_frames && std::ranges::any_of(votes, [](auto& vote) { return vote.frames > 2; }); ++frames) {
       if (makes_frames(window, stage, votes, node, frames)) habits.copies[node] = frames - 1;
     }
+    if (habits.copies[node] == 0) return;
+    const Ballot usual(votes, only(node), habits.copies[node] + 1);
+    habits.lapping |= 2 * usual.laps > usual.ayes ? only(node) : 0;
   });
 }
 
@@ -315,33 +322,6 @@ Habits habits_of(Window& window, Stage stage) {
   }
   habits.mirror_gap = habits.mirrored ? 2 * widest + in_micros(batch::fold_window) + doubt : habits.spread;
   return habits;
-}
-
-NodeSet probes_that_copy(const Window& window, const Habits& far) {
-  struct Votes {
-    size_t packets = 0;
-    size_t copied = 0;
-    size_t exceptions = 0;
-  };
-  std::array<Votes, node_count> votes;
-  for (const Block& block : window.route.track->blocks(window.from, {window.slots.begin, window.own_slots.end})) {
-    Votes& vote = votes[block.node];
-    vote.packets += block.groups.size();
-    if (!block.has_copies) continue;
-    for_each_group(block.groups, [&](const Group& group) {
-      const auto sent = group.within(window.from, window.slots);
-      if (sent.size() > 1 || sent[0].copies == 0) return;
-      const Sighting* arrival = lone_sighting(group.within(window.to, window.slots), far.mirrored ? far.spread : -1);
-      ++(arrival != nullptr && arrival->copies <= far.copies[arrival->node] ? vote.copied : vote.exceptions);
-    });
-  }
-  NodeSet copying = 0;
-  for_each_node(window.route.stages[window.from], [&](Node node) {
-    const auto [packets, copied, exceptions] = votes[node];
-    if (copied >= convincing_copies + copies_for_each_exception * exceptions && copied * copied_share >= packets)
-      copying |= only(node);
-  });
-  return copying;
 }
 
 }  // namespace sojourn::match

@@ -27,6 +27,7 @@ struct Lag {
 
 struct Habits {
   ExtraFrames copies{};   ///< How many each probe makes of every packet.
+  NodeSet lapping = 0;    ///< Half of these probes' frames have a lower hop limit, and are known for copies by that.
   Time copy_gap = 0;      ///< They follow their packets no later than this.
   bool mirrored = false;  ///< Packets often pass more than one of its probes.
   Time spread = 0;        ///< Two probes' sightings of one packet are no further apart.
@@ -49,9 +50,5 @@ struct Habits {
 
 /// Earlier stages are required if the probes seem to mirror each other, on thin or mixed evidence.
 [[nodiscard]] Habits habits_of(Window& window, Stage stage);
-
-/// The near probes that often see a packet several times at once, when the far stage sees it once. A mirror port does
-/// that to the flows that cross it on several VLANs.
-[[nodiscard]] NodeSet probes_that_copy(const Window& window, const Habits& far);
 
 }  // namespace sojourn::match

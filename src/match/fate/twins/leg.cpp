@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "match/fate/loss/ledger.h"
 #include "match/fate/patience.h"
 #include "match/fate/twins/checks.h"
 #include "match/fate/twins/network_habits.h"
@@ -47,6 +48,22 @@ void untime_the_too_fast(std::span<const Passage> senders, std::span<const Passa
       arrival = Pairing::none;
     }
   }
+}
+
+/// Whether a queue could be a whole number of their beats long.
+bool keeps_a_quick_beat(std::span<const Passage> senders) {
+  return senders.size() >= fewest_in_a_rhythm ||
+         (senders.back().at - senders.front().at > usual_longest_delay && shortest_gap(senders) <= usual_longest_delay);
+}
+
+/// From the delays of another class. A marked stream waits no longer than the rest, unless it is marked to.
+bool may_be_beats_away(std::span<const Passage> senders, const Spread& spread) {
+  constexpr std::array<uint8_t, 3> low_classes{0, 1, 8};
+  return shortest_gap(senders) <= spread.range.most || std::ranges::count(low_classes, +senders[0].sighting->dscp) > 0;
+}
+
+void untime(Pairing& pairing) {
+  for (Pairing::Sender& sender : pairing.senders) sender.arrival = Pairing::none;
 }
 
 PairingRules widest_rules(const Window& window, Stage from, Stage to) {
@@ -179,11 +196,28 @@ const Pairing& Leg::pair(const Group& group, std::span<const Passage> senders, s
     spread = {};
     nodes = 0;
   }
+  // Another class's delays may be any number of beats away from a stream's. They are kept if they fit, but time
+  // nothing.
+  const bool is_foreign = senders.size() >= fewest_in_a_stream && spread.packets >= Spread::fewest &&
+                          keeps_a_quick_beat(senders) && !neighbours_.has_class(senders[0].sighting->dscp);
   doubt_ = mark(group, senders, arrivals, rules, nodes);
+  if (is_foreign && 2 * std::ranges::count(arrivals, true, &Passage::odd) > std::ssize(arrivals)) {
+    spread = {};
+    for (Passage& arrival : arrivals) arrival.odd = false;
+    doubt_ = mark(group, senders, arrivals, rules, 0);
+  }
 
-  const auto ties = CheckTies::find(senders, arrivals, rules, spread);
+  // A stream's arrivals are contested for their times alone, which say less than a check.
+  const auto may_be_twins = [&](const Passage& arrival) {
+    const bool is_stream = rules.senders_known_from != INT64_MIN || senders.size() >= fewest_in_a_rhythm;
+    const DelayRange delays = spread.narrow(rules.delays);
+    return arrival.contested &&
+           (!is_stream || wildcards_.blind().find(arrival.at - delays.most, arrival.at - delays.least) != nullptr);
+  };
+  const auto ties = CheckTies::find(senders, arrivals, rules, spread, may_be_twins);
   if (!ties) {
     pair_by_time(senders, arrivals, rules, spread, pairing_);
+    if (is_foreign && spread.packets > 0 && may_be_beats_away(senders, spread)) untime(pairing_);
     return pairing_;
   }
   spread.include(ties->delays());

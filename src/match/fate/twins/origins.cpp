@@ -238,7 +238,7 @@ bool Origins::twins_mingle(const Group& group, Stage stage) {
     const auto sent = group.within(origin, window_.slots);
     if (sent.empty()) continue;
     if (is_flood(sent)) return true;
-    match::find_passages(sent, sightings[0], survey_.habits(origin), false, passages_);
+    match::find_passages(window_, group, origin, sightings[0], survey_.habits(origin), false, passages_);
     // The gap has room for twice the lag between two copies.
     const Time jitter = origin < stage_count / 2 && stage >= stage_count / 2 ? side_by_side : 0;
     if (shortest_gap(passages_) > std::max(survey_.habits(stage).mirror_gap * 3 / 2, jitter)) return false;

@@ -32,8 +32,7 @@ class Origins {
   [[nodiscard]] bool twins_mingle(const Group& group, Stage stage);
   /// Replaces `passages` with the packets of one kind that passed a stage.
   void find_passages(const Group& group, Stage stage, const Sighting& kind, std::vector<Passage>& passages) {
-    match::find_passages(group.within(stage, window_.slots), kind, survey_.habits(stage), twins_mingle(group, stage),
-                         passages);
+    match::find_passages(window_, group, stage, kind, survey_.habits(stage), twins_mingle(group, stage), passages);
   }
   /// Whether nearly all of a flow's packets pass several of a stage's probes at once.
   [[nodiscard]] bool is_mirrored(Stage stage, FlowId flow);

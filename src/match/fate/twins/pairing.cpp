@@ -24,6 +24,7 @@ class Pairer {
   void run() {
     pairing_.senders.assign(senders_.size(), {});
     pairing_.arrivals.assign(arrivals_.size(), Pairing::Arrival::packet);
+    pairing_.originals.clear();
     find_candidates();
     largest_pairing(any, any, [&](uint32_t sender, uint32_t arrival) { facts_[arrival].owner = sender; });
     for (size_t index = 0; index < facts_.size(); ++index) {

@@ -50,6 +50,8 @@ struct Pairing {
 
   std::vector<Sender> senders;
   std::vector<Arrival> arrivals;
+  /// Empty, or for each arrival the earlier one that its check shows it to be a copy of, if any.
+  std::vector<uint32_t> originals;
 };
 
 /// Whether a copy of any of these can be counted under the last of them.

@@ -11,11 +11,57 @@ constexpr size_t most_records = 1 << 18;
 constexpr size_t most_copies = 1 << 15;
 /// A copy's original is looked for among this many passages, which bounds the work on a flood.
 constexpr size_t most_passages_back = 32;
+/// Of a loop, or of a trip to a firewall and back.
+constexpr Time longest_lap = 1'000'000;
+
+struct Record {
+  const Sighting* sighting;
+  batch::Fall fall;
+};
+
+/// Whether the first of them begins a stream at its hop limit, with nothing in between. The way to the tap has then
+/// become longer.
+bool come_by_a_new_way(std::span<const Record> records) {
+  const Record& first = records.front();
+  for (const auto& [sighting, fall] : records.first(std::min(records.size(), most_passages_back))) {
+    if (sighting->node != first.sighting->node) continue;
+    if (fall.hops != first.fall.hops) return false;
+    if (sighting->at() - first.sighting->at() > copy_spacing) return true;
+  }
+  return false;
+}
 
 class PassageFinder {
  public:
   PassageFinder(const Habits& habits, bool mingle, std::vector<Passage>& passages)
-      : habits_(habits), mingle_(mingle), passages_(passages) {}
+      : habits_(habits), mingle_(mingle), passages_(passages), copies_(habits.copies) {
+    for_each_node(habits.lapping, [&](Node node) { copies_[node] = (copies_[node] - 1) / 2; });
+  }
+
+  /// Adds the first of the records that are left.
+  void add_next(std::span<const Record> records) {
+    const auto& [sighting, fall] = records.front();
+    const bool may_be_lap = fall.hops > entry_falls_[sighting->node] &&
+                            sighting->at() - last_at_[sighting->node] <= longest_lap && !come_by_a_new_way(records);
+    if (may_be_lap && add_laps(*sighting, 1 + sighting->copies)) return;
+    entry_falls_[sighting->node] = fall.hops;
+    for (int frame = 0; frame <= sighting->copies - fall.copies; ++frame) add(*sighting, frame > 0);
+    if (fall.copies > 0) add_laps(*sighting, fall.copies);
+  }
+
+ private:
+  /// Frames with a lower hop limit have been through a router since they last passed. False if none did.
+  bool add_laps(const Sighting& sighting, uint32_t frames) {
+    const std::span recent = std::span(passages_).last(std::min(passages_.size(), most_passages_back));
+    const auto original = std::find_if(recent.rbegin(), recent.rend(), [&](const Passage& earlier) {
+      return (earlier.seen_by & only(sighting.node)) != 0 && !checks_differ(sighting, *earlier.sighting);
+    });
+    if (original == recent.rend()) return false;
+    original->copies += frames;
+    original->is_slow |= sighting.at() - original->at > copy_spacing;
+    last_at_[sighting.node] = sighting.at();
+    return true;
+  }
 
   void add(const Sighting& sighting, bool folded) {
     const NodeSet node = only(sighting.node);
@@ -50,7 +96,7 @@ class PassageFinder {
                            .doubtful = doubtful,
                            .unclear = unclear,
                            .folded = folded});
-      copies_due_.push_back(habits_.copies);
+      copies_due_.push_back(copies_);
       return;
     }
     if ((passages_[original].seen_by & node) != 0) --copies_due_[original][sighting.node];
@@ -58,10 +104,11 @@ class PassageFinder {
     ++passages_[original].copies;
   }
 
- private:
   const Habits& habits_;
   bool mingle_;
   std::vector<Passage>& passages_;
+  ExtraFrames copies_;  // With the packet's own hop limit.
+  std::array<uint8_t, node_count> entry_falls_{};
   std::array<Time, node_count> last_at_{};
   boost::container::small_vector<ExtraFrames, 16> copies_due_;  // For each passage.
 };
@@ -90,18 +137,17 @@ bool is_flood(std::span<const Sighting> sightings) {
 }
 
 void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
-                   std::vector<Passage>& passages) {
-  boost::container::small_vector<const Sighting*, 16> in_order;
+                   std::vector<Passage>& passages, const std::function<batch::Fall(const Sighting&)>& fall_of) {
+  boost::container::small_vector<Record, 16> in_order;
   for (const Sighting& sighting : sightings) {
-    if (same_bytes(sighting, like)) in_order.push_back(&sighting);
+    if (same_bytes(sighting, like)) in_order.push_back({&sighting, fall_of ? fall_of(sighting) : batch::Fall()});
   }
-  const auto place = [](const Sighting* sighting) { return std::pair(sighting->at(), sighting); };
+  const auto place = [](const Record& record) { return std::pair(record.sighting->at(), record.sighting); };
   if (!std::ranges::is_sorted(in_order, {}, place)) std::ranges::sort(in_order, {}, place);
   passages.clear();
   PassageFinder finder(habits, mingle, passages);
-  for (const Sighting* sighting : in_order) {
-    for (int frame = 0; frame <= sighting->copies; ++frame) finder.add(*sighting, frame > 0);
-  }
+  for (std::span<const Record> left(in_order.data(), in_order.size()); !left.empty(); left = left.subspan(1))
+    finder.add_next(left);
 }
 
 }  // namespace sojourn::match

@@ -16,6 +16,7 @@ struct Passage {
   const Sighting* sighting = nullptr;
   NodeSet seen_by = 0;
   uint32_t copies = 0;    ///< Sightings that are known to be copies of it.
+  bool is_slow = false;   ///< One of those came over copy_spacing later.
   bool doubtful = false;  ///< It may be a copy of the passage before it.
   bool unclear = false;   ///< Nothing can tell it from a copy.
   bool folded = false;    ///< It has no stamp of its own, and passed within the fold window after `at`.
@@ -60,6 +61,13 @@ using FlowSet = boost::unordered_flat_set<FlowId>;
 /// In order of time. Leaves out the sightings whose bytes differ from `like`. If twins `mingle`, no probe's
 /// sighting is known for a copy of another's.
 void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
-                   std::vector<Passage>& passages);
+                   std::vector<Passage>& passages, const std::function<batch::Fall(const Sighting&)>& fall_of = {});
+
+/// Of a stage's sightings in the window.
+inline void find_passages(const Window& window, const Group& group, Stage stage, const Sighting& like,
+                          const Habits& habits, bool mingle, std::vector<Passage>& passages) {
+  find_passages(group.within(stage, window.slots), like, habits, mingle, passages,
+                [&](const Sighting& sighting) { return window.route.track->fall_of(group, stage, sighting); });
+}
 
 }  // namespace sojourn::match

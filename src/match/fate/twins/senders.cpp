@@ -20,33 +20,31 @@ bool are_mirror_images(const Habits& habits, std::span<const Passage> senders) {
          senders.back().at - senders.front().at <= *habits.at_once;
 }
 
-/// A doubling tap's copies have been set aside already.
-bool are_one_taps_copies(Survey& survey, const Habits& habits, std::span<const Passage> senders) {
-  const NodeSet probe = senders[0].seen_by;
-  return nodes_of(senders) == probe && senders.back().at - senders[0].at <= in_micros(batch::fold_window) &&
-         habits.copies[senders[0].sighting->node] == 0 && (survey.copying_probes() & probe) != 0;
-}
-
 /// No earlier stage can tell the first one's copies from packets, so the far stage is asked.
-void drop_copies_at_first_stage(const Window& window, Survey& survey, Origins& origins, FlowId flow,
+void drop_copies_at_first_stage(const Window& window, Survey& survey, Origins& origins, const Group& group,
                                 std::span<const Passage> arrivals, std::vector<Passage>& senders) {
   const Habits& habits = survey.habits(window.from);
-  const bool are_images = are_mirror_images(habits, senders) && !survey.sends_runs(window.from, flow) &&
-                          (arrivals.size() < 2 || origins.is_mirrored(window.from, flow));
-  if (are_images || (arrivals.size() < 2 && are_one_taps_copies(survey, habits, senders))) keep_the_first(senders);
+  const bool are_images = are_mirror_images(habits, senders) && !survey.sends_runs(window.from, group.flow) &&
+                          (arrivals.size() < 2 || origins.is_mirrored(window.from, group.flow));
+  if (are_images) return static_cast<void>(keep_the_first(senders));
+  if (Doubling::may_explain(senders)) survey.doubling().sort_out(group, arrivals, senders);
 }
 
 /// Repeats that an earlier stage saw only once were made on the way. Returns how far they trail, with some room.
 Time drop_copies_made_upstream(const Pairing& upstream, bool may_be_twins, std::vector<Passage>& senders) {
   Time echo = 0;
   size_t kept = 0;
+  std::vector<size_t> places(upstream.originals.size());
   for (size_t index = 0; index < senders.size(); ++index) {
     const Passage sender = senders[index];
     if (upstream.arrivals[index] == Pairing::Arrival::copy && !may_be_twins) {
-      echo = std::max(echo, sender.at - senders[kept - 1].at + copy_spacing);
-      if (share_a_row(std::span(senders).first(kept))) senders[kept - 1].copies += 1 + sender.copies;
+      const bool is_named = !places.empty() && upstream.originals[index] != Pairing::none;
+      Passage& original = senders[is_named ? places[upstream.originals[index]] : kept - 1];
+      if (!is_named) echo = std::max(echo, sender.at - original.at + copy_spacing);
+      if (is_named || share_a_row(std::span(senders).first(kept))) original.copies += 1 + sender.copies;
       continue;
     }
+    if (!places.empty()) places[index] = kept;
     senders[kept] = sender;
     senders[kept++].unclear |= upstream.arrivals[index] != Pairing::Arrival::packet;
   }
@@ -145,7 +143,7 @@ Time find_senders(Window& window, Survey& survey, Origins& origins, const Group&
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
     doubt_repeats(senders);
   } else {
-    drop_copies_at_first_stage(window, survey, origins, group.flow, arrivals, senders);
+    drop_copies_at_first_stage(window, survey, origins, group, arrivals, senders);
   }
   const bool may_be_images =
       std::popcount(nodes_of(arrivals)) > 1 || (earlier.empty() && !survey.habits(window.from).at_once);

@@ -3,6 +3,7 @@
 
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/strangers.h"
+#include "match/fate/twins/doubling.h"
 #include "match/fate/twins/leaks.h"
 #include "match/fate/twins/leg.h"
 
@@ -18,10 +19,10 @@ class Survey {
     return *habits_[stage];
   }
 
-  /// Of the near stage.
-  NodeSet copying_probes() {
-    if (!copying_) copying_ = probes_that_copy(window_, habits(window_.to));
-    return *copying_;
+  /// The near stage must be the first.
+  const Doubling& doubling() {
+    if (!doubling_) doubling_.emplace(window_, *this);
+    return *doubling_;
   }
 
   /// Whether the flow is seen to send runs of identical packets too close for a stage's probes to stamp apart.
@@ -68,7 +69,7 @@ class Survey {
   const std::vector<PlainPacket>& extremes_;
   std::array<std::optional<Habits>, stage_count> habits_;
   std::array<std::optional<FlowSet>, stage_count> runs_;
-  std::optional<NodeSet> copying_;
+  std::optional<Doubling> doubling_;
   std::optional<bool> clocks_may_lie_;
   std::optional<bool> has_stragglers_;
   std::map<std::pair<Stage, Stage>, Leaks> leaks_;

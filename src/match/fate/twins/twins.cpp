@@ -91,6 +91,8 @@ void TwinFollower::follow_kind(const Group& group, const Sighting& kind) {
     if (pairing.arrivals[index] == Pairing::Arrival::copy && !arrivals_[index].unclear)
       patience_.await_the_whole_wait();
   }
+  // What passed again so late may yet turn out to be another packet.
+  if (std::ranges::any_of(senders_, &Passage::is_slow)) patience_.await_the_whole_wait();
   const size_t first = packets_.size();
   add_packets(group, pairing);
   const std::span added = std::span(packets_).subspan(first);

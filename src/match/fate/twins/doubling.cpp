@@ -1,0 +1,330 @@
+#include "match/fate/twins/doubling.h"
+
+#include "match/fate/twins/survey.h"
+
+namespace sojourn::match {
+namespace {
+
+/// Of a queue between two sightings.
+constexpr Time longest_gap = 500'000;
+/// No sender's timer is shorter, and few are shorter than usual_longest_echo.
+constexpr Time quickest_timeout = 10'000;
+constexpr size_t most_records = 16;
+constexpr size_t enough_packets = 256;
+constexpr size_t convincing_packets = 8;
+constexpr size_t convincing_votes = 4;
+/// A tap may miss a frame, and the network may copy a packet.
+constexpr size_t votes_for_an_exception = 3;
+
+struct Frames {
+  uint32_t count = 0;
+  Time first = INT64_MAX;
+  Time last = INT64_MIN;
+  Node first_node = 0;
+
+  explicit Frames(std::span<const Sighting> sightings) {
+    for (const Sighting& sighting : sightings) {
+      count += 1 + sighting.copies;
+      if (sighting.at() < first) first_node = sighting.node;
+      first = std::min(first, sighting.at());
+      last = std::max(last, sighting.at());
+    }
+  }
+};
+
+/// Whether so many pairs would not lose just one packet each, at any rate of loss.
+bool is_no_loss(size_t once, size_t twice, size_t never) {
+  return once >= votes_for_an_exception * twice && once * once >= 16 * twice * never + 4 * never;
+}
+
+size_t packets_at(Window& window, Survey& survey, const Group& group, Stage stage) {
+  const auto sightings = group.within(stage, window.slots);
+  if (sightings.empty() || (sightings.size() == 1 && sightings[0].copies == 0) || sightings.size() > most_records)
+    return sightings.size();
+  std::vector<Passage> passages;
+  find_passages(window, group, stage, sightings[0], survey.habits(stage), false, passages);
+  return passages.size();
+}
+
+/// By the far stage, or by the next one if that has fewer: the far site may be tapped like the near one.
+size_t arrivals_of(Window& window, Survey& survey, const Group& group) {
+  const size_t far = packets_at(window, survey, group, window.to);
+  const Stage next = window.from + 1;
+  if (far == 1 || next == window.to || group.within(window.from, window.slots).size() < 2 || !window.require(next))
+    return far;
+  const size_t between = packets_at(window, survey, group, next);
+  return far == 0 ? between : between == 0 ? far : std::min(far, between);
+}
+
+/// Visits (group, frames) for the block's groups that are first seen in it, are few, and have had time to arrive.
+void for_each_short_group(const Window& window, const Block& block, auto&& wanted, auto&& visit) {
+  const Time end = std::max(time_of(window.own_slots.end), window.end() - longest_gap - window.slack);
+  for_each_group(block.groups, [&](const Group& group) {
+    if (!wanted(group)) return;
+    const auto near = group.within(window.from, window.slots);
+    if (!block.holds(near[0]) || near.size() > most_records || is_flood(near)) return;
+    const auto is_other = [&](const Sighting& one) { return checks_differ(one, near[0]) || !same_bytes(one, near[0]); };
+    const Frames frames(near);
+    if (frames.last < end && frames.last - frames.first <= longest_gap && std::ranges::none_of(near, is_other))
+      visit(group, frames);
+  });
+}
+
+/// The window's first slot may hold the rest of what began before it.
+std::span<const Block> blocks_to_survey(const Window& window) {
+  return window.route.track->blocks(window.from, {window.slots.begin + 1, window.slots.end});
+}
+
+void include(Pattern& pattern, const Frames& frames) {
+  const Time gap = frames.last - frames.first;
+  pattern = {frames.count,
+             {std::min(pattern.gaps.least, gap), std::max(pattern.gaps.most, gap)},
+             pattern.firsts | only(frames.first_node)};
+}
+
+/// Makes one packet of the senders that fit a pattern. A few examples show only part of its gaps.
+void merge(const Pattern& pattern, std::vector<Passage>& senders) {
+  uint32_t frames = 0;
+  for (const Passage& sender : senders) frames += 1 + sender.copies;
+  const Time longest = std::min(2 * pattern.gaps.most + in_micros(batch::fold_window), longest_gap);
+  const Time shortest = frames > pattern.frames ? pattern.gaps.least / 2 - in_micros(batch::fold_window) : 0;
+  const auto may_trail = [&](const Passage& earlier, const Passage& later) {
+    return shortest <= later.at - earlier.at && later.at - earlier.at <= longest &&
+           !checks_differ(*earlier.sighting, *later.sighting);
+  };
+  size_t kept = 0;
+  for (const Passage& sender : senders) {
+    const auto is_original = [&](const Passage& earlier) {
+      return may_trail(earlier, sender) && earlier.copies + sender.copies + 2 <= pattern.frames &&
+             (frames <= pattern.frames || (pattern.firsts & only(earlier.sighting->node)) != 0);
+    };
+    const std::span recent = std::span(senders).first(kept).last(std::min(kept, most_records));
+    const auto original = std::ranges::find_if(recent, is_original);
+    if (original == recent.end()) {
+      senders[kept++] = sender;
+      continue;
+    }
+    original->copies += 1 + sender.copies;
+    original->seen_by |= sender.seen_by;
+    original->is_slow |= sender.at - original->at > copy_spacing;
+  }
+  if (kept == senders.size()) return;
+  senders.resize(kept);
+  for (size_t index = 1; index < kept; ++index) {
+    Passage& sender = senders[index];
+    const Time apart = sender.at - senders[index - 1].at;
+    // The frames of close twins mingle, so a later twin's first one is not known.
+    sender.folded |= apart <= longest && !checks_differ(*senders[index - 1].sighting, *sender.sighting);
+    sender.doubtful &= apart <= copy_spacing;
+    sender.unclear &= apart <= in_micros(batch::fold_window) || sender.copies == 0;
+  }
+}
+
+/// A stream has no other packets to vote on it, but shows a pattern by itself if it leaves in pairs and they do not
+/// arrive in pairs.
+Pattern pattern_of_stream(std::span<const Passage> senders, std::span<const Passage> arrivals) {
+  const Time beat = 2 * (senders.back().at - senders.front().at) / (std::ssize(senders) - 1);
+  const auto are_close = [&](const Passage& a, const Passage& b) { return 5 * (b.at - a.at) < 2 * beat; };
+  Pattern pattern;
+  size_t pairs = 0;
+  for (size_t index = 1; index < senders.size(); ++index) {
+    const Passage& first = senders[index - 1];
+    if (!are_close(first, senders[index]) || checks_differ(*first.sighting, *senders[index].sighting)) continue;
+    const Time gap = senders[index].at - first.at;
+    pattern = {2 + first.copies + senders[index].copies,
+               {0, std::max(pattern.gaps.most, gap)},
+               pattern.firsts | only(first.sighting->node)};
+    ++pairs;
+    ++index;
+  }
+  size_t twice = 0;
+  for (size_t index = 1; index < arrivals.size(); ++index)
+    twice += are_close(arrivals[index - 1], arrivals[index]) ? 1 : 0;
+  const size_t once = arrivals.size() - std::min(arrivals.size(), 2 * twice);
+  const bool is_in_pairs = senders.size() - 2 * pairs <= 2 + pairs / convincing_packets;
+  return is_in_pairs && once >= convincing_packets && 4 * once >= 3 * pairs && once >= convincing_packets * twice
+             ? pattern
+             : Pattern();
+}
+
+}  // namespace
+
+/// Frames of the same bytes that the tap's own habits do not make one packet.
+struct Doubling::Repeat {
+  const Group* group;
+  Frames frames;
+  size_t arrivals;
+
+  [[nodiscard]] Time gap() const { return frames.last - frames.first; }
+};
+
+bool Doubling::Flow::may_be_doubled() const {
+  return votes.ayes >= votes_for_an_exception * votes.noes &&
+         (arrived[1] == 0 || is_no_loss(arrived[1], arrived[2], arrived[0]));
+}
+
+Doubling::Doubling(Window& window, Survey& survey) {
+  std::vector<Blindness> blind = window.blindness(window.from, window.slots);
+  std::erase_if(blind, std::not_fn(drops_frames));
+  overruns_ = Spells(std::move(blind));
+  std::vector<Repeat> repeats;
+  for (const Block& block : blocks_to_survey(window)) {
+    const auto is_repeated = [&](const Group& group) {
+      return block.has_copies || (group.crowded >> window.from & 1) != 0;
+    };
+    for_each_short_group(window, block, is_repeated, [&](const Group& group, const Frames& frames) {
+      if (frames.count > 1 && overruns_.find(frames.first, frames.last) == nullptr &&
+          packets_at(window, survey, group, window.from) > 1)
+        repeats.push_back({&group, frames, arrivals_of(window, survey, group)});
+    });
+  }
+  if (std::ranges::count(repeats, 1, &Repeat::arrivals) == 0) return;
+  std::ranges::sort(repeats, {},
+                    [](const Repeat& one) { return std::tuple(one.gap(), one.frames.first, one.group->key); });
+  for (const Repeat& repeat : repeats) {
+    Pattern& pattern = flows_[repeat.group->flow].pattern;
+    if (repeat.arrivals != 1 || (pattern.frames != 0 && repeat.frames.count > pattern.frames)) continue;
+    if (repeat.frames.count < pattern.frames) pattern = {};
+    include(pattern, repeat.frames);
+  }
+  for (const Repeat& repeat : repeats) {
+    Flow& flow = flows_.at(repeat.group->flow);
+    if (repeat.frames.count <= std::max(flow.pattern.frames, 2U)) ++flow.arrived[std::min<size_t>(repeat.arrivals, 2)];
+  }
+  take_votes(window, survey, repeats);
+  find_usual_pattern(repeats);
+  find_quick_gap(window, repeats);
+}
+
+/// One outage takes all of a flow's packets too, so the voters are those that left outside a repeat's gap.
+void Doubling::take_votes(Window& window, Survey& survey, std::span<const Repeat> repeats) {
+  struct Voter {
+    Time first;
+    Time last;
+    bool is_doubled;
+  };
+  boost::unordered_flat_map<FlowId, std::vector<Voter>> voters;
+  const auto has_repeats = [&](const Group& group) { return flows_.contains(group.flow); };
+  for (const Block& block : blocks_to_survey(window)) {
+    for_each_short_group(window, block, has_repeats, [&](const Group& group, const Frames& frames) {
+      const uint32_t usual = std::max(flows_.at(group.flow).pattern.frames, 2U);
+      const size_t arrivals = frames.count < usual ? 1 : arrivals_of(window, survey, group);
+      if (arrivals > 0 && overruns_.find(frames.first, frames.last) == nullptr)
+        voters[group.flow].push_back({frames.first, frames.last, frames.count >= usual * arrivals});
+    });
+  }
+  for (auto& [flow, its] : voters)
+    std::ranges::sort(its, {}, [](const Voter& one) { return std::tuple(one.first, one.last, one.is_doubled); });
+  for (const Repeat& repeat : repeats) {
+    const std::vector<Voter>& its = voters[repeat.group->flow];
+    Votes& votes = (findings_[repeat.group->key] = {.arrivals = repeat.arrivals}).votes;
+    const auto next = std::ranges::upper_bound(its, repeat.frames.last, {}, &Voter::first);
+    const auto earlier =
+        std::make_reverse_iterator(std::ranges::lower_bound(its, repeat.frames.first, {}, &Voter::first));
+    const auto before =
+        std::find_if(earlier, its.rend(), [&](const Voter& one) { return one.last < repeat.frames.first; });
+    if (next != its.end()) ++(next->is_doubled ? votes.ayes : votes.noes);
+    if (before != its.rend()) ++(before->is_doubled ? votes.ayes : votes.noes);
+    Flow& flow = flows_.at(repeat.group->flow);
+    if (repeat.arrivals != 1 || repeat.frames.count != flow.pattern.frames) continue;
+    flow.votes = {flow.votes.ayes + votes.ayes, flow.votes.noes + votes.noes};
+  }
+}
+
+/// Retransmissions take longer than copies, so the pattern's gaps end where the votes stand best.
+void Doubling::find_usual_pattern(std::span<const Repeat> repeats) {
+  Pattern pattern;
+  int64_t lead = 0;
+  int64_t best = 2 * convincing_votes - 1;
+  for (const Repeat& repeat : repeats) {
+    const Flow& flow = flows_.at(repeat.group->flow);
+    if (repeat.arrivals != 1 || repeat.frames.count != flow.pattern.frames) continue;
+    const auto [ayes, noes] = findings_.at(repeat.group->key).votes;
+    const bool is_alike = ayes > 0 && (pattern.frames == 0 || pattern.frames == repeat.frames.count);
+    // A way's first packet and its last have one vote each against them.
+    if (is_alike) include(pattern, repeat.frames);
+    lead += is_alike ? static_cast<int64_t>(ayes) - static_cast<int64_t>(noes) : -static_cast<int64_t>(2 * noes);
+    if (lead <= best) continue;
+    best = lead;
+    usual_ = pattern;
+  }
+}
+
+/// For flows that are too quiet to vote.
+void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
+  const auto blocks = window.route.track->blocks(window.from, {window.slots.begin + 1, window.own_slots.end});
+  const auto are_copies = [&](Time gap, size_t other_losses) {
+    const std::span quick(repeats.begin(), std::ranges::upper_bound(repeats, gap, {}, &Repeat::gap));
+    const size_t once = std::ranges::count(quick, 1, &Repeat::arrivals);
+    const size_t never = std::ranges::count(quick, 0, &Repeat::arrivals);
+    const size_t losses = other_losses + std::ranges::count(repeats.subspan(quick.size()), 1, &Repeat::arrivals);
+    const size_t enough =
+        once * 2 * convincing_packets >= records_in(blocks) ? convincing_votes : 2 * convincing_packets;
+    return once >= enough + votes_for_an_exception * losses && is_no_loss(once, quick.size() - once - never, never);
+  };
+  size_t sampled = 1;
+  size_t missing = 0;
+  for_each_sample(blocks, enough_packets, [&](const Group& group, const Block&) {
+    ++sampled;
+    missing += group.within(window.to, window.slots).empty() ? 1 : 0;
+  });
+  const auto longest_within = [&](Time round_trip) {
+    const Time slower = std::min(round_trip, usual_longest_echo);
+    const Time quick = std::min(round_trip, quickest_timeout);
+    return are_copies(slower, missing * records_in(blocks) / sampled) ? slower : are_copies(quick, 0) ? quick : -1;
+  };
+  // A duplicate acknowledgement can make a sender repeat itself sooner than any timer.
+  const Stage last = std::bit_width(window.route.track->stages()) - 1;
+  if (longest_within(INT64_MAX) < 0 || !window.require(last)) return;
+  const Time slack = window.axis_error(window.from).largest + window.axis_error(last).largest;
+  Spread trips;
+  for (const Repeat& repeat : repeats) {
+    const Frames far(repeat.group->within(last, window.slots));
+    if (repeat.arrivals == 1 && far.count > 0 && far.first + slack >= repeat.frames.last)
+      trips.include(far.first - repeat.frames.last - slack);
+  }
+  quick_gap_ = longest_within(std::max(in_micros(batch::fold_window), trips.packets > 0 ? 2 * trips.range.least : 0));
+}
+
+bool Doubling::may_explain(std::span<const Passage> senders) { return shortest_gap(senders) <= longest_gap; }
+
+void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, std::vector<Passage>& senders) const {
+  if (senders.size() > most_records) {
+    if (const Pattern own = pattern_of_stream(senders, arrivals); own.frames > 0) {
+      merge(own, senders);
+      // A copy that trails by most of a beat seems to lead the next packet.
+      const Time beat = (senders.back().at - senders.front().at) / std::ssize(senders);
+      for (Passage& sender : senders) sender.folded |= beat < 8 * own.gaps.most;
+      return;
+    }
+  } else if (overruns_.find(senders.front().at, senders.back().at) != nullptr) {
+    return;
+  }
+  const auto known = flows_.find(group.flow);
+  const Flow flow = known != flows_.end() ? known->second : Flow();
+  const auto found = findings_.find(group.key);
+  const auto [votes, arrived] = found != findings_.end() ? found->second : Finding{flow.votes, arrivals.size()};
+  const Time gap = senders.back().at - senders.front().at;
+  uint32_t frames = 0;
+  for (const Passage& sender : senders) frames += 1 + sender.copies;
+
+  const bool is_plausible =
+      votes.ayes >= votes.noes && flow.votes.ayes >= flow.votes.noes && (flow.arrived[2] == 0 || flow.may_be_doubled());
+  if (is_plausible && flow.may_be_doubled() && flow.votes.ayes >= 2 * convincing_packets) {
+    Pattern pattern = flow.pattern;
+    pattern.gaps = {std::min(pattern.gaps.least, usual_.gaps.least), std::max(pattern.gaps.most, usual_.gaps.most)};
+    merge(pattern, senders);
+  } else if (is_plausible && usual_.frames > 0 && (flow.votes.noes == 0 || flow.votes.ayes > flow.votes.noes)) {
+    // With no votes, only its own arrivals show whether it takes the way of the others.
+    const bool fits = senders.size() > most_records ? arrived > 0 && 2 * frames > (2 * usual_.frames - 1) * arrived
+                                                    : frames >= usual_.frames * arrived;
+    if (votes.ayes > votes.noes || fits) merge(usual_, senders);
+  }
+  if (senders.size() < 2 || senders.size() > most_records || arrived > 1) return;
+  if (gap <= quick_gap_) return merge({frames, {0, gap}}, senders);
+  if (arrived == 1 && is_plausible && frames == flow.pattern.frames && (gap < quickest_timeout || votes.ayes > 1)) {
+    for (Passage& sender : std::span(senders).subspan(1)) sender.doubtful = sender.unclear = true;
+  }
+}
+
+}  // namespace sojourn::match

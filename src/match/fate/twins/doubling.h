@@ -1,0 +1,69 @@
+// Repeats at the first stage that keep their hop limit, and yet are one packet: it passed two taps in a row, or one tap
+// on both sides of a queue or a bridge. No earlier stage can tell, so later ones are asked.
+//
+// Such repeats arrive once. So do a lost packet and its retransmission, but then the flow's next packet gets through
+// at its first try, while a way through the site takes them all. And no retransmission beats the round trip.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "match/fate/spells.h"
+#include "match/fate/twins/passage.h"
+
+namespace sojourn::match {
+
+class Survey;
+
+/// How the first stage sees one packet.
+struct Pattern {
+  uint32_t frames = 0;            ///< 0 if that is not known.
+  DelayRange gaps{INT64_MAX, 0};  ///< From the first frame to the last.
+  NodeSet firsts = 0;             ///< Where the first one passes.
+};
+
+class Doubling {
+ public:
+  /// Later stages are required if the first has repeats that they could explain.
+  Doubling(Window& window, Survey& survey);
+
+  /// False if sort_out() would leave them as they are.
+  [[nodiscard]] static bool may_explain(std::span<const Passage> senders);
+  /// Makes copies of the senders that are, and unclear those that may well be.
+  void sort_out(const Group& group, std::span<const Passage> arrivals, std::vector<Passage>& senders) const;
+
+ private:
+  /// What the packets before and after some repeats say: whether they had as many frames for each arrival.
+  struct Votes {
+    size_t ayes = 0;
+    size_t noes = 0;
+  };
+  struct Repeat;
+  /// On one repeat.
+  struct Finding {
+    Votes votes;
+    size_t arrivals = 0;
+  };
+  /// A flow that has repeats.
+  struct Flow {
+    Pattern pattern;  ///< Of those that arrive once.
+    Votes votes;
+    std::array<size_t, 3> arrived{};  ///< Its repeats that did so never, once and more often.
+
+    [[nodiscard]] bool may_be_doubled() const;
+  };
+
+  void take_votes(Window& window, Survey& survey, std::span<const Repeat> repeats);
+  void find_usual_pattern(std::span<const Repeat> repeats);
+  void find_quick_gap(Window& window, std::span<const Repeat> repeats);
+
+  /// Twins that each lose a frame there look like one packet.
+  Spells overruns_;
+  boost::unordered_flat_map<FlowId, Flow> flows_;
+  boost::unordered_flat_map<uint64_t, Finding> findings_;  // By the group's key.
+  /// What the flows show together, for those with too few packets of their own.
+  Pattern usual_;
+  /// Repeats this close arrive once as a rule, whatever their flows do. Negative if they do not.
+  Time quick_gap_ = -1;
+};
+
+}  // namespace sojourn::match
