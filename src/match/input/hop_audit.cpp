@@ -83,13 +83,50 @@ void for_each_unshared(const Window& window, NodeSet nodes, NodeSet others, batc
   });
 }
 
-/// Its samples: those that only the other stage lists, only the audited one, and both.
-struct Host {
+/// A host's or a flow's samples: those that only the other stage lists, only the audited one, and both.
+struct Kin {
   size_t lacked = 0;
   size_t missing = 0;
   size_t shared = 0;
   bool is_counted = false;
+
+  [[nodiscard]] bool passes() const { return shared > 0 && lacked > 2 * missing; }
 };
+
+/// Sorts samples by host or by flow.
+class Kinship {
+ public:
+  using Key = uint32_t (*)(const batch::HopSample&);
+
+  explicit Kinship(Key key) : key_(key) {}
+
+  Kin& of(const batch::HopSample& sample) { return kin_[key_(sample)]; }
+
+  /// Whether the lacked samples keep away from the kin of the shared ones, as a leak would not.
+  [[nodiscard]] bool sets_the_lacked_apart() const {
+    size_t lacked = 0;
+    size_t found = 0;
+    size_t shared = 0;
+    size_t with_kin = 0;
+    for (const auto& [key, kin] : kin_) {
+      lacked += kin.lacked;
+      found += kin.shared > 0 ? kin.lacked : 0;
+      shared += kin.shared;
+      with_kin += kin.shared > 1 ? kin.shared : 0;
+    }
+    return spares_known_flows(lacked, found, static_cast<double>(with_kin) / static_cast<double>(shared + 1));
+  }
+
+ private:
+  Key key_;
+  boost::unordered_flat_map<uint32_t, Kin> kin_;
+};
+
+uint32_t by_host(const batch::HopSample& sample) { return sample.source; }
+/// Samples before version 5 name no flow, and have no kin.
+uint32_t by_flow(const batch::HopSample& sample) {
+  return sample.flow != 0 ? uint32_t{sample.flow} << 16 | sample.source : sample.digest ^ sample.digest >> 32;
+}
 
 void for_each_listed(const Window& window, NodeSet nodes, batch::Direction direction, auto visit) {
   for_each_node(nodes, [&](Node node) {
@@ -115,7 +152,7 @@ NodeSet guilty_among(NodeSet audited, std::span<const Blindness> misses) {
 
 }  // namespace
 
-std::vector<Blindness> audit_hops(const Window& window, Stage stage, Stage sibling) {
+HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
   const NodeSet audited = window.route.stages[stage];
   const NodeSet others = window.route.stages[sibling];
   if (others == 0) return {};
@@ -138,36 +175,53 @@ std::vector<Blindness> audit_hops(const Window& window, Stage stage, Stage sibli
   const size_t misplaced = std::erase_if(lacked, [&](const auto& one) { return listed.contains(one.first.digest); });
   if (misplaced * most_misplaced_one_in > lacked.size()) return {};
 
-  boost::unordered_flat_map<uint16_t, Host> hosts;
-  for (const auto& [sample, miss] : lacked) ++hosts[sample.source].lacked;
+  Kinship hosts(by_host);
+  Kinship flows(by_flow);
+  const auto count = [&](const batch::HopSample& sample, size_t Kin::*kind) {
+    for (Kinship* kinship : {&hosts, &flows}) ++(kinship->of(sample).*kind);
+  };
+  for (const auto& [sample, miss] : lacked) count(sample, &Kin::lacked);
   size_t missing = 0;
   for_each_unshared(window, audited, others, direction, [&](const Held&, const Unshared& one) {
     ++missing;
-    if (const auto host = hosts.find(one.sample.source); host != hosts.end()) ++host->second.missing;
+    count(one.sample, &Kin::missing);
   });
   // More than loss would leave, and as many as are lacking, are rewritten.
   if (lacked.size() <= missing && missing * most_lost_one_in > listed.size()) return {};
+  size_t shared = 0;
   for_each_listed(window, others, direction, [&](const batch::HopSample& sample) {
-    if (const auto host = hosts.find(sample.source); host != hosts.end())
-      host->second.shared += listed.erase(sample.digest);
+    if (listed.erase(sample.digest) == 0) return;
+    ++shared;
+    count(sample, &Kin::shared);
   });
 
-  std::vector<Blindness> misses;
+  HopAudit audit;
   std::vector<Blindness> of_known_hosts;
   for (const auto& [sample, miss] : lacked) {
-    Host& host = hosts.at(sample.source);
-    if (2 * host.shared > host.lacked && host.lacked > 2 * host.missing) of_known_hosts.push_back(miss);
+    Kin& host = hosts.of(sample);
+    if (flows.of(sample).passes()) audit.misses.push_back(miss);
+    if (host.passes() && 2 * host.shared > host.lacked) of_known_hosts.push_back(miss);
     // A host that the stage does not list counts once, since it may be a router.
-    if (miss.nodes != 0 || !std::exchange(host.is_counted, true)) misses.push_back(miss);
+    if (miss.nodes != 0 || !std::exchange(host.is_counted, true)) audit.suspected.push_back(miss);
   }
-  const bool stand_out = misses.size() >= least_misses + misses_for_each_missing * missing;
-  const Reason reason =
-      stand_out && is_beyond_chance(misses.size(), missing) ? Reason::tap_missed_packets : Reason::inconclusive;
-  if (!stand_out)
-    misses = of_known_hosts.size() >= least_misses_of_known_hosts ? of_known_hosts : std::vector<Blindness>();
-  const NodeSet guilty = guilty_among(audited, misses);
-  for (Blindness& miss : misses) miss = {miss.begin, miss.end, reason, guilty};
-  return misses;
+  const bool stand_out = audit.suspected.size() >= least_misses + misses_for_each_missing * missing;
+  if (!stand_out) audit.suspected = std::move(of_known_hosts);
+  if (audit.suspected.size() < least_misses_of_known_hosts) return {};
+  audit.share_lacked = static_cast<double>(stand_out ? lacked.size() : audit.suspected.size()) /
+                       static_cast<double>(lacked.size() + shared);
+  const bool are_apart = hosts.sets_the_lacked_apart() || flows.sets_the_lacked_apart();
+  const bool is_proved = stand_out && is_beyond_chance(audit.suspected.size(), missing) && !are_apart &&
+                         audit.misses.size() >= least_misses;
+  if (are_apart) audit.suspected.clear();
+  const NodeSet guilty = guilty_among(audited, are_apart ? audit.misses : audit.suspected);
+  if (audit.misses.size() < least_misses_of_known_hosts) audit.misses.clear();
+  // Once it is known to leak, the others are its misses too.
+  if (is_proved) audit.misses = std::exchange(audit.suspected, {});
+  for (std::vector<Blindness>* some : {&audit.misses, &audit.suspected}) {
+    for (Blindness& miss : *some)
+      miss = {miss.begin, miss.end, is_proved ? Reason::tap_missed_packets : Reason::inconclusive, guilty};
+  }
+  return audit;
 }
 
 }  // namespace sojourn::match

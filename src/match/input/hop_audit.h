@@ -6,7 +6,24 @@
 
 namespace sojourn::match {
 
-/// When `stage` missed packets that went on to its site's other stage. Both must be held for the window.
-[[nodiscard]] std::vector<Blindness> audit_hops(const Window& window, Stage stage, Stage sibling);
+/// A leak takes no notice of flows. So where `share` of all packets are of flows that are seen to pass a tap, about
+/// that share of its `misses` are too. Whether only `found` are, far fewer: they are then other traffic.
+[[nodiscard]] constexpr bool spares_known_flows(size_t misses, size_t found, double share) {
+  // Chance leaves none, where so many are expected, once in 400 times.
+  constexpr size_t telling = 6;
+  return static_cast<double>(misses) * share >= static_cast<double>(telling + 4 * found);
+}
+
+/// When the packets passed that a stage lacks, and its site's other stage has. A tunnel, a load balancer or a
+/// firewall's own answers leave such packets too, but not in flows that pass both.
+struct HopAudit {
+  std::vector<Blindness> misses;     ///< In such flows.
+  std::vector<Blindness> suspected;  ///< In others, though they may be a leak's.
+  /// Of the other stage's packets, those that the stage lacks over the whole window. 0 if they are too few to matter.
+  double share_lacked = 0;
+};
+
+/// Both stages must be held for the window.
+[[nodiscard]] HopAudit audit_hops(const Window& window, Stage stage, Stage sibling);
 
 }  // namespace sojourn::match

@@ -5,6 +5,7 @@
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/caught_signs.h"
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/loss/suspects.h"
 #include "match/fate/strangers.h"
 #include "match/fate/twins/wildcards.h"
 #include "match/input/hop_audit.h"
@@ -93,12 +94,21 @@ std::vector<const Loose*> in_bursts(std::span<const Signs::Sign> signs) {
   return caught;
 }
 
-/// Packets that the near stage and a later one both saw, and the far stage did not.
+/// How many records the far stage has of each flow.
+boost::unordered_flat_map<FlowId, size_t> flows_at_far_stage(const Window& window) {
+  boost::unordered_flat_map<FlowId, size_t> flows;
+  for (const Block& block : window.route.track->blocks(window.to, window.slots))
+    for_each_group(block.groups, [&](const Group& group) { ++flows[group.flow]; });
+  return flows;
+}
+
+/// Packets that the near stage and a later one both saw, and the far stage did not. A tunnel takes whole flows past it.
 void add_passers_by(Window& window, std::vector<Blindness>& misses) {
   const Route& route = window.route;
   const Shedding shedding(*route.track, {window.to}, window.slots);
   const Time spread = copy_spacing + window.slack;
   const SlotRange sent_in{window.witness_slots().begin, window.slots.end};
+  std::vector<std::pair<FlowId, Blindness>> passed;
   route.track->groups().for_each_irregular(
       sent_in, {sent_in.begin - window.slots.begin, spread}, [&](const Group& group) {
         if (!group.within(window.to, window.slots).empty()) return;
@@ -112,9 +122,42 @@ void add_passers_by(Window& window, std::vector<Blindness>& misses) {
           // The later stage may have seen a slow twin, which passed the far one before the window.
           if (!window.require_deep(*route.track, window.to) || !group.within(window.to, window.deep_slots()).empty())
             return;
-          return misses.push_back({sent->at(), later->at(), Reason::tap_missed_packets, route.stages[window.to]});
+          return passed.push_back(
+              {group.flow, {sent->at(), later->at(), Reason::tap_missed_packets, route.stages[window.to]}});
         }
       });
+  if (passed.empty()) return;
+  const auto flows = flows_at_far_stage(window);
+  size_t records = 0;
+  size_t with_kin = 0;
+  for (const auto& [flow, count] : flows) {
+    records += count;
+    with_kin += count > 1 ? count : 0;
+  }
+  const size_t found = std::ranges::count_if(passed, [&](const auto& one) { return flows.contains(one.first); });
+  const bool are_apart =
+      spares_known_flows(passed.size(), found, static_cast<double>(with_kin) / static_cast<double>(records + 1));
+  for (auto& [flow, miss] : passed) {
+    if (found == 0) miss.reason = Reason::inconclusive;
+    if (!are_apart || flows.contains(flow)) misses.push_back(miss);
+  }
+}
+
+/// Whether this lane has so many packets on the hop that a leak of `share` would show in their own flows.
+bool would_show(const Window& window, const Ledger& hop, NodeSet suspects, double share) {
+  std::array<size_t, node_count> followed{};
+  for (const Account& account : hop.accounts()) {
+    const Trail& trail = account.trail;
+    if (trail.matched.empty()) continue;
+    for_each_node(trail.nodes,
+                  [&](Node node) { followed[node] += (trail.matched.size() - 1) / std::popcount(trail.nodes); });
+  }
+  // A probe that this lane's packets do not come by may leak as it likes.
+  const auto arrivals = window.route.track->blocks(window.to, window.slots);
+  return hop.matched() > 0 && std::ranges::all_of(arrivals, [&](const Block& block) {
+           return block.groups.empty() || (suspects & only(block.node)) == 0 ||
+                  spares_known_flows(followed[block.node], 0, share);
+         });
 }
 
 /// A probe with no clock source takes the collectors' time, and is misplaced beside one with a source if that is wrong.
@@ -272,11 +315,59 @@ std::vector<Blindness> misses_within_site(Window& window, const std::function<do
   const Time error = window.axis_error(sibling).largest;
   hop.slack += error;
   if (!share_an_axis(window, sibling, hop)) return misses;
-  std::ranges::copy(audit_hops(window, window.to, sibling), std::back_inserter(misses));
-  if (sibling != window.from && error <= most_slack_within_site &&
-      window.run_alike(route.stages[sibling] | route.stages[window.to], window.slots) && may_show_misses(window, hop))
-    std::ranges::copy(misses_in(window, hop, Ledger(window, hop, hop.slack), share_missing()), back_inserter(misses));
+  const HopAudit audit = audit_hops(window, window.to, sibling);
+  std::ranges::copy(audit.misses, std::back_inserter(misses));
+  bool is_cleared = false;
+  if (error <= most_slack_within_site &&
+      window.run_alike(route.stages[sibling] | route.stages[window.to], window.slots) &&
+      (audit.suspected.empty() ? sibling != window.from && may_show_misses(window, hop) : !shows_a_lie(window, hop))) {
+    const Ledger ledger(window, hop, hop.slack);
+    const std::vector<Blindness> own = misses_in(window, hop, ledger, share_missing());
+    std::ranges::copy(own, std::back_inserter(misses));
+    is_cleared = own.empty() && !audit.suspected.empty() &&
+                 would_show(window, ledger, audit.suspected[0].nodes, audit.share_lacked);
+  }
+  if (!is_cleared) std::ranges::copy(audit.suspected, std::back_inserter(misses));
   return misses;
+}
+
+void excuse_unseen_flows(Window& window, const std::function<Ledger&()>& forth, const Ledger* back,
+                         std::span<Packet> packets) {
+  const Stage sibling = window.to ^ 1;
+  double share = window.require(sibling) ? audit_hops(window, window.to, sibling).share_lacked : 0;
+  if (back != nullptr) {
+    const auto strangers = unexplained_strangers(reverse_stretch(window, window.from, window.to), *back);
+    const size_t lacked = Signs(*back, strangers).of_known_hosts();
+    if (lacked > more_than_strays)
+      share = std::max(share, static_cast<double>(lacked) / static_cast<double>(lacked + back->matched()));
+  }
+  if (share == 0) return;
+  Ledger& ledger = forth();
+  // Ordinary loss takes the last packets of flows no more often than the others. A subnet that gets nothing any more is
+  // cut off or has moved.
+  const Trails subnets(ledger, by_destination_subnet);
+  size_t last_matches = 0;
+  for (const Account& account : ledger.accounts()) last_matches += account.trail.matched.empty() ? 0 : 1;
+  size_t seen = 0;
+  size_t unseen = 0;
+  for (const Loose& one : ledger.missing()) {
+    if (one.account->trail.matched_after(one.at)) {
+      ++seen;
+    } else if (one.account->has_addresses && subnets.of(*one.account).matched_after(one.at)) {
+      ++unseen;
+    }
+  }
+  const double odds = static_cast<double>(seen + 1) / static_cast<double>(ledger.matched() - last_matches + 2);
+  if (!singles_out_flows(unseen, last_matches, odds) ||
+      static_cast<double>(unseen) > like_numbers * share * static_cast<double>(unseen + ledger.matched()))
+    return;
+  for (Packet& packet : packets) {
+    const Time sent = packet.sent->at();
+    // In an outage, other flows do not go on either.
+    if (packet.fate == Fate::missing && (sent < ledger.last_match() || 2 * share > 1) &&
+        !ledger.account_of(packet.group->flow).trail.matched_after(sent))
+      packet.give_up(Reason::inconclusive, window.route.stages[window.to]);
+  }
 }
 
 std::vector<Blindness> spells_around(std::vector<Blindness> misses) {

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "match/input/hop_audit.h"
 #include "packet/numbers.h"
 
 namespace sojourn::match {
@@ -44,6 +45,31 @@ Signs::Signs(const Ledger& ledger, std::span<const Loose* const> unexplained)
   for (const Loose* stranger : unexplained) add(*stranger);
   // Strays from anywhere hit a few known hosts by chance.
   if (of_flows_ == 0 && (signs_.size() <= more_than_strays || 2 * signs_.size() < unexplained_)) signs_.clear();
+  if (spare_known_flows()) std::erase_if(signs_, [](const Sign& sign) { return !sign.is_of_flow; });
+}
+
+bool Signs::spare_known_flows() const {
+  const size_t found = std::ranges::count(signs_, true, &Sign::is_of_flow);
+  if (found == signs_.size()) return false;
+  // Of the packets that crossed meanwhile, those that would have been signs of their flows.
+  const Time from = signs_.front().stranger->at - ledger_.median_delay() - slot_time;
+  const Time to = signs_.back().stranger->at - ledger_.median_delay() + slot_time;
+  size_t crossed = 0;
+  size_t followed = 0;
+  for (const Account& account : ledger_.accounts()) {
+    const Trail& trail = account.trail;
+    if (trail.matched.empty()) continue;
+    crossed += trail.matched_within(from, to);
+    followed += trail.matched_within(from, std::min(to, trail.matched.back() - ledger_.median_delay() - 1));
+  }
+  return spares_known_flows(signs_.size(), found, static_cast<double>(followed) / static_cast<double>(crossed + 1));
+}
+
+size_t Signs::of_known_hosts() const {
+  size_t strangers = 0;
+  for (const auto& [name, host] : hosts_)
+    strangers += host.matched > 0 && like_numbers * host.missing < host.strangers ? host.strangers : 0;
+  return strangers;
 }
 
 void Signs::mark_moved() {
@@ -68,7 +94,8 @@ void Signs::mark_moved() {
 }
 
 void Signs::add(const Loose& stranger) {
-  if (stranger.is_elsewhere) return;
+  // If little else crosses, the few that do are as likely all that a bad tap sees.
+  if (stranger.is_elsewhere && like_numbers * ledger_.matched() > unexplained_) return;
   const Kin& flow = flows_.at(stranger.account);
   if (flow.has_moved) return;
   for (const Kin* kin : {&flow, &std::as_const(hosts_).at(stranger.account->host())}) {
@@ -83,10 +110,10 @@ void Signs::add(const Loose& stranger) {
 }
 
 bool Signs::are_seen_to_end() const {
-  if (signs_.size() < steady_matches) return false;
+  if (std::cmp_less(std::ranges::count(signs_, true, &Sign::is_of_flow), steady_matches)) return false;
   const auto& [last, kin, is_of_flow] = signs_.back();
   // Whoever sends into a tunnel by another way may just have stopped.
-  if (last->account->flow.proto == packet::protocol::esp) return false;
+  if (last->account->flow.proto == packet::protocol::esp || last->is_elsewhere) return false;
   // So few misses give only a rough idea of their rate.
   const Time gap = 2 * (last->at - signs_.front().stranger->at) / std::ssize(signs_);
   if (kin->last_seen <= last->at + std::max(least_calm, gaps_that_end_a_spell * gap)) return false;
@@ -99,15 +126,14 @@ bool Signs::are_seen_to_end() const {
 bool Signs::are_proof() const {
   if (are_seen_to_end()) return true;
   boost::unordered_flat_set<uint64_t> subnets;
-  boost::unordered_flat_set<uint64_t> hosts;
   for (const auto& [stranger, kin, is_of_flow] : signs_) {
     const Account& account = *stranger->account;
-    if (account.flow.proto == packet::protocol::esp || kin->first_seen >= stranger->at - ledger_.delays().least)
+    if (!is_of_flow || stranger->is_elsewhere || account.flow.proto == packet::protocol::esp ||
+        kin->first_seen >= stranger->at - ledger_.delays().least)
       continue;
-    if (account.has_addresses && is_of_flow) subnets.insert(by_source_subnet(account));
-    if (account.has_addresses && !is_of_flow) hosts.insert(account.host());
-    if (subnets.size() > 1 || hosts.size() > more_than_strays ||
-        (is_of_flow && account.trail.matched_within(stranger->at, INT64_MAX) >= steady_matches + 2 * kin->strangers))
+    if (account.has_addresses) subnets.insert(by_source_subnet(account));
+    if (subnets.size() > 1 ||
+        account.trail.matched_within(stranger->at, INT64_MAX) >= steady_matches + 2 * kin->strangers)
       return true;
   }
   return false;

@@ -46,9 +46,11 @@ class Signs {
   /// A host's flows may pass several probes, so only a flow says which of them missed it.
   [[nodiscard]] NodeSet nodes_of_flows() const { return of_flows_; }
   /// Whether only a tap's misses can have left them. A host that moves leaves some while its slow packets still pass,
-  /// and anything may be put into a tunnel or behind a NAT. So it takes a flow that goes on steadily, flows of two
-  /// subnets, several hosts, or a spell that is seen to end.
+  /// anything may be put into a tunnel or behind a NAT, and a firewall answers in any host's name. So it takes a flow
+  /// that goes on steadily, flows of two subnets, or a spell in flows that is seen to end.
   [[nodiscard]] bool are_proof() const;
+  /// The strangers whose hosts pass the first stage unchanged, whatever became of their flows.
+  [[nodiscard]] size_t of_known_hosts() const;
 
  private:
   void for_kin_of(const Account& account, auto visit);
@@ -56,6 +58,7 @@ class Signs {
   void mark_moved();
   void add(const Loose& stranger);
   [[nodiscard]] bool are_seen_to_end() const;
+  [[nodiscard]] bool spare_known_flows() const;
 
   const Ledger& ledger_;
   size_t unexplained_;

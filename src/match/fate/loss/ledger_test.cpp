@@ -113,7 +113,8 @@ void list_outbound(Lab& lab, const std::string& probe, const std::function<bool(
     const Slot slot = batch.header.slot - first_slot_of(start);
     batch.header.records += 1000;
     for (uint64_t n = 0; n < 16; ++n) {
-      const batch::HopSample sample{.digest = n << 16 | (slot & 0xffff), .source = static_cast<uint16_t>(1 + n % 3)};
+      const batch::HopSample sample{
+          .digest = n << 16 | (slot & 0xffff), .source = static_cast<uint16_t>(1 + n % 3), .flow = 1};
       if (!lacks(slot, n)) batch.header.hop_samples.push_back(sample);
     }
   });

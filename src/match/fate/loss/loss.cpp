@@ -159,14 +159,17 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   if (agreement.doubted == 0 && suspects.any()) distrust_around(missed_copies(window, back));
   if (agreement.doubted == 0) excuse_cut_off(window, backward, packets);
 
-  if (agreement.doubted == 0 && suspects.any() &&
-      Ledger::may_have_strangers(window, back, slots_to_audit(window, back), back_lead) &&
-      !backward().strangers().empty()) {
+  const bool has_strange_answers = agreement.doubted == 0 && suspects.any() &&
+                                   Ledger::may_have_strangers(window, back, slots_to_audit(window, back), back_lead) &&
+                                   !backward().strangers().empty();
+  if (has_strange_answers) {
     distrust_around(misses_in(window, back, backward(), share_missing(), &forward()));
     excuse_answered(window, forward(), backward(), packets);
   }
   window.strangers_may_be_late |= !suspected.empty();
   suspects.excuse(std::move(suspected));
+  if (agreement.doubted == 0 && suspects.any())
+    excuse_unseen_flows(window, forward, has_strange_answers ? &backward() : nullptr, packets);
 }
 
 }  // namespace
