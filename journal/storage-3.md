@@ -6,7 +6,7 @@ Found by a model tester. Two sites returned 30 s apart to nearly full disks, and
 
 **Cause.** Any late batch could use the reserve, though the first site's could finish nothing without the second's.
 
-**Fix.** The last two thirds of that room take only what the oldest second reads, in the first stretch of input that waits and in the one that probes can fill. On such a disk a segment is also rewritten as soon as half of it is dead.
+**Fix.** Most of that room now takes only what the oldest second reads, in the first stretch of input that waits and in the one that probes can fill.
 Taking the oldest of each *lane* would be wrong: a lane that does not need the absent site would draw the whole backlog in.
 
 **A first try** gave the last half to the start of *every* stretch, and passed this script. [core-9](core-9.md) with `--etcd` still hung under it.

@@ -248,6 +248,19 @@ TEST_F(InputStoreTest, LeavesRoomForResults) {
   EXPECT_EQ(load(slot - 1).batch(), part_at(slot - 1).batch);
 }
 
+TEST_F(InputStoreTest, AFullDiskFreesWhatTheOldestSecondsLeaveAmongLaterInput) {
+  disk.set_capacity(4'000'000);
+  constexpr Slot apart = 1000;
+  Slot count = 0;
+  while (try_append(part_at(count % 4 * apart + count / 4))) ++count;
+  Needs needs{.any = SlotRange{apart, 4 * apart}, .appends = UINT64_MAX};
+  for (config::SiteId peer = 2; peer < 2 + peer_count; ++peer)
+    needs.lanes[config::Lane::between(own_site, peer)] = needs.any;
+  sweep(needs, 8);
+  EXPECT_LT(opened.store->room(), Room::for_oldest_input);
+  EXPECT_EQ(load(apart + 1).batch(), part_at(apart + 1).batch);
+}
+
 TEST(Inventory, ARunWithManyHolesIsSpentButForWhatIsNeededAndItsEnd) {
   Inventory inventory;
   for (Slot slot = 0; slot < 200; slot += 2) inventory.add({1, 5, all_shards, SlotRange{slot, slot + 1}});

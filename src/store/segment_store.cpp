@@ -17,6 +17,9 @@ namespace {
 
 constexpr uint64_t largest_segment_bytes = 128 << 20;
 constexpr uint64_t largest_reserve_bytes = uint64_t{4} << 30;
+/// Room is freed a segment at a time, and a rewrite takes room first, so a segment is a small part of the reserve.
+constexpr uint64_t segments_in_reserve = 16;
+constexpr uint64_t least_segment_bytes = 16 << 10;
 /// A start checks this much of the newest input, and takes the footers' word for the rest. Reading all of it took 3 s
 /// at the reference load, and minutes after a long outage.
 constexpr uint64_t most_bytes_checked_at_start = 64 << 20;
@@ -32,7 +35,7 @@ constexpr uint64_t sealed_at_age = 3;
 constexpr uint64_t thinned_at_age = 40;
 constexpr uint64_t unread_kept_to_age = 6 * 3600;  // As long as a verdict waits for missing input.
 constexpr size_t most_weighed_per_sweep = 32;
-constexpr size_t most_thinned_per_sweep = 2;
+constexpr size_t most_thinned_per_sweep = 2;  // Or, on a disk that is nearly full, as many bytes as those can have.
 
 struct Segment {
   std::string name;
@@ -42,9 +45,9 @@ struct Segment {
   uint64_t kept_until = 0;
   uint64_t bytes = 0;
   RangeSet slots;
-  std::optional<int64_t> weight;  ///< How many slots of how many lanes needed it when it was last weighed.
-  bool in_doubt = false;          ///< A sync of it has failed.
-  bool partly_unread = false;     ///< At the start, so `slots` may not be all that it holds.
+  std::optional<uint64_t> weight;  ///< How many slots of how many lanes needed it when it was last weighed.
+  bool in_doubt = false;           ///< A sync of it has failed.
+  bool partly_unread = false;      ///< At the start, so `slots` may not be all that it holds.
   bool owes_footer = false;
   bool is_checked_when_opened = true;
   std::shared_ptr<File> file;
@@ -180,7 +183,7 @@ class SegmentStore final : public InputStore {
 
  private:
   Result<> append_to(SegmentPtr& active, std::span<const Parcel> parcels) {
-    if (!active || active->bytes >= largest_segment_bytes) {
+    if (!active || active->bytes >= segment_bytes_) {
       const auto created = create_segment();
       SOJOURN_TRY(created);
       const std::scoped_lock lock(mutex_);
@@ -223,8 +226,9 @@ class SegmentStore final : public InputStore {
   Room measure_room() {
     const uint64_t free = disk_.free_bytes();
     const uint64_t reserve = std::min(largest_reserve_bytes, (free + stored_bytes_) / 3);
+    segment_bytes_ = std::clamp(reserve / segments_in_reserve, least_segment_bytes, largest_segment_bytes);
     if (free > reserve) return room_ = Room::plenty;
-    return room_ = free > reserve * 3 / 4 ? Room::for_late_input
+    return room_ = free > reserve * 7 / 8 ? Room::for_late_input
                    : free > reserve / 4   ? Room::for_oldest_input
                                           : Room::none;
   }
@@ -325,18 +329,25 @@ class SegmentStore final : public InputStore {
   }
 
   /// Weighs segments that never were, or of which half as much is needed as last time, and rewrites those that would
-  /// halve.
+  /// halve. On a disk that is nearly full a smaller gain will do, since nothing else frees room for the oldest input.
   Result<> thin_some(std::vector<SegmentPtr> old, const Needs& needs) {
     if (old.empty()) return {};
     std::ranges::rotate(old, old.begin() + static_cast<ptrdiff_t>(sweeps_ * most_weighed_per_sweep % old.size()));
-    std::ranges::stable_partition(old, [](const SegmentPtr& segment) { return !segment->weight; });
+    const Room room = room_;
+    const bool is_tight = room >= Room::for_oldest_input;
+    std::ranges::stable_partition(old, [&](const SegmentPtr& segment) {
+      return is_tight ? !(segment->slots - needs.any).empty() : !segment->weight;
+    });
+    const auto shrinks = [room, is_tight](uint64_t from, uint64_t to) {
+      return to < from && to <= from - from / (room == Room::none ? 32 : is_tight ? 8 : 2);
+    };
     old.resize(std::min(old.size(), most_weighed_per_sweep));
-    size_t thinned = 0;
+    uint64_t thinned = 0;
     for (const SegmentPtr& segment : old) {
       const Needs own = needs.within(segment->slots);
-      int64_t weight = 0;
+      uint64_t weight = 0;
       for (const auto& [lane, slots] : own.lanes) weight += slots.size();
-      if (segment->weight && weight > *segment->weight / 2) continue;
+      if (segment->weight && !shrinks(*segment->weight, weight)) continue;
       std::unique_lock lock(mutex_);
       SOJOURN_TRY(open(*segment, lock));
       const std::shared_ptr<const File> file = segment->file;
@@ -344,18 +355,18 @@ class SegmentStore final : public InputStore {
       lock.unlock();
       Remnant remnant(*file, *index, own);
       // What fails to read stays. The fault may pass, and otherwise a load must meet it, and report the damage.
-      if (remnant.whole() && (segment->in_doubt || (!index->damaged() && remnant.bytes() <= segment->bytes / 2))) {
+      if (remnant.whole() && (segment->in_doubt || (!index->damaged() && shrinks(segment->bytes, remnant.bytes())))) {
         const Result<> rewritten = rewrite(segment, remnant, weight);
         if (remnant.whole()) SOJOURN_TRY(rewritten);
-        ++thinned;
+        thinned += is_tight ? segment->bytes : largest_segment_bytes;
       }
       segment->weight = weight;
-      if (thinned == most_thinned_per_sweep) break;
+      if (thinned >= most_thinned_per_sweep * largest_segment_bytes) break;
     }
     return {};
   }
 
-  Result<> rewrite(const SegmentPtr& segment, Remnant& remnant, int64_t weight) {
+  Result<> rewrite(const SegmentPtr& segment, Remnant& remnant, uint64_t weight) {
     const auto fresh = create_segment();
     SOJOURN_TRY(fresh);
     const auto copied = remnant.copy_to(*(*fresh)->file);
@@ -376,6 +387,7 @@ class SegmentStore final : public InputStore {
   Disk& disk_;
   RecentLabels recent_;
   std::atomic<uint64_t> stored_bytes_ = 0;
+  std::atomic<uint64_t> segment_bytes_ = largest_segment_bytes;
   std::atomic<uint64_t> moves_ = 0;
   std::atomic<Room> room_ = Room::plenty;
 

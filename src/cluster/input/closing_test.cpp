@@ -183,13 +183,11 @@ TEST(Replay, IsNotWhatAProbeIsThatWasLongOutOfReach) {
   late.started = rig.world.now();
   for (const char* name : {"s0-e", "s0-h", "s1-e"}) rig.go_live(name);
   rig.world.run_for(100s);
-  rig.replay("s1-h", begin - 20, begin - 10);
-  rig.world.run_for(1s);
   late.cut = false;
+  rig.world.run_for(1s);
+  rig.replay("s1-h", begin - 20, begin - 10);
   rig.world.run_for(15s);
-  const auto rows = rig.ask("c1", {.start = begin + 20, .end = begin + 22, .src_site = "s0"}).rows;
-  ASSERT_FALSE(rows.empty());
-  for (const results::Row& row : rows) EXPECT_EQ(row.state, State::final) << row.time;
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), begin + 40);
 }
 
 TEST(FastClock, ClosesNoTimeThatIsYetToComeForARetiredProbe) {
@@ -201,7 +199,7 @@ TEST(FastClock, ClosesNoTimeThatIsYetToComeForARetiredProbe) {
   rig.world.run_for(11min);
   for (auto& [name, probe] : rig.probes) probe.live = false;
   for (const auto& [name, probe] : rig.probes) ASSERT_TRUE(rig.order(order::Retire{name}));
-  rig.world.run_for(3s);
+  rig.world.run_for(4s);
   rig.all_go_live();
   const Second back = rig.now() + 1;
   EXPECT_EQ(rig.await_final("c1", back, back + 8, 20s), "");

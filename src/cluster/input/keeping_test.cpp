@@ -53,7 +53,7 @@ TEST(Keeping, ARenamedSitesLanesFindTheBatchesThatHaveItsOtherName) {
   rig.world.run_for(80s);
   rig.probes["s1-h"].cut = rig.probes["s1-e"].cut = false;
   rig.world.run_for(20s);
-  EXPECT_THAT(unfinished(rig, begin, begin + 60), IsEmpty());
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), begin + 60);
 }
 
 TEST(Keeping, ALostNetworkFileMakesLossUnknownOnlyWhereItHadOtherProbes) {
