@@ -61,6 +61,23 @@ TEST(LongerLossWait, FindsTheInputThatItsFirstSecondsReadBack) {
   EXPECT_EQ(rig.await_final("c1", begin, changed + 10, 130s), "");
 }
 
+TEST(ManyVersions, AreKeptWhileAProbeOwesInputForThem) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  rig.world.run_for(3s);
+  const Second begin = rig.now();
+  rig.probes["s1-h"].cut = true;
+  const auto apply = [&rig](size_t number) {
+    ASSERT_TRUE(rig.order(order::Apply{"next.toml", fmt::format("# {}\n", number) + network_text(2)}));
+    rig.world.run_for(1s);
+  };
+  for (size_t number = 0; number < most_revisions + 6; ++number) apply(number);
+  rig.probes["s1-h"].cut = false;
+  EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 30s), "");
+  apply(0);
+  EXPECT_EQ(rig.servers["c1"].collector->history().size(), most_revisions);
+}
+
 TEST(RemovedProbe, DeliversWhatItCapturedWhileListedAndNothingLater) {
   Rig rig(1, 3, 3);
   rig.all_go_live();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/charter/counters.h"
+#include "cluster/input/needs.h"
 #include "match/matcher.h"
 
 namespace sojourn::cluster {
@@ -22,6 +23,8 @@ constexpr Nanos saving_poll = 10ms;
 constexpr Second revision_lead_seconds = 3;
 /// Until etcd has taken a revision, input goes on being deleted by the old one's reach.
 constexpr Second slow_etcd_seconds = 10;
+/// Versions whose seconds are not yet final are kept beyond the usual number, up to this.
+constexpr size_t most_unfinished_revisions = 4 * most_revisions;
 constexpr Second replay_age_seconds = 24 * 3600;
 /// A restart is quicker than this, and copying a shard is slower.
 constexpr Nanos absent_after = 60s;
@@ -130,7 +133,11 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
                                 first_second_of_revision(*network), text};
     // One that a fast clock dated far ahead must not hold up its successors.
     std::erase_if(revisions, [&](const config::Revision& one) { return one.in_force_from >= next.in_force_from; });
-    if (revisions.size() >= most_revisions) revisions.erase(revisions.begin());
+    const RangeSet needed = work_out_needs(*agreement_.atlas(), intake_, chains_).any;
+    const Slot unfinished = std::min(needed.empty() ? latest_slot : needed.hull().begin, intake_.known_through());
+    while (revisions.size() >= most_unfinished_revisions ||
+           (revisions.size() >= most_revisions && first_slot_of(revisions[1].in_force_from) <= unfinished))
+      revisions.erase(revisions.begin());
     revisions.push_back(next);
     return true;
   };
