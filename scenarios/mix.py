@@ -127,7 +127,7 @@ def stream_faults(chance: Random) -> Faults:
     ]
 
 
-def mix(number: int) -> str:
+def mix(number: int, background: bool = False) -> str:
     chance = Random(number)
     pick = chance.choice
     edges, handoffs = pick([(2, 2)] * 4 + [(1, 1), (1, 0), (0, 2), (1, 2)])
@@ -146,6 +146,8 @@ def mix(number: int) -> str:
         # A probe lists witnesses up to about this rate, so it must see the packets that sampling passes over.
         unkept_apart=rate == 4000,
     )
+    if background and chatter:
+        traffic += f"browsing_per_second = {[300, 8000][number % 2]}\nvpn_per_second = {rate / 200}\n"
     # At 2.5 sampled packets a second, too few follow a step to place it, and steps still give wrong rows.
     faults = path_faults(chance) + tap_faults(chance, may_step=rate > 10 * one_in) + stream_faults(chance)
     probe = f"{pick(SITES)}-{pick(['e1', 'h1', 'h*'])}"
@@ -178,10 +180,11 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("count", type=int)
     parser.add_argument("--first", type=int, default=0, help="the first mix's number, which seeds it")
+    parser.add_argument("--background", action="store_true", help="add internet traffic and a VPN user at each site")
     arguments = parser.parse_args()
     arguments.folder.mkdir(parents=True, exist_ok=True)
     for number in range(arguments.first, arguments.first + arguments.count):
-        (arguments.folder / f"{number}.toml").write_text(mix(number))
+        (arguments.folder / f"{number}.toml").write_text(mix(number, arguments.background))
 
 
 if __name__ == "__main__":

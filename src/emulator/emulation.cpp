@@ -72,6 +72,8 @@ Result<> check_limits(const Scenario& scenario) {
   }
   if (traffic.chatter_gap_ms < least_chatter_gap_ms)
     return fail("`chatter_gap_ms` must be at least {}", least_chatter_gap_ms);
+  if (std::max(traffic.browsing_per_second, traffic.vpn_per_second) * least_chatter_gap_ms > 1e3)
+    return fail("`browsing_per_second` and `vpn_per_second` must be at most {}", 1e3 / least_chatter_gap_ms);
   if (traffic.hot_lane_share >= 1) return fail("`hot_lane_share` must be below 1");
   for (const PathRule& rule : scenario.path) {
     if (rule.queue_ms > 0 && !std::isfinite(rule.until_s - rule.from_s))

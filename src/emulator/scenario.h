@@ -80,6 +80,9 @@ struct Traffic {
   bool chatter = true;        ///< Taps see local frames too, so that captures outlast the traffic.
   double chatter_gap_ms = 10;
   bool jitter = true;  ///< Without it, every packet takes its hop's least delay.
+  /// Packets a second that each tap sees come from the internet: to 10,000 web connections, and to one VPN user.
+  double browsing_per_second = 0;
+  double vpn_per_second = 0;
 };
 
 /// Names in rules are shell patterns.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "emulator/chance.h"
+
 namespace sojourn::emulator {
 namespace {
 
@@ -14,6 +16,20 @@ Datagram chatter(size_t site, Nanos time) {
                    .dst_port = 3784,
                    .proto = proto_udp},
           .payload_length = 24,
+          .identity = static_cast<uint64_t>(time.count())};
+}
+
+/// From a service on the internet to one of the hosts that also use the lanes.
+Datagram from_the_internet(size_t site, Nanos time, bool is_vpn) {
+  constexpr uint64_t connections = 10'000;
+  static const Address service = or_throw(parse_address("198.18.0.1"));
+  const uint64_t connection = is_vpn ? connections : key_of(site, time.count()) % connections;
+  return {.flow = {.src = service,
+                   .dst = host_address(site, 256 + connection % 200, false),
+                   .src_port = static_cast<uint16_t>(is_vpn ? 4500 : 443),
+                   .dst_port = static_cast<uint16_t>(2000 + connection),
+                   .proto = is_vpn ? proto_udp : proto_tcp},
+          .payload_length = 1000,
           .identity = static_cast<uint64_t>(time.count())};
 }
 
@@ -189,15 +205,23 @@ void SiteFeed::collect_due(const Tap& tap, Queue& queue, Nanos until) {
 
 void SiteFeed::add_local_frames(const Tap& tap, Nanos from, Nanos until) {
   const Traffic& traffic = emulation_->scenario().traffic;
-  for_each_beat(from, traffic.chatter ? until : from, from_millis(traffic.chatter_gap_ms), [&](Nanos time) {
-    Passing passing{time, chatter(site_, time)};
+  const auto add = [&](Nanos time, const Datagram& datagram) {
+    Passing passing{time, datagram};
     for (const TapRule& rule : tap.rules) {
       if (!rule.is_total() || !rule.covers(time)) continue;
       if (rule.disguise == Disguise::none) return;
       passing.disguise = rule.disguise;
     }
     due_.push_back(passing);
-  });
+  };
+  for_each_beat(from, traffic.chatter ? until : from, from_millis(traffic.chatter_gap_ms),
+                [&](Nanos time) { add(time, chatter(site_, time)); });
+  for (const bool is_vpn : {false, true}) {
+    const double rate = is_vpn ? traffic.vpn_per_second : traffic.browsing_per_second;
+    if (rate < 1e-3) continue;
+    for_each_beat(from, until, from_seconds(1 / rate),
+                  [&](Nanos time) { add(time, from_the_internet(site_, time, is_vpn)); });
+  }
   for (const TapRule& rule : tap.rules) {
     if (rule.lldp_gap_s == 0) continue;
     for_each_beat(from, until, from_seconds(rule.lldp_gap_s),

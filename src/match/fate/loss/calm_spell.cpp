@@ -37,7 +37,8 @@ SlotRange calm_part_of(const Window& window, SlotRange read, double share, auto 
 
 }  // namespace
 
-CalmSpell::CalmSpell(Window& window, const Missed& missed) : one_in_(window.route.network->one_in) {
+CalmSpell::CalmSpell(Window& window, Stage stage, const Missed& missed)
+    : one_in_(window.route.network->one_in), end_(window.slots.end) {
   const Track& track = *window.route.track;
   const Time memory = window.longest_memory();
   if (missed.samples < more_than_strays || !window.require_deep(track, window.from, memory) ||
@@ -50,7 +51,7 @@ CalmSpell::CalmSpell(Window& window, const Missed& missed) : one_in_(window.rout
   slots_ = calm_part_of(window, deep, share, slots);
   if (slots_.empty()) slots_ = calm_part_of(window, deep, share, std::views::reverse(slots));
   if (slots_.empty()) return;
-  outside_.emplace(window, window.to, deep);
+  outside_.emplace(window, stage, deep);
   for (const Block& block : track.blocks(window.from, slots_)) {
     for_each_group(block.groups, [&](const Group& group) {
       const FlowKey& flow = track.flow(group.flow);
@@ -64,11 +65,9 @@ CalmSpell::CalmSpell(Window& window, const Missed& missed) : one_in_(window.rout
 bool CalmSpell::explains(const Missed& missed, auto heard_in) const {
   if (!outside_) return false;
   const auto mean_in = [&](SlotRange slots) {
-    uint64_t frames = 0;
-    for (Slot slot = slots.begin; slot < slots.end; ++slot) frames += heard_in({slot, slot + 1}).peak;
-    return static_cast<double>(frames) / static_cast<double>(slots.end - slots.begin);
+    return static_cast<double>(heard_in(slots).frames) / static_cast<double>(slots.end - slots.begin);
   };
-  const SlotRange due{missed.slots.begin, missed.slots.end + trip_slots};
+  const SlotRange due{missed.slots.begin, std::min(missed.slots.end + trip_slots, end_)};
   const auto slots = static_cast<double>(due.end - due.begin);
   const double usual = mean_in(slots_) * slots;
   // A few packets more would not show.

@@ -23,7 +23,8 @@ struct Missed {
 class CalmSpell {
  public:
   /// The longest from either end of the deep slots in which next to no packets went missing, beside `missed`.
-  CalmSpell(Window& window, const Missed& missed);
+  /// The outside traffic is that of `stage`.
+  CalmSpell(Window& window, Stage stage, const Missed& missed);
 
   /// Each is false if there is no such spell.
   [[nodiscard]] bool explains_encrypted(const Missed& missed) const;
@@ -33,6 +34,7 @@ class CalmSpell {
   [[nodiscard]] bool explains(const Missed& missed, auto heard_in) const;
 
   uint32_t one_in_;
+  Slot end_;  // The window's.
   SlotRange slots_;
   std::optional<Outside> outside_;
   boost::unordered_flat_set<uint32_t> reached_;                                // Servers.

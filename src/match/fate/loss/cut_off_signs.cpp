@@ -1,6 +1,7 @@
 #include "match/fate/loss/cut_off_signs.h"
 
 #include "match/fate/loss/answered.h"
+#include "match/fate/loss/calm_spell.h"
 
 namespace sojourn::match {
 namespace {
@@ -110,7 +111,7 @@ size_t AnswerSigns::askers_hearing_outside(const Address& host, SlotRange slots,
     Ends ends;
     ends.server = ends.client = asker;
     const Heard heard = hearings.add(ends, slots);
-    frames[heard.is_named ? 1 : 0] += heard.peak * heard.slots;
+    frames[heard.is_named ? 1 : 0] += heard.frames;
   }
   const bool believes_bits =
       hearings.beat_chance() &&
@@ -120,12 +121,10 @@ size_t AnswerSigns::askers_hearing_outside(const Address& host, SlotRange slots,
 }
 
 bool AnswerSigns::hears_a_tunnel(SlotRange slots, int64_t asked) const {
-  // What it carried while the subnet was reached is another's.
-  const SlotRange reached = slots.end == window_.slots.end ? SlotRange{window_.slots.begin, slots.begin - 2 * trip_}
-                                                           : SlotRange{slots.end + 2 * trip_, window_.slots.end};
   const Heard heard = outside_.encrypted(slots);
-  const uint64_t usual = std::min(outside_.encrypted(reached).peak, heard.peak);
-  return heard.peak > usual && are_enough((heard.peak - usual) * heard.slots, 2, asked);
+  if (!heard || !are_enough(heard.frames, 2, asked)) return false;
+  const Missed missed{static_cast<size_t>(asked / window_.route.network->one_in), slots};
+  return !CalmSpell(window_, window_.from, missed).explains_encrypted(missed);
 }
 
 std::span<const Loose> AnswerSigns::strangers_in(SlotRange silent) const {

@@ -40,7 +40,7 @@ class Level {
  public:
   /// In the `calm` slots this path's packets crossed, so their frames are another's.
   Level(SlotRange slots, std::span<const Slot> calm, auto heard_in) : first_(slots.begin) {
-    for (Slot slot = slots.begin; slot < slots.end; ++slot) frames_.push_back(heard_in({slot, slot + 1}).peak);
+    for (Slot slot = slots.begin; slot < slots.end; ++slot) frames_.push_back(heard_in({slot, slot + 1}).frames);
     usual_ = std::ranges::min(frames_);
     for (const Slot slot : calm) usual_ = std::max(usual_, frames_[slot - first_]);
   }

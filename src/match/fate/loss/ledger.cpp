@@ -100,11 +100,16 @@ Ledger::Ledger(Window& window, const Stretch& stretch, Time lead)
   close();
 }
 
-Ledger Ledger::deepened(Time memory) const {
+std::unique_ptr<Ledger> Ledger::far_back() const {
+  // The rest of the memory tells its strangers from late packets.
+  const Time memory = std::max(window_.longest_memory() - late_memory, late_memory);
+  if (!window_.require_deep(stretch_.track, stretch_.from, memory) ||
+      !window_.require_deep(stretch_.track, stretch_.to, memory))
+    return nullptr;
   Stretch deep = stretch_;
   deep.slots = window_.deep_slots(memory);
   deep.shedding = Shedding(deep.track, {deep.from, deep.to}, deep.slots);
-  return {window_, deep, lead_};
+  return std::make_unique<Ledger>(window_, deep, lead_);
 }
 
 Account& Ledger::open(FlowId flow) {

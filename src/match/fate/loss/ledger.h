@@ -80,8 +80,8 @@ class Ledger {
   /// False if a ledger would have no stranger in `seen_in`. It costs far less.
   [[nodiscard]] static bool may_have_strangers(Window& window, const Stretch& stretch, SlotRange seen_in, Time lead);
 
-  /// The same over the deep slots of this memory, which both stages must have joined.
-  [[nodiscard]] Ledger deepened(Time memory) const;
+  /// The same over 8 s more. Null if the verdict must be tried again, with those slots joined.
+  [[nodiscard]] std::unique_ptr<Ledger> far_back() const;
 
   [[nodiscard]] const std::deque<Account>& accounts() const { return accounts_; }
   [[nodiscard]] const Account& account_of(FlowId flow) { return open(flow); }

@@ -30,6 +30,10 @@ class Inquiry {
  public:
   Inquiry(Window& window, const Outside& outside, Ledger& ledger, std::span<Packet> packets)
       : window_(window), outside_(outside), ledger_(ledger), suspects_(suspects_of(window, ledger, packets)) {
+    // Neither the packets nor the outside frames were counted while the far stage was blind.
+    std::erase_if(suspects_, [&](const Suspect& one) {
+      return one.packet == nullptr && blind_.find(one.at, one.at + usual_longest_delay) != nullptr;
+    });
     for (Suspect& one : suspects_) one.alibi = one.account->trail.matched.empty() ? Alibi::none : Alibi::flow;
     odds_ = mark_outages(ledger, suspects_, [&](Gap gap) { return gap.is_proved || is_unheard(gap); });
     survey_crossing_flows();
@@ -76,12 +80,13 @@ class Inquiry {
     }
     const SlotRange slots{slot_holding(gap.from), when_due(gap.to).end};
     const Heard encrypted = outside_.encrypted(slots);
-    return hearings.are_mostly_unheard() && !(encrypted && is_enough(encrypted, samples));
+    return hearings.are_mostly_unheard() && !(encrypted && is_enough(encrypted.busiest_second, samples));
   }
 
-  [[nodiscard]] bool is_enough(const Heard& heard, size_t samples) const {
-    return is_undercounted_ || can_hide(heard.peak * (window_.slots.end - window_.slots.begin), samples,
-                                        std::countr_zero(window_.route.network->one_in));
+  /// It goes by the busiest second, since an outage in part of the window must not make the rest look like loss.
+  [[nodiscard]] bool is_enough(uint64_t frames_a_second, size_t samples) const {
+    const uint64_t seconds = (window_.slots.end - window_.slots.begin - 1) / slots_per_second + 1;
+    return can_hide(frames_a_second * seconds, samples, std::countr_zero(window_.route.network->one_in));
   }
 
   void survey_crossing_flows() {
@@ -116,10 +121,12 @@ class Inquiry {
       if (one.in_outage) continue;
       ++open;
       const Heard heard = hearings.add(Ends(flow), when_due(one.at));
-      if (heard.is_named) frames_by_server[flow.server] = std::max(frames_by_server[flow.server], heard.peak);
+      if (heard.is_named)
+        frames_by_server[flow.server] = std::max(frames_by_server[flow.server], heard.frames / heard.slots);
       if (heard.is_named) note(translated_, one);
       if (heard && !heard.is_named) unnamed.push_back(&one);
-      if (!outside_.encrypted(when_due(one.at))) continue;
+      // Pings that never arrive may be a router's.
+      if (!outside_.encrypted(when_due(one.at)) || (flow.is_icmp() && crossing_ > 0)) continue;
       note(encrypted_, one);
       beside_tunnel_.add(one);
       answered += is_answered(flow) ? 1 : 0;
@@ -165,10 +172,10 @@ class Inquiry {
     const Account& flow = *suspect.account;
     const Heard all = outside_.at(Ends(flow), window_.slots);
     const Missed& missed = by_server_.at({flow.server, suspect.in_outage});
-    if (!all || !is_enough(all, missed.samples)) return 0;
+    if (!all || !is_enough(std::max<uint64_t>(all.busiest_second, slots_per_second), missed.samples)) return 0;
     if (all.is_named && 2 * all.slots > static_cast<size_t>(window_.slots.end - window_.slots.begin) &&
-        !is_undercounted_) {
-      if (!calm_) calm_.emplace(window_, all_);
+        blind_.empty()) {
+      if (!calm_) calm_.emplace(window_, window_.to, all_);
       if (calm_->explains_visitors(flow.flow, missed)) return 0;
     }
     if (takes(translated_, flow)) {
@@ -191,15 +198,66 @@ class Inquiry {
 
   [[nodiscard]] NodeSet may_be_encrypted(const Suspect& suspect) {
     const Heard all = outside_.encrypted(window_.slots);
-    if (!all || !takes(encrypted_, *suspect.account) || !is_enough(all, beside_tunnel_.samples) ||
+    if (!all || !takes(encrypted_, *suspect.account) || !is_enough(all.busiest_second, beside_tunnel_.samples) ||
         is_answered(*suspect.account))
       return 0;
-    if (!calm_beside_tunnel_) calm_beside_tunnel_.emplace(window_, beside_tunnel_);
-    if (!is_undercounted_ && calm_beside_tunnel_->explains_encrypted(beside_tunnel_)) return 0;
+    if (!is_singled_out(suspect)) return 0;
+    if (!calm_beside_tunnel_) calm_beside_tunnel_.emplace(window_, window_.to, beside_tunnel_);
+    if (blind_.empty() && calm_beside_tunnel_->explains_encrypted(beside_tunnel_)) return 0;
     // An outage that spares the tunnel leaves its traffic as it was.
     const Slot arrival = slot_holding(suspect.at + ledger_.median_delay());
-    if (suspect.alibi == Alibi::outage && 4 * outside_.encrypted({arrival, arrival + 1}).peak <= 3 * all.peak) return 0;
+    if (suspect.alibi == Alibi::outage &&
+        2 * slots_per_second * outside_.encrypted({arrival, arrival + 1}).frames <= all.busiest_second)
+      return 0;
     return outside_.encrypted(slots_within(suspect.at, window_.loss_wait)).nodes;
+  }
+
+  /// Many sites always have encrypted frames, so each chance run of loss would pass for a tunnel's.
+  [[nodiscard]] bool is_long_run(size_t missing, const Ledger& ledger) const {
+    return is_beyond_chance(missing, 2 * std::max(odds_, least_odds),
+                            1e-3 / static_cast<double>(ledger.accounts().size()));
+  }
+  [[nodiscard]] bool has_long_run(const Disguise& disguise, const Account& flow, const Ledger& ledger) const {
+    for (size_t policy = 0; policy < policies.size(); ++policy) {
+      const auto missing = disguise.by_policy.find({policy, policies[policy](flow)});
+      if (missing != disguise.by_policy.end() && is_long_run(missing->second, ledger)) return true;
+    }
+    return false;
+  }
+
+  /// Whether the window leaves no doubt that such packets are singled out, or the last 13 s bear it out.
+  [[nodiscard]] bool is_singled_out(const Suspect& suspect) {
+    if ((encrypted_.is_at_work && encrypted_.packets >= long_run) ||
+        has_long_run(encrypted_, *suspect.account, ledger_))
+      return true;
+    if (!deep_) look_far_back();
+    if (!deep_) return false;
+    const Account& flow = deep_->account_of(suspect.packet->group->flow);
+    return flow.trail.matched.empty() &&
+           (encrypted_earlier_.is_at_work || has_long_run(encrypted_earlier_, flow, *deep_));
+  }
+
+  void look_far_back() {
+    deep_ = ledger_.far_back();
+    if (!deep_) return;
+    std::vector<Suspect> missing = suspects_of(window_, *deep_, {});
+    for (Suspect& one : missing) one.alibi = one.account->trail.matched.empty() ? Alibi::none : Alibi::flow;
+    const double odds = mark_outages(*deep_, missing, [](Gap) { return true; });
+    std::erase_if(missing, [](const Suspect& one) {
+      return one.in_outage || one.alibi != Alibi::none || one.account->is_icmp();
+    });
+    for (size_t policy = 0; policy < policies.size(); ++policy) {
+      const Trails kin(*deep_, policies[policy]);
+      for (const Suspect& one : missing) {
+        const uint64_t key = policies[policy](*one.account);
+        if (key != 0 && kin.at(key).matched.empty()) ++encrypted_earlier_.by_policy[{policy, key}];
+      }
+    }
+    const size_t flows_with_one_match =
+        std::ranges::count(deep_->accounts(), 1U, [](auto& one) { return one.trail.matched.size(); });
+    encrypted_earlier_.is_at_work =
+        deep_->matched() == 0 ||
+        (encrypted_.is_at_work && singles_out_flows(missing.size(), flows_with_one_match, odds));
   }
 
   /// Whether the far stage sees the flow's answers leave in the clear. A tunnel would take both directions.
@@ -237,7 +295,7 @@ class Inquiry {
   Window& window_;
   const Outside& outside_;
   const Ledger& ledger_;
-  const bool is_undercounted_ = !window_.blindness(window_.to, window_.slots).empty();
+  const Spells blind_{window_.blindness(window_.to, window_.slots)};
   std::vector<Suspect> suspects_;
   double odds_ = 0;
   std::vector<Trails> kin_;  // For each policy.
@@ -251,6 +309,8 @@ class Inquiry {
   Missed beside_tunnel_;  // Outside outages, while encrypted frames came.
   std::optional<CalmSpell> calm_;
   std::optional<CalmSpell> calm_beside_tunnel_;
+  std::unique_ptr<Ledger> deep_;
+  Disguise encrypted_earlier_;  // By that ledger.
   Disguise translated_;
   Disguise encrypted_;
   bool beats_chance_ = false;

@@ -1,5 +1,7 @@
 #include "match/fate/loss/outside_traffic.h"
 
+#include <numeric>
+
 #include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
@@ -60,6 +62,7 @@ Outside::Outside(const Window& window, Stage stage, SlotRange slots)
 
 Heard Outside::gather(SlotRange slots, auto frames_in) const {
   Heard heard;
+  std::array<uint64_t, slots_per_second> last{};
   for (Slot slot = std::max(slots.begin, range_.begin); slot < std::min(slots.end, range_.end); ++slot) {
     uint64_t sum = 0;
     for (const auto& [node, header] : slots_[slot - range_.begin]) {
@@ -67,7 +70,9 @@ Heard Outside::gather(SlotRange slots, auto frames_in) const {
       heard.nodes |= frames > 0 ? only(node) : 0;
       sum += frames;
     }
-    heard.peak = std::max(heard.peak, sum);
+    heard.frames += sum;
+    last[(slot - range_.begin) % slots_per_second] = sum;
+    heard.busiest_second = std::max(heard.busiest_second, std::reduce(last.begin(), last.end()));
     heard.slots += sum > 0 ? 1 : 0;
   }
   return heard;

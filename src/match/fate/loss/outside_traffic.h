@@ -23,10 +23,10 @@ struct Ends {
 /// The outside frames that could be some packets.
 struct Heard {
   NodeSet nodes = 0;
-  /// The most in one slot. An outage in part of the window must not make the rest look like loss.
-  uint64_t peak = 0;
+  uint64_t frames = 0;
+  uint64_t busiest_second = 0;
   size_t slots = 0;
-  /// Otherwise only a bit was set, as another end may have done. `peak` is then that of all unnamed ends.
+  /// Otherwise only a bit was set, as another end may have done. The frames are then those of all unnamed ends.
   bool is_named = false;
 
   explicit operator bool() const { return nodes != 0; }

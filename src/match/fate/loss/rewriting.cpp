@@ -356,6 +356,7 @@ class Weighing {
 
   void excuse_partly_edited() {
     std::vector<const Loose*> strangers;
+    strangers.reserve(strays_.size());
     for (const Stray& stray : strays_) strangers.push_back(&stray);
     for (const PartialEdit& edit : find_partial_edits(ledger_, strangers, suspects_)) {
       Pool pool;

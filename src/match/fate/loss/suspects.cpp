@@ -5,8 +5,6 @@
 namespace sojourn::match {
 namespace {
 
-/// A window is too short to show that the odds of ordinary loss are below this.
-constexpr double least_odds = 1.0 / 64;
 /// Of taking ordinary loss just before an outage for its beginning.
 constexpr double chance_of_wrong_edge = 1e-5;
 constexpr ptrdiff_t matches_beside = 4;

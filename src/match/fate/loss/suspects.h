@@ -11,6 +11,8 @@ namespace sojourn::match {
 /// The two ends sample disguised packets independently, so each is as likely to show as a stranger as to be missing.
 /// This many in a row show on one side alone once in a million times.
 inline constexpr size_t long_run = 20;
+/// A window is too short to show that the odds of ordinary loss are below this.
+inline constexpr double least_odds = 1.0 / 64;
 
 /// Whether chance gives so many, where `mean` are expected, less often than `chance`.
 [[nodiscard]] bool is_beyond_chance(size_t count, double mean, double chance);

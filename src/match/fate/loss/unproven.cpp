@@ -108,15 +108,12 @@ bool stand_for_unmatched_hosts(const Ledger& ledger, const Trails& hosts) {
 
 /// A window may have too little traffic to show a middlebox on a few of its flows.
 void excuse_by_earlier_strangers(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
-  const Track& track = *window.route.track;
-  // The rest of the memory tells their strangers from late packets.
-  const Time memory = std::max(window.longest_memory() - late_memory, late_memory);
   if (ledger().lists_all() ||
-      std::ranges::none_of(packets, [&](auto& packet) { return is_alone(window, ledger(), packet); }) ||
-      !window.require_deep(track, window.from, memory) || !window.require_deep(track, window.to, memory))
+      std::ranges::none_of(packets, [&](auto& packet) { return is_alone(window, ledger(), packet); }))
     return;
-  Ledger deep = ledger().deepened(memory);
-  if (deep.strangers().empty()) return;
+  const std::unique_ptr<Ledger> far_back = ledger().far_back();
+  if (!far_back || far_back->strangers().empty()) return;
+  Ledger& deep = *far_back;
   const Trails hosts(deep, by_host);
   // The window's own strangers have been weighed.
   const auto [takes_any, takes_tcp] = middleboxes_in(ledger()).second ? std::pair(false, false) : middleboxes_in(deep);

@@ -1,0 +1,14 @@
+# rows-9: a public NAT or IPsec on some of a host's flows read as loss
+
+State: fixed.
+
+A model tester found it: 385 of 2,985 packets were lost, where none was.
+
+**Cause.** One match cleared its whole host. So did one answer in the clear.
+
+**Fix.** Both alibis are by flow. A packet with none is unknown if its own end heard from outside when it was due. Encrypted frames excuse the flows, hosts or
+ports that never get through and lose more than chance allows. This landed with [rows-3](rows-3.md), without which it would hide the loss of quiet flows.
+
+**Cost.** In 1,500 mixes, the share of owed losses that were found went from 99.893% to 99.885%, with the other fixes of the loss rules.
+
+**Tests.** `BesideTheInternet.ANatOnSomeOfAHostsFlowsIsNamed`, `ATunnelOnSomeOfAHostsFlowsIsNotLoss`.
