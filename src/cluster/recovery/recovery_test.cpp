@@ -408,12 +408,12 @@ TEST(Recovery, ACursorOfAnotherClusterIsNamed) {
 TEST(Recovery, AHeadThatHasNoRoomInItsPageIsNotLost) {
   Disaster rig(1);
   rig.world.link("c1", fakes::etcd_name).delay = 100ms;
-  const auto wins = [&] {
+  const auto heads = [&] {
     Registry::Entries entries = rig.world.etcd().entries;
-    std::erase_if(entries, [](const auto& entry) { return !entry.first.starts_with("won/"); });
+    std::erase_if(entries, [](const auto& entry) { return !entry.first.starts_with("state/shard/"); });
     return entries;
   };
-  ASSERT_TRUE(rig.world.run_until([&, before = wins()] { return wins() != before; }, 2s));
+  ASSERT_TRUE(rig.world.run_until([&, before = heads()] { return heads() != before; }, 2s));
   rig.servers["c1"].disk->set_capacity(0);
   rig.world.run_for(2s);
   EXPECT_THAT(rig.status("c1").problems, Not(Contains(HasSubstr("no collector holds"))));

@@ -548,16 +548,17 @@ TEST(ShortHours, LetTheCapHoldBeforeABookIsWholeAndCountEachRowOnce) {
   Chains chains(3);
   Replica capped(layout);
   Replica roomy(layout);
-  capped.retention.disk_cap_bytes = 1'500'000;
+  capped.retention.disk_cap_bytes = 3'000'000;
   for (Second block = 0; block < 66; ++block) {
-    const auto blocks = chains.finalize({midnight + 60 * block}, 60);
+    const auto blocks = chains.finalize({midnight + 60 * block}, 300);
     for (Replica* one : {&capped, &roomy}) {
       one->commit(blocks);
       one->maintain(1min);
     }
-    ASSERT_LT(capped.archive->stored_bytes(), 1'650'000) << block;
+    ASSERT_LT(capped.archive->stored_bytes(), 3'300'000) << block;
   }
   EXPECT_THAT(capped.read(views[3]).unavailable, Contains(HasSubstr("minutes past")));
+  EXPECT_THAT(capped.read(views[4]).unavailable, IsEmpty());
   EXPECT_EQ(capped.read(views[4]).rows, roomy.read(views[4]).rows);
   expect_honest(capped, roomy);
 
@@ -568,7 +569,7 @@ TEST(ShortHours, LetTheCapHoldBeforeABookIsWholeAndCountEachRowOnce) {
   early.retention.disk_cap_bytes = capped.retention.disk_cap_bytes;
   chains = Chains(3);
   for (Second block = 0; or_throw(early.disk->list("results/0/hours_")).empty(); ++block) {
-    early.commit(chains.finalize({midnight + 60 * block}, 60));
+    early.commit(chains.finalize({midnight + 60 * block}, 300));
     early.maintain(1min);
   }
   const FileInfo hours = or_throw(early.disk->list("results/0/hours_")).front();
