@@ -115,7 +115,14 @@ class Inquiry {
       if (!one.arrived && meets(one.slot, one.flow) && servers.insert(ends(one.flow).server).second)
         frames += level_of(one.flow).surplus();
     }
-    if (missing > 0 && is_enough(frames, missing)) excuse(meets);
+    if (missing == 0 || !is_enough(frames, missing)) return;
+    // A quiet flow that is always behind the NAT makes surges too, which say nothing of its server's other flows.
+    boost::unordered_flat_set<FlowId> crossing;
+    for (const Sent& one : sent_) {
+      if (one.arrived) crossing.insert(one.flow);
+    }
+    const bool moves_flows = missing_if_they_follow(meets, [&](FlowId flow) { return crossing.contains(flow); }) > 0;
+    excuse([&](Slot slot, FlowId flow) { return (moves_flows || !crossing.contains(flow)) && meets(slot, flow); });
   }
 
   void excuse_encrypted() const {
@@ -150,9 +157,14 @@ class Inquiry {
 
   /// How many packets go missing as they meet a surge. Zero if that is no more than at other times.
   [[nodiscard]] size_t missing_if_they_follow(auto meets) const {
+    return missing_if_they_follow(meets, [](FlowId /*flow*/) { return true; });
+  }
+  [[nodiscard]] size_t missing_if_they_follow(auto meets, auto counts) const {
     Fared in_surges;
     Fared otherwise;
-    for (const Sent& one : sent_) (meets(one.slot, one.flow) ? in_surges : otherwise).add(one);
+    for (const Sent& one : sent_) {
+      if (counts(one.flow)) (meets(one.slot, one.flow) ? in_surges : otherwise).add(one);
+    }
     // Half a missing packet is added, so that a few calm packets which all arrived prove little.
     const double expected = (static_cast<double>(otherwise.missing) + 0.5) /
                             static_cast<double>(otherwise.packets + 1) * static_cast<double>(in_surges.packets);
