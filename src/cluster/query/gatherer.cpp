@@ -12,6 +12,8 @@ constexpr Nanos echo_patience = 50ms;
 constexpr Nanos follower_trust = 250ms;
 constexpr Nanos answer_limit = 8s;
 constexpr Nanos survey_limit = 50s;
+constexpr Nanos hedge_pause = 8s;
+constexpr Nanos quick_answer = 1s;
 
 ShardSet shard_between(config::SiteId src_site, config::SiteId dst_site) {
   return only(store::shard_of(config::Lane::between(src_site, dst_site)));
@@ -217,7 +219,14 @@ Answerer::Respond Gatherer::await(const GatheringPtr& gathering, ShardSet shards
     ask(gathering, found.declined & shards);
   };
   const auto hedge = std::make_shared<Timer>(loop_.after(left * 3 / 8, [this, gathering, shards, take_first] {
-    const auto done = [take_first](results::Answer answer) { take_first({std::move(answer)}); };
+    // If all replicas are slow, asking more of them would only keep them so. A quick answer shows that they are not.
+    const Nanos began = loop_.steady_now();
+    if (began < next_hedge_at_) return;
+    next_hedge_at_ = began + hedge_pause;
+    const auto done = [this, began, take_first](results::Answer answer) {
+      if (loop_.steady_now() - began < quick_answer) next_hedge_at_ = began;
+      take_first({std::move(answer)});
+    };
     ask(std::make_shared<Gathering>(
             Gathering{gathering->query, done, gathering->deadline, gathering->stored_only, true, gathering->tried}),
         shards);

@@ -42,6 +42,7 @@ class Gatherer {
   std::vector<std::function<void(bool)>> this_round_;
   uint64_t round_ = 0;
   Nanos confirmed_until_ = Nanos::min();
+  Nanos next_hedge_at_ = Nanos::min();
   std::optional<Nanos> sounded_at_;
   Timer fall_back_;
   Paced begin_;
