@@ -23,7 +23,6 @@ constexpr size_t budget_bytes_per_empty_slice = 256;
 /// Witnesses, places and orphaned fragments each take no more than this share of the budget.
 constexpr size_t evidence_share = 16;
 constexpr size_t orphan_bytes = 12;
-constexpr size_t most_orphans = 64;
 /// With a longer loss wait a record meets so many others that its digest needs another byte (docs/selection.md).
 constexpr Nanos longest_wait_for_one_word = 3s;
 
@@ -257,7 +256,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
   state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
   state.reassembly.follow(sidelights.fragments, header.clock, loss_wait,
-                          std::min(most_orphans, wire_budget_bytes / evidence_share / orphan_bytes),
+                          wire_budget_bytes / evidence_share / orphan_bytes,
                           [&](config::SiteId peer, Direction direction) -> Evidence& {
                             return state.draft_for(peer, direction).slice.evidence;
                           });

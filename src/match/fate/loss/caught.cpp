@@ -5,7 +5,7 @@
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/caught_signs.h"
 #include "match/fate/loss/clock_agreement.h"
-#include "match/fate/loss/suspects.h"
+#include "match/fate/loss/partial_edits.h"
 #include "match/fate/strangers.h"
 #include "match/fate/twins/wildcards.h"
 #include "match/input/hop_audit.h"
@@ -236,7 +236,7 @@ std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger
 std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
                                  double share_missing, const Ledger* opposite) {
   if (ledger.strangers().empty()) return {};
-  const std::vector<const Loose*> strangers = unexplained_strangers(stretch, ledger);
+  const std::vector<const Loose*> strangers = without_edited(ledger, unexplained_strangers(stretch, ledger));
   if (strangers.empty()) return {};
   const Signs signs(ledger, strangers);
   if (signs.all().empty()) return {};
