@@ -13,8 +13,11 @@ constexpr size_t misses_for_each_missing = 4;
 constexpr size_t least_misses_of_known_hosts = 2;
 constexpr size_t most_lost_one_in = 16;
 constexpr size_t most_misplaced_one_in = 2;
-/// A sample is looked for in the slots on either side too, which must leave room for the hop.
-constexpr Time most_audited_axis_error = 100'000;
+/// A sample is looked for in the slots on either side too, which must leave room for the hop. A probe with no clock
+/// source states the larger error, and needs more of them.
+constexpr Time tight_axis_error = 100'000;
+constexpr Time most_audited_axis_error = 250'000;
+constexpr Slot loose_reach = 3;
 
 /// Whether a fair coin would fall this unevenly less than once in a million times.
 bool is_beyond_chance(size_t more, size_t fewer) {
@@ -24,16 +27,26 @@ bool is_beyond_chance(size_t more, size_t fewer) {
 
 using Batches = boost::container::small_vector<std::pair<Node, const batch::Header*>, 12>;
 
+/// How many slots away `others` may have placed the packets of `held`.
+Slot reach_of(const Route& route, NodeSet others, const Held& held) {
+  Time error = held.axis_error;
+  for_each_node(others, [&](Node node) {
+    for (const Held& other : route.taps[node].holdings->batches({held.slot - 1, held.slot + 2}))
+      error = std::max<Time>(error, other.axis_error);
+  });
+  return error <= tight_axis_error ? 1 : loose_reach;
+}
+
 /// The batches of `others` around `held`, or none unless all of them vouch for what they list.
-Batches batches_around(const Route& route, NodeSet others, const Held& held) {
+Batches batches_around(const Route& route, NodeSet others, const Held& held, Slot reach) {
   Batches batches;
   for_each_node(others, [&](Node node) {
-    for (const Held& other : route.taps[node].holdings->batches({held.slot - 1, held.slot + 2})) {
+    for (const Held& other : route.taps[node].holdings->batches({held.slot - reach, held.slot + reach + 1})) {
       if (!other.troubled && other.fingerprint == held.fingerprint && other.axis_error <= most_audited_axis_error)
         batches.emplace_back(node, other.header.get());
     }
   });
-  return std::ssize(batches) == 3 * std::popcount(others) ? batches : Batches();
+  return std::ssize(batches) == (2 * reach + 1) * std::popcount(others) ? batches : Batches();
 }
 
 /// Whether the header would list this digest, had its probe seen it.
@@ -48,10 +61,10 @@ bool covers(const batch::Header& header, const batch::HopSample& sample) {
          });
 }
 
-const std::vector<Unshared>& unshared_of(const Route& route, NodeSet others, const Held& held) {
+const std::vector<Unshared>& unshared_of(const Route& route, NodeSet others, const Held& held, Slot reach) {
   static const std::vector<Unshared> none;
   if (held.unshared) return *held.unshared;
-  const Batches batches = batches_around(route, others, held);
+  const Batches batches = batches_around(route, others, held, reach);
   if (batches.empty() || held.axis_error > most_audited_axis_error) return none;
   std::vector<Unshared> unshared;
   for (const batch::HopSample& sample : held.header->hop_samples) {
@@ -76,7 +89,9 @@ void for_each_unshared(const Window& window, NodeSet nodes, NodeSet others, batc
   boost::unordered_flat_set<uint64_t> visited;
   for_each_node(nodes, [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches({window.slots.begin + 1, window.slots.end - 1})) {
-      for (const Unshared& one : unshared_of(window.route, others, held)) {
+      const Slot reach = reach_of(window.route, others, held);
+      if (!window.slots.contains(held.slot - reach) || !window.slots.contains(held.slot + reach)) continue;
+      for (const Unshared& one : unshared_of(window.route, others, held, reach)) {
         if (one.sample.direction == direction && visited.insert(one.sample.digest).second) visit(held, one);
       }
     }
@@ -163,7 +178,7 @@ HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
   std::vector<std::pair<batch::HopSample, Blindness>> lacked;
   for_each_unshared(window, others, audited, direction, [&](const Held& held, const Unshared& one) {
     // Rewriting can be told from misses only where the samples can be compared the other way too.
-    if (batches_around(window.route, others, held).empty()) return;
+    if (batches_around(window.route, others, held, 1).empty()) return;
     const Time at = time_of(held.slot) + one.sample.offset_us;
     lacked.push_back({one.sample, {at, at, Reason::inconclusive, one.source_at << first_node}});
   });

@@ -22,6 +22,9 @@ constexpr size_t records_of_a_thin_stretch = 2048;
 /// With a looser axis, a packet may seem to reach a site's second stage well before its first.
 constexpr Time most_slack_within_site = 100'000;
 
+/// Whether a leak of `share` could be much of the loss. Packets that a tap lacks only in other flows excuse no more.
+bool could_explain(double share, double share_missing) { return 2 * like_numbers * share >= share_missing; }
+
 /// Those that did not leave while the first stage said that it was blind, if they took as long as most packets do.
 std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Ledger& ledger) {
   std::vector<Time> delays;
@@ -240,6 +243,8 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   if (strangers.empty()) return {};
   const Signs signs(ledger, strangers);
   if (signs.all().empty()) return {};
+  const auto share = static_cast<double>(signs.all().size()) / static_cast<double>(ledger.matched() + 1);
+  if (signs.nodes_of_flows() == 0 && !could_explain(share, share_missing)) return {};
   const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
   const NodeSet named = with_their_partners(signs.nodes_of_flows(), stage, ledger);
   std::vector<const Loose*> missed;
@@ -327,7 +332,9 @@ std::vector<Blindness> misses_within_site(Window& window, const std::function<do
     is_cleared = own.empty() && !audit.suspected.empty() &&
                  would_show(window, ledger, audit.suspected[0].nodes, audit.share_lacked);
   }
-  if (!is_cleared) std::ranges::copy(audit.suspected, std::back_inserter(misses));
+  if (!is_cleared && !audit.suspected.empty() &&
+      (!audit.misses.empty() || could_explain(audit.share_lacked, share_missing())))
+    std::ranges::copy(audit.suspected, std::back_inserter(misses));
   return misses;
 }
 

@@ -54,6 +54,49 @@ TEST(OtherTraffic, AFirewallsResetsHideNoLoss) {
   EXPECT_THAT(lab.sum(Segment::end_to_end).causes, IsEmpty());
 }
 
+TEST(OtherTraffic, ALaterStageWithOtherKeysShowsNoLeak) {
+  Lab lab({"ah", "bh", "be"});
+  lab.blind("bh", -30s, 20s, Reason::not_capturing);
+  lab.tamper("be", [](batch::Batch& batch) { batch.header.fingerprint = batch.header.slot / 4 == start + 4 ? 1 : 0; });
+  for (uint64_t n = 0; n < 800; ++n) {
+    const uint64_t id = n % 10 == 5 ? n - 1 : n;
+    lab.see("ah", n * 10ms, {id});
+    if (n % 20 != 5) lab.see("be", n * 10ms + 20ms, {(n + 2) / 100 == 4 ? ~id : id});
+  }
+  EXPECT_THAT(lab.sum().causes,
+              Each(Field(&Cause::reason, testing::AnyOf(Reason::not_capturing, Reason::identical_packets))));
+}
+
+TEST(OtherTraffic, ShowsALeakAtATapWithNoClockSourceToo) {
+  Lab lab({"ah", "bh", "be"});
+  for (const char* probe : {"ah", "bh"}) lab.see(probe, 5s, {1});
+  for (const bool is_edge : {false, true}) {
+    lab.tamper(is_edge ? "be" : "bh", [=](batch::Batch& batch) {
+      const uint64_t slot = (batch.header.slot + (is_edge ? 2 : 0)) % 256;
+      batch.header.clock.axis_error = 250ms;
+      batch.header.records += 1000;
+      for (uint64_t n = 0; n < 16; ++n) {
+        if (!is_edge || n % 7 != 3)
+          batch.header.hop_samples.push_back({.digest = n << 16 | slot, .source = 1, .flow = 1});
+      }
+    });
+  }
+  EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.unknown = 1}));
+}
+
+TEST(OtherTraffic, AFewResetsAmongShortFlowsHideNoOutage) {
+  Lab lab;
+  for (uint64_t n = 0; n < 3200; ++n) {
+    const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(1000 + n % 2)};
+    lab.see("ah", n * 2500us, bytes);
+    if (n / 800 != 2) lab.see("bh", n * 2500us + 20ms, bytes);
+    const Bytes answer{.id = ~n, .src_port = 80, .dst_port = static_cast<uint16_t>(n), .backwards = true};
+    if (n % 100 != 0) lab.see("bh", n * 2500us, answer);
+    lab.see("ah", n * 2500us + 20ms, answer);
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 2400, .lost = 800}));
+}
+
 /// Connections of 30 packets each way. `far_sees` is asked with a connection's number and a packet's.
 Sum through_a_tap(const std::function<bool(uint64_t, uint64_t)>& far_sees) {
   Lab lab;

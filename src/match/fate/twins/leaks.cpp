@@ -122,6 +122,9 @@ bool surplus_may_be_twins(const Window& window, Stage from, const Habits& near, 
 Leaks leaks_between(Window& window, Stage from, Stage to) {
   // What a probe has yet to report would all seem missed, and the verdict cannot settle anyway.
   if (window.lacking() != 0) return {};
+  // Under other keys every packet is a stranger. A ledger knows that only of the segment's own stages.
+  const auto& stages = window.route.stages;
+  if ((from != window.from || to != window.to) && !window.run_alike(stages[from] | stages[to], window.slots)) return {};
   Stretch stretch = forward_stretch(window, from, to);
   stretch.slack = window.axis_error(from).largest + window.axis_error(to).largest;
   if (const auto misses = missed_copies(window, stretch); !misses.empty()) return leaks_of(misses);
