@@ -258,8 +258,8 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
     const size_t once = std::ranges::count(quick, 1, &Repeat::arrivals);
     const size_t never = std::ranges::count(quick, 0, &Repeat::arrivals);
     const size_t losses = other_losses + std::ranges::count(repeats.subspan(quick.size()), 1, &Repeat::arrivals);
-    const size_t enough =
-        once * 2 * convincing_packets >= records_in(blocks) ? convincing_votes : 2 * convincing_packets;
+    const bool are_common = gap <= quickest_timeout && once * 2 * convincing_packets >= records_in(blocks);
+    const size_t enough = are_common ? convincing_votes : 2 * convincing_packets;
     return once >= enough + votes_for_an_exception * losses && is_no_loss(once, quick.size() - once - never, never);
   };
   size_t sampled = 1;
@@ -278,12 +278,17 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
   if (longest_within(INT64_MAX) < 0 || !window.require(last)) return;
   const Time slack = window.axis_error(window.from).largest + window.axis_error(last).largest;
   Spread trips;
+  std::vector<Time> gaps;
   for (const Repeat& repeat : repeats) {
+    if (repeat.arrivals == 1) gaps.push_back(repeat.gap());
     const Frames far(repeat.group->within(last, window.slots));
     if (repeat.arrivals == 1 && far.count > 0 && far.first + slack >= repeat.frames.last)
       trips.include(far.first - repeat.frames.last - slack);
   }
   quick_gap_ = longest_within(std::max(in_micros(batch::fold_window), trips.packets > 0 ? 2 * trips.range.least : 0));
+  // The slowest few of them may be retransmissions all the same.
+  const auto quick = std::ranges::upper_bound(gaps, quick_gap_) - gaps.begin();
+  if (quick > 0) quick_gap_ = std::min(quick_gap_, std::max(2 * gaps[(quick - 1) * 7 / 8], side_by_side));
 }
 
 bool Doubling::may_explain(std::span<const Passage> senders) { return shortest_gap(senders) <= longest_gap; }

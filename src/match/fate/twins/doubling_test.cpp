@@ -76,11 +76,12 @@ TEST(Doubling, ATapsCopiesThatAQueueHoldsUpForAWhileAreStillCopies) {
 
 TEST(Doubling, AHeartbeatShowsItByItself) {
   Lab lab;
+  lab.add_background();
   for (int n = 0; n < 400; ++n) {
     lab.see("ah", n * 23ms, {1});
     lab.cross(n * 23ms + 1100us + n % 7 * 200us, 20ms, {1});
   }
-  EXPECT_EQ(lab.sum(Segment::wan, {}, 1, 2).counts.sent(), 43);
+  EXPECT_EQ(lab.sum(Segment::wan, 1000, 1, 2).counts.sent(), 43);
   EXPECT_EQ(lab.sum(Segment::wan, {}, 1, 8).counts.lost, 0);
 }
 
