@@ -59,10 +59,10 @@ TEST(OtherTraffic, ALaterStageWithOtherKeysShowsNoLeak) {
   lab.blind("bh", -30s, 20s, Reason::not_capturing);
   lab.tamper("be", [](batch::Batch& batch) { batch.header.fingerprint = batch.header.slot / 4 == start + 4 ? 1 : 0; });
   for (uint64_t n = 0; n < 800; ++n) {
-    const uint64_t id = n % 10 == 5 ? n - 1 : n;
+    const uint64_t id = n % 10 == 5 ? 5 : n;
     const bool has_other_keys = (n + 2) / 100 == 4;
     lab.see("ah", n * 10ms, {id});
-    if (n % 20 != 5) lab.see("be", n * 10ms + (has_other_keys ? 25ms : 20ms), {has_other_keys ? ~id : id});
+    lab.see("be", n * 10ms + (has_other_keys ? 25ms : 20ms), {has_other_keys ? ~id : id});
   }
   EXPECT_THAT(lab.sum().causes,
               Each(Field(&Cause::reason, testing::AnyOf(Reason::not_capturing, Reason::identical_packets))));
