@@ -13,6 +13,8 @@ reported, a probe that goes live out of reach after a replay under its name.
 With that alone, the last seconds of a measurement would wait for ever once all its streams had ended. So when no probe has reported newer time for 2 s, endings
 within 10 s of the newest batch also close what the last seconds read.
 
+A run that has ended but is still heard, as it delivers its backlog, also speaks for that time. The simulation showed rows 10.6 s late without this. Its check now excuses a batch behind an ending only if all probes had fallen quiet.
+
 **Rejected.** A fixed tail after every ending loses a quick restart's spool. Keeping the probe alive through that tail makes the gap true, but delays each
 restart by a loss wait, and does not cover streams that end a few seconds apart.
 

@@ -26,9 +26,12 @@ void Receipts::acknowledge(const batch::Report& report, Slot now) {
   account.acknowledged_clocks.push_back(batch->header.clock);
   if (account.acknowledged.contains(slot)) return;
   account.acknowledged.add(slot);
+  constexpr Slot least_quiet = 3 * slots_per_second / 2;
+  if (now - newest_at_ >= least_quiet) quiet_.add({newest_at_, now + 1});
+  if (slot > newest_) std::tie(newest_, newest_at_) = std::pair(slot, now);
   for (auto& [incarnation, slots] : account.endings) {
     if (incarnation < batch->header.incarnation) slots.end = std::min(slots.end, now + 1 + closed_ahead_);
-    if (slots.contains(slot)) account.contested.add(slot);
+    if (slots.contains(slot) && quiet_.overlaps(slots)) account.contested.add(slot);
   }
   const auto retired = retired_until_.find(batch->header.probe);
   if (account.declared_gone.contains(slot) || (retired != retired_until_.end() && slot < retired->second))

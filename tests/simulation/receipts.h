@@ -17,7 +17,8 @@ class Receipts {
     std::vector<batch::ClockEvidence> acknowledged_clocks;
     RangeSet declared_gone;
     Slot opened_at = latest_slot;  ///< The earliest end of a gap that runs from the start of the axis.
-    /// Gaps that run to the end of the axis, by incarnation. Each holds until a later run is acknowledged.
+    /// Gaps that run to the end of the axis, by incarnation. Each holds until a later run is acknowledged, and counts
+    /// only if all probes have fallen quiet meanwhile.
     std::map<uint64_t, SlotRange> endings;
     /// A gap was declared before the batch was acknowledged, or two runs offered it. Either outcome is right.
     RangeSet contested;
@@ -52,6 +53,9 @@ class Receipts {
   std::map<uint64_t, Second> landed_in_;  // By version, for those that were not dated before their order.
   RangeSet sampled_sparsely_;
   Slot closed_ahead_ = 0;
+  Slot newest_ = earliest_slot;  // Of any probe's acknowledged batches.
+  Slot newest_at_ = earliest_slot;
+  RangeSet quiet_;  // The times in which that stood still for long.
 };
 
 }  // namespace sojourn::simulation

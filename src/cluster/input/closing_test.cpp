@@ -71,6 +71,15 @@ TEST_F(Closing, TheEndOfAStreamLeavesLaterTimeToARunThatIsOutOfReach) {
   expect_outage_measured();
 }
 
+TEST_F(Closing, AnEndedStreamHoldsUpNoRowWhileItsProbeStillRuns) {
+  const Second ended = second_of(end_stream(name));
+  const Rig::Server& server = rig.servers["c2"];
+  repeat(*server.host, 1s,
+         [this, &server] { server.collector->hear(id, probe.incarnation, {.origin = probe.origin}); });
+  rig.world.run_for(30s);
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), ended + 20);
+}
+
 TEST_F(Closing, WhenAllStreamsEndTheirLastSecondsTurnFinal) {
   for (const auto& [each, state] : rig.probes) {
     end_stream(each);

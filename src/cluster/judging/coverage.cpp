@@ -243,11 +243,20 @@ RangeSet Coverage::left_to_other_copies(config::ProbeId probe, const Runs& runs,
   return slots;
 }
 
+/// Every collector's clock may be ahead. Batches that are much older than those clocks are a replay, and tell nothing.
+Slot Coverage::borne_out(const Vantage& vantage) const {
+  const Slot by_batches = intake_.newest_slot() + 1 + (vantage.now - intake_.newest_slot_at()) / slot_length;
+  return vantage.sure_slot - by_batches < most_clock_lead ? std::min(by_batches, vantage.sure_slot) : vantage.sure_slot;
+}
+
 /// A run speaks only for the time before it ended, since the next may be spooling out of reach. But when all input has
 /// ended, the last seconds would wait for ever, so what they read is closed too.
-Slot Coverage::end_of_ending(const Vantage& vantage, const Run& run, Slot from) const {
+Slot Coverage::end_of_ending(const Vantage& vantage, config::ProbeId probe, const Run& run, Slot from) const {
   // A live run's own time axis tells when it ended, whatever the collectors' clocks say.
   Slot end = from >= slot_at(run.began) ? from : slot_at(run.ended);
+  // It may take long to deliver its backlog, and until then no other run can have its folder.
+  if (const Roll::Heard* heard = roll_.heard(probe); heard != nullptr && heard->status.origin == run.origin)
+    end = std::max(end, borne_out(vantage) - (vantage.now - heard->at) / slot_length - slots_per_second);
   const Slot newest = std::max(intake_.newest_slot(), from - 1);
   if (newest < std::max(from, end) + ending_together && vantage.now - intake_.newest_slot_at() >= all_quiet_after) {
     const RangeSet last_seconds = atlas_->readers(SlotRange{newest, newest + 1}, Reach::usual);
@@ -296,18 +305,13 @@ void Coverage::add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId 
             Reason::not_capturing);
     usable.fleeting |= !run.endings.empty() || frameless_.holds(probe);
     for (const auto& [reason, from] : run.endings) {
-      const RangeSet slots = RangeSet({from, end_of_ending(vantage, run, from)}) - spared;
+      const RangeSet slots = RangeSet({from, end_of_ending(vantage, probe, run, from)}) - spared;
       close(may_come_back ? slots - paused : slots, incarnation, reason);
     }
   }
   if (const auto since = roll_.retired_since(probe); since && *since <= vantage.sure_through) {
     usable.fleeting = true;
-    // Every collector's clock may be ahead. Batches that are much older than those clocks are a replay, and tell
-    // nothing.
-    const Slot borne_out = intake_.newest_slot() + 1 + (vantage.now - intake_.newest_slot_at()) / slot_length;
-    const bool is_live = vantage.sure_slot - borne_out < most_clock_lead;
-    close(SlotRange{earliest_slot, is_live ? std::min(borne_out, vantage.sure_slot) : vantage.sure_slot}, 0,
-          Reason::retired);
+    close(SlotRange{earliest_slot, borne_out(vantage)}, 0, Reason::retired);
   }
   if (vantage.now - vantage.sure_through < 1s) close(roll_.given_up(probe), 0, Reason::never_reported);
 }

@@ -79,7 +79,9 @@ class Coverage {
   /// The slots that the probe may yet fill from another data folder than that of its current run.
   [[nodiscard]] RangeSet left_to_other_copies(config::ProbeId probe, const Runs& runs, bool& fleeting) const;
   /// Where the ending that `run` declared from `from` stops.
-  [[nodiscard]] Slot end_of_ending(const Vantage& vantage, const Run& run, Slot from) const;
+  [[nodiscard]] Slot end_of_ending(const Vantage& vantage, config::ProbeId probe, const Run& run, Slot from) const;
+  /// Vantage::sure_slot, as far as the probes' batches agree.
+  [[nodiscard]] Slot borne_out(const Vantage& vantage) const;
   [[nodiscard]] Slot claimed_through(config::ProbeId probe, const RangeSet& known) const;
   [[nodiscard]] RangeSet paused_slots(const Vantage& vantage) const;
   /// Whether the probe has come back after its input ended, with batches that were old by then.
