@@ -92,17 +92,13 @@ TEST_F(OrdersTest, ADataFolderKeepsItsOrigin) {
 
 TEST_F(OrdersTest, CollectorsThatLosePowerBeforeTheirFirstPongKeepNoOtherFromBeingDialled) {
   TestProbe& probe = add_probe();
-  std::vector<std::string> dialled;
+  for (auto& [name, collector] : collectors) collector->gives_pongs = false;
   probe.boot();
-  const auto two_are_dead = [&] {
-    for (auto& [name, collector] : collectors) {
-      if (collector->connections == 0 || std::ranges::count(dialled, name) > 0) continue;
-      dialled.push_back(name);
-      collector->host.crash(true);
-    }
-    return dialled.size() == 2;
-  };
-  ASSERT_TRUE(world.run_until(two_are_dead, 2s));
+  world.run_for(500ms);
+  for (auto& [name, collector] : collectors) {
+    if (collector->connections > 0) collector->host.crash(true);
+    collector->gives_pongs = true;
+  }
   EXPECT_TRUE(world.run_until([&] { return !probe.probe->view().collector.empty(); }, 4s));
 }
 

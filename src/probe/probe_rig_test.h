@@ -62,9 +62,11 @@ class TestCollector final : public batch::ReportSink {
     received_[probe].status = status;
   }
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return published; }
+  [[nodiscard]] bool knows_time() const override { return gives_pongs; }
 
   fakes::Host& host;
   Mood mood = Mood::saving;
+  bool gives_pongs = true;
   Nanos save_time = 5ms;
   Slot poisoned = latest_slot;
   Slot room_until = latest_slot;  ///< As on a disk that is nearly full.
