@@ -7,6 +7,8 @@ namespace {
 
 /// Slow packets still reach a host's old place after it has moved, and are answered from there.
 constexpr size_t stragglers_one_in = 8;
+/// A busier path would cost too much to read far back, each time that a quiet host loses a packet.
+constexpr size_t most_records_read_again = 2048;
 
 struct Host {
   Trail questions;
@@ -123,6 +125,30 @@ void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, st
     const Reason reason = host.strangers.size() == 1 && last <= sent ? Reason::inconclusive : Reason::address_moved;
     if (has_left || has_not_come) packet.give_up(reason, window.route.stages[window.to]);
   }
+}
+
+void excuse_answered_earlier(const Window& window, const std::function<Ledger&()>& forth,
+                             const std::function<Ledger&()>& back, std::span<Packet> packets) {
+  if (window.route.network->one_in == 1) return;
+  const Track& track = *window.route.track;
+  // For each host, the packets missing, or far below zero once one matches.
+  boost::unordered_flat_map<Address, ptrdiff_t> missing;
+  for (const Packet& packet : packets) {
+    if (packet.fate == Fate::missing) missing.emplace(track.flow(packet.group->flow).dst, 0);
+  }
+  const size_t arrived = records_in(track.blocks(window.to, window.slots));
+  if (missing.empty() || arrived == 0 || arrived > most_records_read_again) return;
+  for (const Block& block : track.blocks(window.from, window.slots)) {
+    for (const Group* group : block.groups) {
+      const auto host = missing.find(track.flow(group->flow).dst);
+      if (host != missing.end()) host->second += group->within(window.to, window.slots).empty() ? 1 : INT32_MIN;
+    }
+  }
+  if (std::ranges::none_of(missing, [](const auto& host) { return host.second > 0; }) || forth().lists_all()) return;
+  const std::unique_ptr<Ledger> answers = back().far_back();
+  if (!answers || answers->strangers().empty()) return;
+  if (const std::unique_ptr<Ledger> questions = forth().far_back())
+    excuse_answered(window, *questions, *answers, packets);
 }
 
 }  // namespace sojourn::match

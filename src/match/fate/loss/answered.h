@@ -26,4 +26,8 @@ class MovedSources {
 /// Makes unknown the missing packets to hosts that answer although nothing to or from them matches any longer, or yet.
 void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets);
 
+/// The same over the last 13 s. Sampling may pass over all that a quiet host answers in one window.
+void excuse_answered_earlier(const Window& window, const std::function<Ledger&()>& forth,
+                             const std::function<Ledger&()>& back, std::span<Packet> packets);
+
 }  // namespace sojourn::match

@@ -166,6 +166,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
     distrust_around(misses_in(window, back, backward(), share_missing(), &forward()));
     excuse_answered(window, forward(), backward(), packets);
   }
+  if (agreement.doubted == 0) excuse_answered_earlier(window, forward, backward, packets);
   window.strangers_may_be_late |= !suspected.empty();
   suspects.excuse(std::move(suspected));
   if (agreement.doubted == 0 && suspects.any())

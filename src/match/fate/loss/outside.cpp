@@ -321,6 +321,23 @@ class Inquiry {
 
 }  // namespace
 
+bool may_answer_the_outside(const Window& window, Stage stage, std::span<const Loose* const> strangers) {
+  const Outside outside(window, stage);
+  if (outside.nodes() == 0 || strangers.empty()) return false;
+  const SlotRange slots{slot_holding(strangers.front()->at - 2 * usual_longest_delay),
+                        slot_holding(strangers.back()->at) + 1};
+  size_t samples = 0;
+  size_t known = 0;
+  size_t asked = 0;
+  for (const Loose* one : strangers) {
+    samples += one->is_extra ? 0 : 1;
+    known += one->account->has_addresses ? 1 : 0;
+    asked += one->account->has_addresses && outside.at(Ends(reversed(one->account->flow)), slots).is_named ? 1 : 0;
+  }
+  const uint64_t frames = 2 * asked > known ? outside.all(slots).frames : outside.encrypted(slots).frames;
+  return 2 * frames > std::max(samples * window.route.network->one_in, strangers.size());
+}
+
 void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
   const Outside outside(window, window.to);
   const auto is_suspect = [&](const Packet& packet) {

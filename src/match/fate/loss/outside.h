@@ -11,4 +11,8 @@ namespace sojourn::match {
 /// Makes unknown the missing packets that may have passed the far stage with an address of no site.
 void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
 
+/// Whether these strangers may answer packets that reached `stage` from outside, and so have passed it in disguise.
+/// They are in order.
+[[nodiscard]] bool may_answer_the_outside(const Window& window, Stage stage, std::span<const Loose* const> strangers);
+
 }  // namespace sojourn::match

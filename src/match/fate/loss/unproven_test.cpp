@@ -110,6 +110,18 @@ TEST(LittleTraffic, AStrangerTenSecondsEarlierSpeaksForAHostThatNeverMatches) {
   }
 }
 
+TEST(LittleTraffic, AnAnswerSecondsEarlierShowsThatAHostIsElsewhere) {
+  for (const bool answers : {true, false}) {
+    Lab lab({"ah", "bh"}, 16);
+    lab.add_background();
+    lab.add_background(true);
+    lab.see("ah", -3s, {.id = 1, .src_port = 7, .server = 9});
+    if (answers) lab.see("ah", -2s, {.id = 2, .src_port = 443, .dst_port = 7, .backwards = true, .server = 9});
+    lab.see("ah", 5500ms, {.id = 3, .server = 9});
+    EXPECT_EQ(lab.flow().counts, answers ? Counts{.unknown = 1} : Counts{.lost = 1});
+  }
+}
+
 TEST(LittleTraffic, ATunnelThatWasOnlyCountedSpeaksForAFlowThatNeverMatches) {
   constexpr packet::Place subnet = packet::places_of_a_kind + 5;
   constexpr packet::Place host = 2 * packet::places_of_a_kind + 5;
