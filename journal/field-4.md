@@ -6,7 +6,9 @@ Found by a model tester. Ticks of 15.625 ms gave 15,666 ± 4,646 µs for a true 
 
 **Cause.** Only a unit that pcapng declares was allowed for.
 
-**Fix.** `StampGrain` takes the least step between stamps for a tick once frames share stamps in runs of several lengths. A common divisor was considered, but evenly paced traffic has one too.
+**Fix.** `StampGrain` takes the common divisor of the steps between stamps for a tick, once frames share stamps in runs of several lengths. The divisor alone will not do, since evenly paced traffic has one too.
+The first try took the least step. Fragments that share a stamp set it off in mix 92, whose variation then left its bound. That showed an older mistake: the solver took any stated lateness for an interface's, and so ruled out
+steps and slews for coarse pcapng stamps too. It now asks `Timeline::is_on_crystal`. A tick that is no whole number of microseconds is not found.
 The script holds with ticks of 15.625 ms and of 1 ms.
 
 **Open.** With ticks of a whole second (`--tick-ms 1000`), 7 of 30 rows are still outside their bound of 1 s, by up to 1.5%. Not traced.

@@ -60,8 +60,7 @@ std::string blame_end(const config::Network& network, std::span<const Timeline> 
                       const End& end) {
   const Timeline& timeline = timelines[end.node];
   const std::string& name = timeline.probe().name;
-  // Only an interface's stamps are late, and they are on the crystal, which never steps.
-  const Us size = timeline.lateness() > 0 ? 0 : graph.hidden_step(end.node);
+  const Us size = timeline.is_on_crystal() ? 0 : graph.hidden_step(end.node);
   if (size > 0 && graph.surely_moved(end.node)) {
     return fmt::format("a clock at or next to {} stepped, or slewed fast, by about {:.0f} µs: give it a steady source",
                        name, size);

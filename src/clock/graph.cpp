@@ -318,7 +318,7 @@ std::vector<std::optional<Step>> Graph::sift_and_find_steps(Limits& limits) cons
   // Before sifting, which would take the few limits beyond a step for strays. Late stamps come from an interface, whose
   // probe notices every step.
   for (size_t node = 0; node < steps.size(); ++node) {
-    if (!pinned(node) && timelines_[node].lateness() == 0) steps[node] = jump_of(node, limits);
+    if (!pinned(node) && !timelines_[node].is_on_crystal()) steps[node] = jump_of(node, limits);
   }
   for (auto& [pair, found] : limits) sift(pair, found);
   for (size_t node = 0; node < steps.size(); ++node) {

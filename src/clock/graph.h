@@ -90,7 +90,7 @@ class Graph {
   /// Its free neighbours take their time through it, so their packets count too.
   template <typename SpanOf>
   [[nodiscard]] Span span_at_site(SpanOf span_of, Node node, const Traffic& traffic, const Limits& limits) const;
-  [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && timelines_[node].lateness() == 0; }
+  [[nodiscard]] bool may_slew(Node node) const { return !pinned(node) && !timelines_[node].is_on_crystal(); }
   [[nodiscard]] Freedom freedom_along(Pair pair) const;
   [[nodiscard]] std::span<const Course> uncleared_legs(Node node, size_t other) const;
   [[nodiscard]] Us movement(Node node, size_t other, Span span) const;

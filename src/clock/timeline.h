@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 
+#include "batch/software_stamps.h"
 #include "clock/stopwatch.h"
 
 namespace sojourn::clock {
@@ -79,6 +80,8 @@ class Timeline {
   /// The limit on its clock's rate error, as a fraction.
   [[nodiscard]] double drift() const { return probe_->clock.max_drift_ppm * 1e-6; }
   [[nodiscard]] Us lateness() const { return lateness_; }
+  /// An interface's stamps are on the machine's crystal, which neither steps nor slews.
+  [[nodiscard]] bool is_on_crystal() const { return lateness_ == in_us(batch::software_stamp_lateness); }
   [[nodiscard]] bool has_anchors() const { return anchored_slots_ > 0; }
   /// Whether the window holds more than one epoch.
   [[nodiscard]] bool stepped() const { return stepped_; }

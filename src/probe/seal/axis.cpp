@@ -2,14 +2,13 @@
 
 #include <fmt/core.h>
 
+#include "batch/software_stamps.h"
+
 namespace sojourn::probe {
 namespace {
 
 /// For a file with no declared clock. The matcher needs evidence from traffic before it relies on this.
 constexpr Nanos assumed_error = 50ms;
-/// The kernel stamps a frame after the interrupt that announces it. A file's or a stream's stamps are taken as they
-/// are.
-constexpr Nanos software_stamp_lateness = 20us;
 /// Stamps that agree with the collectors this well are a better estimate than the comparison is.
 constexpr Nanos agreement = 25ms;
 /// Collectors that are further off than this are disputed, since room for them would slow every verdict.
@@ -109,7 +108,7 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
 }
 
 void Axis::describe_source(batch::ClockEvidence& clock) const {
-  clock.stamp_lateness = capture_ == packet::CaptureKind::interface ? software_stamp_lateness : 0ns;
+  clock.stamp_lateness = capture_ == packet::CaptureKind::interface ? batch::software_stamp_lateness : 0ns;
   clock.anchor = source_.anchor(clock.start, clock.start + clock.length);
   if (!clock.anchor) return;
   // A stamp is late and never early, so the truth centres half of the lateness before it.

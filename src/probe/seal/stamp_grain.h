@@ -1,8 +1,8 @@
 // Finds the tick of a coarse clock in its stamps. A pcap file declares none.
 #pragma once
 
-#include <algorithm>
 #include <bitset>
+#include <numeric>
 #include <utility>
 
 #include "probe/seal/capture_clock.h"
@@ -15,30 +15,30 @@ class StampGrain {
  public:
   void note(std::span<const packet::Frame> frames) {
     for (const packet::Frame& frame : frames) {
-      if (least_step_ <= finest) return;
-      const Nanos step = std::chrono::abs(tamed(frame.stamp) - std::exchange(previous_, tamed(frame.stamp)));
+      if (grain_ == 1) return;
+      const Nanos step = std::chrono::abs(tamed(frame.stamp) - previous_.value_or(tamed(frame.stamp)));
+      previous_ = tamed(frame.stamp);
       if (step == 0ns) {
         ++run_;
         ++shared_;
         continue;
       }
-      least_step_ = std::min(least_step_, step);
+      // Every step is a whole number of ticks, and the first to be seen may be several.
+      grain_ = std::gcd(grain_, (step + 500ns) / 1us);
       run_lengths_.set(std::exchange(run_, 0) % run_lengths_.size());
     }
   }
 
   /// 0 unless the stamps show one.
   [[nodiscard]] Nanos tick() const {
-    return shared_ >= least_shared && run_lengths_.count() >= 3 && least_step_ > finest ? least_step_ : 0ns;
+    return shared_ >= least_shared && run_lengths_.count() >= 3 && grain_ > 1 ? grain_ * 1us : 0ns;
   }
 
  private:
-  /// Every bound allows for about this much.
-  static constexpr Nanos finest = 2us;
   static constexpr size_t least_shared = 8;
 
-  Nanos previous_{};
-  Nanos least_step_ = 1s;
+  std::optional<Nanos> previous_;
+  int64_t grain_ = 0;  // In microseconds, for one of which every bound allows.
   size_t run_ = 0;
   size_t shared_ = 0;
   std::bitset<64> run_lengths_;

@@ -386,8 +386,7 @@ Result<> Spool::read_patiently(const Segments& series, const Segment& segment,
                                const std::function<Result<>(const File&)>& read) {
   const std::string name = series.name_of(segment);
   const auto file = series.file_of(segment);
-  const auto outcome =
-      file.and_then([&](const std::shared_ptr<File>& open) { return open ? read(*open) : Result<>(); });
+  auto outcome = file.and_then([&](const std::shared_ptr<File>& open) { return open ? read(*open) : Result<>(); });
   if (outcome) {
     patience_.note_success(name);
     return {};
