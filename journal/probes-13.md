@@ -11,7 +11,7 @@ The same mistake gave delays a tight bound when a source was wrong by less than 
 The first try took any probe that did not dispute for one that agreed. An existing test showed that this hides an outage when the collectors are wrong and one probe has not heard them.
 
 The second took any dispute for a wrong source, and the simulation then flagged good clocks in 3 of 400 seeds, where one probe had heard a collector's passing mistake. Now the collectors must have given one time for 5 s,
-so a source that is wrong from the probe's start still has a bound for that long.
+and still give it, so a wrong source keeps its bound for the probe's first 5 s, and while no collector is in reach.
 
 **Cost.** One byte in a batch's header. In the tester's run some rows still name the healthy tap with `tap_missed_packets`, as K28 does.
 

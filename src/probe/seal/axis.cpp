@@ -102,7 +102,8 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
   clock.axis_assumed = clock.anchor ? disputed : fixed();
   if (clock.anchor && capture_ != packet::CaptureKind::file) {
     if (collectors_miss_ <= 0ns && collectors_.is_fresh(now_.steady)) clock.concord = batch::Concord::agrees;
-    if (collectors_miss_ > tolerated_miss && collectors_.is_lasting()) clock.concord = batch::Concord::differs;
+    if (collectors_miss_ > tolerated_miss && collectors_.is_fresh(now_.steady) && collectors_.is_lasting())
+      clock.concord = batch::Concord::differs;
   }
   if (!disputed) clock.axis_error += room;
 }
