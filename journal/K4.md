@@ -19,6 +19,11 @@ good.
 blocks is in reach before the cluster commits again. A follower's cursor is then named while it lies beyond a head. Replays that were made
 after the last backup go unnamed.
 
+The same is left after a restore beside older disks, if a probe is unheard or its backlog reaches back past seconds that were final. Those
+are named but stay open, and one whose input is still on a disk or in a spool is judged again. A trial of such restores in the simulation
+([tools-8](tools-8.md)) streamed a second twice in 1 of 123 runs, so it was not kept. A status that lists every slot which the probe owes
+would close the case of the backlog.
+
 **Cost.** Such a `recover` takes up to 10 s longer while some probe is not heard.
 
 **Test.** `Recovery.DisksThatGoBackWhileEtcdIsLostChangeNoRowAndRepeatNone`.

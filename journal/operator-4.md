@@ -11,6 +11,9 @@ deleted the shards of which it was no replica.
 also tells the replica whom to fetch from. A replica now stays with a source that had written-off blocks: taking turns cost 2 s for each
 piece.
 
+While the copying is under way, one answer can have the rows and the next, from another replica, still name them as lost. The find's
+control looks only once after it first sees them, and failed so in one run. With a wait of 10 s before that look it held.
+
 **Cost.** One more message between collectors.
 
 **Test.** `Restore.ACollectorKeepsShardsThatAreNotItsOwnUntilTheReplicasHaveWhatTheyWroteOff`.

@@ -158,6 +158,7 @@ void Rig::send(const std::string& name, Probe& probe) {
   bool timed_out = false;
   batch::ProbeStatus status{.origin = probe.origin};
   if (probe.started != 0ns) status.running_seconds = (world.now() - probe.started) / 1s;
+  status.unacknowledged_batches = probe.unacknowledged.size();
   status.oldest_unacknowledged = probe.unacknowledged.begin()->first.first;
   for (auto& [key, waiting] : probe.unacknowledged) {
     if (probe.lag > 0 && key.first + probe.lag >= next_slot_) break;

@@ -82,7 +82,7 @@ void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
 }
 
 void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
-  const auto attempt = std::make_shared<Attempt>(Attempt{reply, owed_from()});
+  const auto attempt = std::make_shared<Attempt>(Attempt{reply, owed()});
   const Nanos sounded_at = the_.peers.sound();
   // Every head that was ever served is known to some collector, and an echo brings all that its sender knows.
   the_.loop.schedule(echo_wait, [this, order, attempt, sounded_at] {
@@ -224,17 +224,25 @@ RangeSet Recovery::held_slots(config::ProbeId probe, Shard shard) const {
   return slots;
 }
 
-std::map<config::ProbeId, Slot> Recovery::owed_from() const {
-  std::map<config::ProbeId, Slot> slots;
+std::map<config::ProbeId, Recovery::Owed> Recovery::owed() const {
+  std::map<config::ProbeId, Owed> slots;
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
     const Roll::Heard* heard = the_.roll.heard(probe.id);
     if (heard == nullptr) continue;
     const RangeSet known = the_.intake.known_slots(probe.id);
     const Slot sealed = slot_at(the_.peers.wall_now() - (the_.loop.steady_now() - heard->at) - status_travels);
-    slots[probe.id] =
-        heard->status.oldest_unacknowledged.value_or(known.empty() ? sealed : std::min(known.hull().end, sealed));
+    const auto& oldest = heard->status.oldest_unacknowledged;
+    const Slot from = oldest.value_or(known.empty() ? sealed : std::min(known.hull().end, sealed));
+    slots[probe.id] = {from, oldest ? sealed : from, heard->status.unacknowledged_batches};
   }
   return slots;
+}
+
+/// Live reports go ahead of a backlog, so some after the oldest that is owed may have been acknowledged. More are then
+/// missing than are owed, and nothing tells which.
+bool Recovery::has_lost_later_slots(config::ProbeId probe, const Owed& owed, Shard shard) const {
+  const RangeSet missing = aftermath(probe, owed.sealed_before, shard).lost_slots & SlotRange{owed.from, latest_slot};
+  return static_cast<uint64_t>(missing.size()) > owed.batches;
 }
 
 Aftermath Recovery::aftermath(config::ProbeId probe, Slot owed_from, Shard shard) const {
@@ -260,9 +268,12 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   bool all_heard = true;
   for (const config::Probe& probe : atlas.newest()->probes) {
     if (!sites.contains(probe.site)) continue;
-    all_heard &= attempt.owed_from.contains(probe.id);
-    if (!attempt.owed_from.contains(probe.id)) continue;
-    const Aftermath one = aftermath(probe.id, attempt.owed_from.at(probe.id), shard);
+    all_heard &= attempt.owed.contains(probe.id);
+    if (!attempt.owed.contains(probe.id)) continue;
+    const Owed& owed = attempt.owed.at(probe.id);
+    const bool has_span = attempt.spans.contains(shard);
+    all_heard &= has_span || !has_lost_later_slots(probe.id, owed, shard);
+    const Aftermath one = aftermath(probe.id, owed.from, shard);
     all = all ? Aftermath{all->lost_slots | one.lost_slots, all->forgotten_slots | one.forgotten_slots} : one;
   }
   // Those that are heard may have been away, and say nothing of how long the others reported.
@@ -276,14 +287,14 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
 Recovery::Look Recovery::look_for_input(const Attempt& attempt) const {
   Look look{the_.loop.steady_now()};
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
-    const auto owed = attempt.owed_from.find(probe.id);
-    if (owed == attempt.owed_from.end() || look.at - the_.roll.heard(probe.id)->at >= status_lasts) continue;
+    const auto owed = attempt.owed.find(probe.id);
+    if (owed == attempt.owed.end() || look.at - the_.roll.heard(probe.id)->at >= status_lasts) continue;
     for (Shard shard = 0; shard < shard_count; ++shard) {
       RangeSet needed;
       for (const Stock& stock : attempt.stocks[shard]) {
         if (stock.needed.contains(probe.site)) needed |= stock.needed.at(probe.site);
       }
-      const RangeSet lost = needed.empty() ? RangeSet() : aftermath(probe.id, owed->second, shard).lost_slots;
+      const RangeSet lost = needed.empty() ? RangeSet() : aftermath(probe.id, owed->second.from, shard).lost_slots;
       if ((lost & needed).empty()) continue;
       look.lost[probe.id] |= lost;
       look.awaited |= lost & needed;
@@ -303,7 +314,7 @@ std::optional<Recovery::Look> Recovery::look_twice(Look look) {
 }
 
 bool Recovery::awaits_probes(const Attempt& attempt) const {
-  const auto is_heard = [&](const config::Probe& probe) { return attempt.owed_from.contains(probe.id); };
+  const auto is_heard = [&](const config::Probe& probe) { return attempt.owed.contains(probe.id); };
   return the_.loop.steady_now() - started_ < probes_awaited &&
          !std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard);
 }

@@ -29,12 +29,18 @@ class Recovery {
   void carry_out(const order::Recover& order, const Reply& reply);
 
  private:
+  /// What a probe's status says of its reports.
+  struct Owed {
+    Slot from = 0;  ///< The first slot that it may yet send.
+    Slot sealed_before = 0;
+    uint64_t batches = 0;
+  };
   /// One order, as far as it has got.
   struct Attempt {
     Reply reply;
-    /// For each probe that has been heard, the first slot that it may yet send. It is noted before the other collectors
-    /// are sounded, so that every earlier batch which any of them holds is known here when it is looked for.
-    std::map<config::ProbeId, Slot> owed_from;
+    /// For each probe that has been heard. It is noted before the other collectors are sounded, so that every earlier
+    /// batch which any of them holds is known here when it is looked for.
+    std::map<config::ProbeId, Owed> owed;
     std::vector<Peer*> heard;
     ShardRecords records;
     std::array<std::vector<Stock>, shard_count> stocks;
@@ -70,7 +76,8 @@ class Recovery {
   void ask_all(const AttemptPtr& attempt, const Request& request, std::vector<typename Request::Reply> replies,
                std::function<void(std::vector<typename Request::Reply>)> done);
   [[nodiscard]] RangeSet held_slots(config::ProbeId probe, Shard shard) const;
-  [[nodiscard]] std::map<config::ProbeId, Slot> owed_from() const;
+  [[nodiscard]] std::map<config::ProbeId, Owed> owed() const;
+  [[nodiscard]] bool has_lost_later_slots(config::ProbeId probe, const Owed& owed, Shard shard) const;
   [[nodiscard]] Aftermath aftermath(config::ProbeId probe, Slot owed_from, Shard shard) const;
   /// Of all those of the shard's probes.
   [[nodiscard]] Aftermath aftermath(const Attempt& attempt, Shard shard) const;

@@ -419,5 +419,24 @@ TEST(Recovery, AHeadThatHasNoRoomInItsPageIsNotLost) {
   EXPECT_THAT(rig.status("c1").problems, Not(Contains(HasSubstr("no collector holds"))));
 }
 
+TEST(Recovery, ABacklogThatLiveReportsHadPassedDoesNotBoundTheHole) {
+  Disaster rig(3);
+  Disks copies = rig.copy_disks();
+  rig.world.run_for(3s);
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  rig.world.run_for(1s);
+  for (auto& [name, probe] : rig.probes) {
+    probe.unacknowledged.rbegin()->second.second = rig.world.now() + 1h;
+    probe.cut = false;
+  }
+  rig.world.run_for(50s);
+  const Second lost_at = rig.now();
+  ASSERT_EQ(rig.fault_in("c1", lost_at - 10, lost_at - 5), "");
+  rig.world.etcd().entries.clear();
+  rig.swap_disks(std::move(copies), 2s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  EXPECT_THAT(rig.paths("c1", lost_at - 10, lost_at - 5).unavailable, Contains(HasSubstr("has lost the results")));
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

@@ -17,7 +17,7 @@ struct Aftermath {
   RangeSet forgotten_slots;
   /// The seconds that had anything final at the head. Empty if etcd went with the blocks.
   RangeSet span;
-  bool all_heard = false;  ///< Of the shard's probes.
+  bool all_heard = false;  ///< Each of the shard's probes has shown where its lost slots end.
   /// The seconds that lanes may have had which only a lost network file knew.
   RangeSet unlisted;
 };
