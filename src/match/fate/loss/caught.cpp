@@ -239,12 +239,7 @@ std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger
 std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
                                  double share_missing, const Ledger* opposite) {
   if (ledger.strangers().empty()) return {};
-  std::vector<const Loose*> strangers = unexplained_strangers(stretch, ledger);
-  if (strangers.empty()) return {};
-  // Edited packets go missing while their strangers come, unlike those of an outage just before a leak.
-  const Time middle = strangers[(strangers.size() - 1) / 2]->at - 2 * std::abs(ledger.median_delay()) - copy_spacing;
-  if (like_numbers * between(ledger.missing(), middle, INT64_MAX).size() >= strangers.size() / 2)
-    strangers = without_edited(ledger, std::move(strangers));
+  const std::vector<const Loose*> strangers = without_edited(ledger, unexplained_strangers(stretch, ledger));
   if (strangers.empty()) return {};
   const Signs signs(ledger, strangers);
   if (signs.all().empty()) return {};

@@ -47,7 +47,7 @@ class Signs {
   [[nodiscard]] NodeSet nodes_of_flows() const { return of_flows_; }
   /// Whether only a tap's misses can have left them. A host that moves leaves some while its slow packets still pass,
   /// anything may be put into a tunnel or behind a NAT, and a firewall answers in any host's name. So it takes a flow
-  /// that goes on steadily, flows of two subnets, or a spell in flows that is seen to end.
+  /// that goes on steadily, flows of two subnets, a spell in flows that is seen to end, or one in which it saw nothing.
   [[nodiscard]] bool are_proof() const;
   /// The strangers whose hosts pass the first stage unchanged, whatever became of their flows.
   [[nodiscard]] size_t of_known_hosts() const;
@@ -58,6 +58,7 @@ class Signs {
   void mark_moved();
   void add(const Loose& stranger);
   [[nodiscard]] bool are_seen_to_end() const;
+  [[nodiscard]] bool fill_a_hole() const;
   [[nodiscard]] bool spare_known_flows() const;
 
   const Ledger& ledger_;

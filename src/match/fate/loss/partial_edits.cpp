@@ -71,7 +71,9 @@ std::vector<bool> paired(const Ledger& ledger, std::span<const Loose* const> str
 
 bool pair_off(const Ledger& ledger, std::span<const Loose* const> strangers) {
   const Time blur = time_to_edit + (ledger.has_witnesses() ? batch::witness_step_us : 0);
-  const DelayRange due{ledger.delays().least - blur, ledger.delays().most + blur};
+  // One twin that is taken for another would stretch the range to the loss wait.
+  const DelayRange due{std::max(ledger.delays().least, ledger.median_delay() - copy_spacing) - blur,
+                       std::min(ledger.delays().most, ledger.median_delay() + copy_spacing) + blur};
   const auto pairs = [&](Time earlier) { return std::ranges::count(paired(ledger, strangers, due, earlier), true); };
   // The last ones' packets are not yet listed as missing.
   const auto listed =
