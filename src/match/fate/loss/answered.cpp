@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "match/fate/loss/quiet_hosts.h"
+
 namespace sojourn::match {
 namespace {
 
@@ -127,24 +129,21 @@ void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, st
   }
 }
 
-void excuse_answered_earlier(const Window& window, const std::function<Ledger&()>& forth,
+void excuse_answered_earlier(Window& window, const std::function<Ledger&()>& forth,
                              const std::function<Ledger&()>& back, std::span<Packet> packets) {
   if (window.route.network->one_in == 1) return;
   const Track& track = *window.route.track;
-  // For each host, the packets missing, or far below zero once one matches.
-  boost::unordered_flat_map<Address, ptrdiff_t> missing;
-  for (const Packet& packet : packets) {
-    if (packet.fate == Fate::missing) missing.emplace(track.flow(packet.group->flow).dst, 0);
-  }
   const size_t arrived = records_in(track.blocks(window.to, window.slots));
-  if (missing.empty() || arrived == 0 || arrived > most_records_read_again) return;
-  for (const Block& block : track.blocks(window.from, window.slots)) {
-    for (const Group* group : block.groups) {
-      const auto host = missing.find(track.flow(group->flow).dst);
-      if (host != missing.end()) host->second += group->within(window.to, window.slots).empty() ? 1 : INT32_MIN;
-    }
+  if (arrived == 0 || arrived > most_records_read_again) return;
+  boost::unordered_flat_set<Address> unreached;
+  for (const Packet& packet : packets) {
+    if (packet.fate == Fate::missing) unreached.insert(track.flow(packet.group->flow).dst);
   }
-  if (std::ranges::none_of(missing, [](const auto& host) { return host.second > 0; }) || forth().lists_all()) return;
+  for (const Block& block : track.blocks(window.to, unreached.empty() ? SlotRange() : window.slots))
+    for_each_group(block.groups, [&](const Group& group) { unreached.erase(track.flow(group.flow).dst); });
+  if (unreached.empty() || forth().lists_all()) return;
+  const QuietHosts hosts(window, &FlowKey::dst);
+  if (std::ranges::none_of(unreached, [&](const Address& host) { return hosts.missing(host) > 1; })) return;
   const std::unique_ptr<Ledger> answers = back().far_back();
   if (!answers || answers->strangers().empty()) return;
   if (const std::unique_ptr<Ledger> questions = forth().far_back())

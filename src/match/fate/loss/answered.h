@@ -27,7 +27,7 @@ class MovedSources {
 void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets);
 
 /// The same over the last 13 s. Sampling may pass over all that a quiet host answers in one window.
-void excuse_answered_earlier(const Window& window, const std::function<Ledger&()>& forth,
+void excuse_answered_earlier(Window& window, const std::function<Ledger&()>& forth,
                              const std::function<Ledger&()>& back, std::span<Packet> packets);
 
 }  // namespace sojourn::match

@@ -5,6 +5,7 @@
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/caught_signs.h"
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/loss/outside.h"
 #include "match/fate/loss/partial_edits.h"
 #include "match/fate/strangers.h"
 #include "match/fate/twins/wildcards.h"
@@ -228,10 +229,14 @@ std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger
   // If it has lately seen the path, they may be the stragglers of traffic that has ended, or hosts that have moved.
   const auto earlier =
       track.blocks(window.from, {window.deep_slots(window.longest_memory()).begin, window.slots.begin});
-  if (earlier.empty()) return Reason::tap_missed_packets;
+  std::vector<const Loose*> strangers;
+  for (const Loose& one : between(ledger.strangers(), begin, begin + 2 * half - 1)) strangers.push_back(&one);
+  const Reason reason =
+      may_answer_the_outside(window, window.from, strangers) ? Reason::inconclusive : Reason::tap_missed_packets;
+  if (earlier.empty()) return reason;
   const size_t slots = earlier.back().slot + 1 - earlier.front().slot;
   if ((halves[0] + halves[1]) * slots * like_numbers < records_in(earlier) * slots_per_second) return std::nullopt;
-  return subnets.size() > 2 ? Reason::tap_missed_packets : Reason::inconclusive;
+  return subnets.size() > 2 ? reason : Reason::inconclusive;
 }
 
 }  // namespace
@@ -267,7 +272,8 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   const DelayRange delays = ledger.delays();
   const size_t meanwhile =
       between(ledger.missing(), missed.front()->at - delays.most - burst_length, missed.back()->at).size();
-  const bool is_proved = signs.are_proof() && (missed.size() > std::min(meanwhile, more_than_strays)) && !may_be_slow;
+  const bool is_proved = signs.are_proof() && (missed.size() > std::min(meanwhile, more_than_strays)) && !may_be_slow &&
+                         !may_answer_the_outside(window, window.stage_of(stretch.track, stretch.from), missed);
   if (!is_proved && opposite != nullptr)
     std::erase_if(missed, [moved = MovedSources(*opposite)](const Loose* one) { return moved.sent(*one); });
   const bool merges = largest_segment(stretch.track.blocks(stretch.from, stretch.slots)) >

@@ -138,5 +138,21 @@ TEST_F(BesideTheInternet, AServersUsualVisitorsHideNoOutage) {
   expect_the_truth();
 }
 
+TEST(PublicNat, ItsAnswersBlameNoTap) {
+  Lab lab;
+  for (uint64_t n = 0; n < 800; ++n) {
+    const Bytes answer{.id = n, .src_port = 443, .dst_port = 1000};
+    if (n < 310 || n >= 330) lab.see("ah", n * 10ms, answer);
+    lab.see("bh", n * 10ms + 20ms, answer);
+  }
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::tap_missed_packets, "ah"}));
+  const FlowKey question{.dst = or_throw(parse_address("10.1.0.1")), .dst_port = 443, .proto = 6};
+  lab.tamper("ah", [&](batch::Batch& batch) {
+    if (second_of(batch.header.slot) == start + 3)
+      batch.header.outside.ends = {{end_of(question, packet::Side::destination), 25}};
+  });
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::inconclusive, "ah"}));
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

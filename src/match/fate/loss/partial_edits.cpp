@@ -127,6 +127,11 @@ std::vector<PartialEdit> find_partial_edits(const Ledger& ledger, std::span<cons
     edited_flows.insert(&flow);
   }
   const size_t missing = std::ranges::count(suspects, false, &Suspect::in_outage);
+  // A first tap that leaks leaves strangers in flows that cross too, but no packets go missing for them.
+  const auto is_in_crossing_flow = [](const Loose* one) { return !one->account->trail.matched.empty(); };
+  if (std::cmp_greater(std::ranges::count_if(strangers, is_in_crossing_flow),
+                       missing + 4 * static_cast<size_t>(std::sqrt(2 * missing)) + more_than_strays))
+    return {};
   std::vector<bool> is_taken(suspects.size());
   std::vector<PartialEdit> edits;
   for (const auto [key, chance_surplus] : policies) {
@@ -155,8 +160,11 @@ std::vector<PartialEdit> find_partial_edits(const Ledger& ledger, std::span<cons
       const double odds = static_cast<double>(missing - candidate.suspects.size() + 1) /
                           static_cast<double>(ledger.matched() - candidate.matched + 1);
       if (candidate.suspects.empty() || !candidate.is_plausible(chance_surplus, odds)) continue;
-      for (const size_t index : candidate.strangers) is_spent[index] = true;
-      for (const size_t index : candidate.suspects) is_taken[index] = true;
+      // Beside sets with few strangers there are others with none, which only a wider set covers.
+      if (candidate.strangers.size() >= long_run / 2) {
+        for (const size_t index : candidate.strangers) is_spent[index] = true;
+        for (const size_t index : candidate.suspects) is_taken[index] = true;
+      }
       // A busy flow with no stranger speaks for itself.
       std::erase_if(candidate.suspects, [&, share = candidate.share_edited()](size_t index) {
         const Account* flow = suspects[index].account;

@@ -235,7 +235,9 @@ class Weighing {
     if (kin == Kin::none) disguises_ += std::min(tunnelled, open.size());
     const bool hides = !open.empty() && excuse_open(pool, open, kin, is_plain);
     if (hides && kin < Kin::protocol) note_disguises(pool, kin, open.size());
-    if (hides && strangers <= open.size() + noise_in(open.size())) return spend(pool.strays);
+    // In a flow that crosses, those with an alibi may each have a stranger too.
+    const bool are_all_open = kin != Kin::flow || open.size() == pool.suspects.size();
+    if (hides && are_all_open && strangers <= open.size() + noise_in(open.size())) return spend(pool.strays);
 
     // What is left over shows that the middlebox takes only some packets of a flow, or took it for a while.
     std::vector<Suspect*> crossing = pool.suspects;

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
+#include "match/fate/loss/quiet_hosts.h"
 #include "match/fate/loss/suspects.h"
 #include "match/fate/spells.h"
 
@@ -106,10 +107,36 @@ bool stand_for_unmatched_hosts(const Ledger& ledger, const Trails& hosts) {
   return strangers > 0 && missing <= like_numbers * strangers + long_run && strangers <= like_numbers * missing;
 }
 
+/// Whether the flow of a missing packet has another that is missing, and none that matches.
+bool a_flow_keeps_losing(Ledger& ledger, std::span<const Packet> packets) {
+  return std::ranges::any_of(packets, [&](const Packet& packet) {
+    const Trail& flow = packet.fate == Fate::missing ? ledger.account_of(packet.group->flow).trail : Trail::none();
+    return flow.matched.empty() && flow.missing > 1;
+  });
+}
+
+/// In the usual deep slots, but for those that may have left before them.
+bool has_earlier_strangers(Window& window) {
+  const Track& track = *window.route.track;
+  if (!window.require_deep(track, window.from) || !window.require_deep(track, window.to)) return false;
+  const SlotRange deep = window.deep_slots();
+  const Stretch stretch{track, window.from,  window.to,
+                        deep,  window.slack, Shedding(track, {window.from, window.to}, deep)};
+  return Ledger::may_have_strangers(window, stretch, {deep.begin + slots_per_second, deep.end}, window.slack);
+}
+
 /// A window may have too little traffic to show a middlebox on a few of its flows.
 void excuse_by_earlier_strangers(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
   if (ledger().lists_all() ||
       std::ranges::none_of(packets, [&](auto& packet) { return is_alone(window, ledger(), packet); }))
+    return;
+  const Track& track = *window.route.track;
+  const size_t arrived = records_in(track.blocks(window.to, window.slots));
+  const bool is_cut_short =
+      records_in(track.blocks(window.from, window.slots)) >= arrived + arrived / like_numbers + long_run ||
+      !window.blindness(window.from, window.slots).empty() || !window.blindness(window.to, window.slots).empty();
+  if (!is_cut_short && !a_flow_keeps_losing(ledger(), packets) &&
+      !QuietHosts(window, &FlowKey::src).are_singled_out() && !has_earlier_strangers(window))
     return;
   const std::unique_ptr<Ledger> far_back = ledger().far_back();
   if (!far_back || far_back->strangers().empty()) return;

@@ -104,6 +104,7 @@ TEST(LittleTraffic, AStrangerTenSecondsEarlierSpeaksForAHostThatNeverMatches) {
     lab.add_background();
     if (has_nat) lab.see("bh", -5s, {.id = 2, .src_port = 50'000, .host = 99});
     lab.see("ah", 4500ms, {.id = 3, .host = 2});
+    lab.see("ah", 1s, {.id = 5, .src_port = 8, .host = 3});
     lab.see("ah", 4600ms, {.id = 4, .src_port = 7});
     EXPECT_EQ(lab.flow().counts, has_nat ? Counts{.unknown = 1} : Counts{.lost = 1});
     EXPECT_EQ(lab.flow(7).counts, Counts{.lost = 1});
@@ -117,9 +118,20 @@ TEST(LittleTraffic, AnAnswerSecondsEarlierShowsThatAHostIsElsewhere) {
     lab.add_background(true);
     lab.see("ah", -3s, {.id = 1, .src_port = 7, .server = 9});
     if (answers) lab.see("ah", -2s, {.id = 2, .src_port = 443, .dst_port = 7, .backwards = true, .server = 9});
+    lab.see("ah", 1s, {.id = 4, .src_port = 8, .server = 9});
     lab.see("ah", 5500ms, {.id = 3, .server = 9});
     EXPECT_EQ(lab.flow().counts, answers ? Counts{.unknown = 1} : Counts{.lost = 1});
   }
+}
+
+TEST(LittleTraffic, OneLostPacketWaitsForNoInputFromLongAgo) {
+  Lab lab({"ah", "bh"}, 16);
+  lab.add_background();
+  lab.see("ah", 5500ms, {.id = 3, .host = 2, .server = 9});
+  Matcher matcher = lab.matcher();
+  matcher.forget({earliest_slot, reach(*lab.network, start + 5, 25us).begin});
+  EXPECT_EQ(path_rows(matcher, 5, Segment::wan).counts, (Counts{100, 1}));
+  EXPECT_TRUE(Lab::judge(matcher, 5).segments.at(0).settled);
 }
 
 TEST(LittleTraffic, ATunnelThatWasOnlyCountedSpeaksForAFlowThatNeverMatches) {
