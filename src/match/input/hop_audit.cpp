@@ -117,6 +117,17 @@ class Kinship {
 
   Kin& of(const batch::HopSample& sample) { return kin_[key_(sample)]; }
 
+  /// Whether the kin of shared samples have about as many missing as lacked, and more than a few: some are edited.
+  [[nodiscard]] bool is_edited() const {
+    size_t lacked = 0;
+    size_t missing = 0;
+    for (const auto& [key, kin] : kin_) {
+      lacked += kin.shared > 0 ? kin.lacked : 0;
+      missing += kin.shared > 0 ? kin.missing : 0;
+    }
+    return missing >= least_misses && lacked <= 2 * missing && missing <= 2 * lacked;
+  }
+
   /// Whether the lacked samples keep away from the kin of the shared ones, as a leak would not.
   [[nodiscard]] bool sets_the_lacked_apart() const {
     size_t lacked = 0;
@@ -209,6 +220,8 @@ HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
     ++shared;
     count(sample, &Kin::shared);
   });
+
+  if (flows.is_edited()) return {};
 
   HopAudit audit;
   std::vector<Blindness> of_known_hosts;

@@ -272,7 +272,10 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   const DelayRange delays = ledger.delays();
   const size_t meanwhile =
       between(ledger.missing(), missed.front()->at - delays.most - burst_length, missed.back()->at).size();
-  const bool is_proved = signs.are_proof() && (missed.size() > std::min(meanwhile, more_than_strays)) && !may_be_slow &&
+  // So may many that are about as many, where sampling cannot pair them.
+  const bool may_be_edited = !ledger.lists_all() && missed.size() <= 2 * meanwhile && meanwhile <= 2 * strangers.size();
+  const bool is_proved = !may_be_edited && signs.are_proof() &&
+                         (missed.size() > std::min(meanwhile, more_than_strays)) && !may_be_slow &&
                          !may_answer_the_outside(window, window.stage_of(stretch.track, stretch.from), missed);
   if (!is_proved && opposite != nullptr)
     std::erase_if(missed, [moved = MovedSources(*opposite)](const Loose* one) { return moved.sent(*one); });

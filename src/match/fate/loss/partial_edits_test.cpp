@@ -24,7 +24,23 @@ TEST(PartialEdits, AreNotLossThoughEachFlowHasFewStrangers) {
     if (kind != 1) lab.see("bh", n * 10ms + 20ms, bytes);
   }
   EXPECT_EQ(lab.flow().counts, (Counts{3920, 80}));
-  EXPECT_EQ(lab.sum().counts.lost, 80);
+  const Sum all = lab.sum();
+  EXPECT_EQ(all.counts.lost, 80);
+  EXPECT_EQ(std::ranges::count(all.causes, Reason::tap_missed_packets, &Cause::reason), 0);
+}
+
+TEST(PartialEdits, WithinTheFarSiteHideNoneOfTheCarriersLoss) {
+  Lab lab({"ah", "bh", "be"});
+  std::mt19937 random(1);
+  for (uint64_t n = 0; n < 1600; ++n) {
+    Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(n % 20)};
+    lab.see("ah", n * 5ms, bytes);
+    if (n % 101 == 50) continue;
+    lab.see("bh", n * 5ms + 20ms, bytes);
+    if (n % 20 < 5 && random() % 5 == 0) bytes.id = ~n;
+    lab.see("be", n * 5ms + 20100us, bytes);
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{1584, 16}));
 }
 
 TEST(PartialEdits, ASynThatMatchesClearsNoneOfItsFlow) {
