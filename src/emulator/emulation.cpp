@@ -82,6 +82,8 @@ Result<> check_limits(const Scenario& scenario) {
   for (const TapRule& rule : scenario.tap) {
     if (rule.declared && rule.every_s > 0) return fail("declared drops cannot take `every_s`");
     if (rule.copies == 0 || rule.copies > most_copies) return fail("`copies` must be from 1 to {}", most_copies);
+    if (!(rule.most_copy_gap_ms > 0 && rule.most_copy_gap_ms <= 1000))
+      return fail("`most_copy_gap_ms` must be over 0, and at most 1000");
     if (rule.lldp_gap_s > 0 && rule.lldp_gap_s * 1e3 < least_chatter_gap_ms) return fail("`lldp_gap_s` is too short");
   }
   for (const StreamRule& rule : scenario.stream) {

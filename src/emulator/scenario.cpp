@@ -26,7 +26,7 @@ BOOST_DESCRIBE_STRUCT(PathRule, (Window),
                        duplicate_after_ms, fail_over, remark, fragment, rewrite, host_share, torn_share, both_carriers))
 BOOST_DESCRIBE_STRUCT(TapRule, (Window),
                       (probe, missed_share, declared, doubled, sees_siblings, offload, copies, each_copy, inbound_only,
-                       disguise, lldp_gap_s))
+                       disguise, lldp_gap_s, most_copy_gap_ms, copies_lose_hops))
 BOOST_DESCRIBE_STRUCT(FramingRule, (), (probe, wrap, trailer, unfinished_checksums, snap_length, sliced))
 BOOST_DESCRIBE_STRUCT(ClockRule, (),
                       (probe, source, max_error_us, offset_ms, drift_ppm, step_at_s, step_ms, lost_at_s, story,

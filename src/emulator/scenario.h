@@ -115,6 +115,8 @@ struct TapRule : Window {
   bool sees_siblings = false;          ///< Also sees what the stage's other probes see.
   bool offload = false;                ///< TCP packets are merged.
   uint32_t copies = 1;                 ///< Of each frame. `doubled` is the same as 2.
+  double most_copy_gap_ms = 0.02;      ///< Each packet's copies are from a tenth of this to all of it apart.
+  bool copies_lose_hops = false;       ///< Each has a TTL one lower, as on both sides of a router.
   bool each_copy = false;              ///< Each copy is missed on its own, as when a doubling mirror overruns.
   bool inbound_only = false;           ///< The rule holds only for packets from other sites.
   Disguise disguise = Disguise::none;  ///< Missed frames do reach the probe, in this form.

@@ -167,11 +167,13 @@ void SiteFeed::enqueue(const Route& route, const Packet& packet, int stage, cons
       .with_unkept = every_frame && packet.stands_for_unkept && !packet.watched && packet.keep == Keep::at_base_rate,
       .disguise = sighting.disguise};
   passing.datagram.merged = sighting.merged;
+  const int ttl = passing.datagram.ttl;
   for (int duplicate = 0; duplicate < (stage >= packet.duplicated_from ? 2 : 1); ++duplicate) {
     records_ += sighting.seen && !packet.is_public_at(stage) && !packet.bypasses(stage) ? 1 : 0;
     for (int copy = 0; copy < sighting.copies; ++copy) {
       passing.time =
           packet.at[stage] + duplicate * packet.duplicate_after + sighting.late_by + copy * sighting.doubled_after;
+      if (sighting.copies_lose_hops) passing.datagram.ttl = static_cast<uint8_t>(std::max(ttl - copy, 1));
       queue.add(passing);
     }
   }

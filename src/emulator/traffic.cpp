@@ -499,7 +499,8 @@ Sighting sight(const Tap& tap, const Packet& packet, int stage) {
     if (missed) sighting.disguise = rule.disguise;
     if (rule.doubled || rule.copies > 1) {
       sighting.copies = static_cast<uint8_t>(std::max(2U, rule.copies));
-      sighting.doubled_after = from_millis(chance.between(0.002, 0.02));
+      sighting.doubled_after = from_millis(chance.between(rule.most_copy_gap_ms / 10, rule.most_copy_gap_ms));
+      sighting.copies_lose_hops = rule.copies_lose_hops;
     }
     if (rule.each_copy) miss_copies(sighting, rule.missed_share, chance);
     if (rule.offload && packet.sent.flow.proto == proto_tcp && packet.sent.payload_length > 1000) {

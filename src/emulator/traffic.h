@@ -88,8 +88,9 @@ struct Sighting {
   bool merged = false;  ///< Seen only as the head of a merged frame.
   uint8_t copies = 1;
   Disguise disguise = Disguise::none;  ///< If it has one, it is captured but not seen.
-  Nanos late_by{};                     ///< Where the tap missed its own first copies.
-  Nanos doubled_after{};               ///< The gap between the tap's copies, if it has several.
+  bool copies_lose_hops = false;
+  Nanos late_by{};        ///< Where the tap missed its own first copies.
+  Nanos doubled_after{};  ///< The gap between the tap's copies, if it has several.
 };
 
 [[nodiscard]] Sighting sight(const Tap& tap, const Packet& packet, int stage);

@@ -11,8 +11,8 @@ std::pair<uint64_t, uint32_t> order_of(const Remark& remark) { return {remark.gr
 
 }  // namespace
 
-Remarks::Remarks(const batch::SliceView& slice, bool is_first_stage) {
-  std::span fallen = slice.fallen.first(is_first_stage ? slice.fallen.size() : 0);
+Remarks::Remarks(const batch::SliceView& slice) {
+  std::span fallen = slice.fallen;
   if (slice.short_lived.empty() && fallen.empty() && slice.evidence.incomplete.empty()) return;
   boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, batch::Incomplete> datagrams;
   for (const batch::Incomplete& one : slice.evidence.incomplete) datagrams[{one.digest_lead, one.offset_us}] = one;

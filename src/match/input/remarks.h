@@ -10,7 +10,7 @@ struct Remark {
   uint64_t group_key = 0;
   uint32_t offset_us = 0;
   uint8_t hop_limit = 0;  ///< If it is low.
-  batch::Fall fall;  ///< Only at a track's first stage. Beyond that, twins may have come by ways of unequal length.
+  batch::Fall fall;
   std::optional<batch::Incomplete> incomplete;
 };
 
@@ -18,7 +18,7 @@ struct Remark {
 class Remarks {
  public:
   Remarks() = default;
-  Remarks(const batch::SliceView& slice, bool is_first_stage);
+  explicit Remarks(const batch::SliceView& slice);
 
   [[nodiscard]] bool empty() const { return remarks_.empty(); }
   /// Null if there is none.

@@ -96,7 +96,7 @@ void Track::join(Stage stage, Block& block, ByteView upcoming) {
   block.largest_segment = slice->largest_segment;
   block.has_large_datagram = slice->has_large_datagram;
   block.evidence = slice->evidence;
-  block.remarks = Remarks(*slice, stage == std::countr_zero(stages_));
+  block.remarks = Remarks(*slice);
   may_be_shed_ |= block.watch_shed_bits != 0;
   for (const batch::Flood& flood : slice->floods) {
     const uint32_t tail = slice->digests[flood.record] & low_bits(tail_bits);

@@ -44,7 +44,6 @@ class Track {
   [[nodiscard]] bool may_be_damaged() const { return may_be_damaged_; }
   /// Its DSCP is 0: each sighting has its own.
   [[nodiscard]] const FlowKey& flow(FlowId id) const { return groups_.flows()[id]; }
-  /// Zeros beyond the first stage.
   [[nodiscard]] batch::Fall fall_of(const Group& group, Stage stage, const Sighting& sighting) const;
   /// How many sightings after this one a flood left without records.
   [[nodiscard]] uint32_t unrecorded(const Sighting& sighting) const;

@@ -46,6 +46,21 @@ TEST(Laps, ARetransmissionThatArrivesByALongerCarrierIsNone) {
   EXPECT_EQ(lab.flow().counts, Counts{2});
 }
 
+TEST(Laps, AreCopiesAtBothEndsHoweverLate) {
+  Lab lab({"ah", "bh", "be"});
+  for (uint64_t n = 0; n < 400; ++n) {
+    const Nanos sent = n / 2 * 40ms + n % 2 * 2ms;
+    for (const auto& [probe, delay] : {std::pair("ah", 0ms), {"bh", 20ms}, {"be", 21ms}}) {
+      if (n == 200 && delay > 0ms) continue;
+      lab.see(probe, sent + delay, {n < 300 ? n : n / 2 * 2});
+      lab.see(probe, sent + delay + 8ms + n % 2 * 25ms, {.id = n < 300 ? n : n / 2 * 2, .hop_limit = 63});
+    }
+  }
+  for (const Segment segment : {Segment::wan, Segment::end_to_end})
+    EXPECT_EQ(lab.sum(segment).counts, (Counts{.delivered = 399, .lost = 1, .duplicates = 799}));
+  EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.delivered = 399, .duplicates = 798}));
+}
+
 TEST(Doubling, AFlowThatPassesTwiceCountsOnceAndKeepsItsLoss) {
   for (const uint32_t one_in : {1, 16}) {
     for (const Nanos gap : {2ms, 30ms, 150ms}) {

@@ -40,14 +40,21 @@ struct FrameVote {
 
   void count(std::span<const Sighting> sightings, const Sighting& own) {
     uint32_t records = 0;
+    uint32_t further = 0;
     for (const Sighting& sighting : sightings) {
       const Time apart = std::abs(sighting.at() - own.at());
       if (sighting.node != own.node || apart > copy_spacing || checks_differ(sighting, own)) continue;
-      in_a_run |= apart > side_by_side;
+      further += apart > side_by_side ? 1 + sighting.copies : 0;
       if (apart > side_by_side) continue;
       frames += 1 + sighting.copies;
       folded &= apart <= in_micros(batch::fold_window);
       ++records;
+    }
+    if (frames == 1 && further == 1) {
+      frames = 2;
+      folded = false;
+    } else {
+      in_a_run = further > 0;
     }
     // A probe folds a flood into pairs too, but they follow one another.
     if (records > 2) frames = 0;
@@ -166,7 +173,8 @@ std::vector<FrameVote> frame_votes(Window& window, Stage stage) {
     FrameVote& vote = votes.emplace_back(FrameVote{
         .node = block.node, .flow = group.flow, .dropping = blind.find(own.at(), own.at(), overruns) != nullptr});
     vote.count(seen, own);
-    vote.laps = vote.frames > 1 && std::ranges::any_of(seen, [&](const Sighting& one) {
+    vote.laps = (seen.size() > 1 || own.copies > 0) && seen.size() <= most_frames &&
+                std::ranges::any_of(seen, [&](const Sighting& one) {
                   return one.node == own.node && track.fall_of(group, stage, one) != batch::Fall();
                 });
     if (vote.frames > 2) follow_frames(window, group, stage, vote);
@@ -220,7 +228,11 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
   const NodeSet all = window.route.stages[stage];
   const bool is_first = std::countr_zero(window.route.track->stages()) == stage;
   habits.copy_gap = in_micros(batch::fold_window);
+  habits.laps_once = !is_first && stage >= stage_count / 2;
   for_each_node(all, [&](Node node) {
+    const auto laps =
+        std::ranges::count_if(votes, [&](const FrameVote& vote) { return vote.node == node && vote.laps; });
+    if (laps >= 2 && 2 * laps > std::ranges::count(votes, node, &FrameVote::node)) habits.falling |= only(node);
     const Ballot twice(votes, only(node), 2);
     // Copies that are stamped apart may be the network's, which are not always there. An earlier stage tells those
     // better.
@@ -236,7 +248,7 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
     }
     if (habits.copies[node] == 0) return;
     const Ballot usual(votes, only(node), habits.copies[node] + 1);
-    habits.lapping |= 2 * usual.laps > usual.ayes ? only(node) : 0;
+    habits.lapping |= 2 * usual.laps > usual.ayes ? only(node) & habits.falling : 0;
   });
 }
 

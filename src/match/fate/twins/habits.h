@@ -26,8 +26,12 @@ struct Lag {
 };
 
 struct Habits {
-  ExtraFrames copies{};   ///< How many each probe makes of every packet.
-  NodeSet lapping = 0;    ///< Half of these probes' frames have a lower hop limit, and are known for copies by that.
+  ExtraFrames copies{};  ///< How many each probe makes of every packet.
+  NodeSet lapping = 0;   ///< Half of these probes' frames have a lower hop limit, and are known for copies by that.
+  NodeSet falling = 0;   ///< These probes see most packets again with a lower hop limit.
+  /// Behind the WAN, twins may have come by ways of unequal length. So a fall shows a copy only at those probes, and
+  /// only one for each packet.
+  bool laps_once = false;
   Time copy_gap = 0;      ///< They follow their packets no later than this.
   bool mirrored = false;  ///< Packets often pass more than one of its probes.
   Time spread = 0;        ///< Two probes' sightings of one packet are no further apart.

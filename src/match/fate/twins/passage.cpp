@@ -33,20 +33,22 @@ bool come_by_a_new_way(std::span<const Record> records) {
 
 class PassageFinder {
  public:
-  PassageFinder(const Habits& habits, bool mingle, std::vector<Passage>& passages)
+  /// The probes that have `fallen` frames need no habit to tell their laps.
+  PassageFinder(const Habits& habits, NodeSet fallen, bool mingle, std::vector<Passage>& passages)
       : habits_(habits), mingle_(mingle), passages_(passages), copies_(habits.copies) {
-    for_each_node(habits.lapping, [&](Node node) { copies_[node] = (copies_[node] - 1) / 2; });
+    for_each_node(habits.lapping & fallen, [&](Node node) { copies_[node] = (copies_[node] - 1) / 2; });
   }
 
   /// Adds the first of the records that are left.
   void add_next(std::span<const Record> records) {
     const auto& [sighting, fall] = records.front();
     const bool may_be_lap = fall.hops > entry_falls_[sighting->node] &&
-                            sighting->at() - last_at_[sighting->node] <= longest_lap && !come_by_a_new_way(records);
+                            sighting->at() - last_at_[sighting->node] <= longest_lap &&
+                            ((habits_.falling & only(sighting->node)) != 0 || !come_by_a_new_way(records));
     if (may_be_lap && add_laps(*sighting, 1 + sighting->copies)) return;
     entry_falls_[sighting->node] = fall.hops;
     for (int frame = 0; frame <= sighting->copies - fall.copies; ++frame) add(*sighting, frame > 0);
-    if (fall.copies > 0) add_laps(*sighting, fall.copies);
+    if (fall.copies > 0 && !add_laps(*sighting, fall.copies)) passages_.back().copies += fall.copies;
   }
 
  private:
@@ -54,9 +56,12 @@ class PassageFinder {
   bool add_laps(const Sighting& sighting, uint32_t frames) {
     const std::span recent = std::span(passages_).last(std::min(passages_.size(), most_passages_back));
     const auto original = std::find_if(recent.rbegin(), recent.rend(), [&](const Passage& earlier) {
-      return (earlier.seen_by & only(sighting.node)) != 0 && !checks_differ(sighting, *earlier.sighting);
+      const bool is_due = !habits_.laps_once || ((lapped_[&earlier - passages_.data()] & only(sighting.node)) == 0 &&
+                                                 sighting.at() - earlier.at <= usual_longest_echo);
+      return is_due && (earlier.seen_by & only(sighting.node)) != 0 && !checks_differ(sighting, *earlier.sighting);
     });
     if (original == recent.rend()) return false;
+    lapped_[&*original - passages_.data()] |= only(sighting.node);
     original->copies += frames;
     original->is_slow |= sighting.at() - original->at > copy_spacing;
     last_at_[sighting.node] = sighting.at();
@@ -97,6 +102,7 @@ class PassageFinder {
                            .unclear = unclear,
                            .folded = folded});
       copies_due_.push_back(copies_);
+      lapped_.push_back(0);
       return;
     }
     if ((passages_[original].seen_by & node) != 0) --copies_due_[original][sighting.node];
@@ -111,6 +117,7 @@ class PassageFinder {
   std::array<uint8_t, node_count> entry_falls_{};
   std::array<Time, node_count> last_at_{};
   boost::container::small_vector<ExtraFrames, 16> copies_due_;  // For each passage.
+  boost::container::small_vector<NodeSet, 16> lapped_;          // Likewise.
 };
 
 }  // namespace
@@ -139,13 +146,17 @@ bool is_flood(std::span<const Sighting> sightings) {
 void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
                    std::vector<Passage>& passages, const std::function<batch::Fall(const Sighting&)>& fall_of) {
   boost::container::small_vector<Record, 16> in_order;
+  NodeSet fallen = 0;
   for (const Sighting& sighting : sightings) {
-    if (same_bytes(sighting, like)) in_order.push_back({&sighting, fall_of ? fall_of(sighting) : batch::Fall()});
+    if (!same_bytes(sighting, like)) continue;
+    const bool tells = fall_of && (!habits.laps_once || (habits.falling & only(sighting.node)) != 0);
+    in_order.push_back({&sighting, tells ? fall_of(sighting) : batch::Fall()});
+    fallen |= in_order.back().fall != batch::Fall() ? only(sighting.node) : 0;
   }
   const auto place = [](const Record& record) { return std::pair(record.sighting->at(), record.sighting); };
   if (!std::ranges::is_sorted(in_order, {}, place)) std::ranges::sort(in_order, {}, place);
   passages.clear();
-  PassageFinder finder(habits, mingle, passages);
+  PassageFinder finder(habits, fallen, mingle, passages);
   for (std::span<const Record> left(in_order.data(), in_order.size()); !left.empty(); left = left.subspan(1))
     finder.add_next(left);
 }

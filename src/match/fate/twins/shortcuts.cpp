@@ -77,8 +77,10 @@ bool Shortcuts::follow_spaced(const Group& group, Sightings near, Sightings far)
   const auto delays = plain_delays(near[0], far[0]);
   if (near.size() > most_spaced || far.size() > near.size() || !delays) return false;
   const Time gap = side_by_side + delays->most - delays->least;
-  if (!are_spaced(window_, near, near[0], gap) || !are_spaced(window_, far, near[0], side_by_side) ||
-      is_blind(window_.from))
+  // Both ends may see a packet twice.
+  const bool has_fallen = window_.route.track->fall_of(group, window_.from, near[1]).hops > 0;
+  if (has_fallen || !are_spaced(window_, near, near[0], std::max(gap, copy_spacing)) ||
+      !are_spaced(window_, far, near[0], side_by_side) || is_blind(window_.from))
     return false;
   for (size_t index = 0; index < far.size(); ++index) {
     const Time delay = far[index].at() - near[index].at();
