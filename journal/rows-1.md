@@ -17,6 +17,8 @@ It costs a pass over the window's first-stage records in a second that has such 
 - *Two single frames at a doubling tap are one packet.* While it overruns they may be twins: 8 of 1,200 mixes went wrong until that time was left out.
 
 **Left.** In 150 random networks of this kind, with loss, twins and retransmissions beside the trigger, false losses fell from 59,525 to 288, and runs with any from 52 to 14.
-Most of the rest are quiet flows whose second sighting comes a round trip late, which is just what a retransmission looks like. docs/identical-packets.md lists the limits.
+Most of the rest are quiet flows whose second sighting comes a round trip late, which is just what a retransmission looks like. Those figures predate the last changes to [rows-2](rows-2.md).
+With a doubled tap added to 401 mixes of three other faults, 77 still have a wrong row. In 63 of them the copies keep their hop limit, and in 31 of those they trail by up to 50 ms.
+docs/identical-packets.md lists the limits.
 
 **Tests.** `Doubling.*`.

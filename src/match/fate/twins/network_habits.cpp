@@ -60,7 +60,13 @@ Time longest_echo(Window& window, Stage from, Stage to, DelayRange possible, boo
       return;
     // A stream that passed a blind tap has a surplus for that reason.
     if (blind && std::abs(sent.back().at() - sent.front().at()) > copy_spacing) return;
-    const size_t packets = packets_among(window, sent);
+    // The near tap's laps are no packets, and would hide the far one's copies unless those show as laps too.
+    const auto laps_at = [&](Stage stage, std::span<const Sighting> sightings) -> size_t {
+      return std::ranges::count_if(sightings.subspan(1),
+                                   [&](const Sighting& one) { return track.fall_of(group, stage, one).hops > 0; });
+    };
+    const size_t laps = laps_at(to, seen) == 0 ? laps_at(from, sent) : 0;
+    const size_t packets = std::max(packets_among(window, sent), laps + 1) - laps;
     // A copy that lands within a close run is folded into one of its records.
     const bool is_folded = packets > 1 && !doubles_other_lanes(window, seen[0].node) &&
                            seen[0].node == seen.back().node && packets_among(window, seen) > packets;
