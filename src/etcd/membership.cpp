@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/json/value.hpp>
+#include <fstream>
 #include <thread>
 
 #include "etcd/gateway.h"
@@ -179,6 +180,20 @@ std::vector<std::string> server_command(const MemberSettings& settings, const En
   return command;
 }
 
+/// etcd creates its log with three records, and only then writes the members to it. One that was stopped in between
+/// would start with no members, and wait for ever.
+bool was_stopped_at_its_first_start(const std::filesystem::path& member) {
+  std::ifstream log(member / "wal" / "0000000000000000-0000000000000000.wal", std::ios::binary);
+  for (int records = 0; records <= 3; ++records) {
+    // A record's length, with that of its padding in the top byte.
+    uint64_t frame = 0;
+    if (!log.read(reinterpret_cast<char*>(&frame), sizeof frame)) return false;
+    if (frame == 0) return records == 3;
+    log.seekg(static_cast<std::streamoff>((frame << 8 >> 8) + (frame >> 56 & 7)), std::ios::cur);
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> prepare_member(const MemberSettings& settings) {
@@ -190,6 +205,8 @@ Result<std::vector<std::string>> prepare_member(const MemberSettings& settings) 
   cluster.reserve(settings.members.size());
   for (const Member& member : settings.members)
     cluster.push_back(member.name + "=" + url_of(peer_address(member.address)));
+  if (was_stopped_at_its_first_start(settings.data_dir / "member"))
+    std::filesystem::remove_all(settings.data_dir / "member");
   if (!std::filesystem::exists(settings.data_dir / "member" / "wal")) {
     const std::string peer_url = url_of(peer_address(*address));
     const Roster roster = others_of(settings);

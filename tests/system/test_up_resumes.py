@@ -38,3 +38,18 @@ def test_up_puts_its_file_in_force_in_a_restored_folder(start_cluster, tmp_path)
     cluster.config.write_text(NETWORK + "# changed after the backup\n")
     cluster.start()
     assert cluster.get("status")["network_version"] > 1
+
+
+def test_up_resumes_after_etcd_was_stopped_before_it_had_logged_its_members(start_cluster):
+    cluster = start_cluster(NETWORK, collectors=1)
+    cluster.stop()
+    with next(cluster.dir.glob("**/member/wal/*.wal")).open("r+b") as log:
+        size = log.seek(0, 2)
+        log.seek(0)
+        for _ in range(3):
+            frame = log.read(8)
+            log.seek(int.from_bytes(frame[:7], "little") + frame[7] % 8, 1)
+        log.truncate()
+        log.truncate(size)
+    cluster.start()
+    assert not cluster.get("status")["problems"]
