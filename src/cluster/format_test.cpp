@@ -27,10 +27,10 @@ TEST(CollectorFormat, DISABLED_WriteFixture) {
   rig.world.run_for(written_after - 10s);
   ASSERT_EQ(rig.unacknowledged(), 0);
   rig.crash("c1", false);
-  fakes::save_fixture("collector-v3", *rig.servers["c1"].disk);
+  fakes::save_fixture("collector-v5", *rig.servers["c1"].disk);
   fakes::FakeDisk registry;
   or_throw(save_whole(registry, "entries", pack(registry_format, rig.world.etcd().entries)));
-  fakes::save_fixture("etcd-v3", registry);
+  fakes::save_fixture("etcd-v5", registry);
 }
 
 class ReleasedCollector : public testing::TestWithParam<std::string> {
@@ -78,7 +78,7 @@ class ReleasedCollector : public testing::TestWithParam<std::string> {
 
   Rig rig{2, 1, 3};
 };
-INSTANTIATE_TEST_SUITE_P(, ReleasedCollector, testing::Values("v1", "v2", "v3"));
+INSTANTIATE_TEST_SUITE_P(, ReleasedCollector, testing::Values("v1", "v2", "v3", "v4", "v5"));
 
 TEST_P(ReleasedCollector, OpensBesideItsEtcd) {
   fakes::FakeDisk registry;
