@@ -33,11 +33,11 @@ TEST(PartialEdits, WithinTheFarSiteHideNoneOfTheCarriersLoss) {
   Lab lab({"ah", "bh", "be"});
   std::mt19937 random(1);
   for (uint64_t n = 0; n < 1600; ++n) {
-    Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(n % 20)};
+    Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(n % 100), .host = static_cast<uint8_t>(n % 100)};
     lab.see("ah", n * 5ms, bytes);
     if (n % 101 == 50) continue;
     lab.see("bh", n * 5ms + 20ms, bytes);
-    if (n % 20 < 5 && random() % 5 == 0) bytes.id = ~n;
+    if (n % 100 < 25 && random() % 5 == 0) bytes.id = ~n;
     lab.see("be", n * 5ms + 20100us, bytes);
   }
   EXPECT_EQ(lab.sum().counts, (Counts{1584, 16}));
