@@ -7,7 +7,8 @@ The project's own mixes found it. The ends sample rewritten packets independentl
 **What was done.**
 
 - One busy lane took the witnesses from all of a probe's thin ones. Only directions that can have witnesses now count against their room.
-- On a path with up to about 200 samples a second, a missing packet of a flow that never matches now looks for strangers over 13 s, not 5.
+- On a path with up to about 200 samples a second, a missing packet of a flow that never matches now looks for strangers over 9 s, not 5. It looks over
+  13 s if such hosts keep losing. Doing so for every such packet made ordinary loss at the reference load wait for input that collectors keep only on disk.
 
 In 96 runs with one lane of some 30,000 packets a second, and NAT or sequence rewriting of 1% or 3% of a thin lane's hosts, those with false loss fell from 32 to 1.
 

@@ -11,6 +11,11 @@ packets come in like numbers, unless the matches are so many that edits within f
 
 At first one late packet could excuse a dozen ordinary losses in its flow. A few strangers now count only if their flows lose more than the others.
 
-**Cost.** Real loss within the edited flows is unknown.
+The strangers also got the near tap blamed, which hid the other direction's loss. They are now set aside where they pair with missing packets, or keep to the
+flows that lose packets. That uncovered false loss which the blame had masked: a set with two strangers used them up, and left none for its neighbours.
 
-**Test.** `PartialEdits.AreNotLossThoughEachFlowHasFewStrangers`.
+**Cost.** Real loss within the edited flows is unknown. In model-made captures with 2% real loss beside the edits, up to about half of the other flows' loss was unknown too.
+
+**Left.** When sampled, with edits on flows that share no server, port or host, and more real loss than edits, 1 to 4 packets of a capture were still falsely lost.
+
+**Tests.** `PartialEdits.AreNotLossThoughEachFlowHasFewStrangers`, `WithinTheFarSiteHideNoneOfTheCarriersLoss`.

@@ -9,6 +9,9 @@ A model tester found it: 385 of 2,985 packets were lost, where none was.
 **Fix.** Both alibis are by flow. A packet with none is unknown if its own end heard from outside when it was due. Encrypted frames excuse the flows, hosts or
 ports that never get through and lose more than chance allows. This landed with [rows-3](rows-3.md), without which it would hide the loss of quiet flows.
 
-**Cost.** In 1,500 mixes, the share of owed losses that were found went from 99.893% to 99.885%, with the other fixes of the loss rules.
+Two lost samples of one flow at first passed for a tunnel's wherever there was a VPN user. A short run must now be borne out over 13 s. The answers to such flows also
+got a healthy tap blamed, which is now `inconclusive`.
 
-**Tests.** `BesideTheInternet.ANatOnSomeOfAHostsFlowsIsNamed`, `ATunnelOnSomeOfAHostsFlowsIsNotLoss`.
+**Cost.** A lone lost packet beside such a NAT or tunnel is more often unknown.
+
+**Tests.** `BesideTheInternet.ANatOnSomeOfAHostsFlowsIsNamed`, `ATunnelOnSomeOfAHostsFlowsIsNotLoss`, `PublicNat.ItsAnswersBlameNoTap`.

@@ -1,0 +1,13 @@
+# K21: false loss when one host moves and no answer is sampled
+
+State: open.
+
+The project's own runs found it. Only a sampled answer shows that a single host is elsewhere, and a window of 5 s may have none.
+
+**What was done.** On a path with up to about 400 samples a second, a host that keeps losing packets is looked for among the answers of the last 13 s. In a model-made
+capture with five moved hosts at 5 packets a second, false losses fell from 24 to 6.
+
+**Why it stays open.** A host can always be quieter than that. Counts by subnet are rounded to a factor of 4, so they cannot show one host's answers beside its neighbours'.
+A subnet that moves just before an outage is unchanged.
+
+**Test.** `LittleTraffic.AnAnswerSecondsEarlierShowsThatAHostIsElsewhere`.
