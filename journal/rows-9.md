@@ -12,6 +12,8 @@ ports that never get through and lose more than chance allows. This landed with 
 Two lost samples of one flow at first passed for a tunnel's wherever there was a VPN user. A short run must now be borne out over 13 s. The answers to such flows also
 got a healthy tap blamed, which is now `inconclusive`.
 
-**Cost.** A lone lost packet beside such a NAT or tunnel is more often unknown.
+Judging a server's frames by their busiest second gave false loss at the end of an outage, in mix 9300604, so they go by their busiest slot.
+
+**Cost.** A lone lost packet beside such a NAT or tunnel is more often unknown. In 1,000 mixes with rewriting or a moved subnet, short paths rose from 191 to 228 of 21,084.
 
 **Tests.** `BesideTheInternet.ANatOnSomeOfAHostsFlowsIsNamed`, `ATunnelOnSomeOfAHostsFlowsIsNotLoss`, `PublicNat.ItsAnswersBlameNoTap`.

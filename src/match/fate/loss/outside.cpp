@@ -172,7 +172,8 @@ class Inquiry {
     const Account& flow = *suspect.account;
     const Heard all = outside_.at(Ends(flow), window_.slots);
     const Missed& missed = by_server_.at({flow.server, suspect.in_outage});
-    if (!all || !is_enough(std::max<uint64_t>(all.busiest_second, slots_per_second), missed.samples)) return 0;
+    // Unlike a tunnel's, these frames are tied to the packet, so one busy slot will do.
+    if (!all || !is_enough(all.busiest_slot * slots_per_second, missed.samples)) return 0;
     if (all.is_named && 2 * all.slots > static_cast<size_t>(window_.slots.end - window_.slots.begin) &&
         blind_.empty()) {
       if (!calm_) calm_.emplace(window_, window_.to, all_);

@@ -71,6 +71,7 @@ Heard Outside::gather(SlotRange slots, auto frames_in) const {
       sum += frames;
     }
     heard.frames += sum;
+    heard.busiest_slot = std::max(heard.busiest_slot, sum);
     last[(slot - range_.begin) % slots_per_second] = sum;
     heard.busiest_second = std::max(heard.busiest_second, std::reduce(last.begin(), last.end()));
     heard.slots += sum > 0 ? 1 : 0;

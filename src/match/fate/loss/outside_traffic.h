@@ -24,6 +24,7 @@ struct Ends {
 struct Heard {
   NodeSet nodes = 0;
   uint64_t frames = 0;
+  uint64_t busiest_slot = 0;
   uint64_t busiest_second = 0;
   size_t slots = 0;
   /// Otherwise only a bit was set, as another end may have done. The frames are then those of all unnamed ends.
