@@ -107,16 +107,28 @@ groups:
         expr: min by (site) (max by (site, probe) (sojourn_cluster_probe_reporting)) == 0
           or min by (site) (min_over_time(sojourn_cluster_probe_capture_healthy[5m])) == 0
 
+      # Its counters stand still while results are late, so 5 minutes cover an ever shorter tail of the time before.
+      - record: path:sojourn_held_up:bool
+        expr: >
+          path:sojourn_decided_packets:increase5m
+          and on () (max(sojourn_cluster_finality_lag_seconds) > 20 or min(sojourn_cluster_probe_reporting) == 0)
+          unless sum by (src_site, dst_site, segment, carrier) (
+            increase(sojourn_path_delivered_packets_total[1m]) + increase(sojourn_path_lost_packets_total[1m])) > 0
+      - record: site:sojourn_probe_alert:bool
+        expr: max by (site) (ALERTS{alertname=~"SojournProbeDown|SojournProbeBlind", alertstate="firing"})
+
       # Senders back off in an outage and lose few packets, so its time counts too.
       - record: path:sojourn_lossy:bool
         expr: >
           (path:sojourn_loss:ratio5m > path:sojourn_max_loss:ratio and path:sojourn_lost_packets:increase5m >= 10)
           or (path:sojourn_unavailable_seconds:increase5m >= 5) / 300 > path:sojourn_max_loss:ratio
+      # A blind tap turns just the lost packets into unknown ones, so those count as lost here.
       - record: path:sojourn_mended:bool
         expr: >
-          path:sojourn_loss:ratio5m <= path:sojourn_max_loss:ratio / 2
+          path:sojourn_loss:ratio5m + path:sojourn_unknown_packets:increase5m / path:sojourn_sent_packets:increase5m
+            <= path:sojourn_max_loss:ratio / 2
           and path:sojourn_decided_packets:increase5m >= 20
-          and path:sojourn_unknown_packets:increase5m < path:sojourn_decided_packets:increase5m / 10
+          unless path:sojourn_held_up:bool
       - record: path:sojourn_loss_alert:bool
         expr: max by (src_site, dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
       # Traffic has left a path that has no packets while another carrier or the path's pool has some, or that has had
@@ -140,7 +152,9 @@ groups:
       # It lasts until packets show that the loss has ended, or traffic has left. Unknown packets show neither.
       - alert: SojournPathLoss
         expr: >
-          path:sojourn_lossy:bool
+          (path:sojourn_lossy:bool unless (
+            path:sojourn_held_up:bool
+              unless on (src_site, dst_site, segment, carrier) ALERTS{alertname="SojournPathLoss"}))
           or (path:sojourn_loss_alert:bool unless path:sojourn_mended:bool unless path:sojourn_deserted:bool)
         for: 1m
         labels: {severity: critical}
@@ -191,8 +205,8 @@ groups:
         expr: >
           (path:sojourn_unknown_packets:increase5m{segment!="end_to_end"} >= 100)
             > path:sojourn_decided_packets:increase5m / 4
-          unless on (src_site) label_replace(site:sojourn_probe_trouble:bool, "src_site", "$1", "site", "(.*)")
-          unless on (dst_site) label_replace(site:sojourn_probe_trouble:bool, "dst_site", "$1", "site", "(.*)")
+          unless on (src_site) label_replace(site:sojourn_probe_alert:bool, "src_site", "$1", "site", "(.*)")
+          unless on (dst_site) label_replace(site:sojourn_probe_alert:bool, "dst_site", "$1", "site", "(.*)")
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -321,11 +335,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No collector reaches etcd, so nothing becomes final
+      # Backlogs that grow at every probe are not the probes' doing.
       - alert: SojournFinalityLate
         expr: >
           min(sojourn_cluster_finality_lag_seconds) > 60
           unless on () max by (probe) (sojourn_cluster_probe_reporting) == 0
-          unless on () sojourn_cluster_probe_backlog_seconds > 30
+          unless on () (
+            sojourn_cluster_probe_backlog_seconds > 30
+            and (delta(sojourn_cluster_probe_backlog_seconds[2m]) < 0 or (
+              sojourn_cluster_probe_backlog_seconds and on () min(sojourn_cluster_probe_backlog_seconds) <= 30)))
           unless on () max(sojourn_collector_reaches_etcd) == 0
         for: 5m
         labels: {severity: critical}

@@ -270,3 +270,79 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, watch: tc, src_site: a, dst_site: b, segment: wan, carrier: Blue}
             exp_annotations: {summary: tc loses packets from a to b on Blue}
+
+  - name: a loss alert stays when a blind tap turns its lost packets into unknown ones
+    interval: 1m
+    input_series:
+      - series: sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0+40x10 400x19
+      - series: sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0+960x30
+      - series: sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0x10 40+40x19
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan}
+            exp_annotations: {summary: "Loss from a to b in the wan segment"}
+
+  - name: the tail of the time before a probe's death neither clears a loss alert nor raises one
+    interval: 1m
+    input_series:
+      - series: sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Red",instance="c1"}
+        values: 0+50x9 450x20
+      - series: sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Red",instance="c1"}
+        values: 0+950x10 9500x19
+      - series: sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Red",instance="c1"}
+        values: 0x30
+      - series: sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue",instance="c1"}
+        values: 0x9 30x20
+      - series: sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue",instance="c1"}
+        values: 0+1000x10 10000x19
+      - series: sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",carrier="Blue",instance="c1"}
+        values: 0x30
+      - series: sojourn_cluster_probe_reporting{probe="b-red",site="b",instance="c1"}
+        values: 1x10 0x19
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan, carrier: Red}
+            exp_annotations: {summary: "Loss from a to b in the wan segment, on Red"}
+
+  - name: blips of a tap that raise no alert do not silence that of unknown packets
+    interval: 15s
+    input_series:
+      - series: sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0x90
+      - series: sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0x90
+      - series: sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",instance="c1"}
+        values: 0+1000x90
+      - series: sojourn_cluster_probe_reporting{probe="a-blue",site="a",instance="c1"}
+        values: 1x90
+      - series: sojourn_cluster_probe_capture_healthy{probe="a-blue",site="a",instance="c1"}
+        values: 1x18 0 1x18 0 1x18 0 1x18 0 1x18 0
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: SojournPathUnknown
+        exp_alerts:
+          - exp_labels: {severity: warning, src_site: a, dst_site: b, segment: wan}
+            exp_annotations: {summary: Many packets from a to b cannot be judged}
+
+  - name: backlogs that grow at every probe do not excuse late results
+    interval: 1m
+    input_series:
+      - series: sojourn_cluster_finality_lag_seconds{job="sojourn",instance="c1"}
+        values: 0+60x20
+      - series: sojourn_cluster_probe_backlog_seconds{probe="a",site="a",instance="c1"}
+        values: 0+60x20
+      - series: sojourn_cluster_probe_backlog_seconds{probe="b",site="b",instance="c1"}
+        values: 0+60x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SojournFinalityLate
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: Results are late although every probe reports; sojourn status says why}

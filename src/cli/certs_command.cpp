@@ -34,6 +34,12 @@ io::Holders holders_in(const Options& options) {
   for (const config::Collector& collector : network->collectors) add_server(Role::collector, collector.member);
   for (const Member& member : members_in(options.collectors)) add_server(Role::collector, member);
   for (const Member& member : members_in(options.etcd)) add_server(Role::etcd, member);
+  // A probe that has left the file must still lose a key that was deleted.
+  std::error_code absent;
+  for (const fs::path& file : fs::directory_iterator(options.secrets / io::name_of(Role::probe), absent)) {
+    const Identity probe{Role::probe, file.stem()};
+    if (file.extension() == ".pem" && !exists(io::credentials_of(options.secrets, probe).key)) holders[probe];
+  }
   // A renewal that left these out would end the warnings of expiry, and etcd would still stop on the old date.
   holders.merge(or_throw(io::servers_in(options.secrets)));
   return holders;

@@ -56,7 +56,7 @@ bool ReplacedKeys::contains(const X509& certificate) {
     // A list that cannot be read yet, as before chown, leaves the old one in use and is tried again.
     if (std::ifstream lines(file_); lines) {
       written_ = written;
-      fingerprints_.clear();
+      // The list only grows, so one that was copied badly takes nothing off it.
       for (const auto& [holder, fingerprints] : read_keys(std::move(lines)))
         fingerprints_.insert(fingerprints.begin(), std::prev(fingerprints.end()));
     }

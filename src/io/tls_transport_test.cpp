@@ -288,6 +288,11 @@ TEST_F(TlsTransportTest, ShutsOutAReplacedKeyButNotARenewedOne) {
   EXPECT_TRUE(run_until([&] { return connected.closed.has_value(); }));
   EXPECT_NE(try_echo(*thief), std::nullopt);
   EXPECT_EQ(try_echo(*open_probe()), std::nullopt);
+
+  const auto written = fs::last_write_time(issued_keys_file(secrets));
+  fs::resize_file(issued_keys_file(secrets), 0);
+  fs::last_write_time(issued_keys_file(secrets), written + 1s);
+  EXPECT_NE(try_echo(*thief), std::nullopt);
 }
 
 TEST_F(TlsTransportTest, KeepsTheOldCertificateWhenTheNewIsDamaged) {

@@ -14,7 +14,7 @@ import pytest
 from browser import Page, chromium
 from frames import CaptureFormat, Packet, ethernet, ip
 from harness import SOJOURN, sojourn, wait_for
-from known_traffic import NETWORK, play
+from known_traffic import NETWORK, START, play
 from selenium.webdriver.common.keys import Keys
 
 # An edge with a bad clock comes first on every path from south, but is no end of the WAN.
@@ -236,6 +236,28 @@ def frozen(collector):
         yield
     finally:
         os.kill(collector["pid"], signal.SIGCONT)
+
+
+@pytest.mark.parametrize("doubt, is_known", [({}, True), ({"pending": 2000}, False), ({"unseen": 0.5}, False)])
+def test_a_quiet_figure_is_not_known_while_packets_could_hide_a_burst(start_cluster, page, doubt, is_known):
+    cluster = start_cluster(NETWORK, collectors=1)
+    play(cluster)
+    figures = {"sent": 10_000, "lost": 4, "unknown": 0, "pending": 0, "unseen": 0, "loss": 0.0004, **doubt}
+    script = """
+        const real = window.fetch;
+        window.fetch = async (url, ...rest) => {
+          const reply = await real(url, ...rest);
+          if (!String(url).includes("matrix")) return reply;
+          const matrix = await reply.json();
+          for (const cell of matrix.cells)
+            for (const [column, value] of Object.entries(FIGURES)) cell[matrix.columns.indexOf(column)] = value;
+          return Response.json(matrix);
+        };""".replace(
+        "FIGURES", json.dumps(figures)
+    )
+    page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": script})
+    page.open(cluster.collectors[0]["api"], range=10, end=START + 10)
+    assert ("1 not known" not in page.text("main", "beyond chance, of 1")) == is_known
 
 
 def test_a_retired_probe_is_not_counted_as_healthy(start_cluster, page):

@@ -127,6 +127,17 @@ def test_a_live_probe_that_has_reported_before_spools_while_its_certificate_is_r
         second.wait(2)
 
 
+def test_the_key_of_a_probe_that_has_left_the_file_can_be_replaced(alone):
+    secrets = alone["--secrets"]
+    alone["--config"].write_text(TWO_EDGES.replace("west-e1", "west-e2"))
+    (secrets / "probe" / "west-e1.key").unlink()
+    assert (
+        "Replaced the key of probe west-e1"
+        in sojourn("certs", "--config", alone["--config"], "--secrets", secrets).stdout
+    )
+    assert (secrets / "keys.txt").read_text().count("probe/west-e1 ") == 2
+
+
 def test_bundles_hold_no_key_but_their_own(tmp_path, alone):
     servers = ["--collector", "c1=one.example:7441", "--etcd", "e1=192.0.2.1:2379"]
     sojourn(

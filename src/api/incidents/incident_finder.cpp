@@ -53,8 +53,9 @@ results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
 }  // namespace
 
 void IncidentFinder::find(const IncidentQuery& query, Done done) {
+  // What begins late in the period may show only with what follows.
   look(query,
-       {results::hour_of(query.start) - hour - results::usual_span, results::hour_of(query.end - 1) + hour,
+       {results::hour_of(query.start) - hour - results::usual_span, results::hour_of(query.end - 1) + 2 * hour,
         query.segment == results::Segment::wan, query.only},
        most_widenings, std::move(done));
 }

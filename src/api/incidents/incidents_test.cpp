@@ -19,6 +19,17 @@ TEST(Incidents, BackgroundLossAndJitterAreNone) {
   }
 }
 
+TEST(Incidents, BurstsThatRecurStayApart) {
+  for (size_t bursts = 1; bursts <= 8; ++bursts) {
+    results::Trace trace;
+    for (Second time = 0; time < 100 * static_cast<Second>(bursts); ++time)
+      trace.add_counts(time, 50, time % 100 >= 50 && time % 100 < 58 ? 4 : 0, 1);
+    const std::vector<results::Episode> episodes = results::find_episodes(trace, {});
+    ASSERT_EQ(episodes.size(), bursts);
+    for (const results::Episode& episode : episodes) EXPECT_EQ(episode.end - episode.start, 8);
+  }
+}
+
 TEST(Incidents, WeighTheirLossByTheRateOfEachSecond) {
   // Of 16,000 packets a second, 20% are lost for 10 s at 1 in 1, and then 5% for 30 s at 1 in 16.
   results::Trace seconds;

@@ -119,13 +119,30 @@ double rate_of(Steps steps) {
   return static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
 }
 
+/// The rate that should go on around each step: the whole stretch's, or that of its own run of seconds if that stands
+/// out. Bursts that recur would otherwise dilute each other, until their pauses passed for chance.
+std::vector<double> rates_around(Steps steps) {
+  const double whole = rate_of(steps);
+  std::vector<double> rates;
+  for (size_t first = 0, at = 1; at <= steps.size(); ++at) {
+    if (at < steps.size() && steps[at].loss.time - steps[at - 1].loss.time <= least_pause) continue;
+    const Steps run = steps.subspan(first, at - first);
+    const bool stands_out =
+        static_cast<double>(episode_of(run).lost) >= losses_due_in_a_pause && rate_of(run) >= least_rise * whole;
+    rates.resize(first = at, stands_out ? rate_of(run) : whole);
+  }
+  return rates;
+}
+
 /// Below 1%, a trace leaves out enough seconds to fake a pause.
 std::vector<Steps> split_at_pauses(Steps steps) {
-  const double rate = rate_of(steps);
+  const std::vector<double> rates = rates_around(steps);
   std::vector<Steps> parts;
   size_t first = 0;
-  for (size_t at = 1; rate >= 0.01 && at < steps.size(); ++at) {
-    if (steps[at].loss.time - steps[at - 1].loss.time <= least_pause || steps[at].clean * rate <= losses_due_in_a_pause)
+  for (size_t at = 1; at < steps.size(); ++at) {
+    const double rate = std::max(rates[at - 1], rates[at]);
+    if (rate < 0.01 || steps[at].loss.time - steps[at - 1].loss.time <= least_pause ||
+        steps[at].clean * rate <= losses_due_in_a_pause)
       continue;
     parts.push_back(steps.subspan(first, at - first));
     first = at;

@@ -26,6 +26,8 @@ export interface Losses {
   /** Where an older release did not keep the rates. */
   overweight?: { loss_known: boolean };
   loss_interval?: [number, number] | null;
+  /** The share of a path's packets that these counts lack, since they passed no hand-off. */
+  unseen?: number;
 }
 
 /** In microseconds. A percentile can be off by both errors together. */

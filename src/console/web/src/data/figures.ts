@@ -66,13 +66,13 @@ export const decided = (losses: Losses): number => losses.sent - losses.unknown 
 /** The loss that stands out from the background. */
 export const notableLoss = 0.003;
 
-/** Null, and not 0%, where packets that are pending or unknown could turn a quiet figure into a notable one. */
+/** Null, and not 0%, where packets that are pending, unknown or unseen could turn a quiet figure into a notable one. */
 export function lossShare(losses: Losses): number | null {
-  const { sent, lost, unknown, pending, loss, estimated } = losses;
+  const { sent, lost, unknown, pending, loss, estimated, unseen = 0 } = losses;
   if (decided(losses) === 0 || (lost === 0 && pending > 0)) return null;
   if (loss === null || losses.overweight?.loss_known === false) return null;
   const share = loss ?? (estimated ? estimated.lost / (estimated.lost + estimated.delivered) : lost / decided(losses));
-  return share <= notableLoss && unknown > notableLoss * sent ? null : share;
+  return share <= notableLoss && (unknown + pending) / sent + unseen > notableLoss ? null : share;
 }
 
 /** Rounded outwards, so that it still holds what the API's does. */
