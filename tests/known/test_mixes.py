@@ -1,0 +1,11 @@
+"""Mixes of faults that `analyze` still gets wrong. Each file's name begins with its bug's."""
+
+from pathlib import Path
+
+import pytest
+from harness import sojourn
+
+
+@pytest.mark.parametrize("mix", sorted(Path(__file__).with_name("mixes").glob("*.toml")), ids=lambda mix: mix.stem)
+def test_every_row_is_right(mix):
+    sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0)
