@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "store/salvaged.h"
+#include "base/salvaged.h"
 
 namespace sojourn::store {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/record_file.h"
+#include "base/salvaged.h"
 #include "cluster/backup/folder.h"
 #include "cluster/keeper.h"
-#include "store/salvaged.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -17,7 +17,7 @@ Result<> copy_file(Disk& from, Disk& to, const FileInfo& info) {
   SOJOURN_TRY(source);
   const auto copy = to.create(info.name);
   SOJOURN_TRY(copy);
-  const store::Salvaged salvaged(**source);
+  const Salvaged salvaged(**source);
   for (uint64_t at = 0; at < info.size; at += piece_bytes) {
     const auto bytes = salvaged.read(at, std::min(piece_bytes, info.size - at));
     SOJOURN_TRY(bytes);

@@ -438,6 +438,17 @@ TEST_F(Faults, EachTierExpiresInTurnAndSaysSo) {
   EXPECT_TRUE(is_whole(replica));
 }
 
+TEST_F(Faults, ADamagedRecordOfExpiryCostsNoRollUp) {
+  replica.retention = {.flow_seconds = 10h, .flow_minutes = 30h, .path_hours = 100h};
+  grow(replica, 80, 1h);
+  or_throw(or_throw(replica.disk->open("results/0/expired.v1"))->append(Bytes(1)));
+  replica.reopen();
+  EXPECT_TRUE(is_whole(replica));
+  expect_honest(replica, reference);
+  EXPECT_THAT(replica.read(views[0]).unavailable, Contains(HasSubstr("seconds past their retention")));
+  EXPECT_THAT(replica.read(views[4]).unavailable, IsEmpty());
+}
+
 TEST_F(Faults, AWallClockThatJumpsByYearsExpiresNothing) {
   grow(replica, 20);
   or_throw(replica.archive->maintain(replica.wall += 24h * 3650, replica.retention));

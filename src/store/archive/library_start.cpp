@@ -45,20 +45,37 @@ Result<Inventory> take_inventory(const std::vector<FileInfo>& files) {
   return inventory;
 }
 
-/// Without the record its heights count as lacking, and another replica says what became of them.
-ByTier<Expired> load_expired(Disk& disk, Shard shard) {
+std::optional<ByTier<Expired>> load_expired(Disk& disk, Shard shard) {
   const auto expired = load_whole(disk, expired_file_name(shard)).and_then([](const std::optional<SharedBytes>& bytes) {
     return unpack<ByTier<Expired>>(expired_format, bytes.value_or(SharedBytes()));
   });
   if (!expired) spdlog::warn("shard {}: {}", shard, expired.error().message);
-  return expired.value_or(ByTier<Expired>{});
+  return expired ? std::optional(*expired) : std::nullopt;
+}
+
+/// Stands in for a damaged record, since a roll-up over heights that count as lost would never be served. Any other
+/// heights count as lacking, and another replica says what became of them.
+void infer_expiry(const RangeSet& blocks, Shelves& shelves) {
+  if (blocks.empty()) return;
+  for (size_t coarse = 1; coarse < all_tiers.size(); ++coarse) {
+    for (const auto& [first, pack] : shelves.packs[coarse]) {
+      for (size_t fine = 0; fine < coarse; ++fine) {
+        const RangeSet gone =
+            (RangeSet(pack->heights) & Range{1, blocks.hull().end}) - (fine == 0 ? blocks : shelves.held[fine]);
+        if (gone.empty()) continue;
+        shelves.expired[fine].heights |= gone;
+        shelves.expired[fine].times.add(pack->times);
+      }
+    }
+  }
 }
 
 Result<History> load_history(Disk& disk, const ArchiveLayout& layout, Shard shard, Found& found,
                              std::vector<std::string>& leftovers,
                              const std::function<Result<Page>(Shard, Range)>& load_page) {
   Shelves shelves;
-  if (found.has_expired) shelves.expired = load_expired(disk, shard);
+  const auto expired = found.has_expired ? load_expired(disk, shard) : ByTier<Expired>{};
+  shelves.expired = expired.value_or(ByTier<Expired>{});
   // A pack comes before those that it replaced, whose removal a crash may have undone.
   std::ranges::sort(found.packs, {},
                     [](const Pack& pack) { return std::tuple(pack.heights.begin, -pack.heights.end, -pack.stamp); });
@@ -80,6 +97,7 @@ Result<History> load_history(Disk& disk, const ArchiveLayout& layout, Shard shar
     history.pages[first] = std::make_shared<const Page>(std::move(*page));
   }
   history.shelves = std::make_shared<const Shelves>(std::move(shelves));
+  if (!expired) history.change_shelves([blocks = history.blocks()](Shelves& copy) { infer_expiry(blocks, copy); });
   return history;
 }
 

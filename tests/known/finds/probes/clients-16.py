@@ -11,7 +11,7 @@ def case(rig):
         rig.mirror(site, False)
         rig.probe(site)
     rig.spawn("traffic", rig.dir / "blast", 20000, 0, 0, 0, rig.dir / "sent")
-    start = rig.measuring()
+    rig.measuring()
     time.sleep(5)
     rig.uplink("east", False)
     time.sleep(30)

@@ -1,7 +1,0 @@
-#pragma once
-
-#include "base/salvaged.h"
-
-namespace sojourn::store {
-using sojourn::Salvaged;
-}
