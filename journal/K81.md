@@ -1,0 +1,7 @@
+# K81: 10 s, streams
+
+State: open.
+
+Recorded from the project's own runs and reading, up to 0.5.0. 10 s, streams: rows wait a minute for a tap with no first frame, up to a minute for an hour after a writer's stall, and up to 70 s for a pcapng writer's statistics.
+
+No fix has been tried since.
