@@ -1,10 +1,11 @@
-# clients-13: a read of the clock source that hangs is shown nowhere, and no later source is ever read
+# clients-13: a read of the clock file that hung was shown nowhere, and no later source was read
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+A model tester stalled one read of the clock file, as a dead mount does, and then applied a good `path`. `clock.problem` stayed null, and 45 s later the probe had no anchor.
 
-- **Severity:** other broken promise. **Promises:** P75, P74. A lead of probes/FINDS.md.
-- **Trigger:** one read of the clock file hangs, as on a dead mount. The operator applies a good `path`.
-- **Got:** `clock.problem` is null throughout. 45 s after the `apply` the probe has no anchor, and rows have `basis: traffic`. No bound was wrong.
-- **Cause:** `reading_clock_` (src/probe/probe.cpp:181) stays set, with no time limit, and the pool has one thread.
+**Cause.** The read had no time limit, and held the probe's only thread for readings.
+
+**Fix.** The file is read on a thread that can be left behind, at most one for each path. After 2 s the reading fails with its cause. chronyc already had a time limit.
+
+**Test.** `ClockFile.AReadThatHangsIsNamedAndHoldsUpNoOtherFile`. The tester's script holds.

@@ -1,10 +1,14 @@
-# clients-16: on a 10 Mb/s link, the backlog of a 30 s cut takes over 3 minutes, where `plan` says 31 s
+# clients-16: on a 10 Mb/s link, the backlog of a 30 s cut took over 3 minutes
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+A model tester found it with `link_mbps = 10` and 20,000 packets/s. The outage was final 197 s after the return, and 185 s at the rate that `plan` advises. The probe sent half of its share.
 
-- **Severity:** other broken promise. **Promises:** P31 (final within 60 s), P157. It is the first lead of probes/FINDS.md.
-- **Trigger:** `link_mbps = 10` (the default), one probe, 20,000 packets/s in 512 flows, and a cut of 30 s. The probe sheds from 1 in 16. With `--planned` it samples 1 in 64, for which `plan` predicts 31 s.
-- **Got:** final 197 and 198 s after the return, and 185 s with `--planned`. While catching up the probe sends about 50 kb/s of its 100. After a cut of 6.5 minutes, the backlog fell by 1 s in every 6 s.
-- **Cause (read, not confirmed):** a thin link's pacer yields only about half the share (`thin_budget`, src/probe/uplink/budget.cpp), and live batches may take 92% of that, with or without a backlog. `plan` was run with its default of 9.6 bytes a record; this traffic took about 16.
+**Cause.** A thin link has a turn every 106 ms, and a report's short last chunk used a whole one. Live batches of two chunks took 8 of the 9 turns in a second. Also [core-5](core-5.md).
+
+**Fix.** The rest of a turn goes to the next report, in the same segment.
+
+**A wrong guess.** `OnAThinLinkReportsPauseForEachHandshake` then read 0.29% against 0.25%, and we blamed the handshake. In fact the simulated transport paced the two messages of a turn apart,
+where the real one writes them in one TLS record. It now lets small messages that wait together share a segment. The test's limits are as they were.
+
+**Test.** `SheddingTest.TheBacklogOfHalfAMinuteIsSentWithinAMinute`.

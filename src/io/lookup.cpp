@@ -36,7 +36,14 @@ class Directory : public std::enable_shared_from_this<Directory> {
 
   Knowledge about(const Endpoint& endpoint) {
     const std::scoped_lock lock(mutex_);
-    return known_[endpoint];
+    Knowledge known = known_[endpoint];
+    std::ranges::stable_sort(known.addresses, {}, [this](const auto& address) { return last_failure_[address]; });
+    return known;
+  }
+
+  void note_failure(const asio::ip::tcp::endpoint& address) {
+    const std::scoped_lock lock(mutex_);
+    last_failure_[address] = ++failures_;
   }
 
  private:
@@ -46,21 +53,30 @@ class Directory : public std::enable_shared_from_this<Directory> {
     const auto found = asio::ip::tcp::resolver(context).resolve(endpoint.host, std::to_string(endpoint.port), error);
     const std::scoped_lock lock(mutex_);
     Knowledge& known = known_[endpoint];
-    known = {false, error, error ? known.addresses : found};
+    known = {false, error, error ? known.addresses : Addresses(found.begin(), found.end())};
   }
 
   std::mutex mutex_;
   std::map<Endpoint, Knowledge> known_;
+  std::map<asio::ip::tcp::endpoint, uint64_t> last_failure_;
+  uint64_t failures_ = 0;
 };
 
+std::shared_ptr<Directory> the_directory() {
+  static const auto directory = std::make_shared<Directory>();
+  return directory;
+}
+
 }  // namespace
+
+void note_failed_dial(const asio::ip::tcp::endpoint& address) { the_directory()->note_failure(address); }
 
 asio::awaitable<Result<Addresses>> look_up(Endpoint endpoint, Nanos patience) {
   error_code not_numeric;
   const auto address = asio::ip::make_address(endpoint.host, not_numeric);
-  if (!not_numeric) co_return Addresses::create({address, endpoint.port}, {}, {});
+  if (!not_numeric) co_return Addresses(1, asio::ip::tcp::endpoint(address, endpoint.port));
 
-  static const auto directory = std::make_shared<Directory>();
+  const auto directory = the_directory();
   directory->ask(endpoint);
   asio::steady_timer pause(co_await asio::this_coro::executor);
   for (const auto began = std::chrono::steady_clock::now();;) {

@@ -98,25 +98,26 @@ void TlsStream::resolve() {
   asio::co_spawn(socket_.get_executor(), look_up(*target_, handshake_limit),
                  [self = shared_from_this()](const std::exception_ptr&, const Result<Addresses>& addresses) {
                    if (self->closed_) return;
-                   addresses ? self->connect(addresses->begin()) : self->end_with(addresses.error().message);
+                   addresses ? self->connect(*addresses) : self->end_with(addresses.error().message);
                  });
 }
 
 // Not Asio's own walk through the addresses, which leaves no moment to set options on a socket before it connects.
-void TlsStream::connect(const Tcp::resolver::results_type::const_iterator& address) {
+void TlsStream::connect(Addresses addresses) {
+  const Tcp::endpoint address = addresses.front();
+  addresses.erase(addresses.begin());
   error_code error;
   std::ignore = socket_.close(error);
-  std::ignore = socket_.open(address->endpoint().protocol(), error);
+  std::ignore = socket_.open(address.protocol(), error);
   if (!error && paced_) prepare_for_pacing(socket_.native_handle());
   if (!error && rate_limit_) limit_rate(*rate_limit_);
-  socket_.async_connect(address->endpoint(), [self = shared_from_this(), address](const error_code& failure) {
-    if (self->closed_) return;
-    if (!failure) return self->begin_handshake();
-    if (const auto next = std::next(address); next != Tcp::resolver::results_type::const_iterator()) {
-      return self->connect(next);
-    }
-    self->end_with(failure);
-  });
+  socket_.async_connect(address,
+                        [self = shared_from_this(), address, others = std::move(addresses)](const error_code& failure) {
+                          if (failure) note_failed_dial(address);
+                          if (self->closed_) return;
+                          if (!failure) return self->begin_handshake();
+                          others.empty() ? self->end_with(failure) : self->connect(others);
+                        });
 }
 
 void TlsStream::begin_handshake() {

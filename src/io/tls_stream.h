@@ -50,7 +50,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
 
   void limit_handshake_time();
   void resolve();
-  void connect(const Tcp::resolver::results_type::const_iterator& address);
+  void connect(std::vector<Tcp::endpoint> addresses);
   void begin_handshake();
   void continue_handshake();
   void trickle(size_t piece_bytes, bool last_flight);

@@ -21,12 +21,14 @@ std::atomic<bool> name_server_hangs = false;
 }
 
 /// Stands in for the C library's. Names under .test are the loopback address, and those of "slow.test" wait while the
-/// name server hangs.
+/// name server hangs. "two.test" has 127.0.0.2 before it.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
   const std::string_view name = host != nullptr ? host : "";
   if (name.ends_with("slow.test")) name_server_hangs.wait(true);
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (name == "two.test")
+    return real("127.0.0.2", port, hints, found) != 0 ? EAI_FAIL : real("127.0.0.1", port, hints, &(*found)->ai_next);
   return real(name.ends_with(".test") ? "127.0.0.1" : host, port, hints, found);
 }
 
@@ -140,6 +142,23 @@ TEST_F(TlsTransportTest, UsesTheLastAddressWhileALookupHangs) {
   address.host = "known.slow.test";
   EXPECT_EQ(try_echo(*transport), std::nullopt);
   name_server_hangs = true;
+  EXPECT_EQ(try_echo(*transport), std::nullopt);
+}
+
+TEST_F(TlsTransportTest, AfterADialThatWasNotAnsweredTheNextBeginsAtTheNamesOtherAddress) {
+  // The kernel drops the dials that a listener has no room for.
+  const tcp::endpoint silent(boost::asio::ip::make_address("127.0.0.2"), address.port);
+  tcp::acceptor full(loop.context(), silent);
+  full.listen(0);
+  tcp::socket filler(loop.context());
+  filler.connect(silent);
+  const auto transport = open_probe();
+  address.host = "two.test";
+  Client abandoned;
+  connect(abandoned, *transport);
+  ASSERT_TRUE(run_until([&] { return abandoned.connection->wire_bytes_sent() > 0; }));
+  abandoned.connection.reset();
+  EXPECT_EQ(try_echo(*transport), std::nullopt);
   EXPECT_EQ(try_echo(*transport), std::nullopt);
 }
 

@@ -91,12 +91,17 @@ class End : public std::enable_shared_from_this<End> {
       return;
     }
     if (cut()) return later(retransmit_after, &End::depart);
-    const size_t size = outbox_.front().wire_bytes();
-    queued_bytes -= outbox_.front().bytes.size();
-    count_on_wire(size);
-    in_flight_.push_back(std::move(outbox_.front()));
-    outbox_.pop_front();
-    later(world.transit_time(self.name, peer.name), &End::arrive);
+    // A pacer holds back segments, and small messages that wait together share one.
+    constexpr size_t ethernet_bytes = 1500;
+    size_t size = 0;
+    do {
+      size += outbox_.front().wire_bytes();
+      queued_bytes -= outbox_.front().bytes.size();
+      count_on_wire(outbox_.front().wire_bytes());
+      in_flight_.push_back(std::move(outbox_.front()));
+      outbox_.pop_front();
+      later(world.transit_time(self.name, peer.name), &End::arrive);
+    } while (bytes_per_second > 0 && !outbox_.empty() && size + outbox_.front().wire_bytes() <= ethernet_bytes);
     const auto time_at = [size](uint64_t rate) { return rate == 0 ? 0ns : Nanos(size * 1'000'000'000 / rate); };
     later(std::max(time_at(bytes_per_second), time_at(world.links[{self.name, peer.name}].connection_rate)),
           &End::depart);

@@ -98,7 +98,7 @@ Result<> ReportClient::begin(Channel channel, const Report& report) {
   return {};
 }
 
-void ReportClient::send_chunk(Channel channel, size_t most_bytes) {
+size_t ReportClient::send_chunk(Channel channel, size_t most_bytes) {
   Outflow& outflow = outflows_.at(static_cast<size_t>(channel));
   const ByteView unsent = outflow.unsent.view();
   const size_t size = std::min(most_bytes, unsent.size());
@@ -106,6 +106,7 @@ void ReportClient::send_chunk(Channel channel, size_t most_bytes) {
   send(Chunk{channel, last, outflow.unsent.share(unsent.first(size))});
   outflow.unsent = last ? SharedBytes() : outflow.unsent.share(unsent.subspan(size));
   if (last) unanswered_.at(outflow.slots).next_ping = pongs_ + pings_.size();
+  return size;
 }
 
 void ReportClient::receive(const SharedBytes& bytes) {

@@ -37,7 +37,7 @@ class ReportClient {
   [[nodiscard]] size_t unanswered_bytes() const {
     return outflows_[0].unanswered_bytes + outflows_[1].unanswered_bytes;
   }
-  void send_chunk(Channel channel, size_t most_bytes);
+  size_t send_chunk(Channel channel, size_t most_bytes);
 
   /// The reports that were begun and have no receipt, each only once, so that they can be sent elsewhere. Their
   /// acknowledgements are still passed on, and their refusals are not.

@@ -7,11 +7,15 @@
 #include <cstring>
 #include <ctime>
 #include <fstream>
+#include <future>
+#include <map>
+#include <thread>
 
 namespace sojourn::probe {
 namespace {
 
 constexpr size_t longest_answer = 4096;
+constexpr Nanos longest_read = 2s;
 constexpr std::string_view chrony_local_mode = "7F7F0101";
 /// The most that NTP allows a crystal to be off.
 constexpr double worst_crystal_ppm = 500;
@@ -58,12 +62,31 @@ Result<SourceReading> ask_chrony(const std::string& address) {
   return parse_chrony_tracking(answer, asked, read_host_time());
 }
 
-Result<SourceReading> read_clock_file(const config::ClockSettings& settings) {
-  std::ifstream file(settings.path, std::ios::binary);
-  if (!file) return fail("cannot read the clock file {}: {}", settings.path, std::strerror(errno));
+Result<std::string> read_text(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return fail("cannot read the clock file {}: {}", path, std::strerror(errno));
   std::string text(longest_answer, '\0');
   text.resize(file.read(text.data(), static_cast<std::streamsize>(text.size())).gcount());
-  return parse_clock_file(text, read_clock(CLOCK_REALTIME), settings.holdover_drift_ppm)
+  return text;
+}
+
+/// A read of a dead mount cannot be called off, so it has a thread that can be left behind: at most one for each path.
+Result<std::string> read_text_in_time(const std::string& path) {
+  thread_local std::map<std::string, std::future<Result<std::string>>> reads;
+  auto& read = reads[path];
+  if (!read.valid() || read.wait_for(0s) == std::future_status::ready) {
+    std::packaged_task task([path] { return read_text(path); });
+    read = task.get_future();
+    std::thread(std::move(task)).detach();
+    if (read.wait_for(longest_read) == std::future_status::ready) return read.get();
+  }
+  return fail("cannot read the clock file {}: its disk does not answer", path);
+}
+
+Result<SourceReading> read_clock_file(const config::ClockSettings& settings) {
+  const auto text = read_text_in_time(settings.path);
+  SOJOURN_TRY(text);
+  return parse_clock_file(*text, read_clock(CLOCK_REALTIME), settings.holdover_drift_ppm)
       .map_error([&](const Error& error) { return Error{fmt::format("{}: {}", settings.path, error.message)}; });
 }
 

@@ -1,6 +1,11 @@
 #include "probe/seal/clock_readings.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "io/scratch_folder_test.h"
 
 namespace sojourn::probe {
 namespace {
@@ -68,6 +73,18 @@ TEST(ClockFile, MistakesAreNamed) {
   }
   EXPECT_THAT(read_clock_source({.source = config::ClockSource::file, .path = "absent.clock"}).error().message,
               HasSubstr("absent.clock: No such file"));
+}
+
+TEST(ClockFile, AReadThatHangsIsNamedAndHoldsUpNoOtherFile) {
+  const io::ScratchFolder scratch;
+  const config::ClockSettings dead{.source = config::ClockSource::file, .path = scratch.path / "dead"};
+  const config::ClockSettings good{.source = config::ClockSource::file, .path = scratch.path / "good"};
+  ASSERT_EQ(mkfifo(dead.path.c_str(), S_IRWXU), 0);
+  std::ofstream(good.path) << "sojourn-clock-1 1 0 0 3e9";
+  for (int turn = 0; turn < 2; ++turn)
+    EXPECT_THAT(read_clock_source(dead).error().message, HasSubstr("dead: its disk does not answer"));
+  EXPECT_EQ(or_throw(read_clock_source(good)).offset, 1s);
+  const std::ofstream ends_the_read(dead.path);
 }
 
 }  // namespace

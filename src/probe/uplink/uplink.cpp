@@ -162,7 +162,11 @@ void Uplink::send_chunk(Channel channel) {
   const bool rested = now - std::exchange(chunk_sent_at_, now) >= rest_before_sprint;
   const bool sprint = rested && channel == Channel::live && active_->client->unanswered_bytes() <= budget_.sprint_bytes;
   if (std::exchange(sprinting_, sprint) != sprint) set_pace(hurried_);
-  active_->client->send_chunk(channel, sprint ? budget_.sprint_bytes : budget_.chunk_bytes);
+  size_t room = sprint ? budget_.sprint_bytes : budget_.chunk_bytes;
+  // On a thin link a report's short last chunk would otherwise use up a whole turn.
+  for (std::optional next = channel; next;
+       next = room > 0 && budget_.chunk_spacing > 0ns ? next_channel() : std::nullopt)
+    room -= std::min(room, batch::chunk_cost(active_->client->send_chunk(*next, room)));
   pay(*active_);
 }
 

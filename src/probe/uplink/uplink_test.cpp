@@ -370,5 +370,24 @@ TEST_P(BudgetTest, TrafficBeyondTheShareIsShedAndNeverPilesUp) {
 
 INSTANTIATE_TEST_SUITE_P(Links, BudgetTest, testing::Values(200, 400));
 
+class SheddingTest : public ProbeRig, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(SheddingTest, TheBacklogOfHalfAMinuteIsSentWithinAMinute) {
+  const auto [mbps, packets_per_second] = GetParam();
+  TestProbe& probe = add_probe(network_text(1, declared_clock, mbps));
+  probe.packets_per_second = packets_per_second * mbps;
+  set_delay(probe, 20ms);
+  probe.boot();
+  world.run_for(10s);
+  ASSERT_GT(from(probe).status.shed_bits, 0);
+  set_cut(probe, true);
+  world.run_for(30s);
+  world.heal_all();
+  EXPECT_TRUE(world.run_until([&] { return current(probe); }, 55s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, SheddingTest,
+                         testing::Combine(testing::Values(40, 120, 400), testing::Values(35, 42, 50, 60)));
+
 }  // namespace
 }  // namespace sojourn::probe
