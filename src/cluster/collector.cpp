@@ -52,10 +52,11 @@ class Node final : public Collector {
                std::clamp(settings.cores, 3U, 7U) - 1},
               *agreement_, peers_, chains_, ledger_, puller_),
         keeper_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, duty_},
-                std::move(opened.recalled.memory)),
+                opened.recalled.memory),
         answerer_(loop, *agreement_, peers_, chains_, duty_, *store_, *archive_),
         gatherer_(loop, *agreement_, peers_, answerer_),
-        recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_}),
+        recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_},
+                  opened.recalled.memory.generation > 0),
         steward_(loop, *agreement_, peers_, intake_, chains_, recovery_),
         overview_({loop, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, proposer_, duty_, keeper_}),
         porter_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop,
@@ -112,11 +113,12 @@ class Node final : public Collector {
 
   void status(std::function<void(Status)> done) override {
     // An echo brings word of every acknowledged batch. But the status matters most when no echo comes.
-    const auto answer = [this, waiting = std::make_shared<decltype(done)>(std::move(done))](auto...) {
-      if (*waiting) std::exchange(*waiting, nullptr)(overview_.status());
-    };
-    gatherer_.confirm(answer);
-    loop_.schedule(status_patience, answer);
+    const auto answer =
+        [this, waiting = std::make_shared<decltype(done)>(std::move(done))](std::optional<Second> oldest_elsewhere) {
+          if (*waiting) std::exchange(*waiting, nullptr)(overview_.status(oldest_elsewhere));
+        };
+    gatherer_.confirm([this, answer](bool) { overview_.find_unfinished(status_patience, answer); });
+    loop_.schedule(status_patience, [answer] { answer(std::nullopt); });
   }
 
   [[nodiscard]] CollectorView self() const override { return overview_.self(); }

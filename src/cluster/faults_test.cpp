@@ -296,6 +296,16 @@ TEST(Faults, KeepsEveryBlockWhenEtcdIsLostInABlackout) {
   }
 }
 
+TEST(Faults, AnOrderEndsWithOneDiskFullAndOneCollectorDown) {
+  for (const char* full : {"c1", "c2"}) {
+    Rig rig(1, 3, 2);
+    rig.crash("c3", false);
+    rig.servers[full].disk->set_capacity(0);
+    rig.world.run_for(2s);
+    EXPECT_TRUE(rig.order(order::Apply{"next.toml", network_text(3)})) << full;
+  }
+}
+
 TEST(Faults, KeepsAnOrderWhenEtcdIsLostInABlackoutJustAfterIt) {
   Running rig;
   for (const auto& [name, server] : rig.servers) server.host->set_pool_delay(Pool::disk, 300ms);

@@ -160,6 +160,7 @@ void Keeper::keep() {
                       }
                       if (archive_problem_)
                         problems_.push_back("cannot roll up or expire results: " + archive_problem_->message);
+                      the_.agreement.note_saving(outcome.saved.has_value());
                       marked_ &= !(outcome.saved && unmarks);
                       if (outcome.saved &&
                           (version < the_.agreement.charter().version || encoded == the_.agreement.encoded_charter()))

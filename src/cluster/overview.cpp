@@ -11,14 +11,17 @@ constexpr Nanos digest_period = 500ms;
 constexpr size_t most_listed = 1000;
 constexpr size_t most_in_a_digest = 256;
 
+std::optional<Second> earlier(std::optional<Second> one, std::optional<Second> other) {
+  return one && other ? std::min(one, other) : one ? one : other;
+}
+
 void add_digest(Status& status, const Digest& digest, const Member& member) {
   CollectorView& view = status.collectors.emplace_back(digest.view);
   view.name = member.name;
   view.address = member.address;
   status.newest_final = std::max(status.newest_final, digest.newest_final);
   status.newest_row = std::max(status.newest_row, digest.newest_row);
-  if (digest.oldest_unfinished)
-    status.oldest_unfinished = std::min(status.oldest_unfinished.value_or(latest_slot), *digest.oldest_unfinished);
+  status.oldest_unfinished = earlier(status.oldest_unfinished, digest.oldest_unfinished);
   std::ranges::copy(digest.holdups, std::back_inserter(status.holdups));
   std::ranges::copy(digest.degraded, std::back_inserter(status.degraded));
   status.unlisted_holdups += digest.unlisted_holdups;
@@ -34,6 +37,9 @@ Overview::Overview(const Parts& parts)
   the_.peers.on<Digest>([this](Peer& peer, Digest digest) {
     the_.roll.merge(peer.name, std::exchange(digest.hearings, {}));
     digests_[peer.name] = std::move(digest);
+  });
+  the_.peers.serve<FindUnfinished>([this](FindUnfinished request, const Peers::Respond<FindUnfinished>& respond) {
+    respond({oldest_unfinished(request.shards & the_.peers.condition().able, std::nullopt)});
   });
   // A reader who has seen a replay acknowledged must not find a status with nothing unfinished.
   the_.duty.crew().on_older_seconds().listen([this] { early_digest_.request(); });
@@ -102,7 +108,23 @@ Digest Overview::digest() const {
   return digest;
 }
 
-Status Overview::status() {
+void Overview::find_unfinished(Nanos limit, std::function<void(std::optional<Second>)> done) {
+  const auto answers = std::make_shared<std::pair<size_t, std::optional<Second>>>(1, std::nullopt);
+  const auto count = [answers, done = std::move(done)](const std::optional<FindUnfinished::Reply>& reply) {
+    auto& [awaited, oldest] = *answers;
+    if (reply) oldest = earlier(oldest, reply->oldest);
+    if (--awaited == 0) done(oldest);
+  };
+  for (Peer* peer : the_.peers.all()) {
+    const ShardSet shards = peer->shards & ~the_.peers.condition().able;
+    if (!peer->reachable || shards == 0) continue;
+    ++answers->first;
+    the_.peers.call(*peer, FindUnfinished{shards}, limit, count);
+  }
+  count(std::nullopt);
+}
+
+Status Overview::status(std::optional<Second> oldest_elsewhere) {
   digests_[the_.agreement.self()] = digest();
   Status status{the_.agreement.self(), the_.peers.wall_now(), the_.agreement.charter().revisions.back().version};
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) status.probes.push_back(view_of(probe));
@@ -121,7 +143,8 @@ Status Overview::status() {
   }
   if (the_.agreement.charter().seat(the_.agreement.self()) == nullptr)
     add_digest(status, digests_[the_.agreement.self()], {the_.agreement.self(), {}});
-  note_unfinished_here(status, the_.peers.condition().able | (all_shards & ~described));
+  status.oldest_unfinished = oldest_unfinished(the_.peers.condition().able | (all_shards & ~described),
+                                               earlier(status.oldest_unfinished, oldest_elsewhere));
   // Two replicas may act for one shard.
   const auto tidy = [](auto& list, auto key) {
     std::ranges::stable_sort(list, {}, key);
@@ -137,9 +160,9 @@ Status Overview::status() {
 
 /// A digest may be from before a replay that has since been acknowledged, and a shard that is changing hands is in
 /// none. What this collector does not know to be final then counts as unfinished.
-void Overview::note_unfinished_here(Status& status, ShardSet shards) const {
+std::optional<Second> Overview::oldest_unfinished(ShardSet shards, std::optional<Second> known) const {
   const Atlas& atlas = *the_.agreement.atlas();
-  const SlotRange older{earliest_slot, status.oldest_unfinished.value_or(latest_slot)};
+  const SlotRange older{earliest_slot, known.value_or(latest_slot)};
   boost::unordered_flat_map<config::SiteId, RangeSet> reported;
   for (const auto& [site, probes] : atlas.sites()) {
     RangeSet slots;
@@ -153,7 +176,7 @@ void Overview::note_unfinished_here(Status& status, ShardSet shards) const {
               the_.chains.tip(shard).final->seconds(life.lane);
     }
   }
-  if (!open.empty()) status.oldest_unfinished = open.hull().begin;
+  return open.empty() ? known : open.hull().begin;
 }
 
 ProbeView Overview::view_of(const config::Probe& probe) const {

@@ -24,14 +24,17 @@ class Overview {
   explicit Overview(const Parts& parts);
 
   [[nodiscard]] CollectorView self() const;
-  [[nodiscard]] Status status();
+  /// `oldest_elsewhere` is what find_unfinished() gave.
+  [[nodiscard]] Status status(std::optional<Second> oldest_elsewhere);
+  /// Asks the replicas of the shards that are not held here for their oldest open second.
+  void find_unfinished(Nanos limit, std::function<void(std::optional<Second>)> done);
 
   void note_batch_too_late() { ++batches_too_late_; }
   void note_certificate(Second expires, std::optional<std::string> warning);
 
  private:
   [[nodiscard]] Digest digest() const;
-  void note_unfinished_here(Status& status, ShardSet shards) const;
+  [[nodiscard]] std::optional<Second> oldest_unfinished(ShardSet shards, std::optional<Second> known) const;
   [[nodiscard]] ProbeView view_of(const config::Probe& probe) const;
 
   Parts the_;

@@ -37,6 +37,8 @@ class Agreement {
   /// The version of the charter that is on this collector's disk.
   [[nodiscard]] uint64_t saved_charter() const { return saved_charter_; }
   void note_saved_charter(uint64_t version) { saved_charter_ = version; }
+  [[nodiscard]] bool saves_charter() const { return saves_charter_; }
+  void note_saving(bool works) { saves_charter_ = works; }
 
   /// The disk was restored from a backup, and this collector has not been up to date since.
   [[nodiscard]] bool from_backup() const { return restored_ && !synced_; }
@@ -111,6 +113,7 @@ class Agreement {
   uint64_t changes_ = 0;
   uint64_t saved_charter_ = 0;
 
+  bool saves_charter_ = true;
   bool reaches_etcd_ = false;
   bool rolled_back_ = false;
   bool synced_ = false;

@@ -83,15 +83,16 @@ void Steward::amend(std::function<Result<bool>(Charter&)> edit, std::function<Ou
       premise);
 }
 
-/// etcd has no backup but the collectors' disks, so an order is done only when it is on two of them.
+/// etcd has no backup but the collectors' disks, so an order is done only when it is on two of them, or on the only
+/// one that works.
 void Steward::reply_once_saved(uint64_t version, const Outcome& outcome, const Reply& reply, Nanos deadline) {
-  size_t in_reach = 1;
+  size_t in_reach = agreement_.saves_charter() ? 1 : 0;
   size_t copies = agreement_.saved_charter() >= version ? 1 : 0;
   for (const Peer* peer : peers_.all()) {
-    in_reach += peer->reachable && !peer->condition.disk_fails ? 1 : 0;
+    in_reach += peer->reachable && peer->condition.saves_charter ? 1 : 0;
     copies += peer->reachable && peer->condition.saved_charter >= version ? 1 : 0;
   }
-  if (outcome.kind != Kind::done || copies >= std::min<size_t>(2, in_reach)) return reply(outcome);
+  if (outcome.kind != Kind::done || copies >= std::clamp<size_t>(in_reach, 1, 2)) return reply(outcome);
   if (loop_.steady_now() >= deadline)
     return reply({Kind::under_way, "The change is made. Waiting for the collectors' disks to take it."});
   loop_.schedule(saving_poll, [=, this] { reply_once_saved(version, outcome, reply, deadline); });

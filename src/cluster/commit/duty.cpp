@@ -65,7 +65,7 @@ void Duty::review() {
       watch.relieving_until = {};
     }
   }
-  own.from_backup = agreement_.from_backup();
+  own.saves_charter = agreement_.saves_charter();
   own.saved_charter = agreement_.saved_charter();
   peers_.set_condition(own);
   for (Shard shard = 0; shard < shard_count; ++shard) {

@@ -214,5 +214,50 @@ TEST(FastClock, ClosesNoTimeThatIsYetToComeForARetiredProbe) {
   EXPECT_EQ(rig.await_final("c1", back, back + 8, 20s), "");
 }
 
+TEST(Replay, OfFreshFilesHasItsMinuteAndHourTurnFinal) {
+  Rig rig(1, 3, 2);
+  // Six minutes before the end of the hour.
+  const Second minute = (rig.now() / 3600 + 1) * 3600 - 360;
+  for (const auto& [name, server] : rig.servers) rig.crash(name, false);
+  rig.world.run_for(std::chrono::seconds(minute + 15) - rig.world.now());
+  for (const auto& [name, server] : rig.servers) rig.start(name);
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, minute + 2, minute + 12);
+  for (const uint32_t step : {60, 3600}) {
+    rig.world.run_for(step == 60 ? 60s : 300s);
+    const results::Query sums{.start = minute / step * step, .end = minute + 60, .step = step};
+    std::ignore = rig.ask("c1", sums);
+    rig.world.run_for(2s);
+    const auto rows = rig.ask("c1", sums).rows;
+    EXPECT_FALSE(rows.empty());
+    EXPECT_THAT(rows, testing::Each(testing::Field(&results::Row::state, State::final))) << step;
+  }
+}
+
+TEST(Replay, OfFreshFilesLeavesLaterTimeToProbesThatGoLiveOutOfReach) {
+  Rig rig(1, 3, 2);
+  rig.world.run_for(20s);
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, rig.now() - 18, rig.now() - 8);
+  rig.world.run_for(10s);
+  const Second begin = rig.now() + 1;
+  rig.all_go_live();
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  rig.world.run_for(40s);
+  for (auto& [name, probe] : rig.probes) {
+    probe.cut = false;
+    rig.world.run_for(5s);
+  }
+  EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 20s), "");
+}
+
+TEST(Replay, IsUnfinishedInEveryStatusOnceItIsAcknowledged) {
+  Rig rig(1, 6, 2);
+  for (int turn = 0; turn < 24; ++turn) {
+    const Second then = 1'400'000'000 - turn * 86'400;
+    rig.offer("s0-h", rig.batch_of("s0-h", first_slot_of(then)));
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.unacknowledged() == 0; }, 10s));
+    EXPECT_LE(rig.status(fmt::format("c{}", turn % 6 + 1)).oldest_unfinished.value_or(latest_slot), then) << turn;
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

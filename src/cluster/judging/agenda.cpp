@@ -70,6 +70,7 @@ void Agenda::review_lane(size_t index, const store::FinalRanges& final, bool swe
   if (!lane.wide.empty()) changed |= lane.wide & (low.changed_widely | high.changed_widely);
   changed &= lane.open;
   lane.stale |= changed;
+  if (!lane.shown.empty()) lane.premature |= (low.filled | high.filled) & lane.shown;
   if (!lane.resting.empty()) lane.resting -= changed;
   if (changed.overlaps(seconds_before(live_from_))) lane.backlog_grew_at = climate_.now;
   lane.holed = (low.holed | high.holed) & lane.shown;
@@ -99,8 +100,9 @@ void Agenda::review_open(size_t index, const store::FinalRanges& final) {
         seconds_before(std::min(shown_before_, lane.open.empty() ? latest_slot : lane.open.hull().begin)));
     lane.stale |= opened;
     lane.open = std::move(open);
-    for (RangeSet* set : {&lane.stale, &lane.due, &lane.pressing, &lane.backlog, &lane.shown, &lane.debut, &lane.asked,
-                          &lane.wide, &lane.shelved, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
+    for (RangeSet* set :
+         {&lane.stale, &lane.due, &lane.pressing, &lane.backlog, &lane.shown, &lane.debut, &lane.asked, &lane.premature,
+          &lane.wide, &lane.shelved, &lane.resting, &lane.unshown[0], &lane.unshown[1]}) {
       if (!set->empty()) *set &= lane.open;
     }
   }
@@ -312,6 +314,7 @@ void Agenda::note_answer(const Finding& finding) {
     for (RangeSet* set : {&lane.in_hand, &lane.debut, &lane.asked, &lane.unshown[0], &lane.unshown[1], &lane.shelved}) {
       if (!set->empty()) *set -= second;
     }
+    if (!lane.premature.empty() && !lane.stale.contains(question.second)) lane.premature -= second;
   }
   if (finding.reads_wide && !lane.wide.contains(second)) {
     lane.wide.add(second);
@@ -389,9 +392,11 @@ RangeSet Agenda::outdated(size_t lane_index) const {
 }
 
 RangeSet Agenda::outdated_and_overdue(size_t lane_index, SlotRange seconds) const {
-  const RangeSet& shown = states_[lane_index].shown;
-  seconds.end = std::min(seconds.end, first_short_of(wait_slots_, first_slot_of(shown_before_)));
-  return !seconds.empty() && shown.overlaps(seconds) ? outdated(lane_index) & shown & seconds : RangeSet();
+  const LaneState& lane = states_[lane_index];
+  const SlotRange overdue{seconds.begin,
+                          std::min(seconds.end, first_short_of(wait_slots_, first_slot_of(shown_before_)))};
+  if ((overdue.empty() || !lane.shown.overlaps(overdue)) && !lane.premature.overlaps(seconds)) return {};
+  return outdated(lane_index) & lane.shown & ((lane.premature & seconds) | overdue);
 }
 
 size_t Agenda::entry_of(const Survey::Site& source, match::Segment segment) const {

@@ -98,7 +98,7 @@ class Agenda {
   [[nodiscard]] RangeSet unshown(size_t lane_index, results::RowKind kind) const;
   /// Open seconds whose rows on the board may be behind their input.
   [[nodiscard]] RangeSet outdated(size_t lane_index) const;
-  /// Those of them among `seconds` that have been shown, and by the clock should be final.
+  /// Those of them among `seconds` that have been shown, and by the clock should be final or were shown too soon.
   [[nodiscard]] RangeSet outdated_and_overdue(size_t lane_index, SlotRange seconds) const;
   /// Those of `seconds` that are live, and should have been shown by now.
   [[nodiscard]] RangeSet overdue_to_show(size_t lane_index, SlotRange seconds) const;
@@ -114,17 +114,18 @@ class Agenda {
  private:
   struct LaneState {
     RangeSet open;
-    RangeSet ripe;      ///< Open, with all of its usual reach there.
-    RangeSet stale;     ///< Input has come since its rows were made.
-    RangeSet due;       ///< Came due while live.
-    RangeSet pressing;  ///< No longer live, but worth a try ahead of the backlog.
-    RangeSet backlog;   ///< Came due when it was old.
-    RangeSet in_hand;   ///< Its rows are being made.
-    RangeSet shown;     ///< Its rows have been made at least once.
-    RangeSet debut;     ///< In hand for the first time.
-    RangeSet asked;     ///< A reader waits for its first rows.
-    RangeSet wide;      ///< Reads beyond the usual reach.
-    RangeSet holed;     ///< Shown, and not worth judging again until its probes' backlog comes.
+    RangeSet ripe;       ///< Open, with all of its usual reach there.
+    RangeSet stale;      ///< Input has come since its rows were made.
+    RangeSet due;        ///< Came due while live.
+    RangeSet pressing;   ///< No longer live, but worth a try ahead of the backlog.
+    RangeSet backlog;    ///< Came due when it was old.
+    RangeSet in_hand;    ///< Its rows are being made.
+    RangeSet shown;      ///< Its rows have been made at least once.
+    RangeSet premature;  ///< And that was before some of its own input came.
+    RangeSet debut;      ///< In hand for the first time.
+    RangeSet asked;      ///< A reader waits for its first rows.
+    RangeSet wide;       ///< Reads beyond the usual reach.
+    RangeSet holed;      ///< Shown, and not worth judging again until its probes' backlog comes.
     RangeSet shelved;
     RangeSet resting;                 ///< No new input since the last sweep, or if old since `gathered_at`.
     std::array<RangeSet, 2> unshown;  ///< By results::RowKind.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/judging/idle.h"
 #include "cluster/judging/term.h"
 
 namespace sojourn::cluster {
@@ -259,7 +260,10 @@ Slot Coverage::end_of_ending(const Vantage& vantage, config::ProbeId probe, cons
     end = std::max(end, borne_out(vantage) - (vantage.now - heard->at) / slot_length - slots_per_second);
   const Slot newest = std::max(intake_.newest_slot(), from - 1);
   if (newest < std::max(from, end) + ending_together && vantage.now - intake_.newest_slot_at() >= all_quiet_after) {
-    const RangeSet last_seconds = atlas_->readers(SlotRange{newest, newest + 1}, Reach::usual);
+    RangeSet last_seconds = atlas_->readers(SlotRange{newest, newest + 1}, Reach::usual);
+    // So would a replay's last roll-ups. The idle seconds in them still stay open until a reader asks.
+    if (from < slot_at(run.began) + slots_per_second && !last_seconds.empty())
+      last_seconds.add(end_of_roll_ups(last_seconds.hull().end - 1) - 1);
     end = std::max(end, atlas_->reach(last_seconds, Reach::widest).hull().end);
   }
   return std::min(end, vantage.sure_slot);

@@ -21,6 +21,8 @@ RollUps roll_ups_for(Second step) {
   return step <= 1 ? RollUps::none : minute % step == 0 ? RollUps::minutes : RollUps::hours;
 }
 
+Second end_of_roll_ups(Second second) { return round_up(second + 1, hour); }
+
 RangeSet closable_seconds(const RangeSet& near, Nanos quiet_for, Second now, RollUps wanted) {
   const Second last = near.hull().end;
   // Probes that report the present will not be given files of the time that they missed.

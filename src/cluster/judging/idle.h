@@ -12,6 +12,9 @@ enum class RollUps : uint8_t { none, minutes, hours };
 /// What rows of `step` seconds need.
 [[nodiscard]] RollUps roll_ups_for(Second step);
 
+/// The end of the longest roll-up that has `second` in it.
+[[nodiscard]] Second end_of_roll_ups(Second second);
+
 /// The seconds that may turn final if they are idle. `near` are those with a batch in reach, whose end has not moved
 /// for `quiet_for`. `now` is the present second.
 [[nodiscard]] RangeSet closable_seconds(const RangeSet& near, Nanos quiet_for, Second now, RollUps wanted);

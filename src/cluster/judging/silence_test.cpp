@@ -96,6 +96,29 @@ TEST_F(Silences, APathIsNamedWhileBothOfItsEndsAreLate) {
   EXPECT_THAT(from_s0(cut, cut + 30).unavailable, IsEmpty());
 }
 
+TEST_F(Silences, ABusySecondIsShownOrNamedWhileProbesReturn) {
+  std::mt19937_64 random(1);
+  for (int turn = 0; turn < 12; ++turn) {
+    const Second cut = rig.now();
+    std::map<std::string, Nanos> returns;
+    for (const char* name : both_sites) {
+      rig.probes[name].cut = true;
+      returns[name] = rig.world.now() + 3s * (1 + turn % 6) + random() % (1 + 700 * (turn % 4)) * 1ms;
+    }
+    for (const Nanos end = returns.begin()->second + 6s; rig.world.now() < end; rig.world.run_for(30ms)) {
+      for (const auto& [name, at] : returns) rig.probes[name].cut = rig.world.now() < at;
+      const results::Query query{.start = cut - 2,
+                                 .end = rig.now() - 2,
+                                 .src_site = "s0",
+                                 .dst_site = "s1",
+                                 .segment = static_cast<match::Segment>(random() % match::segment_count)};
+      const results::Answer answer = rig.ask(fmt::format("c{}", random() % 3 + 1), query);
+      if (!answer.unavailable.empty()) continue;
+      ASSERT_EQ(static_cast<Second>(answer.rows.size()), query.end - query.start) << turn;
+    }
+  }
+}
+
 TEST_F(Silences, RecentSecondsAreShownOrNamedWhileACollectorsSwapsHang) {
   for (int turn = 0; turn < 18; ++turn) {
     const std::string name = fmt::format("c{}", turn % 3 + 1);

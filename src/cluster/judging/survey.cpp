@@ -38,7 +38,7 @@ Survey::Survey(const Atlas& atlas, Shard shard) : atlas_(atlas), shard_(shard) {
 void Survey::update(const Coverage& coverage, Nanos wall_now, bool reader_waits) {
   const Coverage::Vantage vantage = coverage.vantage(shard_);
   for (Site& site : sites_) {
-    if (std::exchange(site.has_news, false)) site.changed = site.changed_widely = {};
+    if (std::exchange(site.has_news, false)) site.changed = site.changed_widely = site.filled = {};
     if (const SiteInputPtr& input = coverage.site(vantage, site.id); input != site.input)
       take_in(site, input, vantage.now);
   }
@@ -82,6 +82,7 @@ void Survey::take_in(Site& site, SiteInputPtr input, Nanos now) {
 void Survey::make_news(Site& site) const {
   site.changed = atlas_.readers(site.added, Reach::usual);
   site.changed_widely = atlas_.readers(site.added, Reach::widest);
+  site.filled = seconds_with(site.added);
   RangeSet known;
   RangeSet holes;
   for (const auto& [probe, usable] : site.input->probes) {

@@ -31,6 +31,7 @@ class Survey {
     bool has_news = false;
     RangeSet changed;  ///< Seconds with new input in their usual reach.
     RangeSet changed_widely;
+    RangeSet filled;  ///< Seconds with new input of their own.
 
     RangeSet added;  ///< Slots that have yet to be news.
     std::optional<Nanos> news_by;

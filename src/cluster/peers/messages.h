@@ -36,7 +36,7 @@ struct Condition {
   bool commits = false;
   bool synced = false;
   bool disk_fails = false;
-  bool from_backup = false;          ///< Its disk was restored, and it has not been up to date since.
+  bool saves_charter = true;         ///< Its last try to put the charter on its disk did not fail.
   uint64_t saved_charter = 0;        ///< The version on its disk.
   RollUps roll_ups = RollUps::none;  ///< What its readers have lately asked for.
   bool spares_idle_seconds = false;  ///< It would close more of them if a reader asked for roll-ups.
@@ -156,11 +156,23 @@ struct Stock {
   std::vector<results::BlockHeader> staged;
   std::vector<store::Hole> holes;
   std::map<config::SiteId, RangeSet> needed;  ///< The slots that its seconds can still read.
+  bool from_backup = false;  ///< The disk was restored, and its collector has not been up to date since.
+  /// The head that it knew by itself: at its start, or when it was last up to date. Nothing if the disk is new, or is
+  /// no replica's.
+  std::optional<uint64_t> own_height;
 };
 
 /// For `recover`. It covers every shard, held or not.
 struct TakeStock {
   using Reply = std::map<Shard, Stock>;
+};
+
+/// For the status. A digest may be older than a batch that the asker knows to be acknowledged.
+struct FindUnfinished {
+  struct Reply {
+    std::optional<Second> oldest;
+  };
+  ShardSet shards = 0;
 };
 
 /// The news that precedes it holds the heads that the answer must reach.
@@ -175,10 +187,10 @@ struct ShardQuery {
   bool stored_only = false;  ///< No provisional verdict can add to the answer.
 };
 
-using Body =
-    std::variant<Hello, News, Beat, Notice, LedgerNews, Delivery, Digest, Pull, Stage, Stage::Reply, FetchBlock,
-                 FetchBlock::Reply, FetchHistory, FetchHistory::Reply, ShardQuery, ShardQuery::Reply, ListStaged,
-                 ListStaged::Reply, TakeStock, TakeStock::Reply, Offer, Offer::Reply, CopyStaged, CopyStaged::Reply>;
+using Body = std::variant<Hello, News, Beat, Notice, LedgerNews, Delivery, Digest, Pull, Stage, Stage::Reply,
+                          FetchBlock, FetchBlock::Reply, FetchHistory, FetchHistory::Reply, ShardQuery,
+                          ShardQuery::Reply, ListStaged, ListStaged::Reply, TakeStock, TakeStock::Reply, Offer,
+                          Offer::Reply, CopyStaged, CopyStaged::Reply, FindUnfinished, FindUnfinished::Reply>;
 
 struct Message {
   uint64_t call = 0;  ///< Pairs a request with its reply. 0 in other messages.

@@ -68,12 +68,29 @@ std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
 
 }  // namespace
 
-Recovery::Recovery(const Parts& parts) : the_(parts), started_(parts.loop.steady_now()) {
+Recovery::Recovery(const Parts& parts, bool is_veteran)
+    : the_(parts), started_(parts.loop.steady_now()), is_veteran_(is_veteran) {
+  const auto note_heights = [this] {
+    for (Shard shard = 0; shard < shard_count; ++shard)
+      own_heights_[shard] = the_.agreement.records()[shard].head.height;
+  };
+  note_heights();
+  for (Signal* signal : {&the_.agreement.on_head, &the_.agreement.on_reach}) {
+    signal->listen([this, note_heights] {
+      if (the_.agreement.can_commit()) note_heights();
+    });
+  }
   the_.peers.serve<TakeStock>([this](TakeStock, const Peers::Respond<TakeStock>& respond) { take_own_stock(respond); });
 }
 
 void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
   TakeStock::Reply stocks;
+  const Agreement& agreement = the_.agreement;
+  for (Shard shard = 0; shard < shard_count; ++shard) {
+    stocks[shard].from_backup = agreement.from_backup();
+    if (agreement.from_backup() || ((is_veteran_ || agreement.synced()) && has(agreement.held(), shard)))
+      stocks[shard].own_height = own_heights_[shard];
+  }
   for (const auto& [lane, slots] : work_out_needs(*the_.agreement.atlas(), the_.intake, the_.chains).lanes) {
     for (const config::SiteId site : {lane.low, lane.high}) stocks[store::shard_of(lane)].needed[site] |= slots;
   }
@@ -144,14 +161,17 @@ void Recovery::choose_heads(const AttemptPtr& attempt, std::span<const StagedBlo
 /// Collectors that have stayed up know how far the cluster had come. Other disks may have been put back, and only the
 /// probes can tell: they have had reports acknowledged that no disk holds.
 void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
-  const auto from_backup = [](const Peer* peer) { return peer->condition.from_backup; };
-  if (the_.agreement.from_backup() || std::ranges::any_of(attempt->heard, from_backup))
-    return write_heads(attempt, Memory::outdated);
+  Restored restored = Restored::spare;
+  for (Shard shard = 0; shard < shard_count; ++shard)
+    restored = std::max(restored, weigh_backup(attempt->stocks[shard], attempt->records[shard].placement));
+  if (restored == Restored::furthest) return write_heads(attempt, Memory::outdated);
   const auto stayed_up = static_cast<size_t>(
       std::ranges::count_if(attempt->heard, [](const Peer* peer) { return peer->condition.synced; }) +
       (the_.agreement.synced() ? 1 : 0));
   if (stayed_up > attempt->heard.size()) return write_heads(attempt, Memory::living);
   if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
+  if (restored == Restored::doubtful && stayed_up == 0 && !hears_all_at_work(*attempt))
+    return write_heads(attempt, Memory::outdated);
   const Look look = look_for_input(*attempt);
   if (look.lost.empty()) return write_heads(attempt, stayed_up > 0 ? Memory::living : Memory::saved);
   const std::optional<Look> confirmed = look_twice(look);
@@ -311,6 +331,13 @@ std::optional<Recovery::Look> Recovery::look_twice(Look look) {
   look.awaited &= first_look_->awaited;
   first_look_.reset();
   return look;
+}
+
+bool Recovery::hears_all_at_work(const Attempt& attempt) const {
+  const auto is_heard_or_retired = [&](const config::Probe& probe) {
+    return attempt.owed.contains(probe.id) || std::ranges::count(the_.agreement.charter().retired, probe.id) > 0;
+  };
+  return !attempt.owed.empty() && std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard_or_retired);
 }
 
 bool Recovery::awaits_probes(const Attempt& attempt) const {

@@ -24,7 +24,8 @@ class Recovery {
     const Roll& roll;
   };
 
-  explicit Recovery(const Parts& parts);
+  /// `is_veteran` if this disk's collector has ever been up to date.
+  Recovery(const Parts& parts, bool is_veteran);
 
   void carry_out(const order::Recover& order, const Reply& reply);
 
@@ -84,12 +85,15 @@ class Recovery {
   [[nodiscard]] Look look_for_input(const Attempt& attempt) const;
   /// What was lost at an earlier look too. Nothing until enough time has passed since that.
   [[nodiscard]] std::optional<Look> look_twice(Look look);
+  [[nodiscard]] bool hears_all_at_work(const Attempt& attempt) const;
   [[nodiscard]] bool awaits_probes(const Attempt& attempt) const;
   /// The shards whose replicas have all looked everywhere for what they lack.
   [[nodiscard]] ShardSet searched() const;
 
   Parts the_;
   Nanos started_;
+  bool is_veteran_;
+  std::array<uint64_t, shard_count> own_heights_{};  // See Stock.
   std::optional<Look> first_look_;
   std::vector<std::string> deeds_;  // What it has done and not yet told, since an order may take several attempts.
 };

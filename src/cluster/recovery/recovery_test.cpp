@@ -109,6 +109,11 @@ TEST(Recovery, AReportOnItsWayToSomeReplicasDoesNotCostTheSpools) {
       for (const auto& [other, same] : rig.servers) rig.world.link(name, other).delay = 40ms;
     }
     rig.world.run_for(5s + phase);
+    // As a status that left each probe just before its newest batch.
+    repeat(*rig.servers["c1"].host, 10ms, [&] {
+      for (const auto& [name, probe] : rig.probes)
+        rig.servers["c1"].collector->hear(config::id_of(name), probe.incarnation, {});
+    });
     ASSERT_TRUE(rig.order(order::Recover{}));
     EXPECT_THAT(rig.paths("c1", lost_at + widest_look_back, lost_at + 60).unavailable,
                 Not(Contains(HasSubstr("has lost"))));

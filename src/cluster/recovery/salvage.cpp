@@ -45,4 +45,15 @@ std::vector<StagedBlock> single_copies(const std::map<Shard, ShardRecord>& heads
   return single;
 }
 
+Restored weigh_backup(std::span<const Stock> stocks, const Placement& placement) {
+  std::optional<uint64_t> backed_up;
+  for (const Stock& stock : stocks) {
+    if (stock.from_backup) backed_up = std::max(backed_up, stock.own_height);
+  }
+  if (!backed_up) return Restored::spare;
+  const auto kept = static_cast<size_t>(std::ranges::count_if(
+      stocks, [&](const Stock& stock) { return !stock.from_backup && stock.own_height >= backed_up; }));
+  return kept == 0 ? Restored::furthest : kept + 1 < placement.replicas.size() ? Restored::doubtful : Restored::spare;
+}
+
 }  // namespace sojourn::cluster

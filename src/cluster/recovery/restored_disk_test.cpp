@@ -1,0 +1,92 @@
+// A restored disk shows that results are lost only if no other disk has gone further.
+#include <gmock/gmock.h>
+
+#include "base/record_file.h"
+#include "cluster/keeper.h"
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+struct Restoring : Rig {
+  Restoring() : Rig(1, 3, 3) {
+    all_go_live();
+    world.run_for(12s);
+  }
+
+  /// What `restore` would make of a backup that is taken now.
+  std::unique_ptr<fakes::FakeDisk> backup() {
+    auto disk = servers["c1"].disk->clone();
+    const Charter charter = or_throw(decode_charter(or_throw(load_whole(*disk, "charter"))->view()));
+    for (const FileInfo& file : or_throw(disk->list(""))) {
+      if (!file.name.starts_with("results/")) or_throw(disk->remove(file.name));
+    }
+    or_throw(finish_restoring(*disk, charter));
+    return disk;
+  }
+
+  void lose_etcd_and_power() {
+    for (const auto& [name, server] : servers) crash(name, false);
+    world.etcd().entries.clear();
+  }
+
+  void start_all() {
+    for (const auto& [name, server] : servers) start(name);
+  }
+
+  const std::string dead = "s2-h";
+};
+
+class RestoredDisks : public testing::TestWithParam<std::pair<int, bool>> {};
+INSTANTIATE_TEST_SUITE_P(CountAndOneAway, RestoredDisks,
+                         testing::Values(std::pair(1, false), std::pair(1, true), std::pair(2, false)));
+
+TEST_P(RestoredDisks, BesideOneThatHasEverythingNameNoHoleAndEndNoRetirement) {
+  const auto [restored, one_away] = GetParam();
+  Restoring rig;
+  rig.probes[rig.dead].live = false;
+  rig.world.run_for(2s);
+  ASSERT_TRUE(rig.order(order::Retire{rig.dead}));
+  const auto backup = rig.backup();
+  rig.world.run_for(20s);
+  const Second lost_at = rig.now();
+  rig.lose_etcd_and_power();
+  for (int number = 1; number <= restored; ++number) rig.servers[fmt::format("c{}", number)].disk = backup->clone();
+  rig.start_all();
+  if (one_away) rig.crash("c3", false);
+  EXPECT_THAT(or_throw(rig.order(order::Recover{one_away})), Not(HasSubstr("are gone")));
+  rig.world.run_for(20s);
+  EXPECT_TRUE(rig.status("c1").probes.back().retired);
+  const results::Answer answer = rig.paths("c1", lost_at - 20, lost_at + 10);
+  EXPECT_THAT(answer.unavailable, testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count(answer.rows, results::State::final, &results::Row::state), 6 * 30);
+}
+
+TEST(RestoredDisk, StillShowsALossBesideDisksThatMayBeOldOrHaveOnlyCopiedIt) {
+  for (const bool has_snapshot : {false, true}) {
+    Restoring rig;
+    const auto backup = rig.backup();
+    rig.world.run_for(5s);
+    auto snapshot = rig.servers["c3"].disk->clone();
+    rig.world.run_for(15s);
+    const Second lost_at = rig.now();
+    for (auto& [name, probe] : rig.probes) probe.cut = true;
+    rig.lose_etcd_and_power();
+    rig.servers["c1"].disk = backup->clone();
+    for (const char* name : {"c2", "c3"}) rig.fit_new_disk(name);
+    if (has_snapshot) rig.servers["c3"].disk = std::move(snapshot);
+    rig.start_all();
+    rig.world.run_for(5s);
+    rig.lose_etcd_and_power();
+    rig.start_all();
+    EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+    EXPECT_THAT(rig.paths("c1", lost_at - 8, lost_at - 4).unavailable, Contains(HasSubstr("has lost the results")));
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
