@@ -19,30 +19,6 @@ void impair(std::vector<Impairment>& impairments, Nanos stamp, Reason reason) {
   impairments.push_back({stamp, stamp, reason});
 }
 
-/// Probes compare it, so it must never change.
-uint64_t name_of_datagram(const FlowKey& flow, uint32_t id) {
-  uint64_t hash = id;
-  for (const uint64_t word : std::bit_cast<std::array<uint64_t, 4>>(std::array{flow.src, flow.dst})) {
-    hash = (hash ^ word) * 0x9e3779b97f4a7c15;
-    hash ^= hash >> 32;
-  }
-  return hash;
-}
-
-/// Leaves out the lane.
-FragmentFrame fragment_of(const IpPacket& packet, Nanos stamp) {
-  constexpr size_t fragment_header_bytes = 8;
-  const uint8_t* header = packet.ipv6 ? packet.fragment_header : packet.src - 12;
-  const uint8_t* data = header + (packet.ipv6 ? fragment_header_bytes : (header[0] & 0xf) * 4);
-  const uint32_t begin = packet.ipv6 ? load_be16(header + 2) & 0xfff8 : (load_be16(header + 6) & 0x1fff) * 8;
-  const uint32_t id = packet.ipv6 ? load_be32(header + 4) : packet.id;
-  return {.stamp = stamp,
-          .datagram = name_of_datagram(packet.flow(), id),
-          .begin = begin,
-          .end = begin + static_cast<uint16_t>(packet.length + (packet.transport - data)),
-          .is_last = packet.ipv6 ? (header[3] & 1) == 0 : (header[6] & 0x20) == 0};
-}
-
 bool skip(uint64_t& count) {
   ++count;
   return false;
@@ -127,7 +103,7 @@ bool Admission::is_on_a_lane(const Frame& frame) {
   return sighting.route.is_lane_of(home_);
 }
 
-bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, Sampled& out) const {
+bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, Sampled& out) {
   const IpPacket& outer = layers_.outermost();
   if (outer.fragment == Fragment::whole && sighting.packet->fragment == Fragment::whole) return false;
   const Route route = route_of(outer);
@@ -137,14 +113,14 @@ bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, S
   const bool is_outer = outer.fragment != Fragment::whole && !is_local;
   const IpPacket& split = is_outer ? outer : *sighting.packet;
   if (split.fragment == Fragment::whole) return false;
-  FragmentFrame& fragment = out.fragments.emplace_back(fragment_of(split, frame.stamp));
+  FragmentFrame seen{.stamp = frame.stamp, .is_on_lane = sighting.route.is_lane_of(home_)};
   if (is_outer && outer.proto == protocol::udp && !route.crosses())
-    fragment.wrapping = static_cast<uint32_t>(name_of_datagram(outer.flow(), 0)) | 1;
-  fragment.is_on_lane = sighting.route.is_lane_of(home_);
-  if (fragment.is_on_lane) {
-    fragment.peer = peer_of(sighting.route);
-    fragment.direction = direction_of(sighting.route);
+    seen.wrapping = static_cast<uint32_t>(name_of_datagram(outer.flow(), 0)) | 1;
+  if (seen.is_on_lane) {
+    seen.peer = peer_of(sighting.route);
+    seen.direction = direction_of(sighting.route);
   }
+  fragments_.note(split, *sighting.packet, seen, out.fragments);
   return true;
 }
 
@@ -181,9 +157,8 @@ bool Admission::refuse_off_lane(const Frame& frame, const IpPacket& carrier, Rou
   if (!layers_.is_tunnel()) note_if_hollow(frame, &carrier, out);
   if (route.crosses()) return skip(counts_.off_lane);
   if (layers_.end() == Found::encrypted) return refuse(frame, Found::encrypted, out);
-  const bool is_unknown_tunnel = blind_spots_.has_time_to_search(carrier, frame.stamp) &&
-                                 blind_spots_.is_unknown_tunnel(layers_, frame.stamp, out);
-  if (is_unknown_tunnel || (layers_.end() == Found::unknown && blind_spots_.may_hide_packet(frame, layers_, out)))
+  if (blind_spots_.is_unknown_tunnel(layers_, frame.stamp, out) ||
+      (layers_.end() == Found::unknown && blind_spots_.may_hide_packet(frame, layers_, out)))
     return refuse_unreadable(frame, out);
   return skip(counts_.off_lane);
 }

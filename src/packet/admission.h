@@ -5,6 +5,7 @@
 #include "packet/blind_spots.h"
 #include "packet/census.h"
 #include "packet/flow_rates.h"
+#include "packet/fragment_finder.h"
 #include "packet/hollow.h"
 #include "packet/invariant.h"
 #include "packet/ip_header.h"
@@ -43,8 +44,8 @@ class Admission {
   /// other is hashed at the base rate. `on_outside(route)` must call note_outside(), and
   /// note_if_hollow() unless the frame is a tunnel's.
   template <typename OnOutside>
-  [[nodiscard, gnu::always_inline]] Fate admit_ordinary(const IpPacket& carrier, const Frame& frame, Sampled& out,
-                                                        OnOutside on_outside) {
+  [[nodiscard, gnu::always_inline]] Fate admit_ordinary(const IpPacket& carrier, const IpPacket& innermost,
+                                                        const Frame& frame, Sampled& out, OnOutside on_outside) {
     if (rates_.may_apply_rule(carrier)) [[unlikely]]
       return Fate::unusual;
     if (quick_lanes_.surely_holds(carrier)) [[likely]] {
@@ -56,7 +57,10 @@ class Admission {
       census_.count(way_of(route, home_), carrier, frame, out);
       return Fate::hashed;
     }
-    if (!route.crosses() && blind_spots_.has_time_to_search(carrier, frame.stamp)) return Fate::unusual;
+    // Any protocol but TCP may be a tunnel that is not known.
+    if (!route.crosses() && innermost.proto != protocol::tcp &&
+        may_end_with_packet({innermost.transport, innermost.held, innermost.length}))
+      return Fate::unusual;
     if (is_foreign_due(route, frame.stamp)) return Fate::unusual;
     if (route.is_outside() || reaches_any_port(frame)) on_outside(route);
     ++counts_.off_lane;
@@ -98,7 +102,7 @@ class Admission {
  private:
   /// After Layers::read_outermost(). False if a packet in a tunnel is cut off unseen.
   bool open_tunnels(const Frame& frame, Sighting& sighting);
-  bool note_if_fragment(const Frame& frame, const Sighting& sighting, Sampled& out) const;
+  bool note_if_fragment(const Frame& frame, const Sighting& sighting, Sampled& out);
   bool refuse(const Frame& frame, Found found, Sampled& out);
   bool refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out);
   bool refuse_unreadable(const Frame& frame, Sampled& out);
@@ -125,6 +129,7 @@ class Admission {
   uint32_t hashed_limit_;
   FrameCounts counts_;
   Layers layers_;
+  FragmentFinder fragments_{network_->loss_wait};
   HollowFrames hollow_;
   uint64_t last_foreign_ = 0;
   Census census_{network_};

@@ -12,7 +12,6 @@ namespace {
 constexpr uint32_t deepest_in_frame = 256;
 /// Short of where sFlow quotes its first packet.
 constexpr uint32_t deepest_in_tunnel = 96;
-constexpr int searches_a_period = 40;
 /// Ethernet's least frame, with no check sequence. No switch forwards a shorter one.
 constexpr size_t least_frame_bytes = 60;
 constexpr size_t most_sessions = 4096;
@@ -43,6 +42,7 @@ Rest payload_of(const IpPacket& packet) { return {packet.transport, packet.held,
 /// Whether `outer` ends with a packet that `is_wanted`. ICMP errors only quote theirs.
 bool carries(const IpPacket& outer, auto is_wanted) {
   if (outer.proto == protocol::tcp || outer.proto == protocol::icmp || outer.proto == protocol::icmp6) return false;
+  if (outer.fragment == Fragment::whole && !may_end_with_packet(payload_of(outer))) return false;
   return outer.fragment != Fragment::later &&
          search(payload_of(outer), deepest_in_tunnel, [&](const IpPacket& inner, Rest start) {
            return (outer.fragment == Fragment::first || fills_frame(start)) && is_wanted(inner);
@@ -64,6 +64,21 @@ uint64_t session_of(const IpPacket& tunnel, const Numbering& numbering) {
 }
 
 }  // namespace
+
+bool may_end_with_packet(Rest payload) {
+  if (payload.held < ipv4_header_bytes) return false;
+  const uint32_t starts = std::min(deepest_in_tunnel, payload.held - ipv4_header_bytes + 1);
+  // What fills_frame() asks, with no branch and in 16 bits, so that many offsets are tried at once.
+  uint16_t found = 0;
+  auto left = static_cast<uint16_t>(payload.wire);
+  for (const uint8_t* at = payload.at; at != payload.at + starts; ++at, --left) {
+    const auto trailer_v4 = static_cast<uint16_t>(left - (at[2] << 8 | at[3]));
+    const auto trailer_v6 = static_cast<uint16_t>(left - ipv6_header_bytes - (at[4] << 8 | at[5]));
+    found |= (int{at[0] >> 4 == 4} & int{trailer_v4 <= longest_trailer}) |
+             (int{at[0] >> 4 == 6} & int{trailer_v6 <= longest_trailer});
+  }
+  return found != 0;
+}
 
 std::string name_of(Obstacle obstacle) {
   switch (obstacle.kind) {
@@ -102,13 +117,13 @@ std::optional<Obstacle> obstacle_in(const Frame& frame) {
 }
 
 uint32_t trusted_bytes(const Frame& frame, const Layers& layers) {
-  constexpr uint32_t longest_trailer = 24;
+  constexpr uint32_t brokers_trailer = 24;
   constexpr uint32_t check_sequence_bytes = 4;
   constexpr uint32_t telling_bytes = 20;  // With fewer, TCP's acknowledgements start to look alike.
   const uint32_t held = layers.innermost().held;
   if (frame.bytes.size() < frame.wire_length) return held;
   if (held >= telling_bytes + check_sequence_bytes)
-    return std::max(held, telling_bytes + longest_trailer) - longest_trailer;
+    return std::max(held, telling_bytes + brokers_trailer) - brokers_trailer;
   return std::max(held - check_sequence_bytes, fewest_hashed_bytes);
 }
 
@@ -130,11 +145,6 @@ bool BlindSpots::may_hide_packet(const Frame& frame, const Layers& layers, Sampl
 }
 
 bool BlindSpots::is_unknown_tunnel(const Layers& layers, Nanos stamp, Sampled& out) {
-  if (is_due(stamp, searching_since_, search_period)) {
-    searching_since_ = stamp;
-    searches_left_ = searches_a_period;
-  }
-  --searches_left_;
   if (layers.end() == Found::unknown) return false;  // may_hide_packet() names it better.
   const IpPacket& packet = layers.innermost();
   if (!carries(packet, [&](const IpPacket& inner) { return route_of(inner).is_lane_of(home_); })) return false;

@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "packet/ip_header.h"
 #include "packet/layers.h"
 #include "packet/sampler.h"
 #include "packet/site_table.h"
@@ -21,6 +22,9 @@ namespace sojourn::packet {
 /// trailer.
 [[nodiscard]] uint32_t trusted_bytes(const Frame& frame, const Layers& layers);
 
+/// False if a whole packet with this payload is no tunnel. It costs far less than BlindSpots::is_unknown_tunnel().
+[[nodiscard]] bool may_end_with_packet(Rest payload);
+
 /// For one tap. Its methods append to the warnings of `out`.
 class BlindSpots {
  public:
@@ -31,11 +35,7 @@ class BlindSpots {
   /// Whether a frame that was read as far as `layers.obstacle()` may be a packet on a lane.
   [[nodiscard]] bool may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out);
 
-  /// Any protocol but TCP may be a tunnel that is not known. Only so many packets a second are searched.
-  [[nodiscard, gnu::always_inline]] bool has_time_to_search(const IpPacket& carrier, Nanos stamp) const {
-    return carrier.proto != protocol::tcp && (searches_left_ > 0 || is_due(stamp, searching_since_, search_period));
-  }
-  /// Whether a packet that is on no lane holds one that is. Call only if there is time to search.
+  /// Whether a packet that is on no lane holds one that is.
   [[nodiscard]] bool is_unknown_tunnel(const Layers& layers, Nanos stamp, Sampled& out);
 
   /// Whether a frame that ends before its packet does was cut on its way to the tap, and not on the path.
@@ -61,8 +61,6 @@ class BlindSpots {
   void follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out);
 
  private:
-  static constexpr Nanos search_period = 10ms;
-
   /// One sender's numbered GRE packets.
   struct Session {
     uint32_t number = 0;
@@ -94,8 +92,6 @@ class BlindSpots {
   bool is_sent_a_mirror_ = false;
   bool is_on_the_path_ = false;
   std::span<const Frame> unsearched_;
-  int searches_left_ = 0;
-  Nanos searching_since_ = Nanos::min();
   size_t last_runt_bytes_ = 0;
   boost::unordered_flat_map<uint64_t, Session> sessions_;  // By a hash of addresses, GRE key and ERSPAN session.
   std::map<uint32_t, Nanos> warned_at_;

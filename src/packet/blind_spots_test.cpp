@@ -90,6 +90,22 @@ TEST(BlindSpots, AHeaderThatIsNotReadBlindsTheTapAndIsNamed) {
   expect_blind(macs() + hex("8abc 0000") + carrier(50, noise(200)), "EtherType 0x8abc");
 }
 
+TEST(BlindSpots, AThinUnknownTunnelIsFoundAmongAnyAmountOfOtherUdp) {
+  const Bytes other = ethernet(carrier(17, udp(noise(200))));
+  for (const Bytes& ip : {ipv4(17, udp({})), ipv6(6, tcp(counting(900)))}) {
+    for (const size_t header : {0, 1, 31, 87}) {
+      const Bytes tunnel = carrier(17, udp(Bytes(header) + ip + Bytes(header % 4), 7932));
+      for (const Bytes& hidden : {ethernet(tunnel), ethernet(carrier(4, tunnel))}) {
+        std::vector<Frame> frames(1000, frame_of(other));
+        frames.push_back(frame_of(hidden));
+        Sampled out;
+        Sampler(settings_at("a")).sample(frames, out);
+        EXPECT_EQ(out.impairments.size(), 1) << header;
+      }
+    }
+  }
+}
+
 TEST(BlindSpots, FramesThatHideNoPacketLeaveTheTapHealthy) {
   const Bytes lost = ipv4(17, udp(counting(20)));
   std::vector<Bytes> frames{to_group() + hex("0027 424203") + Bytes(43),

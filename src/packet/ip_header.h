@@ -29,10 +29,10 @@ struct Rest {
 
 inline constexpr uint32_t ipv4_header_bytes = 20;
 inline constexpr uint32_t ipv6_header_bytes = 40;
+inline constexpr uint32_t longest_trailer = 64;
 
 /// Whether an IP header starts here and accounts for the rest of the frame, less padding and trailers.
 [[gnu::always_inline]] inline bool fills_frame(Rest rest) {
-  constexpr uint32_t longest_trailer = 64;
   if (rest.held < 6) return false;
   uint32_t length = 0;
   if (rest.at[0] >> 4 == 4 && (rest.at[0] & 0xf) >= 5) length = load_be16(rest.at + 2);

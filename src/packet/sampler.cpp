@@ -78,7 +78,8 @@ struct Sampler::State {
     if (admission.blind_spots().bypasses_mirror(frame)) [[unlikely]]
       return Fate::unusual;
     const Fate fate = admission.admit_ordinary(
-        plain_packet<Ipv6>(start), frame, out, [&](Route route) __attribute__((always_inline)) {
+        plain_packet<Ipv6>(start), plain_packet<Ipv6>(start), frame,
+        out, [&](Route route) __attribute__((always_inline)) {
           note_outside<Ipv6>(frame, start.header, start.held, route, out);
         });
     if (fate != Fate::hashed) [[unlikely]]
@@ -121,8 +122,8 @@ struct Sampler::State {
     const IpPacket packet = plain_packet<Ipv6>(start);
     // A packet that crosses between sites is not outside.
     const auto on_outside = [&](Route route) { admission.note_outside(tunnel, route, frame.stamp, out); };
-    const Fate fate = admission.is_carrier(packet) ? admission.admit_ordinary(packet, frame, out, on_outside)
-                                                   : admission.admit_ordinary(tunnel, frame, out, on_outside);
+    const Fate fate = admission.is_carrier(packet) ? admission.admit_ordinary(packet, packet, frame, out, on_outside)
+                                                   : admission.admit_ordinary(tunnel, packet, frame, out, on_outside);
     admission.blind_spots().note_tunnel(frame, tunnel);
     if (tunnel.proto == protocol::gre && fate != Fate::unusual)
       admission.blind_spots().follow_mirror(tunnel, packet, frame.stamp, out);

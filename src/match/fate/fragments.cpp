@@ -1,6 +1,7 @@
 #include "match/fate/fragments.h"
 
 #include "batch/reassembly.h"
+#include "packet/fragment_finder.h"
 
 namespace sojourn::match {
 namespace {
@@ -23,7 +24,10 @@ Fragments::Fragments(Window& window) : window_(window), track_(*window.route.tra
     for (const Block& block : track_.blocks(stage, window.slots)) {
       for (const batch::Piece& piece : block.evidence.pieces) {
         std::vector<Listing>& listings = pieces_[{stage, piece.datagram}];
-        if (listings.empty() || listings.back().block != &block) listings.push_back({&block});
+        if (listings.empty() || listings.back().block != &block) {
+          listings.push_back({&block});
+          if (piece.begin > 0) orphans_[{stage, block.slot}] |= only(block.node);
+        }
         batch::add_piece(listings.back().pieces, piece);
       }
     }
@@ -67,6 +71,16 @@ std::optional<Fragments::Pieces> Fragments::pieces_of(Stage stage, const Group& 
   return is_whole(pieces) ? std::nullopt : std::optional(std::move(pieces));
 }
 
+bool Fragments::may_be_scattered(Stage stage, const Pieces& pieces, NodeSet others, Slot slot) const {
+  NodeSet with_orphans = 0;
+  for (const Slot near : {slot - 1, slot, slot + 1}) {
+    if (const auto found = orphans_.find({stage, near}); found != orphans_.end()) with_orphans |= found->second;
+  }
+  return (with_orphans & others) != 0 && std::ranges::any_of(pieces, [](const batch::Piece& piece) {
+           return packet::is_cut_within_fragment(piece.begin) || packet::is_cut_within_fragment(piece.end);
+         });
+}
+
 Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) const {
   const Group& group = *packet.group;
   const Time until = packet.sent->at() + window_.loss_wait + window_.slack;
@@ -91,6 +105,7 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   };
   const bool is_paired = has_twins && stage == window_.to && packet.arrival != nullptr;
   NodeSet torn_at = 0;
+  bool is_scattered = false;
   bool any_whole = false;
   Pieces of_all;
   for (const Sighting& arrival : group.within(stage, window_.slots)) {
@@ -101,6 +116,7 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
     for (const batch::Piece& piece : arrived.value_or(Pieces())) batch::add_piece(of_all, piece);
     const bool is_torn = arrived && !is_all(*arrived);
     torn_at |= is_torn ? only(arrival.node) : 0;
+    is_scattered |= is_torn && may_be_scattered(stage, *arrived, packet.probes & ~only(arrival.node), arrival.slot);
     any_whole |= !is_torn;
   }
   // Copies of one datagram make up for each other.
@@ -109,6 +125,7 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   if (any_whole) return torn_at != 0 && may_be_anothers ? Arrival::mixed : Arrival::whole;
   if (torn_at == 0) return Arrival::none;
   if (batch::is_cut_off(of_all)) return Arrival::cut_off;
+  if (is_scattered) return Arrival::scattered;
   const bool may_lie_elsewhere = std::ranges::any_of(track_.blocks(stage, window_.slots), [&](const Block& block) {
     return block.evidence.omits_pieces && (packet.probes & ~torn_at & only(block.node)) != 0;
   });
@@ -123,7 +140,16 @@ void Fragments::judge(std::span<Packet> packets, Patience& patience, bool hides_
   }
   for (Packet& packet : packets) {
     if (packet.fate == Fate::delivered || packet.fate == Fate::borderline) judge(packet, patience);
+    if (packet.fate == Fate::missing && window_.segment == Segment::ingress) excuse_torn_in_the_wan(packet);
   }
+}
+
+/// A tunnel's end drops what is left of a packet of its own that the WAN tore. That is no second loss.
+void Fragments::excuse_torn_in_the_wan(Packet& packet) {
+  const Scope scope{packet.probes, packet.sent->at() + window_.loss_wait + window_.slack};
+  const std::optional<Pieces> entered = pieces_of(window_.from, *packet.group, *packet.sent, scope);
+  if (entered && std::ranges::any_of(*entered, packet::is_tunnels_cut, &batch::Piece::end))
+    packet.give_up(Reason::inconclusive, only(packet.sent->node));
 }
 
 /// One that arrived torn is delivered only if it entered so, which takes a full list of what entered.
@@ -139,6 +165,8 @@ void Fragments::doubt_torn_entry(Packet& packet) {
     packet.give_up(reason, nodes);
   };
   if (batch::is_cut_off(*entered)) return give_up(Reason::frames_cut_short, only(packet.sent->node));
+  if (may_be_scattered(window_.from, *entered, packet.probes & ~only(packet.sent->node), packet.sent->slot))
+    return give_up(Reason::inconclusive, only(packet.sent->node));
   if (!near_blind_) near_blind_ = Spells(window_.blindness(window_.from, window_.slots));
   if (const Blindness* span = near_blind_->find(sent - copy_spacing, sent + copy_spacing))
     return give_up(span->reason, span->nodes);
@@ -176,6 +204,7 @@ void Fragments::judge(Packet& packet, Patience& patience) {
   if (best == Arrival::mixed) packet.give_up(Reason::identical_packets, only(packet.sent->node));
   if (best == Arrival::cut_off) packet.give_up(Reason::frames_cut_short, far);
   if (best == Arrival::unclear) packet.give_up(Reason::over_budget, far);
+  if (best == Arrival::scattered) packet.give_up(Reason::inconclusive, far);
   // The rest may have been lost beyond the far stage.
   if (at_far == Arrival::none) packet.give_up(Reason::tap_missed_packets, far);
   patience.await_deadline(packet);

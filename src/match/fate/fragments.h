@@ -22,7 +22,7 @@ class Fragments {
 
  private:
   using Pieces = std::vector<batch::Piece>;
-  enum class Arrival : uint8_t { none, torn, cut_off, unclear, mixed, whole };
+  enum class Arrival : uint8_t { none, torn, cut_off, unclear, scattered, mixed, whole };
 
   /// What one block has under one name.
   struct Listing {
@@ -42,13 +42,18 @@ class Fragments {
   [[nodiscard]] std::optional<Pieces> pieces_of(Stage stage, const Group& group, const Sighting& sighting,
                                                 Scope scope) const;
   [[nodiscard]] Arrival arrival_at(Stage stage, const Packet& packet) const;
+  /// Only the tap that has a tunnel's first piece knows whose bytes the others carry. Whether `pieces` may lack some
+  /// that one of `others` saw just then.
+  [[nodiscard]] bool may_be_scattered(Stage stage, const Pieces& pieces, NodeSet others, Slot slot) const;
   void doubt_torn_entry(Packet& packet);
+  void excuse_torn_in_the_wan(Packet& packet);
   void judge(Packet& packet, Patience& patience);
 
   Window& window_;
   const Track& track_;
   boost::unordered_flat_map<std::pair<Stage, uint32_t>, std::vector<Listing>> pieces_;
   boost::unordered_flat_set<const Group*> unsorted_;  // Some sighting of these may be a twin or a copy.
+  boost::unordered_flat_map<std::pair<Stage, Slot>, NodeSet> orphans_;  // The probes that list pieces with no start.
   std::optional<Spells> near_blind_;
   bool may_be_torn_ = false;
   bool hides_twins_ = false;
