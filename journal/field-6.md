@@ -1,13 +1,16 @@
-# field-6: A few frames with wrong stamps are timed, a second outside the bound
+# field-6: A few frames with wrong stamps were timed, a second outside the bound
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+Found by a model tester. In a file whose seconds turn over 3 ms late, 9 of 30 rows had a maximum of 1,020,298 µs ± 20,185 for a true 20,300. Stamps 3 s off also gave false loss.
 
-- **Severity:** wrong answer. **Promises:** P69, P77. Near K101, but no clock is declared and the file's order shows the fault.
-- **Trigger:** the seconds field turns over 3 ms after the fraction, so a few frames are stamped 1 s before both their neighbours.
-  With `--ahead`, one frame in 500 is stamped 0.3 s after the frames that follow it.
-- **Expected:** such frames are untimed or unknown, or the bound covers them.
-- **Got:** a maximum of 1,020,298 µs ± 20,185 where the truth is 20,300, in 9 of 30 rows, with no warning. `--ahead`: 320,269 ± 20,090 in 7 of 30.
-- **Cause:** as field-2, src/probe/seal/file_clock.cpp:40.
-- **Fix:** do not time a frame whose stamp is far from both its neighbours', which agree with each other. Merged files must still be read.
+**Cause.** Any stamp within 30 s of its neighbours was believed, since files may be out of order.
+
+**Fix.** `StrayFinder` looks for a short run that lies far from both its neighbours, which agree. A batch that keeps such a frame is untimed, and states the distance as axis error.
+That showed an older mistake: a packet that left in a batch whose axis error is over 3.5 s could be lost. It is now `clock_uncertain`.
+
+**Considered.** Giving the frame its neighbours' stamp. A frame of a second, quiet interface looks the same, and its stamp is true.
+
+**Left.** For that reason stamps under 260 ms off are believed. `dumpcap` holds an interface's frames back for 250 ms.
+
+**Test.** `test_a_frame_stamped_far_from_its_neighbours_is_neither_timed_nor_lost`.

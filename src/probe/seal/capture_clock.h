@@ -32,10 +32,18 @@ struct Stretch {
   Nanos end{};
 };
 
+/// Frames whose stamps lie this far from where their place in the file puts them.
+struct Stray {
+  Nanos stamp{};  ///< The first one's.
+  Nanos last{};
+  Nanos off_by{};
+};
+
 /// What a capture clock makes of one block.
 struct BlockTimes {
   std::vector<Run> runs;
   std::vector<Stretch> steps;
+  std::vector<Stray> strays;
   std::vector<packet::Impairment> impairments;  ///< On the probe's own clock.
   bool restarted = false;                       ///< The own clock is not the one it was before the step.
   Nanos clock_gap{};                            ///< Between the two clocks that stamp a file, if there are two.
@@ -48,7 +56,7 @@ struct Progress {
   /// A stream has stopped, and `read_through` rests on its silence alone. If that silence is not to be trusted, frames
   /// from here on are still worth waiting for.
   std::optional<Nanos> awaited_from;
-  bool writer_lags = false;          ///< Then they are in any silence.
+  bool awaits_always = false;        ///< Then they are in any silence.
   std::optional<Nanos> reached;      ///< If the capture ended now, it would vouch up to here.
   std::optional<Stretch> frameless;  ///< A stream has had no frame yet, and has been seen empty for this long.
   Nanos shift{};
@@ -73,7 +81,8 @@ class CaptureClock {
 };
 
 [[nodiscard]] std::unique_ptr<CaptureClock> make_file_clock();
-[[nodiscard]] std::unique_ptr<CaptureClock> make_stream_clock(const config::ClockSettings& settings);
+[[nodiscard]] std::unique_ptr<CaptureClock> make_stream_clock(const config::ClockSettings& settings,
+                                                              bool may_be_standby);
 [[nodiscard]] std::unique_ptr<CaptureClock> make_interface_clock(const config::ClockSettings& settings);
 
 }  // namespace sojourn::probe

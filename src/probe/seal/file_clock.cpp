@@ -24,12 +24,48 @@ bool is_in_order(std::span<const packet::Frame> frames) {
   return true;
 }
 
+/// Finds short runs of frames that are stamped far from both their neighbours, which agree with each other.
+class StrayFinder {
+ public:
+  void read(std::span<const packet::Frame> frames, BlockTimes& times) {
+    if (!run_) run_ = {tamed(frames.front().stamp), last_ = tamed(frames.front().stamp)};
+    for (const packet::Frame& frame : frames) {
+      const Nanos stamp = tamed(frame.stamp);
+      if (std::chrono::abs(stamp - last_) > most_buffering) [[unlikely]] {
+        if (before_) judge({std::min(*before_, stamp), std::max(*before_, stamp)}, times);
+        before_ = last_;
+        run_ = {stamp, stamp};
+      }
+      run_ = {std::min(run_->begin, stamp), std::max(run_->end, stamp)};
+      last_ = stamp;
+    }
+  }
+
+ private:
+  /// A writer of several interfaces holds each one's frames back for up to 250 ms, and their stamps are true.
+  static constexpr Nanos most_buffering = 260ms;
+
+  void judge(Stretch neighbours, BlockTimes& times) const {
+    const Nanos apart = std::max(neighbours.begin - run_->end, run_->begin - neighbours.end);
+    const Nanos spans = (neighbours.end - neighbours.begin) + (run_->end - run_->begin);
+    if (apart <= spans) return;
+    times.strays.push_back({run_->begin, run_->end, std::min(apart + spans, roomy_wait)});
+    // From further off, an arrival is not found for its packet.
+    if (apart > least_clock_gap) times.impairments.push_back({neighbours.begin, neighbours.end, Reason::clock_step});
+  }
+
+  std::optional<Stretch> run_;
+  std::optional<Nanos> before_;
+  Nanos last_{};
+};
+
 class FileClock final : public CaptureClock {
  public:
   void read(const packet::CaptureBlock& block, HostTime /*now*/, bool crowded, BlockTimes& times) override {
     if (block.frames.empty()) return;
     const bool in_order = is_in_order(block.frames);
     times.runs.push_back({block.frames.size(), 0ns, in_order});
+    strays_.read(block.frames, times);
     Progress& progress = edit_progress();
     Nanos previous = previous_.value_or(tamed(block.frames.front().stamp));
     Nanos confirmed = confirmed_.value_or(tamed(Nanos::min()));
@@ -81,6 +117,7 @@ class FileClock final : public CaptureClock {
     times.clock_gap = std::max(times.clock_gap, setback.end - setback.begin);
   }
 
+  StrayFinder strays_;
   Stretch last_setback_;
   int setbacks_ = 0;
   bool has_leapt_ = false;  // Since then. Interfaces that take turns fall back too, but go on from where they were.

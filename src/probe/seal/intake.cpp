@@ -55,6 +55,7 @@ void Intake::add(const packet::CaptureBlock& block, const BlockTimes& times, Nan
   for (const packet::Impairment& impairment : block.impairments) impair(shifted(impairment, shift));
   for (const packet::Impairment& impairment : times.impairments) impair(impairment);
   steps_.insert(steps_.end(), times.steps.begin(), times.steps.end());
+  std::ranges::copy(times.strays, std::back_inserter(strays_.tail()));
 }
 
 void Intake::add_run(std::span<const packet::Frame> frames, Nanos shift, bool in_order, Nanos to_axis) {
@@ -232,6 +233,18 @@ bool Intake::take_steps(Nanos end) {
   const bool stepped = std::ranges::any_of(steps_, [&](const Stretch& step) { return step.begin < end; });
   std::erase_if(steps_, [&](const Stretch& step) { return step.end < end; });
   return stepped;
+}
+
+Nanos Intake::take_strays(std::span<const packet::Sample> samples) {
+  Nanos off_by{};
+  std::vector<Stray> unfinished;
+  for (const Stray& stray : strays_.take_before(sealed_until_)) {
+    const auto first = std::ranges::lower_bound(samples, stray.stamp, {}, &packet::Sample::stamp);
+    if (first != samples.end() && first->stamp <= stray.last) off_by = std::max(off_by, stray.off_by);
+    if (stray.last >= sealed_until_) unfinished.push_back({sealed_until_, stray.last, stray.off_by});
+  }
+  std::ranges::copy(unfinished, std::back_inserter(strays_.tail()));
+  return off_by;
 }
 
 }  // namespace sojourn::probe

@@ -48,6 +48,8 @@ class Intake {
   [[nodiscard]] batch::Sidelights take_sidelights();
   /// Whether the clock stepped before `end`. Forgets the steps that are over by then.
   [[nodiscard]] bool take_steps(Nanos end);
+  /// How far off the stamps of the last take()'s `samples` may be. Forgets the strays that lie before its end.
+  [[nodiscard]] Nanos take_strays(std::span<const packet::Sample> samples);
 
  private:
   void count_directions(std::span<Tick> ticks);
@@ -68,6 +70,7 @@ class Intake {
   StampQueue<Tick> ticks_;
   StampQueue<Tick> unjudged_ticks_;
   std::vector<Stretch> steps_;
+  StampQueue<Stray> strays_;
   StampQueue<packet::LaneFrame> lane_frames_;
   StampQueue<packet::PlaceFrames> place_frames_;
   StampQueue<packet::Sample> unsampled_;

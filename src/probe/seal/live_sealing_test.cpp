@@ -87,9 +87,28 @@ TEST(Stream, AWriterThatHasBeenTooLateOnceIsWaitedForLonger) {
   }
 }
 
+TEST(Stream, AnIdleTapWithNoPartnerWaitsOutItsWritersFirstStall) {
+  for (const char* clock : {declared_clock, no_source}) {
+    for (const Nanos gap : {3500ms, 10'000ms}) {
+      Live live(CaptureKind::stream, clock);
+      live.frame_gap = gap;
+      live.run(69s);
+      live.writer_paused = true;
+      live.run(6500ms);
+      live.writer_paused = false;
+      live.run(5s);
+      for (int turn = 0; turn < 200; ++turn) {
+        live.run(100ms);
+        ASSERT_GE(live.sealed_until(), live.now - 6300ms) << turn;
+      }
+      EXPECT_EQ(live.missing(t0, t0 + 85s), 0);
+    }
+  }
+}
+
 TEST(Stream, SoIsThatOfAnIdleTap) {
   for (const char* clock : {declared_clock, no_source}) {
-    Live live(CaptureKind::stream, clock);
+    Live live(CaptureKind::stream, clock, earliest_slot, true);
     live.frame_gap = 10s;
     live.run(59s);
     for (int stall = 0; stall < 4; ++stall) {
@@ -209,7 +228,7 @@ TEST(Stream, TheTimeBeforeTheFirstFrameIsUnknown) {
 }
 
 TEST(Stream, AnIdleStandbyVouchesAndThenTakesOver) {
-  Live live(CaptureKind::stream, no_source);
+  Live live(CaptureKind::stream, no_source, earliest_slot, true);
   live.offset = -7s;
   live.run(10ms);
   live.frame_gap = 0ns;

@@ -43,9 +43,11 @@ bool has_partner(const config::Network& network, config::ProbeId id) {
          });
 }
 
-std::unique_ptr<CaptureClock> make_clock(packet::CaptureKind capture, const config::ClockSettings& settings) {
+std::unique_ptr<CaptureClock> make_clock(packet::CaptureKind capture, const config::ClockSettings& settings,
+                                         bool may_be_standby) {
   if (capture == packet::CaptureKind::file) return make_file_clock();
-  return capture == packet::CaptureKind::stream ? make_stream_clock(settings) : make_interface_clock(settings);
+  return capture == packet::CaptureKind::stream ? make_stream_clock(settings, may_be_standby)
+                                                : make_interface_clock(settings);
 }
 
 /// Every bound allows for a microsecond. A writer with a longer unit may round either way.
@@ -75,7 +77,7 @@ struct Sealer::State {
       : settings(settings),
         may_be_standby(has_partner(*settings.sampler.network, settings.probe)),
         drift_ppm(clock_of(*settings.sampler.network, settings.probe).max_drift_ppm),
-        clock(make_clock(settings.capture, clock_of(*settings.sampler.network, settings.probe))),
+        clock(make_clock(settings.capture, clock_of(*settings.sampler.network, settings.probe), may_be_standby)),
         axis(clock_of(*settings.sampler.network, settings.probe), settings.capture),
         intake(settings.sampler, settings.wire_budget_bytes,
                {may_be_standby, settings.capture == packet::CaptureKind::stream}),
@@ -113,7 +115,7 @@ struct Sealer::State {
     if (!progress.read_through) return;
     Nanos through =
         intake.judge_silence(short_of_uncounted_drops(block, *progress.read_through), progress.awaited_from);
-    if (progress.awaited_from && progress.writer_lags) through = std::min(through, *progress.awaited_from);
+    if (progress.awaited_from && progress.awaits_always) through = std::min(through, *progress.awaited_from);
     through = std::min(through, axis.checked_until(progress).value_or(through));
     const bool ready = progress.settled && (renumbering || now.steady - *started >= collector_patience);
     if (ready || intake.samples_held() > most_samples_held) seal_until(through, through);
@@ -259,7 +261,9 @@ struct Sealer::State {
     axis.reconfigure(clock_of(*regime.settings.network, settings.probe));
     axis.describe(batch.header.clock, clock->progress());
     allow_for_coarse_stamps(batch.header.clock, std::max(stamp_unit, grain.tick()));
-    if (stepped) batch.header.clock.axis_error += clock_gap;
+    const Nanos strayed = intake.take_strays(samples);
+    batch.header.clock.timed &= strayed == 0ns;
+    batch.header.clock.axis_error += std::max(stepped ? clock_gap : 0ns, strayed);
     slicer.fill(batch, samples, regime.wire_budget_bytes, regime.settings.network->loss_wait, intake.take_sidelights());
     cursor = {cursor->slot + 1, cursor->start + length};
     if (batch.header.frames > 0) last_frame = cursor->start;

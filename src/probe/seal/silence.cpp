@@ -21,7 +21,8 @@ constexpr Nanos habit_window = 10s;
 /// A pause shows that traffic is bursty only if it follows this many frames, and as many are missing from it.
 constexpr int64_t frames_in_a_burst = 15;
 constexpr Nanos least_pause = 25ms;
-/// A bursty tap may be silent for twice its usual pause. Short pauses vary more, as with a TCP timeout.
+/// A bursty tap may be silent for twice its usual pause. A few short ones say less: a TCP timeout may follow them.
+constexpr ptrdiff_t pauses_in_a_habit = 6;
 constexpr int short_pause_factor = 8;
 constexpr Nanos longest_short_pause = 1250ms;
 constexpr Nanos standby_after = 30s;
@@ -65,6 +66,12 @@ Nanos SilenceWatch::Habit::usual_pause() const {
   return usual;
 }
 
+bool SilenceWatch::Habit::is_settled() const {
+  const Nanos usual = usual_pause();
+  return std::ranges::count_if(pauses_, [&](const Pause& pause) { return 2 * pause.length >= usual; }) >=
+         pauses_in_a_habit;
+}
+
 Nanos SilenceWatch::recent_time() const { return std::min(rate_window, last_frame_ - *first_frame_); }
 
 std::optional<Nanos> SilenceWatch::busy_spacing() const {
@@ -83,8 +90,8 @@ std::optional<Nanos> SilenceWatch::tolerance() const {
   if (!spacing) return std::nullopt;
   const Nanos by_rate = tolerance_at(*spacing);
   const Nanos usual = pauses_.usual_pause();
-  return std::clamp(std::max(2 * usual, std::min(short_pause_factor * usual, longest_short_pause)), by_rate,
-                    most_tolerance);
+  const Nanos if_few = pauses_.is_settled() ? 0ns : std::min(short_pause_factor * usual, longest_short_pause);
+  return std::clamp(std::max(2 * usual, if_few), by_rate, most_tolerance);
 }
 
 bool SilenceWatch::is_blink(Nanos silence) const {

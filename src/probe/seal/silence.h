@@ -45,6 +45,8 @@ class SilenceWatch {
     void add(Nanos ended, Nanos length, bool suspect) { pauses_.push_back({ended, length, suspect}); }
     void forget_before(Nanos time);
     [[nodiscard]] Nanos usual_pause() const;
+    /// Whether pauses of about the usual length have come so often that they show how long one can be.
+    [[nodiscard]] bool is_settled() const;
 
    private:
     struct Pause {

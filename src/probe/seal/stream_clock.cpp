@@ -53,8 +53,10 @@ constexpr Nanos replay_sprint = 5s;
 
 class StreamClock final : public CaptureClock {
  public:
-  explicit StreamClock(const config::ClockSettings& settings)
-      : declared_(settings.source == config::ClockSource::declared), drift_ppm_(settings.max_drift_ppm) {}
+  StreamClock(const config::ClockSettings& settings, bool may_be_standby)
+      : declared_(settings.source == config::ClockSource::declared),
+        may_be_standby_(may_be_standby),
+        drift_ppm_(settings.max_drift_ppm) {}
 
   void read(const packet::CaptureBlock& block, HostTime now, bool crowded, BlockTimes& times) override {
     if (!std::exchange(started_, true)) {
@@ -221,7 +223,10 @@ class StreamClock final : public CaptureClock {
   [[nodiscard]] Nanos earned_patience() const {
     return long_stall_ && now_ - long_stall_->noticed_at < stall_memory ? long_stall_->patience : 0ns;
   }
-  [[nodiscard]] Nanos usual_patience() const { return regular_ ? stall_patience : idle_grace; }
+  /// An idle pipe may be a stalled writer's too. But all rows of a stage would wait as long for its standby.
+  [[nodiscard]] Nanos usual_patience() const {
+    return regular_ || (highest_ && !may_be_standby_) ? stall_patience : idle_grace;
+  }
   [[nodiscard]] Nanos patience() const { return std::max(usual_patience(), earned_patience()); }
 
   void report(bool crowded) {
@@ -242,7 +247,7 @@ class StreamClock final : public CaptureClock {
       advance(progress.read_through, now_ + lead_ - idle_grace - least_lag_);
       advance(progress.reached, *progress.read_through);
       progress.awaited_from = now_ + lead_ - patience() - least_lag_;
-      progress.writer_lags = earned_patience() > 0ns;
+      progress.awaits_always = !may_be_standby_ || earned_patience() > 0ns;
     }
     progress.shift = shift_;
     progress.to_steady = -lead_;
@@ -256,6 +261,7 @@ class StreamClock final : public CaptureClock {
   }
 
   bool declared_;
+  bool may_be_standby_;
   double drift_ppm_;
   bool started_ = false;
   // Times of the machine's steady clock.
@@ -291,8 +297,8 @@ class StreamClock final : public CaptureClock {
 
 }  // namespace
 
-std::unique_ptr<CaptureClock> make_stream_clock(const config::ClockSettings& settings) {
-  return std::make_unique<StreamClock>(settings);
+std::unique_ptr<CaptureClock> make_stream_clock(const config::ClockSettings& settings, bool may_be_standby) {
+  return std::make_unique<StreamClock>(settings, may_be_standby);
 }
 
 }  // namespace sojourn::probe

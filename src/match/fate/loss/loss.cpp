@@ -23,6 +23,12 @@ constexpr size_t records_of_a_busy_path = 16;
 
 bool undecided(const Packet& packet) { return packet.fate == Fate::missing || packet.fate == Fate::late; }
 
+/// The one in which it left.
+const Held& batch_of(const Window& window, const Packet& packet) {
+  const Slot slot = packet.sent->slot;
+  return window.route.taps[packet.sent->node].holdings->batches({slot, slot + 1})[0];
+}
+
 /// When the far stage's probes ran settings other than `fingerprint`.
 std::vector<Blindness> other_settings(const Window& window, uint64_t fingerprint) {
   std::vector<Blindness> spans;
@@ -97,9 +103,7 @@ class Suspects {
   void excuse_other_settings() const {
     boost::container::flat_map<uint64_t, Spells> by_fingerprint;
     for_each([&](Packet& packet) {
-      const Slot slot = packet.sent->slot;
-      const uint64_t fingerprint =
-          window_.route.taps[packet.sent->node].holdings->batches({slot, slot + 1})[0].fingerprint;
+      const uint64_t fingerprint = batch_of(window_, packet).fingerprint;
       const auto [known, is_new] = by_fingerprint.try_emplace(fingerprint);
       if (is_new) known->second = Spells(other_settings(window_, fingerprint));
       excuse(known->second, packet);
@@ -198,7 +202,10 @@ void decide_losses(Window& window, std::span<Packet> packets) {
 
   weigh_evidence(window, agreement, suspects, packets);
   suspects.for_each([&](Packet& packet) {
-    if ((agreement.doubted & only(packet.sent->node)) == 0) {
+    if (in_micros(batch_of(window, packet).header->clock.axis_error) > most_axis_error) {
+      // It may have left so long before or after that its arrival is beyond the window.
+      packet.give_up(Reason::clock_uncertain, only(packet.sent->node));
+    } else if ((agreement.doubted & only(packet.sent->node)) == 0) {
       packet.fate = Fate::lost;
     } else {
       packet.give_up(Reason::clock_uncertain, window.route.stages[window.to]);
