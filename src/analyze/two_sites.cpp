@@ -5,6 +5,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "analyze/survey.h"
 #include "packet/blind_spots.h"
@@ -23,6 +24,7 @@ using Hosts = std::pair<Address, Address>;
 struct Sighting {
   Hosts hosts;
   Nanos stamp{};
+  uint8_t hop_limit = 0;
   bool repeated = false;
 };
 using Sightings = boost::unordered_flat_map<uint64_t, Sighting>;
@@ -57,7 +59,8 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_
       const uint64_t hash = hash_of(layers.innermost(), compared_bytes);
       if (hash > largest_hash) continue;
       const FlowKey flow = layers.innermost().flow();
-      const auto [first, is_new] = sightings.try_emplace(hash, Sighting{{flow.src, flow.dst}, frame.stamp});
+      const auto [first, is_new] =
+          sightings.try_emplace(hash, Sighting{{flow.src, flow.dst}, frame.stamp, layers.innermost().hop_limit()});
       first->second.repeated |= abs(frame.stamp - first->second.stamp) > copy_span;
     }
     while (sightings.size() > most_sightings) {
@@ -69,22 +72,36 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_
   return sightings;
 }
 
-/// For each sender and receiver, by how much b's stamps are later than a's, in rising order.
-using Leads = std::map<Hosts, std::vector<Nanos>>;
+/// The packets of one sender and receiver that both captures hold.
+struct Crossings {
+  std::vector<Nanos> leads;  ///< By how much b's stamps are later than a's, in rising order.
+  int64_t falls = 0;         ///< How many more have a lower hop limit at b than a higher one.
+};
+using Leads = std::map<Hosts, Crossings>;
+
+struct Comparison {
+  Leads leads;
+  // The senders and receivers in each capture.
+  std::set<Hosts> at_a;
+  std::set<Hosts> at_b;
+};
 
 Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
   Leads leads;
   for (const auto& [hash, sighting] : at_a) {
     const auto other = at_b.find(hash);
     if (other == at_b.end() || sighting.repeated || other->second.repeated) continue;
-    leads[sighting.hosts].push_back(other->second.stamp - sighting.stamp);
+    Crossings& crossings = leads[sighting.hosts];
+    crossings.leads.push_back(other->second.stamp - sighting.stamp);
+    crossings.falls += std::clamp(sighting.hop_limit - other->second.hop_limit, -1, 1);
   }
-  for (auto& [hosts, values] : leads) std::ranges::sort(values);
+  for (auto& [hosts, crossings] : leads) std::ranges::sort(crossings.leads);
   return leads;
 }
 
-Result<Leads> leads_between(const Capture& a, const Capture& b) {
-  Leads leads;
+Result<Comparison> compare_captures(const Capture& a, const Capture& b) {
+  Comparison comparison;
+  Leads& leads = comparison.leads;
   uint32_t held_by_all = packet::most_hashed_bytes;
   bool has_repeats = false;
   const auto compare = [&](uint32_t compared_bytes) -> Result<> {
@@ -93,6 +110,8 @@ Result<Leads> leads_between(const Capture& a, const Capture& b) {
     const auto at_b = sight(b, compared_bytes, held_by_all);
     SOJOURN_TRY(at_b);
     leads.merge(leads_of(*at_a, *at_b));
+    for (const auto& [hash, sighting] : *at_a) comparison.at_a.insert(sighting.hosts);
+    for (const auto& [hash, sighting] : *at_b) comparison.at_b.insert(sighting.hosts);
     has_repeats = std::ranges::any_of(
         *at_a, [&](const auto& entry) { return entry.second.repeated && !leads.contains(entry.second.hosts); });
     return {};
@@ -102,7 +121,7 @@ Result<Leads> leads_between(const Capture& a, const Capture& b) {
   if (has_repeats && held_by_all > telling_bytes) SOJOURN_TRY(compare(held_by_all));
   // Frames that are cut very short hold fewer.
   if (leads.empty()) SOJOURN_TRY(compare(packet::fewest_hashed_bytes));
-  if (!leads.empty()) return leads;
+  if (!leads.empty()) return comparison;
   for (const Capture* capture : {&a, &b}) {
     SOJOURN_TRY(read_through(*capture, [&](const packet::CaptureBlock& block) -> Result<> {
       for (const packet::Frame& frame : block.frames) {
@@ -122,37 +141,67 @@ Result<Leads> leads_between(const Capture& a, const Capture& b) {
 
 Nanos median(const std::vector<Nanos>& sorted) { return sorted[sorted.size() / 2]; }
 
-/// Packets from a to b have leads above this, and those from b to a have leads below it.
-Nanos dividing_lead(const Leads& leads) {
-  // With traffic one way only, clocks far apart say nothing of its direction: take it to run from a to b.
-  const Nanos any_lead = median(leads.begin()->second);
-  Nanos divide = abs(any_lead) < 1s ? 0ns : any_lead - 1s;
+/// Packets from a to b have leads above this, and those from b to a have leads below it. Nothing unless two hosts
+/// send each other packets.
+std::optional<Nanos> dividing_lead(const Leads& leads) {
+  std::optional<Nanos> divide;
   size_t most_evidence = 0;
-  for (const auto& [hosts, forth] : leads) {
-    const auto back = leads.find({hosts.second, hosts.first});
-    if (back == leads.end() || median(forth) <= median(back->second)) continue;
-    if (const size_t evidence = std::min(forth.size(), back->second.size()); evidence > most_evidence) {
-      most_evidence = evidence;
-      // The fast end of each direction, since queues would pull the middle towards the slower one.
-      const Nanos below = back->second[back->second.size() * 9 / 10];
-      divide = below + (forth[forth.size() / 10] - below) / 2;
-    }
+  for (const auto& [hosts, crossings] : leads) {
+    const auto reverse = leads.find({hosts.second, hosts.first});
+    if (reverse == leads.end()) continue;
+    const std::vector<Nanos>& forth = crossings.leads;
+    const std::vector<Nanos>& back = reverse->second.leads;
+    const size_t evidence = std::min(forth.size(), back.size());
+    if (median(forth) <= median(back) || evidence <= most_evidence) continue;
+    most_evidence = evidence;
+    // The fast end of each direction, since queues would pull the middle towards the slower one.
+    const Nanos below = back[back.size() * 9 / 10];
+    divide = below + (forth[forth.size() / 10] - below) / 2;
   }
   return divide;
+}
+
+/// Positive for a host at a.
+using Votes = std::map<Address, int64_t>;
+
+Votes votes_of(const Leads& leads) {
+  const std::optional<Nanos> divide = dividing_lead(leads);
+  // With traffic one way only and no router between, clocks far apart say nothing: take it to run from a to b.
+  const Nanos any_lead = median(leads.begin()->second.leads);
+  const Nanos guess = abs(any_lead) < 1s ? 0ns : any_lead - 1s;
+  Votes votes;
+  for (const auto& [hosts, crossings] : leads) {
+    const bool is_from_a =
+        !divide && crossings.falls != 0 ? crossings.falls > 0 : median(crossings.leads) >= divide.value_or(guess);
+    const int64_t weight = (is_from_a ? 1 : -1) * std::ssize(crossings.leads);
+    votes[hosts.first] += weight;
+    votes[hosts.second] -= weight;
+  }
+  return votes;
+}
+
+/// A host whose packets pass one tap on their way to the other side is behind that tap, though none of them arrives.
+/// But if answers reach it there, the other tap merely lacks that traffic. `side` is the vote for the tap's own.
+void place_senders(const std::set<Hosts>& seen, int64_t side, const Votes& placed, Votes& out) {
+  for (const auto& [sender, receiver] : seen) {
+    const auto far = placed.find(receiver);
+    if (far != placed.end() && (far->second > 0) != (side > 0) && !placed.contains(sender) &&
+        !seen.contains({receiver, sender}))
+      out[sender] += side;
+  }
 }
 
 }  // namespace
 
 Result<config::NetworkPtr> infer_two_sites(const Capture& a, const Capture& b, std::optional<double> clock_error_us) {
-  const auto leads = leads_between(a, b);
-  SOJOURN_TRY(leads);
-  const Nanos divide = dividing_lead(*leads);
-  std::map<Address, int64_t> votes_for_a;
-  for (const auto& [hosts, values] : *leads) {
-    const int64_t votes = median(values) >= divide ? std::ssize(values) : -std::ssize(values);
-    votes_for_a[hosts.first] += votes;
-    votes_for_a[hosts.second] -= votes;
-  }
+  const auto comparison = compare_captures(a, b);
+  SOJOURN_TRY(comparison);
+  Votes votes_for_a = votes_of(comparison->leads);
+  Votes senders;
+  place_senders(comparison->at_a, 1, votes_for_a, senders);
+  place_senders(comparison->at_b, -1, votes_for_a, senders);
+  std::erase_if(senders, [](const auto& sender) { return sender.second == 0; });
+  votes_for_a.merge(senders);
   if (votes_for_a.size() > most_hosts)
     return fail("the captures have over {} hosts; give their prefixes in a network file, with --config", most_hosts);
   std::map<char, std::vector<std::string>> sides;

@@ -5,10 +5,11 @@ import subprocess
 import time
 
 import pytest
+from frames import ARP
 from harness import ROOT, SOJOURN, wait_for
 from players import final_rows, replay, stream_all
 from taps import MS, S, T0, World
-from test_captures import steady, totals
+from test_odd_captures import steady, totals
 
 
 def soon():
@@ -32,12 +33,13 @@ def test_k12_a_writers_first_long_stall_loses_no_frame(start_cluster):
     assert totals(final_rows(cluster, start, start + 20 * S))["unknown"] == 0
 
 
-def test_k32_an_idle_streams_first_stall_makes_no_loss(start_cluster):
-    world = World({"a": "h1", "b": "h1"})
+def test_k32_an_idle_standbys_first_stall_makes_no_loss(start_cluster):
+    world = World({"a": "h1", "b": "h1 h2"})
     cluster = start_cluster(world.network())
     start = soon()
     for n in range(8):
         world.send(start + n * 3500 * MS, "a", "b")
+    world.taps["b-h2"].frames = [(time, ARP) for time in range(start - S, start + 28 * S, 50 * MS)]
     streams = stream_all(cluster, world)
     time.sleep((start + 17 * S - time.time_ns()) / S)
     streams["b-h1"].stalled = True
