@@ -4,7 +4,7 @@ import json
 from dataclasses import replace
 
 import pytest
-from frames import Packet, carried, ethernet, fragments, ip, plain
+from frames import Packet, ethernet, fragments, ip, plain
 from harness import sojourn
 from players import analyze
 from taps import MS, S, T0, US, World
