@@ -17,3 +17,5 @@ Judging a server's frames by their busiest second gave false loss at the end of 
 **Cost.** A lone lost packet beside such a NAT or tunnel is more often unknown. In 1,000 mixes with rewriting or a moved subnet, short paths rose from 191 to 228 of 21,084.
 
 **Tests.** `BesideTheInternet.ANatOnSomeOfAHostsFlowsIsNamed`, `ATunnelOnSomeOfAHostsFlowsIsNotLoss`, `PublicNat.ItsAnswersBlameNoTap`.
+
+`Rewriting.ATunnelToTheOutsideHidesNoLossOfFlowsThatAreAnsweredBesideIt` replaces a test which demanded loss once any flow of the host was seen beside the tunnel. That is this bug.

@@ -227,7 +227,10 @@ TEST(Reports, EveryStoredVersionsAreRead) {
               Report(Gap{7, {1, 3}, 9, Reason::spool_lost}));
   batch.header.hop_samples.front().flow = 11;
   batch.header.network_version = 12;
-  EXPECT_TRUE(or_throw(decode_report(encode_report(batch))) == Report(batch));
+  const Bytes fifth{5, 0, 7,  8, 18, 0, 0, 4, 0, 0, 0, 0, 0, 0, 1,   0, 0,  0, 1, 3, 4, 1,
+                    2, 1, 11, 5, 0,  0, 2, 0, 1, 9, 3, 6, 2, 0, 130, 1, 12, 0, 0, 0, 0, 0};
+  EXPECT_EQ(encode_report(batch), fifth);
+  EXPECT_TRUE(or_throw(decode_report(Bytes(fifth))) == Report(batch));
 }
 
 TEST(Wire, RefusesAnotherVersion) {

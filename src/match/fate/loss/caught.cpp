@@ -366,13 +366,18 @@ void excuse_unseen_flows(Window& window, const std::function<Ledger&()>& forth, 
   for (const Account& account : ledger.accounts()) last_matches += account.trail.matched.empty() ? 0 : 1;
   size_t seen = 0;
   size_t unseen = 0;
+  size_t with_addresses = 0;
   for (const Loose& one : ledger.missing()) {
     if (one.account->trail.matched_after(one.at)) {
       ++seen;
-    } else if (one.account->has_addresses && subnets.of(*one.account).matched_after(one.at)) {
-      ++unseen;
+    } else if (one.account->has_addresses) {
+      ++with_addresses;
+      unseen += subnets.of(*one.account).matched_after(one.at) ? 1 : 0;
     }
   }
+  // Witnesses count among the matches, so they must here too. They name no subnet, and are taken to be like the
+  // samples.
+  unseen = unseen * (ledger.missing().size() - seen) / std::max<size_t>(with_addresses, 1);
   const double odds = static_cast<double>(seen + 1) / static_cast<double>(ledger.matched() - last_matches + 2);
   if (!singles_out_flows(unseen, last_matches, odds) ||
       static_cast<double>(unseen) > like_numbers * share * static_cast<double>(unseen + ledger.matched()))

@@ -108,38 +108,52 @@ TEST(MovedSubnet, BlamesNoTapWhenStragglersAreAnsweredFromItsOldPlace) {
 }
 
 /// Gives a probe hop samples of some other lane. `lacks` says which of them it missed.
-void list_outbound(Lab& lab, const std::string& probe, const std::function<bool(Slot, uint64_t)>& lacks) {
+void list_outbound(Lab& lab, const std::string& probe, const std::function<bool(Slot, uint64_t)>& lacks,
+                   uint64_t flows) {
   lab.tamper(probe, [=](batch::Batch& batch) {
     const Slot slot = batch.header.slot - first_slot_of(start);
     batch.header.records += 1000;
     for (uint64_t n = 0; n < 16; ++n) {
-      const batch::HopSample sample{
-          .digest = n << 16 | (slot & 0xffff), .source = static_cast<uint16_t>(1 + n % 3), .flow = 1};
+      const batch::HopSample sample{.digest = n << 16 | (slot & 0xffff),
+                                    .source = static_cast<uint16_t>(1 + n % 3),
+                                    .flow = static_cast<uint16_t>(flows == 0 ? 0 : 1 + (16 * slot + n) % flows)};
       if (!lacks(slot, n)) batch.header.hop_samples.push_back(sample);
     }
   });
 }
 
-TEST(CaughtTap, VouchesForNoneOfItsLanes) {
+/// Over how many flows the samples are spread. Those of earlier releases name none.
+class CaughtTap : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(CaughtTap, VouchesForNoneOfItsLanes) {
   Lab lab({"ah", "bh", "be"});
   for (const Nanos sent : {0s, 5s, 9s}) {
     for (const char* probe : {"ah", "bh"}) lab.see(probe, sent, {static_cast<uint64_t>(sent.count())});
   }
-  list_outbound(lab, "bh", [](Slot, uint64_t) { return false; });
-  list_outbound(lab, "be", [](Slot slot, uint64_t n) { return slot >= 16 && slot < 28 && n % 7 == 3; });
+  list_outbound(
+      lab, "bh", [](Slot, uint64_t) { return false; }, GetParam());
+  list_outbound(
+      lab, "be", [](Slot slot, uint64_t n) { return slot >= 16 && slot < 28 && n % 7 == 3; }, GetParam());
+  // Only misses in flows that it sees are proof.
+  const bool is_proved = GetParam() == 1 || GetParam() == 25;
   for (const Segment segment : {Segment::ingress, Segment::end_to_end}) {
     EXPECT_EQ(lab.sum(segment).counts, (Counts{.lost = 2, .unknown = 1}));
-    EXPECT_THAT(lab.sum(segment).causes, ElementsAre(Cause{Reason::tap_missed_packets, "be"}));
+    EXPECT_THAT(lab.sum(segment).causes,
+                ElementsAre(Cause{is_proved ? Reason::tap_missed_packets : Reason::inconclusive, "be"}));
   }
 }
 
-TEST(CaughtTap, NotByRewritingBetweenTheStages) {
+TEST_P(CaughtTap, NotByRewritingBetweenTheStages) {
   Lab lab({"ah", "bh", "be"});
   for (const char* probe : {"ah", "bh"}) lab.see(probe, 5s, {1});
-  list_outbound(lab, "bh", [](Slot, uint64_t n) { return n % 7 == 2; });
-  list_outbound(lab, "be", [](Slot, uint64_t n) { return n % 7 == 3; });
+  list_outbound(
+      lab, "bh", [](Slot, uint64_t n) { return n % 7 == 2; }, GetParam());
+  list_outbound(
+      lab, "be", [](Slot, uint64_t n) { return n % 7 == 3; }, GetParam());
   EXPECT_EQ(lab.sum(Segment::ingress).counts, (Counts{.lost = 1}));
 }
+
+INSTANTIATE_TEST_SUITE_P(Flows, CaughtTap, testing::Values(0, 1, 25, 60'000));
 
 }  // namespace
 }  // namespace sojourn::match::lab

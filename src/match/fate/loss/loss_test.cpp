@@ -70,6 +70,8 @@ TEST(Loss, ATapCaughtMissingPacketsDoesNotVouch) {
   lab.see("ah", 1500ms, {2});
   lab.see("be", 1520ms, {2});
   lab.see("ah", 5s, {3});
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 1, .lost = 1, .unknown = 1}));
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::inconclusive, "bh"})) << "the flow may go round the tap";
   lab.cross(1700ms, 20ms, {4});
   EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 2, .lost = 1, .unknown = 1}));
   EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::tap_missed_packets, "bh"}));

@@ -99,6 +99,17 @@ TEST(Copies, AFewPacketsThatAreLostAndSentAgainAtOnceAreNoCopies) {
   EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 30, .unknown = 15}));
 }
 
+/// The same captures as SecondTruth.RunsThatAllLoseTheirSecondPacketLookLikeATapThatDoubles.
+TEST(Copies, ButAFlowWhoseEveryPacketLeavesTwiceAndArrivesOnceHasThem) {
+  Lab lab;
+  lab.add_background();
+  for (uint64_t n = 0; n < 30; ++n) {
+    lab.see("ah", 1s + n * 200ms, {n});
+    lab.cross(1000500us + n * 200ms, 20ms, {n});
+  }
+  EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 30, .duplicates = 30}));
+}
+
 TEST(Copies, PacketsThatBothEndsSometimesMirrorAreNotDeliveredTwice) {
   Lab lab({"ah", "ah2", "bh", "bh2"});
   for (uint64_t n = 0; n < 100; ++n) {

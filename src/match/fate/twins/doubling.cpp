@@ -285,7 +285,19 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
     if (repeat.arrivals == 1 && far.count > 0 && far.first + slack >= repeat.frames.last)
       trips.include(far.first - repeat.frames.last - slack);
   }
-  quick_gap_ = longest_within(std::max(in_micros(batch::fold_window), trips.packets > 0 ? 2 * trips.range.least : 0));
+  // The way back may take next to no time, so past one trip they are copies only if their flows say so.
+  const Time trip = trips.packets > 0 ? trips.range.least : 0;
+  Votes slower;
+  for (const Repeat& repeat : repeats) {
+    if (repeat.arrivals != 1 || repeat.gap() <= trip || repeat.gap() > 2 * trip) continue;
+    const auto [ayes, noes] = findings_.at(repeat.group->key).votes;
+    slower = {slower.ayes + ayes, slower.noes + noes};
+  }
+  const auto longest_for = [&](Time round_trip) {
+    return longest_within(std::max(in_micros(batch::fold_window), round_trip));
+  };
+  quick_gap_ = longest_for(slower.ayes > slower.noes ? 2 * trip : trip);
+  if (slower.ayes == slower.noes) unclear_gap_ = longest_for(2 * trip);
   // The slowest few of them may be retransmissions all the same.
   const auto quick = std::ranges::upper_bound(gaps, quick_gap_) - gaps.begin();
   if (quick > 0) quick_gap_ = std::min(quick_gap_, std::max(2 * gaps[(quick - 1) * 7 / 8], side_by_side));
@@ -327,7 +339,9 @@ void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, s
   }
   if (senders.size() < 2 || senders.size() > most_records || arrived > 1) return;
   if (gap <= quick_gap_) return merge({frames, {0, gap}}, senders);
-  if (arrived == 1 && is_plausible && frames == flow.pattern.frames && (gap < quickest_timeout || votes.ayes > 1)) {
+  const bool is_like_its_flow =
+      is_plausible && frames == flow.pattern.frames && (gap < quickest_timeout || votes.ayes > 1);
+  if (arrived == 1 && (is_like_its_flow || gap <= unclear_gap_)) {
     for (Passage& sender : std::span(senders).subspan(1)) sender.doubtful = sender.unclear = true;
   }
 }

@@ -64,6 +64,8 @@ class Doubling {
   Pattern usual_;
   /// Repeats this close arrive once as a rule, whatever their flows do. Negative if they do not.
   Time quick_gap_ = -1;
+  /// So do those this close, but they may be retransmissions, and their flows do not say.
+  Time unclear_gap_ = -1;
 };
 
 }  // namespace sojourn::match

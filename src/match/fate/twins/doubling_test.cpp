@@ -110,6 +110,30 @@ TEST(Doubling, AnOutageWhosePacketsAreAllSentAgainIsLoss) {
   EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 1600, .lost = 30}));
 }
 
+TEST(Doubling, RetransmissionsThatAQuickWayBackCallsForAreNoCopies) {
+  Lab lab;
+  for (uint64_t n = 0; n < 3200; ++n) {
+    const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(1000 + n % 7)};
+    const bool is_lost = n % 40 == 20;
+    if (is_lost) lab.see("ah", n * 2500us, bytes);
+    lab.cross(n * 2500us + (is_lost ? 48ms : 0ms), 40ms, bytes);
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 3200, .lost = 80}));
+}
+
+TEST(Doubling, WithNoOtherPacketOfTheirFlowsTheyAreUnknown) {
+  Lab lab;
+  for (uint64_t n = 0; n < 3200; ++n) {
+    const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(1000 + n)};
+    const bool is_lost = n % 40 == 20;
+    if (is_lost) lab.see("ah", n * 2500us, bytes);
+    lab.cross(n * 2500us + (is_lost ? 48ms : 0ms), 40ms, bytes);
+  }
+  const Counts counts = lab.sum().counts;
+  EXPECT_EQ(counts.duplicates, 0);
+  EXPECT_EQ(counts.sent(), 3280);
+}
+
 TEST(Checks, ALateCopyTakesNoOtherPacketsPlace) {
   Lab lab({"ah", "bh", "be"});
   lab.add_background();
