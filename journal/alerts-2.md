@@ -1,13 +1,14 @@
-# alerts-2: over 50 sites, alerts ignore an `[[sla]]` that names only `dst_site`
+# alerts-2: over 50 sites, alerts ignored an `[[sla]]` that names only `dst_site`
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+A model tester found it. With 10% loss and 5 ms of variation allowed into one site, 3% raised `SojournPathLoss` for the pool, and 30 ms raised nothing.
 
-- **Severity:** wrong answer (one false critical alert, one missed alert). **Promises:** P123 to P125; docs/monitoring.md, "more than `max_loss_percent`".
-- **Trigger:** 51 sites, and `[[sla]] dst_site = "east"`, `max_loss_percent = 10`, `max_p99_variation_ms = 5`. Red drops 3%. Blue's queue varies by about 30 ms.
-- **Expected:** no loss alert, and `SojournPathVariation` for Blue, as with 50 sites.
-- **Got:** `SojournPathLoss` fires for "west to other sites" on Red. `SojournPathVariation` never does.
-- **Cause:** `src/api/path_counters.cpp:21-23` judges trouble by the path's own SLA, so the path stays in the pool, and `src/api/metrics.cpp:141-151` looks up the pool's SLA with an empty
-  `dst_site`. It finds none, so the pool has the default of 1% and no `varying_packets_total`. Variation is also no kind of trouble, so it never takes a path out of the pool.
-- **Fix:** pool only paths that have the pool's SLA, and count varying packets as a debt.
+**Cause.** A path stayed in its pool while it was within its own threshold, but the pool is held to another. Variation was no kind of trouble.
+
+**Fix.** Loss is trouble by the stricter of the two thresholds, and varying packets are a debt like slow ones.
+
+**Not chosen.** Pooling only paths that have the pool's thresholds. One table for each destination would then pool nothing.
+
+**Tests.** `Pooling.LossThatOnlyItsOwnThresholdAllowsIsNotChargedToThePool`, `Pooling.VariationBeyondItsThresholdTakesAPathOutOfThePool`, and against a real Prometheus
+`test_a_threshold_that_names_one_site_holds_where_paths_are_pooled`.

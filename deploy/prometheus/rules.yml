@@ -108,12 +108,17 @@ groups:
           or min by (site) (min_over_time(sojourn_cluster_probe_capture_healthy[5m])) == 0
 
       # Its counters stand still while results are late, so 5 minutes cover an ever shorter tail of the time before.
+      # Not by increase(), which has no value where its range holds only one scrape.
       - record: path:sojourn_held_up:bool
         expr: >
           path:sojourn_decided_packets:increase5m
           and on () (max(sojourn_cluster_finality_lag_seconds) > 20 or min(sojourn_cluster_probe_reporting) == 0)
-          unless sum by (src_site, dst_site, segment, carrier) (
-            increase(sojourn_path_delivered_packets_total[1m]) + increase(sojourn_path_lost_packets_total[1m])) > 0
+          unless on (src_site, dst_site, segment, carrier) (
+            sojourn_path_delivered_packets_total > 0
+              unless sojourn_path_delivered_packets_total == sojourn_path_delivered_packets_total offset 1m)
+          unless on (src_site, dst_site, segment, carrier) (
+            sojourn_path_lost_packets_total > 0
+              unless sojourn_path_lost_packets_total == sojourn_path_lost_packets_total offset 1m)
       - record: site:sojourn_probe_alert:bool
         expr: max by (site) (ALERTS{alertname=~"SojournProbeDown|SojournProbeBlind", alertstate="firing"})
 
@@ -131,15 +136,20 @@ groups:
           unless path:sojourn_held_up:bool
       - record: path:sojourn_loss_alert:bool
         expr: max by (src_site, dst_site, segment, carrier) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
-      # Traffic has left a path that has no packets while another carrier or the path's pool has some, or that has had
-      # none for half an hour. A silence that is the monitor's own fault does not count.
+      # A collector that takes a path over counts it in the pool. Until then, the pool's packets are other paths'.
+      - record: path:sojourn_taken_over:bool
+        expr: >
+          (path:sojourn_loss_alert:bool unless on (src_site, dst_site, segment, carrier) sojourn_path_lost_packets_total)
+          or (path:sojourn_loss_alert:bool and on () changes(sojourn_collector_shards_led[15m]) > 0)
+      # Traffic has left a path that has no packets while another carrier or the pool that took it has some, or that has
+      # had none for half an hour. A silence that is the monitor's own fault does not count.
       - record: path:sojourn_deserted:bool
         expr: >
           (
             (path:sojourn_loss_alert:bool unless path:sojourn_sent_packets:increase5m > 0) and (
               path:sojourn_loss_alert:bool
                 and on (src_site, dst_site, segment) path:sojourn_decided_packets:increase5m > 0
-              or path:sojourn_loss_alert:bool
+              or path:sojourn_taken_over:bool
                 and on (src_site, segment, carrier) path:sojourn_decided_packets:increase5m{dst_site=""} > 0
               or path:sojourn_loss_alert:bool unless max_over_time(path:sojourn_sent_packets:increase5m[25m]) > 0
             )

@@ -132,6 +132,7 @@ tests:
       - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x25}
       - {series: 'sojourn_path_lost_packets_total{src_site="a",segment="wan"}', values: 0x25}
       - {series: 'sojourn_path_delivered_packets_total{src_site="a",segment="wan"}', values: 0+9000x25}
+      - {series: 'sojourn_collector_shards_led{collector="c1"}', values: 21x10 16x15}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="SojournPathLoss"})', eval_time: 10m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: 'count(ALERTS{alertname="SojournPathLoss"})', eval_time: 20m, exp_samples: []}
@@ -310,6 +311,40 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan, carrier: Red}
             exp_annotations: {summary: "Loss from a to b in the wan segment, on Red"}
+
+  - name: a dead probe elsewhere holds up no alert, though a minute has only one scrape
+    interval: 61s
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x5 50+50x9 500x15}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+950x30}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x30}
+      - {series: 'sojourn_cluster_probe_reporting{probe="c1",site="c"}', values: 0x30}
+      - {series: 'sojourn_cluster_finality_lag_seconds', values: 60+61x30}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SojournPathLoss
+        exp_alerts:
+          - exp_labels: {severity: critical, src_site: a, dst_site: b, segment: wan}
+            exp_annotations: {summary: Loss from a to b in the wan segment}
+      - {eval_time: 22m, alertname: SojournPathLoss, exp_alerts: []}
+
+  - name: a path that falls silent keeps its alert, though its pool is busy
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+50x10 500x25}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0+950x10 9500x25}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan"}', values: 0x35}
+      # Its collector has restarted, and has it in the pool.
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="wan"}', values: 0+50x10 stale}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="wan"}', values: 0+950x10 stale}
+      - {series: 'sojourn_path_unknown_packets_total{src_site="a",dst_site="c",segment="wan"}', values: 0x10 stale}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",segment="wan"}', values: 0x35}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",segment="wan"}', values: 0+9000x35}
+      - {series: 'sojourn_collector_shards_led{collector="c1"}', values: 21x35}
+    promql_expr_test:
+      - expr: count by (dst_site) (ALERTS{alertname="SojournPathLoss"})
+        eval_time: 30m
+        exp_samples: [{labels: '{dst_site="b"}', value: 1}]
 
   - name: blips of a tap that raise no alert do not silence that of unknown packets
     interval: 15s

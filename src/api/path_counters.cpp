@@ -9,18 +9,22 @@ namespace {
 constexpr double troubling_debt = 8;
 constexpr Second calm_after = 3600;
 
+double max_loss_of(const config::Sla* sla) {
+  return (sla != nullptr ? sla->max_loss_percent : std::nullopt).value_or(1) / 100;
+}
+
 }  // namespace
 
 bool PathCounters::is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
-                               const config::Sla* sla) {
+                               double max_loss) {
   const auto debt = [](uint64_t bad, uint64_t all, double alerting_share) {
     return static_cast<double>(bad) - static_cast<double>(all) * alerting_share / 2;
   };
   const uint64_t decided = added.delivered + added.lost;
-  const double max_loss = (sla != nullptr ? sla->max_loss_percent : std::nullopt).value_or(1) / 100;
   const Debts more{added.unavailable_seconds + added.suspected_outage_seconds > 0 ? troubling_debt
                                                                                   : debt(added.lost, decided, max_loss),
-                   debt(added.unknown, decided + added.unknown, 0.2), debt(added.slow, added.bounded, 0.01) / one_in};
+                   debt(added.unknown, decided + added.unknown, 0.2), debt(added.slow, added.bounded, 0.01) / one_in,
+                   debt(added.varying, added.timed, 0.01) / one_in};
   if (std::ranges::max(more) > 0 || debts_.contains(key)) {
     Debts& debts = debts_[key];
     for (size_t i = 0; i < debts.size(); ++i) debts[i] = std::clamp(debts[i] + more[i], 0.0, troubling_debt);
@@ -90,9 +94,13 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   }
 
   Key key{src, dst, segment, config::id_of(carrier)};
+  // A pool is held to its own threshold, which may be the stricter.
+  const auto max_loss = [&] {
+    return std::min(max_loss_of(sla), max_loss_of(network.sla(src, config::id_of(""), carrier)));
+  };
   const bool pooled = network.sites.size() > most_sites_unpooled &&
                       !(sla != nullptr && sla->src_site && sla->dst_site) &&
-                      !is_troubled(key, verdict.time, added, one_in, sla);
+                      !is_troubled(key, verdict.time, added, one_in, max_loss());
   if (pooled) std::get<1>(key) = src;
   const auto [found, is_new] = series_.try_emplace(key);
   if (is_new) found->second.series = {verdict.src_site, pooled ? "" : verdict.dst_site, segment, carrier};

@@ -25,8 +25,8 @@ class PathCounters {
  private:
   /// Source, destination, segment and carrier.
   using Key = std::tuple<uint32_t, uint32_t, match::Segment, uint32_t>;
-  /// Lost, unknown and slow packets beyond half of what would raise an alert. Good packets pay them off.
-  using Debts = std::array<double, 3>;
+  /// Lost, unknown, slow and varying packets beyond half of what would raise an alert. Good packets pay them off.
+  using Debts = std::array<double, 4>;
 
   /// One probe's latest seconds on one path.
   struct Recent {
@@ -42,7 +42,7 @@ class PathCounters {
   /// Adds the seconds that this one shows to have been in outages.
   static void add_outage_time(PacketTotals& added, Recent& recent, Second time, const match::Entry& entry);
   [[nodiscard]] bool is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
-                                 const config::Sla* sla);
+                                 double max_loss);
   void pool_calm_paths(Second time);
 
   boost::unordered_flat_map<Key, KeptSeries> series_;

@@ -12,7 +12,8 @@ using testing::Pair;
 class Pooling : public testing::Test {
  protected:
   Pooling() {
-    std::string text = "sla = [{src_site = \"s0\", dst_site = \"s1\", max_loss_percent = 1}]\n";
+    std::string text = "sla = [{src_site = \"s0\", dst_site = \"s1\", max_loss_percent = 1},\n";
+    text += "{dst_site = \"s9\", max_loss_percent = 10, max_p99_variation_ms = 5}]\n";
     for (size_t site = 0; site <= PathCounters::most_sites_unpooled; ++site) {
       text += fmt::format("[[site]]\nname = \"s{0}\"\nprefixes = \"10.{0}.0.0/16\"\n", site);
       text += fmt::format("[[probe]]\nname = \"p{0}\"\nsite = \"s{0}\"\nposition = \"handoff\"\n", site);
@@ -49,6 +50,22 @@ TEST_F(Pooling, OnlyNamedAndTroubledPathsAreCountedApartAndNoPacketTwice) {
   EXPECT_EQ(sent_to()["s3"], 5000);
   add(4000, "s3", 0);
   EXPECT_THAT(sent_to(), ElementsAre(Pair("", 17'000), Pair("s1", 10'000)));
+}
+
+TEST_F(Pooling, LossThatOnlyItsOwnThresholdAllowsIsNotChargedToThePool) {
+  add(0, "s9", 30);
+  EXPECT_THAT(sent_to(), ElementsAre(Pair("s9", 1000)));
+}
+
+TEST_F(Pooling, VariationBeyondItsThresholdTakesAPathOutOfThePool) {
+  for (const int32_t longest_us : {4000, 30'000}) {
+    match::Entry entry{.from = "p0", .path = {.counts = {.delivered = 100}}, .circumstances = {{}}};
+    entry.path.timed = 100;
+    entry.delays_us.assign(80, 1000);
+    entry.delays_us.resize(100, longest_us);
+    counters.add({0, "s0", "s9", 0, {}, {{.settled = true, .entries = {entry}}}}, *network);
+  }
+  EXPECT_THAT(sent_to(), ElementsAre(Pair("", 100), Pair("s9", 100)));
 }
 
 TEST_F(Pooling, AnOutageCountsByItsTimeAndTakesItsPathOutOfThePool) {

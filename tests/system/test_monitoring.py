@@ -1,6 +1,7 @@
 """Metrics, alert rules and dashboards, against a real Prometheus."""
 
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -67,6 +68,20 @@ def ask(url, **parameters):
         assert getattr(error, "code", 503) == 503, (parameters, error.read())
         time.sleep(0.2)
         return {"result": []}
+
+
+def test_a_threshold_that_names_one_site_holds_where_paths_are_pooled(start_cluster, tmp_path):
+    sites = "".join(f'{{name = "s{n}", prefixes = "10.{n}.0.0/16"}}, ' for n in range(100, 150))
+    network = re.sub("sla = .*", 'sla = [{dst_site = "ops", max_loss_percent = 10}]', NETWORK)
+    cluster = start_cluster(network.replace("site = [", f"site = [{sites}"), 1)
+    play(cluster)
+    prometheus, api = start_prometheus(tmp_path, cluster.collectors)
+    cluster.started.append(prometheus)
+    limits = 'path:sojourn_max_loss:ratio and path:sojourn_lost_packets:increase5m{segment="wan"} >= 10'
+    (limit,) = wait_for(lambda: ask(f"{api}/query", query=limits)["result"])
+    assert (limit["metric"].get("dst_site"), limit["value"][1]) == ("ops", "0.1")
+    wait_for(lambda: ask(f"{api}/query", query="count_over_time(path:sojourn_loss:ratio5m[1m]) > 2")["result"])
+    assert ask(f"{api}/query", query="path:sojourn_lossy:bool")["result"] == []
 
 
 def dashboard_queries():
