@@ -112,6 +112,24 @@ TEST(Routes, KnowNoIncidentsOfTimeThatAnOldReleaseRolledUp) {
   EXPECT_THAT(*rig.get("/api/v1/report?carrier=Blue&start=0&end=60").body, HasSubstr(R"("outage_minutes":null)"));
 }
 
+TEST(Routes, GiveEveryReportItsIncidentsHoweverManyDiffer) {
+  Rig rig;
+  const auto report = [](int day) {
+    return fmt::format("/api/v1/report?carrier=Blue&src_site=north&start={}&end={}", day * 86'400, day * 86'400 + 60);
+  };
+  for (int day = 0; day < 40; ++day) EXPECT_THAT(*rig.get(report(day)).body, HasSubstr(R"("outage_minutes":0)"));
+
+  std::vector<std::shared_ptr<Reply::Sink>> readers;
+  std::vector<std::string> bodies;
+  readers.reserve(40);
+  for (int day = 40; day < 80; ++day) {
+    readers.push_back(rig.send(fmt::format("/api/v1/incidents?start={}&end={}", day * 86'400, day * 86'400 + 60),
+                               [&](const Response& response) { bodies.push_back(*response.body); }));
+  }
+  ASSERT_TRUE(rig.world.run_until([&] { return bodies.size() == readers.size(); }, 60s));
+  EXPECT_THAT(bodies, testing::Each(HasSubstr(R"("unavailable":[])")));
+}
+
 TEST(Routes, NameTheCauseOfEveryBadRequest) {
   Rig rig;
   const std::vector<std::pair<std::string, std::string>> cases{

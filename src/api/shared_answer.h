@@ -40,6 +40,8 @@ class SharedAnswer {
     });
   }
 
+  /// It must not be destroyed meanwhile.
+  [[nodiscard]] bool is_fetching() const { return fetching_; }
   /// Destroying it now would lose nothing.
   [[nodiscard]] bool is_spent() const { return !fetching_ && loop_.steady_now() - fetched_ >= usable_ + grace_; }
 

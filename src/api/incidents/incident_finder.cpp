@@ -10,6 +10,7 @@ namespace {
 
 constexpr Second hour = 3600;
 constexpr size_t most_contexts = 16;
+constexpr Nanos longest_wait_for_room = 10s;
 constexpr double busy_share = 0.25;
 /// Each makes the context four times as long.
 constexpr int most_widenings = 3;
@@ -22,6 +23,10 @@ constexpr Nanos usual_lag = 4s;
 
 bool is_among(const SiteNames& names, const std::string& site) {
   return names.empty() || std::ranges::count(names, site) > 0;
+}
+
+std::optional<std::string> sole(const SiteNames& names) {
+  return names.size() == 1 ? std::optional(names.front()) : std::nullopt;
 }
 
 bool is_wanted(const Incident& incident, const IncidentQuery& query) {
@@ -60,12 +65,25 @@ void IncidentFinder::find(const IncidentQuery& query, Done done) {
        most_widenings, std::move(done));
 }
 
-void IncidentFinder::look(const IncidentQuery& query, Context context, int widenings, Done done) {
+/// A finished list is kept only in case it is asked for again, so it gives way to one that is wanted now.
+bool IncidentFinder::make_room_for(const Context& context) {
+  std::erase_if(lists_, [](const auto& entry) { return entry.second.is_spent(); });
+  if (lists_.size() < most_contexts || lists_.contains(context)) return true;
+  const auto finished = std::ranges::find_if(lists_, [](const auto& entry) { return !entry.second.is_fetching(); });
+  if (finished == lists_.end()) return false;
+  lists_.erase(finished);
+  return true;
+}
+
+void IncidentFinder::look(const IncidentQuery& query, Context context, int widenings, Done done, Nanos waited) {
   context.start = std::clamp<Second>(context.start, 0, last_second);
   context.end = std::clamp<Second>(context.end, context.start, last_second);
-  std::erase_if(lists_, [](const auto& entry) { return entry.second.is_spent(); });
-  if (lists_.size() == most_contexts && !lists_.contains(context))
-    return done({.unavailable = {"too many different periods are being asked for; try again in a few seconds"}});
+  if (!make_room_for(context)) {
+    if (waited >= longest_wait_for_room)
+      return done({.unavailable = {"too many different periods are being asked for; try again in a few seconds"}});
+    constexpr Nanos pause = 50ms;
+    return loop_.schedule(pause, [=, this] { look(query, context, widenings, done, waited + pause); });
+  }
   auto& list =
       lists_.try_emplace(context, loop_, 1s, 1s, std::bind_front(&IncidentFinder::fetch, this, context), busy_share)
           .first->second;
@@ -97,6 +115,8 @@ void IncidentFinder::fetch(const Context& context, std::function<void(Shared)> d
   const results::Query query{.start = context.start,
                              .end = context.end,
                              .step = 0,
+                             .src_site = sole(context.only.src_site),
+                             .dst_site = sole(context.only.dst_site),
                              .segment = context.only_wan ? std::optional(results::Segment::wan) : std::nullopt,
                              .state = results::State::final,
                              .limit = results::no_limit,

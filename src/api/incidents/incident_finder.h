@@ -58,7 +58,8 @@ class IncidentFinder {
   };
   using Shared = std::shared_ptr<const IncidentList>;
 
-  void look(const IncidentQuery& query, Context context, int widenings, Done done);
+  [[nodiscard]] bool make_room_for(const Context& context);
+  void look(const IncidentQuery& query, Context context, int widenings, Done done, Nanos waited = {});
   void fetch(const Context& context, std::function<void(Shared)> done);
   void add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit = 1);
 
