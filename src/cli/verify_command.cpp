@@ -5,6 +5,7 @@
 #include <iostream>
 #include <set>
 
+#include "api/page.h"
 #include "cli/reading.h"
 #include "cluster/backup/backup.h"
 #include "io/folder_disk.h"
@@ -19,7 +20,14 @@ using results::Audit;
 constexpr size_t most_findings_shown = 20;
 /// The rows are held in memory.
 constexpr size_t most_row_bytes = size_t{1} << 30;
-constexpr Format evidence_file_format{"the evidence file", 1};
+constexpr Format evidence_file_format{"the evidence file", 2};
+/// The same layout. Releases up to 0.5.0 saved it for any sum, and did not ask for the seconds to be kept.
+constexpr Format first_evidence_file_format{evidence_file_format.name, 1};
+
+struct Pages {
+  std::vector<SharedBytes> encoded;
+  Audit::Source source = Audit::Source::gave_all;
+};
 
 struct Options {
   ApiOptions api;
@@ -90,10 +98,12 @@ std::vector<SharedBytes> read_evidence(const std::filesystem::path& backup, cons
   return pages;
 }
 
-std::vector<SharedBytes> load_evidence(const std::filesystem::path& path) {
+Pages load_evidence(const std::filesystem::path& path) {
   std::ifstream file = open_input(path);
   const SharedBytes bytes(Bytes(std::istreambuf_iterator<char>(file), {}));
-  return or_throw(unpack<std::vector<SharedBytes>>(evidence_file_format, bytes));
+  const bool is_old = !bytes.empty() && bytes.view().front() == first_evidence_file_format.version;
+  return {or_throw(unpack<std::vector<SharedBytes>>(is_old ? first_evidence_file_format : evidence_file_format, bytes)),
+          is_old ? Audit::Source::names_its_periods : Audit::Source::may_have_hidden_some};
 }
 
 void save_evidence(const std::filesystem::path& path, const std::vector<SharedBytes>& pages) {
@@ -110,6 +120,14 @@ void add_evidence(Audit& audit, const results::Evidence& block) {
     audit.bridge(block.header.shard, lost.hole.heights, lost.hole.parent);
 }
 
+/// A collector's cursor holds the period that it was asked for. A backup's pages have none.
+void note_period(Audit& audit, const results::EvidencePage& page) {
+  if (const auto cursor = api::parse_cursor(page.next)) audit.note_period(page.blocks, {cursor->start, cursor->end});
+}
+
+/// The cluster's own sums lack such seconds too, and no other source has them.
+bool is_written_off(const std::string& cause) { return cause.find(" has lost the results ") != std::string::npos; }
+
 void run(const Options& options) {
   Audit audit;
   if (options.rows == "-") {
@@ -118,19 +136,20 @@ void run(const Options& options) {
     std::ifstream file = open_input(options.rows);
     read_export(file, options.rows, audit);
   }
-  const auto pages = !options.evidence.empty() ? load_evidence(options.evidence)
-                     : !options.backup.empty() ? read_evidence(options.backup, audit)
-                                               : fetch_evidence(options.api, audit);
+  auto [pages, source] = !options.evidence.empty() ? load_evidence(options.evidence)
+                         : !options.backup.empty() ? Pages{read_evidence(options.backup, audit)}
+                                                   : Pages{fetch_evidence(options.api, audit)};
   std::set<std::string> unavailable;
   for (const SharedBytes& bytes : pages) {
     const results::EvidencePage page = or_throw(results::decode_evidence(bytes));
     for (const results::Evidence& block : page.blocks) add_evidence(audit, block);
+    note_period(audit, page);
     unavailable.insert(page.unavailable.begin(), page.unavailable.end());
   }
 
   using enum Audit::Source;
-  const bool has_all = options.evidence.empty() && unavailable.empty();
-  const std::vector<Audit::Finding> findings = or_throw(audit.findings(has_all ? gave_all : may_have_hidden_some));
+  if (!std::ranges::all_of(unavailable, is_written_off)) source = may_have_hidden_some;
+  const std::vector<Audit::Finding> findings = or_throw(audit.findings(source));
   for (const auto& [line, problem] : std::span(findings).first(std::min(findings.size(), most_findings_shown))) {
     write_out(fmt::format("line {}: {}\n", line, problem));
   }
@@ -147,6 +166,11 @@ void run(const Options& options) {
   write_out(fmt::format("All {} rows match the chains that end in these blocks:\n", audit.rows()));
   for (const auto& [shard, head] : audit.heads()) {
     write_out(fmt::format("shard {} block {} {}\n", shard, head.first, results::to_hex(head.second)));
+  }
+  for (const std::string& cause : unavailable) write_out(fmt::format("no row or sum covers this: {}\n", cause));
+  if (const size_t trusted = source == names_its_periods ? or_throw(audit.findings(may_have_hidden_some)).size() : 0) {
+    write_out(fmt::format(
+        "That {} of the sums lack no second rests on this older file's word, and not on the hashes.\n", trusted));
   }
 }
 

@@ -131,13 +131,26 @@ Result<> Audit::add_evidence(const Evidence& evidence) {
   return {};
 }
 
+void Audit::note_period(std::span<const Evidence> blocks, SlotRange period) {
+  for (const Evidence& block : blocks) {
+    for (const auto& item : block.sheets) {
+      if (const Sheet* sheet = std::get_if<Sheet>(&item)) periods_[sheet->name.table].add(period);
+    }
+  }
+}
+
+bool Audit::has_all(Source source, Table table, SlotRange period) const {
+  if (source != Source::names_its_periods) return source == Source::gave_all;
+  return periods_.empty() || (periods_.contains(table) && periods_.at(table).contains(period));
+}
+
 std::map<Shard, std::pair<uint64_t, Hash>> Audit::heads() const {
   std::map<Shard, std::pair<uint64_t, Hash>> heads;
   for (const auto& [shard, chain] : chains_) heads[shard] = {chain.rbegin()->first, chain.rbegin()->second.first};
   return heads;
 }
 
-Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds, Source source,
+Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_t seconds, bool has_all,
                       std::vector<Finding>& findings) {
   std::vector<LazySheet> sheets;
   bool is_old = false;
@@ -173,7 +186,7 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
     found_lines.insert(claim.line);
     if (auto problem = difference(row, claim.json, is_old)) problems[claim.line] = std::move(*problem);
     // A path's second has one sheet for each segment, so a sum that has all of its seconds can lack nothing.
-    if (source != Source::gave_all && seconds > 1 && row.active_seconds != seconds) unproven.insert(claim.line);
+    if (!has_all && seconds > 1 && row.active_seconds != seconds) unproven.insert(claim.line);
   }));
   // An older release cannot have exported rows of newer sheets.
   if (!problems.empty() && is_old) {
@@ -210,8 +223,11 @@ Result<std::vector<Audit::Finding>> Audit::findings(Source source) const {
   }
   std::vector<Finding> findings = findings_;
   for (const auto& [key, path] : paths_) {
-    for (const auto& [interval, claims] : path.intervals)
-      SOJOURN_TRY(check(key, path, interval.first, interval.second, source, findings));
+    for (const auto& [interval, claims] : path.intervals) {
+      const auto [time, seconds] = interval;
+      const bool is_whole = has_all(source, std::get<Table>(key), {time, time + seconds});
+      SOJOURN_TRY(check(key, path, time, seconds, is_whole, findings));
+    }
   }
   std::ranges::sort(findings, {}, &Finding::line);
   return findings;

@@ -29,7 +29,8 @@ class Audit {
   };
 
   /// A hidden sheet is a bare hash, so evidence cannot show that it has all the sheets of a period.
-  enum class Source : uint8_t { gave_all, may_have_hidden_some };
+  /// One that `names_its_periods` is taken to have all of those given to note_period(), or of any if it names none.
+  enum class Source : uint8_t { gave_all, names_its_periods, may_have_hidden_some };
 
   struct Finding {
     size_t line = 0;
@@ -43,6 +44,8 @@ class Audit {
 
   /// Fails if a block is not what its hashes say.
   [[nodiscard]] Result<> add_evidence(const Evidence& evidence);
+  /// These blocks are among those that were fetched for `period`.
+  void note_period(std::span<const Evidence> blocks, SlotRange period);
   /// A block has said that these heights were lost, and what came before them. The chain then holds across them.
   void bridge(Shard shard, SlotRange heights, const Hash& parent) {
     bridges_[{shard, heights.begin}] = {heights.end, parent};
@@ -67,8 +70,9 @@ class Audit {
   };
   using PathKey = std::tuple<Table, std::string, std::string>;
 
-  static Result<> check(const PathKey& key, const Path& path, Second time, uint32_t seconds, Source source,
+  static Result<> check(const PathKey& key, const Path& path, Second time, uint32_t seconds, bool has_all,
                         std::vector<Finding>& findings);
+  [[nodiscard]] bool has_all(Source source, Table table, SlotRange period) const;
 
   /// Whether lost heights are all that lies between these blocks.
   [[nodiscard]] bool is_bridged(Shard shard, uint64_t height, const Hash& hash, uint64_t next) const;
@@ -76,6 +80,7 @@ class Audit {
   size_t rows_ = 0;
   std::map<std::pair<Shard, uint64_t>, std::pair<uint64_t, Hash>> bridges_;  ///< By first height: the end and parent.
   std::map<RowKind, Scope> scopes_;
+  std::map<Table, RangeSet> periods_;
   std::map<PathKey, Path> paths_;
   std::vector<Finding> findings_;
   std::map<Shard, std::map<uint64_t, std::pair<Hash, Hash>>> chains_;  ///< By height: a block's hash and its parent's.

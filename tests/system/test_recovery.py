@@ -100,3 +100,17 @@ def test_up_resumes_on_emptied_collectors(start_cluster):
     cluster.start()
     assert "has lost the results" in cluster.get("paths", start=START, end=START + SECONDS)["unavailable"][0]
     expect_to_measure(cluster)
+
+
+def test_a_sum_over_a_hole_verifies_and_names_it(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK, collectors=1)
+    play(cluster)
+    cluster.stop()
+    shutil.rmtree(cluster.process("c1")["data_dir"])
+    cluster.start()
+    play(cluster, START + SECONDS + 10)
+    sums = cluster.rows(start=START, end=START + 2 * SECONDS + 10, step="all", state="final", src_site=NORTH)
+    rows = tmp_path / "rows.jsonl"
+    said = verify(sums, rows, "--dir", cluster.dir)
+    assert said.returncode == 0 and "has lost the results" in said.stdout, said
+    assert verify([{**sums[0], "lost": 77}], rows, "--dir", cluster.dir).returncode == 1

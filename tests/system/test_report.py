@@ -452,15 +452,18 @@ def test_samples_are_weighed_and_a_period_keeps_its_names(start_cluster):
 @pytest.mark.parametrize("version, lost", [("v2", 200), ("v3", 91)])
 def test_rows_that_an_older_release_exported_still_verify(tmp_path, version, lost):
     rows, evidence = (ROOT / f"tests/fixtures/evidence-{version}.{kind}" for kind in ("rows", "blocks"))
-    # No file can show that the 90 s with 40 rows lack nothing, but its figures are checked first.
-    findings = sojourn("verify", rows, "--evidence", evidence, check=False).stdout
-    assert findings.count("line ") == findings.count("cannot show that the sum lacks nothing") == (version == "v2")
-    provable = "".join(line for line in rows.read_text().splitlines(True) if '"seconds":90,' not in line)
-    (tmp_path / "provable").write_text(provable)
-    sojourn("verify", tmp_path / "provable", "--evidence", evidence)
+    said = sojourn("verify", rows, "--evidence", evidence).stdout
+    assert ("That 1 of the sums lack no second rests on" in said) == (version == "v2")
     (tmp_path / "forged").write_text(rows.read_text().replace(f'"lost":{lost},', f'"lost":{lost + 1},'))
     forged = sojourn("verify", tmp_path / "forged", "--evidence", evidence, check=False)
     assert forged.returncode == 1 and "but the chain has" in forged.stdout
+
+
+def test_a_sum_fails_against_an_older_file_that_was_saved_for_a_shorter_period(tmp_path):
+    rows, evidence = (ROOT / f"tests/fixtures/evidence-v2.{kind}" for kind in ("rows", "blocks"))
+    (tmp_path / "edited").write_text(rows.read_text().replace('"seconds":90,', '"seconds":600,'))
+    said = sojourn("verify", tmp_path / "edited", "--evidence", evidence, check=False).stdout
+    assert said.startswith("line 1: this evidence cannot show that the sum lacks nothing")
 
 
 def window(begin, end, more=""):
