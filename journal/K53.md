@@ -1,7 +1,16 @@
-# K53: a provisional second that is named in `unavailable` can go back
+# K53: a provisional second that was named in `unavailable` could take a loss back
 
-State: open.
+State: fixed.
 
-Found by the project's own runs. A replica that has lost input shows what it has, and names the path. No fix was tried in this round.
+Found by the project's own runs.
 
-Test: none.
+**Cause.** A replica that may lack input, and a collector that cannot learn the newest heads, showed what they had and named the path. A packet that was lost in an earlier answer was then pending again.
+
+**Fix.** Such rows are left out. The replica drops the lane's provisional seconds in which any collector may have shown losses. The collector drops rows that are undecided after their loss wait.
+The simulation's checker no longer excuses less loss in a named lane, and also holds provisional rows to earlier final ones.
+
+**Failed attempt.** Dropping every older provisional row while the heads are in doubt hid losses that a majority could vouch for, and failed `Faults.ACutOffCollectorNamesSecondsWhoseLossesOthersMayShow`.
+
+**Cost.** With etcd and a collector both out of reach, rows with a missing packet are absent and named, where they were pending.
+
+**Tests.** `Gathering.NorIsASecondWhoseLossesMayBeInThem`, and `no_false_loss` in the simulation.

@@ -76,8 +76,7 @@ void History::observe(const std::string& collector, const results::Query& query,
     for (const Row& row : rows) stage_.trace(row.delivered << 32 | row.lost << 16 | row.pending);
     Known& group = known[key];
     const bool was_final = group.final_at.has_value();
-    // An answer that names the lane may be behind, but even then a final row must be the final row.
-    check_group(key, group, std::move(rows), is_named(answer, key) ? Nanos::min() : asked_at,
+    check_group(key, group, std::move(rows), asked_at, is_named(answer, key),
                 [&, &key = key](Promise promise, const std::string& what) {
                   stage_.report(promise, where(key) + ": " + what);
                 });
@@ -100,21 +99,29 @@ std::optional<Promise> History::broken_by_absence(const Known& known, const resu
   return showed_loss && !query.state ? std::optional(Promise::no_false_loss) : std::nullopt;
 }
 
-void History::check_group(const GroupKey& key, Known& known, std::vector<Row> rows, Nanos binding_before,
+void History::check_group(const GroupKey& key, Known& known, std::vector<Row> rows, Nanos binding_before, bool is_named,
                           const Complain& complain) {
   const auto twin = std::ranges::adjacent_find(rows, {}, [](const Row& row) { return std::tie(row.flow, row.from); });
   if (twin != rows.end()) return complain(Promise::counts_once, "twice in one answer: " + json_of(*twin));
   const auto finals = static_cast<size_t>(std::ranges::count(rows, State::final, &Row::state));
   if (finals != 0 && finals != rows.size()) return complain(Promise::final_stays, "only some rows are final");
-  if (const auto at = final_at_.find(key); finals == 0 && at != final_at_.end() && at->second < binding_before)
+  if (const auto at = final_at_.find(key);
+      finals == 0 && !is_named && at != final_at_.end() && at->second < binding_before)
     complain(Promise::final_stays, fmt::format("final at {}, and now {}", run_time(at->second), json_of(rows.front())));
   if (finals != 0 && known.final_at && rows != known.final_rows)
     complain(Promise::final_stays, "a final row changed:" + difference(known.final_rows, rows));
 
   const Nanos now = stage_.world.now();
+  for (const results::Row& was : known.final_rows) {
+    if (finals != 0) break;
+    const auto row = std::ranges::find(rows, results::position_of(was), results::position_of);
+    if (known.final_at < binding_before && row != rows.end() && row->lost < was.lost)
+      complain(Promise::no_false_loss, fmt::format("{} were finally lost, and now {}", was.lost, json_of(*row)));
+  }
   for (const auto& [position, loss] : known.losses) {
     const auto row = std::ranges::find(rows, position, results::position_of);
-    if ((finals != 0 || loss.at < binding_before) && (row == rows.end() || row->lost < loss.lost)) {
+    if ((finals != 0 || loss.at < binding_before) &&
+        (row == rows.end() ? finals != 0 || !is_named : row->lost < loss.lost)) {
       complain(Promise::no_false_loss, fmt::format("{} were lost at {}, and now {}", loss.lost, run_time(loss.at),
                                                    row == rows.end() ? "there is no row" : json_of(*row)));
     }

@@ -293,7 +293,7 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
     if (agenda_->open(index).overlaps(shown_with_losses) &&
         (agenda_->may_have_lost_input(index, shown_with_losses) ||
          (acting_ && (agenda_->outdated(index) - absent).overlaps(shown_with_losses))))
-      provisional.incomplete.insert(lane);
+      provisional.doubt(lane);
     if (agenda_->is_asked_for(index, seconds) && !shop_.strained) provisional.incomplete.insert(lane);
     if (absent.empty()) continue;
     unshown.resize(agenda_->lanes().size());

@@ -37,14 +37,20 @@ struct Workshop {
 
 /// A shard's share of a query's provisional rows.
 struct Provisional {
-  Second losses_before = earliest_slot;  ///< Another replica may have shown losses in these seconds.
+  Second losses_before = earliest_slot;   ///< Another replica may have shown losses in these seconds.
+  Second doubted_before = losses_before;  ///< The same, allowing for replicas that are out of reach.
   std::vector<VerdictPtr> verdicts;
   std::vector<std::pair<Shard, Docket>> dockets;  ///< What is not in memory, and must be judged for this reader.
   std::set<config::Lane> incomplete;              ///< The dockets leave some of these lanes' rows out.
+  std::set<config::Lane> behind;                  ///< Of those: another replica may have shown more losses.
   results::Silences silences;                     ///< `verdicts` and `dockets` may still have rows for some.
 
   void lack(std::span<const LaneLife> lanes) {
     for (const LaneLife& life : lanes) incomplete.insert(life.lane);
+  }
+  void doubt(config::Lane lane) {
+    incomplete.insert(lane);
+    behind.insert(lane);
   }
   void lack(const Docket& docket) {
     for (const Question& question : docket.questions) incomplete.insert(question.lane);

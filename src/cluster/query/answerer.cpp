@@ -42,11 +42,14 @@ void leave_out(Provisional& provisional, ShardSet shards) {
   });
 }
 
-/// A sum that lacks some provisional seconds would be short, and could take back a loss that an earlier answer showed.
-void leave_out_open_sums(results::Answer& answer, const std::set<config::Lane>& lanes) {
+/// Those that could take back a loss which an earlier answer showed: a sum that lacks some provisional seconds, and a
+/// second of which another replica may know more.
+void leave_out_short_rows(results::Answer& answer, const Provisional& provisional) {
   std::erase_if(answer.rows, [&](const results::Row& row) {
-    return row.seconds > 1 && row.state != results::State::final &&
-           lanes.contains(lane_between(row.src_site, row.dst_site));
+    if (row.state == results::State::final) return false;
+    const config::Lane lane = lane_between(row.src_site, row.dst_site);
+    return row.seconds > 1 ? provisional.incomplete.contains(lane)
+                           : row.time < provisional.doubted_before && provisional.behind.contains(lane);
   });
 }
 
@@ -285,7 +288,10 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
   const SlotRange contested{std::max(losses_before, query.start),
                             std::min(peers_.condition().saved_level_before, query.end)};
   const auto is_contested = [&](const VerdictPtr& verdict) { return contested.contains(verdict->time); };
-  if (!std::ranges::all_of(peers_.all(), &Peer::reachable) && !contested.empty() &&
+  const bool reaches_all = std::ranges::all_of(peers_.all(), &Peer::reachable);
+  provisional.doubted_before =
+      reaches_all ? losses_before : std::max(losses_before, peers_.condition().saved_level_before);
+  if (!reaches_all && !contested.empty() &&
       (!provisional.dockets.empty() || std::ranges::any_of(provisional.verdicts, is_contested))) {
     unsure = shards;
   }
@@ -293,7 +299,9 @@ Provisional Answerer::collect(const ShardQuery& request, ShardSet shards) {
   ShardSet alone = shards & ~agreement_.lone();
   for (const Peer* peer : peers_.all()) alone &= peer->reachable ? ~peer->shards : all_shards;
   if (query.start < losses_before) unsure |= alone;
-  for (const Shard shard : each(unsure)) provisional.lack(agreement_.atlas()->lanes(shard));
+  for (const Shard shard : each(unsure)) {
+    for (const LaneLife& life : agreement_.atlas()->lanes(shard)) provisional.doubt(life.lane);
+  }
   return provisional;
 }
 
@@ -317,7 +325,7 @@ Answerer::Found Answerer::read(ShardQuery request, ShardSet shards, Provisional 
   name_silences(found.answer, atlas);
   const std::set<config::Lane>& incomplete = provisional.incomplete;
   if (incomplete.empty()) return found;
-  leave_out_open_sums(found.answer, incomplete);
+  leave_out_short_rows(found.answer, provisional);
   found.answer.unavailable.push_back("some provisional rows of " +
                                      describe_lanes(atlas, {incomplete.begin(), incomplete.end()}, request.query));
   return found;

@@ -125,6 +125,14 @@ void Gatherer::query(results::Query query, std::function<void(results::Answer)> 
         if (gathering->query.state == results::State::provisional) return finish(gathering);
         gathering->query.state = results::State::final;
       }
+      // What is undecided here may be lost in those blocks, unless it is still in its loss wait.
+      const Second waiting_from = (peers_.wall_now() - agreement_.atlas()->newest()->loss_wait) / 1s - 1;
+      gathering->done = [waiting_from, done = std::move(gathering->done)](results::Answer answer) {
+        std::erase_if(answer.rows, [&](const results::Row& row) {
+          return (row.pending > 0 || !row.waiting_for.empty()) && row.time <= waiting_from;
+        });
+        done(std::move(answer));
+      };
     }
     begin(gathering, shards);
   });

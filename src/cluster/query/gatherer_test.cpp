@@ -87,6 +87,16 @@ TEST_F(Gathering, NoSumIsProvisionalWhileTheNewestBlocksAreInDoubt) {
   EXPECT_FALSE(rig.ask("c1", {.start = begin, .end = rig.now(), .state = results::State::provisional}).rows.empty());
 }
 
+TEST_F(Gathering, NorIsASecondWhoseLossesMayBeInThem) {
+  rig.world.etcd().available = false;
+  rig.crash("c3", false);
+  rig.world.run_for(10s);
+  const results::Answer open = rig.ask("c1", {.start = begin, .end = rig.now(), .state = results::State::provisional});
+  ASSERT_FALSE(open.rows.empty());
+  EXPECT_LT(open.rows.front().time, rig.now() - 5);
+  for (const results::Row& row : open.rows) EXPECT_TRUE(row.pending == 0 || row.time >= rig.now() - 3) << row.time;
+}
+
 TEST(Unavailable, NamesThePathsThatWereAskedForBeforeAnyOthers) {
   constexpr int sites = 14;
   Rig rig(1, 3, sites);
