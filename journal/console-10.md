@@ -1,12 +1,14 @@
 # console-10: smaller faults
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+A model tester found them. The tests are in `tests/system/test_console_wording.py`.
 
-- Fleet said "west-e1, west-h1 have been silent for 9 s" when west-h1 had been for 321 s. Its `retire` command names only west-e1.
-- `10.5.1.1:38229` lists a flow in which 10.5.1.1 has another port.
-- A live report covers other times than the dates above its link, by 6 s.
-- "Stale since" uses the browser's clock.
-- For about a second after a restart, Fleet says that the two healthy collectors cannot be reached.
-- `#/flows?order=constructor` blanks the page with a TypeError.
+| Fault | Now | Test |
+|---|---|---|
+| Two probes were "silent for 9 s" when one had been for 321 s, and `retire` named only the first | The range of silences, and `retire NAME` | `test_fleet_gives_each_probes_silence` |
+| An address with a port matched a flow that had them at different ends | Each end is asked for by itself | `test_an_address_with_a_port_is_one_end_of_a_flow` |
+| A live report covered other times than the dates above its link | It shows its length, and the report its dates | `test_a_live_report_claims_no_dates` |
+| "Stale since" used the browser's clock | The collector's | `test_stale_since_is_by_the_collectors_clock` |
+| A collector that had just started said that the others cannot be reached | "cannot be reached from" that collector, which is true | `test_fleet_gives_each_cause_once_and_a_frozen_collector_shows_as_stale` |
+| `order=constructor` blanked the page | The API's refusal is shown | `test_an_unknown_order_is_refused` |

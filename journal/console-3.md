@@ -1,11 +1,11 @@
-# console-3: a held link changes
+# console-3: a held link changed
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+A model tester found it. A held day's end moved on by two minutes, and the last point of a week counted packets after the end.
 
-- **Steps:** open north → ops, Hold, choose "1 day", "6 hours" or "Today", and open the link again 3 minutes later.
-- **Expected:** the same period and figures.
-- **Got:** the end moved from 01:48:06 to 01:50:00, and a burst after the held moment appeared. At "7 days" and "This month", the reading under the chart
-  counts packets after the end: 666 lost became 1,160.
-- **Cause:** `periodOf` widens `end` only once the clock has passed the end of the row.
+**Cause.** The end was widened to a whole row once the clock had passed that row, and the API's rows are whole in any case.
+
+**Fix.** The end stays where it is, and the last, shorter row is asked for by itself. Only expiry widens it.
+
+**Test.** `test_a_held_period_takes_in_nothing_after_its_end`.

@@ -1,11 +1,12 @@
 # console-4: untrue reasons
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+A model tester found it. A probe "was blind" where it only had identical packets, and so was a tap that was late, or that a tunnel passed by.
 
-- Flows, searched for 192.168.1.1 in a minute with a burst: "north-h1 was blind for some of this time". `blind_seconds` is 0, and the only cause is
-  `identical_packets` (`whyNone`). The same test in `flow.tsx` puts "Partly unknown" on a flow with no unknown packet.
-- With west-h1 paused, north → west says "not known (the tap was blind)". It should say "not yet" (`countsText`).
-- With a late, dead, silent or retired hand-off, the matrix says "62.6% of the packets pass no hand-off", and the path page adds "as in a tunnel" (history-3).
-- A real tunnel's cell says "the tap was blind".
+**Cause.** Any reason at the entry probe counted as blindness, in two places. And "the tap was blind" was the text for every figure with no samples.
+
+**Fix.** One function tells blindness as the collector does. A figure with no samples says whether its records are late, its packets pass no hand-off, or its tap was blind.
+The words about a late hand-off's "tunnel" went with [history-3](history-3.md).
+
+**Tests.** `test_identical_packets_do_not_make_a_probe_blind` and `test_a_cell_with_no_samples_gives_its_own_reason`. Both edit a real cluster's answers in the browser.

@@ -1,9 +1,11 @@
-# console-5: at 7 days or more, a path's headlines vanish or name the wrong stage
+# console-5: at 7 days or more, a path's headlines vanished or named the wrong stage
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+A model tester found it.
 
-- **Steps:** choose "7 days" during a burst, or while a far probe is dead.
-- **Got:** no headline, though five final bursts lay in that hour. Once, "End to end lost 17.9%, entering at north-e2" for a carrier's burst.
-- **Cause:** `spellsIn` drops the whole hour's row if one packet is pending.
+**Cause.** An hour's row was dropped if one packet in it was pending, and is absent while a dead probe holds its sum up. Its final bursts went with it, and only `end_to_end` was left to name.
+
+**Fix.** Such a row gives way to the sum of its seconds up to the newest final one, or up to the holdup. So do the finer rows in which a spell is sought again.
+
+**Test.** `test_a_week_has_the_headline_of_a_burst_whose_hour_is_held_up`.

@@ -1,8 +1,11 @@
 # console-6: tracks that do not exist
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+A model tester found it. Behind a paused probe a path had 8 tracks for 4.
 
-- **Steps:** pause west-h1 for 90 s, and open north → west at 2 min.
-- **Got:** 8 tracks for 4, because `/paths` gives older provisional rows no `carrier`. The extra ones say "no samples" for time with traffic, and colours repeat.
+**Cause.** It was in the collector. When a provisional second that has waited long gives up its flows, `paths_of` copies the rest, and left out the carriers and the vanished packets.
+
+**Fix.** It copies them.
+
+**Test.** `test_rows_that_have_waited_long_keep_their_carrier`.

@@ -1,7 +1,9 @@
-# console-8: Hold drops the newest incidents
+# console-8: Hold dropped the newest incidents
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+A model tester found it. On a day, Hold moved the end back by up to 5 minutes.
 
-- On the default day, Hold at 01:48:35 moved the end back to 01:45:00, and left out 6 of 11.
+**Cause.** It rounded the end down to a whole row. Since [console-3](console-3.md) no end needs that.
+
+**Test.** `test_hold_keeps_the_newest_incidents_of_a_day`.

@@ -187,6 +187,29 @@ class TestWithFaults:
         assert int(page.settings()["end"]) <= held - 3
         assert page.texts(".strip .provisional") == []
 
+    def test_hold_keeps_the_newest_incidents_of_a_day(self, ailing, page):
+        (collector, *_), since = ailing
+        page.open(collector["api"], "incidents")
+        live = page.column("#incidents", "Incident")
+        page.click("#hold")
+        page.text("#hold", "Held")
+        assert int(page.settings()["end"]) > since
+        assert set(live) <= set(page.column("#incidents", "Incident"))
+
+    def test_a_week_has_the_headline_of_a_burst_whose_hour_is_held_up(self, ailing, page):
+        (collector, *_), _ = ailing
+        page.open(collector["api"], "path", src_site="north", dst_site="ops", range=7 * 86400)
+        page.text("[aria-busy=false] .route")
+        assert [text for text in page.texts(".finding") if re.match(r"carrier-. lost \d\d", text)]
+
+    def test_rows_that_have_waited_long_keep_their_carrier(self, ailing, page):
+        (collector, *_), since = ailing
+        rows = get(collector["api"], f"paths?src_site=north&dst_site=ops&segment=wan&start={since}&end={since + 600}")
+        assert rows["rows"] and all("carrier" in row for row in rows["rows"])
+        page.open(collector["api"], "path", src_site="north", dst_site="ops", range=600)
+        page.text("#history tbody")
+        assert len(page.texts(".strip")) == 4
+
     def test_refreshes_and_lists_leave_the_focus_where_it_is(self, ailing, page):
         (collector, *_), _ = ailing
         page.open(collector["api"], "flows")
@@ -210,7 +233,7 @@ class TestWithFaults:
             page.text("#troubles", "Collector c3")
             page.text("#troubles", "south-e1")
             collector, probe, clock = page.texts(".trouble")
-            assert "replace-collector c3" in collector
+            assert "cannot be reached from c1" in collector and "replace-collector c3" in collector
             assert "ops-h1 has been silent" in probe and "sojourn retire ops-h1" in probe
             assert "Bad clock at south" in clock and "south-h2" in clock
             assert page.column("#collectors", "Collector")[0] == "c3"

@@ -20,7 +20,10 @@ VerdictPtr paths_of(const match::Verdict& verdict, int direction, match::Segment
                                                           entry.path,
                                                           {},
                                                           {entry.circumstances[entry.path.circumstances]},
-                                                          {delays.begin(), delays.end()}})
+                                                          {delays.begin(), delays.end()},
+                                                          entry.carrier,
+                                                          entry.other_carriers,
+                                                          entry.vanished})
                                .path;
       path.circumstances = path.first_delay = 0;
     }

@@ -2,7 +2,7 @@
 import { type FunctionComponent, render } from "preact";
 import { type Network, type Status, get } from "./data/api";
 import { clockTime, dateTime } from "./data/figures";
-import { type Live, useLive } from "./data/live";
+import { type Live, noteCollectorTime, useLive } from "./data/live";
 import { type Clock, periodOf } from "./data/period";
 import { type Place, type ViewProps, linkTo, linkWith, pick, usePlace } from "./data/place";
 import "./style.css";
@@ -36,7 +36,7 @@ const statusLateMs = 3000;
 
 function Pulse({ live }: { live: Live<Status> }) {
   if (live.error) {
-    const since = live.received ? ` since ${clockTime(live.received / 1000)} UTC` : "";
+    const since = live.received ? ` since ${clockTime(live.received)} UTC` : "";
     return <output class="pulse stale">{`▲ Stale: no answer from the collector${since}. Trying again.`}</output>;
   }
   if (!live.data) return null;
@@ -65,9 +65,15 @@ function Content({ place, ...clock }: Clock & { place: Place }) {
   return <Body key={JSON.stringify(subject)} place={place} period={period} {...clock} />;
 }
 
+async function loadStatus(cancel: AbortSignal) {
+  const status = await get<Status>("status", {}, cancel);
+  noteCollectorTime(status.time);
+  return status;
+}
+
 function Console() {
   const place = usePlace();
-  const status = useLive("status", 1000, (cancel) => get<Status>("status", {}, cancel), statusLateMs);
+  const status = useLive("status", 1000, loadStatus, statusLateMs);
   const newest = useLive(`network ${status.data?.network_version}`, 60_000, (cancel) =>
     get<Network>("network", {}, cancel),
   );

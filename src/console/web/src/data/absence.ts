@@ -1,5 +1,5 @@
 // What it means that an answer has no row: "no samples", "not yet" and "not known" are three different things.
-import type { Status } from "./api";
+import type { Row, Status } from "./api";
 import { some } from "./figures";
 import { type Clock, finishedOf } from "./period";
 
@@ -11,6 +11,17 @@ export interface Absence {
 export const noSamples: Absence = { kind: "none", text: "no samples" };
 export const notYet = (why: string): Absence => ({ kind: "provisional", text: `not yet: ${why}` });
 export const notKnown = (why: string): Absence => ({ kind: "unknown", text: `not known: ${why}` });
+
+/** The path rows whose entry probe was blind, so that a flow may have passed it with no row. They keep only those causes. */
+export const blindAmong = (paths: Row[]): Row[] =>
+  paths
+    .map((row) => ({
+      ...row,
+      unknown_because: row.unknown_because.filter(
+        ({ probe, reason }) => probe === row.from && reason !== "identical_packets",
+      ),
+    }))
+    .filter((row) => row.unknown_because.length > 0);
 
 export type Holdup = Status["holdups"][number];
 

@@ -12,6 +12,8 @@ export interface Flow {
   dscp: number;
 }
 
+export type Direction = Record<"src_site" | "dst_site", string>;
+
 type Figure = number | null;
 
 /** Counts are of samples. The range is for all packets, and allows for those that are unknown or pending. */
@@ -28,6 +30,10 @@ export interface Losses {
   loss_interval?: [number, number] | null;
   /** The share of a path's packets that these counts lack, since they passed no hand-off. */
   unseen?: number;
+  /** A row's, or a cell's. They tell why there are no samples. */
+  state?: "provisional" | "final";
+  unknown_because?: { reason: string; probe: string }[];
+  marks?: { provisional: boolean; unknown: boolean };
 }
 
 /** In microseconds. A percentile can be off by both errors together. */

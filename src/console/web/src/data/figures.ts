@@ -86,10 +86,18 @@ export function rangeText({ loss_interval }: Losses): string {
   return low === high ? "exact" : `${outwards(low, Math.floor)} to ${outwards(high, Math.ceil)}`;
 }
 
+const isLate = ({ state, marks }: Losses) => state === "provisional" || marks?.provisional;
+
+function whyNoCounts(losses: Losses): string {
+  if (isLate(losses)) return "no records so far";
+  if (losses.unseen) return "no hand-off saw the packets";
+  return losses.unknown_because?.length || losses.marks?.unknown ? "the tap was blind" : "none";
+}
+
 export function shareText(losses: Losses): string {
   const share = lossShare(losses);
   if (share !== null) return percent(share);
-  if (losses.pending > 0) return "not yet known";
+  if (losses.pending > 0 || (losses.sent === 0 && isLate(losses))) return "not yet known";
   return decided(losses) > 0 && losses.loss_interval ? rangeText(losses) : "not known";
 }
 
@@ -101,7 +109,7 @@ export function countsText(losses: Losses): string {
     unknown > 0 && `${count(unknown)} unknown`,
     pending > 0 && `${count(pending)} pending`,
   ];
-  return parts.filter(Boolean).join("; ") || "the tap was blind";
+  return parts.filter(Boolean).join("; ") || whyNoCounts(losses);
 }
 
 export const segmentNames = { egress: "Egress", wan: "WAN", ingress: "Ingress", end_to_end: "End to end" };

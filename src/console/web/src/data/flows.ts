@@ -37,8 +37,8 @@ function parseEnd(text: string): [address: string, port?: string] {
   return [address, port];
 }
 
-/** `host` may be an address, a prefix, one end of a flow, or a whole flow. */
-export function flowFilters({ host = "", port, proto, dscp, watch }: Settings): Parameters {
+/** `host` may be an address, a prefix, one end of a flow, or a whole flow. A flow must match one of the results. */
+export function flowFilters({ host = "", port, proto, dscp, watch }: Settings): Parameters[] {
   const others = {
     watch,
     port,
@@ -48,8 +48,12 @@ export function flowFilters({ host = "", port, proto, dscp, watch }: Settings): 
   const [, protocol, from, to] = /^(?:(?:protocol )?(\w+) +)?(\S+?) *(?:→|->) *(\S+)$/.exec(host) ?? [];
   if (from && to) {
     const [[src, src_port], [dst, dst_port]] = [parseEnd(from), parseEnd(to)];
-    return { ...others, src, src_port, dst, dst_port, proto: others.proto ?? numberIn(protocols, protocol) };
+    return [{ ...others, src, src_port, dst, dst_port, proto: others.proto ?? numberIn(protocols, protocol) }];
   }
   const [address, ownPort] = parseEnd(host);
-  return { ...others, host: address, port: port ?? ownPort };
+  if (!ownPort) return [{ ...others, host: address }];
+  return [
+    { ...others, src: address, src_port: ownPort },
+    { ...others, dst: address, dst_port: ownPort },
+  ];
 }

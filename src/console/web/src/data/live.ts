@@ -5,9 +5,16 @@ export interface Live<Data> {
   data?: Data;
   /** The answer to the question before, until this one's comes or fails. */
   earlier?: Data;
-  /** When `data` arrived, in milliseconds. */
+  /** When `data` arrived, in seconds by the collector's clock. */
   received?: number;
   error?: Error;
+}
+
+let collectorAhead = 0;
+
+/** The browser's clock may be wrong, and every other time on the screen is the collector's. */
+export function noteCollectorTime(seconds: number): void {
+  collectorAhead = seconds - Date.now() / 1000;
 }
 
 /**
@@ -31,7 +38,7 @@ export function useLive<Data>(
     const refresh = async () => {
       if (lateMs) timer = setTimeout(() => note({ error: new Error("the collector is not answering") }), lateMs);
       const outcome = await latest.current.load(leaving.signal).then(
-        (data) => ({ data, received: Date.now(), error: undefined }),
+        (data) => ({ data, received: Date.now() / 1000 + collectorAhead, error: undefined }),
         (error: Error) => ({ error }),
       );
       if (leaving.signal.aborted) return;

@@ -1,12 +1,12 @@
 // Which time a view covers. `range` and `end` in the URL give it, and with no `end` it follows the present.
-import type { Network, Status } from "./api";
+import { type Network, type Page, type Parameters, type Status, getRows, joinPages } from "./api";
 import { dateTime } from "./figures";
 import type { Settings } from "./place";
 
 export interface Period {
   start: number;
   end: number;
-  /** Seconds a row. A held period starts and ends on multiples of it. */
+  /** Seconds a row. A period starts on a multiple of it, so its last row may be shorter. */
   step: number;
   /** The length that was asked for, before rounding to steps. */
   range: number;
@@ -55,9 +55,12 @@ export function parseTime(text: string): number | undefined {
   return date && seconds >= 0 && new Date(date).toISOString().startsWith(date) ? seconds : undefined;
 }
 
-/** The same period, widened to whole rows of `step` seconds. */
-export function inSteps(period: Period, step: number): Period {
-  return { ...period, step, start: Math.floor(period.start / step) * step, end: Math.ceil(period.end / step) * step };
+export const roundedDown = (time: number, step: number): number => Math.floor(time / step) * step;
+
+/** The same period, widened so that it needs no rows finer than `unit` seconds. */
+function inUnits(period: Period, unit: number): Period {
+  const step = Math.max(unit, period.step);
+  return { ...period, step, start: roundedDown(period.start, step), end: Math.ceil(period.end / unit) * unit };
 }
 
 /** The period, or what is wrong with it. */
@@ -70,18 +73,13 @@ export function periodOf(settings: Settings, clock: Clock, usualRange: number): 
   const end = settings.end === undefined ? settledOf(clock) : parseTime(settings.end);
   if (!end) return `end must be Unix seconds or a time such as 2026-01-31T18:30, not "${settings.end}".`;
   if (end > clock.status.time) return `${dateTime(end)} has not come yet.`;
-  const period = inSteps({ start: Math.max(0, end - range), end, step, range, held: settings.end !== undefined }, step);
-  return period.held && period.end <= clock.status.time ? period : { ...period, end };
+  return { start: roundedDown(Math.max(0, end - range), step), end, step, range, held: settings.end !== undefined };
 }
 
-/** The settings that hold `range` seconds up to `end`, moved back where they would take in unfinished rows. */
+/** The settings that hold `range` seconds up to `end`, moved back where they would take in unfinished seconds. */
 export function holding(clock: Clock, range: number, end: number): { range: number; end: number } {
   const length = Math.min(Math.max(Math.round(range), shortestRange), longestRange);
-  const step = stepOf(length);
-  return {
-    range: length,
-    end: Math.min(Math.max(Math.ceil(end), length), Math.floor(finishedOf(clock) / step) * step),
-  };
+  return { range: length, end: Math.min(Math.max(Math.ceil(end), length), finishedOf(clock)) };
 }
 
 /** Scales the period about the time `centre`. */
@@ -105,6 +103,21 @@ export function refreshMs(period: Period, status: Status): number {
   return isFinal ? 60_000 : Math.min(period.step * 1000, 30_000);
 }
 
+/** The API's rows are whole even where they reach past `end`, so the last one is asked for by itself. */
+export async function getSteps(
+  route: "paths" | "flows",
+  filters: Parameters,
+  { start, end, step }: Pick<Period, "start" | "end" | "step">,
+  cancel: AbortSignal,
+): Promise<Page> {
+  const cut = Math.max(start, roundedDown(end, step));
+  const parts = [
+    { start, end: cut, step },
+    { start: cut, end, step: "all" },
+  ].filter((part) => part.start < part.end);
+  return joinPages(await Promise.all(parts.map((part) => getRows(route, { ...filters, ...part }, cancel))));
+}
+
 /** Seconds expire before minutes, and minutes before hours. Gives the answer in the finest rows that are still kept. */
 export async function inKeptSteps<Answer extends { unavailable: string[] }>(
   period: Period,
@@ -112,9 +125,9 @@ export async function inKeptSteps<Answer extends { unavailable: string[] }>(
 ): Promise<Answer & { period: Period }> {
   const hasExpired = ({ unavailable }: Answer) => unavailable.some((part) => part.includes("have expired"));
   const finest = await load(period);
-  for (const step of hasExpired(finest) ? [60, 3600] : []) {
-    if (step <= period.step) continue;
-    const coarser = inSteps(period, step);
+  for (const unit of hasExpired(finest) ? [60, 3600] : []) {
+    const coarser = inUnits(period, unit);
+    if (coarser.step === period.step && coarser.end === period.end) continue;
     const answer = await load(coarser);
     if (!hasExpired(answer)) return { ...answer, period: coarser };
   }

@@ -1,5 +1,5 @@
 // One line for each of the worst flows, whose rows may be of several segments.
-import type { Row } from "./api";
+import { type Page, type Parameters, type Row, get, joinPages } from "./api";
 import { flowName } from "./flows";
 
 export const flowKey = ({ flow, src_site, dst_site }: Row): string =>
@@ -17,4 +17,46 @@ export function worstOfEachFlow(rows: Row[], byLoss: boolean): Row[] {
     if (!known || (byLoss && saysMore(row, known))) worst.set(flowKey(row), row);
   }
   return byLoss ? [...worst.values()].sort((a, b) => b.lost - a.lost) : [...worst.values()];
+}
+
+/** The flows that match `common` and any one of `choices`, on `carrier` if that is given. */
+export interface Search {
+  common: Parameters;
+  choices: Parameters[];
+  carrier?: string;
+}
+
+export const mostRanked = 20_000;
+
+/** As the API ranks them. */
+function badnessOf({ lost, one_in, estimated, delay_us, variation_us }: Row, order: Parameters[string]): number {
+  if (order === "loss") return estimated?.lost ?? lost * one_in;
+  return (order === "delay" ? delay_us : variation_us)?.max ?? -Number.MAX_VALUE;
+}
+
+/** The API has no filter for a carrier, so it is asked for more until the others' flows no longer crowd the list. */
+async function worstOn(
+  carrier: string | undefined,
+  question: Parameters,
+  wanted: number,
+  cancel: AbortSignal,
+): Promise<Page> {
+  for (let limit = wanted; ; limit = Math.min(8 * limit, mostRanked)) {
+    const page = await get<Page>("flows", { ...question, limit }, cancel);
+    const rows = page.rows.filter((row) => !carrier || row.carrier === carrier);
+    if (rows.length >= wanted || page.rows.length < limit) return { ...page, rows };
+    if (limit === mostRanked)
+      return { ...page, rows, unavailable: [...page.unavailable, `flows beyond all carriers' worst ${limit}`] };
+  }
+}
+
+export async function getWorst(
+  { common, choices, carrier }: Search,
+  limit: number,
+  cancel: AbortSignal,
+): Promise<Page> {
+  const ask = (choice: Parameters) => worstOn(carrier, { ...choice, ...common }, limit, cancel);
+  const page = joinPages(await Promise.all(choices.map(ask)));
+  if (choices.length > 1) page.rows.sort((a, b) => badnessOf(b, common.order) - badnessOf(a, common.order));
+  return { ...page, rows: page.rows.slice(0, limit) };
 }

@@ -65,9 +65,9 @@ function joinAlike(levels: Level[]): Level[] {
 const standsOut = ({ lost, samples }: Level) =>
   lost >= leastLosses && logLikelihood(lost, samples) - logLikelihood(lost, samples, notableLoss) > priceOfCut;
 
-/** `entry` is in order of time. */
+/** `entry` is in order of time, and has no pending packet. */
 export function spellsIn(entry: Row[]): Spell[] {
-  const rows = entry.filter((row) => decided(row) > 0 && row.pending === 0);
+  const rows = entry.filter((row) => decided(row) > 0);
   if (!rows.some((row) => row.lost > notableLoss * decided(row))) return [];
   const lossy = levelsOf(rows).filter((level) => shareOf(level) > notableLoss);
   return joinAlike(lossy)

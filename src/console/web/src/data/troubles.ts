@@ -76,7 +76,7 @@ function delayText(holdups: Holdup[]): string {
   return `Not final since ${since}: ${some(pairs, 3)}.`;
 }
 
-function collectorTroubles({ collectors, problems }: Status): Trouble[] {
+function collectorTroubles({ collectors, problems, answered_by }: Status): Trouble[] {
   const dead = collectors.filter((collector) => !collector.reachable);
   const echoes = (problem: string, name: string) =>
     problem.split(/[ :]/, 4).slice(1).join(" ") === `cannot reach ${name}`;
@@ -85,7 +85,7 @@ function collectorTroubles({ collectors, problems }: Status): Trouble[] {
   const others = problems.filter((problem) => !dead.some(({ name }) => echoes(problem, name)));
   const behind = collectors.filter((one) => one.reachable && (!one.ready || one.shards_catching_up > 0));
   const troubles = dead.map(({ name }) => ({
-    cause: `Collector ${name} cannot be reached`,
+    cause: `Collector ${name} cannot be reached from ${answered_by}`,
     details: [],
     effect: spare,
     remedy: `Start it, or mend its network. If its disk is lost, start it on an empty folder. If the machine is gone for good: \`sojourn replace-collector ${name} NEW=HOST:PORT\``,
@@ -118,7 +118,9 @@ const isAway = ({ state }: ProbeStatus) => state === "silent" || state === "neve
 function awayTrouble(away: ProbeStatus[], whole: string | false, holdups: Holdup[]): Trouble {
   const names = new Set(namesOf(away));
   const silences = away.flatMap((probe) => probe.silent_seconds ?? []);
-  const how = silences.length === 0 ? "never been heard" : `been silent for ${lengthText(Math.min(...silences))}`;
+  const lengths = distinct([Math.min(...silences), Math.max(...silences)].map(lengthText)).join(" to ");
+  const silent = `been silent for ${lengths}${silences.length < away.length ? ", or never been heard" : ""}`;
+  const how = silences.length === 0 ? "never been heard" : silent;
   const check = whole
     ? `Check the way from ${whole} to the collectors, and that the probes run.`
     : "Check that it runs and reaches a collector: `sojourn doctor` on its machine tells.";
@@ -128,7 +130,7 @@ function awayTrouble(away: ProbeStatus[], whole: string | false, holdups: Holdup
       : `${some([...names])} ${away.length > 1 ? "have" : "has"} ${how}`,
     details: whole ? [some([...names])] : [],
     effect: delayText(holdups.filter((holdup) => holdup.waiting_for.some((name) => names.has(name)))),
-    remedy: `${check} A probe that is only cut off keeps its records for 6 hours, and nothing is lost. For one that is gone for good: \`sojourn retire ${away[0]?.name}\``,
+    remedy: `${check} A probe that is only cut off keeps its records for 6 hours, and nothing is lost. For one that is gone for good: \`sojourn retire ${away.length > 1 ? "NAME" : away[0]?.name}\``,
   };
 }
 

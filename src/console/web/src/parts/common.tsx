@@ -73,7 +73,7 @@ export function Advice({ text }: { text: string }) {
 export function Caveats({ live }: { live: Live<{ unavailable?: string[] }> }) {
   if (live.error instanceof Refusal) return <p class="notice">{live.error.message}</p>;
   if (live.error) {
-    const age = live.received ? `Stale since ${clockTime(live.received / 1000)} UTC` : "No answer";
+    const age = live.received ? `Stale since ${clockTime(live.received)} UTC` : "No answer";
     return <p class="notice">{`${age}: ${live.error.message}. Trying again.`}</p>;
   }
   const unavailable = live.data?.unavailable ?? [];

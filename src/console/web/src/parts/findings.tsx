@@ -1,5 +1,6 @@
 // A path's headlines: each spell of loss by itself, with the API's figures for exactly that spell.
-import { type Parameters, type Row, getRows, urlOf } from "../data/api";
+import { holdupsOn } from "../data/absence";
+import { type Direction, type Parameters, type Row, getRows, urlOf } from "../data/api";
 import {
   carriersOf,
   clockTime,
@@ -10,7 +11,7 @@ import {
   shareText,
   spanText,
 } from "../data/figures";
-import { type Period, around, holding, stepOf } from "../data/period";
+import { type Clock, type Period, around, finishedOf, getSteps, holding, roundedDown, stepOf } from "../data/period";
 import { type ViewProps, linkTo, linkWith } from "../data/place";
 import { type Spell, spellsIn } from "../data/spells";
 
@@ -50,27 +51,58 @@ function spellsOf(rows: Row[]): Spell[] {
   return [...staged, ...unexplained];
 }
 
+/** Where the final seconds of a direction's rows may end: for all of them, and for those that are held up. */
+const finalEndsOf = (clock: Clock, { src_site, dst_site }: Direction, end: number) =>
+  [finishedOf(clock), ...holdupsOn(clock.status, end, src_site, dst_site).map(({ since }) => since)].filter(
+    (time) => time < end,
+  );
+
+/** A row with a pending packet, or none because its sum is held up, gives way to one of the seconds that are final. */
+async function decidedRows(rows: Row[], filters: Parameters, step: number, ends: number[], cancel: AbortSignal) {
+  const parts = ends.map((end) => getSteps("paths", filters, { start: roundedDown(end, step), end, step }, cancel));
+  const all = [rows, ...(await Promise.all(parts)).map((page) => page.rows)].flat();
+  const decided = all.filter((row) => row.pending === 0).sort((a, b) => a.time - b.time || a.seconds - b.seconds);
+  // The longest of those that begin together.
+  return [...new Map(decided.map((row) => [JSON.stringify([row.time, row.segment, row.from]), row])).values()];
+}
+
 /** An hour's row would show a short outage as an hour of mild loss, so a spell is sought again in finer rows. */
-async function sharpened(spell: Spell, period: Period, cancel: AbortSignal): Promise<Spell[]> {
+async function sharpened(spell: Spell, period: Period, ends: number[], cancel: AbortSignal): Promise<Spell[]> {
   const coarse = spell.first.seconds;
   const [start, end] = [Math.max(spell.start - coarse, period.start), Math.min(spell.end + coarse, period.end)];
   const step = stepOf(end - start);
   if (step >= coarse) return [spell];
-  const { rows, unavailable } = await getRows("paths", { ...filtersOf(spell), start, end, step }, cancel);
-  const finer = unavailable.length === 0 ? spellsIn(rows).sort(worstFirst) : [];
+  const page = await getSteps("paths", filtersOf(spell), { start: roundedDown(start, step), end, step }, cancel);
+  const inside = ends.filter((time) => start < time && time < end);
+  const rows = await decidedRows(page.rows, filtersOf(spell), step, inside, cancel);
+  // Seconds that have no final rows yet hide none of the others.
+  const isWhole = page.unavailable.every((part) => /^some (provisional rows|seconds of)/.test(part));
+  const finer = isWhole ? spellsIn(rows).sort(worstFirst) : [];
   if (finer.length === 0) return [spell];
-  const sharpest = await Promise.all(finer.slice(0, mostSharpened).map((part) => sharpened(part, period, cancel)));
+  const sharpest = await Promise.all(
+    finer.slice(0, mostSharpened).map((part) => sharpened(part, period, ends, cancel)),
+  );
   return [...sharpest.flat(), ...finer.slice(mostSharpened)];
 }
 
-/** `rows` are of one direction. */
-export async function findingsIn(rows: Row[], period: Period, most: number, cancel: AbortSignal): Promise<Findings> {
+/** `both` are the period's rows in either direction. */
+export async function findingsIn(
+  both: Row[],
+  direction: Direction,
+  clock: Clock,
+  period: Period,
+  most: number,
+  cancel: AbortSignal,
+): Promise<Findings> {
+  const ends = finalEndsOf(clock, direction, period.end).filter((time) => time > period.start);
+  const own = both.filter((row) => row.src_site === direction.src_site);
+  const rows = await decidedRows(own, direction, period.step, ends, cancel);
   const margin = Math.max(3 * period.step, period.range / 10);
   const isCutAtEnd = (spell: Spell) => spell.closesRows && spell.end > period.end - margin;
   const isGoingOn = (spell: Spell) => Number(!period.held && isCutAtEnd(spell));
   const urgentFirst = (a: Spell, b: Spell) => isGoingOn(b) - isGoingOn(a) || worstFirst(a, b);
   const rough = spellsOf(rows).sort(urgentFirst);
-  const sharp = await Promise.all(rough.slice(0, most).map((spell) => sharpened(spell, period, cancel)));
+  const sharp = await Promise.all(rough.slice(0, most).map((spell) => sharpened(spell, period, ends, cancel)));
   const spells = [...sharp.flat().sort(urgentFirst), ...rough.slice(most)];
   const find = async (spell: Spell) => {
     const sums = await getRows("paths", { ...filtersOf(spell), step: "all" }, cancel);

@@ -76,6 +76,8 @@ function Evidence({ incident }: { incident: Incident }) {
           href={linkTo("flows", {
             ...extent,
             from,
+            site: (!extent.src_site && !extent.dst_site && incident.site) || undefined,
+            carrier: (!from && carrier) || undefined,
             order: kind === "delay" ? kind : undefined,
             range: end - start,
             end,

@@ -83,8 +83,11 @@ function Picker({ view, onDone }: { view: ViewProps; onDone: () => void }) {
   );
 }
 
-/** `shown` is the period that the figures on screen cover, where that is known. */
-export function TimeBar({ view, shown = view.period }: { view: ViewProps; shown?: { start: number; end: number } }) {
+/** `shown` is the period that the figures on screen cover, where that is known, or words for it. */
+export function TimeBar({
+  view,
+  shown = view.period,
+}: { view: ViewProps; shown?: { start: number; end: number } | string }) {
   const { place, period } = view;
   const { range, start, end, held } = period;
   const [picking, setPicking] = useState(false);
@@ -121,7 +124,7 @@ export function TimeBar({ view, shown = view.period }: { view: ViewProps; shown?
           ))}
         </select>
         <button id="period" type="button" class="button" aria-expanded={picking} onClick={() => setPicking(!picking)}>
-          {spanText(shown)} ▾
+          {typeof shown === "string" ? shown : spanText(shown)} ▾
         </button>
         <a
           id="hold"

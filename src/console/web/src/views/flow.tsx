@@ -1,10 +1,10 @@
 // One flow: its loss and delay in each segment, and its history in one of them.
-import { type AbsenceAt, absenceOf, notKnown, notYet } from "../data/absence";
+import { type AbsenceAt, absenceOf, blindAmong, notKnown, notYet } from "../data/absence";
 import { type Row, getRows, joinPages, segments } from "../data/api";
 import { entryName, groupBy, segmentNames, some, words } from "../data/figures";
 import { dscpName, flowName } from "../data/flows";
 import { useLive } from "../data/live";
-import { inKeptSteps, refreshMs, sameTime } from "../data/period";
+import { getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type ViewProps, linkTo, linkWith, pick } from "../data/place";
 import { Card, Caveats, Choice, noAnswer } from "../parts/common";
 import { Entry } from "../parts/entry";
@@ -12,18 +12,13 @@ import { Degraded, Holdups, Unknowns } from "../parts/reasons";
 import { TimeBar } from "../parts/time_bar";
 import { Timeline } from "../parts/timeline";
 
-/** The path rows in which the entry probe says that it was blind, so that a flow may have passed it with no row. */
-const blindAmong = (paths: Row[]) => paths.filter((row) => row.unknown_because.some(({ probe }) => probe === row.from));
-
 /** A flow has no row where its entry probe was blind or late, but the path's rows tell. */
 function absenceAmong(paths: Row[], otherwise: AbsenceAt, src?: string, dst?: string) {
   const [blind, late] = [blindAmong(paths), paths.filter((row) => row.waiting_for.includes(row.from))];
   return (start: number, end: number) => {
     const during = (rows: Row[]) => rows.find((row) => row.time < end && start < row.time + row.seconds);
     const [unseen, awaited] = [during(blind), during(late)];
-    const reasons = unseen?.unknown_because
-      .filter(({ probe }) => probe === unseen.from)
-      .map(({ reason }) => words(reason));
+    const reasons = unseen?.unknown_because.map(({ reason }) => words(reason));
     if (unseen) return notKnown(`${some(reasons ?? [])} at ${unseen.from}`);
     return awaited ? notYet(`waiting for ${awaited.from}`) : otherwise(end, src, dst);
   };
@@ -33,13 +28,13 @@ async function load(view: ViewProps, segment: string, cancel: AbortSignal) {
   const sites = pick(view.place.settings, ["src_site", "dst_site"]);
   // DSCP is left out because carriers remark it, so it may differ from segment to segment.
   const flow = { ...sites, ...pick(view.place.settings, ["src", "dst", "proto", "src_port", "dst_port"]) };
-  const { period, ...page } = await inKeptSteps(view.period, ({ start, end, step }) =>
-    getRows("flows", { ...flow, start, end, step, segment }, cancel),
+  const { period, ...page } = await inKeptSteps(view.period, (period) =>
+    getSteps("flows", { ...flow, segment }, period, cancel),
   );
   const { start, end, step } = period;
   const [sums, paths] = await Promise.all([
     getRows("flows", { ...flow, start, end, step: "all" }, cancel),
-    getRows("paths", { ...sites, start, end, step }, cancel),
+    getSteps("paths", sites, period, cancel),
   ]);
   const { unavailable } = joinPages([page, sums, paths]);
   const absenceIn = (gaps: string[], isOn: (path: Row) => boolean) =>
@@ -47,7 +42,7 @@ async function load(view: ViewProps, segment: string, cancel: AbortSignal) {
   const name = (row: Row) => `by ${entryName(row)}, ${dscpName(row.flow?.dscp ?? 0)}`;
   const tracks = groupBy(page.rows, name).map(([name, rows]) => {
     const absence = absenceIn(page.unavailable, (path) => path.segment === segment && path.from === rows[0]?.from);
-    return { name, rows, absenceAt: (time: number) => absence(time, time + step) };
+    return { name, rows, absenceAt: (time: number) => absence(time, Math.min(time + step, end)) };
   });
   const absences = segments.map((stage) => absenceIn(unavailable, (path) => path.segment === stage)(start, end).text);
   const isEntry = (path: Row) =>

@@ -1,13 +1,14 @@
 // The worst flows that match a filter.
 import { useState } from "preact/hooks";
-import { absenceOf, notKnown } from "../data/absence";
-import { type Page, type Parameters, type Row, get, getRows } from "../data/api";
+import { absenceOf, blindAmong, notKnown } from "../data/absence";
+import { type Page, type Parameters, type Row, getRows } from "../data/api";
 import { saveCsv } from "../data/csv";
 import {
   clockTime,
   count,
   counted,
   countsText,
+  distinct,
   entryName,
   isoTime,
   measureOf,
@@ -20,8 +21,8 @@ import { dscpName, flowFilters, flowName } from "../data/flows";
 import { useLive } from "../data/live";
 import { marksOf } from "../data/paths";
 import { type Period, inKeptSteps, refreshMs, sameTime } from "../data/period";
-import { type Settings, type ViewProps, linkTo, linkWith, pick } from "../data/place";
-import { flowKey, worstOfEachFlow } from "../data/ranking";
+import { type Settings, type ViewProps, linkTo, linkWith } from "../data/place";
+import { type Search, flowKey, getWorst, mostRanked, worstOfEachFlow } from "../data/ranking";
 import { Card, Caveats, Choice, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
 import { ListField, TextField, namesOf } from "../parts/fields";
 import { Holdups } from "../parts/reasons";
@@ -29,7 +30,6 @@ import { type Columns, Table } from "../parts/table";
 import { TimeBar } from "../parts/time_bar";
 
 const mostShown = 100;
-const mostExported = 20_000;
 
 function Filters({ place, network }: ViewProps) {
   const sites = namesOf(network.sites);
@@ -47,26 +47,29 @@ function Filters({ place, network }: ViewProps) {
   );
 }
 
-function questionOf(settings: Settings, { start, end }: Period): Parameters {
-  const { segment = "any", order = "loss" } = settings;
-  const where = {
-    ...pick(settings, ["src_site", "dst_site", "from"]),
-    segment: segment === "any" ? undefined : segment,
+/** `site`, which is at either end, and `carrier` come from an incident's link. */
+function searchOf(settings: Settings, { start, end }: Period): Search {
+  const { segment = "any", order = "loss", src_site, dst_site, from, site, carrier } = settings;
+  const ends = site
+    ? [
+        { src_site: site, dst_site },
+        { src_site, dst_site: site },
+      ].filter((one) => (!src_site || one.src_site === src_site) && (!dst_site || one.dst_site === dst_site))
+    : [{ src_site, dst_site }];
+  return {
+    common: { from, segment: segment === "any" ? undefined : segment, start, end, step: "all", order },
+    choices: flowFilters(settings).flatMap((flow) => ends.map((sites) => ({ ...flow, ...sites }))),
+    carrier,
   };
-  return { ...flowFilters(settings), ...where, start, end, step: "all", order };
 }
 
 /** A search in one segment would miss that the same flows lose more in another. */
-async function worseElsewhere(question: Parameters, rows: Row[], cancel: AbortSignal): Promise<Row | undefined> {
-  if (
-    !question.segment ||
-    question.order !== "loss" ||
-    !["host", "src", "port", "proto", "dscp", "watch"].some((name) => question[name])
-  )
-    return;
-  const all = await get<Page>("flows", { ...question, segment: undefined, from: undefined, limit: 8 }, cancel);
+async function worseElsewhere({ common, choices }: Search, rows: Row[], cancel: AbortSignal): Promise<Row | undefined> {
+  const isForFlows = ["host", "src", "port", "proto", "dscp", "watch"].some((name) => choices[0]?.[name]);
+  if (!common.segment || common.order !== "loss" || !isForFlows) return;
+  const all = await getWorst({ common: { ...common, segment: undefined, from: undefined }, choices }, 8, cancel);
   const [worst] = worstOfEachFlow(all.rows, true);
-  return worst && worst.segment !== question.segment && worst.lost > (rows[0]?.lost ?? 0) ? worst : undefined;
+  return worst && worst.segment !== common.segment && worst.lost > (rows[0]?.lost ?? 0) ? worst : undefined;
 }
 
 /** Why nothing matches. An entry probe that was blind has no flow rows, but says so in its path's. */
@@ -76,8 +79,7 @@ async function whyNone(view: ViewProps, question: Parameters, page: Page, cancel
   if (absence.kind === "none") {
     const { segment, from, start, end, step } = question;
     const paths = await getRows("paths", { src_site, dst_site, segment, from, start, end, step }, cancel);
-    const blindRows = paths.rows.filter((row) => row.unknown_because.some(({ probe }) => probe === row.from));
-    const blind = [...new Set(blindRows.map((row) => row.from))];
+    const blind = distinct(blindAmong(paths.rows).map((row) => row.from));
     if (blind.length > 0)
       absence = notKnown(`${some(blind)} ${blind.length > 1 ? "were" : "was"} blind for some of this time`);
     else if (segment === "wan" && paths.unseen?.length)
@@ -93,32 +95,32 @@ async function load(view: ViewProps, cancel: AbortSignal) {
   const { settings } = view.place;
   const isAny = (settings.segment ?? "any") === "any";
   const page = await inKeptSteps(view.period, (period) =>
-    get<Page>("flows", { ...questionOf(settings, period), limit: mostShown * (isAny ? 4 : 1) }, cancel),
+    getWorst(searchOf(settings, period), mostShown * (isAny ? 4 : 1), cancel),
   );
-  const question = questionOf(settings, page.period);
-  const rows = isAny ? worstOfEachFlow(page.rows, question.order === "loss") : page.rows;
-  const empty = rows.length === 0 ? await whyNone(view, question, page, cancel) : "";
+  const search = searchOf(settings, page.period);
+  const rows = isAny ? worstOfEachFlow(page.rows, search.common.order === "loss") : page.rows;
+  const empty = rows.length === 0 ? await whyNone(view, search.common, page, cancel) : "";
   return {
     ...page,
     rows: rows.slice(0, mostShown),
-    question,
+    search,
     empty,
-    elsewhere: await worseElsewhere(question, rows, cancel),
+    elsewhere: await worseElsewhere(search, rows, cancel),
   };
 }
 
-function Export({ question }: { question: Parameters }) {
+function Export({ search }: { search: Search }) {
   const [progress, setProgress] = useState("");
   const save = async () => {
     setProgress("Fetching…");
     const { signal } = new AbortController();
-    const { rows, unavailable } = await get<Page>("flows", { ...question, limit: mostExported }, signal);
+    const { rows, unavailable } = await getWorst(search, mostRanked, signal);
     const gaps = unavailable.length > 0 ? { not_covered: unavailable.join("; ") } : {};
     saveCsv(
-      `flows-${isoTime(Number(question.start)).replaceAll(":", "")}.csv`,
+      `flows-${isoTime(Number(search.common.start)).replaceAll(":", "")}.csv`,
       rows.map((row) => ({ ...row, ...gaps })),
     );
-    setProgress(`Saved ${rows.length === mostExported ? "only the worst " : ""}${counted(rows.length, "row")}.`);
+    setProgress(`Saved ${rows.length === mostRanked ? "only the worst " : ""}${counted(rows.length, "row")}.`);
   };
   return (
     <>
@@ -136,11 +138,9 @@ function Export({ question }: { question: Parameters }) {
 }
 
 /** The API ranks by packets lost, or by the maximum. That figure comes first, so that a phone shows it too. */
-const rankedColumns: Record<string, string> = {
-  loss: "Samples lost",
-  delay: "Most delay",
-  variation: "Most variation",
-};
+const rankedColumns = new Map(
+  Object.entries({ loss: "Samples lost", delay: "Most delay", variation: "Most variation" }),
+);
 
 function columnsOf(view: ViewProps, order: string, { start, end }: Period): Columns<Row> {
   const pathOf = ({ src_site, dst_site, segment }: Row) => ({ src_site, dst_site, segment, ...sameTime(view.period) });
@@ -148,7 +148,7 @@ function columnsOf(view: ViewProps, order: string, { start, end }: Period): Colu
     order === "loss"
       ? { "Samples lost": (row) => count(row.lost) }
       : {
-          [rankedColumns[order] ?? ""]: (row) => (
+          [rankedColumns.get(order) ?? ""]: (row) => (
             <Time of={measureOf(order === "delay" ? row.delay_us : row.variation_us, "max")} />
           ),
         };
@@ -182,9 +182,9 @@ function columnsOf(view: ViewProps, order: string, { start, end }: Period): Colu
 
 export function FlowsView(view: ViewProps) {
   const { place, period, status } = view;
-  const { segment = "any", order = "loss", src_site, dst_site } = place.settings;
+  const { segment = "any", order = "loss", src_site, dst_site, site, carrier } = place.settings;
   const live = useLive(JSON.stringify(place.settings), 3 * refreshMs(period, status), (cancel) => load(view, cancel));
-  const { rows = [], elsewhere, question } = live.data ?? {};
+  const { rows = [], elsewhere, search } = live.data ?? {};
   return (
     <>
       <div class="toolbar">
@@ -198,25 +198,31 @@ export function FlowsView(view: ViewProps) {
         <span class="quiet">in segment</span>
         <Choice place={place} name="segment" chosen={segment} options={{ any: "Any", ...segmentNames }} />
       </div>
+      {(site || carrier) && (
+        <p id="extent" class="quiet">
+          {`Only ${[carrier && `on ${carrier}`, site && `to and from ${site}`].filter(Boolean).join(", ")}. `}
+          <a href={linkWith(place, { site: undefined, carrier: undefined })}>Show the others too</a>
+        </p>
+      )}
       <Caveats live={live} />
       <Holdups view={view} sites={[src_site, dst_site]} />
       {elsewhere?.flow && (
         <p class="finding">
           <b>{`More is lost in ${segmentNames[elsewhere.segment]}`}</b>
           {`: ${flowName(elsewhere.flow)} lost ${shareText(elsewhere)} (${countsText(elsewhere)}) there. `}
-          <a href={linkWith(place, { segment: elsewhere.segment, from: undefined })}>Show it</a>
+          <a href={linkWith(place, { segment: elsewhere.segment, from: undefined, carrier: undefined })}>Show it</a>
         </p>
       )}
       <Card
         id="flows"
-        title={`Worst first, by ${rankedColumns[order]?.toLowerCase() ?? order}`}
-        note={question && rows.length > 0 && <Export question={question} />}
+        title={`Worst first, by ${rankedColumns.get(order)?.toLowerCase() ?? order}`}
+        note={search && rows.length > 0 && <Export search={search} />}
       >
         <Table
           items={rows}
           keyOf={(row) => `${flowKey(row)} ${entryName(row)} ${row.flow?.dscp} ${row.seconds === 1 && row.time}`}
           columns={columnsOf(view, order, live.data?.period ?? period)}
-          sortedBy={rankedColumns[order]}
+          sortedBy={rankedColumns.get(order)}
           empty={live.data?.empty ?? noAnswer(live)}
         />
         {rows.length === mostShown && (

@@ -1,9 +1,9 @@
 // One pair of sites: which stage and carrier lost or delayed packets, in which direction, and when.
 import { type AbsenceAt, absenceOf } from "../data/absence";
-import { type Row, type Segment, getRows, joinPages, segments } from "../data/api";
+import { type Direction, type Page, type Row, type Segment, getRows, joinPages, segments } from "../data/api";
 import { entryName, groupBy, segmentNames } from "../data/figures";
 import { useLive } from "../data/live";
-import { type Period, inKeptSteps, refreshMs, sameTime } from "../data/period";
+import { type Period, getSteps, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type ViewProps, linkTo } from "../data/place";
 import { Card, Caveats, Choice, noAnswer } from "../parts/common";
 import { Entry } from "../parts/entry";
@@ -40,20 +40,20 @@ function Route(props: { src: string; dst: string; sums: Row[]; absence: string; 
 }
 
 async function load(view: ViewProps, src: string, dst: string, cancel: AbortSignal) {
-  const bothWays = async ({ start, end }: Period, step: number | "all") => {
-    const ask = (src_site: string, dst_site: string) =>
-      getRows("paths", { src_site, dst_site, start, end, step }, cancel);
-    return joinPages(await Promise.all([ask(src, dst), ask(dst, src)]));
-  };
-  const { period, ...page } = await inKeptSteps(view.period, (period) => bothWays(period, period.step));
-  const findings = (site: string, most: number) =>
-    findingsIn(
-      page.rows.filter((row) => row.src_site === site),
-      period,
-      most,
-      cancel,
-    );
-  const [sums, there, back] = await Promise.all([bothWays(period, "all"), findings(src, 3), findings(dst, 1)]);
+  const outward = { src_site: src, dst_site: dst };
+  const inward = { src_site: dst, dst_site: src };
+  const bothWays = async (ask: (direction: Direction) => Promise<Page>) =>
+    joinPages(await Promise.all([outward, inward].map(ask)));
+  const { period, ...page } = await inKeptSteps(view.period, (period) =>
+    bothWays((direction) => getSteps("paths", direction, period, cancel)),
+  );
+  const { start, end } = period;
+  const findings = (direction: Direction, most: number) => findingsIn(page.rows, direction, view, period, most, cancel);
+  const [sums, there, back] = await Promise.all([
+    bothWays((direction) => getRows("paths", { ...direction, start, end, step: "all" }, cancel)),
+    findings(outward, 3),
+    findings(inward, 1),
+  ]);
   const { unavailable } = joinPages([page, sums]);
   const absenceAt = absenceOf(view, page.unavailable);
   const tracks = new Map(
@@ -63,7 +63,7 @@ async function load(view: ViewProps, src: string, dst: string, cancel: AbortSign
   return { period, rows: page.rows, sums: sums.rows, unseen: sums.unseen, there, back, unavailable, tracks, absence };
 }
 
-function tracksOf(rows: Row[], segment: Segment, { step }: Period, absenceAt: AbsenceAt): Track[] {
+function tracksOf(rows: Row[], segment: Segment, { step, end }: Period, absenceAt: AbsenceAt): Track[] {
   const name = (row: Row) => `${row.src_site} → ${row.dst_site} by ${entryName(row)}`;
   return groupBy(
     rows.filter((row) => row.segment === segment),
@@ -71,7 +71,7 @@ function tracksOf(rows: Row[], segment: Segment, { step }: Period, absenceAt: Ab
   ).map(([name, rows]) => ({
     name,
     rows,
-    absenceAt: (time) => absenceAt(time + step, rows[0]?.src_site, rows[0]?.dst_site),
+    absenceAt: (time) => absenceAt(Math.min(time + step, end), rows[0]?.src_site, rows[0]?.dst_site),
   }));
 }
 

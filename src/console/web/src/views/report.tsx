@@ -1,6 +1,6 @@
 // The SLA report for a period: one for each carrier, which shows nothing of the others, and one for all.
 import { type Parameters, urlOf } from "../data/api";
-import { byName, distinct, segmentNames } from "../data/figures";
+import { byName, distinct, lengthText, segmentNames } from "../data/figures";
 import { type ViewProps, pick } from "../data/place";
 import { Card, Choice } from "../parts/common";
 import { ListField, TextField, namesOf } from "../parts/fields";
@@ -34,7 +34,7 @@ export function ReportView(view: ViewProps) {
       <div class="toolbar">
         <h1>SLA report</h1>
         <Choice place={place} name="segment" chosen={segment} options={segmentNames} />
-        <TimeBar view={view} />
+        <TimeBar view={view} shown={period.held ? period : `The last ${lengthText(period.range)}`} />
       </div>
       <div class="filters few">
         <ListField place={place} name="src_site" label="From site" options={namesOf(network.sites)} />
