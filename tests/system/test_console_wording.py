@@ -15,8 +15,8 @@ WHOLE = {"range": 60, "end": START + 60}
 
 
 def story():
-    """From 10 s to 14 s Blue drops a quarter to and from north, while Red drops half from ops to west. Blue does so again
-    from 50 s to 54 s."""
+    """From 10 s to 14 s Blue drops a quarter to and from north, while Red drops half from ops to west. Blue does so
+    again from 50 s to 54 s."""
     world = World({site: "h1 h2" for site in ("north", "ops", "west")}, wait_ms=500)
     for tap in world.taps.values():
         tap.clock += '\ncarrier = "%s"' % ("Blue" if tap.name.endswith("1") else "Red")
