@@ -98,5 +98,34 @@ TEST(RemovedProbe, DeliversWhatItCapturedWhileListedAndNothingLater) {
   EXPECT_THAT(receipt->error().message, testing::HasSubstr("does not have this probe"));
 }
 
+TEST(MovedSubnet, MakesNoLossBetweenProbesThatHaveNotHeardOfIt) {
+  Rig rig(1, 3, 4);
+  for (auto& [name, probe] : rig.probes) probe.network_version = 1;
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  const Second begin = rig.now() - 2;
+  std::string text = network_text(4);
+  const std::string prefix = "\"10.2.0.0/16\"";
+  text.replace(text.find(prefix), prefix.size(), prefix + ", \"10.1.7.0/24\"");
+  ASSERT_TRUE(rig.order(order::Apply{"moved.toml", text}));
+  const Second moved = rig.servers["c1"].collector->directory()->revisions.back().in_force_from;
+  rig.world.run_for(20s);
+  EXPECT_EQ(rig.fault_in("c1", begin, moved - 3), "");
+  const std::vector<results::Row> rows = rig.paths("c1", moved, moved + 10).rows;
+  EXPECT_EQ(rows.size(), 12U * 10);
+  uint64_t lost_elsewhere = 0;
+  for (const results::Row& row : rows) {
+    const auto is_changed = [](const std::string& site) { return site == "s1" || site == "s2"; };
+    if (is_changed(row.src_site) || is_changed(row.dst_site)) {
+      EXPECT_EQ(row.lost, 0U);
+      EXPECT_THAT(row.unknown_because, testing::Contains(match::Cause{Reason::settings_differ, row.src_site + "-h"}));
+    } else {
+      EXPECT_THAT(row.unknown_because, testing::IsEmpty());
+      lost_elsewhere += row.lost;
+    }
+  }
+  EXPECT_GT(lost_elsewhere, 0U);
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

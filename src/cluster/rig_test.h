@@ -32,6 +32,7 @@ class Rig {
     Nanos started{};    ///< When its run began, if that was before it was first heard.
     bool live = false;  ///< It makes a batch as each slot ends.
     bool cut = false;
+    uint64_t network_version = 0;
     Nanos axis_error = 25us;
     Slot lag = 0;  ///< It holds each report back for this many slots.
     std::map<std::pair<Slot, uint64_t>, std::pair<batch::Report, Nanos>> unacknowledged;  ///< With when to send it.

@@ -31,6 +31,7 @@ struct SiteInput {
   std::vector<Holdings> holdings;            // For each of them.
   std::vector<SlotRange> terms;              // Likewise.
   clock::SiteMemo memo;
+  std::vector<Superseded> superseded;
 
   [[nodiscard]] StageSet stages(batch::Direction direction) const {
     StageSet stages = 0;
@@ -264,6 +265,12 @@ void Matcher::expect(config::ProbeId probe, SlotRange term) {
   if (const auto [site, position] = state_->seat(probe); site != nullptr) site->terms[position] = term;
 }
 
+void Matcher::supersede(uint64_t version, Slot from, std::span<const config::SiteId> sites) {
+  for (const config::SiteId id : sites) {
+    if (SiteInput* site = state_->site(id)) site->superseded.push_back({version, from});
+  }
+}
+
 void Matcher::forget(SlotRange slots) {
   if (slots.empty()) return;
   for (auto& [id, site] : state_->sites) {
@@ -280,9 +287,11 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
   const std::array sites{state_->site(lane.low), state_->site(lane.high)};
   if (sites[0] == nullptr || sites[1] == nullptr || lane.low >= lane.high) return judgement;
   const NodeSet absent = absent_probes(lane, sites, second);
+  std::vector<Superseded> superseded = sites[0]->superseded;
+  std::ranges::copy(sites[1]->superseded, std::back_inserter(superseded));
   // In a large network most lanes have no slice at all.
-  const bool is_idle = !state_->lanes.contains(key_of(lane)) && absent == 0 && run_one_file(sites, second) &&
-                       have_reported(network, *sites[0], *sites[1], second);
+  const bool is_idle = !state_->lanes.contains(key_of(lane)) && absent == 0 && superseded.empty() &&
+                       run_one_file(sites, second) && have_reported(network, *sites[0], *sites[1], second);
   for (int direction = 0; direction < 2; ++direction) {
     Verdict& verdict = judgement.verdicts[direction];
     verdict = {second, sites[direction]->site->name, sites[1 - direction]->site->name,
@@ -300,7 +309,8 @@ Judgement Matcher::judge(config::Lane lane, Second second, SegmentSet wanted, Un
   OpenSecond open = input->resume(second, state_->revisions);
   WitnessMemo witnesses;
   for (int direction = 0; direction < 2; ++direction) {
-    const Route route = route_of(network, *sites[direction], *sites[1 - direction], *input);
+    Route route = route_of(network, *sites[direction], *sites[1 - direction], *input);
+    route.superseded = superseded;
     FlowIndex flows(*route.track, judgement.verdicts[direction].flows);
     for (SegmentVerdict& verdict : judgement.verdicts[direction].segments) {
       const Segment segment = verdict.segment;

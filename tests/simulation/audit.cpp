@@ -55,14 +55,14 @@ std::vector<Row> with_gaps_alike(std::vector<Row> rows) {
 }
 
 /// What collectors may have taken for the probe's term when they judged `second`. Its first gap may not have reached
-/// them, and an ending holds only until they hear the next run.
-std::vector<SlotRange> terms_of(const Receipts::Account& account, Second second) {
+/// them, and an ending holds only while no probe reports.
+std::vector<SlotRange> terms_of(const Receipts& receipts, const Receipts::Account& account, Second second) {
   const SlotRange own{first_slot_of(second), first_slot_of(second + 1)};
   const Slot first = account.acknowledged.empty() ? latest_slot : account.acknowledged.hull().begin;
   std::vector<SlotRange> terms{{first, latest_slot}};
   if (first > own.begin) terms.push_back({std::min(first, account.opened_at), latest_slot});
   for (const auto& [incarnation, slots] : account.endings) {
-    if (RangeSet(slots).overlaps(own)) terms.push_back({first, slots.begin});
+    if (RangeSet(slots).overlaps(own) && receipts.may_be_the_end(slots)) terms.push_back({first, slots.begin});
   }
   return terms;
 }
@@ -70,7 +70,8 @@ std::vector<SlotRange> terms_of(const Receipts::Account& account, Second second)
 /// What the rows must be under one version of the network file.
 class Reference {
  public:
-  Reference(Stage& stage, config::NetworkPtr network) : network_(std::move(network)), matcher_(network_) {
+  Reference(Stage& stage, config::NetworkPtr network)
+      : receipts_(stage.receipts), network_(std::move(network)), matcher_(network_) {
     for (const config::Probe& probe : network_->probes) {
       const Receipts::Account& account = stage.receipts.of(probe.id);
       for (const auto& [slot, batch] : account.offered) {
@@ -98,7 +99,7 @@ class Reference {
   void add_choices(config::Lane lane, Second second, std::span<const config::ProbeId> probes,
                    std::vector<Groups>& choices) {
     if (probes.empty()) return choices.push_back(judge(lane, second));
-    for (const SlotRange term : terms_of(*accounts_.at(probes.front()), second)) {
+    for (const SlotRange term : terms_of(receipts_, *accounts_.at(probes.front()), second)) {
       matcher_.expect(probes.front(), term);
       add_choices(lane, second, probes.subspan(1), choices);
     }
@@ -113,6 +114,7 @@ class Reference {
     return group(std::move(rows));
   }
 
+  const Receipts& receipts_;
   config::NetworkPtr network_;
   std::map<config::ProbeId, const Receipts::Account*> accounts_;
   match::Matcher matcher_;

@@ -40,6 +40,10 @@ class Receipts {
   [[nodiscard]] bool vouches(config::ProbeId probe, SlotRange slots);
   /// The slots of which nobody can say whether the batch counts.
   [[nodiscard]] RangeSet doubtful(config::ProbeId probe);
+  /// Whether all probes fell quiet while this ending held.
+  [[nodiscard]] bool may_be_the_end(SlotRange ending) const {
+    return ending.end == latest_slot || quiet_.overlaps(ending);
+  }
   /// The slots in which some probe did not keep every packet.
   [[nodiscard]] const RangeSet& sampled_sparsely() const { return sampled_sparsely_; }
   /// The one in force. If that was dated ahead, but its swap landed after the second, the one before it is right too.

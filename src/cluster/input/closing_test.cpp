@@ -37,6 +37,10 @@ class Closing : public testing::Test {
     report_as_copy(batch::Gap{id, {first_slot_of(end), latest_slot}, copy});
   }
 
+  [[nodiscard]] batch::ProbeStatus status_now() const {
+    return {.origin = probe.origin, .running_seconds = static_cast<uint32_t>(rig.now() - rig_start)};
+  }
+
   /// Returns the first slot that it has not reported.
   Slot end_stream(const std::string& probe) {
     rig.world.run_for(slot_length - rig.world.now() % slot_length + slot_length / 2);
@@ -71,11 +75,53 @@ TEST_F(Closing, TheEndOfAStreamLeavesLaterTimeToARunThatIsOutOfReach) {
   expect_outage_measured();
 }
 
+TEST_F(Closing, AStatusThatWasHeldUpClosesNothingOfTheNextRun) {
+  const Slot ended = end_stream(name);
+  rig.world.run_for(1s);
+  const auto [status, run] = std::pair(status_now(), probe.incarnation);
+  rig.world.run_for(3s);
+  probe.live = true;
+  rig.offer(name, batch::Gap{id, {ended, slot_at(rig.world.now())}, ++probe.incarnation});
+  expect_outage_measured([&, &status = status, run = run] {
+    rig.world.run_for(20s);
+    rig.servers["c2"].collector->hear(id, run, status);
+  });
+}
+
+TEST_F(Closing, TheGapsOfManyRunsThatWereNeverHeardAllCount) {
+  const Second begin = rig.now() + 1;
+  Slot from = slot_at(rig.world.now());
+  probe.live = false;
+  rig.probes["s0-h"].cut = true;
+  rig.world.run_for(25s);
+  for (int run = 0; run < 80; ++run, ++from) rig.offer(name, batch::Gap{id, {from, from + 1}, ++probe.incarnation});
+  probe.live = true;
+  rig.offer(name, batch::Gap{id, {from, slot_at(rig.world.now())}, ++probe.incarnation});
+  rig.world.run_for(5s);
+  rig.probes["s0-h"].cut = false;
+  rig.world.run_for(15s);
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), begin + 30);
+}
+
+TEST_F(Closing, AReplacementThatRestartedOutOfReachIsNoReplay) {
+  const Second died = rig.now();
+  probe.live = false;
+  rig.world.run_for(50s);
+  probe.cut = true;
+  probe.incarnation = rig.world.now() / 1ms;
+  rig.go_live(name);
+  probe.origin = probe.incarnation;
+  rig.world.run_for(70s);
+  ++probe.incarnation;
+  probe.cut = false;
+  rig.world.run_for(20s);
+  EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), died + 60);
+}
+
 TEST_F(Closing, AnEndedStreamHoldsUpNoRowWhileItsProbeStillRuns) {
   const Second ended = second_of(end_stream(name));
   const Rig::Server& server = rig.servers["c2"];
-  repeat(*server.host, 1s,
-         [this, &server] { server.collector->hear(id, probe.incarnation, {.origin = probe.origin}); });
+  repeat(*server.host, 1s, [this, &server] { server.collector->hear(id, probe.incarnation, status_now()); });
   rig.world.run_for(30s);
   EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), ended + 20);
 }

@@ -16,9 +16,14 @@ void add_gaps(Run& run, Reason reason, const RangeSet& slots) {
   if (gaps.range_count() > most_gaps_per_run) gaps -= SlotRange{earliest_slot, (gaps.end() - most_gaps_per_run)->begin};
 }
 
-/// Of a run that is long over, only the gaps that it declared for good still count.
+/// Word of an event can only come late, so the first is the best.
+Nanos earliest_known(Nanos one, Nanos other) { return one == 0ns || other == 0ns ? one + other : std::min(one, other); }
+
+/// Of a run that is long over, only the gaps that it declared for good still count. A folder's first run must go before
+/// its others, heard or not, since the folded gaps count only for a folder whose first run is among them.
 void fold_oldest(Runs& runs) {
-  const auto oldest = runs.extract(std::ranges::min_element(runs.upper_bound(earlier_runs), runs.end(), {}, order_of));
+  const auto first = runs.upper_bound(earlier_runs);
+  const auto oldest = runs.extract(first == current_run(runs) ? std::next(first) : first);
   for (const auto& [reason, slots] : oldest.mapped().gaps) {
     if (reason != batch::frameless_reason) add_gaps(runs[earlier_runs], reason, slots);
   }
@@ -41,8 +46,8 @@ Runs merged(Runs into, const Runs& more) {
     Run& run = into[incarnation];
     run.rank = std::max(run.rank, added.rank);
     run.origin = std::max(run.origin, added.origin);
-    run.began = std::max(run.began, added.began);
-    run.ended = std::max(run.ended, added.ended);
+    run.began = earliest_known(run.began, added.began);
+    run.ended = earliest_known(run.ended, added.ended);
     run.returned_in = std::max(run.returned_in, added.returned_in);
     for (const auto& [reason, slots] : added.gaps) add_gaps(run, reason, slots);
     for (const auto& [reason, from] : added.endings) {
@@ -102,7 +107,9 @@ RangeSet left_to_live_run(const Runs& runs, Slot margin) {
   }
   if (other == nullptr) return {};
   const auto first_run_began = [&runs](uint64_t origin) {
-    Nanos began = Nanos::max();
+    // If that run was never heard, only its probe's clock tells: an incarnation is Unix milliseconds.
+    const bool is_unheard = origin != 0 && (!runs.contains(origin) || runs.at(origin).rank == 0);
+    Nanos began = is_unheard ? Nanos(std::min<uint64_t>(origin, Nanos::max() / 1ms) * 1ms) : Nanos::max();
     for (const auto& [incarnation, run] : runs)
       began = run.rank != 0 && run.origin == origin ? std::min(began, run.began) : began;
     return slot_at(began);

@@ -187,7 +187,11 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
   usable.covered = usable.batches;
   usable.claimed_through = claimed_through(probe, usable.known);
   add_gaps(usable, vantage, probe, taken);
-  if (const Ledger::Page* page = ledger_.page(probe)) usable.term = term_of(page->runs, usable.known);
+  if (const Ledger::Page* page = ledger_.page(probe); page != nullptr && !page->runs.empty()) {
+    const Run& run = current_run(page->runs)->second;
+    const auto is_last = [&](const auto& ending) { return is_all_over(vantage, ending.second); };
+    usable.term = term_of(page->runs, usable.known, std::ranges::any_of(run.endings, is_last));
+  }
   return usable;
 }
 
@@ -250,16 +254,24 @@ Slot Coverage::borne_out(const Vantage& vantage) const {
   return vantage.sure_slot - by_batches < most_clock_lead ? std::min(by_batches, vantage.sure_slot) : vantage.sure_slot;
 }
 
+bool Coverage::is_all_over(const Vantage& vantage, Slot ended) const {
+  return intake_.newest_slot() < ended + ending_together && vantage.now - intake_.newest_slot_at() >= all_quiet_after;
+}
+
 /// A run speaks only for the time before it ended, since the next may be spooling out of reach. But when all input has
 /// ended, the last seconds would wait for ever, so what they read is closed too.
 Slot Coverage::end_of_ending(const Vantage& vantage, config::ProbeId probe, const Run& run, Slot from) const {
   // A live run's own time axis tells when it ended, whatever the collectors' clocks say.
   Slot end = from >= slot_at(run.began) ? from : slot_at(run.ended);
   // It may take long to deliver its backlog, and until then no other run can have its folder.
-  if (const Roll::Heard* heard = roll_.heard(probe); heard != nullptr && heard->status.origin == run.origin)
-    end = std::max(end, borne_out(vantage) - (vantage.now - heard->at) / slot_length - slots_per_second);
-  const Slot newest = std::max(intake_.newest_slot(), from - 1);
-  if (newest < std::max(from, end) + ending_together && vantage.now - intake_.newest_slot_at() >= all_quiet_after) {
+  if (const Roll::Heard* heard = roll_.heard(probe); heard != nullptr && heard->status.origin == run.origin) {
+    const Slot read = borne_out(vantage) - (vantage.now - heard->at) / slot_length;
+    // A status may have lain in a socket for long.
+    const Slot sent = slot_at(run.began + std::chrono::seconds(heard->status.running_seconds));
+    end = std::max(end, std::min(read, sent) - slots_per_second);
+  }
+  if (is_all_over(vantage, std::max(from, end))) {
+    const Slot newest = std::max(intake_.newest_slot(), from - 1);
     RangeSet last_seconds = atlas_->readers(SlotRange{newest, newest + 1}, Reach::usual);
     // So would a replay's last roll-ups. The idle seconds in them still stay open until a reader asks.
     if (from < slot_at(run.began) + slots_per_second && !last_seconds.empty())

@@ -78,6 +78,8 @@ class Coverage {
   void add_gaps(Usable& usable, const Vantage& vantage, config::ProbeId probe, RangeSet& taken) const;
   /// The slots that the probe may yet fill from another data folder than that of its current run.
   [[nodiscard]] RangeSet left_to_other_copies(config::ProbeId probe, const Runs& runs, bool& fleeting) const;
+  /// Whether no probe has reported for long after `ended`, and none does now.
+  [[nodiscard]] bool is_all_over(const Vantage& vantage, Slot ended) const;
   /// Where the ending that `run` declared from `from` stops.
   [[nodiscard]] Slot end_of_ending(const Vantage& vantage, config::ProbeId probe, const Run& run, Slot from) const;
   /// Vantage::sure_slot, as far as the probes' batches agree.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "batch/roster.h"
 
@@ -27,6 +28,30 @@ SlotRange reaching(SlotRange slots, Slot awaited, SlotRange widest) {
   return {std::clamp(awaited, widest.begin, slots.begin), awaited >= slots.end ? widest.end : slots.end};
 }
 
+/// The sites of `now` whose addresses may have been others under `before`. The longest prefix counts, so one that
+/// comes or goes also changes any site with a prefix around it.
+std::vector<config::SiteId> readdressed_sites(const config::Network& before, const config::Network& now) {
+  const auto prefixes_of = [](const config::Network& network) {
+    std::set<std::pair<Prefix, config::SiteId>> prefixes;
+    for (const config::Site& site : network.sites) {
+      for (const Prefix& prefix : site.prefixes) prefixes.emplace(prefix, site.id);
+    }
+    return prefixes;
+  };
+  std::vector<std::pair<Prefix, config::SiteId>> changes;
+  std::ranges::set_symmetric_difference(prefixes_of(before), prefixes_of(now), std::back_inserter(changes));
+  std::vector<config::SiteId> sites;
+  for (const config::Site& site : now.sites) {
+    const auto touches_site = [&](const auto& change) {
+      return change.second == site.id || std::ranges::any_of(site.prefixes, [&](const Prefix& own) {
+               return own.length <= change.first.length && own.contains(change.first.address);
+             });
+    };
+    if (std::ranges::any_of(changes, touches_site)) sites.push_back(site.id);
+  }
+  return sites;
+}
+
 }  // namespace
 
 size_t bytes_of(const Finding& finding) {
@@ -45,9 +70,11 @@ void Bin::empty_out() {
 }
 
 void Judge::prepare(const Docket& docket) {
-  version_ = docket.era.version;
+  const bool is_same_era = std::exchange(version_, docket.era.version) == docket.era.version;
+  era_begins_ = first_slot_of(docket.era.seconds.begin);
   if (!docket.input.empty()) atlas_ = docket.input.begin()->second->atlas;
-  if (network_ != docket.era.network) return start_afresh(docket, std::bind_front(&Judge::reread, this));
+  if (!is_same_era || network_ != docket.era.network)
+    return start_afresh(docket, std::bind_front(&Judge::reread, this));
   for (const auto& [site, input] : docket.input) {
     for (const auto& [probe, usable] : input->probes) update_gaps(probe, usable);
   }
@@ -57,6 +84,7 @@ void Judge::start_afresh(const Docket& docket, match::Reread reread) {
   matcher_.emplace(network_ = docket.era.network, std::move(reread));
   loaded_.clear();
   gaps_.clear();
+  superseded_.clear();
   prepare(docket);
 }
 
@@ -143,6 +171,7 @@ bool Judge::feed(config::ProbeId probe, const Usable& usable, SlotRange slots, F
           continue;
         }
         findings.bytes_read += part->bytes();
+        note_version(*part->header);
         matcher_->add(as_judged(part->header), part->slices);
         loaded.add(slot);
         fed = true;
@@ -150,6 +179,15 @@ bool Judge::feed(config::ProbeId probe, const Usable& usable, SlotRange slots, F
     }
   }
   return fed;
+}
+
+/// Probes that missed an `apply` agree with each other, so only the verdict's own file shows that they are wrong.
+void Judge::note_version(const batch::Header& header) {
+  const uint64_t version = header.network_version;
+  if (version == 0 || version >= version_ || header.slot < era_begins_ || !superseded_.insert(version).second) return;
+  const auto era = std::ranges::find(atlas_->eras(), version, &Era::version);
+  if (era != atlas_->eras().end())
+    matcher_->supersede(version, era_begins_, readdressed_sites(*era->network, *network_));
 }
 
 /// A restore may have lost the network file that the probe followed. If its site had other probes in that, packets

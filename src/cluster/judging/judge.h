@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "cluster/judging/coverage.h"
 #include "match/matcher.h"
@@ -78,6 +79,7 @@ class Judge {
   /// Returns whether anything was added.
   bool feed(const Docket& docket, config::Lane lane, auto slots_of, Findings& findings);
   bool feed(config::ProbeId probe, const Usable& usable, SlotRange slots, Findings& findings);
+  void note_version(const batch::Header& header);
   [[nodiscard]] std::shared_ptr<const batch::Header> as_judged(std::shared_ptr<const batch::Header> header) const;
   [[nodiscard]] Finding answer(const Docket& docket, const Question& question, Findings& findings);
 
@@ -86,6 +88,8 @@ class Judge {
   std::weak_ptr<Bin> bin_;
   config::NetworkPtr network_;
   uint64_t version_ = 0;  // Of that file.
+  Slot era_begins_ = earliest_slot;
+  std::set<uint64_t> superseded_;  // The earlier versions that the matcher has been told of.
   AtlasPtr atlas_;
   std::optional<match::Matcher> matcher_;
   bool misled_ = false;  // The matcher has asked again for a slice that is damaged or gone.

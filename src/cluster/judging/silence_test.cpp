@@ -67,6 +67,41 @@ TEST_F(Silences, TimeInWhichBothSitesProbesWereOffGetsBlindRows) {
   EXPECT_THAT(from_s0(rig_start - 30, rig_start - 5).rows, IsEmpty()) << "no probe had reported yet";
 }
 
+TEST_F(Silences, TimeAfterStreamsHaveEndedIsNamedUntilItGetsBlindRows) {
+  for (const bool restarts_in_vain : {false, true}) {
+    rig.world.run_for(slot_length - rig.world.now() % slot_length + slot_length / 2);
+    const Slot ended = slot_at(rig.world.now());
+    for (int run = 0; run <= int{restarts_in_vain}; ++run) {
+      for (const char* name : both_sites) {
+        rig.probes[name].live = false;
+        rig.offer(name, batch::Gap{config::id_of(name), {ended, latest_slot}, rig.probes[name].incarnation += run});
+      }
+      rig.world.run_for(5s);
+    }
+    rig.world.run_for(20s);
+    const Second off = second_of(ended) + 1;
+    EXPECT_THAT(from_s0(off + 15, off + 20).unavailable, Contains(HasSubstr("s0 -> s1")));
+    for (const char* name : both_sites) ASSERT_TRUE(rig.order(order::Retire{name}));
+    rig.world.run_for(10s);
+    EXPECT_THAT(from_s0(off + 15, off + 20).unavailable, Contains(HasSubstr("s0 -> s1")));
+    for (const char* name : both_sites) rig.go_live(name);
+    rig.world.run_for(15s);
+    EXPECT_THAT(from_s0(off, off + 25).rows, AllOf(SizeIs(25), Each(Field(&results::Row::state, State::final))));
+  }
+}
+
+TEST(Silence, BetweenRunsGetsBlindRowsBeforeTheFirstRunsReportsHaveCome) {
+  Rig rig(1, 3, 2);
+  rig.world.run_for(20s);
+  const Second back = rig.now() + 1;
+  for (auto& [name, probe] : rig.probes) {
+    probe.live = true;
+    rig.offer(name, batch::Gap{config::id_of(name), {first_slot_of(back - 20), slot_at(rig.world.now())}, 1});
+  }
+  rig.world.run_for(10s);
+  EXPECT_THAT(rig.paths("c1", back - 4, back - 2).rows, SizeIs(4));
+}
+
 TEST_F(Silences, WholeHoursWithNoProbeAreNamed) {
   const Second hour = rig_start / 3600 * 3600 - 10 * 3600;
   Rig old(1, 3, 2);

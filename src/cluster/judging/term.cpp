@@ -4,17 +4,22 @@
 
 namespace sojourn::cluster {
 
-SlotRange term_of(const Runs& runs, const RangeSet& known) {
+SlotRange term_of(const Runs& runs, const RangeSet& known, bool all_input_is_over) {
   SlotRange term{known.empty() ? latest_slot : known.hull().begin, latest_slot};
-  // Batches are deleted once their seconds are final, but the gap before a run's first one stays.
+  // Batches are deleted once their seconds are final, and the oldest come last. But a gap borders on one.
   for (const auto& [incarnation, run] : runs) {
     for (const auto& [reason, slots] : run.gaps) {
-      if (reason != batch::frameless_reason && slots.contains(earliest_slot))
-        term.begin = std::min(term.begin, slots.begin()->end);
+      if (reason == batch::frameless_reason || slots.empty()) continue;
+      term.begin = std::min(term.begin, slots.contains(earliest_slot) ? slots.begin()->end : slots.hull().begin);
     }
   }
   if (runs.empty()) return term;
-  for (const auto& [reason, from] : current_run(runs)->second.endings) term.end = std::min(term.end, from);
+  const Run& run = current_run(runs)->second;
+  // A run that got no frame ends where its forerunner did, which is no sign of a file.
+  const bool had_frames = run.gaps.size() > run.gaps.count(batch::frameless_reason);
+  for (const auto& [reason, from] : run.endings) {
+    if (all_input_is_over || (had_frames && from < slot_at(run.began))) term.end = std::min(term.end, from);
+  }
   return term;
 }
 

@@ -22,7 +22,8 @@ void note(std::vector<Blindness>& spans, const Blindness& span) {
   spans.push_back(span);
 }
 
-void note_tap(std::vector<Blindness>& spans, const Tap& tap, Node node, SlotRange range) {
+void note_tap(std::vector<Blindness>& spans, const Route& route, Node node, SlotRange range) {
+  const Tap& tap = route.taps[node];
   const auto whole = [&](Slot slot, Reason reason) {
     note(spans, {time_of(slot), time_of(slot + 1), reason, only(node)});
   };
@@ -35,6 +36,9 @@ void note_tap(std::vector<Blindness>& spans, const Tap& tap, Node node, SlotRang
   for (const Held& held : tap.holdings->batches(range)) {
     note_gaps_before(held.slot);
     ++next;
+    for (const auto [version, from] : route.superseded) {
+      if (held.header->network_version == version && held.slot >= from) whole(held.slot, Reason::settings_differ);
+    }
     if (!held.troubled) continue;
     if (held.header->site != tap.probe->site) whole(held.slot, Reason::settings_differ);
     if (in_micros(held.header->clock.axis_error) > most_axis_error) whole(held.slot, Reason::clock_uncertain);
@@ -89,7 +93,7 @@ AxisError Window::axis_error(Stage stage) const {
 
 std::vector<Blindness> Window::blindness(Stage stage, SlotRange range) const {
   std::vector<Blindness> spans;
-  for_each_node(route.stages[stage], [&](Node node) { note_tap(spans, route.taps[node], node, range); });
+  for_each_node(route.stages[stage], [&](Node node) { note_tap(spans, route, node, range); });
   if (!route.track->may_be_damaged()) return spans;
   for (const Block& block : route.track->blocks(stage, range)) {
     if (block.damaged)

@@ -30,6 +30,12 @@ struct Tap {
   clock::SiteMemo* memo = nullptr;
 };
 
+/// A version of the network file under which probes filed the lane's packets otherwise, and when it was replaced.
+struct Superseded {
+  uint64_t version = 0;
+  Slot from = 0;
+};
+
 /// One direction of a lane.
 struct Route {
   const config::Network* network = nullptr;
@@ -37,6 +43,7 @@ struct Route {
   std::array<NodeSet, stage_count> stages{};  ///< Empty for a stage that the site lacks.
   Track* track = nullptr;
   Track* reverse = nullptr;
+  std::span<const Superseded> superseded;
 };
 
 /// A stretch of time for which some probes do not vouch.
