@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "cli/named_cluster.h"
-#include "io/secrets.h"
+#include "io/issued_keys.h"
 
 namespace sojourn::cli {
 namespace {
@@ -71,6 +71,11 @@ void run(const Options& options) {
   }
   or_throw(io::create_secrets(options.secrets));
   if (founding) fmt::print("Made a new authority. Its certificates work with none that were issued before.\n");
+  if (or_throw(io::shut_replaced_keys_out_of_etcd(options.secrets, holders))) {
+    fmt::print(
+        "Replaced etcd's authority, which shuts the old keys out of etcd. Every collector and etcd member needs its "
+        "new bundle now, and each member restarts once it has it.\n");
+  }
   std::map<Role, int> issued;
   for (const auto& [holder, hosts] : holders) {
     const io::Credentials files = io::credentials_of(options.secrets, holder);

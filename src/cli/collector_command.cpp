@@ -6,6 +6,7 @@
 #include "cli/named_cluster.h"
 #include "cluster/collector.h"
 #include "etcd/etcd_registry.h"
+#include "etcd/gateway.h"
 #include "io/cores.h"
 #include "io/expiry.h"
 #include "io/folder_disk.h"
@@ -71,9 +72,12 @@ void run(Options& options) {
   const auto registry = or_throw(etcd::open_registry(loop, etcd, api.secrets, api.collector));
   const auto collector = or_throw(cluster::Collector::start(loop, *disk, *transport, *registry, settings));
   const auto server = or_throw(api::Server::start(loop, *collector, api));
+  const io::Credentials for_etcd = io::etcd_client_credentials(api.secrets, api.collector);
+  const auto gateway = or_throw(etcd::Gateway::open(loop, etcd, for_etcd));
   const io::ExpiryWatch expiry_watch(
-      loop, {io::credentials_of(api.secrets, self), io::etcd_client_credentials(api.secrets, api.collector)},
-      [&collector](const io::Expiry& expiry) { collector->note_certificate(expiry.at, expiry.warning); });
+      loop, {io::credentials_of(api.secrets, self), for_etcd},
+      [&collector](const io::Expiry& expiry) { collector->note_certificate(expiry.at, expiry.warning); },
+      [&gateway](auto done) { gateway->ask_certificates(std::move(done)); });
   spdlog::info("collector {} listens at {}, with its API at {}", api.collector, format_endpoint(settings.self.address),
                options.api_address);
   loop.on_shutdown_signal([&loop] { loop.stop(); });

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <cstdlib>
+#include <fstream>
 #include <thread>
 
 #include "cli/named_cluster.h"
@@ -35,8 +36,16 @@ void prepare_environment() {
   setenv("GOMAXPROCS", "2", 0);
 }
 
-/// A child sees to the member's vote and to renewals. It forks before any lookup has begun, since it would inherit that
-/// thread's locks but not the thread.
+/// etcd is killed, since one that is asked to stop waits for its peers, and all that it acknowledged is on disk.
+[[noreturn]] void stop_to_start_again(pid_t etcd, const etcd::MemberSettings& settings, std::string_view why) {
+  spdlog::warn("{} {}, so it stops and must be started again; systemd and `up` do that", settings.name, why);
+  std::ofstream(launch::restart_request_in(settings.data_dir)).close();
+  kill(etcd, SIGKILL);
+  _exit(0);
+}
+
+/// A child sees to the member's seat, its vote and renewals. It forks before any lookup has begun, since it would
+/// inherit that thread's locks but not the thread.
 void attend_after_exec(const etcd::MemberSettings& settings, etcd::CheckedKey& key) {
   std::array<int, 2> ends{};
   const pid_t parent = getpid();
@@ -49,8 +58,14 @@ void attend_after_exec(const etcd::MemberSettings& settings, etcd::CheckedKey& k
   const std::jthread promoter([&settings] {
     if (etcd::await_vote(settings)) spdlog::info("{} has its vote", settings.name);
   });
+  const std::jthread seat_watch([&] {
+    do std::this_thread::sleep_for(5s);
+    while (!etcd::has_lost_its_seat(settings));
+    stop_to_start_again(parent, settings, "has an outdated folder");
+  });
   for (;; std::this_thread::sleep_for(500ms)) {
     if (const Result<> refreshed = key.refresh(); !refreshed) spdlog::warn(refreshed.error().message);
+    if (key.has_new_authority()) stop_to_start_again(parent, settings, "has a new authority");
   }
 }
 
@@ -61,6 +76,8 @@ void run(Options& options) {
   etcd::CheckedKey key = or_throw(
       etcd::CheckedKey::open(io::credentials_of(options.settings.secrets, {Role::etcd, options.settings.name})));
   options.settings.checked_key = key.path();
+  std::error_code absent;
+  remove(launch::restart_request_in(options.settings.data_dir), absent);
   attend_after_exec(options.settings, key);
   const std::vector<std::string> command = or_throw(etcd::prepare_member(options.settings));
   prepare_environment();

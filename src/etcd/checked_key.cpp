@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 namespace sojourn::etcd {
 
 Result<CheckedKey> CheckedKey::open(const io::Credentials& credentials) {
@@ -31,6 +33,11 @@ Result<> CheckedKey::refresh() {
     return fail("cannot copy the certificate for etcd: {}", errno_text());
   copied_ = context;
   return {};
+}
+
+bool CheckedKey::has_new_authority() const {
+  return !std::ranges::equal(io::authorities_of(first_), io::authorities_of(copied_),
+                             [](const X509* one, const X509* other) { return X509_cmp(one, other) == 0; });
 }
 
 }  // namespace sojourn::etcd

@@ -15,11 +15,15 @@ class CheckedKey {
   [[nodiscard]] std::filesystem::path path() const;
   /// Takes up a sound renewal. A child of the process that opened it may call this.
   [[nodiscard]] Result<> refresh();
+  /// True once `refresh` has taken up files from another authority. etcd reads that only when it starts.
+  [[nodiscard]] bool has_new_authority() const;
 
  private:
-  CheckedKey(io::TlsContextSource source, Descriptor file) : source_(std::move(source)), file_(std::move(file)) {}
+  CheckedKey(io::TlsContextSource source, Descriptor file)
+      : source_(std::move(source)), first_(source_.current()), file_(std::move(file)) {}
 
   io::TlsContextSource source_;
+  io::TlsContext first_;
   io::TlsContext copied_;
   Descriptor file_;
 };

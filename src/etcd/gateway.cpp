@@ -1,5 +1,7 @@
 #include "etcd/gateway.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ssl/host_name_verification.hpp>
@@ -25,6 +27,10 @@ using Request = http::request<http::string_body>;
 
 /// Just above an election with 50/500 ms timers. A request caught in one would otherwise hang for etcd's own 7 s.
 constexpr Nanos reply_timeout = 1s;
+/// A network file takes longer, both to send and for etcd to copy: this much for each byte of a large request, which is
+/// 1 Mb/s. A reply may take as long as it keeps coming.
+constexpr Nanos time_per_byte = 8us;
+constexpr int64_t small_request_bytes = 32 << 10;
 constexpr Nanos connect_timeout = 700ms;
 constexpr size_t most_idle_streams = 8;
 /// Beast would otherwise read 512 bytes for each turn of the loop, and a busy loop would run out of time.
@@ -41,9 +47,16 @@ struct Gateway::State {
   State(asio::io_context& context, std::vector<Endpoint> members, io::TlsContextSource tls)
       : context(context), members(std::move(members)), tls(std::move(tls)) {}
 
-  asio::awaitable<std::unique_ptr<Stream>> connect(Endpoint member) {
+  /// `shown`, if given, is set to the member's certificate if the authority signed it, even if it has expired.
+  asio::awaitable<std::unique_ptr<Stream>> connect(Endpoint member, std::shared_ptr<const X509>* shown = nullptr) {
     auto stream = std::make_unique<Stream>(context, *tls.current());
-    stream->set_verify_callback(asio::ssl::host_name_verification(member.host));
+    stream->set_verify_callback([host = member.host, shown](bool valid, asio::ssl::verify_context& check) {
+      X509_STORE_CTX* chain = check.native_handle();
+      if (shown != nullptr && X509_STORE_CTX_get_error_depth(chain) == 0 &&
+          (valid || X509_STORE_CTX_get_error(chain) == X509_V_ERR_CERT_HAS_EXPIRED))
+        shown->reset(X509_dup(X509_STORE_CTX_get0_cert(chain)), &X509_free);
+      return asio::ssl::host_name_verification(host)(valid, check);
+    });
     const auto addresses = or_throw(co_await io::look_up(member, connect_timeout));
     stream->next_layer().expires_after(connect_timeout);
     co_await stream->next_layer().async_connect(addresses, asio::use_awaitable);
@@ -53,16 +66,21 @@ struct Gateway::State {
   }
 
   static asio::awaitable<json::object> exchange(Stream& stream, const Request& request) {
-    stream.next_layer().expires_after(reply_timeout);
+    const int64_t further_bytes = std::max<int64_t>(std::ssize(request.body()) - small_request_bytes, 0);
+    stream.next_layer().expires_after(reply_timeout + further_bytes * time_per_byte);
     co_await http::async_write(stream, request, asio::use_awaitable);
     beast::flat_buffer buffer;
     buffer.reserve(read_bytes);
     http::response_parser<http::string_body> parser;
     parser.body_limit(largest_reply);
-    co_await http::async_read(stream, buffer, parser, asio::use_awaitable);
+    while (!parser.is_done()) {
+      co_await http::async_read_some(stream, buffer, parser, asio::use_awaitable);
+      stream.next_layer().expires_after(reply_timeout);
+    }
     boost::system::error_code not_json;
     json::value reply = json::parse(parser.get().body(), not_json);
-    if (parser.get().result() != http::status::ok || field(reply, "header") == nullptr) {
+    const bool complete = request.method() == http::verb::get ? reply.is_object() : field(reply, "header") != nullptr;
+    if (parser.get().result() != http::status::ok || !complete) {
       throw std::runtime_error(not_json ? parser.get().body() : std::string(text_field(reply, "error")));
     }
     co_return std::move(reply.get_object());
@@ -74,7 +92,15 @@ struct Gateway::State {
     idle.clear();
   }
 
+  /// The member at their far end may have a key that has been replaced since.
+  void drop_streams_of_old_files() {
+    const io::TlsContext newest = tls.current();
+    std::erase_if(
+        idle, [&](const auto& stream) { return SSL_get_SSL_CTX(stream->native_handle()) != newest->native_handle(); });
+  }
+
   static asio::awaitable<void> carry(std::shared_ptr<State> self, Request request, std::function<void(Reply)> done) {
+    self->drop_streams_of_old_files();
     Reply reply;
     bool sent = false;
     for (size_t tried = 0; tried < self->members.size() && !sent; ++tried) {
@@ -98,6 +124,21 @@ struct Gateway::State {
       if (!reply) self->move_on_from(member);
     }
     if (self->open) done(std::move(reply));
+  }
+
+  static asio::awaitable<void> ask_certificates(std::shared_ptr<State> self,
+                                                std::function<void(io::Certificates)> done) {
+    io::Certificates all;
+    for (const Endpoint& member : self->members) {
+      std::shared_ptr<const X509> shown;
+      try {
+        co_await self->connect(member, &shown);
+      } catch (const std::runtime_error& error) {
+        spdlog::debug("etcd at {}: {}", format_endpoint(member), error.what());
+      }
+      if (shown) all[fmt::format("of the etcd member at {}", format_endpoint(member))] = shown;
+    }
+    if (self->open) done(std::move(all));
   }
 
   asio::io_context& context;
@@ -127,6 +168,16 @@ void Gateway::post(const std::string& path, const json::object& body, bool needs
   if (needs_leader) request.set("Grpc-Metadata-Hasleader", "true");
   request.prepare_payload();
   asio::co_spawn(state_->context, State::carry(state_, std::move(request), std::move(done)), asio::detached);
+}
+
+void Gateway::get(const std::string& path, std::function<void(Reply)> done) {
+  Request request(http::verb::get, path, 11);
+  request.set(http::field::host, "etcd");
+  asio::co_spawn(state_->context, State::carry(state_, std::move(request), std::move(done)), asio::detached);
+}
+
+void Gateway::ask_certificates(std::function<void(io::Certificates)> done) {
+  asio::co_spawn(state_->context, State::ask_certificates(state_, std::move(done)), asio::detached);
 }
 
 json::object through_the_log(json::array operations) {

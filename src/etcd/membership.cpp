@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <boost/json/value.hpp>
-#include <fstream>
 #include <thread>
 
 #include "etcd/gateway.h"
 #include "etcd/roll_call.h"
+#include "etcd/write_ahead_log.h"
 
 namespace sojourn::etcd {
 namespace {
@@ -47,6 +47,17 @@ Error cannot_join(const Error& why) {
   return {"cannot join etcd, which needs most of its members running: " + why.message};
 }
 
+std::vector<Seat> seats_in(const json::value& list) {
+  std::vector<Seat> seats;
+  for (const json::value& member : list_field(list, "members")) {
+    const auto peers = list_field(member, "peerURLs");
+    seats.push_back({std::string(text_field(member, "ID")), std::string(text_field(member, "name")),
+                     peers.empty() ? "" : std::string(peers.front().as_string()),
+                     !list_field(member, "clientURLs").empty(), flag_field(member, "isLearner")});
+  }
+  return seats;
+}
+
 class Roster {
  public:
   Roster(std::vector<Endpoint> members, io::Credentials credentials)
@@ -59,18 +70,32 @@ class Roster {
   /// A member lists what it has heard so far, even when cut off, so it must first show that it is up to date.
   [[nodiscard]] Result<std::vector<Seat>> seats() const {
     const auto reply = ask_any([&](const Endpoint& member) -> Result<json::value> {
-      SOJOURN_TRY(ask(member, "kv/txn", through_the_log({})));
+      SOJOURN_TRY(ask(member, "kv/txn", through_the_log({}), true));
       return ask(member, "cluster/member/list", {});
     });
-    SOJOURN_TRY(reply);
-    std::vector<Seat> seats;
-    for (const json::value& member : list_field(*reply, "members")) {
-      const auto peers = list_field(member, "peerURLs");
-      seats.push_back({std::string(text_field(member, "ID")), std::string(text_field(member, "name")),
-                       peers.empty() ? "" : std::string(peers.front().as_string()),
-                       !list_field(member, "clientURLs").empty(), flag_field(member, "isLearner")});
+    return reply.map(seats_in);
+  }
+
+  /// The highest place in the log that the leader has seen this member acknowledge, or 0 if no leader answers.
+  [[nodiscard]] uint64_t acknowledged_by(uint64_t id) const {
+    uint64_t highest = 0;
+    for (const Endpoint& member : members_) {
+      const json::value variables = get(member, "/debug/vars").value_or(json::value());
+      const json::value& progress = object_field(object_field(variables, "raft.status"), "progress");
+      boost::system::error_code absent;
+      const json::value& match = object_field(object_field(progress, fmt::format("{:x}", id)), "match");
+      highest = std::max(highest, match.to_number<uint64_t>(absent));
     }
-    return seats;
+    return highest;
+  }
+
+  /// A member that joins gives up unless the cluster has settled on a version, as it does soon after its founding.
+  [[nodiscard]] Result<json::value> settled_version() const {
+    return ask_any([&](const Endpoint& member) -> Result<json::value> {
+      auto versions = get(member, "/version");
+      if (versions && text_field(*versions, "etcdcluster") == "not_decided") return fail("it has only just started");
+      return versions;
+    });
   }
 
   /// Applies `verb` to every seat that `chosen` picks.
@@ -84,13 +109,23 @@ class Roster {
   }
 
  private:
-  [[nodiscard]] Result<json::value> ask(const Endpoint& member, const std::string& route,
-                                        const json::object& request) const {
+  [[nodiscard]] Result<json::value> ask(const Endpoint& member, const std::string& route, const json::object& request,
+                                        bool needs_leader = false) const {
+    return await_reply(member,
+                       [&](Gateway& gateway, auto done) { gateway.post("/v3/" + route, request, needs_leader, done); });
+  }
+
+  [[nodiscard]] Result<json::value> get(const Endpoint& member, const std::string& path) const {
+    return await_reply(member, [&](Gateway& gateway, auto done) { gateway.get(path, done); });
+  }
+
+  using Send = std::function<void(Gateway&, std::function<void(Gateway::Reply)>)>;
+  [[nodiscard]] Result<json::value> await_reply(const Endpoint& member, const Send& send) const {
     io::EventLoop loop(1);
     const auto gateway = Gateway::open(loop, {member}, credentials_);
     SOJOURN_TRY(gateway);
     Gateway::Reply reply;
-    (*gateway)->post("/v3/" + route, request, false, [&](Gateway::Reply answer) {
+    send(**gateway, [&](Gateway::Reply answer) {
       reply = std::move(answer);
       loop.stop();
     });
@@ -124,17 +159,21 @@ Roster others_of(const MemberSettings& settings) {
   return {others, io::credentials_of(settings.secrets, {Role::etcd, settings.name})};
 }
 
-/// The seats of the running cluster, or none if this member and most others are about to found one.
-Result<std::vector<Seat>> await_seats(const MemberSettings& settings, const Endpoint& address, const Roster& roster) {
-  std::vector<Member> others;
-  for (const Member& member : settings.members) {
-    if (member.name != settings.name) others.push_back({member.name, peer_address(member.address)});
-  }
-  bool running = false;
-  SOJOURN_TRY(hold_roll_call(settings.name, listening_address(peer_address(address)), others,
-                             [&] { return running = roster.call("list", {}).has_value(); }));
-  if (!running) return std::vector<Seat>();
-  return keep_trying([&] { return roster.seats(); }).map_error(cannot_join);
+bool is_anothers(const std::vector<Seat>& seats, const std::string& peer_url, uint64_t id) {
+  return std::ranges::any_of(
+      seats, [&](const Seat& seat) { return seat.peer_url == peer_url && seat.id != std::to_string(id); });
+}
+
+/// Says why, if the others have a majority without this member and show its folder to be out of date.
+std::optional<std::string> why_outdated(const std::filesystem::path& member, const std::string& peer_url,
+                                        const Roster& roster) {
+  const auto id = member_id_in(member);
+  if (!id) return std::nullopt;
+  const auto seats = roster.seats();
+  if (!seats) return std::nullopt;
+  if (is_anothers(*seats, peer_url, *id)) return "is from before etcd was rebuilt or the member was replaced";
+  if (roster.acknowledged_by(*id) > last_index_in(member)) return "lacks writes that the member has acknowledged";
+  return std::nullopt;
 }
 
 /// Takes a learner's seat in place of any earlier one, and returns the members as etcd's --initial-cluster wants them.
@@ -180,18 +219,41 @@ std::vector<std::string> server_command(const MemberSettings& settings, const En
   return command;
 }
 
-/// etcd creates its log with three records, and only then writes the members to it. One that was stopped in between
-/// would start with no members, and wait for ever.
-bool was_stopped_at_its_first_start(const std::filesystem::path& member) {
-  std::ifstream log(member / "wal" / "0000000000000000-0000000000000000.wal", std::ios::binary);
-  for (int records = 0; records <= 3; ++records) {
-    // A record's length, with that of its padding in the top byte.
-    uint64_t frame = 0;
-    if (!log.read(reinterpret_cast<char*>(&frame), sizeof frame)) return false;
-    if (frame == 0) return records == 3;
-    log.seekg(static_cast<std::streamoff>((frame << 8 >> 8) + (frame >> 56 & 7)), std::ios::cur);
+/// etcd's options for a member with no data, once it may found a cluster or has a seat in the others'.
+Result<std::vector<std::string>> first_options(const MemberSettings& settings, const Endpoint& address,
+                                               const Roster& roster) {
+  std::vector<Member> others;
+  std::vector<std::string> cluster;
+  for (const Member& member : settings.members) {
+    if (member.name != settings.name) others.push_back({member.name, peer_address(member.address)});
+    cluster.push_back(member.name + "=" + url_of(peer_address(member.address)));
   }
-  return false;
+  const auto options_with = [&](const std::string& option) {
+    return std::vector{option, fmt::format("--initial-cluster={}", fmt::join(cluster, ","))};
+  };
+  const auto token = hold_roll_call({settings.name, listening_address(peer_address(address))}, others,
+                                    io::credentials_of(settings.secrets, {Role::etcd, settings.name}),
+                                    [&] { return roster.call("list", {}).has_value(); });
+  SOJOURN_TRY(token);
+  if (const std::optional<std::string>& agreed = *token) return options_with("--initial-cluster-token=" + *agreed);
+
+  SOJOURN_TRY(keep_trying([&] { return roster.settled_version(); }).map_error(cannot_join));
+  const auto seats = keep_trying([&] { return roster.seats(); }).map_error(cannot_join);
+  SOJOURN_TRY(seats);
+  const std::string peer_url = url_of(peer_address(address));
+  const auto is_founder_yet_to_run = [&](const Seat& seat) {
+    return seat.peer_url == peer_url && !seat.has_run && !seat.learner;
+  };
+  if (std::ranges::any_of(*seats, is_founder_yet_to_run)) {
+    cluster.clear();
+    for (const Seat& seat : *seats) cluster.push_back(seat.name + "=" + seat.peer_url);
+  } else {
+    spdlog::info("{} has no data, so it joins the running etcd cluster as a learner", settings.name);
+    auto joined = join(roster, settings.name, peer_url).map_error(cannot_join);
+    SOJOURN_TRY(joined);
+    cluster = std::move(*joined);
+  }
+  return options_with("--initial-cluster-state=existing");
 }
 
 }  // namespace
@@ -199,32 +261,29 @@ bool was_stopped_at_its_first_start(const std::filesystem::path& member) {
 Result<std::vector<std::string>> prepare_member(const MemberSettings& settings) {
   const auto address = own_address(settings);
   SOJOURN_TRY(address);
-  std::vector<std::string> command = server_command(settings, *address);
-
-  std::vector<std::string> cluster;
-  cluster.reserve(settings.members.size());
-  for (const Member& member : settings.members)
-    cluster.push_back(member.name + "=" + url_of(peer_address(member.address)));
-  if (was_stopped_at_its_first_start(settings.data_dir / "member"))
-    std::filesystem::remove_all(settings.data_dir / "member");
-  if (!std::filesystem::exists(settings.data_dir / "member" / "wal")) {
-    const std::string peer_url = url_of(peer_address(*address));
-    const Roster roster = others_of(settings);
-    const auto is_founder_yet_to_run = [&](const Seat& seat) {
-      return seat.peer_url == peer_url && !seat.has_run && !seat.learner;
-    };
-    const auto seats = await_seats(settings, *address, roster);
-    SOJOURN_TRY(seats);
-    if (!seats->empty() && std::ranges::none_of(*seats, is_founder_yet_to_run)) {
-      spdlog::info("{} has no data, so it joins the running etcd cluster as a learner", settings.name);
-      auto joined = join(roster, settings.name, peer_url);
-      if (!joined) return fail(cannot_join(joined.error()));
-      cluster = std::move(*joined);
-      command.emplace_back("--initial-cluster-state=existing");
-    }
+  const Roster roster = others_of(settings);
+  const std::filesystem::path member = settings.data_dir / "member";
+  if (was_stopped_at_its_first_start(member)) std::filesystem::remove_all(member);
+  if (const auto why = why_outdated(member, url_of(peer_address(*address)), roster)) {
+    const std::filesystem::path aside = settings.data_dir / "outdated";
+    spdlog::warn("{} {}, so it is moved to {}", member.string(), *why, aside.string());
+    std::filesystem::remove_all(aside);
+    std::filesystem::rename(member, aside);
   }
-  command.push_back(fmt::format("--initial-cluster={}", fmt::join(cluster, ",")));
+  std::vector<std::string> command = server_command(settings, *address);
+  if (std::filesystem::exists(member / "wal")) return command;
+  const auto options = first_options(settings, *address, roster);
+  SOJOURN_TRY(options);
+  command.insert(command.end(), options->begin(), options->end());
   return command;
+}
+
+bool has_lost_its_seat(const MemberSettings& settings) {
+  const auto address = own_address(settings);
+  const auto id = member_id_in(settings.data_dir / "member");
+  if (!address || !id) return false;
+  const auto seats = others_of(settings).seats();
+  return seats && is_anothers(*seats, url_of(peer_address(*address)), *id);
 }
 
 Result<> await_vote(const MemberSettings& settings) {

@@ -21,8 +21,11 @@ struct MemberSettings {
 };
 
 /// The command that runs this member. With an empty data folder it first joins the others' cluster, or waits until most
-/// of them prove to be empty too.
+/// of them prove to be empty too. A folder that the others show to be out of date is set aside, and counts as empty.
 [[nodiscard]] Result<std::vector<std::string>> prepare_member(const MemberSettings& settings);
+
+/// True if the others have a majority, and know this member under another identity than the one in its folder.
+[[nodiscard]] bool has_lost_its_seat(const MemberSettings& settings);
 
 /// Returns once the running member has a vote, promoting it if it is a learner, however long that takes.
 [[nodiscard]] Result<> await_vote(const MemberSettings& settings);

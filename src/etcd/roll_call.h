@@ -2,18 +2,24 @@
 //
 // Silence from the others does not tell: they may be restarting or cut off, with all their data. etcd would then give
 // an emptied member its old identity, and count a vote that has forgotten what it acknowledged.
+//
+// The founders also agree on a fresh token, from which etcd derives the ids of the cluster and its members. Without it
+// a member from before a rebuild would be let in, with another log than the rest.
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
-#include "base/transport.h"
+#include "io/secrets.h"
 
 namespace sojourn::etcd {
 
-/// Listens at `listen` and calls the `others` there, until most of all members have said that their disks are empty or
-/// `cluster_answers` is true. Blocks for as long as that takes.
-[[nodiscard]] Result<> hold_roll_call(const std::string& name, const Endpoint& listen,
-                                      const std::vector<Member>& others, const std::function<bool()>& cluster_answers);
+/// Listens at `listen` and calls the `others` there, until most of all members have proved who they are, said that
+/// their disks are empty and agreed on the token that it returns. Returns none once `cluster_answers` is true. Blocks
+/// for as long as that takes.
+[[nodiscard]] Result<std::optional<std::string>> hold_roll_call(const Member& listen, const std::vector<Member>& others,
+                                                                const io::Credentials& credentials,
+                                                                const std::function<bool()>& cluster_answers);
 
 }  // namespace sojourn::etcd

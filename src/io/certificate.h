@@ -1,4 +1,4 @@
-// X.509 through OpenSSL. Private to this module.
+// X.509 through OpenSSL.
 #pragma once
 
 #include <openssl/types.h>

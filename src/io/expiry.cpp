@@ -4,7 +4,9 @@
 #include <openssl/x509.h>
 #include <spdlog/spdlog.h>
 
-#include "io/certificate.h"
+#include <algorithm>
+
+#include "io/tls_context.h"
 
 namespace sojourn::io {
 namespace {
@@ -19,13 +21,11 @@ Second second_of(const ASN1_TIME* time) {
   return ::timegm(&fields);
 }
 
-Result<Expiry> expiry_of(const std::filesystem::path& file, Second now) {
-  const auto certificate = read_certificate(file);
-  SOJOURN_TRY(certificate);
-  Expiry expiry{second_of(X509_get0_notAfter(certificate->get()))};
-  const Second life = expiry.at - second_of(X509_get0_notBefore(certificate->get()));
+Expiry expiry_of(const std::string& name, const X509& certificate, Second now) {
+  Expiry expiry{second_of(X509_get0_notAfter(&certificate))};
+  const Second life = expiry.at - second_of(X509_get0_notBefore(&certificate));
   if (expiry.at - now < std::min(longest_notice, life / 4)) {
-    expiry.warning = fmt::format("the certificate {} {} at {:%F %R} UTC; `sojourn certs` renews it", file.string(),
+    expiry.warning = fmt::format("the certificate {} {} at {:%F %R} UTC; `sojourn certs` renews it", name,
                                  expiry.at > now ? "expires" : "expired", fmt::gmtime(expiry.at));
   }
   return expiry;
@@ -33,33 +33,52 @@ Result<Expiry> expiry_of(const std::filesystem::path& file, Second now) {
 
 }  // namespace
 
-Result<Expiry> expiry_of(const std::vector<Credentials>& all, Nanos wall_now) {
+Expiry expiry_of(const Certificates& all, Nanos wall_now) {
   Expiry first{INT64_MAX};
-  for (const Credentials& credentials : all) {
-    for (const std::filesystem::path& file : {credentials.certificate, credentials.authority}) {
-      auto expiry = expiry_of(file, wall_now / 1s);
-      SOJOURN_TRY(expiry);
-      if (expiry->warning && (!first.warning || expiry->at < first.at)) first.warning = std::move(expiry->warning);
-      first.at = std::min(first.at, expiry->at);
-    }
+  for (const auto& [name, certificate] : all) {
+    Expiry expiry = expiry_of(name, *certificate, wall_now / 1s);
+    if (expiry.warning && (!first.warning || expiry.at < first.at)) first.warning = std::move(expiry.warning);
+    first.at = std::min(first.at, expiry.at);
   }
   return first;
 }
 
-ExpiryWatch::ExpiryWatch(Loop& loop, std::vector<Credentials> all, std::function<void(const Expiry&)> on_read)
-    : loop_(loop), all_(std::move(all)), on_read_(std::move(on_read)) {
+ExpiryWatch::ExpiryWatch(Loop& loop, const std::vector<Credentials>& all, std::function<void(const Expiry&)> on_read,
+                         AskServers ask_servers)
+    : loop_(loop), files_(all), on_read_(std::move(on_read)), ask_servers_(std::move(ask_servers)) {
+  for (const Credentials& files : all) sources_.push_back(or_throw(TlsContextSource::open(files)));
   look();
 }
 
+ExpiryWatch::~ExpiryWatch() = default;
+
 void ExpiryWatch::look() {
   timer_ = loop_.after(look_period, [this] { look(); });
-  const auto expiry = expiry_of(all_, loop_.wall_now());
-  if (!expiry) return;
-  if (expiry->warning && (!warned_at_ || loop_.steady_now() - *warned_at_ >= warning_period)) {
-    warned_at_ = loop_.steady_now();
-    spdlog::warn(*expiry->warning);
+  report();
+  if (!ask_servers_) return;
+  ask_servers_([this](Certificates shown) {
+    servers_ = std::move(shown);
+    report();
+  });
+}
+
+void ExpiryWatch::report() {
+  Certificates all = servers_;
+  for (size_t i = 0; i < files_.size(); ++i) {
+    const TlsContext context = sources_[i].current();
+    all[fmt::format("loaded from {}", files_[i].certificate.string())] = {
+        context, SSL_CTX_get0_certificate(context->native_handle())};
+    // Of several authorities in one file, the last to expire is the one that is meant to stay.
+    const auto expires = [](const X509* authority) { return second_of(X509_get0_notAfter(authority)); };
+    all[fmt::format("loaded from {}", files_[i].authority.string())] = {
+        context, std::ranges::max(authorities_of(context), {}, expires)};
   }
-  on_read_(*expiry);
+  const Expiry expiry = expiry_of(all, loop_.wall_now());
+  if (expiry.warning && (!warned_at_ || loop_.steady_now() - *warned_at_ >= warning_period)) {
+    warned_at_ = loop_.steady_now();
+    spdlog::warn(*expiry.warning);
+  }
+  on_read_(expiry);
 }
 
 }  // namespace sojourn::io

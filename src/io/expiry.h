@@ -1,6 +1,8 @@
 // Warns before a certificate runs out, since the first sign would otherwise be a connection that cannot be made again.
 #pragma once
 
+#include <openssl/types.h>
+
 #include "base/loop.h"
 #include "io/secrets.h"
 
@@ -12,21 +14,36 @@ struct Expiry {
   std::optional<std::string> warning;
 };
 
-/// Of whichever certificate or authority runs out first.
-[[nodiscard]] Result<Expiry> expiry_of(const std::vector<Credentials>& all, Nanos wall_now);
+class TlsContextSource;
 
-/// Reads the files at once and then every minute, so that it follows renewals. Logs the warning once a day.
+/// Certificates, each under the words that name it in a warning.
+using Certificates = std::map<std::string, std::shared_ptr<const X509>>;
+
+/// Of whichever runs out first.
+[[nodiscard]] Expiry expiry_of(const Certificates& all, Nanos wall_now);
+
+/// Looks at once and then every minute at the certificates and authorities that this process uses, which are not those
+/// on the disk after a faulty renewal. Logs the warning once a day.
 class ExpiryWatch {
  public:
-  /// `on_read` is called on the loop, and first from this constructor. Files that cannot be read give no call.
-  ExpiryWatch(Loop& loop, std::vector<Credentials> all, std::function<void(const Expiry&)> on_read);
+  /// Finds the certificates of servers that have no way to warn of their own, and calls back on the loop.
+  using AskServers = std::function<void(std::function<void(Certificates)>)>;
+
+  /// `on_read` is called on the loop, and first from this constructor.
+  ExpiryWatch(Loop& loop, const std::vector<Credentials>& all, std::function<void(const Expiry&)> on_read,
+              AskServers ask_servers = {});
+  ~ExpiryWatch();
 
  private:
   void look();
+  void report();
 
   Loop& loop_;
-  std::vector<Credentials> all_;
+  std::vector<Credentials> files_;
+  std::vector<TlsContextSource> sources_;  // One for each of the files.
   std::function<void(const Expiry&)> on_read_;
+  AskServers ask_servers_;
+  Certificates servers_;
   std::optional<Nanos> warned_at_;
   Timer timer_;
 };

@@ -9,7 +9,6 @@
 
 #include "io/certificate.h"
 #include "io/replace_file.h"
-#include "io/secrets.h"
 
 namespace sojourn::io {
 namespace {
@@ -22,6 +21,8 @@ std::string fingerprint_of(const X509& certificate) {
   X509_pubkey_digest(&certificate, EVP_sha256(), digest.data(), nullptr);
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
+
+std::string label_of(const Identity& holder) { return fmt::format("{}/{}", name_of(holder.role), holder.name); }
 
 Keys read_keys(std::istream&& lines) {
   Keys keys;
@@ -37,7 +38,7 @@ Result<> note_issued_key(const std::filesystem::path& secrets, const X509& certi
   const auto holder = identity_in(certificate);
   SOJOURN_TRY(holder);
   Keys keys = read_keys(std::ifstream(issued_keys_file(secrets)));
-  std::vector<std::string>& own = keys[fmt::format("{}/{}", name_of(holder->role), holder->name)];
+  std::vector<std::string>& own = keys[label_of(*holder)];
   const std::string fingerprint = fingerprint_of(certificate);
   if (!own.empty() && own.back() == fingerprint) return {};
   std::erase(own, fingerprint);
@@ -47,6 +48,27 @@ Result<> note_issued_key(const std::filesystem::path& secrets, const X509& certi
     for (const std::string& one : fingerprints) text += fmt::format("{} {}\n", name, one);
   }
   return replace_file(issued_keys_file(secrets), text, 0600);
+}
+
+Result<bool> shut_replaced_keys_out_of_etcd(const std::filesystem::path& secrets, const Holders& holders) {
+  const Keys keys = read_keys(std::ifstream(issued_keys_file(secrets)));
+  std::vector<std::filesystem::path> old_files;
+  for (const auto& [holder, hosts] : holders) {
+    if (holder.role != Role::collector && holder.role != Role::etcd) continue;
+    const Credentials own = credentials_of(secrets, holder);
+    const Credentials for_etcd = holder.role == Role::etcd ? own : etcd_client_credentials(secrets, holder.name);
+    const bool had_keys = exists(own.certificate) || keys.contains(label_of(holder));
+    // Whoever has a collector's one key has its other too.
+    if (had_keys && !(exists(own.key) && exists(for_etcd.key))) old_files.push_back(for_etcd.key);
+  }
+  if (old_files.empty()) return false;
+  const auto key_of = [&](Role role) { return credentials_of(secrets, {role, ""}).authority.replace_extension("key"); };
+  // A bundle cannot issue, and must not lose its files.
+  SOJOURN_TRY(read_key(key_of(Role::collector)));
+  old_files.insert(old_files.end(), {credentials_of(secrets, {Role::etcd, ""}).authority, key_of(Role::etcd)});
+  for (const std::filesystem::path& file : old_files) std::filesystem::remove(file);
+  SOJOURN_TRY(create_secrets(secrets));
+  return true;
 }
 
 bool ReplacedKeys::contains(const X509& certificate) {

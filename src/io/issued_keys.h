@@ -9,13 +9,20 @@
 #include <mutex>
 #include <set>
 
-#include "base/transport.h"
+#include "io/secrets.h"
 
 namespace sojourn::io {
 
 [[nodiscard]] std::filesystem::path issued_keys_file(const std::filesystem::path& secrets);
 /// Makes the certificate's key its holder's current one.
 [[nodiscard]] Result<> note_issued_key(const std::filesystem::path& secrets, const X509& certificate);
+
+/// Call before issuing to `holders`, who must then include every collector and etcd member. True if one of those is
+/// about to get a new key in place of an old one, in which case etcd's authority has been replaced.
+///
+/// etcd cannot read the list. Its own revocation lists apply neither to open connections nor to the members that it
+/// dials, and a member that was not given the list would let the old key write to the whole cluster.
+[[nodiscard]] Result<bool> shut_replaced_keys_out_of_etcd(const std::filesystem::path& secrets, const Holders& holders);
 
 /// Follows the list on disk. Any thread may use it.
 class ReplacedKeys {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
+
 #include "io/certificate.h"
 
 namespace sojourn::io {
@@ -40,34 +42,63 @@ Result<TlsContext> make_tls_context(const Credentials& credentials) {
   return context;
 }
 
+std::vector<const X509*> authorities_of(const TlsContext& context) {
+  std::vector<const X509*> authorities;
+  STACK_OF(X509)* all = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context->native_handle()));
+  authorities.reserve(sk_X509_num(all));
+  for (int i = 0; i < sk_X509_num(all); ++i) authorities.push_back(sk_X509_value(all, i));
+  sk_X509_pop_free(all, X509_free);
+  return authorities;
+}
+
+struct TlsContextSource::State {
+  using Versions = std::array<std::filesystem::file_time_type, 3>;
+
+  [[nodiscard]] Versions versions_on_disk() const {
+    std::error_code missing;
+    return {last_write_time(credentials.authority, missing), last_write_time(credentials.certificate, missing),
+            last_write_time(credentials.key, missing)};
+  }
+
+  Credentials credentials;
+  std::mutex mutex;  // Guards the rest.
+  Versions versions{};
+  Versions refused{};
+  TlsContext context;
+};
+
 Result<TlsContextSource> TlsContextSource::open(const Credentials& credentials) {
   TlsContextSource source;
-  source.credentials_ = credentials;
-  source.versions_ = source.versions_on_disk();
+  source.state_ = std::make_shared<State>();
+  source.state_->credentials = credentials;
+  source.state_->versions = source.state_->versions_on_disk();
   auto context = make_tls_context(credentials);
   SOJOURN_TRY(context);
-  source.context_ = std::move(*context);
+  source.state_->context = std::move(*context);
+
+  static std::mutex mutex;
+  static std::map<std::array<std::filesystem::path, 3>, std::weak_ptr<State>> in_use;
+  const std::scoped_lock lock(mutex);
+  std::weak_ptr<State>& shared = in_use[{credentials.authority, credentials.certificate, credentials.key}];
+  if (auto earlier = shared.lock()) source.state_ = std::move(earlier);
+  shared = source.state_;
   return source;
 }
 
 TlsContext TlsContextSource::current() {
-  if (const Versions versions = versions_on_disk(); versions != versions_) {
+  State& state = *state_;
+  const std::scoped_lock lock(state.mutex);
+  if (const State::Versions versions = state.versions_on_disk(); versions != state.versions) {
     // A failure is tried again, since a change of owner or the passing of time can mend it with the files as they are.
-    if (auto renewed = make_tls_context(credentials_)) {
-      versions_ = versions;
-      context_ = std::move(*renewed);
-      spdlog::info("now using the renewed certificate {}", credentials_.certificate.string());
-    } else if (std::exchange(refused_, versions) != versions) {
+    if (auto renewed = make_tls_context(state.credentials)) {
+      state.versions = versions;
+      state.context = std::move(*renewed);
+      spdlog::info("now using the renewed certificate {}", state.credentials.certificate.string());
+    } else if (std::exchange(state.refused, versions) != versions) {
       spdlog::warn("keeping the old certificate: {}", renewed.error().message);
     }
   }
-  return context_;
-}
-
-TlsContextSource::Versions TlsContextSource::versions_on_disk() const {
-  std::error_code missing;
-  return {last_write_time(credentials_.authority, missing), last_write_time(credentials_.certificate, missing),
-          last_write_time(credentials_.key, missing)};
+  return state.context;
 }
 
 }  // namespace sojourn::io

@@ -13,7 +13,11 @@ using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
 /// Allows TLS 1.2, the newest that etcd 3.4 speaks. Refuses files that are unreadable, expired or not of one set.
 [[nodiscard]] Result<TlsContext> make_tls_context(const Credentials& credentials);
 
-/// Follows renewals. One thread at a time may use it.
+/// The certificates that it trusts, which live as long as it does.
+[[nodiscard]] std::vector<const X509*> authorities_of(const TlsContext& context);
+
+/// Follows renewals. Any thread may use it. A process's sources of the same files all give the same context, so that
+/// the warning of expiry speaks of the certificate that peers are shown.
 class TlsContextSource {
  public:
   [[nodiscard]] static Result<TlsContextSource> open(const Credentials& credentials);
@@ -22,13 +26,8 @@ class TlsContextSource {
   [[nodiscard]] TlsContext current();
 
  private:
-  using Versions = std::array<std::filesystem::file_time_type, 3>;
-  [[nodiscard]] Versions versions_on_disk() const;
-
-  Credentials credentials_;
-  Versions versions_{};
-  Versions refused_{};
-  TlsContext context_;
+  struct State;
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace sojourn::io

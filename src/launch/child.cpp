@@ -55,6 +55,8 @@ Error exec(const std::vector<std::string>& command) {
   return {fmt::format("cannot run {}: {}", command.front(), std::strerror(errno))};
 }
 
+std::filesystem::path restart_request_in(const std::filesystem::path& data_dir) { return data_dir / "start-again"; }
+
 Child::Child(const std::vector<std::string>& command, const std::filesystem::path& log, int input)
     : pid_(spawn(command, log, input)),
       handle_(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0))),

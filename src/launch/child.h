@@ -14,6 +14,9 @@ namespace sojourn::launch {
 /// Replaces this process with `command`. Returns only on failure.
 [[nodiscard]] Error exec(const std::vector<std::string>& command);
 
+/// A process that has to stop in order to start afresh leaves this file, which asks `up` to do as systemd would.
+[[nodiscard]] std::filesystem::path restart_request_in(const std::filesystem::path& data_dir);
+
 /// Has a session of its own, so that Ctrl-C reaches only its parent. It is ended if the thread that started it ends.
 class Child {
  public:

@@ -2,8 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "io/issued_keys.h"
 #include "io/replace_file.h"
-#include "io/secrets.h"
 
 namespace sojourn::launch {
 namespace {
@@ -84,14 +84,18 @@ Result<Layout> lay_out(const config::Network& network, const std::filesystem::pa
   }
   SOJOURN_TRY(io::replace_file(layout.network_file(), network.text));
   SOJOURN_TRY(io::create_secrets(layout.secrets()));
-  SOJOURN_TRY(io::issue_certificate(layout.secrets(), {Role::admin, "admin"}, {}));
+  io::Holders holders{{{Role::admin, "admin"}, {}}};
   for (const auto& [role, processes] : {std::pair(Role::collector, &layout.collectors),
                                         std::pair(Role::etcd, &layout.etcd), std::pair(Role::probe, &layout.probes)}) {
     for (const Process& process : *processes) {
       std::filesystem::create_directories(process.data_dir);
-      SOJOURN_TRY(io::issue_certificate(layout.secrets(), {role, process.name}, {loopback, "localhost"}));
+      holders[{role, process.name}] = {loopback, "localhost"};
     }
   }
+  const auto new_authority = io::shut_replaced_keys_out_of_etcd(layout.secrets(), holders);
+  SOJOURN_TRY(new_authority);
+  if (*new_authority) holders.merge(io::servers_in(layout.secrets()).value_or(io::Holders()));
+  for (const auto& [holder, hosts] : holders) SOJOURN_TRY(io::issue_certificate(layout.secrets(), holder, hosts));
   return layout;
 }
 

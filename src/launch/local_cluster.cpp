@@ -53,6 +53,18 @@ struct LocalCluster::State {
     return children.try_emplace(name, command, layout.log_of(name), input).first->second.pid();
   }
 
+  /// True if there were any.
+  bool restart_those_that_ask() {
+    bool any = false;
+    for (Process& member : layout.etcd) {
+      std::error_code absent;
+      if (children.at(member.name).running() || !remove(restart_request_in(member.data_dir), absent)) continue;
+      start(member);
+      any = true;
+    }
+    return any;
+  }
+
   [[nodiscard]] Error failure_of(const std::string& name, std::string_view what) const {
     return {
         fmt::format("{} {}: {} (see {})", name, what, last_line_of(layout.log_of(name)), layout.log_of(name).string())};
@@ -66,8 +78,10 @@ struct LocalCluster::State {
       const Result<> outcome = attempt();
       if (outcome) return {};
       if (must_stop()) return fail("stopped while waiting for {}", name);
-      for (const auto& [child_name, child] : children) {
-        if (!child.running()) return fail(failure_of(child_name, "stopped"));
+      const auto stopped = std::ranges::find_if(children, [](const auto& child) { return !child.second.running(); });
+      if (stopped != children.end()) {
+        const std::string stopped_name = stopped->first;
+        if (!restart_those_that_ask()) return fail(failure_of(stopped_name, "stopped"));
       }
       const Nanos waited = std::chrono::steady_clock::now() - began;
       if (waited > longest_start) return fail(failure_of(name, "is not ready"));
@@ -186,6 +200,8 @@ Result<> LocalCluster::restart(const std::string& name) {
   }
   return fail("the cluster has no collector or etcd member named {}", name);
 }
+
+Result<> LocalCluster::restart_those_that_ask() { return state_->restart_those_that_ask() ? publish() : Result<>(); }
 
 Result<> LocalCluster::publish() const { return write_cluster_file(state_->layout); }
 

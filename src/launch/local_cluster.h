@@ -34,6 +34,8 @@ class LocalCluster {
   [[nodiscard]] Result<int> start_probe(const std::string& name, const std::vector<Member>& via = {});
   /// Starts a collector or an etcd member again. It ends with the calling thread.
   [[nodiscard]] Result<> restart(const std::string& name);
+  /// Starts the etcd members that have stopped in order to be started again.
+  [[nodiscard]] Result<> restart_those_that_ask();
   /// Writes cluster.json, which tells scripts that everything is ready. It goes when the cluster stops.
   [[nodiscard]] Result<> publish() const;
 

@@ -1,11 +1,15 @@
 """`sojourn etcd` against real etcd members."""
 
 import base64
+import contextlib
 import shutil
 import signal
+import socket
+import ssl
 import time
 from pathlib import Path
 
+import pytest
 from etcd_gateway import ask, calls_of, voters
 from harness import wait_for
 from known_traffic import NETWORK
@@ -115,3 +119,94 @@ def test_a_collector_finds_etcd_by_host_name(start_cluster):
     cluster.run("c1")
     wait_for(lambda: ask(cluster, "e1", "cluster/member/list", {}))
     wait_for(lambda: calls_of(cluster, "e1", "Txn") > 0)
+
+
+def call_the_roll(cluster, holder):
+    """Tells e3, in the words of this version and the last, that an empty e1 is calling."""
+    host, port = cluster.process("e3")["address"].rsplit(":", 1)
+    with socket.create_connection((host, int(port) + 1), 5) as line:
+        if holder is None:
+            line.sendall(b"sojourn-empty-1 e1")
+            line.shutdown(socket.SHUT_WR)
+            return line.recv(100)
+        secrets = cluster.dir / "secrets"
+        context = ssl.create_default_context(cafile=secrets / "etcd-ca.pem")
+        context.load_cert_chain(secrets / f"{holder}.pem", secrets / f"{holder}.key")
+        with context.wrap_socket(line, server_hostname=host) as secured:
+            secured.sendall(2 * b"sojourn-empty-2 0123456789abcdef\n")
+            return secured.recv(100)
+
+
+def test_only_a_member_can_tell_an_empty_member_to_found_a_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK)
+    cluster.stop_and_keep_ports()
+    data = Path(cluster.process("e3")["data_dir"])
+    shutil.rmtree(data)
+    log = tmp_path / "e3.log"
+    with log.open("w") as out:
+        cluster.run("e3", stdout=out, stderr=out)
+    wait_for(lambda: "waits until" in log.read_text())
+
+    for stranger in (None, "probe/" + cluster.probes[0]["name"], "etcd-client/c1", "etcd/e3"):
+        with contextlib.suppress(OSError):
+            call_the_roll(cluster, stranger)
+    time.sleep(2)
+    assert not data.exists()
+    call_the_roll(cluster, "etcd/e1")
+    wait_for(data.exists)
+
+
+def has_entry(cluster, name):
+    return (ask(cluster, name, "kv/range", ENTRY) or {}).get("count") == "1"
+
+
+@pytest.mark.parametrize("starts_first", [False, True])
+def test_a_member_from_before_a_rebuild_gives_up_its_contents(start_cluster, starts_first):
+    cluster = start_cluster(NETWORK)
+    old_entry = {"key": base64.b64encode(b"old").decode()}
+    wait_for(lambda: ask(cluster, "e3", "kv/put", old_entry))
+    cluster.stop_and_keep_ports()
+    for name in ("e1", "e2"):
+        shutil.rmtree(cluster.process(name)["data_dir"])
+    returned = cluster.run("e3") if starts_first else None
+    cluster.run("e1")
+    cluster.run("e2")
+    wait_for(lambda: ask(cluster, "e1", "kv/put", ENTRY))
+
+    def keep_e3_running():
+        nonlocal returned
+        if returned is None or returned.poll() is not None:
+            returned = cluster.run("e3")
+        return has_entry(cluster, "e3")
+
+    wait_for(keep_e3_running)
+    assert "count" not in wait_for(lambda: ask(cluster, "e3", "kv/range", old_entry))
+
+
+def test_a_member_whose_folder_was_put_back_rejoins_and_one_that_was_only_killed_keeps_its_seat(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(NETWORK)
+    wait_for(lambda: all(ask(cluster, name, "kv/txn", {}) for name in ("e1", "e2", "e3")))
+    status = wait_for(lambda: ask(cluster, "e1", "maintenance/status", {}))
+    before = wait_for(lambda: voters(cluster))
+    name = "e2" if before["e3"] == status["leader"] else "e3"
+    data = cluster.process(name)["data_dir"]
+
+    def kill():
+        cluster.signal(name, signal.SIGKILL)
+        wait_for(lambda: not ask(cluster, name, "cluster/member/list", {}))
+
+    kill()
+    shutil.copytree(data, tmp_path / "copy")
+    cluster.run(name)
+    wait_for(lambda: ask(cluster, name, "kv/put", ENTRY))
+    assert wait_for(lambda: voters(cluster)) == before
+
+    kill()
+    shutil.rmtree(data)
+    shutil.copytree(tmp_path / "copy", data)
+    returned = cluster.run(name)
+    wait_for(lambda: returned.poll() is not None or has_entry(cluster, name))
+    assert returned.poll() is None
+    wait_for(lambda: len(voters(cluster).keys() - {None}) == 3)

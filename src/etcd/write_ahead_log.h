@@ -1,0 +1,20 @@
+// What an etcd member's write-ahead log says about it. `member` is the folder of that name in its data folder.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+namespace sojourn::etcd {
+
+/// etcd creates its log with three records, and only then writes the members to it. One that was stopped in between
+/// would start with no members, and wait for ever.
+[[nodiscard]] bool was_stopped_at_its_first_start(const std::filesystem::path& member);
+
+/// None if there is no log, or it cannot be read.
+[[nodiscard]] std::optional<uint64_t> member_id_in(const std::filesystem::path& member);
+
+/// The highest place in Raft's log that the member can have acknowledged.
+[[nodiscard]] uint64_t last_index_in(const std::filesystem::path& member);
+
+}  // namespace sojourn::etcd
