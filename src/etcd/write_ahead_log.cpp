@@ -63,9 +63,8 @@ std::set<fs::path, std::greater<>> newest_first(const fs::path& member) {
 
 bool was_stopped_at_its_first_start(const fs::path& member) {
   int records = 0;
-  return read_records(member / "wal" / "0000000000000000-0000000000000000.wal",
-                      [&](uint64_t, const Message&) { return ++records <= 3; }) &&
-         records == 3;
+  const auto count = [&](uint64_t, const Message&) { return ++records <= 3; };
+  return read_records(member / "wal" / "0000000000000000-0000000000000000.wal", count) && records == 3;
 }
 
 std::optional<uint64_t> member_id_in(const fs::path& member) {

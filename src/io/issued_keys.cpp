@@ -7,6 +7,7 @@
 #include <fstream>
 #include <map>
 
+#include "base/descriptor.h"
 #include "io/certificate.h"
 #include "io/replace_file.h"
 
@@ -34,6 +35,21 @@ Keys read_keys(std::istream&& lines) {
 
 std::filesystem::path issued_keys_file(const std::filesystem::path& secrets) { return secrets / "keys.txt"; }
 
+Result<> check_issued_keys(const std::filesystem::path& secrets) {
+  const std::filesystem::path file = issued_keys_file(secrets);
+  std::ifstream lines(file);
+  if (!lines && errno == ENOENT) return {};
+  if (!lines) return fail("cannot read {}: {}", file.string(), errno_text());
+  bool is_whole = false;
+  for (std::string holder, fingerprint; lines >> holder;) {
+    is_whole = lines >> fingerprint && fingerprint.size() == size_t{2} * SHA256_DIGEST_LENGTH;
+    if (!is_whole) break;
+  }
+  if (is_whole) return {};
+  return fail("{} is empty or damaged, and would let replaced keys in; copy it again from the newest bundles",
+              file.string());
+}
+
 Result<> note_issued_key(const std::filesystem::path& secrets, const X509& certificate) {
   const auto holder = identity_in(certificate);
   SOJOURN_TRY(holder);
@@ -51,6 +67,7 @@ Result<> note_issued_key(const std::filesystem::path& secrets, const X509& certi
 }
 
 Result<bool> shut_replaced_keys_out_of_etcd(const std::filesystem::path& secrets, const Holders& holders) {
+  SOJOURN_TRY(check_issued_keys(secrets));
   const Keys keys = read_keys(std::ifstream(issued_keys_file(secrets)));
   std::vector<std::filesystem::path> old_files;
   for (const auto& [holder, hosts] : holders) {

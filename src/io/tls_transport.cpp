@@ -180,6 +180,7 @@ Result<std::unique_ptr<Transport>> open_tls_transport(EventLoop& loop, const std
     return fail("the certificate {} was not issued to {} {}", credentials.certificate.string(), name_of(self.role),
                 self.name);
   }
+  SOJOURN_TRY(check_issued_keys(secrets));
   for (EventLoop** side : {&sides.handshakes, &sides.probes, &sides.collectors})
     *side = *side != nullptr ? *side : &loop;
   return std::make_unique<TlsTransport>(loop, sides, std::move(*contexts), secrets, self.role);

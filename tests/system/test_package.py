@@ -22,6 +22,8 @@ def test_the_package_runs_the_main_job_from_anywhere(tmp_path):
     assert "PrivateDevices" not in (units / "sojourn-.service.d/hardening.conf").read_text(), "it hides /dev/ptp*"
     assert (root / "lib/udev/rules.d/60-sojourn.rules").exists()
     assert b"udevadm trigger" in subprocess.check_output(["dpkg-deb", "--info", package, "postinst"])
+    makes_home = b"install -d -m 0755 -o sojourn -g sojourn /var/lib/sojourn"
+    assert makes_home in subprocess.check_output(["dpkg-deb", "--info", package, "postinst"]), "`restore` needs it"
     assert "systemd-time-wait-sync" in (units / "time-sync-sojourn.service").read_text()
     for unit in ("sojourn-probe@.service", "sojourn-collector@.service"):
         assert "Wants=time-sync-sojourn.service\nAfter=time-sync-sojourn.service" in (units / unit).read_text()

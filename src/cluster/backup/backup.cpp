@@ -1,8 +1,12 @@
 #include "cluster/backup/backup.h"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 
 #include "cluster/backup/folder.h"
+#include "cluster/charter/counters.h"
+#include "store/archive/forks.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -21,6 +25,12 @@ struct Cluster {
   std::vector<Member> sources;
   Charter charter;
   Manifest manifest;
+
+  [[nodiscard]] bool all_answer() const {
+    return std::ranges::all_of(charter.seats, [&](const Seat& seat) {
+      return std::ranges::count(sources, seat.member.name, &Member::name) > 0;
+    });
+  }
 };
 
 Result<Cluster> find_cluster(std::span<const Member> given, const Ask& ask) {
@@ -69,8 +79,70 @@ Result<> check_chains(Disk& folder, const Cluster& cluster, const Ask& ask) {
   return fail("the backup's manifest is damaged, and this cluster has none of its newest blocks");
 }
 
+/// The cluster's newest blocks, where some source has them.
+std::map<Shard, store::Tip> fetch_tips(const Cluster& cluster, const Ask& ask) {
+  std::map<Shard, store::Tip> tips;
+  for (const Member& source : cluster.sources) {
+    Orders orders;
+    for (const auto& [shard, head] : cluster.manifest.heads) {
+      if (head.height > 0 && !tips.contains(shard)) orders.emplace_back(source, FetchBlock{shard, head});
+    }
+    if (orders.empty()) break;
+    for (const Result<std::string>& reply : ask(orders)) {
+      const auto block = read<FetchBlock::Reply>(reply).value_or(std::nullopt);
+      if (!block) continue;
+      if (auto final = store::FinalRanges::decode(block->header.final_ranges.view()))
+        tips[block->header.shard] = {block->header, results::hash_of(block->header), std::move(*final)};
+    }
+  }
+  return tips;
+}
+
+Result<bool> is_at_odds(Disk& folder, const std::map<Shard, store::Tip>& tips) {
+  const auto archive = store::Archive::open(folder);
+  SOJOURN_TRY(archive);
+  return std::ranges::any_of(tips, [&](const auto& of_shard) {
+    const auto held = (*archive)->tip(of_shard.first);
+    return held &&
+           !(store::check_write_offs(*held, of_shard.second) && store::check_write_offs(of_shard.second, *held));
+  });
+}
+
+/// A restored cluster keeps its id, and a drill looks like a real restore until the original shows that it has run on.
+/// The folder is then the original's. Returns where the other's files have gone, if they have.
+Result<std::optional<std::string>> settle_fork(Disk& folder, Manifest& held, uint64_t held_version,
+                                               const Cluster& cluster, const Ask& ask) {
+  const Second restored_at = last_loss_before(held_version);
+  const Second own_loss_at = last_loss_before(cluster.charter.version);
+  if (restored_at == own_loss_at) return std::nullopt;
+  const auto tips = fetch_tips(cluster, ask);
+  const auto has_run_on = [&](const auto& of_shard) { return of_shard.second.final_ranges.end() > restored_at + 1; };
+  if (restored_at > own_loss_at && std::ranges::any_of(tips, has_run_on)) {
+    std::string aside = fmt::format("aside-{}/", restored_at);
+    SOJOURN_TRY(save_manifest(folder, held, aside));
+    held.charter = cluster.manifest.charter;
+    for (Shard shard = 0; shard < shard_count; ++shard) {
+      const uint64_t height = cluster.manifest.heads.contains(shard) ? cluster.manifest.heads.at(shard).height : 0;
+      SOJOURN_TRY(store::set_aside_above(folder, shard, static_cast<int64_t>(height), aside));
+      if (held.heads.contains(shard) && held.heads[shard].height > height) held.heads.erase(shard);
+    }
+    return aside;
+  }
+  const auto at_odds = is_at_odds(folder, tips);
+  SOJOURN_TRY(at_odds);
+  if (!*at_odds) return std::nullopt;
+  if (own_loss_at > restored_at)
+    return fail(
+        "this cluster was restored without results that the folder holds, as for a drill; give it a folder of its own");
+  return fail(
+      "the folder was last written by a cluster that was restored from this one at {:%F %T} UTC; try again once this "
+      "one has later final rows, or give another folder",
+      fmt::gmtime(restored_at));
+}
+
 /// Makes an empty folder a backup, or checks that it is this cluster's. Returns the manifest that this run is to leave.
-Result<Manifest> claim(Disk& folder, const Cluster& cluster, const Ask& ask, bool rereads) {
+Result<Manifest> claim(Disk& folder, const Cluster& cluster, const Ask& ask, bool rereads,
+                       std::vector<std::string>& warnings) {
   const auto found = find_manifest(folder);
   if (!found && rereads) return check_chains(folder, cluster, ask).map([&] { return cluster.manifest; });
   if (!found) return fail("{}; add --reread to write it again", found.error().message);
@@ -79,16 +151,23 @@ Result<Manifest> claim(Disk& folder, const Cluster& cluster, const Ask& ask, boo
     SOJOURN_TRY(save_manifest(folder, {cluster.manifest.charter, {}}));
     return cluster.manifest;
   }
-  const auto charter = decode_charter((*found)->charter.view());
+  Manifest held = **found;
+  const auto charter = decode_charter(held.charter.view());
   SOJOURN_TRY(charter);
   if (charter->cluster != cluster.charter.cluster) return fail("the folder holds another cluster's backup");
+  const auto aside = settle_fork(folder, held, charter->version, cluster, ask);
+  SOJOURN_TRY(aside);
+  if (const std::optional<std::string>& name = *aside)
+    warnings.push_back(
+        fmt::format("a restored copy of this cluster had written to the folder, and its files are moved to {}", *name));
   // The collectors in reach may be behind those of the last run.
-  Manifest manifest = cluster.manifest;
-  if (charter->version > cluster.charter.version) manifest.charter = (*found)->charter;
-  for (const auto& [shard, head] : (*found)->heads) {
-    if (head.height > manifest.heads[shard].height) manifest.heads[shard] = head;
+  if (charter->version <= cluster.charter.version) held.charter = cluster.manifest.charter;
+  // Blocks that are copied need their network file, even if the run then fails.
+  if (charter->version != cluster.charter.version) SOJOURN_TRY(save_manifest(folder, held));
+  for (const auto& [shard, head] : cluster.manifest.heads) {
+    if (head.height >= held.heads[shard].height) held.heads[shard] = head;
   }
-  return manifest;
+  return held;
 }
 
 /// Copies one shard: its head, and then the history below. The caller carries each order and its reply.
@@ -130,6 +209,12 @@ class ShardCopier {
     return fail("no collector in reach has all of shard {}'s results: {}", shard_,
                 cause_ ? cause_->message : "see `sojourn status`");
   }
+  /// All else is saved, and every source has said that it lacks them too.
+  [[nodiscard]] bool lacks_only_lost_roll_ups() const {
+    return saved_ && has_head_ && all_answered_ && archive_->lacking(shard_) &&
+           archive_->lacking_blocks(shard_).empty();
+  }
+  [[nodiscard]] Shard shard() const { return shard_; }
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
 
  private:
@@ -201,7 +286,8 @@ Result<> run(store::Archive& archive, std::span<ShardCopier> copiers, const Ask&
 Result<BackupSummary> back_up(Disk& folder, std::span<const Member> collectors, const Ask& ask, bool rereads) {
   const auto cluster = find_cluster(collectors, ask);
   SOJOURN_TRY(cluster);
-  const auto manifest = claim(folder, *cluster, ask, rereads);
+  BackupSummary summary;
+  const auto manifest = claim(folder, *cluster, ask, rereads, summary.warnings);
   SOJOURN_TRY(manifest);
   const auto opened = store::Archive::open(folder);
   SOJOURN_TRY(opened);
@@ -216,9 +302,13 @@ Result<BackupSummary> back_up(Disk& folder, std::span<const Member> collectors, 
   const Result<> ran = run(archive, copiers, ask);
   SOJOURN_TRY(archive.sync());
   SOJOURN_TRY(ran);
-  BackupSummary summary;
   for (const ShardCopier& copier : copiers) {
-    SOJOURN_TRY(copier.outcome());
+    if (cluster->all_answer() && copier.lacks_only_lost_roll_ups()) {
+      summary.warnings.push_back(
+          fmt::format("no collector has some roll-ups of shard {}, whose seconds have expired", copier.shard()));
+    } else {
+      SOJOURN_TRY(copier.outcome());
+    }
     summary.bytes_copied += copier.bytes();
   }
   const auto expired = std::ranges::count_if(

@@ -54,6 +54,34 @@ struct Saved : Rig {
         .rows;
   }
 
+  /// Expires all that may go at one collector.
+  void expire_at(const std::string& name, config::Retention retention = {.disk_cap_bytes = 1}) {
+    crash(name, false);
+    auto archive = or_throw(store::Archive::open(*servers[name].disk));
+    for (int call = 0; call < 10; ++call) or_throw(archive->maintain(std::chrono::seconds(call), retention));
+    archive.reset();
+    start(name);
+  }
+
+  void expire_seconds() {
+    for (const auto& [name, server] : servers) expire_at(name, {.flow_seconds = 1s});
+    ASSERT_TRUE(await_settled(30s));
+  }
+
+  std::string first_file(std::string_view kind) {
+    const auto files = or_throw(folder.list("results/"));
+    const auto found =
+        std::ranges::find_if(files, [&](const FileInfo& file) { return file.name.find(kind) != std::string::npos; });
+    return files.at(found - files.begin()).name;
+  }
+
+  void flip_a_bit(const std::string& name) {
+    const auto file = or_throw(folder.open(name));
+    Bytes bytes = or_throw(file->read(0, file->size()));
+    bytes[bytes.size() / 3] ^= 1;
+    or_throw(or_throw(folder.create(name))->append(bytes));
+  }
+
   void expect_to_measure() {
     EXPECT_TRUE(await_settled(20s));
     const Second from = now() + 22;
@@ -295,25 +323,18 @@ TEST(Backup, OneCollectorsExpirySpreadsNeitherToNewDisksNorToABackup) {
   const Second end = rig.now() - 4;
   const auto paths = rig.final_rows(results::RowKind::path, end);
   rig.world.run_for(290s);
-  const auto expire_at = [&](const std::string& name) {
-    rig.crash(name, false);
-    auto archive = or_throw(store::Archive::open(*rig.servers[name].disk));
-    for (int call = 0; call < 10; ++call) or_throw(archive->maintain({}, {.disk_cap_bytes = 1}));
-    archive.reset();
-    rig.start(name);
-  };
   const auto replace_disk = [&](const std::string& name) {
     rig.crash(name, false);
     rig.fit_new_disk(name);
     rig.start(name);
     return rig.await_settled(30s);
   };
-  expire_at("c2");
+  rig.expire_at("c2");
   for (const char* name : {"c1", "c3", "c1"}) ASSERT_TRUE(replace_disk(name));
   EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == paths);
   EXPECT_THAT(or_throw(rig.save()).warnings, IsEmpty());
 
-  expire_at("c1");
+  rig.expire_at("c1");
   ASSERT_TRUE(replace_disk("c3"));
   EXPECT_THAT(rig.paths("c3", rig_start, end).unavailable, Contains(HasSubstr("have expired")));
   for (const FileInfo& file : or_throw(rig.folder.list(""))) or_throw(rig.folder.remove(file.name));
@@ -378,21 +399,120 @@ TEST(Restore, IsKnownForOneBesideAnOlderDiskAndWithNoProbeHeard) {
   EXPECT_EQ(rig.status("c1").network_version, 2U);
 }
 
+TEST(Restore, AFileOfWhichNothingReadsCostsOnlyItself) {
+  Saved rig;
+  const Second end = rig.now() - 4;
+  const size_t rows = rig.final_rows(results::RowKind::path, end).size();
+  ASSERT_TRUE(rig.save());
+  const std::string page = rig.first_file("/page_");
+  rig.folder.set_unreadable(page);
+  rig.lose_all(3, true);
+  EXPECT_THAT(rig.warnings, Contains(HasSubstr(page)));
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.expect_to_measure();
+  EXPECT_EQ(rig.final_rows(results::RowKind::path, end).size(), rows * 2 / 3);
+  EXPECT_THAT(rig.paths("c1", end - 2, end).unavailable, Contains(HasSubstr("has lost the results")));
+}
+
+TEST(Backup, GoesOnOnceEveryCopyOfARollUpIsLost) {
+  Saved rig(2);
+  rig.world.run_for(290s);
+  rig.expire_seconds();
+  ASSERT_TRUE(rig.save());
+  rig.flip_a_bit(rig.first_file("/minutes_"));
+  rig.lose_all(2, true);
+  EXPECT_THAT(rig.warnings, Contains(HasSubstr("damaged")));
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.expect_to_measure();
+  EXPECT_THAT(or_throw(rig.save(true)).warnings, Contains(HasSubstr("no collector has some roll-ups")));
+
+  ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(3) + "# the second version\n"}));
+  const uint64_t version = rig.status("c1").network_version;
+  rig.crash("c1", false);
+  EXPECT_FALSE(rig.save()) << "the one that is down may have it";
+  rig.start("c1");
+  rig.lose_all(2, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  EXPECT_EQ(rig.status("c1").network_version, version);
+}
+
+TEST(Backup, KeepsWhatTheClusterHasExpiredThroughALateRunAndARereading) {
+  Saved rig(2);
+  rig.world.run_for(290s);
+  const results::Query early{.start = rig_start + 10, .end = rig_start + 40, .step = 10};
+  const auto rolled_up = rig.ask("c1", early).rows;
+  ASSERT_THAT(rolled_up, testing::Not(IsEmpty()));
+  const size_t rows = rig.final_rows(results::RowKind::path, rig_start + 240).size();
+  ASSERT_TRUE(rig.save());
+  rig.world.run_for(500s);
+  rig.expire_seconds();
+  EXPECT_THAT(or_throw(rig.save()).warnings, Contains(HasSubstr("had expired")));
+  rig.flip_a_bit(rig.first_file("/seconds_1_"));
+  ASSERT_TRUE(rig.save(true));
+
+  rig.lose_all(2, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  ASSERT_TRUE(rig.await_settled(30s));
+  EXPECT_TRUE(rig.ask("c1", early).rows == rolled_up);
+  EXPECT_THAT(rig.ask("c1", early).unavailable, IsEmpty());
+  EXPECT_NEAR(rig.final_rows(results::RowKind::path, rig_start + 240).size(), rows, 16);
+}
+
+TEST(Backup, TheOriginalTakesItsFolderBackFromADrill) {
+  Saved real;
+  ASSERT_TRUE(real.save());
+  Saved drill;
+  const auto hand_over = [](Disk& from, Disk& to) {
+    for (const FileInfo& file : or_throw(to.list(""))) or_throw(to.remove(file.name));
+    for (const FileInfo& file : or_throw(from.list("")))
+      or_throw(or_throw(to.create(file.name))->append(or_throw(or_throw(from.open(file.name))->read(0, file.size))));
+  };
+  hand_over(real.folder, drill.folder);
+  for (auto& [name, probe] : drill.probes) probe.cut = true;
+  drill.lose_all(3, true);
+  ASSERT_TRUE(drill.order(order::Recover{}));
+  ASSERT_TRUE(drill.order(order::Apply{"drill.toml", network_text(3) + "# only a drill\n"}));
+  ASSERT_TRUE(drill.save());
+
+  hand_over(drill.folder, real.folder);
+  real.world.run_for(5s);
+  EXPECT_THAT(real.save().error().message, HasSubstr("restored from this one")) << "it may be the one that was lost";
+  real.world.run_for(60s);
+  const Second end = real.now() - 4;
+  const auto paths = real.final_rows(results::RowKind::path, end);
+  EXPECT_THAT(or_throw(real.save()).warnings, Contains(HasSubstr("moved to aside-")));
+  EXPECT_THAT(or_throw(real.save(true)).warnings, IsEmpty());
+
+  hand_over(real.folder, drill.folder);
+  EXPECT_THAT(drill.save().error().message, HasSubstr("a folder of its own"));
+  hand_over(drill.folder, real.folder);
+  real.lose_all(3, true);
+  EXPECT_THAT(real.warnings, IsEmpty());
+  ASSERT_TRUE(real.order(order::Recover{}));
+  real.expect_to_measure();
+  EXPECT_TRUE(real.final_rows(results::RowKind::path, end) == paths);
+  EXPECT_EQ(real.status("c1").network_version, 1U);
+}
+
 /// It has rows on both sides of a write-off.
 TEST(BackupFormat, DISABLED_WriteFixture) {
   Saved rig(2);
   ASSERT_TRUE(rig.save());
+  rig.world.run_for(10s);
   rig.lose_all(2, true);
   ASSERT_TRUE(rig.order(order::Recover{}));
   rig.expect_to_measure();
   ASSERT_TRUE(rig.save());
-  fakes::save_fixture("backup-v1", rig.folder);
+  fakes::save_fixture("backup-v5", rig.folder);
 }
 
-TEST(BackupFormat, AReleasedBackupIsRestored) {
+class ReleasedBackup : public testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Fixtures, ReleasedBackup, testing::Values("backup-v1", "backup-v4", "backup-v5"));
+
+TEST_P(ReleasedBackup, IsRestoredAndServesOn) {
   Saved rig(2, 2);
   rig.world.run_for(60s);
-  fakes::load_fixture("backup-v1", rig.folder);
+  fakes::load_fixture(GetParam(), rig.folder);
   rig.lose_all(2, true);
   EXPECT_THAT(rig.warnings, IsEmpty());
   ASSERT_TRUE(rig.order(order::Recover{}));
@@ -400,6 +520,8 @@ TEST(BackupFormat, AReleasedBackupIsRestored) {
   EXPECT_EQ(rig.fault_in("c1", rig_start + 2, rig_start + 6), "");
   EXPECT_THAT(rig.fault_in("c1", rig_start + 12, rig_start + 14), HasSubstr("has lost the results"));
   EXPECT_EQ(rig.fault_in("c1", rig_start + 35, rig_start + 37), "");
+  rig.expect_to_measure();
+  EXPECT_THAT(or_throw(rig.save(true)).warnings, IsEmpty());
 }
 
 }  // namespace

@@ -40,8 +40,8 @@ Result<Manifest> load_manifest(Disk& folder) {
   return **manifest;
 }
 
-Result<> save_manifest(Disk& folder, const Manifest& manifest) {
-  for (const std::string& name : manifest_files) SOJOURN_TRY(save_whole(folder, name, pack(format, manifest)));
+Result<> save_manifest(Disk& folder, const Manifest& manifest, const std::string& prefix) {
+  for (const std::string& name : manifest_files) SOJOURN_TRY(save_whole(folder, prefix + name, pack(format, manifest)));
   return {};
 }
 

@@ -17,7 +17,7 @@ struct Manifest {
 /// Nothing if the folder has none.
 [[nodiscard]] Result<std::optional<Manifest>> find_manifest(Disk& folder);
 [[nodiscard]] Result<Manifest> load_manifest(Disk& folder);
-[[nodiscard]] Result<> save_manifest(Disk& folder, const Manifest& manifest);
+[[nodiscard]] Result<> save_manifest(Disk& folder, const Manifest& manifest, const std::string& prefix = "");
 
 /// Seals full pages and takes out what is damaged. Nothing expires, and roll-ups are left to be copied.
 [[nodiscard]] Result<> tidy(store::Archive& archive);

@@ -10,19 +10,25 @@
 namespace sojourn::cluster {
 namespace {
 
-/// Sectors that cannot be read become zeros, which the reading through then finds.
-Result<> copy_file(Disk& from, Disk& to, const FileInfo& info) {
+/// What cannot be read becomes zeros, which the reading through then finds. The backup keeps it for another try.
+Result<> copy_file(Disk& from, Disk& to, const FileInfo& info, std::vector<std::string>& warnings) {
   constexpr uint64_t piece_bytes = 4 << 20;
-  const auto source = from.open(info.name);
-  SOJOURN_TRY(source);
   const auto copy = to.create(info.name);
   SOJOURN_TRY(copy);
-  const Salvaged salvaged(**source);
+  const auto source = from.open(info.name);
+  bool is_whole = true;
   for (uint64_t at = 0; at < info.size; at += piece_bytes) {
-    const auto bytes = salvaged.read(at, std::min(piece_bytes, info.size - at));
-    SOJOURN_TRY(bytes);
-    SOJOURN_TRY((*copy)->append(*bytes));
+    const size_t size = std::min(piece_bytes, info.size - at);
+    const auto bytes = source.and_then([&](const auto& file) {
+      const Salvaged salvaged(*file);
+      auto read = salvaged.read(at, size);
+      is_whole &= !salvaged.has_holes();
+      return read;
+    });
+    is_whole &= bytes.has_value();
+    SOJOURN_TRY(bytes ? (*copy)->append(*bytes) : (*copy)->append(Bytes(size)));
   }
+  if (!is_whole) warnings.push_back(fmt::format("some or all of {} cannot be read", info.name));
   return (*copy)->sync();
 }
 
@@ -75,9 +81,11 @@ Result<BackupSummary> restore(Disk& backup, Disk& data_folder) {
     if (auto summary = check_copy(data_folder, *manifest); summary && summary->warnings.empty()) return summary;
   }
   SOJOURN_TRY(clear(data_folder));
-  for (const FileInfo& file : *files) SOJOURN_TRY(copy_file(backup, data_folder, file));
+  std::vector<std::string> unread;
+  for (const FileInfo& file : *files) SOJOURN_TRY(copy_file(backup, data_folder, file, unread));
   auto summary = check_copy(data_folder, *manifest);
   SOJOURN_TRY(summary);
+  summary->warnings.insert(summary->warnings.begin(), unread.begin(), unread.end());
   SOJOURN_TRY(finish_restoring(data_folder, std::move(*charter)));
   return summary;
 }

@@ -29,6 +29,8 @@ uint64_t version_after_loss(uint64_t known, Nanos wall_now) {
   return std::max<uint64_t>((known >> change_bits) + 1, std::max(0ns, wall_now) / 1s) << change_bits | 1;
 }
 
+Second last_loss_before(uint64_t version) { return static_cast<Second>(version >> change_bits); }
+
 bool is_first_version(uint64_t version) { return version % (uint64_t{1} << change_bits) == 1; }
 
 uint64_t next_file_version(uint64_t last, uint64_t charter_version) {

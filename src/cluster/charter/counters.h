@@ -10,6 +10,8 @@ namespace sojourn::cluster {
 [[nodiscard]] uint64_t height_after_loss(uint64_t known, Nanos wall_now);
 /// For the charter, or a placement.
 [[nodiscard]] uint64_t version_after_loss(uint64_t known, Nanos wall_now);
+/// When the last loss before this version was made good, or 0 if there has been none.
+[[nodiscard]] Second last_loss_before(uint64_t version);
 /// Whether a founding or version_after_loss() gave it, so that it is no step from an earlier one.
 [[nodiscard]] bool is_first_version(uint64_t version);
 /// The version for the network file after `last`, in a charter of that version.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "batch/link/messages.h"
 #include "io/tls_transport.h"
 #include "packet/interface.h"
 #include "packet/sampler.h"
@@ -124,6 +125,29 @@ Finding check_clock(const config::ClockSettings& clock) {
           fmt::format("use GNSS or PTP to get within {} us", good_clock_error / 1us)};
 }
 
+/// How far a collector has let this probe come.
+struct Visit {
+  bool opened = false;
+  std::optional<Result<batch::Pong>> outcome;
+};
+
+Finding judge(const Member& collector, const Visit& visit) {
+  const std::string who = fmt::format("{} at {}", collector.name, format_endpoint(collector.address));
+  if (visit.opened && !visit.outcome)
+    return {Grade::warning, "collector", who + " takes the connection, but is not ready", "see `sojourn status`"};
+  const Result<batch::Pong> pong = visit.outcome.value_or(fail("no answer in {} s", connecting_time / 1s));
+  if (!pong) {
+    return {Grade::failure, "collector", fmt::format("{}: {}", who, pong.error().message),
+            visit.opened
+                ? "copy this probe's newest bundle, since its key may have been replaced, and upgrade collectors "
+                  "before probes"
+                : "check that it runs, that TCP reaches that port, and that both certificates have one issuer"};
+  }
+  if (pong->directory_digest != 0) return {Grade::ok, "collector", who + " answers"};
+  return {Grade::warning, "collector", who + " answers, but has no network file that lists this probe",
+          "`sojourn apply` the file"};
+}
+
 void check_collectors(const Examination& examination, const Report& report) {
   io::EventLoop loop(1);
   const auto transport = io::open_tls_transport(loop, examination.secrets, {Role::probe, examination.name});
@@ -138,30 +162,35 @@ void check_collectors(const Examination& examination, const Report& report) {
   }
 
   // All are tried at once, so that several that are down cost one wait.
-  std::vector<std::optional<Result<>>> outcomes(examination.collectors.size());
+  std::vector<Visit> visits(examination.collectors.size());
   std::vector<std::unique_ptr<Connection>> connections;
   for (const Member& collector : examination.collectors) {
-    const auto settle = [&, index = connections.size()](Result<> outcome) {
-      if (!outcomes[index]) outcomes[index] = std::move(outcome);
-      if (std::ranges::count(outcomes, false, &std::optional<Result<>>::has_value) == 0) loop.stop();
+    Visit& visit = visits[connections.size()];
+    Connection& connection = *connections.emplace_back((*transport)->connect(collector));
+    const auto settle = [&](Result<batch::Pong> outcome) {
+      if (!visit.outcome) visit.outcome = std::move(outcome);
+      if (std::ranges::all_of(visits, [](const Visit& one) { return one.outcome.has_value(); })) loop.stop();
     };
-    connections.push_back((*transport)->connect(collector));
-    connections.back()->start({.on_open = [settle] { settle({}); },
-                               .on_message = [](const SharedBytes&) {},
-                               .on_close = [settle](Error why) { settle(fail(std::move(why))); }});
+    // A collector judges the key only after this end's handshake is over. A ping with no status changes nothing there.
+    const auto ping = [&] {
+      visit.opened = true;
+      for (const batch::ProbeMessage& message :
+           {batch::ProbeMessage(batch::Hello{}), batch::ProbeMessage(batch::Ping{})})
+        connection.send(pack(batch::link_format, message));
+    };
+    const auto hear = [settle](const SharedBytes& bytes) {
+      const auto message = unpack<batch::CollectorMessage>(batch::link_format, bytes);
+      if (!message) return settle(fail(message.error()));
+      if (const auto* pong = std::get_if<batch::Pong>(&*message)) settle(*pong);
+    };
+    connection.start({.on_open = ping,
+                      .on_message = hear,
+                      .on_close = [settle](Error why) { settle(fail(std::move(why))); },
+                      .largest_message = batch::largest_chunk_bytes});
   }
   loop.schedule(connecting_time, [&] { loop.stop(); });
   loop.run();
-
-  for (size_t index = 0; index < outcomes.size(); ++index) {
-    const Member& collector = examination.collectors[index];
-    const std::string who = fmt::format("{} at {}", collector.name, format_endpoint(collector.address));
-    const Result<> outcome = outcomes[index].value_or(fail("no answer in {} s", connecting_time / 1s));
-    report(outcome
-               ? Finding{Grade::ok, "collector", who + " answers"}
-               : Finding{Grade::failure, "collector", fmt::format("{}: {}", who, outcome.error().message),
-                         "check that it runs, that TCP reaches that port, and that both certificates have one issuer"});
-  }
+  for (size_t index = 0; index < visits.size(); ++index) report(judge(examination.collectors[index], visits[index]));
 }
 
 }  // namespace

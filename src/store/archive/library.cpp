@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "store/archive/file_check.h"
+#include "store/archive/forks.h"
 
 namespace sojourn::store {
 namespace {
@@ -15,20 +16,6 @@ void coarsen(RangeSet& times) {
       if (gap.end - gap.begin <= width) times.add(gap);
     }
   }
-}
-
-/// A block that was written off may turn up again, and is welcome unless its seconds would then count twice.
-Result<> check_write_offs(const Tip& newer, const Tip& older) {
-  for (const WriteOff& write_off : newer.final_ranges.write_offs) {
-    if (write_off.hole.heights.contains(static_cast<int64_t>(older.header.height)) &&
-        older.final_ranges.end() > write_off.closed_before) {
-      return fail(
-          "block {} of shard {} was written off, and its seconds may have been judged again since; empty the "
-          "data folder that holds it",
-          older.header.height, older.header.shard);
-    }
-  }
-  return {};
 }
 
 }  // namespace

@@ -118,7 +118,7 @@ Second end_of_times_in(Reader& reader, const History& history, Range hole) {
 }
 
 std::string lacking_results(Shard shard) {
-  return fmt::format("shard {} lacks results that it has yet to copy from another collector", shard);
+  return fmt::format("shard {} lacks results, which it copies from another collector if any has them", shard);
 }
 
 Plan::Plan(Reader& reader, const Query& query, std::span<const HistoryPtr> histories, Verdicts provisional,
