@@ -28,10 +28,12 @@ std::vector<std::string> FinalStream::Reader::notes() const {
   return {all.begin(), all.end()};
 }
 
-void FinalStream::read(results::Query query, Nanos wait, Unseen unseen, Reply reply) {
+void FinalStream::read(results::Query query, Nanos wait, Unseen unseen, const std::vector<std::string>& gaps,
+                       Reply reply) {
   Place place = place_at(*std::exchange(query.after, std::nullopt));
   const auto reader =
       std::make_shared<Reader>(Reader{std::move(query), std::move(place), std::move(reply), std::move(unseen)});
+  reader->passed.insert(gaps.begin(), gaps.end());
   reader->deadline = loop_.after(wait, [this, weak = std::weak_ptr(reader)] {
     const ReaderPtr late = weak.lock();
     late->overdue = true;

@@ -22,8 +22,8 @@ class FinalStream {
  public:
   FinalStream(Loop& loop, ClusterReader& cluster) : loop_(loop), cluster_(cluster) {}
 
-  /// Replies once the query, which must have `after`, has a row, or with none after `wait`.
-  void read(results::Query query, Nanos wait, Unseen unseen, Reply reply);
+  /// Replies once the query, which must have `after`, has a row, or with none after `wait`. It names `gaps` too.
+  void read(results::Query query, Nanos wait, Unseen unseen, const std::vector<std::string>& gaps, Reply reply);
   /// Some shard may have a new block.
   void wake();
 

@@ -203,7 +203,7 @@ std::vector<std::string> renamings(const results::Query& query, const config::Hi
   std::vector<std::string> notes;
   for (const auto& site : {query.src_site, query.dst_site}) {
     if (!site) continue;
-    for (const std::string& name : config::former_names(history, *site, query.start, query.end))
+    for (const std::string& name : config::other_names(history, *site, query.start, query.end))
       notes.push_back(
           fmt::format(R"(site "{}" was named "{}" in this period; its rows of that time keep that name)", *site, name));
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <deque>
@@ -73,7 +74,12 @@ class Bookmark {
     const size_t before = unsure_.size();
     for (; !unsure_.empty() && (!can_go_back() || now - unsure_.front().first >= unsure_for_); unsure_.pop_front())
       sure_ = unsure_.front().second;
-    if (!file_.empty() && unsure_.size() != before) or_throw(io::replace_file(file_, sure_ + '\n'));
+    if (file_.empty() || unsure_.size() == before) return;
+    // Otherwise a power cut could keep the cursor, and lose the rows before it. Pipes and terminals have nothing to
+    // sync.
+    if (::fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL && errno != EROFS && errno != EBADF)
+      throw std::runtime_error(fmt::format("cannot write the output: {}", std::strerror(errno)));
+    or_throw(io::replace_file(file_, sure_ + '\n'));
   }
 
   const std::string& go_back() {

@@ -1,6 +1,7 @@
 #include "config/history.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace sojourn::config {
 namespace {
@@ -11,14 +12,14 @@ bool have_one_in_common(const auto& these, const auto& those) {
   return std::ranges::any_of(those, [&](const auto& one) { return std::ranges::binary_search(sorted, one); });
 }
 
-/// What `site` of `after` was in `before`, or null if it is new.
-const Site* forerunner(const Site& site, const Network& after, const Network& before) {
-  if (const Site* same = before.site(site.id)) return same;
-  const auto found = std::ranges::find_if(before.sites, [&](const Site& old) {
-    return after.site(old.id) == nullptr &&
-           (have_one_in_common(old.probes, site.probes) || have_one_in_common(old.prefixes, site.prefixes));
+/// What `site` of `own` is in the version before or after it, or null if it is not there.
+const Site* counterpart(const Site& site, const Network& own, const Network& next) {
+  if (const Site* same = next.site(site.id)) return same;
+  const auto found = std::ranges::find_if(next.sites, [&](const Site& other) {
+    return own.site(other.id) == nullptr &&
+           (have_one_in_common(other.probes, site.probes) || have_one_in_common(other.prefixes, site.prefixes));
   });
-  return found == before.sites.end() ? nullptr : &*found;
+  return found == next.sites.end() ? nullptr : &*found;
 }
 
 }  // namespace
@@ -28,26 +29,34 @@ std::span<const Version> versions_during(const History& history, Second start, S
   return {first, std::ranges::lower_bound(first + 1, history.end(), end, {}, &Version::since)};
 }
 
-std::vector<std::string> former_names(const History& history, std::string_view site, Second start, Second end) {
+std::vector<std::string> other_names(const History& history, std::string_view site, Second start, Second end) {
   std::vector<std::string> names;
-  const Site* followed = nullptr;
-  for (size_t index = history.size(); index-- > 0;) {
-    const Network& network = *history[index].network;
-    followed =
-        followed != nullptr ? forerunner(*followed, *history[index + 1].network, network) : network.site(id_of(site));
-    const bool began_in_time = index == 0 || history[index].since < end;
-    if (followed != nullptr && followed->name != site && began_in_time &&
-        std::ranges::count(names, followed->name) == 0)
+  const auto note = [&](const Site* followed, size_t index) {
+    const bool is_in_time =
+        (index == 0 || history[index].since < end) && (index + 1 == history.size() || history[index + 1].since > start);
+    if (followed != nullptr && followed->name != site && is_in_time && std::ranges::count(names, followed->name) == 0)
       names.push_back(followed->name);
-    if (history[index].since <= start) break;
-  }
+  };
+  const auto follow = [&](auto indices) {
+    const Site* followed = nullptr;
+    const Network* last = nullptr;
+    for (const size_t index : indices) {
+      const Network& network = *history[index].network;
+      followed = followed != nullptr ? counterpart(*followed, *last, network) : network.site(id_of(site));
+      last = &network;
+      note(followed, index);
+    }
+  };
+  const auto indices = std::views::iota(size_t{0}, history.size());
+  follow(indices | std::views::reverse);
+  follow(indices);
   return names;
 }
 
 std::vector<std::string> all_names(const History& history, const std::optional<std::string>& site, Second start,
                                    Second end) {
   if (!site) return {};
-  std::vector<std::string> names = former_names(history, *site, start, end);
+  std::vector<std::string> names = other_names(history, *site, start, end);
   names.push_back(*site);
   return names;
 }

@@ -10,10 +10,10 @@ namespace sojourn::config {
 /// Those in force at some time from `start` to `end`. There is always one.
 [[nodiscard]] std::span<const Version> versions_during(const History& history, Second start, Second end);
 
-/// The names, other than its own, under which the site was measured from `start` to `end`. A site of an older version
-/// is the same if its name is gone from the first version that has this one, and they share a prefix or a probe.
-[[nodiscard]] std::vector<std::string> former_names(const History& history, std::string_view site, Second start,
-                                                    Second end);
+/// The names, other than its own, under which the site was measured from `start` to `end`. Sites of two versions
+/// in a row are the same if each one's name is missing from the other version, and they share a prefix or a probe.
+[[nodiscard]] std::vector<std::string> other_names(const History& history, std::string_view site, Second start,
+                                                   Second end);
 
 /// Those and its own. Empty if no site is given.
 [[nodiscard]] std::vector<std::string> all_names(const History& history, const std::optional<std::string>& site,

@@ -1,6 +1,7 @@
 #include "results/row_sum.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace sojourn::results {
 
@@ -41,6 +42,7 @@ WanSight& WanSight::operator+=(const WanSight& interval) {
   untimed_ += interval.untimed_ - explained;
   left_the_edge_ += interval.left_the_edge_ - explained;
   entered_the_wan_ += interval.entered_the_wan_;
+  coarsest_ = std::max(coarsest_, interval.coarsest_);
   return *this;
 }
 
@@ -48,6 +50,10 @@ WanSight& WanSight::operator+=(const WanSight& interval) {
 // `wan` may count fewer than `egress` by chance, since they differ in their rates and in where their seconds begin.
 Missed WanSight::missed() const {
   const uint64_t all = std::min(untimed_, left_the_edge_ - std::min(left_the_edge_, entered_the_wan_));
+  // If far more go untimed, as while the two taps sample differently, the shortfall must be beyond chance by itself.
+  constexpr uint64_t squared_deviations = 16;
+  if (untimed_ > 2 * all && static_cast<double>(all) < std::sqrt(squared_deviations * coarsest_ * entered_the_wan_))
+    return {};
   if (all == 0 || blind_seconds_ == 0) return {all, all};
   // A sum does not tell how busy its blind seconds were, so they may have had twice their share.
   const double blind_share = std::min(1.0, 2.0 * blind_seconds_ / std::max(seconds_, 1U));

@@ -45,6 +45,7 @@ class WanSight {
  public:
   /// Takes any row's counts. `timed` is of samples.
   void add(Segment segment, const auto& samples, uint64_t timed, uint32_t one_in, const Estimates& packets) {
+    if (segment == Segment::wan || segment == Segment::egress) coarsest_ = std::max(coarsest_, one_in);
     if (segment == Segment::wan) entered_the_wan_ += packets.sent();
     if (segment != Segment::egress) return;
     untimed_ += (samples.delivered + samples.unknown - std::min<uint64_t>(timed, samples.delivered)) * one_in;
@@ -60,6 +61,7 @@ class WanSight {
  private:
   uint32_t seconds_ = 0;
   uint32_t blind_seconds_ = 0;
+  uint32_t coarsest_ = 1;
   uint64_t untimed_ = 0;
   uint64_t left_the_edge_ = 0;
   uint64_t entered_the_wan_ = 0;

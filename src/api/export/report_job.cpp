@@ -19,11 +19,19 @@ class Job : public std::enable_shared_from_this<Job> {
     const results::Query& query = request_.query;
     const config::Network& network = *request_.history.back().network;
     for (const config::Maintenance& window : network.maintenance) {
-      const bool concerns_it = !request_.carrier || window.carrier.empty() || window.carrier == request_.carrier;
+      const bool concerns_it = window.carrier.empty() || (request_.carrier.value_or(window.carrier) == window.carrier &&
+                                                          query.segment != results::Segment::egress);
       if (concerns_it && window.start < query.end && window.end > query.start) request_.maintenance.push_back(window);
     }
-    for (const config::Sla& sla : network.slas) {
-      if (!sla.watch.empty()) input_.watches.try_emplace(sla.watch);
+    for (const config::Version& version : config::versions_during(request_.history, query.start, INT64_MAX)) {
+      const config::Network& then = *version.network;
+      const auto has_its_thresholds = [&](const config::Probe& probe) {
+        return &config::newest_with(request_.history, probe.site, probe.site, probe.carrier) == &then;
+      };
+      if (&then != &network && std::ranges::none_of(then.probes, has_its_thresholds)) continue;
+      for (const config::Sla& sla : then.slas) {
+        if (!sla.watch.empty()) input_.watches.try_emplace(sla.watch);
+      }
     }
   }
 
@@ -75,6 +83,7 @@ class Job : public std::enable_shared_from_this<Job> {
     finder_.find({.start = asked.start,
                   .end = asked.end,
                   .carrier = request_.carrier,
+                  .or_shared = true,
                   .segment = asked.segment,
                   .only = {names_of(asked.src_site, request_), names_of(asked.dst_site, request_), asked.from}},
                  [self = shared_from_this()](IncidentList list) {

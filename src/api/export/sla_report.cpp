@@ -32,24 +32,55 @@ constexpr double negligible_blindness = 0.05;
 
 bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) > 0; }
 
-/// Leaves out the incidents that lie wholly in maintenance, and counts the rest of each outage once.
-void add_incidents(SlaReport& report, const ReportInput& input, std::span<const results::Exclusion> exclusions) {
+/// Leaves out the incidents that lie wholly in maintenance, and counts the rest of each outage once. Incidents are made
+/// from a longer time than the period, so the period's own lines say which paths are the carrier's.
+void add_incidents(SlaReport& report, const ReportInput& input, std::span<const results::Exclusion> exclusions,
+                   std::span<const ReportLine> shared) {
   report.has_all_incidents = input.incidents_unavailable.empty();
   RangeSet down;
   for (const Incident& incident : input.incidents) {
-    const RangeSet whole = SlotRange{std::max(incident.start, report.start), std::min(incident.end, report.end)};
-    RangeSet times;
+    bool counts = false;
     for (const PathHit& path : incident.paths) {
-      times |=
-          whole -
+      const auto is_its_line = [&](const ReportLine& line) {
+        return line.src_site == path.src_site && line.dst_site == path.dst_site && has(line.from, path.from);
+      };
+      if (std::ranges::none_of(report.lines, is_its_line) &&
+          (incident.carrier.empty() || std::ranges::any_of(shared, is_its_line)))
+        continue;
+      const RangeSet period =
+          RangeSet(SlotRange{report.start, report.end}) -
           excluded_seconds(
               exclusions,
               {.src_site = path.src_site, .dst_site = path.dst_site, .from = path.from, .carrier = incident.carrier});
+      counts |= !(path.troubled & period).empty();
+      down |= path.down & period;
     }
-    if (!times.empty()) report.incidents.push_back(incident);
-    if (incident.kind == Trouble::outage && !incident.suspected) down |= times;
+    if (counts) report.incidents.push_back(incident);
   }
   report.outage_seconds = static_cast<Second>(down.size());
+}
+
+/// `end_to_end` names no carrier at a site with edges, so there its window takes all the paths that may cross it.
+std::set<std::string> sites_with_unnamed(const std::string& carrier, const config::Network& network) {
+  std::set<std::string> sites;
+  for (const config::Site& site : network.sites) {
+    const auto probes = site.probes | std::views::transform([&](config::ProbeId id) { return *network.probe(id); });
+    const auto its = std::ranges::count(probes, carrier, &config::Probe::carrier);
+    const auto edges = std::ranges::count(probes, config::Position::edge, &config::Probe::position);
+    if (its > 0 && (its == std::ssize(probes) || (edges > 0 && edges < std::ssize(probes)))) sites.insert(site.name);
+  }
+  return sites;
+}
+
+/// `wan` is compared with their `egress`, so the two must leave out the same time.
+void add_edges_behind(const std::string& carrier, const config::Network& network, Names& probes) {
+  for (const config::Probe& edge : network.probes) {
+    const auto is_its_handoff = [&](config::ProbeId id) {
+      return network.probe(id)->position == config::Position::handoff && network.probe(id)->carrier == carrier;
+    };
+    if (edge.position == config::Position::edge && std::ranges::any_of(network.site(edge.site)->probes, is_its_handoff))
+      probes.push_back(edge.name);
+  }
 }
 
 std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
@@ -59,6 +90,13 @@ std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
     for (const config::Version& version : config::versions_during(request.history, window.start, window.end)) {
       for (const config::Probe& probe : version.network->probes) {
         if (!window.carrier.empty() && probe.carrier == window.carrier) exclusion.probes.push_back(probe.name);
+      }
+      if (window.carrier.empty()) continue;
+      if (request.query.segment == results::Segment::wan)
+        add_edges_behind(window.carrier, *version.network, exclusion.probes);
+      if (request.query.segment != results::Segment::end_to_end) continue;
+      for (const std::string& site : sites_with_unnamed(window.carrier, *version.network)) {
+        if (window.site.empty() || window.site == site) exclusions.push_back({window.start, window.end, site});
       }
     }
     exclusions.push_back(std::move(exclusion));
@@ -98,19 +136,21 @@ class Reporter {
     add_notes(input_.incidents_unavailable, "incidents: ");
     if (!query_.from) add_silent_watches();
     Rows all;
+    std::vector<ReportLine> shared;
     for (const auto& [key, rows] : groups_) {
       if (!wants_sites(key) || is_an_unused_crossing(key, rows)) continue;
       const auto& carrier = request_.carrier;
       if (carrier && key.carrier != *carrier && !has(key.other_carriers, *carrier)) continue;
       if (carrier && !key.other_carriers.empty()) {
         report.shared_paths += key.watch.empty() ? 1 : 0;
+        shared.push_back(line_of(key, rows));
         continue;
       }
       report.lines.push_back(line_of(key, rows));
       if (key.watch.empty()) all.insert(all.end(), rows.begin(), rows.end());
     }
-    if (request_.carrier) report.total = total_of(report.lines, all);
-    add_incidents(report, input_, exclusions_);
+    if (request_.carrier) report.total = total_of(report.lines, shared, all);
+    add_incidents(report, input_, exclusions_, shared);
     return report;
   }
 
@@ -329,9 +369,15 @@ class Reporter {
     return line;
   }
 
-  /// Paths have their own thresholds, so its outcomes are the worst of theirs.
-  [[nodiscard]] ReportLine total_of(std::span<const ReportLine> lines, const Rows& rows) const {
+  /// Paths have their own thresholds, so its outcomes are the worst of theirs. One that it shares cannot convict it,
+  /// and clears it only by meeting them.
+  [[nodiscard]] ReportLine total_of(std::span<const ReportLine> lines, std::span<const ReportLine> shared,
+                                    const Rows& rows) const {
     ReportLine total{.carrier = request_.carrier.value()};
+    for (const ReportLine& line : shared) {
+      for (const auto check : line_outcomes)
+        total.*check = line.*check > Outcome::met ? Outcome::inconclusive : total.*check;
+    }
     results::Missed missed;
     for (const ReportLine& line : lines) {
       // A watch's packets are among its path's.
@@ -374,12 +420,16 @@ results::Query rows_for(const ReportRequest& request, const std::string& watch) 
   query.by_carrier = true;
   query.with_egress = query.segment == results::Segment::wan;
   query.exclusions = exclusions_of(request);
-  for (const config::Watch& one : request.history.back().network->watches) {
-    if (one.name != watch) continue;
-    query.kind = results::RowKind::flow;
-    query.pools = true;
-    query.flows.push_back(one.flows);
-    query.dscp = one.dscp;
+  const config::Version* defined_in = nullptr;  // The newest that has the watch.
+  for (const config::Version& version : request.history) {
+    for (const config::Watch& one : version.network->watches) {
+      if (one.name != watch) continue;
+      query.kind = results::RowKind::flow;
+      query.pools = true;
+      if (std::exchange(defined_in, &version) != &version) query.flows.clear();
+      query.flows.push_back(one.flows);
+      query.dscp = one.dscp;
+    }
   }
   // What one probe could not see shows only against all of them.
   query.from.reset();

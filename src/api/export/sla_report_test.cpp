@@ -248,6 +248,72 @@ TEST(SlaReport, WhatALateOrBlindHandOffMissedIsUnknownButNoTunnel) {
   EXPECT_GT(sum([](auto& row) { row.blind_seconds = 5; }).unseen_share(), 0.98);
 }
 
+results::Row troubled(const std::string& site, results::Episode episode) {
+  results::Row row = blue_row();
+  row.src_site = site;
+  row.from = site + "-h1";
+  row.episodes = {episode};
+  return row;
+}
+
+results::Episode outage(Second start, Second end) {
+  return {.trouble = Trouble::outage,
+          .start = start,
+          .end = end,
+          .quiet_until = end,
+          .sent = static_cast<uint64_t>(end - start),
+          .lost = static_cast<uint64_t>(end - start),
+          .loss_share = 1};
+}
+
+SlaReport report_with_incidents(const ReportRequest& request, const std::vector<results::Row>& rows) {
+  return make_report(request, {.paths = {rows}, .incidents = group_incidents(rows, request.history)});
+}
+
+TEST(SlaReport, APathIsDownOnlyForItsOwnTimeWithinAnIncident) {
+  ReportRequest request = request_for("Blue");
+  request.maintenance = {{.start = 100, .end = 700, .site = "north"}};
+  const SlaReport report =
+      report_with_incidents(request, {troubled("north", outage(100, 700)), troubled("south", outage(400, 405))});
+  EXPECT_EQ(report.incidents.size(), 1);
+  EXPECT_EQ(report.outage_seconds, 5);
+}
+
+TEST(SlaReport, MildLossOnABusyPathHidesNoOutageOfAThinOne) {
+  const auto beside_loss_of = [](double share, results::Episode thin) {
+    const results::Episode loss{.start = 200, .end = 920, .sent = 144'000, .lost = 1440, .loss_share = share};
+    return report_with_incidents(request_for("Blue"), {troubled("north", loss), troubled("south", thin)});
+  };
+  EXPECT_EQ(beside_loss_of(0.01, outage(400, 640)).outage_seconds, 240);
+  EXPECT_EQ(beside_loss_of(0.5, outage(400, 404)).incidents.size(), 1) << "such loss takes four in a row by chance";
+}
+
+TEST(SlaReport, APathIsTheCarriersByThePeriodAloneAndASharedOneDoesNotClearIt) {
+  results::Row own = troubled("north", outage(200, 320));
+  own.lost = 5000;
+  results::Row crossing = own;
+  crossing.other_carriers = {"Red"};
+  const ReportRequest request = request_for("Blue");
+  const auto report = [&](const results::Row& in_period) {
+    return make_report(request, {.paths = {{in_period, troubled("south", {})}},
+                                 .incidents = group_incidents({&crossing, 1}, request.history)});
+  };
+  EXPECT_EQ(report(own).outage_seconds, 120);
+  EXPECT_EQ(report(crossing).outage_seconds, 0);
+  EXPECT_EQ(report(crossing).total.value().outcome, Outcome::inconclusive);
+}
+
+TEST(SlaReport, TapsThatSampleDifferentlyShowNoTunnelByChance) {
+  const auto unseen = [](uint64_t sampled) {
+    results::Row wan = blue_row();
+    wan.one_in = 16;
+    wan.delivered = sampled;
+    return make_report(request_for("Blue"), {{{untimed_egress("north-e1"), wan}}}).lines.at(0).sum.unseen;
+  };
+  EXPECT_EQ(unseen(3000), 0);
+  EXPECT_EQ(unseen(2000), 18'000);
+}
+
 TEST(SlaReport, AWatchAddsNothingToItsCarriersTotal) {
   ReportRequest request = request_for("Blue");
   std::string text = request.history.back().network->text + "\nwatch = [{name = 'w', dst_port = 1}]";

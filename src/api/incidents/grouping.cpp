@@ -2,6 +2,7 @@
 // of the same time, segment and carrier that share one of its sites, and gives the incident its times, since a busy
 // path shows them best.
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -25,6 +26,8 @@ constexpr size_t least_paths_elsewhere = 3;
 /// With no more, a few stray losses can stretch an episode by minutes.
 constexpr uint64_t most_vague_losses = 40;
 constexpr Second longest_stretching = 600;
+/// Loss passes for an outage on a thin path only if it takes so many packets in a row more often than this.
+constexpr double least_chance_of_a_run = 1e-4;
 
 struct Item {
   const Row* row = nullptr;
@@ -58,7 +61,9 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
   const Second inside = std::min(own.end, std::max(seed.episode->end, seed.episode->quiet_until) + slack) -
                         std::max(own.start, seed.episode->start - slack);
   const bool is_vague = own.trouble == Trouble::loss && own.lost <= most_vague_losses;
-  return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
+  const bool is_worse = own.trouble == Trouble::outage && seed.episode->trouble == Trouble::loss &&
+                        std::pow(seed.episode->loss_share.value_or(0), own.lost) < least_chance_of_a_run;
+  return !item.taken && !is_worse && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
          (2 * inside >= own.end - own.start || (inside > 0 && is_vague)) &&
          (crosses(seed.row->carrier) || std::ranges::any_of(seed.row->other_carriers, crosses));
 }
@@ -94,14 +99,21 @@ std::string narrow_to_a_site(const Item& seed, Items& items) {
 
 void add_paths(Incident& incident, Items items) {
   std::ranges::stable_sort(items, is_stronger);
-  for (std::set<PathHit> seen; Item * item : items) {
+  for (std::map<std::array<std::string_view, 3>, size_t> places; Item * item : items) {
     item->taken = true;
     incident.sent += item->episode->sent;
     incident.lost += item->episode->lost;
     incident.lost_before |= item->episode->lost_before;
     incident.lost_after |= item->episode->lost_after;
-    const PathHit path{item->row->src_site, item->row->dst_site, item->row->from};
-    if (seen.insert(path).second) incident.paths.push_back(path);
+    const Row& row = *item->row;
+    const auto [place, is_new] = places.try_emplace({row.src_site, row.dst_site, row.from}, incident.paths.size());
+    if (is_new) incident.paths.push_back({row.src_site, row.dst_site, row.from});
+    const Episode& own = *item->episode;
+    const bool is_outage = own.trouble == Trouble::outage && incident.kind == Trouble::outage;
+    const Second end = is_outage && own.quiet_until >= incident.end ? std::max(own.end, incident.end) : own.end;
+    PathHit& path = incident.paths[place->second];
+    path.troubled |= SlotRange{own.start, end};
+    if (is_outage && !own.suspected) path.down |= SlotRange{own.start, end};
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/json_values.h"
+#include "base/range_set.h"
 #include "config/network.h"
 #include "results/row.h"
 
@@ -15,7 +16,8 @@ struct PathHit {
   std::string dst_site;
   std::string from;
 
-  auto operator<=>(const PathHit&) const = default;
+  RangeSet troubled;  ///< Its own seconds, which need not be the incident's.
+  RangeSet down;      ///< Those of them in which it had an outage that samples show.
 };
 
 struct Incident {

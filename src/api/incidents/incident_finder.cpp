@@ -36,7 +36,9 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
   };
   return incident.start < query.end && incident.end > query.start &&
          query.kind.value_or(incident.kind) == incident.kind && (!query.segment || query.segment == incident.segment) &&
-         (!query.carrier || query.carrier == incident.carrier) && std::ranges::any_of(incident.paths, is_hit);
+         (!query.carrier || query.carrier == incident.carrier ||
+          (query.or_shared && std::ranges::count(incident.other_carriers, query.carrier) > 0)) &&
+         std::ranges::any_of(incident.paths, is_hit);
 }
 
 /// Its start and end are multiples of `unit`. It takes in the seconds that the incident's counts do.

@@ -26,6 +26,7 @@ struct IncidentQuery {
   SiteNames dst_site;
   SiteNames site;
   std::optional<std::string> carrier;
+  bool or_shared = false;  ///< Also those on paths that cross that carrier and another.
   std::optional<results::Segment> segment;
   std::optional<Trouble> kind;
   uint32_t flows = 0;  ///< How many of its worst flows each of the newest incidents names.

@@ -30,12 +30,12 @@ class Silences : public testing::Test {
   }
 
   /// Returns the first second of it.
-  Second switch_off(Nanos time) {
+  Second switch_off(Nanos time, const std::vector<const char*>& names = {both_sites.begin(), both_sites.end()}) {
     const Slot stopped = slot_at(rig.world.now() + 10ms);
     rig.world.run_for(10ms);
-    for (const char* name : both_sites) rig.probes[name].live = false;
+    for (const char* name : names) rig.probes[name].live = false;
     rig.world.run_for(time);
-    for (const char* name : both_sites) {
+    for (const char* name : names) {
       Rig::Probe& probe = rig.probes[name];
       probe.live = true;
       rig.offer(name, batch::Gap{config::id_of(name), {stopped - 1, slot_at(rig.world.now())}, ++probe.incarnation});
@@ -129,6 +129,17 @@ TEST_F(Silences, APathIsNamedWhileBothOfItsEndsAreLate) {
   for (const char* name : both_sites) rig.probes[name].cut = false;
   EXPECT_EQ(rig.await_final("c1", cut, cut + 30, 30s), "");
   EXPECT_THAT(from_s0(cut, cut + 30).unavailable, IsEmpty());
+}
+
+TEST_F(Silences, NorDoesTheFarSitesOwnBlindRowStandForALateSender) {
+  for (const char* name : {"s0-e", "s0-h"}) rig.probes[name].cut = true;
+  rig.world.run_for(4s);
+  const Second off = switch_off(6s, {"s1-e", "s1-h"});
+  rig.world.run_for(16s);
+  for (Second second = off; second < off + 4; ++second) {
+    const results::Answer answer = from_s0(second, second + 1);
+    EXPECT_NE(answer.rows.empty(), answer.unavailable.empty()) << second - off;
+  }
 }
 
 TEST_F(Silences, ABusySecondIsShownOrNamedWhileProbesReturn) {

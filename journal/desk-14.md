@@ -1,0 +1,13 @@
+# desk-14: Traffic that went round a carrier in its window counted as unseen
+
+State: fixed.
+
+A model tester found it: coverage was 77% and the line `inconclusive`, though all was well outside the window.
+
+**Cause.** As [desk-7](desk-7.md). The window was cut out of `wan`, but not out of the `egress` that it is compared with.
+
+**Fix.** It is cut out of the `egress` of the sites that have the carrier.
+
+**Left.** A path that meets the carrier only at its far end can still show unseen packets. It is neither carrier's.
+
+**Test.** `test_traffic_that_goes_round_a_carrier_in_its_window_is_not_unseen`.

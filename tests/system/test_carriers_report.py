@@ -1,0 +1,70 @@
+"""A carrier's report where one path's trouble, or a change of the network file, could be taken for another's."""
+
+import subprocess
+
+import pytest
+from harness import SOJOURN, wait_for
+from known_traffic import START
+from test_report import CASES, MINUTE, Traffic, apply, line_of, network_of, through_a_tunnel, window
+
+
+def test_end_to_end_leaves_out_the_window_of_a_carrier_that_it_crosses(start_cluster):
+    cases = {name: CASES[name] for name in ("tunnel", "plain")}
+    blue = window(20, 30, ', carrier = "Blue"')
+    cluster = start_cluster(network_of(cases, f"sla = [{{max_loss_percent = 1}}]\nmaintenance = [{blue}]\n"), 1)
+    traffic = Traffic(cases)
+    for tick in range(1200):
+        for case in cases:
+            traffic.send(case, tick / 20 + 0.005, lost=400 <= tick < 600)
+    traffic.play(cluster, 0, 60)
+    lost = {case: line_of(cluster, case, {**MINUTE, "segment": "end_to_end"})["lost"] for case in cases}
+    assert lost == {"tunnel": 0, "plain": 200}
+
+
+def test_traffic_that_goes_round_a_carrier_in_its_window_is_not_unseen(start_cluster):
+    cases, blue = {"tunnel": CASES["tunnel"]}, window(20, 30, ', carrier = "Blue"')
+    cluster = start_cluster(network_of(cases, f"sla = [{{max_loss_percent = 1}}]\nmaintenance = [{blue}]\n"), 1)
+    traffic = Traffic(cases)
+    for tick in range(1200):
+        if 400 <= tick < 600:
+            through_a_tunnel(traffic, tick / 20 + 0.005, lost=False)
+        else:
+            traffic.send("tunnel", tick / 20 + 0.005)
+    traffic.play(cluster, 0, 60)
+    line = line_of(cluster, "tunnel")
+    assert (line["unseen_percent"], line["outcome"]) == (0, "met")
+
+
+@pytest.fixture
+def watched(start_cluster):
+    cases = {name: CASES["dead"] for name in ("kept", "gone")}
+    head = 'watch = [{name = "w", dst_port = 7002}]\nsla = [{max_loss_percent = 5}%s]\n'
+    cluster = start_cluster(network_of(cases, head % ', {watch = "w", src_site = "gone-a", max_loss_percent = 1}'), 1)
+    traffic = Traffic(cases)
+    for tick in range(1200):
+        traffic.send("kept", tick / 20 + 0.005)
+        traffic.send("gone", tick / 20 + 0.005, lost=tick % 100 == 50, port=7001 if tick % 10 else 7002)
+    traffic.play(cluster, 0, 60)
+    return cluster, network_of({"kept": CASES["dead"]}, head % "")
+
+
+def test_a_removed_site_keeps_its_watchs_line(watched):
+    cluster, without = watched
+    before = cluster.get("report", carrier="Blue", **MINUTE)
+    assert before["total"]["outcome"] == "breached"
+    apply(cluster, without)
+    wait_for(lambda: "gone-a" not in [site["name"] for site in cluster.get("network")["sites"]])
+    assert cluster.get("report", carrier="Blue", **MINUTE) == before
+
+
+def test_a_follower_is_told_that_its_site_was_renamed_and_syncs_its_rows_before_its_cursor(watched, tmp_path):
+    cluster, without = watched
+    apply(cluster, without.replace('"kept-a"', '"renamed"'))
+    wait_for(lambda: "renamed" in str(cluster.get("network")))
+    command = [SOJOURN, "paths", "--dir", cluster.dir, "--src-site", "kept-a", "--start", START, "--limit", 1]
+    command += ["--follow", "--cursor-file", tmp_path / "place"]
+    trace = ["strace", "-f", "-o", tmp_path / "calls", "-e", "trace=fdatasync,rename"]
+    with open(tmp_path / "rows", "w") as rows:
+        done = subprocess.run([*map(str, trace + command)], stdout=rows, stderr=subprocess.PIPE, text=True, timeout=60)
+    assert done.returncode == 0 and 'site "kept-a" was named "renamed"' in done.stderr
+    assert "fdatasync(1)" in (tmp_path / "calls").read_text().split("rename(")[0]
