@@ -113,11 +113,10 @@ void save_evidence(const std::filesystem::path& path, const std::vector<SharedBy
   }
 }
 
-void add_evidence(Audit& audit, const results::Evidence& block) {
-  or_throw(audit.add_evidence(block));
-  const auto final = or_throw(store::FinalRanges::decode(block.header.final_ranges.view()));
-  for (const store::WriteOff& lost : final.write_offs)
-    audit.bridge(block.header.shard, lost.hole.heights, lost.hole.parent);
+/// Only the word of a shard's last block counts, since its hash is the one that a reader compares. It lists them all.
+void note_write_offs(Audit& audit, const results::BlockHeader& last) {
+  const auto final = or_throw(store::FinalRanges::decode(last.final_ranges.view()));
+  for (const store::WriteOff& lost : final.write_offs) audit.bridge(last.shard, lost.hole.heights, lost.hole.parent);
 }
 
 /// A collector's cursor holds the period that it was asked for. A backup's pages have none.
@@ -140,12 +139,17 @@ void run(const Options& options) {
                          : !options.backup.empty() ? Pages{read_evidence(options.backup, audit)}
                                                    : Pages{fetch_evidence(options.api, audit)};
   std::set<std::string> unavailable;
+  std::map<results::Shard, results::BlockHeader> lasts;
   for (const SharedBytes& bytes : pages) {
     const results::EvidencePage page = or_throw(results::decode_evidence(bytes));
-    for (const results::Evidence& block : page.blocks) add_evidence(audit, block);
+    for (const results::Evidence& block : page.blocks) {
+      or_throw(audit.add_evidence(block));
+      if (block.header.height > lasts[block.header.shard].height) lasts[block.header.shard] = block.header;
+    }
     note_period(audit, page);
     unavailable.insert(page.unavailable.begin(), page.unavailable.end());
   }
+  for (const auto& [shard, last] : lasts) note_write_offs(audit, last);
 
   using enum Audit::Source;
   if (!std::ranges::all_of(unavailable, is_written_off)) source = may_have_hidden_some;

@@ -144,9 +144,14 @@ bool Audit::has_all(Source source, Table table, SlotRange period) const {
   return periods_.empty() || (periods_.contains(table) && periods_.at(table).contains(period));
 }
 
-std::map<Shard, std::pair<uint64_t, Hash>> Audit::heads() const {
-  std::map<Shard, std::pair<uint64_t, Hash>> heads;
-  for (const auto& [shard, chain] : chains_) heads[shard] = {chain.rbegin()->first, chain.rbegin()->second.first};
+std::multimap<Shard, std::pair<uint64_t, Hash>> Audit::heads() const {
+  std::multimap<Shard, std::pair<uint64_t, Hash>> heads;
+  for (const auto& [shard, chain] : chains_) {
+    for (const auto& [height, hashes] : chain) {
+      const bool is_vouched_for = chain.contains(height + 1) || vouched_.contains({shard, height});
+      if (!is_vouched_for || height == chain.rbegin()->first) heads.insert({shard, {height, hashes.first}});
+    }
+  }
   return heads;
 }
 
@@ -207,8 +212,10 @@ Result<> Audit::check(const PathKey& key, const Path& path, Second time, uint32_
 }
 
 bool Audit::is_bridged(Shard shard, uint64_t height, const Hash& hash, uint64_t next) const {
-  const auto bridge = bridges_.find({shard, height + 1});
-  return bridge != bridges_.end() && bridge->second.second == hash && next <= bridge->second.first;
+  const auto vouched = vouched_.find({shard, height});
+  const SlotRange between{static_cast<int64_t>(height + 1), static_cast<int64_t>(next)};
+  return (vouched == vouched_.end() || vouched->second == hash) && written_off_.contains(shard) &&
+         written_off_.at(shard).contains(between);
 }
 
 Result<std::vector<Audit::Finding>> Audit::findings(Source source) const {

@@ -48,11 +48,14 @@ class Audit {
   void note_period(std::span<const Evidence> blocks, SlotRange period);
   /// A block has said that these heights were lost, and what came before them. The chain then holds across them.
   void bridge(Shard shard, SlotRange heights, const Hash& parent) {
-    bridges_[{shard, heights.begin}] = {heights.end, parent};
+    if (heights.empty()) return;
+    written_off_[shard].add(heights);
+    if (parent != Hash{}) vouched_[{shard, heights.begin - 1}] = parent;
   }
 
-  /// For each shard, the last block shown. Its hash commits to all that came before.
-  [[nodiscard]] std::map<Shard, std::pair<uint64_t, Hash>> heads() const;
+  /// For each shard, the last block shown. Its hash commits to all that came before, except for blocks that turned up
+  /// after they were written off. The last of those is listed too.
+  [[nodiscard]] std::multimap<Shard, std::pair<uint64_t, Hash>> heads() const;
 
   /// The rows that the evidence does not bear out, in order of line. Fails if a chain is broken.
   [[nodiscard]] Result<std::vector<Finding>> findings(Source source) const;
@@ -78,7 +81,8 @@ class Audit {
   [[nodiscard]] bool is_bridged(Shard shard, uint64_t height, const Hash& hash, uint64_t next) const;
 
   size_t rows_ = 0;
-  std::map<std::pair<Shard, uint64_t>, std::pair<uint64_t, Hash>> bridges_;  ///< By first height: the end and parent.
+  std::map<Shard, RangeSet> written_off_;
+  std::map<std::pair<Shard, uint64_t>, Hash> vouched_;  ///< The block below each write-off, by height.
   std::map<RowKind, Scope> scopes_;
   std::map<Table, RangeSet> periods_;
   std::map<PathKey, Path> paths_;

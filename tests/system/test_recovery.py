@@ -114,3 +114,20 @@ def test_a_sum_over_a_hole_verifies_and_names_it(start_cluster, tmp_path):
     said = verify(sums, rows, "--dir", cluster.dir)
     assert said.returncode == 0 and "has lost the results" in said.stdout, said
     assert verify([{**sums[0], "lost": 77}], rows, "--dir", cluster.dir).returncode == 1
+
+
+def test_a_backup_that_turns_up_after_a_recover_is_verified_with_the_rest(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK, collectors=1)
+    backup = tmp_path / "backup"
+    play(cluster, START - 7200)
+    saved = export(cluster, START - 7200)
+    sojourn("backup", "--to", backup, "--dir", cluster.dir)
+    play(cluster)
+    cluster.stop()
+    shutil.rmtree(cluster.process("c1")["data_dir"])
+    cluster.start()
+    play(cluster, LATER)
+    sojourn("backup", "--to", backup, "--dir", cluster.dir)
+    said = verify(saved + export(cluster, LATER), tmp_path / "rows.jsonl", "--backup", backup)
+    assert said.returncode == 0, said.stderr
+    assert said.stdout.count(" block ") == 2, "no later hash vouches for the blocks that turned up"

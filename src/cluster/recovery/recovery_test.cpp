@@ -135,6 +135,46 @@ TEST(Recovery, ADiskThatTurnsUpLaterFillsTheHole) {
   EXPECT_EQ(rig.paths("c1", rig.begin, lost_at - 4).rows.size(), 6U * (lost_at - 4 - rig.begin));
 }
 
+TEST(Recovery, WhatWasClosedBeyondADiskThatTurnsUpStaysNamed) {
+  Disaster rig(3);
+  const Second cut_at = rig.now();
+  rig.probes["s0-h"].cut = true;
+  rig.world.run_for(25s);
+  Disks unmounted = rig.copy_disks();
+  rig.swap_disks({}, 2s);
+  rig.probes["s0-h"].cut = false;
+  rig.world.run_for(3s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.expect_to_measure_from(rig.now() + widest_look_back);
+  const auto restart = [&](const std::string& name, std::unique_ptr<fakes::FakeDisk> disk) {
+    rig.crash(name, false);
+    rig.servers[name].disk = std::move(disk);
+    rig.start(name);
+    rig.world.run_for(20s);
+  };
+  const auto expect_the_truth = [&](const std::string& name, uint32_t step) {
+    const results::Query closed{.start = cut_at + 5, .end = cut_at + 20, .step = step, .src_site = "s0"};
+    EXPECT_THAT(rig.ask(name, closed).unavailable, Contains(HasSubstr("has lost the results"))) << name;
+    EXPECT_THAT(rig.paths(name, rig.begin, cut_at - 4).unavailable, Not(Contains(HasSubstr("has lost")))) << name;
+  };
+  restart("c2", std::move(unmounted["c2"]));
+  for (const auto& [name, server] : rig.servers) expect_the_truth(name, 1);
+  EXPECT_THAT(rig.follow("c1").unavailable, Contains(HasSubstr("has lost the results")));
+
+  // The chain remembers it once the blocks that turned up have expired.
+  rig.world.run_for(300s);
+  for (const auto& [name, server] : rig.servers) {
+    rig.crash(name, false);
+    auto archive = or_throw(store::Archive::open(*server.disk));
+    for (int call = 0; call < 10; ++call) or_throw(archive->maintain(std::chrono::seconds(call), {.flow_seconds = 1s}));
+    archive.reset();
+    rig.start(name);
+  }
+  restart("c3", std::make_unique<fakes::FakeDisk>());
+  ASSERT_THAT(rig.paths("c3", rig.begin, cut_at - 4).unavailable, Contains(HasSubstr("have expired")));
+  expect_the_truth("c3", 0);
+}
+
 /// Leaves c1 with the only copy of the newest blocks, as when `recover` has just adopted them, and then takes its disk.
 Disks lose_the_newest_blocks(
     Disaster& rig, const Task& before_the_loss = [] {}) {

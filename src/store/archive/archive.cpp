@@ -125,6 +125,7 @@ Result<> Archive::State::fill_from_staged(Shard shard) {
     if (staging.find(shard, height, hash)) SOJOURN_TRY(commit(shard, height, hash));
   }
   staging.forget(shard, decided_heights(*library.history(shard)));
+  library.note_rests_of_write_offs(shard);
   return {};
 }
 
@@ -423,6 +424,7 @@ Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, s
   const auto over_cap = state.expire(retention, passing_bytes);
   state.over_cap = over_cap.value_or(true);
   state.library.try_those_aside(state.clock);
+  for (const HistoryPtr& history : state.library.histories()) state.library.note_rests_of_write_offs(history->shard);
   state.scrubber.work(state.clock, state.stored_bytes());
   for (const Result<>& outcome :
        {state.library.mark_version(), state.repair(), state.seal(), state.checkpoint_if_due(), state.roll_up(followed)})

@@ -89,8 +89,33 @@ RangeSet History::lost_seconds(Range heights) const {
   return seconds;
 }
 
+const WriteOff* rest_of(std::span<const WriteOff> write_offs, int64_t end) {
+  const auto found =
+      std::ranges::find(write_offs, Range{end, end}, [](const WriteOff& one) { return one.hole.heights; });
+  return found != write_offs.end() ? &*found : nullptr;
+}
+
+std::map<int64_t, RangeSet> History::rests_of_write_offs() const {
+  std::map<int64_t, RangeSet> rests;
+  const RangeSet gone = lost();
+  for (const auto& [hole, closed_before] : write_offs()) {
+    // The write-off of blocks below a head that is held closes nothing.
+    if (closed_before == latest_slot || gone.overlaps(hole.heights)) continue;
+    const WriteOff* rest = rest_of(write_offs(), hole.heights.end);
+    rests[hole.heights.end] = rest != nullptr ? rest->hole.seconds : hole.seconds;
+  }
+  return rests;
+}
+
+RangeSet History::named_seconds() const {
+  RangeSet seconds = lost_seconds();
+  for (const auto& [height, rest] : rests_of_write_offs()) seconds |= rest;
+  return seconds;
+}
+
 RangeSet History::seconds_lost_for_good() const {
   RangeSet seconds;
+  for (const auto& [height, rest] : rests_of_write_offs()) seconds |= rest;
   for (const WriteOff& write_off : write_offs())
     seconds |= lost_seconds(write_off.hole.heights) & Range{earliest_slot, write_off.closed_before};
   return seconds;

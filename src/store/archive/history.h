@@ -59,6 +59,11 @@ struct History {
   [[nodiscard]] RangeSet lost() const;
   /// The seconds of those of `heights`.
   [[nodiscard]] RangeSet lost_seconds(Range heights = {1, greatest_height + 1}) const;
+  /// `recover` also closes seconds that no lost block had. These are what stays lost of each write-off whose blocks
+  /// have all turned up, by the height of the block that made it. Until the rest has been worked out, it is all of it.
+  [[nodiscard]] std::map<int64_t, RangeSet> rests_of_write_offs() const;
+  /// The lost seconds and those rests.
+  [[nodiscard]] RangeSet named_seconds() const;
   /// Those that no block can make final again.
   [[nodiscard]] RangeSet seconds_lost_for_good() const;
   /// Damage took the newest blocks, but not what was made from them.
@@ -68,6 +73,9 @@ struct History {
   /// Changes a copy of the shelves.
   void change_shelves(const std::function<void(Shelves&)>& change);
 };
+
+/// The entry that records the rest of the write-off which ends at `end`, or null. It has no heights.
+[[nodiscard]] const WriteOff* rest_of(std::span<const WriteOff> write_offs, int64_t end);
 
 /// Such as "from 2027-01-06 11:00:00 until 2027-01-06 11:05:00 UTC". The set is not empty.
 [[nodiscard]] std::string describe_period(const RangeSet& seconds);

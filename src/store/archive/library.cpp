@@ -18,6 +18,17 @@ void coarsen(RangeSet& times) {
   }
 }
 
+/// A block may have been proposed before they were worked out, or by a collector that had not done so.
+std::shared_ptr<const Tip> with_rests(std::shared_ptr<const Tip> tip, std::span<const WriteOff> known) {
+  for (const WriteOff& rest : known) {
+    if (!rest.hole.heights.empty() || rest_of(tip->final_ranges.write_offs, rest.hole.heights.end) != nullptr) continue;
+    Tip amended = *tip;
+    amended.final_ranges.write_offs.push_back(rest);
+    tip = std::make_shared<const Tip>(std::move(amended));
+  }
+  return tip;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const Tip>> tip_of(const results::BlockHeader& header) {
@@ -83,9 +94,34 @@ Result<> Library::add_block(const Block& block) {
   const auto shared = std::make_shared<const Page>(std::move(*page));
   publish(before->shard, [&](History& history) {
     history.pages[shared->heights.begin] = shared;
-    history.tip = *tip;
+    history.tip = with_rests(*tip, history.write_offs());
   });
   return {};
+}
+
+void Library::note_rests_of_write_offs(Shard shard) {
+  if (history(shard)->write_offs().empty()) return;
+  const std::lock_guard lock(page_mutex(shard));
+  const HistoryPtr current = history(shard);
+  const auto final_at = [&](int64_t height) {
+    return reader_.block_at(*current, height).and_then([](const Block& block) {
+      return FinalRanges::decode(block.header.final_ranges.view());
+    });
+  };
+  const auto rests = current->rests_of_write_offs();
+  for (const auto& [hole, closed_before] : current->write_offs()) {
+    const int64_t end = hole.heights.end;
+    if (!rests.contains(end) || rest_of(current->write_offs(), end) != nullptr || !current->blocks().contains(end - 1))
+      continue;
+    const auto returned = final_at(end - 1);
+    if (!returned) continue;
+    const FinalRanges closed = current->blocks().contains(end) ? final_at(end).value_or(current->tip->final_ranges)
+                                                               : current->tip->final_ranges;
+    // A later `recover` may have closed more, which no block that turns up can have.
+    const RangeSet seconds = hole.seconds & (closed.gained_since(*returned) | Range{closed_before, latest_slot});
+    const WriteOff rest{{{end, end}, seconds}, latest_slot};
+    publish(shard, [&](History& history) { history.tip = with_rests(history.tip, {&rest, 1}); });
+  }
 }
 
 Result<> Library::add_blocks(Shard shard, std::span<const Block> blocks) {

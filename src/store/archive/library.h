@@ -39,6 +39,9 @@ class Library {
   void try_those_aside(Second now);
   /// Takes out a block of a chain that has lost to another, and the roll-ups that count it.
   [[nodiscard]] Result<> disown(Shard shard, int64_t height);
+  /// Works out what stays lost of write-offs whose blocks have all turned up, and adds it to the tip's final ranges.
+  /// The next block thus records it, and it outlives the blocks that show it.
+  void note_rests_of_write_offs(Shard shard);
   /// Grows whenever a repair takes out a block.
   [[nodiscard]] uint64_t losses() const { return losses_; }
   [[nodiscard]] Result<> drop(Shard shard);

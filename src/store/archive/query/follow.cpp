@@ -33,6 +33,9 @@ class Follower {
     for (const Range& hole : history.lost()) {
       if (history.lost_seconds(hole).overlaps(times)) heights.add(hole);
     }
+    for (const auto& [height, rest] : history.rests_of_write_offs()) {
+      if (rest.overlaps(times)) heights.add(height);
+    }
     for (const PackPtr& pack : history.shelves->packs_during(Tier::seconds, times)) heights.add(pack->heights);
     for (const auto& [first, page] : history.pages) {
       for (const Page::Held& one : page->blocks) {
@@ -82,6 +85,15 @@ class Follower {
       done = std::min(last, pack->heights.end - 1);
     }
     return true;
+  }
+
+  /// Names the seconds that the blocks of `passed` closed with no rows, where no lost height has named them.
+  void name_rests(const History& history, Range passed) {
+    if (!may_hold_path(query_, history)) return;
+    for (const auto& [height, rest] : history.rests_of_write_offs()) {
+      if (const RangeSet seconds = rest & period(); passed.contains(height) && !seconds.empty())
+        answer_.unavailable.push_back(lost_results(history.shard, seconds));
+    }
   }
 
  private:
@@ -175,6 +187,7 @@ Result<Answer> follow_blocks(Reader& reader, const Query& query, std::span<const
     const int64_t last = query.evidence ? heights.end - 1 : history->height();
     lasts.push_back(std::min(last, height_in(query.through, history->shard).value_or(last)));
   }
+  const std::vector<int64_t> done_before = done;
   // The shards take turns, so that a busy one cannot hold the others back. A page may end within the first round.
   std::ranges::stable_sort(turns, std::greater(), [&](size_t index) { return lasts[index] - done[index]; });
   while (!turns.empty() && !follower.is_full()) {
@@ -187,7 +200,10 @@ Result<Answer> follow_blocks(Reader& reader, const Query& query, std::span<const
     }
     turns = std::move(again);
   }
-  for (size_t index = 0; index < histories.size(); ++index) answer.heights[histories[index]->shard] = done[index];
+  for (size_t index = 0; index < histories.size(); ++index) {
+    follower.name_rests(*histories[index], {done_before[index] + 1, done[index] + 1});
+    answer.heights[histories[index]->shard] = done[index];
+  }
   return answer;
 }
 

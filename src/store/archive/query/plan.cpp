@@ -200,7 +200,7 @@ RangeSet Plan::note_gaps(Reader& reader, const History& history) {
     }
   }
   if (!lacking.empty()) unavailable_.push_back(lacking_results(history.shard));
-  if (const RangeSet lost = history.lost_seconds() & grid_.window(); !lost.empty()) {
+  if (const RangeSet lost = history.named_seconds() & grid_.window(); !lost.empty()) {
     unavailable_.push_back(lost_results(history.shard, lost));
     // A period's summary still gives what is left of it, or one hole would void a month's report for good.
     if (query_.step != 0) doubtful |= history.seconds_lost_for_good();
