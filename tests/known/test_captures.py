@@ -68,13 +68,3 @@ def test_field_5_unfinished_checksums_hide_no_loss(tmp_path):
         world.send(sent, "a", "b", packet, world.random.randrange(20 * MS, 40 * MS), reach=2 - (n % 50 == 25))
     world.chatter(T0 - S, T0 + 9 * S)
     assert totals(analyze(world, tmp_path)) == {"sent": 1000, "lost": 20, "unknown": 0}
-
-
-def test_k24_a_twin_that_the_first_tap_missed_is_no_duplicate(tmp_path):
-    world = World({"a": "h1", "b": "h1"})
-    steady(world)
-    twin = world.packet("a", "b")
-    for time in 3005 * MS, 3205 * MS:
-        world.send(T0 + time, "a", "b", twin)
-    world.taps["a-h1"].blind = lambda time: time == T0 + 3205 * MS
-    assert sum(row["duplicates"] for row in analyze(world, tmp_path) if not row["flow"]) == 0

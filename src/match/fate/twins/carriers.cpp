@@ -36,7 +36,9 @@ std::vector<Blindness> missed_departures(const Window& window, const Stretch& st
     if (far.size() != 2 || far[0].node == far[1].node || sent.empty() ||
         !window.witness_slots().contains(sent[0].slot) || !stretch.shedding.keeps(group, sent[0]))
       return;
-    if (sent.size() > 1) return static_cast<void>(++whole[group.flow]);
+    const auto is_elsewhere = [&](const Sighting& seen) { return seen.node != sent[0].node; };
+    if (std::ranges::any_of(sent, is_elsewhere)) ++whole[group.flow];
+    if (sent.size() > 1) return;
     const std::string& own = carrier_at(sent[0].node);
     const Sighting& other = far[carrier_at(far[0].node) == own ? 1 : 0];
     const Sighting& arrival = far[carrier_at(far[0].node) == own ? 0 : 1];
@@ -67,10 +69,9 @@ std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stre
   NodeSet edges = window.route.stages[window.stage_of(stretch.track, stretch.to)];
   for (const Blindness& span : window.blindness(window.stage_of(stretch.track, stretch.to), stretch.slots))
     edges &= drops_frames(span) ? ~span.nodes : edges;
-  NodeSet doubling = 0;
-  for_each_node(edges, [&](Node edge) { doubling |= doubles_other_lanes(window, edge) ? only(edge) : 0; });
   std::array<std::vector<Blindness>, node_count> halved;
   std::array<size_t, node_count> whole{};
+  std::array<size_t, node_count> whole_at_once{};
   stretch.track.groups().for_each_irregular(window.witness_slots(), any_scatter, [&](const Group& group) {
     const auto sent = group.within(stretch.from, stretch.slots);
     const auto far = group.within(stretch.to, stretch.slots);
@@ -80,15 +81,16 @@ std::vector<Blindness> missed_arrivals(const Window& window, const Stretch& stre
       return;
     // Under loose clocks, the other hand-off may place its copy beyond the window.
     if (far.back().at() + stretch.slack >= window.end()) return;
-    // Two taps' views of one frame, which the edge's tap then doubled, are no copies.
-    if (sent.size() == 2 && sent[0].node != sent[1].node &&
-        (std::abs(lag_of(sent)) > steady_lag || (doubling & only(far[0].node)) == 0))
-      ++whole[far[0].node];
+    if (sent.size() == 2 && sent[0].node != sent[1].node)
+      ++(std::abs(lag_of(sent)) > steady_lag ? whole : whole_at_once)[far[0].node];
     if (sent.size() == 1)
       halved[far[0].node].push_back({sent[0].at(), sent[0].at() + 1, Reason::inconclusive, near & ~only(sent[0].node)});
   });
   std::vector<Blindness> misses;
   for_each_node(edges, [&](Node edge) {
+    if (halved[edge].empty()) return;
+    // Two taps' views of one frame, which the edge's tap then doubled, are no copies.
+    if (!doubles_other_lanes(window, edge) && !repeats_on_other_lanes(window, edge)) whole[edge] += whole_at_once[edge];
     if (whole[edge] >= convincing_votes + 2 * halved[edge].size())
       misses.insert(misses.end(), halved[edge].begin(), halved[edge].end());
   });

@@ -114,7 +114,7 @@ void merge(const Pattern& pattern, std::vector<Passage>& senders) {
     Passage& sender = senders[index];
     const Time apart = sender.at - senders[index - 1].at;
     // The frames of close twins mingle, so a later twin's first one is not known.
-    sender.folded |= apart <= longest && !checks_differ(*senders[index - 1].sighting, *sender.sighting);
+    if (apart <= longest && !checks_differ(*senders[index - 1].sighting, *sender.sighting)) sender.lose_stamp();
     sender.doubtful &= apart <= copy_spacing;
     sender.unclear &= apart <= in_micros(batch::fold_window) || sender.copies == 0;
   }
@@ -311,7 +311,7 @@ void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, s
       merge(own, senders);
       // A copy that trails by most of a beat seems to lead the next packet.
       const Time beat = (senders.back().at - senders.front().at) / std::ssize(senders);
-      for (Passage& sender : senders) sender.folded |= beat < 8 * own.gaps.most;
+      if (beat < 8 * own.gaps.most) std::ranges::for_each(senders, &Passage::lose_stamp);
       return;
     }
   } else if (overruns_.find(senders.front().at, senders.back().at) != nullptr) {

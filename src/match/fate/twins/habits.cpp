@@ -250,6 +250,12 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
     const Ballot usual(votes, only(node), habits.copies[node] + 1);
     habits.lapping |= 2 * usual.laps > usual.ayes ? only(node) & habits.falling : 0;
   });
+  for_each_node(may_trail(window, stage), [&](Node node) {
+    const Trailing trail = habits.trails[node] = trailing_of(window, stage, node);
+    if (trail.frames == 0) return;
+    habits.trailing |= only(node);
+    if ((habits.falling & only(node)) == 0) habits.copies[node] = trail.frames - 1;
+  });
 }
 
 Lag lag_of(const Window& window, Stage stage, const Group& group) {

@@ -1,7 +1,7 @@
 // How a stage's taps treat ordinary packets, which tells their copies from identical packets.
 #pragma once
 
-#include "match/fate/packet.h"
+#include "match/fate/twins/trailing.h"
 
 namespace sojourn::match {
 
@@ -41,6 +41,8 @@ struct Habits {
   /// Loose clocks hide how far apart two probes saw the same bytes. But that time is steady for mirror images, and
   /// scattered for twins. These are the steady ones.
   std::vector<Lag> lags;
+  NodeSet trailing = 0;  ///< These probes' copies come later than copy_gap, as `trails` says.
+  std::array<Trailing, node_count> trails{};
 
   /// For sightings within mirror_gap: whether those of mirrored packets are otherwise.
   [[nodiscard]] bool is_unusual(const Lag& lag) const {

@@ -7,9 +7,12 @@
 #include "match/fate/twins/checks.h"
 #include "match/fate/twins/network_habits.h"
 #include "match/fate/twins/rhythm.h"
+#include "match/fate/twins/survey.h"
 
 namespace sojourn::match {
 namespace {
+
+constexpr size_t most_witnesses = 128;
 
 size_t count_of(Fate fate, const Pairing& pairing) {
   return std::ranges::count(pairing.senders, fate, &Pairing::Sender::fate);
@@ -31,6 +34,7 @@ bool all_strayed(std::span<const Passage> senders, std::span<const Passage> arri
       return arrival.at - sender.at >= delays.least && arrival.at - sender.at <= delays.most;
     });
   };
+  if (is_one_rows_only_arrival(senders, arrivals)) return arrivals[0].odd;
   return senders.size() < fewest_in_a_stream && std::ranges::all_of(arrivals, &Passage::odd) &&
          arrivals.size() == senders.size() && std::ranges::any_of(arrivals, fits_nobody);
 }
@@ -93,7 +97,33 @@ Leg::Leg(Window& window, Survey& survey, Stage from, Stage to)
       wildcards_(window, survey, from, to),
       rules_(widest_rules(window, from, to)),
       neighbours_(window, forward_stretch(window, from, to), rules_.possible.most, wildcards_.blind(),
-                  stage_that_names_carriers(window, from, to, wildcards_.blind())) {}
+                  stage_that_names_carriers(window, from, to, wildcards_.blind())) {
+  const auto if_trailing = [&](Stage stage) {
+    return may_trail(window, stage) != 0 && survey.habits(stage).trailing != 0 ? &survey.habits(stage) : nullptr;
+  };
+  trailing_ = {if_trailing(from), if_trailing(to)};
+  if (trailing_[0] != nullptr || trailing_[1] != nullptr) add_witnesses_with_copies(survey);
+}
+
+/// At a tap whose copies trail, no packet is alone.
+void Leg::add_witnesses_with_copies(Survey& survey) {
+  const Track& track = *window_.route.track;
+  const SlotRange sent_in = slots_to_sample(window_, track, from_, most_witnesses);
+  const Shedding shedding(track, {from_, to_}, window_.slots);
+  std::vector<Passage> sent;
+  std::vector<Passage> seen;
+  for_each_sample(track.blocks(from_, sent_in), most_witnesses, [&](const Group& group, const Block& block) {
+    const auto near = group.within(from_, window_.slots);
+    const auto far = group.within(to_, window_.slots);
+    if (far.empty() || near.size() + far.size() > fewest_in_a_rhythm || !block.holds(near[0]) || is_flood(near) ||
+        !shedding.keeps(group, near[0]) || (near.size() == 1 && far.size() <= 2))
+      return;
+    find_passages(window_, group, from_, near[0], survey.habits(from_), false, sent);
+    find_passages(window_, group, to_, near[0], survey.habits(to_), false, seen);
+    if (sent.size() == 1 && seen.size() == 1 && sent[0].blur + seen[0].blur == 0)
+      neighbours_.add(group, *sent[0].sighting, *seen[0].sighting);
+  });
+}
 
 bool Leg::crosses_carriers() const {
   const auto& stages = window_.route.stages;
@@ -152,7 +182,7 @@ Spread Leg::spread_between(NodeSet nodes) const {
 PairingRules Leg::rules_given(const Spread& spread, const Custom& custom) {
   if (!std::exchange(surveyed_, true)) {
     overdue_ = overdue_delays(window_, from_, to_, rules_.possible);
-    rules_.echo = longest_echo(window_, from_, to_, rules_.possible, !wildcards_.blind().empty());
+    rules_.echo = longest_echo(window_, from_, to_, rules_.possible, !wildcards_.blind().empty(), trailing_);
   }
   PairingRules rules = rules_;
   // Where others come near the loss wait, some outlast it, though none may have been seen to.

@@ -33,6 +33,7 @@ class Leg {
   [[nodiscard]] std::optional<Doubt> doubt() const { return doubt_; }
 
  private:
+  void add_witnesses_with_copies(Survey& survey);
   [[nodiscard]] bool crosses_carriers() const;
   [[nodiscard]] bool went_another_way(const Group& group, std::span<const Passage> senders,
                                       std::span<const Passage> arrivals, const PairingRules& rules,
@@ -53,6 +54,7 @@ class Leg {
   Wildcards wildcards_;
   PairingRules rules_;
   Neighbours neighbours_;
+  std::array<const Habits*, 2> trailing_{};  // Each stage's, if some of its taps' copies trail.
   bool surveyed_ = false;
   std::optional<DelayRange> overdue_;
 

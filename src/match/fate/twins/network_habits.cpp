@@ -41,7 +41,8 @@ size_t packets_among(const Window& window, std::span<const Sighting> sent) {
 
 }  // namespace
 
-Time longest_echo(Window& window, Stage from, Stage to, DelayRange possible, bool blind) {
+Time longest_echo(Window& window, Stage from, Stage to, DelayRange possible, bool blind,
+                  std::array<const Habits*, 2> trailing) {
   // The second's own packets may be too few, or all lost.
   const Track& track = *window.route.track;
   const bool is_busy = records_in(track.blocks(to, window.own_slots)) >= enough_for_echoes;
@@ -51,6 +52,7 @@ Time longest_echo(Window& window, Stage from, Stage to, DelayRange possible, boo
                            ? INT64_MAX
                            : in_micros(batch::fold_window) + 2 * window.axis_error(to).largest;
   Time longest = 0;
+  std::vector<Passage> passages;
   window.route.track->groups().for_each_irregular(sent_in, any_scatter, [&](const Group& group) {
     if ((group.crowded >> to & 1) == 0) return;
     const auto sent = group.within(from, window.slots);
@@ -66,7 +68,14 @@ Time longest_echo(Window& window, Stage from, Stage to, DelayRange possible, boo
                                    [&](const Sighting& one) { return track.fall_of(group, stage, one).hops > 0; });
     };
     const size_t laps = laps_at(to, seen) == 0 ? laps_at(from, sent) : 0;
-    const size_t packets = std::max(packets_among(window, sent), laps + 1) - laps;
+    size_t packets = std::max(packets_among(window, sent), laps + 1) - laps;
+    const auto past_the_tap = [&](Stage stage, std::span<const Sighting> sightings, const Habits* habits) {
+      if (habits == nullptr || is_flood(sightings)) return SIZE_MAX;
+      find_passages(window, group, stage, sightings[0], *habits, false, passages);
+      return passages.size();
+    };
+    packets = std::min(packets, past_the_tap(from, sent, trailing[0]));
+    if (past_the_tap(to, seen, trailing[1]) <= packets) return;
     // A copy that lands within a close run is folded into one of its records.
     const bool is_folded = packets > 1 && !doubles_other_lanes(window, seen[0].node) &&
                            seen[0].node == seen.back().node && packets_among(window, seen) > packets;

@@ -93,6 +93,7 @@ bool Origins::left_once(const Group& group) {
   const SlotRange deep = window_.deep_slots(std::max(memory, memory_));
   int firm = 0;
   int likely = 0;
+  int leaky = 0;
   bool is_seen = false;
   bool is_one = false;
   for (Stage stage = 0; stage < window_.from; ++stage) {
@@ -122,9 +123,10 @@ bool Origins::left_once(const Group& group) {
     const Word word = word_of(stage, left > passed.least ? passed.least - doubt : left, passed.most + doubt);
     firm += word == Word::firm ? 1 : 0;
     likely += word != Word::none ? 1 : 0;
+    leaky += word == Word::likely && survey_.leak(stage, window_.from) ? 1 : 0;
   }
-  // Two stages do not both miss a twin unawares.
-  return likely > 1 || (firm > 0 && !may_be_missed_twins(group));
+  // Two stages do not both miss a twin unawares, unless both are seen to leak.
+  return (likely > 1 && leaky < likely) || (firm > 0 && !may_be_missed_twins(group));
 }
 
 /// A run that is sprayed over several probes has a frame at each, like one packet that they all see.

@@ -28,7 +28,8 @@ class Pairer {
     find_candidates();
     largest_pairing(any, any, [&](uint32_t sender, uint32_t arrival) { facts_[arrival].owner = sender; });
     for (size_t index = 0; index < facts_.size(); ++index) {
-      if (facts_[index].owner == none || (arrivals_[index].contested && !arrivals_[index].odd))
+      const bool may_be_anothers = !arrivals_[index].odd || senders_.size() < fewest_in_a_stream;
+      if (facts_[index].owner == none || (arrivals_[index].contested && may_be_anothers))
         strays_.push_back(arrivals_[index].at);
     }
     discount_chance_fits();
@@ -72,8 +73,8 @@ class Pairer {
 
   void find_candidates() {
     DelayRange delays = rules_.delays;
-    if (std::ranges::any_of(senders_, &Passage::folded)) delays.most += in_micros(batch::fold_window);
-    if (std::ranges::any_of(arrivals_, &Passage::folded)) delays.least -= in_micros(batch::fold_window);
+    delays.most += widest_blur(senders_);
+    delays.least -= widest_blur(arrivals_);
     // What several probes saw leave may come by several ways.
     const bool left_by_several = !std::has_single_bit(seeing_all(senders_)) && seeing_all(senders_) != 0;
     uint32_t first = 0;
@@ -180,7 +181,7 @@ class Pairer {
       const bool by_elimination = !has_spare && !arrival.doubtful && run_begin <= facts.first_sender;
       const uint32_t sender = by_elimination ? std::max(facts.first_sender, run_end) : facts.first_sender;
       const bool forced = facts.proves && sender + 1 == facts.end_sender && sender >= std::max(run_end, clouded_end);
-      if (!forced || arrival.folded || senders_[sender].folded ||
+      if (!forced || arrival.blur > 0 || senders_[sender].blur > 0 ||
           ((presumed() || arrival.shaded || arrival.at - senders_.front().at > rules_.timely) &&
            strays_within(senders_[sender].at + rivals.least, senders_[sender].at + rivals.most))) {
         clouded_end = facts.end_sender;
@@ -195,7 +196,7 @@ class Pairer {
   void judge_row(Node node) {
     const auto in_row = [&](const Passage& sender) { return judged(sender) && sender.sighting->node == node; };
     const auto proves = [](const Arrival& arrival) { return arrival.proves && arrival.timely; };
-    const auto sure = [&](const Passage& sender) { return in_row(sender) && !sender.doubtful; };
+    const auto sure = [&](const Passage& sender) { return in_row(sender) && !sender.doubtful && !sender.unclear; };
     int64_t delivered = largest_pairing(any, proves) - largest_pairing(std::not_fn(in_row), proves);
     int64_t missing = std::ranges::count_if(senders_, sure) - largest_pairing(sure, any);
 
@@ -209,14 +210,14 @@ class Pairer {
         --delivered;
       } else if (next < facts_.size() && facts_[next].first_sender <= sender) {
         undecided.emplace_back(sender, next);
-      } else if (!senders_[sender].doubtful) {
+      } else if (sure(senders_[sender])) {
         miss(sender, sender);
         --missing;
       }
     }
     for (const auto& [sender, arrival] : undecided) {
       pairing_.senders[sender].stands_in = undecided.size() > 1;
-      if (!senders_[sender].doubtful && missing-- > 0) {
+      if (sure(senders_[sender]) && missing-- > 0) {
         miss(sender, undecided.back().first);
       } else if (!senders_[sender].unclear && delivered-- > 0) {
         deliver(sender, arrival);
@@ -244,8 +245,7 @@ class Pairer {
         (presumed() && strays_within(own.at + rules_.possible.least, senders_[last].at + rules_.possible.most)) ||
         (strays_within(own.at - rules_.echo, own.at) && arrivals_.front().shaded) ||
         (copy != later.end() && !arrivals_.empty() &&
-         arrivals_.back().at + (arrivals_.back().folded ? in_micros(batch::fold_window) : 0) >=
-             copy->at + rules_.possible.least);
+         arrivals_.back().at + arrivals_.back().blur >= copy->at + rules_.possible.least);
     pairing_.senders[sender].fate = may_have_arrived ? Fate::unknown : Fate::missing;
   }
 

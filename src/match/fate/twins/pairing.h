@@ -57,6 +57,12 @@ struct Pairing {
 /// Whether a copy of any of these can be counted under the last of them.
 [[nodiscard]] bool share_a_row(std::span<const Passage> passages);
 
+/// Whether the row's counts are the same whichever twin arrived.
+[[nodiscard]] inline bool is_one_rows_only_arrival(std::span<const Passage> senders,
+                                                   std::span<const Passage> arrivals) {
+  return arrivals.size() == 1 && senders.size() == 2 && share_a_row(senders);
+}
+
 /// Both lists are in order of time. Takes linear time for each row.
 void pair_up(std::span<const Passage> senders, std::span<const Passage> arrivals, const PairingRules& rules,
              Pairing& pairing);

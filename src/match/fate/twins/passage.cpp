@@ -17,16 +17,72 @@ constexpr Time longest_lap = 1'000'000;
 struct Record {
   const Sighting* sighting;
   batch::Fall fall;
+  Time at = sighting->at();
+  Time blur = 0;
+  /// If not 0, it stands for one packet at a tap whose copies trail, which has so many frames of it.
+  uint32_t frames = 0;
 };
+using Records = boost::container::small_vector<Record, 16>;
+
+/// Hop limits tell copies better than their number does, unless the probe forgot a packet before its copy came.
+bool falls_tell(Node node, const Trailing& trail, const Records& records) {
+  uint32_t frames = 0;
+  uint32_t fallen = 0;
+  for (const Record& record : records) {
+    if (record.sighting->node != node) continue;
+    frames += 1 + record.sighting->copies;
+    fallen += record.fall.hops > 0 ? 1 + record.sighting->copies : record.fall.copies;
+  }
+  return frames - fallen <= (frames + trail.frames - 1) / trail.frames;
+}
+
+/// Replaces a trailing tap's records with one for each packet. The frames of close twins mingle, so only their number
+/// is known: a later twin's first frame may be any that was taken for a copy.
+void gather_trailing_copies(Node node, const Trailing& trail, Records& records) {
+  struct Sender {
+    Record record;
+    Time last = 0;
+    size_t earliest = 0;  // Of the frames that may be its first.
+  };
+  boost::container::small_vector<Sender, 8> senders;
+  boost::container::small_vector<Time, 16> stamps;
+  for (const Record& record : records) {
+    const Sighting& sighting = *record.sighting;
+    for (int frame = 0; sighting.node == node && frame <= sighting.copies; ++frame) {
+      const std::span recent =
+          std::span(senders.data(), senders.size()).last(std::min(senders.size(), most_passages_back));
+      const auto twin = std::find_if(recent.rbegin(), recent.rend(), [&](const Sender& earlier) {
+        return record.at - earlier.last <= trail.reach && !checks_differ(sighting, *earlier.record.sighting);
+      });
+      if (twin != recent.rend() && twin->record.frames < trail.frames && record.at - twin->record.at <= trail.reach) {
+        ++twin->record.frames;
+        twin->last = record.at;
+      } else {
+        senders.push_back({{.sighting = &sighting, .blur = frame > 0 ? in_micros(batch::fold_window) : 0, .frames = 1},
+                           record.at,
+                           twin != recent.rend() ? twin->earliest + 1 : stamps.size()});
+      }
+      stamps.push_back(record.at);
+    }
+  }
+  records.erase(std::ranges::remove_if(records, [&](const Record& one) { return one.sighting->node == node; }).begin(),
+                records.end());
+  for (auto [record, last, earliest] : senders) {
+    const bool lacks_frames = trail.overruns && record.frames < trail.frames;
+    const Time at = std::max(lacks_frames ? INT64_MIN : stamps[earliest], last - trail.reach);
+    record.blur += std::exchange(record.at, at) - at;
+    records.push_back(record);
+  }
+}
 
 /// Whether the first of them begins a stream at its hop limit, with nothing in between. The way to the tap has then
 /// become longer.
 bool come_by_a_new_way(std::span<const Record> records) {
   const Record& first = records.front();
-  for (const auto& [sighting, fall] : records.first(std::min(records.size(), most_passages_back))) {
-    if (sighting->node != first.sighting->node) continue;
-    if (fall.hops != first.fall.hops) return false;
-    if (sighting->at() - first.sighting->at() > copy_spacing) return true;
+  for (const Record& record : records.first(std::min(records.size(), most_passages_back))) {
+    if (record.sighting->node != first.sighting->node) continue;
+    if (record.fall.hops != first.fall.hops) return false;
+    if (record.at - first.at > copy_spacing) return true;
   }
   return false;
 }
@@ -37,17 +93,24 @@ class PassageFinder {
   PassageFinder(const Habits& habits, NodeSet fallen, bool mingle, std::vector<Passage>& passages)
       : habits_(habits), mingle_(mingle), passages_(passages), copies_(habits.copies) {
     for_each_node(habits.lapping & fallen, [&](Node node) { copies_[node] = (copies_[node] - 1) / 2; });
+    for_each_node(habits.trailing, [&](Node node) { copies_[node] = 0; });
   }
 
   /// Adds the first of the records that are left.
   void add_next(std::span<const Record> records) {
-    const auto& [sighting, fall] = records.front();
+    const auto& [sighting, fall, at, blur, frames] = records.front();
+    if (frames > 0) {
+      Passage& passage = add(*sighting, at, at == sighting->at() && blur > 0);
+      passage.copies += frames - 1;
+      if (passage.sighting == sighting) passage.blur = blur;
+      return;
+    }
     const bool may_be_lap = fall.hops > entry_falls_[sighting->node] &&
                             sighting->at() - last_at_[sighting->node] <= longest_lap &&
                             ((habits_.falling & only(sighting->node)) != 0 || !come_by_a_new_way(records));
     if (may_be_lap && add_laps(*sighting, 1 + sighting->copies)) return;
     entry_falls_[sighting->node] = fall.hops;
-    for (int frame = 0; frame <= sighting->copies - fall.copies; ++frame) add(*sighting, frame > 0);
+    for (int frame = 0; frame <= sighting->copies - fall.copies; ++frame) add(*sighting, at, frame > 0);
     if (fall.copies > 0 && !add_laps(*sighting, fall.copies)) passages_.back().copies += fall.copies;
   }
 
@@ -55,31 +118,48 @@ class PassageFinder {
   /// Frames with a lower hop limit have been through a router since they last passed. False if none did.
   bool add_laps(const Sighting& sighting, uint32_t frames) {
     const std::span recent = std::span(passages_).last(std::min(passages_.size(), most_passages_back));
-    const auto original = std::find_if(recent.rbegin(), recent.rend(), [&](const Passage& earlier) {
-      const bool is_due = !habits_.laps_once || ((lapped_[&earlier - passages_.data()] & only(sighting.node)) == 0 &&
-                                                 sighting.at() - earlier.at <= usual_longest_echo);
+    const auto is_lapped = [&](const Passage& one) {
+      return (lapped_[&one - passages_.data()] & only(sighting.node)) != 0;
+    };
+    const auto may_be_its = [&](const Passage& earlier) {
+      const bool is_due =
+          !habits_.laps_once || (!is_lapped(earlier) && sighting.at() - earlier.at <= usual_longest_echo);
       return is_due && (earlier.seen_by & only(sighting.node)) != 0 && !checks_differ(sighting, *earlier.sighting);
-    });
+    };
+    // Where every packet has a lap, one twin does not have two while another has none.
+    const auto lacks_its_lap = [&](const Passage& earlier) {
+      return !is_lapped(earlier) && sighting.at() - earlier.at <= habits_.trails[sighting.node].reach &&
+             may_be_its(earlier);
+    };
+    const auto first_due = std::ranges::find_if(recent, lacks_its_lap);
+    const auto original = first_due != recent.end() ? std::make_reverse_iterator(first_due + 1)
+                                                    : std::find_if(recent.rbegin(), recent.rend(), may_be_its);
     if (original == recent.rend()) return false;
     lapped_[&*original - passages_.data()] |= only(sighting.node);
-    original->copies += frames;
+    // Laps that are folded into one record may be several twins'.
+    const uint32_t own = first_due != recent.end() ? 1 : frames;
+    original->copies += own;
     original->is_slow |= sighting.at() - original->at > copy_spacing;
     last_at_[sighting.node] = sighting.at();
+    if (own < frames && !add_laps(sighting, frames - own)) original->copies += frames - own;
     return true;
   }
 
-  void add(const Sighting& sighting, bool folded) {
+  /// Returns the passage that the frame begins, or is a copy of.
+  Passage& add(const Sighting& sighting, Time at, bool folded) {
     const NodeSet node = only(sighting.node);
-    const bool follows_closely =
-        sighting.at() - std::exchange(last_at_[sighting.node], sighting.at()) <= habits_.copy_gap;
-    bool doubtful = false;
-    bool unclear = false;
+    const Time since_last = at - std::exchange(last_at_[sighting.node], at);
+    const bool follows_closely = since_last <= habits_.copy_gap;
+    const Trailing& trail = habits_.trails[sighting.node];
+    bool unclear = trail.frames == 0 && trail.reach > 0 && since_last <= trail.reach && !passages_.empty() &&
+                   !checks_differ(sighting, *passages_.back().sighting);
+    bool doubtful = unclear;
     size_t original = passages_.size();
     const size_t stop = passages_.size() - std::min(passages_.size(), most_passages_back);
     for (size_t index = passages_.size(); index-- > stop;) {
       const Passage& earlier = passages_[index];
       const bool same_probe = (earlier.seen_by & node) != 0;
-      const Time apart = sighting.at() - earlier.at;
+      const Time apart = at - earlier.at;
       if (apart > habits_.spread) break;
       if (checks_differ(sighting, *earlier.sighting) || (earlier.seen_by == node && apart > copy_spacing)) continue;
       doubtful = true;
@@ -95,19 +175,20 @@ class PassageFinder {
       if (original == index && same_probe) break;
     }
     if (original == passages_.size()) {
-      passages_.push_back({.at = sighting.at(),
+      passages_.push_back({.at = at,
                            .sighting = &sighting,
                            .seen_by = node,
                            .doubtful = doubtful,
                            .unclear = unclear,
-                           .folded = folded});
+                           .blur = folded ? in_micros(batch::fold_window) : 0});
       copies_due_.push_back(copies_);
       lapped_.push_back(0);
-      return;
+      return passages_.back();
     }
     if ((passages_[original].seen_by & node) != 0) --copies_due_[original][sighting.node];
     passages_[original].seen_by |= node;
     ++passages_[original].copies;
+    return passages_[original];
   }
 
   const Habits& habits_;
@@ -145,7 +226,7 @@ bool is_flood(std::span<const Sighting> sightings) {
 
 void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
                    std::vector<Passage>& passages, const std::function<batch::Fall(const Sighting&)>& fall_of) {
-  boost::container::small_vector<Record, 16> in_order;
+  Records in_order;
   NodeSet fallen = 0;
   for (const Sighting& sighting : sightings) {
     if (!same_bytes(sighting, like)) continue;
@@ -153,8 +234,13 @@ void find_passages(std::span<const Sighting> sightings, const Sighting& like, co
     in_order.push_back({&sighting, tells ? fall_of(sighting) : batch::Fall()});
     fallen |= in_order.back().fall != batch::Fall() ? only(sighting.node) : 0;
   }
-  const auto place = [](const Record& record) { return std::pair(record.sighting->at(), record.sighting); };
+  const auto place = [](const Record& record) { return std::pair(record.at, record.sighting); };
   if (!std::ranges::is_sorted(in_order, {}, place)) std::ranges::sort(in_order, {}, place);
+  for_each_node(habits.trailing, [&](Node node) {
+    if ((fallen & only(node)) != 0 && falls_tell(node, habits.trails[node], in_order)) return;
+    gather_trailing_copies(node, habits.trails[node], in_order);
+    std::ranges::stable_sort(in_order, {}, place);
+  });
   passages.clear();
   PassageFinder finder(habits, fallen, mingle, passages);
   for (std::span<const Record> left(in_order.data(), in_order.size()); !left.empty(); left = left.subspan(1))

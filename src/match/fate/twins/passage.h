@@ -19,11 +19,14 @@ struct Passage {
   bool is_slow = false;   ///< One of those came over copy_spacing later.
   bool doubtful = false;  ///< It may be a copy of the passage before it.
   bool unclear = false;   ///< Nothing can tell it from a copy.
-  bool folded = false;    ///< It has no stamp of its own, and passed within the fold window after `at`.
+  /// If not 0, it has no stamp that is surely its own, and passed up to this long after `at`.
+  Time blur = 0;
   // As an arrival:
   bool odd = false;        ///< Neighbours show the usual delays, and no sender is left for it at one of those.
   bool shaded = false;     ///< A wildcard could have sent it, so it is no copy for sure.
   bool contested = false;  ///< A wildcard explains it as well as a known sender does.
+
+  void lose_stamp() { blur = std::max(blur, in_micros(batch::fold_window)); }
 };
 
 /// The same bytes this many times are a stream, and more of them are to be expected.
@@ -48,6 +51,10 @@ inline Time shortest_gap(std::span<const Passage> passages) {
   for (size_t index = 1; index < passages.size(); ++index)
     gap = std::min(gap, passages[index].at - passages[index - 1].at);
   return gap;
+}
+
+inline Time widest_blur(std::span<const Passage> passages) {
+  return passages.empty() ? 0 : std::ranges::max_element(passages, {}, &Passage::blur)->blur;
 }
 
 using FlowSet = boost::unordered_flat_set<FlowId>;

@@ -27,7 +27,13 @@ void drop_copies_at_first_stage(const Window& window, Survey& survey, Origins& o
   const bool are_images = are_mirror_images(habits, senders) && !survey.sends_runs(window.from, group.flow) &&
                           (arrivals.size() < 2 || origins.is_mirrored(window.from, group.flow));
   if (are_images) return static_cast<void>(keep_the_first(senders));
-  if (Doubling::may_explain(senders)) survey.doubling().sort_out(group, arrivals, senders);
+  // The tap's own habit has counted them already.
+  const auto is_whole = [&](const Passage& sender) {
+    return (habits.mirrored || sender.seen_by == senders[0].seen_by) && (sender.seen_by & ~habits.trailing) == 0 &&
+           sender.copies > 0;
+  };
+  if (!std::ranges::all_of(senders, is_whole) && Doubling::may_explain(senders))
+    survey.doubling().sort_out(group, arrivals, senders);
 }
 
 /// Repeats that an earlier stage saw only once were made on the way. Returns how far they trail, with some room.

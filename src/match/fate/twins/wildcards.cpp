@@ -34,11 +34,17 @@ ptrdiff_t senders_at(std::span<const Passage> senders, Time arrived, DelayRange 
 
 /// An arrival is odd if no sender is left for it at a usual delay. Returns whether one is grossly so.
 bool mark_the_odd(std::span<const Passage> senders, std::span<Passage> arrivals, const Custom& custom) {
-  const DelayRange hull = custom.hull();
+  // A custom has room for the blur of folded records, though not for that of frames that mingle.
+  const auto beyond_folding = [](Time blur) { return blur > in_micros(batch::fold_window) ? blur : 0; };
+  const DelayRange blurs{beyond_folding(widest_blur(arrivals)), beyond_folding(widest_blur(senders))};
+  const auto blurred = [&](DelayRange delays) -> DelayRange {
+    return {delays.least - blurs.least, delays.most + blurs.most};
+  };
+  const DelayRange hull = blurred(custom.hull());
   bool gross = false;
   auto next = senders.begin();
   for (Passage& arrival : arrivals) {
-    const auto fits = [&](DelayRange delays) { return senders_at(senders, arrival.at, delays) > 0; };
+    const auto fits = [&](DelayRange delays) { return senders_at(senders, arrival.at, blurred(delays)) > 0; };
     while (next != senders.end() && next->at < arrival.at - hull.most) ++next;
     arrival.odd =
         next == senders.end() || next->at > arrival.at - hull.least || std::ranges::none_of(custom.ranges(), fits);
@@ -118,6 +124,7 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
   const bool is_stream = std::max(senders.size(), arrivals.size()) >= fewest_in_a_stream;
   const bool goes_on = is_stream && (!custom.empty() || !back_off(senders));
   const NodeSet ways = nodes_of(senders);
+  const bool is_any_ones = is_one_rows_only_arrival(senders, arrivals);
   // A wildcard may have taken any carrier.
   DelayRange likely{-window_.slack, window_.loss_wait};
   if (!custom.empty()) likely = custom.hull();
@@ -130,7 +137,8 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
       if (goes_on && on_its_way) return true;
       if (!is_absence(span.reason) && is_seen_more_often(group, senders.size(), from_)) return true;
       // An arrival too many is as likely a twin's that left just then as a copy.
-      if (has_spare && (is_more_than_a_pause(span) || span.end >= window_.end()) && (arrival.odd || custom.empty()) &&
+      if (has_spare && (is_more_than_a_pause(span) || span.end >= window_.end()) &&
+          (arrival.odd || custom.empty() || arrival.at < senders[0].at) &&
           span.end > arrival.at - usual_longest_delay - window_.slack)
         return true;
       if (custom.empty()) return let_packets_pass(span);
@@ -146,7 +154,8 @@ std::optional<Doubt> Wildcards::mark(const Group& group, std::span<const Passage
         custom.empty()
             ? may_straggle || senders_at(senders, arrival.at, {-window_.slack - gross_oddness, rules.timely / 2}) == 0
             : arrival.odd;
-    const bool has_rival = senders.front().at < arrival.at - rules.timely || (arrivals.size() == 1 && left > 1);
+    const bool has_rival =
+        senders.front().at < arrival.at - rules.timely || (arrivals.size() == 1 && left > 1 && !is_any_ones);
     const bool may_be_overdue =
         overdue && senders.size() > 1 &&
         (arrival.at - overdue->most < rules.senders_known_from || senders_at(senders, arrival.at, *overdue) > 0);
@@ -226,14 +235,17 @@ bool Wildcards::is_seen_more_often(const Group& group, size_t senders, Stage end
   for (Stage stage = 0; stage < end; ++stage) {
     if (stage == from_) continue;
     window_.require(stage);
+    const auto sightings = group.within(stage, window_.slots);
+    if (sightings.size() <= senders) continue;
+    if (is_flood(sightings)) return true;
+    std::vector<Passage> passages;
+    find_passages(window_, group, stage, sightings[0], survey_.habits(stage), false, passages);
     std::array<size_t, node_count> seen{};
-    std::array<Time, node_count> last{};
-    for (const Sighting& sighting : group.within(stage, window_.slots)) {
-      // Closer ones are a tap's copies, split by a slot's edge.
-      const Time before = std::exchange(last[sighting.node], sighting.at());
-      if (seen[sighting.node] > 0 && std::abs(sighting.at() - before) <= in_micros(batch::fold_window)) continue;
-      if (++seen[sighting.node] > senders) return true;
+    for (const Passage& passage : passages) {
+      // Closer ones may be a tap's copies, split by a slot's edge.
+      for_each_node(passage.seen_by, [&](Node node) { seen[node] += passage.unclear && seen[node] > 0 ? 0 : 1; });
     }
+    if (std::ranges::max(seen) > senders) return true;
   }
   return false;
 }

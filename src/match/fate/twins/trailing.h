@@ -1,0 +1,27 @@
+// Taps that see every packet several times, with a queue in between: a mirror of a port's both sides, or of a bridge.
+//
+// Runs of identical packets look the same at one tap. But they belong to a few flows and look alike at every stage,
+// while a tap treats all flows so, in both directions, and adds gaps of its own.
+#pragma once
+
+#include "match/fate/packet.h"
+
+namespace sojourn::match {
+
+struct Trailing {
+  uint32_t frames = 0;  ///< Of each packet. 0 if the tap has no such habit.
+  /// From a packet's first frame to its last. With no `frames`, a few packets hint at a habit that would reach so far.
+  Time reach = 0;
+  bool overruns = false;  ///< It dropped frames in the window, so a packet's first one may be missing.
+};
+
+/// By the samples of all its lanes that a probe puts in its headers.
+[[nodiscard]] bool repeats_on_other_lanes(const Window& window, Node node);
+
+/// A quick look, which rules out nearly all probes.
+[[nodiscard]] NodeSet may_trail(const Window& window, Stage stage);
+
+/// Other stages are required if the probe's flows are too few to tell.
+[[nodiscard]] Trailing trailing_of(Window& window, Stage stage, Node node);
+
+}  // namespace sojourn::match
