@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes scenario files that each mix three random faults, for `sojourn scenarios FOLDER/*.toml --seeds 1`.
+"""Writes scenario files that each mix three or four random faults, for `sojourn scenarios FOLDER/*.toml --seeds 1`.
 
 Each has a seed of its own. Add `--one-in 0` to run each at its own sampling rate only, which is four times as fast.
 """
@@ -127,7 +127,32 @@ def stream_faults(chance: Random) -> Faults:
     ]
 
 
-def mix(number: int, background: bool = False) -> str:
+def hard_faults(chance: Random) -> Faults:
+    """These leave little evidence, and are played however thin the traffic is."""
+    pick = chance.choice
+    probes = f"{pick(SITES)}-{pick(['*', 'e*', 'h*', 'e1', 'h1', 'h2'])}"
+    start = round(chance.uniform(0, 5), 2)
+
+    def free_clocks(**keys: object) -> str:
+        probe = pick(["ops-*", "south-e*", "ops-h*"])
+        return table("[[clock]]", probe=probe, source="none", offset_ms=pick([3, 4000]), drift_ppm=100, **keys)
+
+    return [
+        lambda: table(
+            "[[tap]]",
+            probe=probes,
+            doubled=True,
+            most_copy_gap_ms=pick([3, 10, 50]),
+            copies_lose_hops=pick([True, False, False]),
+        ),
+        lambda: table("[[tap]]", probe=probes, missed_share=0.15, from_s=start, until_s=start + 2),
+        lambda: free_clocks(step_ms=pick([2, -2, 60, -60, 1500, -1500]), step_at_s=start),
+        lambda: free_clocks(slew_ppm=pick([83333, -83333]), slew_at_s=int(start)),
+        lambda: table("[[stream]]", per_second=20000, flows=200, dst_port=7020, from_s=start, until_s=start + 1),
+    ]
+
+
+def mix(number: int, background: bool = True, hard: bool = True) -> str:
     chance = Random(number)
     pick = chance.choice
     edges, handoffs = pick([(2, 2)] * 4 + [(1, 1), (1, 0), (0, 2), (1, 2)])
@@ -165,10 +190,16 @@ def mix(number: int, background: bool = False) -> str:
         # Only steady frames that stop can show that a mirror is gone.
         faults.append(lambda: table("[[tap]]", probe=probe, missed_share=1, lldp_gap_s=1, **window(chance)))
     rules = "".join(fault() for fault in chance.sample(faults, 3))
+    # Drawn apart, so that a mix is otherwise the same with and without it.
+    fate = Random(f"hard {number}")
+    if hard and fate.random() < 0.4:
+        fourth = fate.choice(hard_faults(fate))()
+        # Two sites that slew as one give the captures of a longer path (second_truth_test.cpp).
+        rules += "" if "slew_ppm" in fourth and "slew_ppm" in rules else fourth
     if "both_carriers" in rules:
         # Hand-offs that see each other's copies give the captures of a second truth (second_truth_test.cpp).
         rules = re.sub(r'-[*h].?"\nsees_siblings', '-e*"\nsees_siblings', rules)
-    if "cycle = " in rules:
+    if "cycle = " in rules and (not hard or "loss_share" in rules or "loss_share = 0\n" not in traffic):
         # So does a late beat that lands exactly on a lost one.
         rules = rules.replace("delay_ms = 2300", "delay_ms = 2345")
     top = table("", seed=number % 10**8, one_in=one_in, least_decided_share=0).lstrip()
@@ -180,11 +211,14 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("count", type=int)
     parser.add_argument("--first", type=int, default=0, help="the first mix's number, which seeds it")
-    parser.add_argument("--background", action="store_true", help="add internet traffic and a VPN user at each site")
+    parser.add_argument("--no-background", action="store_true", help="leave out the internet traffic and VPN users")
+    parser.add_argument("--three-faults", action="store_true", help="add no fourth, harder fault")
     arguments = parser.parse_args()
     arguments.folder.mkdir(parents=True, exist_ok=True)
     for number in range(arguments.first, arguments.first + arguments.count):
-        (arguments.folder / f"{number}.toml").write_text(mix(number, arguments.background))
+        (arguments.folder / f"{number}.toml").write_text(
+            mix(number, not arguments.no_background, not arguments.three_faults)
+        )
 
 
 if __name__ == "__main__":

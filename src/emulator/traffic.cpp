@@ -310,6 +310,8 @@ class TickMaker {
         out_[first].identical = out_.back().identical = packet.identical = true;
         packet.key = key_of(packet.key, repeat_draw);
         const double gap_ms = chance_.log_between(scenario_.traffic.least_repeat_ms, scenario_.traffic.most_repeat_ms);
+        out_[first].twin_gap = from_millis(gap_ms);
+        packet.twin_gap = -from_millis(gap_ms);
         send(packet, departure + from_millis(gap_ms), flow_key);
       }
     }

@@ -53,6 +53,7 @@ struct Packet {
   uint8_t bypassed = 0;
   uint8_t guest_of = no_site;
   Nanos duplicate_after{};
+  Nanos twin_gap{};  ///< In an identical pair, how much later the other one left. Negative for the second.
   Rewrite rewrite = Rewrite::none;
   /// A rewrite changes the hash, so sampling decides anew behind it.
   Keep keep = Keep::at_base_rate;

@@ -1,33 +1,78 @@
-"""Seeded mixes of three random faults each, through `analyze`, against the emulator's truth."""
+"""Seeded mixes of random faults, through `analyze`, against the emulator's truth."""
 
-import os
 import re
 import subprocess
 import sys
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 from harness import ROOT, sojourn
 
-COUNT = min(320, 10 * len(os.sched_getaffinity(0)))
+COUNT = 320
+COMPARED = 40
+FLAGS = {"three-faults": ["--three-faults", "--no-background"], "full": []}
 
 
-def numbers_of_failures(table):
+def write_mixes(folder: Path, *flags: str) -> list[Path]:
+    subprocess.run([sys.executable, ROOT / "scenarios" / "mix.py", folder, str(COUNT), *flags], check=True)
+    return [folder / f"{number}.toml" for number in range(COUNT)]
+
+
+def known(kind: str, how: str) -> set[int]:
+    text = (ROOT / "scenarios" / "failing-mixes.txt").read_text()
+    return set(map(int, re.findall(rf"^{kind} (\d+) (?:{how})", text, re.M)))
+
+
+def numbers_of_failures(table: str) -> tuple[set[int], set[int]]:
     """The mixes with a wrong row, and all that failed, whether by that or by a path that fell short."""
     lines = dict(re.findall(r"^(\d+)\.toml (.*)", table, re.M))
     wrong = {int(name) for name, line in lines.items() if "WRONG" in line or line.split()[1] == "0"}
     return wrong, set(map(int, lines))
 
 
-def test_no_mix_fails_but_those_that_are_known_to(tmp_path):
-    subprocess.run([sys.executable, ROOT / "scenarios" / "mix.py", tmp_path, str(COUNT)], check=True)
-    mixes = [f"{number}.toml" for number in range(COUNT)]
+@pytest.mark.parametrize("kind", FLAGS)
+def test_no_mix_fails_but_those_that_are_known_to(tmp_path, kind):
+    mixes = [mix.name for mix in write_mixes(tmp_path, *FLAGS[kind])]
     options = ["--seeds", 1, "--one-in", 0, "--only-failures"]
-    table = sojourn("scenarios", *mixes, *options, check=False, timeout=600, cwd=tmp_path).stdout
+    table = sojourn("scenarios", *mixes, *options, check=False, timeout=1200, cwd=tmp_path).stdout
     assert f"{COUNT} runs: " in table
     wrong, failed = numbers_of_failures(table)
 
-    listed = re.findall(r"^(\d+) (wrong|short)", (ROOT / "scenarios" / "failing-mixes.txt").read_text(), re.M)
-    assert wrong <= {int(number) for number, how in listed if how == "wrong"}, table
-    assert failed <= {int(number) for number, _ in listed}, table
+    assert wrong <= known(kind, "wrong"), table
+    assert failed <= known(kind, "wrong|short"), table
     if failed:
         pytest.xfail(f"of {COUNT} mixes, {len(wrong)} have a wrong row, and {len(failed - wrong)} more fall short")
+
+
+def rows_of(mix: Path) -> str:
+    with TemporaryDirectory(dir=mix.parent) as name:
+        folder = Path(name)
+        sojourn("emulate", "captures", "--scenario", mix, "--dir", folder)
+        captures = [f"--capture={file.stem}={file}" for file in sorted(folder.glob("*.pcap"))]
+        return sojourn("analyze", "--format=csv", "--rows=all", "--config", folder / "network.toml", *captures).stdout
+
+
+def has_small_captures_with_a_background(mix: Path) -> bool:
+    traffic = tomllib.loads(mix.read_text())["traffic"]
+    return traffic.get("browsing_per_second") == 300 and traffic["packets_per_second"] <= 2000
+
+
+def test_traffic_from_the_internet_changes_no_row(tmp_path):
+    mixes = list(islice(filter(has_small_captures_with_a_background, write_mixes(tmp_path / "with")), COMPARED))
+    controls = write_mixes(tmp_path / "without", "--no-background")
+    assert len(mixes) == COMPARED
+
+    def differs(mix: Path) -> bool:
+        rows = rows_of(mix)
+        assert rows.count("\n") > 50
+        return rows != rows_of(controls[int(mix.stem)])
+
+    with ThreadPoolExecutor(4) as pool:
+        changed = {int(mix.stem) for mix, is_changed in zip(mixes, pool.map(differs, mixes)) if is_changed}
+    assert changed <= known("background", "changed")
+    if changed:
+        pytest.xfail(f"it changes rows in {len(changed)} of {COMPARED} mixes")

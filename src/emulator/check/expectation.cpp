@@ -56,7 +56,7 @@ void Claim::add(const results::Row& row) {
 void Expectation::count(const Passage& passage, bool sure) {
   ++(passage.expired ? expired_ : passage.delivered ? possible_delivered_ : possible_lost_);
   if (sure && !passage.expired) ++(passage.delivered ? sure_delivered_ : sure_lost_);
-  seeming_lost_ += passage.seems_lost || passage.unanswered ? 1 : 0;
+  seeming_lost_ += passage.seems_lost ? 1 : 0;
   identical_ += passage.identical ? 1 : 0;
   near_copies_ += passage.near_copies;
   far_copies_ += passage.far_copies;

@@ -24,7 +24,6 @@ struct World {
   std::vector<Packet> packets;
   /// Between the frames that the first tap makes of each packet.
   std::vector<Nanos> tap_gaps;
-  int unanswered = 0;  ///< On the WAN.
 
   /// Only north's and ops's captures are kept, since a verdict reads no others.
   explicit World(const std::string& rules, std::string_view network = calm_network, uint32_t sites = 2) {
@@ -42,7 +41,6 @@ struct World {
       const Passages passages = truth.take(second);
       for (size_t segment = 0; segment < passages.size(); ++segment) {
         for (const Passage& passage : passages[segment]) {
-          unanswered += passage.unanswered && segment == static_cast<size_t>(Segment::wan) ? 1 : 0;
           if (passage.first != second) continue;
           ++(passage.delivered ? fates[segment].first : fates[segment].second);
           delays.push_back(passage.delay);
@@ -102,6 +100,7 @@ TEST(SecondTruth, PingsThatARouterTakesAndDoesNotAnswerLookLostBehindIt) {
 }
 
 /// Its answers are cut off from 2.5 s to 6 s. Until they come, it may as well be down, and move only then.
+/// That holds only at the path's two sites, so the checker does not excuse it.
 TEST(SecondTruth, ASubnetThatMovesAndWhoseAnswersDoNotComeLooksDown) {
   const auto world = [](int moved_at_s, std::string_view cut, std::string_view more) {
     return fmt::format(R"(stream = [{{ per_second = 10, answered = true, moved_to = "south", moved_at_s = {} }}]
@@ -111,10 +110,7 @@ TEST(SecondTruth, ASubnetThatMovesAndWhoseAnswersDoNotComeLooksDown) {
   for (const char* cut : {R"(src = "ops", hop = "egress")", R"(src = "north", hop = "ingress")"}) {
     expect_same_captures_of_different_truths(
         world(3, cut, ""), world(6, cut, R"(, { src = "north", from_s = 3, until_s = 6, loss_share = 1 })"), 3);
-    EXPECT_NEAR(World(world(3, cut, ""), calm_network, 3).unanswered, 11, 1)
-        << "from 4.1 s on, an answer comes within the wait";
   }
-  EXPECT_EQ(World(world(3, R"(src = "south")", ""), calm_network, 3).unanswered, 0);
 }
 
 TEST(SecondTruth, ACopyOnEachCarrierLooksLikeADuplicateWhereHandOffsSeeEachOthersFrames) {
@@ -168,6 +164,20 @@ TEST(SecondTruth, ACopyOfBytesThatNoSourceTapSawLooksLikeATwin) {
     EXPECT_TRUE(one.captures == other.captures);
     EXPECT_NE(one.packets.at(0).duplicated_from, other.packets.at(0).duplicated_from);
   }
+}
+
+TEST(SecondTruth, ATwinThatOnlyTheFirstTapMissedLooksLikeACopyMadeBehindIt) {
+  // A second packet that follows by a minute is in no capture.
+  const auto twins = [](double gap_ms) {
+    return fmt::format("stream = [{{ per_second = 1, until_s = 1, run = 2, run_gap_ms = {} }}]\n", gap_ms);
+  };
+  const World copied(twins(60'000) + "path = [{ hop = 'egress', until_s = 2, duplicate_after_ms = 400 }]");
+  const Packet& first = copied.packets.at(0);
+  const World missed(twins(in_seconds(first.duplicate_after) * 1e3) +
+                     fmt::format("tap = [{{ probe = 'north-e?', from_s = {}, missed_share = 0.999999 }}]",
+                                 in_seconds(first.at[0] + first.duplicate_after / 2)));
+  EXPECT_TRUE(copied.captures == missed.captures);
+  EXPECT_NE(copied.packets.at(0).duplicated_from, missed.packets.at(0).duplicated_from);
 }
 
 TEST(SecondTruth, ACopyBehindANatLooksLikeAnotherHostsPacket) {

@@ -6,7 +6,7 @@
 namespace sojourn::emulator {
 namespace {
 
-/// Every verdict on a packet reads at least this far on either side of its arrival.
+/// A telltale that takes longer to the next tap looks like an earlier packet that was held up.
 constexpr Nanos near_enough = 1s;
 
 bool is_leak(const TapRule& rule) {
@@ -69,14 +69,13 @@ void Telltales::follow(const Route& route, const TapRule& leak) {
     } else if (const auto last = last_seen.find(flow); last != last_seen.end() && last->second > packet.at[next] &&
                                                        packet.via[stage] == tap_.ordinal && leak.covers(time) &&
                                                        !owns_up(emulation_, route.stages[stage], time)) {
-      times_.push_back(time);
+      first_ = std::min(first_, packet.at[next]);
     }
   }
 }
 
-bool Telltales::are_lacking(Nanos time) const {
-  const auto is_near = [&](Nanos telltale) { return std::chrono::abs(telltale - time) <= near_enough; };
-  return std::ranges::none_of(times_, is_near) &&
+bool Telltales::are_lacking(Nanos time, Nanos deadline) const {
+  return first_ > deadline &&
          std::ranges::any_of(tap_.rules, [&](const TapRule& rule) { return is_leak(rule) && rule.covers(time); }) &&
          !owns_up(emulation_, {static_cast<size_t>(&tap_ - emulation_.taps().data())}, time);
 }

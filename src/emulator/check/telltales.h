@@ -14,15 +14,15 @@ class Telltales {
   /// `emulation` must outlive this.
   Telltales(const Emulation& emulation, const Tap& tap);
 
-  /// Whether the tap was leaking at `time`, with nothing on any of its lanes to show for it.
-  [[nodiscard]] bool are_lacking(Nanos time) const;
+  /// Whether the tap was leaking at `time`, with nothing on any of its lanes to show for it by `deadline`.
+  [[nodiscard]] bool are_lacking(Nanos time, Nanos deadline) const;
 
  private:
   void follow(const Route& route, const TapRule& leak);
 
   const Emulation& emulation_;
   const Tap& tap_;
-  std::vector<Nanos> times_;
+  Nanos first_ = never;  // When one reached the next tap.
 };
 
 }  // namespace sojourn::emulator

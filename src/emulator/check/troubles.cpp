@@ -12,6 +12,9 @@ constexpr double look_back_s = 4.25;
 constexpr double longest_look_back_s = 12.25;
 /// Without a common clock, a delay is known only as well as the fastest packets' is, which take up to this long.
 constexpr Nanos unanchored_doubt = 700ms;
+/// Closer ones may be taken for a packet and its copy.
+constexpr Nanos twins_apart = 50ms;
+constexpr double ample_samples_per_second = 50;
 
 Window around_step(const ClockRule& rule) {
   const double size_s = std::abs(rule.step_ms) / 1e3;
@@ -23,12 +26,14 @@ bool may_hold_sampled_pings(const results::Row& row) {
 }
 
 /// Whether the route's taps see another route's public NAT, or answers from a subnet that has moved.
-bool has_untraced_neighbours(const Emulation& emulation, const Route& route) {
+bool has_untraced_neighbours(const Emulation& emulation, const Route& route, double from_s, double until_s) {
   const auto is_shared = [&](size_t site) { return site == route.src || site == route.dst; };
-  const auto moves = [](const StreamRule& rule) { return !rule.moved_to.empty(); };
+  const auto moves = [&](const StreamRule& rule) { return !rule.moved_to.empty() && rule.moved_at_s <= until_s; };
+  const auto is_public = [&](const PathRule& rule) {
+    return rule.rewrite == Rewrite::public_nat && rule.overlaps(from_s, until_s);
+  };
   return std::ranges::any_of(emulation.routes(), [&](const Route& other) {
-    return ((is_shared(other.src) || is_shared(other.dst)) &&
-            std::ranges::count(other.rules, Rewrite::public_nat, &PathRule::rewrite) > 0) ||
+    return ((is_shared(other.src) || is_shared(other.dst)) && std::ranges::any_of(other.rules, is_public)) ||
            (other.src == route.dst && other.dst == route.src && std::ranges::any_of(other.streams, moves));
   });
 }
@@ -216,7 +221,8 @@ bool Troubles::bear_out(const match::Cause& cause, const results::Row& row, cons
       return doubts.bypassed;
     case Reason::inconclusive:
       return doubts.bypassed || may_hold_sampled_pings(row) || rewrites(ends, span, nullptr) ||
-             has_strays(ends, span) || has_untraced_neighbours(emulation_, route_) ||
+             has_strays(ends, span) ||
+             has_untraced_neighbours(emulation_, route_, long_span.from_s, long_span.until_s) ||
              std::ranges::any_of(route_.stages[ends.near_stage],
                                  [&](size_t near) { return has_any(near, long_span); }) ||
              std::ranges::any_of(route_.stages[stage], is_named_and_troubled) ||
@@ -241,14 +247,34 @@ bool Troubles::is_thinned(Second second) const {
                              [&](const Window& window) { return window.overlaps(span.from_s, span.until_s); });
 }
 
-bool Troubles::leave_measurable(const FlowKey& flow, Nanos entered, const SegmentEnds& ends) const {
+bool Troubles::leave_measurable(const FlowKey& flow, Nanos entered, const SegmentEnds& ends, bool saw_it) const {
   const double entered_s = in_seconds(entered);
   const double margin_s = loss_wait_s_ + distrust_s + axis_error_s_;
   const Span span{entered_s - margin_s, entered_s + margin_s};
   if (rewrites(ends, span, &flow)) return false;
   const auto is_troubled = [&](size_t tap) { return has_any(tap, span); };
+  const auto is_far_and_troubled = [&](size_t tap) {
+    return saw_it ? has(tap,
+                        {Kind::offload, Kind::cut_short, Kind::clock_step, Kind::false_clock, Kind::absence,
+                         Kind::other_settings},
+                        span)
+                  : has_any(tap, span);
+  };
   return !any_spell_ || (std::ranges::none_of(route_.stages[ends.near_stage], is_troubled) &&
-                         std::ranges::none_of(route_.stages[ends.far_stage], is_troubled));
+                         std::ranges::none_of(route_.stages[ends.far_stage], is_far_and_troubled));
+}
+
+bool Troubles::leave_twins_apart(Nanos entered, Nanos gap) const {
+  const auto [first, last] = std::minmax({entered, entered + gap});
+  const auto blurs = [](const PathRule& rule) {
+    return rule.delay_ms + rule.jitter_ms + rule.queue_ms + rule.duplicate_after_ms > 0 || rule.both_carriers ||
+           rule.fail_over || rule.rewrite != Rewrite::none || rule.loss_share > 0 || rule.torn_share > 0;
+  };
+  const auto has_rules = [&](const auto& tap) { return !emulation_.taps()[tap.first].rules.empty(); };
+  return last - first >= twins_apart && (first - 1ms) / 1s == (last + 1ms) / 1s && !any_spell_ && axis_error_s_ == 0 &&
+         std::ranges::none_of(spells_, has_rules) &&
+         route_.packets_per_second >= ample_samples_per_second * emulation_.scenario().one_in &&
+         std::ranges::none_of(route_.rules, blurs);
 }
 
 Nanos Troubles::clock_doubt(const SegmentEnds& ends) const {

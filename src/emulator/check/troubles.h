@@ -52,7 +52,10 @@ class Troubles {
   [[nodiscard]] bool is_absent(size_t tap, Nanos time) const;
   [[nodiscard]] bool is_thinned(Second second) const;
   /// Both stages' taps are healthy around that time, and nothing between them rewrites the flow.
-  [[nodiscard]] bool leave_measurable(const FlowKey& flow, Nanos entered, const SegmentEnds& ends) const;
+  /// Far taps that merely miss frames are no hindrance if one of them `saw_it`.
+  [[nodiscard]] bool leave_measurable(const FlowKey& flow, Nanos entered, const SegmentEnds& ends, bool saw_it) const;
+  /// Whether twins that left so far apart count in one row, and neither can pass for a copy of the other.
+  [[nodiscard]] bool leave_twins_apart(Nanos entered, Nanos gap) const;
   /// How nearly a packet may take the loss wait before the stages' clocks cannot tell whether it was in time.
   [[nodiscard]] Nanos clock_doubt(const SegmentEnds& ends) const;
 

@@ -34,5 +34,25 @@ TEST(Troubles, AHealthyFarTapMayBeSuspectedOnlyBesideItsLeakyPartner) {
   EXPECT_TRUE(may_be_inconclusive(leak, true));
 }
 
+TEST(Troubles, AReasonMayLieAsMuchFurtherOffAsTheProbesSaidThatTheirClocksMayBe) {
+  const std::string drops =
+      R"(tap = [{ probe = "ops-h1", from_s = 26, until_s = 27, missed_share = 1, declared = true }])";
+  const EmulationPtr emulation =
+      or_throw(Emulation::create(or_throw(parse_scenario("seconds = 30\n" + drops, "drops")), 1));
+  const Route& route = emulation->routes().front();
+  results::Row row;
+  row.time = emulation->start() + 20;
+  const auto is_true_if = [&](int stage, Second second, double error_s) {
+    Mishaps mishaps;
+    mishaps.stated_errors_s[route.stages[stage].front()][second] = error_s;
+    return Troubles(*emulation, route, mishaps)
+        .bear_out({Reason::capture_drops, "ops-h1"}, row, {results::Segment::wan, 1, 2}, {});
+  };
+  EXPECT_TRUE(is_true_if(1, 20, 1.6));
+  EXPECT_FALSE(is_true_if(1, 20, 1.4));
+  EXPECT_FALSE(is_true_if(0, 20, 1.6)) << "that probe is at neither end of the segment";
+  EXPECT_FALSE(is_true_if(1, 10, 1.6)) << "it said so of another time";
+}
+
 }  // namespace
 }  // namespace sojourn::emulator

@@ -8,9 +8,6 @@ namespace {
 /// Paths of the Internet are shorter than this.
 constexpr uint8_t ample_ttl = 41;
 
-/// A verdict reads 4 s before its loss wait, but that runs from the start of the second.
-constexpr Nanos answers_recalled = 3s;
-
 /// Fewer leave a verdict under 8 packets by which to learn a tap's habit.
 constexpr double fewest_samples_per_second = 2.5;
 
@@ -155,16 +152,15 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
                      ((packet.tunnelled_past >> ends.far_stage & 1) != 0 && ends.near_stage < packet.rewritten_from &&
                       crosses_wan(ends)) ||
                      (packet.before_move && crosses_wan(ends) && !passage.delivered);
-  passage.unanswered =
-      packet.guest_of != no_site && crosses_wan(ends) && passage.delivered && !is_answered_around(entered);
   passage.seems_lost = passage.delivered && !passage.delay && seems_lost(copies, ends, entered);
   passage.identical = packet.identical;
   passage.copies_are_moot = passage.near_copies > 0 && are_copies_moot(copies, ends);
   passage.same_hash = packet.same_hash || packet.is_second_copy;
   passage.watch_only = packet.keep_at(ends.near_stage) == Keep::for_watch;
-  passage.measurable = !packet.identical && !passage.borderline && !passage.bypassed &&
+  const bool is_distinct = !packet.identical || troubles_.leave_twins_apart(entered, packet.twin_gap);
+  passage.measurable = is_distinct && !passage.borderline && !passage.bypassed &&
                        (passage.delivered || !passage.short_lived) &&
-                       troubles_.leave_measurable(packet.sent.flow, entered, ends);
+                       troubles_.leave_measurable(packet.sent.flow, entered, ends, passage.delay && !packet.identical);
   passage.witnessed = !has_absences_ || is_witnessed(packet);
   for (Second second = passage.first; second <= passage.last; ++second) {
     seconds_[second][static_cast<size_t>(ends.segment)].push_back(passage);
@@ -181,16 +177,20 @@ bool RouteTruth::are_copies_moot(std::span<const Packet> copies, const SegmentEn
   const auto sees_it = [](int stage) {
     return [=](const Tap& tap, const Packet& packet) { return sight(tap, packet, stage).seen; };
   };
-  // The WAN made them, and no tap before it has the same bytes.
+  // The WAN made them, and no tap before it saw the packet. Or a NAT has made two hosts' pings alike.
   const Packet& packet = copies.front();
-  if (ends.segment == Segment::ingress && (copies.size() > 1 || packet.duplicated_from == ends.near_stage) &&
-      (packet.rewritten_from == ends.near_stage || !(any_tap(0, sees_it(0)) || any_tap(1, sees_it(1)))))
+  const bool is_alike = packet.rewritten_from == ends.near_stage && packet.sent.flow.src_port == 0;
+  if (ends.segment == Segment::ingress && packet.duplicated_from == ends.near_stage &&
+      (is_alike || !(any_tap(0, sees_it(0)) || any_tap(1, sees_it(1)))))
     return true;
   // A tap made them in one of its rarer ways, and the lane has too few samples to show that.
   const auto is_rare = [&](const TapRule& rule) {
-    return rule.copies > 2 || rule.each_copy || (rule.sees_siblings && ends.segment == Segment::wan);
+    return rule.covers(packet.at[ends.near_stage]) &&
+           (rule.copies > 2 || rule.each_copy || (rule.sees_siblings && ends.segment == Segment::wan));
   };
-  return route_.packets_per_second < fewest_samples_per_second * emulation_.scenario().one_in &&
+  double packets_per_second = route_.packets_per_second;
+  for (const StreamRule& stream : route_.streams) packets_per_second += stream.stray ? 0 : stream.per_second;
+  return packets_per_second < fewest_samples_per_second * emulation_.scenario().one_in &&
          any_tap(ends.near_stage,
                  [&](const Tap& tap, const Packet&) { return std::ranges::any_of(tap.rules, is_rare); });
 }
@@ -210,8 +210,9 @@ bool RouteTruth::seems_lost(std::span<const Packet> copies, const SegmentEnds& e
     if (time == never || packet.bypasses(ends.far_stage)) continue;
     const size_t index = route_.stages[ends.far_stage][packet.via[ends.far_stage]];
     const Tap& tap = emulation_.taps()[index];
+    const Nanos deadline = entered + from_millis(emulation_.scenario().loss_wait_ms);
     unnoticed = unnoticed || (!sight(tap, packet, ends.far_stage).captured &&
-                              telltales_.try_emplace(index, emulation_, tap).first->second.are_lacking(time));
+                              telltales_.try_emplace(index, emulation_, tap).first->second.are_lacking(time, deadline));
   }
   return unnoticed;
 }
@@ -223,27 +224,6 @@ bool RouteTruth::is_witnessed(const Packet& packet) const {
     }
   }
   return false;
-}
-
-bool RouteTruth::is_answered_around(Nanos entered) {
-  if (!answers_) {
-    answers_.emplace();
-    std::vector<Packet> packets;
-    for (Tick tick = 0; route_.reverse && tick * tick_length < emulation_.traffic_end(); ++tick) {
-      const Route& back = emulation_.routes()[*route_.reverse];
-      packets.clear();
-      make_packets(emulation_, back, tick, packets);
-      for (const Packet& packet : packets) {
-        for (int stage = stage_count / 2; stage < stage_count && packet.guest_of != no_site; ++stage) {
-          const auto captures = [&](size_t tap) { return sight(emulation_.taps()[tap], packet, stage).captured; };
-          if (std::ranges::any_of(back.stages[stage], captures)) answers_->insert(packet.at[stage]);
-        }
-      }
-    }
-  }
-  const Nanos loss_wait = std::chrono::milliseconds(emulation_.scenario().loss_wait_ms);
-  const auto first = answers_->lower_bound(entered - loss_wait - answers_recalled);
-  return first != answers_->end() && *first <= entered + loss_wait;
 }
 
 SecondRange seconds_of(const Emulation& emulation) {

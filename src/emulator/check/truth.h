@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "emulator/check/telltales.h"
 #include "emulator/check/troubles.h"
@@ -24,9 +23,7 @@ struct Passage {
   bool expired = false;      ///< Its TTL could not take it that far, so it is neither delivered nor lost.
   bool short_lived = false;  ///< It left with a TTL that a long path might use up.
   bool bypassed = false;     ///< Its way leads past none of the far stage's taps, or may seem to.
-  /// It went to a subnet's new home, and no answer came back to a tap. A subnet that is down gives the same captures.
-  bool unanswered = false;
-  bool seems_lost = false;  ///< It was delivered, but a far tap missed it and nothing gives that tap away.
+  bool seems_lost = false;   ///< It was delivered, but a far tap missed it and nothing gives that tap away.
   bool identical = false;
   bool same_hash = false;        ///< It differs from others only beyond the hashed bytes.
   bool copies_are_moot = false;  ///< Its copies may as well be other packets (second_truth_test.cpp).
@@ -66,8 +63,6 @@ class RouteTruth {
   [[nodiscard]] bool are_copies_moot(std::span<const Packet> copies, const SegmentEnds& ends) const;
   [[nodiscard]] bool seems_lost(std::span<const Packet> copies, const SegmentEnds& ends, Nanos entered);
   [[nodiscard]] bool is_witnessed(const Packet& packet) const;
-  /// Whether a moved subnet's answer was captured at the source site, within what a verdict on that time reads.
-  [[nodiscard]] bool is_answered_around(Nanos entered);
 
   const Emulation& emulation_;
   const Route& route_;
@@ -77,7 +72,6 @@ class RouteTruth {
   Tick next_tick_ = 0;
   uint64_t strays_ = 0;
   uint64_t kept_strays_ = 0;
-  std::optional<std::set<Nanos>> answers_;
   std::vector<Packet> packets_;
   std::map<Second, Passages> seconds_;
   std::map<size_t, Telltales> telltales_;  // By tap.
