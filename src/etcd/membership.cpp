@@ -263,16 +263,17 @@ Result<std::vector<std::string>> prepare_member(const MemberSettings& settings) 
   SOJOURN_TRY(address);
   const Roster roster = others_of(settings);
   const std::filesystem::path member = settings.data_dir / "member";
-  if (was_stopped_at_its_first_start(member)) std::filesystem::remove_all(member);
-  if (const auto why = why_outdated(member, url_of(peer_address(*address)), roster)) {
+  const auto why = has_log(member) ? why_outdated(member, url_of(peer_address(*address)), roster) : "has no log";
+  if (why && exists(member)) {
     const std::filesystem::path aside = settings.data_dir / "outdated";
     spdlog::warn("{} {}, so it is moved to {}", member.string(), *why, aside.string());
     std::filesystem::remove_all(aside);
     std::filesystem::rename(member, aside);
   }
   std::vector<std::string> command = server_command(settings, *address);
-  if (std::filesystem::exists(member / "wal")) return command;
-  const auto options = first_options(settings, *address, roster);
+  // Should etcd find no log after all, it must not found a cluster of its own.
+  const auto options =
+      why ? first_options(settings, *address, roster) : std::vector<std::string>{"--initial-cluster-state=existing"};
   SOJOURN_TRY(options);
   command.insert(command.end(), options->begin(), options->end());
   return command;

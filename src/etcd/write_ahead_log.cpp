@@ -52,19 +52,26 @@ bool read_records(const fs::path& file, const auto& visit) {
 
 std::set<fs::path, std::greater<>> newest_first(const fs::path& member) {
   std::set<fs::path, std::greater<>> files;
-  std::error_code absent;
-  for (const fs::path& file : fs::directory_iterator(member / "wal", absent)) {
+  std::error_code unreadable;
+  for (const fs::path& file : fs::directory_iterator(member / "wal", unreadable)) {
     if (file.extension() == ".wal") files.insert(file);
   }
   return files;
 }
 
-}  // namespace
-
 bool was_stopped_at_its_first_start(const fs::path& member) {
   int records = 0;
   const auto count = [&](uint64_t, const Message&) { return ++records <= 3; };
   return read_records(member / "wal" / "0000000000000000-0000000000000000.wal", count) && records == 3;
+}
+
+}  // namespace
+
+bool has_log(const fs::path& member) {
+  // These throw if the folder cannot be read, which proves nothing.
+  if (!exists(member / "wal")) return false;
+  const auto is_log = [](const fs::path& file) { return file.extension() == ".wal"; };
+  return std::ranges::any_of(fs::directory_iterator(member / "wal"), is_log) && !was_stopped_at_its_first_start(member);
 }
 
 std::optional<uint64_t> member_id_in(const fs::path& member) {

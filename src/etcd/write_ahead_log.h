@@ -7,9 +7,9 @@
 
 namespace sojourn::etcd {
 
-/// etcd creates its log with three records, and only then writes the members to it. One that was stopped in between
-/// would start with no members, and wait for ever.
-[[nodiscard]] bool was_stopped_at_its_first_start(const std::filesystem::path& member);
+/// False also for the log of a first start that was cut short. etcd creates it with three records, and only then writes
+/// the members to it, so it would start with no members and wait for ever.
+[[nodiscard]] bool has_log(const std::filesystem::path& member);
 
 /// None if there is no log, or it cannot be read.
 [[nodiscard]] std::optional<uint64_t> member_id_in(const std::filesystem::path& member);

@@ -210,3 +210,16 @@ def test_a_member_whose_folder_was_put_back_rejoins_and_one_that_was_only_killed
     wait_for(lambda: returned.poll() is not None or has_entry(cluster, name))
     assert returned.poll() is None
     wait_for(lambda: len(voters(cluster).keys() - {None}) == 3)
+
+
+def test_a_member_whose_log_files_are_gone_rejoins(start_cluster):
+    cluster = start_cluster(NETWORK)
+    wait_for(lambda: ask(cluster, "e3", "kv/put", ENTRY))
+    before = wait_for(lambda: voters(cluster))
+    cluster.signal("e3", signal.SIGKILL)
+    wait_for(lambda: not ask(cluster, "e3", "cluster/member/list", {}))
+    for file in Path(cluster.process("e3")["data_dir"]).glob("member/wal/*"):
+        file.unlink()
+    cluster.run("e3")
+    wait_for(lambda: voters(cluster).get("e3", before["e3"]) != before["e3"])
+    wait_for(lambda: has_entry(cluster, "e3"))

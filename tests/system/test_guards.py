@@ -15,7 +15,7 @@ import time
 
 import pytest
 from harness import SOJOURN, sojourn, wait_for
-from known_traffic import NETWORK, START, TWO_EDGES, play
+from known_traffic import NETWORK, NORTH, SECONDS, START, TWO_EDGES, play
 
 
 def with_prefixes(count, seed):
@@ -174,6 +174,21 @@ def test_a_replaced_key_is_turned_away(start_cluster, tmp_path):
     thief.wait()
     start_probe(cluster, "west-e1", tmp_path / "probe.log")
     wait_for(lambda: "reporting to collector c1" in (tmp_path / "probe.log").read_text())
+
+
+def test_a_replaced_hash_secret_makes_no_loss_while_only_some_probes_have_it(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK, collectors=1)
+    secrets, old = cluster.dir / "secrets", tmp_path / "old"
+    shutil.copytree(secrets, old)
+    (secrets / "hash.secret").write_text(random.Random(1).randbytes(32).hex() + "\n")
+    sojourn("certs", "--config", cluster.config, "--secrets", secrets)
+    command = cluster.process("ops-h1")["command"]
+    for start, folder, counts in [(START, old, (0, 0, 100)), (START + 7200, secrets, (95, 5, 0))]:
+        command[command.index("--secrets") + 1] = folder
+        play(cluster, start)
+        rows = cluster.rows(start=start, end=start + SECONDS, segment="wan", src_site=NORTH)
+        assert [(row["delivered"], row["lost"], row["unknown"]) for row in rows] == [counts] * SECONDS
+        assert ("settings_differ" in str(rows)) == (folder == old)
 
 
 @pytest.mark.parametrize("kept_bytes", [0, 100])

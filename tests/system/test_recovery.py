@@ -1,6 +1,8 @@
 """The loss of every collector's disk, or of the whole cluster, with and without a backup."""
 
+import contextlib
 import json
+import os
 import shutil
 import signal
 import stat
@@ -131,3 +133,34 @@ def test_a_backup_that_turns_up_after_a_recover_is_verified_with_the_rest(start_
     said = verify(saved + export(cluster, LATER), tmp_path / "rows.jsonl", "--backup", backup)
     assert said.returncode == 0, said.stderr
     assert said.stdout.count(" block ") == 2, "no later hash vouches for the blocks that turned up"
+
+
+def test_an_old_disk_joins_a_cluster_that_was_restored_at_other_addresses(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK)
+    backup, old = tmp_path / "backup", tmp_path / "old"
+    sojourn("backup", "--to", backup, "--dir", cluster.dir)
+    for number in range(4):
+        cluster.config.write_text(f"{NETWORK}# {number}\n")
+        sojourn("apply", "--config", cluster.config, "--dir", cluster.dir)
+    cluster.config.write_text(NETWORK)
+    old_address = cluster.process("c1")["address"]
+    cluster.stop_and_keep_ports()
+    cluster.dir.rename(old)
+    shutil.copytree(old / "secrets", cluster.dir / "secrets")
+    sojourn("restore", "--from", backup, "--dir", cluster.dir)
+    cluster.start()
+    assert cluster.process("c1")["address"] != old_address
+
+    cluster.signal("c1", signal.SIGKILL)
+    wait_for(lambda: not os.path.exists(f"/proc/{cluster.process('c1')['pid']}"))
+    shutil.rmtree(cluster.process("c1")["data_dir"])
+    (old / "data" / "collector-c1").rename(cluster.process("c1")["data_dir"])
+    cluster.run("c1")
+
+    def all_are_ready():
+        with contextlib.suppress(OSError):
+            return all(collector["ready"] for collector in cluster.get("status")["collectors"])
+
+    wait_for(all_are_ready)
+    assert cluster.get("status")["network_version"] == cluster.get("status", 1)["network_version"]
+    expect_to_measure(cluster)
