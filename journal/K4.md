@@ -15,8 +15,12 @@ Skipping whenever no collector has stayed up was considered and dropped. That is
 nothing is gone. Each skip leaves two pages a shard that are never sealed, and with no probe heard it would name all open time as lost, for
 good.
 
-**What is left.** If no probe is heard at that `recover`, or etcd is put back from a snapshot along with the disks, no trace of the newer
-blocks is in reach before the cluster commits again. A follower's cursor is then named while it lies beyond a head. Replays that were made
+If etcd is put back along with the disks, nothing looks lost to it and nobody runs `recover`. So collectors also give each probe a **milestone** once a second, the sum of all heights, and
+probes return the furthest. An etcd with fewer blocks was rolled back: commits stop, and `recover` skips heights if no collector has that many. It is sealed with the cluster's id, so that a probe cannot stop a
+cluster by lying. Holding commits after a start until a probe is heard was not needed, since only input from a probe can take a chain far.
+
+**What is left.** If every probe has restarted too, or none is heard before the cluster has passed its old heights, no trace of the newer
+blocks is in reach. A follower's cursor is then named while it lies beyond a head. Replays that were made
 after the last backup go unnamed.
 
 The same is left after a restore beside older disks, if a probe is unheard or its backlog reaches back past seconds that were final. Those
@@ -24,6 +28,6 @@ are named but stay open, and one whose input is still on a disk or in a spool is
 ([tools-8](tools-8.md)) streamed a second twice in 1 of 123 runs, so it was not kept. A status that lists every slot which the probe owes
 would close the case of the backlog.
 
-**Cost.** Such a `recover` takes up to 10 s longer while some probe is not heard.
+**Cost.** Such a `recover` takes up to 10 s longer while some probe is not heard. Milestones take about 35 bytes a second on a probe's link.
 
-**Test.** `Recovery.DisksThatGoBackWhileEtcdIsLostChangeNoRowAndRepeatNone`.
+**Tests.** `Recovery.DisksThatGoBackWhileEtcdIsLostChangeNoRowAndRepeatNone`, `Recovery.DisksThatGoBackTogetherWithEtcdChangeNoRowAndRepeatNone`, `Forks.AMilestoneThatTheClusterDidNotMakeStopsNothing`.

@@ -13,12 +13,15 @@ blocks, and kept those.
 generation until then, so a restart changes nothing. If chains fork all the same, every collector prefers the same head, and takes out the
 blocks and roll-ups that this head disowns.
 
-**What is left.** A copy that was made after machine 2 went down does not show as old, since machine 2's etcd member remembers no more. The
-chains then fork until machine 3 is heard. No packet counts twice afterwards, but rows of the losing chain are replaced, and followers can
+A copy that was made after machine 2 went down does not show as old, since machine 2's etcd member remembers no more. But any probe that has stayed up does
+([K4](K4.md)), and its first status stops the second chain.
+
+**What is left.** If every probe in reach has restarted too, the
+chains fork until machine 3 is heard. No packet counts twice afterwards, but rows of the losing chain are replaced, and followers can
 get rows twice or miss some. Holding every restarted pair until the third is heard would prevent it, and stop a cluster after any blackout
 that kills one machine.
 
 **Cost.** With one disk put back and another replica down, their shards turn nothing final until that one is started or replaced. The same
 holds for a collector that has reached neither etcd nor that replica since its start.
 
-**Tests.** `Forks.ADiskThatIsKnownToBeOldHelpsToCommitNothingUntilItHasHeardEveryReplica`, `Forks.TwoChainsBecomeOneAndNoPacketCountsTwice`.
+**Tests.** `Forks.ADiskThatIsKnownToBeOldHelpsToCommitNothingUntilItHasHeardEveryReplica`, `Forks.AProbeThatHasStayedUpStopsTheSecondChain`, `Forks.TwoChainsBecomeOneAndNoPacketCountsTwice`.

@@ -6,6 +6,6 @@ A model tester found it, on real processes. The fix for [probes-5](probes-5.md) 
 
 **Cause.** A folder's age was taken from the first of its runs that was heard. Its first batches then looked older than the folder.
 
-**Fix.** If the first run was never heard, its incarnation gives its start.
+**Fix.** The first run's incarnation gives its start too, and the earlier counts. That also mends seed 61030440, in which a collector's fast clock made a replacement a replay.
 
-**Test.** `Closing.AReplacementThatRestartedOutOfReachIsNoReplay`.
+**Tests.** `Closing.AReplacementThatRestartedOutOfReachIsNoReplay`, `LeftToLiveRun.IsNothingIfOnlyACollectorsClockMakesTheNewFolderAReplay`.

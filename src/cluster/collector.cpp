@@ -69,7 +69,7 @@ class Node final : public Collector {
     agreement_->on_head.listen([this] {
       if (on_final_) on_final_();
     });
-    const auto brief_porter = [this] { porter_.brief(strained(), peers_.clock_vote()); };
+    const auto brief_porter = [this] { porter_.brief(strained(), peers_.clock_vote(), milestone()); };
     brief_porter();
     peers_.on_echo.listen(brief_porter);
     repeat(loop, briefing_period, brief_porter);
@@ -104,6 +104,7 @@ class Node final : public Collector {
     return peers_.clock_vote().agreed_time(steady_now, wall_now);
   }
   [[nodiscard]] bool knows_time() const override { return peers_.clock_vote().is_settled(); }
+  [[nodiscard]] std::optional<batch::Milestone> milestone() const override { return agreement_->milestone(); }
 
   void query(results::Query query, std::function<void(results::Answer)> done) override {
     const Nanos wait = duty_.crew().note_query(query);

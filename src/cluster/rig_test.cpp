@@ -158,6 +158,11 @@ void Rig::send(const std::string& name, Probe& probe) {
   size_t sent = 0;
   bool timed_out = false;
   batch::ProbeStatus status{.origin = probe.origin};
+  if (probe.milestone) {
+    status.milestone = *probe.milestone;
+    if (const auto given = collector->milestone(); given && given->blocks > probe.milestone->blocks)
+      probe.milestone = given;
+  }
   if (probe.started != 0ns) status.running_seconds = (world.now() - probe.started) / 1s;
   status.unacknowledged_batches = probe.unacknowledged.size();
   status.oldest_unacknowledged = probe.unacknowledged.begin()->first.first;

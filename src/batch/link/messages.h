@@ -50,7 +50,8 @@ using ProbeMessage = std::variant<Hello, Ping, Chunk, DirectoryRequest, Lateness
 /// Answers the oldest unanswered ping.
 struct Pong {
   Nanos wall{};
-  uint64_t directory_digest = 0;  ///< 0 while the collector has no directory for this probe.
+  uint64_t directory_digest = 0;       ///< 0 while the collector has no directory for this probe.
+  std::optional<Milestone> milestone;  ///< Only after a status.
 };
 
 /// Answers one report.

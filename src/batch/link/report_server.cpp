@@ -129,6 +129,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void handle(const Ping& ping) {
     if (ping.status) shared_.sink.hear(probe_, *incarnation_, *ping.status);
+    owes_milestone_ |= ping.status.has_value();
     ++unanswered_pings_;
     answer_pings();
   }
@@ -143,6 +144,7 @@ class Session : public std::enable_shared_from_this<Session> {
     directory.refresh(shared_.sink);
     Pong pong{shared_.wall_now()};
     if (shared_.sink.lists(probe_)) pong.directory_digest = directory.digest;
+    if (std::exchange(owes_milestone_, false)) pong.milestone = shared_.sink.milestone();
     for (; unanswered_pings_ > 0 && connection_; --unanswered_pings_) reply(pack(link_format, CollectorMessage(pong)));
   }
 
@@ -225,6 +227,7 @@ class Session : public std::enable_shared_from_this<Session> {
   DirectoryPiece unsent_directory_;
   size_t piece_bytes_ = 0;
   bool wants_lateness_ = false;
+  bool owes_milestone_ = false;
   size_t unanswered_pings_ = 0;
   Timer pong_timer_;
   size_t unanswered_reports_ = 0;

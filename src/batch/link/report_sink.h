@@ -7,6 +7,13 @@
 
 namespace sojourn::batch {
 
+/// How far a cluster has come. Probes carry it back, so that one whose every disk was put back in time finds out.
+struct Milestone {
+  uint16_t cluster = 0;
+  uint64_t blocks = 0;
+  uint64_t seal = 0;  ///< Only that cluster can make it.
+};
+
 /// What a probe says of itself about once a second. It tells whom to wait for, and never reaches a verdict.
 struct ProbeStatus {
   uint64_t network_version = 0;
@@ -28,6 +35,7 @@ struct ProbeStatus {
   /// The incarnation that began its data folder's account of time. 0 if the folder does not remember.
   uint64_t origin = 0;
   uint32_t running_seconds = 0;
+  Milestone milestone;  ///< The furthest that this run has been given.
 };
 
 /// What the cluster tells its probes.
@@ -53,6 +61,7 @@ class ReportSink {
   [[nodiscard]] virtual Nanos agreed_time(Nanos /*steady_now*/, Nanos wall_now) const { return wall_now; }
   /// Pongs wait until it does, because the place that a probe gives a batch is for good.
   [[nodiscard]] virtual bool knows_time() const { return true; }
+  [[nodiscard]] virtual std::optional<Milestone> milestone() const { return std::nullopt; }
   /// Whether the probe may have the directory.
   [[nodiscard]] virtual bool lists(config::ProbeId /*probe*/) const { return true; }
   /// Points to a new object whenever the content changes.

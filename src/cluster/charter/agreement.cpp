@@ -115,6 +115,17 @@ void Agreement::learn(const std::map<Shard, ShardRecord>& records) {
   if (advanced) on_head.raise();
 }
 
+void Agreement::learn(const batch::Milestone& milestone) {
+  if (!founded() || milestone.blocks <= std::max(witnessed_blocks_, blocks_in(records_))) return;
+  if (milestone.seal != milestone_of(charter_.cluster, milestone.blocks).seal) return;
+  witnessed_blocks_ = milestone.blocks;
+  refresh([](const Result<>&) {});
+}
+
+std::optional<batch::Milestone> Agreement::milestone() const {
+  return founded() ? std::optional(milestone_of(charter_.cluster, blocks_in(records_))) : std::nullopt;
+}
+
 void Agreement::refresh(Done done) {
   waiting_.push_back(std::move(done));
   read();
@@ -129,15 +140,16 @@ void Agreement::read() {
     const Nanos pause = !waiting_.empty() ? 0ns : outcome || rolled_back_ ? poll_period : retry_period;
     poll_ = loop_.after(pause, [this] { read(); });
   };
-  registry_.read(state_prefix,
-                 [this, finish, known = records_, version = charter_.version](Result<Registry::Entries> entries) {
-                   if (entries) return digest(*entries, known, version, finish);
-                   note_reach(false);
-                   finish(fail("cannot reach etcd: {}", entries.error().message));
-                 });
+  registry_.read(state_prefix, [this, finish, known = records_, version = charter_.version,
+                                blocks = witnessed_blocks_](Result<Registry::Entries> entries) {
+    if (entries) return digest(*entries, known, version, blocks, finish);
+    note_reach(false);
+    finish(fail("cannot reach etcd: {}", entries.error().message));
+  });
 }
 
-void Agreement::digest(const Registry::Entries& entries, const ShardRecords& known, uint64_t known_version, Done done) {
+void Agreement::digest(const Registry::Entries& entries, const ShardRecords& known, uint64_t known_version,
+                       uint64_t known_blocks, Done done) {
   const auto stamp = find_value<Stamp>(entries, stamp_key);
   stamp_read_ = entries.contains(stamp_key) ? std::optional(entries.at(stamp_key)) : std::nullopt;
   if (!recorded_generation_) recorded_generation_ = find_value<uint64_t>(entries, generation_key(self_));
@@ -146,10 +158,13 @@ void Agreement::digest(const Registry::Entries& entries, const ShardRecords& kno
   const bool foreign = founded() && stamp.cluster != 0 && stamp.cluster != charter_.cluster;
   bool older = foreign || stamp.version < known_version;
   std::map<Shard, ShardRecord> records;
+  uint64_t blocks = 0;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const ShardRecord& record = records[shard] = find_value<ShardRecord>(entries, record_key(shard));
+    blocks += record.head.height;
     older |= record.head < known[shard].head || record.placement.version < known[shard].placement.version;
   }
+  older |= blocks < known_blocks;
   if (older != std::exchange(rolled_back_, older)) {
     older ? spdlog::error("etcd was rolled back or lost, so nothing more turns final; run `sojourn recover`")
           : spdlog::info("etcd is whole again");

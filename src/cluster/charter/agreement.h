@@ -4,6 +4,7 @@
 
 #include "base/registry.h"
 #include "cluster/charter/atlas.h"
+#include "cluster/charter/milestone.h"
 #include "cluster/events.h"
 
 namespace sojourn::cluster {
@@ -57,6 +58,12 @@ class Agreement {
 
   [[nodiscard]] Result<> learn_charter(const SharedBytes& encoded);
   void learn(const std::map<Shard, ShardRecord>& records);
+  /// From a probe. A registry that has fewer blocks than this was rolled back.
+  void learn(const batch::Milestone& milestone);
+  /// The most blocks that a probe has vouched for, if this copy had fewer at the time.
+  [[nodiscard]] uint64_t witnessed_blocks() const { return witnessed_blocks_; }
+  /// Nothing until the cluster is known.
+  [[nodiscard]] std::optional<batch::Milestone> milestone() const;
   /// Succeeds once this copy has every change that was made before the call. Concurrent calls share one read.
   void refresh(Done done);
 
@@ -90,7 +97,8 @@ class Agreement {
 
  private:
   void read();
-  void digest(const Registry::Entries& entries, const ShardRecords& known, uint64_t known_version, Done done);
+  void digest(const Registry::Entries& entries, const ShardRecords& known, uint64_t known_version,
+              uint64_t known_blocks, Done done);
   [[nodiscard]] Result<> take_charter(const SharedBytes& encoded, bool even_if_no_newer);
   void read_charter(Done done);
   void write_everything(const Charter& charter, const ShardRecords& records, const Spans& spans, Done done);
@@ -112,6 +120,7 @@ class Agreement {
   Nanos placed_at_{};
   uint64_t changes_ = 0;
   uint64_t saved_charter_ = 0;
+  uint64_t witnessed_blocks_ = 0;
 
   bool saves_charter_ = true;
   bool reaches_etcd_ = false;

@@ -12,7 +12,8 @@ using testing::IsEmpty;
 
 /// c3 has gone on with c1, and is cut off as c2 returns and c1 goes back.
 struct Fork : Rig {
-  Fork(bool copy_is_older, Nanos ahead) : Rig(1, 3, 3) {
+  Fork(bool copy_is_older, Nanos ahead, bool probes_remember = false) : Rig(1, 3, 3) {
+    if (probes_remember) probes["s0-e"].milestone.emplace();
     all_go_live();
     world.run_for(8s);
     auto copy = servers["c1"].disk->clone();
@@ -45,6 +46,26 @@ TEST(Forks, ADiskThatIsKnownToBeOldHelpsToCommitNothingUntilItHasHeardEveryRepli
   rig.world.run_for(2s);
   ASSERT_TRUE(rig.order(order::Recover{}));
   for (const char* name : {"c1", "c2", "c3"}) EXPECT_EQ(rig.await_final(name, rig.begin, rig.now(), 20s), "") << name;
+}
+
+TEST(Forks, AProbeThatHasStayedUpStopsTheSecondChain) {
+  Fork rig(false, 15s, true);
+  rig.keep_reading();
+  rig.world.run_for(10s);
+  EXPECT_THAT(rig.status("c2").problems, Contains(HasSubstr("rolled back")));
+  rig.world.heal_all();
+  rig.world.run_for(2s);
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), testing::Not(HasSubstr("are gone")));
+  for (const char* name : {"c1", "c2", "c3"}) EXPECT_EQ(rig.await_final(name, rig.begin, rig.now(), 20s), "") << name;
+}
+
+TEST(Forks, AMilestoneThatTheClusterDidNotMakeStopsNothing) {
+  Rig rig(1, 3, 2);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  rig.probes["s0-e"].milestone = rig.servers["c1"].collector->milestone();
+  rig.probes["s0-e"].milestone->blocks += 1000;
+  EXPECT_EQ(rig.await_final("c1", rig.now(), rig.now() + 3, 10s), "");
 }
 
 TEST(Forks, TwoChainsBecomeOneAndNoPacketCountsTwice) {

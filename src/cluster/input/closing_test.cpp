@@ -12,7 +12,7 @@ using results::State;
 class Closing : public testing::Test {
  protected:
   Closing() {
-    for (auto& [name, probe] : rig.probes) probe.origin = 2;
+    for (auto& [name, probe] : rig.probes) probe.origin = (probe.incarnation = rig.world.now() / 1ms) + 1;
     rig.all_go_live();
     rig.world.run_for(8s);
   }
@@ -60,7 +60,7 @@ class Closing : public testing::Test {
     EXPECT_EQ(rig.await_final("c2", begin, rig.now(), 20s), "");
   }
 
-  static constexpr uint64_t copy = 1000;
+  static constexpr uint64_t copy = (rig_start + 8) * 1000;
   static inline const std::string name = "s1-h";
   static inline const config::ProbeId id = config::id_of(name);
   Rig rig{1, 3, 2};

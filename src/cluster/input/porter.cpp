@@ -12,10 +12,16 @@ constexpr Slot live_slots = 4;
 
 }  // namespace
 
-void Porter::brief(bool strained, const ClockVote& clock_vote) {
+void Porter::brief(bool strained, const ClockVote& clock_vote, std::optional<batch::Milestone> milestone) {
   const std::scoped_lock lock(mutex_);
   strained_ = strained;
   clock_vote_ = clock_vote;
+  milestone_ = milestone;
+}
+
+std::optional<batch::Milestone> Porter::milestone() const {
+  const std::scoped_lock lock(mutex_);
+  return milestone_;
 }
 
 bool Porter::strained() const {

@@ -23,7 +23,7 @@ class Porter final : private batch::ReportSink {
   /// Call on the front loop.
   void serve(std::unique_ptr<Connection> connection) { server_.serve(std::move(connection)); }
   /// Any thread may call these.
-  void brief(bool strained, const ClockVote& clock_vote);
+  void brief(bool strained, const ClockVote& clock_vote, std::optional<batch::Milestone> milestone);
   void tell_too_late(std::string probe, Slot slot);
   void publish(std::shared_ptr<const batch::Directory> directory, config::NetworkPtr newest);
 
@@ -35,6 +35,7 @@ class Porter final : private batch::ReportSink {
   [[nodiscard]] bool strained() const override;
   [[nodiscard]] Nanos agreed_time(Nanos steady_now, Nanos wall_now) const override;
   [[nodiscard]] bool knows_time() const override;
+  [[nodiscard]] std::optional<batch::Milestone> milestone() const override;
   void hand_over();
 
   Loop& front_;
@@ -43,9 +44,10 @@ class Porter final : private batch::ReportSink {
   std::vector<std::pair<Arrival, Intake::Done>> group_;
   Timer group_timer_;
   bool hurrying_ = false;
-  mutable std::mutex mutex_;  // Guards the next two.
+  mutable std::mutex mutex_;  // Guards the next three.
   bool strained_ = false;
   ClockVote clock_vote_;
+  std::optional<batch::Milestone> milestone_;
   std::shared_ptr<const batch::Directory> directory_;
   config::NetworkPtr newest_;
   batch::ReportServer server_;

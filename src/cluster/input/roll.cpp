@@ -46,6 +46,7 @@ void Roll::hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeS
 }
 
 void Roll::note(config::ProbeId probe, Heard heard) {
+  agreement_.learn(heard.status.milestone);
   auto& copies = heard_[probe];
   const uint64_t origin = heard.status.origin;
   if (!copies.contains(origin) || copies[origin].at <= heard.at) copies[origin] = std::move(heard);

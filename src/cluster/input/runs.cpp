@@ -29,6 +29,15 @@ void fold_oldest(Runs& runs) {
   }
 }
 
+/// By the collectors' clocks or the probe's, whichever is earlier: either may be wrong, and the folder's first run may
+/// never have been heard. An incarnation is Unix milliseconds.
+Slot folder_began(const Runs& runs, uint64_t origin) {
+  Nanos began = origin != 0 ? Nanos(std::min<uint64_t>(origin, Nanos::max() / 1ms) * 1ms) : Nanos::max();
+  for (const auto& [incarnation, run] : runs)
+    began = run.rank != 0 && run.origin == origin ? std::min(began, run.began) : began;
+  return slot_at(began);
+}
+
 }  // namespace
 
 Runs runs_of(const batch::Gap& gap) {
@@ -97,30 +106,37 @@ RangeSet gaps_of_folder(const Runs& runs, const Runs::value_type& run) {
   return gaps;
 }
 
+bool ends_a_replay(const Runs& runs) {
+  const auto current = current_run(runs);
+  const Run& run = current->second;
+  if (run.endings.empty() || run.endings.begin()->second >= slot_at(run.began)) return false;
+  if (run.gaps.size() > run.gaps.count(batch::frameless_reason)) return true;
+  // A stream that got no frame has declared no gap either, and ends where its forerunner did.
+  const RangeSet gaps = gaps_of_folder(runs, *current);
+  return !gaps.contains(earliest_slot) || gaps.begin()->end < folder_began(runs, run.origin) - slots_per_second;
+}
+
 RangeSet left_to_live_run(const Runs& runs, Slot margin) {
   const auto current = current_run(runs);
-  const Run* other = nullptr;
+  Slot spooled_from = latest_slot;
   for (const auto& [incarnation, run] : runs) {
-    if (run.origin == current->second.origin || run.rank == 0 || !run.endings.empty()) continue;
-    if (last_run_of(runs, run.origin)->first == incarnation && (other == nullptr || other->rank < run.rank))
-      other = &run;
+    if (run.origin == current->second.origin || run.rank == 0 || last_run_of(runs, run.origin)->first != incarnation)
+      continue;
+    if (run.endings.empty()) spooled_from = std::min(spooled_from, folder_began(runs, run.origin));
+    // After a live stream, the next run may be out of reach.
+    for (const auto& [reason, from] : run.endings)
+      spooled_from = from >= slot_at(run.began) ? std::min(spooled_from, from) : spooled_from;
   }
-  if (other == nullptr) return {};
-  const auto first_run_began = [&runs](uint64_t origin) {
-    // If that run was never heard, only its probe's clock tells: an incarnation is Unix milliseconds.
-    const bool is_unheard = origin != 0 && (!runs.contains(origin) || runs.at(origin).rank == 0);
-    Nanos began = is_unheard ? Nanos(std::min<uint64_t>(origin, Nanos::max() / 1ms) * 1ms) : Nanos::max();
-    for (const auto& [incarnation, run] : runs)
-      began = run.rank != 0 && run.origin == origin ? std::min(began, run.began) : began;
-    return slot_at(began);
-  };
+  if (spooled_from == latest_slot) return {};
   const RangeSet gaps = gaps_of_folder(runs, *current);
   const auto& endings = current->second.endings;
   const Slot end = endings.empty() ? latest_slot : endings.begin()->second;
   if (!gaps.contains(earliest_slot) && end != earliest_slot) return {};
   const Slot begin = end == earliest_slot ? end : gaps.begin()->end;
-  if (begin >= first_run_began(current->second.origin) - replay_age_slots) return {};
-  return RangeSet({first_run_began(other->origin), latest_slot}) - SlotRange{begin - margin, end + margin};
+  if (begin >= folder_began(runs, current->second.origin) - replay_age_slots) return {};
+  RangeSet left({spooled_from, latest_slot});
+  for (const SlotRange file : RangeSet({begin, end}) - gaps) left -= SlotRange{file.begin - margin, file.end + margin};
+  return left;
 }
 
 }  // namespace sojourn::cluster

@@ -46,7 +46,9 @@ using Book = std::map<config::ProbeId, Runs>;
 [[nodiscard]] Runs::const_iterator last_run_of(const Runs& runs, uint64_t origin);
 /// The slots for which the folder of `run` has said that it has nothing.
 [[nodiscard]] RangeSet gaps_of_folder(const Runs& runs, const Runs::value_type& run);
-/// If the current run replays the past, the time that a live run with another folder may be spooling out of reach. It
+/// Whether the current run has ended, and had read a file or old stamps.
+[[nodiscard]] bool ends_a_replay(const Runs& runs);
+/// If the current run replays the past, the time that any live run with another folder may be spooling out of reach. It
 /// leaves out the replay, and `margin` slots on each side.
 [[nodiscard]] RangeSet left_to_live_run(const Runs& runs, Slot margin);
 

@@ -90,6 +90,19 @@ TEST_F(Silences, TimeAfterStreamsHaveEndedIsNamedUntilItGetsBlindRows) {
   }
 }
 
+TEST(Silence, IsNotWhatFollowsAFileThatBeganWhereTheLastOneEnded) {
+  constexpr Second then = 1'400'000'000;
+  Rig rig(1, 1, 2);
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, then, then + 2);
+  rig.world.run_for(5s);
+  for (auto& [name, probe] : rig.probes) {
+    rig.replay(name, then + 2, then + 4);
+    probe.unacknowledged.erase(probe.unacknowledged.begin());
+  }
+  rig.world.run_for(1s);
+  EXPECT_THAT(rig.paths("c1", then + 20, then + 30).unavailable, IsEmpty());
+}
+
 TEST(Silence, BetweenRunsGetsBlindRowsBeforeTheFirstRunsReportsHaveCome) {
   Rig rig(1, 3, 2);
   rig.world.run_for(20s);

@@ -13,13 +13,8 @@ SlotRange term_of(const Runs& runs, const RangeSet& known, bool all_input_is_ove
       term.begin = std::min(term.begin, slots.contains(earliest_slot) ? slots.begin()->end : slots.hull().begin);
     }
   }
-  if (runs.empty()) return term;
-  const Run& run = current_run(runs)->second;
-  // A run that got no frame ends where its forerunner did, which is no sign of a file.
-  const bool had_frames = run.gaps.size() > run.gaps.count(batch::frameless_reason);
-  for (const auto& [reason, from] : run.endings) {
-    if (all_input_is_over || (had_frames && from < slot_at(run.began))) term.end = std::min(term.end, from);
-  }
+  if (runs.empty() || !(all_input_is_over || ends_a_replay(runs))) return term;
+  for (const auto& [reason, from] : current_run(runs)->second.endings) term.end = std::min(term.end, from);
   return term;
 }
 

@@ -164,7 +164,8 @@ void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
   Restored restored = Restored::spare;
   for (Shard shard = 0; shard < shard_count; ++shard)
     restored = std::max(restored, weigh_backup(attempt->stocks[shard], attempt->records[shard].placement));
-  if (restored == Restored::furthest) return write_heads(attempt, Memory::outdated);
+  if (restored == Restored::furthest || blocks_in(attempt->records) < the_.agreement.witnessed_blocks())
+    return write_heads(attempt, Memory::outdated);
   const auto stayed_up = static_cast<size_t>(
       std::ranges::count_if(attempt->heard, [](const Peer* peer) { return peer->condition.synced; }) +
       (the_.agreement.synced() ? 1 : 0));
@@ -194,7 +195,7 @@ void Recovery::write_heads(const AttemptPtr& attempt, Memory memory) {
     if (placement.replicas.empty()) placement = first[shard].placement;
     if (memory == Memory::outdated) {
       // Also where it has no lane, since the network file may have had more sites.
-      head = {height_after_loss(head.height, now)};
+      head = {height_after_loss(std::max(head.height, the_.agreement.witnessed_blocks() / shard_count), now)};
       placement.version = version_after_loss(placement.version, now);
     }
     spans[shard] = span_at(head, attempt->stocks[shard]);

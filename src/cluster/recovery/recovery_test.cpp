@@ -342,6 +342,31 @@ TEST(Recovery, DisksThatGoBackWhileEtcdIsLostChangeNoRowAndRepeatNone) {
             rig.ask("c2", {.start = lost_at, .end = rest.end, .limit = rest.limit}).rows.size());
 }
 
+TEST(Recovery, DisksThatGoBackTogetherWithEtcdChangeNoRowAndRepeatNone) {
+  for (const int collectors : {1, 3, 5}) {
+    Disaster rig(collectors);
+    rig.probes["s1-h"].milestone.emplace();
+    const Second copied_at = rig.now();
+    Disks copies = rig.copy_disks();
+    const Registry::Entries snapshot = rig.world.etcd().entries;
+    rig.world.run_for(20s);
+    const results::Answer streamed = rig.follow("c1");
+    const Second lost_at = rig.now();
+    rig.world.etcd().entries = snapshot;
+    rig.swap_disks(std::move(copies), 2s);
+    rig.world.run_for(40s);
+    EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("run `sojourn recover`")));
+    EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+    rig.expect_to_measure_from(lost_at + 4);
+    const results::Answer hole = rig.paths("c1", copied_at, lost_at);
+    EXPECT_THAT(hole.rows, IsEmpty());
+    EXPECT_THAT(hole.unavailable, Contains(HasSubstr("has lost the results")));
+    const results::Query rest{.start = rig.begin, .end = rig.now() - 4, .limit = 1'000'000, .after = streamed.heights};
+    EXPECT_EQ(rig.ask("c1", rest).rows.size(),
+              rig.ask("c1", {.start = lost_at, .end = rest.end, .limit = rest.limit}).rows.size());
+  }
+}
+
 TEST(Recovery, EmptyCollectorsFoundNoRivalWhileOneWithADiskIsOff) {
   Disaster rig(3);
   const Second lost_at = rig.now();

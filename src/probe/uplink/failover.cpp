@@ -232,7 +232,7 @@ void Uplink::dial(Contact& contact) {
   contact.dialled_at = loop_.steady_now();
   contact.client = std::make_unique<batch::ReportClient>(
       loop_, transport_.connect(contact.member), batch::Hello{incarnation_, static_cast<uint64_t>(budget_.report_rate)},
-      hooks_.status(),
+      status(),
       batch::ReportClient::Events{
           .on_open = [this, &contact] { presume_welcome(contact); },
           .on_pong = [this, &contact](Nanos sent, const batch::Pong& pong) { receive_pong(contact, sent, pong); },
@@ -321,12 +321,18 @@ void Uplink::ping(Contact& contact) {
   contact.pinged_at = loop_.steady_now();
   const bool with_status = &contact == active_ && contact.pinged_at - status_sent_at_ >= status_interval;
   if (with_status) status_sent_at_ = contact.pinged_at;
-  contact.client->ping(with_status ? std::optional(hooks_.status()) : std::nullopt);
+  contact.client->ping(with_status ? std::optional(status()) : std::nullopt);
   pay(contact);
 }
 
+batch::ProbeStatus Uplink::status() const {
+  batch::ProbeStatus status = hooks_.status();
+  status.milestone = milestone_;
+  return status;
+}
+
 void Uplink::send_status() {
-  if (active_ != nullptr) active_->client->ping(hooks_.status());
+  if (active_ != nullptr) active_->client->ping(status());
 }
 
 /// With nowhere else to report, waiting for the first pong of a collector that let this run in before would waste a
@@ -360,6 +366,9 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
   contact.has_answered = true;
   contact.wall_offset = pong.wall - now;
   contact.directory_digest = pong.directory_digest;
+  if (const auto& given = pong.milestone;
+      given && (given->cluster != milestone_.cluster || given->blocks > milestone_.blocks))
+    milestone_ = *given;
   hooks_.on_round_trip({ping_sent, pong.wall, now});
   if (first) begin_using(contact, ping_sent);
   if (&contact == active_) fetch_directory();

@@ -77,6 +77,7 @@ class Uplink {
   void ping(Contact& contact);
   void presume_welcome(Contact& contact);
   void begin_using(Contact& contact, Nanos shook_hands_at);
+  [[nodiscard]] batch::ProbeStatus status() const;
   void receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& pong);
   void receive_receipt(Contact& contact, const batch::Receipt& receipt, batch::Channel channel);
   void warn_of_late_batches();
@@ -121,6 +122,7 @@ class Uplink {
   Nanos late_warning_due_{};
   Nanos ticked_at_{};
   Nanos status_sent_at_{};
+  batch::Milestone milestone_;
   Nanos quiet_until_{};
   Timer tick_timer_;
   Timer pump_timer_;

@@ -1,0 +1,29 @@
+#include "cluster/charter/milestone.h"
+
+#include <openssl/sha.h>
+
+#include <boost/endian/conversion.hpp>
+
+namespace sojourn::cluster {
+namespace {
+
+uint64_t seal(uint64_t cluster, uint64_t blocks) {
+  const std::string text = fmt::format("milestone {} {}", cluster, blocks);
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(bytes_of(text).data(), text.size(), hash.data());
+  return boost::endian::load_big_u64(hash.data());
+}
+
+}  // namespace
+
+uint64_t blocks_in(const ShardRecords& records) {
+  uint64_t blocks = 0;
+  for (const ShardRecord& record : records) blocks += record.head.height;
+  return blocks;
+}
+
+batch::Milestone milestone_of(uint64_t cluster, uint64_t blocks) {
+  return {static_cast<uint16_t>(seal(cluster, 0)), blocks, seal(cluster, blocks)};
+}
+
+}  // namespace sojourn::cluster
