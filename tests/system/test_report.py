@@ -13,6 +13,8 @@ from browser import Page, chromium
 from frames import CaptureFormat, Packet, ethernet, ip
 from harness import ROOT, Cluster, kept_only_on_failure, sojourn, wait_for
 from known_traffic import START
+from players import replay
+from taps import MS, S, US, World
 
 MINUTE = {"start": START, "end": START + 60}
 CLOCK = 'clock = {source = "declared", max_error_us = 5}'
@@ -422,6 +424,38 @@ sla = [{min_availability_percent = 95}, {watch = "telecommand", max_loss_percent
     asked = ("--dir", cluster.dir, "--start", START, "--end", START + 180, "--step", "60")
     rows.write_text(sojourn("paths", *asked, "--format", "jsonl").stdout)
     sojourn("verify", rows, "--dir", cluster.dir)
+
+
+def test_nor_is_a_short_outage_of_a_busier_path(start_cluster):
+    """The hub can list only a share of so many packets, and the far tap is busy again within the loss wait."""
+    far = ("cut", "well", "slow", "rewritten")
+    world = World({site: "h1" for site in ("hub", *far)}, one_in=65536)
+    world.extra_settings = "[[sla]]\nmin_availability_percent = 99\n"
+    world.taps["rewritten-h1"].rewrite = lambda packet: replace(packet, src_port=4000)
+    world.chatter((START - 3) * S, (START + 13) * S)
+    for time in range(0, 10 * S, 800 * US):
+        for site in far:
+            is_lost = site == "cut" and 3900 * MS <= time < 6100 * MS
+            packet = world.packet("hub", site, src_port=5000)
+            world.send(START * S + time, "hub", site, packet, 1500 * MS if site == "slow" else 20 * MS, 2 - is_lost)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    wait_for(lambda: cluster.get("status")["oldest_unfinished"] is None)
+    lines = cluster.get("report", start=START, end=START + 10)["lines"]
+    down = {line["dst_site"]: line["suspect_seconds"] + line["unavailable_seconds"] for line in lines}
+    assert down.pop("cut") >= 2 and not any(down.values())
+
+
+def test_a_pause_and_an_outage_in_which_nothing_is_sent_give_the_same_captures():
+    """So one verdict serves both: `idle` above is inconclusive where it is sampled, and met at 1 in 1."""
+
+    def captures(is_down):
+        traffic = Traffic({"idle": CASES["idle"]})
+        for time in (tick / 400 + 0.001 for tick in range(24_000) if not 20 <= tick / 400 < 44):
+            traffic.send("idle", time, lost=is_down(time))
+        return traffic.frames
+
+    assert captures(lambda time: False) == captures(lambda time: 20 <= time < 44)
 
 
 def test_samples_are_weighed_and_a_period_keeps_its_names(start_cluster):

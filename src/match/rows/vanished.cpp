@@ -1,6 +1,7 @@
 #include "match/rows/vanished.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace sojourn::match {
 namespace {
@@ -39,39 +40,67 @@ bool counted_all(const Window& window, NodeSet exits, SlotRange slot) {
   return counted;
 }
 
-/// Whether `arrivals` may hold a packet that passed `entry` in the second. It does not if every packet in it is known
-/// to be another, so rewriting cannot make one vanish.
-bool may_hold_one(const Window& window, Node entry, const Block& arrivals, bool is_expected) {
+/// A busy slice lists only the packets whose ids begin with so many zeros. Those of all lists are then a finer sample.
+struct Listing {
+  int far_zero_bits = 0;
+  bool is_partial = false;  ///< Some arrival could not be checked.
+  size_t others_known = 0;  ///< Arrivals that passed a near probe unchanged, and not `entry` in the second.
+};
+
+/// Whether `arrivals` may hold a listed packet that passed `entry` in the second. It does not if every packet in it
+/// that the near stage would have listed is known to be another, so rewriting cannot make one vanish.
+bool may_hold_one(const Window& window, Node entry, const Block& arrivals, bool is_expected, Listing& listing) {
   const SlotRange so_far{window.slots.begin, std::max(window.own_slots.end, arrivals.slot + 1)};
-  bool all_known = arrivals.evidence.witness_zero_bits == 0 && arrivals.shed_bits == 0;
+  bool all_known = arrivals.evidence.witness_zero_bits && arrivals.shed_bits == 0;
   for (const batch::Witness& witness : arrivals.evidence.witnesses) {
     bool is_known = false;
+    bool is_beyond_a_list = false;
     for (const Block& sent : window.route.track->blocks(window.from, so_far)) {
+      is_beyond_a_list |= std::countl_zero(witness.id) < sent.evidence.witness_zero_bits.value_or(0);
       if (!std::ranges::binary_search(sent.evidence.witnesses, witness.id, {}, &batch::Witness::id)) continue;
       if (sent.node == entry && window.own_slots.contains(sent.slot)) return true;
       is_known = true;
     }
-    all_known &= is_known;
+    all_known &= is_known || is_beyond_a_list;
+    listing.is_partial |= is_expected && !is_known;
+    listing.others_known += is_expected && is_known ? 1 : 0;
   }
   if (!is_expected) return false;
   if (arrivals.groups.empty() && arrivals.evidence.traffic == batch::Traffic()) return false;
+  listing.far_zero_bits = std::max<int>(listing.far_zero_bits, arrivals.evidence.witness_zero_bits.value_or(0));
   return !all_known || std::ranges::any_of(arrivals.groups,
                                            [&](const Group* one) { return one->within(window.from, so_far).empty(); });
+}
+
+/// With partial lists, enough of the second's packets must be missing from them for chance to be no likely cause. And
+/// as many others must have come, or every packet may have been rewritten into one that no list holds.
+bool is_telling(const Window& window, Node entry, const Listing& listing) {
+  constexpr size_t least_listed = 3;
+  if (!listing.is_partial && listing.far_zero_bits == 0) return true;
+  size_t missing = 0;
+  for (const Block& sent : window.route.track->blocks(window.from, window.own_slots)) {
+    if (sent.node != entry) continue;
+    missing += std::ranges::count_if(sent.evidence.witnesses, [&](const batch::Witness& witness) {
+      return std::countl_zero(witness.id) >= listing.far_zero_bits;
+    });
+  }
+  return std::min(missing, listing.others_known) >= least_listed;
 }
 
 bool none_arrived(Window& window, Node entry) {
   const Route& route = window.route;
   const NodeSet exits = expected_exits(window, entry);
+  Listing listing;
   const Slot end = full_window(window.second, window.loss_wait, window.slack).end;
   for (Slot next = slot_holding(time_of(window.own_slots.begin) - window.slack); next < end; ++next) {
     const SlotRange slot{next, next + 1};
     if (!window.require(route.stages[window.from] | route.stages[window.to], slot) || !counted_all(window, exits, slot))
       return false;
     for (const Block& arrivals : route.track->blocks(window.to, slot)) {
-      if (may_hold_one(window, entry, arrivals, (exits & only(arrivals.node)) != 0)) return false;
+      if (may_hold_one(window, entry, arrivals, (exits & only(arrivals.node)) != 0, listing)) return false;
     }
   }
-  return true;
+  return is_telling(window, entry, listing);
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 // Seconds in which packets entered a segment, none was sampled, and none came out.
 //
 // Senders back off in an outage, so a thin path can be dead for a minute and lose no sample. Slices count every packet,
-// and a quiet one names them all. That proves no loss, since none of the rules that excuse a missing sample is applied.
-// It only keeps the time from counting as available.
+// and a quiet one names them all, or a share by hash. That proves no loss, since none of the rules that excuse a
+// missing sample is applied. It only keeps the time from counting as available.
 #pragma once
 
 #include "match/input/window.h"

@@ -62,6 +62,39 @@ TEST(Vanished, NoneDoesWhereTheFarTapMayHaveMissedIt) {
   EXPECT_EQ(vanished_in(lab), 0);
 }
 
+/// Each slot has 40 packets, and lists the quarter whose ids begin with two zeros. None is sampled.
+Lab busy_path(const std::function<std::optional<uint32_t>(Slot, uint32_t)>& on_arrival) {
+  Lab lab({"ah", "bh"}, 256);
+  for (const bool is_near : {true, false}) {
+    lab.tamper(is_near ? "ah" : "bh", [=](batch::Batch& batch) {
+      const Slot slot = batch.header.slot - first_slot_of(lab::start);
+      batch::Slice slice{.evidence = {.traffic = batch::Traffic(), .witness_zero_bits = 2}};
+      for (uint32_t packet = 0; packet < 40; ++packet) {
+        const uint32_t sent = packet * (UINT32_MAX / 39 - 2000) + 1000 + static_cast<uint32_t>(slot);
+        const auto id = is_near ? sent : on_arrival(slot, sent);
+        if (id) slice.evidence.traffic = {slice.evidence.traffic->packets + 1, 100};
+        if (id && *id >> 30 == 0) slice.evidence.witnesses.push_back({.id = *id});
+      }
+      batch.header.counts_every_direction = true;
+      if (slice.evidence.traffic->packets == 0) return;
+      batch.slices = {{config::id_of(is_near ? "b" : "a"),
+                       is_near ? batch::Direction::outbound : batch::Direction::inbound, batch::encode_slice(slice)}};
+    });
+  }
+  return lab;
+}
+
+TEST(Vanished, ABusySecondDoesThoughThePathIsBackWithinTheLossWait) {
+  const auto cut = [](Slot slot, uint32_t id) { return slot >= 7 && slot < 13 ? std::nullopt : std::optional(id); };
+  EXPECT_EQ(vanished_in(busy_path(cut)), 160);
+}
+
+TEST(Vanished, NoBusySecondDoesThatArrivesOrIsRewritten) {
+  EXPECT_EQ(vanished_in(busy_path([](Slot, uint32_t id) { return id; })), 0);
+  EXPECT_EQ(vanished_in(busy_path([](Slot, uint32_t id) { return id + 500; })), 0);
+  EXPECT_EQ(vanished_in(busy_path([](Slot, uint32_t id) { return id | 1U << 31; })), 0);
+}
+
 TEST(Vanished, ASecondWaitsOnlyUntilItsPacketHasCome) {
   for (const bool arrives : {true, false}) {
     Lab lab = thin_path();
