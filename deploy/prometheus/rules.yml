@@ -260,13 +260,15 @@ groups:
             (sojourn_watch_timed_packets_total unless sojourn_watch_timed_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_timed_packets_total[5m]))
-      # A watched flow may be thin, so three samples are enough.
+      # A watched flow may be thin, so three samples are enough. end_to_end names no carrier, and borrows a threshold.
       - record: watch:sojourn_lossy:bool
         expr: >
           watch:sojourn_estimated_lost_packets:increase5m
             / (watch:sojourn_estimated_lost_packets:increase5m + watch:sojourn_estimated_delivered_packets:increase5m)
           > (
             max by (watch, src_site, dst_site, segment, carrier) (last_over_time(sojourn_watch_max_loss_ratio[10m]))
+            or watch:sojourn_lost_packets:increase5m{segment="end_to_end"} * 0 + on (watch, src_site, dst_site) group_left
+              max by (watch, src_site, dst_site) (last_over_time(sojourn_watch_max_loss_ratio[10m]))
             or watch:sojourn_lost_packets:increase5m * 0 + 0.01
           )
           and watch:sojourn_lost_packets:increase5m >= 3

@@ -272,6 +272,18 @@ tests:
           - exp_labels: {severity: critical, watch: tc, src_site: a, dst_site: b, segment: wan, carrier: Blue}
             exp_annotations: {summary: tc loses packets from a to b on Blue}
 
+  - name: a watch's end_to_end, which names no carrier, is held to its carrier's threshold
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_watch_max_loss_ratio{watch="w",src_site="a",dst_site="b",segment="wan",carrier="Blue"}', values: 0.05x30}
+      # 2% is lost for a quarter of an hour, and then 8%.
+      - {series: 'sojourn_watch_lost_packets_total{watch="w",src_site="a",dst_site="b",segment="end_to_end"}', values: 0+20x15 380+80x15}
+      - {series: 'sojourn_watch_estimated_lost_packets_total{watch="w",src_site="a",dst_site="b",segment="end_to_end"}', values: 0+20x15 380+80x15}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="w",src_site="a",dst_site="b",segment="end_to_end"}', values: 0+950x30}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="SojournWatchLoss"})', eval_time: 15m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="SojournWatchLoss"})', eval_time: 25m, exp_samples: [{labels: '{}', value: 1}]}
+
   - name: a loss alert stays when a blind tap turns its lost packets into unknown ones
     interval: 1m
     input_series:

@@ -13,6 +13,18 @@ double max_loss_of(const config::Sla* sla) {
   return (sla != nullptr ? sla->max_loss_percent : std::nullopt).value_or(1) / 100;
 }
 
+/// Seconds that another collector counted, or that are still to come, are no silence that an outage could last through.
+/// A good second is put where each such stretch begins.
+results::Timeline within_own_seconds(results::Timeline timeline, const match::Verdict& verdict,
+                                     const cluster::Streak& streak) {
+  constexpr results::Timeline::Fates good{.sent = 1, .delivered = 1};
+  timeline.add(verdict.time + 1, good);
+  const results::SitePair path{config::id_of(verdict.src_site), config::id_of(verdict.dst_site)};
+  for (const SlotRange& own : streak.wan_seconds ? streak.wan_seconds(path) : RangeSet()) timeline.add(own.end, good);
+  timeline.settle();
+  return timeline;
+}
+
 }  // namespace
 
 bool PathCounters::is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
@@ -46,40 +58,44 @@ void PathCounters::pool_calm_paths(Second time) {
   boost::unordered::erase_if(recent_, [&](const auto& path) { return time - path.second.last_failed > calm_after; });
 }
 
-void PathCounters::add_outage_time(PacketTotals& added, Recent& recent, Second time, const match::Entry& entry) {
+void PathCounters::add_outage_time(PacketTotals& added, Recent& recent, const match::Verdict& verdict,
+                                   const match::Entry& entry, const cluster::Streak& streak) {
+  const Second time = verdict.time;
   const match::Counts& counts = entry.path.counts;
-  if (std::abs(time - recent.last_failed) > results::longest_silence + 1) {
+  if (std::abs(time - recent.last_failed) > results::longest_silence + 1 || recent.streak != streak.first_height) {
     recent.timeline.clear();
+    recent.streak = streak.first_height;
     recent.last_failed = recent.begun = time;
     recent.counted = recent.suspected = 0;
   }
   recent.timeline.add(time, {counts.sent(), counts.delivered, counts.lost, false, entry.vanished});
   if (!results::is_outage(counts.lost, counts.sent()) && entry.vanished == 0) return;
   recent.last_failed = time;
-  recent.timeline.settle();
+  const results::Timeline timeline = within_own_seconds(recent.timeline, verdict, streak);
   const auto rise = [](uint64_t& counted, uint64_t total) {
     const uint64_t before = std::exchange(counted, std::max(counted, total));
     return counted - before;
   };
-  added.unavailable_seconds = rise(recent.counted, recent.timeline.availability(time + 1, 1).unavailable);
+  added.unavailable_seconds = rise(recent.counted, timeline.availability(time + 1, 1).unavailable);
   uint64_t suspected = 0;
-  for (const SlotRange& spell : recent.timeline.vanishings()) suspected += spell.end - spell.begin;
+  for (const SlotRange& spell : timeline.vanishings()) suspected += spell.end - spell.begin;
   added.suspected_outage_seconds = rise(recent.suspected, suspected);
   // Stray packets may vanish for ever on a thin path, and each would have all before it read again.
-  if (entry.vanished > 0 && time - recent.begun > calm_after) recent = {.last_failed = time, .begun = time};
+  if (entry.vanished > 0 && time - recent.begun > calm_after)
+    recent = {.last_failed = time, .begun = time, .streak = recent.streak};
 }
 
-void PathCounters::add(const match::Verdict& verdict, const config::Network& network) {
+void PathCounters::add(const match::Verdict& verdict, const config::Network& network, const cluster::Streak& streak) {
   newest_ = std::max(newest_, verdict.time);
   if (verdict.time >= next_sweep_) pool_calm_paths(verdict.time);
   for (const match::SegmentVerdict& segment : verdict.segments) {
     if (!segment.settled) continue;
-    for (const match::Entry& entry : segment.entries) add(verdict, segment.segment, entry, network);
+    for (const match::Entry& entry : segment.entries) add(verdict, segment.segment, entry, network, streak);
   }
 }
 
 void PathCounters::add(const match::Verdict& verdict, match::Segment segment, const match::Entry& entry,
-                       const config::Network& network) {
+                       const config::Network& network, const cluster::Streak& streak) {
   const config::SiteId src = config::id_of(verdict.src_site);
   const config::SiteId dst = config::id_of(verdict.dst_site);
   const std::string carrier = carrier_label_of(entry);
@@ -90,7 +106,7 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   if (segment == match::Segment::wan) {
     add_delays(added, entry, entry.path, sla);
     added.vanished = entry.vanished;
-    add_outage_time(added, recent_[{src, dst, segment, config::id_of(entry.from)}], verdict.time, entry);
+    add_outage_time(added, recent_[{src, dst, segment, config::id_of(entry.from)}], verdict, entry, streak);
   }
 
   Key key{src, dst, segment, config::id_of(carrier)};
@@ -108,10 +124,10 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   if (segment == match::Segment::wan) found->second.delays.add(verdict.time, entry, entry.path);
 }
 
-std::vector<Series> PathCounters::series() const {
+std::vector<Series> PathCounters::series(Second newest_final) const {
   std::vector<Series> all;
   all.reserve(series_.size());
-  for (const auto& [key, one] : series_) all.push_back(one.as_of(newest_));
+  for (const auto& [key, one] : series_) all.push_back(one.as_of(std::max(newest_, newest_final)));
   return all;
 }
 

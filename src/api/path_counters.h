@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "api/packet_totals.h"
+#include "cluster/service.h"
 #include "results/timeline.h"
 
 namespace sojourn::api {
@@ -17,10 +18,10 @@ class PathCounters {
   static constexpr size_t most_sites_unpooled = 50;
   static constexpr size_t most_troubled_paths = 5000;
 
-  /// Counts the settled segments, and for wan their delays.
-  void add(const match::Verdict& verdict, const config::Network& network);
-  /// In no set order.
-  [[nodiscard]] std::vector<Series> series() const;
+  /// Counts the settled segments, and for wan their delays. A block's verdicts must come in order of time.
+  void add(const match::Verdict& verdict, const config::Network& network, const cluster::Streak& streak = {});
+  /// In no set order. Percentiles age by the cluster's `newest_final` second, since others may have taken over.
+  [[nodiscard]] std::vector<Series> series(Second newest_final = 0) const;
 
  private:
   /// Source, destination, segment and carrier.
@@ -33,14 +34,16 @@ class PathCounters {
     results::Timeline timeline;
     Second last_failed = 0;  ///< Or when the timeline began.
     Second begun = 0;
+    uint64_t streak = 0;
     uint64_t counted = 0;    ///< Its unavailable seconds so far.
     uint64_t suspected = 0;  ///< The same for those of suspected outages.
   };
 
   void add(const match::Verdict& verdict, match::Segment segment, const match::Entry& entry,
-           const config::Network& network);
+           const config::Network& network, const cluster::Streak& streak);
   /// Adds the seconds that this one shows to have been in outages.
-  static void add_outage_time(PacketTotals& added, Recent& recent, Second time, const match::Entry& entry);
+  static void add_outage_time(PacketTotals& added, Recent& recent, const match::Verdict& verdict,
+                              const match::Entry& entry, const cluster::Streak& streak);
   [[nodiscard]] bool is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
                                  double max_loss);
   void pool_calm_paths(Second time);

@@ -83,6 +83,23 @@ TEST_F(Pooling, AnOutageCountsByItsTimeAndTakesItsPathOutOfThePool) {
   EXPECT_EQ(own.estimated_delivered, 1600);
 }
 
+TEST_F(Pooling, NoOutageLastsThroughSecondsThatThisCollectorDidNotCount) {
+  const auto unavailable_after = [&](std::initializer_list<Second> times, uint64_t first_height, const RangeSet& own) {
+    const match::Entry entry{.from = "p0", .path = {.counts = {.lost = 10}}, .circumstances = {{}}};
+    for (const Second time : times) {
+      counters.add({time, "s0", "s1", 0, {}, {{.settled = true, .entries = {entry}}}}, *network,
+                   {first_height, [&](results::SitePair) { return own; }});
+    }
+    return counters.series().at(0).totals.unavailable_seconds;
+  };
+  EXPECT_EQ(unavailable_after({1000, 1004}, 1, SlotRange{990, 1005}), 5);
+  RangeSet own = SlotRange{1012, 1014};
+  EXPECT_EQ(unavailable_after({1012, 1013}, 9, own), 7) << "another collector had those between";
+  own |= SlotRange{1050, 1051};
+  EXPECT_EQ(unavailable_after({1050}, 9, own), 8) << "those between are a backlog";
+  EXPECT_EQ(unavailable_after({1014}, 9, SlotRange{1012, 1051}), 9) << "the rest of this block is still to come";
+}
+
 TEST_F(Pooling, SoDoesAnOutageThatLosesNoSample) {
   for (const Second time : {1001, 1002, 1004, 1007, 1013}) {
     match::Entry entry{.from = "p0", .circumstances = {{.one_in = 256}}};

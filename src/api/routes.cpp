@@ -109,8 +109,9 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
       metrics_(loop, 250ms, 250ms,
                [this](auto done) {
                  cluster_.overview([this, done](const auto& overview) {
-                   std::vector<Series> series = counters_.series();
-                   std::ranges::move(watch_counters_.series(), std::back_inserter(series));
+                   const Second newest = overview->status.newest_final.value_or(0);
+                   std::vector<Series> series = counters_.series(newest);
+                   std::ranges::move(watch_counters_.series(newest), std::back_inserter(series));
                    render(
                        metrics_type,
                        [overview, paths = std::move(series), uptime = loop_.steady_now() - started_] {
@@ -127,10 +128,12 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
       }) {
   service.watch_commits({.on_final = [this] { loop_.post([this] { stream_.wake(); }); },
                          .on_own_commit =
-                             [this, &service](auto verdicts) {
-                               loop_.post([this, verdicts = std::move(verdicts), network = service.network()] {
+                             [this, &service](auto verdicts, cluster::Streak streak) {
+                               std::ranges::stable_sort(verdicts, {}, &match::Verdict::time);
+                               loop_.post([this, verdicts = std::move(verdicts), streak = std::move(streak),
+                                           network = service.network()] {
                                  for (const auto& verdict : verdicts) {
-                                   counters_.add(*verdict, *network);
+                                   counters_.add(*verdict, *network, streak);
                                    watch_counters_.add(*verdict, *network);
                                  }
                                });

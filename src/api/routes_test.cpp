@@ -362,14 +362,20 @@ TEST(Routes, CountOnlyTheSettledSegmentsOfOwnCommits) {
       .src_site = "north",
       .dst_site = "ops",
       .segments = {{results::Segment::wan, true, {}, {entry}}, {results::Segment::end_to_end, false, {}, {entry}}}};
-  rig.service.events.on_own_commit({std::make_shared<match::Verdict>(verdict)});
+  rig.service.events.on_own_commit({std::make_shared<match::Verdict>(verdict)}, {});
   rig.service.commit(0, {path_row(5)});
+  rig.service.state.newest_final = 5;
   const std::string text = *rig.get("/metrics").body;
   const std::string labels = R"({src_site="north",dst_site="ops",segment="wan",carrier="Blue"})";
   EXPECT_THAT(text, HasSubstr("sojourn_path_delivered_packets_total" + labels + " 3\n"));
   EXPECT_THAT(text, HasSubstr("sojourn_path_lost_packets_total" + labels + " 2\n"));
   EXPECT_THAT(text, HasSubstr("sojourn_path_slow_packets_total" + labels + " 1\n"));
   EXPECT_THAT(text, Not(HasSubstr("end_to_end")));
+
+  EXPECT_THAT(text, HasSubstr("delay_p99_seconds"));
+  rig.service.state.newest_final = 120;
+  rig.world.run_for(1s);
+  EXPECT_THAT(*rig.get("/metrics").body, Not(HasSubstr("delay_p99_seconds"))) << "others have committed since";
 }
 
 /// Follows the stream for as long as it lives, and thinks for `pause` between pages.

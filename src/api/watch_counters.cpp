@@ -44,10 +44,10 @@ void WatchCounters::add(const match::Verdict& verdict, const config::Network& ne
   }
 }
 
-std::vector<Series> WatchCounters::series() const {
+std::vector<Series> WatchCounters::series(Second newest_final) const {
   std::vector<Series> all;
   all.reserve(series_.size());
-  for (const auto& [key, one] : series_) all.push_back(one.as_of(newest_));
+  for (const auto& [key, one] : series_) all.push_back(one.as_of(std::max(newest_, newest_final)));
   return all;
 }
 

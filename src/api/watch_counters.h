@@ -13,8 +13,9 @@ class WatchCounters {
 
   /// Counts the settled `wan` and `end_to_end` segments.
   void add(const match::Verdict& verdict, const config::Network& network);
-  /// In order of their labels.
-  [[nodiscard]] std::vector<Series> series() const;
+  /// In order of their labels. Percentiles age by the cluster's `newest_final` second, since others may have taken
+  /// over.
+  [[nodiscard]] std::vector<Series> series(Second newest_final = 0) const;
 
  private:
   void add(const match::Verdict& verdict, const config::Network& network, const std::string& watch,

@@ -4,6 +4,7 @@
 
 #include "cluster/commit/chains.h"
 #include "cluster/judging/judge.h"
+#include "cluster/service.h"
 
 namespace sojourn::cluster {
 
@@ -12,6 +13,8 @@ struct Proposal {
   results::Hash hash{};
   RangeSet span;                     ///< The seconds in which anything is final with this block.
   std::vector<VerdictPtr> verdicts;  ///< Their settled segments are exactly what the block makes final.
+  std::shared_ptr<const store::FinalRanges> final_before;
+  std::shared_ptr<const store::FinalRanges> final_after;
 };
 
 /// `findings` have settled segments that are not final at `parent`. `idle` seconds turn final with no rows. Any
@@ -32,7 +35,7 @@ class Proposer {
   [[nodiscard]] uint64_t blocks_committed() const { return blocks_committed_; }
   [[nodiscard]] uint64_t swaps_lost() const { return swaps_lost_; }
 
-  std::function<void(std::vector<VerdictPtr>)> on_commit;
+  std::function<void(std::vector<VerdictPtr>, Streak)> on_commit;
 
  private:
   struct Attempt {
@@ -46,6 +49,11 @@ class Proposer {
     bool decided = false;
   };
   using AttemptPtr = std::shared_ptr<Attempt>;
+
+  struct Wins {
+    SlotRange heights;  ///< The latest that this collector won in a row.
+    std::shared_ptr<const store::FinalRanges> final_before;
+  };
 
   void stage();
   void note_copy(const AttemptPtr& attempt, bool here, bool staged);
@@ -64,6 +72,7 @@ class Proposer {
   std::vector<AttemptPtr> staged_;
   /// Their swaps timed out. A shard's are all for one height.
   std::map<Shard, std::vector<Proposal>> uncertain_;
+  std::map<Shard, Wins> wins_;
   ShardSet swapping_ = 0;
   bool settling_ = false;
   size_t expected_ = 0;
