@@ -8,6 +8,6 @@ Found by a model tester. ERSPAN from one site to an analyser at another doubled 
 
 **Fix.** ERSPAN or TZSP between two sites is measured as a flow of its own. Doing so always would blind a tap that is fed by such a mirror, which the random networks have. So it takes a tap that has seen a lane's packet in no tunnel.
 
-**Left.** Such a mirror is still opened at a tap that is itself fed through a tunnel, and on a router's own interface.
+That rule had faults of its own, and [rematch-2](rematch-2.md) and [rematch-3](rematch-3.md) replaced it.
 
 **Test.** `BlindSpots.AMirrorFromOneSiteToAnotherIsAFlowOfItsOwnUnlessItFeedsTheTap`.

@@ -1,5 +1,7 @@
 #include "packet/admission.h"
 
+#include "packet/local_end.h"
+
 namespace sojourn::packet {
 namespace {
 
@@ -19,6 +21,14 @@ void impair(std::vector<Impairment>& impairments, Nanos stamp, Reason reason) {
   impairments.push_back({stamp, stamp, reason});
 }
 
+/// For a packet with neither end at a site. An SD-WAN or a VPN may use any port, while what else passes there has
+/// well-known ones.
+bool may_be_private_tunnel(const IpPacket& packet) {
+  constexpr uint16_t well_known_ports = 1024;
+  return packet.proto == protocol::udp && std::min(packet.src_port(), packet.dst_port()) >= well_known_ports &&
+         !is_greeting(packet) && !port::is_tunnel(packet.transport + 2);
+}
+
 bool skip(uint64_t& count) {
   ++count;
   return false;
@@ -36,22 +46,32 @@ Admission::Admission(const SamplerSettings& settings)
 
 bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   if (const Found found = layers_.read_outermost(frame); found != Found::ip) return refuse(frame, found, out);
+  blind_spots_.note_outermost(frame, layers_.outermost());
   const bool is_readable = open_tunnels(frame, sighting);
   const IpPacket& packet = *sighting.packet;
   const IpPacket& carrier = *sighting.carrier;
   const Route route = sighting.route;
-  if (layers_.is_tunnel()) blind_spots_.note_tunnel(frame, layers_.outermost());
-  if (layers_.outermost().proto == protocol::gre)
-    blind_spots_.follow_mirror(layers_.outermost(), packet, frame.stamp, out);
+  const IpPacket& outermost = layers_.outermost();
+  const bool is_mirrored =
+      (outermost.proto == protocol::gre && blind_spots_.follow_mirror(outermost, packet, frame.stamp, out)) ||
+      is_mirror_protocol(outermost);
   if (!is_readable) return refuse(frame, Found::cut_short, out);
 
   sighting.is_fragment = note_if_fragment(frame, sighting, out);
   const auto rate = route.is_lane_of(home_) ? rates_.one_in_log2(carrier) : std::nullopt;
   note_outside(carrier, route, frame.stamp, out);
+  if (layers_.is_tunnel() && !route.crosses()) note_wrapping(outermost, frame.stamp, out);
   if (!rate) return refuse_off_lane(frame, carrier, route, out);
-  if (!layers_.is_tunnel() && blind_spots_.bypasses_mirror(frame)) note_if_hollow(frame, &carrier, out);
-  if (!layers_.is_tunnel() && carrier.fragment != Fragment::later && !is_mirror_protocol(carrier))
-    blind_spots_.note_bare(frame);
+  const bool is_the_hosts =
+      !layers_.is_tunnel() && blind_spots_.may_bypass_mirror(frame) && blind_spots_.is_the_hosts(frame, packet);
+  if (is_the_hosts || (!layers_.is_tunnel() && blind_spots_.is_fed())) note_if_hollow(frame, &carrier, out);
+  if (is_mirror_protocol(packet)) {
+    blind_spots_.note_shut_mirror(frame);
+  } else if (packet.fragment != Fragment::later && !is_the_hosts) {
+    const bool between_sites = std::ranges::any_of(
+        layers_.tunnels(), [&](const IpPacket& tunnel) { return blind_spots_.is_mirror_between_sites(tunnel); });
+    blind_spots_.note_lane_packet({is_mirrored, between_sites});
+  }
   const bool is_merged =
       frame.merged || packet.unsized || std::min(packet.length, frame.wire_length) > longest_unmerged;
   if (packet.fragment != Fragment::later && !is_merged && packet.held >= std::min(packet.length, hashed_limit_)) {
@@ -86,13 +106,17 @@ Sighting Admission::recall(const Frame& frame) {
   sighting.route = route_of(*sighting.carrier);
   const bool hidden = layers_.open_tunnels(
       [&](const IpPacket& inner) __attribute__((always_inline)) {
-        if (const Route inner_route = route_of(inner); inner_route.crosses()) {
+        if (const Route inner_route = route_of(inner); inner_route.crosses() || !gives_the_flow(*sighting.carrier)) {
           sighting.route = inner_route;
           sighting.carrier = &inner;
         }
       },
       [&](const IpPacket& tunnel) { return blind_spots_.is_anothers_mirror(frame, tunnel); });
   sighting.packet = &layers_.innermost();
+  // A mirror that feeds the tap is on no lane, even where it holds no packet.
+  if (sighting.carrier == sighting.packet && blind_spots_.is_mirror_between_sites(*sighting.carrier) &&
+      !blind_spots_.is_anothers_mirror(frame, *sighting.carrier))
+    sighting.route = {home_, home_};
   return !hidden;
 }
 
@@ -108,9 +132,8 @@ bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, S
   if (outer.fragment == Fragment::whole && sighting.packet->fragment == Fragment::whole) return false;
   const Route route = route_of(outer);
   // A mirror's wrapping, and any that stays within this site, is no part of a packet's way between sites.
-  const bool is_local =
-      layers_.is_tunnel() && (is_mirror_protocol(outer) || (route.src == home_ && route.dst == home_));
-  const bool is_outer = outer.fragment != Fragment::whole && !is_local;
+  const bool stays_here = layers_.is_tunnel() && (is_mirror_protocol(outer) || is_local(route));
+  const bool is_outer = outer.fragment != Fragment::whole && !stays_here;
   const IpPacket& split = is_outer ? outer : *sighting.packet;
   if (split.fragment == Fragment::whole) return false;
   FragmentFrame seen{.stamp = frame.stamp, .is_on_lane = sighting.route.is_lane_of(home_)};
@@ -120,7 +143,7 @@ bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, S
     seen.peer = peer_of(sighting.route);
     seen.direction = direction_of(sighting.route);
   }
-  fragments_.note(split, *sighting.packet, seen, out.fragments);
+  fragments_->note(split, *sighting.packet, seen, network_->loss_wait, out.fragments);
   return true;
 }
 
@@ -138,14 +161,30 @@ void Admission::note_if_large(Nanos stamp, const Sighting& sighting, Sampled& ou
 }
 
 void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) const {
-  if (!route.is_outside() || packet.is_multicast()) return;
+  if ((!route.is_outside() && !is_local(route)) || packet.is_multicast()) return;
   const FlowKey flow = packet.flow();
-  if (is_encrypted(flow)) out.outside_frames.push_back({stamp, hidden_end});
+  if (is_local(route)) {
+    if (is_to_a_server(flow)) out.outside_frames.push_back({stamp, local_end(end_of(flow, Side::destination)), true});
+    return;
+  }
+  if (is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet)))
+    out.outside_frames.push_back({stamp, hidden_end});
   // What the site itself sends to the outside is no other site's packet in disguise.
   if (route.src == route.dst || route.src == home_) return;
   const bool is_from_outside = route.src == SiteTable::no_site;
   out.outside_frames.push_back(
       {stamp, end_of(flow, is_from_outside ? Side::destination : Side::source), is_from_outside && is_answer(flow)});
+}
+
+void Admission::note_wrapping(const IpPacket& tunnel, Nanos stamp, Sampled& out) const {
+  const Route route = route_of(tunnel);
+  if (route.is_outside() && !is_mirror_protocol(tunnel)) note_outside(tunnel, route, stamp, out);
+}
+
+void Admission::note_if_hollow(const Frame& frame, const IpPacket* packet, Sampled& out) {
+  // GRE is a mirror's, with a frame that is not IP inside.
+  if (packet != nullptr && (packet->proto == protocol::gre || is_mirror_protocol(*packet))) return;
+  if (blind_spots_.is_fed() || hollow_.is_hollow(frame, packet)) out.hollow_frames.push_back(frame.stamp);
 }
 
 bool Admission::refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out) {

@@ -17,7 +17,8 @@ namespace sojourn::packet {
 /// A frame on one of this site's lanes.
 struct Sighting {
   const IpPacket* packet = nullptr;  ///< The innermost, which is what gets hashed.
-  /// The innermost that is between two sites, which gives the flow: `packet`, or a tunnel around it.
+  /// The innermost that is between two sites, which gives the flow: `packet`, or a tunnel around it. Off the lanes,
+  /// `packet`.
   const IpPacket* carrier = nullptr;
   Route route{};
   uint8_t one_in_log2 = 0;
@@ -62,7 +63,7 @@ class Admission {
         may_end_with_packet({innermost.transport, innermost.held, innermost.length}))
       return Fate::unusual;
     if (is_foreign_due(route, frame.stamp)) return Fate::unusual;
-    if (route.is_outside() || reaches_any_port(frame)) on_outside(route);
+    if (route.is_outside() || is_local(route) || reaches_any_port(frame)) on_outside(route);
     ++counts_.off_lane;
     return Fate::skipped;
   }
@@ -73,6 +74,10 @@ class Admission {
   /// Whether a packet in a tunnel gives the flow.
   [[nodiscard, gnu::always_inline]] bool is_carrier(const IpPacket& inner) const {
     return quick_lanes_.surely_holds(inner) || route_of(inner).crosses();
+  }
+  /// Whether an opened tunnel gives the flow of a packet in it that does not.
+  [[nodiscard, gnu::always_inline]] bool gives_the_flow(const IpPacket& tunnel) const {
+    return route_of(tunnel).crosses() && !is_mirror_protocol(tunnel);
   }
   [[nodiscard, gnu::always_inline]] Route route_of(const IpPacket& packet) const {
     return {sites_.find(packet.src, packet.ipv6), sites_.find(packet.dst, packet.ipv6)};
@@ -88,10 +93,15 @@ class Admission {
   }
 
   void note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) const;
-  void note_if_hollow(const Frame& frame, const IpPacket* packet, Sampled& out) {
-    if (hollow_.is_hollow(frame, packet)) out.hollow_frames.push_back(frame.stamp);
-  }
+  /// The same for the outermost packet of a tunnel in which nothing crosses between sites.
+  void note_wrapping(const IpPacket& tunnel, Nanos stamp, Sampled& out) const;
+  void note_if_hollow(const Frame& frame, const IpPacket* packet, Sampled& out);
   void note_if_large(Nanos stamp, const Sighting& sighting, Sampled& out) const;
+
+  void go_on_from(const Admission& earlier) {
+    blind_spots_.go_on_from(earlier.blind_spots_);
+    fragments_ = earlier.fragments_;
+  }
 
   [[nodiscard]] const FlowRates& rates() const { return rates_; }
   [[nodiscard]] uint32_t hashed_limit() const { return hashed_limit_; }
@@ -107,6 +117,7 @@ class Admission {
   bool refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out);
   bool refuse_unreadable(const Frame& frame, Sampled& out);
 
+  [[nodiscard]] bool is_local(Route route) const { return route.src == home_ && route.dst == home_; }
   /// For a route that is no lane.
   [[nodiscard, gnu::always_inline]] bool is_foreign_due(Route route, Nanos stamp) const {
     constexpr Nanos gap = 1ms;
@@ -129,7 +140,7 @@ class Admission {
   uint32_t hashed_limit_;
   FrameCounts counts_;
   Layers layers_;
-  FragmentFinder fragments_{network_->loss_wait};
+  std::shared_ptr<FragmentFinder> fragments_ = std::make_shared<FragmentFinder>();
   HollowFrames hollow_;
   uint64_t last_foreign_ = 0;
   Census census_{network_};

@@ -19,6 +19,12 @@ constexpr size_t most_sessions = 4096;
 constexpr uint32_t most_overtaken = 4096;
 constexpr Nanos longest_overtaking = 10ms;
 constexpr Nanos session_check_period = 50ms;
+/// A packet outside the mirrors weighs this much against them, and a run of such no more than `longest_run` do.
+constexpr int64_t unmirrored_weight = 4;
+constexpr int64_t longest_run = 8;
+constexpr int64_t most_lead = 1024;
+/// With less, the rest of the chunk is asked as well.
+constexpr int64_t telling_lead = 64;
 constexpr size_t most_topics = 16;
 constexpr Nanos warning_period = 1min;
 /// Beyond those of obstacles.
@@ -54,12 +60,10 @@ Obstacle as_obstacle(const IpPacket& tunnel) {
                                        : Obstacle{Obstacle::ip_protocol, false, tunnel.proto};
 }
 
-uint64_t session_of(const IpPacket& tunnel, const Numbering& numbering) {
+uint64_t hash_of_ends(const uint8_t* src, const uint8_t* dst, bool ipv6, uint64_t hash = 0) {
   constexpr uint64_t odd = 0x9e3779b97f4a7c15;
-  uint64_t hash = uint64_t{numbering.key} << 16 | numbering.session;
-  for (size_t at = 0; at < (tunnel.ipv6 ? sizeof(Address) : 4); at += 4)
-    hash =
-        std::rotl(hash * odd, 32) ^ (uint64_t{load<uint32_t>(tunnel.src + at)} << 32 | load<uint32_t>(tunnel.dst + at));
+  for (size_t at = 0; at < (ipv6 ? sizeof(Address) : 4); at += 4)
+    hash = std::rotl(hash * odd, 32) ^ (uint64_t{load<uint32_t>(src + at)} << 32 | load<uint32_t>(dst + at));
   return hash;
 }
 
@@ -163,24 +167,34 @@ bool BlindSpots::is_sliced(const Frame& frame, Sampled& out) {
   return true;
 }
 
-void BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out) {
+bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out) {
   const std::optional<Numbering> numbering = numbering_of(tunnel);
-  if (!numbering) return;
-  const uint64_t key = session_of(tunnel, *numbering);
-  if (sessions_.size() == most_sessions && !sessions_.contains(key)) sessions_.clear();
-  Session& session = sessions_.try_emplace(key, Session{numbering->number, stamp}).first->second;
-  if (!session.has_outbound || !session.has_inbound) {
-    // What a tunnel on the path lacks was lost there. It carries one direction of a lane, and nothing that stays here.
-    const Route route = route_of(inner);
-    session.has_outbound |= route.is_lane_of(home_) && route.src == home_;
-    session.has_inbound |= route.is_lane_of(home_) && route.dst == home_;
-    session.has_local |= route.src == home_ && route.dst == home_ && &inner != &tunnel;
-    session.is_mirror |= int{session.has_outbound} + int{session.has_inbound} + int{session.has_local} > 1 ||
-                         (numbering->is_erspan && !route_of(tunnel).crosses());
+  auto& sessions = mirrors_->sessions;
+  auto& tunnels = mirrors_->tunnels;
+  if (&inner != &tunnel && (numbering || !sessions.empty()) && !is_mirror_protocol(tunnel)) {
+    if (tunnels.size() == most_sessions) tunnels.clear();
+    tunnels.insert(hash_of_ends(tunnel.src, tunnel.dst, tunnel.ipv6));
   }
+  if (!numbering) return false;
+  const uint64_t key =
+      hash_of_ends(tunnel.src, tunnel.dst, tunnel.ipv6, uint64_t{numbering->key} << 16 | numbering->session);
+  if (sessions.size() == most_sessions && !sessions.contains(key)) sessions.clear();
+  Session& session = sessions.try_emplace(key, Session{numbering->number, stamp}).first->second;
+  if (!session.has_outbound || !session.has_inbound) {
+    const Route route = route_of(inner);
+    session.has_outbound |= route.is_lane_of(home_) && route.src == home_ && &inner != &tunnel;
+    session.has_inbound |= route.is_lane_of(home_) && route.dst == home_ && &inner != &tunnel;
+    session.has_local |= route.src == home_ && route.dst == home_ && &inner != &tunnel;
+  }
+  // What a tunnel on the path lacks was lost there. It carries one direction of a lane, and little that stays here but
+  // its routers' own talk. Nobody answers a mirror.
+  const bool is_mixed = int{session.has_outbound} + int{session.has_inbound} + int{session.has_local} > 1;
+  session.is_mirror = numbering->is_erspan
+                          ? is_mixed || !route_of(tunnel).crosses()
+                          : is_mixed && !tunnels.contains(hash_of_ends(tunnel.dst, tunnel.src, tunnel.ipv6));
   const bool is_straggler = session.number - numbering->number - 1 < most_overtaken &&
                             (stamp < session.stamp || !is_due(stamp, session.stamp, longest_overtaking));
-  if (is_straggler) return;
+  if (is_straggler) return session.is_mirror;
   if (session.is_mirror && numbering->number - session.number > 1) {
     out.impairments.push_back({std::min(session.stamp, stamp), std::max(session.stamp, stamp), Reason::capture_drops});
     if (may_warn(mirror_drops, stamp)) {
@@ -192,11 +206,12 @@ void BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   session.number = numbering->number;
   session.stamp = stamp;
   if (session.is_mirror && is_due(stamp, sessions_checked_at_, session_check_period)) doubt_silent_sessions(stamp, out);
+  return session.is_mirror;
 }
 
 void BlindSpots::doubt_silent_sessions(Nanos stamp, Sampled& out) {
   sessions_checked_at_ = stamp;
-  for (const auto& [key, session] : sessions_) {
+  for (const auto& [key, session] : mirrors_->sessions) {
     const bool has_lanes = session.is_mirror && (session.has_outbound || session.has_inbound);
     if (!has_lanes || stamp < session.stamp || !is_due(stamp, session.stamp, session_patience_)) continue;
     out.impairments.push_back({session.stamp + 1ns, stamp, Reason::tap_silent});
@@ -208,17 +223,51 @@ void BlindSpots::doubt_silent_sessions(Nanos stamp, Sampled& out) {
   }
 }
 
-bool BlindSpots::is_on_the_path() {
-  if (is_on_the_path_) return true;
+void BlindSpots::Share::note_mirrored() {
+  const int64_t run = std::min(std::exchange(others, 0), longest_run);
+  lead = std::clamp(lead + 1 - unmirrored_weight * run, -most_lead, most_lead);
+}
+
+std::optional<Mirrored> BlindSpots::lanes_packet_in(const Frame& frame) const {
   Layers layers;
-  for (const Frame& frame : std::exchange(unsearched_, {})) {
-    if (layers.read_outermost(frame) != Found::ip || layers.outermost().fragment == Fragment::later) continue;
-    const bool is_hidden = layers.open_tunnels([](const IpPacket&) {});
-    if (!is_hidden && !layers.is_tunnel() && route_of(layers.outermost()).is_lane_of(home_) &&
-        !is_mirror_protocol(layers.outermost()))
-      note_bare(frame);
+  if (layers.read_outermost(frame) != Found::ip) return std::nullopt;
+  if (is_the_hosts(frame, layers.outermost())) return std::nullopt;
+  Mirrored mirrored{.outermost = is_mirror_protocol(layers.outermost())};
+  bool found = false;
+  const auto look_at = [&](const IpPacket& packet) {
+    mirrored.between_sites |= is_mirror_between_sites(packet);
+    const bool is_on_a_lane = route_of(packet).is_lane_of(home_) && packet.fragment != Fragment::later;
+    found = !is_mirror_protocol(packet) && (found || is_on_a_lane);
+  };
+  look_at(layers.outermost());
+  layers.open_tunnels(look_at);
+  return found ? std::optional(mirrored) : std::nullopt;
+}
+
+void BlindSpots::note_shut_mirror(const Frame& frame) {
+  if (const std::optional<Mirrored> mirrored = lanes_packet_in(frame)) note_lane_packet(*mirrored);
+}
+
+void BlindSpots::note_host(const IpPacket& mirror) {
+  mirrors_->host = mirror.flow().dst;
+  // Those so far may all have been its own.
+  mirrors_->feed.others = mirrors_->crossing.others = 0;
+}
+
+bool BlindSpots::is_the_hosts(const Frame& frame, const IpPacket& packet) const {
+  if (!frame.own || !mirrors_->host || is_mirror_protocol(packet)) return false;
+  const FlowKey flow = packet.flow();
+  return flow.src == mirrors_->host || flow.dst == mirrors_->host;
+}
+
+bool BlindSpots::is_fed_in_chunk(const Frame& asking) {
+  if (is_fed_in_chunk_) return *is_fed_in_chunk_;
+  int64_t lead = mirrors_->crossing.lead + (asking.own ? 1 : 0);
+  for (const Frame& frame : std::abs(lead) < telling_lead ? chunk_ : std::span<const Frame>()) {
+    if (const auto mirrored = lanes_packet_in(frame)) lead += mirrored->between_sites ? 1 : -unmirrored_weight;
   }
-  return is_on_the_path_;
+  // A tap that has long seen the lanes is not fed by a mirror that has just begun.
+  return is_fed_in_chunk_.emplace(lead > std::min(mirrors_->crossing.others, longest_run));
 }
 
 bool BlindSpots::may_warn(uint32_t topic, Nanos stamp) {

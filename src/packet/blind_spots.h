@@ -4,6 +4,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
 #include "packet/ip_header.h"
@@ -25,6 +26,12 @@ namespace sojourn::packet {
 /// False if a whole packet with this payload is no tunnel. It costs far less than BlindSpots::is_unknown_tunnel().
 [[nodiscard]] bool may_end_with_packet(Rest payload);
 
+/// In which kinds of mirror a packet came.
+struct Mirrored {
+  bool outermost = false;
+  bool between_sites = false;
+};
+
 /// For one tap. Its methods append to the warnings of `out`.
 class BlindSpots {
  public:
@@ -41,26 +48,56 @@ class BlindSpots {
   /// Whether a frame that ends before its packet does was cut on its way to the tap, and not on the path.
   [[nodiscard]] bool is_sliced(const Frame& frame, Sampled& out);
 
+  /// Shares what `earlier` has learned of the tap's mirrors, since new settings change nothing about them.
+  void go_on_from(const BlindSpots& earlier) { mirrors_ = earlier.mirrors_; }
+
   /// Call before the frames are admitted. They must outlive that.
-  void begin_chunk(std::span<const Frame> frames) { unsearched_ = frames; }
-  /// Call with each frame that is a lane's packet in no tunnel.
-  void note_bare(const Frame& frame) { is_on_the_path_ |= !frame.own; }
-  /// A mirror that only passes the tap on its way from one site to another is a flow like any other. But a tap that
-  /// sees no packet of a lane outside it is fed by it. The answer is the same throughout a chunk.
+  void begin_chunk(std::span<const Frame> frames) {
+    chunk_ = frames;
+    is_fed_in_chunk_.reset();
+  }
+  /// Call with each packet of a lane that is not the host's own, nor a mirror that is shut.
+  void note_lane_packet(Mirrored mirrored) {
+    mirrors_->feed.note(mirrored.outermost);
+    mirrors_->crossing.note(mirrored.between_sites);
+  }
+  /// Call with each frame that holds a mirror which is shut.
+  void note_shut_mirror(const Frame& frame);
+  [[nodiscard]] bool is_mirror_between_sites(const IpPacket& tunnel) const {
+    return is_mirror_protocol(tunnel) && route_of(tunnel).crosses();
+  }
+  /// A mirror on its way from one site to another stays shut, as a flow like any other, unless it feeds the tap. The
+  /// answer is the same throughout a chunk.
   [[nodiscard]] bool is_anothers_mirror(const Frame& frame, const IpPacket& tunnel) {
-    return !frame.own && is_mirror_protocol(tunnel) && route_of(tunnel).crosses() && is_on_the_path();
+    return is_mirror_between_sites(tunnel) && !is_fed_in_chunk(frame);
   }
-  /// Call with each outermost tunnel that is opened.
-  void note_tunnel(const Frame& frame, const IpPacket& tunnel) {
-    is_sent_a_mirror_ |= frame.own && is_mirror_protocol(tunnel);
+  /// Call with each outermost packet that may be a tunnel's, before it is opened.
+  void note_outermost(const Frame& frame, const IpPacket& packet) {
+    if (frame.own && !mirrors_->host && is_mirror_protocol(packet)) note_host(packet);
   }
-  /// Whether a frame that is in no tunnel would have come without the mirror, though it be on a lane.
-  [[nodiscard]] bool bypasses_mirror(const Frame& frame) const { return is_sent_a_mirror_ && frame.own; }
+  /// Whether the packet is to or from the capturing host, which is sent a mirror. All that a router forwards is `own`
+  /// too, but has other addresses.
+  [[nodiscard]] bool is_the_hosts(const Frame& frame, const IpPacket& packet) const;
+  /// False if neither that nor is_fed() can matter for a frame in no tunnel.
+  [[nodiscard]] bool may_bypass_mirror(const Frame& frame) const {
+    const Share& feed = mirrors_->feed;
+    return is_fed() || (frame.own && mirrors_->host && feed.lead >= 0 && feed.others < others_of_a_router);
+  }
+  /// Whether the tap has its frames from a mirror, so that those in no tunnel would have come without it.
+  [[nodiscard]] bool is_fed() const {
+    const Share& feed = mirrors_->feed;
+    return feed.others < feed.lead * others_that_end_a_feed || (mirrors_->host && feed.lead == 0 && feed.others == 0);
+  }
 
   /// Call with each outermost GRE packet, and the innermost packet in it. Impairs `out` where a mirror's numbers skip.
-  void follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out);
+  /// True if its numbers are a mirror's.
+  bool follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out);
 
  private:
+  /// For each point of Share::lead. A host's own polls take hours to add up to that, and a rewired tap seconds.
+  static constexpr int64_t others_that_end_a_feed = 64;
+  static constexpr int64_t others_of_a_router = 4096;
+
   /// One sender's numbered GRE packets.
   struct Session {
     uint32_t number = 0;
@@ -69,6 +106,27 @@ class BlindSpots {
     bool has_outbound = false;
     bool has_inbound = false;
     bool has_local = false;
+  };
+
+  /// Whether the lanes' packets come nearly all in some mirrors, which then feed the tap. One that only passes it holds
+  /// copies of packets that the tap sees too.
+  struct Share {
+    int64_t lead = 0;    ///< Positive if so. It moves only while such a mirror runs.
+    int64_t others = 0;  ///< Since the last mirrored packet.
+
+    void note(bool is_mirrored) {
+      if (is_mirrored) return note_mirrored();
+      ++others;
+    }
+    void note_mirrored();
+  };
+
+  struct Mirrors {
+    std::optional<Address> host;  ///< Where the first mirror that came to a live interface was bound.
+    Share feed;                   ///< Of the mirrors that are outermost.
+    Share crossing;               ///< Of those between two sites.
+    boost::unordered_flat_map<uint64_t, Session> sessions;  ///< By a hash of addresses, GRE key and ERSPAN session.
+    boost::unordered_flat_set<uint64_t> tunnels;            ///< The addresses of GRE that has carried a packet.
   };
 
   /// A stamp that runs backwards wraps round, and so is due too.
@@ -81,7 +139,10 @@ class BlindSpots {
   }
   /// A gap shows only with the session's next frame, and meanwhile other sessions keep the tap from seeming silent.
   void doubt_silent_sessions(Nanos stamp, Sampled& out);
-  bool is_on_the_path();
+  /// With all tunnels opened. Nothing if the frame holds no packet of a lane but a mirror's wrapping.
+  [[nodiscard]] std::optional<Mirrored> lanes_packet_in(const Frame& frame) const;
+  void note_host(const IpPacket& mirror);
+  bool is_fed_in_chunk(const Frame& asking);
   bool may_warn(uint32_t topic, Nanos stamp);
   void warn_of(Obstacle obstacle, Nanos stamp, Sampled& out);
 
@@ -89,11 +150,10 @@ class BlindSpots {
   SiteTable::Index home_;
   Nanos session_patience_;
   Nanos sessions_checked_at_ = Nanos::min();
-  bool is_sent_a_mirror_ = false;
-  bool is_on_the_path_ = false;
-  std::span<const Frame> unsearched_;
+  std::shared_ptr<Mirrors> mirrors_ = std::make_shared<Mirrors>();
+  std::span<const Frame> chunk_;
+  std::optional<bool> is_fed_in_chunk_;
   size_t last_runt_bytes_ = 0;
-  boost::unordered_flat_map<uint64_t, Session> sessions_;  // By a hash of addresses, GRE key and ERSPAN session.
   std::map<uint32_t, Nanos> warned_at_;
 };
 

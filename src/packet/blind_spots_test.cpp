@@ -204,6 +204,47 @@ TEST(BlindSpots, AMirrorFromOneSiteToAnotherIsAFlowOfItsOwnUnlessItFeedsTheTap) 
   EXPECT_EQ(sample({copy, copy}).samples.at(0).flow.proto, 17);
 }
 
+TEST(BlindSpots, ATapThatAMirrorFeedsVouchesByNothingElseAndOneThatItPassesDoes) {
+  const Bytes ip = ipv4(17, udp(counting(9)));
+  const Bytes hello = hex("01005e000012 020000000002 0800") + Ip{"10.1.9.254", "224.0.0.18"}(112, counting(20));
+  for (const bool passes : {false, true}) {
+    std::vector<Bytes> frames;
+    for (uint32_t n = 0; n < 100; ++n) {
+      if (passes) frames.push_back(ethernet(ip));
+      frames.push_back(numbered(n, ip));
+    }
+    frames.insert(frames.end(), {hello, ethernet(Ip{.dst = "10.1.0.2"}(17, udp({}))), ethernet(ip)});
+    EXPECT_EQ(sample(frames).hollow_frames.size(), passes ? 0 : 3);
+  }
+}
+
+TEST(BlindSpots, ATunnelOnThePathIsNoMirrorForItsRoutersOwnTalk) {
+  const Ip there{"10.1.250.1", "10.2.250.1"};
+  const Ip here{there.dst, there.src};
+  const auto in = [](const Ip& outer, uint32_t number, const Bytes& ip) {
+    return ethernet(outer(47, hex("1000 0800") + be32(number) + ip));
+  };
+  const Bytes arriving = Ip{ipv4.dst, ipv4.src}(17, udp(counting(9)));
+  const Bytes bgp = Ip{"10.1.255.1", "10.1.255.2"}(6, tcp({}));
+  EXPECT_THAT(sample({in(there, 1, bgp), in(here, 1, bgp), in(here, 2, arriving), in(here, 5, arriving)}).impairments,
+              IsEmpty());
+  const Sampled out = sample({in(here, 1, there(47, Bytes(4))), in(here, 2, arriving), in(here, 5, arriving)});
+  EXPECT_THAT(out.impairments, IsEmpty());
+  EXPECT_EQ(out.samples.at(0).direction, Direction::inbound) << "a keepalive's answer has yet to be sent";
+}
+
+TEST(BlindSpots, NewSettingsForgetNoSession) {
+  const Bytes ip = ipv4(17, udp(counting(9)));
+  const std::array frames{numbered(1, ip), numbered(5, ip)};
+  Sampler before(settings_at("a"));
+  Sampler after(settings_at("a", 16));
+  after.go_on_from(before);
+  Sampled out;
+  before.sample(std::array{frame_of(frames[0])}, out);
+  after.sample(std::array{frame_of(frames[1])}, out);
+  EXPECT_EQ(out.impairments.size(), 1);
+}
+
 TEST(BlindSpots, TheFragmentsOfErspanAreNotItsPackets) {
   EXPECT_THAT(sample({erspan({"192.0.2.1", "192.0.2.2", 0x2000}, ipv4(17, udp(counting(90))))}).fragments, IsEmpty());
 }
@@ -223,6 +264,20 @@ TEST(BlindSpots, AHostThatIsSentAMirrorDoesNotVouchByItsOwnPackets) {
     Sampler(settings).sample(frames, out);
     EXPECT_EQ(out.samples.size(), 3);
     EXPECT_THAT(out.hollow_frames, ElementsAre(3s));
+  }
+}
+
+TEST(BlindSpots, ARouterThatForwardsAMirrorIsNotSentIt) {
+  const Bytes forwarded = ethernet(Ip{ipv4.dst, ipv4.src}(17, udp(counting(9))));
+  const Bytes mirrored = erspan({"10.1.9.1", "10.1.9.2"}, Ip{.dst = "10.1.0.2"}(17, udp({})));
+  const Bytes polled = ethernet(Ip{ipv4.dst, "10.1.9.2"}(17, udp(counting(9))));
+  for (const Bytes* bare : {&forwarded, &polled}) {
+    std::vector<Frame> frames(100, frame_of(*bare));
+    frames[10] = frame_of(mirrored);
+    for (Frame& frame : frames) frame.own = true;
+    Sampled out;
+    Sampler(settings_at("a")).sample(frames, out);
+    EXPECT_EQ(out.hollow_frames.size(), bare == &polled ? 89 : 1);
   }
 }
 

@@ -419,7 +419,13 @@ Found find_packet(const Frame& frame, IpPacket& out) { return Walker(out).frame(
 
 Found find_tunnelled(const IpPacket& outer, IpPacket& out) {
   if (outer.fragment == Fragment::later) return Found::not_ip;
-  return Walker(out).tunnel(outer.proto, {outer.transport, outer.held, outer.length});
+  const Found found = Walker(out).tunnel(outer.proto, {outer.transport, outer.held, outer.length});
+  // A GRE keepalive holds its own answer, which has yet to be sent.
+  const size_t address_bytes = outer.ipv6 ? sizeof(Address) : 4;
+  const bool is_keepalive = found == Found::ip && outer.proto == protocol::gre && out.proto == protocol::gre &&
+                            out.ipv6 == outer.ipv6 && std::memcmp(out.dst, outer.src, address_bytes) == 0 &&
+                            std::memcmp(out.src, outer.dst, address_bytes) == 0;
+  return is_keepalive ? Found::not_ip : found;
 }
 
 void locate_packet(const Frame& frame, IpStart& out) { Walker(out).frame(frame.link_type, Rest::of(frame)); }

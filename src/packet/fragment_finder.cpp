@@ -58,8 +58,8 @@ FragmentFrame FragmentFinder::Wrapper::carried_by(const FragmentFrame& piece, Na
   return carried;
 }
 
-FragmentFinder::Wrapper& FragmentFinder::wrapper_of(const FragmentFrame& piece) {
-  if (newer_.size() == most_wrappers || !are_within(piece.stamp, turned_at_, loss_wait_)) {
+FragmentFinder::Wrapper& FragmentFinder::wrapper_of(const FragmentFrame& piece, Nanos loss_wait) {
+  if (newer_.size() == most_wrappers || !are_within(piece.stamp, turned_at_, loss_wait)) {
     std::swap(newer_, older_);
     newer_.clear();
     turned_at_ = piece.stamp;
@@ -68,15 +68,15 @@ FragmentFinder::Wrapper& FragmentFinder::wrapper_of(const FragmentFrame& piece) 
   Wrapper& wrapper = place->second;
   if (const auto old = is_new ? older_.find(piece.datagram) : older_.end(); old != older_.end())
     wrapper = std::move(old->second);
-  if (!are_within(piece.stamp, wrapper.stamp, wrapper.has_ended ? copies_within : loss_wait_))
+  if (!are_within(piece.stamp, wrapper.stamp, wrapper.has_ended ? copies_within : loss_wait))
     wrapper = {.stamp = piece.stamp};
   return wrapper;
 }
 
-void FragmentFinder::note(const IpPacket& split, const IpPacket& innermost, const FragmentFrame& seen,
+void FragmentFinder::note(const IpPacket& split, const IpPacket& innermost, const FragmentFrame& seen, Nanos loss_wait,
                           std::vector<FragmentFrame>& out) {
   FragmentFrame piece = piece_of(split, seen);
-  Wrapper& wrapper = wrapper_of(piece);
+  Wrapper& wrapper = wrapper_of(piece, loss_wait);
   const auto add_as_it_is = [&] {
     piece.end |= wrapper.is_tunnel ? 2 : 0;
     out.push_back(piece);

@@ -24,11 +24,9 @@ namespace sojourn::packet {
 /// For one tap.
 class FragmentFinder {
  public:
-  explicit FragmentFinder(Nanos loss_wait) : loss_wait_(loss_wait) {}
-
   /// `split` is a fragment, and `innermost` is the same packet or one within it. `seen` has the stamp, the lane and the
   /// wrapping. What is appended last is of this frame.
-  void note(const IpPacket& split, const IpPacket& innermost, const FragmentFrame& seen,
+  void note(const IpPacket& split, const IpPacket& innermost, const FragmentFrame& seen, Nanos loss_wait,
             std::vector<FragmentFrame>& out);
 
  private:
@@ -44,9 +42,8 @@ class FragmentFinder {
     [[nodiscard]] FragmentFrame carried_by(const FragmentFrame& piece, Nanos now);
   };
 
-  Wrapper& wrapper_of(const FragmentFrame& piece);
+  Wrapper& wrapper_of(const FragmentFrame& piece, Nanos loss_wait);
 
-  Nanos loss_wait_;
   Nanos turned_at_{};
   // The older is dropped whole.
   boost::unordered_flat_map<uint64_t, Wrapper> newer_;

@@ -10,12 +10,6 @@ constexpr std::array<uint8_t, 4> router_protocols{88, 89, 103, 112};
 /// RIP, RIPng, LDP, HSRP and its IPv6 form, and BFD with its echo, multihop and per-link forms.
 constexpr std::array<uint16_t, 9> router_ports{520, 521, 646, 1985, 2029, 3784, 3785, 4784, 6784};
 
-/// Routers greet each other on the link that is tapped, and not on the tap's.
-bool is_greeting(const IpPacket& packet) {
-  return std::ranges::count(router_protocols, packet.proto) > 0 ||
-         (packet.proto == protocol::udp && std::ranges::count(router_ports, packet.dst_port()) > 0);
-}
-
 /// LLDP, spanning tree, LACP and their kin, and Cisco's forms of them. The switch speaks them on the tap's own port.
 bool is_for_the_bridge(const Frame& frame) {
   constexpr std::array<uint8_t, 5> reserved{0x01, 0x80, 0xc2, 0, 0};
@@ -33,9 +27,13 @@ bool is_for_the_link(const IpPacket& packet) {
 
 }  // namespace
 
+bool is_greeting(const IpPacket& packet) {
+  return std::ranges::count(router_protocols, packet.proto) > 0 ||
+         (packet.proto == protocol::udp && std::ranges::count(router_ports, packet.dst_port()) > 0);
+}
+
 bool HollowFrames::is_hollow(const Frame& frame, const IpPacket* packet) {
-  // GRE is a mirror's, with a frame that is not IP inside.
-  if (packet != nullptr && (packet->proto == protocol::gre || is_greeting(*packet))) return false;
+  if (packet != nullptr && is_greeting(*packet)) return false;
   if (frame.own || is_for_the_bridge(frame) || (packet != nullptr && is_for_the_link(*packet))) return true;
   // A cooked header keeps no destination address.
   const bool is_cooked = frame.link_type == link::cooked || frame.link_type == link::cooked2;

@@ -11,6 +11,9 @@ namespace sojourn::packet {
   return frame.own || (frame.link_type == link::ethernet && !frame.bytes.empty() && (frame.bytes[0] & 1) != 0);
 }
 
+/// Routers greet each other on the link that is tapped, and not on the tap's.
+[[nodiscard]] bool is_greeting(const IpPacket& packet);
+
 /// Give it the frames that are on no lane and in no tunnel, in order.
 class HollowFrames {
  public:

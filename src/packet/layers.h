@@ -35,6 +35,8 @@ class Layers {
   [[nodiscard]] const IpPacket& outermost() const { return packets_.front(); }
   [[nodiscard]] const IpPacket& innermost() const { return packets_[depth_]; }
   [[nodiscard]] bool is_tunnel() const { return depth_ > 0; }
+  /// Those around the innermost packet.
+  [[nodiscard]] std::span<const IpPacket> tunnels() const { return std::span(packets_).first(depth_); }
   /// What the last attempt to go further in found.
   [[nodiscard]] Found end() const { return end_; }
   /// If that is Found::unknown.

@@ -75,7 +75,7 @@ struct Sampler::State {
     const Recipe* recipe = shortcut.recipe_for<Ipv6>(start);
     if (recipe == nullptr) [[unlikely]]
       return add_tunnelled<Ipv6>(frame, start.header, start.held, row, out);
-    if (admission.blind_spots().bypasses_mirror(frame)) [[unlikely]]
+    if (admission.blind_spots().may_bypass_mirror(frame)) [[unlikely]]
       return Fate::unusual;
     const Fate fate = admission.admit_ordinary(
         plain_packet<Ipv6>(start), plain_packet<Ipv6>(start), frame,
@@ -85,7 +85,7 @@ struct Sampler::State {
     if (fate != Fate::hashed) [[unlikely]]
       return fate;
     Shortcut::set(selection, row, plain_packet<Ipv6>(start), recipe);
-    admission.blind_spots().note_bare(frame);
+    admission.blind_spots().note_lane_packet({});
     return fate;
   }
 
@@ -105,6 +105,7 @@ struct Sampler::State {
     const IpStart outer{header, held, Ipv6};
     const IpPacket tunnel = plain_packet<Ipv6>(outer);
     if (!is_plain<Ipv6>(outer) || held < tunnel.transport - header || tunnel.length > UINT16_MAX) return Fate::unusual;
+    admission.blind_spots().note_outermost(frame, tunnel);
     if (admission.blind_spots().is_anothers_mirror(frame, tunnel)) return Fate::unusual;
     IpStart start;
     locate_tunnelled(tunnel.proto, tunnel.transport, tunnel.held, tunnel.length, start);
@@ -121,12 +122,18 @@ struct Sampler::State {
       return Fate::unusual;
     const IpPacket packet = plain_packet<Ipv6>(start);
     // A packet that crosses between sites is not outside.
-    const auto on_outside = [&](Route route) { admission.note_outside(tunnel, route, frame.stamp, out); };
-    const Fate fate = admission.is_carrier(packet) ? admission.admit_ordinary(packet, packet, frame, out, on_outside)
-                                                   : admission.admit_ordinary(tunnel, packet, frame, out, on_outside);
-    admission.blind_spots().note_tunnel(frame, tunnel);
-    if (tunnel.proto == protocol::gre && fate != Fate::unusual)
-      admission.blind_spots().follow_mirror(tunnel, packet, frame.stamp, out);
+    const auto on_outside = [&](Route route) { admission.note_outside(packet, route, frame.stamp, out); };
+    const bool crosses = admission.is_carrier(packet);
+    const bool is_tunnels = !crosses && admission.gives_the_flow(tunnel);
+    const Fate fate = is_tunnels ? admission.admit_ordinary(tunnel, packet, frame, out, [](Route) {})
+                                 : admission.admit_ordinary(packet, packet, frame, out, on_outside);
+    if (fate == Fate::unusual) return fate;
+    if (!crosses && !is_tunnels) admission.note_wrapping(tunnel, frame.stamp, out);
+    BlindSpots& blind_spots = admission.blind_spots();
+    const bool is_mirrored =
+        (tunnel.proto == protocol::gre && blind_spots.follow_mirror(tunnel, packet, frame.stamp, out)) ||
+        is_mirror_protocol(tunnel);
+    if (fate == Fate::hashed) blind_spots.note_lane_packet({is_mirrored, blind_spots.is_mirror_between_sites(tunnel)});
     if (fate == Fate::hashed) [[likely]]
       Shortcut::set(selection, row, plain_packet<Ipv6>(start), recipe);
     return fate;
@@ -252,6 +259,8 @@ void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
   }
   state_->admission.blind_spots().begin_chunk({});
 }
+
+void Sampler::go_on_from(const Sampler& earlier) { state_->admission.go_on_from(earlier.state_->admission); }
 
 void Sampler::sum_up(Nanos stamp, Sampled& out) { state_->admission.census().sum_up(stamp, out); }
 void Sampler::sum_up_places(Nanos stamp, std::vector<PlaceFrames>& out) {

@@ -133,6 +133,10 @@ class Sampler {
   Sampler& operator=(Sampler&&) noexcept;
   ~Sampler();
 
+  /// Shares what `earlier`, which read the same tap under other settings, knows of its mirrors and fragments. One
+  /// thread at a time may then use the two.
+  void go_on_from(const Sampler& earlier);
+
   /// Appends to `out`.
   void sample(std::span<const Frame> frames, Sampled& out);
   /// Appends the counts of the busy directions since the last call, under this stamp.

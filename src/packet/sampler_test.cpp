@@ -62,12 +62,20 @@ TEST(Sampler, OutsideTrafficLeavesItsEndInASite) {
   const Outcome outcome =
       run(settings_at("b"),
           {Ip{.src = "203.0.113.1"}(17, datagram), Ip{.dst = "8.8.8.8"}(17, datagram),
-           Ip{"203.0.113.1", "203.0.113.2"}(50, counting(20)), Ip{"203.0.113.1", "203.0.113.2"}(17, datagram),
+           Ip{"203.0.113.1", "203.0.113.2"}(50, counting(20)), Ip{"203.0.113.1", "203.0.113.2"}(17, udp({}, 443)),
            Ip{.dst = "239.1.1.1"}(17, datagram), Ip{"10.2.0.1", "8.8.8.8"}(17, datagram), ipv4(17, datagram)});
   std::vector<uint32_t> ends;
   std::ranges::transform(outcome.outside_frames, std::back_inserter(ends), &OutsideFrame::end);
   const FlowKey flow = outcome.samples.at(0).flow;
   EXPECT_EQ(ends, (std::vector{end_of(flow, Side::destination), end_of(flow, Side::source), hidden_end}));
+}
+
+TEST(Sampler, UdpBetweenOutsideAddressesMayBeATunnelUnlessItsPortIsKnown) {
+  const Ip outside{"203.0.113.1", "203.0.113.2"};
+  const Outcome outcome =
+      run(settings_at("b"), {outside(17, udp({}, 12346)), outside(17, udp({}, 3784)), outside(6, tcp({}))});
+  ASSERT_EQ(outcome.outside_frames.size(), 1);
+  EXPECT_EQ(outcome.outside_frames[0].end, hidden_end);
 }
 
 TEST(Sampler, AnswersFromTheInternetAreToldFromVisitsToAServer) {

@@ -27,13 +27,30 @@ def analyze(*arguments):
 @pytest.mark.parametrize(
     "far",
     "far.pcap sliced.pcap time-tag-inbound.pcap pseudowire.pcap unread-interface.pcapng picoseconds.pcapng "
-    "arista-header.pcap tzsp.pcap modified-header.pcap erf.pcap third-host-far.pcap port-6635-far.pcap".split(),
+    "arista-header.pcap modified-header.pcap erf.pcap third-host-far.pcap port-6635-far.pcap".split(),
 )
 def test_every_form_of_one_capture_gives_its_counts(far):
     near = far.replace("far", "near") if "far" in far else "near.pcap"
     counts, _, warnings = analyze(CAPTURES / near, CAPTURES / far, "--clock-error-us", 5)
     assert counts == (60, 57, 3, 0)
     assert "cut short" in warnings if far == "sliced.pcap" else not warnings
+
+
+def test_tzsp_gives_the_same_counts_while_the_mirror_itself_shows_life(tmp_path):
+    """The file's ARP is unwrapped, so it would go on after the mirror had died."""
+    data, at = (CAPTURES / "tzsp.pcap").read_bytes(), 24
+    mirrored = data[:at]
+    while at < len(data):
+        size = struct.unpack_from("<I", data, at + 8)[0]
+        frame = data[at + 16 : at + 16 + size]
+        if frame[12:14] == b"\x08\x06":
+            frame = ethernet(carried(("203.0.113.1", "203.0.113.9"), 17, b"\1\0\0\1\1" + frame, 37008))
+        mirrored += data[at : at + 8] + struct.pack("<2I", len(frame), len(frame)) + frame
+        at += 16 + size
+    (tmp_path / "far.pcap").write_bytes(mirrored)
+    near, declared = CAPTURES / "near.pcap", ("--clock-error-us", 5)
+    assert analyze(near, tmp_path / "far.pcap", *declared) == ((60, 57, 3, 0), set(), "")
+    assert analyze(near, CAPTURES / "tzsp.pcap", *declared) == ((60, 57, 1, 2), {"tap_silent"}, "")
 
 
 def test_what_a_mirror_drops_is_not_lost():

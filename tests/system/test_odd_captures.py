@@ -4,7 +4,7 @@ import json
 from dataclasses import replace
 
 import pytest
-from frames import Packet, ethernet, fragments, ip, plain
+from frames import ARP, TUNNELS, Packet, carried, ethernet, fragments, ip, plain
 from harness import sojourn
 from players import analyze
 from taps import MS, S, T0, US, World
@@ -100,6 +100,149 @@ def test_a_frame_stamped_far_from_its_neighbours_is_neither_timed_nor_lost(tmp_p
     assert all(abs(delay[end] - 20_000) <= delay["error_bound"] + 1 for delay in delays for end in ("min", "max"))
     assert sum(delay["count"] for delay in delays if delay) > 11_000
     assert (totals(rows)["lost"], totals(rows, src="b")["lost"]) == (12, 0)
+
+
+def wrapped(kind, ends, wire=lambda packet: [ip(packet)]):
+    """A tap's `wire`, for packets that reach it in a tunnel."""
+    return lambda packet: [ethernet(TUNNELS[kind](datagram, ends)) for datagram in wire(packet)]
+
+
+ACROSS = ("10.1.255.1", "10.2.255.1")
+
+
+@pytest.mark.parametrize("ping_at", [-500 * MS, 3 * S])
+def test_a_bare_ping_does_not_shut_the_mirror_that_feeds_a_tap(tmp_path, ping_at):
+    world = World({"a": "h1", "b": "h1"})
+    world.taps["b-h1"].wire = wrapped("erspan 2", ACROSS)
+    steady(world, lose=lambda n: n % 50 == 25)
+    ping = plain(world.packet("a", "b", proto=1))
+    world.taps["a-h1"].hear(T0 + ping_at, ping)
+    world.taps["b-h1"].hear(T0 + ping_at + 20 * MS, ping)
+    for tap in world.taps.values():
+        arp = [(time, frame) for time, frame in tap.frames if frame == ARP]
+        tap.frames += [
+            (time, ethernet(carried(("10.2.255.1", "10.2.255.2"), 47, b"\0\0\x88\xbe" + ARP))) for time, _ in arp
+        ]
+    assert totals(analyze(world, tmp_path)) == {"sent": 1001, "lost": 20, "unknown": 0}
+
+
+@pytest.mark.parametrize(
+    "wan, feed, copied", [("gre", None, "a"), ("gre", None, "b"), (None, "erspan 2", "b"), ("vxlan", "erspan 3", "c")]
+)
+def test_every_tap_takes_anothers_mirror_between_sites_for_a_flow(tmp_path, wan, feed, copied):
+    """The hand-offs may see it within the WAN's tunnel, and b's taps within the mirror that feeds them."""
+    world = World({"a": "e1 h1", "b": "e1 h1", "c": "h1"})
+
+    def wire_of(tap):
+        def wire(packet):
+            datagram = ip(packet)
+            if wan and tap.position == "handoff":
+                datagram = TUNNELS[wan](datagram, ("192.0.2.1", "192.0.2.2"))
+            if feed and tap.site == "b":
+                datagram = TUNNELS[feed](datagram, ("10.2.254.1", "10.2.254.2"))
+            return [ethernet(datagram)]
+
+        return wire
+
+    for tap in world.taps.values():
+        tap.wire = wire_of(tap)
+    for n in range(1400):
+        time = T0 + n * 10 * MS
+        packets = {"a": world.packet("a", "b"), "b": world.packet("b", "a"), "c": world.packet("a", "c")}
+        world.send(time, "a", "b", packets["a"], reach=2 if n % 50 == 25 and n < 1000 else 4)
+        world.send(time, "b", "a", packets["b"])
+        copy = Packet(*ACROSS, 47, payload=b"\0\0\x88\xbe" + ethernet(ip(packets[copied])), ip_id=n)
+        world.send(time + 2 * MS, "a", "b", copy)
+    world.chatter(T0 - S, T0 + 15 * S)
+    rows = analyze(world, tmp_path)
+    for segment in "wan", "end_to_end":
+        assert totals(rows, segment) == {"sent": 2800, "lost": 20, "unknown": 0}
+        assert totals(rows, segment, "b") == {"sent": 1400, "lost": 0, "unknown": 0}
+
+
+def test_a_mirror_to_a_site_that_gets_nothing_else_is_delivered(tmp_path):
+    world = World({"a": "h1", "b": "h1", "c": "h1"})
+    for n in range(500):
+        packet = world.packet("a", "c")
+        world.send(T0 + n * 10 * MS, "a", "c", packet)
+        world.send(T0 + n * 10 * MS + MS, "a", "b", Packet(*ACROSS, 47, payload=b"\0\0\x88\xbe" + plain(packet)[0]))
+    world.chatter(T0 - S, T0 + 9 * S)
+    assert totals(analyze(world, tmp_path)) == {"sent": 1000, "lost": 0, "unknown": 0}
+
+
+def beside(world, disguise, one_way):
+    """Plain traffic that loses 2% in the WAN, and a subnet's flows that some taps see as `disguise(tap, packet)`."""
+    rate = 3 if world.one_in > 1 else 1
+    for n in range(1600 * rate):
+        time = T0 + n * 10 * MS // rate
+        lose = n % 50 == 25 and time < T0 + 12 * S
+        world.send(time, "a", "b", world.packet("a", "b", src_port=7000 + n % 5), reach=2 if lose else 4)
+        world.send(time, "b", "a", world.packet("b", "a", src_port=7000 + n % 5))
+        forth = replace(world.packet("a", "b", src_port=40_000 + n % 3, dst_port=514), src="10.1.8.1", dst="10.2.8.1")
+        back = replace(forth, src=forth.dst, dst=forth.src, src_port=514, dst_port=forth.src_port)
+        way = list(zip(("a-e1", "a-h1", "b-h1", "b-e1"), (0, 50 * US, 20 * MS, 20 * MS + 50 * US)))
+        for packet, names in [(forth, way)] + [(back, zip([name for name, _ in way[::-1]], [at for _, at in way]))] * (
+            not one_way
+        ):
+            for name, later in names:
+                world.taps[name].hear(time + MS // 2 + later, world.taps[name].wire(disguise(name, packet)))
+
+
+def into_ipsec(tap, packet):
+    ends = ACROSS if packet.dst_port == 514 else ACROSS[::-1]
+    return Packet(*ends, 50, payload=b"ESP!" + ip(packet)[::-1]) if "-h" in tap else packet
+
+
+def into_sd_wan(tap, packet):
+    wrapping = Packet("198.51.100.1", "198.51.100.2", src_port=12346, dst_port=12346, payload=ip(packet)[::-1])
+    return packet if tap == "a-e1" else wrapping
+
+
+def browsing_through_ipsec(tap, packet):
+    internet = {"dst" if packet.dst_port == 514 else "src": "203.0.113.5"}
+    return into_ipsec(tap, packet) if "-h" in tap else replace(packet, **internet)
+
+
+DISGUISES = {
+    "ipsec that carries browsing": (browsing_through_ipsec, False, None),
+    "an sd-wan between public addresses": (into_sd_wan, True, None),
+    "ipsec for a whole subnet": (into_ipsec, False, None),
+    "a source of the far site": (lambda tap, one: replace(one, src="10.2.98.1") if tap == "b-e1" else one, True, None),
+    "a public nat, behind erspan": (
+        lambda tap, one: one if tap == "a-e1" else replace(one, src="198.51.100.9"),
+        True,
+        "erspan 2",
+    ),
+    "a public nat, behind vxlan": (
+        lambda tap, one: one if tap == "a-e1" else replace(one, src="198.51.100.9"),
+        True,
+        "vxlan",
+    ),
+}
+
+
+@pytest.mark.parametrize("one_in", [1, 16])
+@pytest.mark.parametrize("name", DISGUISES)
+def test_disguised_flows_are_not_lost_and_hide_no_loss_of_others(tmp_path, name, one_in):
+    disguise, one_way, mirror = DISGUISES[name]
+    world = World({"a": "e1 h1", "b": "e1 h1"}, one_in)
+    for tap in world.taps.values() if mirror else ():
+        tap.wire = wrapped(mirror, (world.host(tap.site, number=900), world.host(tap.site, number=901)))
+    beside(world, disguise, one_way)
+    rows = [row for row in analyze(world, tmp_path) if row["flow"] and row["time"] < T0 // S + 13]
+    plain_rows = [row for row in rows if row["flow"]["dst_port"] == 9000]
+    assert [row for row in rows if row["lost"] and row not in plain_rows] == []
+    assert sum(row["unknown"] for row in plain_rows) == 0
+    assert sum(row["lost"] for row in plain_rows if row["segment"] == "end_to_end") >= (24 if one_in == 1 else 1)
+
+
+def test_a_servers_local_visitors_hide_no_outage(tmp_path):
+    world = World({"a": "e1 h1", "b": "e1 h1"})
+    steady(world, 30, lose=lambda n: n >= 300, sources="a")
+    for n in range(3400):
+        visit = replace(world.packet("b", "b", src_port=40_000), src=world.host("b", number=77))
+        world.taps["b-e1"].hear(T0 + n * 10 * MS, plain(visit))
+    assert totals(analyze(world, tmp_path), "end_to_end") == {"sent": 3000, "lost": 2700, "unknown": 0}
 
 
 def bare(world, folder, names=("a-h1", "b-h1")):

@@ -31,7 +31,9 @@ void Samplers::schedule(const packet::SamplerSettings& settings, size_t wire_bud
 
 packet::Sampler Samplers::sampler_for(packet::SamplerSettings settings) const {
   settings.hashed_transport_bytes = std::min(settings.hashed_transport_bytes, most_transport_bytes_);
-  return packet::Sampler(settings);
+  packet::Sampler sampler(settings);
+  sampler.go_on_from(regimes_.front().sampler);
+  return sampler;
 }
 
 void Samplers::shorten_hashes(uint16_t transport_bytes) {

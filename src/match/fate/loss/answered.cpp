@@ -83,7 +83,10 @@ MovedSources::MovedSources(const Ledger& back) {
     subnet_by_asker.emplace(end_of(one.account->flow, packet::Side::source), by_destination_subnet(*one.account));
   }
   // Packets to a NAT's address go missing as well, but they come out again, translated.
+  // So do those that go into a tunnel, whose packets do not say which subnet they are for.
+  size_t tunnelled = 0;
   for (const Loose& one : back.strangers()) {
+    tunnelled += one.account->is_tunnel && one.hidden_by == nullptr ? 1 : 0;
     const auto subnet = subnet_by_asker.find(end_of(one.account->flow, packet::Side::source));
     if (subnet != subnet_by_asker.end() && one.hidden_by == nullptr) ++subnets.at(subnet->second).translated;
   }
@@ -91,7 +94,7 @@ MovedSources::MovedSources(const Ledger& back) {
     // In an outage nothing comes out.
     const auto overtaken =
         static_cast<size_t>(std::ranges::lower_bound(subnet.missing, back.last_match()) - subnet.missing.begin());
-    if (overtaken > like_numbers * subnet.translated + 1) since_.emplace(key, subnet.last_match);
+    if (overtaken > like_numbers * (subnet.translated + tunnelled) + 1) since_.emplace(key, subnet.last_match);
   }
   for (const Account& one : back.accounts()) {
     const auto since = may_ask(one) ? since_.find(by_destination_subnet(one)) : since_.end();
@@ -126,6 +129,35 @@ void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, st
     // A lone stranger that came first may be a slow question, and this packet the answer to it.
     const Reason reason = host.strangers.size() == 1 && last <= sent ? Reason::inconclusive : Reason::address_moved;
     if (has_left || has_not_come) packet.give_up(reason, window.route.stages[window.to]);
+  }
+}
+
+void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets) {
+  const Route& route = window.route;
+  const auto is_suspect = [&](const Packet& packet) {
+    return packet.fate == Fate::missing && packet::is_tunnel(route.track->flow(packet.group->flow));
+  };
+  if (window.to != stage_count - 1 || std::ranges::none_of(packets, is_suspect) || !window.require(window.to - 1))
+    return;
+  const auto tunnels_at = [&](const Track& track, Stage stage) {
+    boost::unordered_flat_set<std::pair<Address, Address>> ends;
+    for (const Block& block : track.blocks(stage, window.slots)) {
+      for_each_group(block.groups, [&](const Group& group) {
+        const FlowKey& flow = track.flow(group.flow);
+        if (packet::is_tunnel(flow)) ends.emplace(flow.src, flow.dst);
+      });
+    }
+    return ends;
+  };
+  const auto leaving = tunnels_at(*route.reverse, opposite(window.to));
+  const auto coming_back = tunnels_at(*route.reverse, opposite(window.from));
+  for (Packet& packet : packets) {
+    if (!is_suspect(packet)) continue;
+    const Account& tunnel = forth().account_of(packet.group->flow);
+    const std::pair back(tunnel.flow.dst, tunnel.flow.src);
+    const bool has_arrived = !packet.group->within(window.to - 1, window.slots).empty();
+    if (tunnel.trail.matched.empty() && !leaving.contains(back) && (has_arrived || coming_back.contains(back)))
+      packet.give_up(Reason::inconclusive, route.stages[window.to]);
   }
 }
 

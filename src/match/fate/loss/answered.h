@@ -26,7 +26,13 @@ class MovedSources {
 /// Makes unknown the missing packets to hosts that answer although nothing to or from them matches any longer, or yet.
 void excuse_answered(const Window& window, Ledger& forth, const Ledger& back, std::span<Packet> packets);
 
-/// The same over the last 13 s. Sampling may pass over all that a quiet host answers in one window.
+/// A tunnel may end before the far stage, and what comes out of it be on no lane. Makes unknown the missing packets of
+/// one that this stage sees in neither direction, though they reached its site or the tunnel's other direction comes
+/// back.
+void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth, std::span<Packet> packets);
+
+/// The same as excuse_answered() over the last 13 s. Sampling may pass over all that a quiet host answers in one
+/// window.
 void excuse_answered_earlier(Window& window, const std::function<Ledger&()>& forth,
                              const std::function<Ledger&()>& back, std::span<Packet> packets);
 

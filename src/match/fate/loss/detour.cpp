@@ -207,8 +207,8 @@ class Inquiry {
 
 }  // namespace
 
-void excuse_detoured(const Window& window, std::span<Packet> packets) {
-  const Outside outside(window, window.to);
+void excuse_detoured(Window& window, std::span<Packet> packets) {
+  const Outside outside = Outside::at_far_stage(window);
   if (outside.nodes() == 0) return;
   const Level encrypted(window.slots, {}, [&](SlotRange slots) { return outside.encrypted(slots); });
   const Level all(window.slots, {}, [&](SlotRange slots) { return outside.all(slots); });

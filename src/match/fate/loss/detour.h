@@ -7,6 +7,6 @@
 namespace sojourn::match {
 
 /// Makes unknown the missing packets that left during such a surge.
-void excuse_detoured(const Window& window, std::span<Packet> packets);
+void excuse_detoured(Window& window, std::span<Packet> packets);
 
 }  // namespace sojourn::match

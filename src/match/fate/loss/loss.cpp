@@ -41,6 +41,38 @@ std::vector<Blindness> other_settings(const Window& window, uint64_t fingerprint
   return spans;
 }
 
+/// From 0.6.0 on, hop samples name their flows.
+bool is_of_earlier_release(const Held& held) {
+  const auto& samples = held.header->hop_samples;
+  return !samples.empty() && std::ranges::none_of(samples, &batch::HopSample::flow);
+}
+
+/// Probes of earlier releases open every mirror. One that runs between the sites is then a flow at some probes, and
+/// copies of other packets at the rest. Returns the earlier probes, if so.
+NodeSet probes_that_open_a_mirror(const Window& window) {
+  const Route& route = window.route;
+  const auto is_earlier = [&](Node node, SlotRange slots) {
+    return std::ranges::any_of(route.taps[node].holdings->batches(slots), is_of_earlier_release);
+  };
+  NodeSet earlier = 0;
+  for_each_node(route.stages[window.from] | route.stages[window.to],
+                [&](Node node) { earlier |= is_earlier(node, window.slots) ? only(node) : 0; });
+  const auto lists_a_mirror = [&](const Track& track, Stage stage) {
+    const auto may_be_mirror = [&](const Group* group) {
+      const FlowKey& flow = track.flow(group->flow);
+      return flow.proto == packet::protocol::gre || (flow.proto == udp && flow.dst_port == packet::port::tzsp);
+    };
+    return std::ranges::any_of(track.blocks(stage, window.slots), [&](const Block& block) {
+      return !is_earlier(block.node, {block.slot, block.slot + 1}) && std::ranges::any_of(block.groups, may_be_mirror);
+    });
+  };
+  for (const Stage stage : {window.from, window.to}) {
+    if (earlier != 0 && (lists_a_mirror(*route.track, stage) || lists_a_mirror(*route.reverse, opposite(stage))))
+      return earlier;
+  }
+  return 0;
+}
+
 /// The far probes that merge TCP segments, by their own word or because they see larger ones than the near stage.
 /// Offload is a setting, so it is taken to last for the whole window.
 NodeSet merging_probes(const Window& window, std::span<const Blindness> blind) {
@@ -146,6 +178,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   excuse_unproven(window, forward, packets);
   excuse_gone_outside(window, forward, packets);
   excuse_detoured(window, packets);
+  excuse_ended_tunnels(window, forward, packets);
   if (!suspects.any()) return;
   // A tap that is only suspected comes last, since the same strangers may show that a host has moved.
   std::vector<Blindness> suspected;
@@ -192,7 +225,9 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   discount_shared_silences(window, agreement, blind);
   suspects.excuse(std::move(blind));
   suspects.excuse_other_settings();
+  const NodeSet opening = probes_that_open_a_mirror(window);
   suspects.for_each([&](Packet& packet) {
+    if (opening != 0) packet.give_up(Reason::settings_differ, opening);
     if (merging != 0 && window.route.track->flow(packet.group->flow).proto == tcp)
       packet.give_up(Reason::offload, merging);
     if (merging_datagrams != 0 && window.route.track->flow(packet.group->flow).proto == udp)

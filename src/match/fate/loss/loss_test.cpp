@@ -34,6 +34,25 @@ TEST(Loss, ASilenceThatBothEndsShareExcusesOnlyThePacketsDueInIt) {
   }
 }
 
+TEST(Loss, IsUnknownWhereOnlyAnEarlierReleaseMayHaveOpenedAMirror) {
+  for (const bool is_earlier : {false, true}) {
+    for (const uint8_t proto : {47, 17}) {
+      Lab lab;
+      lab.add_background();
+      lab.see("ah", 3s, {1});
+      lab.tamper("ah", [=](batch::Batch& batch) {
+        edit_slices(batch, [=](batch::Slice& slice) {
+          for (batch::FlowRun& run : slice.runs) run.flow.proto = run.flow.src_port == 9 ? run.flow.proto : proto;
+        });
+      });
+      lab.tamper("bh", [=](batch::Batch& batch) {
+        for (batch::HopSample& sample : batch.header.hop_samples) sample.flow = is_earlier ? 0 : sample.flow;
+      });
+      EXPECT_EQ(lab.flow().counts, is_earlier && proto == 47 ? Counts{.unknown = 1} : Counts{.lost = 1});
+    }
+  }
+}
+
 TEST(Loss, NeedsEveryProbeOfTheFarStage) {
   Lab lab({"ah", "bh", "bh2"});
   lab.see("ah", 0s, {1});

@@ -340,7 +340,7 @@ bool may_answer_the_outside(const Window& window, Stage stage, std::span<const L
 }
 
 void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
-  const Outside outside(window, window.to);
+  const Outside outside = Outside::at_far_stage(window);
   const auto is_suspect = [&](const Packet& packet) {
     if (packet.fate != Fate::missing) return false;
     const SlotRange since{slot_holding(packet.sent->at() - window.slack), window.slots.end};

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "match/fate/loss/suspects.h"
+#include "packet/local_end.h"
 
 namespace sojourn::match {
 namespace {
@@ -27,10 +28,20 @@ uint64_t frames_with(const batch::OutsideTraffic& traffic, uint32_t end, bool is
   return named->frames;
 }
 
-uint64_t frames_of(const batch::OutsideTraffic& traffic) {
+/// Leaves out the named ends below `least`.
+uint64_t frames_of(const batch::OutsideTraffic& traffic, uint32_t least = 0) {
   uint64_t frames = traffic.unnamed_frames;
-  for (const batch::OutsideTraffic::End end : traffic.ends) frames += end.frames;
+  for (const batch::OutsideTraffic::End end : traffic.ends) frames += end.hash >= least ? end.frames : 0;
   return frames;
+}
+
+/// Local traffic can be a lane's only where that has reached the far site, so it never explains an outage.
+bool may_be_local(Window& window) {
+  const Stage stage = window.to;
+  const Track& track = *window.route.track;
+  if (stage < 2 || (stage == 2 && window.route.stages[3] != 0)) return false;
+  const SlotRange due{window.own_slots.begin, std::min(window.own_slots.end + 2, window.slots.end)};
+  return records_in(track.blocks(stage, due)) > 0 || (window.require(2) && records_in(track.blocks(2, due)) > 0);
 }
 
 }  // namespace
@@ -60,6 +71,12 @@ Outside::Outside(const Window& window, Stage stage, SlotRange slots)
   });
 }
 
+Outside Outside::at_far_stage(Window& window) {
+  Outside outside(window, window.to);
+  outside.counts_local_ = outside.nodes_ != 0 && may_be_local(window);
+  return outside;
+}
+
 Heard Outside::gather(SlotRange slots, auto frames_in) const {
   Heard heard;
   std::array<uint64_t, slots_per_second> last{};
@@ -83,7 +100,8 @@ Heard Outside::at(const Ends& ends, SlotRange slots) const {
   return gather(slots, [&](const batch::Header& header, bool& is_named) {
     return frames_with(header.outside, ends.server, ends.is_tag, is_named) +
            (ends.is_tag ? 0 : frames_with(header.outside, ends.client, false, is_named)) +
-           (ends.may_answer ? frames_with(header.outside_answers, ends.server, ends.is_tag, is_named) : 0);
+           (ends.may_answer ? frames_with(header.outside_answers, ends.server, ends.is_tag, is_named) : 0) +
+           (counts_local_ ? frames_with(header.outside_answers, packet::local_end(ends.server), false, is_named) : 0);
   });
 }
 
@@ -95,7 +113,7 @@ Heard Outside::encrypted(SlotRange slots) const {
 
 Heard Outside::all(SlotRange slots) const {
   return gather(slots, [](const batch::Header& header, bool& /*is_named*/) {
-    return frames_of(header.outside) + frames_of(header.outside_answers);
+    return frames_of(header.outside) + frames_of(header.outside_answers, packet::last_local_end + 1);
   });
 }
 

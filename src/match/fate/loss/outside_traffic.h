@@ -38,6 +38,9 @@ class Outside {
   Outside(const Window& window, Stage stage, SlotRange slots);
   Outside(const Window& window, Stage stage) : Outside(window, stage, window.slots) {}
 
+  /// Its at() also counts local frames to the server, where those may be the lane's (packet/local_end.h).
+  [[nodiscard]] static Outside at_far_stage(Window& window);
+
   [[nodiscard]] Heard at(const Ends& ends, SlotRange slots) const;
   [[nodiscard]] Heard encrypted(SlotRange slots) const;
   [[nodiscard]] Heard all(SlotRange slots) const;
@@ -51,6 +54,7 @@ class Outside {
   SlotRange range_;
   boost::container::small_vector<boost::container::small_vector<std::pair<Node, const batch::Header*>, 2>, 32> slots_;
   NodeSet nodes_ = 0;
+  bool counts_local_ = false;
   mutable boost::unordered_flat_map<std::tuple<Slot, Slot, bool, bool>, double> chances_;
 };
 

@@ -1,0 +1,15 @@
+# rematch-3: Taps disagreed on whether to open a mirror between sites
+
+State: fixed.
+
+Found by a model tester. Hand-offs that see the WAN's GRE opened someone else's ERSPAN, and edges did not, so its packets were lost or real loss was hidden.
+
+**Cause.** Only a packet in no tunnel at all showed that a tap is on the path.
+
+**Fix.** The mirror is shut, at any depth, unless nearly all of the tap's lanes' packets come in it ([rematch-2](rematch-2.md)). With none in it, it is shut.
+
+**Why not by the packet alone.** A feed from the site's switch to a probe listed elsewhere has the same bytes as a mirror that passes, and earlier releases document such feeds.
+
+**Left.** A tap whose only traffic is someone else's mirror of its own lanes, as a standby's may be, takes that for its feed.
+
+**Test.** `test_every_tap_takes_anothers_mirror_between_sites_for_a_flow`.
