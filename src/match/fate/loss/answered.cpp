@@ -155,7 +155,9 @@ void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth,
     if (!is_suspect(packet)) continue;
     const Account& tunnel = forth().account_of(packet.group->flow);
     const std::pair back(tunnel.flow.dst, tunnel.flow.src);
-    const bool has_arrived = !packet.group->within(window.to - 1, window.slots).empty();
+    // Ordinary loss takes the odd packet of a quiet tunnel.
+    const bool has_arrived =
+        tunnel.trail.missing >= more_than_strays && !packet.group->within(window.to - 1, window.slots).empty();
     if (tunnel.trail.matched.empty() && !leaving.contains(back) && (has_arrived || coming_back.contains(back)))
       packet.give_up(Reason::inconclusive, route.stages[window.to]);
   }
