@@ -10,8 +10,8 @@ Found by a model tester, who read the cause in the code of 0.5.0.
   In 1 of 2 further runs, in which the first etcd had seen elections, no collector could use etcd at all and `recover` failed.
 - **Cause:** no `--initial-cluster-token` is given (`src/etcd/membership.cpp:155`), so the new etcd has the old one's cluster and member ids, and two different logs meet.
 
-**Fix.** The founders agree on a random token in the roll call, so etcd itself turns the old member away. A founder that comes late takes the ids from the running
-cluster. A member whose seat has another id, by the word of a majority, moves its folder aside and joins as a learner. It checks at its start, and every 5 s after.
+**Fix.** The founders agree on a random token in the roll call, so etcd itself turns the old member away. A founder that comes late reads the token from a running
+founder's command line, or else joins as a learner. At first it took the ids from the cluster, with `--initial-cluster-state=existing`. With five members that hung 2 foundings in 15, with two late ones listening and never answering. A member whose seat has another id, by the word of a majority, moves its folder aside and joins as a learner. It checks at its start, and every 5 s after.
 **Cost.** A start can take 0.7 s longer for each member that does not answer, and each member sends etcd one empty transaction every 5 s.
 
-**Test.** `test_a_member_from_before_a_rebuild_gives_up_its_contents`.
+**Tests.** `test_a_member_from_before_a_rebuild_gives_up_its_contents`, `test_two_of_five_founders_may_come_late_together`.

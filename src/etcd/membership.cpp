@@ -16,6 +16,8 @@ namespace {
 
 namespace json = boost::json;
 
+const std::string token_option = "--initial-cluster-token=";
+
 struct Seat {
   std::string id;
   std::string name;
@@ -89,12 +91,15 @@ class Roster {
     return highest;
   }
 
-  /// A member that joins gives up unless the cluster has settled on a version, as it does soon after its founding.
-  [[nodiscard]] Result<json::value> settled_version() const {
+  /// The option that gave the running cluster its token, from a founder that has not been restarted since.
+  [[nodiscard]] Result<json::value> founding_option() const {
     return ask_any([&](const Endpoint& member) -> Result<json::value> {
-      auto versions = get(member, "/version");
-      if (versions && text_field(*versions, "etcdcluster") == "not_decided") return fail("it has only just started");
-      return versions;
+      SOJOURN_TRY(ask(member, "kv/txn", through_the_log({}), true));
+      const json::value variables = get(member, "/debug/vars").value_or(json::value());
+      for (const json::value& word : list_field(variables, "cmdline")) {
+        if (word.is_string() && word.get_string().starts_with(token_option)) return word;
+      }
+      return fail("no member knows the token");
     });
   }
 
@@ -182,11 +187,10 @@ Result<std::vector<std::string>> join(const Roster& roster, const std::string& n
   SOJOURN_TRY(keep_trying([&]() -> Result<> {
     SOJOURN_TRY(
         roster.change("remove", [&](const Seat& seat) { return seat.name == name || seat.peer_url == peer_url; }));
-    const auto others = roster.seats();
-    SOJOURN_TRY(others);
-    SOJOURN_TRY(roster.call("add", {{"peerURLs", json::array{peer_url}}, {"isLearner", true}}));
-    cluster = {name + "=" + peer_url};
-    for (const Seat& seat : *others) cluster.push_back(seat.name + "=" + seat.peer_url);
+    const auto added = roster.call("add", {{"peerURLs", json::array{peer_url}}, {"isLearner", true}});
+    SOJOURN_TRY(added);
+    for (const Seat& seat : seats_in(*added))
+      cluster.push_back((seat.peer_url == peer_url ? name : seat.name) + "=" + seat.peer_url);
     return {};
   }));
   return cluster;
@@ -235,24 +239,23 @@ Result<std::vector<std::string>> first_options(const MemberSettings& settings, c
                                     io::credentials_of(settings.secrets, {Role::etcd, settings.name}),
                                     [&] { return roster.call("list", {}).has_value(); });
   SOJOURN_TRY(token);
-  if (const std::optional<std::string>& agreed = *token) return options_with("--initial-cluster-token=" + *agreed);
+  if (const std::optional<std::string>& agreed = *token) return options_with(token_option + *agreed);
 
-  SOJOURN_TRY(keep_trying([&] { return roster.settled_version(); }).map_error(cannot_join));
   const auto seats = keep_trying([&] { return roster.seats(); }).map_error(cannot_join);
   SOJOURN_TRY(seats);
   const std::string peer_url = url_of(peer_address(address));
   const auto is_founder_yet_to_run = [&](const Seat& seat) {
     return seat.peer_url == peer_url && !seat.has_run && !seat.learner;
   };
+  // It must start as the others did: two members that take their ids from a running cluster at once wait for each
+  // other.
   if (std::ranges::any_of(*seats, is_founder_yet_to_run)) {
-    cluster.clear();
-    for (const Seat& seat : *seats) cluster.push_back(seat.name + "=" + seat.peer_url);
-  } else {
-    spdlog::info("{} has no data, so it joins the running etcd cluster as a learner", settings.name);
-    auto joined = join(roster, settings.name, peer_url).map_error(cannot_join);
-    SOJOURN_TRY(joined);
-    cluster = std::move(*joined);
+    if (const auto option = roster.founding_option()) return options_with(std::string(option->as_string()));
   }
+  spdlog::info("{} has no data, so it joins the running etcd cluster as a learner", settings.name);
+  auto joined = join(roster, settings.name, peer_url).map_error(cannot_join);
+  SOJOURN_TRY(joined);
+  cluster = std::move(*joined);
   return options_with("--initial-cluster-state=existing");
 }
 

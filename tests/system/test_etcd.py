@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from etcd_gateway import ask, calls_of, voters
-from harness import wait_for
+from harness import SOJOURN, sojourn, wait_for
 from known_traffic import NETWORK
 
 ENTRY = {"key": base64.b64encode(b"test").decode()}
@@ -223,3 +223,28 @@ def test_a_member_whose_log_files_are_gone_rejoins(start_cluster):
     cluster.run("e3")
     wait_for(lambda: voters(cluster).get("e3", before["e3"]) != before["e3"])
     wait_for(lambda: has_entry(cluster, "e3"))
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_two_of_five_founders_may_come_late_together(start_cluster, restarted):
+    cluster = start_cluster(NETWORK)
+    cluster.stop_and_keep_ports()
+    ports = sorted(marker.getsockname()[1] for marker in cluster.markers)[::2]
+    addresses = {f"e{number}": f"127.0.0.1:{ports[number]}" for number in range(1, 6)}
+    listed = [f"{name}={address}" for name, address in addresses.items()]
+    secrets = ["--secrets", cluster.dir / "secrets"]
+    sojourn("certs", "--config", cluster.config, *secrets, *(f"--etcd={member}" for member in listed))
+    command = [SOJOURN, "etcd", *secrets, *(f"--member={member}" for member in listed)]
+    cluster.etcd = [
+        {"name": name, "address": address, "command": [*command, "--name", name, "--data-dir", cluster.dir / name]}
+        for name, address in addresses.items()
+    ]
+    founders = {name: cluster.run(name) for name in ("e1", "e2", "e3")}
+    wait_for(lambda: ask(cluster, "e1", "kv/put", ENTRY))
+    for name, process in founders.items() if restarted else []:
+        process.kill()
+        process.wait()
+        cluster.run(name)
+    cluster.run("e4")
+    cluster.run("e5")
+    wait_for(lambda: has_entry(cluster, "e4") and has_entry(cluster, "e5"))
