@@ -93,7 +93,9 @@ Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
     if (other == at_b.end() || sighting.repeated || other->second.repeated) continue;
     Crossings& crossings = leads[sighting.hosts];
     crossings.leads.push_back(other->second.stamp - sighting.stamp);
-    crossings.falls += std::clamp(sighting.hop_limit - other->second.hop_limit, -1, 1);
+    // No path has more routers than this, so a firewall has set the limit anew.
+    const int fall = sighting.hop_limit - other->second.hop_limit;
+    crossings.falls += std::abs(fall) <= packet::low_hop_limit ? std::clamp(fall, -1, 1) : 0;
   }
   for (auto& [hosts, crossings] : leads) std::ranges::sort(crossings.leads);
   return leads;
@@ -164,8 +166,9 @@ std::optional<Nanos> dividing_lead(const Leads& leads) {
 /// Positive for a host at a.
 using Votes = std::map<Address, int64_t>;
 
-Votes votes_of(const Leads& leads) {
-  const std::optional<Nanos> divide = dividing_lead(leads);
+Votes votes_of(const Leads& leads, bool are_declared) {
+  std::optional<Nanos> divide = dividing_lead(leads);
+  if (!divide && are_declared) divide = 0ns;
   // With traffic one way only and no router between, clocks far apart say nothing: take it to run from a to b.
   const Nanos any_lead = median(leads.begin()->second.leads);
   const Nanos guess = abs(any_lead) < 1s ? 0ns : any_lead - 1s;
@@ -183,11 +186,16 @@ Votes votes_of(const Leads& leads) {
 /// A host whose packets pass one tap on their way to the other side is behind that tap, though none of them arrives.
 /// But if answers reach it there, the other tap merely lacks that traffic. `side` is the vote for the tap's own.
 void place_senders(const std::set<Hosts>& seen, int64_t side, const Votes& placed, Votes& out) {
+  const auto is_across = [&](const Address& host) {
+    const auto found = placed.find(host);
+    return found != placed.end() && (found->second > 0) != (side > 0);
+  };
+  std::set<Address> answered;
   for (const auto& [sender, receiver] : seen) {
-    const auto far = placed.find(receiver);
-    if (far != placed.end() && (far->second > 0) != (side > 0) && !placed.contains(sender) &&
-        !seen.contains({receiver, sender}))
-      out[sender] += side;
+    if (is_across(sender)) answered.insert(receiver);
+  }
+  for (const auto& [sender, receiver] : seen) {
+    if (is_across(receiver) && !placed.contains(sender) && !answered.contains(sender)) out[sender] += side;
   }
 }
 
@@ -196,7 +204,7 @@ void place_senders(const std::set<Hosts>& seen, int64_t side, const Votes& place
 Result<config::NetworkPtr> infer_two_sites(const Capture& a, const Capture& b, std::optional<double> clock_error_us) {
   const auto comparison = compare_captures(a, b);
   SOJOURN_TRY(comparison);
-  Votes votes_for_a = votes_of(comparison->leads);
+  Votes votes_for_a = votes_of(comparison->leads, clock_error_us.has_value());
   Votes senders;
   place_senders(comparison->at_a, 1, votes_for_a, senders);
   place_senders(comparison->at_b, -1, votes_for_a, senders);

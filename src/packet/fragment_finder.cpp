@@ -7,8 +7,8 @@ namespace sojourn::packet {
 namespace {
 
 constexpr size_t most_wrappers = 1 << 14;
-constexpr size_t most_early_pieces = 8;
-/// A piece that comes later than this after its datagram's last is of another with the same identification.
+constexpr size_t most_pieces = 32;
+/// A piece that comes later than this after its datagram was whole is of another with the same identification.
 constexpr Nanos copies_within = 5ms;
 
 const uint8_t* data_of(const IpPacket& packet) {
@@ -54,7 +54,11 @@ FragmentFrame FragmentFinder::Wrapper::carried_by(const FragmentFrame& piece, Na
   carried.is_last &= piece.is_last;
   // Only the wrapping's own later pieces show that the tap is given such.
   if (piece.begin == 0 && carried.begin > 0) carried.wrapping = 0;
-  has_ended |= piece.is_last;
+  if (piece.is_last) bytes = piece.end;
+  if (begins.size() < most_pieces && std::ranges::count(begins, piece.begin) == 0) {
+    begins.push_back(piece.begin);
+    bytes_seen += piece.end - piece.begin;
+  }
   return carried;
 }
 
@@ -68,7 +72,7 @@ FragmentFinder::Wrapper& FragmentFinder::wrapper_of(const FragmentFrame& piece, 
   Wrapper& wrapper = place->second;
   if (const auto old = is_new ? older_.find(piece.datagram) : older_.end(); old != older_.end())
     wrapper = std::move(old->second);
-  if (!are_within(piece.stamp, wrapper.stamp, wrapper.has_ended ? copies_within : loss_wait))
+  if (!are_within(piece.stamp, wrapper.stamp, wrapper.bytes_seen >= wrapper.bytes ? copies_within : loss_wait))
     wrapper = {.stamp = piece.stamp};
   return wrapper;
 }
@@ -83,7 +87,7 @@ void FragmentFinder::note(const IpPacket& split, const IpPacket& innermost, cons
   };
   if (piece.begin > 0) {
     if (wrapper.inner) return out.push_back(wrapper.carried_by(piece, piece.stamp));
-    if (wrapper.early.size() < most_early_pieces) wrapper.early.push_back(piece);
+    if (wrapper.early.size() < most_pieces) wrapper.early.push_back(piece);
     return add_as_it_is();
   }
   const auto early = std::exchange(wrapper, {.stamp = piece.stamp, .is_tunnel = &innermost != &split}).early;

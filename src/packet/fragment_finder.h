@@ -36,7 +36,9 @@ class FragmentFinder {
     std::optional<FragmentFrame> inner;
     uint32_t header_bytes = 0;  ///< Before the inner fragment's data.
     bool is_tunnel = false;
-    bool has_ended = false;
+    boost::container::small_vector<uint32_t, 4> begins;  ///< Of the pieces seen, each once.
+    uint32_t bytes_seen = 0;
+    uint32_t bytes = UINT32_MAX;                             ///< Once the last piece has come.
     boost::container::small_vector<FragmentFrame, 1> early;  ///< Pieces that came before the first.
 
     [[nodiscard]] FragmentFrame carried_by(const FragmentFrame& piece, Nanos now);

@@ -9,6 +9,8 @@ from harness import sojourn
 from players import analyze
 from taps import MS, S, T0, US, World
 
+ACROSS = ("10.1.255.1", "10.2.255.1")
+
 
 def totals(rows, segment="wan", src="a"):
     own = [row for row in rows if (row["segment"], row["src_site"], row["flow"]) == (segment, src, None)]
@@ -24,14 +26,30 @@ def steady(world, seconds=10, lose=lambda n: False, sources="ab"):
     world.chatter(T0 - S, T0 + (seconds + 4) * S)
 
 
+@pytest.mark.parametrize("answered", [False, True])
 @pytest.mark.parametrize("period, blind", [(300, 800), (300, 100), (100, 400)])
-def test_a_bursty_tap_that_is_briefly_blind_makes_no_loss(tmp_path, period, blind):
+def test_a_bursty_tap_that_is_briefly_blind_makes_no_loss(tmp_path, period, blind, answered):
     world = World({"a": "h1", "b": "h1"})
     for start in range(0, 18_000, period):
         for n in range(50):
-            world.send(T0 + (start + n) * MS, "a", "b", reach=1 if (start, n) in ((3000, 49), (12_000, 0)) else 2)
+            world.send(T0 + (start + n) * MS, "a", "b", reach=1 if (start, n) in ((3000, 49), (15_000, 0)) else 2)
+            if answered and n % 2:
+                world.send(T0 + (start + n + 21) * MS, "b", "a", world.packet("b", "a", src_port=7000))
     world.taps["b-h1"].blind = lambda time: 0 <= time - T0 - 9 * S < blind * MS
     assert totals(analyze(world, tmp_path))["lost"] == 2
+
+
+def test_loss_that_makes_a_taps_only_flow_time_out_is_found(tmp_path):
+    world, time = World({"a": "h1", "b": "h1"}), T0
+    for burst in range(400):
+        times_out = burst % 120 == 20
+        for n in range(40):
+            is_lost = times_out and n >= 37
+            world.send(time + n * 200 * US, "a", "b", wan=50 * MS, reach=2 - is_lost)
+            if n % 2 and not is_lost:
+                world.send(time + n * 200 * US + 50_100 * US, "b", "a", wan=50 * MS)
+        time += (450 if times_out else 100) * MS
+    assert totals(analyze(world, tmp_path)) == {"sent": 16_000, "lost": 12, "unknown": 0}
 
 
 def tunnelled(world, one_in_pieces, far_tap=lambda n, piece: "b-h1", later=US):
@@ -65,6 +83,18 @@ def test_fragments_within_a_fragmented_tunnel_are_lost_only_where_they_vanish(tm
     lost = {segment: totals(rows, segment)["lost"] for segment in ("egress", "wan", "ingress", "end_to_end")}
     assert lost["egress"] == lost["ingress"] == 0
     assert lost["wan"] == lost["end_to_end"] == pytest.approx(torn / one_in, abs=0 if one_in == 1 else 25)
+
+
+def test_a_tunnels_middle_piece_may_come_last(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(100):
+        for k, one in enumerate(fragments(world.packet("a", "b", payload=b"%3000d" % n, ip_id=n), 1480)):
+            for j, piece in enumerate(fragments(Packet(*ACROSS, 4, payload=one, ip_id=3 * n + k), 600)):
+                time = T0 + n * 20 * MS + (3 * k + j) * 10 * US
+                world.taps["a-h1"].hear(time, [ethernet(piece)])
+                world.taps["b-h1"].hear(time + (28 if j == 1 else 20) * MS, [ethernet(piece)])
+    world.chatter(T0 - S, T0 + 6 * S)
+    assert totals(analyze(world, tmp_path)) == {"sent": 100, "lost": 0, "unknown": 0}
 
 
 def test_a_tunnels_packet_that_the_wan_tore_is_not_lost_again_in_ingress(tmp_path):
@@ -102,12 +132,29 @@ def test_a_frame_stamped_far_from_its_neighbours_is_neither_timed_nor_lost(tmp_p
     assert (totals(rows)["lost"], totals(rows, src="b")["lost"]) == (12, 0)
 
 
+def test_true_frames_between_two_strays_are_none(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    steady(world, 30, lose=lambda n: n % 50 == 25)
+    for each in world.taps.values():
+        each.clock = ""
+    odd = (T0 + 5055 * MS, T0 + 25_055 * MS)
+    world.taps["a-h1"].frames += [(time, ARP) for time in odd]
+    world.taps["a-h1"].stamp = lambda time: 0 if time in odd else time
+    rows = analyze(world, tmp_path)
+    assert totals(rows)["lost"] == 60
+    assert sum(row["delay_us"]["count"] for row in rows if row["delay_us"] and not row["flow"]) > 11_000
+
+
+def test_strays_are_no_loss_under_a_short_wait(tmp_path):
+    world = World({"a": "h1", "b": "h1"}, wait_ms=500)
+    world.taps["b-h1"].stamp = lambda time: time + S * (0 <= time - T0 - 4500 * MS < 15 * MS)
+    steady(world)
+    assert totals(analyze(world, tmp_path))["lost"] == 0
+
+
 def wrapped(kind, ends, wire=lambda packet: [ip(packet)]):
     """A tap's `wire`, for packets that reach it in a tunnel."""
     return lambda packet: [ethernet(TUNNELS[kind](datagram, ends)) for datagram in wire(packet)]
-
-
-ACROSS = ("10.1.255.1", "10.2.255.1")
 
 
 @pytest.mark.parametrize("ping_at", [-500 * MS, 3 * S])
@@ -261,7 +308,9 @@ def test_two_bare_captures_show_a_sender_whose_packets_were_all_lost(tmp_path):
         asking = replace(world.packet("a", "b"), src=world.host("a", number=78))
         answer = replace(asking, src=asking.dst, dst=asking.src)
         world.taps["a-h1"].hear(T0 + n * 50 * MS + 2 * MS, plain(asking) + plain(answer))
-    assert totals(bare(world, tmp_path)) == {"sent": 1100, "lost": 100, "unknown": 0}
+    world.send(T0 + S, "a", "b", replace(world.packet("a", "b"), dst=world.host("b", number=10)))
+    world.taps["a-h1"].hear(T0 + 2 * S, plain(replace(asking, dst=world.host("b", number=10))))
+    assert totals(bare(world, tmp_path)) == {"sent": 1101, "lost": 100, "unknown": 0}
 
 
 @pytest.mark.parametrize("offset", [-3600 * S, -100 * MS, 3600 * S])
@@ -271,3 +320,10 @@ def test_one_way_traffic_runs_the_way_that_its_hop_limits_fall(tmp_path, names, 
     world.taps["b-h1"].stamp = lambda time: time + offset
     steady(world, lose=lambda n: n % 50 == 25, sources="a")
     assert totals(bare(world, tmp_path, names), src=src) == {"sent": 1000, "lost": 20, "unknown": 0}
+
+
+def test_a_firewall_that_sets_hop_limits_anew_turns_no_traffic_round(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    world.taps["b-h1"].rewrite = lambda packet: replace(packet, ttl=125)
+    steady(world, lose=lambda n: n % 50 == 25, sources="a")
+    assert totals(bare(world, tmp_path)) == {"sent": 1000, "lost": 20, "unknown": 0}

@@ -37,6 +37,7 @@ struct Stray {
   Nanos stamp{};  ///< The first one's.
   Nanos last{};
   Nanos off_by{};
+  Stretch neighbours;
 };
 
 /// What a capture clock makes of one block.

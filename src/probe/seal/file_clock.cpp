@@ -34,6 +34,7 @@ class StrayFinder {
       if (std::chrono::abs(stamp - last_) > most_buffering) [[unlikely]] {
         if (before_) judge({std::min(*before_, stamp), std::max(*before_, stamp)}, times);
         before_ = last_;
+        earlier_span_ = run_->end - run_->begin;
         run_ = {stamp, stamp};
       }
       run_ = {std::min(run_->begin, stamp), std::max(run_->end, stamp)};
@@ -48,14 +49,14 @@ class StrayFinder {
   void judge(Stretch neighbours, BlockTimes& times) const {
     const Nanos apart = std::max(neighbours.begin - run_->end, run_->begin - neighbours.end);
     const Nanos spans = (neighbours.end - neighbours.begin) + (run_->end - run_->begin);
-    if (apart <= spans) return;
-    times.strays.push_back({run_->begin, run_->end, std::min(apart + spans, roomy_wait)});
-    // From further off, an arrival is not found for its packet.
-    if (apart > least_clock_gap) times.impairments.push_back({neighbours.begin, neighbours.end, Reason::clock_step});
+    // True frames between two strays look the same, but last longer than those.
+    if (apart <= spans || run_->end - run_->begin > std::max(earlier_span_, slot_length)) return;
+    times.strays.push_back({run_->begin, run_->end, std::min(apart + spans, roomy_wait), neighbours});
   }
 
   std::optional<Stretch> run_;
   std::optional<Nanos> before_;
+  Nanos earlier_span_{};
   Nanos last_{};
 };
 

@@ -266,15 +266,16 @@ TEST_F(Silence, IsNotExcusedByAQuietStart) {
   EXPECT_EQ(tap.health_at(t0 + 3200ms), "tap_silent");
 }
 
-TEST_F(Silence, OfASecondIsNotSuspectAfterAFewBurstsButIsAfterManyOrIfItIsLonger) {
-  for (const Nanos first : {2s, 0s}) {
+TEST_F(Silence, OfASecondIsSuspectOnABurstyTapOnlyAfterManyBurstsOneWayButALongerOneIs) {
+  for (const auto& [first, both_ways] : {std::pair(2s, false), {0s, false}, {0s, true}}) {
     tap = TestTap(packet::CaptureKind::file, no_source);
+    tap.both_ways = both_ways;
     for (Nanos from = t0 + first; from < t0 + 3s; from += 200ms) tap.consume(every(1ms, from, from + 40ms));
     for (Nanos from = t0 + 4s; from < t0 + 6s; from += 200ms) tap.consume(every(1ms, from, from + 40ms));
     tap.consume({t0 + 10s});
     end();
     EXPECT_TRUE(tap.vouches(t0 + first, t0 + 2840ms) && tap.vouches(t0 + 4s, t0 + 5800ms));
-    EXPECT_EQ(tap.vouches(t0 + 2840ms, t0 + 4s), first == 2s);
+    EXPECT_EQ(tap.vouches(t0 + 2840ms, t0 + 4s), first == 2s || both_ways);
     EXPECT_EQ(tap.health_at(t0 + 6s), "tap_silent");
   }
 }

@@ -55,7 +55,12 @@ void Intake::add(const packet::CaptureBlock& block, const BlockTimes& times, Nan
   for (const packet::Impairment& impairment : block.impairments) impair(shifted(impairment, shift));
   for (const packet::Impairment& impairment : times.impairments) impair(impairment);
   steps_.insert(steps_.end(), times.steps.begin(), times.steps.end());
-  std::ranges::copy(times.strays, std::back_inserter(strays_.tail()));
+  for (const Stray& stray : times.strays) {
+    strays_.tail().push_back(stray);
+    // From that far off, an arrival may not be found for its packet.
+    if (4 * stray.off_by > 3 * samplers_.network().loss_wait)
+      impair({stray.neighbours.begin, stray.neighbours.end, Reason::clock_step});
+  }
 }
 
 void Intake::add_run(std::span<const packet::Frame> frames, Nanos shift, bool in_order, Nanos to_axis) {

@@ -21,7 +21,7 @@ constexpr Nanos habit_window = 10s;
 /// A pause shows that traffic is bursty only if it follows this many frames, and as many are missing from it.
 constexpr int64_t frames_in_a_burst = 15;
 constexpr Nanos least_pause = 25ms;
-/// A bursty tap may be silent for twice its usual pause. A few short ones say less: a TCP timeout may follow them.
+/// A bursty tap may be silent for twice its usual pause. Short ones say less where a TCP timeout may follow them.
 constexpr ptrdiff_t pauses_in_a_habit = 6;
 constexpr int short_pause_factor = 8;
 constexpr Nanos longest_short_pause = 1250ms;
@@ -90,8 +90,11 @@ std::optional<Nanos> SilenceWatch::tolerance() const {
   if (!spacing) return std::nullopt;
   const Nanos by_rate = tolerance_at(*spacing);
   const Nanos usual = pauses_.usual_pause();
-  const Nanos if_few = pauses_.is_settled() ? 0ns : std::min(short_pause_factor * usual, longest_short_pause);
-  return std::clamp(std::max(2 * usual, if_few), by_rate, most_tolerance);
+  // Traffic both ways may be a connection that waits for a timeout. If the tap is blind instead, what it misses on the
+  // way out shows that.
+  const bool is_known = pauses_.is_settled() && std::ranges::min(recent_by_direction_) == 0;
+  const Nanos if_timeout = is_known ? 0ns : std::min(short_pause_factor * usual, longest_short_pause);
+  return std::clamp(std::max(2 * usual, if_timeout), by_rate, most_tolerance);
 }
 
 bool SilenceWatch::is_blink(Nanos silence) const {

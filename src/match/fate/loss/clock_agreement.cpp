@@ -68,6 +68,18 @@ bool matched_before_a_blackout(Window& window) {
   return false;
 }
 
+/// Whether a probe restarted within the window. Each run is placed on the axis by itself, so packets of one say nothing
+/// of another's error.
+bool was_placed_anew(const Window& window) {
+  bool restarted = false;
+  for_each_node(window.route.stages[window.from] | window.route.stages[window.to], [&](Node node) {
+    const std::span<const Held> batches = window.route.taps[node].holdings->batches(window.slots);
+    restarted |= std::ranges::any_of(batches, &Held::axis_assumed) &&
+                 batches.front().header->incarnation != batches.back().header->incarnation;
+  });
+  return restarted;
+}
+
 /// Whether one of the segment's probes takes its time from collectors that another one's source shows to be wrong.
 /// A probe that has just started may have heard no collector. Then traffic that arrives, and none in time, says as
 /// much. A source that disputes the collectors and one that confirms them cannot both be right, unless traffic bears
@@ -130,7 +142,7 @@ ClockAgreement agreement_of(Window& window) {
   if (stepped_since || (unwitnessed && (forward.all + reverse.all > 0 || !matched_before_a_blackout(window))))
     agreement.doubted = all;
   // The far clock leads by no more than the fastest packet seems to take.
-  if (forward.timely > 0) {
+  if (forward.timely > 0 && !was_placed_anew(window)) {
     agreement.delays = {std::min<Time>(forward.fastest - copy_spacing, 0),
                         window.loss_wait + std::clamp<Time>(forward.fastest, 0, window.slack)};
   }

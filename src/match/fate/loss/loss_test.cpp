@@ -53,6 +53,20 @@ TEST(Loss, IsUnknownWhereOnlyAnEarlierReleaseMayHaveOpenedAMirror) {
   }
 }
 
+TEST(Loss, ARunThatWasPlacedAnewIsNotTimedByTheLastOnesPackets) {
+  for (const bool restarts : {false, true}) {
+    Lab lab;
+    for (uint64_t n = 0; n < 100; ++n) lab.cross(1s + n * 10ms, 20ms, {.id = 100 + n, .src_port = 9});
+    lab.see("ah", 3100ms, {1});
+    lab.blind("bh", 2900ms, 3050ms, Reason::not_capturing);
+    lab.tamper("ah", [=](batch::Batch& batch) {
+      assume_axis(batch);
+      batch.header.incarnation = restarts && batch.header.slot >= first_slot_of(start + 3) ? 2 : 1;
+    });
+    EXPECT_EQ(lab.flow().counts, restarts ? Counts{.unknown = 1} : Counts{.lost = 1});
+  }
+}
+
 TEST(Loss, NeedsEveryProbeOfTheFarStage) {
   Lab lab({"ah", "bh", "bh2"});
   lab.see("ah", 0s, {1});
