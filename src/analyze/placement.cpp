@@ -12,6 +12,8 @@ namespace {
 constexpr size_t most_landmarks_in_all = 2'000'000;
 /// Captures that were started or stopped together do so within this, on clocks that agree.
 constexpr Nanos together = 1s;
+/// Landmarks that are further apart than this, on average, can leave too few on one side of a step.
+constexpr Nanos thin_spacing = 20ms;
 
 /// Identical packets that took different carriers pass each hand-off once, and would meet each other. A tap that saw
 /// both knows.
@@ -39,6 +41,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   };
   if (std::ranges::all_of(captures_, is_declared)) return std::vector<Alignment>(captures_.size(), {Stretch{}});
   SOJOURN_TRY(refuse_swaps());
+  SOJOURN_TRY(survey_unsampled_if_thin());
   for (const std::string& warning : lookout_.take_warnings()) listener_.on_warning(warning);
   std::vector<size_t> adrift;
   const auto align_all = [&](const std::vector<Timeline>& all) {
@@ -65,15 +68,41 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   return alignments;
 }
 
+Result<> Placement::survey_all(const packet::SamplerSettings& sampling) {
+  SOJOURN_TRY(read_all([&](size_t i) {
+    return survey(captures_[i], settings_for(captures_[i], sampling), most_landmarks_in_all / captures_.size(),
+                  lookout_)
+        .map([&](Survey found) {
+          if (sampling.network != sampling_.network) found.has_samples = surveys_[i].has_samples;
+          surveys_[i] = std::move(found);
+        });
+  }));
+  drop_known_twins(surveys_);
+  return {};
+}
+
+/// Files hold the packets that sampling passes over, and those place a clock as well as any.
+Result<> Placement::survey_unsampled_if_thin() {
+  bool is_thin = false;
+  for (size_t i = 0; i < captures_.size(); ++i) {
+    const Survey& found = surveys_[i];
+    is_thin |= probe_of(captures_[i]).clock.source != config::ClockSource::declared &&
+               4 * found.landmarks.size() < most_landmarks_in_all / captures_.size() &&
+               std::ssize(found.landmarks) * thin_spacing <= abs(found.last - found.first);
+  }
+  if (!is_thin || sampling_.network->one_in == 1) return {};
+  const auto unsampled = std::make_shared<config::Network>(*sampling_.network);
+  unsampled->one_in = 1;
+  unsampled->watches.clear();
+  packet::SamplerSettings sampling = sampling_;
+  sampling.network = unsampled;
+  return survey_all(sampling);
+}
+
 Result<> Placement::refuse_swaps() {
   if (!surveys_.empty()) return {};
   surveys_.resize(captures_.size());
-  SOJOURN_TRY(read_all([&](size_t i) {
-    return survey(captures_[i], settings_for(captures_[i], sampling_), most_landmarks_in_all / captures_.size(),
-                  lookout_)
-        .map([&](Survey found) { surveys_[i] = std::move(found); });
-  }));
-  drop_known_twins(surveys_);
+  SOJOURN_TRY(survey_all(sampling_));
   const auto swapped = find_swapped(timelines());
   if (!swapped) return {};
   const Capture& one = captures_[swapped->first];

@@ -26,6 +26,8 @@ class Placement {
   [[nodiscard]] std::vector<Timeline> timelines() const;
   /// Calls `read` with each capture's index, on a thread of its own.
   [[nodiscard]] Result<> read_all(const std::function<Result<>(size_t)>& read) const;
+  [[nodiscard]] Result<> survey_all(const packet::SamplerSettings& sampling);
+  [[nodiscard]] Result<> survey_unsampled_if_thin();
   [[nodiscard]] Result<> add_landmarks_of_data();
   [[nodiscard]] Result<> judge_adrift(const std::vector<size_t>& adrift,
                                       const std::vector<Alignment>& alignments) const;
