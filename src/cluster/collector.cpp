@@ -104,6 +104,9 @@ class Node final : public Collector {
     return peers_.clock_vote().agreed_time(steady_now, wall_now);
   }
   [[nodiscard]] bool knows_time() const override { return peers_.clock_vote().is_settled(); }
+  [[nodiscard]] bool confirms_time(Nanos steady_now, Nanos wall_now) const override {
+    return peers_.clock_vote().confirms(steady_now, wall_now);
+  }
   [[nodiscard]] std::optional<batch::Milestone> milestone() const override { return agreement_->milestone(); }
 
   void query(results::Query query, std::function<void(results::Answer)> done) override {

@@ -65,6 +65,9 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
     return collector_->agreed_time(steady_now, wall_now);
   }
   [[nodiscard]] bool knows_time() const override { return collector_->knows_time(); }
+  [[nodiscard]] bool confirms_time(Nanos steady_now, Nanos wall_now) const override {
+    return collector_->confirms_time(steady_now, wall_now);
+  }
   [[nodiscard]] std::optional<batch::Milestone> milestone() const override { return collector_->milestone(); }
   [[nodiscard]] bool strained() const override { return collector_->strained(); }
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return collector_->directory(); }

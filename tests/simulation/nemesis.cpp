@@ -37,8 +37,11 @@ void Nemesis::lay_links() {
   for (const Machine& collector : collectors_) {
     for (const Machine& other : collectors_) lay(collector.name(), other.name(), lan_delay_, lan_delay_);
     lay(collector.name(), fakes::etcd_name, 1ms, 4ms);
-    for (const ProbeMachine& probe : probes_)
+    for (const ProbeMachine& probe : probes_) {
       lay(collector.name(), probe.name(), stage_.plan.emulation->sites()[probe.tap().site].report_round_trip / 2, 2ms);
+      world_.link(probe.name(), collector.name()).cut =
+          stage_.plan.mode == Mode::split && (probe.tap().site == 0) != (&collector == &collectors_.front());
+    }
   }
 }
 

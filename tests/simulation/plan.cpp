@@ -112,6 +112,15 @@ Plan draw_skewed_collectors(Dice& dice) {
   return plan;
 }
 
+Plan draw_split_time(Dice& dice) {
+  Plan plan{.mode = Mode::split, .founders = 2, .skewed_clocks = true};
+  const Nanos skew = dice.choose({-1, 1}) * 3s;
+  plan.collector_skews = dice.choose<std::vector<Nanos>>({{skew, 0s}, {0s, skew}});
+  plan.faults_begin = fakes::World::start + 3s;
+  plan.faults_end = plan.faults_begin + dice.between(2s, 10s);
+  return plan;
+}
+
 Plan draw_disaster(Dice& dice) {
   using enum Trouble;
   Plan plan{.mode = Mode::disaster, .founders = dice.choose({1, 2, 3, 3, 3, 4, 5}), .skewed_clocks = dice.one_in(4)};
@@ -143,6 +152,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::single   ? draw_single_faults(dice)
               : mode == Mode::disaster ? draw_disaster(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)
+              : mode == Mode::split    ? draw_split_time(dice)
                                        : draw_overloading_faults(dice);
   if (!chosen.empty()) plan.armed = chosen;
   plan.deadline = plan.faults_end + (mode == Mode::overload || mode == Mode::disaster ? 80s : 40s);
@@ -151,6 +161,8 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
   const double seconds = in_seconds(plan.faults_end + time_to_calm + calm_traffic - traffic_begin);
   emulator::Scenario scenario = draw_scenario(dice, seconds, plan.skewed_clocks);
   if (mode == Mode::overload) make_busy(scenario);
+  // Between two sources, of which one disputes its collector's time, delays rightly have no bound.
+  if (mode == Mode::split) scenario.clock.front().probe = dice.choose({"*", "!(north-*)"});
   plan.emulation_seed = dice.below(UINT64_MAX);
   plan.emulation = or_throw(emulator::Emulation::create(std::move(scenario), plan.emulation_seed, traffic_begin / 1s));
   plan.network = or_throw(plan.emulation->network());

@@ -19,7 +19,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `overload`: work takes time, and two of the three collectors can only just carry the load.
 /// `skewed`: the founders' clocks are wrong throughout, and some probes take the axis from them.
 /// `disaster`: among other faults, every collector's disk is emptied or put back from a copy at once.
-BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster)
+/// `split`: one of two collectors has a wrong clock. North's probes reach only the first, and the rest only the second.
+BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.
@@ -53,7 +54,7 @@ struct Plan {
   int founders = 3;
   /// Some probes have no clock source, and so take the axis from collectors.
   bool skewed_clocks = false;
-  /// In `skewed`, how far each founder's clock is ahead.
+  /// In `skewed` and `split`, how far each founder's clock is ahead.
   std::vector<Nanos> collector_skews;
 
   /// In `overload`, the capacity of two collectors over the load without faults.

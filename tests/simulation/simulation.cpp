@@ -67,7 +67,10 @@ class Run {
       run_to(stage_.world.now() + 250ms);
     stage_.receipts.end_retirements(slot_at(stage_.world.now() + time_to_calm));
     // A second need not be shown until the next has passed, by the collectors' clocks.
-    const Nanos time_to_show = plan.mode == Mode::skewed ? plan.largest_skew() + 1s : 0s;
+    // Under an assumed axis, the second in which the captures end has rows too.
+    const Nanos time_to_show = plan.mode == Mode::split    ? plan.largest_skew() + 2s
+                               : plan.mode == Mode::skewed ? plan.largest_skew() + 1s
+                                                           : 0s;
     run_to(plan.traffic_begin() + plan.emulation->capture_end() + time_to_show);
     for (;; run_to(stage_.world.now() + 500ms)) {
       const std::string left = unfinished();

@@ -55,6 +55,10 @@ TEST_F(Simulation, KeepsEveryPromiseWhileCollectorsClocksAreWrong) {
   expect_promises_kept(seeds / 4, {}, Mode::skewed);
 }
 
+TEST_F(Simulation, KeepsEveryPromiseWhileSitesTakeDifferentTimesFromTwoCollectors) {
+  expect_promises_kept(seeds / 10, {}, Mode::split);
+}
+
 TEST_F(Simulation, GoesOnAfterEveryDiskIsLost) { expect_promises_kept(seeds / 10, {}, Mode::disaster); }
 
 TEST_F(Simulation, ASeedReplaysARunAndItsFailure) {

@@ -52,6 +52,7 @@ struct Pong {
   Nanos wall{};
   uint64_t directory_digest = 0;       ///< 0 while the collector has no directory for this probe.
   std::optional<Milestone> milestone;  ///< Only after a status.
+  bool is_confirmed = true;            ///< Most collectors bear out `wall`.
 };
 
 /// Answers one report.

@@ -142,7 +142,9 @@ class Session : public std::enable_shared_from_this<Session> {
     }
     PublishedDirectory& directory = shared_.directory;
     directory.refresh(shared_.sink);
-    Pong pong{shared_.wall_now()};
+    const Nanos steady = shared_.loop.steady_now();
+    const Nanos wall = shared_.loop.wall_now();
+    Pong pong{.wall = shared_.sink.agreed_time(steady, wall), .is_confirmed = shared_.sink.confirms_time(steady, wall)};
     if (shared_.sink.lists(probe_)) pong.directory_digest = directory.digest;
     if (std::exchange(owes_milestone_, false)) pong.milestone = shared_.sink.milestone();
     for (; unanswered_pings_ > 0 && connection_; --unanswered_pings_) reply(pack(link_format, CollectorMessage(pong)));

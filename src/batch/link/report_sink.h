@@ -61,6 +61,8 @@ class ReportSink {
   [[nodiscard]] virtual Nanos agreed_time(Nanos /*steady_now*/, Nanos wall_now) const { return wall_now; }
   /// Pongs wait until it does, because the place that a probe gives a batch is for good.
   [[nodiscard]] virtual bool knows_time() const { return true; }
+  /// Whether most collectors bear out agreed_time(), so that no other lends a different one as sure.
+  [[nodiscard]] virtual bool confirms_time(Nanos /*steady_now*/, Nanos /*wall_now*/) const { return true; }
   [[nodiscard]] virtual std::optional<Milestone> milestone() const { return std::nullopt; }
   /// Whether the probe may have the directory.
   [[nodiscard]] virtual bool lists(config::ProbeId /*probe*/) const { return true; }

@@ -39,6 +39,11 @@ bool Porter::knows_time() const {
   return clock_vote_.is_settled();
 }
 
+bool Porter::confirms_time(Nanos steady_now, Nanos wall_now) const {
+  const std::scoped_lock lock(mutex_);
+  return clock_vote_.confirms(steady_now, wall_now);
+}
+
 void Porter::tell_too_late(std::string probe, Slot slot) {
   front_.post([this, probe = std::move(probe), slot] { server_.tell_too_late(probe, slot); });
 }

@@ -35,6 +35,7 @@ class Porter final : private batch::ReportSink {
   [[nodiscard]] bool strained() const override;
   [[nodiscard]] Nanos agreed_time(Nanos steady_now, Nanos wall_now) const override;
   [[nodiscard]] bool knows_time() const override;
+  [[nodiscard]] bool confirms_time(Nanos steady_now, Nanos wall_now) const override;
   [[nodiscard]] std::optional<batch::Milestone> milestone() const override;
   void hand_over();
 

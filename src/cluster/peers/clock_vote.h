@@ -29,12 +29,16 @@ class ClockVote {
   /// Most members have borne out the time, or all have been heard, or they have been awaited for long enough.
   [[nodiscard]] bool is_settled() const { return is_settled_; }
   [[nodiscard]] Nanos agreed_time(Nanos steady_now, Nanos wall_now) const;
+  /// Whether most members have borne out the agreed time, and it has neither stepped nor lost their backing since.
+  [[nodiscard]] bool confirms(Nanos steady_now, Nanos wall_now) const;
 
  private:
   void count(std::vector<PeerClock> peers);
+  void confirm(const std::vector<PeerClock>& heard, size_t members, Nanos offset, Nanos own_offset);
 
   std::optional<Nanos> first_held_at_;
   bool is_settled_ = false;
+  std::optional<Nanos> confirmed_;
   // An offset outside these is outvoted.
   Nanos least_ = Nanos::min();
   Nanos most_ = Nanos::max();

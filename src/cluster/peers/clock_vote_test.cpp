@@ -64,5 +64,28 @@ TEST(ClockVote, SettlesOnceMostAgreeOrAllAreHeardOrNoMoreCome) {
   EXPECT_TRUE(vote.is_settled());
 }
 
+TEST(ClockVote, ConfirmsOnlyATimeThatMostMembersHaveBorneOut) {
+  EXPECT_TRUE(vote_of({}).confirms(now, true_time));
+  EXPECT_TRUE(vote_of({peer_off_by(90ms)}).confirms(now, true_time));
+  EXPECT_TRUE(vote_of({peer_off_by(0ns)}, 1).confirms(now, true_time));
+  EXPECT_TRUE(vote_of({peer_off_by(-3s), peer_off_by(3s)}).confirms(now, true_time));
+  EXPECT_TRUE(vote_of({peer_off_by(0ns), peer_off_by(0ns)}, 0, 3s).confirms(now, true_time + 3s));
+  EXPECT_FALSE(vote_of({peer_off_by(3s)}).confirms(now, true_time));
+  EXPECT_FALSE(vote_of({peer_off_by(3s)}, 1).confirms(now, true_time));
+  EXPECT_FALSE(vote_of({}, 2).confirms(now, true_time));
+  PeerClock vague;
+  vague.note(true_time, now - 5s, now);
+  EXPECT_FALSE(vote_of({vague}).confirms(now, true_time));
+}
+
+TEST(ClockVote, AConfirmationOutlastsThePeersButNotAStepOrAContradiction) {
+  ClockVote vote = vote_of({peer_off_by(0ns)});
+  vote.hold({}, 1, now, true_time);
+  EXPECT_TRUE(vote.confirms(now + 1h, true_time + 1h));
+  EXPECT_FALSE(vote.confirms(now, true_time + 3s));
+  vote.hold({peer_off_by(3s)}, 0, now, true_time);
+  EXPECT_FALSE(vote.confirms(now, true_time));
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

@@ -99,7 +99,7 @@ void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {
   // Probes with no source do not know that their error is too small. A verdict uses the sum of theirs and this one.
   const Nanos room = collectors_miss_ > 0ns ? collectors_miss_ + 2 * collectors_.from_steady(now_.steady)->error : 0ns;
   const bool disputed = collectors_miss_ > tolerated_miss || room > most_room;
-  clock.axis_assumed = clock.anchor ? disputed : fixed();
+  clock.axis_assumed = clock.anchor ? disputed : is_assumed();
   if (clock.anchor && capture_ != packet::CaptureKind::file) {
     if (collectors_miss_ <= 0ns && collectors_.is_fresh(now_.steady)) clock.concord = batch::Concord::agrees;
     if (collectors_miss_ > tolerated_miss && collectors_.is_fresh(now_.steady) && collectors_.is_lasting())

@@ -27,6 +27,8 @@ class Axis {
   [[nodiscard]] std::optional<Nanos> checked_until(const Progress& progress) const;
   /// The own clock is the axis.
   [[nodiscard]] bool fixed() const { return declared() || capture_ == packet::CaptureKind::file; }
+  /// Nothing vouches for the error of a batch with no anchor.
+  [[nodiscard]] bool is_assumed() const { return fixed() || collectors_.is_unconfirmed(); }
   /// From the own clock, when it reads `time`. Unset until more than the machine's clock is known.
   [[nodiscard]] std::optional<Offset> offset_at(Nanos time, const Progress& progress) const;
   /// From the own clock to the machine's time of day, as it ran when the probe started.

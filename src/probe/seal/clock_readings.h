@@ -23,6 +23,7 @@ struct RoundTrip {
   Nanos sent_steady{};
   Nanos collector_wall{};
   Nanos received_steady{};
+  bool is_confirmed = true;  ///< Most collectors bore out that time.
 };
 
 /// True time was the stamps' clock plus `offset`, give or take `error`, at the stamp `as_of`.

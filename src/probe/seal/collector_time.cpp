@@ -7,6 +7,8 @@ namespace {
 constexpr Nanos memory = 5s;
 /// A slower round trip was probably held up by an outage. A place on the axis is for good, so a better one is awaited.
 constexpr Nanos slow_half_trip = 400ms;
+/// A time that has drifted this far from the last confirmed one is another.
+constexpr Nanos most_unconfirmed_drift = 50ms;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ void CollectorTime::add(const RoundTrip& round_trip) {
   const bool slow = half > slow_half_trip;
   first_slow_at_ = slow ? std::optional(first_slow_at_.value_or(measured.at)) : std::nullopt;
   if (slow && measured.at - *first_slow_at_ < memory) return;
+  if (round_trip.is_confirmed) confirmed_ = measured.offset;
   if (dissent_ && measured.at - dissent_->at > memory) dissent_.reset();
   const Offset known = best_ ? aged(*best_, measured.at) : measured.offset;
   const bool agrees = std::chrono::abs(known.offset - measured.offset.offset) <= known.error + measured.offset.error;
@@ -43,6 +46,12 @@ void CollectorTime::add(const RoundTrip& round_trip) {
 
 bool CollectorTime::is_fresh(Nanos steady) const { return best_ && !dissent_ && steady - last_agreed_ < memory / 2; }
 bool CollectorTime::is_lasting() const { return best_ && !dissent_ && last_agreed_ - first_agreed_ >= memory; }
+
+bool CollectorTime::is_unconfirmed() const {
+  if (!best_) return false;
+  return !confirmed_ || std::chrono::abs(best_->offset.offset - confirmed_->offset) >
+                            best_->offset.error + confirmed_->error + most_unconfirmed_drift;
+}
 
 std::optional<Offset> CollectorTime::from_steady(Nanos steady) const {
   if (!best_) return std::nullopt;

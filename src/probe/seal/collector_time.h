@@ -23,6 +23,8 @@ class CollectorTime {
   [[nodiscard]] bool is_fresh(Nanos steady) const;
   /// Whether they have given that time for so long that it is not one collector's passing mistake.
   [[nodiscard]] bool is_lasting() const;
+  /// Whether it follows a time that most collectors have not borne out. Other probes may have another.
+  [[nodiscard]] bool is_unconfirmed() const;
 
  private:
   struct Measured {
@@ -38,6 +40,7 @@ class CollectorTime {
   Nanos first_agreed_{};
   Nanos last_agreed_{};
   std::optional<Measured> dissent_;
+  std::optional<Offset> confirmed_;  // The last that was.
 };
 
 }  // namespace sojourn::probe

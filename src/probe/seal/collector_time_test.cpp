@@ -37,5 +37,24 @@ TEST(CollectorTime, MovesOnlyAsFarAsSlowTripsProveWhenNoOthersCome) {
   EXPECT_EQ(time.from_steady(15s)->offset, epoch);
 }
 
+TEST(CollectorTime, IsUnconfirmedUntilMostCollectorsBearItOutAndOnceItFollowsAnother) {
+  CollectorTime time(100);
+  const auto hear_a_lone_collector = [&](Nanos sent, Nanos error) {
+    RoundTrip lone = trip(sent, 10ms, error);
+    lone.is_confirmed = false;
+    time.add(lone);
+  };
+  hear_a_lone_collector(0s, 0s);
+  EXPECT_TRUE(time.is_unconfirmed());
+  time.add(trip(1s, 10ms));
+  hear_a_lone_collector(2s, 0s);
+  EXPECT_FALSE(time.is_unconfirmed());
+  for (Nanos sent = 3s; sent < 20s; sent += 1s) {
+    hear_a_lone_collector(sent, 3s);
+    EXPECT_TRUE(time.is_unconfirmed() || time.from_steady(sent)->error >= 3s);
+  }
+  EXPECT_TRUE(time.is_unconfirmed());
+}
+
 }  // namespace
 }  // namespace sojourn::probe

@@ -71,6 +71,7 @@ struct Sealer::State {
     Slot slots = 0;
     Nanos error{};
     Nanos measured_at{};
+    bool is_assumed = false;
   };
 
   explicit State(const SealerSettings& settings)
@@ -144,7 +145,7 @@ struct Sealer::State {
     if (!known || !started) return;
     const Nanos correction = known->offset - axis.offset_to_machine(progress).offset;
     const Slot slots = axis.fixed() ? 0 : slot_at(correction + slot_length / 2);
-    renumbering = {slots, known->error + std::chrono::abs(correction - start_of(slots)), time};
+    renumbering = {slots, known->error + std::chrono::abs(correction - start_of(slots)), time, axis.is_assumed()};
     stated_error = renumbering->error;
     if (!cursor) return;
     cursor->slot += slots;
@@ -301,6 +302,7 @@ struct Sealer::State {
     if (header.slot == settings.resume_at)
       header.unhealthy.insert(header.unhealthy.begin(), {0, 1, Reason::not_capturing});
     header.clock.axis_error += renumbering->error + drift_over(age, drift_ppm);
+    if (!header.clock.anchor && renumbering->is_assumed) header.clock.axis_assumed = true;
     // The machine's clock may have been set between that run and this one.
     if (header.incarnation != author()) header.clock.axis_assumed = true;
     return report;

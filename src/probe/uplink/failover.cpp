@@ -369,7 +369,7 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
   if (const auto& given = pong.milestone;
       given && (given->cluster != milestone_.cluster || given->blocks > milestone_.blocks))
     milestone_ = *given;
-  hooks_.on_round_trip({ping_sent, pong.wall, now});
+  hooks_.on_round_trip({ping_sent, pong.wall, now, pong.is_confirmed});
   if (first) begin_using(contact, ping_sent);
   if (&contact == active_) fetch_directory();
 }
