@@ -18,6 +18,47 @@ TEST(Laps, ALoopCountsEachPacketOnceWhetherOrNotItGetsOut) {
   }
 }
 
+/// Its hop limit falls by one each way, and both hand-offs see it come and go.
+void bounce(Lab& lab, Nanos time, Nanos delay, uint64_t id) {
+  lab.see("ae", time - 50us, {id});
+  for (uint8_t limit = 63; limit > 0 && time + delay < 19s; --limit, time += delay + 50us) {
+    lab.see(limit % 2 == 1 ? "ah" : "bh", time, {.id = id, .hop_limit = limit});
+    lab.see(limit % 2 == 1 ? "bh" : "ah", time + delay, {.id = id, .hop_limit = limit});
+  }
+}
+
+TEST(Laps, ALoopAcrossTheWanCountsOnceHoweverLongItLasts) {
+  for (const Nanos delay : {50ms, 280ms}) {
+    Lab lab({"ae", "ah", "bh", "be"});
+    bounce(lab, 1010ms, delay, 1);
+    EXPECT_EQ(lab.sum(Segment::wan, {}, -1, 17).counts.sent(), 1);
+    EXPECT_EQ(lab.sum(Segment::ingress, {}, -1, 17).counts.sent(), 1);
+  }
+}
+
+TEST(Laps, OneAtWhichTheProbeHadForgottenThePacketIsKnownByItsBeat) {
+  for (const int forgotten : {1, 6, 20}) {
+    Lab lab({"ae", "ah", "bh", "be"});
+    bounce(lab, 1010ms, 280ms, 1);
+    // Another digest with the same last bits takes its place in the probe's memory.
+    uint64_t rival = 2;
+    while (((Bytes{rival}.digest() ^ Bytes{1}.digest()) & 0x1ffff) != 0) ++rival;
+    lab.cross(900ms + forgotten * 560ms, 280ms, {.id = rival, .src_port = 9});
+    for (const Segment segment : {Segment::wan, Segment::ingress})
+      EXPECT_EQ(lab.sum(segment, 1000, -1, 17).counts.sent(), 1) << forgotten;
+  }
+}
+
+TEST(Doubling, AFewPacketsThatGoOnFromTheirSecondSightingAreNotLostAtTheFirst) {
+  Lab lab;
+  lab.add_background();
+  for (uint64_t n = 0; n < 3; ++n) {
+    lab.see("ah", 1s + n * 2500ms, {n});
+    lab.cross(1004ms + n * 2500ms, 20500us, {n});
+  }
+  EXPECT_EQ(lab.flow().counts.lost, 0);
+}
+
 TEST(Laps, ATwinIsNotFoldedIntoItsSiblingsCopy) {
   Lab lab;
   lab.add_background();

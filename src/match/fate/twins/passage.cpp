@@ -13,6 +13,8 @@ constexpr size_t most_copies = 1 << 15;
 constexpr size_t most_passages_back = 32;
 /// Of a loop, or of a trip to a firewall and back.
 constexpr Time longest_lap = 1'000'000;
+/// A retransmission may take a longer carrier, but not a longer one each time.
+constexpr size_t fewest_laps = 3;
 
 struct Record {
   const Sighting* sighting;
@@ -21,8 +23,40 @@ struct Record {
   Time blur = 0;
   /// If not 0, it stands for one packet at a tap whose copies trail, which has so many frames of it.
   uint32_t frames = 0;
+  uint8_t low_limit = 0;
+  bool is_in_a_loop = false;  ///< It is a later lap of the record before it at its probe.
 };
 using Records = boost::container::small_vector<Record, 16>;
+
+/// Marks the laps of a routing loop, whose limit falls time after time. They need no habit of the tap, nor the packet's
+/// first sighting, which may be long past. A lap at which the probe had forgotten the packet is known by its beat.
+void mark_loops(Node node, Records& records) {
+  boost::container::small_vector<Record*, 16> own;
+  for (Record& record : records) {
+    if (record.sighting->node == node) own.push_back(&record);
+  }
+  const auto gap = [&](size_t index) { return own[index]->at - own[index - 1]->at; };
+  const auto descends = [&](size_t index) {
+    if (index == 0 || index == own.size()) return false;
+    const Record& before = *own[index - 1];
+    const Record& record = *own[index];
+    if (gap(index) > longest_lap || checks_differ(*before.sighting, *record.sighting)) return false;
+    return before.low_limit > 0 ? record.low_limit > 0 && record.low_limit < before.low_limit
+                                : record.fall.hops > before.fall.hops;
+  };
+  const auto is_forgotten = [&](size_t index) {
+    const auto keeps_beat = [&](size_t other) {
+      return descends(other) && 8 * std::abs(gap(other) - gap(index)) <= gap(index);
+    };
+    return index < own.size() && own[index]->fall.hops == 0 && (keeps_beat(index - 1) || keeps_beat(index + 1));
+  };
+  for (size_t first = 0, end = 1; first < own.size(); first = end++) {
+    size_t falls = 0;
+    for (; descends(end) || is_forgotten(end); ++end) falls += descends(end) ? 1 : 0;
+    if (end - first <= fewest_laps || falls < fewest_laps - 1) continue;
+    for (size_t index = first + 1; index < end; ++index) own[index]->is_in_a_loop = true;
+  }
+}
 
 /// Hop limits tell copies better than their number does, unless the probe forgot a packet before its copy came.
 bool falls_tell(Node node, const Trailing& trail, const Records& records) {
@@ -98,7 +132,8 @@ class PassageFinder {
 
   /// Adds the first of the records that are left.
   void add_next(std::span<const Record> records) {
-    const auto& [sighting, fall, at, blur, frames] = records.front();
+    const auto& [sighting, fall, at, blur, frames, low_limit, is_in_a_loop] = records.front();
+    if (is_in_a_loop && add_laps(*sighting, 1 + sighting->copies, true)) return;
     if (frames > 0) {
       Passage& passage = add(*sighting, at, at == sighting->at() && blur > 0);
       passage.copies += frames - 1;
@@ -116,14 +151,14 @@ class PassageFinder {
 
  private:
   /// Frames with a lower hop limit have been through a router since they last passed. False if none did.
-  bool add_laps(const Sighting& sighting, uint32_t frames) {
+  bool add_laps(const Sighting& sighting, uint32_t frames, bool is_in_a_loop = false) {
     const std::span recent = std::span(passages_).last(std::min(passages_.size(), most_passages_back));
     const auto is_lapped = [&](const Passage& one) {
       return (lapped_[&one - passages_.data()] & only(sighting.node)) != 0;
     };
     const auto may_be_its = [&](const Passage& earlier) {
-      const bool is_due =
-          !habits_.laps_once || (!is_lapped(earlier) && sighting.at() - earlier.at <= usual_longest_echo);
+      const bool is_due = is_in_a_loop || !habits_.laps_once ||
+                          (!is_lapped(earlier) && sighting.at() - earlier.at <= usual_longest_echo);
       return is_due && (earlier.seen_by & only(sighting.node)) != 0 && !checks_differ(sighting, *earlier.sighting);
     };
     // Where every packet has a lap, one twin does not have two while another has none.
@@ -225,18 +260,28 @@ bool is_flood(std::span<const Sighting> sightings) {
 }
 
 void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
-                   std::vector<Passage>& passages, const std::function<batch::Fall(const Sighting&)>& fall_of) {
+                   std::vector<Passage>& passages, const std::function<Hops(const Sighting&)>& hops_of) {
   Records in_order;
-  NodeSet fallen = 0;
+  const NodeSet telling = habits.laps_once ? habits.falling : ~NodeSet{0};
+  const bool may_loop = hops_of && sightings.size() > fewest_laps;
+  NodeSet with_hops = 0;
   for (const Sighting& sighting : sightings) {
     if (!same_bytes(sighting, like)) continue;
-    const bool tells = fall_of && (!habits.laps_once || (habits.falling & only(sighting.node)) != 0);
-    in_order.push_back({&sighting, tells ? fall_of(sighting) : batch::Fall()});
-    fallen |= in_order.back().fall != batch::Fall() ? only(sighting.node) : 0;
+    const Hops hops = may_loop || (hops_of && (telling & only(sighting.node)) != 0) ? hops_of(sighting) : Hops();
+    in_order.push_back({.sighting = &sighting, .fall = hops.fall, .low_limit = hops.low_limit});
+    with_hops |= hops.fall.hops > 0 || hops.low_limit > 0 ? only(sighting.node) : 0;
   }
   const auto place = [](const Record& record) { return std::pair(record.at, record.sighting); };
   if (!std::ranges::is_sorted(in_order, {}, place)) std::ranges::sort(in_order, {}, place);
-  for_each_node(habits.trailing, [&](Node node) {
+  for_each_node(may_loop ? with_hops : 0, [&](Node node) { mark_loops(node, in_order); });
+  NodeSet looping = 0;
+  for (const Record& record : in_order) looping |= record.is_in_a_loop ? only(record.sighting->node) : 0;
+  NodeSet fallen = 0;
+  for (Record& record : in_order) {
+    if (((telling | looping) & only(record.sighting->node)) == 0) record.fall = {};
+    fallen |= record.fall != batch::Fall() ? only(record.sighting->node) : 0;
+  }
+  for_each_node(habits.trailing & ~looping, [&](Node node) {
     if ((fallen & only(node)) != 0 && falls_tell(node, habits.trails[node], in_order)) return;
     gather_trailing_copies(node, habits.trails[node], in_order);
     std::ranges::stable_sort(in_order, {}, place);
@@ -245,6 +290,15 @@ void find_passages(std::span<const Sighting> sightings, const Sighting& like, co
   PassageFinder finder(habits, fallen, mingle, passages);
   for (std::span<const Record> left(in_order.data(), in_order.size()); !left.empty(); left = left.subspan(1))
     finder.add_next(left);
+}
+
+void find_passages(const Window& window, const Group& group, Stage stage, const Sighting& like, const Habits& habits,
+                   bool mingle, std::vector<Passage>& passages) {
+  const Track& track = *window.route.track;
+  find_passages(group.within(stage, window.slots), like, habits, mingle, passages, [&](const Sighting& sighting) {
+    const Remark* remark = remark_on(track.blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
+    return remark != nullptr ? Hops{track.fall_of(group, stage, sighting), remark->hop_limit} : Hops();
+  });
 }
 
 }  // namespace sojourn::match

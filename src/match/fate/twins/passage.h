@@ -65,16 +65,19 @@ using FlowSet = boost::unordered_flat_set<FlowId>;
 /// Whether a stage's sightings of a group are too many to pair.
 [[nodiscard]] bool is_flood(std::span<const Sighting> sightings);
 
+/// What a record says of its hop limit.
+struct Hops {
+  batch::Fall fall;
+  uint8_t low_limit = 0;  ///< 0 unless it is low.
+};
+
 /// In order of time. Leaves out the sightings whose bytes differ from `like`. If twins `mingle`, no probe's
 /// sighting is known for a copy of another's.
 void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
-                   std::vector<Passage>& passages, const std::function<batch::Fall(const Sighting&)>& fall_of = {});
+                   std::vector<Passage>& passages, const std::function<Hops(const Sighting&)>& hops_of = {});
 
 /// Of a stage's sightings in the window.
-inline void find_passages(const Window& window, const Group& group, Stage stage, const Sighting& like,
-                          const Habits& habits, bool mingle, std::vector<Passage>& passages) {
-  find_passages(group.within(stage, window.slots), like, habits, mingle, passages,
-                [&](const Sighting& sighting) { return window.route.track->fall_of(group, stage, sighting); });
-}
+void find_passages(const Window& window, const Group& group, Stage stage, const Sighting& like, const Habits& habits,
+                   bool mingle, std::vector<Passage>& passages);
 
 }  // namespace sojourn::match
