@@ -2,5 +2,13 @@
 
 State: open.
 
-The project's own mixes found it ([copies](copies.md)). Mixes 277 and 279 still fail: in both a doubling tap overruns. [rows-1](rows-1.md)'s rules leave that time out,
-since twins that each lose a frame then look like one packet.
+The project's own mixes found it ([copies](copies.md)).
+
+**Fixed: mix 277.** A doubling edge overran, and two carriers' copies arrived at once, so two frames at each end passed for a run of two. A stage in between
+that saw one packet now settles it. The test is `tests/system/mended_mixes/decided/a-doubled-edge-overruns-before-two-carriers.toml`.
+
+**Open.** In mix 279 the same happens with a copy by the WAN and no stage in between. A run of two that loses a frame each gives the same records.
+In mix 282 the WAN copies packets behind a rewrite, so `ingress` has no earlier record of their bytes. Taking such repeats for copies would
+make false duplicates of every twin, which sampling hides at the source. The checker excused that until [K89](K89.md).
+
+**Tests.** `tests/known/mixes/k26-*`.

@@ -5,10 +5,16 @@ from pathlib import Path
 import pytest
 from harness import sojourn
 
-MIXES = sorted(Path(__file__).with_name("mended_mixes").glob("*.toml"))
+FOLDER = Path(__file__).with_name("mended_mixes")
+MIXES = sorted(FOLDER.glob("*.toml"))
 
 
 @pytest.mark.parametrize("mix", MIXES, ids=lambda mix: mix.stem)
 def test_no_row_is_wrong(mix):
     table = sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0, check=False).stdout
     assert "1 runs: 0 with a wrong row" in table and " 0 refused" in table, table
+
+
+@pytest.mark.parametrize("mix", sorted(FOLDER.glob("decided/*.toml")), ids=lambda mix: mix.stem)
+def test_no_path_falls_short_either(mix):
+    sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0)

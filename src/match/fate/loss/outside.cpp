@@ -85,8 +85,11 @@ class Inquiry {
 
   /// It goes by the busiest second, since an outage in part of the window must not make the rest look like loss.
   [[nodiscard]] bool is_enough(uint64_t frames_a_second, size_t samples) const {
+    return is_enough(frames_a_second, samples, std::countr_zero(window_.route.network->one_in));
+  }
+  [[nodiscard]] bool is_enough(uint64_t frames_a_second, size_t samples, unsigned one_in_log2) const {
     const uint64_t seconds = (window_.slots.end - window_.slots.begin - 1) / slots_per_second + 1;
-    return can_hide(frames_a_second * seconds, samples, std::countr_zero(window_.route.network->one_in));
+    return can_hide(frames_a_second * seconds, samples, one_in_log2);
   }
 
   void survey_crossing_flows() {
@@ -141,6 +144,8 @@ class Inquiry {
                                  : singles_out_flows(disguise->packets, disguise->flows_with_one_match, odds_);
     }
     encrypted_.is_at_work &= like_numbers * answered <= encrypted_.packets;
+    const size_t reappeared = ledger_.strangers().size() + (translated_.is_at_work ? hearings.named() : 0);
+    are_otherwise_disguised_ = 4 * reappeared > 3 * encrypted_.packets;
     takes_all_ = crossing_ == 0 && 2 * translated_.packets > open;
     // A server's own visitors from outside are not about as many as its missing packets.
     uint64_t frames = 0;
@@ -202,7 +207,10 @@ class Inquiry {
     if (!all || !takes(encrypted_, *suspect.account) || !is_enough(all.busiest_second, beside_tunnel_.samples) ||
         is_answered(*suspect.account))
       return 0;
-    if (!is_singled_out(suspect)) return 0;
+    // Witnesses stand for no more than themselves, but each needs a frame.
+    if (!is_enough(all.busiest_second, encrypted_.packets, 0) ||
+        (suspect.in_outage && suspect.alibi != Alibi::none && are_otherwise_disguised_) || !is_singled_out(suspect))
+      return 0;
     if (!calm_beside_tunnel_) calm_beside_tunnel_.emplace(window_, window_.to, beside_tunnel_);
     if (blind_.empty() && calm_beside_tunnel_->explains_encrypted(beside_tunnel_)) return 0;
     // An outage that spares the tunnel leaves its traffic as it was.
@@ -316,6 +324,8 @@ class Inquiry {
   Disguise encrypted_;
   bool beats_chance_ = false;
   bool is_proved_ = false;
+  /// Most of the packets that speak for a tunnel came as strangers or by a NAT, so it need not hide an outage's.
+  bool are_otherwise_disguised_ = false;
   bool takes_all_ = false;  // Then pings that a router took before the far stage leave no trace at all.
   std::optional<boost::unordered_flat_set<uint64_t>> answered_;  // By their tags.
 };

@@ -49,6 +49,16 @@ TEST(Laps, OneAtWhichTheProbeHadForgottenThePacketIsKnownByItsBeat) {
   }
 }
 
+TEST(Laps, TwinsThatEachHaveOneOnABeatAreNoLoop) {
+  Lab lab;
+  lab.add_background();
+  for (const Nanos sent : {3235ms, 3255ms, 3275ms}) {
+    lab.cross(sent, 20500us, {1});
+    lab.see("ah", sent + 10ms, {.id = 1, .hop_limit = 63});
+  }
+  EXPECT_EQ(lab.flow().counts.sent(), 3);
+}
+
 TEST(Doubling, AFewPacketsThatGoOnFromTheirSecondSightingAreNotLostAtTheFirst) {
   Lab lab;
   lab.add_background();

@@ -48,12 +48,20 @@ void mark_loops(Node node, Records& records) {
     const auto keeps_beat = [&](size_t other) {
       return descends(other) && 8 * std::abs(gap(other) - gap(index)) <= gap(index);
     };
-    return index < own.size() && own[index]->fall.hops == 0 && (keeps_beat(index - 1) || keeps_beat(index + 1));
+    // A probe forgets nothing within a slot, and a low limit needs no memory.
+    return index < own.size() && own[index - 1]->low_limit == 0 && own[index]->fall.hops == 0 &&
+           own[index]->sighting->slot != own[index - 1]->sighting->slot &&
+           (keeps_beat(index - 1) || keeps_beat(index + 1));
   };
   for (size_t first = 0, end = 1; first < own.size(); first = end++) {
-    size_t falls = 0;
-    for (; descends(end) || is_forgotten(end); ++end) falls += descends(end) ? 1 : 0;
-    if (end - first <= fewest_laps || falls < fewest_laps - 1) continue;
+    bool is_loop = false;
+    for (size_t falls = 0; descends(end) || is_forgotten(end); ++end) {
+      falls = descends(end) ? falls + 1 : 0;
+      // One that has fallen far has had its laps before the window.
+      is_loop |=
+          falls >= fewest_laps || (falls > 0 && (own[end]->low_limit > 0 || own[end]->fall.hops > 2 * fewest_laps));
+    }
+    if (!is_loop || end - first <= fewest_laps) continue;
     for (size_t index = first + 1; index < end; ++index) own[index]->is_in_a_loop = true;
   }
 }
@@ -194,7 +202,9 @@ class PassageFinder {
     for (size_t index = passages_.size(); index-- > stop;) {
       const Passage& earlier = passages_[index];
       const bool same_probe = (earlier.seen_by & node) != 0;
-      const Time apart = at - earlier.at;
+      // Another probe may have a stamp of its own for a twin whose frames mingled at this one.
+      const Time blur = !same_probe && (earlier.seen_by & habits_.trailing) != 0 ? earlier.blur : 0;
+      const Time apart = std::max<Time>(at - earlier.at - blur, 0);
       if (apart > habits_.spread) break;
       if (checks_differ(sighting, *earlier.sighting) || (earlier.seen_by == node && apart > copy_spacing)) continue;
       doubtful = true;

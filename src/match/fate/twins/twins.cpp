@@ -154,8 +154,24 @@ void TwinFollower::doubt_copies_in_a_torn_run(const Group& group, size_t first) 
   const auto repeat_at_once = [](const Passage& a, const Passage& b) {
     return b.unclear && (a.seen_by & b.seen_by) != 0;
   };
-  const bool is_run = std::ranges::any_of(senders_, &Passage::unclear) ||
-                      std::ranges::adjacent_find(arrivals_, repeat_at_once) != arrivals_.end();
+  // Two carriers' copies may arrive at once too, but each of their hand-offs has one.
+  const auto passed_once_between = [&] {
+    const Stage next = window_.from + 1;
+    if (next == window_.to || !window_.require(next)) return false;
+    const auto seen = group.within(next, window_.slots);
+    if (seen.empty() || is_flood(seen)) return false;
+    const auto hides_its_twin = [&](const Blindness& span) {
+      return span.touches(seen.front().at() - copy_spacing, seen.back().at() + copy_spacing);
+    };
+    if (std::ranges::any_of(window_.blindness_to_twins(next), hides_its_twin)) return false;
+    std::vector<Passage> passages;
+    origins_.find_passages(group, next, seen[0], passages);
+    return passages.size() == 1;
+  };
+  const auto is_run = [&] {
+    return std::ranges::any_of(senders_, &Passage::unclear) ||
+           (std::ranges::adjacent_find(arrivals_, repeat_at_once) != arrivals_.end() && !passed_once_between());
+  };
   // A frame of the next second is not this row's to count.
   auto spare_frames = static_cast<int64_t>(first) - std::ssize(packets_);
   for (const Sighting& sighting : group.within(window_.from, window_.own_slots)) spare_frames += 1 + sighting.copies;
@@ -164,7 +180,7 @@ void TwinFollower::doubt_copies_in_a_torn_run(const Group& group, size_t first) 
     Packet& packet = packets_[first++];
     if (sender.copies == 0 || survey_.habits(window_.from).copies[sender.sighting->node] == 0 ||
         !survey_.segment().was_blind_to(*sender.sighting) ||
-        (!is_run && !survey_.sends_runs(window_.from, group.flow)) || origins_.left_once(group))
+        (!is_run() && !survey_.sends_runs(window_.from, group.flow)) || origins_.left_once(group))
       continue;
     packet.duplicates = 0;
     const auto count = static_cast<uint32_t>(std::clamp<int64_t>(spare_frames, 0, sender.copies));
