@@ -12,6 +12,9 @@ Found by a model tester, who read the cause in the code of 0.5.0.
 
 **Fix.** The founders agree on a random token in the roll call, so etcd itself turns the old member away. A founder that comes late reads the token from a running
 founder's command line, or else joins as a learner. At first it took the ids from the cluster, with `--initial-cluster-state=existing`. With five members that hung 2 foundings in 15, with two late ones listening and never answering. A member whose seat has another id, by the word of a majority, moves its folder aside and joins as a learner. It checks at its start, and every 5 s after.
+The first roll call bound each member to the first token that it heard, and started afresh after a split. That left one of three founders behind in 2 of 59 foundings of five
+members, so tokens now only ever give way to an earlier one.
+With five, 3 of 87 foundings then left a member with a losing token, which its restart mends. Five now wait three rounds for earlier members, and 275 foundings of three or five then all succeeded.
 **Cost.** A start can take 0.7 s longer for each member that does not answer, and each member sends etcd one empty transaction every 5 s.
 
 **Tests.** `test_a_member_from_before_a_rebuild_gives_up_its_contents`, `test_two_of_five_founders_may_come_late_together`.

@@ -29,17 +29,20 @@ constexpr Nanos round_time = 250ms;
 constexpr Nanos time_for_the_rest = 100ms;
 /// Longer than asking an unreachable cluster keeps either end from the exchange.
 constexpr Nanos call_timeout = 20s;
-constexpr int rounds_of_patience = 12;
+constexpr int opening_rounds = 3;
+constexpr int rounds_before_warning = 12;
 constexpr std::string_view greeting = "sojourn-empty-2 ";
 constexpr size_t token_size = 16;
 
+/// That of a member which came earlier mostly sorts first.
 std::string fresh_token() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}", random(), random());
+  const auto millis = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  return fmt::format("{:011x}{:05x}", millis & ((int64_t{1} << 44) - 1), std::random_device()() >> 12);
 }
 
-/// The caller proposes a token, and each end then says which one it is bound to: the first that it heard. Calls go only
-/// to later names, so three members never end up with three tokens.
+/// The caller says its token, the other says its own, and the caller confirms. Each takes over a token that sorts
+/// before its own, unless most members may be counting on that. Both ends count an exchange or neither does, since one
+/// that has counted enough answers no more.
 class RollCall {
  public:
   RollCall(std::vector<Member> others, io::TlsContextSource tls) : others_(std::move(others)), tls_(std::move(tls)) {}
@@ -52,10 +55,11 @@ class RollCall {
     const std::string name = co_await identify(stream, asio::ssl::stream_base::client);
     co_await say(stream, token_);
     const std::string theirs = co_await hear(stream);
-    bind_to(theirs);
+    consider(theirs);
     const std::string own = token_;
+    const auto promise = own == theirs ? promise_to(name) : nullptr;
     co_await say(stream, own);
-    count(name, theirs);
+    count(name, own, theirs);
   }
 
   asio::awaitable<void> answer_all(Tcp::acceptor& acceptor) {
@@ -65,15 +69,11 @@ class RollCall {
     }
   }
 
-  /// Five members, or fewer that were restarted, can be bound so that no token has most of them.
-  void start_afresh_if_split() {
-    if (!std::exchange(split_, false)) return;
-    token_ = fresh_token();
-    bound_ = false;
-    agreed_.clear();
-  }
+  /// Among more than three, a member may count two that then give way to an earlier token, and be left alone with its
+  /// own. So no majority holds until those that came earlier have had time to call.
+  void end_opening() { opening_ = false; }
 
-  [[nodiscard]] bool most_agree() const { return 2 * (agreed_.size() + 1) > others_.size() + 1; }
+  [[nodiscard]] bool most_agree() const { return all_agree() || are_most_with(agreed_); }
   [[nodiscard]] bool all_agree() const { return agreed_.size() == others_.size(); }
   [[nodiscard]] const std::string& token() const { return token_; }
 
@@ -82,9 +82,12 @@ class RollCall {
     Stream stream(std::move(socket), *tls_.current());
     stream.next_layer().expires_after(call_timeout);
     const std::string name = co_await identify(stream, asio::ssl::stream_base::server);
-    bind_to(co_await hear(stream));
-    co_await say(stream, token_);
-    count(name, co_await hear(stream));
+    const std::string proposed = co_await hear(stream);
+    consider(proposed);
+    const std::string own = token_;
+    const auto promise = own <= proposed ? promise_to(name) : nullptr;
+    co_await say(stream, own);
+    count(name, own, co_await hear(stream));
   }
 
   asio::awaitable<std::string> identify(Stream& stream, asio::ssl::stream_base::handshake_type side) const {
@@ -109,23 +112,32 @@ class RollCall {
     co_return line.substr(greeting.size(), token_size);
   }
 
-  void bind_to(const std::string& token) {
-    if (!std::exchange(bound_, true)) token_ = token;
+  [[nodiscard]] bool are_most_with(const std::set<std::string>& names) const {
+    return !opening_ && 2 * (names.size() + 1) > others_.size() + 1;
   }
 
-  void count(const std::string& name, const std::string& their_token) {
-    if (their_token == token_) {
-      agreed_.insert(name);
-    } else {
-      split_ = true;
-    }
+  /// While it is held, that member may count this one.
+  std::shared_ptr<void> promise_to(const std::string& name) {
+    return {nullptr, [this, place = promised_.insert(name)](void*) { promised_.erase(place); }};
+  }
+
+  void consider(const std::string& token) {
+    std::set<std::string> counting = agreed_;
+    counting.insert(promised_.begin(), promised_.end());
+    if (token >= token_ || are_most_with(counting)) return;
+    token_ = token;
+    agreed_.clear();
+  }
+
+  void count(const std::string& name, const std::string& said, const std::string& heard) {
+    if (said == token_ && heard == token_) agreed_.insert(name);
   }
 
   std::vector<Member> others_;
   io::TlsContextSource tls_;
   std::string token_ = fresh_token();
-  bool bound_ = false;
-  bool split_ = false;
+  bool opening_ = others_.size() > 2;
+  std::multiset<std::string> promised_;
   std::set<std::string> agreed_;
 };
 
@@ -152,13 +164,13 @@ Result<std::optional<std::string>> hold_roll_call(const Member& listen, const st
   };
   for (int round = 1; !roll.most_agree(); ++round) {
     if (cluster_answers()) return std::optional<std::string>();
-    if (round == rounds_of_patience)
+    if (round == rounds_before_warning)
       spdlog::warn("{} has no data, and waits until most members are running", listen.name);
-    if (round % rounds_of_patience == 0) roll.start_afresh_if_split();
     for (const Member& other : others) {
       if (other.name > listen.name) asio::co_spawn(context, roll.call(other), asio::detached);
     }
     run(round_time, &RollCall::most_agree);
+    if (round == opening_rounds) roll.end_opening();
   }
   run(time_for_the_rest, &RollCall::all_agree);
   return std::optional(roll.token());
