@@ -26,7 +26,8 @@ constexpr size_t least_paths_elsewhere = 3;
 /// With no more, a few stray losses can stretch an episode by minutes.
 constexpr uint64_t most_vague_losses = 40;
 constexpr Second longest_stretching = 600;
-/// Loss passes for an outage on a thin path only if it takes so many packets in a row more often than this.
+/// Loss passes for an outage on a thin path if, among as many samples as its busiest path had, it takes so many in a
+/// row more often than this. The margin is for all the other paths that it hits.
 constexpr double least_chance_of_a_run = 1e-4;
 
 struct Item {
@@ -53,6 +54,17 @@ bool is_stronger(const Item* a, const Item* b) {
   return key(a) > key(b);
 }
 
+/// By Chernoff's bound, since an outage's seconds may have delivered a quarter of their samples.
+double chance_of_a_run(const Episode& loss, const Episode& outage) {
+  const auto samples = static_cast<double>(loss.sent);
+  const double share = loss.loss_share.value_or(static_cast<double>(loss.lost) / samples);
+  const auto log_chance = [all = static_cast<double>(outage.sent)](uint64_t some, double each) {
+    const auto count = static_cast<double>(some);
+    return some == 0 ? 0 : count * std::log(each * all / count);
+  };
+  return samples * std::exp(log_chance(outage.lost, share) + log_chance(outage.sent - outage.lost, 1 - share));
+}
+
 bool could_share_a_cause(const Item& seed, const Item& item) {
   const auto crosses = [&](const std::string& carrier) {
     return item.row->carrier == carrier || std::ranges::count(item.row->other_carriers, carrier) > 0;
@@ -62,7 +74,7 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
                         std::max(own.start, seed.episode->start - slack);
   const bool is_vague = own.trouble == Trouble::loss && own.lost <= most_vague_losses;
   const bool is_worse = own.trouble == Trouble::outage && seed.episode->trouble == Trouble::loss &&
-                        std::pow(seed.episode->loss_share.value_or(0), own.lost) < least_chance_of_a_run;
+                        chance_of_a_run(*seed.episode, own) < least_chance_of_a_run;
   return !item.taken && !is_worse && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
          (2 * inside >= own.end - own.start || (inside > 0 && is_vague)) &&
          (crosses(seed.row->carrier) || std::ranges::any_of(seed.row->other_carriers, crosses));

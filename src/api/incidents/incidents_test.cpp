@@ -19,6 +19,20 @@ TEST(Incidents, BackgroundLossAndJitterAreNone) {
   }
 }
 
+TEST(Incidents, HeavyLossMakesNoOutageOfAThinPathsBadLuck) {
+  const auto incidents_with = [](uint64_t lost, uint64_t sent) {
+    std::array<results::Row, 2> rows;
+    rows[0] = {.src_site = "north", .dst_site = "ops", .carrier = "Blue"};
+    rows[0].episodes = {{.start = 100, .end = 150, .sent = 40'000, .lost = 10'000, .loss_share = 0.25}};
+    rows[1] = {.src_site = "south", .dst_site = "ops", .carrier = "Blue"};
+    rows[1].episodes = {{Trouble::outage, 120, 122, 122, sent, lost}};
+    return group_incidents(rows, {}).size();
+  };
+  EXPECT_EQ(incidents_with(9, 9), 1);
+  EXPECT_EQ(incidents_with(16, 21), 1);
+  EXPECT_EQ(incidents_with(40, 40), 2);
+}
+
 TEST(Incidents, BurstsThatRecurStayApart) {
   for (size_t bursts = 1; bursts <= 8; ++bursts) {
     results::Trace trace;
