@@ -1,7 +1,14 @@
-# K66: Behind readers who never read, a large ranking or a new stream of flows waits 3 s for every 48 MiB, and may time out
+# K66: Behind readers who never read, a large ranking or a new stream of flows could time out
 
-State: open.
+State: fixed.
 
-Recorded from the project's own runs and reading, up to 0.5.0. Behind readers who never read, a large ranking or a new stream of flows waits 3 s for every 48 MiB, and may time out.
+Found by the project's own runs ([guards](guards.md)).
 
-No fix has been tried since.
+**Cause.** With no room, large requests were served in order, and each 48 MiB that is never read keeps the room for 3 s.
+
+**Fix.** After those with a cursor, each address has one place at the front, for its newest request. A reader then waits for one answer to each other address, however many they have asked for. One who shares
+the crowd's address, as behind a proxy, goes ahead of all that came before it.
+
+**Left.** A reader whose request is in the midst of a crowd from its own address cannot be told from it, and waits as before.
+
+**Test.** `Routes.WithNoRoomNoCrowdKeepsANewReaderWaiting`.

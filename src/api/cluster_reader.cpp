@@ -95,13 +95,24 @@ void ClusterReader::share_query(std::string key, results::Query query, const Rep
   if (same != queue.waiting.end()) {
     same->readers.push_back(reader);
   } else {
-    // Each answer that is never read keeps the room for seconds, so those who are known to read go ahead.
-    const auto place = !has_room_() && is_resumed(query)
-                           ? std::ranges::find_if_not(queue.waiting, is_resumed, &Waiting::query)
-                           : queue.waiting.end();
-    queue.waiting.insert(place, {std::move(key), std::move(query), {reader}, std::move(respond)});
+    Waiting waiting{std::move(key), std::move(query), {reader}, std::move(respond)};
+    has_room_() ? queue.waiting.push_back(std::move(waiting)) : jump_the_queue(queue.waiting, std::move(waiting));
   }
   start_queued(queue);
+}
+
+/// Each answer that is never read keeps the room for seconds. So those who are known to read go first, and then each
+/// address has one place, for its newest request: the older ones are likelier to be of the crowd that took the room.
+void ClusterReader::jump_the_queue(std::list<Waiting>& queue, Waiting waiting) {
+  auto place = std::ranges::find_if_not(queue, is_resumed, &Waiting::query);
+  if (!is_resumed(waiting.query)) {
+    const Address own = waiting.readers.front().peer();
+    for (std::set<Address> placed; place != queue.end() && placed.insert(place->readers.front().peer()).second;
+         ++place) {
+      if (place->readers.front().peer() == own) std::swap(*place, waiting);
+    }
+  }
+  queue.insert(place, std::move(waiting));
 }
 
 void ClusterReader::start_queued(Queue& queue) {

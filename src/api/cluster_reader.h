@@ -78,6 +78,7 @@ class ClusterReader {
     Timer retry;
   };
 
+  static void jump_the_queue(std::list<Waiting>& queue, Waiting waiting);
   void start_queued(Queue& queue);
   void start(Queue& queue, Waiting waiting);
   /// Wraps `done` so that the service may call it on its own thread.

@@ -28,11 +28,11 @@ std::vector<std::string> FinalStream::Reader::notes() const {
   return {all.begin(), all.end()};
 }
 
-void FinalStream::read(results::Query query, Nanos wait, Unseen unseen, const std::vector<std::string>& gaps,
-                       Reply reply) {
+void FinalStream::read(results::Query query, Nanos wait, std::optional<Unseen> unseen,
+                       const std::vector<std::string>& gaps, Reply reply) {
   Place place = place_at(*std::exchange(query.after, std::nullopt));
-  const auto reader =
-      std::make_shared<Reader>(Reader{std::move(query), std::move(place), std::move(reply), std::move(unseen)});
+  const auto reader = std::make_shared<Reader>(
+      Reader{std::move(query), std::move(place), std::move(reply), unseen.has_value(), unseen.value_or(Unseen())});
   reader->passed.insert(gaps.begin(), gaps.end());
   reader->deadline = loop_.after(wait, [this, weak = std::weak_ptr(reader)] {
     const ReaderPtr late = weak.lock();
@@ -120,7 +120,33 @@ void FinalStream::ask_cluster(const ReaderPtr& reader) {
         Pool::read, [answer = std::move(answer), next = reader->cursor()] { return write_page(answer, next); },
         [send = std::move(send)](std::string body) { send(make_response(json_type, std::move(body))); });
   };
-  cluster_.queue_query(std::move(query), reader->reply, std::move(respond));
+  cluster_.queue_query(std::move(query), reader->reply, [this, reader, respond](results::Answer page, auto send) {
+    const SlotRange past = past_of(*reader, page);
+    if (past.empty()) return respond(std::move(page), std::move(send));
+    const results::Query then{.start = past.begin,
+                              .end = past.end,
+                              .src_site = reader->query.src_site,
+                              .dst_site = reader->query.dst_site,
+                              .state = results::State::final};
+    find_unseen(cluster_, then, [reader, respond, page = std::move(page), send](results::Answer found) mutable {
+      found.unseen.merge(reader->unseen);
+      reader->unseen = std::move(found.unseen);
+      respond(std::move(page), std::move(send));
+    });
+  });
+}
+
+SlotRange FinalStream::past_of(const Reader& reader, const results::Answer& page) const {
+  constexpr Second oldest_live_row = 15;
+  if (!reader.may_miss) return {};
+  const Second live_from = loop_.wall_now() / 1s - oldest_live_row;
+  RangeSet seconds;
+  for (const results::Row& row : page.rows) {
+    if (row.time < live_from) seconds.add(row.time);
+  }
+  if (!reader.place->empty()) return seconds.hull();
+  // Time in which all went through a tunnel has no row to go by.
+  return {reader.query.start, seconds.empty() ? std::min(reader.query.end, live_from) : seconds.hull().end};
 }
 
 void FinalStream::park(const ReaderPtr& reader) {

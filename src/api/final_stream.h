@@ -23,7 +23,9 @@ class FinalStream {
   FinalStream(Loop& loop, ClusterReader& cluster) : loop_(loop), cluster_(cluster) {}
 
   /// Replies once the query, which must have `after`, has a row, or with none after `wait`. It names `gaps` too.
-  void read(results::Query query, Nanos wait, Unseen unseen, const std::vector<std::string>& gaps, Reply reply);
+  /// `unseen` is that of the newest seconds, and is unset if the query's rows can lack nothing.
+  void read(results::Query query, Nanos wait, std::optional<Unseen> unseen, const std::vector<std::string>& gaps,
+            Reply reply);
   /// Some shard may have a new block.
   void wake();
 
@@ -55,6 +57,7 @@ class FinalStream {
     results::Query query;  ///< Without its `after`.
     Place place;
     Reply reply;
+    bool may_miss = false;
     Unseen unseen;
     std::vector<std::string> unavailable;
     Timer deadline;
@@ -70,6 +73,8 @@ class FinalStream {
   void advance(const ReaderPtr& reader);
   [[nodiscard]] bool serve_from_memory(const ReaderPtr& reader);
   void ask_cluster(const ReaderPtr& reader);
+  /// The seconds of a page from the cluster that are too old for the reader's `unseen`.
+  [[nodiscard]] SlotRange past_of(const Reader& reader, const results::Answer& page) const;
   void park(const ReaderPtr& reader);
 
   [[nodiscard]] std::optional<std::vector<config::SiteId>> wanted_sites();

@@ -120,7 +120,7 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
                        done);
                  });
                }),
-      lately_unseen_(loop, 10s, 1min, [this](auto done) {
+      lately_unseen_(loop, 5s, 10s, [this](auto done) {
         with_window({.last = usual_matrix_window}, {.state = results::State::final},
                     [this, done](const results::Query& lately) {
                       find_unseen(cluster_, lately, [done](results::Answer found) { done(std::move(found.unseen)); });
@@ -261,7 +261,7 @@ Result<> Routes::stream(const Call& call) {
               [this, window, wait, may_miss, history = call.history, reply = call.reply](results::Query query) {
                 if (window.last) query.end = last_second;
                 const std::vector<std::string> gaps = renamings(query, *history);
-                if (!may_miss) return stream_.read(std::move(query), wait, {}, gaps, reply);
+                if (!may_miss) return stream_.read(std::move(query), wait, std::nullopt, gaps, reply);
                 lately_unseen_.get([this, query, wait, gaps, reply](const Unseen& all) {
                   stream_.read(query, wait, part_for(query, all), gaps, reply);
                 });

@@ -30,9 +30,9 @@ struct Rig {
   explicit Rig(uint64_t seed = 1) : world(seed) {}
 
   /// The answer goes to `done` unless the returned sink has been dropped.
-  std::shared_ptr<Reply::Sink> send(const std::string& target, Reply::Sink done) {
+  std::shared_ptr<Reply::Sink> send(const std::string& target, Reply::Sink done, uint8_t peer = 0) {
     auto sink = std::make_shared<Reply::Sink>(std::move(done));
-    routes.handle(request_of(target), Reply(sink));
+    routes.handle(request_of(target), Reply(sink, {}, Address{peer}));
     return sink;
   }
 
@@ -342,6 +342,31 @@ TEST(Routes, WithNoRoomPutAReaderWhoHasTakenAPageFirst) {
   rig.has_room = true;
   rig.world.run_for(1s);
   EXPECT_EQ(served_after, 0);
+}
+
+TEST(Routes, WithNoRoomNoCrowdKeepsANewReaderWaiting) {
+  for (const bool shares_their_address : {false, true}) {
+    Rig rig;
+    rig.has_room = false;
+    int unread = 0;
+    std::vector<std::shared_ptr<Reply::Sink>> crowd;
+    const auto ranking = [&] {
+      return fmt::format("/api/v1/flows?start=0&end=9&order=loss&limit={}", 50'000 - crowd.size());
+    };
+    const auto add_to_the_crowd = [&] {
+      for (int count = 0; count < 20; ++count) crowd.push_back(rig.send(ranking(), [&](const Response&) { ++unread; }));
+      rig.world.run_for(1s);
+    };
+    add_to_the_crowd();
+    std::optional<int> served_after;
+    crowd.push_back(rig.send(
+        ranking(), [&](const Response&) { served_after = unread; }, shares_their_address ? 0 : 1));
+    rig.world.run_for(1s);
+    if (!shares_their_address) add_to_the_crowd();
+    rig.has_room = true;
+    rig.world.run_for(1s);
+    EXPECT_THAT(served_after, testing::Optional(testing::Le(1)));
+  }
 }
 
 TEST(Routes, AreHealthyOnlyWhenReady) {

@@ -238,6 +238,22 @@ def test_a_watch_the_stream_and_analyze_say_what_wan_cannot_see(start_cluster):
     assert re.findall(r"wan lacks packets from (\S+)", warnings) == ["tunnel-a"]
 
 
+def test_the_stream_says_so_of_a_tunnel_that_has_gone_since(start_cluster):
+    cases = {"tunnel": CASES["tunnel"]}
+    cluster, traffic = start_cluster(network_of(cases, ""), 1), Traffic(cases)
+    for tick in range(4000):
+        time = tick / 100 + 0.005
+        through_a_tunnel(traffic, time, lost=False) if time < 10 else traffic.send("tunnel", time)
+    traffic.play(cluster, 0, 40)
+    for kind in ("path", "flow"):
+        asked = {"kind": kind, "segment": "wan", "src_site": "tunnel-a", "wait": 0}
+        (path,) = cluster.get("stream", start=START, end=START + 10, **asked)["unseen"]
+        assert path["share"] > 0.9
+        (path,) = cluster.get("stream", start=START, **asked)["unseen"]
+        assert path["share"] == pytest.approx(0.25, abs=0.05)
+        assert "unseen" not in cluster.get("stream", start=START + 20, **asked)
+
+
 def test_commands_and_metrics_say_what_wan_cannot_see(cluster):
     period = ("--dir", cluster.dir, "--start", START, "--end", START + 60)
     assert "from tunnel-a to tunnel-b" in sojourn("paths", *period, "--segment", "wan").stderr

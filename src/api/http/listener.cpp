@@ -178,7 +178,8 @@ class Session : public std::enable_shared_from_this<Session> {
     deadline_->async_wait([reply = Reply(sink_)](beast::error_code cancelled) {
       if (!cancelled) reply(error_response(504, "the cluster did not answer in time; ask for less, or try again"));
     });
-    listener_.handler(request, Reply(sink_, [this] { return has_left(); }));
+    listener_.handler(request, Reply(
+                                   sink_, [this] { return has_left(); }, peer_));
   }
 
   /// Nothing reads the socket while an answer is worked out, so the kernel has to be asked.

@@ -39,18 +39,20 @@ class Reply {
   using Sink = std::function<void(Response)>;
 
   /// `has_left` is called only while `sink` lives.
-  explicit Reply(const std::shared_ptr<Sink>& sink, std::function<bool()> has_left = {})
-      : sink_(sink), has_left_(std::move(has_left)) {}
+  explicit Reply(const std::shared_ptr<Sink>& sink, std::function<bool()> has_left = {}, const Address& peer = {})
+      : sink_(sink), has_left_(std::move(has_left)), peer_(peer) {}
 
   void operator()(Response response) const {
     if (const auto sink = sink_.lock()) (*sink)(std::move(response));
   }
   /// Nobody waits any longer, so the work may be skipped.
   [[nodiscard]] bool abandoned() const { return sink_.expired() || (has_left_ && has_left_()); }
+  [[nodiscard]] const Address& peer() const { return peer_; }
 
  private:
   std::weak_ptr<Sink> sink_;
   std::function<bool()> has_left_;
+  Address peer_;
 };
 
 using Handler = std::function<void(const Request&, Reply)>;
