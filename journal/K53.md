@@ -13,4 +13,4 @@ The simulation's checker no longer excuses less loss in a named lane, and also h
 
 **Cost.** With etcd and a collector both out of reach, rows with a missing packet are absent and named, where they were pending.
 
-**Tests.** `Gathering.NorIsASecondWhoseLossesMayBeInThem`, and `no_false_loss` in the simulation.
+**Tests.** `Gathering.NorIsASecondWhoseLossesMayBeInThem` and `Faults.WithoutEtcdALossStaysWhileAProbesGapsAreInDoubt`, one for each half. With the collector's half undone, 300 seeds of the simulation still passed.

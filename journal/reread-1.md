@@ -8,6 +8,8 @@ A model tester found it, in the fix of [alerts-1](alerts-1.md).
 
 **Fix.** The counters are compared with their values a minute earlier, which needs only one scrape.
 
+With a real Prometheus, scraping each minute beside a probe that never reported, 5% loss raised nothing in 300 s. It now fires at 110 s.
+
 **Not chosen.** `irate` over 5 minutes. A dead collector's last two scrapes would then pass for movement.
 
 **Test.** "a dead probe elsewhere holds up no alert, though a minute has only one scrape", in `deploy/prometheus/rules_test.yml`.

@@ -188,6 +188,10 @@ void expect_losses_to_stay_while_gaps_are_in_doubt(Nanos axis_error, Second dist
     rig.world.run_for(300ms);
     const results::Answer answer = rig.paths("c1", first, first + 2);
     EXPECT_TRUE(lost_in(answer) >= lost_in(before) || !answer.unavailable.empty());
+    for (const results::Row& earlier : before.rows) {
+      const auto row = std::ranges::find(answer.rows, position_of(earlier), results::position_of);
+      EXPECT_TRUE(row == answer.rows.end() || row->lost >= earlier.lost);
+    }
   }
 }
 

@@ -28,7 +28,7 @@ constexpr uint64_t most_vague_losses = 40;
 constexpr Second longest_stretching = 600;
 /// Loss passes for an outage on a thin path if, among as many samples as its busiest path had, it takes so many in a
 /// row more often than this. The margin is for all the other paths that it hits.
-constexpr double least_chance_of_a_run = 1e-4;
+constexpr double least_chance_of_a_run = 1e-6;
 
 struct Item {
   const Row* row = nullptr;
