@@ -56,6 +56,11 @@ bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
       (outermost.proto == protocol::gre && blind_spots_.follow_mirror(outermost, packet, frame.stamp, out)) ||
       is_mirror_protocol(outermost);
   if (!is_readable) return refuse(frame, Found::cut_short, out);
+  if (route.is_lane_of(home_) && blind_spots_.is_passing_copy(layers_)) {
+    blind_spots_.note_lane_packet({.outermost = true});
+    out.hollow_frames.push_back(frame.stamp);
+    return skip(counts_.off_lane);
+  }
 
   sighting.is_fragment = note_if_fragment(frame, sighting, out);
   const auto rate = route.is_lane_of(home_) ? rates_.one_in_log2(carrier) : std::nullopt;

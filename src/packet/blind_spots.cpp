@@ -248,6 +248,15 @@ void BlindSpots::note_shut_mirror(const Frame& frame) {
   if (const std::optional<Mirrored> mirrored = lanes_packet_in(frame)) note_lane_packet(*mirrored);
 }
 
+bool BlindSpots::is_passing_copy(const Layers& layers) {
+  if (!has_mirror_beside()) return false;
+  if (!is_mirror_protocol(layers.outermost())) {
+    mirrors_->passing.note_unmirrored(layers.innermost());
+    return false;
+  }
+  return layers.is_tunnel() && mirrors_->passing.is_passing(layers.outermost(), layers.innermost());
+}
+
 void BlindSpots::note_host(const IpPacket& mirror) {
   mirrors_->host = mirror.flow().dst;
   // Those so far may all have been its own.

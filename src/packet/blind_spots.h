@@ -9,6 +9,7 @@
 
 #include "packet/ip_header.h"
 #include "packet/layers.h"
+#include "packet/passing_mirrors.h"
 #include "packet/sampler.h"
 #include "packet/site_table.h"
 
@@ -83,6 +84,12 @@ class BlindSpots {
     const Share& feed = mirrors_->feed;
     return is_fed() || (frame.own && mirrors_->host && feed.lead >= 0 && feed.others < others_of_a_router);
   }
+  /// Whether a mirror runs beside unmirrored packets of the lanes, so that all must be given to is_passing_copy().
+  [[nodiscard]] bool has_mirror_beside() const {
+    return mirrors_->feed.lead < 0 && mirrors_->feed.others < others_that_end_a_mirror;
+  }
+  /// Whether the frame, which holds a lane's packet, is of a mirror that only passes the tap.
+  [[nodiscard]] bool is_passing_copy(const Layers& layers);
   /// Whether the tap has its frames from a mirror, so that those in no tunnel would have come without it.
   [[nodiscard]] bool is_fed() const {
     const Share& feed = mirrors_->feed;
@@ -97,6 +104,7 @@ class BlindSpots {
   /// For each point of Share::lead. A host's own polls take hours to add up to that, and a rewired tap seconds.
   static constexpr int64_t others_that_end_a_feed = 64;
   static constexpr int64_t others_of_a_router = 4096;
+  static constexpr int64_t others_that_end_a_mirror = 1 << 20;
 
   /// One sender's numbered GRE packets.
   struct Session {
@@ -125,6 +133,7 @@ class BlindSpots {
     std::optional<Address> host;  ///< Where the first mirror that came to a live interface was bound.
     Share feed;                   ///< Of the mirrors that are outermost.
     Share crossing;               ///< Of those between two sites.
+    PassingMirrors passing;
     boost::unordered_flat_map<uint64_t, Session> sessions;  ///< By a hash of addresses, GRE key and ERSPAN session.
     boost::unordered_flat_set<uint64_t> tunnels;            ///< The addresses of GRE that has carried a packet.
   };

@@ -72,6 +72,8 @@ struct Sampler::State {
 
   template <bool Ipv6>
   [[SOJOURN_AVX2, gnu::always_inline]] Fate add_outermost(const Frame& frame, IpStart start, size_t row, Sampled& out) {
+    if (admission.blind_spots().has_mirror_beside()) [[unlikely]]
+      return Fate::unusual;
     const Recipe* recipe = shortcut.recipe_for<Ipv6>(start);
     if (recipe == nullptr) [[unlikely]]
       return add_tunnelled<Ipv6>(frame, start.header, start.held, row, out);

@@ -217,6 +217,25 @@ def test_a_mirror_to_a_site_that_gets_nothing_else_is_delivered(tmp_path):
     assert totals(analyze(world, tmp_path)) == {"sent": 1000, "lost": 0, "unknown": 0}
 
 
+@pytest.mark.parametrize("feeds", [False, True])
+def test_a_mirror_within_a_site_counts_only_if_it_feeds_the_tap(tmp_path, feeds):
+    """It has the hand-off's packets and passes the edge. Or it brings the edge every other one of its own."""
+    world = World({"a": "h1", "b": "e1 h1"})
+    mirror, edge = wrapped("erspan 2", ("10.2.254.1", "10.2.254.2")), world.taps["b-e1"]
+    for n in range(1000):
+        packet, time = world.packet("a", "b", src_port=7000), T0 + n * 10 * MS
+        world.send(time, "a", "b", packet, reach=2)
+        if not feeds:
+            edge.hear(time + 20_200 * US, mirror(packet))
+        if n % 50 != 25:
+            edge.hear(time + 23 * MS, mirror(packet) if feeds and n % 2 else plain(packet))
+    world.chatter(T0 - S, T0 + 14 * S)
+    rows = analyze(world, tmp_path)
+    assert totals(rows, "ingress") == {"sent": 1000, "lost": 20, "unknown": 0}
+    later = [row for row in rows if row["segment"] == "ingress" and row["time"] > T0 // S and row["delay_us"]]
+    assert {round(row["delay_us"]["min"], -2) for row in later} == {3000}
+
+
 def beside(world, disguise, one_way):
     """Plain traffic that loses 2% in the WAN, and a subnet's flows that some taps see as `disguise(tap, packet)`."""
     rate = 3 if world.one_in > 1 else 1
@@ -281,6 +300,18 @@ def test_disguised_flows_are_not_lost_and_hide_no_loss_of_others(tmp_path, name,
     assert [row for row in rows if row["lost"] and row not in plain_rows] == []
     assert sum(row["unknown"] for row in plain_rows) == 0
     assert sum(row["lost"] for row in plain_rows if row["segment"] == "end_to_end") >= (24 if one_in == 1 else 1)
+
+
+def test_flows_that_take_a_tunnel_for_a_while_get_no_tap_blamed(tmp_path):
+    world = World({"a": "e1 h1", "b": "e1 h1"})
+
+    def for_a_while(tap, packet):
+        return into_ipsec(tap, packet) if 2000 < world.serial < 3500 else packet
+
+    beside(world, for_a_while, False)
+    rows = [row for row in analyze(world, tmp_path) if row["flow"] and row["time"] < T0 // S + 13]
+    assert "tap_missed_packets" not in {cause["reason"] for row in rows for cause in row["unknown_because"]}
+    assert sum(row["lost"] for row in rows if row["segment"] == "wan") == 24
 
 
 def test_a_servers_local_visitors_hide_no_outage(tmp_path):

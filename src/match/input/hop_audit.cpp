@@ -158,7 +158,7 @@ void for_each_listed(const Window& window, NodeSet nodes, batch::Direction direc
   for_each_node(nodes, [&](Node node) {
     for (const Held& held : window.route.taps[node].holdings->batches(window.slots)) {
       for (const batch::HopSample& sample : held.header->hop_samples) {
-        if (sample.direction == direction) visit(sample);
+        if (sample.direction == direction) visit(sample, time_of(held.slot) + sample.offset_us);
       }
     }
   });
@@ -196,10 +196,11 @@ HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
   if (lacked.size() < least_misses_of_known_hosts) return {};
 
   boost::unordered_flat_set<uint64_t> listed;
-  for_each_listed(window, audited, direction, [&](const batch::HopSample& sample) { listed.insert(sample.digest); });
+  for_each_listed(window, audited, direction,
+                  [&](const batch::HopSample& sample, Time) { listed.insert(sample.digest); });
   // A clock that lies puts its samples in other slots.
   const size_t misplaced = std::erase_if(lacked, [&](const auto& one) { return listed.contains(one.first.digest); });
-  if (misplaced * most_misplaced_one_in > lacked.size()) return {};
+  if (misplaced * most_misplaced_one_in > lacked.size() || lacked.empty()) return {};
 
   Kinship hosts(by_host);
   Kinship flows(by_flow);
@@ -215,13 +216,18 @@ HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
   // More than loss would leave, and as many as are lacking, are rewritten.
   if (lacked.size() <= missing && missing * most_lost_one_in > listed.size()) return {};
   size_t shared = 0;
-  for_each_listed(window, others, direction, [&](const batch::HopSample& sample) {
+  const auto [first, last] = std::ranges::minmax(lacked, {}, [](const auto& one) { return one.second.begin; });
+  Absence absence(first.second.begin, last.second.begin);
+  for_each_listed(window, others, direction, [&](const batch::HopSample& sample, Time at) {
     if (listed.erase(sample.digest) == 0) return;
     ++shared;
+    absence.add(at, flows.of(sample).lacked > 0);
     count(sample, &Kin::shared);
   });
 
-  if (flows.is_edited()) return {};
+  // Their disguises are what the stage has and the other lacks.
+  const bool went_round = absence.is_of_whole_flows();
+  if (flows.is_edited() || (went_round && 2 * missing >= lacked.size())) return {};
 
   HopAudit audit;
   std::vector<Blindness> of_known_hosts;
@@ -238,7 +244,7 @@ HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
   audit.share_lacked = static_cast<double>(stand_out ? lacked.size() : audit.suspected.size()) /
                        static_cast<double>(lacked.size() + shared);
   const bool are_apart = hosts.sets_the_lacked_apart() || flows.sets_the_lacked_apart();
-  const bool is_proved = stand_out && is_beyond_chance(audit.suspected.size(), missing) && !are_apart &&
+  const bool is_proved = stand_out && is_beyond_chance(audit.suspected.size(), missing) && !are_apart && !went_round &&
                          audit.misses.size() >= least_misses;
   if (are_apart) audit.suspected.clear();
   const NodeSet guilty = guilty_among(audited, are_apart ? audit.misses : audit.suspected);

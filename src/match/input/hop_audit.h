@@ -14,6 +14,27 @@ namespace sojourn::match {
   return static_cast<double>(misses) * share >= static_cast<double>(telling + 4 * found);
 }
 
+/// A leak also spares most packets of the flows that it hits. Flows that go round a tap for a while, in a tunnel or
+/// behind a NAT, have none pass it meanwhile, though they do at other times.
+class Absence {
+ public:
+  /// Of the packets that the tap lacks.
+  Absence(Time first, Time last) : first_(first), last_(last) {}
+
+  /// Call with each packet that passed it, and whether its flow has any of those.
+  void add(Time at, bool is_hit) { ++passed_[first_ < at && at < last_ ? 1 : 0][is_hit ? 1 : 0]; }
+  [[nodiscard]] bool is_of_whole_flows() const {
+    const auto& [otherwise, meanwhile] = passed_;
+    return spares_known_flows(otherwise[1], meanwhile[1],
+                              static_cast<double>(meanwhile[0]) / static_cast<double>(otherwise[0] + 1));
+  }
+
+ private:
+  Time first_;
+  Time last_;
+  std::array<std::array<size_t, 2>, 2> passed_{};
+};
+
 /// When the packets passed that a stage lacks, and its site's other stage has. A tunnel, a load balancer or a
 /// firewall's own answers leave such packets too, but not in flows that pass both.
 struct HopAudit {

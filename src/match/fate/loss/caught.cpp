@@ -98,6 +98,28 @@ std::vector<const Loose*> in_bursts(std::span<const Signs::Sign> signs) {
   return caught;
 }
 
+enum class Detour : uint8_t { none, unseen, disguised };
+
+/// Whether the flows of `strangers`, which are in order, went round the first stage for a while. They were disguised
+/// there if about as many packets went missing meanwhile, in flows that never cross.
+Detour detour_of(const Ledger& ledger, std::span<const Loose* const> strangers) {
+  if (strangers.empty()) return Detour::none;
+  const Time first = strangers.front()->at - ledger.median_delay();
+  const Time last = strangers.back()->at - ledger.median_delay();
+  boost::unordered_flat_set<const Account*> hit;
+  for (const Loose* one : strangers) hit.insert(one->account);
+  Absence absence(first, last);
+  for (const Account& account : ledger.accounts()) {
+    const bool is_hit = hit.contains(&account);
+    for (const Time at : account.trail.matched) absence.add(at, is_hit);
+  }
+  if (!absence.is_of_whole_flows()) return Detour::none;
+  const auto never_crosses = [](const Loose& one) { return one.account->trail.matched.empty(); };
+  return 2 * std::ranges::count_if(between(ledger.missing(), first, last), never_crosses) >= std::ssize(strangers)
+             ? Detour::disguised
+             : Detour::unseen;
+}
+
 /// How many records the far stage has of each flow.
 boost::unordered_flat_map<FlowId, size_t> flows_at_far_stage(const Window& window) {
   boost::unordered_flat_map<FlowId, size_t> flows;
@@ -141,8 +163,17 @@ void add_passers_by(Window& window, std::vector<Blindness>& misses) {
   const size_t found = std::ranges::count_if(passed, [&](const auto& one) { return flows.contains(one.first); });
   const bool are_apart =
       spares_known_flows(passed.size(), found, static_cast<double>(with_kin) / static_cast<double>(records + 1));
+  const auto [first, last] = std::ranges::minmax(passed, {}, [](const auto& one) { return one.second.end; });
+  Absence absence(first.second.end, last.second.end);
+  boost::unordered_flat_set<FlowId> hit;
+  for (const auto& [flow, miss] : passed) hit.insert(flow);
+  for (const Block& block : route.track->blocks(window.to, window.slots)) {
+    for_each_group(block.groups, [&](const Group& group) {
+      absence.add(group.within(window.to, window.slots).front().at(), hit.contains(group.flow));
+    });
+  }
   for (auto& [flow, miss] : passed) {
-    if (found == 0) miss.reason = Reason::inconclusive;
+    if (found == 0 || absence.is_of_whole_flows()) miss.reason = Reason::inconclusive;
     if (!are_apart || flows.contains(flow)) misses.push_back(miss);
   }
 }
@@ -248,6 +279,8 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   if (strangers.empty()) return {};
   const Signs signs(ledger, strangers);
   if (signs.all().empty()) return {};
+  const Detour detour = detour_of(ledger, strangers);
+  if (detour == Detour::disguised) return {};
   const auto share = static_cast<double>(signs.all().size()) / static_cast<double>(ledger.matched() + 1);
   if (signs.nodes_of_flows() == 0 && !could_explain(share, share_missing)) return {};
   const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
@@ -274,7 +307,7 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
       between(ledger.missing(), missed.front()->at - delays.most - burst_length, missed.back()->at).size();
   // So may many that are about as many, where sampling cannot pair them.
   const bool may_be_edited = !ledger.lists_all() && missed.size() <= 2 * meanwhile && meanwhile <= 2 * strangers.size();
-  const bool is_proved = !may_be_edited && signs.are_proof() &&
+  const bool is_proved = !may_be_edited && detour == Detour::none && signs.are_proof() &&
                          (missed.size() > std::min(meanwhile, more_than_strays)) && !may_be_slow &&
                          !may_answer_the_outside(window, window.stage_of(stretch.track, stretch.from), missed);
   if (!is_proved && opposite != nullptr)
@@ -330,17 +363,20 @@ std::vector<Blindness> misses_within_site(Window& window, const std::function<do
   hop.slack += error;
   if (!share_an_axis(window, sibling, hop)) return misses;
   const HopAudit audit = audit_hops(window, window.to, sibling);
-  std::ranges::copy(audit.misses, std::back_inserter(misses));
   bool is_cleared = false;
   if (error <= most_slack_within_site &&
       window.run_alike(route.stages[sibling] | route.stages[window.to], window.slots) &&
-      (audit.suspected.empty() ? sibling != window.from && may_show_misses(window, hop) : !shows_a_lie(window, hop))) {
+      (audit.suspected.empty() && audit.misses.empty() ? sibling != window.from && may_show_misses(window, hop)
+                                                       : !shows_a_lie(window, hop))) {
     const Ledger ledger(window, hop, hop.slack);
+    // The lane's records tell a detour from a leak far sooner than the few hop samples do.
+    if (detour_of(ledger, unexplained_strangers(hop, ledger)) == Detour::disguised) return misses;
     const std::vector<Blindness> own = misses_in(window, hop, ledger, share_missing());
     std::ranges::copy(own, std::back_inserter(misses));
     is_cleared = own.empty() && !audit.suspected.empty() &&
                  would_show(window, ledger, audit.suspected[0].nodes, audit.share_lacked);
   }
+  std::ranges::copy(audit.misses, std::back_inserter(misses));
   if (!is_cleared && !audit.suspected.empty() &&
       (!audit.misses.empty() || could_explain(audit.share_lacked, share_missing())))
     std::ranges::copy(audit.suspected, std::back_inserter(misses));

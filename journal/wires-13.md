@@ -1,0 +1,16 @@
+# wires-13: Somebody's ERSPAN within a site hid real loss at a plain tap
+
+State: fixed.
+
+Found by a model tester. A mirror of the WAN port passed the edge tap, so what a firewall dropped was delivered, and 3 ms read as 0.2.
+
+**Cause.** A mirror within a site was always opened.
+
+**Fix.** Where a mirror runs beside unmirrored packets, the probe looks for the same packets in both. A mirror of which over a third are seen twice only passes the tap, and its frames are left out.
+Going by shares alone, as between sites, would blind a tap that has one carrier from a mirror and the other from a plain port.
+
+**Cost.** Such a tap reads all its frames the slow way, and keeps a table of 512 KiB.
+
+**Left.** The first few copies count. So do all, once under a third of the last thousand or so have also come unmirrored, as in an outage within the site.
+
+**Test.** `test_a_mirror_within_a_site_counts_only_if_it_feeds_the_tap`.

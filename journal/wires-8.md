@@ -1,0 +1,16 @@
+# wires-8: Flows that failed over into a tunnel got a healthy tap blamed, and hid other loss
+
+State: fixed.
+
+Found by a model tester. For 6 s a tenth of the flows took IPsec between edge and hand-off. 257 rows named the hand-offs, and 234 of 559 losses were unknown.
+
+**Cause.** The hand-off saw those flows before and after, so their packets counted as misses in flows that it sees.
+
+**Fix.** A leak spares most packets of the flows that it hits. `Absence` asks whether those flows had none pass meanwhile, though they do at other times. Then no tap is named, and if as many disguised packets
+are missing, none is suspected. The script now hides 0 losses. 500 mixes with a leak gave the same results before and after.
+
+**Wrong guess.** Asking only the hop samples and the signs left 126 hidden, at the spell's edges. The lane's own strangers show it sooner.
+
+**Left.** If the tunnel has public addresses, other loss is `inconclusive` for the spell (299 in the script). A tap that briefly lacks one link of a bundle looks much the same.
+
+**Test.** `test_flows_that_take_a_tunnel_for_a_while_get_no_tap_blamed`.
