@@ -11,6 +11,6 @@ Found by a model tester, who read the cause in the code of 0.5.0.
 
 **Fix.** A charter's version shows when the cluster was last recovered. If the folder's is later than the cluster's, and the cluster has final seconds after that time, it has run on
 beside its copy. The copy's files are then moved to `aside-TIME/`. A cluster whose write-offs are at odds with the folder is refused before anything is written.
-A cluster that has stopped, such as an old collector that boots after a real restore, has no such seconds and moves nothing.
+A cluster that has stopped, such as an old collector that boots after a real restore, has no such seconds and moves nothing. Nor does any if the copy has saved rows ([audit-4](audit-4.md)).
 
 **Test.** `Backup.TheOriginalTakesItsFolderBackFromADrill`.

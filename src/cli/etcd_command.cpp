@@ -64,6 +64,7 @@ void attend_after_exec(const etcd::MemberSettings& settings, etcd::CheckedKey& k
     stop_to_start_again(parent, settings, "has an outdated folder");
   });
   for (;; std::this_thread::sleep_for(500ms)) {
+    etcd::forget_founding(settings);
     if (const Result<> refreshed = key.refresh(); !refreshed) spdlog::warn(refreshed.error().message);
     if (key.has_new_authority()) stop_to_start_again(parent, settings, "has a new authority");
   }

@@ -11,7 +11,7 @@
 #include <boost/beast/ssl.hpp>
 #include <boost/json.hpp>
 
-#include "io/lookup.h"
+#include "etcd/dial.h"
 #include "io/tls_context.h"
 
 namespace sojourn::etcd {
@@ -57,9 +57,7 @@ struct Gateway::State {
         shown->reset(X509_dup(X509_STORE_CTX_get0_cert(chain)), &X509_free);
       return asio::ssl::host_name_verification(host)(valid, check);
     });
-    const auto addresses = or_throw(co_await io::look_up(member, connect_timeout));
-    stream->next_layer().expires_after(connect_timeout);
-    co_await stream->next_layer().async_connect(addresses, asio::use_awaitable);
+    co_await dial(stream->next_layer(), member, connect_timeout);
     stream->next_layer().socket().set_option(asio::ip::tcp::no_delay(true));
     co_await stream->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
     co_return stream;

@@ -156,6 +156,8 @@ Result<Endpoint> own_address(const MemberSettings& settings) {
   return self->address;
 }
 
+std::filesystem::path token_file(const MemberSettings& settings) { return settings.data_dir / "founding"; }
+
 Roster others_of(const MemberSettings& settings) {
   std::vector<Endpoint> others;
   for (const Member& member : settings.members) {
@@ -235,9 +237,10 @@ Result<std::vector<std::string>> first_options(const MemberSettings& settings, c
   const auto options_with = [&](const std::string& option) {
     return std::vector{option, fmt::format("--initial-cluster={}", fmt::join(cluster, ","))};
   };
-  const auto token = hold_roll_call({settings.name, listening_address(peer_address(address))}, others,
-                                    io::credentials_of(settings.secrets, {Role::etcd, settings.name}),
-                                    [&] { return roster.call("list", {}).has_value(); });
+  const auto token = hold_roll_call(
+      {settings.name, listening_address(peer_address(address))}, others,
+      io::credentials_of(settings.secrets, {Role::etcd, settings.name}),
+      [&] { return roster.call("list", {}).has_value(); }, token_file(settings));
   SOJOURN_TRY(token);
   if (const std::optional<std::string>& agreed = *token) return options_with(token_option + *agreed);
 
@@ -266,6 +269,7 @@ Result<std::vector<std::string>> prepare_member(const MemberSettings& settings) 
   SOJOURN_TRY(address);
   const Roster roster = others_of(settings);
   const std::filesystem::path member = settings.data_dir / "member";
+  forget_founding(settings);
   const auto why = has_log(member) ? why_outdated(member, url_of(peer_address(*address)), roster) : "has no log";
   if (why && exists(member)) {
     const std::filesystem::path aside = settings.data_dir / "outdated";
@@ -280,6 +284,12 @@ Result<std::vector<std::string>> prepare_member(const MemberSettings& settings) 
   SOJOURN_TRY(options);
   command.insert(command.end(), options->begin(), options->end());
   return command;
+}
+
+void forget_founding(const MemberSettings& settings) {
+  std::error_code ignored;
+  if (exists(token_file(settings), ignored) && has_log(settings.data_dir / "member"))
+    remove(token_file(settings), ignored);
 }
 
 bool has_lost_its_seat(const MemberSettings& settings) {

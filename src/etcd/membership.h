@@ -24,6 +24,9 @@ struct MemberSettings {
 /// of them prove to be empty too. A folder that the others show to be out of date is set aside, and counts as empty.
 [[nodiscard]] Result<std::vector<std::string>> prepare_member(const MemberSettings& settings);
 
+/// Once the member has a log, it must never found the cluster again. Call this now and then while it runs.
+void forget_founding(const MemberSettings& settings);
+
 /// True if the others have a majority, and know this member under another identity than the one in its folder.
 [[nodiscard]] bool has_lost_its_seat(const MemberSettings& settings);
 

@@ -9,11 +9,13 @@
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/ssl.hpp>
+#include <fstream>
 #include <random>
 #include <set>
 
+#include "etcd/dial.h"
 #include "io/certificate.h"
-#include "io/lookup.h"
+#include "io/replace_file.h"
 #include "io/tls_context.h"
 
 namespace sojourn::etcd {
@@ -29,6 +31,7 @@ constexpr Nanos round_time = 250ms;
 constexpr Nanos time_for_the_rest = 100ms;
 /// Longer than asking an unreachable cluster keeps either end from the exchange.
 constexpr Nanos call_timeout = 20s;
+constexpr Nanos dial_timeout = 5s;
 constexpr int opening_rounds = 3;
 constexpr int rounds_before_warning = 12;
 constexpr std::string_view greeting = "sojourn-empty-2 ";
@@ -48,10 +51,9 @@ class RollCall {
   RollCall(std::vector<Member> others, io::TlsContextSource tls) : others_(std::move(others)), tls_(std::move(tls)) {}
 
   asio::awaitable<void> call(Member other) {
-    const auto addresses = or_throw(co_await io::look_up(other.address, call_timeout));
     Stream stream(co_await asio::this_coro::executor, *tls_.current());
+    co_await dial(stream.next_layer(), other.address, dial_timeout);
     stream.next_layer().expires_after(call_timeout);
-    co_await stream.next_layer().async_connect(addresses, use_awaitable);
     const std::string name = co_await identify(stream, asio::ssl::stream_base::client);
     co_await say(stream, token_);
     const std::string theirs = co_await hear(stream);
@@ -145,7 +147,9 @@ class RollCall {
 
 Result<std::optional<std::string>> hold_roll_call(const Member& listen, const std::vector<Member>& others,
                                                   const io::Credentials& credentials,
-                                                  const std::function<bool()>& cluster_answers) {
+                                                  const std::function<bool()>& cluster_answers,
+                                                  const std::filesystem::path& token_file) {
+  if (std::string token; std::ifstream(token_file) >> token) return std::optional(token);
   auto tls = io::TlsContextSource::open(credentials);
   SOJOURN_TRY(tls);
   RollCall roll(others, std::move(*tls));
@@ -172,6 +176,7 @@ Result<std::optional<std::string>> hold_roll_call(const Member& listen, const st
     run(round_time, &RollCall::most_agree);
     if (round == opening_rounds) roll.end_opening();
   }
+  SOJOURN_TRY(io::replace_file(token_file, roll.token() + "\n"));
   run(time_for_the_rest, &RollCall::all_agree);
   return std::optional(roll.token());
 }

@@ -17,9 +17,11 @@ namespace sojourn::etcd {
 
 /// Listens at `listen` and calls the `others` there, until most of all members have proved who they are, said that
 /// their disks are empty and agreed on the token that it returns. Returns none once `cluster_answers` is true. Blocks
-/// for as long as that takes.
+/// for as long as that takes. The token is kept in `token_file`, since the others count on this member from then on and
+/// would not answer again. Remove that once etcd has a log.
 [[nodiscard]] Result<std::optional<std::string>> hold_roll_call(const Member& listen, const std::vector<Member>& others,
                                                                 const io::Credentials& credentials,
-                                                                const std::function<bool()>& cluster_answers);
+                                                                const std::function<bool()>& cluster_answers,
+                                                                const std::filesystem::path& token_file);
 
 }  // namespace sojourn::etcd

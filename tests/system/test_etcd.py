@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import os
 import shutil
 import signal
 import socket
@@ -216,6 +217,7 @@ def test_a_member_whose_log_files_are_gone_rejoins(start_cluster):
     cluster = start_cluster(NETWORK)
     wait_for(lambda: ask(cluster, "e3", "kv/put", ENTRY))
     before = wait_for(lambda: voters(cluster))
+    wait_for(lambda: not Path(cluster.process("e3")["data_dir"], "founding").exists())
     cluster.signal("e3", signal.SIGKILL)
     wait_for(lambda: not ask(cluster, "e3", "cluster/member/list", {}))
     for file in Path(cluster.process("e3")["data_dir"]).glob("member/wal/*"):
@@ -248,3 +250,38 @@ def test_two_of_five_founders_may_come_late_together(start_cluster, restarted):
     cluster.run("e4")
     cluster.run("e5")
     wait_for(lambda: has_entry(cluster, "e4") and has_entry(cluster, "e5"))
+
+
+def test_a_founder_that_stops_before_etcd_has_started_goes_on_with_the_founding(start_cluster):
+    cluster = start_cluster(NETWORK)
+    cluster.stop_and_keep_ports()
+    for name in ("e2", "e3"):
+        shutil.rmtree(cluster.process(name)["data_dir"])
+    cluster.run("e2")
+    assert cluster.run("e3", env={"PATH": "/nonexistent"}).wait(60) == 1
+    wait_for(Path(cluster.process("e2")["data_dir"], "member").exists)
+    cluster.run("e3")
+    wait_for(lambda: ask(cluster, "e3", "kv/put", ENTRY))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it gives the collector a hosts file of its own, which takes root")
+def test_a_collector_finds_etcd_at_the_second_address_of_its_name(start_cluster, tmp_path):
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("the first address is IPv6's loopback, which is absent")
+    cluster = start_cluster(NETWORK, collectors=1)
+    cluster.stop_and_keep_ports()
+    cluster.run("e1")
+    command = cluster.process("c1")["command"]
+    port = int(cluster.process("e1")["address"].split(":")[1])
+    command[command.index("--etcd") + 1] = f"localhost:{port}"
+    hosts = tmp_path / "hosts"
+    hosts.write_text("::1 localhost\n127.0.0.1 localhost\n")
+    # A listener whose queue is full drops further calls.
+    with socket.create_server(("::1", port), family=socket.AF_INET6, backlog=0), socket.create_connection(
+        ("::1", port)
+    ):
+        cluster.run("c1", prefix=["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', hosts])
+        wait_for(lambda: ask(cluster, "e1", "cluster/member/list", {}))
+        wait_for(lambda: calls_of(cluster, "e1", "Txn") > 0, 30)

@@ -108,8 +108,23 @@ Result<bool> is_at_odds(Disk& folder, const std::map<Shard, store::Tip>& tips) {
   });
 }
 
+/// Whether the folder may hold rows in blocks above the cluster's heads.
+Result<bool> has_rows_beyond(Disk& folder, const Cluster& cluster) {
+  const auto archive = store::Archive::open(folder);
+  SOJOURN_TRY(archive);
+  const std::vector<Shard> shards = (*archive)->shards();
+  results::Heights heights;
+  for (const Shard shard : shards) {
+    heights[shard] = cluster.manifest.heads.contains(shard) ? cluster.manifest.heads.at(shard).height : 0;
+    const SlotRange beyond{static_cast<int64_t>(heights[shard]) + 1, store::greatest_height};
+    if (((*archive)->expired_blocks(shard) | (*archive)->lacking_blocks(shard)).overlaps(beyond)) return true;
+  }
+  return !(*archive)->answer({.start = 0, .end = latest_slot, .limit = 1, .after = heights}, shards, {}).rows.empty();
+}
+
 /// A restored cluster keeps its id, and a drill looks like a real restore until the original shows that it has run on.
-/// The folder is then the original's. Returns where the other's files have gone, if they have.
+/// The folder is then the original's, unless the other has measured. Returns where the other's files have gone, if they
+/// have.
 Result<std::optional<std::string>> settle_fork(Disk& folder, Manifest& held, uint64_t held_version,
                                                const Cluster& cluster, const Ask& ask) {
   const Second restored_at = last_loss_before(held_version);
@@ -118,6 +133,13 @@ Result<std::optional<std::string>> settle_fork(Disk& folder, Manifest& held, uin
   const auto tips = fetch_tips(cluster, ask);
   const auto has_run_on = [&](const auto& of_shard) { return of_shard.second.final_ranges.end() > restored_at + 1; };
   if (restored_at > own_loss_at && std::ranges::any_of(tips, has_run_on)) {
+    const auto has_measured = has_rows_beyond(folder, cluster);
+    SOJOURN_TRY(has_measured);
+    if (*has_measured)
+      return fail(
+          "the folder holds the rows of a cluster that was restored from this one at {:%F %T} UTC; give this one "
+          "another folder",
+          fmt::gmtime(restored_at));
     std::string aside = fmt::format("aside-{}/", restored_at);
     SOJOURN_TRY(save_manifest(folder, held, aside));
     held.charter = cluster.manifest.charter;

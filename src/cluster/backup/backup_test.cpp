@@ -458,15 +458,35 @@ TEST(Backup, KeepsWhatTheClusterHasExpiredThroughALateRunAndARereading) {
   EXPECT_NEAR(rig.final_rows(results::RowKind::path, rig_start + 240).size(), rows, 16);
 }
 
+void hand_over(Disk& from, Disk& to) {
+  for (const FileInfo& file : or_throw(to.list(""))) or_throw(to.remove(file.name));
+  for (const FileInfo& file : or_throw(from.list("")))
+    or_throw(or_throw(to.create(file.name))->append(or_throw(or_throw(from.open(file.name))->read(0, file.size))));
+}
+
+TEST(Backup, AnOldClusterThatRunsAgainTakesNoRowsFromItsSuccessor) {
+  Saved old;
+  ASSERT_TRUE(old.save());
+  Saved successor;
+  hand_over(old.folder, successor.folder);
+  successor.lose_all(3, true);
+  ASSERT_TRUE(successor.order(order::Recover{}));
+  successor.expect_to_measure();
+  ASSERT_TRUE(successor.save());
+
+  hand_over(successor.folder, old.folder);
+  old.world.run_for(60s);
+  const auto refused = old.save();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("give this one another folder"));
+  hand_over(old.folder, successor.folder);
+  EXPECT_THAT(or_throw(successor.save()).warnings, IsEmpty());
+}
+
 TEST(Backup, TheOriginalTakesItsFolderBackFromADrill) {
   Saved real;
   ASSERT_TRUE(real.save());
   Saved drill;
-  const auto hand_over = [](Disk& from, Disk& to) {
-    for (const FileInfo& file : or_throw(to.list(""))) or_throw(to.remove(file.name));
-    for (const FileInfo& file : or_throw(from.list("")))
-      or_throw(or_throw(to.create(file.name))->append(or_throw(or_throw(from.open(file.name))->read(0, file.size))));
-  };
   hand_over(real.folder, drill.folder);
   for (auto& [name, probe] : drill.probes) probe.cut = true;
   drill.lose_all(3, true);
