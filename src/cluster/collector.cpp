@@ -243,12 +243,14 @@ class Node final : public Collector {
 };
 
 Result<Opened> open_disk(Disk& disk, const std::string& name, const std::vector<Seat>& founders) {
+  SOJOURN_TRY(check_that_it_reads(disk));
   auto recalled = recall(disk, name, founders);
   SOJOURN_TRY(recalled);
   auto input = store::InputStore::open(disk);
   SOJOURN_TRY(input);
   auto archive = store::Archive::open(disk);
   SOJOURN_TRY(archive);
+  SOJOURN_TRY(check_that_it_reads(disk));
   return Opened{std::move(*recalled), std::move(*input), std::move(*archive)};
 }
 

@@ -45,6 +45,16 @@ bool is_just_restored(Disk& disk, Charter charter) {
   return load_whole(disk, charter_file).value_or(std::nullopt) == SharedBytes(encode_restored(std::move(charter)));
 }
 
+Result<> check_that_it_reads(Disk& disk) {
+  Error error;
+  for (const std::string& name : {memory_file, charter_file}) {
+    const auto loaded = load_whole(disk, name);
+    if (loaded || loaded.error().is_damage) return {};
+    error = loaded.error();
+  }
+  return fail("the data folder cannot be read ({}); mend or replace its disk", error.message);
+}
+
 Result<Recalled> recall(Disk& disk, const std::string& name, const std::vector<Seat>& founders) {
   if (const auto unfinished = disk.list(restoring_file); unfinished && !unfinished->empty())
     return fail("this data folder holds only part of a backup; run `sojourn restore` again, or empty it");

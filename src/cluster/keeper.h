@@ -26,6 +26,10 @@ struct Recalled {
 /// restored from a backup has no members of its own, and takes `founders`.
 [[nodiscard]] Result<Recalled> recall(Disk& disk, const std::string& name, const std::vector<Seat>& founders);
 
+/// Fails if neither of the two small files reads. What a start cannot read stays unknown until the next, so it must not
+/// go on while the whole disk fails.
+[[nodiscard]] Result<> check_that_it_reads(Disk& disk);
+
 /// No collector starts on a disk that has this file.
 inline const std::string restoring_file = "restoring";
 /// Gives a disk that holds a backup's results its charter, and lets a collector start on it.

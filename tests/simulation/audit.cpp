@@ -183,7 +183,7 @@ emulator::Mishaps mishaps_of(Stage& stage) {
     const Receipts::Account& account = stage.receipts.of(config::id_of(plan.emulation->taps()[tap].name));
     RangeSet absent = (RangeSet(run) - account.acknowledged) | account.contested;
     // Any input from before a disaster may have gone with the disks.
-    if (plan.mode == Mode::disaster) absent.add({run.begin, first_slot_of(plan.whole_from)});
+    if (plan.has_disaster()) absent.add({run.begin, first_slot_of(plan.whole_from)});
     // A run begins and ends partway through a batch.
     for (const auto& [slot, batch] : account.offered) {
       const auto is_same_run = [&, &batch = batch](Slot other) {
@@ -212,6 +212,7 @@ void check_against_truth(Stage& stage, const Groups& rows) {
   const Nanos axis_tolerance = check_axis(stage) + 1ms;
   emulator::Scenario scenario = plan.emulation->scenario();
   scenario.axis_tolerance_ms = emulator::in_seconds(axis_tolerance) * 1e3;
+  scenario.loss_wait_ms = std::max(scenario.loss_wait_ms, stage.raised_loss_wait_ms);
   const auto same_run = or_throw(emulator::Emulation::create(scenario, plan.emulation_seed, plan.emulation->start()));
   const emulator::Emulation& emulation = *same_run;
   const emulator::Mishaps mishaps = mishaps_of(stage);

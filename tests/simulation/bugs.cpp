@@ -8,27 +8,31 @@
 namespace sojourn::simulation {
 namespace {
 
-class UnsyncedFile final : public File {
+/// It either never syncs, or hides the errors of reads.
+class BentFile final : public File {
  public:
-  explicit UnsyncedFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
+  BentFile(std::shared_ptr<File> file, bool syncs) : file_(std::move(file)), syncs_(syncs) {}
 
   Result<> append(ByteView bytes) override { return file_->append(bytes); }
-  Result<> sync() override { return {}; }
+  Result<> sync() override { return syncs_ ? file_->sync() : Result<>(); }
   Result<> truncate(uint64_t size) override { return file_->truncate(size); }
-  [[nodiscard]] Result<Bytes> read(uint64_t offset, size_t size) const override { return file_->read(offset, size); }
+  [[nodiscard]] Result<Bytes> read(uint64_t offset, size_t size) const override {
+    return syncs_ ? file_->read(offset, size).value_or(Bytes(size)) : file_->read(offset, size);
+  }
   [[nodiscard]] uint64_t size() const override { return file_->size(); }
 
  private:
   std::shared_ptr<File> file_;
+  bool syncs_;
 };
 
-class UnsyncedDisk final : public Disk {
+class BentDisk final : public Disk {
  public:
-  UnsyncedDisk(Disk& disk, std::string prefix) : disk_(disk), prefix_(std::move(prefix)) {}
+  BentDisk(Disk& disk, std::string prefix, bool syncs) : disk_(disk), prefix_(std::move(prefix)), syncs_(syncs) {}
 
   Result<std::shared_ptr<File>> create(const std::string& name) override {
     auto file = disk_.create(name);
-    if (file && name.starts_with(prefix_)) *file = std::make_shared<UnsyncedFile>(*file);
+    if (file && name.starts_with(prefix_)) *file = std::make_shared<BentFile>(*file, syncs_);
     return file;
   }
   Result<std::shared_ptr<File>> open(const std::string& name) override { return disk_.open(name); }
@@ -42,6 +46,7 @@ class UnsyncedDisk final : public Disk {
  private:
   Disk& disk_;
   std::string prefix_;
+  bool syncs_;
 };
 
 class BentRegistry final : public Registry {
@@ -82,8 +87,10 @@ void append_records(batch::EncodedSlice& to, const batch::EncodedSlice& from) {
 }  // namespace
 
 std::unique_ptr<Disk> without_sync(Disk& disk, std::string prefix) {
-  return std::make_unique<UnsyncedDisk>(disk, std::move(prefix));
+  return std::make_unique<BentDisk>(disk, std::move(prefix), false);
 }
+
+std::unique_ptr<Disk> without_read_errors(Disk& disk) { return std::make_unique<BentDisk>(disk, "", true); }
 
 std::unique_ptr<Registry> bend_registry(Bug bug, fakes::Host& host) {
   return std::make_unique<BentRegistry>(bug, host);

@@ -24,11 +24,16 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Bug, uint8_t,
     ignore_health,            // Collectors drop the unhealthy ranges of batches.
     count_a_resend,           // The records of a batch that comes twice count again, with the next batch.
     trust_clocks,             // Collectors take declared clocks to be exact.
-    spool_without_sync)       // A probe never syncs its spool.
+    spool_without_sync,       // A probe never syncs its spool.
+    misread_as_damage,        // A probe takes a read that fails for damage.
+    endings_close_all,        // A stream that has ended speaks for all time until its next run is heard.
+    give_no_milestones)       // Probes cannot tell that the cluster has gone back.
 // clang-format on
 
 /// Syncs nothing whose name starts with `prefix`. `disk` must outlive it.
 [[nodiscard]] std::unique_ptr<Disk> without_sync(Disk& disk, std::string prefix);
+/// Gives zeros where a read fails.
+[[nodiscard]] std::unique_ptr<Disk> without_read_errors(Disk& disk);
 [[nodiscard]] std::unique_ptr<Registry> bend_registry(Bug bug, fakes::Host& host);
 [[nodiscard]] config::NetworkPtr bend_network(Bug bug, config::NetworkPtr network);
 void bend_answer(Bug bug, results::Answer& answer);

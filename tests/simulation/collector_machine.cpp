@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/events.h"
+
 namespace sojourn::simulation {
 
 namespace {
@@ -28,6 +30,7 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
 
   Result<> start(Disk& disk, const std::string& name) {
     if (stage_.bug == Bug::acknowledge_before_sync) bent_disk_ = without_sync(disk, "input/");
+    if (stage_.bug == Bug::endings_close_all) cluster::repeat(host_, 1s, [this] { hear_all_again(); });
     cluster::CollectorSettings settings{member_named(name), stage_.members, stage_.network};
     if (std::ranges::count(settings.founders, settings.self) == 0) settings.founders.push_back(settings.self);
     return cluster::Collector::start(host_, bent_disk_ ? *bent_disk_ : disk, *this, *registry_, settings)
@@ -58,7 +61,9 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
   }
 
   void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) override {
+    has_heard_a_probe |= status.milestone.blocks > 0;
     collector_->hear(probe, incarnation, status);
+    if (stage_.bug == Bug::endings_close_all) last_heard_[probe] = {incarnation, status};
   }
 
   [[nodiscard]] Nanos agreed_time(Nanos steady_now, Nanos wall_now) const override {
@@ -68,17 +73,29 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
   [[nodiscard]] bool confirms_time(Nanos steady_now, Nanos wall_now) const override {
     return collector_->confirms_time(steady_now, wall_now);
   }
-  [[nodiscard]] std::optional<batch::Milestone> milestone() const override { return collector_->milestone(); }
+  [[nodiscard]] std::optional<batch::Milestone> milestone() const override {
+    return stage_.bug == Bug::give_no_milestones ? batch::Milestone{.blocks = 1} : collector_->milestone();
+  }
   [[nodiscard]] bool strained() const override { return collector_->strained(); }
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return collector_->directory(); }
 
+  bool has_heard_a_probe = false;
+
  private:
+  void hear_all_again() {
+    for (auto& [probe, heard] : last_heard_) {
+      ++heard.second.running_seconds;
+      collector_->hear(probe, heard.first, heard.second);
+    }
+  }
+
   Stage& stage_;
   fakes::Host& host_;
   std::unique_ptr<Disk> bent_disk_;
   std::unique_ptr<Registry> registry_ = bend_registry(stage_.bug, host_);
   std::unique_ptr<cluster::Collector> collector_;
   batch::ReportServer reports_;
+  std::map<config::ProbeId, std::pair<uint64_t, batch::ProbeStatus>> last_heard_;
 };
 
 CollectorMachine::CollectorMachine(Stage& stage, const std::string& name)
@@ -87,6 +104,8 @@ CollectorMachine::CollectorMachine(Stage& stage, const std::string& name)
 CollectorMachine::~CollectorMachine() = default;
 
 cluster::Collector* CollectorMachine::collector() const { return process_ ? process_->collector() : nullptr; }
+
+bool CollectorMachine::has_heard_a_probe() const { return process_ && process_->has_heard_a_probe; }
 
 bool CollectorMachine::settled() const {
   if (collector() == nullptr) return false;

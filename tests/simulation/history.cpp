@@ -57,7 +57,7 @@ std::string difference(std::span<const Row> a, std::span<const Row> b) {
 
 void History::observe(const std::string& collector, const results::Query& query, Nanos asked_at,
                       const results::Answer& answer) {
-  if (stage_.plan.mode == Mode::disaster && asked_at >= stage_.plan.disaster_at) forget_early_losses();
+  if (stage_.plan.has_disaster() && asked_at >= stage_.plan.disaster_at) forget_early_losses();
   auto& known = known_.at(static_cast<size_t>(query.kind));
   const auto where = [&](const GroupKey& key) {
     return fmt::format("{}, asked at {} for {}", collector, run_time(asked_at), describe(key));

@@ -9,6 +9,7 @@ Machine::Machine(fakes::World& world, Identity identity) : world(world), identit
 void Machine::supervise() {
   constexpr uint64_t roomy = uint64_t{1} << 40;
   disk_->set_failing(ailments.failing_disk);
+  disk_->fail_read_after(0, ailments.failing_reads ? INT64_MAX : 0);
   disk_->set_capacity(ailments.disk_capacity.value_or(roomy));
   const bool starting = host_ == nullptr && !ailments.kept_down && !switched_off && world.now() >= next_start_;
   if (starting) host_ = &world.boot(identity_);

@@ -11,6 +11,7 @@ namespace sojourn::simulation {
 struct Ailments {
   bool kept_down = false;
   bool failing_disk = false;
+  bool failing_reads = false;
   std::optional<uint64_t> disk_capacity;
   std::array<Nanos, 3> pool_delays{2ms, 2ms, 2ms};  ///< By Pool.
   Nanos clock_offset{};                             ///< Collectors only: a probe's clock is the emulation's.

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <boost/describe/enum_to_string.hpp>
 
+#include "base/record_file.h"
+#include "cluster/keeper.h"
+
 namespace sojourn::simulation {
 namespace {
 
@@ -21,7 +24,7 @@ Nemesis::Nemesis(Stage& stage, Collectors& collectors, Probes& probes, Administr
     : stage_(stage), collectors_(collectors), probes_(probes), administrator_(administrator) {
   lay_links();
   stage.repeat([this] { return schedule_.between(1ms, 2 * tick_period); }, [this] { tick(); });
-  if (stage.plan.mode == Mode::disaster) plan_disaster();
+  if (stage.plan.has_disaster()) plan_disaster();
 }
 
 std::vector<std::string> Nemesis::collector_names() const {
@@ -123,6 +126,15 @@ void Nemesis::cut(const std::vector<std::string>& side, const std::vector<std::s
        });
 }
 
+void Nemesis::cut_off(const ProbeMachine& machine, Nanos time) {
+  const Nanos until = std::min(world_.now() + time, stage_.plan.faults_end);
+  spdlog::info("* {} is cut off, until {}", machine.name(), run_time(until));
+  spells_.push_back({until, [this, &machine] {
+                       for (const std::string& name : collector_names()) world_.set_cut(machine.name(), name, true);
+                     }});
+  reimpose();
+}
+
 void Nemesis::strike(Trouble trouble) {
   switch (trouble) {
     case Trouble::blackout:
@@ -140,7 +152,12 @@ void Nemesis::strike(Trouble trouble) {
     case Trouble::probe_disk_lost:
     case Trouble::retirement:
     case Trouble::input_ends:
+    case Trouble::probe_failing_reads:
+    case Trouble::stream_returns:
+    case Trouble::change_while_away:
       return strike_probe(trouble, dice_.pick(probes_));
+    case Trouble::bare_folders:
+      return unmount_disks(nullptr);
     case Trouble::member_change:
       return change_members();
     case Trouble::network_change:
@@ -185,7 +202,10 @@ void Nemesis::strike_collector(Trouble trouble, CollectorMachine& machine) {
     case Trouble::slow_work:
     case Trouble::failing_disk:
     case Trouble::full_disk:
+    case Trouble::failing_reads:
       return ail_disk(trouble, machine);
+    case Trouble::bare_folder:
+      return unmount_disks(&machine);
     default:
       return lose_data(trouble, machine);
   }
@@ -211,6 +231,17 @@ void Nemesis::strike_probe(Trouble trouble, ProbeMachine& machine) {
     }
     case Trouble::probe_disk_ailing:
       return ail_disk(dice_.choose({Trouble::slow_work, Trouble::failing_disk, Trouble::full_disk}), machine);
+    case Trouble::probe_failing_reads:
+      // With a backlog to read.
+      cut_off(machine, dice_.between(0s, 3s));
+      return ail_disk(Trouble::failing_reads, machine);
+    case Trouble::stream_returns:
+      machine.end_input();
+      // It must first be heard to end.
+      return world_.schedule(dice_.between(300ms, 1500ms), [this, &machine] { cut_off(machine, draw_spell()); });
+    case Trouble::change_while_away:
+      cut_off(machine, draw_spell());
+      return administrator_.change_network();
     case Trouble::probe_disk_lost:
       machine.excuse_the_past();
       if (dice_.one_in(2)) {
@@ -263,6 +294,8 @@ void Nemesis::pause(Machine& machine) {
 void Nemesis::ail_disk(Trouble trouble, Machine& machine) {
   if (trouble == Trouble::failing_disk)
     return cast(machine.name() + "'s syncs fail", [&machine] { machine.ailments.failing_disk = true; });
+  if (trouble == Trouble::failing_reads)
+    return cast(machine.name() + "'s reads fail", [&machine] { machine.ailments.failing_reads = true; });
   if (trouble == Trouble::full_disk) {
     const uint64_t capacity = machine.disk().used_bytes() + dice_.below(5000);
     return cast(machine.name() + "'s disk is full",
@@ -310,6 +343,30 @@ void Nemesis::lose_data(Trouble trouble, CollectorMachine& machine) {
   }
 }
 
+/// What one bare folder took is a lost copy once its disk is back. If all are bare, they must take nothing.
+void Nemesis::unmount_disks(CollectorMachine* only) {
+  const bool has_results =
+      std::ranges::any_of(world_.etcd().entries, [](auto& entry) { return entry.first.starts_with("span/"); });
+  if (!has_results || has_bare_folders_ || (short_of_copies_ && stage_.members.size() > 1)) return;
+  if (only != nullptr && stage_.members.size() < 3) return;
+  const Nanos time = draw_spell();
+  has_bare_folders_ = short_of_copies_ = true;
+  ++stage_.outcome.counts["bare folders"];
+  for (CollectorMachine& machine : collectors_) {
+    if (only != nullptr && &machine != only) continue;
+    spdlog::info("* {}'s disk is not mounted, until {}", machine.name(), run_time(world_.now() + time));
+    machine.crash(false);
+    backups_[machine.name()] = machine.disk().clone();
+    machine.fit(std::make_unique<fakes::FakeDisk>());
+  }
+  world_.schedule(time, [this, only] {
+    has_bare_folders_ = false;
+    for (CollectorMachine& machine : collectors_) {
+      if (only == nullptr || &machine == only) machine.fit(std::move(backups_[machine.name()]));
+    }
+  });
+}
+
 void Nemesis::plan_disaster() {
   const Plan& plan = stage_.plan;
   const auto at = [this](Nanos time, Task task) { world_.schedule(time - world_.now(), std::move(task)); };
@@ -317,9 +374,16 @@ void Nemesis::plan_disaster() {
     const bool none = dice_.one_in(3);
     for (const CollectorMachine& machine : collectors_)
       backups_[machine.name()] = none || dice_.one_in(4) ? std::make_unique<fakes::FakeDisk>() : machine.disk().clone();
+    if (stage_.plan.mode == Mode::restore) copy_for_restore();
   });
   at(plan.disaster_at, [this] {
     spdlog::info("* every collector's disk is emptied or put back");
+    if (stage_.plan.mode == Mode::restore) {
+      spdlog::info("* and etcd is {}", stage_.plan.etcd_goes_back ? "put back" : "emptied");
+      world_.etcd().entries = etcd_copy_;
+      ++world_.etcd().build;
+      stage_.awaits_witness = stage_.plan.etcd_goes_back;
+    }
     for (CollectorMachine& machine : collectors_) {
       machine.fit(std::move(backups_[machine.name()]));
       keep_down(machine);
@@ -327,8 +391,28 @@ void Nemesis::plan_disaster() {
     reimpose();
     administrator_.recover([] {});
   });
+  // The status asks for it once a probe is heard.
+  if (plan.etcd_goes_back)
+    at(plan.faults_end + 2s, [this] { administrator_.recover([this] { stage_.awaits_witness = false; }); });
   // As the runbook says, for the probes that were not heard the first time.
   at(plan.faults_end + 15s, [this] { administrator_.recover([] {}); });
+}
+
+/// One disk at least knows the cluster, or the collectors would found another.
+void Nemesis::copy_for_restore() {
+  if (stage_.plan.etcd_goes_back) etcd_copy_ = world_.etcd().entries;
+  for (const CollectorMachine& machine : collectors_) {
+    if (&machine != &collectors_.front() && !dice_.one_in(3)) continue;
+    std::unique_ptr<fakes::FakeDisk>& disk = backups_[machine.name()] = machine.disk().clone();
+    // With more collectors, no disk has all that a backup has.
+    const auto encoded = load_whole(*disk, "charter").value_or(std::nullopt);
+    if (!encoded || collectors_.size() > cluster::replicas_per_shard || dice_.one_in(2)) continue;
+    spdlog::info("* {} will be restored from a backup", machine.name());
+    for (const FileInfo& file : or_throw(disk->list(""))) {
+      if (!file.name.starts_with("results/")) or_throw(disk->remove(file.name));
+    }
+    or_throw(cluster::finish_restoring(*disk, or_throw(cluster::decode_charter(encoded->view()))));
+  }
 }
 
 void Nemesis::change_members() {
@@ -341,7 +425,8 @@ void Nemesis::change_members() {
 
 void Nemesis::watch_repair() {
   if (!short_of_copies_) return;
-  const bool settled = !recovering_etcd_ && stage_.members.size() >= 2 && !administrator_.is_changing_members() &&
+  const bool settled = !recovering_etcd_ && !has_bare_folders_ && stage_.members.size() >= 2 &&
+                       !administrator_.is_changing_members() &&
                        std::ranges::all_of(collectors_, [](auto& one) { return one.switched_off || one.settled(); });
   if (!settled || (damage_is_latent_ && !spells_.empty())) {
     unsettled_at_ = world_.now();

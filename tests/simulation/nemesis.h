@@ -26,6 +26,7 @@ class Nemesis {
   void lay_links();
   void cast(const std::string& what, Task impose);
   void cut(const std::vector<std::string>& side, const std::vector<std::string>& others);
+  void cut_off(const ProbeMachine& machine, Nanos time);
 
   void strike(Trouble trouble);
   void strike_collector(Trouble trouble, CollectorMachine& machine);
@@ -36,7 +37,10 @@ class Nemesis {
   void pause(Machine& machine);
   void ail_disk(Trouble trouble, Machine& machine);
   void lose_data(Trouble trouble, CollectorMachine& machine);
+  /// Of all collectors, if `only` is null.
+  void unmount_disks(CollectorMachine* only);
   void plan_disaster();
+  void copy_for_restore();
   void change_members();
   void watch_repair();
 
@@ -57,12 +61,14 @@ class Nemesis {
   std::list<Spell> spells_;
   Nanos next_fault_ = stage_.plan.faults_begin;
   std::map<std::string, std::unique_ptr<fakes::FakeDisk>> backups_;
+  Registry::Entries etcd_copy_;
 
   /// Data is lost, or the cluster has not yet made its first copies.
   bool short_of_copies_ = true;
   /// Damage shows only when it is read, so the cluster's word does not end it. A quiet spell does.
   bool damage_is_latent_ = false;
   bool ever_damaged_ = false;
+  bool has_bare_folders_ = false;
   bool recovering_etcd_ = false;
   Nanos unsettled_at_{};
 };

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <boost/describe/enum_to_string.hpp>
-#include <boost/mp11/list.hpp>
 
 #include "emulator/check/truth.h"
 #include "fakes/world.h"
@@ -14,7 +13,7 @@ namespace {
 
 using emulator::in_seconds;
 
-constexpr size_t trouble_count = boost::mp11::mp_size<boost::describe::describe_enumerators<Trouble>>::value;
+constexpr auto mixed_trouble_count = static_cast<size_t>(Trouble::failing_reads);
 constexpr Nanos traffic_begin = fakes::World::start - emulator::Emulation::capture_begin;
 
 /// A verdict may read this far back, so these seconds after a loss go with it.
@@ -58,7 +57,7 @@ Plan draw_mixed_faults(Dice& dice) {
   Plan plan{.founders = dice.choose({1, 2, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5}), .skewed_clocks = dice.one_in(4)};
   // Few kinds at a time reach states that all of them together would never let come about.
   const uint64_t rarity = dice.choose({1, 2, 4, 4, 8, 8, 16});
-  for (size_t trouble = 0; trouble < trouble_count; ++trouble) {
+  for (size_t trouble = 0; trouble < mixed_trouble_count; ++trouble) {
     if (dice.one_in(rarity)) plan.armed.push_back(static_cast<Trouble>(trouble));
   }
   // Some runs are long enough for the cluster to give up on an absent collector.
@@ -136,6 +135,31 @@ Plan draw_disaster(Dice& dice) {
   return plan;
 }
 
+Plan draw_restore(Dice& dice) {
+  Plan plan = draw_disaster(dice);
+  plan.mode = Mode::restore;
+  plan.etcd_goes_back = dice.one_in(2);
+  // Only probes remember how far the cluster had come, and not what it did in its last two seconds. So they stay up,
+  // and it has no backlog to work off in that time.
+  plan.faults_begin = plan.disaster_at;
+  std::ranges::replace(plan.armed, Trouble::probe_crash, Trouble::probe_pause);
+  return plan;
+}
+
+Plan draw_upkeep(Dice& dice) {
+  using enum Trouble;
+  Plan plan{.mode = Mode::upkeep, .founders = dice.choose({1, 3, 3, 3, 4, 5}), .skewed_clocks = dice.one_in(4)};
+  plan.armed = draw_some(
+      dice, {failing_reads, probe_failing_reads, bare_folder, bare_folders, stream_returns, change_while_away});
+  std::ranges::copy(draw_some(dice, {collector_crash, collector_pause, full_disk, etcd_outage, probe_crash, probe_cut}),
+                    std::back_inserter(plan.armed));
+  plan.mean_gap = dice.choose<Nanos>({2s, 5s});
+  plan.longest_spell = 30s;
+  plan.faults_begin = fakes::World::start + 5s;
+  plan.faults_end = plan.faults_begin + dice.between(25s, 50s);
+  return plan;
+}
+
 /// Enough probes and records that they, and not the collectors' beats, are most of the work.
 void make_busy(emulator::Scenario& scenario) {
   scenario.sites.count = 6;
@@ -151,13 +175,15 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
   Plan plan = mode == Mode::mixed      ? draw_mixed_faults(dice)
               : mode == Mode::single   ? draw_single_faults(dice)
               : mode == Mode::disaster ? draw_disaster(dice)
+              : mode == Mode::restore  ? draw_restore(dice)
+              : mode == Mode::upkeep   ? draw_upkeep(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)
               : mode == Mode::split    ? draw_split_time(dice)
                                        : draw_overloading_faults(dice);
   if (!chosen.empty()) plan.armed = chosen;
-  plan.deadline = plan.faults_end + (mode == Mode::overload || mode == Mode::disaster ? 80s : 40s);
+  plan.deadline = plan.faults_end + (mode == Mode::overload || plan.has_disaster() ? 80s : 40s);
   // A cluster that catches up only once the traffic stops must not pass.
-  const Nanos calm_traffic = mode == Mode::overload ? 15s : mode == Mode::disaster ? seconds_written_off * 1s : 2s;
+  const Nanos calm_traffic = mode == Mode::overload ? 15s : plan.has_disaster() ? seconds_written_off * 1s : 2s;
   const double seconds = in_seconds(plan.faults_end + time_to_calm + calm_traffic - traffic_begin);
   emulator::Scenario scenario = draw_scenario(dice, seconds, plan.skewed_clocks);
   if (mode == Mode::overload) make_busy(scenario);

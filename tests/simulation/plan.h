@@ -12,7 +12,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
     slow_work, failing_disk, full_disk, damaged_disk, old_disk, empty_disk,
     etcd_cut, etcd_outage, late_swaps, etcd_lost,
     probe_crash, probe_stop, probe_pause, probe_cut, probe_disk_ailing, probe_disk_lost,
-    member_change, member_destroyed, network_change, retirement, input_ends)
+    member_change, member_destroyed, network_change, retirement, input_ends,
+    // Only `upkeep` draws the rest.
+    failing_reads, probe_failing_reads, bare_folder, bare_folders, stream_returns, change_while_away)
 // clang-format on
 
 /// `single`: one collector suffers at a time, and every second must be final in time throughout.
@@ -20,7 +22,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `skewed`: the founders' clocks are wrong throughout, and some probes take the axis from them.
 /// `disaster`: among other faults, every collector's disk is emptied or put back from a copy at once.
 /// `split`: one of two collectors has a wrong clock. North's probes reach only the first, and the rest only the second.
-BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split)
+/// `restore`: the same, and etcd is emptied or put back too. Some disks may come from a backup.
+/// `upkeep`: ordinary mishaps and operators' steps, which last long enough for patience to run out.
+BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.
@@ -66,7 +70,9 @@ struct Plan {
   Nanos longest_spell{};
   Nanos faults_begin{};
   Nanos faults_end{};
-  /// In `disaster`, when the disks are copied and when they are lost.
+  /// In `restore`, etcd goes back to when the disks were copied. Otherwise it is emptied.
+  bool etcd_goes_back = false;
+  /// In `disaster` and `restore`, when the disks are copied and when they are lost.
   Nanos copied_at{};
   Nanos disaster_at{};
   /// Earlier seconds may have been written off, so their rows are held only to what readers have seen.
@@ -74,6 +80,7 @@ struct Plan {
   bool is_audited = false;  ///< The run is over, and seconds() leaves those out.
   Nanos deadline{};         ///< For everything to be repaired, carried out and final.
 
+  [[nodiscard]] bool has_disaster() const { return mode == Mode::disaster || mode == Mode::restore; }
   [[nodiscard]] Nanos traffic_begin() const { return std::chrono::seconds(emulation->start()); }
   [[nodiscard]] Nanos largest_skew() const;
   /// All seconds that can have a row with packets, even under a poor estimate of the axis.

@@ -32,6 +32,7 @@ packet::CaptureBlock ProbeMachine::take_frames() {
 Result<> ProbeMachine::launch(fakes::Host& host) {
   std::ignore = take_frames();
   if (stage_.bug == Bug::spool_without_sync) bent_disk_ = without_sync(disk(), "spool/");
+  if (stage_.bug == Bug::misread_as_damage) bent_disk_ = without_read_errors(disk());
   const auto on_end = [this, &host](const Result<>& ended) {
     if (!ended) stage_.report(Promise::progress, fmt::format("{} gave up: {}", name(), ended.error().message));
     switched_off = !stopping_;

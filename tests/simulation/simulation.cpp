@@ -120,7 +120,7 @@ class Run {
       readers_.ask(machine, {.kind = kind, .start = seconds.begin, .end = seconds.end},
                    [answer](results::Answer given) { *answer = std::move(given); });
       if (!run_until([&] { return answer->has_value(); }, time_to_answer)) return "does not answer";
-      if (stage_.plan.mode == Mode::disaster) {
+      if (stage_.plan.has_disaster()) {
         std::erase_if((*answer)->unavailable,
                       [](const std::string& lack) { return lack.find("has lost") != std::string::npos; });
       }

@@ -61,6 +61,10 @@ TEST_F(Simulation, KeepsEveryPromiseWhileSitesTakeDifferentTimesFromTwoCollector
 
 TEST_F(Simulation, GoesOnAfterEveryDiskIsLost) { expect_promises_kept(seeds / 10, {}, Mode::disaster); }
 
+TEST_F(Simulation, GoesOnAfterEtcdIsLostWithEveryDisk) { expect_promises_kept(seeds / 10, {}, Mode::restore); }
+
+TEST_F(Simulation, KeepsEveryPromiseThroughUpkeep) { expect_promises_kept(seeds / 8, {}, Mode::upkeep); }
+
 TEST_F(Simulation, ASeedReplaysARunAndItsFailure) {
   for (const Bug bug : {Bug::none, Bug::count_a_resend}) {
     const Options options{bug, {Trouble::blackout, Trouble::isolation, Trouble::probe_crash, Trouble::late_swaps}};
@@ -78,14 +82,15 @@ struct Planted {
   Bug bug;
   std::vector<Trouble> faults;
   Promise broken;
+  Mode mode = Mode::mixed;
 };
 
 class PlantedBug : public Simulation, public testing::WithParamInterface<Planted> {};
 
 TEST_P(PlantedBug, IsCaughtByItsChecker) {
-  const auto& [bug, faults, broken] = GetParam();
+  const auto& [bug, faults, broken, mode] = GetParam();
   bool caught = false;
-  simulate_all(1, 50, {bug, faults}, 1, [&, broken = broken](uint64_t /*seed*/, const Outcome& outcome) {
+  simulate_all(1, 50, {bug, faults, mode}, 1, [&, broken = broken](uint64_t /*seed*/, const Outcome& outcome) {
     caught = outcome.broken.contains(broken);
     return !caught;
   });
@@ -94,17 +99,20 @@ TEST_P(PlantedBug, IsCaughtByItsChecker) {
 
 INSTANTIATE_TEST_SUITE_P(
     Each, PlantedBug,
-    testing::Values(Planted{Bug::acknowledge_before_sync, {Trouble::blackout}, Promise::saved_survives},
-                    Planted{Bug::acknowledge_on_arrival, {Trouble::isolation}, Promise::saved_survives},
-                    Planted{
-                        Bug::spool_without_sync, {Trouble::probe_cut, Trouble::probe_crash}, Promise::saved_survives},
-                    Planted{Bug::serve_before_commit, {Trouble::collector_crash}, Promise::final_stays},
-                    Planted{Bug::assume_swaps_win, {Trouble::late_swaps}, Promise::progress},
-                    Planted{Bug::dawdle_over_swaps, {Trouble::slow_links}, Promise::final_in_time},
-                    Planted{Bug::overrate_links, {Trouble::probe_cut}, Promise::within_budget},
-                    Planted{Bug::ignore_health, {Trouble::probe_crash}, Promise::no_false_loss},
-                    Planted{Bug::count_a_resend, {Trouble::probe_cut}, Promise::counts_once},
-                    Planted{Bug::trust_clocks, {Trouble::wrong_clock}, Promise::bounds_hold}),
+    testing::Values(
+        Planted{Bug::acknowledge_before_sync, {Trouble::blackout}, Promise::saved_survives},
+        Planted{Bug::acknowledge_on_arrival, {Trouble::isolation}, Promise::saved_survives},
+        Planted{Bug::spool_without_sync, {Trouble::probe_cut, Trouble::probe_crash}, Promise::saved_survives},
+        Planted{Bug::serve_before_commit, {Trouble::collector_crash}, Promise::final_stays},
+        Planted{Bug::assume_swaps_win, {Trouble::late_swaps}, Promise::progress},
+        Planted{Bug::dawdle_over_swaps, {Trouble::slow_links}, Promise::final_in_time},
+        Planted{Bug::overrate_links, {Trouble::probe_cut}, Promise::within_budget},
+        Planted{Bug::ignore_health, {Trouble::probe_crash}, Promise::no_false_loss},
+        Planted{Bug::count_a_resend, {Trouble::probe_cut}, Promise::counts_once},
+        Planted{Bug::trust_clocks, {Trouble::wrong_clock}, Promise::bounds_hold},
+        Planted{Bug::misread_as_damage, {Trouble::probe_failing_reads}, Promise::saved_survives, Mode::upkeep},
+        Planted{Bug::endings_close_all, {Trouble::stream_returns}, Promise::saved_survives, Mode::upkeep},
+        Planted{Bug::give_no_milestones, {Trouble::slow_links}, Promise::final_stays, Mode::restore}),
     [](const auto& one) { return boost::describe::enum_to_string(one.param.bug, ""); });
 
 }  // namespace

@@ -36,6 +36,10 @@ struct Stage {
   const config::NetworkPtr network = bend_network(bug, plan.network);  ///< As processes are given it.
   Receipts receipts;
   Outcome outcome;
+  /// In `upkeep`, once an `apply` has been given it. A probe's trouble then excuses more.
+  uint32_t raised_loss_wait_ms = 0;
+  /// etcd and all disks have gone back, and a collector cannot know until it has heard a probe.
+  bool awaits_witness = false;
   /// The collectors that an operator would now list on a command line.
   std::vector<Member> members;
 };

@@ -182,5 +182,21 @@ TEST(Keeping, ABatchWhoseSyncFailedInAKilledProcessIsWrittenAgainBeforeItIsAckno
   }
 }
 
+TEST(Keeping, ACollectorDoesNotStartWhileItsWholeDiskFailsToRead) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  rig.world.run_for(8s);
+  rig.servers["c1"].disk->fail_read_after(0, INT64_MAX);
+  rig.keep_reading();
+  rig.world.run_for(5s);
+  rig.crash("c1", true);
+  EXPECT_THAT([&] { rig.start("c1"); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("cannot be read")));
+  rig.crash("c1", false);
+  rig.servers["c1"].disk->fail_read_after(0, 0);
+  rig.start("c1");
+  EXPECT_EQ(rig.await_final("c1", rig_start + 2, rig.now() + 2, 40s), "");
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

@@ -27,6 +27,10 @@ Roll::Roll(Loop& loop, Agreement& agreement, Ledger& ledger)
     const Retirement fresh{loop_.steady_now(), agreement_.charter().version};
     for (const config::ProbeId probe : agreement_.charter().retired)
       retired_[probe] = before.contains(probe) ? before.at(probe) : fresh;
+    // Until the cluster was known, their seals could not be checked.
+    for (const auto& [probe, copies] : heard_) {
+      for (const auto& [origin, heard] : copies) agreement_.learn(heard.status.milestone);
+    }
   };
   follow();
   agreement.on_charter.listen(follow);

@@ -58,7 +58,8 @@ void Gatherer::begin_round() {
   if (!this_round_.empty() || next_round_.empty()) return;
   this_round_ = std::exchange(next_round_, {});
   const bool all_can_tell =
-      agreement_.synced() && agreement_.charter().seat(agreement_.self()) != nullptr &&
+      agreement_.synced() && blocks_in(agreement_.records()) >= agreement_.witnessed_blocks() &&
+      agreement_.charter().seat(agreement_.self()) != nullptr &&
       std::ranges::all_of(peers_.all(), [](const Peer* peer) { return peer->reachable && peer->condition.synced; });
   if (!all_can_tell) return ask_registry();
   sounded_at_ = peers_.sound();

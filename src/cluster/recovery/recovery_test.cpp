@@ -356,6 +356,7 @@ TEST(Recovery, DisksThatGoBackTogetherWithEtcdChangeNoRowAndRepeatNone) {
     rig.swap_disks(std::move(copies), 2s);
     rig.world.run_for(40s);
     EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("run `sojourn recover`")));
+    EXPECT_THAT(rig.paths("c1", copied_at, lost_at).unavailable, Contains(HasSubstr("the newest rows")));
     EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
     rig.expect_to_measure_from(lost_at + 4);
     const results::Answer hole = rig.paths("c1", copied_at, lost_at);
