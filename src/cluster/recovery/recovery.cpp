@@ -163,7 +163,7 @@ void Recovery::choose_heads(const AttemptPtr& attempt, std::span<const StagedBlo
 void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
   Restored restored = Restored::spare;
   for (Shard shard = 0; shard < shard_count; ++shard)
-    restored = std::max(restored, weigh_backup(attempt->stocks[shard], attempt->records[shard].placement));
+    restored = std::max(restored, weigh_backup(attempt->stocks[shard], attempt->records[shard]));
   if (restored == Restored::furthest || blocks_in(attempt->records) < the_.agreement.witnessed_blocks())
     return write_heads(attempt, Memory::outdated);
   const auto stayed_up = static_cast<size_t>(
@@ -171,8 +171,8 @@ void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
       (the_.agreement.synced() ? 1 : 0));
   if (stayed_up > attempt->heard.size()) return write_heads(attempt, Memory::living);
   if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
-  if (restored == Restored::doubtful && stayed_up == 0 && !hears_all_at_work(*attempt))
-    return write_heads(attempt, Memory::outdated);
+  // One that has stayed up may have been cut off.
+  if (restored == Restored::doubtful && !hears_all_at_work(*attempt)) return write_heads(attempt, Memory::outdated);
   const Look look = look_for_input(*attempt);
   if (look.lost.empty()) return write_heads(attempt, stayed_up > 0 ? Memory::living : Memory::saved);
   const std::optional<Look> confirmed = look_twice(look);
@@ -249,7 +249,8 @@ std::map<config::ProbeId, Recovery::Owed> Recovery::owed() const {
   std::map<config::ProbeId, Owed> slots;
   for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
     const Roll::Heard* heard = the_.roll.heard(probe.id);
-    if (heard == nullptr) continue;
+    // An older status may be from before the loss.
+    if (heard == nullptr || the_.loop.steady_now() - heard->at >= status_lasts) continue;
     const RangeSet known = the_.intake.known_slots(probe.id);
     const Slot sealed = slot_at(the_.peers.wall_now() - (the_.loop.steady_now() - heard->at) - status_travels);
     const auto& oldest = heard->status.oldest_unacknowledged;

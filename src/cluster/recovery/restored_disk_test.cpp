@@ -88,5 +88,40 @@ TEST(RestoredDisk, StillShowsALossBesideDisksThatMayBeOldOrHaveOnlyCopiedIt) {
   }
 }
 
+class BesideAStaleCollector : public testing::TestWithParam<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(RestoredAndRunning, BesideAStaleCollector, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(BesideAStaleCollector, TwoLostDisksChangeNoRowAndRepeatNone) {
+  const auto [restored, running] = GetParam();
+  Restoring rig;
+  const auto backup = rig.backup();
+  rig.world.run_for(5s);
+  running ? rig.isolate("c1", true) : rig.crash("c1", false);
+  const Second left_at = rig.now();
+  for (auto& [name, probe] : rig.probes) probe.target = 1;
+  rig.world.run_for(20s);
+  const results::Query stream{
+      .start = rig_start, .end = rig.now() - 5, .limit = 1'000'000, .after = results::Heights()};
+  results::Query rest = stream;
+  rest.after = rig.ask("c2", stream).heights;
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  for (const char* name : {"c2", "c3"}) rig.crash(name, false);
+  rig.world.etcd().entries.clear();
+  rig.world.heal_all();
+  for (const char* name : {"c2", "c3"}) {
+    rig.servers[name].disk = restored ? backup->clone() : std::make_unique<fakes::FakeDisk>();
+    rig.start(name);
+  }
+  if (!running) rig.start("c1");
+  rig.world.run_for(2s);
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  rig.world.run_for(10s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  EXPECT_EQ(rig.await_final("c1", rig.now() + 1, rig.now() + 3, 20s), "");
+  EXPECT_THAT(rig.paths("c1", left_at + 5, left_at + 10).unavailable, Contains(HasSubstr("has lost the results")));
+  EXPECT_EQ(rig.ask("c1", rest).rows.size(), 0U);
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

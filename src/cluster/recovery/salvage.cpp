@@ -45,15 +45,16 @@ std::vector<StagedBlock> single_copies(const std::map<Shard, ShardRecord>& heads
   return single;
 }
 
-Restored weigh_backup(std::span<const Stock> stocks, const Placement& placement) {
+Restored weigh_backup(std::span<const Stock> stocks, const ShardRecord& record) {
   std::optional<uint64_t> backed_up;
   for (const Stock& stock : stocks) {
     if (stock.from_backup) backed_up = std::max(backed_up, stock.own_height);
   }
-  if (!backed_up) return Restored::spare;
+  if (!backed_up && record.head.height == 0) return Restored::spare;
   const auto kept = static_cast<size_t>(std::ranges::count_if(
-      stocks, [&](const Stock& stock) { return !stock.from_backup && stock.own_height >= backed_up; }));
-  return kept == 0 ? Restored::furthest : kept + 1 < placement.replicas.size() ? Restored::doubtful : Restored::spare;
+      stocks, [&](const Stock& stock) { return !stock.from_backup && stock.own_height >= backed_up.value_or(0); }));
+  if (kept == 0) return backed_up ? Restored::furthest : Restored::doubtful;
+  return kept + 1 < record.placement.replicas.size() ? Restored::doubtful : Restored::spare;
 }
 
 }  // namespace sojourn::cluster

@@ -19,12 +19,12 @@ namespace sojourn::cluster {
 [[nodiscard]] std::vector<StagedBlock> single_copies(const std::map<Shard, ShardRecord>& heads,
                                                      std::span<const StagedBlock> staged);
 
-/// What a shard's restored disks say of its newest blocks.
+/// What a shard's restored and new disks say of its newest blocks.
 enum class Restored : uint8_t {
-  spare,     ///< There is none, or no more than one replica lacks what the backup had.
-  doubtful,  ///< Another disk has gone as far, but blocks may have been on only the two that are gone.
-  furthest,  ///< No other disk has, and the cluster will have gone on after the backup.
+  spare,     ///< No more than one replica has lost its disk.
+  doubtful,  ///< Blocks may have been on only two that are gone.
+  furthest,  ///< No disk has gone as far as the backup, and the cluster will have gone on after it.
 };
-[[nodiscard]] Restored weigh_backup(std::span<const Stock> stocks, const Placement& placement);
+[[nodiscard]] Restored weigh_backup(std::span<const Stock> stocks, const ShardRecord& record);
 
 }  // namespace sojourn::cluster

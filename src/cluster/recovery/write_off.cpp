@@ -109,7 +109,10 @@ RangeSet close_the_rest(std::span<const LaneLife> lanes, const Atlas& atlas, con
     if (named.empty() || named.hull().end <= final.write_offs[index].closed_before) continue;
     const RangeSet slots = aftermath.lost_slots & SlotRange{earliest_slot, first_slot_of(named.hull().end)};
     const RangeSet readers = seconds_gone_with(slots, atlas, aftermath) & SlotRange{named.hull().begin, latest_slot};
-    const RangeSet seconds = close(readers, lanes, final);
+    const RangeSet open = open_among(readers, lanes, final);
+    if (open.empty()) continue;
+    // Earlier seconds read those slots too, and may have been final.
+    const RangeSet seconds = close(SlotRange{named.hull().begin, open.hull().end}, lanes, final);
     final.write_offs[index].hole.seconds |= seconds;
     closed |= seconds;
   }
