@@ -281,17 +281,15 @@ Result<> Routes::evidence(const Call& call) {
   read_cursor(parameters, query, window);
   SOJOURN_TRY(parameters.check());
   if (window.last || is_remembered(*call.history, window.start)) SOJOURN_TRY(check_names(query, *call.history));
-  with_window(
-      window, std::move(query), [this, history = call.history, reply = call.reply](const results::Query& query) {
-        cluster_.queue_query(query, reply, [this, query, history](results::Answer answer, auto send) {
-          std::ranges::copy(renamings(query, *history), std::back_inserter(answer.unavailable));
-          const bool finished = answer.evidence.empty() && answer.heights == query.after;
-          results::EvidencePage page{std::move(answer.evidence), std::move(answer.unavailable),
-                                     finished ? "" : format_cursor({query.start, query.end, {}, answer.heights})};
-          auto write = [page = std::move(page)] { return std::string(text_of(results::encode_evidence(page))); };
-          render("application/octet-stream", std::move(write), std::move(send));
-        });
-      });
+  with_window(window, std::move(query), [this, reply = call.reply](const results::Query& query) {
+    cluster_.queue_query(query, reply, [this, query](results::Answer answer, auto send) {
+      const bool finished = answer.evidence.empty() && answer.heights == query.after;
+      results::EvidencePage page{std::move(answer.evidence), std::move(answer.unavailable),
+                                 finished ? "" : format_cursor({query.start, query.end, {}, answer.heights})};
+      auto write = [page = std::move(page)] { return std::string(text_of(results::encode_evidence(page))); };
+      render("application/octet-stream", std::move(write), std::move(send));
+    });
+  });
   return {};
 }
 

@@ -49,7 +49,11 @@ std::vector<std::string> other_names(const History& history, std::string_view si
   };
   const auto indices = std::views::iota(size_t{0}, history.size());
   follow(indices | std::views::reverse);
-  follow(indices);
+  // A name that was given to another site means that one from then on.
+  size_t last_bearer = 0;
+  for (const size_t index : indices)
+    last_bearer = history[index].network->site(id_of(site)) != nullptr ? index : last_bearer;
+  follow(std::views::iota(last_bearer, history.size()));
   return names;
 }
 

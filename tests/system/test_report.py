@@ -13,7 +13,7 @@ from browser import Page, chromium
 from frames import CaptureFormat, Packet, ethernet, ip
 from harness import ROOT, Cluster, kept_only_on_failure, sojourn, wait_for
 from known_traffic import START
-from players import replay
+from players import final_rows, replay
 from taps import MS, S, US, World
 
 MINUTE = {"start": START, "end": START + 60}
@@ -555,3 +555,52 @@ def test_the_worst_flow_lost_the_most_packets_and_not_the_most_samples(start_clu
         "rows"
     ]
     assert worst["flow"]["dst_port"] == 8000
+
+
+def test_a_report_has_each_paths_own_outage_and_holds_a_shared_one_to_the_carriers_limit(start_cluster):
+    world = World({site: "h1" for site in ("north", "ops", "south", "west")}, wait_ms=500)
+    for tap in world.taps.values():
+        tap.clock += '\ncarrier = "%s"' % ("Red" if tap.site == "west" else "Blue")
+    for carrier, most in ("Red", 5), ("Blue", 1):
+        world.extra_settings += f'[[sla]]\ncarrier = "{carrier}"\nmax_loss_percent = {most}\n'
+    world.chatter((START - 3) * S, (START + 63) * S)
+    for tick in range(6000):
+        time, second = START * S + tick * 10 * MS + MS, tick // 100
+        world.send(time, "north", "ops", reach=2 - (34 <= second < 50))
+        world.send(time, "west", "ops", reach=2 - (tick % 33 == 0))
+        if tick % 10 == 0:
+            world.send(time, "south", "ops", reach=2 - (20 <= second < 50))
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, START * S, (START + 60) * S)
+    for segment in ("wan", "end_to_end"):
+        report = cluster.get("report", carrier="Blue", segment=segment, start=START, end=START + 26)
+        assert report["outage_minutes"] == 0.1, segment
+    healthy = {"start": START, "end": START + 20}
+    outcomes = [cluster.get("report", carrier=carrier, **healthy)["total"]["outcome"] for carrier in ("Blue", "Red")]
+    assert outcomes[0] == "inconclusive" != outcomes[1]
+
+
+def test_a_site_that_is_gone_keeps_its_watch_and_a_renaming_leaves_evidence_whole(start_cluster):
+    cases = {case: CASES["dead"] for case in ("kept", "gone")}
+    slas = 'watch = [{name = "w", src = ["10.0.0.0/16", "10.2.0.0/16"]}]\nsla = [{watch = "w", max_loss_percent = 1}]\n'
+    cluster, traffic = start_cluster(network_of(cases, slas), 1), Traffic(cases)
+    for tick in range(400):
+        traffic.send("kept", tick / 40 + 0.005)
+        traffic.send("gone", tick / 40 + 0.005, lost=tick % 10 == 0)
+    traffic.play(cluster, 0, 10)
+    before = cluster.get("report", **MINUTE)["lines"]
+    assert [line["outcome"] for line in before if line["watch"]] == ["breached", "met"]
+    network = network_of({"kept": cases["kept"]}, slas.replace(', "10.2.0.0/16"', ""))
+    apply(cluster, network.replace('"kept-a"', '"renamed"'))
+    wait_for(lambda: "renamed" in str(cluster.get("network")))
+    assert cluster.get("report", **MINUTE)["lines"] == before
+
+    now = int(datetime.now().timestamp()) + 60
+    assert "was named" in str(cluster.get("paths", src_site="kept-a", start=START, end=now)["unavailable"])
+    assert (
+        b"was named"
+        not in urllib.request.urlopen(
+            f"{cluster.collectors[0]['api']}/api/v1/evidence?src_site=kept-a&start={START}&end={now}"
+        ).read()
+    )

@@ -1,11 +1,14 @@
 #include "api/export/report_job.h"
 
 #include <algorithm>
+#include <set>
 
 #include "config/history.h"
 
 namespace sojourn::api {
 namespace {
+
+constexpr Format compared_format{"a query", 1};
 
 class Job : public std::enable_shared_from_this<Job> {
  public:
@@ -30,7 +33,9 @@ class Job : public std::enable_shared_from_this<Job> {
       };
       if (&then != &network && std::ranges::none_of(then.probes, has_its_thresholds)) continue;
       for (const config::Sla& sla : then.slas) {
-        if (!sla.watch.empty()) input_.watches.try_emplace(sla.watch);
+        if (sla.watch.empty()) continue;
+        input_.watches.try_emplace(sla.watch);
+        if (&then != &network) former_watches_.emplace(sla.watch, &then);
       }
     }
   }
@@ -65,12 +70,32 @@ class Job : public std::enable_shared_from_this<Job> {
 
   /// These come last, since a long period's flows can take all the time that there is.
   void ask_for_watch(std::map<std::string, results::Answer>::iterator watch) {
-    if (watch == input_.watches.end()) return done_(std::move(request_), std::move(input_));
+    if (watch == input_.watches.end()) return ask_for_former_watch();
     cluster_.query_all_pages(rows_for(request_, watch->first), reader_, deadline_,
                              [self = shared_from_this(), watch](results::Answer answer) {
                                watch->second = std::move(answer);
                                self->ask_for_watch(std::next(watch));
                              });
+  }
+
+  /// A path that has left the network file keeps the watch that it had, along with its thresholds.
+  void ask_for_former_watch() {
+    if (former_watches_.empty()) return done_(std::move(request_), std::move(input_));
+    const auto former = former_watches_.extract(former_watches_.begin()).value();
+    const results::Query query = rows_for(request_, former.first, former.second);
+    const results::Query newest = rows_for(request_, former.first);
+    if (pack(compared_format, query) == pack(compared_format, newest)) return ask_for_former_watch();
+    cluster_.query_all_pages(query, reader_, deadline_, [self = shared_from_this(), former](results::Answer answer) {
+      const auto is_its_own = [&](const results::Row& row) {
+        return former.second == &config::newest_with(self->request_.history, config::id_of(row.src_site),
+                                                     config::id_of(row.dst_site), row.carrier);
+      };
+      results::Answer& all = self->input_.watches.at(former.first);
+      std::erase_if(all.rows, is_its_own);
+      std::erase_if(answer.rows, std::not_fn(is_its_own));
+      append_page(all, std::move(answer));
+      self->ask_for_former_watch();
+    });
   }
 
   void ask_for_incidents() {
@@ -80,17 +105,18 @@ class Job : public std::enable_shared_from_this<Job> {
       return ask_for_watch(input_.watches.begin());
     }
     const results::Query& asked = request_.query;
-    finder_.find({.start = asked.start,
-                  .end = asked.end,
-                  .carrier = request_.carrier,
-                  .or_shared = true,
-                  .segment = asked.segment,
-                  .only = {names_of(asked.src_site, request_), names_of(asked.dst_site, request_), asked.from}},
-                 [self = shared_from_this()](IncidentList list) {
-                   self->input_.incidents = std::move(list.incidents);
-                   self->input_.incidents_unavailable = std::move(list.unavailable);
-                   self->ask_for_watch(self->input_.watches.begin());
-                 });
+    finder_.find(
+        {.start = asked.start,
+         .end = asked.end,
+         .carrier = request_.carrier,
+         .or_shared = true,
+         .segment = asked.segment,
+         .only = {names_of(asked.src_site, request_), names_of(asked.dst_site, request_), asked.from, asked.segment}},
+        [self = shared_from_this()](IncidentList list) {
+          self->input_.incidents = std::move(list.incidents);
+          self->input_.incidents_unavailable = std::move(list.unavailable);
+          self->ask_for_watch(self->input_.watches.begin());
+        });
   }
 
   ClusterReader& cluster_;
@@ -99,6 +125,7 @@ class Job : public std::enable_shared_from_this<Job> {
   Reply reader_;
   std::function<void(ReportRequest, ReportInput)> done_;
   ReportInput input_;
+  std::set<std::pair<std::string, const config::Network*>> former_watches_;
   Nanos deadline_ = cluster_.deadline();
 };
 

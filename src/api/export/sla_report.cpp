@@ -55,7 +55,10 @@ void add_incidents(SlaReport& report, const ReportInput& input, std::span<const 
       counts |= !(path.troubled & period).empty();
       down |= path.down & period;
     }
-    if (counts) report.incidents.push_back(incident);
+    if (!counts) continue;
+    Incident& listed = report.incidents.emplace_back(incident);
+    // Its paths crossed the others only outside the period.
+    if (report.total && !std::exchange(listed.other_carriers, {}).empty()) listed.carrier = report.total->carrier;
   }
   report.outage_seconds = static_cast<Second>(down.size());
 }
@@ -340,9 +343,10 @@ class Reporter {
     if (!key.other_carriers.empty())
       line.other_carriers.insert(line.other_carriers.begin(), std::exchange(line.carrier, ""));
     // A path that meets one carrier's limits clears that carrier. One that does not says nothing about it.
-    const config::Sla* sla = sla_of(key, line.carrier);
+    const config::Sla* sla = sla_of(key, request_.carrier.value_or(line.carrier));
     const bool is_borrowed = sla == nullptr;
-    for (const std::string& carrier : line.other_carriers) sla = sla != nullptr ? sla : sla_of(key, carrier);
+    for (const std::string& carrier : request_.carrier ? Names() : line.other_carriers)
+      sla = sla != nullptr ? sla : sla_of(key, carrier);
     if (sla != nullptr) line.thresholds = *sla;
 
     const auto& all_unseen = unseen_.at(key.watch);
@@ -413,7 +417,7 @@ Names names_of(const std::optional<std::string>& site, const ReportRequest& requ
   return config::all_names(request.history, site, request.query.start, request.query.end);
 }
 
-results::Query rows_for(const ReportRequest& request, const std::string& watch) {
+results::Query rows_for(const ReportRequest& request, const std::string& watch, const config::Network* network) {
   results::Query query = request.query;
   query.step = 0;
   query.limit = results::no_limit;
@@ -423,7 +427,7 @@ results::Query rows_for(const ReportRequest& request, const std::string& watch) 
   const config::Version* defined_in = nullptr;  // The newest that has the watch.
   for (const config::Version& version : request.history) {
     for (const config::Watch& one : version.network->watches) {
-      if (one.name != watch) continue;
+      if (one.name != watch || (network != nullptr && network != version.network.get())) continue;
       query.kind = results::RowKind::flow;
       query.pools = true;
       if (std::exchange(defined_in, &version) != &version) query.flows.clear();

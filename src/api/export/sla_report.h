@@ -82,8 +82,9 @@ struct ReportInput {
   std::vector<std::string> incidents_unavailable;
 };
 
-/// For the rows that the report is made from: those of paths, or of one watch.
-[[nodiscard]] results::Query rows_for(const ReportRequest& request, const std::string& watch = "");
+/// For the rows that the report is made from: those of paths, or of one watch, as `network` or else the newest has it.
+[[nodiscard]] results::Query rows_for(const ReportRequest& request, const std::string& watch = "",
+                                      const config::Network* network = nullptr);
 /// The site under each of its names in the period. Empty for any site.
 [[nodiscard]] std::vector<std::string> names_of(const std::optional<std::string>& site, const ReportRequest& request);
 [[nodiscard]] SlaReport make_report(const ReportRequest& request, const ReportInput& input);

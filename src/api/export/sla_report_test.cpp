@@ -299,6 +299,7 @@ TEST(SlaReport, APathIsTheCarriersByThePeriodAloneAndASharedOneDoesNotClearIt) {
                                  .incidents = group_incidents({&crossing, 1}, request.history)});
   };
   EXPECT_EQ(report(own).outage_seconds, 120);
+  EXPECT_THAT(report_json(report(own)), Not(HasSubstr("Red")));
   EXPECT_EQ(report(crossing).outage_seconds, 0);
   EXPECT_EQ(report(crossing).total.value().outcome, Outcome::inconclusive);
 }

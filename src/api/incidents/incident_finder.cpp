@@ -34,7 +34,11 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
     return is_among(query.src_site, path.src_site) && is_among(query.dst_site, path.dst_site) &&
            (is_among(query.site, path.src_site) || is_among(query.site, path.dst_site));
   };
-  return incident.start < query.end && incident.end > query.start &&
+  const auto is_troubled = [&](const PathHit& path) {
+    return path.troubled.overlaps(SlotRange{query.start, query.end});
+  };
+  return ((incident.start < query.end && incident.end > query.start) ||
+          std::ranges::any_of(incident.paths, is_troubled)) &&
          query.kind.value_or(incident.kind) == incident.kind && (!query.segment || query.segment == incident.segment) &&
          (!query.carrier || query.carrier == incident.carrier ||
           (query.or_shared && std::ranges::count(incident.other_carriers, query.carrier) > 0)) &&
@@ -119,7 +123,7 @@ void IncidentFinder::fetch(const Context& context, std::function<void(Shared)> d
                              .step = 0,
                              .src_site = sole(context.only.src_site),
                              .dst_site = sole(context.only.dst_site),
-                             .segment = context.only_wan ? std::optional(results::Segment::wan) : std::nullopt,
+                             .segment = context.only_wan ? results::Segment::wan : context.only.segment,
                              .state = results::State::final,
                              .limit = results::no_limit,
                              .by_carrier = true,

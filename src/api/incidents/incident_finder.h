@@ -14,6 +14,7 @@ struct PathFilter {
   SiteNames src_site;
   SiteNames dst_site;
   std::optional<std::string> from;
+  std::optional<results::Segment> segment;
 
   auto operator<=>(const PathFilter&) const = default;
 };
