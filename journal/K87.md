@@ -1,7 +1,11 @@
-# K87: The mixes leave out what is known to give wrong rows
+# K87: The mixes left out what is known to give wrong rows
 
-State: open.
+State: fixed.
 
-Recorded from the project's own runs and reading, up to 0.5.0. The mixes leave out what is known to give wrong rows: two sites slewing as one, leaks on thin traffic, steps at 2.5 samples a second. Fast slews are drawn half as often as before, and no path has over 1,000 samples a second.
+Recorded from the project's own runs and reading, up to 0.5.0.
 
-No fix has been tried since.
+Two mixes in five now get a fourth fault, however thin their traffic is: a leak, a step, a slew of 83,333 ppm, a tap's late copies, or a second of 20,000 packets.
+It is drawn apart, so the first three are as they were. Mixes with local frames also have internet traffic and a VPN user ([background](background.md)).
+Late heartbeats are back on the beat where nothing is lost. Only two sites that slew as one stay out, since they have a second truth (K103).
+
+**Tests.** `test_no_mix_fails_but_those_that_are_known_to[full]` and `test_traffic_from_the_internet_changes_no_row`.

@@ -1,7 +1,11 @@
-# K88: The checker's excuses carry part of the gain
+# K88: The checker's excuses carried part of the gain
 
-State: open.
+State: fixed.
 
-Recorded from the project's own runs and reading, up to 0.5.0. The checker's excuses carry part of the gain: with them undone, 3,000 mixes have 55 wrong and 110 short, not 4 and 68. `inconclusive` may still blame a healthy tap's site.
+Recorded from the project's own runs and reading, up to 0.5.0.
 
-No fix has been tried since.
+[checker-changes](checker-changes.md) lists them. Those that were wider than their second truths are narrowed or gone ([K89](K89.md)).
+A neighbour's public NAT or moved subnet now makes `inconclusive` true only while a verdict can read it.
+
+`inconclusive` may still name a healthy far tap whose site sends strangers. That has a second truth, in which the tap leaks:
+`SecondTruth.ALastTapThatLeaksWithNoTelltalesLooksLikeLossBeforeItBesideStrays`. The losses stay owed.

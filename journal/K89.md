@@ -1,7 +1,16 @@
-# K89: Excuses wider than their second truths, left "because the product fails without": a leak with no telltale within 1 s (mix 3102209 is wrong at 2 s; 3102909 has 768 excused rows of false loss), the WAN's copies in `sent` (18 of 10,000), a tap's rare copies (8 of 10,000), and a moved subnet that its new home's taps do see
+# K89: Excuses wider than their second truths
 
-State: open.
+State: fixed.
 
-Recorded from the project's own runs and reading, up to 0.5.0. Excuses wider than their second truths, left "because the product fails without": a leak with no telltale within 1 s (mix 3102209 is wrong at 2 s; 3102909 has 768 excused rows of false loss), the WAN's copies in `sent` (18 of 10,000), a tap's rare copies (8 of 10,000), and a moved subnet that its new home's taps do see.
+Recorded from the project's own runs and reading, up to 0.5.0.
 
-No fix has been tried since.
+| Excuse | Now |
+|---|---|
+| A leak with no telltale within 1 s | Only if none has reached the next tap by the end of the loss wait |
+| A moved subnet with no answer | Gone, since its new home's taps see the packets |
+| The WAN's copies in `sent` | Only bytes that no source tap saw, and rewritten pings |
+| A tap's rare copies in `sent` | Only while the tap makes them, and streams count in the lane's rate |
+
+What then fails is a bug: [K17](K17.md), [K21](K21.md) and [K26](K26.md).
+
+**Tests.** `tests/known/mixes/k17-false-loss-3102209.toml` and `k26-copies-in-sent-282.toml`, which passed the old checker.

@@ -1,7 +1,13 @@
-# K91: The checker owes no fate to twins, or to packets near a blind or stepping tap, and each stray excuses a loss
+# K91: The checker owes no fate to many twins, or to packets near a blind or stepping tap
 
 State: open.
 
-Recorded from the project's own runs and reading, up to 0.5.0. The checker owes no fate to twins, or to packets near a blind or stepping tap, and each stray excuses a loss. With loose clocks a false and a missed loss can cancel.
+Recorded from the project's own runs and reading, up to 0.5.0.
 
-No fix has been tried since.
+**Narrowed.** On a calm path, a pair of twins in one second is owed its count. A packet that a far tap saw is owed its delivery, though far taps miss others.
+That showed one fault: the only arrival of such a pair proved nothing if its delay was odd. It now delivers one of them, untimed.
+
+**Tried.** Owing twins in different seconds failed `heavy-loss` and `retransmissions`, and rightly: a slow twin gives the same captures.
+Under 50% loss a pair's neighbours also pass twice by chance, so paths that drop by a rule are left out too.
+
+**Open.** Each stray still excuses one loss, at any time in the run. With loose clocks a false and a missed loss can cancel. No test shows these, as they are gaps in the checks.

@@ -40,14 +40,33 @@ void for_each_beat(Nanos from, Nanos until, Nanos gap, const Visit& visit) {
   for (Nanos time = first; time < until; time += gap) visit(time);
 }
 
+/// Behind a tunnel, none may.
+bool any_ipv6_passes(const Emulation& emulation, const Tap& tap) {
+  if (emulation.scenario().traffic.ipv6_share == 0) return false;
+  const int from_edge = tap.position == config::Position::edge ? 0 : 1;
+  std::vector<Packet> packets;
+  for (Tick tick = 0; tick * tick_length < emulation.traffic_end(); ++tick) {
+    for (const size_t index : emulation.sites()[tap.site].routes) {
+      const Route& route = emulation.routes()[index];
+      const int stage = route.src == tap.site ? from_edge : stage_count - 1 - from_edge;
+      packets.clear();
+      make_packets(emulation, route, tick, packets);
+      const auto is_ipv6 = [&](const Packet& packet) { return !is_ipv4(datagram_at(route, packet, stage).flow.src); };
+      if (std::ranges::any_of(packets, is_ipv6)) return true;
+    }
+  }
+  return false;
+}
+
 /// What `analyze` will hash, which is no more than the shortest snap length leaves.
 uint16_t transport_bytes_held(const Emulation& emulation) {
   Datagram longest = chatter(0, 0ns);
   longest.payload_length = 1000;
-  longest.flow.src = longest.flow.dst = host_address(0, 2, emulation.scenario().traffic.ipv6_share > 0);
   uint16_t held = UINT16_MAX;
   for (const Tap& tap : emulation.taps()) {
     const FramingRule& framing = tap.framing;
+    const bool is_cut = framing.snap_length < FramingRule().snap_length;
+    longest.flow.src = longest.flow.dst = host_address(0, 2, is_cut && any_ipv6_passes(emulation, tap));
     const FrameBytes bytes(longest, framing);
     const packet::Frame frame{{}, bytes.captured(), bytes.wire_length(), link_type_of(framing)};
     // One sliced frame alone looks like a damaged one.

@@ -9,3 +9,8 @@ from harness import sojourn
 @pytest.mark.parametrize("mix", sorted(Path(__file__).with_name("mixes").glob("*.toml")), ids=lambda mix: mix.stem)
 def test_every_row_is_right(mix):
     sojourn("scenarios", mix, "--seeds", 1, "--one-in", 0)
+
+
+@pytest.mark.parametrize("seed", [27, 33])
+def test_k17_a_leaky_mirror_gives_a_thin_lane_no_false_loss(seed):
+    sojourn("scenarios", "leaky-mirror", "--seed", seed, "--seeds", 1, "--one-in", 1)
