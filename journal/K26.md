@@ -8,7 +8,7 @@ The project's own mixes found it ([copies](copies.md)).
 that saw one packet now settles it. The test is `tests/system/mended_mixes/decided/a-doubled-edge-overruns-before-two-carriers.toml`.
 
 **Open.** In mix 279 the same happens with a copy by the WAN and no stage in between. A run of two that loses a frame each gives the same records.
-In mix 282 the WAN copies packets behind a rewrite, so `ingress` has no earlier record of their bytes. Taking such repeats for copies would
+In mix 5000115 the WAN copies packets behind a rewrite, so `ingress` has no earlier record of their bytes. Taking such repeats for copies would
 make false duplicates of every twin, which sampling hides at the source. The checker excused that until [K89](K89.md).
 
 **Tests.** `tests/known/mixes/k26-*`.

@@ -13,4 +13,4 @@ Recorded from the project's own runs and reading, up to 0.5.0.
 
 What then fails is a bug: [K17](K17.md), [K21](K21.md) and [K26](K26.md).
 
-**Tests.** `tests/known/mixes/k17-false-loss-3102209.toml` and `k26-copies-in-sent-282.toml`, which passed the old checker.
+**Tests.** `tests/known/mixes/k17-false-loss-3102209.toml`, which passed the old checker, and `k26-copies-in-sent-5000115.toml`.

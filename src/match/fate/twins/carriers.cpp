@@ -278,8 +278,8 @@ bool Carriers::split(const Group& group, std::list<Share>& shares) {
   const bool separate = taps_ == Taps::separate ||
                         (halved ? came & ~exclusive_[0] : (left | came) & ~(exclusive_[0] & exclusive_[1])) == 0;
   const auto side_by_side = [&](const Sighting& a, const Sighting& b) {
-    return carrier_of_[a.node] != carrier_of_[b.node] && a.slot == b.slot &&
-           std::abs(a.at() - b.at()) <= in_micros(batch::fold_window) + window_.slack;
+    return carrier_of_[a.node] != carrier_of_[b.node] &&
+           std::abs(a.at() - b.at()) <= in_micros(batch::fold_window) + (a.slot == b.slot ? window_.slack : 0);
   };
   const auto few = near.last(std::min(near.size(), most_votes));
   const bool left_together = is_one_packet || std::ranges::find_first_of(few, few, side_by_side) != few.end();

@@ -29,11 +29,13 @@ struct Frames {
   uint32_t count = 0;
   Time first = INT64_MAX;
   Time last = INT64_MIN;
+  NodeSet nodes = 0;
   bool are_alike = true;
 
-  Frames(std::span<const Sighting> sightings, NodeSet nodes) {
+  Frames(std::span<const Sighting> sightings, NodeSet wanted) {
     for (const Sighting& sighting : sightings) {
-      if ((only(sighting.node) & nodes) == 0) continue;
+      if ((only(sighting.node) & wanted) == 0) continue;
+      nodes |= only(sighting.node);
       count += 1 + sighting.copies;
       first = std::min(first, sighting.at());
       last = std::max(last, sighting.at());
@@ -84,7 +86,13 @@ std::optional<bool> is_own_making(Window& window, Stage stage, const Voter& vote
     const Time span = voter.all.span();
     const bool is_spaced_otherwise =
         is_same_site ? std::abs(there.span() - span) > at_once / 4 : there.span() <= at_once && span > 2 * at_once;
-    if (there.count < voter.all.count || (there.count == voter.all.count && is_spaced_otherwise)) return true;
+    // Where a packet takes two carriers, each probe has its own copy.
+    uint32_t most_at_one = 0;
+    for_each_node(there.nodes, [&](Node node) { most_at_one = std::max(most_at_one, Frames(seen, only(node)).count); });
+    const NodeSet beside = Frames(voter.group->within(own, window.slots), ~NodeSet{0}).nodes;
+    if ((std::popcount(there.nodes) <= std::popcount(beside) ? most_at_one : there.count) < voter.all.count ||
+        (there.count == voter.all.count && is_spaced_otherwise))
+      return true;
     verdict = false;
   }
   return verdict;
