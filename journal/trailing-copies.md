@@ -21,7 +21,7 @@ It costs a look at 32 records of each stage in a second that has irregular packe
 - *Other gaps at the next stage show this tap's work.* The other tap may be the one that doubles, so the numbers of frames must agree too.
 - *A lap belongs to the latest twin without one.* The earlier twin's turn then lapses.
 
-**Left.** Of 600 mixes of three faults with such a tap added, 138 had a wrong row, and 6 have. One has 2.5 samples a second at the whole site,
-three have two carriers, one names a healthy tap, and one has a duplicate too many: [K27](K27.md) and [K16](K16.md).
+**Left.** Of 600 mixes of three faults with such a tap added, 138 had a wrong row, and 5 have. One has 2.5 samples a second at the whole site,
+two have two carriers, one names a healthy tap, and one has a duplicate too many: [K27](K27.md) and [K16](K16.md).
 
 **Tests.** `TrailingTaps.*`, `Trailing.*`, and in `tests/system/mended_mixes`: `copies-trail-on-thin-lanes`, `late-copies-*`, `laps-of-close-twins`, `runs-behind-a-doubled-edge`.
