@@ -6,4 +6,6 @@ Found by a model tester. The fix of [tools-7](tools-7.md) caused it: one final s
 
 **Fix.** Nothing is moved if the restored cluster's blocks hold a row. **Cost.** After a drill that measured and wrote to the real folder, the real cluster needs a new one, and is told so.
 
-**Test.** `Backup.AnOldClusterThatRunsAgainTakesNoRowsFromItsSuccessor`.
+The tester also read that a drill which runs on would pass for the original once the real cluster has rebuilt etcd. It did replace the folder's network file. A cluster that has written off what the folder holds is now refused first.
+
+**Tests.** `Backup.AnOldClusterThatRunsAgainTakesNoRowsFromItsSuccessor`, `Backup.ADrillThatRunsOnDoesNotTakeTheFolderOnceTheOriginalHasRebuiltEtcd`.

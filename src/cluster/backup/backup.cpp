@@ -98,14 +98,22 @@ std::map<Shard, store::Tip> fetch_tips(const Cluster& cluster, const Ask& ask) {
   return tips;
 }
 
-Result<bool> is_at_odds(Disk& folder, const std::map<Shard, store::Tip>& tips) {
+/// Which of the two has gone on without blocks that the other has, and cannot take them back.
+struct Odds {
+  bool cluster_wrote_off = false;
+  bool folder_wrote_off = false;
+};
+
+Result<Odds> compare(Disk& folder, const std::map<Shard, store::Tip>& tips) {
   const auto archive = store::Archive::open(folder);
   SOJOURN_TRY(archive);
-  return std::ranges::any_of(tips, [&](const auto& of_shard) {
-    const auto held = (*archive)->tip(of_shard.first);
-    return held &&
-           !(store::check_write_offs(*held, of_shard.second) && store::check_write_offs(of_shard.second, *held));
-  });
+  Odds odds;
+  for (const auto& [shard, tip] : tips) {
+    const auto held = (*archive)->tip(shard);
+    odds.cluster_wrote_off |= held && !store::check_write_offs(tip, *held);
+    odds.folder_wrote_off |= held && !store::check_write_offs(*held, tip);
+  }
+  return odds;
 }
 
 /// Whether the folder may hold rows in blocks above the cluster's heads.
@@ -131,6 +139,11 @@ Result<std::optional<std::string>> settle_fork(Disk& folder, Manifest& held, uin
   const Second own_loss_at = last_loss_before(cluster.charter.version);
   if (restored_at == own_loss_at) return std::nullopt;
   const auto tips = fetch_tips(cluster, ask);
+  const auto odds = compare(folder, tips);
+  SOJOURN_TRY(odds);
+  if (odds->cluster_wrote_off)
+    return fail(
+        "this cluster was restored without results that the folder holds, as for a drill; give it a folder of its own");
   const auto has_run_on = [&](const auto& of_shard) { return of_shard.second.final_ranges.end() > restored_at + 1; };
   if (restored_at > own_loss_at && std::ranges::any_of(tips, has_run_on)) {
     const auto has_measured = has_rows_beyond(folder, cluster);
@@ -150,12 +163,7 @@ Result<std::optional<std::string>> settle_fork(Disk& folder, Manifest& held, uin
     }
     return aside;
   }
-  const auto at_odds = is_at_odds(folder, tips);
-  SOJOURN_TRY(at_odds);
-  if (!*at_odds) return std::nullopt;
-  if (own_loss_at > restored_at)
-    return fail(
-        "this cluster was restored without results that the folder holds, as for a drill; give it a folder of its own");
+  if (!odds->folder_wrote_off) return std::nullopt;
   return fail(
       "the folder was last written by a cluster that was restored from this one at {:%F %T} UTC; try again once this "
       "one has later final rows, or give another folder",

@@ -483,6 +483,29 @@ TEST(Backup, AnOldClusterThatRunsAgainTakesNoRowsFromItsSuccessor) {
   EXPECT_THAT(or_throw(successor.save()).warnings, IsEmpty());
 }
 
+TEST(Backup, ADrillThatRunsOnDoesNotTakeTheFolderOnceTheOriginalHasRebuiltEtcd) {
+  Saved real;
+  ASSERT_TRUE(real.save());
+  Saved drill;
+  hand_over(real.folder, drill.folder);
+  drill.lose_all(3, true);
+  ASSERT_TRUE(drill.order(order::Recover{}));
+  real.world.run_for(60s);
+  for (const auto& [name, server] : real.servers) real.crash(name, false);
+  real.world.etcd().entries.clear();
+  for (const auto& [name, server] : real.servers) real.start(name);
+  ASSERT_TRUE(real.order(order::Recover{}));
+  real.expect_to_measure();
+  ASSERT_TRUE(real.save());
+
+  hand_over(real.folder, drill.folder);
+  drill.world.run_for(120s);
+  const auto refused = drill.save();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("a folder of its own"));
+  EXPECT_THAT(or_throw(drill.folder.list("aside")), IsEmpty());
+}
+
 TEST(Backup, TheOriginalTakesItsFolderBackFromADrill) {
   Saved real;
   ASSERT_TRUE(real.save());
