@@ -604,3 +604,25 @@ def test_a_site_that_is_gone_keeps_its_watch_and_a_renaming_leaves_evidence_whol
             f"{cluster.collectors[0]['api']}/api/v1/evidence?src_site=kept-a&start={START}&end={now}"
         ).read()
     )
+
+
+def test_an_incident_has_the_carriers_of_its_own_time(start_cluster):
+    """One of north's packets comes by Red, long after the outage. All of south's do."""
+    world = World({"north": "h1", "south": "h1", "ops": "h1 h2"}, wait_ms=500)
+    for tap in world.taps.values():
+        tap.clock += '\ncarrier = "%s"' % ("Blue" if tap.name.endswith("1") else "Red")
+    world.chatter((START - 3) * S, (START + 303) * S)
+    for tick in range(3000):
+        time, second = START * S + tick * 100 * MS + MS, tick // 10
+        world.send(time, "north", "ops", reach=2 - (20 <= second < 30), via=tick == 2900)
+        world.send(time, "south", "ops", reach=2 - (60 <= second < 70), via=1)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, START * S, (START + 300) * S)
+    incidents = cluster.get("incidents", kind="outage", start=START, end=START + 300)["incidents"]
+    assert [one["summary"] for one in incidents] == [
+        "Outage from south to ops, on Blue + Red",
+        "Outage from north to ops, on Blue",
+    ]
+    report = cluster.get("report", carrier="Blue", start=START, end=START + 300)
+    assert (report["shared_paths"], report["outage_minutes"]) == (2, pytest.approx(10 / 60, abs=0.01))

@@ -44,9 +44,9 @@ void add_incidents(SlaReport& report, const ReportInput& input, std::span<const 
       const auto is_its_line = [&](const ReportLine& line) {
         return line.src_site == path.src_site && line.dst_site == path.dst_site && has(line.from, path.from);
       };
-      if (std::ranges::none_of(report.lines, is_its_line) &&
-          (incident.carrier.empty() || std::ranges::any_of(shared, is_its_line)))
-        continue;
+      // The worst path gave the incident its carrier, so it crossed no other at that time.
+      const bool may_have_crossed = &path != &incident.paths.front() && std::ranges::any_of(shared, is_its_line);
+      if (std::ranges::none_of(report.lines, is_its_line) && (incident.carrier.empty() || may_have_crossed)) continue;
       const RangeSet period =
           RangeSet(SlotRange{report.start, report.end}) -
           excluded_seconds(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/incidents/crossings.h"
 #include "api/parameters.h"
 #include "results/episodes/find.h"
 
@@ -135,22 +136,27 @@ void IncidentFinder::fetch(const Context& context, std::function<void(Shared)> d
           return !is_among(only.src_site, row.src_site) || !is_among(only.dst_site, row.dst_site) ||
                  only.from.value_or(row.from) != row.from;
         });
-        cluster_.history([this, done,
-                          rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
-          const Second lately = (loop_.wall_now() - history->back().network->loss_wait - usual_lag) / 1s;
-          const auto group = [rows, history, lately] {
-            IncidentList list{group_incidents(rows->rows, *history), rows->unavailable};
-            const auto is_old = [](const results::Row& row) {
-              return row.availability && row.availability->unrecorded > 0;
-            };
-            if (std::ranges::any_of(rows->rows, is_old))
-              list.unavailable.emplace_back("time that a release up to 0.3.0 rolled up, in or just before this period");
-            for (Incident& incident : list.incidents) incident.ongoing = incident.end >= lately;
-            return std::make_shared<const IncidentList>(std::move(list));
-          };
-          loop_.compute(Pool::read, group, done);
-        });
+        cluster_.history(
+            [this, done, rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
+              narrow_crossings(cluster_, *history, std::move(*rows), [this, done, history](results::Answer narrowed) {
+                make_list(std::make_shared<const results::Answer>(std::move(narrowed)), history, done);
+              });
+            });
       });
+}
+
+void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history,
+                               const std::function<void(Shared)>& done) {
+  const Second lately = (loop_.wall_now() - history->back().network->loss_wait - usual_lag) / 1s;
+  const auto group = [rows, history, lately] {
+    IncidentList list{group_incidents(rows->rows, *history), rows->unavailable};
+    const auto is_old = [](const results::Row& row) { return row.availability && row.availability->unrecorded > 0; };
+    if (std::ranges::any_of(rows->rows, is_old))
+      list.unavailable.emplace_back("time that a release up to 0.3.0 rolled up, in or just before this period");
+    for (Incident& incident : list.incidents) incident.ongoing = incident.end >= lately;
+    return std::make_shared<const IncidentList>(std::move(list));
+  };
+  loop_.compute(Pool::read, group, done);
 }
 
 void IncidentFinder::add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit) {

@@ -1,0 +1,14 @@
+// A row of many hours names every carrier that any of its packets crossed. One stray packet would so take all of a
+// path's episodes away from its own carrier, and change incidents that had long ended.
+#pragma once
+
+#include "api/cluster_reader.h"
+
+namespace sojourn::api {
+
+/// Moves each episode around which its path crossed no other carrier to a row that names none. `answer` has path rows
+/// with their episodes.
+void narrow_crossings(ClusterReader& cluster, const config::History& history, results::Answer answer,
+                      ClusterReader::Answered done);
+
+}  // namespace sojourn::api
