@@ -75,6 +75,34 @@ TEST_F(Closing, TheEndOfAStreamLeavesLaterTimeToARunThatIsOutOfReach) {
   expect_outage_measured();
 }
 
+TEST(FullDisks, DoNotPassForTheEndOfAllInput) {
+  for (const auto& full :
+       std::vector<std::vector<std::string>>{{"c1"}, {"c2"}, {"c3"}, {"c1", "c2"}, {"c1", "c2", "c3"}}) {
+    Rig rig(1, 3, 3);
+    rig.all_go_live();
+    rig.world.run_for(8s + slot_length / 2 - rig.world.now() % slot_length);
+    const Slot ended = slot_at(rig.world.now());
+    const std::array names{"s0-e", "s0-h", "s1-e", "s1-h"};
+    for (const char* name : names) {
+      rig.probes[name].live = false;
+      rig.offer(name, batch::Gap{config::id_of(name), {ended, latest_slot}, rig.probes[name].incarnation});
+    }
+    rig.world.run_for(1s);
+    for (const char* name : names) {
+      rig.probes[name].live = rig.probes[name].cut = true;
+      rig.offer(name,
+                batch::Gap{config::id_of(name), {ended, slot_at(rig.world.now())}, ++rig.probes[name].incarnation});
+    }
+    const Second begin = rig.now() + 2;
+    for (const std::string& name : full) rig.servers[name].disk->set_capacity(0);
+    rig.world.run_for(8s);
+    for (const std::string& name : full) rig.servers[name].disk->set_capacity(uint64_t{1} << 40);
+    rig.world.run_for(5s);
+    for (const char* name : names) rig.probes[name].cut = false;
+    EXPECT_EQ(rig.await_final("c2", begin, rig.now(), 20s), "") << full.back() << " of " << full.size();
+  }
+}
+
 TEST_F(Closing, AStatusThatWasHeldUpClosesNothingOfTheNextRun) {
   const Slot ended = end_stream(name);
   rig.world.run_for(1s);

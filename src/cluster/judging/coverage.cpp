@@ -38,6 +38,8 @@ Coverage::Coverage(const Loop& loop, Agreement& agreement, Peers& peers, Intake&
   ledger.on_comeback.listen([this] { any_replays_.reset(); });
   peers.on_change.listen([this] { follow_peers(); });
   intake.on_holding = [this](const store::Holding& holding) {
+    if (const Slot last = holding.slots.hull().end - 1; last > newest_known_)
+      std::tie(newest_known_, newest_known_at_) = std::pair(last, loop_.steady_now());
     if (frameless_.note_batch(holding.probe, holding.incarnation, loop_.steady_now())) ++epoch_;
     const bool is_pausing = loop_.steady_now() - ledger_.last_comeback().at < replay_comeback_grace;
     if (is_pausing && any_replays_ == false && replays(holding.probe)) {
@@ -255,7 +257,13 @@ Slot Coverage::borne_out(const Vantage& vantage) const {
 }
 
 bool Coverage::is_all_over(const Vantage& vantage, Slot ended) const {
-  return intake_.newest_slot() < ended + ending_together && vantage.now - intake_.newest_slot_at() >= all_quiet_after;
+  if (newest_known_ >= ended + ending_together || vantage.now - newest_known_at_ < all_quiet_after) return false;
+  // It is also quiet while no disk takes reports.
+  if (vantage.now - offers_checked_at_ >= fleeting_view_lasts) {
+    offers_checked_at_ = vantage.now;
+    is_any_offered_ = roll_.oldest_offered() != latest_slot;
+  }
+  return !is_any_offered_;
 }
 
 /// A run speaks only for the time before it ended, since the next may be spooling out of reach. But when all input has
@@ -271,7 +279,7 @@ Slot Coverage::end_of_ending(const Vantage& vantage, config::ProbeId probe, cons
     end = std::max(end, std::min(read, sent) - slots_per_second);
   }
   if (is_all_over(vantage, std::max(from, end))) {
-    const Slot newest = std::max(intake_.newest_slot(), from - 1);
+    const Slot newest = std::max(newest_known_, from - 1);
     RangeSet last_seconds = atlas_->readers(SlotRange{newest, newest + 1}, Reach::usual);
     // So would a replay's last roll-ups. The idle seconds in them still stay open until a reader asks.
     if (from < slot_at(run.began) + slots_per_second && !last_seconds.empty())

@@ -97,6 +97,10 @@ class Coverage {
   const Roll& roll_;
   AtlasPtr atlas_;
   FramelessStreams frameless_;
+  Slot newest_known_ = intake_.newest_slot();  // On any disk, since this one may be full.
+  Nanos newest_known_at_ = loop_.steady_now();
+  mutable bool is_any_offered_ = false;
+  mutable Nanos offers_checked_at_{};
   mutable StepGuard step_guard_;
   mutable std::optional<bool> any_replays_;  // Worked out when first needed after each comeback.
   mutable boost::unordered_flat_map<config::SiteId, std::vector<View>> views_;
