@@ -17,3 +17,5 @@ too little budget to list many witnesses for each. Only selection on bytes that 
 
 **Tests.** `EvidenceTest.ABusierDirectionIsWitnessedHoweverBusyAnotherIs`, `Witnesses.ABusyDirectionTakesNoRoomFromAQuietOne`,
 `LittleTraffic.AStrangerTenSecondsEarlierSpeaksForAHostThatNeverMatches`.
+
+`test_k19_a_few_rewritten_packets_on_a_busy_lane_are_not_loss` shows what is open.

@@ -11,3 +11,5 @@ capture with five moved hosts at 5 packets a second, false losses fell from 24 t
 A subnet that moves just before an outage is unchanged.
 
 **Test.** `LittleTraffic.AnAnswerSecondsEarlierShowsThatAHostIsElsewhere`.
+
+**The open case** is `test_k21_one_host_that_moves_away_is_not_loss`. Only the third site's tap tells it from a host route that drops everything, and reading that would make every lane wait for every site.

@@ -4,4 +4,4 @@ State: open.
 
 Recorded from the project's own runs and reading, up to 0.5.0. A flow whose first 72 bytes never change is sampled wholly or not at all.
 
-No fix has been tried since.
+Selection would have to hash bytes that not every tap holds, or a checksum that a sender's tap sees unfinished. It would also change every digest. No fix was tried.

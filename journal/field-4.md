@@ -11,6 +11,9 @@ The first try took the least step. Fragments that share a stamp set it off in mi
 steps and slews for coarse pcapng stamps too. It now asks `Timeline::is_on_crystal`. A tick that is no whole number of microseconds is not found.
 The script holds with ticks of 15.625 ms and of 1 ms.
 
-**Open.** With ticks of a whole second (`--tick-ms 1000`), 7 of 30 rows are still outside their bound of 1 s, by up to 1.5%. Not traced.
+**Open.** With ticks of a whole second (`--tick-ms 1000`), 7 of 30 rows are still outside their bound of 1 s, by up to 1.5%. `analyze` takes each tick for a step, and each new stretch must learn the tick afresh.
+
+**Failed attempt.** Spreading a tick's landmarks over it ended the false steps, but left 5 rows outside their bound, and named healthy taps for packets that seemed to arrive before they left.
+Adding the tick to the axis error left 1 row, and the same blame. The solver fits a drift of over 3% to such stamps, and the bound does not cover it. Both changes were taken out.
 
 **Test.** `FileSealing.AllowsForTheTicksOfACoarseClock`.

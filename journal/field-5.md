@@ -2,7 +2,7 @@
 
 State: open.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+Found by a model tester, who read the cause in the code of 0.5.0.
 
 - **Severity:** wrong answer (hidden loss), in a narrow case. **Promise:** P42.
 - **Trigger:** a capture on the sender, with unfinished UDP checksums and a snap length of 256. One IPv6 flow begins each datagram with the same 80 bytes.
@@ -10,4 +10,10 @@ Found by a model tester, who read the cause in the code of 0.5.0. No fix has bee
 - **Expected:** 85 lost and none unknown, as with finished checksums or with whole frames (`--whole`).
 - **Got:** 53 lost, and 537 unknown as `identical_packets`. The 32 that are not found equal that flow's true losses.
 - **Cause:** src/packet/invariant.cpp:42 uses the checksum field of a cut frame as it stands.
-- **Fix:** a field that equals the pseudo-header's sum is unfinished, and could at least be warned of. A check over a fixed number of held bytes would not depend on it.
+
+**Mended in `analyze`.** Once three cut datagrams hold just the pseudo-header's sum, all captures take the check of UDP over the bytes that all hold. The script finds its 85 losses
+(`test_a_senders_unfinished_checksums_hide_no_loss_in_frames_that_are_cut`). Datagrams that differ only beyond those bytes are then identical.
+
+**Open.** Probes cannot agree on such a length, so a file or stream with a snap length still hides this loss in a cluster. So does any other junk in the field, in `analyze` too.
+
+**Test.** `test_field_5_unfinished_checksums_hide_no_loss`.

@@ -42,7 +42,9 @@ Admission::Admission(const SamplerSettings& settings)
       rates_(*network_, settings.collectors, sites_),
       home_(std::ranges::find(network_->sites, settings.site, &config::Site::id) - network_->sites.begin()),
       quick_lanes_(sites_, home_),
-      hashed_limit_(std::clamp<uint32_t>(settings.hashed_transport_bytes, fewest_hashed_bytes, most_hashed_bytes)) {}
+      hashed_limit_(std::clamp<uint32_t>(settings.hashed_transport_bytes, fewest_hashed_bytes, most_hashed_bytes)),
+      checked_udp_bytes_(settings.hashed_transport_bytes > most_hashed_bytes ? settings.hashed_transport_bytes
+                                                                             : UINT16_MAX) {}
 
 bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   if (const Found found = layers_.read_outermost(frame); found != Found::ip) return refuse(frame, found, out);
@@ -148,7 +150,8 @@ bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, S
     seen.peer = peer_of(sighting.route);
     seen.direction = direction_of(sighting.route);
   }
-  fragments_->note(split, *sighting.packet, seen, network_->loss_wait, out.fragments);
+  if (fragments_->note(split, *sighting.packet, seen, network_->loss_wait, out.fragments) && route.is_outside())
+    out.outside_frames.push_back({frame.stamp, orphans_end, true});
   return true;
 }
 

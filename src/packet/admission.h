@@ -85,7 +85,7 @@ class Admission {
 
   [[gnu::always_inline]] void describe(const Sighting& sighting, Sample& sample) const {
     sighting.carrier->write_flow(sample.flow);
-    sample.check = check_of(*sighting.packet);
+    sample.check = check_of(*sighting.packet, checked_udp_bytes_);
     sample.peer = peer_of(sighting.route);
     sample.direction = direction_of(sighting.route);
     sample.one_in_log2 = sighting.one_in_log2;
@@ -138,6 +138,7 @@ class Admission {
   QuickLanes quick_lanes_;
   BlindSpots blind_spots_{sites_, home_, network_->loss_wait};
   uint32_t hashed_limit_;
+  uint32_t checked_udp_bytes_;
   FrameCounts counts_;
   Layers layers_;
   std::shared_ptr<FragmentFinder> fragments_ = std::make_shared<FragmentFinder>();

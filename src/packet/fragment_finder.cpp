@@ -77,27 +77,32 @@ FragmentFinder::Wrapper& FragmentFinder::wrapper_of(const FragmentFrame& piece, 
   return wrapper;
 }
 
-void FragmentFinder::note(const IpPacket& split, const IpPacket& innermost, const FragmentFrame& seen, Nanos loss_wait,
+bool FragmentFinder::note(const IpPacket& split, const IpPacket& innermost, const FragmentFrame& seen, Nanos loss_wait,
                           std::vector<FragmentFrame>& out) {
-  FragmentFrame piece = piece_of(split, seen);
+  const FragmentFrame piece = piece_of(split, seen);
   Wrapper& wrapper = wrapper_of(piece, loss_wait);
-  const auto add_as_it_is = [&] {
-    piece.end |= wrapper.is_tunnel ? 2 : 0;
-    out.push_back(piece);
+  const auto add = [&](const FragmentFrame& one) {
+    if (wrapper.inner) return out.push_back(wrapper.carried_by(one, piece.stamp));
+    out.push_back(one);
+    out.back().stamp = piece.stamp;
+    out.back().end |= wrapper.is_tunnel ? 2 : 0;
   };
   if (piece.begin > 0) {
-    if (wrapper.inner) return out.push_back(wrapper.carried_by(piece, piece.stamp));
-    if (wrapper.early.size() < most_pieces) wrapper.early.push_back(piece);
-    return add_as_it_is();
+    if (!wrapper.inner && wrapper.early.size() < most_pieces) wrapper.early.push_back(piece);
+    add(piece);
+    return !wrapper.has_first;
   }
-  const auto early = std::exchange(wrapper, {.stamp = piece.stamp, .is_tunnel = &innermost != &split}).early;
-  if (!wrapper.is_tunnel || innermost.fragment == Fragment::whole) return add_as_it_is();
-  const FragmentFrame inner = piece_of(innermost, seen);
-  if (inner.end < inner.begin + 2) return out.push_back(inner);
-  wrapper.inner = inner;
-  wrapper.header_bytes = data_of(innermost) - data_of(split);
-  for (const FragmentFrame& later : early) out.push_back(wrapper.carried_by(later, piece.stamp));
-  out.push_back(wrapper.carried_by(piece, piece.stamp));
+  const Wrapper before =
+      std::exchange(wrapper, {.stamp = piece.stamp, .has_first = true, .is_tunnel = &innermost != &split});
+  if (wrapper.is_tunnel && innermost.fragment != Fragment::whole) {
+    const FragmentFrame inner = piece_of(innermost, seen);
+    if (inner.end >= inner.begin + 2) wrapper.inner = inner;
+    wrapper.header_bytes = data_of(innermost) - data_of(split);
+  }
+  // Only now can they be told for a tunnel's.
+  if (wrapper.inner || (wrapper.is_tunnel && !before.has_first)) std::ranges::for_each(before.early, add);
+  add(piece);
+  return false;
 }
 
 }  // namespace sojourn::packet

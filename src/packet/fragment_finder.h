@@ -21,12 +21,15 @@ namespace sojourn::packet {
 /// That packet holds a fragment, and the offset is in the inner datagram.
 [[nodiscard]] constexpr bool is_cut_within_fragment(uint32_t offset) { return offset % 2 == 1; }
 
+/// Among a batch's `outside_answers`, it counts the later pieces with no lane whose first the tap has not seen.
+inline constexpr uint32_t orphans_end = 0;
+
 /// For one tap.
 class FragmentFinder {
  public:
   /// `split` is a fragment, and `innermost` is the same packet or one within it. `seen` has the stamp, the lane and the
-  /// wrapping. What is appended last is of this frame.
-  void note(const IpPacket& split, const IpPacket& innermost, const FragmentFrame& seen, Nanos loss_wait,
+  /// wrapping. What is appended last is of this frame. True if it is a later piece, whose first the tap has not seen.
+  bool note(const IpPacket& split, const IpPacket& innermost, const FragmentFrame& seen, Nanos loss_wait,
             std::vector<FragmentFrame>& out);
 
  private:
@@ -35,6 +38,7 @@ class FragmentFinder {
     Nanos stamp{};
     std::optional<FragmentFrame> inner;
     uint32_t header_bytes = 0;  ///< Before the inner fragment's data.
+    bool has_first = false;
     bool is_tunnel = false;
     boost::container::small_vector<uint32_t, 4> begins;  ///< Of the pieces seen, each once.
     uint32_t bytes_seen = 0;

@@ -5,6 +5,8 @@
 namespace sojourn::packet {
 namespace {
 
+constexpr uint32_t modulus = 0xffff;
+
 /// A ones' complement sum gives the same result in either byte order, so words are added as they lie in memory.
 [[gnu::always_inline]] inline uint64_t sum_of(const uint8_t* bytes, uint32_t size) {
   unsigned __int128 words = 0;
@@ -32,13 +34,20 @@ uint64_t pseudo_header_sum(const IpPacket& packet) {
 
 }  // namespace
 
-uint16_t check_of(const IpPacket& packet) {
-  constexpr uint32_t modulus = 0xffff;
+bool has_unfinished_checksum(const IpPacket& datagram) {
+  const uint32_t position = *checksum_position(protocol::udp);
+  return datagram.held >= position + 2 &&
+         load<uint16_t>(datagram.transport + position) % modulus == pseudo_header_sum(datagram) % modulus;
+}
+
+uint16_t check_of(const IpPacket& packet, uint32_t udp_bytes) {
   const auto position = checksum_position(packet.proto);
   const bool has_field = position && packet.held >= *position + 2;
   // MSS clamping rewrites the checksum of a SYN.
   if (has_field && packet.proto == protocol::tcp && (packet.transport[13] & 0x02) != 0) return 0;
   const uint16_t field = has_field ? load<uint16_t>(packet.transport + *position) : 0;
+  if (packet.proto == protocol::udp && packet.held >= udp_bytes)
+    return (sum_of(packet.transport, udp_bytes) % modulus + modulus - field) % modulus;
   if (packet.held < packet.length || packet.fragment != Fragment::whole) return __builtin_bswap16(field % modulus);
   const uint64_t sum = sum_of(packet.transport, packet.length) + (has_field ? pseudo_header_sum(packet) : 0);
   return __builtin_bswap16((modulus + field - sum % modulus) % modulus);

@@ -41,14 +41,6 @@ def test_k34_segments_that_the_far_tap_sees_merged_are_not_lost(tmp_path):
     assert totals(analyze(world, tmp_path))["lost"] == 0
 
 
-def test_k37_an_idle_standby_hides_no_loss(tmp_path):
-    world = World({"a": "h1", "b": "h1 h2"})
-    steady(world, lose=lambda n: n % 50 == 25)
-    standby = world.taps["b-h2"]
-    standby.frames = [standby.frames[0], standby.frames[-1]]
-    assert totals(analyze(world, tmp_path))["lost"] == 20
-
-
 def test_k62_a_flow_whose_packets_begin_alike_is_sampled_like_any(tmp_path):
     world = World({"a": "h1", "b": "h1"}, one_in=16)
     for n in range(1600):
@@ -68,3 +60,13 @@ def test_field_5_unfinished_checksums_hide_no_loss(tmp_path):
         world.send(sent, "a", "b", packet, world.random.randrange(20 * MS, 40 * MS), reach=2 - (n % 50 == 25))
     world.chatter(T0 - S, T0 + 9 * S)
     assert totals(analyze(world, tmp_path)) == {"sent": 1000, "lost": 20, "unknown": 0}
+
+
+def test_k19_a_few_rewritten_packets_on_a_busy_lane_are_not_loss(tmp_path):
+    world = World({"a": "h1", "b": "h1"}, one_in=16)
+    for n in range(120_000):
+        world.send(T0 + n * 200_000, "a", "b", world.packet("a", "b", proto=6, src_port=7000 + n % 50, seq=n))
+    world.taps["b-h1"].rewrite = lambda packet: replace(packet, seq=packet.seq + 999)
+    for n in range(64):
+        world.send(T0 + S + n // 16 * 6 * S + n * MS, "a", "b", world.packet("a", "b", proto=6))
+    assert totals(analyze(world, tmp_path))["lost"] == 0

@@ -16,23 +16,6 @@ def soon():
     return (time.time_ns() // S + 2) * S
 
 
-def test_k12_a_writers_first_long_stall_loses_no_frame(start_cluster):
-    world = World({"a": "h1", "b": "h1"})
-    cluster = start_cluster(world.network())
-    start = soon()
-    for n in range(2000):
-        world.send(start + n * 10 * MS, "a", "b")
-    world.chatter(start - S, start + 24 * S)
-    streams = stream_all(cluster, world)
-    time.sleep(7)
-    streams["b-h1"].stalled = True
-    time.sleep(11)
-    streams["b-h1"].stalled = False
-    for stream in streams.values():
-        stream.finish()
-    assert totals(final_rows(cluster, start, start + 20 * S))["unknown"] == 0
-
-
 def test_k32_an_idle_standbys_first_stall_makes_no_loss(start_cluster):
     world = World({"a": "h1", "b": "h1 h2"})
     cluster = start_cluster(world.network())

@@ -1,10 +1,11 @@
 """Odd taps and traffic that once gave a wrong row in `analyze`, each with no loss and with real loss beside it."""
 
 import json
+import struct
 from dataclasses import replace
 
 import pytest
-from frames import ARP, TUNNELS, Packet, carried, ethernet, fragments, ip, plain
+from frames import ARP, TUNNELS, Packet, addresses, carried, checksum, ethernet, fragments, ip, plain
 from harness import sojourn
 from players import analyze
 from taps import MS, S, T0, US, World
@@ -97,18 +98,38 @@ def test_a_tunnels_middle_piece_may_come_last(tmp_path):
     assert totals(analyze(world, tmp_path)) == {"sent": 100, "lost": 0, "unknown": 0}
 
 
-def test_a_tunnels_packet_that_the_wan_tore_is_not_lost_again_in_ingress(tmp_path):
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_tunnels_packet_that_the_wan_tore_is_not_lost_again_in_ingress(tmp_path, order):
     world = World({"a": "h1", "b": "e1 h1"})
     for n in range(300):
         packet, time = world.packet("a", "b", src_port=7000, payload=b"%1400d" % n, ip_id=n), T0 + n * 20 * MS
         outer = Packet("10.1.255.1", "10.2.255.1", 4, payload=ip(packet), ip_id=n)
         pieces = [ethernet(piece) for piece in fragments(outer, 600)]
         world.taps["a-h1"].hear(time, pieces)
-        world.taps["b-h1"].hear(time + 20 * MS, [piece for k, piece in enumerate(pieces) if k == 0 or k != n % 30])
+        world.taps["b-h1"].hear(
+            time + 20 * MS, [piece for k, piece in enumerate(pieces) if k == 0 or k != n % 30][::order]
+        )
         world.taps["b-e1"].hear(time + 21 * MS, [] if n % 30 in (1, 2, 3) else plain(packet))
     world.chatter(T0 - S, T0 + 10 * S)
     rows = analyze(world, tmp_path)
     assert [totals(rows, segment)["lost"] for segment in ("wan", "ingress", "end_to_end")] == [20, 10, 30]
+
+
+@pytest.mark.parametrize("size", [1400, 3000])
+@pytest.mark.parametrize("second_by, lost", [("b-h2", 0), (None, 30)])
+def test_the_pieces_of_a_public_tunnel_are_lost_only_if_no_handoff_saw_them(tmp_path, second_by, lost, size):
+    world = World({"a": "h1", "b": "h1 h2"})
+    for n in range(300):
+        for k, one in enumerate(fragments(world.packet("a", "b", payload=b"%*d" % (size, n), ip_id=n), 1480)):
+            for j, piece in enumerate(
+                fragments(Packet("192.0.2.1", "192.0.2.2", 4, payload=one, ip_id=3 * n + k), 1000)
+            ):
+                time, far = T0 + n * 20 * MS + (2 * k + j) * 10 * US, second_by if j and n % 10 == 5 else "b-h1"
+                world.taps["a-h1"].hear(time, [ethernet(piece)])
+                if far:
+                    world.taps[far].hear(time + 20 * MS, [ethernet(piece)])
+    world.chatter(T0 - S, T0 + 10 * S)
+    assert totals(analyze(world, tmp_path))["lost"] == lost
 
 
 def test_a_tunnels_pieces_that_take_another_handoff_are_not_lost(tmp_path):
@@ -321,6 +342,22 @@ def test_a_servers_local_visitors_hide_no_outage(tmp_path):
         visit = replace(world.packet("b", "b", src_port=40_000), src=world.host("b", number=77))
         world.taps["b-e1"].hear(T0 + n * 10 * MS, plain(visit))
     assert totals(analyze(world, tmp_path), "end_to_end") == {"sent": 3000, "lost": 2700, "unknown": 0}
+
+
+@pytest.mark.parametrize("far_snap", [200, 65535])
+def test_a_senders_unfinished_checksums_hide_no_loss_in_frames_that_are_cut(tmp_path, far_snap):
+    def unfinished(packet):
+        return plain(replace(packet, checksum=0xFFFF - checksum(addresses(packet) + struct.pack("!2H", 17, 493))))
+
+    world = World({"a": "h1", "b": "h1"})
+    world.taps["a-h1"].wire = unfinished
+    world.taps["a-h1"].format.snap, world.taps["b-h1"].format.snap = 256, far_snap
+    for n in range(1000):
+        packet = world.packet("a", "b", True, src_port=7000, payload=bytes(80) + struct.pack("!IB", n, 1) + bytes(400))
+        sent = T0 + n * 5 * MS + world.random.randrange(5 * MS)
+        world.send(sent, "a", "b", packet, world.random.randrange(20 * MS, 40 * MS), reach=2 - (n % 50 == 25))
+    world.chatter(T0 - S, T0 + 9 * S)
+    assert totals(analyze(world, tmp_path)) == {"sent": 1000, "lost": 20, "unknown": 0}
 
 
 def bare(world, folder, names=("a-h1", "b-h1")):

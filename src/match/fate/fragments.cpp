@@ -72,13 +72,22 @@ std::optional<Fragments::Pieces> Fragments::pieces_of(Stage stage, const Group& 
 }
 
 bool Fragments::may_be_scattered(Stage stage, const Pieces& pieces, NodeSet others, Slot slot) const {
+  const auto has_cut = [&](auto is_one) {
+    return std::ranges::any_of(pieces,
+                               [&](const batch::Piece& piece) { return is_one(piece.begin) || is_one(piece.end); });
+  };
+  if (!has_cut(packet::is_tunnels_cut)) return false;
+  const SlotRange around{std::max(slot - 1, window_.slots.begin), std::min(slot + 2, window_.slots.end)};
   NodeSet with_orphans = 0;
-  for (const Slot near : {slot - 1, slot, slot + 1}) {
+  for (Slot near = around.begin; near < around.end && has_cut(packet::is_cut_within_fragment); ++near) {
     if (const auto found = orphans_.find({stage, near}); found != orphans_.end()) with_orphans |= found->second;
   }
-  return (with_orphans & others) != 0 && std::ranges::any_of(pieces, [](const batch::Piece& piece) {
-           return packet::is_cut_within_fragment(piece.begin) || packet::is_cut_within_fragment(piece.end);
-         });
+  // Those of a tunnel between outside addresses are on no lane, and only counted.
+  for_each_node(window_.route.stages[stage], [&](Node node) {
+    for (const Held& held : window_.route.taps[node].holdings->batches(around))
+      with_orphans |= held.header->outside_answers.may_hold(packet::orphans_end) ? only(node) : 0;
+  });
+  return (with_orphans & others) != 0;
 }
 
 Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) const {

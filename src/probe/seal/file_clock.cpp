@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "probe/seal/capture_clock.h"
+#include "probe/seal/stray_finder.h"
 
 namespace sojourn::probe {
 namespace {
@@ -24,49 +25,13 @@ bool is_in_order(std::span<const packet::Frame> frames) {
   return true;
 }
 
-/// Finds short runs of frames that are stamped far from both their neighbours, which agree with each other.
-class StrayFinder {
- public:
-  void read(std::span<const packet::Frame> frames, BlockTimes& times) {
-    if (!run_) run_ = {tamed(frames.front().stamp), last_ = tamed(frames.front().stamp)};
-    for (const packet::Frame& frame : frames) {
-      const Nanos stamp = tamed(frame.stamp);
-      if (std::chrono::abs(stamp - last_) > most_buffering) [[unlikely]] {
-        if (before_) judge({std::min(*before_, stamp), std::max(*before_, stamp)}, times);
-        before_ = last_;
-        earlier_span_ = run_->end - run_->begin;
-        run_ = {stamp, stamp};
-      }
-      run_ = {std::min(run_->begin, stamp), std::max(run_->end, stamp)};
-      last_ = stamp;
-    }
-  }
-
- private:
-  /// A writer of several interfaces holds each one's frames back for up to 250 ms, and their stamps are true.
-  static constexpr Nanos most_buffering = 260ms;
-
-  void judge(Stretch neighbours, BlockTimes& times) const {
-    const Nanos apart = std::max(neighbours.begin - run_->end, run_->begin - neighbours.end);
-    const Nanos spans = (neighbours.end - neighbours.begin) + (run_->end - run_->begin);
-    // True frames between two strays look the same, but last longer than those.
-    if (apart <= spans || run_->end - run_->begin > std::max(earlier_span_, slot_length)) return;
-    times.strays.push_back({run_->begin, run_->end, std::min(apart + spans, roomy_wait), neighbours});
-  }
-
-  std::optional<Stretch> run_;
-  std::optional<Nanos> before_;
-  Nanos earlier_span_{};
-  Nanos last_{};
-};
-
 class FileClock final : public CaptureClock {
  public:
   void read(const packet::CaptureBlock& block, HostTime /*now*/, bool crowded, BlockTimes& times) override {
     if (block.frames.empty()) return;
     const bool in_order = is_in_order(block.frames);
     times.runs.push_back({block.frames.size(), 0ns, in_order});
-    strays_.read(block.frames, times);
+    strays_.read(block.frames, 0ns, times);
     Progress& progress = edit_progress();
     Nanos previous = previous_.value_or(tamed(block.frames.front().stamp));
     Nanos confirmed = confirmed_.value_or(tamed(Nanos::min()));

@@ -69,6 +69,18 @@ TEST(Stream, AWriterPausedForLongIsNotVouchedFor) {
   EXPECT_EQ(live.missing(t0 + 7s, t0 + 17s), 0);
 }
 
+// Rows of a dead mirror must be final within 10 s, so no rule can keep what a writer holds back for longer.
+TEST(Stream, AStalledWriterAndADeadMirrorGiveTheSameInputAndReports) {
+  std::array lives{Live(CaptureKind::stream, declared_clock), Live(CaptureKind::stream, declared_clock)};
+  for (Live& live : lives) live.run(5s);
+  lives[0].writer_paused = true;
+  lives[1].frame_gap = 0ns;
+  for (Live& live : lives) live.run(10s);
+  EXPECT_EQ(lives[0].truth, lives[1].truth);
+  EXPECT_TRUE(lives[0].tap.reports == lives[1].tap.reports);
+  EXPECT_EQ(lives[0].tap.health_at(t0 + 8s), "tap_silent");
+}
+
 TEST(Stream, AWriterThatHasBeenTooLateOnceIsWaitedForLonger) {
   for (const char* clock : {declared_clock, no_source}) {
     for (const bool partner : {false, true}) {
@@ -285,6 +297,27 @@ TEST(Stream, AFrameTooLateForItsBatchSpoilsTheNextAndLengthensTheWait) {
   live.run(1150ms);
   EXPECT_EQ(live.tap.health_at(t0 + 5s), "capture_drops");
   EXPECT_EQ(live.sealed_until(), t0 + 5750ms);
+}
+
+TEST(Stream, StrayStampsAreNotTimed) {
+  for (const Nanos off_by : {-1000ms, 300ms}) {
+    Live live(CaptureKind::stream, declared_clock);
+    live.run(1s);
+    for (int second = 0; second < 8; ++second) {
+      live.run(990ms);
+      live.offset = off_by;
+      live.run(10ms);
+      live.offset = 0ns;
+    }
+    live.run(5s);
+    size_t strays = 0;
+    for (const auto& record : live.tap.records()) {
+      if (record.axis_time == live.truth[record.id]) continue;
+      ++strays;
+      EXPECT_FALSE(record.header->clock.timed);
+    }
+    EXPECT_GE(strays, 10);
+  }
 }
 
 TEST(Stream, OneWildDeclaredStampClosesNothing) {

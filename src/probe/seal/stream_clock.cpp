@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "probe/seal/capture_clock.h"
+#include "probe/seal/stray_finder.h"
 
 namespace sojourn::probe {
 namespace {
@@ -68,6 +69,12 @@ class StreamClock final : public CaptureClock {
       empty_for_ = block.caught_up && elapsed <= longest_read && !is_replay(now) ? empty_for_ + elapsed : 0ns;
     } else {
       read_frames(block.frames, times);
+      // A step is given up already, and the shift that takes it up does not hold for the frames before it.
+      if (times.steps.empty()) {
+        strays_.read(block.frames, shift_, times);
+      } else {
+        strays_ = {};
+      }
       empty_for_ = 0ns;
     }
     report(crowded);
@@ -275,6 +282,7 @@ class StreamClock final : public CaptureClock {
   Nanos shift_{};
   std::optional<Nanos> highest_;
   Nanos disorder_{};
+  StrayFinder strays_;
   std::optional<std::pair<Nanos, Nanos>> last_setback_;  ///< Its size, and when it came.
   std::optional<Nanos> stepped_back_from_;
   bool leap_pending_ = false;
