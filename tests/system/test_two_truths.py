@@ -1,4 +1,4 @@
-"""Pairs of networks that differ in what was lost, and give every tap the very same bytes. No rule can be right in both."""
+"""Pairs of networks that differ in what was lost, and give every tap the very same bytes."""
 
 import pytest
 from taps import MS, S, T0, World
