@@ -6,7 +6,7 @@ A model tester found it: coverage was 77% and the line `inconclusive`, though al
 
 **Cause.** As [desk-7](desk-7.md). The window was cut out of `wan`, but not out of the `egress` that it is compared with.
 
-**Fix.** It is cut out of the `egress` of the sites that have the carrier.
+**Fix.** It is cut out of the `egress` of the sites that have that carrier alone ([retry-5](retry-5.md)).
 
 **Left.** A path that meets the carrier only at its far end can still show unseen packets. It is neither carrier's.
 

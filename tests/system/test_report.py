@@ -626,3 +626,16 @@ def test_an_incident_has_the_carriers_of_its_own_time(start_cluster):
     ]
     report = cluster.get("report", carrier="Blue", start=START, end=START + 300)
     assert (report["shared_paths"], report["outage_minutes"]) == (2, pytest.approx(10 / 60, abs=0.01))
+
+
+def test_a_standbys_window_hides_no_tunnel_of_the_other_carrier(start_cluster):
+    used = {"tunnel": CASES["tunnel"]}
+    cases = {"tunnel": CASES["tunnel"] | {"a": {"e1": None, "h1": "Blue", "h3": "Red"}}}
+    works = window(2, 18, ', carrier = "Red"')
+    cluster, traffic = start_cluster(network_of(cases, f"maintenance = [{works}]\n"), 1), Traffic(used)
+    for tick in range(2000):
+        traffic.send("tunnel", tick / 100 + 0.005)
+        through_a_tunnel(traffic, tick / 100 + 0.007, lost=False)
+    traffic.play(cluster, 0, 20)
+    lines = cluster.get("report", src_site="tunnel-a", start=START, end=START + 20)["lines"]
+    assert [line["unseen_percent"] for line in lines if line["carrier"] == "Blue"] == [pytest.approx(50, abs=3)]

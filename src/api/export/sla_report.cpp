@@ -75,14 +75,16 @@ std::set<std::string> sites_with_unnamed(const std::string& carrier, const confi
   return sites;
 }
 
-/// `wan` is compared with their `egress`, so the two must leave out the same time.
+/// `wan` is compared with their `egress`, so the two must leave out the same time. Where another carrier's `wan` keeps
+/// that time, so must they, or what it lacks would be hidden.
 void add_edges_behind(const std::string& carrier, const config::Network& network, Names& probes) {
   for (const config::Probe& edge : network.probes) {
-    const auto is_its_handoff = [&](config::ProbeId id) {
-      return network.probe(id)->position == config::Position::handoff && network.probe(id)->carrier == carrier;
-    };
-    if (edge.position == config::Position::edge && std::ranges::any_of(network.site(edge.site)->probes, is_its_handoff))
-      probes.push_back(edge.name);
+    if (edge.position != config::Position::edge) continue;
+    std::set<std::string> carriers;
+    for (const config::ProbeId id : network.site(edge.site)->probes) {
+      if (network.probe(id)->position == config::Position::handoff) carriers.insert(network.probe(id)->carrier);
+    }
+    if (carriers == std::set{carrier}) probes.push_back(edge.name);
   }
 }
 
