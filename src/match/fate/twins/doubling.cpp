@@ -287,9 +287,12 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
   }
   // The way back may take next to no time, so past one trip they are copies only if their flows say so.
   const Time trip = trips.packets > 0 ? trips.range.least : 0;
+  const auto is_slower = [&](const Repeat& one) {
+    return one.arrivals == 1 && one.gap() > trip && one.gap() <= 2 * trip;
+  };
   Votes slower;
   for (const Repeat& repeat : repeats) {
-    if (repeat.arrivals != 1 || repeat.gap() <= trip || repeat.gap() > 2 * trip) continue;
+    if (!is_slower(repeat)) continue;
     const auto [ayes, noes] = findings_.at(repeat.group->key).votes;
     slower = {slower.ayes + ayes, slower.noes + noes};
   }
@@ -297,7 +300,13 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
     return longest_within(std::max(in_micros(batch::fold_window), round_trip));
   };
   quick_gap_ = longest_for(slower.ayes > slower.noes ? 2 * trip : trip);
-  if (slower.ayes == slower.noes) unclear_gap_ = longest_for(2 * trip);
+  // Loss that takes so many first tries would take some retransmissions too.
+  const size_t once = std::ranges::count_if(repeats, is_slower);
+  const size_t lost_again =
+      std::ranges::count_if(repeats, [&](const Repeat& one) { return one.arrivals == 0 || one.frames.count > 2; });
+  const bool spares_second_tries =
+      once * once >= convincing_packets * (lost_again + 2) * records_in(blocks_to_survey(window));
+  if (slower.ayes == slower.noes || spares_second_tries) unclear_gap_ = longest_for(2 * trip);
   // The slowest few of them may be retransmissions all the same.
   const auto quick = std::ranges::upper_bound(gaps, quick_gap_) - gaps.begin();
   if (quick > 0) quick_gap_ = std::min(quick_gap_, std::max(2 * gaps[(quick - 1) * 7 / 8], side_by_side));

@@ -1,4 +1,6 @@
 // Packets that pass the first stage again, later than a tap's own copies do.
+#include <random>
+
 #include "match/fate/twins/delays_test.h"
 
 namespace sojourn::match::lab {
@@ -170,6 +172,24 @@ TEST(Doubling, RetransmissionsThatAQuickWayBackCallsForAreNoCopies) {
     lab.cross(n * 2500us + (is_lost ? 48ms : 0ms), 40ms, bytes);
   }
   EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 3200, .lost = 80}));
+}
+
+TEST(Doubling, ManySuchRepeatsAreLossOnlyIfItTakesSomeOfTheSecondTriesToo) {
+  for (const bool is_loss : {false, true}) {
+    Lab lab;
+    std::mt19937 random(1);
+    uint32_t lost = 0;
+    for (uint64_t n = 0; n < 3200; ++n) {
+      const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(1000 + n % 7)};
+      Nanos time = n * 2500us;
+      for (bool is_first = true; (is_first || is_loss) && random() % 10 < 3; is_first = false, time += 30ms, ++lost)
+        lab.see("ah", time, bytes);
+      lab.cross(time, 20ms, bytes);
+    }
+    const Counts counts = lab.sum().counts;
+    EXPECT_LE(counts.lost, is_loss ? lost : 0);
+    EXPECT_GE(counts.lost, is_loss ? lost * 3 / 4 : 0);
+  }
 }
 
 TEST(Doubling, WithNoOtherPacketOfTheirFlowsTheyAreUnknown) {

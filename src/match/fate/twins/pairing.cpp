@@ -239,7 +239,7 @@ class Pairer {
     const auto later = senders_.subspan(sender + 1).first(std::min(most_in_one_row, senders_.size() - sender - 1));
     const auto copy = std::ranges::find_if(later, [&](const Passage& other) {
       if (other.seen_by == own.seen_by)
-        return other.unclear && other.at - own.at <= std::max(rules_.echo, copy_spacing);
+        return other.unclear && other.at - own.at <= std::max(rules_.echo, usual_longest_echo);
       return other.unclear || (other.doubtful && rules_.possible.least < -side_by_side);
     });
     const bool may_have_arrived =
