@@ -94,6 +94,19 @@ std::vector<Piece> cut_at(std::vector<Leap> joints, const Outline& outline) {
   return pieces;
 }
 
+/// Leaves out those that a leap forward undoes within a few frames, as around a wrong stamp.
+std::vector<Leap> lasting_setbacks(const Outline& outline) {
+  std::vector<Leap> setbacks = outline.setbacks;
+  std::erase_if(setbacks, [&](const Leap& setback) {
+    return std::ranges::any_of(outline.pauses, [&](const Leap& pause) {
+      return std::max(pause.frame, setback.frame) - std::min(pause.frame, setback.frame) < fewest_frames &&
+             2 * pause.length() > -setback.length() &&
+             std::chrono::abs(pause.length() + setback.length()) < hopeless_setback;
+    });
+  });
+  return setbacks;
+}
+
 bool are_all_long(std::span<const Piece> pieces) {
   return pieces.size() < most_pieces && std::ranges::all_of(pieces, [](const Piece& piece) {
            return piece.end_frame - piece.first_frame >= fewest_frames;
@@ -128,8 +141,9 @@ Result<std::vector<Piece>> pieces_of(const Capture& file, bool clock_is_declared
   if (outline.setbacks.empty()) return cut_at({}, outline);
   if (std::vector<Piece> pieces = cut_at(joints_of(outline), outline); is_ring(pieces, clock_is_declared))
     return pieces;
-  const Nanos furthest = -std::ranges::min(outline.setbacks, {}, &Leap::length).length();
-  if (clock_is_declared && furthest > hopeless_setback && are_all_long(cut_at(outline.setbacks, outline))) {
+  const std::vector<Leap> setbacks = lasting_setbacks(outline);
+  const Nanos furthest = setbacks.empty() ? 0ns : -std::ranges::min(setbacks, {}, &Leap::length).length();
+  if (clock_is_declared && furthest > hopeless_setback && are_all_long(cut_at(setbacks, outline))) {
     return fail(
         "{}: its stamps run back by {} s, and cover that time twice. If it was joined from several captures, give each "
         "with its own --capture; if its clock was set, do not declare it",
