@@ -161,8 +161,10 @@ bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, S
 }
 
 void Admission::note_size(Nanos stamp, const Sighting& sighting, Sampled& out) const {
-  const uint32_t data_bytes = data_bytes_of(*sighting.packet);
+  uint32_t data_bytes = data_bytes_of(*sighting.packet);
   if (data_bytes == 0 || data_bytes > usual_segment) return;
+  // A fragment does not say how large its segment is.
+  if (sighting.packet->fragment != Fragment::whole) data_bytes = usual_segment;
   out.lane_frames.push_back({.stamp = stamp,
                              .peer = peer_of(sighting.route),
                              .direction = direction_of(sighting.route),

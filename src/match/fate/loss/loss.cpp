@@ -96,7 +96,8 @@ void excuse_small_merges(const Window& window, const std::function<Ledger&()>& l
                              std::max(window.own_slots.end, slot_holding(window.end() - window.slack - copy_spacing))};
   NodeSet merging = 0;
   for (const Block& block : track.blocks(window.to, arrived_in))
-    merging |= block.largest_segment > largest_sent ? only(block.node) : 0;
+    merging |=
+        block.largest_segment > largest_sent && block.largest_segment < packet::usual_segment ? only(block.node) : 0;
   if (largest_sent == 0 || merging == 0 ||
       !window.run_alike(window.route.stages[window.from] | window.route.stages[window.to], window.slots) ||
       std::ranges::any_of(ledger().strangers(), [](const Loose& one) { return one.account->is_tcp(); }))
