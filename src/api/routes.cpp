@@ -232,8 +232,14 @@ Result<> Routes::rows(const Call& call, results::RowKind kind) {
         cluster_.share_query(std::move(key), query, reply, [this, query, may_miss, respond](auto answer, auto send) {
           const auto finish = [respond, send = std::move(send)](auto all) { respond(std::move(all), send); };
           add_final_parts(cluster_, query, std::move(answer), [this, query, may_miss, finish](results::Answer all) {
-            if (!may_miss || query.notes_unseen) return finish(std::move(all));
-            find_unseen(cluster_, query, [finish, all = std::move(all)](results::Answer found) mutable {
+            const bool is_noted = query.notes_unseen;
+            if (!may_miss || (is_noted && (query.kind == results::RowKind::path || all.unseen.empty())))
+              return finish(std::move(all));
+            find_unseen(cluster_, query, [finish, is_noted, all = std::move(all)](results::Answer found) mutable {
+              if (is_noted) {
+                drop_blind_paths(all.unseen, found);
+                return finish(std::move(all));
+              }
               all.unseen = std::move(found.unseen);
               if (all.unavailable.empty() && !(found.expired.seconds | found.expired.minutes).empty())
                 all.unavailable.emplace_back(

@@ -22,6 +22,15 @@ void find_unseen(ClusterReader& cluster, const results::Query& query, ClusterRea
                 std::move(done));
 }
 
+void drop_blind_paths(Unseen& of_flows, const results::Answer& paths) {
+  for (const results::Row& row : paths.rows) {
+    const results::Direction direction{row.src_site, row.dst_site};
+    const bool was_blind = row.blind_seconds > 0 || std::ranges::count(row.waiting_for, row.from) > 0 ||
+                           std::ranges::count(row.unknown_because, row.from, &match::Cause::probe) > 0;
+    if (was_blind && !paths.unseen.contains(direction)) of_flows.erase(direction);
+  }
+}
+
 Unseen part_for(const results::Query& query, Unseen all) {
   std::erase_if(all, [&](const auto& path) {
     const auto& [src_site, dst_site] = path.first;

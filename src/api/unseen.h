@@ -16,6 +16,10 @@ using Unseen = std::map<results::Direction, double>;
 /// Answers with the `unseen` of the query's sites and time.
 void find_unseen(ClusterReader& cluster, const results::Query& query, ClusterReader::Answered done);
 
+/// Flows have no rows for a hand-off's blind time, so what it missed then seems to have passed none. Drops the paths
+/// for which `paths`, an answer of find_unseen(), puts it all down to that.
+void drop_blind_paths(Unseen& of_flows, const results::Answer& paths);
+
 /// Those of the query's sites.
 [[nodiscard]] Unseen part_for(const results::Query& query, Unseen all);
 

@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 from frames import ARP, TUNNELS, Packet, addresses, carried, checksum, ethernet, fragments, ip, plain
 from harness import sojourn
-from players import analyze
+from players import analyze, final_rows, replay
 from taps import MS, S, T0, US, World
 
 ACROSS = ("10.1.255.1", "10.2.255.1")
@@ -351,6 +351,24 @@ def test_flows_that_take_a_tunnel_for_a_while_get_no_tap_blamed(tmp_path):
     rows = [row for row in analyze(world, tmp_path) if row["flow"] and row["time"] < T0 // S + 13]
     assert "tap_missed_packets" not in {cause["reason"] for row in rows for cause in row["unknown_because"]}
     assert sum(row["lost"] for row in rows if row["segment"] == "wan") == 24
+
+
+@pytest.mark.parametrize("is_blind", [True, False])
+def test_a_page_of_flows_calls_a_tunnel_unseen_but_not_a_blind_handoff(start_cluster, is_blind):
+    world = World({"a": "e1 h1", "b": "e1 h1"})
+    handoff = world.taps["a-h1"]
+    if is_blind:
+        handoff.blind = lambda time: 3 * S <= time - T0 < 5 * S
+        handoff.declares_drops = handoff.format.pcapng = True
+    else:
+        handoff.wire = world.taps["b-h1"].wire = lambda packet: plain(packet) if packet.src_port % 4 else []
+    steady(world, sources="a")
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 10 * S)
+    for start, end in (0, 10), (3, 4):
+        page = cluster.get("flows", segment="wan", start=T0 // S + start, end=T0 // S + end)
+        assert ("unseen" in page) != is_blind
 
 
 def test_a_servers_local_visitors_hide_no_outage(tmp_path):
