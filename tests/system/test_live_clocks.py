@@ -8,7 +8,7 @@ import struct
 import subprocess
 import time
 
-from harness import wait_for
+from harness import sojourn, wait_for
 
 DELAY = 0.020
 PACKET_GAP = 0.005
@@ -172,6 +172,27 @@ def test_chrony_anchors_a_probe_whose_system_clock_is_slow(start_cluster, tmp_pa
     rows = final_rows(cluster, start, 5)
     assert_right(rows, lost)
     assert all(row["delay_us"]["basis"] == "anchor" and row["delay_us"]["error_bound"] < 3000 for row in rows)
+
+
+def test_chrony_is_trusted_between_its_opening_burst_and_its_next_poll(start_cluster, tmp_path):
+    ntp_port, command_port = free_udp_port(), free_udp_port()
+    clocks = {"a1": f'{{ source = "chrony", path = "127.0.0.1:{command_port}" }}', "b1": '{ source = "none" }'}
+    cluster = start_cluster(network(clocks))
+    start_chronyd(
+        cluster, tmp_path / "server.pid", f"port {ntp_port}", "cmdport 0", "local stratum 1", "allow 127.0.0.1"
+    )
+    source = f"server 127.0.0.1 port {ntp_port} iburst minpoll 10 maxpoll 10"
+    start_chronyd(cluster, tmp_path / "client.pid", "port 0", f"cmdport {command_port}", source)
+    ask = ["chronyc", "-c", "-h", "127.0.0.1", "-p", str(command_port)]
+    subprocess.run([*ask, "waitsync", "60", "0", "0", "1"], check=True, capture_output=True)
+
+    def has_missed_four_of_the_bursts_intervals():
+        tracking = subprocess.run([*ask, "tracking"], check=True, capture_output=True, text=True).stdout.split(",")
+        return time.time() - float(tracking[3]) > 4 * max(float(tracking[12]), 2) + 1
+
+    wait_for(has_missed_four_of_the_bursts_intervals)
+    report = sojourn("doctor", "--config", cluster.config, "--name", "a1", check=False).stdout
+    assert "us of true time" in report, report
 
 
 def test_old_declared_stamps_replayed_at_full_speed_after_a_late_start(start_cluster):

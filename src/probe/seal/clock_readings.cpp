@@ -15,6 +15,7 @@ namespace sojourn::probe {
 namespace {
 
 constexpr size_t longest_answer = 4096;
+constexpr size_t tracking_fields = 14;
 constexpr Nanos longest_read = 2s;
 constexpr std::string_view chrony_local_mode = "7F7F0101";
 /// The most that NTP allows a crystal to be off.
@@ -46,20 +47,31 @@ std::optional<Nanos> parse_seconds(std::string_view text) {
 
 std::string shell_quoted(const std::string& text) { return "'" + boost::replace_all_copy(text, "'", "'\\''") + "'"; }
 
-Result<SourceReading> ask_chrony(const std::string& address) {
+Result<std::string> run_chronyc(const std::string& address, std::string_view report) {
   std::string command = "chronyc -c -n -m";
   if (const auto endpoint = parse_endpoint(address); endpoint && !address.starts_with('/')) {
     command += fmt::format(" -h {} -p {}", shell_quoted(endpoint->host), endpoint->port);
   } else if (!address.empty()) {
     command += " -h " + shell_quoted(address);
   }
-  command += " 'timeout 300' 'retries 1' tracking 2>&1 </dev/null";
-  const HostTime asked = read_host_time();
+  command += fmt::format(" 'timeout 300' 'retries 1' {} 2>&1 </dev/null", report);
   const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(command.c_str(), "re"), pclose);
   if (!output) return fail("cannot run chronyc: {}", std::strerror(errno));
   std::string answer(longest_answer, '\0');
   answer.resize(std::fread(answer.data(), 1, answer.size(), output.get()));
-  return parse_chrony_tracking(answer, asked, read_host_time());
+  return answer;
+}
+
+Result<SourceReading> ask_chrony(const std::string& address) {
+  const HostTime asked = read_host_time();
+  const auto tracking = run_chronyc(address, "tracking");
+  SOJOURN_TRY(tracking);
+  const HostTime answered = read_host_time();
+  Result<SourceReading> reading = parse_chrony_tracking(*tracking, asked, answered);
+  if (reading || fields_of(*tracking, ",").size() < tracking_fields) return reading;
+  // After a burst, the last interval between updates is far shorter than the next.
+  const Nanos poll = parse_chrony_poll(run_chronyc(address, "sources").value_or(""));
+  return parse_chrony_tracking(*tracking, asked, answered, poll);
 }
 
 Result<std::string> read_text(const std::string& path) {
@@ -107,10 +119,10 @@ HostTime read_host_time() {
   return best;
 }
 
-Result<SourceReading> parse_chrony_tracking(std::string_view line, HostTime asked, HostTime answered) {
+Result<SourceReading> parse_chrony_tracking(std::string_view line, HostTime asked, HostTime answered, Nanos poll) {
   const std::vector<std::string> fields = fields_of(line, ",");
   const auto unusable = [&] { return fail("chronyc answered \"{}\": is chronyd running?", fields.front()); };
-  if (fields.size() < 14) return unusable();
+  if (fields.size() < tracking_fields) return unusable();
   const auto updated = parse_seconds(fields[3]);
   const auto correction = parse_seconds(fields[4]);
   const auto root_delay = parse_seconds(fields[10]);
@@ -120,7 +132,7 @@ Result<SourceReading> parse_chrony_tracking(std::string_view line, HostTime aske
   if (fields[13] == "Not synchronised") return fail("chrony is not synchronised to any source");
   if (fields[0] == chrony_local_mode) return fail("chrony is in local mode, and follows no source");
   const Nanos age = answered.wall + *correction - *updated;
-  if (age / most_missed_updates > std::max<Nanos>(*interval, 2s)) {
+  if (age / most_missed_updates > std::max<Nanos>({*interval, poll, 2s})) {
     return fail("chrony last heard from its source {} s ago", age / 1s);
   }
   // While chrony slews, the correction changes, and it is not known when exactly chrony read it.
@@ -130,6 +142,20 @@ Result<SourceReading> parse_chrony_tracking(std::string_view line, HostTime aske
   const Nanos rounded = std::chrono::abs(*correction) / chrony_precision;
   return SourceReading{answered.wall, *correction,
                        std::chrono::abs(*root_delay) / 2 + std::chrono::abs(*root_dispersion) + slewed + rounded};
+}
+
+Nanos parse_chrony_poll(std::string_view sources) {
+  constexpr int longest_log2 = 24;
+  for (const std::string& line : fields_of(sources, "\n")) {
+    const std::vector<std::string> fields = fields_of(line, ",");
+    if (fields.size() < 6 || fields[1] != "*") continue;
+    int log2 = 0;
+    int reach = 0;
+    std::from_chars(fields[4].data(), fields[4].data() + fields[4].size(), log2);
+    std::from_chars(fields[5].data(), fields[5].data() + fields[5].size(), reach, 8);
+    if (reach % 2 == 1) return 1s * (1 << std::clamp(log2, 0, longest_log2));
+  }
+  return 0ns;
 }
 
 Result<SourceReading> parse_clock_file(std::string_view text, Nanos now, double drift_ppm) {

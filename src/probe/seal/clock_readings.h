@@ -36,8 +36,12 @@ struct SourceReading {
 /// Asks chrony, or reads the clock file. Blocks for up to a second. Fails if the source has no current time to give.
 [[nodiscard]] Result<SourceReading> read_clock_source(const config::ClockSettings& settings);
 
-/// The output of `chronyc -c tracking`, which ran from `asked` until `answered`.
-[[nodiscard]] Result<SourceReading> parse_chrony_tracking(std::string_view line, HostTime asked, HostTime answered);
+/// The output of `chronyc -c tracking`, which ran from `asked` until `answered`. Updates are due no more often than
+/// `poll`.
+[[nodiscard]] Result<SourceReading> parse_chrony_tracking(std::string_view line, HostTime asked, HostTime answered,
+                                                          Nanos poll = {});
+/// From the output of `chronyc -c sources`: how often the selected source is asked, or 0 unless it answered last time.
+[[nodiscard]] Nanos parse_chrony_poll(std::string_view sources);
 [[nodiscard]] Result<SourceReading> parse_clock_file(std::string_view text, Nanos now, double drift_ppm);
 
 /// How far a clock moves in `time` if its rate is off by `ppm`, rounded up.

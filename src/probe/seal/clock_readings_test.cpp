@@ -55,6 +55,18 @@ TEST(Chrony, AClockThatFollowsNothingGivesNoReading) {
   EXPECT_FALSE(parse_chrony_tracking("", asked, answered));
 }
 
+TEST(Chrony, AfterABurstASourceIsNotLostBeforeItsNextPoll) {
+  const char* line = "7F000001,127.0.0.1,2,1767225570,0.0,0.0,0.0,0.0,0.0,0.2,0.000007363,0.000001749,2.0,Normal";
+  const auto is_trusted = [&](std::string_view reach) {
+    const std::string sources =
+        fmt::format("^,-,10.0.0.2,1,10,17,3,0.0,0.0,0.1\n^,*,127.0.0.1,1,6,{},30,0.0,0.0,0.1\n", reach);
+    return parse_chrony_tracking(line, asked, answered, parse_chrony_poll(sources)).has_value();
+  };
+  EXPECT_TRUE(is_trusted("17"));
+  EXPECT_FALSE(is_trusted("36"));
+  EXPECT_EQ(parse_chrony_poll("506 Cannot talk to daemon\n"), 0s);
+}
+
 TEST(ClockFile, IsAgedToThePresent) {
   for (const char* text : {"sojourn-clock-1 -37.000000001 0.000010 1767225598 1767225603\n",
                            "\xEF\xBB\xBFsojourn-clock-1\t-37.000000001  1e-5 +1767225598.0 1767225603\r\n\r\n"}) {
