@@ -2,6 +2,24 @@
 
 State: open.
 
-Recorded from the project's own runs and reading, up to 0.5.0. `analyze` places a site with one-way traffic by a guess of 20 ms, which may fall on its slower carrier: 9 wrong seeds in 60 of one mix. The mend was left out.
+**Found** in the project's own runs and reading, up to 0.5.0.
 
-No fix has been tried since.
+**How it showed.** Of 120 mixes with one-way traffic, a free site, and one carrier slower by 150 to 600 ms, 19 had rows in the wrong seconds. One more is refused, before and after.
+
+**Cause.** Every capture that nothing tied was guessed in one pass, so a site's captures could contradict their own hops. And the first guess stood, even where another carrier's packets then arrived before they left.
+
+**Fix.** One capture is guessed at a time, a hand-off if there is one. The captures that it ties are tried out, and if any of their packets would arrive before they left, the guess moves to give the fastest 20 ms.
+10 of the 120 are still wrong, all among the first 19. Tests: `k44-*` in `tests/system/mended_mixes`.
+
+**Cost.** Each guess compares the waiting captures again.
+
+**What failed.** Placing the rest for good and then moving them all made 29 wrong. An edge followed the fast carrier's packets rather than its hop, so nothing seemed to arrive early.
+
+**Left.**
+
+| Mixes | Why |
+|---|---|
+| 7, of which 3 also use both carriers | The site has no edge, or only its slow carrier has traffic. Nothing ties that hand-off to a faster one, so its delay passes for its clock's error. |
+| 3 | Packets go over both carriers. We think that a hand-off meets the other carrier's copy, but did not trace it. |
+
+**Test.** `k44-*` in `tests/known/test_clocks.py`.

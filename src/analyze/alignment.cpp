@@ -402,6 +402,37 @@ bool need_no_guess(std::span<const Meeting> meetings) {
   });
 }
 
+/// The least delays, by a guess's placing, of the packets that come from the captures placed before it and that go to
+/// them. The guess may have fallen on a slow carrier, and then another's packets arrive before they leave.
+class GuessCheck {
+ public:
+  void add(std::span<const Meeting> meetings, const Alignment& alignment) {
+    std::array<std::vector<Nanos>, 2> delays;
+    for (const Meeting& meeting : meetings) {
+      const auto stretch = std::ranges::upper_bound(alignment, meeting.frame, {}, &Stretch::end_frame);
+      if (meeting.frame < stretch->first_frame) continue;
+      const Nanos lead = meeting.lead + stretch->shift;
+      delays.at(meeting.downstream ? 1 : 0).push_back(meeting.downstream ? lead : -lead);
+    }
+    for (size_t way = 0; way < delays.size(); ++way) {
+      if (delays.at(way).size() < strays_that_make_a_step) continue;
+      const auto trusted = delays.at(way).begin() + 1 + std::ssize(delays.at(way)) / meetings_for_each_twin;
+      std::ranges::nth_element(delays.at(way), trusted);
+      least_.at(way) = std::min(least_.at(way), *trusted);
+    }
+  }
+
+  /// To add to the guess's shifts.
+  [[nodiscard]] Nanos correction() const {
+    const auto [out, in] = least_;
+    const Nanos size = std::min(usual_wan_delay - std::min(out, in), abs(out - in) / 2);
+    return std::min(out, in) >= 0ns ? 0ns : in < out ? size : -size;
+  }
+
+ private:
+  std::array<Nanos, 2> least_{24h, 24h};
+};
+
 /// The landmarks of the captures aligned so far, with their stamps moved.
 class Chart {
  public:
@@ -460,21 +491,54 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
       waiting.push_back(index);
     }
   }
-  const auto settle_all = [&](bool may_guess) {
-    return std::erase_if(waiting, [&](size_t index) {
-      const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
-      if (meetings.empty() || (!may_guess && !need_no_guess(meetings))) return false;
-      const Breaks breaks = chart_may_step ? Breaks() : timelines[index].breaks;
-      const Alignment stretches =
-          with_early_step(without_idle_cuts(cut_into_stretches(meetings, breaks)), meetings, breaks);
-      settle(index, with_outer_setback(stretches, meetings, timelines[index].setback));
-      holes[index] = unrefuted_hole(meetings, alignments[index].back().shift, timelines[index].breaks);
-      if (is_adrift) on_adrift(index);
-      return true;
+  const auto fit = [&](size_t index, std::span<const Meeting> meetings) {
+    const Breaks breaks = chart_may_step ? Breaks() : timelines[index].breaks;
+    const Alignment stretches =
+        with_early_step(without_idle_cuts(cut_into_stretches(meetings, breaks)), meetings, breaks);
+    return with_outer_setback(stretches, meetings, timelines[index].setback);
+  };
+  const auto place = [&](size_t index, std::span<const Meeting> meetings, Nanos correction = 0ns) {
+    Alignment alignment = fit(index, meetings);
+    holes[index] = unrefuted_hole(meetings, alignment.back().shift, timelines[index].breaks);
+    if (holes[index]) holes[index]->steady_until += correction;
+    for (Stretch& stretch : alignment) stretch.shift += correction;
+    settle(index, std::move(alignment));
+    if (is_adrift) on_adrift(index);
+  };
+  const auto place_if_tied = [&](size_t index) {
+    const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
+    if (need_no_guess(meetings)) place(index, meetings);
+    return need_no_guess(meetings);
+  };
+  // Only one is guessed, since two guesses would contradict the hops between them.
+  const auto place_by_a_guess = [&] {
+    std::map<size_t, std::vector<Meeting>> met;
+    for (const size_t index : waiting) met[index] = chart.meet(timelines[index].landmarks);
+    // A hand-off has one carrier's delays.
+    const size_t guessed = std::ranges::max(waiting, {}, [&](size_t index) {
+      return met[index].empty() ? 0 : timelines[index].landmarks.front().stage % 3 == 0 ? 1 : 2;
     });
+    if (met[guessed].empty()) return false;
+    std::erase(waiting, guessed);
+    GuessCheck check;
+    Chart tied;
+    const auto try_out = [&](size_t index, std::span<const Meeting> meetings) {
+      const Alignment alignment = fit(index, meetings);
+      tied.add(timelines[index].landmarks, alignment);
+      check.add(met[index], alignment);
+    };
+    try_out(guessed, met[guessed]);
+    const auto try_out_if_tied = [&](size_t index) {
+      const std::vector<Meeting> meetings = tied.meet(timelines[index].landmarks);
+      if (need_no_guess(meetings)) try_out(index, meetings);
+      return need_no_guess(meetings);
+    };
+    for (std::vector<size_t> left = waiting; std::erase_if(left, try_out_if_tied) > 0;) continue;
+    place(guessed, met[guessed], check.correction());
+    return true;
   };
   while (!waiting.empty()) {
-    if (settle_all(false) == 0 && settle_all(true) == 0) {
+    if (std::erase_if(waiting, place_if_tied) == 0 && !place_by_a_guess()) {
       is_adrift = !chart.empty();
       if (is_adrift && !timelines[waiting.front()].landmarks.empty()) on_adrift(waiting.front());
       const Breaks& breaks = timelines[waiting.front()].breaks;
