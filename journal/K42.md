@@ -2,6 +2,27 @@
 
 State: open.
 
-Recorded from the project's own runs and reading, up to 0.5.0. Slews still break bounds slightly. A clock that drifts one way and slews the other put a variation 10 µs outside, in 1 of 8,000 runs. The first 20 µs of a bow are forgiven by assumption.
+**Found** in the project's own runs and reading, up to 0.5.0.
 
-No fix has been tried since.
+**How it showed.** We ran the solver's test of a 500 ppm slew on a thin hop with 160,000 seeds, and checked variation too. Six variations were outside their bound, by up to 82 µs, and three delays, by up to 19 µs.
+
+| Runs | Cause | Fix |
+|---|---|---|
+| 5 variations | The slew made a contradiction, which a vote among stamps ended. The vote levels the limits, and those then vouched for a steady clock. | After a contradiction, a quiet slew is allowed for throughout. |
+| 1 variation | The clock drifted one way and slewed the other, and we measured from end to end. | The drift that a quiet slew could make up for is added. |
+| 2 delays | The slew began late in the second, on a hop that had no gap, where the clock is read at only five instants. | It is read at 17 wherever a hop leaves a slew open. |
+| 1 delay, by 6 µs | The same, on a hop of 20 µs. It goes only when the first 20 µs of a bow are not forgiven. | None |
+
+**Cost.** A variation's bound on a free clock in a file or stream can grow by up to 0.7 of the drift over the second: about 100 µs by default. Interfaces are untouched.
+
+**What failed.**
+
+- Forgiving no bow mends the last run. But a path with 10 packets a second on its hops goes from 154 to 194 µs, and to 207 in one window, which is degraded. We did not pay that for 6 µs in 1 of 160,000 slews.
+- Forgiving it only between two limits changed nothing.
+- A finer search on the steady hull mended one of the three delays.
+- Adding the whole drift took a steady path's variation bound to 321 µs.
+
+We had taken all six variations for the drift, as the earlier record did. Only one was.
+
+**Tests.** `Slews.OneThatIsTakenForLateStampsWidensTheVariation`, `Slews.ABendLateInTheSecondIsWithinTheBound`, and `Slews.OneThatPassesForDriftHidesInNoGapOfAThinHop`, which now checks variation.
+What is left is `test_k42_*` in `tests/known/test_clocks.py`.

@@ -200,6 +200,15 @@ Us Graph::movement(Node node, size_t other, Span span) const {
   return most_movement(uncleared_legs(node, other), span, freedom_between(node, other).drift);
 }
 
+bool Graph::may_have_bent(Node node, Span span) const {
+  for (size_t other = 0; other <= true_time(); ++other) {
+    if (std::ranges::any_of(uncleared_legs(node, other), &Course::is_hop) &&
+        movement(node, other, span) > freedom_between(node, other).drift * span.width() + least_step)
+      return true;
+  }
+  return false;
+}
+
 Us Graph::movement_against_outsiders(Node node, Span span) const {
   Us least = movement(node, true_time(), span);
   for (size_t other = 0; other < timelines_.size(); ++other) {
@@ -326,7 +335,10 @@ std::vector<std::optional<Step>> Graph::sift_and_find_steps(Limits& limits) cons
     if (!step) continue;
     // The two searches may have found one and the same.
     if (steps[node] && step->evidence > steps[node]->evidence / 2) steps[node]->shown_both_ways = step->shown_both_ways;
+    // Only the search for jumps knows the size of a step back that is longer than `longest_overlap`.
+    const Us size = steps[node] && step->within(steps[node]->when) ? std::max(step->size, steps[node]->size) : 0;
     if (!steps[node] || step->evidence > steps[node]->evidence) steps[node] = step;
+    steps[node]->size = std::max(steps[node]->size, size);
   }
   return steps;
 }

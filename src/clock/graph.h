@@ -53,6 +53,8 @@ class Graph {
   }
   /// Whether a quiet slew can hide between two packets of some hop.
   [[nodiscard]] bool has_thin_hop() const { return has_thin_hop_; }
+  /// Whether one of its hops leaves open that the clock moved by more than its drift within `span`.
+  [[nodiscard]] bool may_have_bent(Node node, Span span) const;
   /// Whether both directions show that step.
   [[nodiscard]] bool surely_moved(Node node) const { return surely_moved_[node]; }
 

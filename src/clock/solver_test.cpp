@@ -444,33 +444,38 @@ TEST(Slews, OneThatPassesForDriftShowsOnAHop) {
   }
 }
 
+struct Hop {
+  double per_second;
+  Slot slots;
+  bool as_samples = false;
+};
+
 /// The WAN's packets are timed through one thin hop, between whose packets the slew begins or ends. The hop's round
 /// trip is that of AnchoredSites, but divides unevenly, which no packet can show.
+Lab::Score slewed_over(Hop hop, int seed) {
+  Lab lab(seed);
+  const Lab::Tap exact{.source = ClockSource::chrony, .claimed_error = 1, .axis_error = 1000};
+  lab.add(exact);
+  lab.add({.position = Position::edge,
+           .step_at = lab.uniform(-1e6, 1e6),
+           .slew = seed % 2 == 0 ? 500e-6 : -500e-6,
+           .slew_for = lab.uniform(1e5, 2e6)});
+  lab.add({.site = 1, .source = exact.source, .claimed_error = 1, .axis_error = 1000});
+  lab.link({0, 1, seed % 4 < 2 ? 20.0 : 80.0, hop.per_second, 20, 0.5, hop.as_samples});
+  lab.link({1, 0, seed % 4 < 2 ? 80.0 : 20.0, hop.per_second, 20, 0.5, hop.as_samples});
+  lab.link({1, 2, 10'000, 30});
+  lab.run(hop.slots, hop.slots);
+  return lab.score(1, 2);
+}
+
 TEST(Slews, OneThatPassesForDriftHidesInNoGapOfAThinHop) {
-  struct Hop {
-    double per_second;
-    Slot slots;
-    bool as_samples = false;
-  };
   for (const Hop hop : {Hop{1, 8}, {1, 18}, {10, 2}, {10, 6}, {10, 8}, {10, 18}, {16, 8, true}, {16, 1, true}}) {
     int escapes = 0;
     int bounded = 0;
     double furthest = 0;
     for (int seed = 0; seed < 1000; ++seed) {
-      Lab lab(seed);
-      const Lab::Tap exact{.source = ClockSource::chrony, .claimed_error = 1, .axis_error = 1000};
-      lab.add(exact);
-      lab.add({.position = Position::edge,
-               .step_at = lab.uniform(-1e6, 1e6),
-               .slew = seed % 2 == 0 ? 500e-6 : -500e-6,
-               .slew_for = lab.uniform(1e5, 2e6)});
-      lab.add({.site = 1, .source = exact.source, .claimed_error = 1, .axis_error = 1000});
-      lab.link({0, 1, seed % 4 < 2 ? 20.0 : 80.0, hop.per_second, 20, 0.5, hop.as_samples});
-      lab.link({1, 0, seed % 4 < 2 ? 80.0 : 20.0, hop.per_second, 20, 0.5, hop.as_samples});
-      lab.link({1, 2, 10'000, 30});
-      lab.run(hop.slots, hop.slots);
-      const Lab::Score score = lab.score(1, 2);
-      escapes += score.outside_bound > 0 ? 1 : 0;
+      const Lab::Score score = slewed_over(hop, seed);
+      escapes += score.outside_bound > 0 || !score.variation_holds ? 1 : 0;
       bounded += score.bound.delay_error ? 1 : 0;
       furthest = std::max(furthest, score.worst_miss - score.error);
     }
@@ -478,6 +483,20 @@ TEST(Slews, OneThatPassesForDriftHidesInNoGapOfAThinHop) {
     // A slew that shows may leave no bound at all.
     EXPECT_GT(bounded, 400) << hop.per_second << " a second, " << hop.slots << " slots";
   }
+}
+
+TEST(Slews, OneThatIsTakenForLateStampsWidensTheVariation) {
+  for (const int seed : {1197, 2514, 4634, 7757, 18043})
+    EXPECT_TRUE(slewed_over({1, 18}, seed).variation_holds) << seed;
+}
+
+TEST(Slews, ABendLateInTheSecondIsWithinTheBound) {
+  for (const int seed : {10489, 11822}) EXPECT_EQ(slewed_over({16, 1, true}, seed).outside_bound, 0) << seed;
+}
+
+// An open bug, which tests/known runs (journal/K42.md).
+TEST(Slews, DISABLED_ABendThatAHopOf20MicrosecondsHidesIsWithinTheBound) {
+  EXPECT_EQ(slewed_over({16, 1, true}, 11821).outside_bound, 0);
 }
 
 TEST(Slews, NoLimitOfAThinHopIsCarriedAcrossOne) {

@@ -56,8 +56,8 @@ Span bend_within(Span span, const Graph& graph, Node node, size_t vertex) {
   return {bend.low < -least_step / 2 ? bend.low : 0, bend.high > least_step / 2 ? bend.high : 0};
 }
 
-/// A thin hop may hold the clock at both ends of `span`, and not between them. Gives what the other clock can have led
-/// by there, less a `tilt` that grows evenly.
+/// A thin hop, or one that a slew bends, may hold the clock at both ends of `span`, and not between them. Gives what
+/// the other clock can have led by there, less a `tilt` that grows evenly.
 Span offsets_within(Span span, Us tilt, const Graph& graph, Node node, size_t vertex) {
   constexpr int pieces = 16;
   Span offsets;
@@ -117,7 +117,8 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const Span bend = tight && graph.may_slew_unseen(node) ? bend_within(span, graph, node, vertex) : Span{0, 0};
   Span offset{std::min(at_first.low, at_last.low - tilt) + bend.low - bow - timeline.lateness(),
               std::max(at_first.high, at_last.high - tilt) + bend.high + bow + 1};
-  if (graph.has_thin_hop()) offset.include(offsets_within(span, tilt, graph, node, vertex));
+  if (graph.has_thin_hop() || graph.may_have_bent(node, span))
+    offset.include(offsets_within(span, tilt, graph, node, vertex));
   // Such a clock is the likely cause of a contradiction, whichever claims were dropped to end it.
   const Us bent = graph.may_slew_unseen(node) ? solved_.contradiction : 0;
   const double slope = span.width() > 0 ? tilt / span.width() : 0;
@@ -153,6 +154,18 @@ Timekeeper::Method Timekeeper::on_arrival_clock(Node from, Node to, const Passag
           solved_.graph.freedom_between(to, solved_.graph.true_time()).drift * std::max(longest, 0.0)};
 }
 
+/// How far apart two readings of a clock within `span` can have moved against the other clock.
+Us Timekeeper::movement_of(Node node, Node other, Span span) const {
+  const Graph& graph = solved_.graph;
+  if (span.empty() || !graph.may_slew_unseen(node)) return 0;
+  const double drift = timelines_[node].drift();
+  Us movement = graph.unrefuted_slew(node, other, span);
+  // A slew is the likely cause of a contradiction, and the vote among stamps that ended it has levelled the limits.
+  if (solved_.contradiction > 0) movement = std::max(movement, (quiet_slew + drift) * span.width());
+  // That is from end to end. The clock may have drifted the other way, for as long as a quiet slew could make up for.
+  return movement + drift * std::max(0.0, (quiet_slew - drift) * span.width() - movement) / quiet_slew;
+}
+
 /// With `is_site_adrift`, the two are at one site, and nothing nearby has a source.
 void Timekeeper::allow_for_slews(Method& method, Node from, Node to, bool is_site_adrift) const {
   const Graph& graph = solved_.graph;
@@ -168,7 +181,7 @@ void Timekeeper::allow_for_slews(Method& method, Node from, Node to, bool is_sit
     departures.include(other.departures);
     arrivals.include(Span{other.departures.low + timed.leads.low, other.departures.high + timed.leads.low});
   }
-  method.movement = std::max(graph.unrefuted_slew(from, to, departures), graph.unrefuted_slew(to, from, arrivals));
+  method.movement = std::max(movement_of(from, to, departures), movement_of(to, from, arrivals));
   if (!is_site_adrift || !graph.may_slew_unseen(from) || !graph.may_slew_unseen(to)) return;
   // They may be one machine's clocks. Its slew stretches each delay, and shows in no hop.
   const Us least = timed.leads.low - correction(method.departure->ruler, timelines_[from], timed.departures);

@@ -47,6 +47,7 @@ class Timekeeper {
   [[nodiscard]] Placement place_on(size_t vertex, Node node, Span span) const;
   [[nodiscard]] const Placement* place_on_true_time(Node node, const Placement& direct, Span span);
   [[nodiscard]] Method on_arrival_clock(Node from, Node to, const Passage& passage);
+  [[nodiscard]] Us movement_of(Node node, Node other, Span span) const;
   void allow_for_slews(Method& method, Node from, Node to, bool is_site_adrift) const;
   void confine(Stopwatch& stopwatch, Node from, Node to, const Passage& passage) const;
   const Placement* keep(Placement placement) { return &placements_.emplace_front(std::move(placement)); }

@@ -78,11 +78,12 @@ bool ends_hidden(std::span<const Timeline> timelines, const PairBins& pair, Us f
   return fast.high < slow.low;
 }
 
-/// How far the second's slowest packet and its fastest stand out from those that were not under way with them.
+/// How far the second's slowest packet and its fastest stand out from those that one step cannot have moved too.
 Us lone_excess(std::span<const Timeline> timelines, Second second, Pair pair, Span leads,
                std::span<const Crossing> crossings) {
   constexpr Us least_excess = 200;
-  constexpr Us together = 500;
+  // After a step back, a tap's late copies of several packets may have earlier stamps than the packets themselves.
+  constexpr Us together = longest_overlap;
   const Timeline& from = timelines[pair.first];
   const Timeline& to = timelines[pair.second];
   if (leads.width() < least_excess || from.probe().site != to.probe().site || from.has_anchors() || to.has_anchors())

@@ -297,5 +297,27 @@ TEST(SecondTruth, TwoSitesThatSlewAsOneLookLikeALongerPath) {
       "stream = [{ per_second = 100, until_s = 0.01 }]\n");
 }
 
+TEST(SecondTruth, StampsThatTurnLateLookLikeAQueue) {
+  expect_same_captures_of_different_delays(
+      R"(clock = [{ probe = "ops-*", max_error_us = 0, step_at_s = 3.55, step_ms = 0.1 }])",
+      R"(clock = [{ probe = "ops-*", max_error_us = 0 }]
+         path = [{ from_s = 3.55, delay_ms = 0.1 }])");
+}
+
+/// The clock may be wrong because its source smears a leap second. Or it has no source, and the minimum delays that the
+/// network file declares are those of the other truth.
+TEST(SecondTruth, WithTrafficBothWaysAWrongClockLooksLikeARoundTripThatDividesOtherwise) {
+  const auto world = [](std::string_view source, double ahead_ms) {
+    return fmt::format(R"(
+        stream = [{{ per_second = 10, until_s = 2.05 }},
+                  {{ src = "ops", dst = "north", per_second = 100, cycle = 1, from_s = {}, until_s = {} }}]
+        clock = [{{ probe = "ops-*", source = "{}", max_error_us = 0, step_at_s = 0, step_ms = {} }}]
+        path = [{{ src = "north", delay_ms = {} }}, {{ src = "ops", delay_ms = {} }}])",
+                       1 - ahead_ms / 1000, 3 - ahead_ms / 1000, source, ahead_ms, 10 - ahead_ms, ahead_ms);
+  };
+  for (const std::string_view source : {"declared", "none"})
+    expect_same_captures_of_different_delays(world(source, 0), world(source, 10), "");
+}
+
 }  // namespace
 }  // namespace sojourn::emulator

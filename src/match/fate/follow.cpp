@@ -24,12 +24,16 @@ class Follower {
     if (origins_.look_back_for_copies(others_)) pick_out_plain_packets(blocks, timely);
     const bool leaks = !blind && hides_twins_unawares();
     if (leaks) pick_out_plain_packets(blocks, {0, INT64_MIN});
+    const Spells far_blind(window_.blindness(window_.to, window_.slots));
+    const FlowSet copied = far_blind.empty() ? FlowSet() : flows_that_arrive_twice();
     if (const auto delays = without_outliers()) pick_out_plain_packets(blocks, *delays);
+    if (!copied.empty()) pick_out_plain_packets(blocks, {0, INT64_MIN});
     followed_.packets.reserve(others_.size() + others_.size() / 2);
     if (window_.segment == Segment::wan) follow_each_carriers_copy(blocks);
     twins_.prepare(others_);
     for (const Group* group : others_) follow(*group);
     doubt_unseen_copies(blind || leaks);
+    if (!copied.empty()) doubt_first_arrivals(copied, far_blind);
     fragments.judge(followed_.packets, patience_, fragments.may_be_torn() && hides_twins());
     followed_.open = patience_.open();
     return std::move(followed_);
@@ -68,6 +72,29 @@ class Follower {
       if (!is_in_wan && !was_doubled && !origins_.took_several_carriers(*packet.group)) continue;
       packet.arrival = nullptr;
       if (!is_timed) packet.give_up(span->reason, span->nodes);
+    }
+  }
+
+  /// As over two carriers. Two taps that see one arrival do so at once.
+  [[nodiscard]] FlowSet flows_that_arrive_twice() const {
+    FlowSet flows;
+    for (const Group* group : others_) {
+      const auto far = group->within(window_.to, window_.slots);
+      if (far.size() > group->within(window_.from, window_.slots).size() && far.size() > 1 &&
+          std::abs(far.back().at() - far.front().at()) > in_micros(batch::fold_window))
+        flows.insert(group->flow);
+    }
+    return flows;
+  }
+
+  /// In such a flow, a packet's only arrival may be its second, if the far stage was blind while it was under way.
+  void doubt_first_arrivals(const FlowSet& copied, const Spells& far_blind) {
+    for (Packet& packet : followed_.packets) {
+      if (packet.fate == Fate::delivered && packet.arrival != nullptr && copied.contains(packet.group->flow) &&
+          packet.group->within(window_.to, window_.slots).size() == 1 &&
+          far_blind.find(packet.sent->at() - window_.slack, packet.arrival->at(), only(packet.arrival->node)) !=
+              nullptr)
+        packet.arrival = nullptr;
     }
   }
 
