@@ -2,4 +2,13 @@
 
 State: open.
 
-The project's own mixes found it ([caught-taps](caught-taps.md)). The change for [K17](K17.md) may mend some of it. The leaky mixes were not run again, and nothing else was tried.
+The project's own mixes found it ([caught-taps](caught-taps.md)). Of 900 mixes with a leak and under 500 packets a second, 6 had false loss. Five of those have 40 packets a second in 5,000 flows.
+
+**Mended in part.** There nearly every packet is a flow and host of its own, so no miss is in a flow that the tap sees. Two such strangers from subnets that pass it now raise suspicion, if they are a quarter of
+what goes missing the other way (`mended_mixes/a-leak-among-lone-flows.toml`). That leaves 3 of the 6.
+
+**Cost.** Strays look the same. Of 700 thin mixes with 5,000 flows, 57 fall short of their goals where 56 did, and one more lost its false loss.
+
+**Open.** A leak that leaves one stranger on its lane, or none, as in [K17](K17.md).
+
+**Test.** `mixes/k18-*`.

@@ -140,7 +140,7 @@ class Admission {
   QuickLanes quick_lanes_;
   BlindSpots blind_spots_{sites_, home_, network_->loss_wait};
   uint32_t hashed_limit_;
-  uint32_t checked_udp_bytes_;
+  uint32_t checked_udp_bytes_;  // The settings' limit, if that lies beyond the hashed bytes.
   FrameCounts counts_;
   Layers layers_;
   std::shared_ptr<FragmentFinder> fragments_ = std::make_shared<FragmentFinder>();

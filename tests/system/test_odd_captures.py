@@ -431,3 +431,27 @@ def test_a_firewall_that_sets_hop_limits_anew_turns_no_traffic_round(tmp_path):
     world.taps["b-h1"].rewrite = lambda packet: replace(packet, ttl=125)
     steady(world, lose=lambda n: n % 50 == 25, sources="a")
     assert totals(bare(world, tmp_path)) == {"sent": 1000, "lost": 20, "unknown": 0}
+
+
+def test_a_thin_unknown_tunnel_among_much_other_udp_makes_no_loss(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    steady(world, 3)
+    noise = plain(Packet("10.2.0.1", "10.2.0.2", src_port=5000, dst_port=5001, payload=bytes(30)))
+    for n in range(200_000):
+        world.taps["b-h1"].hear(T0 + n * 25 * US, noise)
+    for n in range(5):
+        packet = world.packet("a", "b")
+        wrapped = carried(("192.0.2.1", "192.0.2.2"), 17, bytes(12) + ethernet(ip(packet)), 7932)
+        world.taps["a-h1"].hear(T0 + (n * 400 + 5) * MS, plain(packet))
+        world.taps["b-h1"].hear(T0 + (n * 400 + 25) * MS, [ethernet(wrapped)])
+    assert totals(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_a_frame_stamped_far_from_its_neighbours_is_not_timed(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    for tap in world.taps.values():
+        tap.clock = ""
+    world.taps["b-h1"].stamp = lambda time: time - S * (time % S < 3 * MS)
+    steady(world)
+    delays = [row["delay_us"] for row in analyze(world, tmp_path) if row["delay_us"] and row["delay_us"]["max"]]
+    assert all(delay["max"] - delay["error_bound"] <= 20_001 for delay in delays)

@@ -134,6 +134,20 @@ TEST(Stream, SoIsThatOfAnIdleTap) {
   }
 }
 
+TEST(Stream, SoIsThatOfAnIdleTapWithNoPartner) {
+  Live live(CaptureKind::stream, declared_clock);
+  live.frame_gap = 10s;
+  live.run(59s);
+  for (int stall = 0; stall < 4; ++stall) {
+    live.writer_paused = true;
+    live.run(9s);
+    live.writer_paused = false;
+    live.run(11s);
+  }
+  EXPECT_EQ(live.missing(t0, t0 + 61s), 1);
+  EXPECT_EQ(live.missing(t0 + 61s, t0 + 115s), 0);
+}
+
 TEST(Stream, ATapThatFallsQuietIsSealedInTimeAndEarnsNoPatience) {
   Live live(CaptureKind::stream, declared_clock, earliest_slot, true);
   for (int spell = 0; spell < 2; ++spell) {

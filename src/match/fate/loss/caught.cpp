@@ -98,6 +98,26 @@ std::vector<const Loose*> in_bursts(std::span<const Signs::Sign> signs) {
   return caught;
 }
 
+/// Where nearly every packet is of a flow and host of its own, a leak cannot show in those that the tap sees. Its
+/// misses still come from the subnets that pass it, and are like in number to what goes missing the other way.
+std::vector<Blindness> misses_among_lone_flows(const Ledger& ledger, std::span<const Loose* const> strangers,
+                                               NodeSet stage, const Ledger& opposite) {
+  const size_t flows =
+      std::ranges::count_if(ledger.accounts(), [](const Account& one) { return !one.trail.matched.empty(); });
+  if (2 * flows <= ledger.matched()) return {};
+  const Trails subnets(ledger, by_source_subnet);
+  std::vector<Blindness> misses;
+  for (const Loose* one : strangers) {
+    if (one->account->has_addresses && !one->account->is_icmp() && !one->account->is_tunnel && !one->is_elsewhere &&
+        !subnets.of(*one->account).matched.empty())
+      misses.push_back({one->at - ledger.delays().most, one->at - ledger.delays().least, Reason::inconclusive, stage});
+  }
+  const bool is_telling =
+      misses.size() > 1 && like_numbers * misses.size() >= opposite.missing().size() &&
+      !spares_known_flows(misses.size(), 0, 1 - static_cast<double>(flows) / static_cast<double>(ledger.matched()));
+  return is_telling ? misses : std::vector<Blindness>();
+}
+
 enum class Detour : uint8_t { none, unseen, disguised };
 
 /// Whether the flows of `strangers`, which are in order, went round the first stage for a while. They were disguised
@@ -278,12 +298,14 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   const std::vector<const Loose*> strangers = without_edited(ledger, unexplained_strangers(stretch, ledger));
   if (strangers.empty()) return {};
   const Signs signs(ledger, strangers);
-  if (signs.all().empty()) return {};
+  const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
+  if (signs.all().empty())
+    return opposite != nullptr ? misses_among_lone_flows(ledger, strangers, stage, *opposite)
+                               : std::vector<Blindness>();
   const Detour detour = detour_of(ledger, strangers);
   if (detour == Detour::disguised) return {};
   const auto share = static_cast<double>(signs.all().size()) / static_cast<double>(ledger.matched() + 1);
   if (signs.nodes_of_flows() == 0 && !could_explain(share, share_missing)) return {};
-  const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
   const NodeSet named = with_their_partners(signs.nodes_of_flows(), stage, ledger);
   std::vector<const Loose*> missed;
   std::ranges::transform(signs.all(), std::back_inserter(missed), &Signs::Sign::stranger);
