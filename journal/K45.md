@@ -4,16 +4,18 @@ State: open.
 
 **Found** in the project's own runs and reading, up to 0.5.0.
 
-**How it showed.** Two sites behind IPsec, one with free clocks up to 700 ms off: all 20 mixes have that site's rows in the wrong seconds, after the warning.
+**How it showed.** Two sites behind IPsec, one with free clocks up to 700 ms off: all 20 mixes had that site's rows in the wrong seconds, after the warning.
 
-**Cause.** No packet is in both sites' captures, so nothing measures the offset.
+**Cause.** No packet is in both sites' captures, so nothing measured the offset.
 
-**What we weighed, and did not build.**
+**Fix.** Packets arrive with the spacing at which they left. `analyze/rhythm` compares two captures' counts in bins of 2 ms, and moves one only if each direction agrees
+at a single lag, and the two lags rule its stamps out. All 20 pass. Of 90 harder mixes, with jitter, queues, periodic streams and down to 10 packets a second, 33 were wrong and 13 refused.
+Now 18 are wrong, all among the 33, and 4 are refused. Tests: `Rhythm.*`, and `k45-*` in `tests/system/mended_mixes`.
 
-- Aligning the captures' ends would mend every emulated case, since the emulator starts all at once. It would also move right stamps wherever two captures were started by hand, 700 ms apart.
-- Refusing such a capture until its clock is declared would stop a use that the manual allows, and the rows are right whenever the stamps are.
-- Matching packets by their sizes and spacing could place it, and is the fix left to try.
+**Cost.** Up to 60 million multiplications for each pair of a capture that is adrift and one that is placed.
 
-A forward step before the first shared packet was not tried.
+**Not built.** Aligning the captures' ends would mend every emulated case, since the emulator starts all at once. It would also move right stamps wherever two captures were started by hand.
 
-**Test.** `k45-encrypted-and-700-ms-off` in `tests/known/test_clocks.py`.
+**Left.** Of the 18, 16 have 10 packets a second, one has a periodic stream, and one 80 ms of jitter. One-way traffic is not placed either. A forward step before the first shared packet was not tried.
+
+**Test.** `k45-encrypted-and-thin` in `tests/known/test_clocks.py`.

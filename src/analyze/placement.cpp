@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <future>
+#include <set>
 
+#include "analyze/rhythm.h"
 #include "analyze/swaps.h"
 
 namespace sojourn::analyze {
@@ -26,6 +28,24 @@ void drop_known_twins(std::vector<Survey>& surveys) {
   }
   for (Survey& survey : surveys)
     std::erase_if(survey.landmarks, [&](const Landmark& mark) { return twins.contains(mark.digest); });
+}
+
+/// Places one capture that is adrift, and that its rhythm puts elsewhere. False if there is none.
+bool place_by_rhythm(std::span<Timeline> timelines, const std::vector<size_t>& adrift,
+                     std::span<const Alignment> alignments, std::set<std::pair<size_t, size_t>>& tried) {
+  for (const size_t lone : adrift) {
+    if (timelines[lone].placed || alignments[lone].size() > 1) continue;
+    for (size_t i = 0; i < timelines.size(); ++i) {
+      if (std::ranges::count(adrift, i) > 0 || timelines[i].site == timelines[lone].site || alignments[i].size() > 1)
+        continue;
+      if (!tried.emplace(lone, i).second) continue;
+      const auto shift = shift_by_rhythm(timelines[lone].landmarks, timelines[i].landmarks, alignments[i][0].shift);
+      if (!shift || *shift == alignments[lone][0].shift) continue;
+      timelines[lone].placed = {{.shift = *shift}};
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -62,6 +82,8 @@ Result<std::vector<Alignment>> Placement::align_captures() {
     SOJOURN_TRY(add_landmarks_of_data());
     for (size_t i = 0; i < again.size(); ++i) again[i].landmarks = surveys_[i].landmarks;
     alignments = align_all(again);
+    std::set<std::pair<size_t, size_t>> tried;
+    while (place_by_rhythm(again, adrift, alignments, tried)) alignments = align_all(again);
     SOJOURN_TRY(judge_adrift(adrift, alignments));
   }
   for (size_t i = 0; i < captures_.size(); ++i) warn_of_moves(captures_[i], alignments[i]);
