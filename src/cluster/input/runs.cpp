@@ -29,15 +29,6 @@ void fold_oldest(Runs& runs) {
   }
 }
 
-/// By the collectors' clocks or the probe's, whichever is earlier: either may be wrong, and the folder's first run may
-/// never have been heard. An incarnation is Unix milliseconds.
-Slot folder_began(const Runs& runs, uint64_t origin) {
-  Nanos began = origin != 0 ? Nanos(std::min<uint64_t>(origin, Nanos::max() / 1ms) * 1ms) : Nanos::max();
-  for (const auto& [incarnation, run] : runs)
-    began = run.rank != 0 && run.origin == origin ? std::min(began, run.began) : began;
-  return slot_at(began);
-}
-
 }  // namespace
 
 Runs runs_of(const batch::Gap& gap) {
@@ -104,6 +95,13 @@ RangeSet gaps_of_folder(const Runs& runs, const Runs::value_type& run) {
       gaps |= reason != batch::frameless_reason || declarer.first == run.first ? slots : RangeSet();
   }
   return gaps;
+}
+
+Slot folder_began(const Runs& runs, uint64_t origin) {
+  Nanos began = origin != 0 ? Nanos(std::min<uint64_t>(origin, Nanos::max() / 1ms) * 1ms) : Nanos::max();
+  for (const auto& [incarnation, run] : runs)
+    began = run.rank != 0 && run.origin == origin ? std::min(began, run.began) : began;
+  return slot_at(began);
 }
 
 bool ends_a_replay(const Runs& runs) {

@@ -46,6 +46,9 @@ using Book = std::map<config::ProbeId, Runs>;
 [[nodiscard]] Runs::const_iterator last_run_of(const Runs& runs, uint64_t origin);
 /// The slots for which the folder of `run` has said that it has nothing.
 [[nodiscard]] RangeSet gaps_of_folder(const Runs& runs, const Runs::value_type& run);
+/// By the collectors' clocks or the probe's, whichever is earlier: either may be wrong, and the folder's first run may
+/// never have been heard. An incarnation is Unix milliseconds.
+[[nodiscard]] Slot folder_began(const Runs& runs, uint64_t origin);
 /// Whether the current run has ended, and had read a file or old stamps.
 [[nodiscard]] bool ends_a_replay(const Runs& runs);
 /// If the current run replays the past, the time that any live run with another folder may be spooling out of reach. It

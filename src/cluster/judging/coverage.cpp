@@ -192,7 +192,9 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
   if (const Ledger::Page* page = ledger_.page(probe); page != nullptr && !page->runs.empty()) {
     const Run& run = current_run(page->runs)->second;
     const auto is_last = [&](const auto& ending) { return is_all_over(vantage, ending.second); };
-    usable.term = term_of(page->runs, usable.known, std::ranges::any_of(run.endings, is_last));
+    // A retirement closes all the time until its return, and not just a measurement's last seconds.
+    const bool is_over = !roll_.retired_since(probe) && std::ranges::any_of(run.endings, is_last);
+    usable.term = term_of(page->runs, usable.known, is_over);
   }
   return usable;
 }

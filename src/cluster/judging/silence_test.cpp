@@ -103,6 +103,22 @@ TEST(Silence, IsNotWhatFollowsAFileThatBeganWhereTheLastOneEnded) {
   EXPECT_THAT(rig.paths("c1", then + 20, then + 30).unavailable, IsEmpty());
 }
 
+TEST_F(Silences, TimeInWhichAllStreamsHadEndedAndWereRetiredGetsBlindRows) {
+  rig.world.run_for(slot_length - rig.world.now() % slot_length + slot_length / 2);
+  const Slot ended = slot_at(rig.world.now());
+  for (auto& [name, probe] : rig.probes) {
+    probe.live = false;
+    rig.offer(name, batch::Gap{config::id_of(name), {ended, latest_slot}, probe.incarnation});
+  }
+  rig.world.run_for(12s);
+  for (const auto& [name, probe] : rig.probes) ASSERT_TRUE(rig.order(order::Retire{name}));
+  rig.world.run_for(30s);
+  const Second off = second_of(ended) + 10;
+  std::ignore = from_s0(off, off + 20, 60);
+  rig.world.run_for(5s);
+  EXPECT_THAT(from_s0(off, off + 20).rows, SizeIs(20));
+}
+
 TEST(Silence, BetweenRunsGetsBlindRowsBeforeTheFirstRunsReportsHaveCome) {
   Rig rig(1, 3, 2);
   rig.world.run_for(20s);

@@ -256,6 +256,8 @@ std::map<config::ProbeId, Recovery::Owed> Recovery::owed() const {
     const auto& oldest = heard->status.oldest_unacknowledged;
     const Slot from = oldest.value_or(known.empty() ? sealed : std::min(known.hull().end, sealed));
     slots[probe.id] = {from, oldest ? sealed : from, heard->status.unacknowledged_batches};
+    if (const Ledger::Page* page = the_.ledger.page(probe.id); page != nullptr && heard->status.origin != 0)
+      slots[probe.id].folder_began = folder_began(page->runs, heard->status.origin);
   }
   return slots;
 }
@@ -287,12 +289,15 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   std::set<config::SiteId> sites;
   for (const auto& [lane, life] : atlas.lanes(shard)) sites.insert({lane.low, lane.high});
   std::optional<Aftermath> all;
+  std::map<config::SiteId, Slot> untold_before;
   bool all_heard = true;
   for (const config::Probe& probe : atlas.newest()->probes) {
     if (!sites.contains(probe.site)) continue;
     all_heard &= attempt.owed.contains(probe.id);
     if (!attempt.owed.contains(probe.id)) continue;
     const Owed& owed = attempt.owed.at(probe.id);
+    Slot& untold = untold_before.try_emplace(probe.site, earliest_slot).first->second;
+    untold = std::max(untold, std::min(owed.folder_began, owed.from));  // A replay owes older time.
     const bool has_span = attempt.spans.contains(shard);
     all_heard &= has_span || !has_lost_later_slots(probe.id, owed, shard);
     const Aftermath one = aftermath(probe.id, owed.from, shard);
@@ -302,6 +307,7 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   const SlotRange until_now{earliest_slot, slot_at(the_.peers.wall_now())};
   if (!all) return {{}, until_now};
   all->all_heard = all_heard;
+  all->untold_before = std::move(untold_before);
   if (!all_heard) all->forgotten_slots |= until_now;
   return *all;
 }
@@ -336,8 +342,13 @@ std::optional<Recovery::Look> Recovery::look_twice(Look look) {
 }
 
 bool Recovery::hears_all_at_work(const Attempt& attempt) const {
+  RangeSet final;
+  for (Shard shard = 0; shard < shard_count; ++shard)
+    final |= span_at(attempt.records[shard].head, attempt.stocks[shard]);
   const auto is_heard_or_retired = [&](const config::Probe& probe) {
-    return attempt.owed.contains(probe.id) || std::ranges::count(the_.agreement.charter().retired, probe.id) > 0;
+    const auto owed = attempt.owed.find(probe.id);
+    if (owed == attempt.owed.end()) return std::ranges::count(the_.agreement.charter().retired, probe.id) > 0;
+    return final.empty() || second_of(owed->second.folder_began) < final.hull().end;
   };
   return !attempt.owed.empty() && std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard_or_retired);
 }

@@ -35,6 +35,7 @@ class Recovery {
     Slot from = 0;  ///< The first slot that it may yet send.
     Slot sealed_before = 0;
     uint64_t batches = 0;
+    Slot folder_began = earliest_slot;  ///< It knows nothing of what was acknowledged before.
   };
   /// One order, as far as it has got.
   struct Attempt {

@@ -123,5 +123,29 @@ TEST_P(BesideAStaleCollector, TwoLostDisksChangeNoRowAndRepeatNone) {
   EXPECT_EQ(rig.ask("c1", rest).rows.size(), 0U);
 }
 
+TEST(RestoredDisk, IsNotOutvotedByProbesOnNewFolders) {
+  Restoring rig;
+  const auto backup = rig.backup();
+  rig.world.run_for(5s);
+  rig.crash("c1", false);
+  const Second left_at = rig.now();
+  rig.world.run_for(20s);
+  results::Query rest{.start = rig_start, .end = rig.now() - 5, .limit = 1'000'000, .after = results::Heights()};
+  rest.after = rig.ask("c2", rest).heights;
+  for (const char* name : {"c2", "c3"}) {
+    rig.crash(name, false);
+    rig.servers[name].disk = backup->clone();
+  }
+  rig.world.etcd().entries.clear();
+  for (auto& [name, probe] : rig.probes) probe.origin = (probe.incarnation = rig.world.now() / 1ms) + 1;
+  rig.all_go_live();
+  const Second back = rig.now() + 1;
+  rig.start_all();
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  EXPECT_EQ(rig.await_final("c1", back + 3, rig.now() + 3, 20s), "");
+  EXPECT_THAT(rig.paths("c1", left_at + 5, left_at + 10).unavailable, Contains(HasSubstr("has lost the results")));
+  EXPECT_EQ(rig.ask("c1", rest).rows.size(), 0U);
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

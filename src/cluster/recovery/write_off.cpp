@@ -97,6 +97,13 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
   if (aftermath.span.empty())
     hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
   hole.seconds |= close(closing, lanes, final);
+  for (const LaneLife& life : aftermath.span.empty() ? lanes : std::span<const LaneLife>()) {
+    for (const config::SiteId site : {life.lane.low, life.lane.high}) {
+      if (const auto untold = aftermath.untold_before.find(site);
+          untold != aftermath.untold_before.end() && second_of(untold->second) > first)
+        hole.seconds |= close(SlotRange{first, second_of(untold->second)}, {&life, 1}, final);
+    }
+  }
   return {std::move(hole), closing.empty() ? earliest_slot : closing.hull().end};
 }
 

@@ -20,6 +20,8 @@ struct Aftermath {
   bool all_heard = false;  ///< Each of the shard's probes has shown where its lost slots end.
   /// The seconds that lanes may have had which only a lost network file knew.
   RangeSet unlisted;
+  /// A probe of the site has a folder that began only then. Its gap would give blind rows to seconds that were final.
+  std::map<config::SiteId, Slot> untold_before;
 };
 
 /// Those that any of `slots` lies in.
