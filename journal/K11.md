@@ -12,3 +12,6 @@ Batches over 10 minutes old are taken for a replay, which bears nothing out.
 **Cost.** After a replay of files under 10 minutes old, a retired probe's later time closes at the pace of real time.
 
 **Test.** `FastClock.ClosesNoTimeThatIsYetToComeForARetiredProbe`.
+
+A probe that gets a new folder while the old one has a backlog also loses that backlog. To the collectors it is a disk that was destroyed, so no fix was tried.
+`tests/known/test_closed_time.py` shows it.

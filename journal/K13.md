@@ -11,3 +11,5 @@ The probe warns, and exits 0.
 A longer pause only moves the limit. A fix needs the operator to say when a set is complete, which is a new command.
 
 The captures themselves are not lost: `analyze` reads them, and so does a cluster that has not closed that time.
+
+`tests/known/test_closed_time.py` shows it.

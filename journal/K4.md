@@ -31,3 +31,6 @@ would close the case of the backlog.
 **Cost.** Such a `recover` takes up to 10 s longer while some probe is not heard. Milestones take about 35 bytes a second on a probe's link.
 
 **Tests.** `Recovery.DisksThatGoBackWhileEtcdIsLostChangeNoRowAndRepeatNone`, `Recovery.DisksThatGoBackTogetherWithEtcdChangeNoRowAndRepeatNone`, `Forks.AMilestoneThatTheClusterDidNotMakeStopsNothing`.
+
+`restore` seed 62044083, 1 of 2,100, shows one more case: a collector that restarted committed a block before it had heard a probe again, and after a power loss
+that row was provisional and then written off. It was not traced further. `tests/known/test_closed_time.py` shows the case with no probe running.

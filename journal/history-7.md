@@ -22,3 +22,5 @@ restart by a loss wait, and does not cover streams that end a few seconds apart.
 What remains: if every probe's stream ends within 10 s, and the probes restart at once with no collector in reach, that tail is unknown.
 
 **Tests.** `Closing.TheEndOfAStreamLeavesLaterTimeToARunThatIsOutOfReach`, `Closing.WhenAllStreamsEndTheirLastSecondsTurnFinal`.
+
+`tests/known/test_closed_time.py` shows what remains. To the collectors it is a measurement that is over, so no fix was tried.
