@@ -29,11 +29,6 @@ bool may_be_private_tunnel(const IpPacket& packet) {
          !is_greeting(packet) && !port::is_tunnel(packet.transport + 2);
 }
 
-/// 0 unless it is TCP.
-uint32_t data_bytes_of(const IpPacket& packet) {
-  return packet.proto == protocol::tcp && packet.held > 12 ? packet.length - (packet.transport[12] >> 4) * 4 : 0;
-}
-
 bool skip(uint64_t& count) {
   ++count;
   return false;
@@ -160,21 +155,11 @@ bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, S
   return true;
 }
 
-void Admission::note_size(Nanos stamp, const Sighting& sighting, Sampled& out) const {
-  uint32_t data_bytes = data_bytes_of(*sighting.packet);
-  if (data_bytes == 0 || data_bytes > usual_segment) return;
-  // A fragment does not say how large its segment is.
-  if (sighting.packet->fragment != Fragment::whole) data_bytes = usual_segment;
-  out.lane_frames.push_back({.stamp = stamp,
-                             .peer = peer_of(sighting.route),
-                             .direction = direction_of(sighting.route),
-                             .data_bytes = static_cast<uint16_t>(data_bytes)});
-}
-
 void Admission::note_if_large(Nanos stamp, const Sighting& sighting, Sampled& out) const {
   const IpPacket& packet = *sighting.packet;
+  const bool is_segment = packet.proto == protocol::tcp && packet.held > 12;
   const bool is_datagram = packet.proto == protocol::udp && packet.fragment == Fragment::whole;
-  const uint32_t data_bytes = data_bytes_of(packet);
+  const uint32_t data_bytes = is_segment ? packet.length - (packet.transport[12] >> 4) * 4 : 0;
   if (data_bytes <= usual_segment && !is_datagram) return;
   out.lane_frames.push_back({.stamp = stamp,
                              .peer = peer_of(sighting.route),

@@ -96,8 +96,6 @@ class Admission {
   /// The same for the outermost packet of a tunnel in which nothing crosses between sites.
   void note_wrapping(const IpPacket& tunnel, Nanos stamp, Sampled& out) const;
   void note_if_hollow(const Frame& frame, const IpPacket* packet, Sampled& out);
-  /// For a packet that is kept. Both ends keep the same ones, so a larger segment at the far end is a merged one.
-  void note_size(Nanos stamp, const Sighting& sighting, Sampled& out) const;
   void note_if_large(Nanos stamp, const Sighting& sighting, Sampled& out) const;
 
   void go_on_from(const Admission& earlier) {

@@ -191,7 +191,7 @@ struct Sampler::State {
       Sample& sample = out.samples.emplace_back();
       sample.stamp = frame.stamp;
       sample.watch_only = !passes(*chosen[i], base_one_in);
-      if (!takes_shortcut || !keep_quickly(frame, i, sample, out)) keep_any(frame, i, sample, out);
+      if (!takes_shortcut || !keep_quickly(frame, i, sample)) keep_any(frame, i, sample);
     }
     const std::span<const HashBlock> digests = digest.finish(kept);
     for (size_t i = 0; Sample & sample : std::span(out.samples).last(kept))
@@ -206,29 +206,25 @@ struct Sampler::State {
     admission.counts().kept += kept;
   }
 
-  [[SOJOURN_AVX2]] bool keep_quickly(const Frame& frame, size_t row, Sample& sample, Sampled& out) {
+  [[SOJOURN_AVX2]] bool keep_quickly(const Frame& frame, size_t row, Sample& sample) {
     EthernetFront front(frame);
-    if (front.is<false>()) return keep_ordinary<false>(front.start(), row, sample, out);
-    return front.is<true>() && keep_ordinary<true>(front.start(), row, sample, out);
+    if (front.is<false>()) return keep_ordinary<false>(front.start(), row, sample);
+    return front.is<true>() && keep_ordinary<true>(front.start(), row, sample);
   }
 
   template <bool Ipv6>
-  [[SOJOURN_AVX2, gnu::always_inline]] bool keep_ordinary(const IpStart& start, size_t row, Sample& sample,
-                                                          Sampled& out) {
+  [[SOJOURN_AVX2, gnu::always_inline]] bool keep_ordinary(const IpStart& start, size_t row, Sample& sample) {
     const Recipe* recipe = shortcut.recipe_for<Ipv6>(start);
     if (recipe == nullptr) return false;
     const IpPacket packet = plain_packet<Ipv6>(start);
     if (admission.rates().may_apply_rule(packet)) return false;
     Shortcut::set(digest, row, packet, recipe);
-    const Sighting sighting{&packet, &packet, admission.route_of(packet), admission.rates().base_log2()};
-    admission.describe(sighting, sample);
-    admission.note_size(sample.stamp, sighting, out);
+    admission.describe({&packet, &packet, admission.route_of(packet), admission.rates().base_log2()}, sample);
     return true;
   }
 
-  [[gnu::noinline]] void keep_any(const Frame& frame, size_t row, Sample& sample, Sampled& out) {
+  [[gnu::noinline]] void keep_any(const Frame& frame, size_t row, Sample& sample) {
     const Sighting sighting = admission.recall(frame);
-    admission.note_size(frame.stamp, sighting, out);
     admission.describe(sighting, sample);
     Invariant words = invariant_of(*sighting.packet, std::min(sighting.packet->length, admission.hashed_limit()));
     if (sighting.carrier != sighting.packet) {

@@ -25,18 +25,18 @@ def test_k25_a_copy_that_trails_by_20_s_counts_once(tmp_path):
     assert totals(analyze(world, tmp_path), "ingress")["sent"] == 3001
 
 
-def test_k34_merged_segments_that_are_no_larger_than_others_are_not_lost(tmp_path):
+def test_k34_segments_that_the_far_tap_sees_merged_are_not_lost(tmp_path):
     world = World({"a": "h1", "b": "h1"})
     for n in range(1000):
         halves = [
-            world.packet("a", "b", proto=6, src_port=7000, seq=400 * n + 200 * k, payload=bytes(200)) for k in (0, 1)
+            world.packet("a", "b", proto=6, src_port=7000, seq=400 * n + 200 * half, payload=bytes([half] * 200))
+            for half in (0, 1)
         ]
-        merged = replace(halves[0], payload=bytes(400))
+        merged = replace(halves[0], payload=halves[0].payload + halves[1].payload)
         world.taps["a-h1"].hear(T0 + n * 10 * MS, plain(halves[0]) + plain(halves[1]))
         world.taps["b-h1"].hear(
             T0 + (n + 2) * 10 * MS, plain(halves[0]) + plain(halves[1]) if n % 50 else plain(merged)
         )
-        world.send(T0 + n * 10 * MS, "a", "b", world.packet("a", "b", proto=6, seq=n, payload=bytes(1400)))
     world.chatter(T0 - S, T0 + 14 * S)
     assert totals(analyze(world, tmp_path))["lost"] == 0
 

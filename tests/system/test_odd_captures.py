@@ -53,23 +53,6 @@ def test_loss_that_makes_a_taps_only_flow_time_out_is_found(tmp_path):
     assert totals(analyze(world, tmp_path)) == {"sent": 16_000, "lost": 12, "unknown": 0}
 
 
-@pytest.mark.parametrize("one_in, merges", [(1, True), (16, True), (1, False), (16, False)])
-def test_small_segments_that_the_far_tap_sees_merged_are_not_lost(tmp_path, one_in, merges):
-    """Without merging, the same segments are truly lost."""
-    world = World({"a": "h1", "b": "h1"}, one_in)
-    for n in range(1000 * one_in):
-        size, time = world.random.randrange(100, 500), T0 + n * 10 * MS // one_in
-        halves = [
-            world.packet("a", "b", proto=6, src_port=7000, seq=1000 * n + size * k, payload=bytes(size)) for k in (0, 1)
-        ]
-        merged = replace(halves[0], payload=bytes(2 * size if merges else size))
-        world.taps["a-h1"].hear(time, plain(halves[0]) + plain(halves[1]))
-        world.taps["b-h1"].hear(time + 20 * MS, plain(halves[0]) + plain(halves[1]) if n % 20 else plain(merged))
-    world.chatter(T0 - S, T0 + 14 * S)
-    found = totals(analyze(world, tmp_path))
-    assert found["lost" if merges else "unknown"] == 0 and found["unknown" if merges else "lost"] >= 30
-
-
 def tunnelled(world, one_in_pieces, far_tap=lambda n, piece: "b-h1", later=US):
     """Datagrams of three fragments in a tunnel that cuts the first two again. Each `one_in_pieces`th loses a piece."""
     torn = 0

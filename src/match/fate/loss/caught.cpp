@@ -334,9 +334,8 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
                          !may_answer_the_outside(window, window.stage_of(stretch.track, stretch.from), missed);
   if (!is_proved && opposite != nullptr)
     std::erase_if(missed, [moved = MovedSources(*opposite)](const Loose* one) { return moved.sent(*one); });
-  const bool merges =
-      largest_segment(stretch.track.blocks(stretch.from, stretch.slots)) >
-      std::max<uint32_t>(largest_segment(stretch.track.blocks(stretch.to, stretch.slots)), packet::usual_segment);
+  const bool merges = largest_segment(stretch.track.blocks(stretch.from, stretch.slots)) >
+                      largest_segment(stretch.track.blocks(stretch.to, stretch.slots));
   std::vector<Blindness> misses;
   for (const Loose* stranger : missed) {
     const Reason reason = merges && stranger->account->is_tcp() ? Reason::offload

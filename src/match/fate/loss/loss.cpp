@@ -81,31 +81,9 @@ NodeSet merging_probes(const Window& window, std::span<const Blindness> blind) {
   for (const Blindness& span : blind) merging |= span.reason == Reason::offload ? span.nodes : 0;
   const uint16_t largest_sent = largest_segment(route.track->blocks(window.from, window.slots));
   for (const Block& block : route.track->blocks(window.to, window.witness_slots())) {
-    merging |= block.largest_segment > std::max<uint32_t>(largest_sent, packet::usual_segment) ? only(block.node) : 0;
+    merging |= block.largest_segment > largest_sent ? only(block.node) : 0;
   }
   return merging;
-}
-
-/// Merged segments may still fit the usual MTU. Slices then give the largest that was kept, and both stages keep the
-/// same packets, unless some are strangers.
-void excuse_small_merges(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
-  const Track& track = *window.route.track;
-  const uint16_t largest_sent = largest_segment(track.blocks(window.from, window.slots));
-  // What arrives last may seem not to have left yet.
-  const SlotRange arrived_in{window.witness_slots().begin,
-                             std::max(window.own_slots.end, slot_holding(window.end() - window.slack - copy_spacing))};
-  NodeSet merging = 0;
-  for (const Block& block : track.blocks(window.to, arrived_in))
-    merging |=
-        block.largest_segment > largest_sent && block.largest_segment < packet::usual_segment ? only(block.node) : 0;
-  if (largest_sent == 0 || merging == 0 ||
-      !window.run_alike(window.route.stages[window.from] | window.route.stages[window.to], window.slots) ||
-      std::ranges::any_of(ledger().strangers(), [](const Loose& one) { return one.account->is_tcp(); }))
-    return;
-  for (Packet& packet : packets) {
-    if (packet.fate == Fate::missing && track.flow(packet.group->flow).proto == tcp)
-      packet.give_up(Reason::offload, merging);
-  }
 }
 
 /// The far probes that see UDP datagrams beyond the usual MTU, while the near stage sees none.
@@ -197,7 +175,6 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   const Slot since = thin ? window.slots.begin : std::min(slot_holding(filled) + 1, window.own_slots.begin);
   if (Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead) && !forward().strangers().empty())
     excuse_rewritten(window, forward(), backward(), agreement.may_lie, packets);
-  excuse_small_merges(window, forward, packets);
   excuse_unproven(window, forward, packets);
   excuse_gone_outside(window, forward, packets);
   excuse_detoured(window, packets);
