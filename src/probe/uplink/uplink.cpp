@@ -150,6 +150,7 @@ void Uplink::pump() {
     // What a cut held up was paid for in another window, but has only just left.
     if (const auto ended = std::exchange(hold_up_, {}); ended && loop_.steady_now() - ended->since > budget_window) {
       pacer_.spend(ended->bytes, loop_.steady_now());
+      chunk_sent_at_ = loop_.steady_now();  // So the link has not rested for a sprint either.
       continue;
     }
     send_chunk(*channel);
