@@ -2,7 +2,8 @@
 
 State: open.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+Found by a model tester, who read the cause in the code of 0.5.0. A study of packet captures gave no fix. TCP resends a chunk when a later ping shows its loss, 89 ms after it in one capture, and after a cut joins several into one segment of 1,300 bytes, which is over the window by itself.
+The kernel's pacing halves its gap after an idle spell. One chunk in flight would starve a long link, and chunks of half the size would halve a thin link's samples.
 
 - **Severity:** other broken promise. **Promise:** P82 ("with headers, handshakes and resends").
 - **Trigger:** `link_mbps = 10`, and 5% loss or brief cuts on the uplink.

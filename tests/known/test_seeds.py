@@ -1,0 +1,15 @@
+"""Seeds of the simulation that fail. A change to the product can shift a seed, so that it passes by chance."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import SOJOURN
+
+SIMULATE = Path(SOJOURN).with_name("simulate")
+
+
+@pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
+@pytest.mark.parametrize("mode, seed", [("skewed", "62004018"), ("single", "61026081")])
+def test_the_seed_keeps_every_promise(mode, seed):
+    assert subprocess.run([SIMULATE, "--mode", mode, "--seeds", seed], timeout=300).returncode == 0
