@@ -1,6 +1,6 @@
 # field-4: Coarse stamps in a pcap file put variation far outside its bound
 
-State: open.
+State: fixed.
 
 Found by a model tester. Ticks of 15.625 ms gave 15,666 ± 4,646 µs for a true 300.
 
@@ -11,9 +11,15 @@ The first try took the least step. Fragments that share a stamp set it off in mi
 steps and slews for coarse pcapng stamps too. It now asks `Timeline::is_on_crystal`. A tick that is no whole number of microseconds is not found.
 The script holds with ticks of 15.625 ms and of 1 ms.
 
-**Open.** With ticks of a whole second (`--tick-ms 1000`), 7 of 30 rows are still outside their bound of 1 s, by up to 1.5%. `analyze` takes each tick for a step, and each new stretch must learn the tick afresh.
+**Ticks of 0.5 and 1 s** still left 7 of 30 rows outside their bound, and had two more causes.
 
-**Failed attempt.** Spreading a tick's landmarks over it ended the false steps, but left 5 rows outside their bound, and named healthy taps for packets that seemed to arrive before they left.
-Adding the tick to the axis error left 1 row, and the same blame. The solver fits a drift of over 3% to such stamps, and the bound does not cover it. Both changes were taken out.
+| Cause | Fix |
+|---|---|
+| With no network file, hosts were put on a side by their stamps, which such ticks swamp. A host on the wrong side has delays of -20 ms. | Within two ticks of the divide, hop limits tell. Failing those, the order of the shared packets at the two taps does, which needs no clock. |
+| `analyze` took each tick for a step, and the matcher took the stamps for exact places. | A tick's landmarks are spread over it, a step must exceed two ticks, and the tick is added to the axis error. |
 
-**Test.** `FileSealing.AllowsForTheTicksOfACoarseClock`.
+**Cost.** With ticks of 1 s and a loss wait of 2 s, about 2% of one direction's packets are `clock_uncertain`.
+
+**Wrong guess.** An earlier attempt made only the second fix, and put what was left down to a drift of 3% that the solver had fitted. It had fitted none.
+
+**Tests.** `FileSealing.AllowsForTheTicksOfACoarseClock` and `test_stamps_in_long_ticks_misplace_no_host_and_pass_for_no_step`.

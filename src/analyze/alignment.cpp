@@ -250,12 +250,12 @@ std::pair<uint64_t, uint64_t> frames_around_step(const Meeting& before, const Me
   return abs(only.size - size) <= most_wander / 2 ? std::pair(only.frame, only.frame) : all;
 }
 
-Alignment cut_into_stretches(std::span<const Meeting> all_meetings, const Breaks& breaks) {
+Alignment cut_into_stretches(std::span<const Meeting> all_meetings, const Breaks& breaks, Nanos tick) {
   const std::vector<Meeting> in_order = without_overtaken(all_meetings);
   const std::span meetings(in_order);
   Alignment stretches;
   Stretch stretch;
-  const Nanos wander = wander_of(all_meetings);
+  const Nanos wander = std::max(wander_of(all_meetings), 2 * tick);
   Limits limits(wander);
   Meeting last_admitted;
   const std::vector<const Meeting*> answers = answers_to(meetings);
@@ -491,10 +491,12 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
       waiting.push_back(index);
     }
   }
+  Nanos tick{};
+  for (const Timeline& timeline : timelines) tick = std::max(tick, timeline.tick);
   const auto fit = [&](size_t index, std::span<const Meeting> meetings) {
     const Breaks breaks = chart_may_step ? Breaks() : timelines[index].breaks;
     const Alignment stretches =
-        with_early_step(without_idle_cuts(cut_into_stretches(meetings, breaks)), meetings, breaks);
+        with_early_step(without_idle_cuts(cut_into_stretches(meetings, breaks, tick)), meetings, breaks);
     return with_outer_setback(stretches, meetings, timelines[index].setback);
   };
   const auto place = [&](size_t index, std::span<const Meeting> meetings, Nanos correction = 0ns) {

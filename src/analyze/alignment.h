@@ -28,6 +28,7 @@ struct Timeline {
   std::optional<Alignment> placed;               ///< By an earlier call, and not to be moved again.
   std::optional<std::span<const Break>> breaks;  ///< Unset if they are not known.
   config::SiteId site = 0;
+  Nanos tick{};
 };
 
 /// With no declared clock in reach, the first timeline stands for true time. `on_adrift` gets the index of any other

@@ -145,7 +145,8 @@ std::vector<Timeline> Placement::timelines() const {
                          .setback = surveys_[i].setback,
                          .declared_error = is_declared ? clock.max_error : 0ns,
                          .breaks = surveys_[i].breaks,
-                         .site = probe_of(captures_[i]).site});
+                         .site = probe_of(captures_[i]).site,
+                         .tick = surveys_[i].tick});
   }
   return timelines;
 }

@@ -7,7 +7,7 @@
 #include "packet/invariant.h"
 #include "packet/layers.h"
 #include "packet/site_table.h"
-#include "probe/seal/capture_clock.h"
+#include "probe/seal/stamp_grain.h"
 
 namespace sojourn::analyze {
 namespace {
@@ -101,6 +101,19 @@ void forget_explained(std::vector<Break>& breaks, const packet::Impairment& impa
       breaks.end());
 }
 
+/// A coarse clock's ticks would each pass for a step. The packets of one are spread over it, in their order.
+void smooth_ticks(Survey& found) {
+  const Nanos tick = found.tick;
+  if (tick <= most_wander / 8) return;
+  std::erase_if(found.breaks, [&](const Break& one) { return one.size > 0ns && one.size - tick <= most_wander / 2; });
+  for (std::span rest(found.landmarks); !rest.empty();) {
+    const auto is_later = [&](const Landmark& mark) { return mark.stamp != rest.front().stamp; };
+    const std::span marks(rest.begin(), std::ranges::find_if(rest, is_later));
+    rest = rest.subspan(marks.size());
+    for (int64_t place = 0; Landmark & mark : marks) mark.stamp += tick * ++place / (std::ssize(marks) + 1);
+  }
+}
+
 }  // namespace
 
 Result<> read_through(const Capture& capture, const std::function<Result<>(const packet::CaptureBlock&)>& visit) {
@@ -125,10 +138,13 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
   uint64_t frames_before = 0;
   std::optional<packet::Impairment> last_drops;
   packet::Layers layers;
+  probe::StampGrain grain;
   Survey found;
 
   SOJOURN_TRY(read_through(capture, [&](const packet::CaptureBlock& block) {
     const packet::FrameCounts before = sampler.counts();
+    grain.note(block.frames);
+    found.tick = std::max(found.tick, block.stamp_unit);
     sampled = {};
     sampler.sample(block.frames, sampled);
     size_t frame = 0;
@@ -139,6 +155,8 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
       const packet::IpPacket* seen = innermost_of(block.frames[frame], layers);
       landmarks.push_back({sample.digest, frames_before + frame, sample.stamp, stage_of(position, sample.direction),
                            seen != nullptr && seen->flow() == sample.flow ? seen->hop_limit() : uint8_t{0}});
+      // Packets that share a stamp keep their order.
+      if (frame + 1 < block.frames.size() && block.frames[frame + 1].stamp == sample.stamp) ++frame;
     }
     for (const packet::Frame& one : block.frames) {
       setbacks.add(one.stamp);
@@ -154,6 +172,8 @@ Result<Survey> survey(const Capture& capture, const packet::SamplerSettings& set
   }));
   found.recurring = drop_repeats(landmarks);
   found.landmarks = std::move(landmarks);
+  found.tick = std::max(found.tick, grain.tick());
+  smooth_ticks(found);
   found.has_samples = sampler.counts().kept > 0;
   found.setback = setbacks.only();
   return found;

@@ -39,6 +39,7 @@ struct Survey {
   std::vector<Break> breaks;        ///< In order.
   Nanos first{};                    ///< The first and last frames' stamps.
   Nanos last{};
+  Nanos tick{};  ///< Of its clock, if the file states or shows one.
   bool has_samples = false;
   std::vector<uint64_t>
       recurring;  ///< The digests that are no landmarks, since the capture holds them at several times.

@@ -10,6 +10,7 @@
 #include "analyze/survey.h"
 #include "packet/blind_spots.h"
 #include "packet/invariant.h"
+#include "probe/seal/stamp_grain.h"
 
 namespace sojourn::analyze {
 namespace {
@@ -25,6 +26,7 @@ struct Sighting {
   Hosts hosts;
   Nanos stamp{};
   uint8_t hop_limit = 0;
+  uint64_t frame = 0;
   bool repeated = false;
 };
 using Sightings = boost::unordered_flat_map<uint64_t, Sighting>;
@@ -45,13 +47,18 @@ bool is_to_group(const packet::Frame& frame, const packet::Layers& layers) {
   return found.is_multicast() || (may_be_broadcast && is_to_all);
 }
 
-/// Lowers `held_by_all` to the transport bytes that the capture holds of every packet.
-Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_t& held_by_all) {
+/// Lowers `held_by_all` to the transport bytes that the capture holds of every packet, and raises `tick` to its
+/// clock's.
+Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_t& held_by_all, Nanos& tick) {
   Sightings sightings;
+  probe::StampGrain grain;
+  uint64_t frames = 0;
   uint64_t largest_hash = UINT64_MAX;
   packet::Layers layers;
   SOJOURN_TRY(read_through(capture, [&](const packet::CaptureBlock& block) {
     held_by_all = std::min<uint32_t>(held_by_all, packet::transport_bytes_held(block.frames));
+    grain.note(block.frames);
+    tick = std::max(tick, block.stamp_unit);
     for (const packet::Frame& frame : block.frames) {
       if (layers.read_outermost(frame) != packet::Found::ip) continue;
       layers.open_tunnels([](const packet::IpPacket&) {});
@@ -59,8 +66,8 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_
       const uint64_t hash = hash_of(layers.innermost(), compared_bytes);
       if (hash > largest_hash) continue;
       const FlowKey flow = layers.innermost().flow();
-      const auto [first, is_new] =
-          sightings.try_emplace(hash, Sighting{{flow.src, flow.dst}, frame.stamp, layers.innermost().hop_limit()});
+      const auto [first, is_new] = sightings.try_emplace(
+          hash, Sighting{{flow.src, flow.dst}, frame.stamp, layers.innermost().hop_limit(), frames++});
       first->second.repeated |= abs(frame.stamp - first->second.stamp) > copy_span;
     }
     while (sightings.size() > most_sightings) {
@@ -69,6 +76,7 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_
     }
     return Result<>();
   }));
+  tick = std::max(tick, grain.tick());
   return sightings;
 }
 
@@ -76,6 +84,9 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_
 struct Crossings {
   std::vector<Nanos> leads;  ///< By how much b's stamps are later than a's, in rising order.
   int64_t falls = 0;         ///< How many more have a lower hop limit at b than a higher one.
+  /// By how many places, in all, they come later among the shared packets at b than at a. A packet from a falls behind
+  /// those that it meets on the way, whatever the clocks say.
+  int64_t places = 0;
 };
 using Leads = std::map<Hosts, Crossings>;
 
@@ -84,13 +95,17 @@ struct Comparison {
   // The senders and receivers in each capture.
   std::set<Hosts> at_a;
   std::set<Hosts> at_b;
+  Nanos tick{};  ///< Of the coarser clock.
 };
 
 Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
   Leads leads;
+  std::array<std::vector<const Sighting*>, 2> shared;
   for (const auto& [hash, sighting] : at_a) {
     const auto other = at_b.find(hash);
     if (other == at_b.end() || sighting.repeated || other->second.repeated) continue;
+    shared[0].push_back(&sighting);
+    shared[1].push_back(&other->second);
     Crossings& crossings = leads[sighting.hosts];
     crossings.leads.push_back(other->second.stamp - sighting.stamp);
     // No path has more routers than this, so a firewall has set the limit anew.
@@ -98,6 +113,12 @@ Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
     crossings.falls += std::abs(fall) <= packet::low_hop_limit ? std::clamp(fall, -1, 1) : 0;
   }
   for (auto& [hosts, crossings] : leads) std::ranges::sort(crossings.leads);
+  for (auto& order : shared)
+    std::ranges::sort(order, {}, [](const Sighting* one) { return std::pair(one->stamp, one->frame); });
+  for (int64_t place = 0; place < std::ssize(shared[0]); ++place) {
+    leads[shared[0][place]->hosts].places -= place;
+    leads[shared[1][place]->hosts].places += place;
+  }
   return leads;
 }
 
@@ -107,9 +128,9 @@ Result<Comparison> compare_captures(const Capture& a, const Capture& b) {
   uint32_t held_by_all = packet::most_hashed_bytes;
   bool has_repeats = false;
   const auto compare = [&](uint32_t compared_bytes) -> Result<> {
-    const auto at_a = sight(a, compared_bytes, held_by_all);
+    const auto at_a = sight(a, compared_bytes, held_by_all, comparison.tick);
     SOJOURN_TRY(at_a);
-    const auto at_b = sight(b, compared_bytes, held_by_all);
+    const auto at_b = sight(b, compared_bytes, held_by_all, comparison.tick);
     SOJOURN_TRY(at_b);
     leads.merge(leads_of(*at_a, *at_b));
     for (const auto& [hash, sighting] : *at_a) comparison.at_a.insert(sighting.hosts);
@@ -166,16 +187,34 @@ std::optional<Nanos> dividing_lead(const Leads& leads) {
 /// Positive for a host at a.
 using Votes = std::map<Address, int64_t>;
 
-Votes votes_of(const Leads& leads, bool are_declared) {
+/// For leads that ticks have blurred. Positive if the hosts' packets run from a, and 0 if nothing shows their way.
+double way_without_stamps(const Leads& leads, const Hosts& hosts, bool is_two_way) {
+  const Crossings& own = leads.at(hosts);
+  if (own.falls != 0 || !is_two_way) return static_cast<double>(own.falls);
+  const auto mean_places = [](const Crossings& some) {
+    return static_cast<double>(some.places) / static_cast<double>(some.leads.size());
+  };
+  const auto reverse = leads.find({hosts.second, hosts.first});
+  return mean_places(own) - (reverse != leads.end() ? mean_places(reverse->second) : 0);
+}
+
+Votes votes_of(const Leads& leads, Nanos tick, bool are_declared) {
   std::optional<Nanos> divide = dividing_lead(leads);
+  const bool is_two_way = std::ranges::any_of(leads, [&](const auto& entry) {
+    return leads.contains({entry.first.second, entry.first.first});
+  });
   if (!divide && are_declared) divide = 0ns;
   // With traffic one way only and no router between, clocks far apart say nothing: take it to run from a to b.
   const Nanos any_lead = median(leads.begin()->second.leads);
-  const Nanos guess = abs(any_lead) < 1s ? 0ns : any_lead - 1s;
+  const Nanos guess = (abs(any_lead) < 1s ? 0ns : any_lead - 1s) - tick;
   Votes votes;
   for (const auto& [hosts, crossings] : leads) {
-    const bool is_from_a =
-        !divide && crossings.falls != 0 ? crossings.falls > 0 : median(crossings.leads) >= divide.value_or(guess);
+    const Nanos beyond = median(crossings.leads) - divide.value_or(guess);
+    const bool is_blurred = tick > 1us && (!divide || abs(beyond) <= 2 * tick);
+    const double way = is_blurred ? way_without_stamps(leads, hosts, is_two_way)
+                       : divide   ? 0
+                                  : static_cast<double>(crossings.falls);
+    const bool is_from_a = way != 0 ? way > 0 : beyond >= 0ns;
     const int64_t weight = (is_from_a ? 1 : -1) * std::ssize(crossings.leads);
     votes[hosts.first] += weight;
     votes[hosts.second] -= weight;
@@ -204,7 +243,7 @@ void place_senders(const std::set<Hosts>& seen, int64_t side, const Votes& place
 Result<config::NetworkPtr> infer_two_sites(const Capture& a, const Capture& b, std::optional<double> clock_error_us) {
   const auto comparison = compare_captures(a, b);
   SOJOURN_TRY(comparison);
-  Votes votes_for_a = votes_of(comparison->leads, clock_error_us.has_value());
+  Votes votes_for_a = votes_of(comparison->leads, comparison->tick, clock_error_us.has_value());
   Votes senders;
   place_senders(comparison->at_a, 1, votes_for_a, senders);
   place_senders(comparison->at_b, -1, votes_for_a, senders);

@@ -9,13 +9,12 @@ import pytest
 from harness import ROOT, SOJOURN
 
 SCRIPTS = sorted(Path(__file__).parent.glob("finds/*/*-*.py"))
-OPTIONS = {"field-4": ["--tick-ms", "1000"]}
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="they make network namespaces, which takes root")
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
 def test_the_promise_holds(script):
-    command = [sys.executable, "-B", script, *OPTIONS.get(script.stem, [])]
+    command = [sys.executable, "-B", script]
     done = subprocess.run(command, cwd=ROOT, env={**os.environ, "SOJOURN": SOJOURN}, timeout=600)
     if done.returncode not in (0, 1):
         pytest.skip("its harness failed, so it has no verdict")

@@ -145,3 +145,26 @@ def test_hosts_whose_packets_all_begin_alike_are_not_left_out(tmp_path):
     world.chatter(T0 - S, T0 + 8 * S)
     world.write(tmp_path)
     assert counts(analyze(tmp_path / "a-e1.pcap", tmp_path / "b-e1.pcap"), "a") == (400, 398, 2, 0)
+
+
+@pytest.mark.parametrize("tick_ms, routers, coarse", [(1000, 0, "b"), (1000, 1, "ab"), (500, 0, "a")])
+def test_stamps_in_long_ticks_misplace_no_host_and_pass_for_no_step(tmp_path, tick_ms, routers, coarse):
+    world = World({"a": "e1", "b": "e1"})
+    for tap in world.taps.values():
+        tap.rewrite = lambda packet: replace(packet, ttl=packet.ttl + 1 - routers)
+        if tap.site in coarse:
+            tap.stamp = lambda time: time - time % (tick_ms * MS)
+    for n in range(2000):
+        for src, dst in ("a", "b"), ("b", "a"):
+            hosts = {"src": world.host(src, number=1 + n % 40), "dst": world.host(dst, number=1 + n % 40)}
+            time = T0 + world.random.randrange(10 * S)
+            world.send(time, src, dst, replace(world.packet(src, dst), **hosts), reach=2 if n % 49 else 1)
+    world.chatter(T0 - 3 * S, T0 + 17 * S)
+    world.write(tmp_path)
+    rows = analyze(tmp_path / "a-e1.pcap", tmp_path / "b-e1.pcap")
+    for site in "ab":
+        sent, _, lost, _ = counts(rows, site)
+        assert (sent, lost) == (2000, 41)
+    assert {cause["reason"] for row in rows for cause in row["unknown_because"]} <= {"clock_uncertain", "not_capturing"}
+    variations = [row["variation_us"] for row in rows if row["variation_us"]]
+    assert variations and all(one["max"] <= one["error_bound"] for one in variations)

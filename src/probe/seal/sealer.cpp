@@ -54,6 +54,7 @@ std::unique_ptr<CaptureClock> make_clock(packet::CaptureKind capture, const conf
 void allow_for_coarse_stamps(batch::ClockEvidence& clock, Nanos unit) {
   if (unit <= 1us) return;
   clock.stamp_lateness += unit;
+  clock.axis_error += unit;
   if (clock.anchor) clock.anchor->error += unit;
 }
 
