@@ -6,8 +6,8 @@ Found in the project's own runs. With 50 packets every 300 ms, a tap that missed
 
 **Cause.** A short pause excused a silence eight times as long, however many pauses had shown the real rhythm. The factor is there for a TCP timeout after a few pauses.
 
-**Fix.** After six pauses of about the usual length, a silence of twice that length is suspect at a tap that sees one direction. One that sees both is caught
-by what it misses on the way out ([retry-10](retry-10.md)).
+**Fix.** After six pauses of about the usual length, a silence of twice that length is suspect at a tap that sees one direction. One that sees enough of both is caught
+by what it misses on the way out ([retry-10](retry-10.md), [second-2](second-2.md)).
 
 **Considered.** A rule in the matcher, for many packets missing while the far tap has no frame at all. Headers count frames by the slot, which is too coarse for one burst.
 

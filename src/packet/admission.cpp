@@ -1,7 +1,5 @@
 #include "packet/admission.h"
 
-#include "packet/local_end.h"
-
 namespace sojourn::packet {
 namespace {
 
@@ -58,7 +56,7 @@ bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
       (outermost.proto == protocol::gre && blind_spots_.follow_mirror(outermost, packet, frame.stamp, out)) ||
       is_mirror_protocol(outermost);
   if (!is_readable) return refuse(frame, Found::cut_short, out);
-  if (route.is_lane_of(home_) && blind_spots_.is_passing_copy(layers_)) {
+  if (route.is_lane_of(home_) && blind_spots_.is_passing_copy(layers_, frame.stamp, out)) {
     blind_spots_.note_lane_packet({.outermost = true});
     out.hollow_frames.push_back(frame.stamp);
     return skip(counts_.off_lane);
@@ -168,11 +166,13 @@ void Admission::note_if_large(Nanos stamp, const Sighting& sighting, Sampled& ou
                              .is_datagram = is_datagram});
 }
 
-void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) const {
+void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) {
   if ((!route.is_outside() && !is_local(route)) || packet.is_multicast()) return;
   const FlowKey flow = packet.flow();
   if (is_local(route)) {
     if (is_to_a_server(flow)) out.outside_frames.push_back({stamp, local_end(end_of(flow, Side::destination)), true});
+    if (flow.dst_port != 0 && one_way_->note(flow))
+      out.outside_frames.push_back({stamp, one_way_end(flow.dst_port), true});
     return;
   }
   if (is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet)))
@@ -184,7 +184,7 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
       {stamp, end_of(flow, is_from_outside ? Side::destination : Side::source), is_from_outside && is_answer(flow)});
 }
 
-void Admission::note_wrapping(const IpPacket& tunnel, Nanos stamp, Sampled& out) const {
+void Admission::note_wrapping(const IpPacket& tunnel, Nanos stamp, Sampled& out) {
   const Route route = route_of(tunnel);
   if (route.is_outside() && !is_mirror_protocol(tunnel)) note_outside(tunnel, route, stamp, out);
 }

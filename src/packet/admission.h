@@ -10,6 +10,7 @@
 #include "packet/invariant.h"
 #include "packet/ip_header.h"
 #include "packet/layers.h"
+#include "packet/local_end.h"
 #include "packet/sampler.h"
 
 namespace sojourn::packet {
@@ -24,10 +25,6 @@ struct Sighting {
   uint8_t one_in_log2 = 0;
   bool is_fragment = false;  ///< It is the last of Sampled::fragments.
 };
-
-[[nodiscard, gnu::always_inline]] inline uint8_t hop_limit_of(const IpPacket& packet) {
-  return packet.src[packet.ipv6 ? -1 : -4];
-}
 
 enum class Fate : uint8_t { skipped, hashed, unusual };
 
@@ -92,15 +89,16 @@ class Admission {
     sample.hop_limit = hop_limit_of(*sighting.carrier);
   }
 
-  void note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out) const;
+  void note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out);
   /// The same for the outermost packet of a tunnel in which nothing crosses between sites.
-  void note_wrapping(const IpPacket& tunnel, Nanos stamp, Sampled& out) const;
+  void note_wrapping(const IpPacket& tunnel, Nanos stamp, Sampled& out);
   void note_if_hollow(const Frame& frame, const IpPacket* packet, Sampled& out);
   void note_if_large(Nanos stamp, const Sighting& sighting, Sampled& out) const;
 
   void go_on_from(const Admission& earlier) {
     blind_spots_.go_on_from(earlier.blind_spots_);
     fragments_ = earlier.fragments_;
+    one_way_ = earlier.one_way_;
   }
 
   [[nodiscard]] const FlowRates& rates() const { return rates_; }
@@ -136,13 +134,14 @@ class Admission {
   FlowRates rates_;
   SiteTable::Index home_;
   QuickLanes quick_lanes_;
-  BlindSpots blind_spots_{sites_, home_, network_->loss_wait};
+  BlindSpots blind_spots_{sites_, home_, *network_};
   uint32_t hashed_limit_;
   uint32_t checked_udp_bytes_;  // The settings' limit, if that lies beyond the hashed bytes.
   FrameCounts counts_;
   Layers layers_;
   std::shared_ptr<FragmentFinder> fragments_ = std::make_shared<FragmentFinder>();
   HollowFrames hollow_;
+  std::shared_ptr<OneWayTraffic> one_way_ = std::make_shared<OneWayTraffic>();
   uint64_t last_foreign_ = 0;
   Census census_{network_};
 };

@@ -25,10 +25,15 @@ constexpr int64_t longest_run = 8;
 constexpr int64_t most_lead = 1024;
 /// With less, the rest of the chunk is asked as well.
 constexpr int64_t telling_lead = 64;
+/// A plain port counts as a feed if it brings one in so many of the lanes' packets.
+constexpr int64_t most_alone = 1024;
+/// A packet that is taken from a session makes up for so many that are left out.
+constexpr int supply_of_a_packet = 8;
+constexpr int most_supply = 64;
 constexpr size_t most_topics = 16;
 constexpr Nanos warning_period = 1min;
 /// Beyond those of obstacles.
-enum Topic : uint32_t { slicing = 1U << 24, mirror_drops, mirror_silent };
+enum Topic : uint32_t { slicing = 1U << 24, mirror_drops, mirror_silent, mirror_apart };
 
 /// Calls `is_wanted` with each packet that seems to start in the first `depth` bytes, until it says yes.
 bool search(Rest rest, uint32_t depth, auto is_wanted) {
@@ -67,7 +72,19 @@ uint64_t hash_of_ends(const uint8_t* src, const uint8_t* dst, bool ipv6, uint64_
   return hash;
 }
 
+bool has_partners(const config::Network& network, const config::Site& site) {
+  const auto edges = std::ranges::count(site.probes, config::Position::edge,
+                                        [&](config::ProbeId probe) { return network.probe(probe)->position; });
+  return std::max(edges, std::ssize(site.probes) - edges) > 1;
+}
+
 }  // namespace
+
+BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network)
+    : sites_(sites),
+      home_(home),
+      session_patience_(network.loss_wait / 2),
+      may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {}
 
 bool may_end_with_packet(Rest payload) {
   if (payload.held < ipv4_header_bytes) return false;
@@ -169,6 +186,7 @@ bool BlindSpots::is_sliced(const Frame& frame, Sampled& out) {
 
 bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out) {
   const std::optional<Numbering> numbering = numbering_of(tunnel);
+  session_ = nullptr;
   auto& sessions = mirrors_->sessions;
   auto& tunnels = mirrors_->tunnels;
   if (&inner != &tunnel && (numbering || !sessions.empty()) && !is_mirror_protocol(tunnel)) {
@@ -180,6 +198,10 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
       hash_of_ends(tunnel.src, tunnel.dst, tunnel.ipv6, uint64_t{numbering->key} << 16 | numbering->session);
   if (sessions.size() == most_sessions && !sessions.contains(key)) sessions.clear();
   Session& session = sessions.try_emplace(key, Session{numbering->number, stamp}).first->second;
+  session_ = &session;
+  session.crosses = route_of(tunnel).crosses();
+  if (session.supply < most_supply && &inner != &tunnel && route_of(inner).is_lane_of(home_))
+    session.supply += supply_of_a_packet;
   if (!session.has_outbound || !session.has_inbound) {
     const Route route = route_of(inner);
     session.has_outbound |= route.is_lane_of(home_) && route.src == home_ && &inner != &tunnel;
@@ -190,7 +212,7 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   // its routers' own talk. Nobody answers a mirror.
   const bool is_mixed = int{session.has_outbound} + int{session.has_inbound} + int{session.has_local} > 1;
   session.is_mirror = numbering->is_erspan
-                          ? is_mixed || !route_of(tunnel).crosses()
+                          ? is_mixed || !session.crosses
                           : is_mixed && !tunnels.contains(hash_of_ends(tunnel.dst, tunnel.src, tunnel.ipv6));
   const bool is_straggler = session.number - numbering->number - 1 < most_overtaken &&
                             (stamp < session.stamp || !is_due(stamp, session.stamp, longest_overtaking));
@@ -209,10 +231,17 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   return session.is_mirror;
 }
 
+void BlindSpots::end_chunk(Sampled& out) {
+  const Nanos stamp = std::exchange(chunk_, {}).back().stamp;
+  // A mirror that fed the tap alone has given way to the plain port, and the tap is silent until that brings enough.
+  if (mirrors_->feed.alone < most_alone && is_due(stamp, sessions_checked_at_, session_check_period))
+    doubt_silent_sessions(stamp, out);
+}
+
 void BlindSpots::doubt_silent_sessions(Nanos stamp, Sampled& out) {
   sessions_checked_at_ = stamp;
   for (const auto& [key, session] : mirrors_->sessions) {
-    const bool has_lanes = session.is_mirror && (session.has_outbound || session.has_inbound);
+    const bool has_lanes = session.is_mirror && session.supply > 0 && (!session.crosses || mirrors_->feed.lead > 0);
     if (!has_lanes || stamp < session.stamp || !is_due(stamp, session.stamp, session_patience_)) continue;
     out.impairments.push_back({session.stamp + 1ns, stamp, Reason::tap_silent});
     if (may_warn(mirror_silent, stamp)) {
@@ -225,6 +254,7 @@ void BlindSpots::doubt_silent_sessions(Nanos stamp, Sampled& out) {
 
 void BlindSpots::Share::note_mirrored() {
   const int64_t run = std::min(std::exchange(others, 0), longest_run);
+  alone = run == 0 ? alone + 1 : 0;
   lead = std::clamp(lead + 1 - unmirrored_weight * run, -most_lead, most_lead);
 }
 
@@ -248,13 +278,26 @@ void BlindSpots::note_shut_mirror(const Frame& frame) {
   if (const std::optional<Mirrored> mirrored = lanes_packet_in(frame)) note_lane_packet(*mirrored);
 }
 
-bool BlindSpots::is_passing_copy(const Layers& layers) {
+bool BlindSpots::is_passing_copy(const Layers& layers, Nanos stamp, Sampled& out) {
   if (!has_mirror_beside()) return false;
+  const PassingMirrors::Passage passage{layers.innermost(), stamp, route_of(layers.innermost()).src == home_};
   if (!is_mirror_protocol(layers.outermost())) {
-    mirrors_->passing.note_unmirrored(layers.innermost());
+    mirrors_->passing.note_unmirrored(passage);
     return false;
   }
-  return layers.is_tunnel() && mirrors_->passing.is_passing(layers.outermost(), layers.innermost());
+  if (!layers.is_tunnel()) return false;
+  const auto [is_left_out, doubted_since] = mirrors_->passing.rule_on(layers.outermost(), passage, may_have_partner_);
+  if (is_left_out && layers.outermost().proto == protocol::gre && session_ != nullptr)
+    session_->supply = std::max(session_->supply - supply_of_a_packet - 1, 0);
+  if (!doubted_since) return is_left_out;
+  out.impairments.push_back({std::min(*doubted_since, stamp), stamp, Reason::inconclusive});
+  if (may_warn(mirror_apart, stamp)) {
+    out.warnings.push_back(
+        fmt::format("the mirror from {} has flows that the tap lacks, beside copies of others, so missing packets are "
+                    "unknown; feed the tap in one way, and filter out other mirrors",
+                    format_address(layers.outermost().flow().src)));
+  }
+  return is_left_out;
 }
 
 void BlindSpots::note_host(const IpPacket& mirror) {

@@ -37,8 +37,7 @@ struct Mirrored {
 class BlindSpots {
  public:
   /// `sites` must outlive it.
-  BlindSpots(const SiteTable& sites, SiteTable::Index home, Nanos loss_wait)
-      : sites_(sites), home_(home), session_patience_(loss_wait / 2) {}
+  BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network);
 
   /// Whether a frame that was read as far as `layers.obstacle()` may be a packet on a lane.
   [[nodiscard]] bool may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out);
@@ -57,6 +56,8 @@ class BlindSpots {
     chunk_ = frames;
     is_fed_in_chunk_.reset();
   }
+  /// Call after them. A session's gap shows only with its next frame, and a plain port may keep the tap busy till then.
+  void end_chunk(Sampled& out);
   /// Call with each packet of a lane that is not the host's own, nor a mirror that is shut.
   void note_lane_packet(Mirrored mirrored) {
     mirrors_->feed.note(mirrored.outermost);
@@ -89,7 +90,7 @@ class BlindSpots {
     return mirrors_->feed.lead < 0 && mirrors_->feed.others < others_that_end_a_mirror;
   }
   /// Whether the frame, which holds a lane's packet, is of a mirror that only passes the tap.
-  [[nodiscard]] bool is_passing_copy(const Layers& layers);
+  [[nodiscard]] bool is_passing_copy(const Layers& layers, Nanos stamp, Sampled& out);
   /// Whether the tap has its frames from a mirror, so that those in no tunnel would have come without it.
   [[nodiscard]] bool is_fed() const {
     const Share& feed = mirrors_->feed;
@@ -114,6 +115,8 @@ class BlindSpots {
     bool has_outbound = false;
     bool has_inbound = false;
     bool has_local = false;
+    bool crosses = false;  ///< From one site to another.
+    int supply = 0;        ///< Positive if the tap takes lanes' packets from it, and does not leave them all out.
   };
 
   /// Whether the lanes' packets come nearly all in some mirrors, which then feed the tap. One that only passes it holds
@@ -121,6 +124,7 @@ class BlindSpots {
   struct Share {
     int64_t lead = 0;    ///< Positive if so. It moves only while such a mirror runs.
     int64_t others = 0;  ///< Since the last mirrored packet.
+    int64_t alone = 0;   ///< The mirrored packets that came in a row before those.
 
     void note(bool is_mirrored) {
       if (is_mirrored) return note_mirrored();
@@ -138,11 +142,6 @@ class BlindSpots {
     boost::unordered_flat_set<uint64_t> tunnels;            ///< The addresses of GRE that has carried a packet.
   };
 
-  /// A stamp that runs backwards wraps round, and so is due too.
-  static bool is_due(Nanos stamp, Nanos since, Nanos period) {
-    return static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(since.count()) >=
-           static_cast<uint64_t>(period.count());
-  }
   [[nodiscard]] Route route_of(const IpPacket& packet) const {
     return {sites_.find(packet.src, packet.ipv6), sites_.find(packet.dst, packet.ipv6)};
   }
@@ -158,6 +157,8 @@ class BlindSpots {
   const SiteTable& sites_;
   SiteTable::Index home_;
   Nanos session_patience_;
+  bool may_have_partner_;
+  Session* session_ = nullptr;  // The one that follow_mirror() was last given, if any.
   Nanos sessions_checked_at_ = Nanos::min();
   std::shared_ptr<Mirrors> mirrors_ = std::make_shared<Mirrors>();
   std::span<const Frame> chunk_;

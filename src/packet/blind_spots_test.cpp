@@ -185,6 +185,34 @@ TEST(BlindSpots, ASessionThatFallsSilentBesideAnotherBlindsTheTap) {
   }
 }
 
+TEST(BlindSpots, ASessionThatFallsSilentBesideAPlainPortBlindsTheTapUnlessItOnlyPassed) {
+  for (const bool passes : {false, true}) {
+    std::vector<Bytes> frames;
+    for (uint32_t n = 0; n < 2000; ++n) {
+      frames.push_back(ethernet(ipv4(17, udp(be32(n)))));
+      if (n < 300) frames.push_back(numbered(n, ipv4(17, udp(be32(passes ? n : ~n)))));
+    }
+    const Sampled out = sample(frames);
+    ASSERT_EQ(out.impairments.empty(), passes);
+    if (!passes) {
+      EXPECT_EQ(std::pair(out.impairments[0].begin, out.impairments[0].reason),
+                std::pair(1599ms + 1ns, Reason::tap_silent));
+    }
+  }
+}
+
+TEST(BlindSpots, AnAnswerToThePortOfTzspIsNoMirror) {
+  const Ip to_host{ipv4.dst, ipv4.src};
+  const Bytes tunnelled = ethernet(to_host(50, counting(40)));
+  const Bytes answer = ethernet(Ip{"192.0.2.53", ipv4.src}(17, udp(hex("0101 8180") + Bytes(30), port::tzsp)));
+  std::vector<Frame> frames(100, frame_of(tunnelled));
+  frames[10] = frame_of(answer);
+  for (Frame& frame : frames) frame.own = true;
+  Sampled out;
+  Sampler(settings_at("a")).sample(frames, out);
+  EXPECT_EQ(out.hollow_frames.size(), 1);
+}
+
 TEST(BlindSpots, GreThatAlsoCarriesTheSitesOwnTrafficIsAMirror) {
   const Bytes in = Ip{ipv4.dst, ipv4.src}(17, udp(counting(9)));
   const Bytes local = Ip{.dst = "10.1.0.2"}(17, udp(counting(9)));

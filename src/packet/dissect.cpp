@@ -435,7 +435,11 @@ void locate_tunnelled(uint8_t proto, const uint8_t* transport, uint32_t held, ui
 }
 
 bool is_mirror_protocol(const IpPacket& tunnel) {
-  if (tunnel.proto == protocol::udp) return tunnel.dst_port() == port::tzsp;
+  if (tunnel.proto == protocol::udp) {
+    // Any client may be given that port. TZSP begins with version 1, one of six types and a small link type.
+    const uint8_t* header = tunnel.transport + 8;
+    return tunnel.dst_port() == port::tzsp && tunnel.held >= 12 && header[0] == 1 && header[1] <= 5 && header[2] == 0;
+  }
   if (tunnel.proto != protocol::gre || tunnel.fragment == Fragment::later || tunnel.held < 4) return false;
   const uint16_t type = load_be16(tunnel.transport + 2);
   return type == ethertype::erspan || type == ethertype::erspan3;

@@ -96,4 +96,8 @@ template <bool Ipv6>
 [[nodiscard]] Found read_ipv4(Rest rest, IpPacket& out);
 [[nodiscard]] Found read_ipv6(Rest rest, IpPacket& out);
 
+[[nodiscard, gnu::always_inline]] inline uint8_t hop_limit_of(const IpPacket& packet) {
+  return packet.src[packet.ipv6 ? -1 : -4];
+}
+
 }  // namespace sojourn::packet

@@ -3,12 +3,14 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "packet/invariant.h"
+#include "packet/ip_header.h"
 
 namespace sojourn::packet {
 namespace {
 
 constexpr size_t most_mirrors = 64;
 constexpr size_t recent_packets = 1 << 16;
+constexpr size_t recent_flows = 1 << 16;
 /// Few enough for a mirror that cuts its frames, and enough to reach sequence numbers.
 constexpr uint32_t compared_bytes = 24;
 /// A mirror passes if over one in this many of its packets are seen twice. The rest may take the tap's partner.
@@ -16,37 +18,81 @@ constexpr int weight_of_a_copy = 3;
 constexpr int least_news = -1024;
 constexpr int most_news = 64;
 constexpr int news_of_a_feed = -4;
+constexpr int most_distance = 16;
+/// A mirror of the tap's own point has the longer way, so it leads only where the plain port queues.
+constexpr Nanos longest_lead = 100us;
+/// A flow that has not come unmirrored for this long has left the plain port.
+constexpr Nanos flow_memory = 250ms;
+/// Loss between the two points seldom takes so many of a flow in a row.
+constexpr uint32_t more_than_dropped = 8;
 
 }  // namespace
 
-void PassingMirrors::note(const IpPacket& packet, uint8_t mirror) {
+bool PassingMirrors::note(Passage passage, uint8_t mirror) {
+  const auto [packet, stamp, is_outbound] = passage;
   const uint32_t compared = std::min(packet.length, compared_bytes);
-  if (packet.held < compared) return;
+  if (packet.held < compared) return false;
   const Invariant words = invariant_of(packet, compared);
   size_t hash = boost::hash_value(words.head);
   boost::hash_range(hash, words.body.begin(), words.body.end());
   recent_.resize(recent_packets);
   Seen& seen = recent_[hash % recent_packets];
-  const Seen earlier = std::exchange(seen, {static_cast<uint32_t>(hash >> 32), mirror});
-  if (earlier.tag != seen.tag || (earlier.mirror == unmirrored) == (mirror == unmirrored)) return;
+  const Seen earlier = std::exchange(seen, {stamp, static_cast<uint32_t>(hash >> 32), mirror, hop_limit_of(packet)});
+  if (earlier.tag != seen.tag || (earlier.mirror == unmirrored) == (mirror == unmirrored)) return false;
   Mirror& copier = mirrors_[std::min(earlier.mirror, mirror)];
   // Bytes that recur may be several packets, which took different ways.
   if (std::exchange(copier.last_copy, seen.tag) != seen.tag)
     copier.news = std::max(copier.news - weight_of_a_copy, least_news);
+  const bool is_distant =
+      earlier.hop_limit != seen.hop_limit || (mirror == unmirrored && is_due(stamp, earlier.stamp, longest_lead));
+  int& distance = copier.distance[is_outbound ? 1 : 0];
+  distance = std::clamp(distance + (is_distant ? 1 : -1), -most_distance, most_distance);
   seen = {};
+  return true;
 }
 
-void PassingMirrors::note_unmirrored(const IpPacket& packet) { note(packet, unmirrored); }
+PassingMirrors::Flow& PassingMirrors::flow_of(const IpPacket& packet) {
+  FlowKey key = packet.flow();
+  key.dscp = 0;
+  const uint64_t hash = hash_value(key);
+  flows_.resize(recent_flows);
+  Flow& flow = flows_[hash % recent_flows];
+  if (const auto tag = static_cast<uint32_t>(hash >> 32); flow.tag != tag) flow = {tag};
+  return flow;
+}
 
-bool PassingMirrors::is_passing(const IpPacket& mirror, const IpPacket& packet) {
-  const FlowKey flow = mirror.flow();
-  const std::pair ends(flow.src, flow.dst);
+void PassingMirrors::note_unmirrored(Passage passage) {
+  note(passage, unmirrored);
+  Flow& flow = flow_of(passage.packet);
+  flow = {flow.tag, passage.stamp};
+}
+
+PassingMirrors::Ruling PassingMirrors::rule_on(const IpPacket& mirror, Passage passage, bool has_partner) {
+  const FlowKey wrapping = mirror.flow();
+  const std::pair ends(wrapping.src, wrapping.dst);
   const size_t index = std::ranges::find(mirrors_, ends, &Mirror::ends) - mirrors_.begin();
-  if (index == most_mirrors) return false;
+  if (index == most_mirrors) return {};
   if (index == mirrors_.size()) mirrors_.push_back({ends});
-  mirrors_[index].news = std::min(mirrors_[index].news + 1, most_news);
-  note(packet, index);
-  return mirrors_[index].news < news_of_a_feed;
+  Mirror& its = mirrors_[index];
+  its.news = std::min(its.news + 1, most_news);
+  const bool is_copy = note(passage, index);
+  if (its.news >= news_of_a_feed || is_copy) return {its.news < news_of_a_feed};
+
+  Flow& flow = flow_of(passage.packet);
+  const Nanos stamp = passage.stamp;
+  const bool is_distant = its.distance[passage.is_outbound ? 1 : 0] > 0;
+  const bool comes_unmirrored = flow.unmirrored_at && !is_due(stamp, *flow.unmirrored_at, flow_memory);
+  Ruling ruling{comes_unmirrored || is_distant};
+  const bool stays_away =
+      is_distant ? !has_partner && flow.left_out >= more_than_dropped && is_due(stamp, flow.left_out_since, flow_memory)
+                 : flow.left_out > 0;
+  if (!comes_unmirrored && stays_away) {
+    ruling.doubted_since = is_distant && flow.doubted_at ? *flow.doubted_at : flow.left_out_since;
+    flow.doubted_at = stamp;
+    if (!is_distant) flow.left_out = 0;
+  }
+  if (ruling.is_left_out && flow.left_out++ == 0) flow.left_out_since = stamp;
+  return ruling;
 }
 
 }  // namespace sojourn::packet

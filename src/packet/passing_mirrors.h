@@ -1,19 +1,41 @@
 // A mirror within a site may feed a tap, alone or beside a plain port. Or it may pass the tap on its way to somebody's
-// analyser, with copies from another point of the path. Only then does the tap also see the same packets unmirrored.
+// analyser, with copies from another point of the path. Only then, or where feeds overlap, does the tap also see the
+// same packets unmirrored. Overlapping feeds differ in whole flows, so that is how a mirror's packets are told apart.
 #pragma once
 
+#include <array>
+#include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "packet/dissect.h"
 
 namespace sojourn::packet {
 
+/// Whether `period` has passed. A stamp that runs backwards wraps round, and so is due too.
+inline bool is_due(Nanos stamp, Nanos since, Nanos period) {
+  return static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(since.count()) >=
+         static_cast<uint64_t>(period.count());
+}
+
 /// For one tap. Give it the packets of the lanes.
 class PassingMirrors {
  public:
-  void note_unmirrored(const IpPacket& packet);
-  /// Notes the packet, and says whether its mirror only passes the tap.
-  [[nodiscard]] bool is_passing(const IpPacket& mirror, const IpPacket& packet);
+  struct Ruling {
+    bool is_left_out = false;
+    /// Since then packets of its flow were left out that never came unmirrored. The mirror may be their only feed.
+    std::optional<Nanos> doubted_since;
+  };
+
+  struct Passage {
+    const IpPacket& packet;
+    Nanos stamp;
+    bool is_outbound;
+  };
+
+  void note_unmirrored(Passage passage);
+  /// With a partner, the flows that only a mirror from another point has may simply take that.
+  [[nodiscard]] Ruling rule_on(const IpPacket& mirror, Passage passage, bool has_partner);
 
  private:
   static constexpr uint8_t unmirrored = UINT8_MAX;
@@ -21,17 +43,32 @@ class PassingMirrors {
   struct Mirror {
     std::pair<Address, Address> ends;
     int news = 0;  ///< Rises with each of its packets, and falls further with each that is also seen unmirrored.
+    /// Positive if its copies are from another point: they come first, or by other routers. Inbound, then outbound.
+    std::array<int, 2> distance{};
     uint32_t last_copy = 0;
   };
   struct Seen {
+    Nanos stamp{};
     uint32_t tag = 0;
     uint8_t mirror = unmirrored;
+    uint8_t hop_limit = 0;
+  };
+  struct Flow {
+    uint32_t tag = 0;
+    std::optional<Nanos> unmirrored_at;
+    uint32_t left_out = 0;  ///< Since then.
+    Nanos left_out_since{};
+    std::optional<Nanos> doubted_at;
   };
 
-  void note(const IpPacket& packet, uint8_t mirror);
+  /// True if it has just come the other way too.
+  bool note(Passage passage, uint8_t mirror);
+  Flow& flow_of(const IpPacket& packet);
 
   std::vector<Mirror> mirrors_;
-  std::vector<Seen> recent_;  // By hash.
+  // Both by hash.
+  std::vector<Seen> recent_;
+  std::vector<Flow> flows_;
 };
 
 }  // namespace sojourn::packet

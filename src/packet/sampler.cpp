@@ -258,8 +258,8 @@ void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
     const std::span<const Frame> chunk = frames.subspan(done, std::min(KeyedHash::most_rows, frames.size() - done));
     state_->admission.blind_spots().begin_chunk(chunk);
     state_->sample_chunk(chunk, out);
+    state_->admission.blind_spots().end_chunk(out);
   }
-  state_->admission.blind_spots().begin_chunk({});
 }
 
 void Sampler::go_on_from(const Sampler& earlier) { state_->admission.go_on_from(earlier.state_->admission); }

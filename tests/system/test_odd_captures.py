@@ -40,6 +40,17 @@ def test_a_bursty_tap_that_is_briefly_blind_makes_no_loss(tmp_path, period, blin
     assert totals(analyze(world, tmp_path))["lost"] == 2
 
 
+def test_one_packet_a_second_the_other_way_does_not_vouch_for_a_bursty_tap(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    for start in range(0, 18_000, 300):
+        for n in range(50):
+            world.send(T0 + (start + n) * MS, "a", "b", reach=1 if (start, n) == (15_000, 0) else 2)
+    for second in range(18):
+        world.send(T0 + second * S + 920 * MS, "b", "a", world.packet("b", "a", src_port=7000))
+    world.taps["b-h1"].blind = lambda time: 0 <= time - T0 - 9 * S < 800 * MS
+    assert totals(analyze(world, tmp_path))["lost"] == 1
+
+
 def test_loss_that_makes_a_taps_only_flow_time_out_is_found(tmp_path):
     world, time = World({"a": "h1", "b": "h1"}), T0
     for burst in range(400):
@@ -252,10 +263,29 @@ def test_a_mirror_within_a_site_counts_only_if_it_feeds_the_tap(tmp_path, feeds)
         if n % 50 != 25:
             edge.hear(time + 23 * MS, mirror(packet) if feeds and n % 2 else plain(packet))
     world.chatter(T0 - S, T0 + 14 * S)
+    for n in range(100, 140) if feeds else ():  # A session that falls silent may be down.
+        edge.hear(T0 + n * 100 * MS, mirror(world.packet("b", "b")))
     rows = analyze(world, tmp_path)
     assert totals(rows, "ingress") == {"sent": 1000, "lost": 20, "unknown": 0}
     later = [row for row in rows if row["segment"] == "ingress" and row["time"] > T0 // S and row["delay_us"]]
     assert {round(row["delay_us"]["min"], -2) for row in later} == {3000}
+
+
+@pytest.mark.parametrize("hops, found", [(0, {"lost": 20, "unknown": 0}), (1, {"lost": 0})])
+def test_flows_that_only_a_mirror_brings_beside_a_plain_port_are_not_lost(tmp_path, hops, found):
+    """The mirror has all flows, and the plain port half of them. With `hops`, a router lies between the two."""
+    world = World({"a": "h1", "b": "e1"})
+    mirror = wrapped("erspan 2", ("10.2.254.1", "10.2.254.2"))
+
+    def wire(packet):
+        return (plain(packet) if packet.src_port % 2 else []) + mirror(replace(packet, ttl=packet.ttl + hops))
+
+    world.taps["b-e1"].wire = wire
+    for n in range(1400):
+        packet = world.packet("a", "b", src_port=7000 + n % 4)
+        world.send(T0 + n * 10 * MS, "a", "b", packet, reach=1 if n % 50 == 25 and n < 1000 else 2)
+    world.chatter(T0 - S, T0 + 17 * S)
+    assert found.items() <= totals(analyze(world, tmp_path)).items()
 
 
 def beside(world, disguise, one_way):
@@ -296,6 +326,16 @@ DISGUISES = {
     "an sd-wan between public addresses": (into_sd_wan, True, None),
     "ipsec for a whole subnet": (into_ipsec, False, None),
     "a source of the far site": (lambda tap, one: replace(one, src="10.2.98.1") if tap == "b-e1" else one, True, None),
+    "a balancer's source and backend": (
+        lambda tap, one: replace(one, src="10.2.98.1", dst="10.2.97.1") if tap == "b-e1" else one,
+        True,
+        None,
+    ),
+    "a source of the far site, with a lower port": (
+        lambda tap, one: replace(one, src="10.2.98.1", src_port=500) if tap == "b-e1" else one,
+        True,
+        None,
+    ),
     "a public nat, behind erspan": (
         lambda tap, one: one if tap == "a-e1" else replace(one, src="198.51.100.9"),
         True,
@@ -361,6 +401,34 @@ def test_a_servers_local_visitors_hide_no_outage(tmp_path):
         visit = replace(world.packet("b", "b", src_port=40_000), src=world.host("b", number=77))
         world.taps["b-e1"].hear(T0 + n * 10 * MS, plain(visit))
     assert totals(analyze(world, tmp_path), "end_to_end") == {"sent": 3000, "lost": 2700, "unknown": 0}
+
+
+def test_local_clients_of_its_servers_hide_no_black_hole(tmp_path):
+    world = World({"a": "e1", "b": "e1"})
+    for n in range(4400):
+        time, port = T0 + n * 5 * MS, 500 + n % 8
+        packet = world.packet("a", "b", src_port=40_000, dst_port=port)
+        world.send(time, "a", "b", packet, reach=1 if port < 502 and n < 3600 else 2)
+        visit = replace(packet, src=world.host("b", number=77))
+        answer = replace(visit, src=visit.dst, dst=visit.src, src_port=port, dst_port=visit.src_port)
+        world.taps["b-e1"].hear(time, plain(visit) + plain(answer))
+    world.chatter(T0 - S, T0 + 23 * S)
+    assert totals(analyze(world, tmp_path)) == {"sent": 4400, "lost": 900, "unknown": 0}
+
+
+@pytest.mark.parametrize("far", ["e1", "e1 h1"])
+def test_a_tap_that_lacks_some_flows_for_a_while_is_caught_though_others_never_arrive(tmp_path, far):
+    world = World({"a": "e1", "b": far})
+    for n in range(6000):
+        time = T0 + n * 2 * MS
+        is_missed = n % 4 == 0 and 2500 < n < 3500
+        world.taps["b-e1"].wire = (lambda packet: []) if is_missed else plain
+        world.send(time, "a", "b", world.packet("a", "b", src_port=7000 + n % 8))
+        world.send(time, "b", "a", world.packet("b", "a", src_port=7000 + n % 8))
+        if n % 4 == 1:
+            world.send(time, "b", "a", world.packet("b", "a", src_port=9, dst_port=9), reach=1)
+    world.chatter(T0 - S, T0 + 15 * S)
+    assert totals(analyze(world, tmp_path), "end_to_end")["lost"] == 0
 
 
 @pytest.mark.parametrize("far_snap", [200, 65535])

@@ -208,16 +208,17 @@ HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
     for (Kinship* kinship : {&hosts, &flows}) ++(kinship->of(sample).*kind);
   };
   for (const auto& [sample, miss] : lacked) count(sample, &Kin::lacked);
+  const auto [first, last] = std::ranges::minmax(lacked, {}, [](const auto& one) { return one.second.begin; });
+  Absence absence(first.second.begin, last.second.begin);
   size_t missing = 0;
-  for_each_unshared(window, audited, others, direction, [&](const Held&, const Unshared& one) {
+  for_each_unshared(window, audited, others, direction, [&](const Held& held, const Unshared& one) {
     ++missing;
+    absence.add_missing(time_of(held.slot) + one.sample.offset_us);
     count(one.sample, &Kin::missing);
   });
   // More than loss would leave, and as many as are lacking, are rewritten.
   if (lacked.size() <= missing && missing * most_lost_one_in > listed.size()) return {};
   size_t shared = 0;
-  const auto [first, last] = std::ranges::minmax(lacked, {}, [](const auto& one) { return one.second.begin; });
-  Absence absence(first.second.begin, last.second.begin);
   for_each_listed(window, others, direction, [&](const batch::HopSample& sample, Time at) {
     if (listed.erase(sample.digest) == 0) return;
     ++shared;
@@ -227,7 +228,7 @@ HopAudit audit_hops(const Window& window, Stage stage, Stage sibling) {
 
   // Their disguises are what the stage has and the other lacks.
   const bool went_round = absence.is_of_whole_flows();
-  if (flows.is_edited() || (went_round && 2 * missing >= lacked.size())) return {};
+  if (flows.is_edited() || absence.is_disguised(lacked.size())) return {};
 
   HopAudit audit;
   std::vector<Blindness> of_known_hosts;

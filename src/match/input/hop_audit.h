@@ -23,16 +23,26 @@ class Absence {
 
   /// Call with each packet that passed it, and whether its flow has any of those.
   void add(Time at, bool is_hit) { ++passed_[first_ < at && at < last_ ? 1 : 0][is_hit ? 1 : 0]; }
+  /// Call with each packet that it saw and the other stage did not.
+  void add_missing(Time at) { ++missing_[first_ <= at && at <= last_ ? 1 : 0]; }
   [[nodiscard]] bool is_of_whole_flows() const {
     const auto& [otherwise, meanwhile] = passed_;
     return spares_known_flows(otherwise[1], meanwhile[1],
                               static_cast<double>(meanwhile[0]) / static_cast<double>(otherwise[0] + 1));
+  }
+  /// Whether the missing packets may be `lacked` ones in disguise: about as many, and rare at other times.
+  [[nodiscard]] bool is_disguised(size_t lacked) const {
+    constexpr size_t contrast = 3;
+    const auto& [otherwise, meanwhile] = passed_;
+    return is_of_whole_flows() && 2 * missing_[1] >= lacked &&
+           contrast * missing_[0] * (meanwhile[0] + 1) <= missing_[1] * (otherwise[0] + 1);
   }
 
  private:
   Time first_;
   Time last_;
   std::array<std::array<size_t, 2>, 2> passed_{};
+  std::array<size_t, 2> missing_{};
 };
 
 /// When the packets passed that a stage lacks, and its site's other stage has. A tunnel, a load balancer or a

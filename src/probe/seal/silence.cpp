@@ -91,17 +91,20 @@ std::optional<Nanos> SilenceWatch::tolerance() const {
   const Nanos by_rate = tolerance_at(*spacing);
   const Nanos usual = pauses_.usual_pause();
   // Traffic both ways may be a connection that waits for a timeout. If the tap is blind instead, what it misses on the
-  // way out shows that.
-  const bool is_known = pauses_.is_settled() && std::ranges::min(recent_by_direction_) == 0;
+  // way out shows that, as long as it misses enough.
+  const bool is_known = pauses_.is_settled() && !lacks_both_ways(2 * usual);
   const Nanos if_timeout = is_known ? 0ns : std::min(short_pause_factor * usual, longest_short_pause);
   return std::clamp(std::max(2 * usual, if_timeout), by_rate, most_tolerance);
+}
+
+bool SilenceWatch::lacks_both_ways(Nanos silence) const {
+  return std::ranges::min(recent_by_direction_) * silence >= frames_missing_each_way * recent_time();
 }
 
 bool SilenceWatch::is_blink(Nanos silence) const {
   if (silence < least_blink || recent_time() < least_busy_time) return false;
   const int64_t missing = silence / std::max(recent_spacing(), 1ns);
-  const bool both_ways = std::ranges::min(recent_by_direction_) * silence >= frames_missing_each_way * recent_time();
-  return missing >= (both_ways ? frames_missing_in_long : frames_missing_in_short) &&
+  return missing >= (lacks_both_ways(silence) ? frames_missing_in_long : frames_missing_in_short) &&
          silence > short_pause_factor * brief_pauses_.usual_pause() && clumps_in(silence) >= frames_missing_in_long;
 }
 

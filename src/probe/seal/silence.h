@@ -83,6 +83,8 @@ class SilenceWatch {
   [[nodiscard]] std::optional<Nanos> resumed_spacing() const;
   /// How long the present silence may last before it is suspect. Unset if the tap was not busy.
   [[nodiscard]] std::optional<Nanos> tolerance() const;
+  /// Whether a silence of this length would take many frames of each direction.
+  [[nodiscard]] bool lacks_both_ways(Nanos silence) const;
   [[nodiscard]] bool is_blink(Nanos silence) const;
   /// Copies, fragments and bursts come together, so a hole is as unlikely as the clumps that it lacks, not the frames.
   /// Their rate follows from the share of milliseconds that have none.

@@ -121,7 +121,7 @@ std::vector<Blindness> misses_among_lone_flows(const Ledger& ledger, std::span<c
 enum class Detour : uint8_t { none, unseen, disguised };
 
 /// Whether the flows of `strangers`, which are in order, went round the first stage for a while. They were disguised
-/// there if about as many packets went missing meanwhile, in flows that never cross.
+/// there if about as many packets went missing just then, in flows that never cross.
 Detour detour_of(const Ledger& ledger, std::span<const Loose* const> strangers) {
   if (strangers.empty()) return Detour::none;
   const Time first = strangers.front()->at - ledger.median_delay();
@@ -133,11 +133,11 @@ Detour detour_of(const Ledger& ledger, std::span<const Loose* const> strangers) 
     const bool is_hit = hit.contains(&account);
     for (const Time at : account.trail.matched) absence.add(at, is_hit);
   }
-  if (!absence.is_of_whole_flows()) return Detour::none;
-  const auto never_crosses = [](const Loose& one) { return one.account->trail.matched.empty(); };
-  return 2 * std::ranges::count_if(between(ledger.missing(), first, last), never_crosses) >= std::ssize(strangers)
-             ? Detour::disguised
-             : Detour::unseen;
+  for (const Loose& one : ledger.missing()) {
+    if (one.account->trail.matched.empty()) absence.add_missing(one.at);
+  }
+  if (absence.is_disguised(strangers.size())) return Detour::disguised;
+  return absence.is_of_whole_flows() ? Detour::unseen : Detour::none;
 }
 
 /// How many records the far stage has of each flow.

@@ -208,7 +208,7 @@ class Inquiry {
 }  // namespace
 
 void excuse_detoured(Window& window, std::span<Packet> packets) {
-  const Outside outside = Outside::at_far_stage(window);
+  const Outside outside = Outside::at_far_stage(window, packets);
   if (outside.nodes() == 0) return;
   const Level encrypted(window.slots, {}, [&](SlotRange slots) { return outside.encrypted(slots); });
   const Level all(window.slots, {}, [&](SlotRange slots) { return outside.all(slots); });

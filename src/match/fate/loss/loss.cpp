@@ -176,7 +176,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   if (Ledger::may_have_strangers(window, forth, {since, window.slots.end}, lead) && !forward().strangers().empty())
     excuse_rewritten(window, forward(), backward(), agreement.may_lie, packets);
   excuse_unproven(window, forward, packets);
-  excuse_gone_outside(window, forward, packets);
+  excuse_gone_outside(window, forward, backward, packets);
   excuse_detoured(window, packets);
   excuse_ended_tunnels(window, forward, packets);
   if (!suspects.any()) return;

@@ -4,6 +4,7 @@
 
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/calm_spell.h"
+#include "match/fate/loss/local_frames.h"
 #include "match/fate/loss/suspects.h"
 
 namespace sojourn::match {
@@ -349,8 +350,10 @@ bool may_answer_the_outside(const Window& window, Stage stage, std::span<const L
   return 2 * frames > std::max(samples * window.route.network->one_in, strangers.size());
 }
 
-void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
-  const Outside outside = Outside::at_far_stage(window);
+void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, const std::function<Ledger&()>& back,
+                         std::span<Packet> packets) {
+  Outside outside = Outside::at_far_stage(window, packets);
+  if (outside.counts_local()) choose_local_frames(window, outside, ledger, back, packets);
   const auto is_suspect = [&](const Packet& packet) {
     if (packet.fate != Fate::missing) return false;
     const SlotRange since{slot_holding(packet.sent->at() - window.slack), window.slots.end};

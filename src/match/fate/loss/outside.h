@@ -9,7 +9,8 @@
 namespace sojourn::match {
 
 /// Makes unknown the missing packets that may have passed the far stage with an address of no site.
-void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets);
+void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, const std::function<Ledger&()>& back,
+                         std::span<Packet> packets);
 
 /// Whether these strangers may answer packets that reached `stage` from outside, and so have passed it in disguise.
 /// They are in order.

@@ -36,12 +36,17 @@ uint64_t frames_of(const batch::OutsideTraffic& traffic, uint32_t least = 0) {
 }
 
 /// Local traffic can be a lane's only where that has reached the far site, so it never explains an outage.
-bool may_be_local(Window& window) {
+bool may_be_local(Window& window, std::span<const Packet> packets) {
   const Stage stage = window.to;
-  const Track& track = *window.route.track;
   if (stage < 2 || (stage == 2 && window.route.stages[3] != 0)) return false;
+  if (stage == 3 && window.route.stages[2] != 0) {
+    return window.require(2) && std::ranges::any_of(packets, [&](const Packet& packet) {
+             return packet.fate == Fate::missing &&
+                    (!packet.group->within(2, window.slots).empty() || !window.blindness(2, window.slots).empty());
+           });
+  }
   const SlotRange due{window.own_slots.begin, std::min(window.own_slots.end + 2, window.slots.end)};
-  return records_in(track.blocks(stage, due)) > 0 || (window.require(2) && records_in(track.blocks(2, due)) > 0);
+  return records_in(window.route.track->blocks(stage, due)) > 0;
 }
 
 }  // namespace
@@ -49,6 +54,7 @@ bool may_be_local(Window& window) {
 Ends::Ends(const FlowKey& flow)
     : server(end_of(flow, packet::Side::destination)),
       client(end_of(flow, packet::Side::source)),
+      port(flow.dst_port),
       may_answer(flow.src_port < flow.dst_port) {}
 
 Ends::Ends(const Account& account) : Ends(account.flow) {
@@ -71,9 +77,9 @@ Outside::Outside(const Window& window, Stage stage, SlotRange slots)
   });
 }
 
-Outside Outside::at_far_stage(Window& window) {
+Outside Outside::at_far_stage(Window& window, std::span<const Packet> packets) {
   Outside outside(window, window.to);
-  outside.counts_local_ = outside.nodes_ != 0 && may_be_local(window);
+  outside.counts_local_ = outside.nodes_ != 0 && may_be_local(window, packets);
   return outside;
 }
 
@@ -98,11 +104,21 @@ Heard Outside::gather(SlotRange slots, auto frames_in) const {
 
 Heard Outside::at(const Ends& ends, SlotRange slots) const {
   return gather(slots, [&](const batch::Header& header, bool& is_named) {
+    const auto local = [&](uint32_t end) { return frames_with(header.outside_answers, end, false, is_named); };
     return frames_with(header.outside, ends.server, ends.is_tag, is_named) +
            (ends.is_tag ? 0 : frames_with(header.outside, ends.client, false, is_named)) +
            (ends.may_answer ? frames_with(header.outside_answers, ends.server, ends.is_tag, is_named) : 0) +
-           (counts_local_ ? frames_with(header.outside_answers, packet::local_end(ends.server), false, is_named) : 0);
+           std::max(counts_local_ ? local(packet::local_end(ends.server)) : 0,
+                    one_way_ports_.contains(ends.port) ? local(packet::one_way_end(ends.port)) : 0);
   });
+}
+
+uint64_t Outside::one_way_frames(uint16_t port) const {
+  const auto frames_in = [&](const batch::Header& header, bool& is_named) {
+    return frames_with(header.outside_answers, packet::one_way_end(port), false, is_named);
+  };
+  const Heard heard = gather(range_, frames_in);
+  return heard.is_named ? heard.frames : 0;
 }
 
 Heard Outside::encrypted(SlotRange slots) const {

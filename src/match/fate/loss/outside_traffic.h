@@ -4,6 +4,8 @@
 // encrypted, and is enough to carry it (journal/rows-3.md).
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
@@ -12,6 +14,7 @@ namespace sojourn::match {
 struct Ends {
   uint32_t server = 0;
   uint32_t client = 0;
+  uint16_t port = 0;       ///< The destination's, if it is known.
   bool may_answer = true;  ///< In disguise, its packets may be among a batch's `outside_answers`.
   bool is_tag = false;     ///< Only a witness's 16 bits of the server are known.
 
@@ -39,7 +42,15 @@ class Outside {
   Outside(const Window& window, Stage stage) : Outside(window, stage, window.slots) {}
 
   /// Its at() also counts local frames to the server, where those may be the lane's (packet/local_end.h).
-  [[nodiscard]] static Outside at_far_stage(Window& window);
+  [[nodiscard]] static Outside at_far_stage(Window& window, std::span<const Packet> packets);
+  [[nodiscard]] bool counts_local() const { return counts_local_; }
+  /// Says anew which local frames at() counts: those to the server, and those that run one way to one of `ports`. Call
+  /// it before chance().
+  void count_local(bool to_servers, boost::container::flat_set<uint16_t> ports) {
+    counts_local_ = to_servers;
+    one_way_ports_ = std::move(ports);
+  }
+  [[nodiscard]] uint64_t one_way_frames(uint16_t port) const;
 
   [[nodiscard]] Heard at(const Ends& ends, SlotRange slots) const;
   [[nodiscard]] Heard encrypted(SlotRange slots) const;
@@ -55,6 +66,7 @@ class Outside {
   boost::container::small_vector<boost::container::small_vector<std::pair<Node, const batch::Header*>, 2>, 32> slots_;
   NodeSet nodes_ = 0;
   bool counts_local_ = false;
+  boost::container::flat_set<uint16_t> one_way_ports_;
   mutable boost::unordered_flat_map<std::tuple<Slot, Slot, bool, bool>, double> chances_;
 };
 
