@@ -1,6 +1,7 @@
 #include "io/issued_keys.h"
 
 #include <fmt/format.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 #include <openssl/x509.h>
 
@@ -25,10 +26,31 @@ std::string fingerprint_of(const X509& certificate) {
 
 std::string label_of(const Identity& holder) { return fmt::format("{}/{}", name_of(holder.role), holder.name); }
 
+/// The first line has the digest of the rest, in a form that earlier releases take for one more holder's only key.
+constexpr std::string_view digest_label = "#sha256";
+
+std::string first_line_for(std::string_view rest) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  EVP_Digest(rest.data(), rest.size(), digest.data(), nullptr, EVP_sha256(), nullptr);
+  return fmt::format("{} {:02x}\n", digest_label, fmt::join(digest, ""));
+}
+
+/// In the issuer's folder, it tells a list that was lost from one that 0.3.0 never made.
+std::filesystem::path mark_of_a_list(const std::filesystem::path& secrets) { return secrets / "keys.begun"; }
+
 Keys read_keys(std::istream&& lines) {
   Keys keys;
   for (std::string holder, fingerprint; lines >> holder >> fingerprint;) keys[holder].push_back(fingerprint);
+  keys.erase(std::string(digest_label));
   return keys;
+}
+
+std::string lines_of(const Keys& keys) {
+  std::string text;
+  for (const auto& [name, fingerprints] : keys) {
+    for (const std::string& one : fingerprints) text += fmt::format("{} {}\n", name, one);
+  }
+  return text;
 }
 
 }  // namespace
@@ -38,14 +60,26 @@ std::filesystem::path issued_keys_file(const std::filesystem::path& secrets) { r
 Result<> check_issued_keys(const std::filesystem::path& secrets) {
   const std::filesystem::path file = issued_keys_file(secrets);
   std::ifstream lines(file);
-  if (!lines && errno == ENOENT) return {};
+  if (!lines && errno == ENOENT) {
+    return fail(
+        "{} is missing, which would let replaced keys in; copy it from the newest bundles, or run `sojourn certs` "
+        "if they have none",
+        file.string());
+  }
   if (!lines) return fail("cannot read {}: {}", file.string(), errno_text());
   bool is_whole = false;
+  Keys keys;
+  std::string first_line;
   for (std::string holder, fingerprint; lines >> holder;) {
     is_whole = lines >> fingerprint && fingerprint.size() == size_t{2} * SHA256_DIGEST_LENGTH;
     if (!is_whole) break;
+    if (holder == digest_label) {
+      first_line = fmt::format("{} {}\n", holder, fingerprint);
+    } else {
+      keys[holder].push_back(fingerprint);
+    }
   }
-  if (is_whole) return {};
+  if (is_whole && (first_line.empty() || first_line == first_line_for(lines_of(keys)))) return {};
   return fail("{} is empty or damaged, and would let replaced keys in; copy it again from the newest bundles",
               file.string());
 }
@@ -56,18 +90,24 @@ Result<> note_issued_key(const std::filesystem::path& secrets, const X509& certi
   Keys keys = read_keys(std::ifstream(issued_keys_file(secrets)));
   std::vector<std::string>& own = keys[label_of(*holder)];
   const std::string fingerprint = fingerprint_of(certificate);
-  if (!own.empty() && own.back() == fingerprint) return {};
+  // A list of an earlier release is written again, to gain its digest.
+  if (!own.empty() && own.back() == fingerprint && exists(mark_of_a_list(secrets))) return {};
   std::erase(own, fingerprint);
   own.push_back(fingerprint);
-  std::string text;
-  for (const auto& [name, fingerprints] : keys) {
-    for (const std::string& one : fingerprints) text += fmt::format("{} {}\n", name, one);
-  }
-  return replace_file(issued_keys_file(secrets), text, 0600);
+  const std::string lines = lines_of(keys);
+  SOJOURN_TRY(replace_file(issued_keys_file(secrets), first_line_for(lines) + lines, 0600));
+  return exists(mark_of_a_list(secrets)) ? Result<>() : replace_file(mark_of_a_list(secrets), "", 0600);
 }
 
 Result<bool> shut_replaced_keys_out_of_etcd(const std::filesystem::path& secrets, const Holders& holders) {
-  SOJOURN_TRY(check_issued_keys(secrets));
+  if (exists(issued_keys_file(secrets))) {
+    SOJOURN_TRY(check_issued_keys(secrets));
+  } else if (exists(mark_of_a_list(secrets))) {
+    return fail(
+        "{} is missing, and a new one would let replaced keys in; copy it back from the newest bundles. If no key "
+        "was ever replaced, you may delete {} instead",
+        issued_keys_file(secrets).string(), mark_of_a_list(secrets).string());
+  }
   const Keys keys = read_keys(std::ifstream(issued_keys_file(secrets)));
   std::vector<std::filesystem::path> old_files;
   for (const auto& [holder, hosts] : holders) {

@@ -14,7 +14,7 @@
 namespace sojourn::io {
 
 [[nodiscard]] std::filesystem::path issued_keys_file(const std::filesystem::path& secrets);
-/// Fails if the list is unreadable, empty or cut short, since it would let replaced keys in. Old folders have none.
+/// Fails if the list is absent, unreadable or cut short, since it would let replaced keys in.
 [[nodiscard]] Result<> check_issued_keys(const std::filesystem::path& secrets);
 /// Makes the certificate's key its holder's current one.
 [[nodiscard]] Result<> note_issued_key(const std::filesystem::path& secrets, const X509& certificate);

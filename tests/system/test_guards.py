@@ -203,6 +203,33 @@ def test_a_list_of_keys_that_was_cut_short_is_not_used(tmp_path, kept_bytes):
         assert done.returncode == 1 and "keys.txt is empty or damaged" in done.stdout + done.stderr
 
 
+def test_a_list_of_keys_that_lacks_lines_or_is_gone_is_not_used(tmp_path):
+    config, secrets = tmp_path / "network.toml", tmp_path / "secrets"
+    config.write_text(TWO_EDGES)
+    common = ["--config", config, "--secrets", secrets, "--collector", "c1=127.0.0.1:1"]
+    sojourn("certs", *common)
+    listed = secrets / "keys.txt"
+    lines = listed.read_text().splitlines(keepends=True)
+
+    def expect_refusals(cause):
+        for command in (["doctor", "--name", "west-e1"], ["certs"]):
+            done = sojourn(*command, *common, check=False)
+            assert done.returncode == 1 and f"keys.txt is {cause}" in done.stdout + done.stderr
+
+    for kept in (1, len(lines) - 1):
+        listed.write_text("".join(lines[:kept]))
+        expect_refusals("empty or damaged")
+    listed.unlink()
+    expect_refusals("missing")
+
+    # The folders of 0.5.0, whose list has no digest, and of 0.3.0, which has none.
+    for old in ("".join(lines[1:]), None):
+        (secrets / "keys.begun").unlink()
+        listed.write_text(old) if old else listed.unlink()
+        sojourn("certs", *common)
+        assert listed.read_text() == "".join(lines)
+
+
 def test_up_stops_at_a_signal_while_it_waits(start_cluster):
     cluster = start_cluster(TWO_EDGES, collectors=1)
     cluster.stop_and_keep_ports()

@@ -159,7 +159,8 @@ def test_bundles_hold_no_key_but_their_own(tmp_path, alone):
         "probe-west-e1/keys.txt",
         "probe-west-e1/probe/west-e1.key",
     ]
-    assert re.fullmatch(r"(\S+ [0-9a-f]{64}\n){5}", (tmp_path / "b" / "probe-west-e1" / "keys.txt").read_text())
+    listed = (tmp_path / "b" / "probe-west-e1" / "keys.txt").read_text()
+    assert re.fullmatch(r"#sha256 [0-9a-f]{64}\n(\S+ [0-9a-f]{64}\n){5}", listed)
 
 
 def test_plan_refuses_a_load_that_cannot_fit_and_names_the_rate_that_would(tmp_path):
