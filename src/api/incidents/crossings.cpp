@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/incidents/spates.h"
 #include "config/history.h"
 #include "match/carriers.h"
 
@@ -66,6 +67,7 @@ void narrow_crossings(ClusterReader& cluster, const config::History& history, re
     const results::Row& row = answer.rows[index];
     if (row.other_carriers.empty()) continue;
     for (const results::Episode& episode : row.episodes) {
+      if (Item{&row, &episode}.is_faint()) continue;
       if (episode.trouble <= results::Trouble::delay && could_have_kept_to_one(row, episode.start, history))
         doubts.push_back({index, episode});
     }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "api/incidents/incident.h"
+#include "api/incidents/spates.h"
 #include "config/history.h"
 
 namespace sojourn::api {
@@ -29,16 +30,6 @@ constexpr Second longest_stretching = 600;
 /// Loss passes for an outage on a thin path if, among as many samples as its busiest path had, it takes so many in a
 /// row more often than this. The margin is for all the other paths that it hits.
 constexpr double least_chance_of_a_run = 1e-6;
-
-struct Item {
-  const Row* row = nullptr;
-  const Episode* episode = nullptr;
-  bool taken = false;
-
-  [[nodiscard]] bool touches(const std::string& site) const { return row->src_site == site || row->dst_site == site; }
-  [[nodiscard]] bool is_delay() const { return episode->trouble == Trouble::delay; }
-};
-using Items = std::vector<Item*>;
 
 bool overlap(const auto& one, const auto& other) {
   return one.start < other.end + slack && other.start < one.end + slack;
@@ -75,6 +66,7 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
   const bool is_vague = own.trouble == Trouble::loss && own.lost <= most_vague_losses;
   const bool is_worse = own.trouble == Trouble::outage && seed.episode->trouble == Trouble::loss &&
                         chance_of_a_run(*seed.episode, own) < least_chance_of_a_run;
+  if (item.is_faint() && seed.episode->trouble != Trouble::loss) return false;
   return !item.taken && !is_worse && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
          (2 * inside >= own.end - own.start || (inside > 0 && is_vague)) &&
          (crosses(seed.row->carrier) || std::ranges::any_of(seed.row->other_carriers, crosses));
@@ -146,7 +138,7 @@ void set_times_of_an_outage(Incident& incident, const Items& items) {
 Incident incident_of(const Item& seed, Items items) {
   const Episode& episode = *seed.episode;
   Incident incident{.kind = episode.trouble, .start = episode.start, .end = episode.end, .segment = seed.row->segment};
-  incident.suspected = episode.suspected;
+  incident.suspected = episode.suspected && !seed.is_faint();
   incident.site = narrow_to_a_site(seed, items);
   incident.other_carriers = seed.row->other_carriers;
   if (incident.other_carriers.empty()) {
@@ -169,7 +161,7 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
   Items seeds = items;
   std::ranges::stable_sort(seeds, is_stronger);
   for (const Item* seed : seeds) {
-    if (seed->taken) continue;
+    if (seed->taken || seed->is_faint()) continue;
     const Second end = std::max(seed->episode->end, seed->episode->quiet_until) + slack;
     const Second earliest = 2 * (seed->episode->start - slack) - end - longest_stretching;
     Items fellows;
@@ -191,6 +183,44 @@ bool is_explained(const Item& item, std::span<const Incident> incidents) {
              return path.src_site == item.row->src_site && path.dst_site == item.row->dst_site;
            });
   });
+}
+
+/// Each spate that no incident accounts for is one, with those that fell on other sites at the same time.
+void add_spate_incidents(Items faint, std::vector<Incident>& incidents) {
+  const auto is_accounted_for = [&](const Item* item) { return item->taken || is_explained(*item, incidents); };
+  // Only a spate's few are looked up, so the rest still show how many are usual.
+  std::set<const Item*> accounted;
+  for (const Spate& spate : find_spates(faint))
+    std::ranges::copy_if(spate.items, std::inserter(accounted, accounted.end()), is_accounted_for);
+  std::erase_if(faint, [&](const Item* item) { return accounted.contains(item); });
+  const std::vector<Spate> spates = find_spates(faint);
+  for (const Spate& spate : spates) {
+    if (2 * std::ranges::count_if(spate.items, is_accounted_for) >= std::ssize(spate.items)) continue;
+    Items own;
+    std::ranges::remove_copy_if(spate.items, std::back_inserter(own), is_accounted_for);
+    const Item& seed = **std::ranges::min_element(own, is_stronger);
+    for (const Spate& other : spates) {
+      const Row& row = *other.items.front()->row;
+      if (overlap(spate, other) && row.segment == seed.row->segment && row.carrier == seed.row->carrier)
+        std::ranges::remove_copy_if(other.items, std::back_inserter(own), &Item::taken);
+    }
+    std::ranges::sort(own);
+    own.erase(std::ranges::unique(own).begin(), own.end());
+    Incident& incident = incidents.emplace_back(incident_of(seed, std::move(own)));
+    incident.start = spate.start;
+    incident.end = spate.end;
+  }
+}
+
+/// `items` are in order of their start. A suspected burst counts only as part of a spate.
+void add_segments_incidents(Items items, std::vector<Incident>& incidents) {
+  Items faint;
+  std::ranges::copy_if(items, std::back_inserter(faint), &Item::is_faint);
+  std::set<const Item*> in_spates;
+  for (const Spate& spate : find_spates(faint)) in_spates.insert(spate.items.begin(), spate.items.end());
+  std::erase_if(items, [&](const Item* item) { return item->is_faint() && !in_spates.contains(item); });
+  add_path_incidents(items, incidents);
+  add_spate_incidents(std::move(faint), incidents);
 }
 
 using Probes = std::vector<std::string>;
@@ -284,10 +314,19 @@ std::vector<Incident> group_incidents(std::span<const Row> rows, const config::H
   const auto is_end_to_end = [](const Item& item) { return item.row->segment == Segment::end_to_end; };
 
   std::vector<Incident> incidents;
-  add_path_incidents(those([&](const Item& item) { return on_a_path(item) && !is_end_to_end(item); }), incidents);
-  add_path_incidents(
-      those([&](const Item& item) { return on_a_path(item) && is_end_to_end(item) && !is_explained(item, incidents); }),
-      incidents);
+  const Items in_parts = those([&](const Item& item) { return on_a_path(item) && !is_end_to_end(item); });
+  add_segments_incidents(in_parts, incidents);
+  std::map<std::array<std::string_view, 2>, RangeSet> lossy;
+  for (const Item* item : in_parts) {
+    if (!item->is_delay())
+      lossy[{item->row->src_site, item->row->dst_site}] |= SlotRange{item->episode->start, item->episode->end};
+  }
+  const auto is_repeated = [&](const Item& item) {
+    if (!item.is_faint()) return is_explained(item, incidents);
+    return lossy[{item.row->src_site, item.row->dst_site}].overlaps(SlotRange{item.episode->start, item.episode->end});
+  };
+  add_segments_incidents(
+      those([&](const Item& item) { return on_a_path(item) && is_end_to_end(item) && !is_repeated(item); }), incidents);
   std::map<Probes, Items> blind;
   const Items unseen = those([](const Item& item) { return item.episode->trouble == Trouble::blind_tap; });
   for (Item* item : unseen) {

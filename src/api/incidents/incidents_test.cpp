@@ -33,6 +33,43 @@ TEST(Incidents, HeavyLossMakesNoOutageOfAThinPathsBadLuck) {
   EXPECT_EQ(incidents_with(40, 40), 2);
 }
 
+/// Ten minutes of 78 paths at one site, with 10 samples a second each. `loss` gives each second's chance of a loss.
+std::vector<Incident> incidents_of_thin_paths(uint64_t seed, const std::function<double(Second)>& loss) {
+  std::mt19937_64 random(seed);
+  std::vector<results::Row> rows;
+  for (int path = 0; path < 78; ++path) {
+    results::Row row{.src_site = "north", .dst_site = fmt::format("s{}", path / 2), .active_seconds = 600};
+    if (path % 2 != 0) std::swap(row.src_site, row.dst_site);
+    results::Trace trace;
+    for (Second time = 0; time < 600; ++time) {
+      uint64_t lost = 0;
+      for (int sample = 0; sample < 10; ++sample) lost += static_cast<double>(random() >> 11) < loss(time) * 0x1p53;
+      trace.add_counts(time, 10, lost, 16);
+    }
+    row.episodes = results::find_episodes(trace, {});
+    rows.push_back(std::move(row));
+  }
+  return group_incidents(rows, {});
+}
+
+TEST(Incidents, LossThatIsSpreadOverASitesThinPathsIsOne) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const std::vector<Incident> incidents =
+        incidents_of_thin_paths(seed, [](Second time) { return time >= 300 && time < 308 ? 0.022 : 0.001; });
+    ASSERT_EQ(incidents.size(), 1) << seed;
+    EXPECT_EQ(incidents[0].site, "north");
+    EXPECT_FALSE(incidents[0].suspected);
+    EXPECT_LT(incidents[0].start, 308);
+    EXPECT_GT(incidents[0].end, 300);
+    EXPECT_LE(incidents[0].end - incidents[0].start, 20) << seed;
+  }
+}
+
+TEST(Incidents, SteadyLossOnASitesThinPathsIsNone) {
+  for (uint64_t seed = 0; seed < 20; ++seed)
+    EXPECT_THAT(incidents_of_thin_paths(seed, [](Second) { return 0.002; }), testing::IsEmpty()) << seed;
+}
+
 TEST(Incidents, BurstsThatRecurStayApart) {
   for (size_t bursts = 1; bursts <= 8; ++bursts) {
     results::Trace trace;

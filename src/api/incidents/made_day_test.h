@@ -198,6 +198,7 @@ class MadeDay {
                        .to = {probe_name(dst, index)}};
       row.segment = index < 2 ? results::Segment::wan : results::Segment::end_to_end;
       if (index < 2) row.carrier = carriers.at(index);
+      row.active_seconds = static_cast<uint32_t>(shape_.seconds);
       ++index;
       path.trace.settle();
       row.episodes = results::find_episodes(path.trace, path.timeline);

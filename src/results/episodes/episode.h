@@ -19,7 +19,7 @@ struct Episode {
   bool lost_before = false;  ///< Its counts take in the second before it.
   bool lost_after = false;
   std::optional<double> loss_share;  ///< Of all packets. Unset if that is not known.
-  bool suspected = false;            ///< An outage that only unsampled packets show.
+  bool suspected = false;            ///< An outage that only unsampled packets show, or a burst that may be chance.
 
   bool operator==(const Episode&) const = default;
 };

@@ -139,13 +139,16 @@ std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline)
   const Volumes volumes(trace.volumes);
   std::vector<Episode> episodes;
   add_outages(trace, timeline, episodes);
-  std::ranges::move(find_loss_bursts(losses_outside(episodes, trace), volumes), std::back_inserter(episodes));
+  const std::vector<Episode> bursts = find_loss_bursts(losses_outside(episodes, trace), volumes);
+  std::ranges::remove_copy_if(bursts, std::back_inserter(episodes), &Episode::suspected);
   for (Episode& episode : episodes) episode.loss_share = weighed_loss(episode, trace);
   add_edges(trace, episodes);
   add_suspected_outages(timeline, episodes);
   std::ranges::move(find_added_delay(trace, volumes), std::back_inserter(episodes));
   add_blind_taps(trace, episodes);
   add_bad_clocks(trace, volumes, episodes);
+  // These have no share lost: they were picked for having a high one.
+  std::ranges::copy_if(bursts, std::back_inserter(episodes), &Episode::suspected);
   return episodes;
 }
 

@@ -4,13 +4,14 @@
 #include <cmath>
 #include <map>
 
+#include "base/range_set.h"
 #include "results/episodes/find.h"
 
 namespace sojourn::results {
 namespace {
 
-/// The natural logarithm of that ratio. A large network has a billion seconds of paths a day, which is e^21.
-constexpr double least_evidence = 20;
+/// Chance gives this much in about one burst for each 1,000 samples that are lost.
+constexpr double least_to_suspect = 8;
 /// A trace cannot show less.
 constexpr double least_background = 0.002;
 constexpr double most_background = 0.3;
@@ -168,18 +169,21 @@ std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const
   if (losses.empty() || volumes.minutes().empty()) return {};
   const std::vector<Step> all = steps_of(losses, volumes);
   std::map<const Step*, Steps> bursts;
+  std::map<const Step*, Steps> suspected;
   for (std::vector<Steps> left{all}; !left.empty();) {
     const Steps steps = left.back();
     left.pop_back();
     for_each_stretch(steps, 0, [&](const Stretch& rough, Steps run) {
-      // A sharp burst of four losses weighs about this much at the lowest rate.
-      if (rough.evidence < 3) return;
+      // A sharp burst of three losses weighs about this much at the lowest rate.
+      if (rough.evidence < 2.4) return;
       Steps done = rough.steps;
       if (const std::vector<Steps> parts = split_at_pauses(done); parts.size() > 1) {
         left.insert(left.end(), parts.begin(), parts.end());
       } else if (const Stretch burst = trimmed(rough); burst.evidence >= least_evidence) {
         done = bursts[burst.steps.data()] = burst.steps;
         left.emplace_back(run.begin(), done.begin());
+      } else if (burst.evidence >= least_to_suspect) {
+        suspected[burst.steps.data()] = burst.steps;
       }
       left.emplace_back(done.end(), run.end());
     });
@@ -189,6 +193,15 @@ std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const
     const bool follows = !joined.empty() && steps.front().loss.time - joined.back().loss.time <= least_pause;
     joined = follows ? Steps(joined.data(), steps.data() + steps.size()) : steps;
     (follows ? episodes.back() : episodes.emplace_back()) = episode_of(joined);
+  }
+  RangeSet listed;
+  for (const Episode& episode : episodes) listed |= SlotRange{episode.start, episode.end};
+  for (const auto& [first, steps] : suspected) {
+    Episode episode = episode_of(steps);
+    episode.suspected = true;
+    if (listed.overlaps(SlotRange{episode.start, episode.end})) continue;
+    listed |= SlotRange{episode.start, episode.end};
+    episodes.push_back(episode);
   }
   return episodes;
 }
