@@ -18,5 +18,4 @@ would have listed is a stranger, and at least three others are known to have com
 
 A probe that is short of budget lists nothing, and a path that rewrites its packets shows only strangers. There only samples and gaps tell.
 
-**Tests.** `Vanished.ABusySecondDoesThoughThePathIsBackWithinTheLossWait`, `Vanished.NoBusySecondDoesThatArrivesOrIsRewritten`, `test_nor_is_a_short_outage_of_a_busier_path`, and for what is left
-`test_a_pause_and_an_outage_in_which_nothing_is_sent_give_the_same_captures`.
+**Tests.** `Vanished.ABusySecondDoesThoughThePathIsBackWithinTheLossWait`, `Vanished.NoBusySecondDoesThatArrivesOrIsRewritten` and `test_nor_is_a_short_outage_of_a_busier_path`.

@@ -1,17 +1,15 @@
-# K50: Incidents are missed on thin paths
+# K50: Loss that is spread over a site's thin paths was no incident
 
-State: no broken promise.
+State: fixed.
 
-Found by the project's own runs. `incidents_bench 24 40 10` finds 132 of 143. The promise is of what one path shows: an outage of 4 samples, or loss that is e^20 times likelier than its background.
-I counted the samples that each miss had lost.
+Found by the project's own runs. `incidents_bench 24 40 10` missed 2.2% loss for 8 s at one site: 108 samples over 78 paths, none of which stood out by itself. It was first called no broken promise, which a model tester disputed.
 
-| Misses | Lost samples | Why |
-|---|---|---|
-| 5 outages on one path | 0 to 2 | Under 4. The bench has no vanished packets, which would make some of them suspected outages. |
-| 2 bursts on one path | 0 and 1 | Background loss gives as many |
-| 3 | | Listed, with an end over 2 s off |
-| 2.2% for 8 s at one site | 108, over its 78 paths | No path stands out by itself |
+**Fix.** A path also gives its suspected bursts, those of e^8 and more. Where one site has far more of them in a short time than in the hours around, they are an incident, or join the loss that a busier path shows.
 
-Only the last could be found, by a test across paths. That needs every path's stray losses sent to the collector that answers, and was not built. Its rows, and any report on them, have the loss.
+**Rejected.** Summing the site's seconds, which would find a quarter as much loss. It sends every thin path's every lost sample to the collector that answers, a gigabyte for a day at 250 sites by estimate.
 
-The kinds that are never listed are those that docs/incidents.md names as not found.
+**Cost.** More episodes pass between collectors. Such an incident has no `loss_percent`, since its bursts were picked for being high, and its times can be some seconds off.
+
+**Left.** The bench now finds 133 of 143. Seven of the rest hit one path and lost 0 to 2 samples, which background loss also does, and three are listed with an end over 2 s off.
+
+**Tests.** `Incidents.LossThatIsSpreadOverASitesThinPathsIsOne`, `Incidents.SteadyLossOnASitesThinPathsIsNone`.

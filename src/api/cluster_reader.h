@@ -53,7 +53,7 @@ class ClusterReader {
   void query_all_pages(const results::Query& query, const std::optional<Reply>& reader, Nanos deadline, Answered done,
                        results::Answer so_far = {});
   /// For a request that begins now. It leaves time to answer before the listener gives up.
-  [[nodiscard]] Nanos deadline() const { return loop_.steady_now() + 45s; }
+  [[nodiscard]] Nanos deadline(Nanos within = 45s) const { return loop_.steady_now() + within; }
   [[nodiscard]] bool is_past(Nanos deadline) const { return loop_.steady_now() >= deadline; }
 
   void self(std::function<void(cluster::CollectorView)> done);

@@ -43,11 +43,6 @@ Second start_of_long_row(Second start, Second end, results::RowKind kind) {
   return start - (start % unit + unit) % unit;
 }
 
-/// Whether every version of the network file since `time` is kept. A cluster's first holds from the start of time.
-bool is_remembered(const config::History& history, Second time) {
-  return history.front().since <= std::max<Second>(time, 0);
-}
-
 results::RowKind read_kind(Parameters& parameters) {
   return parameters.choice<results::RowKind>("kind", {"path", "flow"}).value_or(results::RowKind::path);
 }
@@ -350,7 +345,7 @@ Result<> Routes::report(const Call& call) {
   };
   with_window(window, query, [this, form, send, carrier, history = call.history, reply = call.reply](auto asked) {
     gather_report(
-        cluster_, finder_, {std::move(asked), carrier, *history}, reply,
+        cluster_, finder_, {std::move(asked), carrier, *history, {}, loop_.wall_now() / 1s}, reply,
         [this, form, send](ReportRequest request, ReportInput input) {
           auto write = [form, request = std::move(request), input = std::move(input)] {
             const SlaReport report = make_report(request, input);

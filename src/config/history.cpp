@@ -29,6 +29,8 @@ std::span<const Version> versions_during(const History& history, Second start, S
   return {first, std::ranges::lower_bound(first + 1, history.end(), end, {}, &Version::since)};
 }
 
+bool is_remembered(const History& history, Second time) { return history.front().since <= std::max<Second>(time, 0); }
+
 std::vector<std::string> other_names(const History& history, std::string_view site, Second start, Second end) {
   std::vector<std::string> names;
   const auto note = [&](const Site* followed, size_t index) {

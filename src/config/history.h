@@ -10,6 +10,9 @@ namespace sojourn::config {
 /// Those in force at some time from `start` to `end`. There is always one.
 [[nodiscard]] std::span<const Version> versions_during(const History& history, Second start, Second end);
 
+/// Whether every version since `time` is kept. A cluster's first holds from the start of time.
+[[nodiscard]] bool is_remembered(const History& history, Second time);
+
 /// The names, other than its own, under which the site was measured from `start` to `end`. Sites of two versions
 /// in a row are the same if each one's name is missing from the other version, and they share a prefix or a probe.
 [[nodiscard]] std::vector<std::string> other_names(const History& history, std::string_view site, Second start,

@@ -74,7 +74,8 @@ void merge_leaders(const Query& query, std::vector<Answer>& parts, std::vector<L
 }  // namespace
 
 bool Exclusion::covers_path(std::string_view src_site, std::string_view dst_site) const {
-  return site.empty() || site == src_site || site == dst_site;
+  const auto is_an_end = [&](const std::string& name) { return name.empty() || name == src_site || name == dst_site; };
+  return is_an_end(site) && is_an_end(far_site);
 }
 
 bool Exclusion::covers_probe(std::string_view name) const { return std::ranges::count(probes, name) > 0; }

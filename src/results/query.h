@@ -40,6 +40,7 @@ struct Exclusion {
   std::string site;
   std::string carrier;
   std::vector<std::string> probes;  ///< The carrier's, since rows of 0.3.0 name none.
+  std::string far_site;             ///< If set, only the paths between `site` and this.
 
   [[nodiscard]] bool covers_path(std::string_view src_site, std::string_view dst_site) const;
   /// `name` is that of a row's `from`, or of one of its carriers.

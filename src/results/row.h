@@ -88,7 +88,7 @@ struct Row {
   Estimates overweight;                      ///< See estimates.h.
   std::string carrier;                       ///< As in match::Entry. Empty if it changed during the row.
   std::vector<std::string> other_carriers;
-  std::vector<Episode> episodes;  ///< Only if the query asked for them.
+  std::vector<Episode> episodes;  ///< If the query asked for them. With `by_carrier` alone, its outages' times.
 
   [[nodiscard]] uint64_t sent() const { return delivered + lost + unknown + pending; }
   [[nodiscard]] Estimates estimates() const {

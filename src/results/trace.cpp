@@ -105,6 +105,7 @@ void read_weights(BitReader& in, std::span<Trace::Volume> volumes, std::span<Tra
 }  // namespace
 
 void Trace::clear() {
+  slight_losses.clear();
   volumes.clear();
   losses.clear();
   levels.clear();
@@ -114,8 +115,11 @@ void Trace::clear() {
 void Trace::add_counts(Second time, uint64_t sent, uint64_t lost, uint32_t one_in) {
   if (sent == 0) return;
   append(volumes, {time, time + 1, sent, sent * one_in});
-  if (lost * most_samples_for_a_loss >= sent)
+  if (lost * most_samples_for_a_loss >= sent) {
     losses.push_back({time, static_cast<uint32_t>(sent), static_cast<uint32_t>(lost), one_in});
+  } else if (lost > 0) {
+    slight_losses[hour_of(time)] += lost;
+  }
 }
 
 void Trace::add_delay(Second time, int64_t median_us, std::optional<Nanos> error) {
@@ -171,7 +175,7 @@ void Trace::write(ByteWriter& out, Second time, bool with_weights) const {
   }
 }
 
-void Trace::add_stored(ByteView bytes, Second time, uint32_t one_in) {
+void Trace::add_stored(ByteView bytes, Second time, uint32_t one_in, uint64_t all_lost) {
   ByteReader in(bytes);
   BitReader bits(in.sized());
   std::vector<Volume> minutes;
@@ -189,7 +193,10 @@ void Trace::add_stored(ByteView bytes, Second time, uint32_t one_in) {
     loss.lost = 1 + bits.number(INT32_MAX - 1);
     loss.sent = loss.lost + static_cast<uint32_t>(read_number(bits, count_order) % INT32_MAX);
     losses.push_back(loss);
+    all_lost -= std::min<uint64_t>(all_lost, loss.lost);
   });
+  // A roll-up of 0.3.0 has no trace, so its loss may have been of any kind.
+  if (all_lost > 0 && !minutes.empty()) slight_losses[hour_of(time)] += all_lost;
   Level level{time, time};
   read_list(bits, [&] {
     level.begin = level.end + read_number(bits);

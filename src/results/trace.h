@@ -6,10 +6,15 @@
 // rolled up different amounts thus find the same incidents (journal/incidents.md).
 #pragma once
 
+#include <map>
+
 #include "base/codec.h"
 #include "match/verdict.h"
 
 namespace sojourn::results {
+
+/// The first second of its hour.
+constexpr Second hour_of(Second time) { return time - (time % 3600 + 3600) % 3600; }
 
 /// After adding, call settle() before reading or writing it. The lists are then in order of time, but see `faults`.
 struct Trace {
@@ -46,6 +51,8 @@ struct Trace {
     auto operator<=>(const Fault&) const = default;
   };
 
+  /// By hour: the samples lost in seconds too slight to be in `losses`. It is not stored, since rows have the sum.
+  std::map<Second, uint64_t> slight_losses;
   std::vector<Volume> volumes;
   std::vector<Loss> losses;
   std::vector<Level> levels;
@@ -58,7 +65,7 @@ struct Trace {
   void add_fault(Second time, Reason reason, const std::string& probe);
   /// Adds what write() wrote for the same `time`. Damage ends the reading, and leaves the lists usable.
   /// `one_in` is the roll-up's if it has only one, and otherwise 0.
-  void add_stored(ByteView bytes, Second time, uint32_t one_in = 1);
+  void add_stored(ByteView bytes, Second time, uint32_t one_in = 1, uint64_t all_lost = 0);
   void settle();
 
   /// A roll-up at one rate needs no weights.

@@ -16,3 +16,20 @@ def test_a_period_lists_what_began_too_late_in_it_to_show_by_its_end(start_clust
     final_rows(cluster, (HOUR + 2390) * S, (HOUR + 2400) * S)
     incidents = cluster.get("incidents", start=HOUR - 600, end=HOUR, kind="loss")["incidents"]
     assert len(incidents) == 1
+
+
+def test_one_packet_on_another_carrier_takes_none_of_many_outages_from_its_own(start_cluster):
+    world, outages = World({"a": "h1", "b": "h1 h2"}), 110
+    end = outages * 12 + 420
+    for second in range(end):
+        is_down = second < outages * 12 and second % 12 >= 7
+        world.send((HOUR + second) * S, "a", "b", reach=1 if is_down else 2, via=second == end - 10)
+    world.chatter((HOUR - 1) * S, (HOUR + end + 4) * S, S // 2)
+    network = world.network()
+    for probe, carrier in (("a-h1", "Blue"), ("b-h1", "Blue"), ("b-h2", "Red")):
+        network = network.replace(f'name = "{probe}"', f'name = "{probe}"\ncarrier = "{carrier}"')
+    cluster = start_cluster(network, 1)
+    replay(cluster, world)
+    final_rows(cluster, (HOUR + end - 10) * S, (HOUR + end) * S)
+    found = cluster.get("incidents", start=HOUR, end=HOUR + end, carrier="Blue", kind="outage", flows=0)
+    assert len(found["incidents"]) == outages

@@ -462,18 +462,6 @@ def test_nor_is_a_short_outage_of_a_busier_path(start_cluster):
     assert down.pop("cut") >= 2 and not any(down.values())
 
 
-def test_a_pause_and_an_outage_in_which_nothing_is_sent_give_the_same_captures():
-    """So one verdict serves both: `idle` above is inconclusive where it is sampled, and met at 1 in 1."""
-
-    def captures(is_down):
-        traffic = Traffic({"idle": CASES["idle"]})
-        for time in (tick / 400 + 0.001 for tick in range(24_000) if not 20 <= tick / 400 < 44):
-            traffic.send("idle", time, lost=is_down(time))
-        return traffic.frames
-
-    assert captures(lambda time: False) == captures(lambda time: 20 <= time < 44)
-
-
 def test_samples_are_weighed_and_a_period_keeps_its_names(start_cluster):
     cluster = start_cluster(network_of(RATES, BLUE_SLA), 1)
     play_two_rates(cluster)

@@ -1,14 +1,11 @@
 #include "api/export/report_job.h"
 
 #include <algorithm>
-#include <set>
 
 #include "config/history.h"
 
 namespace sojourn::api {
 namespace {
-
-constexpr Format compared_format{"a query", 1};
 
 class Job : public std::enable_shared_from_this<Job> {
  public:
@@ -33,9 +30,7 @@ class Job : public std::enable_shared_from_this<Job> {
       };
       if (&then != &network && std::ranges::none_of(then.probes, has_its_thresholds)) continue;
       for (const config::Sla& sla : then.slas) {
-        if (sla.watch.empty()) continue;
-        input_.watches.try_emplace(sla.watch);
-        if (&then != &network) former_watches_.emplace(sla.watch, &then);
+        if (!sla.watch.empty()) input_.watches.try_emplace(sla.watch);
       }
     }
   }
@@ -69,33 +64,22 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   /// These come last, since a long period's flows can take all the time that there is.
-  void ask_for_watch(std::map<std::string, results::Answer>::iterator watch) {
-    if (watch == input_.watches.end()) return ask_for_former_watch();
-    cluster_.query_all_pages(rows_for(request_, watch->first), reader_, deadline_,
-                             [self = shared_from_this(), watch](results::Answer answer) {
-                               watch->second = std::move(answer);
-                               self->ask_for_watch(std::next(watch));
+  void ask_for_watch(std::map<std::string, results::Answer>::iterator watch, Second unit = 1, size_t part = 0) {
+    if (watch == input_.watches.end()) return done_(std::move(request_), std::move(input_));
+    const std::vector<results::Query> parts = rows_for(request_, watch->first, unit);
+    if (part == parts.size()) return ask_for_watch(std::next(watch));
+    cluster_.query_all_pages(parts[part], reader_, deadline_,
+                             [=, self = shared_from_this(), is_split = parts.size() > 1](results::Answer answer) {
+                               // Where a definition changed, the seconds or minutes may be gone.
+                               const bool lacks_some =
+                                   !answer.expired.seconds.empty() || !answer.expired.minutes.empty();
+                               if (is_split && lacks_some && unit < 3600) {
+                                 watch->second = {};
+                                 return self->ask_for_watch(watch, unit * 60);
+                               }
+                               append_page(watch->second, std::move(answer));
+                               self->ask_for_watch(watch, unit, part + 1);
                              });
-  }
-
-  /// A path that has left the network file keeps the watch that it had, along with its thresholds.
-  void ask_for_former_watch() {
-    if (former_watches_.empty()) return done_(std::move(request_), std::move(input_));
-    const auto former = former_watches_.extract(former_watches_.begin()).value();
-    const results::Query query = rows_for(request_, former.first, former.second);
-    const results::Query newest = rows_for(request_, former.first);
-    if (pack(compared_format, query) == pack(compared_format, newest)) return ask_for_former_watch();
-    cluster_.query_all_pages(query, reader_, deadline_, [self = shared_from_this(), former](results::Answer answer) {
-      const auto is_its_own = [&](const results::Row& row) {
-        return former.second == &config::newest_with(self->request_.history, config::id_of(row.src_site),
-                                                     config::id_of(row.dst_site), row.carrier);
-      };
-      results::Answer& all = self->input_.watches.at(former.first);
-      std::erase_if(all.rows, is_its_own);
-      std::erase_if(answer.rows, std::not_fn(is_its_own));
-      append_page(all, std::move(answer));
-      self->ask_for_former_watch();
-    });
   }
 
   void ask_for_incidents() {
@@ -125,7 +109,6 @@ class Job : public std::enable_shared_from_this<Job> {
   Reply reader_;
   std::function<void(ReportRequest, ReportInput)> done_;
   ReportInput input_;
-  std::set<std::pair<std::string, const config::Network*>> former_watches_;
   Nanos deadline_ = cluster_.deadline();
 };
 

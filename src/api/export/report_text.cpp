@@ -60,9 +60,9 @@ json::object fields_of(const ReportLine& line) {
           {"availability_high_percent", or_null(line.availability_range_percent, high)},
           {"min_availability_percent", or_null(line.thresholds.min_availability_percent)},
           {"availability_outcome", name_of(line.availability)},
-          {"unavailable_seconds", unless_unknown(line.time.unavailable)},
+          {"unavailable_seconds", unless_unknown(line.time.unavailable - line.repeated.unavailable)},
           {"suspect_seconds", line.time.suspect},
-          {"outages", unless_unknown(line.time.outages)},
+          {"outages", unless_unknown(line.time.outages - line.repeated.outages)},
           {"watch", or_null(line.watch)},
           {"p99_variation_ms", or_null(line.p99_variation_ms, figure)},
           {"p99_variation_low_ms", or_null(line.p99_variation_range_ms, low)},
@@ -136,7 +136,8 @@ std::string availability_cells(const ReportLine& line) {
   std::vector<std::string> notes;
   if (low != high) notes.push_back(fmt::format("{} to {:.3f}%", percent_down(low), std::ceil(high * 1000) / 1000));
   if (line.time.outages > 0)
-    notes.push_back(fmt::format("down for {} s; outages: {}", line.time.unavailable, line.time.outages));
+    notes.push_back(fmt::format("down for {} s; outages: {}", line.time.unavailable - line.repeated.unavailable,
+                                line.time.outages - line.repeated.outages));
   return cell(percent_down(*line.availability_percent), fmt::to_string(fmt::join(notes, "<br>"))) + limit;
 }
 
@@ -144,7 +145,8 @@ std::string coverage_cell(const ReportLine& line) {
   const auto& least = line.thresholds.min_coverage_percent;
   const double unseen = 100 * line.sum.unseen_share();
   return cell(percent_down(line.coverage_percent),
-              fmt::format("{} s with traffic{}{}", line.active_seconds,
+              fmt::format("{} s with traffic{}{}{}", line.active_seconds,
+                          line.from.size() > 1 ? fmt::format(", summed over {} taps", line.from.size()) : "",
                           unseen > 0 ? fmt::format("<br>{:.3g}% not seen at a hand-off", unseen) : "",
                           least ? fmt::format("<br>needs {:g}%", *least) : ""));
 }

@@ -92,6 +92,7 @@ std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
   std::vector<results::Exclusion> exclusions;
   for (const config::Maintenance& window : request.maintenance) {
     results::Exclusion exclusion{window.start, window.end, window.site, window.carrier};
+    std::set<std::string> unnamed;
     for (const config::Version& version : config::versions_during(request.history, window.start, window.end)) {
       for (const config::Probe& probe : version.network->probes) {
         if (!window.carrier.empty() && probe.carrier == window.carrier) exclusion.probes.push_back(probe.name);
@@ -99,11 +100,12 @@ std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
       if (window.carrier.empty()) continue;
       if (request.query.segment == results::Segment::wan)
         add_edges_behind(window.carrier, *version.network, exclusion.probes);
-      if (request.query.segment != results::Segment::end_to_end) continue;
-      for (const std::string& site : sites_with_unnamed(window.carrier, *version.network)) {
-        if (window.site.empty() || window.site == site) exclusions.push_back({window.start, window.end, site});
-      }
+      if (request.query.segment == results::Segment::end_to_end)
+        unnamed.merge(sites_with_unnamed(window.carrier, *version.network));
     }
+    if (unnamed.contains(window.site)) unnamed = {window.site};
+    for (const std::string& site : unnamed)
+      exclusions.push_back({.start = window.start, .end = window.end, .site = site, .far_site = window.site});
     exclusions.push_back(std::move(exclusion));
   }
   return exclusions;
@@ -153,6 +155,12 @@ class Reporter {
       }
       report.lines.push_back(line_of(key, rows));
       if (key.watch.empty()) all.insert(all.end(), rows.begin(), rows.end());
+    }
+    const auto is_forgotten = [this](const ReportLine& line) { return has_forgotten(line); };
+    if (std::ranges::any_of(report.lines, is_forgotten) || std::ranges::any_of(shared, is_forgotten)) {
+      report.unavailable.emplace_back(
+          "the thresholds of paths that have left the network file, and the flows that watches had: this period's file "
+          "is no longer kept");
     }
     if (request_.carrier) report.total = total_of(report.lines, shared, all);
     add_incidents(report, input_, exclusions_, shared);
@@ -236,7 +244,8 @@ class Reporter {
   }
 
   [[nodiscard]] bool is_negligible(int64_t seconds) const {
-    return static_cast<double>(seconds) <= negligible_blindness * static_cast<double>(query_.end - query_.start);
+    return static_cast<double>(seconds) <=
+           negligible_blindness * static_cast<double>(std::min(query_.end, request_.now) - query_.start);
   }
 
   /// The lines of one path, and of its watches.
@@ -329,6 +338,15 @@ class Reporter {
     return config::newest_with(request_.history, src, dst, key.carrier).sla(src, dst, carrier, key.watch);
   }
 
+  /// Whether only versions of the network file that are gone say what the line should be held to, or be made from.
+  [[nodiscard]] bool has_forgotten(const ReportLine& line) const {
+    if (config::is_remembered(request_.history, query_.start)) return false;
+    const std::string& carrier = line.other_carriers.empty() ? line.carrier : line.other_carriers.front();
+    return !line.watch.empty() || std::ranges::none_of(request_.history, [&](const config::Version& version) {
+      return config::has_path(*version.network, id_of(line.src_site), id_of(line.dst_site), carrier);
+    });
+  }
+
   [[nodiscard]] results::Silence silence_of(const LineKey& key) const {
     const auto found = input_.paths.silences.find({id_of(key.src_site), id_of(key.dst_site)});
     if (found == input_.paths.silences.end()) return {};
@@ -338,6 +356,27 @@ class Reporter {
                                               .carrier = key.carrier,
                                               .other_carriers = key.other_carriers});
     return silence;
+  }
+
+  /// How much of the rows' outages is one of another row again, as where two taps watch one circuit.
+  [[nodiscard]] results::Availability repeated_outages(const Rows& rows) const {
+    results::Availability repeated;
+    RangeSet down;
+    for (const results::Row* row : rows.size() > 1 ? rows : Rows()) {
+      const RangeSet left_out = excluded_seconds(exclusions_, *row);
+      RangeSet own;
+      uint64_t outages = 0;
+      for (const results::Episode& outage : row->episodes) {
+        own |= SlotRange{outage.start, outage.end};
+        outages += down.overlaps(SlotRange{outage.start, outage.end}) ? 1 : 0;
+      }
+      own -= left_out;
+      const results::Availability time = row->availability.value_or(results::Availability());
+      repeated += {.unavailable = std::min<uint64_t>((own & down).size(), time.unavailable),
+                   .outages = std::min(outages, time.outages)};
+      down |= own;
+    }
+    return repeated;
   }
 
   [[nodiscard]] ReportLine line_of(const LineKey& key, const Rows& rows) const {
@@ -360,6 +399,7 @@ class Reporter {
       line.blind_seconds += row->blind_seconds;
       line.time += row->availability.value_or(results::Availability());
     }
+    if (path != groups_.end()) line.repeated = repeated_outages(path->second);
     const results::Silence silence = silence_of(key);
     add_unwatched(
         line, silence.unwatched.size() * std::max<int64_t>(path == groups_.end() ? 0 : std::ssize(path->second), 1));
@@ -369,9 +409,10 @@ class Reporter {
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
     const auto is_of_silences = [](const std::string& note) { return note.starts_with(results::silent_seconds); };
     const bool is_whole = std::ranges::all_of(answer.unavailable, is_of_silences) && silence.awaited.empty() &&
-                          std::ranges::none_of(rows, is_awaited);
+                          std::ranges::none_of(rows, is_awaited) && !has_forgotten(line);
     judge(line, is_whole ? Outcome::met : Outcome::inconclusive,
           is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
+    if (has_forgotten(line)) line.outcome = Outcome::inconclusive;
     return line;
   }
 
@@ -390,6 +431,7 @@ class Reporter {
       if (line.watch.empty()) {
         missed = {missed.all + line.sum.missed, missed.bypassing + line.sum.unseen};
         add_unwatched(total, line.unwatched_seconds);
+        total.repeated += line.repeated;
       }
       for (const auto check : line_outcomes) total.*check = std::max(total.*check, line.*check);
     }
@@ -419,30 +461,50 @@ Names names_of(const std::optional<std::string>& site, const ReportRequest& requ
   return config::all_names(request.history, site, request.query.start, request.query.end);
 }
 
-results::Query rows_for(const ReportRequest& request, const std::string& watch, const config::Network* network) {
+results::Query rows_for(const ReportRequest& request) {
   results::Query query = request.query;
   query.step = 0;
   query.limit = results::no_limit;
   query.by_carrier = true;
   query.with_egress = query.segment == results::Segment::wan;
   query.exclusions = exclusions_of(request);
-  const config::Version* defined_in = nullptr;  // The newest that has the watch.
-  for (const config::Version& version : request.history) {
-    for (const config::Watch& one : version.network->watches) {
-      if (one.name != watch || (network != nullptr && network != version.network.get())) continue;
-      query.kind = results::RowKind::flow;
-      query.pools = true;
-      if (std::exchange(defined_in, &version) != &version) query.flows.clear();
-      query.flows.push_back(one.flows);
-      query.dscp = one.dscp;
-    }
-  }
   // What one probe could not see shows only against all of them.
   query.from.reset();
   for (auto* site : {&query.src_site, &query.dst_site}) {
     if (names_of(*site, request).size() > 1) site->reset();
   }
   return query;
+}
+
+std::vector<results::Query> rows_for(const ReportRequest& request, const std::string& watch, Second unit) {
+  const auto has_it = [&](const config::Version& version) {
+    return std::ranges::count(version.network->watches, watch, &config::Watch::name) > 0;
+  };
+  const results::Query whole = rows_for(request);
+  std::vector<config::Version> versions;
+  std::ranges::copy_if(config::versions_during(request.history, whole.start, whole.end), std::back_inserter(versions),
+                       has_it);
+  if (const auto newest = std::find_if(request.history.rbegin(), request.history.rend(), has_it);
+      versions.empty() && newest != request.history.rend())
+    versions.push_back(*newest);
+
+  std::vector<results::Query> queries;
+  Bytes last;
+  for (const config::Version& version : versions) {
+    results::Query query = whole;
+    query.kind = results::RowKind::flow;
+    query.pools = true;
+    for (const config::Watch& one : version.network->watches) {
+      if (one.name != watch) continue;
+      query.flows.push_back(one.flows);
+      query.dscp = one.dscp;
+    }
+    if (const Bytes own = pack({"a query", 1}, query); std::exchange(last, own) == own) continue;
+    if (!queries.empty()) queries.back().end = query.start = std::max(version.since / unit * unit, whole.start);
+    queries.push_back(std::move(query));
+  }
+  if (queries.size() > 1) std::erase_if(queries, [](const results::Query& query) { return query.start >= query.end; });
+  return queries;
 }
 
 SlaReport make_report(const ReportRequest& request, const ReportInput& input) { return Reporter(request, input).run(); }

@@ -28,6 +28,7 @@ struct ReportLine {
   uint64_t active_seconds = 0;  ///< This and the next two are summed over the probes in `from`.
   uint64_t blind_seconds = 0;
   results::Availability time;
+  results::Availability repeated;    ///< The part of its outages that is in `time` more than once.
   uint64_t unwatched_seconds = 0;    ///< They have no rows, and are among the active, the blind and the unknown.
   bool has_unrecorded_time = false;  ///< 0.3.0 rolled it up, so its outages are not known.
   std::optional<results::WorstSecond> worst_second;
@@ -73,6 +74,7 @@ struct ReportRequest {
   std::optional<std::string> carrier;
   config::History history;
   std::vector<config::Maintenance> maintenance;  ///< To be left out.
+  Second now = INT64_MAX;
 };
 
 struct ReportInput {
@@ -82,9 +84,11 @@ struct ReportInput {
   std::vector<std::string> incidents_unavailable;
 };
 
-/// For the rows that the report is made from: those of paths, or of one watch, as `network` or else the newest has it.
-[[nodiscard]] results::Query rows_for(const ReportRequest& request, const std::string& watch = "",
-                                      const config::Network* network = nullptr);
+/// For the rows of paths that the report is made from.
+[[nodiscard]] results::Query rows_for(const ReportRequest& request);
+/// For those of a watch: one for each definition that it had in the period, or else for its newest. They meet at
+/// multiples of `unit`.
+[[nodiscard]] std::vector<results::Query> rows_for(const ReportRequest& request, const std::string& watch, Second unit);
 /// The site under each of its names in the period. Empty for any site.
 [[nodiscard]] std::vector<std::string> names_of(const std::optional<std::string>& site, const ReportRequest& request);
 [[nodiscard]] SlaReport make_report(const ReportRequest& request, const ReportInput& input);

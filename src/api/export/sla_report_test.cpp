@@ -288,6 +288,103 @@ TEST(SlaReport, MildLossOnABusyPathHidesNoOutageOfAThinOne) {
   EXPECT_EQ(beside_loss_of(0.5, outage(400, 404)).incidents.size(), 1) << "such loss takes four in a row by chance";
 }
 
+TEST(SlaReport, NorDoesItHideOneOfSevenSamplesInThreeMinutes) {
+  const results::Episode loss{.start = 200, .end = 480, .sent = 56'000, .lost = 1700, .loss_share = 0.03};
+  results::Episode thin = outage(240, 421);
+  thin.sent = thin.lost = 7;
+  EXPECT_EQ(
+      report_with_incidents(request_for("Blue"), {troubled("north", loss), troubled("south", thin)}).outage_seconds,
+      181);
+}
+
+TEST(SlaReport, AnOutageThatTwoTapsOfOneCircuitSawIsOne) {
+  results::Answer answer{{good_row("north-h2"), good_row("north-h3")}};
+  for (results::Row& row : answer.rows) {
+    row.availability = {.available = 900, .unavailable = 100, .outages = 1};
+    row.episodes = {outage(100, 200)};
+  }
+  EXPECT_THAT(report_json(report_of(answer)),
+              HasSubstr(R"("unavailable_seconds":100,"suspect_seconds":0,"outages":1)"));
+  answer.rows[1].episodes = {outage(600, 700)};
+  EXPECT_THAT(report_json(report_of(answer)),
+              HasSubstr(R"("unavailable_seconds":200,"suspect_seconds":0,"outages":2)"));
+}
+
+TEST(SlaReport, LoneSamplesDoNotShowThatVariationIsLow) {
+  const auto highest_ms = [](uint64_t samples, uint32_t one_in, double slowest_us) {
+    return line_of([=](results::Row& row) {
+             row.one_in = one_in;
+             row.delivered = samples;
+             row.delay = {.count = samples, .min = 20'000, .error_bound = 50, .p99_range = Bounds{0, slowest_us + 50}};
+             row.variation = {.p99_range = Bounds{0, 20}};
+           })
+        .p99_variation_range_ms.value()
+        .high;
+  };
+  EXPECT_GE(highest_ms(1100, 16, 50'000), 30);
+  EXPECT_LT(highest_ms(1100, 16, 21'000), 2) << "a steady path";
+  EXPECT_LT(highest_ms(1100, 1, 50'000), 1) << "no packet was missed";
+  EXPECT_LT(highest_ms(100'000, 16, 50'000), 1) << "a busy path whose route changed";
+}
+
+TEST(SlaReport, TimeThatIsYetToComeExcusesNoDeadProbe) {
+  results::Row blind = path_row(0, "ops-h1");
+  blind.delivered = 0;
+  blind.active_seconds = blind.blind_seconds = 1000;
+  blind.unknown_because = {{Reason::retired, "ops-h1"}};
+  ReportRequest request = request_for("Blue");
+  request.query.end = 1'000'000;
+  request.now = 1000;
+  EXPECT_EQ(make_report(request, {{{blue_row(), blind}}}).total.value().outcome, Outcome::inconclusive);
+}
+
+TEST(SlaReport, APathWhoseNetworkFileIsGoneIsNotHeldToAnothersThresholds) {
+  results::Row gone = blue_row();
+  gone.src_site = "gone";
+  ReportRequest request = request_for("Blue");
+  request.history.front().since = 5000;
+  const SlaReport report = make_report(request, {{{blue_row(), gone}}});
+  EXPECT_EQ(report.total.value().outcome, Outcome::inconclusive);
+  EXPECT_THAT(report.unavailable, testing::ElementsAre(HasSubstr("no longer kept")));
+  EXPECT_EQ(make_report(request, {{{blue_row()}}}).total.value().outcome, Outcome::met);
+}
+
+TEST(SlaReport, AWatchHasTheFlowsThatItHadAtTheTime) {
+  ReportRequest request = request_for("Blue");
+  const std::string text = request.history.back().network->text;
+  request.history.clear();
+  for (const auto& [since, port] : {std::pair(0, 1), {200, 1}, {430, 2}, {5000, 3}}) {
+    const std::string watch = fmt::format("\nwatch = [{{name = 'w', dst_port = {}}}]", port);
+    request.history.push_back({since, or_throw(config::parse_network(text + watch, "test"))});
+  }
+  const auto parts = [&](Second unit) {
+    std::vector<std::array<Second, 3>> found;
+    for (const results::Query& query : rows_for(request, "w", unit))
+      found.push_back({query.start, query.end, query.flows.at(0).dst_port.value()});
+    return found;
+  };
+  EXPECT_EQ(parts(1), (std::vector<std::array<Second, 3>>{{0, 430, 1}, {430, 1000, 2}}));
+  EXPECT_EQ(parts(60), (std::vector<std::array<Second, 3>>{{0, 420, 1}, {420, 1000, 2}}));
+}
+
+TEST(SlaReport, AWindowAtOneSiteTakesEndToEndFromASiteWhoseEdgeNamesNoCarrier) {
+  const auto network = or_throw(config::parse_network(R"(
+site = [{name = "north", prefixes = "10.2.0.0/16"}, {name = "south", prefixes = "10.1.0.0/16"},
+        {name = "west", prefixes = "10.3.0.0/16"}]
+probe = [{name = "ne", site = "north", position = "edge"}, {name = "n", site = "north", position = "handoff", carrier = "Blue"},
+         {name = "sb", site = "south", position = "handoff", carrier = "Blue"},
+         {name = "sr", site = "south", position = "handoff", carrier = "Red"}]
+)",
+                                                      "test"));
+  const ReportRequest request{
+      {.end = 1000, .segment = results::Segment::end_to_end}, {}, {{0, network}}, {{100, 200, "Blue", "south"}}};
+  const auto left_out_to = [&](const std::string& site) {
+    return excluded_seconds(rows_for(request).exclusions, {.src_site = "north", .dst_site = site, .from = "ne"}).size();
+  };
+  EXPECT_EQ(left_out_to("south"), 100);
+  EXPECT_EQ(left_out_to("west"), 0);
+}
+
 TEST(SlaReport, APathIsTheCarriersByThePeriodAloneAndASharedOneDoesNotClearIt) {
   results::Row own = troubled("north", outage(200, 320));
   own.lost = 5000;

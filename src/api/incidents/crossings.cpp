@@ -1,6 +1,8 @@
 #include "api/incidents/crossings.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "api/incidents/spates.h"
 #include "config/history.h"
@@ -9,13 +11,16 @@
 namespace sojourn::api {
 namespace {
 
-/// Where most paths truly cross carriers, each episode would cost a query that changes nothing.
-constexpr size_t most_looked_into = 100;
+/// A request has little more left once its rows are read.
+constexpr Nanos longest_looking = 8s;
 
 struct Doubt {
   size_t row = 0;
   results::Episode episode;
 };
+
+/// One cause gives many paths an episode in the same minutes, and one query serves them all.
+using Doubts = std::map<std::pair<SlotRange, results::Segment>, std::vector<Doubt>>;
 
 /// Whether the far site had a hand-off on the row's own carrier.
 bool could_have_kept_to_one(const results::Row& row, Second time, const config::History& history) {
@@ -24,57 +29,87 @@ bool could_have_kept_to_one(const results::Row& row, Second time, const config::
   return own == row.carrier && others.empty();
 }
 
-/// Nothing arrives in an outage to show the way, so it takes in the time around. Minutes outlast seconds. Only a
-/// query for episodes sums the final seconds of a time that is not all final.
-results::Query around(const results::Row& row, const results::Episode& episode) {
-  return {.start = std::max<Second>(episode.start - results::longest_silence, 0) / 60 * 60,
-          .end = (episode.end + results::longest_silence + 59) / 60 * 60,
+/// Nothing arrives in an outage to show the way, so it takes in the time around. Minutes outlast seconds.
+SlotRange minutes_around(const results::Episode& episode) {
+  return {std::max<Second>(episode.start - results::longest_silence, 0) / 60 * 60,
+          (episode.end + results::longest_silence + 59) / 60 * 60};
+}
+
+/// Only a query for episodes sums the final seconds of a time that is not all final.
+results::Query query_for(const Doubts::value_type& doubts, const results::Answer& answer) {
+  std::set<results::SitePair> directions;
+  for (const Doubt& doubt : doubts.second) {
+    const results::Row& row = answer.rows[doubt.row];
+    directions.emplace(config::id_of(row.src_site), config::id_of(row.dst_site));
+  }
+  const auto& [minutes, segment] = doubts.first;
+  return {.start = minutes.begin,
+          .end = minutes.end,
           .step = 0,
-          .src_site = row.src_site,
-          .dst_site = row.dst_site,
-          .segment = row.segment,
-          .from = row.from,
+          .segment = segment,
           .state = results::State::final,
+          .limit = results::no_limit,
+          .directions = std::vector(directions.begin(), directions.end()),
           .by_carrier = true,
           .episodes = true};
 }
 
-void look_into(ClusterReader& cluster, std::vector<Doubt> doubts, const std::shared_ptr<results::Answer>& answer,
-               const ClusterReader::Answered& done) {
-  if (doubts.empty()) return done(std::move(*answer));
-  const Doubt doubt = std::move(doubts.back());
-  doubts.pop_back();
-  cluster.query(around(answer->rows[doubt.row], doubt.episode),
-                [&cluster, doubt, doubts = std::move(doubts), answer, done](const results::Answer& then) mutable {
-                  results::Row& row = answer->rows[doubt.row];
-                  const auto sum = std::ranges::find(then.rows, row.carrier, &results::Row::carrier);
-                  if (sum != then.rows.end() && sum->delivered > 0 && sum->other_carriers.empty()) {
-                    std::erase(row.episodes, doubt.episode);
-                    results::Row own = *sum;
-                    own.episodes = {doubt.episode};
-                    answer->rows.push_back(std::move(own));
-                  }
-                  look_into(cluster, std::move(doubts), answer, done);
-                });
+struct Looking {
+  results::Answer answer;
+  Doubts doubts;
+  Nanos deadline{};
+  ClusterReader::Answered done;
+  bool is_short = false;
+};
+
+void settle(const Doubt& doubt, const results::Answer& then, Looking& looking) {
+  results::Row& row = looking.answer.rows[doubt.row];
+  const auto sum = std::ranges::find_if(then.rows, [&](const results::Row& one) {
+    return one.from == row.from && one.dst_site == row.dst_site && one.src_site == row.src_site &&
+           one.carrier == row.carrier;
+  });
+  if (sum == then.rows.end()) {
+    looking.is_short |= !std::ranges::all_of(
+        then.unavailable, [](const std::string& note) { return note.starts_with(results::silent_seconds); });
+  } else if (sum->delivered > 0 && sum->other_carriers.empty()) {
+    std::erase(row.episodes, doubt.episode);
+    looking.answer.rows.emplace_back(*sum).episodes = {doubt.episode};
+  }
+}
+
+void look_on(ClusterReader& cluster, const std::shared_ptr<Looking>& looking) {
+  if (looking->doubts.empty() || cluster.is_past(looking->deadline)) {
+    if (looking->is_short || !looking->doubts.empty()) {
+      looking->answer.unavailable.emplace_back(
+          "the carrier of some incidents on paths that crossed two: the minutes around them were gone, out of reach or "
+          "too many to read in time");
+    }
+    return looking->done(std::move(looking->answer));
+  }
+  cluster.query_all_pages(query_for(*looking->doubts.begin(), looking->answer), std::nullopt, cluster.deadline(),
+                          [&cluster, looking](const results::Answer& then) {
+                            for (const Doubt& doubt : looking->doubts.begin()->second) settle(doubt, then, *looking);
+                            looking->doubts.erase(looking->doubts.begin());
+                            look_on(cluster, looking);
+                          });
 }
 
 }  // namespace
 
 void narrow_crossings(ClusterReader& cluster, const config::History& history, results::Answer answer,
                       ClusterReader::Answered done) {
-  std::vector<Doubt> doubts;
+  Doubts doubts;
   for (size_t index = 0; index < answer.rows.size(); ++index) {
     const results::Row& row = answer.rows[index];
     if (row.other_carriers.empty()) continue;
     for (const results::Episode& episode : row.episodes) {
       if (Item{&row, &episode}.is_faint()) continue;
       if (episode.trouble <= results::Trouble::delay && could_have_kept_to_one(row, episode.start, history))
-        doubts.push_back({index, episode});
+        doubts[{minutes_around(episode), row.segment}].push_back({index, episode});
     }
   }
-  std::ranges::stable_sort(doubts, std::greater(), [](const Doubt& doubt) { return doubt.episode.lost; });
-  doubts.resize(std::min(doubts.size(), most_looked_into));
-  look_into(cluster, std::move(doubts), std::make_shared<results::Answer>(std::move(answer)), done);
+  look_on(cluster, std::make_shared<Looking>(Looking{std::move(answer), std::move(doubts),
+                                                     cluster.deadline(longest_looking), std::move(done)}));
 }
 
 }  // namespace sojourn::api

@@ -27,9 +27,8 @@ constexpr size_t least_paths_elsewhere = 3;
 /// With no more, a few stray losses can stretch an episode by minutes.
 constexpr uint64_t most_vague_losses = 40;
 constexpr Second longest_stretching = 600;
-/// Loss passes for an outage on a thin path if, among as many samples as its busiest path had, it takes so many in a
-/// row more often than this. The margin is for all the other paths that it hits.
-constexpr double least_chance_of_a_run = 1e-6;
+/// Loss passes for an outage on a thin path if it takes so many samples in a row, on any path, more often than this.
+constexpr double least_chance_of_a_run = 1e-4;
 
 bool overlap(const auto& one, const auto& other) {
   return one.start < other.end + slack && other.start < one.end + slack;
@@ -45,15 +44,18 @@ bool is_stronger(const Item* a, const Item* b) {
   return key(a) > key(b);
 }
 
-/// By Chernoff's bound, since an outage's seconds may have delivered a quarter of their samples.
-double chance_of_a_run(const Episode& loss, const Episode& outage) {
-  const auto samples = static_cast<double>(loss.sent);
-  const double share = loss.loss_share.value_or(static_cast<double>(loss.lost) / samples);
-  const auto log_chance = [all = static_cast<double>(outage.sent)](uint64_t some, double each) {
+/// By Chernoff's bound, since an outage's seconds may have delivered a quarter of their samples. A run can begin in
+/// each second that has a sample, on each of `paths` that are as thin.
+double chance_of_a_run(const Episode& loss, const Episode& outage, size_t paths) {
+  const double share = loss.loss_share.value_or(static_cast<double>(loss.lost) / static_cast<double>(loss.sent));
+  const auto all = static_cast<double>(outage.sent);
+  const auto log_chance = [all](uint64_t some, double each) {
     const auto count = static_cast<double>(some);
     return some == 0 ? 0 : count * std::log(each * all / count);
   };
-  return samples * std::exp(log_chance(outage.lost, share) + log_chance(outage.sent - outage.lost, 1 - share));
+  const double tries = static_cast<double>(paths) * static_cast<double>(loss.end - loss.start) *
+                       std::min(all / static_cast<double>(outage.end - outage.start), 1.0);
+  return tries * std::exp(log_chance(outage.lost, share) + log_chance(outage.sent - outage.lost, 1 - share));
 }
 
 bool could_share_a_cause(const Item& seed, const Item& item) {
@@ -64,10 +66,8 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
   const Second inside = std::min(own.end, std::max(seed.episode->end, seed.episode->quiet_until) + slack) -
                         std::max(own.start, seed.episode->start - slack);
   const bool is_vague = own.trouble == Trouble::loss && own.lost <= most_vague_losses;
-  const bool is_worse = own.trouble == Trouble::outage && seed.episode->trouble == Trouble::loss &&
-                        chance_of_a_run(*seed.episode, own) < least_chance_of_a_run;
   if (item.is_faint() && seed.episode->trouble != Trouble::loss) return false;
-  return !item.taken && !is_worse && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
+  return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
          (2 * inside >= own.end - own.start || (inside > 0 && is_vague)) &&
          (crosses(seed.row->carrier) || std::ranges::any_of(seed.row->other_carriers, crosses));
 }
@@ -169,6 +169,10 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
     for (; next != items.end() && (*next)->episode->start < end; ++next) {
       if (could_share_a_cause(*seed, **next)) fellows.push_back(*next);
     }
+    std::erase_if(fellows, [&, paths = fellows.size()](const Item* item) {
+      return item->episode->trouble == Trouble::outage && seed->episode->trouble == Trouble::loss &&
+             chance_of_a_run(*seed->episode, *item->episode, paths) < least_chance_of_a_run;
+    });
     incidents.push_back(incident_of(*seed, std::move(fellows)));
   }
 }

@@ -19,6 +19,18 @@ TEST(Incidents, BackgroundLossAndJitterAreNone) {
   }
 }
 
+TEST(Incidents, ABusyPathsSteadyLossIsNoneThoughFewOfItsSecondsAreInTheTrace) {
+  const DayShape shape{
+      .sites = 4, .seconds = 7200, .samples_per_path = 3000, .background_loss = 0.004, .planted_every = 0};
+  EXPECT_EQ(MadeDay(shape).score().invented, 0);
+}
+
+TEST(Incidents, NorIsThatOfAVeryThinPathThoughItLastsForDays) {
+  results::Trace trace;
+  for (Second time = 0; time < 300'000; time += 4) trace.add_counts(time, 1, time % 900 == 0 ? 1 : 0);
+  EXPECT_THAT(results::find_episodes(trace, {}), testing::IsEmpty());
+}
+
 TEST(Incidents, HeavyLossMakesNoOutageOfAThinPathsBadLuck) {
   const auto incidents_with = [](uint64_t lost, uint64_t sent) {
     std::array<results::Row, 2> rows;

@@ -86,6 +86,7 @@ class MadeDay {
 
   struct Path {
     results::Trace hour;
+    uint64_t lost_in_hour = 0;
     results::Trace trace;
     results::Timeline timeline;
   };
@@ -152,6 +153,7 @@ class MadeDay {
 
   void record(Path& path, Second time, const Seen& seen) {
     path.timeline.add(time, seen.fates);
+    path.lost_in_hour += seen.fates.lost;
     path.hour.add_counts(time, seen.fates.sent, seen.fates.lost);
     if (seen.fates.delivered > 0 && seen.median_us)
       path.hour.add_delay(time, std::llround(*seen.median_us), seen.degraded ? 900us : 50us);
@@ -161,7 +163,7 @@ class MadeDay {
     path.hour.settle();
     path.hour.write(out, results::hour_of(time));
     path.hour.clear();
-    path.trace.add_stored(out.view(), results::hour_of(time));
+    path.trace.add_stored(out.view(), results::hour_of(time), 1, std::exchange(path.lost_in_hour, 0));
     score_.bytes_per_hour += static_cast<double>(out.view().size());
   }
 

@@ -139,7 +139,7 @@ std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline)
   const Volumes volumes(trace.volumes);
   std::vector<Episode> episodes;
   add_outages(trace, timeline, episodes);
-  const std::vector<Episode> bursts = find_loss_bursts(losses_outside(episodes, trace), volumes);
+  const std::vector<Episode> bursts = find_loss_bursts(losses_outside(episodes, trace), volumes, trace);
   std::ranges::remove_copy_if(bursts, std::back_inserter(episodes), &Episode::suspected);
   for (Episode& episode : episodes) episode.loss_share = weighed_loss(episode, trace);
   add_edges(trace, episodes);

@@ -26,15 +26,13 @@ class Volumes {
   std::vector<double> sums_;  ///< Of the minutes before each.
 };
 
-/// The first second of its hour.
-constexpr Second hour_of(Second time) { return time - (time % 3600 + 3600) % 3600; }
-
 /// The natural logarithm of how much likelier loss must be under a raised rate than under the usual one. A large
 /// network has a billion seconds of paths a day, which is e^21.
 inline constexpr double least_evidence = 20;
 
 /// In order of time, and then those that are only suspected.
-[[nodiscard]] std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes);
+[[nodiscard]] std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes,
+                                                    const Trace& trace);
 [[nodiscard]] std::vector<Episode> find_added_delay(const Trace& trace, const Volumes& volumes);
 
 }  // namespace sojourn::results

@@ -12,9 +12,9 @@ namespace {
 
 /// Chance gives this much in about one burst for each 1,000 samples that are lost.
 constexpr double least_to_suspect = 8;
-/// A trace cannot show less.
 constexpr double least_background = 0.002;
 constexpr double most_background = 0.3;
+constexpr double most_slight_loss = 0.005;
 constexpr double least_rise = 2.5;
 /// Loss that stops for this long, while this many losses were due, has ended.
 constexpr Second least_pause = 3;
@@ -28,32 +28,42 @@ struct Step {
 };
 using Steps = std::span<const Step>;
 
-/// Twice the share lost in one of the calmer cells of about a thousand samples.
-double background_of(std::span<const Trace::Loss> losses, const Volumes& volumes, Second hour) {
+/// Twice the share lost in one of the calmer cells of about a thousand samples, with the seconds that are not listed.
+/// Most of a busy path's steady loss is in those, and without them each second that is listed would stand out.
+double background_of(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace, Second hour) {
   const Second begin = std::max(hour - usual_span, volumes.minutes().front().begin);
   const Second end = std::min(hour + 3600, volumes.minutes().back().end);
   const double first = volumes.before(begin);
   const double samples = volumes.before(end) - first;
-  const auto count = static_cast<size_t>(std::max(std::min(samples / 1000, static_cast<double>(end - begin) / 5), 0.0));
+  auto count = static_cast<size_t>(std::max(std::min(samples / 1000, static_cast<double>(end - begin) / 5), 0.0));
+  // Hours of a very thin path take the middle one of five smaller cells, or its steady loss would add up to a burst.
+  const bool is_thin = count < 5 && samples >= 1000 && end - begin >= 3600;
+  if (is_thin) count = 5;
   if (count < 3) return least_background;
   const double cell_samples = samples / static_cast<double>(count);
   std::vector<double> cells(count);
   auto loss = std::ranges::lower_bound(losses, begin, {}, &Trace::Loss::time);
   for (; loss != losses.end() && loss->time < end; ++loss)
     cells[std::min(static_cast<size_t>((volumes.before(loss->time) - first) / cell_samples), count - 1)] += loss->lost;
-  const auto calm = cells.begin() + static_cast<ptrdiff_t>(count / 4);
+  const auto calm = cells.begin() + static_cast<ptrdiff_t>(is_thin ? count / 2 : count / 4);
   std::ranges::nth_element(cells, calm);
-  return std::clamp(2 * *calm / cell_samples, least_background, most_background);
+  // By chance alone, a lower quartile is this much under the mean.
+  const double usual = *calm + (is_thin ? 0 : 0.67 * std::sqrt(*calm));
+  double slight = 0;
+  for (auto one = trace.slight_losses.lower_bound(hour - usual_span); one != trace.slight_losses.upper_bound(hour);
+       ++one)
+    slight += static_cast<double>(one->second) / samples;
+  return std::clamp(2 * (usual / cell_samples + std::min(slight, most_slight_loss)), least_background, most_background);
 }
 
-std::vector<Step> steps_of(std::span<const Trace::Loss> losses, const Volumes& volumes) {
+std::vector<Step> steps_of(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace) {
   std::vector<Step> steps;
   steps.reserve(losses.size());
   for (const Trace::Loss& loss : losses) {
     const Step* const last = steps.empty() ? nullptr : &steps.back();
     const bool same_hour = last != nullptr && hour_of(last->loss.time) == hour_of(loss.time);
     steps.push_back({loss, last != nullptr ? volumes.between(last->loss.time + 1, loss.time) : 0,
-                     same_hour ? last->background : background_of(losses, volumes, hour_of(loss.time))});
+                     same_hour ? last->background : background_of(losses, volumes, trace, hour_of(loss.time))});
   }
   return steps;
 }
@@ -165,9 +175,9 @@ Stretch trimmed(Stretch stretch) {
 
 }  // namespace
 
-std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes) {
+std::vector<Episode> find_loss_bursts(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace) {
   if (losses.empty() || volumes.minutes().empty()) return {};
-  const std::vector<Step> all = steps_of(losses, volumes);
+  const std::vector<Step> all = steps_of(losses, volumes, trace);
   std::map<const Step*, Steps> bursts;
   std::map<const Step*, Steps> suspected;
   for (std::vector<Steps> left{all}; !left.empty();) {

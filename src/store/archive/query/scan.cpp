@@ -220,6 +220,10 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     // The reader must learn of time that has no trace, or it would take it for time with no trouble.
     if (asked.episodes && row.episodes.empty() && figures.timeline.availability(interval.end, 1).unrecorded == 0)
       return true;
+    if (asked.by_carrier && !asked.episodes) {
+      for (const results::Outage& outage : figures.timeline.outages())
+        row.episodes.push_back({results::Trouble::outage, outage.begin, outage.end});
+    }
     results::fill_row(row, figures, labels_);
     if (row.availability && !asked.exclusions.empty()) {
       row.availability =
