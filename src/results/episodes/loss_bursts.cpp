@@ -36,19 +36,18 @@ double background_of(std::span<const Trace::Loss> losses, const Volumes& volumes
   const double first = volumes.before(begin);
   const double samples = volumes.before(end) - first;
   auto count = static_cast<size_t>(std::max(std::min(samples / 1000, static_cast<double>(end - begin) / 5), 0.0));
-  // Hours of a very thin path take the middle one of five smaller cells, or its steady loss would add up to a burst.
-  const bool is_thin = count < 5 && samples >= 1000 && end - begin >= 3600;
-  if (is_thin) count = 5;
+  // Hours of a very thin path make do with smaller cells, or its steady loss would add up to a burst.
+  if (samples >= 1000 && end - begin >= 3600) count = std::max<size_t>(count, 3);
   if (count < 3) return least_background;
   const double cell_samples = samples / static_cast<double>(count);
   std::vector<double> cells(count);
   auto loss = std::ranges::lower_bound(losses, begin, {}, &Trace::Loss::time);
   for (; loss != losses.end() && loss->time < end; ++loss)
     cells[std::min(static_cast<size_t>((volumes.before(loss->time) - first) / cell_samples), count - 1)] += loss->lost;
-  const auto calm = cells.begin() + static_cast<ptrdiff_t>(is_thin ? count / 2 : count / 4);
+  const auto calm = cells.begin() + static_cast<ptrdiff_t>(count / 4);
   std::ranges::nth_element(cells, calm);
-  // By chance alone, a lower quartile is this much under the mean.
-  const double usual = *calm + (is_thin ? 0 : 0.67 * std::sqrt(*calm));
+  // A lower quartile is this much under the mean by chance, which doubling makes up for only from three losses on.
+  const double usual = *calm + (*calm < 3 ? 0.67 * std::sqrt(*calm) : 0);
   double slight = 0;
   for (auto one = trace.slight_losses.lower_bound(hour - usual_span); one != trace.slight_losses.upper_bound(hour);
        ++one)
