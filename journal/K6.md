@@ -1,15 +1,18 @@
-# K6: `recover` may pick the loser of two blocks
+# K6: `recover` could pick the loser of two blocks
 
-State: open.
+State: fixed.
 
-The project's own runs found it. Two blocks are proposed for one height, and etcd and every collector's power are lost within a sync of the
-swap. Each is on two disks, and nothing says which was served.
+The project's own runs found it. Two blocks were proposed for one height, and etcd and every collector's power were lost within a sync of the
+swap. Each was on two disks, and nothing said which had been served.
 
-Three fixes were worked through on paper, and none was built.
+**Cause.** A replica served a block before any disk knew that it had won.
 
-- Writing both off loses a second for certain, and mostly for nothing: the same state arises when neither swap landed.
-- Saving the head before serving a contested block does not help, since the winner need not know of the contest.
-- The later proposer can first void the earlier swap, and stage its block under a higher ballot. That is sound. But it changes the staged
-  log's format, and adds a swap to every takeover and to every retry after a time-out.
+**Fix.** A replica syncs a note of the win to its staging log before it serves the block, and commits what is noted when it starts. This replaces
+the hurried saving of heads after a contest. It also mends `restore` seed 62044083, in which a power loss took back a commit after etcd had skipped past it.
 
-If a disk with the other block turns up later, the two chains now become one ([core-6](core-6.md)).
+**Rejected.** Writing both blocks off loses a second, mostly for nothing. Noting only contested blocks fails, since a replica that serves need not know of the contest.
+Ballots are sound, but add a swap to every takeover.
+
+**Cost.** One more sync for each round of commits, on each replica. A disk whose syncs fail serves without the note, as it may be the only one.
+
+**Test.** `Rollback.RecoverKeepsTheOneOfSeveralBlocksThatWasServed`.

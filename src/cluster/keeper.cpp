@@ -77,8 +77,7 @@ Keeper::Keeper(const Parts& parts, Memory memory)
   if (marked_) the_.agreement.note_restored();
   the_.duty.loss_mark().show_losses_before(memory_.losses_before);
   the_.agreement.on_reach.listen([this] { check_generation(); });
-  for (Signal* signal : {&the_.chains.on_contest_decided, &the_.agreement.on_charter, &the_.agreement.on_placement})
-    signal->listen([this] { hurry(); });
+  for (Signal* signal : {&the_.agreement.on_charter, &the_.agreement.on_placement}) signal->listen([this] { hurry(); });
   keep_after(period / 4);
   the_.loop.schedule(period / 2, [this] { maintain_archive(); });
 }
@@ -101,8 +100,7 @@ bool Keeper::knows_its_shards() const {
   return the_.agreement.synced() || (!the_.peers.all().empty() && std::ranges::all_of(the_.peers.all(), is_synced));
 }
 
-/// Should etcd and the power both go, only a saved head tells which of two blocks on the disks was served, and only a
-/// saved charter and placement what was ordered and where it is.
+/// Should etcd and the power both go, only a saved charter and placement tell what was ordered and where it is.
 void Keeper::hurry() {
   if (!std::exchange(hurried_, true) && next_)
     keep_after(std::max(0ns, kept_at_ + hurried_period - the_.loop.steady_now()));

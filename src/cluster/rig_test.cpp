@@ -157,10 +157,10 @@ void Rig::send(const std::string& name, Probe& probe) {
   Collector* collector = server.collector.get();
   size_t sent = 0;
   bool timed_out = false;
-  batch::ProbeStatus status{.origin = probe.origin};
+  batch::ProbeStatus status{.origin = probe.origin, .milestone = {.seal = 1}};  // One that proves nothing.
   if (probe.milestone) {
     status.milestone = *probe.milestone;
-    if (const auto given = collector->milestone(); given && given->blocks > probe.milestone->blocks)
+    if (const auto given = collector->milestone(); given && given->blocks >= probe.milestone->blocks)
       probe.milestone = given;
   }
   if (probe.started != 0ns) status.running_seconds = (world.now() - probe.started) / 1s;

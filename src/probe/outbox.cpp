@@ -28,6 +28,7 @@ constexpr Nanos flush_delay = 400ms;
 Outbox::Outbox(Loop& loop, std::unique_ptr<Spool> spool, bool live_first, Hooks hooks)
     : loop_(loop),
       spool_(std::move(spool)),
+      milestone_(spool_->milestone()),
       live_first_(live_first),
       hooks_(std::move(hooks)),
       usage_(spool_->usage()),
@@ -37,6 +38,10 @@ Outbox::Outbox(Loop& loop, std::unique_ptr<Spool> spool, bool live_first, Hooks 
 void Outbox::wake() {
   woken_ = true;
   work();
+}
+
+void Outbox::note_milestone(const batch::Milestone& given) {
+  if (given.cluster != milestone_.cluster || given.blocks >= milestone_.blocks) milestone_ = given;
 }
 
 void Outbox::allow_placing() {
@@ -181,11 +186,12 @@ void Outbox::work() {
   loop_.compute(
       Pool::disk,
       [this, write, wanted, from = take_back_from_, give_up = giving_up_, now = loop_.steady_now(),
-       sealed = write ? hooks_.collect() : std::vector<Sealed>(),
+       milestone = milestone_, sealed = write ? hooks_.collect() : std::vector<Sealed>(),
        acknowledged = write ? std::exchange(unsaved_acknowledgements_, {}) : RangeSet(),
        place = may_place_ ? hooks_.place : Placer()]() mutable {
         Outcome outcome;
         spool_->note_time(now);
+        spool_->note_milestone(milestone);
         if (from) outcome.taken_back_from = spool_->take_back(from->first, from->second);
         if (write) outcome.fresh = spool_->append(std::move(sealed), acknowledged, place);
         if (write && give_up) std::ranges::move(spool_->give_up_unsaved(), std::back_inserter(outcome.fresh));

@@ -21,6 +21,9 @@ class Outbox {
 
   /// There is something to collect.
   void wake();
+  /// The furthest that this folder has been given.
+  [[nodiscard]] const batch::Milestone& milestone() const { return milestone_; }
+  void note_milestone(const batch::Milestone& given);
   /// Sends a gap that is not spooled, and leaves its slots free for reports. It replaces any that is still unsent.
   void announce(std::optional<batch::Gap> gap) { announcement_ = gap; }
   /// A collector has been heard, so unplaced reports can be placed.
@@ -86,6 +89,7 @@ class Outbox {
 
   Loop& loop_;
   std::unique_ptr<Spool> spool_;
+  batch::Milestone milestone_;
   bool live_first_;
   Hooks hooks_;
   SpoolUsage usage_;

@@ -191,7 +191,9 @@ Answer merge(const Query& query, std::vector<Answer> parts) {
     for (Answer& part : parts) {
       move_onto(merged.rows, part.rows);
       move_onto(merged.evidence, part.evidence);
-      for (const auto& [shard, height] : part.heights) merged.heights[shard] = std::max(merged.heights[shard], height);
+      for (const auto& [shard, place] : part.heights) {
+        if (uint64_t& furthest = merged.heights[shard]; height_at(place) > height_at(furthest)) furthest = place;
+      }
     }
   } else if (query.scouts) {
     merge_leaders(query, parts, merged.leaders);

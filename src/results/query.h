@@ -12,8 +12,14 @@ namespace sojourn::results {
 /// further pages: those that lost the most packets, or have the highest maximum of delay or of variation.
 enum class Order : uint8_t { time, loss, delay, variation };
 
-/// For each shard, the height of the last block that a reader has had.
+/// For each shard, the place of the last block that a reader has had: its height, and above that a mark from its hash.
+/// A cluster that was put back in time may use a height again, and only the mark shows it. 0 is no mark.
 using Heights = std::map<Shard, uint64_t>;
+inline constexpr int height_bits = 40;
+[[nodiscard]] constexpr uint64_t height_at(uint64_t place) { return place % (uint64_t{1} << height_bits); }
+[[nodiscard]] constexpr uint64_t place_of(uint64_t height, const Hash& hash) {
+  return (uint64_t{hash[0]} << 8 | hash[1]) << height_bits | height;
+}
 
 /// Source, then destination.
 using SitePair = std::pair<config::SiteId, config::SiteId>;
@@ -106,8 +112,12 @@ struct Query {
 /// How the entry of `unavailable` begins that names lanes whose provisional rows, and sums of them, are left out.
 inline constexpr std::string_view open_rows = "some provisional rows";
 
+inline constexpr std::string_view foreign_cursor =
+    "the rows up to this cursor, which is from another cluster or from before a loss; start again without it";
+
 /// How the entries end that are the fault of the collector that was asked, so that another may do better.
 inline constexpr std::string_view is_cut_off = "reaches neither etcd nor every other collector";
+inline constexpr std::string_view has_just_started = "has just started, and waits a moment for the probes";
 inline constexpr std::string_view none_can_answer = "no collector in reach can answer";
 
 /// A row that is among the worst. The higher its score, the worse.

@@ -1,10 +1,9 @@
-"""Open bugs in which time is closed too soon, or the stream's places are used again."""
+"""Open bugs in which time is closed too soon."""
 
 import shutil
 import signal
 import time
 
-from known_traffic import NETWORK, SECONDS, START, play
 from players import Stream, final_rows, replay, stream_all
 from taps import MS, S, T0, World
 from test_captures import totals
@@ -15,23 +14,6 @@ def send_steadily(world, start, seconds):
     for n in range(100 * seconds):
         world.send(start + n * 10 * MS, "a", "b")
     world.chatter(start - S, start + seconds * S)
-
-
-def test_k4_a_follower_misses_nothing_when_everything_is_put_back_with_no_probe_running(start_cluster, tmp_path):
-    cluster = start_cluster(NETWORK, 1)
-    cluster.stop()
-    shutil.copytree(cluster.dir, tmp_path / "copy")
-    cluster.start()
-    play(cluster)
-    cursor = cluster.get("stream", wait=0, start=0, end=2**31, limit=10_000)["next"]
-    cluster.stop()
-    shutil.rmtree(cluster.dir)
-    shutil.copytree(tmp_path / "copy", cluster.dir)
-    cluster.start()
-    later = START + 7200
-    play(cluster, later)
-    rows = cluster.get("stream", wait=0, start=0, end=2**31, limit=10_000, cursor=cursor)["rows"]
-    assert {row["time"] for row in rows} >= set(range(later, later + SECONDS))
 
 
 def test_k13_a_second_capture_counts_after_its_minute_was_read(start_cluster):

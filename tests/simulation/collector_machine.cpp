@@ -61,7 +61,7 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
   }
 
   void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status) override {
-    has_heard_a_probe |= status.milestone.blocks > 0;
+    stage_.witnessed[probe] = status.milestone.blocks;
     collector_->hear(probe, incarnation, status);
     if (stage_.bug == Bug::endings_close_all) last_heard_[probe] = {incarnation, status};
   }
@@ -74,12 +74,12 @@ class CollectorMachine::Process final : public Transport, public batch::ReportSi
     return collector_->confirms_time(steady_now, wall_now);
   }
   [[nodiscard]] std::optional<batch::Milestone> milestone() const override {
-    return stage_.bug == Bug::give_no_milestones ? batch::Milestone{.blocks = 1} : collector_->milestone();
+    std::optional<batch::Milestone> given = collector_->milestone();
+    if (given && stage_.bug == Bug::give_no_milestones) given->seal = 1;
+    return given;
   }
   [[nodiscard]] bool strained() const override { return collector_->strained(); }
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return collector_->directory(); }
-
-  bool has_heard_a_probe = false;
 
  private:
   void hear_all_again() {
@@ -104,8 +104,6 @@ CollectorMachine::CollectorMachine(Stage& stage, const std::string& name)
 CollectorMachine::~CollectorMachine() = default;
 
 cluster::Collector* CollectorMachine::collector() const { return process_ ? process_->collector() : nullptr; }
-
-bool CollectorMachine::has_heard_a_probe() const { return process_ && process_->has_heard_a_probe; }
 
 bool CollectorMachine::settled() const {
   if (collector() == nullptr) return false;

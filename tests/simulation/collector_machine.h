@@ -16,8 +16,6 @@ class CollectorMachine final : public Machine {
 
   /// Null while it is down.
   [[nodiscard]] cluster::Collector* collector() const;
-  /// Since its start, and one that had a milestone.
-  [[nodiscard]] bool has_heard_a_probe() const;
   /// It says that it is a member, and has all that it should.
   [[nodiscard]] bool settled() const;
 

@@ -378,11 +378,11 @@ void Nemesis::plan_disaster() {
   });
   at(plan.disaster_at, [this] {
     spdlog::info("* every collector's disk is emptied or put back");
-    if (stage_.plan.mode == Mode::restore) {
+    if (stage_.plan.mode == Mode::restore && has_witnesses()) {
+      ++stage_.outcome.counts["etcd lost with every disk"];
       spdlog::info("* and etcd is {}", stage_.plan.etcd_goes_back ? "put back" : "emptied");
       world_.etcd().entries = etcd_copy_;
       ++world_.etcd().build;
-      stage_.awaits_witness = stage_.plan.etcd_goes_back;
     }
     for (CollectorMachine& machine : collectors_) {
       machine.fit(std::move(backups_[machine.name()]));
@@ -392,8 +392,7 @@ void Nemesis::plan_disaster() {
     administrator_.recover([] {});
   });
   // The status asks for it once a probe is heard.
-  if (plan.etcd_goes_back)
-    at(plan.faults_end + 2s, [this] { administrator_.recover([this] { stage_.awaits_witness = false; }); });
+  if (plan.etcd_goes_back) at(plan.faults_end + 2s, [this] { administrator_.recover([] {}); });
   // As the runbook says, for the probes that were not heard the first time.
   at(plan.faults_end + 15s, [this] { administrator_.recover([] {}); });
 }
@@ -402,6 +401,8 @@ void Nemesis::plan_disaster() {
 void Nemesis::copy_for_restore() {
   if (stage_.plan.etcd_goes_back) etcd_copy_ = world_.etcd().entries;
   for (const CollectorMachine& machine : collectors_) {
+    if (const auto milestone = machine.collector() != nullptr ? machine.collector()->milestone() : std::nullopt)
+      blocks_at_copy_ = std::max(blocks_at_copy_.value_or(0), milestone->blocks);
     if (&machine != &collectors_.front() && !dice_.one_in(3)) continue;
     std::unique_ptr<fakes::FakeDisk>& disk = backups_[machine.name()] = machine.disk().clone();
     // With more collectors, no disk has all that a backup has.
@@ -413,6 +414,12 @@ void Nemesis::copy_for_restore() {
     }
     or_throw(cluster::finish_restoring(*disk, or_throw(cluster::decode_charter(encoded->view()))));
   }
+}
+
+/// Blocks that no probe has heard of can vanish without a trace, which is outside the fault model.
+bool Nemesis::has_witnesses() const {
+  const auto is_witness = [this](const auto& probe) { return probe.second > *blocks_at_copy_; };
+  return blocks_at_copy_ && !stage_.witnessed.empty() && std::ranges::all_of(stage_.witnessed, is_witness);
 }
 
 void Nemesis::change_members() {

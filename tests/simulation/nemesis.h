@@ -41,6 +41,7 @@ class Nemesis {
   void unmount_disks(CollectorMachine* only);
   void plan_disaster();
   void copy_for_restore();
+  [[nodiscard]] bool has_witnesses() const;
   void change_members();
   void watch_repair();
 
@@ -62,6 +63,7 @@ class Nemesis {
   Nanos next_fault_ = stage_.plan.faults_begin;
   std::map<std::string, std::unique_ptr<fakes::FakeDisk>> backups_;
   Registry::Entries etcd_copy_;
+  std::optional<uint64_t> blocks_at_copy_;
 
   /// Data is lost, or the cluster has not yet made its first copies.
   bool short_of_copies_ = true;

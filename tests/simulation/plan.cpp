@@ -139,10 +139,6 @@ Plan draw_restore(Dice& dice) {
   Plan plan = draw_disaster(dice);
   plan.mode = Mode::restore;
   plan.etcd_goes_back = dice.one_in(2);
-  // Only probes remember how far the cluster had come, and not what it did in its last two seconds. So they stay up,
-  // and it has no backlog to work off in that time.
-  plan.faults_begin = plan.disaster_at;
-  std::ranges::replace(plan.armed, Trouble::probe_crash, Trouble::probe_pause);
   return plan;
 }
 

@@ -18,7 +18,7 @@ Readers::Readers(Stage& stage, Collectors& collectors, History& history)
 }
 
 void Readers::ask(CollectorMachine& machine, results::Query query, Done done) {
-  if (machine.host() == nullptr || (stage_.awaits_witness && !machine.has_heard_a_probe())) return;
+  if (machine.host() == nullptr) return;
   query.limit = no_limit;
   auto on_answer = [this, &machine, query, asked_at = stage_.world.now(),
                     done = std::move(done)](results::Answer answer) {

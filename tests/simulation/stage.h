@@ -38,8 +38,8 @@ struct Stage {
   Outcome outcome;
   /// In `upkeep`, once an `apply` has been given it. A probe's trouble then excuses more.
   uint32_t raised_loss_wait_ms = 0;
-  /// etcd and all disks have gone back, and a collector cannot know until it has heard a probe.
-  bool awaits_witness = false;
+  /// The blocks in the last milestone that each probe has shown.
+  std::map<config::ProbeId, uint64_t> witnessed;
   /// The collectors that an operator would now list on a command line.
   std::vector<Member> members;
 };

@@ -164,3 +164,22 @@ def test_an_old_disk_joins_a_cluster_that_was_restored_at_other_addresses(start_
     wait_for(all_are_ready)
     assert cluster.get("status")["network_version"] == cluster.get("status", 1)["network_version"]
     expect_to_measure(cluster)
+
+
+def test_a_follower_is_told_when_everything_was_put_back_with_no_witness_left(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK, 1)
+    cluster.stop()
+    shutil.copytree(cluster.dir, tmp_path / "copy")
+    cluster.start()
+    play(cluster)
+    stream = {"wait": 0, "start": 0, "end": 2**31, "limit": 10_000}
+    cursor = cluster.get("stream", **stream)["next"]
+    cluster.stop()
+    shutil.rmtree(cluster.dir)
+    shutil.copytree(tmp_path / "copy", cluster.dir)
+    cluster.start()
+    for hours in range(1, 4):
+        play(cluster, START + hours * 7200)
+        assert any(
+            "from before a loss" in note for note in cluster.get("stream", **stream, cursor=cursor)["unavailable"]
+        )

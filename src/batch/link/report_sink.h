@@ -35,7 +35,7 @@ struct ProbeStatus {
   /// The incarnation that began its data folder's account of time. 0 if the folder does not remember.
   uint64_t origin = 0;
   uint32_t running_seconds = 0;
-  Milestone milestone;  ///< The furthest that this run has been given.
+  Milestone milestone;  ///< The furthest that its data folder has been given.
 };
 
 /// What the cluster tells its probes.

@@ -6,6 +6,7 @@
 
 #include "cluster/charter/balance.h"
 #include "cluster/charter/charter_keys.h"
+#include "results/query.h"
 
 namespace sojourn::cluster {
 namespace {
@@ -123,7 +124,7 @@ void Agreement::learn(const batch::Milestone& milestone) {
 }
 
 std::optional<batch::Milestone> Agreement::milestone() const {
-  return founded() ? std::optional(milestone_of(charter_.cluster, blocks_in(records_))) : std::nullopt;
+  return synced_ ? std::optional(milestone_of(charter_.cluster, blocks_in(records_))) : std::nullopt;
 }
 
 void Agreement::refresh(Done done) {
@@ -140,31 +141,32 @@ void Agreement::read() {
     const Nanos pause = !waiting_.empty() ? 0ns : outcome || rolled_back_ ? poll_period : retry_period;
     poll_ = loop_.after(pause, [this] { read(); });
   };
-  registry_.read(state_prefix, [this, finish, known = records_, version = charter_.version,
-                                blocks = witnessed_blocks_](Result<Registry::Entries> entries) {
-    if (entries) return digest(*entries, known, version, blocks, finish);
+  Known known{records_, charter_.version, witnessed_blocks_, synced_ || has_witnesses()};
+  registry_.read(state_prefix, [this, finish, known = std::move(known)](Result<Registry::Entries> entries) {
+    awaits_witnesses_ = false;
+    if (entries) return digest(*entries, known, finish);
     note_reach(false);
     finish(fail("cannot reach etcd: {}", entries.error().message));
   });
 }
 
-void Agreement::digest(const Registry::Entries& entries, const ShardRecords& known, uint64_t known_version,
-                       uint64_t known_blocks, Done done) {
+void Agreement::digest(const Registry::Entries& entries, const Known& known, Done done) {
   const auto stamp = find_value<Stamp>(entries, stamp_key);
   stamp_read_ = entries.contains(stamp_key) ? std::optional(entries.at(stamp_key)) : std::nullopt;
   if (!recorded_generation_) recorded_generation_ = find_value<uint64_t>(entries, generation_key(self_));
   vacant_ = !founded() && !stamp_read_;
 
   const bool foreign = founded() && stamp.cluster != 0 && stamp.cluster != charter_.cluster;
-  bool older = foreign || stamp.version < known_version;
+  bool older = foreign || stamp.version < known.version;
   std::map<Shard, ShardRecord> records;
   uint64_t blocks = 0;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     const ShardRecord& record = records[shard] = find_value<ShardRecord>(entries, record_key(shard));
     blocks += record.head.height;
-    older |= record.head < known[shard].head || record.placement.version < known[shard].placement.version;
+    older |=
+        record.head < known.records[shard].head || record.placement.version < known.records[shard].placement.version;
   }
-  older |= blocks < known_blocks;
+  older |= blocks < known.blocks;
   if (older != std::exchange(rolled_back_, older)) {
     older ? spdlog::error("etcd was rolled back or lost, so nothing more turns final; run `sojourn recover`")
           : spdlog::info("etcd is whole again");
@@ -174,11 +176,13 @@ void Agreement::digest(const Registry::Entries& entries, const ShardRecords& kno
     return done(older ? fail("etcd was rolled back or lost; run `sojourn recover`")
                       : fail("the cluster is not founded yet"));
   }
-  const Done adopt = [this, records = std::move(records), done = std::move(done)](const Result<>& outcome) {
+  const Done adopt = [this, records = std::move(records), done = std::move(done),
+                      is_witnessed = known.is_witnessed](const Result<>& outcome) {
     if (outcome) learn(records);
-    synced_ |= outcome.has_value();
+    awaits_witnesses_ = outcome && !synced_ && !has_written_all_ && !(is_witnessed && has_witnesses());
+    synced_ |= outcome && !awaits_witnesses_;
     note_reach(outcome.has_value());
-    done(outcome);
+    done(awaits_witnesses_ ? fail("{} {}", self_, results::has_just_started) : outcome);
   };
   stamp.version > charter_.version || from_backup() ? read_charter(adopt) : adopt({});
 }
@@ -272,6 +276,7 @@ void Agreement::write_everything(const Charter& charter, const ShardRecords& rec
     swap.writes[span_key(shard)] = spans.contains(shard) ? std::optional(value_of_span(spans.at(shard))) : std::nullopt;
   }
   write_charter(charter, std::move(swap), [this, done = std::move(done)](const Result<bool>& took) {
+    has_written_all_ |= took.value_or(false);
     took ? refresh(done) : done(fail(took.error()));
   });
 }
@@ -314,7 +319,7 @@ void Agreement::read_wins(std::function<void(Result<Wins>)> done) {
 
 void Agreement::amend(std::function<Result<bool>(Charter&)> edit, Done done, Premise premise, int tries) {
   refresh([this, edit = std::move(edit), done = std::move(done), premise, tries](const Result<>& current) {
-    if (!current) return done(current);
+    if (!current && !awaits_witnesses_) return done(current);
     Charter charter = charter_;
     const Result<bool> changed = edit(charter);
     if (!changed || !*changed) return done(changed.map([](bool) {}));

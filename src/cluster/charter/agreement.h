@@ -51,6 +51,8 @@ class Agreement {
   [[nodiscard]] bool can_commit() const { return reaches_etcd_ && !rolled_back_ && synced_; }
   /// This process has been up to date at some time.
   [[nodiscard]] bool synced() const { return synced_; }
+  /// The registry seems current, but nobody has been heard yet who would know better.
+  [[nodiscard]] bool awaits_witnesses() const { return awaits_witnesses_; }
   /// The registry has no cluster, and this collector knows of none.
   [[nodiscard]] bool vacant() const { return vacant_; }
   /// What the registry held for this collector's disk when first read.
@@ -62,7 +64,7 @@ class Agreement {
   void learn(const batch::Milestone& milestone);
   /// The most blocks that a probe has vouched for, if this copy had fewer at the time.
   [[nodiscard]] uint64_t witnessed_blocks() const { return witnessed_blocks_; }
-  /// Nothing until the cluster is known.
+  /// Nothing until this process has been up to date, or a probe on a new folder would pass for a witness.
   [[nodiscard]] std::optional<batch::Milestone> milestone() const;
   /// Succeeds once this copy has every change that was made before the call. Concurrent calls share one read.
   void refresh(Done done);
@@ -90,15 +92,24 @@ class Agreement {
   void read_wins(std::function<void(Result<Wins>)> done);
   void record_generation(uint64_t generation);
 
+  /// Until this holds, a process that has started is not up to date. See recovery/witnesses.h.
+  std::function<bool()> has_witnesses = [] { return true; };
   Signal on_charter;
   Signal on_placement;
   Signal on_head;
   Signal on_reach;  ///< can_commit() may have changed.
 
  private:
+  /// What was known before a read began, and so must be in what it gives.
+  struct Known {
+    ShardRecords records;
+    uint64_t version = 0;
+    uint64_t blocks = 0;
+    bool is_witnessed = false;
+  };
+
   void read();
-  void digest(const Registry::Entries& entries, const ShardRecords& known, uint64_t known_version,
-              uint64_t known_blocks, Done done);
+  void digest(const Registry::Entries& entries, const Known& known, Done done);
   [[nodiscard]] Result<> take_charter(const SharedBytes& encoded, bool even_if_no_newer);
   void read_charter(Done done);
   void write_everything(const Charter& charter, const ShardRecords& records, const Spans& spans, Done done);
@@ -126,6 +137,8 @@ class Agreement {
   bool reaches_etcd_ = false;
   bool rolled_back_ = false;
   bool synced_ = false;
+  bool awaits_witnesses_ = false;
+  bool has_written_all_ = false;  // It has founded the cluster or restored etcd, and so needs no witness.
   bool vacant_ = false;
   bool restored_ = false;
   bool reading_ = false;

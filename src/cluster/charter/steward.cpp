@@ -121,6 +121,8 @@ Second Steward::first_second_of_revision(const config::Network& network) const {
 void Steward::carry_out(const order::Apply& order, const Reply& reply) {
   const auto parsed = config::parse_network(order.text, order.file_name);
   if (!parsed) return reply({Kind::refused, parsed.error().message});
+  // Its number may have been given to another file, in time that this cluster has forgotten.
+  if (agreement_.awaits_witnesses()) return reply({Kind::under_way, "Waiting a moment for the probes."});
   // The others may be at work without it, and its clock alone could date the version before seconds that are final.
   const size_t present = std::ranges::count_if(peers_.all(), &Peer::reachable) + 1;
   if (2 * present < peers_.all().size() + 1)

@@ -54,11 +54,7 @@ Chains::Chains(Loop& loop, Agreement& agreement, Peers& peers, store::Archive& a
     kept_ |= agreement_.held();
     for (const Shard shard : each(agreement_.held())) {
       const Head& head = agreement_.records()[shard].head;
-      Chain& chain = chains_[shard];
-      if (!is_current(shard)) chain.heads[head.height] = head.hash;
-      if (head.height < chain.contested_height.value_or(UINT64_MAX)) continue;
-      chain.contested_height.reset();
-      on_contest_decided.raise();
+      if (!is_current(shard)) chains_[shard].heads[head.height] = head.hash;
     }
     advance_.request();
   };
@@ -128,11 +124,7 @@ void Chains::stage(std::vector<results::Block> blocks, std::function<void(bool)>
   if (blocks.empty() || queue_bytes_ > largest_queue_bytes)
     return loop_.post([done = std::move(done)] { done(false); });
   for (results::Block& block : blocks) {
-    Chain& chain = chains_[block.header.shard];
-    const Head staged{block.header.height, results::hash_of(block.header)};
-    const Head before = std::exchange(chain.last_staged, staged);
-    if (staged.height <= before.height && staged != before) chain.contested_height = staged.height;
-    chain.staging.insert(staged.height);
+    chains_[block.header.shard].staging.insert(block.header.height);
     queue_bytes_ += block.body.size();
     queue_.push_back(std::move(block));
   }
@@ -190,7 +182,7 @@ void Chains::flush() {
 }
 
 void Chains::advance() {
-  std::vector<std::pair<Shard, Head>> targets;
+  std::vector<store::BlockName> targets;
   for (const Shard shard : each(agreement_.held())) {
     Chain& chain = chains_[shard];
     std::erase_if(chain.heads, [&](const auto& head) { return Head{head.first, head.second} <= chain.tip.head; });
@@ -199,27 +191,28 @@ void Chains::advance() {
     const auto target =
         std::ranges::find_if(newest_first, [&](const auto& head) { return !chain.staging.contains(head.first); });
     if (target == newest_first.end() || std::exchange(chain.busy, true)) continue;
-    targets.emplace_back(shard, Head{target->first, target->second});
+    targets.push_back({shard, target->first, target->second});
   }
   if (targets.empty()) return;
   const auto commit = [this, targets] {
     std::vector<Result<Tip>> tips;
     tips.reserve(targets.size());
-    for (const auto& target : targets) {
-      const auto& [shard, head] = target;
-      tips.push_back(
-          archive_.commit(shard, head.height, head.hash).map([&] { return tip_of(archive_, target.first); }));
+    archive_.prepare_commits(targets);
+    for (const store::BlockName& target : targets) {
+      tips.push_back(archive_.commit(target.shard, target.height, target.hash).map([&] {
+        return tip_of(archive_, target.shard);
+      }));
     }
     return tips;
   };
   loop_.compute(Pool::disk, commit, [this, targets](std::vector<Result<Tip>> tips) {
     for (size_t i = 0; i < targets.size(); ++i) {
-      const auto& [shard, head] = targets[i];
+      const auto& [shard, height, hash] = targets[i];
       if (tips[i]) {
         chains_[shard].tip = std::move(*tips[i]);
         chains_[shard].busy = false;
       } else {
-        fetch(shard, head);
+        fetch(shard, {height, hash});
       }
     }
     advance_.request();
@@ -422,8 +415,8 @@ void Chains::seek_parents(Shard shard, Peer& source, const Task& done) {
       [=, this, &source](Parents parents) { seek_staged(shard, source, std::move(parents), done); });
 }
 
-/// A commit is not synced. So after a crash, a collector that has handed the shard on may have final blocks only
-/// staged.
+/// A collector that has handed the shard on may have final blocks only staged, if it crashed before it heard of their
+/// wins.
 void Chains::seek_staged(Shard shard, Peer& source, Parents parents, const Task& done) {
   if (parents.empty()) {
     chains_[shard].asked_in_vain.insert(source.name);

@@ -53,8 +53,6 @@ class Chains {
   [[nodiscard]] uint64_t drops(ShardSet shards) const;
 
   Signal on_advance;
-  /// A head has moved past a height for which this disk was given two blocks.
-  Signal on_contest_decided;
 
  private:
   /// One collector's word that history has expired, while the others are asked whether they still have it.
@@ -69,8 +67,6 @@ class Chains {
     /// Heads beyond the tip, by height. A slow disk commits these while it still stages later ones.
     std::map<uint64_t, results::Hash> heads;
     std::multiset<uint64_t> staging;
-    Head last_staged;
-    std::optional<uint64_t> contested_height;
     bool busy = false;
     uint64_t turn = 0;  ///< Picks the peer to ask next.
     Nanos backfill_at{};

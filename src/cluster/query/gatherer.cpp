@@ -21,7 +21,7 @@ ShardSet shard_between(config::SiteId src_site, config::SiteId dst_site) {
 
 bool is_beyond_a_head(const results::Query& query, const ShardRecords& records) {
   return query.after && std::ranges::any_of(*query.after, [&](const auto& place) {
-           return place.first < shard_count && place.second > records[place.first].head.height;
+           return place.first < shard_count && results::height_at(place.second) > records[place.first].head.height;
          });
 }
 
@@ -111,14 +111,12 @@ void Gatherer::query(results::Query query, std::function<void(results::Answer)> 
     return begin(gathering, shards_of(asked));
   confirm([this, gathering](bool confirmed) {
     const ShardSet shards = shards_of(gathering->query);
-    if (confirmed && is_beyond_a_head(gathering->query, agreement_.records())) {
-      gathering->unavailable.emplace_back(
-          "the rows up to this cursor, which is from another cluster or from before a loss; start again without it");
-    }
+    if (confirmed && is_beyond_a_head(gathering->query, agreement_.records()))
+      gathering->unavailable.emplace_back(results::foreign_cursor);
     if (!confirmed) {
-      gathering->unavailable.push_back(fmt::format("the newest rows of {}: {} {}",
-                                                   describe_shards(*agreement_.atlas(), shards, gathering->query),
-                                                   agreement_.self(), results::is_cut_off));
+      gathering->unavailable.push_back(fmt::format(
+          "the newest rows of {}: {} {}", describe_shards(*agreement_.atlas(), shards, gathering->query),
+          agreement_.self(), agreement_.awaits_witnesses() ? results::has_just_started : results::is_cut_off));
       // The majority may have gone on without us, and made final what is provisional here.
       // Even a majority may not know the newest blocks, and a sum without them could take a loss back.
       const auto reached = std::ranges::count_if(peers_.all(), &Peer::reachable);

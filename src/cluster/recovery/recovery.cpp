@@ -8,6 +8,7 @@
 #include "cluster/charter/counters.h"
 #include "cluster/input/needs.h"
 #include "cluster/recovery/salvage.h"
+#include "cluster/recovery/witnesses.h"
 #include "store/archive/history.h"
 
 namespace sojourn::cluster {
@@ -17,8 +18,6 @@ using Kind = Outcome::Kind;
 
 constexpr Nanos echo_wait = 1s;
 constexpr Nanos call_limit = 2s;
-/// Probes tell which of their reports are gone, and dial a collector that has come back within this time.
-constexpr Nanos probes_awaited = 10s;
 constexpr Nanos status_lasts = 3s;
 /// A status that lists no unacknowledged batch says nothing of those that were sealed while it travelled.
 constexpr Nanos status_travels = 1s;
@@ -80,6 +79,10 @@ Recovery::Recovery(const Parts& parts, bool is_veteran)
       if (the_.agreement.can_commit()) note_heights();
     });
   }
+  the_.agreement.has_witnesses = [this] {
+    return the_.loop.steady_now() - started_ >= probes_awaited ||
+           has_heard_witnesses(the_.agreement, the_.peers, the_.ledger, the_.roll, is_veteran_);
+  };
   the_.peers.serve<TakeStock>([this](TakeStock, const Peers::Respond<TakeStock>& respond) { take_own_stock(respond); });
 }
 
@@ -104,6 +107,8 @@ void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
   // Every head that was ever served is known to some collector, and an echo brings all that its sender knows.
   the_.loop.schedule(echo_wait, [this, order, attempt, sounded_at] {
     the_.agreement.refresh([this, order, attempt, sounded_at](const Result<>& current) {
+      if (!current && the_.agreement.awaits_witnesses())
+        return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
       if (!current && (!the_.agreement.reaches_etcd() || !the_.agreement.rolled_back()))
         return attempt->reply({Kind::try_another, current.error().message});
       std::vector<std::string> silent;

@@ -25,6 +25,10 @@ void write_report(ByteWriter& out, const batch::Report& report, bool placed) {
 
 void write_ledger(ByteWriter& out, const Ledger& ledger) { frame_record(out, pack(spool_format, SpoolRecord(ledger))); }
 
+void write_milestone(ByteWriter& out, const batch::Milestone& milestone) {
+  frame_record(out, pack(spool_format, SpoolRecord(milestone)));
+}
+
 Result<> scan_spool_file(const File& file, const std::function<void(Extent, SpoolRecord)>& visit) {
   Result<> understood;
   SOJOURN_TRY(scan_records(file, [&](Extent extent, ByteView payload) {

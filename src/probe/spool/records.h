@@ -3,6 +3,7 @@
 
 #include "base/range_set.h"
 #include "base/record_file.h"
+#include "batch/link/report_sink.h"
 #include "probe/seal/sealer.h"
 
 namespace sojourn::probe {
@@ -26,10 +27,11 @@ struct Ledger {
   uint64_t origin = 0;             ///< The incarnation that began with an empty spool, or 0 if that is not known.
 };
 
-using SpoolRecord = std::variant<StoredReport, Ledger>;
+using SpoolRecord = std::variant<StoredReport, Ledger, batch::Milestone>;
 
 void write_report(ByteWriter& out, const batch::Report& report, bool placed);
 void write_ledger(ByteWriter& out, const Ledger& ledger);
+void write_milestone(ByteWriter& out, const batch::Milestone& milestone);
 
 /// Steps over damage. Fails on an intact record of another format version.
 [[nodiscard]] Result<> scan_spool_file(const File& file, const std::function<void(Extent, SpoolRecord)>& visit);

@@ -60,6 +60,7 @@ Result<> Spool::recover() {
       // The last run may have been killed between its write and its sync.
       if (const auto synced = file->sync(); !synced) spdlog::warn(synced.error().message);
       return scan_spool_file(*file, [&](Extent, SpoolRecord record) {
+        if (const auto* milestone = std::get_if<batch::Milestone>(&record)) milestone_ = *milestone;
         if (!std::holds_alternative<Ledger>(record)) return;
         ledger_ = std::get<Ledger>(std::move(record));
         found = segment.number;
@@ -262,6 +263,7 @@ std::vector<Report> Spool::commit() {
     write_report(out, report, true);
     added[slots_of(report)] = {offset, static_cast<uint32_t>(out.view().size() - offset)};
   }
+  if (milestone_.seal != 0) write_milestone(out, milestone_);
   write_ledger(out, ledger_);
   const auto offset = placed_.append(added.empty() ? ledger_.resume_at : added.begin()->first.begin, out.view());
   note_outcome(offset);

@@ -46,6 +46,9 @@ class Spool {
                                                            uint64_t least_incarnation);
 
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  [[nodiscard]] const batch::Milestone& milestone() const { return milestone_; }
+  /// Every write saves it from now on, so that the next run can still show a cluster that it was put back in time.
+  void note_milestone(const batch::Milestone& milestone) { milestone_ = milestone; }
   [[nodiscard]] SpoolUsage usage() const;
   /// Only the passing of this time makes it give up on a file that fails to read.
   void note_time(Nanos steady) { patience_.note_time(steady); }
@@ -109,6 +112,7 @@ class Spool {
   Segments placed_;  // Segment i holds nothing of use from segment i + 1's first slot on.
   Segments unplaced_;
   Ledger ledger_;
+  batch::Milestone milestone_;
   std::map<uint64_t, Index> indexes_;  // By segment number: the tail's, and that of the one last read.
   std::deque<batch::Report> unsaved_;  // Admitted, and not yet returned.
   std::deque<Sealed> unsaved_unplaced_;

@@ -367,5 +367,18 @@ TEST_F(SpoolTest, RefusesAnotherProbesSpoolAndANewerFormat) {
   EXPECT_THAT(Spool::open(*disk, settings, 1).error().message, HasSubstr("format version 3"));
 }
 
+TEST_F(SpoolTest, TheMilestoneOutlastsRunsThatWereGivenNone) {
+  begin_at(0);
+  spool->note_milestone({1, 500, 77});
+  fill({0, 1});
+  std::mt19937_64 random(1);
+  for (Slot run = 1; run < 4; ++run) {
+    disk->crash(random);
+    restart();
+    EXPECT_EQ(spool->milestone().blocks, 500U);
+    acknowledge({0, run});
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::probe

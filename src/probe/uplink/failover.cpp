@@ -327,7 +327,7 @@ void Uplink::ping(Contact& contact) {
 
 batch::ProbeStatus Uplink::status() const {
   batch::ProbeStatus status = hooks_.status();
-  status.milestone = milestone_;
+  status.milestone = outbox_.milestone();
   return status;
 }
 
@@ -366,9 +366,7 @@ void Uplink::receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& 
   contact.has_answered = true;
   contact.wall_offset = pong.wall - now;
   contact.directory_digest = pong.directory_digest;
-  if (const auto& given = pong.milestone;
-      given && (given->cluster != milestone_.cluster || given->blocks > milestone_.blocks))
-    milestone_ = *given;
+  if (pong.milestone) outbox_.note_milestone(*pong.milestone);
   hooks_.on_round_trip({ping_sent, pong.wall, now, pong.is_confirmed});
   if (first) begin_using(contact, ping_sent);
   if (&contact == active_) fetch_directory();

@@ -122,7 +122,6 @@ class Uplink {
   Nanos late_warning_due_{};
   Nanos ticked_at_{};
   Nanos status_sent_at_{};
-  batch::Milestone milestone_;
   Nanos quiet_until_{};
   Timer tick_timer_;
   Timer pump_timer_;

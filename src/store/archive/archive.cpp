@@ -267,6 +267,10 @@ Result<std::unique_ptr<Archive>> Archive::open(Disk& disk, ArchiveLayout layout)
   SOJOURN_TRY(state->staging.load(*files));
   // On a full disk the collector must still start, and maintain() tries again.
   std::ignore = state->library.mark_version();
+  for (const auto& [shard, height, hash] : state->staging.winners()) {
+    if (!decided_heights(*state->library.history(shard)).contains(static_cast<int64_t>(height)))
+      std::ignore = state->commit(shard, height, hash);
+  }
   for (const HistoryPtr& history : state->library.histories()) {
     // On a full disk the hole stays, and the collector must still start.
     std::ignore = state->fill_from_staged(history->shard);
@@ -296,8 +300,12 @@ std::optional<Block> Archive::find(Shard shard, uint64_t height, const results::
 }
 
 Result<> Archive::commit(Shard shard, uint64_t height, const results::Hash& hash) {
+  prepare_commits(std::array{BlockName{shard, height, hash}});
   return state_->commit(shard, height, hash);
 }
+
+/// A disk whose syncs fail still serves what it has, since it may be the only one.
+void Archive::prepare_commits(std::span<const BlockName> blocks) { std::ignore = state_->staging.note_winners(blocks); }
 
 Result<> Archive::yield_to(const results::BlockHeader& header) {
   const auto own = static_cast<int64_t>(header.height);

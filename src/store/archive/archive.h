@@ -20,6 +20,14 @@ struct Tip {
   FinalRanges final_ranges;
 };
 
+struct BlockName {
+  Shard shard = 0;
+  uint64_t height = 0;
+  results::Hash hash{};
+
+  auto operator<=>(const BlockName&) const = default;
+};
+
 /// A piece of a shard's history on its way to a replica that lacks it: blocks, or roll-ups that have outlived theirs.
 struct Backfill {
   SharedBytes bytes;  ///< Empty if the giver has nothing that the asker lacks.
@@ -52,9 +60,12 @@ class Archive {
   /// A staged or committed block whose body is still held. The tip's body never expires.
   [[nodiscard]] std::optional<Block> find(Shard shard, uint64_t height, const results::Hash& hash) const;
   /// The caller knows this staged block to be the shard's head or an ancestor of it. Serves it and its staged
-  /// ancestors from now on. Ancestors that are not held leave a hole. After a crash they may be merely staged again.
+  /// ancestors from now on. Ancestors that are not held leave a hole. It first syncs a note of the win, if the disk
+  /// takes one: should etcd and the power both go, nothing else tells which of two staged blocks readers have had.
   /// Fails if it is neither staged nor committed, or if it contradicts the chain held here.
   [[nodiscard]] Result<> commit(Shard shard, uint64_t height, const results::Hash& hash);
+  /// Lets the commits of these share one sync.
+  void prepare_commits(std::span<const BlockName> blocks);
   /// The caller knows this block to be on the agreed chain. If the block that is held at its height, or at its
   /// parent's, is another, that is taken out. Chains fork only if etcd has, as when a member is put back in time.
   [[nodiscard]] Result<> yield_to(const results::BlockHeader& header);

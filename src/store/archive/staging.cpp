@@ -10,17 +10,23 @@
 namespace sojourn::store {
 namespace {
 
+constexpr Format winners_format{"a note of blocks that won", 0x82};
+
 std::string log_name(uint64_t number) { return fmt::format("{}{}.v1", Staging::folder, number); }
 
-Result<Scan> scan_log(const File& log, const std::function<void(Extent, const Block&)>& visit) {
+Result<Scan> scan_log(const File& log, const std::function<void(Extent, const Block&)>& visit,
+                      std::vector<BlockName>* winners = nullptr) {
   return scan_records(log, [&](Extent extent, ByteView payload) {
-    if (const auto block = decode_block(Bytes(payload.begin(), payload.end()))) visit(extent, *block);
+    if (const auto block = decode_block(Bytes(payload.begin(), payload.end()))) return visit(extent, *block);
+    if (const auto noted = unpack<std::vector<BlockName>>(winners_format, payload); noted && winners != nullptr)
+      winners->insert(winners->end(), noted->begin(), noted->end());
   });
 }
 
 }  // namespace
 
 Result<> Staging::load(const std::vector<FileInfo>& files) {
+  std::vector<Key> winners;
   for (const FileInfo& info : files) {
     if (!info.name.starts_with(folder)) continue;
     uint64_t number = 0;
@@ -31,8 +37,8 @@ Result<> Staging::load(const std::vector<FileInfo>& files) {
     // A killed process leaves writes that were never synced, and whatever is found here counts as durable.
     SOJOURN_TRY((*log)->sync());
     const Salvaged salvaged(**log);
-    const auto scan =
-        scan_log(salvaged, [&](Extent extent, const Block& block) { remember(block.header, *log, extent); });
+    const auto scan = scan_log(
+        salvaged, [&](Extent extent, const Block& block) { remember(block.header, *log, extent); }, &winners);
     last_number_ = std::max(last_number_, number);
     if (!scan || salvaged.has_holes()) {
       // The fault may pass, and the log may have a last copy. So it is left for the next start.
@@ -43,6 +49,7 @@ Result<> Staging::load(const std::vector<FileInfo>& files) {
     logs_[number] = *log;
     bytes_ += info.size;
   }
+  remember_winners(winners);
   return {};
 }
 
@@ -67,8 +74,33 @@ Result<> Staging::add(std::span<const Block* const> blocks) {
   return write(fresh);
 }
 
-Result<> Staging::write(std::span<const Block* const> blocks) {
-  if (blocks.empty()) return {};
+Result<> Staging::note_winners(std::span<const Key> blocks) {
+  std::vector<Key> fresh;
+  for (const Key& key : blocks) {
+    const std::lock_guard lock(mutex_);
+    if (const auto found = staged_.find(key); found != staged_.end() && !found->second.has_won) fresh.push_back(key);
+  }
+  return write({}, fresh);
+}
+
+void Staging::remember_winners(std::span<const Key> winners) {
+  const std::lock_guard lock(mutex_);
+  for (const Key& key : winners) {
+    if (const auto found = staged_.find(key); found != staged_.end()) found->second.has_won = true;
+  }
+}
+
+std::vector<BlockName> Staging::winners() const {
+  std::vector<Key> winners;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, staged] : staged_) {
+    if (staged.has_won) winners.push_back(key);
+  }
+  return winners;
+}
+
+Result<> Staging::write(std::span<const Block* const> blocks, const std::vector<Key>& winners) {
+  if (blocks.empty() && winners.empty()) return {};
   ByteWriter out;
   size_t room = 0;
   for (const Block* block : blocks) room += room_for(*block);
@@ -79,6 +111,7 @@ Result<> Staging::write(std::span<const Block* const> blocks) {
     frame_block(out, *block);
     extents.push_back({start, static_cast<uint32_t>(out.view().size() - start)});
   }
+  if (!winners.empty()) frame_record(out, pack(winners_format, winners));
 
   const std::lock_guard lock(writing_);
   if (!current_) {
@@ -100,6 +133,7 @@ Result<> Staging::write(std::span<const Block* const> blocks) {
     const Key key = remember(blocks[i]->header, current_, {start + extents[i].offset, extents[i].size});
     recent_.put(key, std::make_shared<const Block>(*blocks[i]), extents[i].size);
   }
+  remember_winners(winners);
   return {};
 }
 
@@ -139,7 +173,7 @@ Result<std::vector<Block>> Staging::logged(const std::function<bool(const result
 std::vector<results::BlockHeader> Staging::headers(Shard shard) const {
   std::vector<results::BlockHeader> headers;
   const std::lock_guard lock(mutex_);
-  for (auto at = staged_.lower_bound({shard, 0, {}}); at != staged_.end() && at->second.header.shard == shard; ++at) {
+  for (auto at = staged_.lower_bound({shard, 0, {}}); at != staged_.end() && at->first.shard == shard; ++at) {
     headers.push_back(at->second.header);
   }
   return headers;
@@ -182,7 +216,7 @@ Result<bool> Staging::vacate(const std::shared_ptr<File>& log) {
   for (const auto& [shard, height, hash] : keys) {
     if (auto block = find(shard, height, hash)) pointers.push_back(&blocks.emplace_back(std::move(*block)));
   }
-  SOJOURN_TRY(write(pointers));
+  SOJOURN_TRY(write(pointers, winners()));
   const std::lock_guard lock(mutex_);
   return std::ranges::none_of(staged_, [&](const auto& entry) { return entry.second.log == log; });
 }

@@ -1,16 +1,18 @@
 // Proposed blocks of all shards, in one log, so that a group of them costs one sync. The log also stands in for
-// committed blocks until their pages have been synced.
+// committed blocks until their pages have been synced, and says which proposals won.
 #pragma once
 
 #include <atomic>
 #include <mutex>
 
+#include "store/archive/archive.h"
 #include "store/archive/lru_cache.h"
 #include "store/archive/page.h"
 
 namespace sojourn::store {
 
-/// Any thread may call, but only one at a time may call checkpoint(). Only add() and checkpoint() wait for a sync.
+/// Any thread may call, but only one at a time may call checkpoint(). Only add(), note_winners() and checkpoint() wait
+/// for a sync.
 class Staging {
  public:
   explicit Staging(Disk& disk) : disk_(disk) {}
@@ -19,6 +21,10 @@ class Staging {
 
   /// Durable on return.
   [[nodiscard]] Result<> add(std::span<const Block* const> blocks);
+  /// Durable on return. Passes over those that are not staged, or have been noted.
+  [[nodiscard]] Result<> note_winners(std::span<const BlockName> blocks);
+  /// Those that are still staged, in order.
+  [[nodiscard]] std::vector<BlockName> winners() const;
   /// Nothing if it is not staged. One that cannot be read can be staged again, and is forgotten if it is damaged.
   [[nodiscard]] std::optional<Block> find(Shard shard, uint64_t height, const Hash& hash);
   /// In order of height.
@@ -36,15 +42,17 @@ class Staging {
   static constexpr std::string_view folder = "results/staged/";
 
  private:
-  using Key = std::tuple<Shard, uint64_t, Hash>;
+  using Key = BlockName;
   struct Staged {
     results::BlockHeader header;
     std::shared_ptr<File> log;
     Extent extent;
     bool failed_to_read = false;
+    bool has_won = false;
   };
 
-  Result<> write(std::span<const Block* const> blocks);
+  Result<> write(std::span<const Block* const> blocks, const std::vector<Key>& winners = {});
+  void remember_winners(std::span<const Key> winners);
   Key remember(const results::BlockHeader& header, const std::shared_ptr<File>& log, Extent extent);
   /// Copies the log's blocks to the current log if they are few. Returns whether it did.
   Result<bool> vacate(const std::shared_ptr<File>& log);

@@ -166,7 +166,21 @@ class Follower {
 
 std::optional<int64_t> height_in(const std::optional<results::Heights>& heights, Shard shard) {
   if (!heights || !heights->contains(shard)) return std::nullopt;
-  return static_cast<int64_t>(std::min<uint64_t>(heights->at(shard), greatest_height));
+  return static_cast<int64_t>(std::min<uint64_t>(results::height_at(heights->at(shard)), greatest_height));
+}
+
+/// It has no mark if the block is not held.
+uint64_t place_at(Reader& reader, const History& history, int64_t height) {
+  const auto plain = static_cast<uint64_t>(height);
+  if (!history.blocks().contains(height)) return plain;
+  return reader.hash_at(history, height).map(std::bind_front(results::place_of, plain)).value_or(plain);
+}
+
+bool is_of_another_chain(Reader& reader, const History& history, uint64_t place) {
+  const uint64_t height = results::height_at(place);
+  if (place == height) return false;
+  const uint64_t own = place_at(reader, history, static_cast<int64_t>(height));
+  return own != height && own != place;
 }
 
 }  // namespace
@@ -186,6 +200,10 @@ Result<Answer> follow_blocks(Reader& reader, const Query& query, std::span<const
     // Evidence need not run on to the tip, which may be a day of blocks away.
     const int64_t last = query.evidence ? heights.end - 1 : history->height();
     lasts.push_back(std::min(last, height_in(query.through, history->shard).value_or(last)));
+    if (given && is_of_another_chain(reader, *history, query.after->at(history->shard))) {
+      answer.unavailable.emplace_back(results::foreign_cursor);
+      lasts.back() = *given;
+    }
   }
   const std::vector<int64_t> done_before = done;
   // The shards take turns, so that a busy one cannot hold the others back. A page may end within the first round.
@@ -202,7 +220,10 @@ Result<Answer> follow_blocks(Reader& reader, const Query& query, std::span<const
   }
   for (size_t index = 0; index < histories.size(); ++index) {
     follower.name_rests(*histories[index], {done_before[index] + 1, done[index] + 1});
-    answer.heights[histories[index]->shard] = done[index];
+    const Shard shard = histories[index]->shard;
+    answer.heights[shard] = height_in(query.after, shard) == done[index]
+                                ? query.after->at(shard)
+                                : place_at(reader, *histories[index], done[index]);
   }
   return answer;
 }

@@ -87,7 +87,8 @@ Answer Inquiry::answer(std::span<const Shard> shards, Verdicts provisional) {
 bool Inquiry::meets_a_hole(Shard shard) {
   const HistoryPtr history = library_.history(shard);
   if (query_.after && query_.after->contains(shard)) {
-    const auto done = static_cast<int64_t>(std::min<uint64_t>(query_.after->at(shard), greatest_height));
+    const auto done =
+        static_cast<int64_t>(std::min<uint64_t>(results::height_at(query_.after->at(shard)), greatest_height));
     return history->lacking(Tier::seconds).overlaps({done + 1, greatest_height + 1});
   }
   const auto is_whole = [&](Tier tier) { return history->lacking(tier).empty(); };

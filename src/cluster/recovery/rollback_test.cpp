@@ -1,0 +1,139 @@
+// etcd and every disk go back together, or lose the last moment.
+#include <gmock/gmock.h>
+
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct Snapshot {
+  explicit Snapshot(Rig& rig) : entries(rig.world.etcd().entries) {
+    for (const auto& [name, server] : rig.servers) disks[name] = server.disk->clone();
+  }
+
+  void put_back(Rig& rig) const {
+    for (const auto& [name, server] : rig.servers) rig.crash(name, false);
+    rig.world.etcd().entries = entries;
+    ++rig.world.etcd().build;
+    for (auto& [name, server] : rig.servers) {
+      server.disk = disks.at(name)->clone();
+      rig.start(name);
+    }
+  }
+
+  Registry::Entries entries;
+  std::map<std::string, std::unique_ptr<fakes::FakeDisk>> disks;
+};
+
+void cut_probes(Rig& rig, bool cut) {
+  for (auto& [name, probe] : rig.probes) probe.cut = cut;
+}
+
+uint64_t blocks_committed(Rig& rig) {
+  uint64_t blocks = 0;
+  for (const auto& [name, server] : rig.servers) blocks += server.collector->self().blocks_committed;
+  return blocks;
+}
+
+results::Query stream_after(results::Heights heights) {
+  return {.start = rig_start, .end = latest_slot, .limit = 1'000'000, .after = std::move(heights)};
+}
+
+TEST(Rollback, NothingTurnsFinalOrPassesForCurrentBeforeAWitnessIsHeard) {
+  for (const int collectors : {1, 3}) {
+    Rig rig(1, collectors, 3);
+    for (auto& [name, probe] : rig.probes) probe.milestone.emplace();
+    rig.all_go_live();
+    rig.world.run_for(8s);
+    const Second copied_at = rig.now();
+    const Snapshot snapshot(rig);
+    rig.world.run_for(15s);
+    cut_probes(rig, true);
+    snapshot.put_back(rig);
+    // These have lost their folders.
+    for (const char* name : {"s0-e", "s0-h", "s1-e", "s1-h"}) {
+      rig.probes[name].cut = false;
+      rig.probes[name].milestone.emplace();
+      rig.go_live(name);
+    }
+    rig.world.run_for(8s);
+    EXPECT_EQ(blocks_committed(rig), 0U);
+    EXPECT_THAT(rig.paths("c1", copied_at, copied_at + 5).unavailable, Contains(HasSubstr("waits a moment")));
+    cut_probes(rig, false);
+    rig.world.run_for(10s);
+    EXPECT_EQ(blocks_committed(rig), 0U);
+    EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+    EXPECT_EQ(rig.await_final("c1", rig.now() + 1, rig.now() + 3, 20s), "");
+  }
+}
+
+TEST(Rollback, APlainRestartWaitsForHalfOfTheProbesAndForNoneBeyondTenSeconds) {
+  for (const int heard : {3, 0}) {
+    Rig rig(1, 3, 3);
+    rig.all_go_live();
+    rig.world.run_for(8s);
+    for (int place = 0; auto& [name, probe] : rig.probes) probe.cut = place++ >= heard;
+    Snapshot(rig).put_back(rig);
+    rig.world.run_for(heard > 0 ? 1s : 11s);
+    EXPECT_EQ(rig.fault_in("c1", rig_start + 2, rig_start + 4), "");
+    EXPECT_THAT(rig.paths("c1", rig_start + 2, rig_start + 4).unavailable, IsEmpty());
+  }
+}
+
+/// With no witness left, the disks, etcd and probes are the same to the byte whether or not the cluster has run since
+/// the copy. Only a follower knows.
+TEST(Rollback, WithNoWitnessOnlyAFollowerCanTellAndItIsTold) {
+  for (const bool has_run : {false, true}) {
+    Rig rig(1, 3, 3);
+    rig.all_go_live();
+    rig.world.run_for(8s);
+    results::Heights place = rig.ask("c1", stream_after({})).heights;
+    const Snapshot snapshot(rig);
+    if (has_run) rig.world.run_for(8s);
+    if (has_run) place = rig.ask("c1", stream_after(place)).heights;
+    snapshot.put_back(rig);
+    rig.all_go_live();
+    rig.world.run_for(40s);
+    EXPECT_THAT(rig.status("c1").problems, IsEmpty());
+    const results::Answer answer = rig.ask("c2", stream_after(place));
+    EXPECT_EQ(answer.rows.empty(), has_run);
+    EXPECT_EQ(std::ranges::count(answer.unavailable, results::foreign_cursor), has_run ? 1 : 0);
+  }
+}
+
+/// Swaps time out and land late, so one height gets several blocks. All is lost as soon as a reader has had the winner.
+TEST(Rollback, RecoverKeepsTheOneOfSeveralBlocksThatWasServed) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    Rig rig(seed, 3, 2);
+    rig.all_go_live();
+    rig.world.run_for(4s);
+    rig.world.etcd().timeout_chance = 1;
+    rig.world.run_for(3s);
+    const results::Answer before = rig.ask("c1", stream_after({}));
+    results::Answer served;
+    while (served.rows.empty() && rig.now() < rig_start + 60) {
+      rig.world.run_for(5ms);
+      served = rig.ask("c1", stream_after(before.heights));
+    }
+    ASSERT_FALSE(served.rows.empty());
+    for (const auto& [name, server] : rig.servers) rig.crash(name, true);
+    rig.world.etcd() = {.build = 1};
+    for (const auto& [name, server] : rig.servers) rig.start(name);
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    results::Query rest = stream_after(served.heights);
+    results::Query all = stream_after({});
+    rest.end = all.end = rig.now() + 2;
+    ASSERT_EQ(rig.await_final("c1", rig_start + 2, all.end, 20s), "");
+    rig.world.run_for(2s);
+    EXPECT_EQ(before.rows.size() + served.rows.size() + rig.ask("c1", rest).rows.size(),
+              rig.ask("c1", all).rows.size());
+  }
+}
+
+}  // namespace
+}  // namespace sojourn::cluster

@@ -1,0 +1,27 @@
+#include "cluster/recovery/witnesses.h"
+
+#include <algorithm>
+
+namespace sojourn::cluster {
+
+bool has_heard_witnesses(const Agreement& agreement, const Peers& peers, const Ledger& ledger, const Roll& roll,
+                         bool is_veteran) {
+  if (std::ranges::any_of(peers.all(), [](const Peer* peer) { return peer->reachable && peer->condition.synced; }))
+    return true;
+  if (!agreement.founded()) return false;
+  const bool has_results = blocks_in(agreement.records()) > 0;
+  size_t at_work = 0;
+  size_t heard = 0;
+  for (const config::Probe& probe : agreement.atlas()->newest()->probes) {
+    const Ledger::Page* page = ledger.page(probe.id);
+    const bool is_known = page != nullptr && !page->runs.empty();
+    const bool may_run = is_known ? current_run(page->runs)->second.endings.empty() : has_results && !is_veteran;
+    if (!may_run || std::ranges::count(agreement.charter().retired, probe.id) > 0) continue;
+    ++at_work;
+    const Roll::Heard* last = roll.heard(probe.id);
+    heard += last != nullptr && (last->status.milestone.seal != 0 || !has_results) ? 1 : 0;
+  }
+  return 2 * heard >= at_work;
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,18 @@
+// A collector that starts cannot tell whether its disk and etcd were put back in time together. One that has stayed up
+// can, and so can the probes, by their milestones. So it takes etcd for current only once it has heard either.
+#pragma once
+
+#include "cluster/input/roll.h"
+
+namespace sojourn::cluster {
+
+/// Probes dial a collector that has come back within this time.
+inline constexpr Nanos probes_awaited = 10s;
+
+/// Whether a peer in reach is up to date, or half of the probes that were at work have shown a milestone. Any one
+/// may have been away since before the copy was made, and waiting for all would let a dead one hold up every restart.
+/// A disk that is no veteran, being new or restored, does not know which were at work.
+[[nodiscard]] bool has_heard_witnesses(const Agreement& agreement, const Peers& peers, const Ledger& ledger,
+                                       const Roll& roll, bool is_veteran);
+
+}  // namespace sojourn::cluster
