@@ -122,11 +122,16 @@ groups:
       - record: site:sojourn_probe_alert:bool
         expr: max by (site) (ALERTS{alertname=~"SojournProbeDown|SojournProbeBlind", alertstate="firing"})
 
+      # The counters lack what a collector counted between its last scrape and its end, so the others then read the rows.
+      - record: path:sojourn_recounted:bool
+        expr: max by (kind, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch=""})
+
       # Senders back off in an outage and lose few packets, so its time counts too.
       - record: path:sojourn_lossy:bool
         expr: >
           (path:sojourn_loss:ratio5m > path:sojourn_max_loss:ratio and path:sojourn_lost_packets:increase5m >= 10)
           or (path:sojourn_unavailable_seconds:increase5m >= 5) / 300 > path:sojourn_max_loss:ratio
+          or max without (kind) (path:sojourn_recounted:bool{kind="loss"})
       # A blind tap turns just the lost packets into unknown ones, so those count as lost here.
       - record: path:sojourn_mended:bool
         expr: >
@@ -191,6 +196,7 @@ groups:
           sum without (segment) (
             path:sojourn_slow_packets:increase5m / (path:sojourn_bounded_packets:increase5m >= 100) > 0.01
             unless path:sojourn_delivered_packets:increase5m < 100)
+          or max without (kind, segment) (path:sojourn_recounted:bool{kind="delay"})
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -203,6 +209,7 @@ groups:
           sum without (segment) (
             path:sojourn_varying_packets:increase5m / path:sojourn_timed_packets:increase5m > 0.01
             unless path:sojourn_delivered_packets:increase5m < 100)
+          or max without (kind, segment) (path:sojourn_recounted:bool{kind="variation"})
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -272,10 +279,12 @@ groups:
             or watch:sojourn_lost_packets:increase5m * 0 + 0.01
           )
           and watch:sojourn_lost_packets:increase5m >= 3
+          or max by (watch, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch!="",kind="loss"})
       - record: watch:sojourn_late:bool
         expr: >
           watch:sojourn_slow_packets:increase5m >= 3 > watch:sojourn_timed_packets:increase5m / 100
           or watch:sojourn_varying_packets:increase5m >= 3 > watch:sojourn_timed_packets:increase5m / 100
+          or max by (watch, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch!="",kind!="loss"})
 
       # Only wan names a carrier, so end_to_end speaks only where wan does not.
       - alert: SojournWatchLoss

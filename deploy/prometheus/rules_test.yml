@@ -393,3 +393,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: Results are late although every probe reports; sojourn status says why}
+
+  - name: loss that only a dead collector had counted fires from the recount, and clears after it
+    interval: 1m
+    input_series:
+      - series: sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="wan",instance="c2"}
+        values: 0x20
+      - series: sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="wan",instance="c2"}
+        values: 0+1000x20
+      - series: sojourn_path_unknown_packets_total{src_site="a",dst_site="b",segment="wan",instance="c2"}
+        values: 0x20
+      - series: sojourn_cluster_recounted_breach{kind="loss",src_site="a",dst_site="b",segment="wan",instance="c2"}
+        values: _x6 1x3 stale
+      - series: sojourn_cluster_recounted_breach{kind="delay",src_site="a",dst_site="b",segment="wan",instance="c3"}
+        values: _x6 1x3 stale
+      - series: sojourn_cluster_recounted_breach{kind="loss",watch="w",src_site="b",dst_site="a",segment="wan",instance="c3"}
+        values: _x6 1x3 stale
+    promql_expr_test:
+      - expr: count by (alertname, src_site) (ALERTS{alertstate="firing", src_site!=""})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="SojournPathLoss",src_site="a"}', value: 1}
+          - {labels: '{alertname="SojournPathDelay",src_site="a"}', value: 1}
+          - {labels: '{alertname="SojournWatchLoss",src_site="b"}', value: 1}
+      - expr: ALERTS{src_site!=""}
+        eval_time: 13m
+        exp_samples: []

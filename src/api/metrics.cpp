@@ -153,7 +153,8 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
 
 }  // namespace
 
-std::string metrics_text(const Overview& overview, std::vector<Series> paths, Nanos uptime) {
+std::string metrics_text(const Overview& overview, std::vector<Series> paths, Nanos uptime,
+                         std::span<const Breach> recounted) {
   Exposition out;
   out.add("collector_uptime_seconds", "For how long its counters have run.", {{"collector", overview.self.name}},
           in_seconds(uptime));
@@ -164,6 +165,17 @@ std::string metrics_text(const Overview& overview, std::vector<Series> paths, Na
     return std::tie(path.watch, path.src_site, path.dst_site, path.segment, path.carrier);
   });
   for (const Series& path : paths) add_path(out, path, *overview.network);
+  for (const Breach& breach : recounted) {
+    out.add("cluster_recounted_breach",
+            "1 if the last 5 minutes' rows are beyond a threshold. Only after a collector has gone or started.",
+            {{"kind", std::string(breach.kind)},
+             {"watch", breach.watch},
+             {"src_site", breach.src_site},
+             {"dst_site", breach.dst_site},
+             {"segment", results::name_of(breach.segment)},
+             {"carrier", breach.carrier}},
+            1);
+  }
   return out.text();
 }
 

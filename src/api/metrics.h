@@ -3,11 +3,13 @@
 
 #include "api/cluster_reader.h"
 #include "api/path_counters.h"
+#include "api/recount.h"
 
 namespace sojourn::api {
 
 inline constexpr std::string_view metrics_type = "text/plain; version=0.0.4; charset=utf-8";
 
-[[nodiscard]] std::string metrics_text(const Overview& overview, std::vector<Series> paths, Nanos uptime);
+[[nodiscard]] std::string metrics_text(const Overview& overview, std::vector<Series> paths, Nanos uptime,
+                                       std::span<const Breach> recounted = {});
 
 }  // namespace sojourn::api

@@ -69,9 +69,8 @@ void add_delays(PacketTotals& totals, const match::Entry& entry, const match::Ta
   if (sla != nullptr && sla->max_p99_delay) totals.slow += count_above(*sla->max_p99_delay + *error);
 }
 
-std::string carrier_label_of(const match::Entry& entry) {
-  return entry.other_carriers.empty() ? entry.carrier
-                                      : fmt::format("{} + {}", entry.carrier, fmt::join(entry.other_carriers, " + "));
+std::string carrier_label_of(const std::string& carrier, const std::vector<std::string>& others) {
+  return others.empty() ? carrier : fmt::format("{} + {}", carrier, fmt::join(others, " + "));
 }
 
 void RecentDelays::add(Second time, const match::Entry& entry, const match::Tally& tally) {

@@ -37,7 +37,10 @@ struct PacketTotals {
 void add_delays(PacketTotals& totals, const match::Entry& entry, const match::Tally& tally, const config::Sla* sla);
 
 /// Such as "Red + Blue" if the path crosses several.
-[[nodiscard]] std::string carrier_label_of(const match::Entry& entry);
+[[nodiscard]] std::string carrier_label_of(const std::string& carrier, const std::vector<std::string>& others);
+[[nodiscard]] inline std::string carrier_label_of(const match::Entry& entry) {
+  return carrier_label_of(entry.carrier, entry.other_carriers);
+}
 
 struct DelayPercentiles {
   double p50_us = 0;

@@ -100,6 +100,7 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
       cluster_(loop, service_loop, service, std::move(has_room)),
       stream_(loop, cluster_),
       finder_(loop, cluster_),
+      recount_(loop, cluster_, started_),
       status_(loop, 100ms, [this] { answer_status(); }),
       metrics_(loop, 250ms, 250ms,
                [this](auto done) {
@@ -109,8 +110,9 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
                    std::ranges::move(watch_counters_.series(newest), std::back_inserter(series));
                    render(
                        metrics_type,
-                       [overview, paths = std::move(series), uptime = loop_.steady_now() - started_] {
-                         return metrics_text(*overview, paths, uptime);
+                       [overview, paths = std::move(series), uptime = loop_.steady_now() - started_,
+                        recounted = recount_.breaches(*overview)] {
+                         return metrics_text(*overview, paths, uptime, recounted);
                        },
                        done);
                  });

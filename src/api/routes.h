@@ -59,6 +59,7 @@ class Routes {
   IncidentFinder finder_;
   PathCounters counters_;
   WatchCounters watch_counters_;
+  Recount recount_;
   std::vector<Reply> status_readers_;
   cluster::Paced status_;
   SharedAnswer<Response> metrics_;

@@ -52,6 +52,28 @@ struct Rig {
   Routes routes{host, host, service, [this] { return has_room; }};
 };
 
+TEST(Routes, RecountTheRowsForFiveMinutesAfterACollectorHasGone) {
+  Rig rig;
+  rig.service.state.now = 1005s;
+  rig.service.state.collectors = {{.name = "c1", .reachable = true}, {.name = "c2", .reachable = true}};
+  rig.service.answer = {{path_row(705)}};
+  rig.service.answer.rows.front().lost = 10;
+  const auto recounts_after = [&](Nanos wait) {
+    for (const Nanos each : {wait, Nanos(2s), Nanos(2s)}) {
+      std::ignore = rig.world.run_until([] { return false; }, each);
+      std::ignore = rig.get("/metrics");
+    }
+    return rig.get("/metrics").body->find("sojourn_cluster_recounted_breach{") != std::string::npos;
+  };
+  EXPECT_TRUE(recounts_after(1s)) << "its own last run may have been cut short";
+  rig.service.queries.clear();
+  EXPECT_FALSE(recounts_after(300s));
+  EXPECT_THAT(rig.service.queries, testing::IsEmpty());
+  rig.service.state.collectors.back().reachable = false;
+  EXPECT_TRUE(recounts_after(10s));
+  EXPECT_FALSE(recounts_after(300s));
+}
+
 TEST(Routes, RankWhatADeadProbeHoldsUpByItsFinalParts) {
   Rig rig;
   rig.service.state.oldest_unfinished = 900;

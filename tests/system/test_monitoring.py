@@ -84,6 +84,27 @@ def test_a_threshold_that_names_one_site_holds_where_paths_are_pooled(start_clus
     assert ask(f"{api}/query", query="path:sojourn_lossy:bool")["result"] == []
 
 
+def test_loss_that_a_collector_counted_and_took_with_it_is_still_alerted_on(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK)
+    play(cluster, int(time.time()) - 40)
+    counter = max(cluster.collectors, key=lambda collector: total([collector], "sojourn_path_lost_packets_total"))
+    cluster.signal(counter["name"], signal.SIGKILL)
+    others = [collector for collector in cluster.collectors if collector is not counter]
+    prometheus, api = start_prometheus(tmp_path, others)
+    cluster.started.append(prometheus)
+    # Where the two shared the counting, theirs must not be what raises it.
+    recounted = 'path:sojourn_lossy:bool and ignoring (kind) path:sojourn_recounted:bool{kind="loss"}'
+    (lossy,) = wait_for(lambda: ask(f"{api}/query", query=recounted)["result"])
+    assert [lossy["metric"][label] for label in ("dst_site", "segment", "carrier")] == ["ops", "wan", "Blue"]
+    breaches = ask(f"{api}/query", query="count by (kind, watch, segment) (sojourn_cluster_recounted_breach)")["result"]
+    assert sorted(sorted(one["metric"].values()) for one in breaches) == [
+        ["end_to_end", "loss", "telecommand"],
+        ["loss", "telecommand", "wan"],
+        ["loss", "wan"],
+    ]
+    subprocess.run(["promtool", "check", "metrics"], input=scrape(others[0]), text=True, check=True)
+
+
 def dashboard_queries():
     for file in (ROOT / "deploy" / "grafana").glob("*.json"):
         for panel in json.loads(file.read_text())["panels"]:

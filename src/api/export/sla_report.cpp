@@ -476,6 +476,17 @@ results::Query rows_for(const ReportRequest& request) {
   return query;
 }
 
+results::Query for_watch(results::Query query, const config::Network& network, const std::string& watch) {
+  query.kind = results::RowKind::flow;
+  query.pools = true;
+  for (const config::Watch& one : network.watches) {
+    if (one.name != watch) continue;
+    query.flows.push_back(one.flows);
+    query.dscp = one.dscp;
+  }
+  return query;
+}
+
 std::vector<results::Query> rows_for(const ReportRequest& request, const std::string& watch, Second unit) {
   const auto has_it = [&](const config::Version& version) {
     return std::ranges::count(version.network->watches, watch, &config::Watch::name) > 0;
@@ -491,14 +502,7 @@ std::vector<results::Query> rows_for(const ReportRequest& request, const std::st
   std::vector<results::Query> queries;
   Bytes last;
   for (const config::Version& version : versions) {
-    results::Query query = whole;
-    query.kind = results::RowKind::flow;
-    query.pools = true;
-    for (const config::Watch& one : version.network->watches) {
-      if (one.name != watch) continue;
-      query.flows.push_back(one.flows);
-      query.dscp = one.dscp;
-    }
+    results::Query query = for_watch(whole, *version.network, watch);
     if (const Bytes own = pack({"a query", 1}, query); std::exchange(last, own) == own) continue;
     if (!queries.empty()) queries.back().end = query.start = std::max(version.since / unit * unit, whole.start);
     queries.push_back(std::move(query));

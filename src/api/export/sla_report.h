@@ -84,6 +84,8 @@ struct ReportInput {
   std::vector<std::string> incidents_unavailable;
 };
 
+/// `query` is for rolled-up paths. This is for the same sums of the watch's flows.
+[[nodiscard]] results::Query for_watch(results::Query query, const config::Network& network, const std::string& watch);
 /// For the rows of paths that the report is made from.
 [[nodiscard]] results::Query rows_for(const ReportRequest& request);
 /// For those of a watch: one for each definition that it had in the period, or else for its newest. They meet at

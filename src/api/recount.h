@@ -1,0 +1,49 @@
+// What a collector counted since its last scrape goes with it when it stops, and no other can know how much that was.
+// So for five minutes after one has gone or started, the final rows themselves are held against the alerts' thresholds.
+// The counters are left alone, so they still count no packet twice (docs/monitoring.md).
+#pragma once
+
+#include <set>
+
+#include "api/cluster_reader.h"
+
+namespace sojourn::api {
+
+/// The rows of the last five minutes meet the condition of an alert in deploy/prometheus/rules.yml.
+struct Breach {
+  std::string_view kind;  ///< "loss", "delay" or "variation".
+  std::string watch;      ///< Empty for a path.
+  std::string src_site;
+  std::string dst_site;
+  results::Segment segment{};
+  std::string carrier;
+
+  auto operator<=>(const Breach&) const = default;
+};
+
+/// `rows` each sum those minutes, for paths or for one watch.
+[[nodiscard]] std::vector<Breach> breaches_in(std::span<const results::Row> rows, const config::Network& network,
+                                              const std::string& watch);
+
+/// Use only on the loop's thread.
+class Recount {
+ public:
+  Recount(Loop& loop, ClusterReader& cluster, Nanos started);
+
+  /// Call at each scrape. It never waits, so it gives what an earlier call set out to read.
+  [[nodiscard]] std::vector<Breach> breaches(const Overview& overview);
+
+ private:
+  void read(const config::NetworkPtr& network, const results::Query& paths, std::vector<std::string> watches,
+            std::vector<Breach> so_far);
+
+  Loop& loop_;
+  ClusterReader& cluster_;
+  Nanos needed_until_;
+  std::set<std::string> reachable_;
+  std::vector<Breach> found_;
+  Nanos read_at_;
+  bool reading_ = false;
+};
+
+}  // namespace sojourn::api
