@@ -5,6 +5,7 @@ A reader keeps to its collector whatever happens, so that a frozen or cut-off on
 """
 
 import argparse
+import gc
 import hashlib
 import http.client
 import json
@@ -13,6 +14,7 @@ import random
 import ssl
 import time
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from itertools import product
 from pathlib import Path
 from typing import Any
@@ -71,11 +73,18 @@ def summarise_group(rows: list[Json]) -> Json:
     }
 
 
+def write_down(log: Path, entry: Json) -> None:
+    if "rows" in entry:
+        entry["groups"] = summarise(entry.pop("rows"))
+    with log.open("a") as file:
+        print(json.dumps(entry), file=file)
+
+
 class Reader:
     def __init__(self, options: argparse.Namespace, url: str, name: str) -> None:
         self.options = options
         self.url = url
-        self.log = (options.out / f"{name}.jsonl").open("w")
+        self.log = options.out / f"{name}.jsonl"
         self.chance = random.Random(name)
         self.headers = {"Authorization": f"Bearer {options.token_file.read_text().strip()}"}
         self.connection = http.client.HTTPSConnection(
@@ -103,9 +112,12 @@ class Reader:
             page = self.get(route, query | {"cursor": page["next"]})
             rows += page["rows"]
             unavailable += page["unavailable"]
-        return {"answered": time.time(), "groups": summarise(rows), "unavailable": unavailable, "next": page["next"]}
+        return {"answered": time.time(), "rows": rows, "unavailable": unavailable, "next": page["next"]}
 
-    def ask(self, route: str, query: Json) -> Json:
+    def ask(self, route: str, query: Json) -> None:
+        write_down(self.log, self.hear(route, query))
+
+    def hear(self, route: str, query: Json) -> Json:
         entry: Json = {"api": self.url, "route": route, "query": query, "asked": time.time()}
         try:
             entry |= self.fetch(route, query)
@@ -113,7 +125,6 @@ class Reader:
             self.connection.close()
             entry["error"] = repr(error)
             time.sleep(0.2)
-        print(json.dumps(entry), file=self.log, flush=True)
         return entry
 
     def each_second(self, action: Callable[[int], object]) -> None:
@@ -124,12 +135,20 @@ class Reader:
 
 
 def follow(reader: Reader, site: str) -> None:
+    """Another process digests the pages. That takes longer than serving them, and would count as the collector's."""
     query = {"segment": "wan", "start": reader.options.start, "wait": 1}
     if site != EVERY_SITE:
         query["src_site"] = site
-    while reader.running():
-        if cursor := reader.ask("stream", query).get("next"):
-            query = query | {"cursor": cursor}
+    gc.disable()  # Pages have many objects and no cycles.
+    with ProcessPoolExecutor(1) as scribe:
+        written = []
+        while reader.running():
+            entry = reader.hear("stream", query)
+            written.append(scribe.submit(write_down, reader.log, entry))
+            if cursor := entry.get("next"):
+                query = query | {"cursor": cursor}
+        for page in written:
+            page.result()
 
 
 def watch_live(reader: Reader, site: str) -> None:
