@@ -261,6 +261,24 @@ TEST_F(InputStoreTest, AFullDiskFreesWhatTheOldestSecondsLeaveAmongLaterInput) {
   EXPECT_EQ(load(apart + 1).batch(), part_at(apart + 1).batch);
 }
 
+TEST_F(InputStoreTest, RefusesNoLiveInputToKeepWhatNoLaneWaitsFor) {
+  constexpr Slot seconds = 120;
+  append(part_at(0));
+  // Six lanes in ten wait throughout, which takes about 55% of the disk.
+  disk.set_capacity(opened.store->stored_bytes() * seconds * slots_per_second * 12 / 10);
+  for (Slot slot = 1; slot < seconds * slots_per_second; ++slot) {
+    ASSERT_EQ(opened.store->room(), Room::plenty) << slot;
+    append(part_at(slot));
+    if (slot % slots_per_second != 0) continue;
+    Needs needs{.any = SlotRange{0, slot + 1}, .appends = UINT64_MAX};
+    for (config::SiteId peer = 0; peer < peer_count; ++peer) {
+      const Slot oldest = peer % 10 < 6 ? 0 : slot - 16 * slots_per_second;
+      needs.lanes[config::Lane::between(own_site, peer + 2)] = SlotRange{oldest, slot + 1};
+    }
+    sweep(needs, 1);
+  }
+}
+
 TEST(Inventory, ARunWithManyHolesIsSpentButForWhatIsNeededAndItsEnd) {
   Inventory inventory;
   for (Slot slot = 0; slot < 200; slot += 2) inventory.add({1, 5, all_shards, SlotRange{slot, slot + 1}});

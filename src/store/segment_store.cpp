@@ -169,8 +169,8 @@ class SegmentStore final : public InputStore {
         continue;
       }
       add_footer(*segment);
-      // A backlog arrives in any order, so a few slots may keep a segment alive. A full disk cannot wait for them.
-      const bool is_old = sweeps_ - segment->born >= thinned_at_age || room_ >= Room::for_oldest_input;
+      // A backlog arrives in any order, so a few slots may keep a segment alive. A filling disk cannot wait for them.
+      const bool is_old = sweeps_ - segment->born >= thinned_at_age || is_filling_;
       if (is_old || segment->weight || segment->in_doubt) old.push_back(segment);
     }
     Result<> thinned = thin_some(std::move(old), needs);
@@ -227,6 +227,7 @@ class SegmentStore final : public InputStore {
     const uint64_t free = disk_.free_bytes();
     const uint64_t reserve = std::min(largest_reserve_bytes, (free + stored_bytes_) / 3);
     segment_bytes_ = std::clamp(reserve / segments_in_reserve, least_segment_bytes, largest_segment_bytes);
+    is_filling_ = free <= reserve + reserve / 2;
     if (free > reserve) return room_ = Room::plenty;
     return room_ = free > reserve * 7 / 8 ? Room::for_late_input
                    : free > reserve / 4   ? Room::for_oldest_input
@@ -329,7 +330,8 @@ class SegmentStore final : public InputStore {
   }
 
   /// Weighs segments that never were, or of which half as much is needed as last time, and rewrites those that would
-  /// halve. On a disk that is nearly full a smaller gain will do, since nothing else frees room for the oldest input.
+  /// halve. On a filling disk a smaller gain will do, since live input is refused next. Once that has happened, nothing
+  /// else frees room for the oldest input.
   Result<> thin_some(std::vector<SegmentPtr> old, const Needs& needs) {
     if (old.empty()) return {};
     std::ranges::rotate(old, old.begin() + static_cast<ptrdiff_t>(sweeps_ * most_weighed_per_sweep % old.size()));
@@ -338,8 +340,12 @@ class SegmentStore final : public InputStore {
     std::ranges::stable_partition(old, [&](const SegmentPtr& segment) {
       return is_tight ? !(segment->slots - needs.any).empty() : !segment->weight;
     });
-    const auto shrinks = [room, is_tight](uint64_t from, uint64_t to) {
-      return to < from && to <= from - from / (room == Room::none ? 32 : is_tight ? 8 : 2);
+    const uint64_t least_gain = room == Room::none ? 32
+                                : is_tight         ? 8
+                                : is_filling_      ? 4
+                                                   : 2;  // As one part in so many.
+    const auto shrinks = [least_gain](uint64_t from, uint64_t to) {
+      return to < from && to <= from - from / least_gain;
     };
     old.resize(std::min(old.size(), most_weighed_per_sweep));
     uint64_t thinned = 0;
@@ -390,6 +396,7 @@ class SegmentStore final : public InputStore {
   std::atomic<uint64_t> segment_bytes_ = largest_segment_bytes;
   std::atomic<uint64_t> moves_ = 0;
   std::atomic<Room> room_ = Room::plenty;
+  std::atomic<bool> is_filling_ = false;  // It is near its reserve, or in it.
 
   std::mutex write_mutex_;  // Taken first. Guards the next three.
   uint64_t appends_ = 0;
