@@ -1,7 +1,14 @@
-# K63: Once a backlog fills two thirds of a disk, only late input is taken and live seconds stall
+# K63: a backlog that filled two thirds of a disk stalled live seconds
 
-State: open.
+State: fixed.
 
-Recorded from the project's own runs and reading, up to 0.5.0. Once a backlog fills two thirds of a disk, only late input is taken and live seconds stall. Input is kept three times, at 75 MB/s a disk. "Not mended", and no disk over 8 GiB was tried. Cases `overload`, `ten-sites`.
+The project's own runs found it, in `ten-sites` on disks of 8 GiB.
 
-No fix has been tried since.
+**Cause.** Over half of that input was for lanes that were already final. A segment was rewritten only after 40 s, and only if that halved it. Ten sites are on 44% of the lanes, which with
+labels is about half. The greedier rewriting began only deeper in the reserve, which a disk that refuses live input never reaches.
+
+**Fix.** From half a reserve before live input would be refused, a segment of any age is rewritten for a gain of a quarter. `rehearse` takes `DISK=8g`.
+
+**Left.** Input that lanes do wait for can still fill a disk. Probes then spool, as [the limits](../docs/cluster.md#limits) say.
+
+**Test.** `InputStoreTest.RefusesNoLiveInputToKeepWhatNoLaneWaitsFor`.

@@ -10,6 +10,6 @@ Found by a model tester. A retired probe reported while etcd was down, and its n
 restarts. Any collector then takes it out of the charter when it can. A flag in memory would have been lost in a restart during the outage.
 The form with a restore is mended by the restore, which clears the list.
 
-**Cost.** A collector that misses both the end of one retirement and the order for the next ends that one too. It must then be given again.
+**Cost.** A collector that misses both the end of one retirement and the order for the next ends that one too. [tally-2](tally-2.md) mended that.
 
 **Test.** `Closing.AReturnEndsARetirementThoughEtcdIsAwayAndCollectorsRestart`.

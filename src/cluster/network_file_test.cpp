@@ -98,33 +98,85 @@ TEST(RemovedProbe, DeliversWhatItCapturedWhileListedAndNothingLater) {
   EXPECT_THAT(receipt->error().message, testing::HasSubstr("does not have this probe"));
 }
 
-TEST(MovedSubnet, MakesNoLossBetweenProbesThatHaveNotHeardOfIt) {
-  Rig rig(1, 3, 4);
-  for (auto& [name, probe] : rig.probes) probe.network_version = 1;
+class MovedSubnet : public testing::Test {
+ protected:
+  void follow(uint64_t version) {
+    for (auto& [name, probe] : rig.probes) probe.network_version = version;
+  }
+
+  /// Moves a subnet from s1 to s2, and returns the first second of that.
+  Second move() {
+    std::string text = network_text(4);
+    const std::string prefix = "\"10.2.0.0/16\"";
+    text.replace(text.find(prefix), prefix.size(), prefix + ", \"10.1.7.0/24\"");
+    or_throw(rig.order(order::Apply{"moved.toml", text}));
+    return rig.servers["c1"].collector->directory()->revisions.back().in_force_from;
+  }
+
+  void expect_ten_seconds_unknown_only_at(const std::set<std::string>& sites, Second begin) {
+    const std::vector<results::Row> rows = rig.paths("c1", begin, begin + 10).rows;
+    EXPECT_EQ(rows.size(), 12U * 10);
+    uint64_t lost_elsewhere = 0;
+    for (const results::Row& row : rows) {
+      if (sites.contains(row.src_site) || sites.contains(row.dst_site)) {
+        EXPECT_EQ(row.lost, 0U);
+        EXPECT_THAT(row.unknown_because, testing::Contains(match::Cause{Reason::settings_differ, row.src_site + "-h"}));
+      } else {
+        EXPECT_THAT(row.unknown_because, testing::IsEmpty());
+        lost_elsewhere += row.lost;
+      }
+    }
+    EXPECT_EQ(lost_elsewhere > 0, sites.size() < 4);
+  }
+
+  Rig rig{1, 3, 4};
+};
+
+TEST_F(MovedSubnet, MakesNoLossBetweenProbesThatHaveNotHeardOfIt) {
+  follow(1);
   rig.all_go_live();
   rig.world.run_for(5s);
   const Second begin = rig.now() - 2;
-  std::string text = network_text(4);
-  const std::string prefix = "\"10.2.0.0/16\"";
-  text.replace(text.find(prefix), prefix.size(), prefix + ", \"10.1.7.0/24\"");
-  ASSERT_TRUE(rig.order(order::Apply{"moved.toml", text}));
-  const Second moved = rig.servers["c1"].collector->directory()->revisions.back().in_force_from;
+  const Second moved = move();
   rig.world.run_for(20s);
   EXPECT_EQ(rig.fault_in("c1", begin, moved - 3), "");
-  const std::vector<results::Row> rows = rig.paths("c1", moved, moved + 10).rows;
-  EXPECT_EQ(rows.size(), 12U * 10);
-  uint64_t lost_elsewhere = 0;
-  for (const results::Row& row : rows) {
-    const auto is_changed = [](const std::string& site) { return site == "s1" || site == "s2"; };
-    if (is_changed(row.src_site) || is_changed(row.dst_site)) {
-      EXPECT_EQ(row.lost, 0U);
-      EXPECT_THAT(row.unknown_because, testing::Contains(match::Cause{Reason::settings_differ, row.src_site + "-h"}));
-    } else {
-      EXPECT_THAT(row.unknown_because, testing::IsEmpty());
-      lost_elsewhere += row.lost;
-    }
+  expect_ten_seconds_unknown_only_at({"s1", "s2"}, moved);
+}
+
+TEST_F(MovedSubnet, NorBetweenProbesThatFollowAVersionWhichItWithdrew) {
+  follow(1);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  ASSERT_TRUE(rig.order(order::Apply{"slow.toml", "[matching]\nloss_wait_ms = 45000\n" + network_text(4)}));
+  const Second moved = move();
+  rig.world.run_for(start_of(first_slot_of(moved)) - rig.world.now());
+  follow(2);
+  rig.world.run_for(20s);
+  expect_ten_seconds_unknown_only_at({"s1", "s2"}, moved);
+}
+
+TEST_F(MovedSubnet, NorBetweenProbesWhoseVersionIsForgotten) {
+  follow(1);
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  for (size_t number = 0; number < most_revisions; ++number) {
+    ASSERT_TRUE(rig.order(order::Apply{"next.toml", fmt::format("# {}\n", number) + network_text(4)}));
+    rig.world.run_for(1s);
   }
-  EXPECT_GT(lost_elsewhere, 0U);
+  const Second moved = move();
+  rig.world.run_for(20s);
+  expect_ten_seconds_unknown_only_at({"s0", "s1", "s2", "s3"}, moved);
+}
+
+TEST_F(MovedSubnet, NorInOlderCapturesThatAreSampledByIt) {
+  follow(1);
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, rig_start - 300, rig_start - 290);
+  rig.world.run_for(5s);
+  move();
+  follow(2);
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, rig_start - 100, rig_start - 80);
+  rig.world.run_for(40s);
+  expect_ten_seconds_unknown_only_at({"s1", "s2"}, rig_start - 95);
 }
 
 }  // namespace

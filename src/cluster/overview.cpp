@@ -79,8 +79,16 @@ CollectorView Overview::self() const {
 }
 
 Digest Overview::digest() const {
+  // A collector that missed what another hears would take a live probe for silent.
+  std::vector<std::string> hearers{the_.agreement.self()};
+  for (const Peer* peer : the_.peers.all()) {
+    const auto misses_it = [peer](const Peer* other) {
+      return other->reachable && !other->condition.reaches(peer->name);
+    };
+    if (peer->reachable && std::ranges::any_of(the_.peers.all(), misses_it)) hearers.push_back(peer->name);
+  }
   Digest digest{.view = self(),
-                .hearings = the_.roll.own_hearings(),
+                .hearings = the_.roll.hearings_by(hearers),
                 .newest_row = the_.archive.newest_row(),
                 .problems = the_.keeper.problems()};
   for (Shard shard = 0; shard < shard_count; ++shard) the_.duty.worker(shard).describe(digest);
@@ -181,7 +189,7 @@ std::optional<Second> Overview::oldest_unfinished(ShardSet shards, std::optional
 
 ProbeView Overview::view_of(const config::Probe& probe) const {
   ProbeView view{probe.name, the_.agreement.atlas()->newest()->site(probe.site)->name,
-                 std::ranges::count(the_.agreement.charter().retired, probe.id) > 0};
+                 the_.agreement.charter().retired.contains(probe.id)};
   if (const Roll::Heard* heard = the_.roll.heard(probe.id)) {
     view.collector = heard->collector;
     view.silent_for = the_.loop.steady_now() - heard->at;

@@ -64,7 +64,8 @@ TEST(Saving, ACutSiteWaitsAloneAndEndsExact) {
   for (const auto kind : {results::RowKind::path, results::RowKind::flow}) {
     const results::Answer answer =
         rig.ask("c1", {.kind = kind, .start = begin, .end = begin + 35, .segment = results::Segment::wan});
-    EXPECT_THAT(answer.unavailable, IsEmpty());
+    EXPECT_EQ(answer.unavailable.size(), kind == results::RowKind::flow ? 3U : 0U);
+    EXPECT_THAT(answer.unavailable, testing::Each(testing::StartsWith("some seconds of s1 -> ")));
     size_t waiting = 0;
     for (const results::Row& row : answer.rows) {
       EXPECT_EQ(row.state, touches(row, "s1") ? State::provisional : State::final);

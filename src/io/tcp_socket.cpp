@@ -26,6 +26,15 @@ void prepare_for_pacing(int socket) {
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
 }
 
+void watch_for_silence(int socket) {
+  constexpr int probing_seconds = 1;
+  constexpr unsigned patience_ms = 4000;
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, probing_seconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, probing_seconds);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, patience_ms);
+}
+
 void set_pacing_rate(int socket, uint64_t bytes_per_second) {
   set_option(socket, SOL_SOCKET, SO_MAX_PACING_RATE, bytes_per_second);
 }

@@ -9,6 +9,9 @@ namespace sojourn::io {
 /// Call before connecting. Keeps segments to Ethernet's size, so that pacing is as fine on any link, and makes closing
 /// drop what is still queued, which would otherwise be sent outside the budget.
 void prepare_for_pacing(int socket);
+/// Keeps an idle connection known to firewalls, and ends one that they have dropped, within the time that a row may
+/// take.
+void watch_for_silence(int socket);
 /// `bytes_per_second` counts payload only.
 void set_pacing_rate(int socket, uint64_t bytes_per_second);
 [[nodiscard]] size_t unsent_bytes(int socket);

@@ -41,7 +41,7 @@ auto TlsStream::then(Step step) {
   };
 }
 
-TlsStream::TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, bool paced,
+TlsStream::TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, Role own_role,
                      std::shared_ptr<ReplacedKeys> replaced)
     : socket_(std::move(unopened)),
       tls_(std::make_unique<TlsEngine>(context->native_handle(), true)),
@@ -49,7 +49,8 @@ TlsStream::TlsStream(Tcp::socket unopened, const TlsContext& context, const Memb
       timer_(socket_.get_executor()),
       target_(collector.address),
       peer_{Role::collector, collector.name},
-      paced_(paced) {}
+      paced_(own_role == Role::probe),
+      is_between_collectors_(own_role == Role::collector) {}
 
 TlsStream::TlsStream(Tcp::socket accepted, std::unique_ptr<TlsEngine> tls, std::shared_ptr<ReplacedKeys> replaced)
     : socket_(std::move(accepted)),
@@ -110,6 +111,7 @@ void TlsStream::connect(Addresses addresses) {
   std::ignore = socket_.close(error);
   std::ignore = socket_.open(address.protocol(), error);
   if (!error && paced_) prepare_for_pacing(socket_.native_handle());
+  if (!error && is_between_collectors_) watch_for_silence(socket_.native_handle());
   if (!error && rate_limit_) limit_rate(*rate_limit_);
   socket_.async_connect(address,
                         [self = shared_from_this(), address, others = std::move(addresses)](const error_code& failure) {

@@ -18,7 +18,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   using Tcp = boost::asio::ip::tcp;
 
   /// The client's end, which connects once started.
-  TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, bool paced,
+  TlsStream(Tcp::socket unopened, const TlsContext& context, const Member& collector, Role own_role,
             std::shared_ptr<ReplacedKeys> replaced);
   /// The server's end.
   TlsStream(Tcp::socket accepted, std::unique_ptr<TlsEngine> tls, std::shared_ptr<ReplacedKeys> replaced);
@@ -78,6 +78,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   std::shared_ptr<const ConnectionEvents> events_;  // Shared, so that an event may close the stream.
   Identity peer_;
   bool paced_ = false;
+  bool is_between_collectors_ = false;
   bool ipv6_ = false;
   bool open_ = false;
   bool closed_ = false;

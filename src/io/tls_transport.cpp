@@ -149,7 +149,7 @@ class TlsTransport final : public Transport {
 
   std::unique_ptr<Connection> connect(const Member& collector) override {
     auto stream = std::make_shared<TlsStream>(Tcp::socket(sides_.collectors->context()), contexts_.current(), collector,
-                                              role_ == Role::probe, replaced_);
+                                              role_, replaced_);
     return connection_of(std::move(stream), loop_, *sides_.collectors);
   }
 

@@ -265,9 +265,9 @@ void Matcher::expect(config::ProbeId probe, SlotRange term) {
   if (const auto [site, position] = state_->seat(probe); site != nullptr) site->terms[position] = term;
 }
 
-void Matcher::supersede(uint64_t version, Slot from, std::span<const config::SiteId> sites) {
+void Matcher::supersede(uint64_t version, SlotRange slots, std::span<const config::SiteId> sites) {
   for (const config::SiteId id : sites) {
-    if (SiteInput* site = state_->site(id)) site->superseded.push_back({version, from});
+    if (SiteInput* site = state_->site(id)) site->superseded.push_back({version, slots});
   }
 }
 

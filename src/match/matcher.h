@@ -61,9 +61,9 @@ class Matcher {
   void add(const batch::Gap& gap);
   /// The probe's gaps among these slots get rows on every path, and its others only where traffic was seen.
   void expect(config::ProbeId probe, SlotRange term);
-  /// That version of the network file gave `sites` other addresses, so its batches from `from` on vouch for none of
+  /// That version of the network file gave `sites` other addresses, so its batches in `slots` vouch for none of
   /// their lanes. Call it before such a batch is added.
-  void supersede(uint64_t version, Slot from, std::span<const config::SiteId> sites);
+  void supersede(uint64_t version, SlotRange slots, std::span<const config::SiteId> sites);
   /// Frees the batches of these slots. They may be added again.
   void forget(SlotRange slots);
 

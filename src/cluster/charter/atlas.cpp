@@ -13,6 +13,7 @@ Second second_at_or_after(Slot slot) { return second_of(slot + slots_per_second 
 
 Result<config::NetworkPtr> network_of(const config::Revision& revision, const Atlas* previous) {
   if (previous != nullptr) {
+    if (auto known = previous->network(revision.version); known && known->text == revision.text) return known;
     for (const Era& era : previous->eras()) {
       if (era.network->text == revision.text) return era.network;
     }
@@ -41,7 +42,8 @@ RangeSet Era::seconds_within(const RangeSet& slots, SlotRange offsets) const {
   return within;
 }
 
-Result<AtlasPtr> Atlas::draw(std::span<const config::Revision> revisions, const Atlas* previous) {
+Result<AtlasPtr> Atlas::draw(std::span<const config::Revision> revisions, const Atlas* previous,
+                             std::span<const config::Revision> withdrawn) {
   if (revisions.empty()) return fail("the cluster has no network file");
   auto atlas = std::make_shared<Atlas>();
   for (const config::Revision& revision : revisions) {
@@ -53,8 +55,19 @@ Result<AtlasPtr> Atlas::draw(std::span<const config::Revision> revisions, const 
                             {revision.in_force_from, second_of(latest_slot)},
                             {match::reach(**network, 0, 0ns), match::reach(**network, 0, 24h)}});
   }
+  for (const Era& era : atlas->eras_) atlas->networks_[era.version] = era.network;
+  for (const config::Revision& revision : withdrawn) {
+    const auto network = network_of(revision, previous);
+    SOJOURN_TRY(network);
+    atlas->networks_[revision.version] = *network;
+  }
   atlas->add_lanes();
   return atlas;
+}
+
+config::NetworkPtr Atlas::network(uint64_t version) const {
+  const auto found = networks_.find(version);
+  return found != networks_.end() ? found->second : nullptr;
 }
 
 void Atlas::add_lanes() {

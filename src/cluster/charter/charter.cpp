@@ -6,7 +6,7 @@
 
 namespace sojourn::cluster {
 namespace {
-constexpr Format format{"the cluster's charter", 1};
+constexpr Format format{"the cluster's charter", 2};
 /// Every collector holds each revision parsed, and etcd must hand over the whole charter within a second.
 constexpr size_t most_plain_bytes = 16 * config::largest_file_bytes;
 constexpr size_t most_encoded_bytes = 3 * config::largest_file_bytes;
@@ -22,6 +22,21 @@ Bytes compress(const Bytes& plain) {
   return packed;
 }
 
+/// Format 1, which did not date retirements.
+struct FirstCharter {
+  uint64_t cluster = 0;
+  uint64_t version = 0;
+  std::vector<Seat> seats;
+  std::vector<config::Revision> revisions;
+  std::vector<config::ProbeId> retired;
+};
+
+Charter upgraded(FirstCharter first) {
+  Charter charter{first.cluster, first.version, std::move(first.seats), std::move(first.revisions)};
+  for (const config::ProbeId probe : first.retired) charter.retired[probe] = first.version;
+  return charter;
+}
+
 }  // namespace
 
 const Seat* Charter::seat(const std::string& name) const {
@@ -30,9 +45,13 @@ const Seat* Charter::seat(const std::string& name) const {
 }
 
 Bytes encode_charter(Charter charter) {
-  for (;; charter.revisions.erase(charter.revisions.begin())) {
+  const auto leave_one_out = [&charter] {
+    auto& revisions = charter.withdrawn.empty() ? charter.revisions : charter.withdrawn;
+    revisions.erase(revisions.begin());
+  };
+  for (;; leave_one_out()) {
     const Bytes plain = pack(format, charter);
-    const bool needs_all = charter.revisions.size() <= fewest_revisions;
+    const bool needs_all = charter.revisions.size() <= fewest_revisions && charter.withdrawn.empty();
     if (plain.size() > most_plain_bytes && !needs_all) continue;
     if (Bytes packed = compress(plain); packed.size() <= most_encoded_bytes || needs_all) return packed;
   }
@@ -44,6 +63,7 @@ Result<Charter> decode_charter(ByteView bytes) {
   Bytes plain(size);
   if (ZSTD_decompress(plain.data(), size, bytes.data(), bytes.size()) != size)
     return fail("{} is damaged", format.name);
+  if (auto first = unpack<FirstCharter>({format.name, 1}, plain)) return upgraded(std::move(*first));
   return unpack<Charter>(format, plain);
 }
 

@@ -25,6 +25,7 @@ constexpr Second revision_lead_seconds = 3;
 constexpr Second slow_etcd_seconds = 10;
 /// Versions whose seconds are not yet final are kept beyond the usual number, up to this.
 constexpr size_t most_unfinished_revisions = 4 * most_revisions;
+constexpr size_t most_withdrawn = 4;
 constexpr Second replay_age_seconds = 24 * 3600;
 /// A restart is quicker than this, and copying a shard is slower.
 constexpr Nanos absent_after = 60s;
@@ -135,7 +136,10 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
     const config::Revision next{next_file_version(revisions.back().version, charter.version),
                                 first_second_of_revision(*network), text};
     // One that a fast clock dated far ahead must not hold up its successors.
-    std::erase_if(revisions, [&](const config::Revision& one) { return one.in_force_from >= next.in_force_from; });
+    for (; !revisions.empty() && revisions.back().in_force_from >= next.in_force_from; revisions.pop_back()) {
+      if (charter.withdrawn.size() >= most_withdrawn) charter.withdrawn.erase(charter.withdrawn.begin());
+      charter.withdrawn.push_back(revisions.back());
+    }
     const RangeSet needed = work_out_needs(*agreement_.atlas(), intake_, chains_).any;
     const Slot unfinished = std::min(needed.empty() ? latest_slot : needed.hull().begin, intake_.known_through());
     while (revisions.size() >= most_unfinished_revisions ||
@@ -161,9 +165,7 @@ void Steward::carry_out(const order::Retire& order, const Reply& reply) {
   const auto edit = [this, name = order.probe](Charter& charter) -> Result<bool> {
     const config::Probe* probe = agreement_.atlas()->probe(config::id_of(name));
     if (probe == nullptr || probe->name != name) return fail("the network file has no probe named \"{}\"", name);
-    if (std::ranges::count(charter.retired, probe->id) > 0) return false;
-    charter.retired.push_back(probe->id);
-    return true;
+    return charter.retired.try_emplace(probe->id, charter.version + 1).second;
   };
   const std::string message =
       fmt::format("{} is retired until it is next heard. Rows that wait for it turn final as unknown.", order.probe);
@@ -273,7 +275,12 @@ std::vector<Candidate> Steward::candidates() const {
     if (peer == nullptr) {
       candidates.push_back({seat.member.name, seat.leaving, true, false, peers_.condition().settled()});
     } else {
-      const bool absent = !peer->reachable && loop_.steady_now() - peer->reachable_at > absent_after;
+      // Otherwise each end of a broken link would keep replacing the other.
+      const auto reaches_it = [peer](const Peer* other) {
+        return other->reachable && other->condition.reaches(peer->name);
+      };
+      const bool absent = !peer->reachable && loop_.steady_now() - peer->reachable_at > absent_after &&
+                          std::ranges::none_of(peers_.all(), reaches_it);
       candidates.push_back({peer->name, seat.leaving, peer->reachable, absent, peer->condition.settled()});
     }
   }

@@ -67,6 +67,9 @@ void Duty::review() {
   }
   own.saves_charter = agreement_.saves_charter();
   own.saved_charter = agreement_.saved_charter();
+  for (const Peer* peer : peers_.all()) {
+    if (!peer->reachable) own.out_of_reach.push_back(peer->name);
+  }
   peers_.set_condition(own);
   for (Shard shard = 0; shard < shard_count; ++shard) {
     if (!worker(shard).acting()) watches_[shard].acting_since = now;

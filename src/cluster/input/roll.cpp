@@ -15,6 +15,8 @@ constexpr Nanos least_retirement = 1s;
 constexpr Nanos offer_lasts = 1min;
 /// A copy of a probe that has been silent for this long gives way to one that is heard.
 constexpr Nanos copy_silence = 5s;
+/// A hearing seems newer by its time on the way, and must not keep itself fresh by going round.
+constexpr Nanos longest_passing_on = 250ms;
 
 Slot offered_from(const Roll::Heard& heard) { return heard.status.oldest_unacknowledged.value_or(latest_slot); }
 
@@ -24,9 +26,10 @@ Roll::Roll(Loop& loop, Agreement& agreement, Ledger& ledger)
     : loop_(loop), agreement_(agreement), ledger_(ledger), started_(loop.steady_now()) {
   const Task follow = [this] {
     const auto before = std::exchange(retired_, {});
-    const Retirement fresh{loop_.steady_now(), agreement_.charter().version};
-    for (const config::ProbeId probe : agreement_.charter().retired)
-      retired_[probe] = before.contains(probe) ? before.at(probe) : fresh;
+    for (const auto& [probe, version] : agreement_.charter().retired) {
+      const bool is_known = before.contains(probe) && before.at(probe).version == version;
+      retired_[probe] = {is_known ? before.at(probe).at : loop_.steady_now(), version};
+    }
     // Until the cluster was known, their seals could not be checked.
     for (const auto& [probe, copies] : heard_) {
       for (const auto& [origin, heard] : copies) agreement_.learn(heard.status.milestone);
@@ -53,7 +56,11 @@ void Roll::note(config::ProbeId probe, Heard heard) {
   agreement_.learn(heard.status.milestone);
   auto& copies = heard_[probe];
   const uint64_t origin = heard.status.origin;
-  if (!copies.contains(origin) || copies[origin].at <= heard.at) copies[origin] = std::move(heard);
+  const auto is_newer_than = [&](const Heard& held) {
+    const bool may_be_passed_on = heard.collector != held.collector && heard.collector != agreement_.self();
+    return heard.at >= held.at + (may_be_passed_on ? longest_passing_on : 0ns);
+  };
+  if (!copies.contains(origin) || is_newer_than(copies[origin])) copies[origin] = std::move(heard);
   const Nanos last = last_heard(probe);
   std::erase_if(copies, [last](const auto& copy) { return last - copy.second.at >= copy_silence; });
 }
@@ -76,7 +83,7 @@ bool Roll::has_returned(config::ProbeId probe) const {
 }
 
 void Roll::end_retirements() {
-  const auto returned = std::bind_front(&Roll::has_returned, this);
+  const auto returned = [this](const auto& retirement) { return has_returned(retirement.first); };
   if (std::ranges::none_of(agreement_.charter().retired, returned) || std::exchange(amending_, true)) return;
   agreement_.amend([returned](Charter& charter) { return std::erase_if(charter.retired, returned) > 0; },
                    [this](const Result<>&) { amending_ = false; });
@@ -87,11 +94,11 @@ void Roll::merge(const std::string& collector, std::span<const Hearing> hearings
     note(hearing.probe, {collector, loop_.steady_now() - hearing.age, hearing.status});
 }
 
-std::vector<Hearing> Roll::own_hearings() const {
+std::vector<Hearing> Roll::hearings_by(std::span<const std::string> collectors) const {
   std::vector<Hearing> hearings;
   for (const auto& [probe, copies] : heard_) {
     for (const auto& [origin, heard] : copies) {
-      if (heard.collector == agreement_.self())
+      if (std::ranges::count(collectors, heard.collector) > 0)
         hearings.push_back({probe, loop_.steady_now() - heard.at, heard.status});
     }
   }

@@ -24,7 +24,8 @@ class Roll {
   /// Tells the ledger of the run. Hearing a retired probe ends its retirement. `wall` is the cluster's time.
   void hear(config::ProbeId probe, uint64_t incarnation, const batch::ProbeStatus& status, Nanos wall);
   void merge(const std::string& collector, std::span<const Hearing> hearings);
-  [[nodiscard]] std::vector<Hearing> own_hearings() const;
+  /// Those that came from one of `collectors`.
+  [[nodiscard]] std::vector<Hearing> hearings_by(std::span<const std::string> collectors) const;
   /// Null if it has not been heard since this collector started. Of copies that run at once, the one furthest behind.
   [[nodiscard]] const Heard* heard(config::ProbeId probe) const;
   /// The origins of the data folders with which it has just been heard.
@@ -41,7 +42,7 @@ class Roll {
   void note_waits(std::vector<Wait>& waits, Nanos running_for, const RangeSet& needed);
 
  private:
-  /// When this collector learned of it, and from which version of the charter.
+  /// When this collector learned of it, and the first version of the charter that has it.
   struct Retirement {
     Nanos at{};
     uint64_t version = 0;

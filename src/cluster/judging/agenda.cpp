@@ -31,6 +31,12 @@ SlotRange just(Second second) { return {second, second + 1}; }
 /// The first second whose end is not yet `slots` behind when the probes have reported through `progress`.
 Second first_short_of(Slot slots, Slot progress) { return second_of(progress - slots); }
 
+/// The position of the probes that first see the segment's packets.
+size_t entry_of(match::Segment segment) {
+  const bool is_first = segment == match::Segment::egress || segment == match::Segment::end_to_end;
+  return static_cast<size_t>(is_first ? config::Position::edge : config::Position::handoff);
+}
+
 }  // namespace
 
 Agenda::Agenda(AtlasPtr atlas, Shard shard)
@@ -399,15 +405,6 @@ RangeSet Agenda::outdated_and_overdue(size_t lane_index, SlotRange seconds) cons
   return outdated(lane_index) & lane.shown & ((lane.premature & seconds) | overdue);
 }
 
-size_t Agenda::entry_of(const Survey::Site& source, match::Segment segment) const {
-  using enum config::Position;
-  const bool is_first = segment == match::Segment::egress || segment == match::Segment::end_to_end;
-  const bool has_it = std::ranges::any_of(source.input->probes, [&](const auto& probe) {
-    return atlas_->probe(probe.first)->position == (is_first ? edge : handoff);
-  });
-  return static_cast<size_t>(is_first == has_it ? edge : handoff);
-}
-
 RangeSet Agenda::overdue_to_show(size_t lane_index, SlotRange seconds) const {
   const LaneState& lane = states_[lane_index];
   const SlotRange live{std::max(seconds.begin, live_from_), std::min(seconds.end, shown_before_)};
@@ -419,13 +416,13 @@ RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segmen
   // A path in use has rows that wait for longer than this, and an idle one need not be named for every slow batch.
   const SlotRange overdue{seconds.begin, std::min(seconds.end, shown_before_ - 1)};
   if (!source.unheard[0].overlaps(overdue) && !source.unheard[1].overlaps(overdue)) return {};
-  return source.unheard.at(entry_of(source, segment)) & overdue & lanes()[lane_index].seconds;
+  return source.unheard.at(entry_of(segment)) & overdue & lanes()[lane_index].seconds;
 }
 
 RangeSet Agenda::unwatched(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
   const Survey::Site& source = survey_.site(lane_index, direction);
   if (!source.absent[0].overlaps(seconds) && !source.absent[1].overlaps(seconds)) return {};
-  return (source.absent.at(entry_of(source, segment)) & seconds & lanes()[lane_index].seconds) - open(lane_index);
+  return (source.absent.at(entry_of(segment)) & seconds & lanes()[lane_index].seconds) - open(lane_index);
 }
 
 bool Agenda::may_have_lost_input(size_t lane_index, SlotRange seconds) const {

@@ -141,8 +141,6 @@ class Agenda {
   void review_open(size_t index, const store::FinalRanges& final);
   /// `unseen` are complete, and have no batch in reach. Returns those that are to get blind rows.
   [[nodiscard]] RangeSet review_idle(size_t index, RangeSet near, const RangeSet& unseen, const RangeSet& final);
-  /// The position of the probes that first see the segment's packets, in the newest file that has the site.
-  [[nodiscard]] size_t entry_of(const Survey::Site& source, match::Segment segment) const;
   [[nodiscard]] RangeSet live_due(LaneState& lane, Slot progress, bool sweeping) const;
   [[nodiscard]] RangeSet backlog_due(LaneState& lane) const;
   /// Earlier seconds have had all that is coming from the probes that keep up, and time to turn final.

@@ -61,7 +61,10 @@ void Crew::describe(Condition& condition) {
   for (const Shard shard : each(shop_.agreement.held())) {
     condition.late |= workers_[shard].is_late() ? only(shard) : 0;
     condition.postponing |= workers_[shard].has_old_seconds_in_view() ? only(shard) : 0;
+    if (workers_[shard].is_hung()) condition.live &= ~only(shard);
   }
+  // With every thread hung, the other shards get no turn either.
+  if (std::cmp_greater_equal(std::ranges::count_if(workers_, &Worker::is_hung), shop_.most_jobs)) condition.live = 0;
   is_late_ = condition.late != 0;
   if (is_late_) note_strain(fmt::format("live seconds are waiting in {} shards", std::popcount(condition.late)));
   const auto is_late = [](const Peer* peer) { return peer->reachable && peer->condition.late != 0; };

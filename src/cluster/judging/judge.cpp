@@ -71,7 +71,7 @@ void Bin::empty_out() {
 
 void Judge::prepare(const Docket& docket) {
   const bool is_same_era = std::exchange(version_, docket.era.version) == docket.era.version;
-  era_begins_ = first_slot_of(docket.era.seconds.begin);
+  era_slots_ = {first_slot_of(docket.era.seconds.begin), first_slot_of(docket.era.seconds.end)};
   if (!docket.input.empty()) atlas_ = docket.input.begin()->second->atlas;
   if (!is_same_era || network_ != docket.era.network)
     return start_afresh(docket, std::bind_front(&Judge::reread, this));
@@ -181,13 +181,18 @@ bool Judge::feed(config::ProbeId probe, const Usable& usable, SlotRange slots, F
   return fed;
 }
 
-/// Probes that missed an `apply` agree with each other, so only the verdict's own file shows that they are wrong.
+/// Probes that follow the wrong version agree with each other, so only the verdict's own file shows that they are
+/// wrong.
 void Judge::note_version(const batch::Header& header) {
   const uint64_t version = header.network_version;
-  if (version == 0 || version >= version_ || header.slot < era_begins_ || !superseded_.insert(version).second) return;
-  const auto era = std::ranges::find(atlas_->eras(), version, &Era::version);
-  if (era != atlas_->eras().end())
-    matcher_->supersede(version, era_begins_, readdressed_sites(*era->network, *network_));
+  const SlotRange wrong_in =
+      version < version_ ? SlotRange{era_slots_.begin, latest_slot} : SlotRange{earliest_slot, era_slots_.end};
+  if (version == 0 || version == version_ || !wrong_in.contains(header.slot) || !superseded_.insert(version).second)
+    return;
+  if (const config::NetworkPtr followed = atlas_->network(version))
+    return matcher_->supersede(version, wrong_in, readdressed_sites(*followed, *network_));
+  // One that is forgotten may have had any addresses. A newer one was lost in a restore, and was right at the time.
+  if (version < version_) matcher_->supersede(version, wrong_in, readdressed_sites({}, *network_));
 }
 
 /// A restore may have lost the network file that the probe followed. If its site had other probes in that, packets

@@ -88,7 +88,7 @@ class Judge {
   std::weak_ptr<Bin> bin_;
   config::NetworkPtr network_;
   uint64_t version_ = 0;  // Of that file.
-  Slot era_begins_ = earliest_slot;
+  SlotRange era_slots_;
   std::set<uint64_t> superseded_;  // The earlier versions that the matcher has been told of.
   AtlasPtr atlas_;
   std::optional<match::Matcher> matcher_;

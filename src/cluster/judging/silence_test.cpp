@@ -160,6 +160,32 @@ TEST_F(Silences, APathIsNamedWhileBothOfItsEndsAreLate) {
   EXPECT_THAT(from_s0(cut, cut + 30).unavailable, IsEmpty());
 }
 
+TEST_F(Silences, ALateSendersFlowsAreNamed) {
+  const Second cut = rig.now();
+  rig.probes["s0-h"].cut = true;
+  rig.world.run_for(20s);
+  results::Query query{
+      .kind = results::RowKind::flow, .start = cut + 2, .end = cut + 12, .src_site = "s0", .dst_site = "s1"};
+  query.segment = match::Segment::wan;
+  EXPECT_THAT(rig.ask("c1", query).unavailable, Contains(HasSubstr("s0 -> s1")));
+  std::swap(query.src_site, query.dst_site);
+  EXPECT_THAT(rig.ask("c1", query).unavailable, IsEmpty()) << "their rows say what they wait for";
+}
+
+TEST_F(Silences, ALatePathIsNamedThoughItsSiteOnceHadAnEdgeProbe) {
+  text = network_text(3);
+  const size_t edge = text.find("[[probe]]\nname = \"s0-e\"");
+  text.erase(edge, text.find("[[probe]]", edge + 1) - edge);
+  ASSERT_TRUE(rig.order(order::Apply{"test", text}));
+  rig.world.run_for(10s);
+  const Second cut = rig.now();
+  for (const char* name : both_sites) rig.probes[name].cut = true;
+  rig.world.run_for(20s);
+  results::Query query{.start = cut + 6, .end = cut + 16, .src_site = "s0", .dst_site = "s1"};
+  query.segment = match::Segment::end_to_end;
+  EXPECT_THAT(rig.ask("c1", query).unavailable, Contains(HasSubstr("s0 -> s1")));
+}
+
 TEST_F(Silences, NorDoesTheFarSitesOwnBlindRowStandForALateSender) {
   for (const char* name : {"s0-e", "s0-h"}) rig.probes[name].cut = true;
   rig.world.run_for(4s);

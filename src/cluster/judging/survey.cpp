@@ -120,8 +120,12 @@ void Survey::find_silences(Site& site) const {
       if (!absent.overlaps(era.seconds) && !unheard.overlaps(era.seconds)) continue;
       const config::Probe* probe = era.network->probe(id);
       if (probe == nullptr || probe->site != site.id) continue;
-      site.absent.at(static_cast<size_t>(probe->position)) |= absent & era.seconds;
-      site.unheard.at(static_cast<size_t>(probe->position)) |= unheard & era.seconds;
+      for (const config::Position position : {config::Position::edge, config::Position::handoff}) {
+        const auto is_there = [&](config::ProbeId other) { return era.network->probe(other)->position == position; };
+        if (probe->position != position && std::ranges::any_of(era.network->site(site.id)->probes, is_there)) continue;
+        site.absent.at(static_cast<size_t>(position)) |= absent & era.seconds;
+        site.unheard.at(static_cast<size_t>(position)) |= unheard & era.seconds;
+      }
     }
   }
 }

@@ -21,7 +21,8 @@ class Survey {
     RangeSet complete;         ///< Seconds with all of their usual reach.
     RangeSet nearly_complete;  ///< With all of their likely reach.
     RangeSet holed;            ///< Their likely reach lacks slots of a probe that has sent later ones.
-    /// By config::Position: seconds in the term of such a probe, which has yet to account for them, or has a gap.
+    /// For the edges and the hand-offs, or whichever the site then had: seconds in the term of such a probe, which has
+    /// yet to account for them, or has a gap.
     std::array<RangeSet, 2> unheard;
     std::array<RangeSet, 2> absent;
     /// Its probes that keep up have reported through this. `latest_slot` if none does.

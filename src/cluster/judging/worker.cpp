@@ -15,6 +15,7 @@ constexpr int most_counted_failures = 8;
 constexpr Nanos strained_job_spacing = 400ms;
 constexpr Nanos stuck_after = 3s;
 constexpr Nanos late_after = 1s;
+constexpr Nanos hung_after = 10s;
 constexpr Nanos blame_lasts = 10s;
 constexpr Second overdue_after_seconds = 2;
 constexpr size_t most_listed = 256;
@@ -80,6 +81,10 @@ void Worker::note_if_free() {
 
 bool Worker::is_late() const {
   return can_judge() && agenda_->lag() > 0 && shop_.loop.steady_now() - free_at_ > late_after;
+}
+
+bool Worker::is_hung() const {
+  return !running_.empty() && shop_.loop.steady_now() - running_.begin()->second > hung_after;
 }
 
 bool Worker::has_old_seconds_in_view() const {
@@ -161,6 +166,7 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
   bench.busy = true;
   bench.started_at = shop_.loop.steady_now();
   ++shop_.jobs;
+  running_[++jobs_] = bench.started_at;
   const auto docket = std::make_shared<const Docket>(std::move(taken));
   shop_.loop.compute(
       Pool::compute,
@@ -168,8 +174,9 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
         bin->empty_out();
         return hear(*judge, *docket);
       },
-      [this, &bench, docket, job = ++jobs_](Findings findings) {
+      [this, &bench, docket, job = jobs_](Findings findings) {
         --shop_.jobs;
+        running_.erase(job);
         shop_.intake.forget(findings.missing, findings.damaged);
         shop_.on_room();
         if (job < first_valid_job_) return;
@@ -318,6 +325,9 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
 }
 
 void Worker::describe(Digest& digest) const {
+  static const std::string hangs =
+      fmt::format("has been matching some seconds for over {} s; check its disk", hung_after / 1s);
+  if (is_hung() && std::ranges::count(digest.problems, hangs) == 0) digest.problems.push_back(hangs);
   if (!acting_) return;
   digest.shards |= only(shard_);
   const Atlas& atlas = agenda_->atlas();

@@ -66,6 +66,8 @@ class Worker {
   void set_acting(bool acting);
   /// Live seconds are waiting for it, and not for their input.
   [[nodiscard]] bool is_late() const;
+  /// A job has not come back for so long that its disk must hang. It counts even after the shard is handed on.
+  [[nodiscard]] bool is_hung() const;
   [[nodiscard]] bool spares_idle_seconds() const { return acting_ && agenda_->spares_idle_seconds(); }
   [[nodiscard]] bool has_old_seconds_in_view() const;
   /// For a standby: whether some second has all of its input and is not final.
@@ -118,7 +120,8 @@ class Worker {
   Shard shard_;
   bool acting_ = false;
   uint64_t jobs_ = 0;
-  uint64_t first_valid_job_ = 0;  // Earlier ones belong to an agenda that is gone.
+  uint64_t first_valid_job_ = 0;       // Earlier ones belong to an agenda that is gone.
+  std::map<uint64_t, Nanos> running_;  // When each job began.
   std::optional<Agenda> agenda_;
   Board board_;
   Tray tray_;

@@ -45,9 +45,11 @@ struct Condition {
   /// level, since a loss that one of them shows must be shown by whichever is asked next.
   Second losses_before = earliest_slot;
   Second saved_level_before = earliest_slot;  ///< What `losses_before` would be after a restart.
+  std::vector<std::string> out_of_reach;      ///< The members that it does not reach.
 
   /// The shards of which it has all the input and history.
   [[nodiscard]] ShardSet settled() const { return intact & whole & able; }
+  [[nodiscard]] bool reaches(const std::string& member) const { return std::ranges::count(out_of_reach, member) == 0; }
   bool operator==(const Condition&) const = default;
 };
 

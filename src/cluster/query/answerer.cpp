@@ -83,15 +83,16 @@ std::string describe_lanes(const Atlas& atlas, std::vector<config::Lane> lanes, 
 }
 
 /// Those that no provisional row fills, in lanes that are not named anyway.
-results::Silences silences_left(Provisional& provisional, std::optional<match::Segment> segment) {
+results::Silences silences_left(Provisional& provisional, const results::Query& query) {
   results::Silences silences = std::move(provisional.silences);
   for (const VerdictPtr& verdict : provisional.verdicts) {
-    if (silences.empty()) break;
+    // A late sender has a path row that says so, but its flows have none.
+    if (silences.empty() || query.kind == results::RowKind::flow) break;
     // The far site's own rows say nothing of what a late sender sent.
     const auto is_the_senders = [](const match::SegmentVerdict& one) {
       return one.segment != match::Segment::ingress && !one.entries.empty();
     };
-    if (segment != match::Segment::ingress && std::ranges::none_of(verdict->segments, is_the_senders)) continue;
+    if (query.segment != match::Segment::ingress && std::ranges::none_of(verdict->segments, is_the_senders)) continue;
     const auto silence = silences.find({config::id_of(verdict->src_site), config::id_of(verdict->dst_site)});
     if (silence != silences.end()) silence->second -= SlotRange{verdict->time, verdict->time + 1};
   }
@@ -326,7 +327,7 @@ Answerer::Found Answerer::read(ShardQuery request, ShardSet shards, Provisional 
       archive_.answer(request.query, {listed.data(), listed.size()}, provisional.verdicts, provisional.losses_before);
   if (!found.answer.unavailable.empty() && std::ranges::any_of(listed, others_may_know_better))
     return {.declined = shards};
-  found.answer.silences = silences_left(provisional, request.query.segment);
+  found.answer.silences = silences_left(provisional, request.query);
   name_silences(found.answer, atlas);
   const std::set<config::Lane>& incomplete = provisional.incomplete;
   if (incomplete.empty()) return found;

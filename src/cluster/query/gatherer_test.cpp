@@ -63,13 +63,14 @@ TEST_F(Gathering, ASumThatLacksProvisionalSecondsIsLeftOutAndOtherLanesKeepTheir
       .kind = RowKind::flow, .start = begin, .end = begin + 3600, .step = 0, .order = results::Order::delay};
   std::map<results::Position, uint64_t> most_sent;
   results::Answer answer;
-  for (int round = 0; round < 100 && answer.unavailable.empty(); ++round) {
+  const auto lacks_rows = [](const std::string& note) { return note.starts_with("some provisional rows"); };
+  for (int round = 0; round < 100 && std::ranges::none_of(answer.unavailable, lacks_rows); ++round) {
     rig.world.run_for(10s);
     answer = rig.ask("c1", query);
     for (const results::Row& row : answer.rows)
       EXPECT_LE(std::exchange(most_sent[position_of(row)], row.sent()), row.sent());
   }
-  ASSERT_THAT(answer.unavailable, testing::Contains(testing::HasSubstr("s0")));
+  ASSERT_THAT(answer.unavailable, testing::Contains(testing::ContainsRegex("^some provisional rows.*s0")));
   const auto has_no_end_at_the_cut = [](const auto& row) { return row.src_site != "s0" && row.dst_site != "s0"; };
   EXPECT_LT(answer.rows.size(), most_sent.size());
   EXPECT_EQ(std::ranges::count_if(answer.rows, has_no_end_at_the_cut),

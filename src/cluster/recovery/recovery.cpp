@@ -352,7 +352,7 @@ bool Recovery::hears_all_at_work(const Attempt& attempt) const {
     final |= span_at(attempt.records[shard].head, attempt.stocks[shard]);
   const auto is_heard_or_retired = [&](const config::Probe& probe) {
     const auto owed = attempt.owed.find(probe.id);
-    if (owed == attempt.owed.end()) return std::ranges::count(the_.agreement.charter().retired, probe.id) > 0;
+    if (owed == attempt.owed.end()) return the_.agreement.charter().retired.contains(probe.id);
     return final.empty() || second_of(owed->second.folder_began) < final.hull().end;
   };
   return !attempt.owed.empty() && std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard_or_retired);

@@ -16,7 +16,7 @@ bool has_heard_witnesses(const Agreement& agreement, const Peers& peers, const L
     const Ledger::Page* page = ledger.page(probe.id);
     const bool is_known = page != nullptr && !page->runs.empty();
     const bool may_run = is_known ? current_run(page->runs)->second.endings.empty() : has_results && !is_veteran;
-    if (!may_run || std::ranges::count(agreement.charter().retired, probe.id) > 0) continue;
+    if (!may_run || agreement.charter().retired.contains(probe.id)) continue;
     ++at_work;
     const Roll::Heard* last = roll.heard(probe.id);
     heard += last != nullptr && (last->status.milestone.seal != 0 || !has_results) ? 1 : 0;

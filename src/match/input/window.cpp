@@ -36,8 +36,9 @@ void note_tap(std::vector<Blindness>& spans, const Route& route, Node node, Slot
   for (const Held& held : tap.holdings->batches(range)) {
     note_gaps_before(held.slot);
     ++next;
-    for (const auto [version, from] : route.superseded) {
-      if (held.header->network_version == version && held.slot >= from) whole(held.slot, Reason::settings_differ);
+    for (const auto [version, slots] : route.superseded) {
+      if (held.header->network_version == version && slots.contains(held.slot))
+        whole(held.slot, Reason::settings_differ);
     }
     if (!held.troubled) continue;
     if (held.header->site != tap.probe->site) whole(held.slot, Reason::settings_differ);

@@ -30,10 +30,10 @@ struct Tap {
   clock::SiteMemo* memo = nullptr;
 };
 
-/// A version of the network file under which probes filed the lane's packets otherwise, and when it was replaced.
+/// A version of the network file under which probes filed the lane's packets otherwise, and slots that are not its own.
 struct Superseded {
   uint64_t version = 0;
-  Slot from = 0;
+  SlotRange slots;
 };
 
 /// One direction of a lane.
