@@ -2,14 +2,26 @@
 
 State: open.
 
-The project's own mixes found it.
+The project's own mixes found it. Of 1,500 fresh mixes that each had a leak, 18 had false loss.
 
-**Mended in part.** Hop samples were not compared if a probe's axis error was over 100 ms, and a probe with no clock source states 250 ms. They are now looked for
-three slots to either side. That mends mixes 7703862 and 7711295 (`OtherTraffic.ShowsALeakAtATapWithNoClockSourceToo`), and takes 7706744 from 22 wrong rows to 2.
+**Mended in part.** In about a third of those, the lane's own records did show the leak, and the rules let it go.
 
-**Open.** A site with one stage has no hop samples to compare, so only a third site's records show the leak: mixes 1017783, 1025221 and 7712412.
-Reading them would let that site's outage delay this lane ([caught-taps](caught-taps.md)). In 3102070 rewriting within the site drowns the misses, and in 7707665 the leak takes
-one packet in its first 10 ms.
+| Cause | Fix | Test, in `mended_mixes` |
+|---|---|---|
+| The way back failed, or a partner went blind, before the leak ended. Distrust lapsed after a second all the same. | It lasts until six times as many packets have passed the tap as did between two misses | `k17-the-way-back-fails-during-a-leak`, `k17-a-partner-is-blind-during-a-leak` |
+| Two taps that both leak passed for a gateway that edits packets | They are suspected if the other direction loses a like share | `k17-both-stages-leak` |
+| After a silence, any number of strange witnesses passed for late packets | Only as many as go missing do | `k17-only-witnesses-show-a-leak` |
+| Hop samples were not compared beyond 100 ms of axis error | They are looked for three slots to either side | `OtherTraffic.ShowsALeakAtATapWithNoClockSourceToo` |
 
-**Failed attempt.** Letting misses in flows that both stages list count beside rewriting, however few the suspected samples, mended none of five such mixes.
-An exact count of each tap's outbound packets in the header might, at a site with two stages. It was not built.
+The first three mend 11 of 33 failing mixes, which include those 18. In 1,000 mixes of any kind they changed neither the wrong ones (14) nor the short ones (61).
+
+**Open.** The lane has no stranger, or only one or two: nothing of its way back passes the leaky probe, or all of that is rewritten. At a site with two stages, the probe also has too little outbound
+traffic for the hop samples. At a site with one, only a third site's records show the leak.
+
+**Failed attempts.**
+
+- Letting misses in flows that both stages list count beside rewriting, however few the suspected samples, mended none of five such mixes.
+
+**Not built.** Reading third sites. Any of them may hold the evidence, so every row with a loss would wait for every site, and one branch that is down would stop them all.
+
+**Tests.** `mixes/k17-*`, `test_k17_a_leaky_mirror_gives_a_thin_lane_no_false_loss`.

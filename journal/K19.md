@@ -12,10 +12,14 @@ The project's own mixes found it. The ends sample rewritten packets independentl
 
 In 96 runs with one lane of some 30,000 packets a second, and NAT or sequence rewriting of 1% or 3% of a thin lane's hosts, those with false loss fell from 32 to 1.
 
-**Why it stays open.** For any rate of sampling, some rewritten share is small enough to leave a missing packet and no stranger. A probe with dozens of thin lanes also has
-too little budget to list many witnesses for each. Only selection on bytes that rewriting spares would close it, and [that has its own faults](alibis.md#a-few-rewritten-flows-on-a-busier-lane).
+**Counts between matches.** A rewritten packet counts at the far tap, sampled or not. Counts by slot are blurred by the packets in flight, so a few records of each slice now carry the tap's running count.
+If the difference between the two taps' counts is the same at the matches before a missing packet and at those after it, nothing was lost, and it is `inconclusive`. That holds for any
+rate and any middlebox that keeps the packet on its lane, and reads no further back. It takes about 8 bytes a slice (by estimate 1% of the reference load's reports), and one addition a frame.
+
+**Why it stays open.** The counts say nothing where packets overtake each other, where others are lost within about a second, or where one near tap feeds several far ones. Asking less than an exact agreement would hide
+lone real losses. Only selection on bytes that rewriting spares would close it, and [that has its own faults](alibis.md#a-few-rewritten-flows-on-a-busier-lane).
 
 **Tests.** `EvidenceTest.ABusierDirectionIsWitnessedHoweverBusyAnotherIs`, `Witnesses.ABusyDirectionTakesNoRoomFromAQuietOne`,
-`LittleTraffic.AStrangerTenSecondsEarlierSpeaksForAHostThatNeverMatches`.
+`LittleTraffic.AStrangerTenSecondsEarlierSpeaksForAHostThatNeverMatches`, `test_a_few_rewritten_packets_on_a_busy_lane_are_not_loss`.
 
-`test_k19_a_few_rewritten_packets_on_a_busy_lane_are_not_loss` shows what is open.
+`test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss` shows what is open.

@@ -2,10 +2,15 @@
 
 State: open.
 
-Recorded from the project's own runs and reading, up to 0.5.0. In a file or stream, merged frames within 1,500 bytes, and UDP merged at the first tap, can read as loss.
+Recorded from the project's own runs and reading, up to 0.5.0.
 
-**Tried and undone.** Slices gave their largest kept TCP segment, however small, and a larger one at the far stage made missing TCP `offload`. It mended the test's case.
-The first try took a fragment's size for its segment's, and hid 104 losses in a random network. The second gave an untrue `offload` where a clock was wrong, in seed 31 of
-`skewed` and seed 8 of `split`: the two stages' windows then hold different packets. A fix would take each record's length.
+**Mended in part.** A probe with up to 2,048 records a batch gives each TCP record's size. A segment that is longer at the far tap than it left shows that this tap merges, and missing TCP is `offload`.
+That is exact at 1 in 1, whatever else the lane carries (`test_small_segments_that_the_far_tap_sees_merged_are_not_lost`).
 
-**Test.** `test_k34_segments_that_the_far_tap_sees_merged_are_not_lost`.
+**Cost.** A byte a record on such probes, in slices that have TCP data.
+
+**Failed attempt.** Each slice's largest kept segment. It gave an untrue `offload` where a clock was wrong, since the two stages' windows then hold different packets.
+
+**Open.** A merge shows only if its first segment is sampled, so a few merges a second at 1 in 16 still give false loss. So do any at a busier probe, segments with under 52 bytes of data, and UDP.
+
+**Test.** `test_k34_a_merge_that_sampling_passes_over_is_not_loss`.

@@ -15,7 +15,8 @@ enum Part : uint8_t {
   witnesses = 8,
   fragments = 16,
   places = 32,
-  all_parts = 63
+  ordinals = 64,
+  sizes = 128
 };
 
 constexpr uint8_t icmp_bit = 0x40;
@@ -59,12 +60,15 @@ void write_evidence(ByteWriter& out, const Evidence& evidence) {
   const bool has_fragments = !evidence.incomplete.empty() || !evidence.pieces.empty() || evidence.omits_pieces;
   out.fixed<uint8_t>((evidence.traffic ? traffic : 0) | (evidence.most_hops ? most_hops : 0) |
                      (evidence.witness_zero_bits ? zero_bits : 0) | (evidence.witnesses.empty() ? 0 : witnesses) |
-                     (has_fragments ? fragments : 0) | (evidence.places.empty() ? 0 : places));
+                     (has_fragments ? fragments : 0) | (evidence.places.empty() ? 0 : places) |
+                     (evidence.ordinals.counts.empty() ? 0 : ordinals) | (evidence.sizes.empty() ? 0 : sizes));
   if (evidence.traffic) put(out, *evidence.traffic);
   if (evidence.most_hops) put(out, *evidence.most_hops);
   if (evidence.witness_zero_bits) put(out, *evidence.witness_zero_bits);
   if (!evidence.witnesses.empty()) write_witnesses(out, evidence.witnesses);
   if (!evidence.places.empty()) out.sized(evidence.places.bytes());
+  if (!evidence.ordinals.counts.empty()) put(out, evidence.ordinals);
+  if (!evidence.sizes.empty()) put(out, evidence.sizes);
   if (!has_fragments) return;
   put(out, evidence.incomplete);
   put(out, evidence.pieces);
@@ -78,6 +82,8 @@ void read_evidence(ByteReader& in, Evidence& out) {
   if ((parts & zero_bits) != 0) get(in, out.witness_zero_bits.emplace());
   if ((parts & witnesses) != 0) read_witnesses(in, out.witnesses);
   if ((parts & places) != 0) out.places = Places::from_bytes(in.sized());
+  if ((parts & ordinals) != 0) get(in, out.ordinals);
+  if ((parts & sizes) != 0) get(in, out.sizes);
   if ((parts & fragments) != 0) {
     get(in, out.incomplete);
     get(in, out.pieces);
@@ -86,7 +92,7 @@ void read_evidence(ByteReader& in, Evidence& out) {
   // Sums of a window's counts must not overflow.
   constexpr uint64_t most_counted = uint64_t{1} << 48;
   const bool is_countable = !out.traffic || std::max(out.traffic->packets, out.traffic->bytes) <= most_counted;
-  if (parts > all_parts || !is_countable || out.witness_zero_bits > std::numeric_limits<uint32_t>::digits) in.reject();
+  if (!is_countable || out.witness_zero_bits > std::numeric_limits<uint32_t>::digits) in.reject();
 }
 
 }  // namespace sojourn::batch

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "batch/columns.h"
 #include "batch/flow_numbers.h"
 #include "batch/reassembly.h"
 #include "batch/reminders.h"
@@ -20,8 +21,10 @@ constexpr size_t most_hop_samples_per_direction = 16;
 constexpr size_t budget_bytes_per_hop_pair = 384;
 /// A slice that says only that its path is in use needs this much budget, and takes under a sixteenth of that.
 constexpr size_t budget_bytes_per_empty_slice = 256;
-/// Witnesses, places and orphaned fragments each take no more than this share of the budget.
+/// Witnesses, places, columns and orphaned fragments each take no more than this share of the budget.
 constexpr size_t evidence_share = 16;
+/// A byte for each record is too dear for a busier probe.
+constexpr size_t most_records_with_sizes = 2048;
 constexpr size_t orphan_bytes = 12;
 /// With a longer loss wait a record meets so many others that its digest needs another byte (docs/selection.md).
 constexpr Nanos longest_wait_for_one_word = 3s;
@@ -183,6 +186,21 @@ struct Slicer::State {
     }
   }
 
+  /// Cursors number only the drafts that have records, since the others came later.
+  void add_columns(std::span<const Kept> records, const ClockEvidence& clock, size_t allowance) {
+    std::vector<Draft*> opened;
+    std::vector<Columns> columns;
+    for (Draft& draft : drafts) {
+      if (draft.slice.records.empty()) continue;
+      opened.push_back(&draft);
+      columns.emplace_back(draft.slice.records.size(), records.size() <= most_records_with_sizes);
+    }
+    for (const Kept& kept : records)
+      columns[cursors[kept.flow].draft].add(*kept.sample, offset_in(clock, kept.sample->stamp));
+    for (size_t index = 0; index < opened.size(); ++index)
+      columns[index].fill(opened[index]->slice.evidence, allowance);
+  }
+
   void name_active_paths(std::span<const Unhealthy> unhealthy) {
     const std::vector<ActivePaths::Path> earlier = active_paths.advance(unhealthy);
     for (const Draft& draft : drafts) active_paths.note({draft.peer, draft.direction});
@@ -255,6 +273,7 @@ void Slicer::fill(Batch& batch, std::span<const packet::Sample> samples, size_t 
   header.counts_every_direction = state.count(sidelights.lane_frames, wire_budget_bytes);
   state.add_witnesses(sidelights.unsampled, header.clock, wire_budget_bytes);
   state.add_places(sidelights.places, wire_budget_bytes / evidence_share);
+  state.add_columns(records, header.clock, wire_budget_bytes / evidence_share);
   state.reassembly.follow(sidelights.fragments, header.clock, loss_wait,
                           wire_budget_bytes / evidence_share / orphan_bytes,
                           [&](config::SiteId peer, Direction direction) -> Evidence& {

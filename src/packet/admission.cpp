@@ -155,9 +155,8 @@ bool Admission::note_if_fragment(const Frame& frame, const Sighting& sighting, S
 
 void Admission::note_if_large(Nanos stamp, const Sighting& sighting, Sampled& out) const {
   const IpPacket& packet = *sighting.packet;
-  const bool is_segment = packet.proto == protocol::tcp && packet.held > 12;
   const bool is_datagram = packet.proto == protocol::udp && packet.fragment == Fragment::whole;
-  const uint32_t data_bytes = is_segment ? packet.length - (packet.transport[12] >> 4) * 4 : 0;
+  const uint32_t data_bytes = tcp_data_of(packet);
   if (data_bytes <= usual_segment && !is_datagram) return;
   out.lane_frames.push_back({.stamp = stamp,
                              .peer = peer_of(sighting.route),

@@ -26,6 +26,13 @@ struct Sighting {
   bool is_fragment = false;  ///< It is the last of Sampled::fragments.
 };
 
+/// 0 for a SYN, whose options middleboxes strip, and for any packet but TCP.
+[[nodiscard, gnu::always_inline]] inline uint32_t tcp_data_of(const IpPacket& packet) {
+  constexpr uint8_t syn = 0x02;
+  if (packet.proto != protocol::tcp || packet.held <= 13 || (packet.transport[13] & syn) != 0) return 0;
+  return packet.length - std::min<uint32_t>((packet.transport[12] >> 4) * 4, packet.length);
+}
+
 enum class Fate : uint8_t { skipped, hashed, unusual };
 
 class Admission {
@@ -87,6 +94,9 @@ class Admission {
     sample.direction = direction_of(sighting.route);
     sample.one_in_log2 = sighting.one_in_log2;
     sample.hop_limit = hop_limit_of(*sighting.carrier);
+    constexpr uint32_t step = 6;
+    const uint32_t data_bytes = sighting.packet->fragment == Fragment::whole ? tcp_data_of(*sighting.packet) : 0;
+    sample.size = std::min<uint32_t>((data_bytes + step - 1) / step, UINT8_MAX);
   }
 
   void note_outside(const IpPacket& packet, Route route, Nanos stamp, Sampled& out);

@@ -57,7 +57,7 @@ struct Sampler::State {
       if (fate == Fate::unusual) [[unlikely]] {
         rows += add_any(frame, rows, out) ? 1 : 0;
       } else if (fate == Fate::hashed) [[likely]] {
-        ++rows;
+        ordinals[rows++] = admission.census().ordinal();
       }
     }
     return rows;
@@ -145,6 +145,7 @@ struct Sampler::State {
   [[gnu::noinline]] bool add_any(const Frame& frame, size_t row, Sampled& out) {
     Sighting sighting;
     if (!admission.admit(frame, sighting, out)) return false;
+    ordinals[row] = admission.census().ordinal();
     const IpPacket& packet = *sighting.packet;
     if (sighting.is_fragment) first_fragments.emplace_back(row, out.fragments.size() - 1);
     if (packet.length > longest_ordinary) admission.note_if_large(frame.stamp, sighting, out);
@@ -190,6 +191,7 @@ struct Sampler::State {
       const Frame& frame = *candidates[chosen[i] - hashes.data()];
       Sample& sample = out.samples.emplace_back();
       sample.stamp = frame.stamp;
+      sample.ordinal = ordinals[chosen[i] - hashes.data()];
       sample.watch_only = !passes(*chosen[i], base_one_in);
       if (!takes_shortcut || !keep_quickly(frame, i, sample)) keep_any(frame, i, sample);
     }
@@ -244,6 +246,7 @@ struct Sampler::State {
   uint64_t fingerprint = 0;
   /// The frame of each row.
   std::array<const Frame*, KeyedHash::most_rows> candidates{};
+  std::array<uint16_t, KeyedHash::most_rows> ordinals{};    ///< Of each row's packet.
   std::vector<std::pair<uint8_t, uint8_t>> watched;         ///< Each row with a rate of its own, and that rate.
   std::vector<std::pair<uint8_t, size_t>> first_fragments;  ///< Each one's row, and its index in Sampled::fragments.
 };

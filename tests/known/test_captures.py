@@ -6,6 +6,7 @@ from frames import plain
 from players import analyze
 from taps import MS, S, T0, World
 from test_odd_captures import steady, totals
+from test_unsampled_disguises import with_merges, with_rare_rewriting
 
 
 def test_k21_one_host_that_moves_away_is_not_loss(tmp_path):
@@ -25,19 +26,9 @@ def test_k25_a_copy_that_trails_by_20_s_counts_once(tmp_path):
     assert totals(analyze(world, tmp_path), "ingress")["sent"] == 3001
 
 
-def test_k34_segments_that_the_far_tap_sees_merged_are_not_lost(tmp_path):
-    world = World({"a": "h1", "b": "h1"})
-    for n in range(1000):
-        halves = [
-            world.packet("a", "b", proto=6, src_port=7000, seq=400 * n + 200 * half, payload=bytes([half] * 200))
-            for half in (0, 1)
-        ]
-        merged = replace(halves[0], payload=halves[0].payload + halves[1].payload)
-        world.taps["a-h1"].hear(T0 + n * 10 * MS, plain(halves[0]) + plain(halves[1]))
-        world.taps["b-h1"].hear(
-            T0 + (n + 2) * 10 * MS, plain(halves[0]) + plain(halves[1]) if n % 50 else plain(merged)
-        )
-    world.chatter(T0 - S, T0 + 14 * S)
+def test_k34_a_merge_that_sampling_passes_over_is_not_loss(tmp_path):
+    world = World({"a": "h1", "b": "h1"}, one_in=16)
+    with_merges(world, 40_000, lambda n: n % 400 == 0, gap=MS)
     assert totals(analyze(world, tmp_path))["lost"] == 0
 
 
@@ -62,13 +53,7 @@ def test_field_5_unfinished_checksums_hide_no_loss(tmp_path):
     assert totals(analyze(world, tmp_path)) == {"sent": 1000, "lost": 20, "unknown": 0}
 
 
-def test_k19_a_few_rewritten_packets_on_a_busy_lane_are_not_loss(tmp_path):
+def test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss(tmp_path):
     world = World({"a": "h1", "b": "h1"}, one_in=16)
-    for n in range(120_000):
-        world.send(T0 + n * 200_000, "a", "b", world.packet("a", "b", proto=6, src_port=7000 + n % 50, seq=n))
-    world.taps["b-h1"].rewrite = lambda packet: replace(
-        packet, seq=packet.seq + 1002
-    )  # With this shift, b samples none.
-    for n in range(64):
-        world.send(T0 + S + n // 16 * 6 * S + n * MS, "a", "b", world.packet("a", "b", proto=6))
+    with_rare_rewriting(world, wan=lambda: world.random.randrange(20 * MS, 25 * MS))
     assert totals(analyze(world, tmp_path))["lost"] == 0

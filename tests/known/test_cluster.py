@@ -5,7 +5,6 @@ import subprocess
 import time
 
 import pytest
-from frames import ARP
 from harness import ROOT, SOJOURN, wait_for
 from players import final_rows, replay, stream_all
 from taps import MS, S, T0, World
@@ -14,23 +13,6 @@ from test_odd_captures import steady, totals
 
 def soon():
     return (time.time_ns() // S + 2) * S
-
-
-def test_k32_an_idle_standbys_first_stall_makes_no_loss(start_cluster):
-    world = World({"a": "h1", "b": "h1 h2"})
-    cluster = start_cluster(world.network())
-    start = soon()
-    for n in range(8):
-        world.send(start + n * 3500 * MS, "a", "b")
-    world.taps["b-h2"].frames = [(time, ARP) for time in range(start - S, start + 28 * S, 50 * MS)]
-    streams = stream_all(cluster, world)
-    time.sleep((start + 17 * S - time.time_ns()) / S)
-    streams["b-h1"].stalled = True
-    time.sleep(4.5)
-    streams["b-h1"].stalled = False
-    for stream in streams.values():
-        stream.finish()
-    assert totals(final_rows(cluster, start, start + 24 * S))["lost"] == 0
 
 
 def test_k49_a_healthy_path_that_works_in_bursts_is_met(start_cluster):

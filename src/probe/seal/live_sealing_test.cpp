@@ -81,6 +81,20 @@ TEST(Stream, AStalledWriterAndADeadMirrorGiveTheSameInputAndReports) {
   EXPECT_EQ(lives[0].tap.health_at(t0 + 8s), "tap_silent");
 }
 
+TEST(Stream, SoDoAnIdleTapsStallAndALostPacket) {
+  std::array lives{Live(CaptureKind::stream, declared_clock), Live(CaptureKind::stream, declared_clock)};
+  for (Live& live : lives) {
+    live.frame_gap = 10s;
+    live.run(59s);
+  }
+  lives[0].writer_paused = true;
+  lives[1].frame_gap = 0ns;
+  // Until the row of the packet at 60 s is due.
+  for (Live& live : lives) live.run(12s);
+  EXPECT_EQ(lives[0].truth, lives[1].truth);
+  EXPECT_TRUE(lives[0].tap.reports == lives[1].tap.reports);
+}
+
 TEST(Stream, AWriterThatHasBeenTooLateOnceIsWaitedForLonger) {
   for (const char* clock : {declared_clock, no_source}) {
     for (const bool partner : {false, true}) {
@@ -99,10 +113,10 @@ TEST(Stream, AWriterThatHasBeenTooLateOnceIsWaitedForLonger) {
   }
 }
 
-TEST(Stream, AnIdleTapWithNoPartnerWaitsOutItsWritersFirstStall) {
+TEST(Stream, AnIdleTapWaitsOutItsWritersFirstStall) {
   for (const char* clock : {declared_clock, no_source}) {
-    for (const Nanos gap : {3500ms, 10'000ms}) {
-      Live live(CaptureKind::stream, clock);
+    for (const auto& [gap, partner] : {std::pair(3500ms, false), {10'000ms, false}, {3500ms, true}, {10'000ms, true}}) {
+      Live live(CaptureKind::stream, clock, earliest_slot, partner);
       live.frame_gap = gap;
       live.run(69s);
       live.writer_paused = true;
@@ -129,8 +143,7 @@ TEST(Stream, SoIsThatOfAnIdleTap) {
       live.writer_paused = false;
       live.run(15s);
     }
-    EXPECT_EQ(live.missing(t0, t0 + 61s), 1);
-    EXPECT_EQ(live.missing(t0 + 61s, t0 + 125s), 0);
+    EXPECT_EQ(live.missing(t0, t0 + 125s), 0);
   }
 }
 
@@ -259,7 +272,7 @@ TEST(Stream, AnIdleStandbyVouchesAndThenTakesOver) {
   live.run(10ms);
   live.frame_gap = 0ns;
   live.run(10s);
-  EXPECT_GE(live.sealed_until(), live.now - 1500ms);
+  EXPECT_GE(live.sealed_until(), live.now - 6300ms);
   live.frame_gap = 5ms;
   live.run(5s);
   EXPECT_TRUE(live.tap.vouches(t0 + 100ms, t0 + 14s));

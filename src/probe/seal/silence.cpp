@@ -205,8 +205,9 @@ Nanos SilenceWatch::advance(std::span<const Tick> ticks, Nanos through, std::opt
   const std::optional<Nanos> tolerated = tolerance();
   if (tolerated && through - last_frame_ <= *tolerated) return std::min(through, last_frame_ + 1ns);
   if (const Nanos patience = overdue_after(); !tolerated && through - last_frame_ <= patience) {
-    // A stream's clock does its own waiting, and a longer wait would make rows late.
-    return kind_.is_stream || patience > least_overdue ? through : std::min(through, last_frame_ + harmless);
+    // The tap would vouch for this silence, so a stalled writer's frames are waited for, even a standby's.
+    if (kind_.is_stream) return std::min(through, awaited_from.value_or(through));
+    return patience > least_overdue ? through : std::min(through, last_frame_ + harmless);
   }
   const bool is_standby = kind_.has_partner && through - last_frame_ > standby_after;
   const Nanos until = awaited_from && !is_standby ? std::clamp(*awaited_from, last_frame_, through) : through;

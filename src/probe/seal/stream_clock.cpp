@@ -31,7 +31,7 @@ constexpr Nanos least_backward_step = 100ms;
 /// A declared clock's stamp this far ahead is believed only when the next frame bears it out.
 constexpr Nanos wild_leap = 60s;
 
-/// How long frames are waited for once regular ones stop. With the loss wait, rows are then final within 10 s.
+/// How long frames are waited for once they stop. With the loss wait, rows are then final within 10 s.
 constexpr Nanos stall_patience = 6s;
 /// A writer that has been too late is given twice as long as it took, up to this, until it has long been prompt.
 constexpr Nanos most_stall_patience = 60s;
@@ -123,8 +123,6 @@ class StreamClock final : public CaptureClock {
     highest_ = highest;
     if (stall_ && highest >= stall_->ended) stall_.reset();
     tie(highest - now_);
-    regular_ = frames.size() > 1 || (last_arrival_ && now_ - *last_arrival_ < stall_patience / 2);
-    last_arrival_ = now_;
     arrivals_ = std::min(arrivals_ + 1, telling_arrivals);
   }
 
@@ -230,10 +228,8 @@ class StreamClock final : public CaptureClock {
   [[nodiscard]] Nanos earned_patience() const {
     return long_stall_ && now_ - long_stall_->noticed_at < stall_memory ? long_stall_->patience : 0ns;
   }
-  /// An idle pipe may be a stalled writer's too. But all rows of a stage would wait as long for its standby.
-  [[nodiscard]] Nanos usual_patience() const {
-    return regular_ || (highest_ && !may_be_standby_) ? stall_patience : idle_grace;
-  }
+  /// An idle pipe may be a stalled writer's too. One that has had no frame vouches for nothing, and need not wait.
+  [[nodiscard]] Nanos usual_patience() const { return highest_ ? stall_patience : idle_grace; }
   [[nodiscard]] Nanos patience() const { return std::max(usual_patience(), earned_patience()); }
 
   void report(bool crowded) {
@@ -274,9 +270,7 @@ class StreamClock final : public CaptureClock {
   // Times of the machine's steady clock.
   Nanos now_{};
   Nanos first_arrival_{};
-  std::optional<Nanos> last_arrival_;
   Nanos empty_for_{};
-  bool regular_ = false;
   int arrivals_ = 0;
 
   Nanos shift_{};

@@ -34,10 +34,13 @@ std::vector<const Loose*> unexplained_strangers(const Stretch& stretch, const Le
   std::ranges::sort(delays);
   const Time trip = delays.empty() ? 0 : 2 * delays[delays.size() * 3 / 4] + copy_spacing + stretch.slack;
   std::vector<const Loose*> strangers;
+  // Packets that slow would go missing as well.
+  const bool may_be_late = std::cmp_less_equal(std::ranges::count(ledger.strangers(), true, &Loose::may_be_late),
+                                               long_run + like_numbers * ledger.missing().size());
   for (const Loose& one : ledger.strangers()) {
     const bool is_hidden =
         one.hidden_by != nullptr && (delays.empty() || ledger.was_blind(one.at - trip, one.at + distrust));
-    if (!is_hidden && !one.may_be_late) strangers.push_back(&one);
+    if (!is_hidden && !(may_be_late && one.may_be_late)) strangers.push_back(&one);
   }
   return strangers;
 }
@@ -116,6 +119,24 @@ std::vector<Blindness> misses_among_lone_flows(const Ledger& ledger, std::span<c
       misses.size() > 1 && like_numbers * misses.size() >= opposite.missing().size() &&
       !spares_known_flows(misses.size(), 0, 1 - static_cast<double>(flows) / static_cast<double>(ledger.matched()));
   return is_telling ? misses : std::vector<Blindness>();
+}
+
+/// When so many packets had passed the `leaky` probes after their last miss that the leak must have ended. Unset if too
+/// few did, as when the way back fails meanwhile. `misses` are in order, and there are several.
+std::optional<Time> shown_sound_at(const Ledger& ledger, NodeSet leaky, std::span<const Blindness> misses) {
+  size_t meanwhile = 0;
+  std::vector<Time> since;
+  for (const Account& account : ledger.accounts()) {
+    if ((account.trail.nodes & leaky) == 0) continue;
+    meanwhile += account.trail.matched_within(misses.front().end, misses.back().end);
+    // While a probe says that it is blind, the stage's misses are put down to that.
+    std::ranges::copy_if(account.trail.matched, std::back_inserter(since),
+                         [&](Time at) { return at > misses.back().end && !ledger.was_blind(at - copy_spacing, at); });
+  }
+  const size_t enough = more_than_strays * (meanwhile / (misses.size() - 1) + 1);
+  if (since.size() <= enough) return std::nullopt;
+  std::ranges::nth_element(since, since.begin() + enough);
+  return since[enough];
 }
 
 enum class Detour : uint8_t { none, unseen, disguised };
@@ -295,7 +316,14 @@ std::optional<Reason> why_all_are_strangers(Window& window, const Ledger& ledger
 std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, const Ledger& ledger,
                                  double share_missing, const Ledger* opposite) {
   if (ledger.strangers().empty()) return {};
-  const std::vector<const Loose*> strangers = without_edited(ledger, unexplained_strangers(stretch, ledger));
+  const std::vector<const Loose*> unexplained = unexplained_strangers(stretch, ledger);
+  const std::vector<const Loose*> unedited = without_edited(ledger, unexplained);
+  // Two taps that both leak look like an edit between them. But only a leak takes a like share of what comes in.
+  const double share_edited =
+      static_cast<double>(unexplained.size() - unedited.size()) / static_cast<double>(ledger.matched() + 1);
+  const bool may_both_leak = 3 * share_edited > share_missing && 3 * share_missing > share_edited &&
+                             unexplained.size() >= unedited.size() + long_run;
+  const std::vector<const Loose*>& strangers = may_both_leak ? unexplained : unedited;
   if (strangers.empty()) return {};
   const Signs signs(ledger, strangers);
   const NodeSet stage = window.route.stages[window.stage_of(stretch.track, stretch.from)];
@@ -329,7 +357,7 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
       between(ledger.missing(), missed.front()->at - delays.most - burst_length, missed.back()->at).size();
   // So may many that are about as many, where sampling cannot pair them.
   const bool may_be_edited = !ledger.lists_all() && missed.size() <= 2 * meanwhile && meanwhile <= 2 * strangers.size();
-  const bool is_proved = !may_be_edited && detour == Detour::none && signs.are_proof() &&
+  const bool is_proved = !may_be_edited && !may_both_leak && detour == Detour::none && signs.are_proof() &&
                          (missed.size() > std::min(meanwhile, more_than_strays)) && !may_be_slow &&
                          !may_answer_the_outside(window, window.stage_of(stretch.track, stretch.from), missed);
   if (!is_proved && opposite != nullptr)
@@ -342,6 +370,11 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
                           : is_proved                           ? Reason::tap_missed_packets
                                                                 : Reason::inconclusive;
     misses.push_back({stranger->at - delays.most, stranger->at - delays.least, reason, named});
+  }
+  if (share_missing > 0 && misses.size() > 1) {
+    const NodeSet leaky = signs.nodes_of_flows() != 0 ? signs.nodes_of_flows() : stage;
+    const Time sound_at = shown_sound_at(ledger, leaky, misses).value_or(window.end());
+    misses.back().end = std::max(misses.back().end, sound_at - distrust);
   }
   return misses;
 }

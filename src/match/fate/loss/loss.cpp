@@ -6,6 +6,7 @@
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/caught.h"
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/loss/columns.h"
 #include "match/fate/loss/cut_off.h"
 #include "match/fate/loss/detour.h"
 #include "match/fate/loss/expired.h"
@@ -77,7 +78,7 @@ NodeSet probes_that_open_a_mirror(const Window& window) {
 /// Offload is a setting, so it is taken to last for the whole window.
 NodeSet merging_probes(const Window& window, std::span<const Blindness> blind) {
   const Route& route = window.route;
-  NodeSet merging = 0;
+  NodeSet merging = probes_that_lengthen_segments(window);
   for (const Blindness& span : blind) merging |= span.reason == Reason::offload ? span.nodes : 0;
   const uint16_t largest_sent = largest_segment(route.track->blocks(window.from, window.slots));
   for (const Block& block : route.track->blocks(window.to, window.witness_slots())) {
@@ -208,6 +209,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   suspects.excuse(std::move(suspected));
   if (agreement.doubted == 0 && suspects.any())
     excuse_unseen_flows(window, forward, has_strange_answers ? &backward() : nullptr, packets);
+  if (agreement.doubted == 0) excuse_counted(window, packets);
 }
 
 }  // namespace

@@ -1,0 +1,136 @@
+#include "match/fate/loss/columns.h"
+
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "batch/columns.h"
+#include "match/fate/loss/ledger.h"
+
+namespace sojourn::match {
+namespace {
+
+/// Packets that overtake each other blur the counts, so they must agree at this many matches on either side. One of
+/// `most_beside` may differ.
+constexpr ptrdiff_t least_beside = 4;
+constexpr ptrdiff_t most_beside = 6;
+constexpr Slot slots_beside = 3;
+/// Counts wrap round at 256, and a burst of so many lost packets leaves more samples than this.
+constexpr ptrdiff_t most_missing_together = 8;
+
+/// The records that a column is about, and its value for each.
+struct Column {
+  std::span<const uint8_t> values;
+  int zero_bits = 0;
+};
+using ColumnOf = Column (*)(const batch::Evidence&);
+
+Column sizes_of(const batch::Evidence& evidence) { return {evidence.sizes}; }
+Column ordinals_of(const batch::Evidence& evidence) { return {evidence.ordinals.counts, evidence.ordinals.zero_bits}; }
+
+/// Visits (group, sighting, value) for the packets that the stage saw once.
+void for_each_cell(const Window& window, Stage stage, SlotRange slots, ColumnOf column_of, auto visit) {
+  std::vector<std::pair<const Group*, const Sighting*>> cells;
+  for (const Block& block : window.route.track->blocks(stage, slots)) {
+    const Column column = column_of(block.evidence);
+    if (column.values.empty()) continue;
+    cells.clear();
+    for_each_group(block.groups, [&](const Group& group) {
+      if (group.leading_zeros < column.zero_bits) return;
+      for (const Sighting& sighting : group.within(stage, {block.slot, block.slot + 1})) {
+        if (block.holds(sighting)) cells.emplace_back(&group, &sighting);
+      }
+    });
+    if (cells.size() != column.values.size()) continue;
+    std::ranges::sort(cells, {}, [](const auto& cell) {
+      const auto& [group, sighting] = cell;
+      return std::pair(batch::column_order(sighting->offset_us, group->leading_zeros, sighting->tail), group->key);
+    });
+    for (size_t index = 0; const auto& [group, sighting] : cells) {
+      const uint8_t value = column.values[index++];
+      if (group->within(stage, window.slots).size() == 1) visit(*group, *sighting, value);
+    }
+  }
+}
+
+/// Visits (sent, its value, arrival, its value) for the packets that are in the column at both stages.
+void for_each_crossing(const Window& window, SlotRange sent_in, ColumnOf column_of, auto visit) {
+  const SlotRange seen_in{std::max(slot_holding(time_of(sent_in.begin) - window.slack), window.slots.begin),
+                          std::min(slot_holding(time_of(sent_in.end) + usual_longest_delay) + 1, window.slots.end)};
+  boost::unordered_flat_map<const Group*, std::pair<const Sighting*, uint8_t>> arrivals;
+  for_each_cell(window, window.to, seen_in, column_of, [&](const Group& group, const Sighting& arrival, uint8_t value) {
+    arrivals.try_emplace(&group, &arrival, value);
+  });
+  if (arrivals.empty()) return;
+  for_each_cell(window, window.from, sent_in, column_of, [&](const Group& group, const Sighting& sent, uint8_t value) {
+    const auto found = arrivals.find(&group);
+    if (found != arrivals.end() && same_bytes(sent, *found->second.first))
+      visit(sent, value, *found->second.first, found->second.second);
+  });
+}
+
+/// A match, and how many more packets the near probe had counted by then than the far one, give or take a constant.
+struct Mark {
+  Time at = 0;
+  uint8_t shortfall = 0;
+};
+
+std::optional<uint8_t> steady_shortfall(std::span<const Mark> marks) {
+  if (std::ssize(marks) < least_beside) return std::nullopt;
+  for (const Mark& mark : marks.first(2)) {
+    if (std::ranges::count(marks, mark.shortfall, &Mark::shortfall) >= std::min(std::ssize(marks), most_beside - 1))
+      return mark.shortfall;
+  }
+  return std::nullopt;
+}
+
+/// `marks` and `missing` are in order.
+bool is_counted(Time sent, std::span<const Mark> marks, std::span<const Time> missing) {
+  const auto next = std::ranges::upper_bound(marks, sent, {}, &Mark::at);
+  const std::span before(next - std::min(most_beside, next - marks.begin()), next);
+  const std::span after(next, next + std::min(most_beside, marks.end() - next));
+  const std::optional<uint8_t> shortfall = steady_shortfall(before);
+  return shortfall && shortfall == steady_shortfall(after) &&
+         std::ranges::upper_bound(missing, after.front().at) - std::ranges::lower_bound(missing, before.back().at) <=
+             most_missing_together;
+}
+
+}  // namespace
+
+NodeSet probes_that_lengthen_segments(const Window& window) {
+  NodeSet merging = 0;
+  for_each_crossing(window, window.slots, sizes_of,
+                    [&](const Sighting&, uint8_t near, const Sighting& arrival, uint8_t far) {
+                      merging |= near != 0 && far > near ? only(arrival.node) : 0;
+                    });
+  return merging;
+}
+
+void excuse_counted(const Window& window, std::span<Packet> packets) {
+  const auto is_suspect = [&](const Packet& packet) {
+    return packet.fate == Fate::missing && packet.group->within(window.to, window.slots).empty();
+  };
+  std::vector<Time> missing;
+  for (const Packet& packet : packets) {
+    if (is_suspect(packet)) missing.push_back(packet.sent->at());
+  }
+  if (missing.empty()) return;
+  std::ranges::sort(missing);
+  const SlotRange around{std::max(slot_holding(missing.front()) - slots_beside, window.slots.begin),
+                         std::min(slot_holding(missing.back()) + slots_beside + 1, window.slots.end)};
+  // Counts agree only where all that passes one near probe comes to one far probe, and nothing else does.
+  boost::container::flat_map<std::pair<Node, Node>, std::vector<Mark>> by_probes;
+  for_each_crossing(window, around, ordinals_of,
+                    [&](const Sighting& sent, uint8_t near, const Sighting& arrival, uint8_t far) {
+                      by_probes[{static_cast<Node>(sent.node), static_cast<Node>(arrival.node)}].push_back(
+                          {sent.at(), static_cast<uint8_t>(near - far)});
+                    });
+  for (auto& [probes, marks] : by_probes) {
+    std::ranges::stable_sort(marks, {}, &Mark::at);
+    for (Packet& packet : packets) {
+      if (is_suspect(packet) && packet.sent->node == probes.first && is_counted(packet.sent->at(), marks, missing))
+        packet.give_up(Reason::inconclusive, only(probes.second));
+    }
+  }
+}
+
+}  // namespace sojourn::match

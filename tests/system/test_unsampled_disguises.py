@@ -1,0 +1,53 @@
+"""Packets that reach the far tap in a form that leaves no stranger, with no loss and with real loss beside them."""
+
+from dataclasses import replace
+
+import pytest
+from frames import plain
+from players import analyze
+from taps import MS, S, T0, World
+from test_odd_captures import totals
+
+
+def with_merges(world, count, is_merged, is_lost=lambda n: False, gap=10 * MS):
+    """Pairs of segments of 200 bytes, beside a flow of full ones. The far tap sees some pairs as one frame."""
+    for n in range(count):
+        first, second = (
+            world.packet("a", "b", proto=6, src_port=7000, seq=400 * n + 200 * half, payload=bytes([half] * 200))
+            for half in (0, 1)
+        )
+        arrivals = [replace(first, payload=first.payload + second.payload)] if is_merged(n) else [first, second]
+        world.taps["a-h1"].hear(T0 + n * gap, plain(first) + plain(second))
+        world.taps["b-h1"].hear(T0 + n * gap + 20 * MS, [plain(one)[0] for one in arrivals[is_lost(n) :]])
+        if n % 10 == 0:
+            full = world.packet("a", "b", proto=6, src_port=7001, seq=1460 * n, payload=bytes(1460))
+            world.send(T0 + n * gap + gap // 2, "a", "b", full)
+    world.chatter(T0 - S, T0 + count * gap + 4 * S)
+
+
+def with_rare_rewriting(world, wan=lambda: 20 * MS, is_lost=lambda n: False):
+    """5,000 packets a second. A firewall shifts the sequence numbers of 64 more, of which the far tap samples none."""
+    for n in range(120_000):
+        packet = world.packet("a", "b", proto=6, src_port=7000 + n % 50, seq=n)
+        world.send(T0 + n * 200_000, "a", "b", packet, wan(), reach=2 - is_lost(n))
+    world.taps["b-h1"].rewrite = lambda packet: replace(packet, seq=packet.seq + 1002)
+    for n in range(64):
+        world.send(T0 + S + n // 16 * 6 * S + n * MS, "a", "b", world.packet("a", "b", proto=6), wan())
+
+
+def test_small_segments_that_the_far_tap_sees_merged_are_not_lost(tmp_path):
+    """It merges for the first 4 s, and the WAN loses after 10 s."""
+    world = World({"a": "h1", "b": "h1"})
+    with_merges(world, 1400, lambda n: n % 50 == 25 and n < 400, lambda n: n % 50 == 25 and n > 1000)
+    assert totals(analyze(world, tmp_path)) == {"sent": 2940, "lost": 8, "unknown": 8}
+
+
+@pytest.mark.parametrize("loses", [False, True])
+def test_a_few_rewritten_packets_on_a_busy_lane_are_not_loss(tmp_path, loses):
+    world = World({"a": "h1", "b": "h1"}, one_in=16)
+    with_rare_rewriting(world, is_lost=lambda n: loses and n % 100 == 50 and n // 5000 in (4, 10, 16))
+    rows = [row for row in analyze(world, tmp_path) if row["flow"] and row["segment"] == "wan"]
+    rewritten = [row for row in rows if row["flow"]["src_port"] >= 7050]
+    assert rewritten and all(row["unknown"] == row["sent"] for row in rewritten)
+    assert sum(row["unknown"] for row in rows if row not in rewritten and row["time"] < T0 // S + 21) == 0
+    assert any(row["lost"] for row in rows) == loses
