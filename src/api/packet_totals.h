@@ -38,9 +38,6 @@ void add_delays(PacketTotals& totals, const match::Entry& entry, const match::Ta
 
 /// Such as "Red + Blue" if the path crosses several.
 [[nodiscard]] std::string carrier_label_of(const std::string& carrier, const std::vector<std::string>& others);
-[[nodiscard]] inline std::string carrier_label_of(const match::Entry& entry) {
-  return carrier_label_of(entry.carrier, entry.other_carriers);
-}
 
 struct DelayPercentiles {
   double p50_us = 0;

@@ -98,7 +98,7 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
                        const config::Network& network, const cluster::Streak& streak) {
   const config::SiteId src = config::id_of(verdict.src_site);
   const config::SiteId dst = config::id_of(verdict.dst_site);
-  const std::string carrier = carrier_label_of(entry);
+  const std::string carrier = carriers_.of(verdict, segment, entry);
   const config::Sla* sla = network.sla(src, dst, carrier);
   const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
   PacketTotals added = counts_of(entry, entry.path);

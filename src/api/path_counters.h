@@ -7,7 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "api/packet_totals.h"
+#include "api/carrier_labels.h"
 #include "cluster/service.h"
 #include "results/timeline.h"
 
@@ -52,6 +52,7 @@ class PathCounters {
   boost::unordered_flat_map<Key, Debts> debts_;
   boost::unordered_flat_map<Key, Second> troubled_at_;
   boost::unordered_flat_map<Key, Recent> recent_;  ///< With the probe in place of the carrier.
+  CarrierLabels carriers_;
   Second next_sweep_ = 0;
   Second newest_ = 0;
 };

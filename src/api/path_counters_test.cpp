@@ -52,6 +52,18 @@ TEST_F(Pooling, OnlyNamedAndTroubledPathsAreCountedApartAndNoPacketTwice) {
   EXPECT_THAT(sent_to(), ElementsAre(Pair("", 17'000), Pair("s1", 10'000)));
 }
 
+TEST_F(Pooling, ASecondInWhichNothingArrivedStaysWithTheCarriersThatThePathCrossed) {
+  for (Second time = 0; const uint32_t lost : {0, 10, 10, 0}) {
+    match::Entry entry{.from = "p0", .path = {.counts = {.delivered = 10 - lost, .lost = lost}}, .circumstances = {{}}};
+    entry.carrier = "Blue";
+    if (lost == 0) entry.other_carriers = {"Red"};
+    counters.add(
+        {.time = time++, .src_site = "s0", .dst_site = "s1", .segments = {{.settled = true, .entries = {entry}}}},
+        *network);
+  }
+  EXPECT_THAT(counters.series(), ElementsAre(testing::Field(&Series::carrier, "Blue + Red")));
+}
+
 TEST_F(Pooling, LossThatOnlyItsOwnThresholdAllowsIsNotChargedToThePool) {
   add(0, "s9", 30);
   EXPECT_THAT(sent_to(), ElementsAre(Pair("s9", 1000)));

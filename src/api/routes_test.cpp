@@ -74,6 +74,29 @@ TEST(Routes, RecountTheRowsForFiveMinutesAfterACollectorHasGone) {
   EXPECT_FALSE(recounts_after(300s));
 }
 
+TEST(Routes, TellAnOutagesCarrierByItsHourOnceItsMinutesHaveExpired) {
+  Rig rig;
+  results::Row own = path_row(0);
+  own.carrier = "Blue";
+  own.episodes = {{Trouble::outage, 1200, 1320, 1320, 240, 240}};
+  results::Row crossing = own;
+  crossing.other_carriers = {"Red"};
+  rig.service.answer = {{crossing}};
+  std::string body;
+  const auto sink = rig.send("/api/v1/incidents?start=0&end=1900&carrier=Blue&flows=0",
+                             [&](const Response& response) { body = *response.body; });
+  results::Answer expired{.unavailable = {"minutes past their retention have expired"}};
+  expired.expired.minutes = SlotRange{0, 3600};
+  for (size_t asked = 1; const results::Answer& answer : {expired, results::Answer{{own}}}) {
+    ++asked;
+    ASSERT_TRUE(rig.world.run_until([&] { return rig.service.queries.size() == asked; }, 1s));
+    rig.service.answer = answer;
+  }
+  ASSERT_TRUE(rig.world.run_until([&] { return !body.empty(); }, 1s));
+  EXPECT_THAT(body, testing::AllOf(HasSubstr("Outage from north to ops, on Blue"), HasSubstr(R"("unavailable":[])")));
+  EXPECT_EQ(rig.service.queries.back().end, 3600);
+}
+
 TEST(Routes, RankWhatADeadProbeHoldsUpByItsFinalParts) {
   Rig rig;
   rig.service.state.oldest_unfinished = 900;

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "api/packet_totals.h"
+#include "api/carrier_labels.h"
 
 namespace sojourn::api {
 
@@ -23,6 +23,7 @@ class WatchCounters {
 
   /// By watch, source, destination, segment and carrier.
   std::map<std::tuple<std::string, std::string, std::string, match::Segment, std::string>, KeptSeries> series_;
+  CarrierLabels carriers_;
   Second newest_ = 0;
 };
 

@@ -18,7 +18,10 @@
 namespace sojourn::cli {
 namespace {
 
-constexpr size_t page_rows = 10'000;
+constexpr size_t most_page_rows = 10'000;
+constexpr size_t least_page_rows = 10;
+/// A page of twice the size still arrives well within the patience.
+constexpr Nanos quick_page = 5s;
 constexpr size_t usual_ranking_rows = 20;
 /// A collector works on a query for up to 60 s. Giving up sooner would only set the next one the same work.
 constexpr Nanos query_patience = 65s;
@@ -119,7 +122,7 @@ void add_api_options(CLI::App& command, ApiOptions& options) {
       ->group(group);
 }
 
-Collectors::Collectors(const ApiOptions& options, bool persist) : persist_(persist) {
+Collectors::Collectors(const ApiOptions& options, bool persist) : page_rows_(most_page_rows), persist_(persist) {
   const std::string token = options.token_file.empty() ? "" : or_throw(api::read_token(options.token_file));
   for (const std::string& url : options.dir.empty() ? options.urls : local_collectors(options.dir).apis) {
     clients_.push_back(
@@ -129,8 +132,17 @@ Collectors::Collectors(const ApiOptions& options, bool persist) : persist_(persi
 }
 
 std::string Collectors::get(const api::Target& target) {
+  return get([&] { return target; });
+}
+
+std::string Collectors::get(const std::function<api::Target()>& target) {
   for (size_t tries = 1;; ++tries, current_ = (current_ + 1) % clients_.size()) {
-    auto reply = clients_[current_].request(target.text());
+    const auto began = std::chrono::steady_clock::now();
+    auto reply = clients_[current_].request(target().text());
+    // On a slow link the same page would fail again, for ever.
+    if (!reply) page_rows_ = std::max(page_rows_ / 4, least_page_rows);
+    if (reply && std::chrono::steady_clock::now() - began < quick_page)
+      page_rows_ = std::min(2 * page_rows_, most_page_rows);
     if (reply && reply->status == 200) return std::move(reply->body);
     const Error error = reply ? clients_[current_].refusal(*reply) : reply.error();
     const bool tried_all = tries % clients_.size() == 0;
@@ -140,13 +152,16 @@ std::string Collectors::get(const api::Target& target) {
   }
 }
 
-api::Page Collectors::get_page(const api::Target& target) {
+api::Page Collectors::get_page(const api::Target& target, size_t most_rows, bool ranked) {
+  const auto limited = [&] {
+    return api::Target(target).add("limit", static_cast<int64_t>(ranked ? most_rows : std::min(most_rows, page_rows_)));
+  };
   const auto is_its_fault = [](const std::string& note) {
     return note.ends_with(results::is_cut_off) || note.ends_with(results::none_can_answer);
   };
   std::optional<api::Page> best;
   for (size_t tries = 0; tries < clients_.size(); ++tries, current_ = (current_ + 1) % clients_.size()) {
-    api::Page page = or_throw(api::parse_page(get(target)));
+    api::Page page = or_throw(api::parse_page(get(limited)));
     if (std::ranges::none_of(page.unavailable, is_its_fault)) return page;
     if (!best || page.rows.size() > best->rows.size()) best = std::move(page);
   }
@@ -235,8 +250,7 @@ void read_rows(const RowOptions& options, results::RowKind kind, const RowSink& 
   std::set<std::string> gaps;
   std::set<std::pair<std::string, std::string>> unseen;
   while (wanted > 0) {
-    parameters["limit"] = std::to_string(ranked ? wanted : std::min(wanted, page_rows));
-    const api::Page page = collectors.get_page(target_of(route, parameters));
+    const api::Page page = collectors.get_page(target_of(route, parameters), wanted, ranked);
     // A cursor cannot stand inside one of the stream's pages.
     const auto rows =
         std::span(page.rows).first(std::min(options.cursor_file.empty() ? wanted : SIZE_MAX, page.rows.size()));

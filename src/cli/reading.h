@@ -31,9 +31,13 @@ class Collectors {
 
   [[nodiscard]] std::string get(const api::Target& target);
   /// Also moves on from one that answers, but is cut off from the rest.
-  [[nodiscard]] api::Page get_page(const api::Target& target);
+  /// Adds a `limit` of at most `most_rows`, which falls while pages fail to arrive, unless the answer is `ranked`.
+  [[nodiscard]] api::Page get_page(const api::Target& target, size_t most_rows, bool ranked);
 
  private:
+  [[nodiscard]] std::string get(const std::function<api::Target()>& target);
+
+  size_t page_rows_;
   std::vector<api::Client> clients_;
   size_t current_ = 0;
   bool persist_;

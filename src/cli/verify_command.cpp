@@ -8,6 +8,8 @@
 #include "api/page.h"
 #include "cli/reading.h"
 #include "cluster/backup/backup.h"
+#include "cluster/backup/folder.h"
+#include "cluster/charter/atlas.h"
 #include "io/folder_disk.h"
 #include "results/evidence.h"
 #include "store/final_ranges.h"
@@ -59,7 +61,52 @@ void read_export(std::istream& in, const std::string& name, Audit& audit) {
   if (audit.rows() == 0) throw std::runtime_error(name + " holds no rows");
 }
 
-std::vector<SharedBytes> fetch_evidence(const ApiOptions& api, const Audit& audit) {
+void fetch_unfinished(const ApiOptions& api, Audit& audit) {
+  for (const results::Query& query : audit.unfinished_sums()) {
+    Collectors collectors(api, false);
+    ApiParameters parameters{{"start", std::to_string(query.start)},
+                             {"end", std::to_string(query.end)},
+                             {"step", query.step == 0 ? "all" : std::to_string(query.step)},
+                             {"state", "provisional"}};
+    if (query.src_site) parameters["src_site"] = *query.src_site;
+    if (query.dst_site) parameters["dst_site"] = *query.dst_site;
+    do {
+      const api::Page page = collectors.get_page(target_of("/api/v1/paths", parameters), query.limit, false);
+      for (const results::Row& row : page.rows) audit.note_unfinished(row);
+      parameters["cursor"] = page.next.value_or("");
+    } while (!parameters["cursor"].empty());
+  }
+}
+
+/// A site has no rows to come outside its life, so those seconds count as final.
+std::map<config::SiteId, RangeSet> lives_in(Disk& backup) {
+  const cluster::Manifest manifest = or_throw(cluster::load_manifest(backup));
+  const cluster::Charter charter = or_throw(cluster::decode_charter(manifest.charter.view()));
+  std::map<config::SiteId, RangeSet> lives;
+  for (const auto atlas = or_throw(cluster::Atlas::draw(charter.revisions, nullptr));
+       const cluster::Era& era : atlas->eras()) {
+    for (const config::Site& site : era.network->sites) lives[site.id].add(era.seconds);
+  }
+  return lives;
+}
+
+void read_unfinished(Disk& backup, const store::Archive& archive, Audit& audit) {
+  std::optional<std::map<config::SiteId, RangeSet>> lives;
+  for (results::Query query : audit.unfinished_sums()) {
+    if (!lives) lives = lives_in(backup);
+    query.lives = *lives;
+    query.lives_until = latest_slot;
+    do {
+      results::Answer answer = archive.answer(query, archive.shards(), {});
+      for (const results::Row& row : answer.rows) audit.note_unfinished(row);
+      query.cursor = std::move(answer.next);
+    } while (!query.cursor.empty());
+  }
+}
+
+std::vector<SharedBytes> fetch_evidence(const ApiOptions& api, Audit& audit) {
+  // First, since what is final by then is in the evidence.
+  fetch_unfinished(api, audit);
   Collectors collectors(api, false);
   std::vector<SharedBytes> pages;
   for (const auto& [kind, scope] : audit.scopes()) {
@@ -77,9 +124,10 @@ std::vector<SharedBytes> fetch_evidence(const ApiOptions& api, const Audit& audi
   return pages;
 }
 
-std::vector<SharedBytes> read_evidence(const std::filesystem::path& backup, const Audit& audit) {
+std::vector<SharedBytes> read_evidence(const std::filesystem::path& backup, Audit& audit) {
   const auto folder = or_throw(io::open_folder(backup));
   const auto archive = or_throw(cluster::open_backup(*folder));
+  read_unfinished(*folder, *archive, audit);
   std::vector<SharedBytes> pages;
   for (const auto& [kind, scope] : audit.scopes()) {
     results::Query query{.kind = kind,

@@ -139,6 +139,38 @@ void Audit::note_period(std::span<const Evidence> blocks, SlotRange period) {
   }
 }
 
+std::vector<Query> Audit::unfinished_sums() const {
+  std::map<std::pair<uint32_t, Second>, Query> queries;
+  for (const auto& [key, path] : paths_) {
+    const auto& [table, src_site, dst_site] = key;
+    for (const auto& [interval, claims] : path.intervals) {
+      const auto [time, seconds] = interval;
+      if (seconds == 1) continue;
+      // One query serves all the rows of a step.
+      const bool is_a_step = time % seconds == 0 && seconds <= INT32_MAX;
+      const Query own{.start = time,
+                      .end = time + seconds,
+                      .step = is_a_step ? seconds : 0,
+                      .src_site = src_site,
+                      .dst_site = dst_site,
+                      .state = State::provisional};
+      Query& query = queries.try_emplace({seconds, is_a_step ? 0 : time}, own).first->second;
+      query.start = std::min(query.start, own.start);
+      query.end = std::max(query.end, own.end);
+      if (query.src_site != src_site) query.src_site.reset();
+      if (query.dst_site != dst_site) query.dst_site.reset();
+    }
+  }
+  std::vector<Query> all;
+  all.reserve(queries.size());
+  for (auto& [kind, query] : queries) all.push_back(std::move(query));
+  return all;
+}
+
+void Audit::note_unfinished(const Row& row) {
+  unfinished_.emplace(row.time, row.seconds, row.src_site, row.dst_site, row.segment);
+}
+
 bool Audit::has_all(Source source, Table table, SlotRange period) const {
   if (source != Source::names_its_periods) return source == Source::gave_all;
   return periods_.empty() || (periods_.contains(table) && periods_.at(table).contains(period));
@@ -233,7 +265,13 @@ Result<std::vector<Audit::Finding>> Audit::findings(Source source) const {
     for (const auto& [interval, claims] : path.intervals) {
       const auto [time, seconds] = interval;
       const bool is_whole = has_all(source, std::get<Table>(key), {time, time + seconds});
+      const size_t earlier = findings.size();
       SOJOURN_TRY(check(key, path, time, seconds, is_whole, findings));
+      for (const auto& [position, claim] : claims) {
+        if (unfinished_.contains({time, seconds, position.src_site, position.dst_site, position.segment}) &&
+            std::ranges::count(std::span(findings).subspan(earlier), claim.line, &Finding::line) == 0)
+          findings.push_back({claim.line, "some seconds of its period are not final here, so the sum may lack them"});
+      }
     }
   }
   std::ranges::sort(findings, {}, &Finding::line);

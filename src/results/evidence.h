@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "results/query.h"
 
@@ -53,6 +54,11 @@ class Audit {
     if (parent != Hash{}) vouched_[{shard, heights.begin - 1}] = parent;
   }
 
+  /// A sum is proved only if the source has all of its period final. These ask for the sums that are not: note their
+  /// rows.
+  [[nodiscard]] std::vector<Query> unfinished_sums() const;
+  void note_unfinished(const Row& row);
+
   /// For each shard, the last block shown. Its hash commits to all that came before, except for blocks that turned up
   /// after they were written off. The last of those is listed too.
   [[nodiscard]] std::multimap<Shard, std::pair<uint64_t, Hash>> heads() const;
@@ -82,6 +88,7 @@ class Audit {
 
   size_t rows_ = 0;
   std::map<Shard, RangeSet> written_off_;
+  std::set<std::tuple<Second, uint32_t, std::string, std::string, Segment>> unfinished_;
   std::map<std::pair<Shard, uint64_t>, Hash> vouched_;  ///< The block below each write-off, by height.
   std::map<RowKind, Scope> scopes_;
   std::map<Table, RangeSet> periods_;

@@ -15,15 +15,14 @@ constexpr uint64_t whole_minute = low_bits(minute);
 /// Chance seldom loses this many samples in a row.
 constexpr uint64_t least_proof = 3;
 
+/// Lone losses are counted in the whole time, and among this many seconds with samples to either side of a run.
+constexpr uint64_t neighbours = 64;
+constexpr double least_chance_of_a_run = 0.01;
+
 /// A path is busy if at least half of its last 64 seconds, and this many, had samples.
 constexpr int least_busy_seconds = 5;
 /// How seldom chance may leave a gap that is taken for a fall to nothing. No gap under 4 s is so rare.
 constexpr double chance_of_a_gap = 1e-6;
-
-/// A sender that backs off tries seven times in 13 s. A packet a second with 1% loss loses so many in so short a time
-/// once in four months.
-constexpr size_t least_vanished = 5;
-constexpr Second vanishing_span = 15;
 
 int64_t minute_of(Second time) { return time / minute - (time % minute < 0 ? 1 : 0); }
 
@@ -59,8 +58,10 @@ class Timeline::Reckoner {
   void good(Second begin, Second end, uint64_t seconds) {
     pass_silence(begin);
     remember(seconds, end - begin);
+    place_ += end - begin >= 64 ? end - begin : std::popcount(seconds & low_bits(end - begin));
     if (counted_ && begin - outages_.back().end <= longest_silence) outages_.back().quiet_until = begin;
     ailing_ = counted_ = after_unclear_ = false;
+    recovered_from_ = lone_places_.size();
     sum_.available += end - begin;
     reached_ = end;
   }
@@ -77,8 +78,9 @@ class Timeline::Reckoner {
       const bool is_apart = ailing_ || after_unclear_ || silence_before(time) > longest_silence || gap_before(time) > 0;
       const Second lead = is_apart ? 0 : silence_before(time);
       pass_silence(time - lead);
-      run_ = {.begin = time, .lead = lead};
+      run_ = {.begin = time, .lead = lead, .first_place = place_};
     }
+    ++place_;
     run_->proof += proven ? least_proof : 1;
     ailing_ = true;
     reached_ = time + 1;
@@ -103,6 +105,8 @@ class Timeline::Reckoner {
     sum_.suspect += lone_doubts_;
     sum_.available -= std::min(sum_.available, lone_doubts_);
     sum_.outages = outages_.size();
+    for (size_t index = 0; index < outages_.size(); ++index)
+      outages_[index].may_be_chance = may_be_chance(proofs_[index]);
   }
 
  private:
@@ -111,7 +115,25 @@ class Timeline::Reckoner {
     Second begin = 0;
     Second lead = 0;  ///< The silence since the last good second.
     uint64_t proof = 0;
+    uint64_t first_place = 0;
   };
+
+  /// Of an outage. A place counts the seconds with samples before it.
+  struct Proof {
+    uint64_t first_place = 0;
+    uint64_t last_place = 0;
+    uint64_t losses = 0;
+  };
+
+  [[nodiscard]] bool may_be_chance(const Proof& proof) const {
+    const auto is_likely_among = [&](uint64_t first, uint64_t last) {
+      const auto lone = std::ranges::upper_bound(lone_places_, last) - std::ranges::lower_bound(lone_places_, first);
+      const auto tries = static_cast<double>(last - first - (proof.last_place - proof.first_place));
+      return lone > 1 && tries * std::pow(static_cast<double>(lone) / tries, proof.losses) > least_chance_of_a_run;
+    };
+    return is_likely_among(0, place_) || is_likely_among(proof.first_place - std::min(proof.first_place, neighbours),
+                                                         std::min(proof.last_place + neighbours, place_));
+  }
 
   /// Seconds whose packets vanished, with no sample between them.
   struct Doubt {
@@ -144,7 +166,14 @@ class Timeline::Reckoner {
       const bool is_proven = run->proof >= least_proof;
       (is_proven ? sum_.unavailable : sum_.suspect) += reached_.value_or(run->begin) - run->begin;
       (is_proven ? sum_.suspect : sum_.available) += run->lead;
-      if (is_proven && !std::exchange(counted_, true)) outages_.push_back({run->begin});
+      if (is_proven && !std::exchange(counted_, true)) {
+        outages_.push_back({run->begin});
+        proofs_.push_back({run->first_place});
+        lone_places_.resize(recovered_from_);
+      }
+      if (is_proven) outages_.back().unavailable += reached_.value_or(run->begin) - run->begin;
+      if (counted_) proofs_.back() = {proofs_.back().first_place, place_, proofs_.back().losses + run->proof};
+      if (!counted_) lone_places_.insert(lone_places_.end(), run->proof, place_);
       if (counted_) outages_.back().end = outages_.back().quiet_until = reached_.value_or(run->begin);
     }
     // A gap is not remembered, or it would excuse the next.
@@ -163,6 +192,10 @@ class Timeline::Reckoner {
   int remembered_ = 0;
   Availability sum_;
   std::vector<Outage> outages_;
+  std::vector<Proof> proofs_;
+  uint64_t place_ = 0;
+  std::vector<uint64_t> lone_places_;  ///< Of the failed seconds that are in no outage.
+  size_t recovered_from_ = 0;          ///< How many of those a delivery has followed. The rest may begin an outage.
   std::optional<Second> reached_;
   std::optional<Run> run_;
   std::optional<Doubt> doubt_;
@@ -278,6 +311,19 @@ Timeline::Reckoner Timeline::reckon(Second end, uint32_t one_in, const RangeSet&
 Availability Timeline::availability(Second end, uint32_t one_in, const RangeSet& left_out) const {
   Availability sum = reckon(end, one_in, left_out).sum();
   sum.unrecorded = unrecorded_;
+  return sum;
+}
+
+Availability Timeline::sure_availability(Second end, uint32_t one_in, const RangeSet& left_out) const {
+  const Reckoner reckoner = reckon(end, one_in, left_out);
+  Availability sum = reckoner.sum();
+  sum.unrecorded = unrecorded_;
+  for (const Outage& outage : reckoner.outages()) {
+    if (one_in == 1 || !outage.may_be_chance) continue;
+    sum.unavailable -= outage.unavailable;
+    sum.suspect += outage.unavailable;
+    --sum.outages;
+  }
   return sum;
 }
 

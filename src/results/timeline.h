@@ -17,6 +17,11 @@ namespace sojourn::results {
 /// A state lasts through a silence of up to TCP's longest wait between two tries. Beyond it there is no traffic.
 inline constexpr Second longest_silence = 120;
 
+/// A sender that backs off tries seven times in 13 s. A packet a second with 1% loss loses so many in so short a time
+/// once in four months.
+inline constexpr size_t least_vanished = 5;
+inline constexpr Second vanishing_span = 15;
+
 /// For one second's samples.
 constexpr bool is_outage(uint64_t lost, uint64_t sent) { return 4 * lost > 3 * sent; }
 
@@ -37,7 +42,10 @@ struct Availability {
 struct Outage {
   Second begin = 0;
   Second end = 0;
-  Second quiet_until = 0;  ///< The next good second if it comes within the longest silence, and otherwise `end`.
+  Second quiet_until = 0;    ///< The next good second if it comes within the longest silence, and otherwise `end`.
+  uint64_t unavailable = 0;  ///< Its part of the unavailable seconds.
+  /// The path loses so many lone samples that it would lose these in a row, too. That matters only if it is sampled.
+  bool may_be_chance = false;
 };
 
 /// Parts may come in any order. After adding, call settle() before reading or writing it.
@@ -64,6 +72,8 @@ class Timeline {
   /// `end` is that of the row's interval. Unless `one_in` is 1, a silence may hide packets that were sent and lost.
   /// The silent seconds in `left_out` are cut out of time, so what comes after them follows straight on.
   [[nodiscard]] Availability availability(Second end, uint32_t one_in, const RangeSet& left_out = {}) const;
+  /// The same, but outages that may be chance are suspect time. Final rows keep the plain count.
+  [[nodiscard]] Availability sure_availability(Second end, uint32_t one_in, const RangeSet& left_out) const;
   [[nodiscard]] std::vector<Outage> outages() const;
   /// The stretches in which so many packets vanished, with no sample delivered, that stray losses are no likely cause.
   [[nodiscard]] std::vector<SlotRange> vanishings() const;

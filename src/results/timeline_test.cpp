@@ -38,6 +38,26 @@ TEST(Timeline, LoneLossesOnAThinPathAreNoOutage) {
   EXPECT_EQ(availability_of("g..1.g.1.1g"), (Availability{.available = 6, .suspect = 5}));
 }
 
+TEST(Timeline, NorSurelyIsARunThatScatteredLossWouldGiveASampledPath) {
+  const auto sure_outages = [](std::string_view usual, std::string_view run, uint32_t one_in) {
+    Timeline timeline;
+    Second time = start;
+    for (int turn = 0; turn < 200; ++turn) {
+      for (const char letter : turn == 100 ? run : usual) timeline.add(time++, fates_of(letter));
+    }
+    const Availability sure = timeline.sure_availability(time, one_in, {});
+    EXPECT_EQ(sure.seconds(), timeline.availability(time, one_in).seconds());
+    EXPECT_EQ(sure.unavailable > 0, sure.outages > 0);
+    return sure.outages;
+  };
+  EXPECT_EQ(sure_outages("g.g.1.g.g.", "g1.1.1.1g", 16), 0);
+  EXPECT_EQ(sure_outages("g.g.1.g.g.", "g1.1.1.1g", 1), 1);
+  EXPECT_EQ(sure_outages("g.g.1.g.g.", "g1.1.1.1.1.1.1.1.1.1g", 16), 1);
+  EXPECT_EQ(sure_outages("g.g.g.g.g.", "g1.1.1g", 16), 1);
+  const std::string pause(130, '.');
+  EXPECT_EQ(sure_outages(".", "1" + pause + "1" + pause + "1.1.1", 16), 1) << "a dead path, seldom sampled";
+}
+
 TEST(Timeline, WhatTheTapsCouldNotTellIsNeitherUpNorDown) {
   EXPECT_EQ(availability_of("g??.bg"), (Availability{.available = 2, .unknown = 4}));
   EXPECT_EQ(availability_of("9??9g"), (Availability{.available = 1, .unavailable = 2, .unknown = 2, .outages = 1}));

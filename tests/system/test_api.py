@@ -4,6 +4,8 @@ import csv
 import http.server
 import json
 import os
+import re
+import select
 import socket
 import subprocess
 import threading
@@ -175,6 +177,23 @@ def test_a_failed_check_leaves_the_evidence_of_an_earlier_one(cluster, tmp_path)
         )
     rows.write_text(exported)
     assert f"All {SECONDS} rows match" in sojourn("verify", rows, "--evidence", evidence).stdout
+
+
+def test_a_follower_asks_for_less_where_large_pages_never_arrive(cluster):
+    class Link(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            if int(re.search(r"limit=(\d+)", self.path)[1]) <= 1000:
+                body = urllib.request.urlopen(cluster.collectors[0]["api"] + self.path, timeout=30).read()
+                self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Link) as link:
+        threading.Thread(target=link.serve_forever, daemon=True).start()
+        api = f"http://127.0.0.1:{link.server_port}"
+        command = [SOJOURN, "paths", "--api", api, "--follow", "--start", str(START), "--format", "jsonl"]
+        follower = cluster.spawn(command, stdout=subprocess.PIPE)
+        assert select.select([follower.stdout], [], [], 30)[0] and json.loads(follower.stdout.readline())
+        follower.terminate()
+        link.shutdown()
 
 
 def test_the_report(cluster):

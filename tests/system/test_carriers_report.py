@@ -1,10 +1,13 @@
 """A carrier's report where one path's trouble, or a change of the network file, could be taken for another's."""
 
 import subprocess
+from datetime import datetime, timezone
 
 import pytest
 from harness import SOJOURN, wait_for
 from known_traffic import START
+from players import final_rows, replay
+from taps import S, T0, World
 from test_report import CASES, MINUTE, Traffic, apply, line_of, network_of, through_a_tunnel, window
 
 
@@ -68,3 +71,24 @@ def test_a_follower_is_told_that_its_site_was_renamed_and_syncs_its_rows_before_
         done = subprocess.run([*map(str, trace + command)], stdout=rows, stderr=subprocess.PIPE, text=True, timeout=60)
     assert done.returncode == 0 and 'site "kept-a" was named "renamed"' in done.stderr
     assert "fdatasync(1)" in (tmp_path / "calls").read_text().split("rename(")[0]
+
+
+def test_an_outage_on_a_path_from_blue_to_red_is_not_blues_alone(start_cluster):
+    world, first = World({"a": "h1", "b": "h1 h2"}), T0 // S
+    for tick in range(1500):
+        world.send(T0 + tick * S // 5, "a", "b", reach=1 if 500 <= tick < 750 else 2, via=1)
+    world.chatter(T0 - S, T0 + 304 * S)
+    network = world.network() + "\n[[sla]]\nmax_loss_percent = 1\n"
+    for probe, carrier in (("a-h1", "Blue"), ("b-h1", "Blue"), ("b-h2", "Red")):
+        network = network.replace(f'name = "{probe}"', f'name = "{probe}"\ncarrier = "{carrier}"')
+    cluster = start_cluster(network, 1)
+    replay(cluster, world)
+    final_rows(cluster, T0 + 290 * S, T0 + 300 * S)
+    blue = cluster.get("report", start=first + 100, end=first + 150, carrier="Blue", src_site="a")
+    assert (blue["lines"], blue["outage_minutes"]) == ([], 0)
+
+    start, end = (f"{datetime.fromtimestamp(first + at, timezone.utc):%FT%TZ}" for at in (90, 160))
+    apply(cluster, f'{network}[[maintenance]]\nstart = {start}\nend = {end}\ncarrier = "Red"\n')
+    whole = {"start": first, "end": first + 300, "src_site": "a"}
+    (line,) = wait_for(lambda: (report := cluster.get("report", **whole))["maintenance"] and report["lines"])
+    assert (line["other_carriers"], line["sent"], line["lost"]) == (["Blue", "Red"], 1150, 0)

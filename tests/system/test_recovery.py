@@ -118,6 +118,19 @@ def test_a_sum_over_a_hole_verifies_and_names_it(start_cluster, tmp_path):
     assert verify([{**sums[0], "lost": 77}], rows, "--dir", cluster.dir).returncode == 1
 
 
+def test_a_sum_that_runs_past_what_is_final_is_not_proved(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK, collectors=1)
+    backup, rows = tmp_path / "backup", tmp_path / "rows.jsonl"
+    play(cluster)
+    sojourn("backup", "--to", backup, "--dir", cluster.dir)
+    (true,) = cluster.rows(start=START, end=START + SECONDS, step="all", src_site=NORTH, segment="wan")
+    for source in (("--backup", backup), ("--dir", cluster.dir)):
+        assert verify([true], rows, *source).returncode == 0
+        for seconds in (600, 601):
+            said = verify([{**true, "seconds": seconds}], rows, *source)
+            assert said.returncode == 1 and "not final here" in said.stdout
+
+
 def test_a_backup_that_turns_up_after_a_recover_is_verified_with_the_rest(start_cluster, tmp_path):
     cluster = start_cluster(NETWORK, collectors=1)
     backup = tmp_path / "backup"

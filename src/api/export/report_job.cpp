@@ -1,7 +1,9 @@
 #include "api/export/report_job.h"
 
 #include <algorithm>
+#include <set>
 
+#include "api/incidents/crossings.h"
 #include "config/history.h"
 
 namespace sojourn::api {
@@ -36,15 +38,62 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   void ask_for_paths() {
-    cluster_.query_all_pages(rows_for(request_), reader_, deadline_,
-                             [self = shared_from_this()](results::Answer answer) {
-                               if (self->widen_maintenance(answer.expired)) return self->ask_for_paths();
-                               self->input_.paths = std::move(answer);
-                               self->ask_for_incidents();
-                             });
+    cluster_.query_all_pages(
+        rows_for(request_), reader_, deadline_, [self = shared_from_this()](results::Answer answer) {
+          if (self->widen_maintenance(answer.expired)) return self->ask_for_paths();
+          self->input_.paths = std::move(answer);
+          std::exchange(self->knows_crossings_, true) ? self->ask_for_incidents() : self->find_crossings();
+        });
   }
 
  private:
+  void find_crossings() {
+    std::set<results::SitePair> dark;
+    for (const results::Row& row : input_.paths.rows) {
+      if (row.carrier.empty()) continue;
+      if (row.delivered > 0 && !row.other_carriers.empty()) request_.crossings[crossing_key(row)] = row.other_carriers;
+      if (row.delivered == 0 && row.lost > 0) dark.emplace(config::id_of(row.src_site), config::id_of(row.dst_site));
+    }
+    look_around(std::move(dark), 60);
+  }
+
+  /// Nothing arrived on the `dark` paths in the period, so only the time around shows their way.
+  void look_around(std::set<results::SitePair> dark, Second unit) {
+    if (dark.empty() || unit > 3600) {
+      // The first answer may have kept time that a window takes after all.
+      const bool lacks_windows = rows_for(request_).exclusions.size() != windows_without_crossings();
+      return lacks_windows ? ask_for_paths() : ask_for_incidents();
+    }
+    const SlotRange around = time_around({request_.query.start, std::min(request_.query.end, request_.now)}, unit);
+    const results::Query query{.start = around.begin,
+                               .end = around.end,
+                               .step = 0,
+                               .segment = request_.query.segment,
+                               .limit = results::no_limit,
+                               .directions = std::vector(dark.begin(), dark.end()),
+                               .by_carrier = true};
+    cluster_.query_all_pages(query, reader_, deadline_, [=, self = shared_from_this()](const results::Answer& answer) {
+      std::set<results::SitePair> still_dark;
+      for (const results::Row& row : self->input_.paths.rows) {
+        const results::SitePair path(config::id_of(row.src_site), config::id_of(row.dst_site));
+        if (row.delivered > 0 || row.carrier.empty() || !dark.contains(path)) continue;
+        const auto then = std::ranges::find(answer.rows, crossing_key(row), crossing_key);
+        if (then == answer.rows.end() || then->delivered == 0) {
+          still_dark.insert(path);
+        } else if (!then->other_carriers.empty()) {
+          self->request_.crossings.try_emplace(crossing_key(row), then->other_carriers);
+        }
+      }
+      self->look_around(std::move(still_dark), unit * 60);
+    });
+  }
+
+  [[nodiscard]] size_t windows_without_crossings() const {
+    ReportRequest plain = request_;
+    plain.crossings.clear();
+    return rows_for(plain).exclusions.size();
+  }
+
   /// Where the seconds or minutes at a window's end are gone, it must end where coarser rows do.
   bool widen_maintenance(const results::Expiry& expired) {
     bool widened = false;
@@ -109,6 +158,7 @@ class Job : public std::enable_shared_from_this<Job> {
   Reply reader_;
   std::function<void(ReportRequest, ReportInput)> done_;
   ReportInput input_;
+  bool knows_crossings_ = false;
   Nanos deadline_ = cluster_.deadline();
 };
 

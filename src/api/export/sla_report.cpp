@@ -32,6 +32,11 @@ constexpr double negligible_blindness = 0.05;
 
 bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) > 0; }
 
+bool lacks_rows(const results::Answer& answer) {
+  return !std::ranges::all_of(answer.unavailable,
+                              [](const std::string& note) { return note.starts_with(results::silent_seconds); });
+}
+
 /// Leaves out the incidents that lie wholly in maintenance, and counts the rest of each outage once. Incidents are made
 /// from a longer time than the period, so the period's own lines say which paths are the carrier's.
 void add_incidents(SlaReport& report, const ReportInput& input, std::span<const results::Exclusion> exclusions,
@@ -88,6 +93,22 @@ void add_edges_behind(const std::string& carrier, const config::Network& network
   }
 }
 
+/// `wan` names no carrier where it begins at a probe that has none. So there a window takes all the paths of a site
+/// that only its carrier serves.
+std::set<std::string> sites_served_only_by(const std::string& carrier, const config::Network& network) {
+  std::set<std::string> sites;
+  bool has_unnamed = false;
+  for (const config::Site& site : network.sites) {
+    std::array<std::set<std::string>, 2> stages;
+    for (const config::ProbeId id : site.probes)
+      stages.at(network.probe(id)->position == config::Position::handoff ? 1 : 0).insert(network.probe(id)->carrier);
+    const std::set<std::string>& outermost = stages[1].empty() ? stages[0] : stages[1];
+    has_unnamed |= outermost.contains("");
+    if (outermost == std::set{carrier}) sites.insert(site.name);
+  }
+  return has_unnamed ? sites : std::set<std::string>();
+}
+
 std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
   std::vector<results::Exclusion> exclusions;
   for (const config::Maintenance& window : request.maintenance) {
@@ -98,14 +119,22 @@ std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
         if (!window.carrier.empty() && probe.carrier == window.carrier) exclusion.probes.push_back(probe.name);
       }
       if (window.carrier.empty()) continue;
-      if (request.query.segment == results::Segment::wan)
+      if (request.query.segment == results::Segment::wan) {
         add_edges_behind(window.carrier, *version.network, exclusion.probes);
+        unnamed.merge(sites_served_only_by(window.carrier, *version.network));
+      }
       if (request.query.segment == results::Segment::end_to_end)
         unnamed.merge(sites_with_unnamed(window.carrier, *version.network));
     }
     if (unnamed.contains(window.site)) unnamed = {window.site};
     for (const std::string& site : unnamed)
       exclusions.push_back({.start = window.start, .end = window.end, .site = site, .far_site = window.site});
+    // The seconds in which nothing arrived do not name the carrier that the path ends on.
+    for (const auto& [path, others] : request.crossings) {
+      const auto& [from, own, src_site, dst_site] = path;
+      if (has(others, window.carrier) && exclusion.covers_path(src_site, dst_site) && !exclusion.covers_probe(from))
+        exclusions.push_back({window.start, window.end, src_site, window.carrier, {from}, dst_site});
+    }
     exclusions.push_back(std::move(exclusion));
   }
   return exclusions;
@@ -196,9 +225,11 @@ class Reporter {
                sla.dst_site.value_or(id_of(key.dst_site)) == id_of(key.dst_site);
       };
       if (sla.watch.empty() || std::ranges::any_of(groups_, is_under_it)) continue;
+      const auto answer = input_.watches.find(sla.watch);
+      const bool is_withheld = answer != input_.watches.end() && lacks_rows(answer->second);
       groups_.try_emplace({name_of(sla.src_site, query_.src_site),
                            name_of(sla.dst_site, query_.dst_site),
-                           sla.carrier.value_or(""),
+                           sla.carrier.value_or(is_withheld ? request_.carrier.value_or("") : ""),
                            {},
                            sla.watch});
     }
@@ -220,6 +251,9 @@ class Reporter {
   /// Rows of 0.3.0 name no carrier, and take those of the network file that was in force.
   [[nodiscard]] LineKey key_of(const results::Row& row) const {
     match::CarrierNames carriers{row.carrier, row.other_carriers};
+    if (const auto crossing = request_.crossings.find(crossing_key(row));
+        crossing != request_.crossings.end() && row.delivered == 0)
+      carriers.others = crossing->second;
     for (const config::Version& version : row.carrier.empty() ? versions_ : versions_.first(0)) {
       if (version.network->probe(id_of(row.from)) == nullptr) continue;
       match::CarrierNames then = match::carriers_of(*version.network, row.segment, row.from, row.dst_site, row.to);
@@ -335,7 +369,22 @@ class Reporter {
   [[nodiscard]] const config::Sla* sla_of(const LineKey& key, std::string_view carrier) const {
     const config::SiteId src = id_of(key.src_site);
     const config::SiteId dst = id_of(key.dst_site);
-    return config::newest_with(request_.history, src, dst, key.carrier).sla(src, dst, carrier, key.watch);
+    // A circuit of one carrier is gone once either end has left that carrier.
+    const auto has_the_circuit = [&](const config::Version& version) {
+      const config::Network& network = *version.network;
+      return config::has_path(network, src, dst, key.carrier) &&
+             std::ranges::any_of(network.site(src)->probes, [&](config::ProbeId id) {
+               const auto [own, others] =
+                   match::carriers_of(network, results::Segment::wan, network.probe(id)->name, key.dst_site, {});
+               return own == key.carrier && others.empty();
+             });
+    };
+    const config::History& history = request_.history;
+    const auto whole = key.carrier.empty() || !key.other_carriers.empty()
+                           ? history.rend()
+                           : std::find_if(history.rbegin(), history.rend(), has_the_circuit);
+    return (whole != history.rend() ? *whole->network : config::newest_with(history, src, dst, key.carrier))
+        .sla(src, dst, carrier, key.watch);
   }
 
   /// Whether only versions of the network file that are gone say what the line should be held to, or be made from.
@@ -356,6 +405,15 @@ class Reporter {
                                               .carrier = key.carrier,
                                               .other_carriers = key.other_carriers});
     return silence;
+  }
+
+  /// The rows of a watch's path, whose other packets may have crossed other carriers than its own did.
+  [[nodiscard]] Rows path_of(const LineKey& watch) const {
+    Rows path;
+    for (const auto& [key, rows] : lines_of({watch.src_site, watch.dst_site})) {
+      if (key.watch.empty() && key.carrier == watch.carrier) path.insert(path.end(), rows.begin(), rows.end());
+    }
+    return path;
   }
 
   /// How much of the rows' outages is one of another row again, as where two taps watch one circuit.
@@ -393,23 +451,21 @@ class Reporter {
     const auto& all_unseen = unseen_.at(key.watch);
     const auto unseen = all_unseen.find({key.src_site, key.dst_site});
     // Rows of flows count neither blind seconds nor outages, but their paths' do.
-    const auto path = groups_.find({key.src_site, key.dst_site, key.carrier, key.other_carriers});
-    for (const results::Row* row : path == groups_.end() || key.watch.empty() ? Rows() : path->second) {
+    const Rows path = key.watch.empty() ? rows : path_of(key);
+    for (const results::Row* row : key.watch.empty() ? Rows() : path) {
       line.active_seconds += row->active_seconds;
       line.blind_seconds += row->blind_seconds;
       line.time += row->availability.value_or(results::Availability());
     }
-    if (path != groups_.end()) line.repeated = repeated_outages(path->second);
+    line.repeated = repeated_outages(path);
     const results::Silence silence = silence_of(key);
-    add_unwatched(
-        line, silence.unwatched.size() * std::max<int64_t>(path == groups_.end() ? 0 : std::ssize(path->second), 1));
+    add_unwatched(line, silence.unwatched.size() * std::max<int64_t>(std::ssize(path), 1));
     add_figures(line, rows, unseen == all_unseen.end() ? results::Missed() : unseen->second);
     const results::Answer& answer = key.watch.empty() ? input_.paths : input_.watches.at(key.watch);
     // Being provisional is not enough: so is any period with seconds in which no probe ran.
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
-    const auto is_of_silences = [](const std::string& note) { return note.starts_with(results::silent_seconds); };
-    const bool is_whole = std::ranges::all_of(answer.unavailable, is_of_silences) && silence.awaited.empty() &&
-                          std::ranges::none_of(rows, is_awaited) && !has_forgotten(line);
+    const bool is_whole = !lacks_rows(answer) && silence.awaited.empty() && std::ranges::none_of(rows, is_awaited) &&
+                          !has_forgotten(line);
     judge(line, is_whole ? Outcome::met : Outcome::inconclusive,
           is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
     if (has_forgotten(line)) line.outcome = Outcome::inconclusive;
@@ -435,6 +491,17 @@ class Reporter {
       }
       for (const auto check : line_outcomes) total.*check = std::max(total.*check, line.*check);
     }
+    // A line that is missing altogether may be the one that breaches.
+    const auto lacks_a_watch = [&](const config::Sla& sla) {
+      const auto answer = input_.watches.find(sla.watch);
+      return sla.carrier.value_or(total.carrier) == total.carrier && answer != input_.watches.end() &&
+             lacks_rows(answer->second);
+    };
+    const auto lacks_one_of = [&](const config::Version& version) {
+      return std::ranges::any_of(version.network->slas, lacks_a_watch);
+    };
+    if (std::ranges::any_of(request_.history, lacks_one_of))
+      total.outcome = std::max(total.outcome, Outcome::inconclusive);
     add_figures(total, rows, missed);
     total.from.clear();
     return total;

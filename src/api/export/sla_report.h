@@ -75,6 +75,8 @@ struct ReportRequest {
   config::History history;
   std::vector<config::Maintenance> maintenance;  ///< To be left out.
   Second now = INT64_MAX;
+  /// By `from`, its carrier and the two sites: the other carriers that a path crossed, in the period or else around it.
+  std::map<std::array<std::string, 4>, std::vector<std::string>> crossings;
 };
 
 struct ReportInput {
@@ -86,6 +88,10 @@ struct ReportInput {
 
 /// `query` is for rolled-up paths. This is for the same sums of the watch's flows.
 [[nodiscard]] results::Query for_watch(results::Query query, const config::Network& network, const std::string& watch);
+[[nodiscard]] inline std::array<std::string, 4> crossing_key(const results::Row& row) {
+  return {row.from, row.carrier, row.src_site, row.dst_site};
+}
+
 /// For the rows of paths that the report is made from.
 [[nodiscard]] results::Query rows_for(const ReportRequest& request);
 /// For those of a watch: one for each definition that it had in the period, or else for its newest. They meet at

@@ -385,6 +385,54 @@ probe = [{name = "ne", site = "north", position = "edge"}, {name = "n", site = "
   EXPECT_EQ(left_out_to("west"), 0);
 }
 
+config::NetworkPtr two_sites(std::string_view north, std::string_view ops, std::string_view rest = "") {
+  return or_throw(config::parse_network(
+      fmt::format(R"(site = [{{name = "north", prefixes = "10.2.0.0/16"}}, {{name = "ops", prefixes = "10.1.0.0/16"}}]
+probe = [{{name = "north-h1", site = "north", {}}}, {{name = "ops-h1", site = "ops", {}}}]
+{})",
+                  north, ops, rest),
+      "test"));
+}
+
+constexpr std::string_view on_blue = "position = 'handoff', carrier = 'Blue'";
+constexpr std::string_view watched =
+    "watch = [{name = 'w', dst_port = 1}]\nsla = [{watch = 'w', max_loss_percent = 1}]";
+
+TEST(SlaReport, AWindowTakesThePathFromAnEdgeIntoASiteThatOnlyItsCarrierServes) {
+  const ReportRequest request{{.end = 1000, .segment = results::Segment::wan},
+                              {},
+                              {{0, two_sites("position = 'edge'", on_blue)}},
+                              {{100, 200, "Blue"}}};
+  EXPECT_EQ(excluded_seconds(rows_for(request).exclusions, path_row(0)).size(), 100);
+}
+
+TEST(SlaReport, ACircuitKeepsItsThresholdsWhenItsFarEndChangesCarrier) {
+  ReportRequest request = request_for("Blue");
+  request.history = {
+      {0, two_sites(on_blue, on_blue, "sla = [{carrier = 'Blue', max_loss_percent = 1}]")},
+      {5000, two_sites(on_blue, "position = 'handoff', carrier = 'Red'", "sla = [{max_loss_percent = 5}]")}};
+  EXPECT_EQ(make_report(request, {{{blue_row()}}}).lines.at(0).thresholds.max_loss_percent, 1);
+}
+
+TEST(SlaReport, AWatchTakesItsPathsBlindTimeThoughOtherPacketsCrossedAnotherCarrier) {
+  ReportRequest request = request_for("Blue");
+  request.history = {{0, two_sites(on_blue, on_blue, watched)}};
+  results::Row path = blue_row();
+  path.other_carriers = {"Red"};
+  path.blind_seconds = 500;
+  results::Row watch = blue_row();
+  watch.active_seconds = 0;
+  EXPECT_DOUBLE_EQ(make_report(request, {{{path}}, {{"w", {{watch}}}}}).lines.at(0).coverage_percent, 50);
+}
+
+TEST(SlaReport, AWatchWhoseRowsAreWithheldDoesNotClearItsCarrier) {
+  ReportRequest request = request_for("Blue");
+  request.history = {{0, two_sites(on_blue, on_blue, watched)}};
+  const SlaReport report = make_report(request, {{{blue_row()}}, {{"w", {.unavailable = {"minutes have expired"}}}}});
+  EXPECT_EQ(report.lines.size(), 2);
+  EXPECT_EQ(report.total.value().outcome, Outcome::inconclusive);
+}
+
 TEST(SlaReport, APathIsTheCarriersByThePeriodAloneAndASharedOneDoesNotClearIt) {
   results::Row own = troubled("north", outage(200, 320));
   own.lost = 5000;

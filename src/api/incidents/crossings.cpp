@@ -17,6 +17,7 @@ constexpr Nanos longest_looking = 8s;
 struct Doubt {
   size_t row = 0;
   results::Episode episode;
+  Second unit = 60;
 };
 
 /// One cause gives many paths an episode in the same minutes, and one query serves them all.
@@ -27,12 +28,6 @@ bool could_have_kept_to_one(const results::Row& row, Second time, const config::
   const config::Network& network = *config::versions_during(history, time, time + 1).front().network;
   const auto [own, others] = match::carriers_of(network, row.segment, row.from, row.dst_site, {});
   return own == row.carrier && others.empty();
-}
-
-/// Nothing arrives in an outage to show the way, so it takes in the time around. Minutes outlast seconds.
-SlotRange minutes_around(const results::Episode& episode) {
-  return {std::max<Second>(episode.start - results::longest_silence, 0) / 60 * 60,
-          (episode.end + results::longest_silence + 59) / 60 * 60};
 }
 
 /// Only a query for episodes sums the final seconds of a time that is not all final.
@@ -68,12 +63,17 @@ void settle(const Doubt& doubt, const results::Answer& then, Looking& looking) {
     return one.from == row.from && one.dst_site == row.dst_site && one.src_site == row.src_site &&
            one.carrier == row.carrier;
   });
-  if (sum == then.rows.end()) {
+  if (sum == then.rows.end() && doubt.unit == 60 && !then.expired.minutes.empty()) {
+    looking.doubts[{time_around({doubt.episode.start, doubt.episode.end}, 3600), row.segment}].push_back(
+        {doubt.row, doubt.episode, 3600});
+  } else if (sum == then.rows.end()) {
     looking.is_short |= !std::ranges::all_of(
         then.unavailable, [](const std::string& note) { return note.starts_with(results::silent_seconds); });
   } else if (sum->delivered > 0 && sum->other_carriers.empty()) {
     std::erase(row.episodes, doubt.episode);
     looking.answer.rows.emplace_back(*sum).episodes = {doubt.episode};
+  } else {
+    looking.is_short |= doubt.unit > 60;
   }
 }
 
@@ -86,15 +86,21 @@ void look_on(ClusterReader& cluster, const std::shared_ptr<Looking>& looking) {
     }
     return looking->done(std::move(looking->answer));
   }
-  cluster.query_all_pages(query_for(*looking->doubts.begin(), looking->answer), std::nullopt, cluster.deadline(),
-                          [&cluster, looking](const results::Answer& then) {
-                            for (const Doubt& doubt : looking->doubts.begin()->second) settle(doubt, then, *looking);
-                            looking->doubts.erase(looking->doubts.begin());
+  const results::Query query = query_for(*looking->doubts.begin(), looking->answer);
+  const std::vector<Doubt> doubts = std::move(looking->doubts.extract(looking->doubts.begin()).mapped());
+  cluster.query_all_pages(query, std::nullopt, cluster.deadline(),
+                          [&cluster, looking, doubts](const results::Answer& then) {
+                            for (const Doubt& doubt : doubts) settle(doubt, then, *looking);
                             look_on(cluster, looking);
                           });
 }
 
 }  // namespace
+
+SlotRange time_around(SlotRange seconds, Second unit) {
+  return {std::max<Second>(seconds.begin - results::longest_silence, 0) / unit * unit,
+          (seconds.end + results::longest_silence + unit - 1) / unit * unit};
+}
 
 void narrow_crossings(ClusterReader& cluster, const config::History& history, results::Answer answer,
                       ClusterReader::Answered done) {
@@ -105,7 +111,7 @@ void narrow_crossings(ClusterReader& cluster, const config::History& history, re
     for (const results::Episode& episode : row.episodes) {
       if (Item{&row, &episode}.is_faint()) continue;
       if (episode.trouble <= results::Trouble::delay && could_have_kept_to_one(row, episode.start, history))
-        doubts[{minutes_around(episode), row.segment}].push_back({index, episode});
+        doubts[{time_around({episode.start, episode.end}, 60), row.segment}].push_back({index, episode});
     }
   }
   look_on(cluster, std::make_shared<Looking>(Looking{std::move(answer), std::move(doubts),

@@ -6,6 +6,9 @@
 
 namespace sojourn::api {
 
+/// Nothing arrives in an outage to show the way, so this takes in the time around, to whole minutes or hours.
+[[nodiscard]] SlotRange time_around(SlotRange seconds, Second unit);
+
 /// Moves each episode around which its path crossed no other carrier to a row that names none. `answer` has path rows
 /// with their episodes.
 void narrow_crossings(ClusterReader& cluster, const config::History& history, results::Answer answer,

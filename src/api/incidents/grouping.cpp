@@ -46,7 +46,12 @@ bool is_stronger(const Item* a, const Item* b) {
 
 /// By Chernoff's bound, since an outage's seconds may have delivered a quarter of their samples. A run can begin in
 /// each second that has a sample, on each of `paths` that are as thin.
-double chance_of_a_run(const Episode& loss, const Episode& outage, size_t paths) {
+double chance_of_a_run(const Episode& loss, Episode outage, size_t paths) {
+  // It has no samples, but at least so many packets vanished.
+  if (outage.suspected) {
+    outage.sent = outage.lost =
+        results::least_vanished * std::max<Second>((outage.end - outage.start) / results::vanishing_span, 1);
+  }
   const double share = loss.loss_share.value_or(static_cast<double>(loss.lost) / static_cast<double>(loss.sent));
   const auto all = static_cast<double>(outage.sent);
   const auto log_chance = [all](uint64_t some, double each) {

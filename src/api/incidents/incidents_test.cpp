@@ -82,6 +82,14 @@ TEST(Incidents, SteadyLossOnASitesThinPathsIsNone) {
     EXPECT_THAT(incidents_of_thin_paths(seed, [](Second) { return 0.002; }), testing::IsEmpty()) << seed;
 }
 
+TEST(Incidents, MildLossHidesNoSuspectedOutageOfAThinPath) {
+  std::array<results::Row, 2> rows{
+      {{.src_site = "north", .dst_site = "ops"}, {.src_site = "north", .dst_site = "south"}}};
+  rows[0].episodes = {{.start = 30, .end = 130, .sent = 2000, .lost = 80, .loss_share = 0.04}};
+  rows[1].episodes = {{.trouble = Trouble::outage, .start = 70, .end = 89, .suspected = true}};
+  EXPECT_EQ(group_incidents(rows, {}).size(), 2);
+}
+
 TEST(Incidents, BurstsThatRecurStayApart) {
   for (size_t bursts = 1; bursts <= 8; ++bursts) {
     results::Trace trace;

@@ -15,6 +15,7 @@ void add_outages(const Trace& trace, const Timeline& timeline, std::vector<Episo
   for (const Outage& outage : timeline.outages()) {
     Episode episode{Trouble::outage, outage.begin, outage.end, outage.quiet_until};
     auto loss = std::ranges::lower_bound(trace.losses, outage.begin, {}, &Trace::Loss::time);
+    if (outage.may_be_chance && loss != trace.losses.end() && loss->one_in != 1) continue;
     for (; loss != trace.losses.end() && loss->time < outage.end; ++loss) {
       episode.sent += loss->sent;
       episode.lost += loss->lost;

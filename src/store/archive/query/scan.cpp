@@ -221,13 +221,15 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     if (asked.episodes && row.episodes.empty() && figures.timeline.availability(interval.end, 1).unrecorded == 0)
       return true;
     if (asked.by_carrier && !asked.episodes) {
-      for (const results::Outage& outage : figures.timeline.outages())
-        row.episodes.push_back({results::Trouble::outage, outage.begin, outage.end});
+      for (const results::Outage& outage : figures.timeline.outages()) {
+        if (figures.terms.one_in == 1 || !outage.may_be_chance)
+          row.episodes.push_back({results::Trouble::outage, outage.begin, outage.end});
+      }
     }
     results::fill_row(row, figures, labels_);
-    if (row.availability && !asked.exclusions.empty()) {
+    if (row.availability && ((asked.by_carrier && !asked.episodes) || !asked.exclusions.empty())) {
       row.availability =
-          figures.timeline.availability(interval.end, row.one_in, excluded_seconds(asked.exclusions, row));
+          figures.timeline.sure_availability(interval.end, row.one_in, excluded_seconds(asked.exclusions, row));
     }
     row.state = states[index_of(row.segment)];
     if (asked.kind == RowKind::flow) row.flow = flow;

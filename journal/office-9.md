@@ -1,0 +1,11 @@
+# office-9: A blip on a path from Blue to Red raised the critical loss alert, on Blue
+
+State: fixed.
+
+A model tester found it, with a real Prometheus. The cause is [office-10](office-10.md)'s: the seconds in which nothing arrived made a series of their own, at 100% loss.
+
+**Fix.** Such a second takes the carriers of the path's last second with a delivery. It costs one entry for each path that crosses two.
+
+**Left.** A collector that takes a path over in the midst of an outage has seen no such second.
+
+**Test.** `Pooling.ASecondInWhichNothingArrivedStaysWithTheCarriersThatThePathCrossed`.
