@@ -8,4 +8,4 @@ A model tester found it, on real processes. The fix for [probes-5](probes-5.md) 
 
 **Fix.** The first run's incarnation gives its start too, and the earlier counts. That also mends seed 61030440, in which a collector's fast clock made a replacement a replay.
 
-**Tests.** `Closing.AReplacementThatRestartedOutOfReachIsNoReplay`, `LeftToLiveRun.IsNothingIfOnlyACollectorsClockMakesTheNewFolderAReplay`.
+**Tests.** `Closing/ClockAheadBy.AReplacementThatRestartedOutOfReachIsNoReplay`, `LeftToLiveRun.IsNothingIfOnlyACollectorsClockMakesTheNewFolderAReplay`.

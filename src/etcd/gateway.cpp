@@ -77,6 +77,7 @@ struct Gateway::State {
     }
     boost::system::error_code not_json;
     json::value reply = json::parse(parser.get().body(), not_json);
+    if (reply.is_array()) reply = json::object{{"list", std::move(reply)}};
     const bool complete = request.method() == http::verb::get ? reply.is_object() : field(reply, "header") != nullptr;
     if (parser.get().result() != http::status::ok || !complete) {
       throw std::runtime_error(not_json ? parser.get().body() : std::string(text_field(reply, "error")));

@@ -20,7 +20,7 @@ class Gateway {
   /// carried out. `needs_leader` makes a member that is cut off refuse at once.
   void post(const std::string& path, const boost::json::object& body, bool needs_leader,
             std::function<void(Reply)> done);
-  /// The same for one of etcd's pages of JSON.
+  /// The same for one of etcd's pages of JSON. One that is a list comes as the field `list`.
   void get(const std::string& path, std::function<void(Reply)> done);
   /// The certificate that each member shows to a new connection, valid or not. One that is out of reach is left out.
   void ask_certificates(std::function<void(io::Certificates)> done);

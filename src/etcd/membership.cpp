@@ -1,15 +1,20 @@
 #include "etcd/membership.h"
 
 #include <fmt/ranges.h>
+#include <openssl/sha.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <boost/json/value.hpp>
+#include <fstream>
+#include <set>
 #include <thread>
 
 #include "etcd/gateway.h"
 #include "etcd/roll_call.h"
 #include "etcd/write_ahead_log.h"
+#include "io/replace_file.h"
 
 namespace sojourn::etcd {
 namespace {
@@ -91,7 +96,19 @@ class Roster {
     return highest;
   }
 
-  /// The option that gave the running cluster its token, from a founder that has not been restarted since.
+  /// The ids of the seats, as any member lists them to its peers. It does so even if it has never had a majority.
+  [[nodiscard]] std::set<uint64_t> ids_told_to_peers() const {
+    std::set<uint64_t> ids;
+    for (const Endpoint& member : members_) {
+      const json::value page = get(peer_address(member), "/members").value_or(json::value());
+      boost::system::error_code absent;
+      for (const json::value& seat : list_field(page, "list"))
+        ids.insert(object_field(seat, "id").to_number<uint64_t>(absent));
+    }
+    return ids;
+  }
+
+  /// The option that gave the running cluster its token, from a founder.
   [[nodiscard]] Result<json::value> founding_option() const {
     return ask_any([&](const Endpoint& member) -> Result<json::value> {
       SOJOURN_TRY(ask(member, "kv/txn", through_the_log({}), true));
@@ -157,6 +174,40 @@ Result<Endpoint> own_address(const MemberSettings& settings) {
 }
 
 std::filesystem::path token_file(const MemberSettings& settings) { return settings.data_dir / "founding"; }
+
+/// The same once etcd has a log, for founders that are yet to run.
+std::filesystem::path founded_file(const MemberSettings& settings) { return settings.data_dir / "founded"; }
+/// The tokens on which another member may have counted this one.
+std::filesystem::path promises_file(const MemberSettings& settings) { return settings.data_dir / "promised"; }
+
+std::set<std::string> tokens_in(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  return {std::istream_iterator<std::string>(file), {}};
+}
+
+Result<> note_promise(const MemberSettings& settings, const std::string& token) {
+  std::set<std::string> tokens = tokens_in(promises_file(settings));
+  if (!tokens.insert(token).second) return {};
+  return io::replace_file(promises_file(settings), fmt::format("{}\n", fmt::join(tokens, "\n")))
+      .or_else([](const Error& error) { spdlog::warn("{}", error.message); });
+}
+
+/// As etcd derives it.
+uint64_t founders_id(const std::string& peer_url, const std::string& token) {
+  const std::string text = peer_url + token;
+  std::array<uint8_t, SHA_DIGEST_LENGTH> hash{};
+  SHA1(bytes_of(text).data(), text.size(), hash.data());
+  return boost::endian::load_big_u64(hash.data());
+}
+
+/// The one of `tokens` with which another member has started etcd.
+std::optional<std::string> token_in_use(const std::set<std::string>& tokens, const std::string& peer_url,
+                                        const Roster& roster) {
+  const std::set<uint64_t> ids = tokens.empty() ? std::set<uint64_t>() : roster.ids_told_to_peers();
+  const auto found = std::ranges::find_if(
+      tokens, [&](const std::string& token) { return ids.contains(founders_id(peer_url, token)); });
+  return found != tokens.end() ? std::optional(*found) : std::nullopt;
+}
 
 Roster others_of(const MemberSettings& settings) {
   std::vector<Endpoint> others;
@@ -237,23 +288,36 @@ Result<std::vector<std::string>> first_options(const MemberSettings& settings, c
   const auto options_with = [&](const std::string& option) {
     return std::vector{option, fmt::format("--initial-cluster={}", fmt::join(cluster, ","))};
   };
-  const auto token = hold_roll_call(
-      {settings.name, listening_address(peer_address(address))}, others,
-      io::credentials_of(settings.secrets, {Role::etcd, settings.name}),
-      [&] { return roster.call("list", {}).has_value(); }, token_file(settings));
+  const std::string peer_url = url_of(peer_address(address));
+  const std::set<std::string> promised_before = tokens_in(promises_file(settings));
+  std::optional<std::string> owed;
+  const auto has_begun = [&] {
+    owed = token_in_use(promised_before, peer_url, roster);
+    return owed || roster.call("list", {}).has_value();
+  };
+  std::filesystem::remove(founded_file(settings));
+  const auto token = hold_roll_call({settings.name, listening_address(peer_address(address))}, others,
+                                    io::credentials_of(settings.secrets, {Role::etcd, settings.name}), has_begun,
+                                    std::bind_front(note_promise, std::cref(settings)), token_file(settings));
   SOJOURN_TRY(token);
   if (const std::optional<std::string>& agreed = *token) return options_with(token_option + *agreed);
+  if (owed)
+    return io::replace_file(token_file(settings), *owed + "\n").map([&] { return options_with(token_option + *owed); });
 
   const auto seats = keep_trying([&] { return roster.seats(); }).map_error(cannot_join);
   SOJOURN_TRY(seats);
-  const std::string peer_url = url_of(peer_address(address));
   const auto is_founder_yet_to_run = [&](const Seat& seat) {
     return seat.peer_url == peer_url && !seat.has_run && !seat.learner;
   };
   // It must start as the others did: two members that take their ids from a running cluster at once wait for each
   // other.
   if (std::ranges::any_of(*seats, is_founder_yet_to_run)) {
-    if (const auto option = roster.founding_option()) return options_with(std::string(option->as_string()));
+    if (const auto option = roster.founding_option()) {
+      const std::string word(option->as_string());
+      return io::replace_file(founded_file(settings), word.substr(token_option.size()) + "\n").map([&] {
+        return options_with(word);
+      });
+    }
   }
   spdlog::info("{} has no data, so it joins the running etcd cluster as a learner", settings.name);
   auto joined = join(roster, settings.name, peer_url).map_error(cannot_join);
@@ -283,13 +347,18 @@ Result<std::vector<std::string>> prepare_member(const MemberSettings& settings) 
       why ? first_options(settings, *address, roster) : std::vector<std::string>{"--initial-cluster-state=existing"};
   SOJOURN_TRY(options);
   command.insert(command.end(), options->begin(), options->end());
+  // etcd ignores it by now, but shows it to a founder that is late.
+  for (const std::string& token : why ? std::set<std::string>() : tokens_in(founded_file(settings)))
+    command.push_back(token_option + token);
   return command;
 }
 
 void forget_founding(const MemberSettings& settings) {
   std::error_code ignored;
-  if (exists(token_file(settings), ignored) && has_log(settings.data_dir / "member"))
-    remove(token_file(settings), ignored);
+  const bool is_founding = exists(token_file(settings), ignored) || exists(promises_file(settings), ignored);
+  if (!is_founding || !has_log(settings.data_dir / "member")) return;
+  remove(promises_file(settings), ignored);
+  rename(token_file(settings), founded_file(settings), ignored);
 }
 
 bool has_lost_its_seat(const MemberSettings& settings) {

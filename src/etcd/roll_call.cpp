@@ -48,7 +48,8 @@ std::string fresh_token() {
 /// that has counted enough answers no more.
 class RollCall {
  public:
-  RollCall(std::vector<Member> others, io::TlsContextSource tls) : others_(std::move(others)), tls_(std::move(tls)) {}
+  RollCall(std::vector<Member> others, io::TlsContextSource tls, std::function<Result<>(const std::string&)> promise)
+      : others_(std::move(others)), tls_(std::move(tls)), promise_(std::move(promise)) {}
 
   asio::awaitable<void> call(Member other) {
     Stream stream(co_await asio::this_coro::executor, *tls_.current());
@@ -120,6 +121,7 @@ class RollCall {
 
   /// While it is held, that member may count this one.
   std::shared_ptr<void> promise_to(const std::string& name) {
+    or_throw(promise_(token_));
     return {nullptr, [this, place = promised_.insert(name)](void*) { promised_.erase(place); }};
   }
 
@@ -137,6 +139,7 @@ class RollCall {
 
   std::vector<Member> others_;
   io::TlsContextSource tls_;
+  std::function<Result<>(const std::string&)> promise_;
   std::string token_ = fresh_token();
   bool opening_ = others_.size() > 2;
   std::multiset<std::string> promised_;
@@ -147,12 +150,13 @@ class RollCall {
 
 Result<std::optional<std::string>> hold_roll_call(const Member& listen, const std::vector<Member>& others,
                                                   const io::Credentials& credentials,
-                                                  const std::function<bool()>& cluster_answers,
+                                                  const std::function<bool()>& has_begun,
+                                                  std::function<Result<>(const std::string&)> promise,
                                                   const std::filesystem::path& token_file) {
   if (std::string token; std::ifstream(token_file) >> token) return std::optional(token);
   auto tls = io::TlsContextSource::open(credentials);
   SOJOURN_TRY(tls);
-  RollCall roll(others, std::move(*tls));
+  RollCall roll(others, std::move(*tls), std::move(promise));
   asio::io_context context;
   Tcp::acceptor acceptor(context);
   try {
@@ -167,7 +171,7 @@ Result<std::optional<std::string>> hold_roll_call(const Member& listen, const st
     while (!(roll.*until)() && context.run_one_until(deadline) > 0) continue;
   };
   for (int round = 1; !roll.most_agree(); ++round) {
-    if (cluster_answers()) return std::optional<std::string>();
+    if (has_begun()) return std::optional<std::string>();
     if (round == rounds_before_warning)
       spdlog::warn("{} has no data, and waits until most members are running", listen.name);
     for (const Member& other : others) {

@@ -16,12 +16,14 @@
 namespace sojourn::etcd {
 
 /// Listens at `listen` and calls the `others` there, until most of all members have proved who they are, said that
-/// their disks are empty and agreed on the token that it returns. Returns none once `cluster_answers` is true. Blocks
-/// for as long as that takes. The token is kept in `token_file`, since the others count on this member from then on and
-/// would not answer again. Remove that once etcd has a log.
+/// their disks are empty and agreed on the token that it returns. Returns none once `has_begun` is true. Blocks for as
+/// long as that takes. The token is kept in `token_file`, since the others count on this member from then on and would
+/// not answer again. Remove that once etcd has a log. Another may count this one a moment sooner, so each token is
+/// given to `promise` first, and is not offered if that fails.
 [[nodiscard]] Result<std::optional<std::string>> hold_roll_call(const Member& listen, const std::vector<Member>& others,
                                                                 const io::Credentials& credentials,
-                                                                const std::function<bool()>& cluster_answers,
+                                                                const std::function<bool()>& has_begun,
+                                                                std::function<Result<>(const std::string&)> promise,
                                                                 const std::filesystem::path& token_file);
 
 }  // namespace sojourn::etcd

@@ -19,6 +19,10 @@ class Chains {
 
   /// A block for each shard, with both directions of these seconds.
   [[nodiscard]] std::vector<results::Block> finalize(const std::vector<Second>& seconds, uint32_t flows = 4);
+  /// In both shards.
+  void write_off(const store::WriteOff& write_off) {
+    for (ChainMaker& maker : makers_) maker.write_off(write_off);
+  }
   [[nodiscard]] const std::vector<match::Verdict>& verdicts() const { return verdicts_; }
   /// The rows of single seconds, as `analyze` would print them, in order of time.
   [[nodiscard]] std::vector<results::Row> rows(results::RowKind kind) const;

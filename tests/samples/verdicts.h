@@ -26,6 +26,8 @@ class ChainMaker {
   /// Makes the verdicts' settled segments final.
   [[nodiscard]] results::Block next(std::span<const match::Verdict> verdicts);
   [[nodiscard]] results::Block next(std::span<const match::Verdict> verdicts, SharedBytes body);
+  /// The next block records it.
+  void write_off(store::WriteOff write_off) { final_ranges_.write_offs.push_back(std::move(write_off)); }
 
  private:
   results::BlockHeader last_;

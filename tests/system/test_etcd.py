@@ -252,7 +252,8 @@ def test_two_of_five_founders_may_come_late_together(start_cluster, restarted):
     wait_for(lambda: has_entry(cluster, "e4") and has_entry(cluster, "e5"))
 
 
-def test_a_founder_that_stops_before_etcd_has_started_goes_on_with_the_founding(start_cluster):
+@pytest.mark.parametrize("saved_its_token", [True, False])
+def test_a_founder_that_stops_before_etcd_has_started_goes_on_with_the_founding(start_cluster, saved_its_token):
     cluster = start_cluster(NETWORK)
     cluster.stop_and_keep_ports()
     for name in ("e2", "e3"):
@@ -260,8 +261,23 @@ def test_a_founder_that_stops_before_etcd_has_started_goes_on_with_the_founding(
     cluster.run("e2")
     assert cluster.run("e3", env={"PATH": "/nonexistent"}).wait(60) == 1
     wait_for(Path(cluster.process("e2")["data_dir"], "member").exists)
+    if not saved_its_token:
+        Path(cluster.process("e3")["data_dir"], "founding").unlink()
     cluster.run("e3")
     wait_for(lambda: ask(cluster, "e3", "kv/put", ENTRY))
+
+
+def test_a_late_founder_keeps_its_seat_after_the_others_have_restarted(start_cluster):
+    cluster = start_cluster(NETWORK)
+    found_anew_without_e3(cluster)
+    cluster.stop_and_keep_ports()
+    cluster.run("e1")
+    cluster.run("e2")
+    wait_for(lambda: ask(cluster, "e1", "kv/put", ENTRY))
+    seats = {member["ID"] for member in ask(cluster, "e1", "cluster/member/list", {})["members"]}
+    cluster.run("e3")
+    wait_for(lambda: ask(cluster, "e3", "kv/put", ENTRY))
+    assert set(voters(cluster).values()) == seats
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it gives the collector a hosts file of its own, which takes root")

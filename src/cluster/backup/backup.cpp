@@ -110,7 +110,7 @@ Result<Odds> compare(Disk& folder, const std::map<Shard, store::Tip>& tips) {
   Odds odds;
   for (const auto& [shard, tip] : tips) {
     const auto held = (*archive)->tip(shard);
-    odds.cluster_wrote_off |= held && !store::check_write_offs(tip, *held);
+    odds.cluster_wrote_off |= !(*archive)->check_successor(tip);
     odds.folder_wrote_off |= held && !store::check_write_offs(*held, tip);
   }
   return odds;
@@ -145,7 +145,8 @@ Result<std::optional<std::string>> settle_fork(Disk& folder, Manifest& held, uin
     return fail(
         "this cluster was restored without results that the folder holds, as for a drill; give it a folder of its own");
   const auto has_run_on = [&](const auto& of_shard) { return of_shard.second.final_ranges.end() > restored_at + 1; };
-  if (restored_at > own_loss_at && std::ranges::any_of(tips, has_run_on)) {
+  // The original may have rebuilt etcd since.
+  if ((restored_at > own_loss_at || odds->folder_wrote_off) && std::ranges::any_of(tips, has_run_on)) {
     const auto has_measured = has_rows_beyond(folder, cluster);
     SOJOURN_TRY(has_measured);
     if (*has_measured)

@@ -537,6 +537,61 @@ TEST(Backup, TheOriginalTakesItsFolderBackFromADrill) {
   EXPECT_EQ(real.status("c1").network_version, 1U);
 }
 
+TEST(Backup, TheOriginalTakesItsFolderBackAfterItHasRebuiltEtcd) {
+  Saved real;
+  ASSERT_TRUE(real.save());
+  Saved drill;
+  hand_over(real.folder, drill.folder);
+  for (auto& [name, probe] : drill.probes) probe.cut = true;
+  drill.lose_all(3, true);
+  ASSERT_TRUE(drill.order(order::Recover{}));
+  ASSERT_TRUE(drill.save());
+
+  hand_over(drill.folder, real.folder);
+  real.world.run_for(60s);
+  for (const auto& [name, server] : real.servers) real.crash(name, false);
+  real.world.etcd().entries.clear();
+  for (const auto& [name, server] : real.servers) real.start(name);
+  ASSERT_TRUE(real.order(order::Recover{}));
+  EXPECT_THAT(or_throw(real.save()).warnings, Contains(HasSubstr("moved to aside-")));
+  EXPECT_THAT(or_throw(real.save(true)).warnings, IsEmpty());
+}
+
+TEST(Backup, OfAChainWhoseHeightsWereUsedAgainIsNeitherAddedToNorServed) {
+  Saved rig;
+  std::map<std::string, std::unique_ptr<fakes::FakeDisk>> disks;
+  for (const auto& [name, server] : rig.servers) disks[name] = server.disk->clone();
+  const Registry::Entries entries = rig.world.etcd().entries;
+  Rig::Probe& witness = rig.probes["s2-h"];
+  witness.milestone.emplace();
+  rig.world.run_for(30s);
+  ASSERT_TRUE(rig.save());
+  witness.cut = true;
+  for (const auto& [name, server] : rig.servers) rig.crash(name, false);
+  rig.world.etcd().entries = entries;
+  for (auto& [name, server] : rig.servers) {
+    server.disk = std::move(disks[name]);
+    rig.start(name);
+  }
+  rig.world.run_for(10s);
+  witness.cut = false;
+  rig.world.run_for(2s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.expect_to_measure();
+  const Second end = rig.now() - 4;
+  const auto rows = rig.final_rows(results::RowKind::path, end);
+  const auto refused = rig.save();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("a folder of its own"));
+
+  rig.crash("c1", false);
+  rig.fit_new_disk("c1");
+  ASSERT_TRUE(restore(rig.folder, *rig.servers["c1"].disk));
+  rig.start("c1");
+  rig.world.run_for(20s);
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+}
+
 /// It has rows on both sides of a write-off.
 TEST(BackupFormat, DISABLED_WriteFixture) {
   Saved rig(2);

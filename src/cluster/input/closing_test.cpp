@@ -131,16 +131,19 @@ TEST_F(Closing, TheGapsOfManyRunsThatWereNeverHeardAllCount) {
   EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), begin + 30);
 }
 
-TEST_F(Closing, AReplacementThatRestartedOutOfReachIsNoReplay) {
+class ClockAheadBy : public Closing, public testing::WithParamInterface<Nanos> {};
+INSTANTIATE_TEST_SUITE_P(Closing, ClockAheadBy, testing::Values(0min, 5min));
+
+TEST_P(ClockAheadBy, AReplacementThatRestartedOutOfReachIsNoReplay) {
   const Second died = rig.now();
   probe.live = false;
   rig.world.run_for(50s);
   probe.cut = true;
-  probe.incarnation = rig.world.now() / 1ms;
+  probe.incarnation = (rig.world.now() + GetParam()) / 1ms;
   rig.go_live(name);
   probe.origin = probe.incarnation;
   rig.world.run_for(70s);
-  ++probe.incarnation;
+  probe.incarnation += 70'000;
   probe.cut = false;
   rig.world.run_for(20s);
   EXPECT_GT(rig.status("c1").oldest_unfinished.value_or(rig.now()), died + 60);

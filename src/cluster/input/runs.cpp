@@ -29,6 +29,15 @@ void fold_oldest(Runs& runs) {
   }
 }
 
+Nanos time_of(uint64_t incarnation) { return std::min<uint64_t>(incarnation, Nanos::max() / 2ms) * 1ms; }
+
+/// How far the probe's clock was behind the collectors', in the folder's first run that was heard.
+Nanos clock_lag(const Runs& runs, uint64_t origin) {
+  const auto first = std::ranges::find_if(
+      runs, [origin](const auto& run) { return run.second.origin == origin && run.second.began != 0ns; });
+  return first == runs.end() ? 0ns : first->second.began - time_of(first->first);
+}
+
 }  // namespace
 
 Runs runs_of(const batch::Gap& gap) {
@@ -98,10 +107,14 @@ RangeSet gaps_of_folder(const Runs& runs, const Runs::value_type& run) {
 }
 
 Slot folder_began(const Runs& runs, uint64_t origin) {
-  Nanos began = origin != 0 ? Nanos(std::min<uint64_t>(origin, Nanos::max() / 1ms) * 1ms) : Nanos::max();
+  Nanos began = origin != 0 ? time_of(origin) + std::min(clock_lag(runs, origin), 0ns) : Nanos::max();
   for (const auto& [incarnation, run] : runs)
     began = run.rank != 0 && run.origin == origin ? std::min(began, run.began) : began;
   return slot_at(began);
+}
+
+Slot folder_began_by(const Runs& runs, uint64_t origin) {
+  return slot_at(time_of(origin) + std::max(clock_lag(runs, origin), 0ns));
 }
 
 bool ends_a_replay(const Runs& runs) {

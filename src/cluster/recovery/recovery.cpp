@@ -262,7 +262,7 @@ std::map<config::ProbeId, Recovery::Owed> Recovery::owed() const {
     const Slot from = oldest.value_or(known.empty() ? sealed : std::min(known.hull().end, sealed));
     slots[probe.id] = {from, oldest ? sealed : from, heard->status.unacknowledged_batches};
     if (const Ledger::Page* page = the_.ledger.page(probe.id); page != nullptr && heard->status.origin != 0)
-      slots[probe.id].folder_began = folder_began(page->runs, heard->status.origin);
+      slots[probe.id].folder_began = folder_began_by(page->runs, heard->status.origin);
   }
   return slots;
 }

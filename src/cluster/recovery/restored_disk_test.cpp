@@ -13,7 +13,8 @@ using testing::HasSubstr;
 using testing::Not;
 
 struct Restoring : Rig {
-  Restoring() : Rig(1, 3, 3) {
+  explicit Restoring(const std::function<void(Rig&)>& first = [](Rig&) {}) : Rig(1, 3, 3) {
+    first(*this);
     all_go_live();
     world.run_for(12s);
   }
@@ -123,7 +124,10 @@ TEST_P(BesideAStaleCollector, TwoLostDisksChangeNoRowAndRepeatNone) {
   EXPECT_EQ(rig.ask("c1", rest).rows.size(), 0U);
 }
 
-TEST(RestoredDisk, IsNotOutvotedByProbesOnNewFolders) {
+class ClocksSlowBy : public testing::TestWithParam<Nanos> {};
+INSTANTIATE_TEST_SUITE_P(RestoredDisk, ClocksSlowBy, testing::Values(0min, 5min));
+
+TEST_P(ClocksSlowBy, IsNotOutvotedByProbesOnNewFolders) {
   Restoring rig;
   const auto backup = rig.backup();
   rig.world.run_for(5s);
@@ -137,7 +141,7 @@ TEST(RestoredDisk, IsNotOutvotedByProbesOnNewFolders) {
     rig.servers[name].disk = backup->clone();
   }
   rig.world.etcd().entries.clear();
-  for (auto& [name, probe] : rig.probes) probe.origin = (probe.incarnation = rig.world.now() / 1ms) + 1;
+  for (auto& [name, probe] : rig.probes) probe.origin = (probe.incarnation = (rig.world.now() - GetParam()) / 1ms) + 1;
   rig.all_go_live();
   const Second back = rig.now() + 1;
   rig.start_all();
@@ -145,6 +149,25 @@ TEST(RestoredDisk, IsNotOutvotedByProbesOnNewFolders) {
   EXPECT_EQ(rig.await_final("c1", back + 3, rig.now() + 3, 20s), "");
   EXPECT_THAT(rig.paths("c1", left_at + 5, left_at + 10).unavailable, Contains(HasSubstr("has lost the results")));
   EXPECT_EQ(rig.ask("c1", rest).rows.size(), 0U);
+}
+
+TEST(RestoredDisk, NamesNothingThatWasMeasuredBetweenAnOldPauseAndTheBackup) {
+  const Second hour = rig_start / 3600 * 3600 - 10 * 3600;
+  const Second after_pause = hour + 3 * 3600;
+  Restoring rig([&](Rig& fresh) {
+    for (const Second begin : {hour, after_pause}) {
+      for (const auto& [name, probe] : fresh.probes) fresh.replay(name, begin, begin + 10);
+      fresh.world.run_for(10s);
+    }
+  });
+  const auto backup = rig.backup();
+  rig.world.run_for(10s);
+  rig.lose_etcd_and_power();
+  for (auto& [name, server] : rig.servers) server.disk = backup->clone();
+  rig.start_all();
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  rig.world.run_for(2s);
+  EXPECT_THAT(rig.paths("c1", after_pause + 2, after_pause + 6).unavailable, testing::IsEmpty());
 }
 
 }  // namespace

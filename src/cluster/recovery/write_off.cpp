@@ -136,14 +136,16 @@ RangeSet seconds_of(const RangeSet& slots) {
 
 RangeSet time_of_loss(std::span<const Bridge> bridges, std::span<const std::vector<Stock>> stocks) {
   // Every shard skips to the same height.
-  std::map<int64_t, SlotRange> by_height;
+  std::map<int64_t, RangeSet> by_height;
   const auto note = [&](const BlockHeader& header) {
     const FinalRanges final = FinalRanges::decode(header.final_ranges.view()).value_or(FinalRanges());
     for (const auto& [hole, closed_before] : final.write_offs) {
-      SlotRange& seconds = by_height.try_emplace(hole.heights.end, earliest_slot, earliest_slot).first->second;
+      RangeSet& seconds = by_height[hole.heights.end];
+      if (seconds.empty()) seconds = hole.seconds;
       if (hole.seconds.empty()) continue;
-      // A shard that begins earlier had seconds waiting, or no block at all.
-      seconds = {std::max(seconds.begin, hole.seconds.hull().begin), std::max(seconds.end, hole.seconds.hull().end)};
+      // An earlier second that not all of them name had been waiting, or its shard had no block at all.
+      const Second both_until = std::min(seconds.hull().end, hole.seconds.hull().end);
+      seconds = (seconds & hole.seconds) | ((seconds | hole.seconds) & SlotRange{both_until, latest_slot});
     }
   };
   for (const Bridge& bridge : bridges) note(bridge.block.header);

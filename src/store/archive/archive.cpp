@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "store/archive/forks.h"
 #include "store/archive/query/inquiry.h"
 #include "store/archive/staging.h"
 #include "store/archive/upkeep/backfill.h"
@@ -171,7 +172,10 @@ Result<> Archive::State::repair() {
 Result<> Archive::State::seal() {
   for (const HistoryPtr& history : library.histories()) {
     for (const auto& [first, page] : history->pages) {
-      if (page->is_full()) SOJOURN_TRY(library.seal(*page, clock));
+      // A pack is read whole, so it waits for the roll-ups of any pieces that turned up late.
+      const RangeSet rolled_up = history->shelves->accounted(Tier::minutes) & page->heights;
+      if (page->is_full() && (rolled_up.empty() || rolled_up.contains(page->heights)))
+        SOJOURN_TRY(library.seal(*page, clock));
     }
   }
   return {};
@@ -214,9 +218,10 @@ Result<> Archive::State::sync_pages() {
 
 std::optional<Recipe> Archive::State::own_recipe(const History& history, bool is_followed) {
   auto recipe = next_recipe(history, library.layout(), clock - patience_for_a_quire, over_cap);
-  const bool is_of_pages = recipe && recipe->inputs.front()->tier == Tier::seconds;
-  const bool waits = recipe && is_followed && !over_cap &&
-                     clock - recipe->stamp() < (is_of_pages ? patience_for_a_page : patience_for_a_join);
+  const bool is_of_pages = recipe && !recipe->page && recipe->inputs.front()->tier == Tier::seconds;
+  const bool waits =
+      recipe && is_followed && !over_cap &&
+      clock - recipe->stamp() < (is_of_pages || recipe->page ? patience_for_a_page : patience_for_a_join);
   std::optional<Backfiller::Wish> wish;
   // The other replica may have rolled the quire's pages up one by one.
   if (waits) wish = {recipe->tier, is_of_pages ? recipe->inputs.front()->heights : recipe->heights};
@@ -319,6 +324,10 @@ Result<> Archive::yield_to(const results::BlockHeader& header) {
     SOJOURN_TRY(state_->library.disown(header.shard, height));
   }
   return {};
+}
+
+Result<> Archive::check_successor(const Tip& newer) const {
+  return check_write_offs(newer, state_->library.reader(), *state_->library.history(newer.header.shard));
 }
 
 std::shared_ptr<const Tip> Archive::tip(Shard shard) const { return state_->library.history(shard)->tip; }

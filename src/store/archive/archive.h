@@ -69,6 +69,8 @@ class Archive {
   /// The caller knows this block to be on the agreed chain. If the block that is held at its height, or at its
   /// parent's, is another, that is taken out. Chains fork only if etcd has, as when a member is put back in time.
   [[nodiscard]] Result<> yield_to(const results::BlockHeader& header);
+  /// Fails if `newer` has written off blocks that are held here, and they can never be part of its chain again.
+  [[nodiscard]] Result<> check_successor(const Tip& newer) const;
   /// Null before the first block. Does not block.
   [[nodiscard]] std::shared_ptr<const Tip> tip(Shard shard) const;
   /// The blocks that are staged, with no committed block of their height, in order of height. Does not block.

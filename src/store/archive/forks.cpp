@@ -34,6 +34,19 @@ Result<> check_write_offs(const Tip& newer, const Tip& older) {
   return {};
 }
 
+Result<> check_write_offs(const Tip& newer, Reader& reader, const History& held) {
+  if (!held.tip) return {};
+  for (const auto& [hole, closed_before] : newer.final_ranges.write_offs) {
+    const int64_t below = hole.heights.begin - 1;
+    if (hole.parent == Hash{} || hole.heights.end <= held.height() || !held.blocks().contains(below)) continue;
+    if (reader.hash_at(held, below).value_or(hole.parent) != hole.parent)
+      return fail(
+          "block {} of shard {} is from before the cluster was put back in time; empty the data folder that holds it",
+          below, held.shard);
+  }
+  return check_write_offs(newer, *held.tip);
+}
+
 Result<> set_aside_above(Disk& disk, Shard shard, int64_t height, const std::string& prefix) {
   const auto files = disk.list(folder_of(shard));
   SOJOURN_TRY(files);

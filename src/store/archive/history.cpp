@@ -55,6 +55,12 @@ void Shelves::remove(const Pack& pack) {
 
 PagePtr History::page_at(int64_t height) const { return covering(pages, height); }
 
+std::optional<Second> History::stamp_of(const Page& page) const {
+  const auto& shelf = shelves->packs[index_of(Tier::seconds)];
+  const auto next = shelf.upper_bound(page.heights.begin);
+  return next != shelf.end() ? std::optional(next->second->stamp) : std::nullopt;
+}
+
 RangeSet History::blocks() const {
   RangeSet heights = shelves->held[index_of(Tier::seconds)];
   for (const auto& [first, page] : pages) heights |= page->held;

@@ -50,6 +50,8 @@ struct History {
   [[nodiscard]] int64_t height() const { return tip ? static_cast<int64_t>(tip->header.height) : 0; }
   /// Null if no unsealed page covers that height.
   [[nodiscard]] PagePtr page_at(int64_t height) const;
+  /// A page has none of its own, and ages with the next pack. Nothing until there is one.
+  [[nodiscard]] std::optional<Second> stamp_of(const Page& page) const;
   /// The heights of the blocks in pages and packs.
   [[nodiscard]] RangeSet blocks() const;
   /// What another replica must supply. A roll-up that can still be made here is not lacking, nor is a write-off.

@@ -83,7 +83,7 @@ Result<> Library::add_block(const Block& block) {
   if (before->blocks().contains(height) || before->shelves->accounted(Tier::seconds).contains(height)) return {};
   const auto tip = height >= before->height() ? tip_of(block.header) : before->tip;
   SOJOURN_TRY(tip);
-  if (before->tip && height > before->height()) SOJOURN_TRY(check_write_offs(**tip, *before->tip));
+  if (height > before->height()) SOJOURN_TRY(check_write_offs(**tip, reader_, *before));
   if (before->lost().contains(height))
     SOJOURN_TRY(tip_of(block.header).and_then([&](const auto& older) { return check_write_offs(**tip, *older); }));
 
@@ -207,7 +207,8 @@ Result<> Library::expire(Shard shard, const ByTier<Expired>& more) {
     const std::lock_guard lock(page_mutex(shard));
     publish(shard, [&](History& history) {
       for (const auto& [first, page] : history.pages) {
-        if (expired[index_of(Tier::seconds)].heights.contains(page->heights)) pages.push_back(first);
+        const RangeSet& gone = expired[index_of(Tier::seconds)].heights;
+        if (gone.overlaps(page->heights) && (page->held - gone).empty()) pages.push_back(first);
       }
       for (const int64_t first : pages) history.pages.erase(first);
       history.change_shelves([&](Shelves& changed) {

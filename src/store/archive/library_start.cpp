@@ -94,6 +94,10 @@ Result<History> load_history(Disk& disk, const ArchiveLayout& layout, Shard shar
     }
     auto page = load_page(shard, {first, first + layout.page_blocks});
     SOJOURN_TRY(page);
+    if (!page->held.empty() && (page->held - shelves.expired[index_of(Tier::seconds)].heights).empty()) {
+      leftovers.push_back(Page::file_name(shard, first));
+      continue;
+    }
     history.pages[first] = std::make_shared<const Page>(std::move(*page));
   }
   history.shelves = std::make_shared<const Shelves>(std::move(shelves));

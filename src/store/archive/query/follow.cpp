@@ -1,4 +1,6 @@
 // Reads by height, not by time: a reader who keeps its heights gets every final row once, however late it became final.
+#include <numeric>
+
 #include "store/archive/query/scan.h"
 
 namespace sojourn::store {
@@ -176,6 +178,30 @@ uint64_t place_at(Reader& reader, const History& history, int64_t height) {
   return reader.hash_at(history, height).map(std::bind_front(results::place_of, plain)).value_or(plain);
 }
 
+/// Evidence need not run on to the tip, which may be a day of blocks away. But a hole within it is sound only on the
+/// word of a later block.
+int64_t end_of_evidence(Reader& reader, const History& history, Range heights) {
+  const RangeSet held = history.blocks();
+  const auto lists_its_holes = [&](int64_t height) {
+    const int64_t shown = (held & Range{1, height + 1}).hull().end - 1;
+    RangeSet unlisted = history.lost() & Range{heights.begin, shown};
+    if (unlisted.empty()) return true;
+    const auto final = reader.block_at(history, shown).and_then([](const Block& block) {
+      return FinalRanges::decode(block.header.final_ranges.view());
+    });
+    if (!final) return false;
+    for (const WriteOff& write_off : final->write_offs) unlisted -= write_off.hole.heights;
+    return unlisted.empty();
+  };
+  if (heights.empty() || lists_its_holes(heights.end - 1)) return heights.end - 1;
+  int64_t sound = history.height();
+  for (int64_t unsound = heights.end - 1; unsound + 1 < sound;) {
+    const int64_t middle = std::midpoint(unsound, sound);
+    (lists_its_holes(middle) ? sound : unsound) = middle;
+  }
+  return sound;
+}
+
 bool is_of_another_chain(Reader& reader, const History& history, uint64_t place) {
   const uint64_t height = results::height_at(place);
   if (place == height) return false;
@@ -197,8 +223,7 @@ Result<Answer> follow_blocks(Reader& reader, const Query& query, std::span<const
         given && !query.evidence ? Range{} : follower.heights_with(*history, {query.start, query.end});
     turns.push_back(done.size());
     done.push_back(given.value_or(heights.empty() ? history->height() : heights.begin - 1));
-    // Evidence need not run on to the tip, which may be a day of blocks away.
-    const int64_t last = query.evidence ? heights.end - 1 : history->height();
+    const int64_t last = query.evidence ? end_of_evidence(reader, *history, heights) : history->height();
     lasts.push_back(std::min(last, height_in(query.through, history->shard).value_or(last)));
     if (given && is_of_another_chain(reader, *history, query.after->at(history->shard))) {
       answer.unavailable.emplace_back(results::foreign_cursor);

@@ -167,7 +167,8 @@ void Plan::add_files(const History& history, std::vector<Source>& sources) const
     }
   }
   for (const auto& [first, page] : history.pages) {
-    for (const Page::Held& one : page->blocks) add(Tier::seconds, page->heights, one.times, page, one.block);
+    for (const Page::Held& one : page->blocks)
+      add(Tier::seconds, Range{one.height, one.height + 1}, one.times, page, one.block);
   }
 }
 

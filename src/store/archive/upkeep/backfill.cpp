@@ -156,9 +156,11 @@ Result<> take_blocks(Library& library, Shard shard, const std::vector<Block>& bl
 bool is_sound(const Piece& piece, const ArchiveLayout& layout) {
   const auto& [tier, heights, fingerprint, sheets] = piece.start;
   const auto spans = [&](int64_t length) { return heights == aligned_around(heights.begin, length); };
+  const bool is_within_a_page =
+      !heights.empty() && heights.end <= aligned_around(heights.begin, layout.page_blocks).end;
   return heights.begin > 0 && heights.begin < greatest_height && piece.age >= 0 && piece.age < latest_slot &&
          (tier == Tier::minutes || tier == Tier::hours) &&
-         (spans(layout.page_blocks) || spans(layout.quire_blocks()) || spans(layout.book_blocks()) ||
+         (is_within_a_page || spans(layout.quire_blocks()) || spans(layout.book_blocks()) ||
           (tier == Tier::hours && spans(layout.volume_blocks()))) &&
          std::ranges::all_of(piece.sheets, results::is_well_formed);
 }

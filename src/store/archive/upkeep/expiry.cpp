@@ -12,7 +12,7 @@ constexpr ByTier<double> shares{0.5, 0.4, 0.1};
 struct Candidate {
   Holder holder;
   Shard shard = 0;
-  Range heights;
+  RangeSet heights;
   uint64_t bytes = 0;
   Second stamp = 0;
 };
@@ -23,25 +23,27 @@ RangeSet expirable_heights(const History& history, Tier tier, const ArchiveLayou
     case Tier::seconds:
       return shelves.accounted(Tier::minutes) & Range{1, aligned_around(history.height(), layout.page_blocks).begin};
     case Tier::minutes:
-      return shelves.accounted(Tier::hours) & shelves.expired[index_of(Tier::seconds)].heights;
+      return shelves.accounted(Tier::hours) & (shelves.expired[index_of(Tier::seconds)].heights | history.lost());
     case Tier::hours:
       break;
   }
   return shelves.expired[index_of(Tier::minutes)].heights;
 }
 
-/// A page is never sealed if its other blocks had expired before they could be copied. It goes with the next pack.
+/// A page is never sealed if its other blocks were written off, or had expired before they could be copied.
 void add_stranded_pages(const History& history, std::vector<Candidate>& found) {
   const Shelves& shelves = *history.shelves;
   for (const auto& [first, page] : history.pages) {
     const RangeSet rest = RangeSet(page->heights) - page->held;
-    const auto is_gone = [&](Tier tier) { return (rest - shelves.expired[index_of(tier)].heights).empty(); };
-    if (rest.empty() || !is_gone(Tier::seconds)) continue;
+    const auto is_gone = [&](Tier tier) {
+      return (rest - history.lost() - shelves.expired[index_of(tier)].heights).empty();
+    };
+    const std::optional<Second> stamp = history.stamp_of(*page);
+    if (!stamp || rest.empty() || !is_gone(Tier::seconds)) continue;
     const bool is_rolled_up =
-        shelves.pack_at(Tier::minutes, first) || shelves.pack_at(Tier::hours, first) || is_gone(Tier::hours);
-    const auto& shelf = shelves.packs[index_of(Tier::seconds)];
-    if (const auto next = shelf.upper_bound(first); is_rolled_up && next != shelf.end())
-      found.push_back({page, history.shard, page->heights, page->file->size(), next->second->stamp});
+        (page->held - shelves.held[index_of(Tier::minutes)] - shelves.held[index_of(Tier::hours)]).empty();
+    if (is_rolled_up || (!history.lost().overlaps(page->heights) && is_gone(Tier::hours)))
+      found.push_back({page, history.shard, RangeSet(page->heights) - history.lost(), page->file->size(), *stamp});
   }
 }
 
@@ -72,7 +74,8 @@ std::vector<Candidate> candidates(const std::vector<HistoryPtr>& histories, Tier
     if (found.size() - first > most_packs_a_call) found.erase(found.begin() + first, found.end() - most_packs_a_call);
     if (tier == Tier::seconds) add_stranded_pages(*history, found);
   }
-  std::ranges::stable_sort(found, {}, [](const Candidate& one) { return std::pair(one.stamp, one.heights.begin); });
+  std::ranges::stable_sort(found, {},
+                           [](const Candidate& one) { return std::pair(one.stamp, one.heights.hull().begin); });
   if (found.size() > most_packs_a_call) found.resize(most_packs_a_call);
   return found;
 }
@@ -106,7 +109,7 @@ Result<bool> expire_some(Library& library, const config::Retention& retention, u
       const bool too_much = stored_bytes > cap && (exceeds_share(tier) || makes_way);
       if (!too_old && !too_much) break;
       Expired& expired = expiring[candidate.shard][index_of(tier)];
-      expired.heights.add(candidate.heights);
+      expired.heights |= candidate.heights;
       expired.times |= times_in(library.reader(), candidate.holder);
       bytes -= std::min(bytes, candidate.bytes);
       stored_bytes -= std::min(stored_bytes, candidate.bytes);

@@ -1,5 +1,7 @@
 #include "store/archive/upkeep/roll_up.h"
 
+#include <set>
+
 namespace sojourn::store {
 namespace {
 
@@ -28,6 +30,27 @@ std::optional<Recipe> joining(const Shelves& shelves, Tier tier, int64_t length)
   return heights ? std::optional(Recipe{tier, *heights, shelves.packs_within(tier, *heights)}) : std::nullopt;
 }
 
+/// A page with written-off heights is rolled up in the pieces between them. Every replica cuts it in the same places,
+/// and a piece that turns up later is rolled up by itself.
+std::optional<Recipe> piece_of_a_page(const History& history) {
+  const RangeSet has_minutes = history.shelves->accounted(Tier::minutes);
+  for (const auto& [first, page] : history.pages) {
+    const std::optional<Second> stamp = history.stamp_of(*page);
+    if (!stamp) continue;
+    std::set<int64_t> cuts;
+    for (const WriteOff& write_off : history.write_offs())
+      cuts.insert({write_off.hole.heights.begin, write_off.hole.heights.end});
+    for (const Range& rest : RangeSet(page->heights) - has_minutes) {
+      for (Range piece{rest.begin, rest.begin}; piece.end < rest.end;) {
+        const auto cut = cuts.upper_bound(piece.end);
+        piece = {piece.end, cut == cuts.end() ? rest.end : std::min(*cut, rest.end)};
+        if (piece != page->heights && page->held.contains(piece)) return Recipe{Tier::minutes, piece, {}, page, *stamp};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 /// Hours for less than a book, so that its minutes can expire.
 std::optional<Recipe> short_hours(const History& history, const ArchiveLayout& layout, bool over_cap) {
   const Shelves& shelves = *history.shelves;
@@ -47,7 +70,7 @@ std::optional<Recipe> short_hours(const History& history, const ArchiveLayout& l
 
 }  // namespace
 
-Second Recipe::stamp() const { return std::ranges::max(inputs, {}, &Pack::stamp)->stamp; }
+Second Recipe::stamp() const { return page ? page_stamp : std::ranges::max(inputs, {}, &Pack::stamp)->stamp; }
 
 std::optional<Recipe> next_recipe(const History& history, const ArchiveLayout& layout, Second overdue_before,
                                   bool over_cap) {
@@ -59,6 +82,7 @@ std::optional<Recipe> next_recipe(const History& history, const ArchiveLayout& l
   };
   if (auto recipe = coarsening(shelves, Tier::seconds, Tier::minutes, layout.quire_blocks(), any)) return recipe;
   if (auto recipe = coarsening(shelves, Tier::seconds, Tier::minutes, layout.page_blocks, stands_alone)) return recipe;
+  if (auto recipe = piece_of_a_page(history)) return recipe;
   if (auto recipe = coarsening(shelves, Tier::minutes, Tier::hours, layout.book_blocks(), any)) return recipe;
   if (auto recipe = short_hours(history, layout, over_cap)) return recipe;
   if (auto recipe = joining(shelves, Tier::minutes, layout.book_blocks())) return recipe;
@@ -67,10 +91,13 @@ std::optional<Recipe> next_recipe(const History& history, const ArchiveLayout& l
 }
 
 RollUp::RollUp(Library& library, const Recipe& recipe) : library_(library) {
-  Pack pack{
-      .shard = recipe.inputs.front()->shard, .tier = recipe.tier, .heights = recipe.heights, .stamp = recipe.stamp()};
+  Pack pack{.shard = recipe.shard(), .tier = recipe.tier, .heights = recipe.heights, .stamp = recipe.stamp()};
   for (const PackPtr& input : recipe.inputs) {
     if (!input->times.empty()) sources_.push_back({.times = input->times, .holder = input});
+  }
+  for (const Page::Held& one : recipe.page ? recipe.page->blocks : std::span<const Page::Held>()) {
+    if (recipe.heights.contains(one.height) && !one.times.empty())
+      sources_.push_back({.times = one.times, .holder = recipe.page, .block = one.block});
   }
   writer_ = library.start_pack(pack);
   start_walk(RowKind::path);

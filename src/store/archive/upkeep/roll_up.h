@@ -10,8 +10,11 @@ namespace sojourn::store {
 struct Recipe {
   Tier tier = Tier::minutes;
   Range heights;
-  std::vector<PackPtr> inputs;  ///< Together they cover `heights`.
+  std::vector<PackPtr> inputs;  ///< Together they cover `heights`. None if `page` does.
+  PagePtr page;                 ///< One that will never be sealed.
+  Second page_stamp = 0;
 
+  [[nodiscard]] Shard shard() const { return page ? page->shard : inputs.front()->shard; }
   /// On the archive's clock.
   [[nodiscard]] Second stamp() const;
 };

@@ -1,0 +1,98 @@
+// Chains with a block that no replica holds.
+#include <gmock/gmock.h>
+
+#include "samples/archive_rig.h"
+
+namespace sojourn::store {
+namespace {
+
+using namespace results;
+using namespace samples;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// Block 6 is lost, in the middle of the second page, and block 15 says so.
+class WrittenOff : public testing::Test {
+ protected:
+  WrittenOff() {
+    for (int64_t height = 1; height <= 30; ++height) {
+      if (height == 15) chains.write_off({{{6, 7}, SlotRange{time_of(6), time_of(6) + 1}}, latest_slot});
+      const std::vector<Block> blocks = chains.finalize({time_of(height)}, 2);
+      whole.commit(blocks);
+      if (height == 6) continue;
+      for (const Replica* one : {&replica, &reference}) one->commit(blocks);
+    }
+    replica.retention = {1h, 10h, 10'000h};
+  }
+
+  static Second time_of(int64_t height) { return midnight + 100 * height; }
+
+  static void expect_same_sums(const Replica& one, const Replica& other, std::initializer_list<uint32_t> steps) {
+    for (const uint32_t step : steps) {
+      Query query = everything(RowKind::path, step);
+      std::tie(query.start, query.end) = std::pair(midnight, midnight + 3600);
+      EXPECT_THAT(other.read(query).rows, testing::Not(IsEmpty()));
+      EXPECT_EQ(one.read(query).rows, other.read(query).rows) << step;
+    }
+  }
+
+  Answer seconds_around_the_hole(uint32_t step = 1) const {
+    return replica.read({.kind = RowKind::flow, .start = time_of(5), .end = time_of(8) + 1, .step = step});
+  }
+
+  Chains chains{3};
+  Replica whole;
+  Replica reference;  // Never maintained.
+  Replica replica;
+};
+
+TEST_F(WrittenOff, ThePageAroundItIsRolledUpAndExpires) {
+  replica.maintain(10min);
+  expect_same_sums(replica, reference, {0, 1, 60});
+  replica.maintain(2h);
+  replica.reopen();
+  EXPECT_THAT(seconds_around_the_hole().rows, IsEmpty());
+  EXPECT_THAT(or_throw(replica.disk->list("results/0/page_5.")), IsEmpty());
+  expect_same_sums(replica, reference, {0, 60});
+  EXPECT_THAT(seconds_around_the_hole(60).unavailable, Contains(HasSubstr("has lost the results")));
+
+  Replica newcomer;
+  const std::vector<Block> head = chains.finalize({midnight + 7200}, 2);
+  for (const Replica* one : {&replica, &newcomer}) one->commit(head);
+  newcomer.backfill_from(replica);
+  EXPECT_FALSE(newcomer.archive->lacking(0));
+  expect_same_sums(newcomer, reference, {0, 60});
+
+  replica.maintain(20h);
+  EXPECT_THAT(seconds_around_the_hole(60).rows, IsEmpty());
+  expect_same_sums(replica, reference, {0});
+}
+
+class TurnsUp : public WrittenOff, public testing::WithParamInterface<Nanos> {};
+INSTANTIATE_TEST_SUITE_P(BeforeAndAfterItsPageHasExpired, TurnsUp, testing::Values(10min, 2h));
+
+TEST_P(TurnsUp, AndCountsOnce) {
+  replica.maintain(GetParam());
+  for (const Shard shard : both_shards)
+    or_throw(
+        replica.archive->take(shard, or_throw(whole.archive->give(shard, replica.archive->wanted(shard).value(), 1))));
+  for (const Nanos time : {0h, 0h, 2h, 20h}) {
+    expect_same_sums(replica, whole, {0, 3600});
+    replica.maintain(time);
+  }
+  expect_same_sums(replica, whole, {0, 3600});
+}
+
+TEST_F(WrittenOff, EvidenceAcrossItRunsOnToTheBlockThatSaysSo) {
+  const auto last_shown = [this](int64_t first, int64_t last) {
+    const Query query{.start = time_of(first), .end = time_of(last) + 1, .after = Heights(), .evidence = true};
+    return replica.archive->answer(query, std::array<Shard, 1>{0}, {}).evidence.back().header.height;
+  };
+  EXPECT_EQ(last_shown(4, 8), 15U);
+  EXPECT_EQ(last_shown(4, 20), 20U);
+  EXPECT_EQ(last_shown(8, 9), 9U);
+}
+
+}  // namespace
+}  // namespace sojourn::store
