@@ -8,6 +8,6 @@ A model tester found it, on real processes. A subnet moved while both ends of a 
 
 **Fix.** The judge compares each batch's version of the network file with its own. If a site's addresses differ, the batch is blind on that site's lanes, with `settings_differ`. Other lanes keep their losses.
 
-**Cost.** Real loss on those lanes is unknown for as long as the probes lack the file. A probe that has never had a file from the cluster is still compared only with the others.
+**Cost.** Real loss on those lanes is unknown for as long as the probes lack the file. See also [own-file](own-file.md).
 
 **Test.** `MovedSubnet.MakesNoLossBetweenProbesThatHaveNotHeardOfIt`.

@@ -10,6 +10,4 @@ A model tester found it, on real processes: 808 of 5,190 packets.
 
 **Failed attempt.** Doubting every unknown version, with none kept, hid real loss in `upkeep` seed 12, where the withdrawn version had only raised the loss wait.
 
-**Left.** A probe that has never had a file from the cluster is compared only with the others.
-
 **Tests.** `MovedSubnet.NorBetweenProbesThatFollowAVersionWhichItWithdrew`, `MovedSubnet.NorBetweenProbesWhoseVersionIsForgotten`.

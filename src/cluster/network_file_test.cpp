@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "batch/roster.h"
 #include "cluster/charter/charter.h"
 #include "cluster/charter/charter_keys.h"
 #include "cluster/rig_test.h"
@@ -165,6 +166,16 @@ TEST_F(MovedSubnet, NorBetweenProbesWhoseVersionIsForgotten) {
   }
   const Second moved = move();
   rig.world.run_for(20s);
+  expect_ten_seconds_unknown_only_at({"s0", "s1", "s2", "s3"}, moved);
+}
+
+TEST_F(MovedSubnet, NorBetweenProbesThatHaveOnlyTheirOwnFile) {
+  for (auto& [name, probe] : rig.probes) probe.roster = batch::addresses_of(*rig.servers["c1"].collector->network());
+  rig.all_go_live();
+  rig.world.run_for(15s);
+  const Second moved = move();
+  rig.world.run_for(20s);
+  expect_ten_seconds_unknown_only_at({}, moved - 14);
   expect_ten_seconds_unknown_only_at({"s0", "s1", "s2", "s3"}, moved);
 }
 

@@ -89,6 +89,7 @@ batch::Batch Rig::batch_of(const std::string& name, Slot slot) const {
   const Probe& probe = probes.at(name);
   batch::Batch batch{{config::id_of(name), config::id_of(site_name(probe.site)), slot, probe.incarnation}, {}};
   batch.header.network_version = probe.network_version;
+  batch.header.roster = probe.roster;
   batch.header.clock = {.epoch = 1,
                         .start = start_of(slot),
                         .axis_error = probe.axis_error,

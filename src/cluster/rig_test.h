@@ -33,6 +33,7 @@ class Rig {
     bool live = false;  ///< It makes a batch as each slot ends.
     bool cut = false;
     uint64_t network_version = 0;
+    uint16_t roster = 0;
     std::optional<batch::Milestone> milestone;  ///< If it has one, it keeps the furthest, as a real probe does.
     Nanos axis_error = 25us;
     Slot lag = 0;  ///< It holds each report back for this many slots.

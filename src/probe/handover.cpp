@@ -47,8 +47,9 @@ bool Handover::take_sealed() {
   const size_t before = waiting_.size();
   for (Sealed& sealed : sealer_.take()) {
     if (auto* whole = std::get_if<batch::Batch>(&sealed.report)) {
-      whole->header.network_version = network_version_;
-      whole->header.roster = roster_;
+      const Label& label = std::prev(labels_.upper_bound(whole->header.slot))->second;
+      whole->header.network_version = label.network_version;
+      whole->header.roster = label.roster;
       newest_batch_ = *whole;
       if (!is_file_ && waiting_bytes_ > most_waiting_bytes) continue;
     }
@@ -64,10 +65,10 @@ std::vector<Sealed> Handover::collect() {
   return std::exchange(waiting_, {});
 }
 
-void Handover::follow(uint64_t network_version, uint16_t roster) {
+void Handover::follow(Label label, Slot from) {
   const std::scoped_lock lock(mutex_);
-  network_version_ = network_version;
-  roster_ = roster;
+  labels_.erase(labels_.lower_bound(from), labels_.end());
+  labels_[from] = label;
 }
 
 bool Handover::has_room() const {

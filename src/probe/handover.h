@@ -20,8 +20,13 @@ class Handover {
   /// Drops the sealer and all that it made, for a new one. False if the capture has ended.
   bool start_over(const SealerSettings& settings);
   [[nodiscard]] std::vector<Sealed> collect();
-  /// What batches say from now on of the network file that the probe follows.
-  void follow(uint64_t network_version, uint16_t roster);
+  /// What batches say of the network file that the probe follows.
+  struct Label {
+    uint64_t network_version = 0;
+    uint16_t roster = 0;
+  };
+  /// The sealer is given a file ahead of its time, so earlier slots keep their label.
+  void follow(Label label, Slot from);
 
   /// Runs `use` on the sealer, with every other thread kept out.
   auto with_sealer(const auto& use) {
@@ -45,8 +50,7 @@ class Handover {
   std::optional<batch::Batch> newest_batch_;
   std::optional<batch::Gap> frameless_gap_;
   std::optional<HostTime> consumed_at_;
-  uint64_t network_version_ = 0;
-  uint16_t roster_ = 0;
+  std::map<Slot, Label> labels_{{earliest_slot, {}}};  // By first slot.
   bool ended_ = false;
 };
 

@@ -176,7 +176,11 @@ class Probe::State {
       handover_.with_sealer(
           [&](Sealer& sealer) { sealer.reconfigure(sampling_, batch_bytes(), orders_.current().from); });
     }
-    handover_.follow(orders_.current().version, batch::roster_of(network(), self().site));
+    if (const Order& order = orders_.current(); std::exchange(labelled_, order.version) != order.version) {
+      const uint16_t digest =
+          order.version == 0 ? batch::addresses_of(network()) : batch::roster_of(network(), self().site);
+      handover_.follow({order.version, digest}, order.from);
+    }
     uplink_.configure(orders_.collectors(), budget());
   }
 
@@ -370,6 +374,7 @@ class Probe::State {
   packet::SamplerSettings sampling_;  // As last given to the sealer.
   uint64_t generation_ = 0;
   Handover handover_;
+  std::optional<uint64_t> labelled_;  // The version that `handover_` was last told.
   Outbox outbox_;
   Uplink uplink_;
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "batch/roster.h"
 #include "probe/metrics.h"
 #include "probe/probe_rig_test.h"
 
@@ -312,8 +313,19 @@ TEST_F(ProbeTest, FollowsEachRevisionFromItsSecondAndPassesOverABadOne) {
   ASSERT_GT(from(probe).batches.size(), 70);
   for (const auto& [slot, header] : from(probe).batches) {
     EXPECT_EQ(header.one_in_log2, second_of(slot) >= start + 12 ? 2 : second_of(slot) >= start + 10 ? 1 : 0) << slot;
+    EXPECT_EQ(std::max<uint64_t>(header.network_version, 1), 1U << header.one_in_log2) << slot;
   }
   EXPECT_EQ(from(probe).status.network_version, 4);
+}
+
+TEST_F(ProbeTest, SaysWhichAddressesItsOwnFileHas) {
+  TestProbe& probe = add_probe();
+  publish({});
+  probe.boot();
+  world.run_for(3s);
+  ASSERT_FALSE(from(probe).batches.empty());
+  for (const auto& [slot, header] : from(probe).batches)
+    EXPECT_EQ(header.roster, batch::addresses_of(*probe.settings.network)) << slot;
 }
 
 TEST_F(ProbeTest, ReadsAFileUnderTheClustersSettingsFromItsFirstFrame) {

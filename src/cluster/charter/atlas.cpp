@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "batch/roster.h"
 #include "match/matcher.h"
 
 namespace sojourn::cluster {
@@ -19,6 +20,15 @@ Result<config::NetworkPtr> network_of(const config::Revision& revision, const At
     }
   }
   return config::parse_network(revision.text, fmt::format("version {} of the network file", revision.version));
+}
+
+/// A large file has some hundred thousand prefixes.
+uint16_t addresses_in(const config::NetworkPtr& network, const Atlas* previous) {
+  if (previous != nullptr) {
+    const auto same = std::ranges::find(previous->eras(), network, &Era::network);
+    if (same != previous->eras().end()) return same->addresses;
+  }
+  return batch::addresses_of(*network);
 }
 
 }  // namespace
@@ -53,7 +63,8 @@ Result<AtlasPtr> Atlas::draw(std::span<const config::Revision> revisions, const 
     atlas->eras_.push_back({revision.version,
                             *network,
                             {revision.in_force_from, second_of(latest_slot)},
-                            {match::reach(**network, 0, 0ns), match::reach(**network, 0, 24h)}});
+                            {match::reach(**network, 0, 0ns), match::reach(**network, 0, 24h)},
+                            addresses_in(*network, previous)});
   }
   for (const Era& era : atlas->eras_) atlas->networks_[era.version] = era.network;
   for (const config::Revision& revision : withdrawn) {

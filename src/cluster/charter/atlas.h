@@ -15,6 +15,7 @@ struct Era {
   config::NetworkPtr network;
   SlotRange seconds;
   std::array<SlotRange, 2> reaches;  ///< Of second 0, by Reach.
+  uint16_t addresses = 0;            ///< batch::addresses_of() its network.
 
   [[nodiscard]] SlotRange reach(Second second, Reach how) const;
   /// The part of the usual reach that nearly all verdicts keep to: few look further back than they look ahead.

@@ -195,12 +195,17 @@ void Judge::note_version(const batch::Header& header) {
   if (version < version_) matcher_->supersede(version, wrong_in, readdressed_sites({}, *network_));
 }
 
-/// A restore may have lost the network file that the probe followed. If its site had other probes in that, packets
-/// may have passed a tap that this verdict does not know.
+/// Of a network file that the cluster does not have, a batch gives only a digest.
+bool Judge::follows_another_file(const batch::Header& header) const {
+  if (header.network_version == 0)
+    return header.roster != 0 && header.roster != atlas_->era_at(second_of(header.slot)).addresses;
+  // A restore may have lost it. If the site had other probes then, packets may have passed a tap that is unknown here.
+  return header.network_version > version_ && header.roster != batch::roster_of(*network_, header.site) &&
+         std::ranges::count(atlas_->eras(), header.network_version, &Era::version) == 0;
+}
+
 std::shared_ptr<const batch::Header> Judge::as_judged(std::shared_ptr<const batch::Header> header) const {
-  if (header->network_version <= version_ || header->roster == batch::roster_of(*network_, header->site) ||
-      std::ranges::count(atlas_->eras(), header->network_version, &Era::version) > 0)
-    return header;
+  if (!follows_another_file(*header)) return header;
   auto doubted = std::make_shared<batch::Header>(*header);
   const auto length_us = static_cast<uint32_t>(std::max(header->clock.length, slot_length) / 1us);
   doubted->unhealthy.insert(doubted->unhealthy.begin(), {0, length_us, Reason::settings_differ});

@@ -80,6 +80,7 @@ class Judge {
   bool feed(const Docket& docket, config::Lane lane, auto slots_of, Findings& findings);
   bool feed(config::ProbeId probe, const Usable& usable, SlotRange slots, Findings& findings);
   void note_version(const batch::Header& header);
+  [[nodiscard]] bool follows_another_file(const batch::Header& header) const;
   [[nodiscard]] std::shared_ptr<const batch::Header> as_judged(std::shared_ptr<const batch::Header> header) const;
   [[nodiscard]] Finding answer(const Docket& docket, const Question& question, Findings& findings);
 
