@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <thread>
 
 #include "api/export/ipfix_exporter.h"
@@ -33,11 +34,20 @@ std::unique_ptr<api::IpfixExporter> reconnect(const api::IpfixSettings& settings
 }
 
 void run(Options& options) {
-  if (!options.rows.follow) options.rows.parameters["state"] = "final";
+  // A sum is provisional for good if no probe ran in some of its time, so leaving it out must not pass unnoticed.
+  const bool has_sums = options.rows.parameters.contains("step") && options.rows.parameters["step"] != "1";
+  if (!options.rows.follow && !has_sums) options.rows.parameters["state"] = "final";
+  size_t left_out = 0;
   const bool reconnects = options.rows.follow && options.ipfix.destination.starts_with("tcp://");
   // Opened at the first answer, so that a mistaken request does not empty the file.
   std::unique_ptr<api::IpfixExporter> exporter;
   const auto take = [&](std::span<const results::Row> rows) {
+    std::vector<results::Row> final;
+    if (has_sums) {
+      std::ranges::copy_if(rows, std::back_inserter(final),
+                           [](const auto& row) { return row.state == results::State::final; });
+      left_out += std::exchange(rows, final).size() - final.size();
+    }
     if (!exporter) exporter = or_throw(api::IpfixExporter::open(options.ipfix));
     for (;;) {
       const bool had_read_all = exporter->is_closed_by_receiver();
@@ -51,6 +61,9 @@ void run(Options& options) {
   };
   read_rows(options.rows, options.kind == "flow" ? results::RowKind::flow : results::RowKind::path,
             {take, reconnects ? time_to_read : 0s});
+  if (left_out > 0)
+    spdlog::warn("{} sums are left out, since some of their seconds are not final; use a smaller --step or period",
+                 left_out);
 }
 
 }  // namespace

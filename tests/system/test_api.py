@@ -196,6 +196,14 @@ def test_a_follower_asks_for_less_where_large_pages_never_arrive(cluster):
         link.shutdown()
 
 
+def test_an_export_says_that_it_left_out_sums_that_are_not_final(cluster, tmp_path):
+    command = ("export", "--dir", cluster.dir, "--to", tmp_path / "rows.ipfix", "--step", "all")
+    assert "sums are left out" in sojourn(*command, "--period", "2026-01-01").stderr
+    templates = (tmp_path / "rows.ipfix").stat().st_size
+    assert sojourn(*command, *SELECTION).stderr == ""
+    assert (tmp_path / "rows.ipfix").stat().st_size > templates
+
+
 def test_the_report(cluster):
     command = ("report", "--dir", cluster.dir, "--src-site", NORTH, "--period")
     (line,) = csv.DictReader(sojourn(*command, "2026-01").stdout.splitlines())

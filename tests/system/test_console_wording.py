@@ -127,6 +127,12 @@ def test_a_live_report_claims_no_dates(api, page):
     assert page.text("#period") == "The last 24 h ▾"
 
 
+def test_a_report_covers_just_the_period_that_was_given(api, page):
+    end, month = 1_767_222_000, 31 * 86400  # December, an hour east of UTC.
+    page.open(api, "report", end=end, range=month)
+    assert f"start={end - month}&end={end}" in page.until("#reports a", lambda link: link.get_attribute("href"))
+
+
 def test_fleet_gives_each_probes_silence(api, page):
     edit_answers(
         page,

@@ -11,7 +11,9 @@ export function ReportView(view: ViewProps) {
   const { place, network, period } = view;
   const { segment = "wan", carrier: former = [] } = place.settings;
   // A window up to the present has pending packets, so no line could be met. The collector knows where to end it.
-  const window = period.held ? { start: period.start, end: period.end } : { last: period.range };
+  // The period's own start is moved out to a whole step of a chart, which can be a day.
+  const exact = { ...period, start: Math.max(0, period.end - period.range) };
+  const window = period.held ? { start: exact.start, end: exact.end } : { last: period.range };
   const question = { ...pick(place.settings, ["src_site", "dst_site", "segment"]), ...window };
   const present = network.probes.flatMap((probe) => probe.carrier ?? []).sort(byName);
   const carriers = segment === "wan" ? distinct([former, present].flat()) : [];
@@ -34,7 +36,7 @@ export function ReportView(view: ViewProps) {
       <div class="toolbar">
         <h1>SLA report</h1>
         <Choice place={place} name="segment" chosen={segment} options={segmentNames} />
-        <TimeBar view={view} shown={period.held ? period : `The last ${lengthText(period.range)}`} />
+        <TimeBar view={view} shown={period.held ? exact : `The last ${lengthText(period.range)}`} />
       </div>
       <div class="filters few">
         <ListField place={place} name="src_site" label="From site" options={namesOf(network.sites)} />
