@@ -51,7 +51,10 @@ class Job : public std::enable_shared_from_this<Job> {
     std::set<results::SitePair> dark;
     for (const results::Row& row : input_.paths.rows) {
       if (row.carrier.empty()) continue;
-      if (row.delivered > 0 && !row.other_carriers.empty()) request_.crossings[crossing_key(row)] = row.other_carriers;
+      // Each costs an exclusion for each window, and only seconds in which nothing arrived need one.
+      const results::Availability time = row.availability.value_or(results::Availability());
+      if (row.delivered > 0 && !row.other_carriers.empty() && time.available < time.seconds())
+        request_.crossings[crossing_key(row)] = row.other_carriers;
       if (row.delivered == 0 && row.lost > 0) dark.emplace(config::id_of(row.src_site), config::id_of(row.dst_site));
     }
     look_around(std::move(dark), 60);

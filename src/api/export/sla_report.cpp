@@ -203,7 +203,9 @@ class Reporter {
       if (row.segment != query_.segment || query_.from.value_or(row.from) != row.from) continue;
       LineKey key = key_of(row);
       key.watch = watch;
-      if (watch.empty() || sla_of(key, key.carrier) != nullptr) groups_[key].push_back(&row);
+      const auto has_thresholds = [&](const std::string& carrier) { return sla_of(key, carrier) != nullptr; };
+      if (watch.empty() || has_thresholds(key.carrier) || std::ranges::any_of(key.other_carriers, has_thresholds))
+        groups_[key].push_back(&row);
     }
   }
 

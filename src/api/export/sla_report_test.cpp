@@ -425,6 +425,21 @@ TEST(SlaReport, AWatchTakesItsPathsBlindTimeThoughOtherPacketsCrossedAnotherCarr
   EXPECT_DOUBLE_EQ(make_report(request, {{{path}}, {{"w", {{watch}}}}}).lines.at(0).coverage_percent, 50);
 }
 
+TEST(SlaReport, AWatchOnASharedPathIsHeldToTheFarCarriersThresholdsToo) {
+  ReportRequest request = request_for("Red");
+  request.history = {
+      {0, two_sites(
+              on_blue, "position = 'handoff', carrier = 'Red'",
+              "watch = [{name = 'w', dst_port = 1}]\nsla = [{watch = 'w', carrier = 'Red', max_loss_percent = 1}]")}};
+  results::Row shared = blue_row();
+  shared.other_carriers = {"Red"};
+  shared.lost = 5000;
+  results::Row own = good_row("ops-h1");
+  own.carrier = "Red";
+  const results::Answer rows{{shared, own}};
+  EXPECT_EQ(make_report(request, {rows, {{"w", rows}}}).total.value().outcome, Outcome::inconclusive);
+}
+
 TEST(SlaReport, AWatchWhoseRowsAreWithheldDoesNotClearItsCarrier) {
   ReportRequest request = request_for("Blue");
   request.history = {{0, two_sites(on_blue, on_blue, watched)}};
