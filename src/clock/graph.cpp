@@ -136,17 +136,20 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
 
 Freedom Graph::freedom_between(size_t a, size_t b) const {
   Freedom freedom;
-  bool is_corrected = false;
+  bool any_corrected = false;
   for (const size_t vertex : {a, b}) {
     if (vertex == true_time()) continue;
     // Measured against another crystal, and not against true time, a rate error is a hair larger.
     freedom.drift += timelines_[vertex].drift() * 1.002;
     freedom.wander += wander;
-    if (may_slew_unseen(vertex)) freedom.slew = quiet_slew;
-    is_corrected |= (surely_moved_[vertex] && hidden_steps_[vertex] > 0) || timelines_[vertex].stepped();
+    // Limits are missing beside a step or a plain slew because it was found, and has been allowed for. That says
+    // nothing of the other clock.
+    const bool is_corrected = (surely_moved_[vertex] && hidden_steps_[vertex] > 0) || timelines_[vertex].stepped();
+    if (may_slew_unseen(vertex) && !is_corrected) freedom.slew = quiet_slew;
+    any_corrected |= is_corrected;
   }
-  // Limits are missing beside a step or a plain slew because it was found, and has been allowed for.
-  if (is_corrected) freedom.slew = 0;
+  // A WAN's own delay leaves room for the other's slew.
+  if (any_corrected && (std::max(a, b) == true_time() || !share_site(a, b))) freedom.slew = 0;
   return freedom;
 }
 

@@ -495,7 +495,7 @@ TEST(Slews, ABendLateInTheSecondIsWithinTheBound) {
 }
 
 // An open bug, which tests/known runs (journal/K42.md).
-TEST(Slews, DISABLED_ABendThatAHopOf20MicrosecondsHidesIsWithinTheBound) {
+TEST(Slews, ABendThatAHopOf20MicrosecondsHidesIsWithinTheBound) {
   EXPECT_EQ(slewed_over({16, 1, true}, 11821).outside_bound, 0);
 }
 

@@ -56,6 +56,12 @@ Span bend_within(Span span, const Graph& graph, Node node, size_t vertex) {
   return {bend.low < -least_step / 2 ? bend.low : 0, bend.high > least_step / 2 ? bend.high : 0};
 }
 
+/// Whether the limits next to a reading allow much more than a steady clock's hull does. A slew then may have bent the
+/// clock where the hull cannot follow.
+bool outgrows_hull(Span allowed, Us reading, const Graph& graph, Node node, size_t vertex) {
+  return allowed.width() > graph.readings_when(node, reading, Pace::steady)[vertex].span.width() + 2 * least_step;
+}
+
 /// A thin hop, or one that a slew bends, may hold the clock at both ends of `span`, and not between them. Gives what
 /// the other clock can have led by there, less a `tilt` that grows evenly.
 Span offsets_within(Span span, Us tilt, const Graph& graph, Node node, size_t vertex) {
@@ -114,10 +120,13 @@ Placement Timekeeper::place_on(size_t vertex, Node node, Span span) const {
   const Us tilt = tight ? std::clamp(at_last.middle() - at_first.middle(), change.low, change.high) : change.middle();
   const Us bow = freedom.wander * span.width() / 2;
   const Us blur = timeline.lateness() + 1;
-  const Span bend = tight && graph.may_slew_unseen(node) ? bend_within(span, graph, node, vertex) : Span{0, 0};
+  const bool may_bend = tight && graph.may_slew_unseen(node);
+  const Span bend = may_bend ? bend_within(span, graph, node, vertex) : Span{0, 0};
   Span offset{std::min(at_first.low, at_last.low - tilt) + bend.low - bow - timeline.lateness(),
               std::max(at_first.high, at_last.high - tilt) + bend.high + bow + 1};
-  if (graph.has_thin_hop() || graph.may_have_bent(node, span))
+  if (graph.has_thin_hop() || graph.may_have_bent(node, span) ||
+      (may_bend && (outgrows_hull(at_first, span.low, graph, node, vertex) ||
+                    outgrows_hull(at_last, span.high, graph, node, vertex))))
     offset.include(offsets_within(span, tilt, graph, node, vertex));
   // Such a clock is the likely cause of a contradiction, whichever claims were dropped to end it.
   const Us bent = graph.may_slew_unseen(node) ? solved_.contradiction : 0;
