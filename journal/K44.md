@@ -15,11 +15,14 @@ State: open.
 
 **What failed.** Placing the rest for good and then moving them all made 29 wrong. An edge followed the fast carrier's packets rather than its hop, so nothing seemed to arrive early.
 
+**Two more causes.** A packet that took both carriers was compared with whichever arrival was charted first, and now it is the faster. And an edge that was tied to one hand-off took the other carrier's
+one-way packets for a step, so its hops alone now place it. Of 120 new mixes, 16 were wrong and 7 are.
+
 **Left.**
 
 | Mixes | Why |
 |---|---|
-| 7, of which 3 also use both carriers | The site has no edge, or only its slow carrier has traffic. Nothing ties that hand-off to a faster one, so its delay passes for its clock's error. |
-| 3 | Packets go over both carriers. We think that a hand-off meets the other carrier's copy, but did not trace it. |
+| 3 | The site has no edge. Nothing ties its slow hand-off to the fast one, so the delay passes for the clock's error, as in `SecondTruth.AFreeClockFarFromTheAxisMakesATimelyPacketLookLate`. |
+| 4 | Packets take both carriers, so an edge has each twice and no landmark. We think that its gaps could tie the two hand-offs, but did not build that. |
 
-**Test.** `k44-*` in `tests/known/test_clocks.py`.
+**Tests.** `k44-*` in `tests/known/test_clocks.py`.

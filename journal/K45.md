@@ -16,6 +16,9 @@ Now 18 are wrong, all among the 33, and 4 are refused. Tests: `Rhythm.*`, and `k
 
 **Not built.** Aligning the captures' ends would mend every emulated case, since the emulator starts all at once. It would also move right stamps wherever two captures were started by hand.
 
-**Left.** Of the 18, 16 have 10 packets a second, one has a periodic stream, and one 80 ms of jitter. One-way traffic is not placed either. A forward step before the first shared packet was not tried.
+**Thin captures.** It took 100 packets each way, and now takes 16: the peak must stand out as far as before, and 100 pairs of unrelated thin captures gave none. Of 90 new mixes, 31 were wrong and 15 are.
 
-**Test.** `k45-encrypted-and-thin` in `tests/known/test_clocks.py`.
+**Left.** Those 15 have 20 or 80 ms of jitter on every packet. Trying bins of 8 and 32 ms as well, with a lower bar, mended 3 of them, which is not worth the risk of moving right stamps.
+One-way and periodic traffic are not placed either. A forward step before the first shared packet was not tried.
+
+**Test.** `k45-encrypted-with-jitter` in `tests/known/test_clocks.py`.

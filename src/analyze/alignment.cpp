@@ -40,11 +40,14 @@ std::vector<Meeting> without_outshone(std::span<const Meeting> meetings) {
     if (meeting.same_site) hops.push_back(meeting.stamp());
   }
   std::ranges::sort(hops);
+  // One way alone, the packets of a slower carrier would pass for a step.
+  const auto runs_back = [&](const Meeting& meeting) { return meeting.downstream != meetings.front().downstream; };
+  const bool hops_suffice = hops.size() >= strays_that_make_a_step && std::ranges::none_of(meetings, runs_back);
   std::vector<Meeting> kept;
   std::ranges::copy_if(meetings, std::back_inserter(kept), [&](const Meeting& meeting) {
     const auto first = std::ranges::lower_bound(hops, meeting.stamp() - most_wander);
     const std::span near(first, std::ranges::upper_bound(hops, meeting.stamp() + most_wander));
-    return meeting.same_site || near.size() < strays_that_make_a_step;
+    return meeting.same_site || (!hops_suffice && near.size() < strays_that_make_a_step);
   });
   return kept;
 }
@@ -442,7 +445,9 @@ class Chart {
       while (mark.frame >= stretch->end_frame) ++stretch;
       if (mark.frame < stretch->first_frame) continue;
       mark.stamp += stretch->shift;
-      marks_[site_of(mark)].try_emplace(mark.digest, mark);
+      // Of copies that took two carriers, the faster one says more of the sender's clock.
+      Landmark& known = marks_[site_of(mark)].try_emplace(mark.digest, mark).first->second;
+      if (known.stage == mark.stage && mark.stamp < known.stamp) known = mark;
     }
   }
 

@@ -16,7 +16,7 @@ constexpr ptrdiff_t blur = 40ms / bin;
 constexpr double least_prominence = 10;
 constexpr double least_lead_over_rivals = 2;
 /// A few packets agree at some lag by chance.
-constexpr ptrdiff_t least_busy_bins = 100;
+constexpr ptrdiff_t least_busy_bins = 16;
 
 /// How far each bin's packets exceed the mean of those around it. Empty if there are too few.
 std::vector<double> beats_of(std::span<const Landmark> marks, bool leaving, Nanos begin, ptrdiff_t bins) {

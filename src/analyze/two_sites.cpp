@@ -187,7 +187,8 @@ std::optional<Nanos> dividing_lead(const Leads& leads) {
 /// Positive for a host at a.
 using Votes = std::map<Address, int64_t>;
 
-/// For leads that ticks have blurred. Positive if the hosts' packets run from a, and 0 if nothing shows their way.
+/// For leads that ticks or the clocks' errors have blurred. Positive if the hosts' packets run from a, and 0 if nothing
+/// shows their way.
 double way_without_stamps(const Leads& leads, const Hosts& hosts, bool is_two_way) {
   const Crossings& own = leads.at(hosts);
   if (own.falls != 0 || !is_two_way) return static_cast<double>(own.falls);
@@ -198,19 +199,23 @@ double way_without_stamps(const Leads& leads, const Hosts& hosts, bool is_two_wa
   return mean_places(own) - (reverse != leads.end() ? mean_places(reverse->second) : 0);
 }
 
-Votes votes_of(const Leads& leads, Nanos tick, bool are_declared) {
+Votes votes_of(const Leads& leads, Nanos tick, std::optional<double> clock_error_us) {
   std::optional<Nanos> divide = dividing_lead(leads);
   const bool is_two_way = std::ranges::any_of(leads, [&](const auto& entry) {
     return leads.contains({entry.first.second, entry.first.first});
   });
-  if (!divide && are_declared) divide = 0ns;
+  Nanos blur = tick > 1us ? 2 * tick : 0ns;
+  if (!divide && clock_error_us) {
+    divide = 0ns;
+    blur += std::chrono::ceil<Nanos>(std::chrono::duration<double, std::micro>(2 * *clock_error_us));
+  }
   // With traffic one way only and no router between, clocks far apart say nothing: take it to run from a to b.
   const Nanos any_lead = median(leads.begin()->second.leads);
   const Nanos guess = (abs(any_lead) < 1s ? 0ns : any_lead - 1s) - tick;
   Votes votes;
   for (const auto& [hosts, crossings] : leads) {
     const Nanos beyond = median(crossings.leads) - divide.value_or(guess);
-    const bool is_blurred = tick > 1us && (!divide || abs(beyond) <= 2 * tick);
+    const bool is_blurred = blur > 0ns && (!divide || abs(beyond) <= blur);
     const double way = is_blurred ? way_without_stamps(leads, hosts, is_two_way)
                        : divide   ? 0
                                   : static_cast<double>(crossings.falls);
@@ -243,7 +248,7 @@ void place_senders(const std::set<Hosts>& seen, int64_t side, const Votes& place
 Result<config::NetworkPtr> infer_two_sites(const Capture& a, const Capture& b, std::optional<double> clock_error_us) {
   const auto comparison = compare_captures(a, b);
   SOJOURN_TRY(comparison);
-  Votes votes_for_a = votes_of(comparison->leads, comparison->tick, clock_error_us.has_value());
+  Votes votes_for_a = votes_of(comparison->leads, comparison->tick, clock_error_us);
   Votes senders;
   place_senders(comparison->at_a, 1, votes_for_a, senders);
   place_senders(comparison->at_b, -1, votes_for_a, senders);

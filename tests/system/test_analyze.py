@@ -168,3 +168,14 @@ def test_stamps_in_long_ticks_misplace_no_host_and_pass_for_no_step(tmp_path, ti
     assert {cause["reason"] for row in rows for cause in row["unknown_because"]} <= {"clock_uncertain", "not_capturing"}
     variations = [row["variation_us"] for row in rows if row["variation_us"]]
     assert variations and all(one["max"] <= one["error_bound"] for one in variations)
+
+
+def test_a_declared_error_that_exceeds_the_delay_does_not_turn_one_way_traffic_round(tmp_path):
+    world = World({"a": "e1", "b": "e1"})
+    world.taps["b-e1"].stamp = lambda time: time - 3 * MS
+    for n in range(400):
+        world.send(T0 + n * 10 * MS, "a", "b", wan=MS, reach=1 if n in (50, 70) else 2)
+    world.chatter(T0 - S, T0 + 8 * S)
+    world.write(tmp_path)
+    rows = analyze(tmp_path / "a-e1.pcap", tmp_path / "b-e1.pcap", "--clock-error-us", 5000)
+    assert counts(rows, "a") == (400, 398, 2, 0)
