@@ -13,6 +13,11 @@ for three quarters of those flows' packets, the tunnel does not hide the packets
 **Wrong guess.** Leaving out an outage's edges as well, once half were accounted for, mended 10. But it gave a false loss in 1 of 90 networks that had a real tunnel beside a NAT.
 The rule as it stands gave no new one in 260.
 
-**Open.** In most of the rest the VPN has about as many frames as packets are missing.
+**Fixed: 7 more of 26**, in 2,500 fresh mixes. One encrypted frame counted as a surge that explained four missing packets, and now explains one. A traceroute's flows no longer count as singled out.
 
-**Tests.** In `tests/system/mended_mixes/decided`: `a-vpn-too-thin-for-the-witnesses` and `an-outage-beside-a-nat-and-a-vpn`. Open: `tests/known/mixes/background-*`.
+**Open.** Of the other 19, in 10 two or three packets go missing just as two encrypted frames come, which a short failover into a tunnel would also give. In 5, a bit that stands for
+heavy browsing is hit by chance, for a subnet with one flow. In 4, the VPN has about as many frames as packets are missing.
+
+**Failed attempts.** Judging the ordinary loss by 4 s more mended 3. Asking that a bit be set as often as its flow asks mended 1. Each risks false loss, and neither was kept.
+
+**Tests.** In `tests/system/mended_mixes/decided`: `a-vpn-too-thin-for-the-witnesses` and `an-outage-beside-a-nat-and-a-vpn`. Beside them: `one-vpn-frame-is-no-detour` and `a-traceroute-beside-a-vpn`. Open: `tests/known/mixes/background-*`.

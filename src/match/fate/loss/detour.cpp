@@ -21,6 +21,8 @@ constexpr double contrast = 4;
 
 SlotRange when_due(Slot sent) { return {sent - 1, sent + trip_slots + 1}; }
 
+bool all_flows(FlowId /*flow*/) { return true; }
+
 struct Sent {
   Slot slot = 0;
   FlowId flow = 0;
@@ -108,7 +110,7 @@ class Inquiry {
       return heard && (heard.is_named || believes_bits) && level_of(flow).meets(slot);
     };
     if (std::ranges::none_of(packets_, [&](const Packet& one) { return is_suspect(one, meets); })) return;
-    const size_t missing = missing_if_they_follow(meets);
+    const size_t missing = missing_if_they_follow(meets, all_flows);
     boost::unordered_flat_set<uint32_t> servers;
     uint64_t frames = 0;
     for (const Sent& one : sent_) {
@@ -128,15 +130,15 @@ class Inquiry {
   void excuse_encrypted() const {
     const Level level(window_.slots, calm_, [&](SlotRange slots) { return outside_.encrypted(slots); });
     const auto meets = [&](Slot slot, FlowId /*flow*/) { return level.meets(slot); };
-    const size_t missing = missing_if_they_follow(meets);
+    const size_t missing = missing_if_they_follow(meets, all_flows, level.surplus());
     if (missing > 0 && is_enough(level.surplus(), missing)) excuse_stopped_flows(level);
   }
 
   /// A tunnel of an unknown kind shows no tie to its packets. It must then stand out, and bring about as many.
   void excuse_unknown_tunnel() const {
     const Level level(window_.slots, calm_, [&](SlotRange slots) { return outside_.all(slots); });
-    const uint64_t missing = missing_if_they_follow([&](Slot slot, FlowId /*flow*/) { return level.meets(slot); })
-                             << rate_;
+    const uint64_t missing =
+        missing_if_they_follow([&](Slot slot, FlowId /*flow*/) { return level.meets(slot); }, all_flows) << rate_;
     if (missing > 0 && level.surplus() <= 2 * missing && missing <= 2 * level.surplus() &&
         level.rise() >= level.usual())
       excuse_stopped_flows(level);
@@ -155,11 +157,9 @@ class Inquiry {
 
   [[nodiscard]] bool is_enough(uint64_t frames, size_t missing) const { return can_hide(frames, missing, rate_); }
 
-  /// How many packets go missing as they meet a surge. Zero if that is no more than at other times.
-  [[nodiscard]] size_t missing_if_they_follow(auto meets) const {
-    return missing_if_they_follow(meets, [](FlowId /*flow*/) { return true; });
-  }
-  [[nodiscard]] size_t missing_if_they_follow(auto meets, auto counts) const {
+  /// How many packets go missing as they meet a surge. Zero if that is no more than at other times. Each of the
+  /// surge's `frames` carries one packet, so what is missing beyond them is no sign of it.
+  [[nodiscard]] size_t missing_if_they_follow(auto meets, auto counts, uint64_t frames = UINT32_MAX) const {
     Fared in_surges;
     Fared otherwise;
     for (const Sent& one : sent_) {
@@ -168,8 +168,9 @@ class Inquiry {
     // Half a missing packet is added, so that a few calm packets which all arrived prove little.
     const double expected = (static_cast<double>(otherwise.missing) + 0.5) /
                             static_cast<double>(otherwise.packets + 1) * static_cast<double>(in_surges.packets);
-    const bool follow = static_cast<double>(in_surges.missing) > contrast * expected &&
-                        is_beyond_chance(in_surges.missing, expected, 0.05);
+    const size_t explained = std::min<size_t>(in_surges.missing, frames + static_cast<size_t>(expected));
+    const bool follow =
+        static_cast<double>(explained) > contrast * expected && is_beyond_chance(explained, expected, 0.05);
     return follow ? in_surges.missing : 0;
   }
 

@@ -9,6 +9,7 @@ namespace {
 constexpr int spare_hops = 3;
 /// For a path on which nothing arrives.
 constexpr int usual_most_hops = 16;
+constexpr size_t most_copies = 8;
 
 /// What the window shows of the hop limit that a packet needs.
 class Reach {
@@ -40,6 +41,13 @@ class Reach {
 
   void note(const Window& window, const Block& block, const Group& group) {
     const auto sent = group.within(window.from, window.slots);
+    // A lower limit may be that of a tap's copy, which went no further.
+    uint8_t highest_sent = 0;
+    for (const Sighting& sighting : sent.first(std::min(sent.size(), most_copies))) {
+      const Remark* remark = remark_on(track_.blocks(window.from, {sighting.slot, sighting.slot + 1}), group, sighting);
+      highest_sent =
+          std::max<uint8_t>(highest_sent, remark != nullptr && remark->hop_limit != 0 ? remark->hop_limit : UINT8_MAX);
+    }
     for (const Sighting& sighting : sent) {
       const Remark* remark = block.holds(sighting) ? block.remarks.on(group, sighting) : nullptr;
       if (remark == nullptr || remark->hop_limit == 0) continue;
@@ -48,7 +56,7 @@ class Reach {
       lowest = std::min(lowest, limit);
       highest = std::max(highest, limit);
       // Twins may differ in nothing but their limits.
-      if (group.within(window.to, window.slots).size() < sent.size()) continue;
+      if (group.within(window.to, window.slots).size() < sent.size() || limit < highest_sent) continue;
       uint8_t& arrived = lowest_arrived_.try_emplace(group.flow, limit).first->second;
       arrived = std::min(arrived, limit);
       lowest_of_all_ = std::min(lowest_of_all_, limit);
@@ -76,6 +84,21 @@ uint8_t lowest_limit(const Window& window, const Packet& packet) {
 }
 
 }  // namespace
+
+std::vector<FlowId> flows_that_may_expire(const Window& window) {
+  const Reach reach(window);
+  std::vector<FlowId> flows;
+  for (const Block& block : window.route.track->blocks(window.from, window.slots)) {
+    if (block.remarks.empty()) continue;
+    for (const Group* group : block.groups) {
+      for (const Sighting& sent : group->within(window.from, {block.slot, block.slot + 1})) {
+        const uint8_t hop_limit = lowest_limit(window, {.sent = &sent, .group = group});
+        if (hop_limit != 0 && !reach.is_enough(group->flow, hop_limit)) flows.push_back(group->flow);
+      }
+    }
+  }
+  return flows;
+}
 
 void excuse_expired(const Window& window, std::span<Packet> packets) {
   std::optional<Reach> reach;

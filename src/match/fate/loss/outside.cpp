@@ -4,6 +4,7 @@
 
 #include "match/fate/loss/answered.h"
 #include "match/fate/loss/calm_spell.h"
+#include "match/fate/loss/expired.h"
 #include "match/fate/loss/local_frames.h"
 #include "match/fate/loss/suspects.h"
 
@@ -35,6 +36,7 @@ class Inquiry {
     std::erase_if(suspects_, [&](const Suspect& one) {
       return one.packet == nullptr && blind_.find(one.at, one.at + usual_longest_delay) != nullptr;
     });
+    drop_the_expired(suspects_, ledger);
     for (Suspect& one : suspects_) one.alibi = one.account->trail.matched.empty() ? Alibi::none : Alibi::flow;
     odds_ = mark_outages(ledger, suspects_, [&](Gap gap) { return gap.is_proved || is_unheard(gap); });
     survey_crossing_flows();
@@ -55,6 +57,14 @@ class Inquiry {
   }
 
  private:
+  /// A traceroute's flows lose packets for a reason of their own, and so show no disguise.
+  void drop_the_expired(std::vector<Suspect>& suspects, Ledger& ledger) const {
+    boost::unordered_flat_set<const Account*> expiring;
+    for (const FlowId flow : flows_that_may_expire(window_)) expiring.insert(&ledger.account_of(flow));
+    std::erase_if(suspects,
+                  [&](const Suspect& one) { return one.packet == nullptr && expiring.contains(one.account); });
+  }
+
   [[nodiscard]] SlotRange slots_within(Time sent, Time delay) const {
     return {slot_holding(sent - window_.slack), slot_holding(sent + delay + window_.slack) + 1};
   }
@@ -251,6 +261,7 @@ class Inquiry {
     deep_ = ledger_.far_back();
     if (!deep_) return;
     std::vector<Suspect> missing = suspects_of(window_, *deep_, {});
+    drop_the_expired(missing, *deep_);
     for (Suspect& one : missing) one.alibi = one.account->trail.matched.empty() ? Alibi::none : Alibi::flow;
     const double odds = mark_outages(*deep_, missing, [](Gap) { return true; });
     std::erase_if(missing, [](const Suspect& one) {
