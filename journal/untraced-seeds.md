@@ -2,9 +2,14 @@
 
 State: open.
 
-Fresh seeds found them. `skewed` 62004018 gives an untrue `inconclusive`, and `single` 61026081 hides 1 of 8 losses as unknown. Both also fail at 3fc7fd4. Neither has been traced.
+Fresh seeds found them.
+
+| Seed | Cause | Now |
+|---|---|---|
+| `skewed` 62004018 | Hand-offs lay 3 s from their edges on the axis, so packets that left after the window were strangers. The pairing of twins took them for a leak, and said `inconclusive`. | Fixed: where the clocks may lie it says `clock_uncertain`, as the loss rules do. `Simulation.SuspectsNoTapOfLeakingWhereAxesDiffer` |
+| `single` 61026081 | The lost packet is a ping, on a lane of 8 flows, and the rule for pings that a router may have taken makes it `inconclusive`. | Open. Calling it lost would give false loss for every router that does not answer. |
+| `split`, with 30 or 90% of packets identical (a local edit) | At 30%, 1 of 70 seeds names a healthy tap. At 90%, 11 fail, most with false duplicates, which we take to be pairs on nearly every flow passing for a trailing tap (K105). | Open |
 
 Seen once, and shifted since: `skewed` 1195 named a healthy tap, and `upkeep` 173 sent 1.01% of a link as five collectors restarted, which may have been [seed-42](seed-42.md).
-With the share of identical packets raised to 30 or 90%, 5 of 100 `split` seeds gave false duplicates, a missing row or an untrue reason.
 
 **Test.** `test_the_seed_keeps_every_promise`.

@@ -55,6 +55,11 @@ TEST_F(Simulation, KeepsEveryPromiseWhileCollectorsClocksAreWrong) {
   expect_promises_kept(seeds / 4, {}, Mode::skewed);
 }
 
+// Hand-offs that follow the collectors are 3 s from their edges, and some packets are identical.
+TEST_F(Simulation, SuspectsNoTapOfLeakingWhereAxesDiffer) {
+  EXPECT_EQ(describe(62004018, simulate(62004018, {.mode = Mode::skewed})), "");
+}
+
 TEST_F(Simulation, KeepsEveryPromiseWhileSitesTakeDifferentTimesFromTwoCollectors) {
   expect_promises_kept(seeds / 10, {}, Mode::split);
 }

@@ -92,7 +92,9 @@ bool Fragments::may_be_scattered(Stage stage, const Pieces& pieces, NodeSet othe
 
 Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) const {
   const Group& group = *packet.group;
-  const Time until = packet.sent->at() + window_.loss_wait + window_.slack;
+  const Time slack = stage == window_.to ? window_.slack
+                                         : window_.axis_error(window_.from).largest + window_.axis_error(stage).largest;
+  const Time until = packet.sent->at() + window_.loss_wait + slack;
   const Time copies_within = packet.duplicates > 0 ? in_micros(batch::fragment_copy_window) : 0;
   const auto is_apart = [&](const Sighting& one, const Sighting& other) {
     return std::abs(one.at() - other.at()) > copies_within;
@@ -119,7 +121,7 @@ Fragments::Arrival Fragments::arrival_at(Stage stage, const Packet& packet) cons
   Pieces of_all;
   for (const Sighting& arrival : group.within(stage, window_.slots)) {
     if ((packet.probes & only(arrival.node)) == 0) continue;
-    const bool is_in_time = packet.sent->at() - window_.slack <= arrival.at() + 1 && arrival.at() <= until;
+    const bool is_in_time = packet.sent->at() - slack <= arrival.at() + 1 && arrival.at() <= until;
     if (is_paired ? is_apart(arrival, *packet.arrival) : !is_in_time && &arrival != packet.arrival) continue;
     const std::optional<Pieces> arrived = pieces_of(stage, group, arrival, {packet.probes, until});
     for (const batch::Piece& piece : arrived.value_or(Pieces())) batch::add_piece(of_all, piece);
@@ -186,7 +188,14 @@ void Fragments::doubt_torn_entry(Packet& packet) {
 }
 
 void Fragments::judge(Packet& packet, Patience& patience) {
-  const Arrival at_far = packet.seen_later ? Arrival::none : arrival_at(window_.to, packet);
+  const auto arrivals = packet.group->within(window_.to, window_.slots);
+  const auto is_torn = [&](const Sighting& arrival) {
+    return pieces_of(window_.to, *packet.group, arrival, {packet.probes, window_.end()}).has_value();
+  };
+  Arrival at_far = packet.seen_later ? Arrival::none : arrival_at(window_.to, packet);
+  // Where a tap's copies mingle with twins, a packet may have left before its sighting, and any arrival may be its own.
+  if (at_far == Arrival::none && !packet.seen_later && !packet.left_once)
+    at_far = std::ranges::any_of(arrivals, is_torn) ? Arrival::mixed : Arrival::whole;
   if (at_far == Arrival::whole) return doubt_torn_entry(packet);
   Arrival best = at_far;
   for (Stage stage = window_.to + 1; stage < stage_count; ++stage) {
@@ -195,10 +204,8 @@ void Fragments::judge(Packet& packet, Patience& patience) {
   }
   // Its copy may be among the arrivals that were given to its twins, or to none.
   const size_t senders = packet.left_once ? 1 : packet.group->within(window_.from, window_.slots).size();
-  const auto arrivals = packet.group->within(window_.to, window_.slots);
   const auto is_whole_copy = [&](const Sighting& arrival) {
-    return packet.arrival != nullptr && arrival.at() > packet.arrival->at() &&
-           !pieces_of(window_.to, *packet.group, arrival, {packet.probes, window_.end()});
+    return packet.arrival != nullptr && arrival.at() > packet.arrival->at() && !is_torn(arrival);
   };
   if (senders > 1 && (packet.duplicates > 0 || arrivals.size() > senders || unsorted_.contains(packet.group)) &&
       std::ranges::any_of(arrivals, is_whole_copy))

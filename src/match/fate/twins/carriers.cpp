@@ -168,6 +168,8 @@ void Carriers::vote(bool forward, SlotRange sent_in, Votes& votes) const {
     const Sighting* sent = lone_sighting(near, copy_spacing + way.slack);
     const Sighting* arrival = lone_sighting(far, window_.loss_wait);
     if (sent == nullptr || arrival == nullptr || sent->node != block.node || !way.shedding.keeps(group, *sent)) return;
+    // What came before the packet left is a missed twin's.
+    if (far.size() > 1 && arrival->at() + way.slack + copy_spacing < sent->at()) return;
     const Set left = carriers_of(near);
     const Set came = carriers_of(far);
     const auto saw_all = [&](const Spells& blind, Time at) { return !blind.find(at - way.slack, at + way.slack); };

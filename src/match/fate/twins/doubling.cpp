@@ -21,10 +21,12 @@ struct Frames {
   Time first = INT64_MAX;
   Time last = INT64_MIN;
   Node first_node = 0;
+  NodeSet nodes = 0;
 
   explicit Frames(std::span<const Sighting> sightings) {
     for (const Sighting& sighting : sightings) {
       count += 1 + sighting.copies;
+      nodes |= only(sighting.node);
       if (sighting.at() < first) first_node = sighting.node;
       first = std::min(first, sighting.at());
       last = std::max(last, sighting.at());
@@ -79,7 +81,8 @@ void include(Pattern& pattern, const Frames& frames) {
   const Time gap = frames.last - frames.first;
   pattern = {frames.count,
              {std::min(pattern.gaps.least, gap), std::max(pattern.gaps.most, gap)},
-             pattern.firsts | only(frames.first_node)};
+             pattern.firsts | only(frames.first_node),
+             (pattern.frames == 0 || pattern.changes_probes) && !std::has_single_bit(frames.nodes)};
 }
 
 /// Makes one packet of the senders that fit a pattern. A few examples show only part of its gaps.
@@ -92,6 +95,11 @@ void merge(const Pattern& pattern, std::vector<Passage>& senders) {
     return shortest <= later.at - earlier.at && later.at - earlier.at <= longest &&
            !checks_differ(*earlier.sighting, *later.sighting);
   };
+  if (pattern.changes_probes &&
+      std::ranges::all_of(senders, [&](const Passage& one) { return one.seen_by == only(senders[0].sighting->node); }))
+    return;
+  std::vector<Time> stamps(senders.size());
+  std::ranges::transform(senders, stamps.begin(), &Passage::at);
   size_t kept = 0;
   for (const Passage& sender : senders) {
     const auto is_original = [&](const Passage& earlier) {
@@ -112,9 +120,14 @@ void merge(const Pattern& pattern, std::vector<Passage>& senders) {
   senders.resize(kept);
   for (size_t index = 1; index < kept; ++index) {
     Passage& sender = senders[index];
-    const Time apart = sender.at - senders[index - 1].at;
-    // The frames of close twins mingle, so a later twin's first one is not known.
-    if (apart <= longest && !checks_differ(*senders[index - 1].sighting, *sender.sighting)) sender.lose_stamp();
+    const Time apart = sender.sighting->at() - senders[index - 1].sighting->at();
+    // The frames of close twins mingle, so a later twin's first one may be any that was taken for a copy.
+    if (apart <= longest && !checks_differ(*senders[index - 1].sighting, *sender.sighting)) {
+      const auto next = std::ranges::upper_bound(stamps, senders[index - 1].at);
+      const Time earliest = next == stamps.end() ? sender.at : std::min(*next, sender.at);
+      sender.blur += std::exchange(sender.at, earliest) - earliest;
+      sender.lose_stamp();
+    }
     sender.doubtful &= apart <= copy_spacing;
     sender.unclear &= apart <= in_micros(batch::fold_window) || sender.copies == 0;
   }
@@ -168,7 +181,9 @@ Doubling::Doubling(Window& window, Survey& survey) {
   std::erase_if(blind, std::not_fn(drops_frames));
   overruns_ = Spells(std::move(blind));
   std::vector<Repeat> repeats;
+  size_t groups = 0;
   for (const Block& block : blocks_to_survey(window)) {
+    groups += block.groups.size();
     const auto is_repeated = [&](const Group& group) {
       return block.has_copies || (group.crowded >> window.from & 1) != 0;
     };
@@ -194,6 +209,7 @@ Doubling::Doubling(Window& window, Survey& survey) {
   take_votes(window, survey, repeats);
   find_usual_pattern(repeats);
   find_quick_gap(window, repeats);
+  find_common_gap(repeats, groups);
 }
 
 /// One outage takes all of a flow's packets too, so the voters are those that left outside a repeat's gap.
@@ -275,6 +291,8 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
   };
   // A duplicate acknowledgement can make a sender repeat itself sooner than any timer.
   const Stage last = std::bit_width(window.route.track->stages()) - 1;
+  const std::span prompt(repeats.begin(), std::ranges::upper_bound(repeats, usual_longest_echo, {}, &Repeat::gap));
+  const bool are_prompt_ones_copies = are_copies(usual_longest_echo, missing * records_in(blocks) / sampled);
   if (longest_within(INT64_MAX) < 0 || !window.require(last)) return;
   const Time slack = window.axis_error(window.from).largest + window.axis_error(last).largest;
   Spread trips;
@@ -286,7 +304,13 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
       trips.include(far.first - repeat.frames.last - slack);
   }
   // The way back may take next to no time, so past one trip they are copies only if their flows say so.
-  const Time trip = trips.packets > 0 ? trips.range.least : 0;
+  Time trip = trips.packets > 0 ? trips.range.least : 0;
+  // A packet may go on from its first frame, so those that pass once show the trip better.
+  Spread lone;
+  for_each_lone_crossing(
+      forward_stretch(window, window.from, last), window.witness_slots(), enough_packets,
+      [&](const Sighting& sent, const Sighting& seen) { lone.include(seen.at() - sent.at() - slack); });
+  if (lone.packets >= Spread::ample) trip = std::max(trip, lone.range.least);
   const auto is_slower = [&](const Repeat& one) {
     return one.arrivals == 1 && one.gap() > trip && one.gap() <= 2 * trip;
   };
@@ -307,9 +331,23 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
   const bool spares_second_tries =
       once * once >= convincing_packets * (lost_again + 2) * records_in(blocks_to_survey(window));
   if (slower.ayes == slower.noes || spares_second_tries) unclear_gap_ = longest_for(2 * trip);
+  // Where many beat the trip, the site makes copies, and the rest of their kind may be some too.
+  const auto beats_trip = [&](const Repeat& one) { return one.arrivals == 1 && one.gap() <= trip; };
+  if (are_prompt_ones_copies && 3 * std::ranges::count_if(prompt, beats_trip) >= std::ssize(prompt))
+    unclear_gap_ = std::max(unclear_gap_, prompt.back().gap());
   // The slowest few of them may be retransmissions all the same.
   const auto quick = std::ranges::upper_bound(gaps, quick_gap_) - gaps.begin();
   if (quick > 0) quick_gap_ = std::min(quick_gap_, std::max(2 * gaps[(quick - 1) * 7 / 8], side_by_side));
+}
+
+/// At any rate of loss, no more than a quarter of the packets get through at just their second try.
+void Doubling::find_common_gap(std::span<const Repeat> repeats, size_t groups) {
+  std::vector<Time> gaps;
+  for (const Repeat& repeat : repeats) {
+    if (repeat.arrivals == 1 && repeat.frames.count == 2) gaps.push_back(repeat.gap());
+  }
+  if (gaps.size() >= 4 * convincing_packets && 5 * gaps.size() >= 2 * groups)
+    common_gap_ = gaps[gaps.size() * 7 / 8] * 5 / 4;
 }
 
 bool Doubling::may_explain(std::span<const Passage> senders) { return shortest_gap(senders) <= longest_gap; }
@@ -347,7 +385,8 @@ void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, s
     if (votes.ayes > votes.noes || fits) merge(usual_, senders);
   }
   if (senders.size() < 2 || senders.size() > most_records || arrived > 1) return;
-  if (gap <= quick_gap_) return merge({frames, {0, gap}}, senders);
+  const bool is_common = gap <= common_gap_ && frames == 2 && (votes.ayes > 0 || votes.noes == 0);
+  if (gap <= quick_gap_ || is_common) return merge({frames, {0, gap}}, senders);
   const bool is_like_its_flow =
       is_plausible && frames == flow.pattern.frames && (gap < quickest_timeout || votes.ayes > 1);
   if (arrived == 1 && (is_like_its_flow || gap <= unclear_gap_)) {

@@ -19,6 +19,7 @@ struct Pattern {
   uint32_t frames = 0;            ///< 0 if that is not known.
   DelayRange gaps{INT64_MAX, 0};  ///< From the first frame to the last.
   NodeSet firsts = 0;             ///< Where the first one passes.
+  bool changes_probes = false;    ///< Always, so it says nothing of repeats at one probe.
 };
 
 class Doubling {
@@ -55,6 +56,7 @@ class Doubling {
   void take_votes(Window& window, Survey& survey, std::span<const Repeat> repeats);
   void find_usual_pattern(std::span<const Repeat> repeats);
   void find_quick_gap(Window& window, std::span<const Repeat> repeats);
+  void find_common_gap(std::span<const Repeat> repeats, size_t groups);
 
   /// Twins that each lose a frame there look like one packet.
   Spells overruns_;
@@ -66,6 +68,8 @@ class Doubling {
   Time quick_gap_ = -1;
   /// So do those this close, but they may be retransmissions, and their flows do not say.
   Time unclear_gap_ = -1;
+  /// Pairs this close are too many to be retransmissions, unless their flows otherwise pass once.
+  Time common_gap_ = -1;
 };
 
 }  // namespace sojourn::match

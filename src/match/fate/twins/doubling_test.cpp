@@ -51,6 +51,18 @@ TEST(Laps, OneAtWhichTheProbeHadForgottenThePacketIsKnownByItsBeat) {
   }
 }
 
+TEST(Laps, HeartbeatsThatTakeRoutesOfUnequalLengthInTurnAreNoLoop) {
+  for (const std::vector<uint8_t>& limits : {std::vector<uint8_t>{61, 52}, {61, 60, 59, 58}}) {
+    Lab lab;
+    lab.add_background();
+    for (size_t n = 0; n < 30; ++n) {
+      lab.see("ah", 500ms + n * 230ms, {1});
+      lab.see("bh", 520500us + n * 230ms, {.id = 1, .hop_limit = limits[n % limits.size()]});
+    }
+    EXPECT_EQ(lab.flow().counts, (Counts{.delivered = 30}));
+  }
+}
+
 TEST(Laps, TwinsThatEachHaveOneOnABeatAreNoLoop) {
   Lab lab;
   lab.add_background();

@@ -126,7 +126,8 @@ bool saw_several(const Window& window, const Group& group, Stage stage) {
   return std::ranges::any_of(group.within(stage, window.slots), [&](const Sighting& sighting) {
     const uint32_t seen = frames[sighting.node] += 1 + sighting.copies;
     if (seen > 2 && seen == 1U + sighting.copies) return !copies_every_frame(window, only(sighting.node), copied_share);
-    return seen > 2 || (seen == 2 && !doubles_other_lanes(window, sighting.node));
+    return seen > 2 ||
+           (seen == 2 && !doubles_other_lanes(window, sighting.node) && !repeats_on_other_lanes(window, sighting.node));
   });
 }
 
@@ -258,10 +259,11 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
   });
 }
 
+/// Of the first sighting at the lowest probe, and at the highest.
 Lag lag_of(const Window& window, Stage stage, const Group& group) {
   const auto node_of = [](const Sighting& sighting) -> Node { return sighting.node; };
-  const auto [low, high] = std::ranges::minmax(group.within(stage, window.slots), {}, node_of);
-  return {low, high};
+  const auto sightings = group.within(stage, window.slots);
+  return {std::ranges::min(sightings, {}, node_of), std::ranges::max(sightings, {}, node_of)};
 }
 
 /// Those whose lag another one shares.
@@ -280,10 +282,12 @@ std::vector<const Group*> mirrored_packets(Window& window, Stage stage, const Ha
   const auto is_one_frame = [&](const Sighting& sighting) { return sighting.copies <= habits.copies[sighting.node]; };
   std::vector<const Group*> mirrored;
   size_t all = 0;
-  for_each_voter(window, stage, [&](const Group& group, const Block&) {
-    const auto sightings = group.within(stage, window.slots);
-    if (sightings.size() > node_count) return;
-    const bool is_lone = lone_sighting(sightings, habits.spread) != nullptr;
+  for_each_voter(window, stage, [&](const Group& group, const Block& block) {
+    if (group.within(stage, window.slots).size() > node_count) return;
+    const Crowd sightings = without_trails(group.within(stage, window.slots), habits);
+    // Its copy is no second vote.
+    if (std::ranges::none_of(sightings, [&](const Sighting& one) { return block.holds(one); })) return;
+    const bool is_lone = lone_sighting({sightings.data(), sightings.size()}, habits.spread) != nullptr;
     if (is_lone || sightings.back().slot - sightings.front().slot <= 1) ++all;
     if (is_lone && sightings.size() > 1 && std::ranges::all_of(sightings, is_one_frame)) mirrored.push_back(&group);
   });
@@ -291,7 +295,8 @@ std::vector<const Group*> mirrored_packets(Window& window, Stage stage, const Ha
   if (mirrored.size() / 2 < convincing_votes || mirrored_share * (all - mirrored.size()) > all) {
     std::erase_if(mirrored, [&](const Group* group) {
       const Time doubt = habits.spread - copy_spacing;
-      return lone_sighting(group->within(stage, window.slots), in_micros(batch::fold_window) + doubt) == nullptr;
+      const Crowd sightings = without_trails(group->within(stage, window.slots), habits);
+      return lone_sighting({sightings.data(), sightings.size()}, in_micros(batch::fold_window) + doubt) == nullptr;
     });
     if (!habits.at_once) mirrored = with_a_steady_lag(window, stage, mirrored);
   }
@@ -309,6 +314,20 @@ std::vector<const Group*> mirrored_packets(Window& window, Stage stage, const Ha
 }
 
 }  // namespace
+
+Crowd without_trails(std::span<const Sighting> sightings, const Habits& habits) {
+  Crowd kept;
+  std::array<uint32_t, node_count> frames{};
+  for (const Sighting& sighting : sightings) {
+    const Trailing& trail = habits.trails[sighting.node];
+    const auto is_its_packet = [&](const Sighting& first) {
+      return first.node == sighting.node && std::abs(sighting.at() - first.at()) <= trail.reach;
+    };
+    frames[sighting.node] += 1 + sighting.copies;
+    if (frames[sighting.node] > trail.frames || std::ranges::none_of(kept, is_its_packet)) kept.push_back(sighting);
+  }
+  return kept;
+}
 
 bool doubles_other_lanes(const Window& window, Node node) {
   uint64_t records = 0;
@@ -334,7 +353,8 @@ Habits habits_of(Window& window, Stage stage) {
       habits.lags.push_back(lag_of(window, stage, *group));
   }
   for (const Group* group : mirrored) {
-    const auto [first, last] = std::ranges::minmax(group->within(stage, window.slots), {}, &Sighting::at);
+    const auto [first, last] =
+        std::ranges::minmax(without_trails(group->within(stage, window.slots), habits), {}, &Sighting::at);
     widest = std::max(widest, last.at() - first.at());
     habits.mirrored = true;
   }

@@ -51,6 +51,9 @@ struct Habits {
   }
 };
 
+/// A group's sightings, less those that are one packet's copies at a tap whose copies trail.
+[[nodiscard]] Crowd without_trails(std::span<const Sighting> sightings, const Habits& habits);
+
 /// By the counts in the probe's headers.
 [[nodiscard]] bool doubles_other_lanes(const Window& window, Node node);
 

@@ -60,7 +60,8 @@ bool all_follow_blindness(Window& window, const Stretch& stretch) {
 Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, size_t& signs) {
   const Time usual_memory = std::exchange(window.memory, memory);
   // Where a clock lies, every packet seems to arrive before it left.
-  const Ledger ledger(window, stretch, std::max(stretch.slack, -agreement_of(window).delays.least));
+  const ClockAgreement agreement = agreement_of(window);
+  const Ledger ledger(window, stretch, std::max(stretch.slack, -agreement.delays.least));
   window.memory = usual_memory;
   const std::vector<Blindness> misses = misses_in(window, stretch, ledger, 0);
   Leaks leaks = leaks_of(misses);
@@ -80,6 +81,11 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
     include(leaks.possible, miss);
     // One that a blind spell explains only if it was slow is no sign against the tap, but a twin may be as slow.
     if (stranger.hidden_by != nullptr) include(leaks.likely, miss);
+  }
+  // There, a stranger may also have left after the window.
+  for (std::optional<Blindness>* leak : {&leaks.likely, &leaks.possible}) {
+    if (*leak && agreement.may_lie && (*leak)->reason == Reason::inconclusive)
+      (*leak)->reason = Reason::clock_uncertain;
   }
   return leaks;
 }

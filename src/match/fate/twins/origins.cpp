@@ -179,11 +179,18 @@ bool Origins::may_be_missed_twins(const Group& group) {
          watch_of(0).has_strangers;
 }
 
-bool Origins::are_side_by_side(Stage stage, std::span<const Sighting> sightings) const {
+bool Origins::are_side_by_side(Stage stage, std::span<const Sighting> sightings) {
   if (sightings.empty()) return true;
   if (sightings.size() > node_count || is_flood(sightings)) return false;
-  const DelayRange times = times_of(sightings);
-  return times.most - times.least <= side_by_side + 2 * window_.axis_error(stage).largest;
+  const auto are_close = [&](std::span<const Sighting> some) {
+    const DelayRange times = times_of(some);
+    return times.most - times.least <= side_by_side + 2 * window_.axis_error(stage).largest;
+  };
+  if (are_close(sightings)) return true;
+  if (!may_trail_[stage]) may_trail_[stage] = may_trail(window_, stage) != 0;
+  if (!*may_trail_[stage]) return false;
+  const Crowd firsts = without_trails(sightings, survey_.habits(stage));
+  return are_close({firsts.data(), firsts.size()});
 }
 
 /// Whether no probe has more frames than it makes of one packet.

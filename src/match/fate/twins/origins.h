@@ -45,7 +45,7 @@ class Origins {
     bool has_strangers = false;
   };
 
-  [[nodiscard]] bool are_side_by_side(Stage stage, std::span<const Sighting> sightings) const;
+  [[nodiscard]] bool are_side_by_side(Stage stage, std::span<const Sighting> sightings);
   [[nodiscard]] bool has_one_each(Stage stage, std::span<const Sighting> sightings);
   /// Its deep slots must have been required.
   [[nodiscard]] const Watch& watch_of(Stage stage);
@@ -58,6 +58,7 @@ class Origins {
   Survey& survey_;
   Time memory_ = 0;
   std::array<std::optional<bool>, stage_count> separate_;
+  std::array<std::optional<bool>, stage_count> may_trail_;
   std::array<std::optional<Watch>, stage_count> watches_;
   std::optional<size_t> site_repeats_;
   std::array<std::optional<FlowSet>, stage_count> mirrored_;

@@ -30,7 +30,7 @@ using Records = boost::container::small_vector<Record, 16>;
 
 /// Marks the laps of a routing loop, whose limit falls time after time. They need no habit of the tap, nor the packet's
 /// first sighting, which may be long past. A lap at which the probe had forgotten the packet is known by its beat.
-void mark_loops(Node node, Records& records) {
+void mark_loops(Node node, Records& records, const std::function<size_t()>& packets_sent) {
   boost::container::small_vector<Record*, 16> own;
   for (Record& record : records) {
     if (record.sighting->node == node) own.push_back(&record);
@@ -62,6 +62,8 @@ void mark_loops(Node node, Records& records) {
           falls >= fewest_laps || (falls > 0 && (own[end]->low_limit > 0 || own[end]->fall.hops > 2 * fewest_laps));
     }
     if (!is_loop || end - first <= fewest_laps) continue;
+    // Twins that take routes of unequal length in turn fall too, but each of them left.
+    if (packets_sent && 2 * packets_sent() > own.size()) return;
     for (size_t index = first + 1; index < end; ++index) own[index]->is_in_a_loop = true;
   }
 }
@@ -270,7 +272,8 @@ bool is_flood(std::span<const Sighting> sightings) {
 }
 
 void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
-                   std::vector<Passage>& passages, const std::function<Hops(const Sighting&)>& hops_of) {
+                   std::vector<Passage>& passages, const std::function<Hops(const Sighting&)>& hops_of,
+                   const std::function<size_t()>& packets_sent) {
   Records in_order;
   const NodeSet telling = habits.laps_once ? habits.falling : ~NodeSet{0};
   const bool may_loop = hops_of && sightings.size() > fewest_laps;
@@ -283,7 +286,7 @@ void find_passages(std::span<const Sighting> sightings, const Sighting& like, co
   }
   const auto place = [](const Record& record) { return std::pair(record.at, record.sighting); };
   if (!std::ranges::is_sorted(in_order, {}, place)) std::ranges::sort(in_order, {}, place);
-  for_each_node(may_loop ? with_hops : 0, [&](Node node) { mark_loops(node, in_order); });
+  for_each_node(may_loop ? with_hops : 0, [&](Node node) { mark_loops(node, in_order, packets_sent); });
   NodeSet looping = 0;
   for (const Record& record : in_order) looping |= record.is_in_a_loop ? only(record.sighting->node) : 0;
   NodeSet fallen = 0;
@@ -302,13 +305,23 @@ void find_passages(std::span<const Sighting> sightings, const Sighting& like, co
     finder.add_next(left);
 }
 
-void find_passages(const Window& window, const Group& group, Stage stage, const Sighting& like, const Habits& habits,
+void find_passages(Window& window, const Group& group, Stage stage, const Sighting& like, const Habits& habits,
                    bool mingle, std::vector<Passage>& passages) {
   const Track& track = *window.route.track;
-  find_passages(group.within(stage, window.slots), like, habits, mingle, passages, [&](const Sighting& sighting) {
+  const auto hops_of = [&](const Sighting& sighting) {
     const Remark* remark = remark_on(track.blocks(stage, {sighting.slot, sighting.slot + 1}), group, sighting);
     return remark != nullptr ? Hops{track.fall_of(group, stage, sighting), remark->hop_limit} : Hops();
-  });
+  };
+  const auto packets_sent = [&]() -> size_t {
+    const Stage first = std::countr_zero(track.stages());
+    if (first >= stage || !window.require(first)) return 0;
+    std::array<size_t, node_count> sent{};
+    for (const Sighting& one : group.within(first, window.slots))
+      sent[one.node] += track.fall_of(group, first, one).hops == 0 ? 1 : 0;
+    return std::ranges::max(sent);
+  };
+  find_passages(group.within(stage, window.slots), like, habits, mingle, passages, std::ref(hops_of),
+                std::ref(packets_sent));
 }
 
 }  // namespace sojourn::match

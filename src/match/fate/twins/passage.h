@@ -72,12 +72,13 @@ struct Hops {
 };
 
 /// In order of time. Leaves out the sightings whose bytes differ from `like`. If twins `mingle`, no probe's
-/// sighting is known for a copy of another's.
+/// sighting is known for a copy of another's. `packets_sent` tells how many with these bytes an earlier stage saw.
 void find_passages(std::span<const Sighting> sightings, const Sighting& like, const Habits& habits, bool mingle,
-                   std::vector<Passage>& passages, const std::function<Hops(const Sighting&)>& hops_of = {});
+                   std::vector<Passage>& passages, const std::function<Hops(const Sighting&)>& hops_of = {},
+                   const std::function<size_t()>& packets_sent = {});
 
-/// Of a stage's sightings in the window.
-void find_passages(const Window& window, const Group& group, Stage stage, const Sighting& like, const Habits& habits,
+/// Of a stage's sightings in the window. The first stage is required if they seem to go round a loop.
+void find_passages(Window& window, const Group& group, Stage stage, const Sighting& like, const Habits& habits,
                    bool mingle, std::vector<Passage>& passages);
 
 }  // namespace sojourn::match

@@ -2,10 +2,11 @@
 
 #include <boost/container/flat_set.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "match/fate/lone.h"
 #include "match/fate/spells.h"
-#include "match/fate/twins/habits.h"
+#include "match/fate/twins/passage.h"
 
 namespace sojourn::match {
 namespace {
@@ -23,6 +24,7 @@ constexpr size_t convincing_flows = 8;
 /// Failing those, so many packets must be seen to have got their copies at this tap.
 constexpr size_t convincing_packets = 4;
 constexpr Time at_once = in_micros(batch::fold_window);
+constexpr Time same_spacing = at_once / 4;
 
 /// Some probes' frames of the same bytes.
 struct Frames {
@@ -71,51 +73,149 @@ std::vector<Voter> voters_at(const Window& window, Stage stage, Node node, const
   return voters;
 }
 
-/// Whether another stage shows that a packet's frames are not those of a run: it has fewer, or has them spaced
-/// otherwise than the way between could make them. Unset if no other stage saw the packet.
-std::optional<bool> is_own_making(Window& window, Stage stage, const Voter& voter) {
-  const Stage own = window.stage_of(*voter.track, stage);
-  std::optional<bool> verdict;
-  for (Stage apart = 1; apart < stage_count; ++apart) {
-    const Stage other = own ^ apart;
-    const bool is_same_site = apart == 1;
-    if (!window.require(window.stage_of(*voter.track, other))) continue;
-    const auto seen = voter.group->within(other, window.slots);
-    if (seen.empty() || seen.size() > most_records) continue;
-    const Frames there(seen, ~NodeSet{0});
-    const Time span = voter.all.span();
-    const bool is_spaced_otherwise =
-        is_same_site ? std::abs(there.span() - span) > at_once / 4 : there.span() <= at_once && span > 2 * at_once;
-    // Where a packet takes two carriers, each probe has its own copy.
-    uint32_t most_at_one = 0;
-    for_each_node(there.nodes, [&](Node node) { most_at_one = std::max(most_at_one, Frames(seen, only(node)).count); });
-    const NodeSet beside = Frames(voter.group->within(own, window.slots), ~NodeSet{0}).nodes;
-    if ((std::popcount(there.nodes) <= std::popcount(beside) ? most_at_one : there.count) < voter.all.count ||
-        (there.count == voter.all.count && is_spaced_otherwise))
-      return true;
-    verdict = false;
+/// What the other stages saw of some packets that have as many frames each.
+class Testimony {
+ public:
+  size_t own_making = 0;  ///< A stage has fewer frames, or has them spaced otherwise than the way between could.
+  size_t runs = 0;        ///< Others, which a stage has spaced just as here.
+  size_t respaced = 0;    ///< Of the former, those with as many frames there.
+  size_t seen = 0;        ///< By any other stage.
+
+  Testimony(Window& window, Stage stage, std::span<const Voter> voters) : window_(window), stage_(stage) {
+    for (const Voter& voter : voters) {
+      for_each_other_stage(voter, [&](Stage other, const Frames& there, auto) {
+        delays_[{voter.track, other}].push_back(there.first - voter.all.first);
+      });
+    }
+    for (auto& [way, delays] : delays_) std::ranges::sort(delays);
+    for (const Voter& voter : voters) hear(voter);
   }
-  return verdict;
+
+ private:
+  void for_each_other_stage(const Voter& voter, auto&& visit) {
+    for (Stage apart = 1; apart < stage_count; ++apart) {
+      const Stage other = window_.stage_of(*voter.track, stage_) ^ apart;
+      if (!window_.require(window_.stage_of(*voter.track, other))) continue;
+      const auto sightings = voter.group->within(other, window_.slots);
+      if (!sightings.empty() && sightings.size() <= most_records)
+        visit(other, Frames(sightings, ~NodeSet{0}), sightings);
+    }
+  }
+
+  /// Across the WAN, the first frames show how far the way can move one frame against another.
+  [[nodiscard]] bool is_spaced_otherwise(const Voter& voter, Stage other, Time span_there) const {
+    const Time change = std::abs(span_there - voter.all.span());
+    if ((window_.stage_of(*voter.track, stage_) ^ other) == 1) return change > same_spacing;
+    if (span_there <= at_once && voter.all.span() > 2 * at_once) return true;
+    const std::vector<Time>& delays = delays_.at({voter.track, other});
+    const size_t odd = delays.size() / ayes_for_a_no;
+    return delays.size() >= 4 * convincing_packets && change > same_spacing + delays.rbegin()[odd] - delays[odd];
+  }
+
+  void hear(const Voter& voter) {
+    const NodeSet beside =
+        Frames(voter.group->within(window_.stage_of(*voter.track, stage_), window_.slots), ~NodeSet{0}).nodes;
+    bool is_seen = false;
+    bool has_fewer = false;
+    bool is_respaced = false;
+    bool is_run = false;
+    for_each_other_stage(voter, [&](Stage other, const Frames& there, std::span<const Sighting> sightings) {
+      // Where a packet takes two carriers, each probe has its own copy.
+      uint32_t most_at_one = 0;
+      for_each_node(there.nodes,
+                    [&](Node node) { most_at_one = std::max(most_at_one, Frames(sightings, only(node)).count); });
+      is_seen = true;
+      has_fewer |= (std::popcount(there.nodes) <= std::popcount(beside) ? most_at_one : there.count) < voter.all.count;
+      is_respaced |= there.count == voter.all.count && is_spaced_otherwise(voter, other, there.span());
+      is_run |= there.count == voter.all.count && std::abs(there.span() - voter.all.span()) <= same_spacing;
+    });
+    seen += is_seen ? 1 : 0;
+    own_making += has_fewer || is_respaced ? 1 : 0;
+    respaced += is_respaced ? 1 : 0;
+    runs += is_run && !has_fewer && !is_respaced ? 1 : 0;
+  }
+
+  Window& window_;
+  Stage stage_;
+  std::map<std::pair<const Track*, Stage>, std::vector<Time>> delays_;  // Of the first frames, in rising order.
+};
+
+bool are_of_many_flows(std::span<const Voter> voters) {
+  boost::container::flat_set<std::pair<const Track*, FlowId>> flows;
+  for (const Voter& voter : voters) {
+    if (flows.size() < convincing_flows) flows.emplace(voter.track, voter.group->flow);
+  }
+  return flows.size() == convincing_flows;
+}
+
+/// Senders that get no answer try again, and again, each time later.
+bool keep_trying(std::span<const Voter> voters) {
+  const auto goes_on = [](const Voter& voter) { return voter.all.count > voter.frames.count; };
+  return 2 * std::ranges::count_if(voters, goes_on) > std::ssize(voters);
 }
 
 /// `ayes` have as many frames each, and hardly any other packet has fewer.
 bool are_a_habit(Window& window, Stage stage, std::span<const Voter> ayes) {
-  boost::container::flat_set<std::pair<const Track*, FlowId>> flows;
-  size_t inbound = 0;
-  for (const Voter& voter : ayes) {
-    if (flows.size() < convincing_flows) flows.emplace(voter.track, voter.group->flow);
-    inbound += window.stage_of(*voter.track, stage) >= stage_count / 2 ? 1 : 0;
-  }
+  const size_t inbound = std::ranges::count_if(
+      ayes, [&](const Voter& voter) { return window.stage_of(*voter.track, stage) >= stage_count / 2; });
   // One way alone, the frames may be lost packets and their retransmissions.
   const bool is_two_way = inbound > 0 && inbound < ayes.size();
-  if (is_two_way && flows.size() == convincing_flows) return true;
+  if (is_two_way && are_of_many_flows(ayes)) return true;
   const size_t enough = is_two_way ? convincing_packets - 1 : 4 * convincing_packets;
   if (ayes.size() < enough) return false;
-  std::array<size_t, 2> verdicts{};
-  for (const Voter& voter : ayes) {
-    if (const auto verdict = is_own_making(window, stage, voter)) ++verdicts[*verdict ? 1 : 0];
+  const Testimony others(window, stage, ayes);
+  if (others.own_making >= std::max(enough, 7 * (others.seen - others.own_making))) return true;
+  // Jitter hides many a change of spacing, but feigns few.
+  if (others.respaced >= 4 * convincing_packets && 2 * others.respaced > others.seen &&
+      others.respaced >= 7 * others.runs)
+    return true;
+  // An outage leaves no other stage a word to say.
+  const auto is_quick = [](const Voter& voter) { return voter.frames.span() <= usual_longest_echo; };
+  return others.seen < enough && others.own_making == others.seen && are_of_many_flows(ayes) && !keep_trying(ayes) &&
+         2 * std::ranges::count_if(ayes, is_quick) > std::ssize(ayes);
+}
+
+/// For want of a habit: whether so many packets of so many flows repeat that the tap is still the likeliest cause.
+/// Loss with one retransmission takes a quarter of the packets at most.
+bool hint_at_a_habit(Window& window, Stage stage, std::span<const Voter> ayes, size_t voters) {
+  if (ayes.size() < 4 * convincing_packets || 5 * ayes.size() < 2 * voters || !are_of_many_flows(ayes)) return false;
+  const Testimony others(window, stage, ayes);
+  return 2 * others.runs <= others.seen && !keep_trying(ayes);
+}
+
+Trailing trailing_among(Window& window, Stage stage, Node node, std::span<const Voter> voters, bool may_hint) {
+  Trailing hint;
+  for (uint32_t frames = 2; frames <= most_frames; ++frames) {
+    std::vector<Voter> ayes;
+    size_t noes = 0;
+    size_t late = 0;
+    Time widest = 0;
+    for (const Voter& voter : voters) {
+      // Twins have a multiple of that, and abstain.
+      if (voter.frames.count != frames || voter.frames.span() > longest_reach) {
+        noes += voter.frames.count == frames || voter.frames.count % frames != 0 ? 1 : 0;
+        continue;
+      }
+      ayes.push_back(voter);
+      widest = std::max(widest, voter.frames.span());
+      late += voter.frames.span() > at_once ? 1 : 0;
+    }
+    // The fewer the examples, the more of the range they miss.
+    const Time room = ayes.empty() ? longest_reach : (widest + at_once) * 12 / std::ssize(ayes) + at_once;
+    const Time reach = std::min(widest + room, longest_reach);
+    const bool is_thin = frames == 2 && noes == 0 && ayes.size() < 4 * convincing_packets;
+    const bool is_late = late * ayes_for_a_no > ayes.size();
+    if ((is_thin && (is_late || ayes.empty()) && repeats_on_other_lanes(window, node)) ||
+        (is_late && ayes.size() >= ayes_for_a_no * noes && are_a_habit(window, stage, ayes)))
+      return {frames, reach};
+    const auto other_flow = [&](const Voter& voter) {
+      return voter.track != ayes[0].track || voter.group->flow != ayes[0].group->flow;
+    };
+    if (is_thin && is_late && std::ranges::any_of(ayes, other_flow)) return {.reach = reach};
+    if (may_hint && hint.reach == 0 && is_late && hint_at_a_habit(window, stage, ayes, voters.size()))
+      hint.reach = reach;
   }
-  return verdicts[1] >= std::max(enough, 7 * verdicts[0]);
+  return hint;
 }
 
 }  // namespace
@@ -170,35 +270,16 @@ Trailing trailing_of(Window& window, Stage stage, Node node) {
   const auto hides_frames = [&](const Blindness& span) {
     return span.reason != Reason::not_capturing && (span.nodes & only(node)) != 0;
   };
-  for (uint32_t frames = 2; frames <= most_frames; ++frames) {
-    std::vector<Voter> ayes;
-    size_t noes = 0;
-    size_t late = 0;
-    Time widest = 0;
-    for (const Voter& voter : voters) {
-      // Twins have a multiple of that, and abstain.
-      if (voter.frames.count != frames || voter.frames.span() > longest_reach) {
-        noes += voter.frames.count == frames || voter.frames.count % frames != 0 ? 1 : 0;
-        continue;
-      }
-      ayes.push_back(voter);
-      widest = std::max(widest, voter.frames.span());
-      late += voter.frames.span() > at_once ? 1 : 0;
-    }
-    // The fewer the examples, the more of the range they miss.
-    const Time room = ayes.empty() ? longest_reach : (widest + at_once) * 12 / std::ssize(ayes) + at_once;
-    const Time reach = std::min(widest + room, longest_reach);
-    const bool is_thin = frames == 2 && noes == 0 && ayes.size() < 4 * convincing_packets;
-    const bool is_late = late * ayes_for_a_no > ayes.size();
-    if ((is_thin && (is_late || ayes.empty()) && repeats_on_other_lanes(window, node)) ||
-        (is_late && ayes.size() >= ayes_for_a_no * noes && are_a_habit(window, stage, ayes)))
-      return {frames, reach, std::ranges::any_of(blind.all(), hides_frames)};
-    const auto other_flow = [&](const Voter& voter) {
-      return voter.track != ayes[0].track || voter.group->flow != ayes[0].group->flow;
-    };
-    if (is_thin && is_late && std::ranges::any_of(ayes, other_flow)) return {.reach = reach};
-  }
-  return {};
+  Trailing trail = trailing_among(window, stage, node, voters, false);
+  // A mirror may take both sides of one direction's queue alone. Further on, so would two carriers' copies seem to,
+  // and earlier stages tell those better.
+  const auto is_ours = [&](const Voter& voter) { return voter.track == window.route.track; };
+  const std::span ours(voters.begin(), std::ranges::find_if_not(voters, is_ours));
+  if (trail.frames == 0 && ours.size() >= 4 * convincing_packets &&
+      stage == std::countr_zero(window.route.track->stages()))
+    trail = trailing_among(window, stage, node, ours, true);
+  trail.overruns = trail.frames > 0 && std::ranges::any_of(blind.all(), hides_frames);
+  return trail;
 }
 
 }  // namespace sojourn::match

@@ -10,7 +10,8 @@ namespace sojourn::match {
 
 struct Trailing {
   uint32_t frames = 0;  ///< Of each packet. 0 if the tap has no such habit.
-  /// From a packet's first frame to its last. With no `frames`, a few packets hint at a habit that would reach so far.
+  /// From a packet's first frame to its last. With no `frames`, the packets only hint at a habit that would reach so
+  /// far.
   Time reach = 0;
   bool overruns = false;  ///< It dropped frames in the window, so a packet's first one may be missing.
 };

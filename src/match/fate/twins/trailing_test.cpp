@@ -1,4 +1,6 @@
 // Taps that see every packet again, a queue later and with the same hop limit.
+#include <random>
+
 #include "match/fate/twins/delays_test.h"
 
 namespace sojourn::match::lab {
@@ -57,6 +59,73 @@ TEST_F(TrailingTaps, GiveTwinsWhoseFramesMingleNoFalseLossOrDelay) {
   EXPECT_EQ(sum.counts.sent(), 120);
   EXPECT_EQ(sum.counts.lost, 0);
   EXPECT_THAT(sum.delays_us, all_near(sum.delays_us.size(), 20'100));
+}
+
+/// 200 packets a second in 40 flows, over a WAN of 20 ms. Some frames pass a tap again 2 to 30 ms later.
+class BusyTrailingTap : public testing::Test {
+ protected:
+  static constexpr uint32_t packets = 1600;
+
+  static Bytes packet(uint64_t n) { return {.id = n, .src_port = static_cast<uint16_t>(n % 40)}; }
+  void see(const std::string& probe, Nanos time, const Bytes& bytes, double share_again) {
+    lab.see(probe, time, bytes);
+    if (static_cast<double>(random_() % 1000) < 1000 * share_again)
+      lab.see(probe, time + 2ms + random_() % 28'000 * 1us, bytes);
+  }
+
+  Lab lab;
+
+ private:
+  std::mt19937 random_{1};
+};
+
+TEST_F(BusyTrailingTap, CountsAnOutagesPacketsOnce) {
+  for (uint64_t n = 0; n < packets; ++n) see("ah", n * 5ms, packet(n), 1);
+  EXPECT_EQ(lab.sum().counts, (Counts{.lost = packets, .duplicates = packets}));
+}
+
+TEST_F(BusyTrailingTap, IsNotFeignedByRetransmissionsInAnOutage) {
+  for (uint64_t n = 0; n < packets / 4; ++n) {
+    for (const Nanos again : {0ms, 200ms, 600ms, 1400ms}) lab.see("ah", n * 20ms + again, packet(n));
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{.lost = packets}));
+}
+
+TEST_F(BusyTrailingTap, AtEachEndOfOneWayTrafficCountsOnceAndKeepsTheLoss) {
+  for (uint64_t n = 0; n < packets; ++n) {
+    see("ah", n * 5ms, packet(n), 1);
+    if (n % 100 != 7) see("bh", n * 5ms + 20ms, packet(n), 1);
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = packets - 16, .lost = 16, .duplicates = 2 * packets - 16}));
+  EXPECT_THAT(lab.sum().delays_us, all_near(packets - 16, 20'000));
+}
+
+TEST_F(BusyTrailingTap, ThatRepeatsOnlySomePacketsOfShortFlowsGivesNoFalseLoss) {
+  for (const double share : {0.95, 0.4, 0.15}) {
+    lab = Lab();
+    for (uint64_t n = 0; n < packets; ++n) {
+      const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(n / 2)};
+      see("ah", n * 5ms, bytes, share);
+      if (n % 200 != 7) lab.see("bh", n * 5ms + 20ms, bytes);
+    }
+    const Counts counts = lab.sum().counts;
+    EXPECT_EQ(counts.delivered, packets - 8) << share;
+    EXPECT_THAT(counts.lost, testing::AllOf(testing::Ge(8), testing::Le(share > 0.5 ? 8 : 11))) << share;
+  }
+}
+
+TEST_F(BusyTrailingTap, TimesNoRetransmissionFromTheLostPacket) {
+  // Some flows pass the tap once, so it has no habit. The others show their pattern themselves.
+  for (uint64_t n = 0; n < packets; ++n) {
+    const double share = n % 40 < 4 ? 0 : 1;
+    const Nanos sent = n * 5ms + (n % 11 == 0 ? 13ms : 0ms);
+    if (n % 11 == 0) see("ah", n * 5ms, packet(n), share);
+    see("ah", sent, packet(n), share);
+    lab.see("bh", sent + 5ms, packet(n));
+  }
+  const Sum sum = lab.sum();
+  EXPECT_GT(sum.delays_us.size(), packets * 3 / 4);
+  EXPECT_THAT(sum.delays_us, all_near(sum.delays_us.size(), 5000));
 }
 
 TEST(Trailing, FlowsThatSendEverythingTwiceBothWaysAreNoTap) {
