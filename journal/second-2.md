@@ -6,4 +6,4 @@ Found by a model tester. The fix of [retry-10](retry-10.md) caused it. It counte
 
 **Fix.** The long tolerance is only for a tap that would miss 12 frames each way in the short one, as for a blink.
 
-**Test.** `test_one_packet_a_second_the_other_way_does_not_vouch_for_a_bursty_tap`.
+**Test.** `test_little_traffic_back_or_any_to_a_third_site_does_not_vouch_for_a_bursty_tap`.

@@ -11,6 +11,6 @@ Going by shares alone, as between sites, would blind a tap that has one carrier 
 
 **Cost.** Such a tap reads all its frames the slow way, and keeps a table of 512 KiB.
 
-**Left.** The first few copies count. So do all, once under a third of the last thousand or so have also come unmirrored, as in an outage within the site.
+**Left.** The first few copies count. [lanes-2](lanes-2.md) and [lanes-12](lanes-12.md) mended the rest.
 
 **Test.** `test_a_mirror_within_a_site_counts_only_if_it_feeds_the_tap`.

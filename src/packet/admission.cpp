@@ -24,7 +24,8 @@ void impair(std::vector<Impairment>& impairments, Nanos stamp, Reason reason) {
 bool may_be_private_tunnel(const IpPacket& packet) {
   constexpr uint16_t well_known_ports = 1024;
   return packet.proto == protocol::udp && std::min(packet.src_port(), packet.dst_port()) >= well_known_ports &&
-         !is_greeting(packet) && !port::is_tunnel(packet.transport + 2);
+         !is_greeting(packet) && !port::is_for_calls(packet.src_port()) && !port::is_for_calls(packet.dst_port()) &&
+         !port::is_tunnel(packet.transport + 2);
 }
 
 bool skip(uint64_t& count) {
@@ -40,6 +41,7 @@ Admission::Admission(const SamplerSettings& settings)
       rates_(*network_, settings.collectors, sites_),
       home_(std::ranges::find(network_->sites, settings.site, &config::Site::id) - network_->sites.begin()),
       quick_lanes_(sites_, home_),
+      blind_spots_(sites_, home_, *network_, settings.was_fed),
       hashed_limit_(std::clamp<uint32_t>(settings.hashed_transport_bytes, fewest_hashed_bytes, most_hashed_bytes)),
       checked_udp_bytes_(settings.hashed_transport_bytes > most_hashed_bytes ? settings.hashed_transport_bytes
                                                                              : UINT16_MAX) {}
@@ -54,10 +56,9 @@ bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   const IpPacket& outermost = layers_.outermost();
   const bool is_mirrored =
       (outermost.proto == protocol::gre && blind_spots_.follow_mirror(outermost, packet, frame.stamp, out)) ||
-      is_mirror_protocol(outermost);
+      is_mirror_protocol(outermost) || (layers_.is_tunnel() && blind_spots_.is_unanswered(frame, outermost));
   if (!is_readable) return refuse(frame, Found::cut_short, out);
   if (route.is_lane_of(home_) && blind_spots_.is_passing_copy(layers_, frame.stamp, out)) {
-    blind_spots_.note_lane_packet({.outermost = true});
     out.hollow_frames.push_back(frame.stamp);
     return skip(counts_.off_lane);
   }

@@ -144,7 +144,7 @@ class Admission {
   FlowRates rates_;
   SiteTable::Index home_;
   QuickLanes quick_lanes_;
-  BlindSpots blind_spots_{sites_, home_, *network_};
+  BlindSpots blind_spots_;
   uint32_t hashed_limit_;
   uint32_t checked_udp_bytes_;  // The settings' limit, if that lies beyond the hashed bytes.
   FrameCounts counts_;

@@ -19,10 +19,14 @@ constexpr size_t most_sessions = 4096;
 constexpr uint32_t most_overtaken = 4096;
 constexpr Nanos longest_overtaking = 10ms;
 constexpr Nanos session_check_period = 50ms;
-/// A packet outside the mirrors weighs this much against them, and a run of such no more than `longest_run` do.
+/// A packet outside the mirrors weighs this much against them, and any number that came while the
+/// mirror was down no more than `longest_run` do.
 constexpr int64_t unmirrored_weight = 4;
 constexpr int64_t longest_run = 8;
+constexpr Nanos longest_train = 250ms;
 constexpr int64_t most_lead = 1024;
+/// What an earlier run's word counts for. A tap that has been rewired since soon outweighs it.
+constexpr int64_t remembered_lead = 16;
 /// With less, the rest of the chunk is asked as well.
 constexpr int64_t telling_lead = 64;
 /// A plain port counts as a feed if it brings one in so many of the lanes' packets.
@@ -80,11 +84,13 @@ bool has_partners(const config::Network& network, const config::Site& site) {
 
 }  // namespace
 
-BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network)
+BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network, bool was_fed)
     : sites_(sites),
       home_(home),
       session_patience_(network.loss_wait / 2),
-      may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {}
+      may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {
+  mirrors_->feed.lead = was_fed ? remembered_lead : 0;
+}
 
 bool may_end_with_packet(Rest payload) {
   if (payload.held < ipv4_header_bytes) return false;
@@ -212,7 +218,7 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   // its routers' own talk. Nobody answers a mirror.
   const bool is_mixed = int{session.has_outbound} + int{session.has_inbound} + int{session.has_local} > 1;
   session.is_mirror = numbering->is_erspan
-                          ? is_mixed || !session.crosses
+                          ? is_mixed || !session.crosses || mirrors_->crossing.lead > 0
                           : is_mixed && !tunnels.contains(hash_of_ends(tunnel.dst, tunnel.src, tunnel.ipv6));
   const bool is_straggler = session.number - numbering->number - 1 < most_overtaken &&
                             (stamp < session.stamp || !is_due(stamp, session.stamp, longest_overtaking));
@@ -229,6 +235,22 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   session.stamp = stamp;
   if (session.is_mirror && is_due(stamp, sessions_checked_at_, session_check_period)) doubt_silent_sessions(stamp, out);
   return session.is_mirror;
+}
+
+bool BlindSpots::is_unanswered(const Frame& frame, const IpPacket& tunnel) {
+  const Route route = route_of(tunnel);
+  if (route.crosses() || !(frame.own || (route.src == home_ && route.dst == home_))) return false;
+  if (!mirrors_->one_way.note({.src = tunnel.flow().src, .dst = tunnel.flow().dst})) return false;
+  if (frame.own && !mirrors_->host && mirrors_->feed.lead >= telling_lead) note_host(tunnel);
+  return true;
+}
+
+void BlindSpots::begin_chunk(std::span<const Frame> frames) {
+  chunk_ = frames;
+  is_fed_in_chunk_.reset();
+  if (!is_due(frames.front().stamp, mirrors_->aged_at, longest_train)) return;
+  mirrors_->aged_at = frames.front().stamp;
+  for (Share* share : {&mirrors_->feed, &mirrors_->crossing}) share->stale = share->others;
 }
 
 void BlindSpots::end_chunk(Sampled& out) {
@@ -253,7 +275,8 @@ void BlindSpots::doubt_silent_sessions(Nanos stamp, Sampled& out) {
 }
 
 void BlindSpots::Share::note_mirrored() {
-  const int64_t run = std::min(std::exchange(others, 0), longest_run);
+  const int64_t run = others - stale + std::min(stale, longest_run);
+  others = stale = 0;
   alone = run == 0 ? alone + 1 : 0;
   lead = std::clamp(lead + 1 - unmirrored_weight * run, -most_lead, most_lead);
 }
@@ -289,12 +312,14 @@ bool BlindSpots::is_passing_copy(const Layers& layers, Nanos stamp, Sampled& out
   const auto [is_left_out, doubted_since] = mirrors_->passing.rule_on(layers.outermost(), passage, may_have_partner_);
   if (is_left_out && layers.outermost().proto == protocol::gre && session_ != nullptr)
     session_->supply = std::max(session_->supply - supply_of_a_packet - 1, 0);
+  // It runs, but has no say in what feeds the tap.
+  if (is_left_out) mirrors_->feed.others = mirrors_->feed.stale = 0;
   if (!doubted_since) return is_left_out;
   out.impairments.push_back({std::min(*doubted_since, stamp), stamp, Reason::inconclusive});
   if (may_warn(mirror_apart, stamp)) {
     out.warnings.push_back(
         fmt::format("the mirror from {} has flows that the tap lacks, beside copies of others, so missing packets are "
-                    "unknown; feed the tap in one way, and filter out other mirrors",
+                    "unknown; feed the tap in one way, filter out other mirrors, and restart the probe",
                     format_address(layers.outermost().flow().src)));
   }
   return is_left_out;
@@ -303,7 +328,7 @@ bool BlindSpots::is_passing_copy(const Layers& layers, Nanos stamp, Sampled& out
 void BlindSpots::note_host(const IpPacket& mirror) {
   mirrors_->host = mirror.flow().dst;
   // Those so far may all have been its own.
-  mirrors_->feed.others = mirrors_->crossing.others = 0;
+  for (Share* share : {&mirrors_->feed, &mirrors_->crossing}) share->others = share->stale = 0;
 }
 
 bool BlindSpots::is_the_hosts(const Frame& frame, const IpPacket& packet) const {

@@ -9,6 +9,7 @@
 
 #include "packet/ip_header.h"
 #include "packet/layers.h"
+#include "packet/local_end.h"
 #include "packet/passing_mirrors.h"
 #include "packet/sampler.h"
 #include "packet/site_table.h"
@@ -37,7 +38,7 @@ struct Mirrored {
 class BlindSpots {
  public:
   /// `sites` must outlive it.
-  BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network);
+  BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network, bool was_fed);
 
   /// Whether a frame that was read as far as `layers.obstacle()` may be a packet on a lane.
   [[nodiscard]] bool may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out);
@@ -52,10 +53,7 @@ class BlindSpots {
   void go_on_from(const BlindSpots& earlier) { mirrors_ = earlier.mirrors_; }
 
   /// Call before the frames are admitted. They must outlive that.
-  void begin_chunk(std::span<const Frame> frames) {
-    chunk_ = frames;
-    is_fed_in_chunk_.reset();
-  }
+  void begin_chunk(std::span<const Frame> frames);
   /// Call after them. A session's gap shows only with its next frame, and a plain port may keep the tap busy till then.
   void end_chunk(Sampled& out);
   /// Call with each packet of a lane that is not the host's own, nor a mirror that is shut.
@@ -63,6 +61,9 @@ class BlindSpots {
     mirrors_->feed.note(mirrored.outermost);
     mirrors_->crossing.note(mirrored.between_sites);
   }
+  /// Call with each outermost tunnel that was opened. Brokers and clouds mirror in VXLAN or plain GRE. Such a tunnel is
+  /// taken for a mirror if it stays within the site or comes to the capturing host, and nothing ever goes back in it.
+  [[nodiscard]] bool is_unanswered(const Frame& frame, const IpPacket& tunnel);
   /// Call with each frame that holds a mirror which is shut.
   void note_shut_mirror(const Frame& frame);
   [[nodiscard]] bool is_mirror_between_sites(const IpPacket& tunnel) const {
@@ -124,6 +125,7 @@ class BlindSpots {
   struct Share {
     int64_t lead = 0;    ///< Positive if so. It moves only while such a mirror runs.
     int64_t others = 0;  ///< Since the last mirrored packet.
+    int64_t stale = 0;   ///< Of those, the ones that are too old to be the train that it copies.
     int64_t alone = 0;   ///< The mirrored packets that came in a row before those.
 
     void note(bool is_mirrored) {
@@ -135,9 +137,11 @@ class BlindSpots {
 
   struct Mirrors {
     std::optional<Address> host;  ///< Where the first mirror that came to a live interface was bound.
+    Nanos aged_at{};              ///< When Share::stale was last set.
     Share feed;                   ///< Of the mirrors that are outermost.
     Share crossing;               ///< Of those between two sites.
     PassingMirrors passing;
+    OneWayTraffic one_way;                                  ///< Of tunnels.
     boost::unordered_flat_map<uint64_t, Session> sessions;  ///< By a hash of addresses, GRE key and ERSPAN session.
     boost::unordered_flat_set<uint64_t> tunnels;            ///< The addresses of GRE that has carried a packet.
   };

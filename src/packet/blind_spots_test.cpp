@@ -246,6 +246,42 @@ TEST(BlindSpots, ATapThatAMirrorFeedsVouchesByNothingElseAndOneThatItPassesDoes)
   }
 }
 
+TEST(BlindSpots, AMirrorOfPacketTrainsDoesNotFeedTheTapThatItPasses) {
+  std::vector<Bytes> frames;
+  for (uint32_t n = 0; n < 44 * 40; ++n) {
+    const Bytes ip = ipv4(17, udp(be32(n / 88 * 44 + n % 44)));
+    frames.push_back(n % 88 < 44 ? ethernet(ip) : erspan({"10.1.9.1", "10.2.9.1"}, ip));
+  }
+  EXPECT_EQ(std::ranges::count(sample(frames).samples, 47, [](const Sample& one) { return one.flow.proto; }), 44 * 20);
+}
+
+TEST(BlindSpots, TheMissingNumbersOfAFeedFromAnotherSitesAddressAreCaptureDrops) {
+  std::vector<Bytes> frames;
+  for (const uint32_t number : {1, 2, 3, 5}) {
+    const Bytes header = hex("1000 88be") + be32(number) + hex("1000 0001 00000000");
+    frames.push_back(ethernet(Ip{"10.1.9.1", "10.2.9.1"}(47, header + ethernet(ipv4(17, udp(be32(number)))))));
+  }
+  EXPECT_EQ(sample(frames).impairments.size(), 1);
+}
+
+TEST(BlindSpots, VxlanWithinTheSiteIsAFeedUnlessAnythingGoesBackInIt) {
+  const Bytes hello = hex("01005e000012 020000000002 0800") + Ip{"10.1.9.254", "224.0.0.18"}(112, counting(20));
+  const auto in = [](const Ip& outer) {
+    return ethernet(outer(17, udp(hex("08000000 00000100") + ethernet(ipv4(17, udp(counting(9)))), 4789)));
+  };
+  for (const bool is_answered : {false, true}) {
+    std::vector<Bytes> frames(200, in({"10.1.9.1", "10.1.9.2"}));
+    if (is_answered) frames[3] = in({"10.1.9.2", "10.1.9.1"});
+    frames.push_back(hello);
+    EXPECT_EQ(sample(frames).hollow_frames.size(), is_answered ? 0 : 1);
+  }
+}
+
+TEST(BlindSpots, ACallBetweenOutsideAddressesIsNoTunnel) {
+  for (const uint16_t port : {8801, 12346})
+    EXPECT_EQ(sample({ethernet(carrier(17, udp(noise(200), port)))}).outside_frames.size(), port == 8801 ? 0 : 1);
+}
+
 TEST(BlindSpots, ATunnelOnThePathIsNoMirrorForItsRoutersOwnTalk) {
   const Ip there{"10.1.250.1", "10.2.250.1"};
   const Ip here{there.dst, there.src};

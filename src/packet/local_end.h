@@ -24,7 +24,7 @@ inline bool is_to_a_server(const FlowKey& flow) { return flow.dst_port != 0 && f
 /// that from a server's local clients.
 class OneWayTraffic {
  public:
-  /// Call with each local packet that has ports. True if its hosts have long been sending this way only.
+  /// Call with each packet of the kind in question. True if its hosts have long been sending this way only.
   bool note(const FlowKey& flow);
 
  private:

@@ -126,6 +126,12 @@ inline bool is_tunnel(const uint8_t* port) { return tunnel_high_bytes[port[1]] =
 
 /// OpenVPN, IPsec behind a NAT, and WireGuard.
 inline constexpr std::array<uint16_t, 3> encrypted{1194, 4500, 51820};
+
+/// The servers of conferencing services: STUN and TURN with Teams, RTP with Webex, Zoom, and Meet.
+constexpr bool is_for_calls(uint16_t port) {
+  return (3478 <= port && port <= 3481) || port == 5004 || (8801 <= port && port <= 8810) ||
+         (19302 <= port && port <= 19309);
+}
 }  // namespace port
 
 }  // namespace sojourn::packet

@@ -18,6 +18,10 @@ constexpr int weight_of_a_copy = 3;
 constexpr int least_news = -1024;
 constexpr int most_news = 64;
 constexpr int news_of_a_feed = -4;
+/// A mirror that has long added nothing is no feed. If its packets then stop coming unmirrored, they are dropped on
+/// their way to the tap, or the plain port is down.
+constexpr int most_needless = 512;
+constexpr int weight_of_a_needed_packet = 32;
 constexpr int most_distance = 16;
 /// A mirror of the tap's own point has the longer way, so it leads only where the plain port queues.
 constexpr Nanos longest_lead = 100us;
@@ -76,20 +80,28 @@ PassingMirrors::Ruling PassingMirrors::rule_on(const IpPacket& mirror, Passage p
   Mirror& its = mirrors_[index];
   its.news = std::min(its.news + 1, most_news);
   const bool is_copy = note(passage, index);
-  if (its.news >= news_of_a_feed || is_copy) return {its.news < news_of_a_feed};
+  const bool passes = its.news < news_of_a_feed || its.needless == most_needless;
+  const Ruling ruling = passes && !is_copy ? rule_on_flow(its, passage, has_partner) : Ruling{passes};
+  if (its.needless < most_needless)
+    its.needless = std::max(its.needless + (ruling.is_left_out ? 1 : -weight_of_a_needed_packet), 0);
+  return ruling;
+}
 
+PassingMirrors::Ruling PassingMirrors::rule_on_flow(const Mirror& mirror, Passage passage, bool has_partner) {
   Flow& flow = flow_of(passage.packet);
   const Nanos stamp = passage.stamp;
-  const bool is_distant = its.distance[passage.is_outbound ? 1 : 0] > 0;
+  const bool is_distant = mirror.distance[passage.is_outbound ? 1 : 0] > 0;
+  const bool stays_out = is_distant || mirror.needless == most_needless;
+  const bool may_take_partner = is_distant && has_partner && mirror.news < news_of_a_feed;
   const bool comes_unmirrored = flow.unmirrored_at && !is_due(stamp, *flow.unmirrored_at, flow_memory);
-  Ruling ruling{comes_unmirrored || is_distant};
-  const bool stays_away =
-      is_distant ? !has_partner && flow.left_out >= more_than_dropped && is_due(stamp, flow.left_out_since, flow_memory)
-                 : flow.left_out > 0;
+  Ruling ruling{comes_unmirrored || stays_out};
+  const bool stays_away = stays_out ? !may_take_partner && flow.left_out >= more_than_dropped &&
+                                          is_due(stamp, flow.left_out_since, flow_memory)
+                                    : flow.left_out > 0;
   if (!comes_unmirrored && stays_away) {
-    ruling.doubted_since = is_distant && flow.doubted_at ? *flow.doubted_at : flow.left_out_since;
+    ruling.doubted_since = stays_out && flow.doubted_at ? *flow.doubted_at : flow.left_out_since;
     flow.doubted_at = stamp;
-    if (!is_distant) flow.left_out = 0;
+    if (!stays_out) flow.left_out = 0;
   }
   if (ruling.is_left_out && flow.left_out++ == 0) flow.left_out_since = stamp;
   return ruling;

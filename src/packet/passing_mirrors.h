@@ -46,6 +46,8 @@ class PassingMirrors {
     /// Positive if its copies are from another point: they come first, or by other routers. Inbound, then outbound.
     std::array<int, 2> distance{};
     uint32_t last_copy = 0;
+    /// Rises with each packet that is left out, and falls far with each that is not. It stays once it is at its most.
+    int needless = 0;
   };
   struct Seen {
     Nanos stamp{};
@@ -63,6 +65,7 @@ class PassingMirrors {
 
   /// True if it has just come the other way too.
   bool note(Passage passage, uint8_t mirror);
+  [[nodiscard]] Ruling rule_on_flow(const Mirror& mirror, Passage passage, bool has_partner);
   Flow& flow_of(const IpPacket& packet);
 
   std::vector<Mirror> mirrors_;

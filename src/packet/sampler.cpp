@@ -134,7 +134,7 @@ struct Sampler::State {
     BlindSpots& blind_spots = admission.blind_spots();
     const bool is_mirrored =
         (tunnel.proto == protocol::gre && blind_spots.follow_mirror(tunnel, packet, frame.stamp, out)) ||
-        is_mirror_protocol(tunnel);
+        is_mirror_protocol(tunnel) || blind_spots.is_unanswered(frame, tunnel);
     if (fate == Fate::hashed) blind_spots.note_lane_packet({is_mirrored, blind_spots.is_mirror_between_sites(tunnel)});
     if (fate == Fate::hashed) [[likely]]
       Shortcut::set(selection, row, plain_packet<Ipv6>(start), recipe);
@@ -279,6 +279,7 @@ bool Sampler::cuts_a_lanes_packet(std::span<const Frame> frames) const {
   return transport_bytes_held(on_lanes) != UINT16_MAX;
 }
 
+bool Sampler::is_fed() const { return state_->admission.blind_spots().is_fed(); }
 uint64_t Sampler::fingerprint() const { return state_->fingerprint; }
 const FrameCounts& Sampler::counts() const { return state_->admission.counts(); }
 

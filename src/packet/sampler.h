@@ -62,6 +62,7 @@ struct SamplerSettings {
   /// Hash no more than this many bytes from the start of the transport header. Lower it only for captures cut short.
   uint16_t hashed_transport_bytes = UINT16_MAX;
   Vectors vectors = widest_vectors();
+  bool was_fed = false;  ///< Sampler::is_fed(), as the probe's last run ended.
 };
 
 /// Each frame on a lane is counted in a LaneFrame whose stamp is closer to its own than this.
@@ -148,6 +149,9 @@ class Sampler {
 
   /// Whether the capture holds too little of some lane's packet for a full hash. Other frames are never hashed.
   [[nodiscard]] bool cuts_a_lanes_packet(std::span<const Frame> frames) const;
+
+  /// Whether a remote mirror brings the tap its frames, so that no others show that it can see.
+  [[nodiscard]] bool is_fed() const;
 
   /// Equal for two samplers exactly when they keep the same packets under the same digests.
   [[nodiscard]] uint64_t fingerprint() const;

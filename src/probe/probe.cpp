@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "batch/roster.h"
+#include "probe/feed_memory.h"
 #include "probe/handover.h"
 #include "probe/orders.h"
 #include "probe/stranding.h"
@@ -63,6 +64,7 @@ class Probe::State {
         orders_(loop, disk, settings_.name, settings_.network, settings_.collectors,
                 settings_.capture == CaptureKind::file ? earliest_slot : slot_at(loop.wall_now())),
         own_traffic_(loop, settings_.resolve, orders_.own_traffic()),
+        feed_(loop, disk),
         sampling_(sampler_settings()),
         handover_(sealer_settings(spool->ledger().resume_at)),
         outbox_(loop, std::move(spool), settings_.capture != CaptureKind::file, outbox_hooks()),
@@ -123,7 +125,9 @@ class Probe::State {
   }
 
   [[nodiscard]] SealerSettings sealer_settings(Slot resume_at) const {
-    return {sampling_, self().id, settings_.capture, incarnation_, resume_at, batch_bytes(), true, generation_};
+    packet::SamplerSettings sampling = sampling_;
+    sampling.was_fed = feed_.is_fed() && settings_.capture != CaptureKind::file;
+    return {sampling, self().id, settings_.capture, incarnation_, resume_at, batch_bytes(), true, generation_};
   }
 
   Outbox::Hooks outbox_hooks() {
@@ -193,6 +197,8 @@ class Probe::State {
       warn_of_cut_frames();
       gather_warnings();
       note_skipping();
+      if (settings_.capture != CaptureKind::file)
+        feed_.note(handover_.with_sealer([](const Sealer& sealer) { return sealer.is_fed(); }));
       if (loop_.steady_now() >= late_warning_due_) warn_of_late_frames();
       do_chores();
     });
@@ -371,6 +377,7 @@ class Probe::State {
   Nanos started_;
   Orders orders_;
   OwnTraffic own_traffic_;
+  FeedMemory feed_;
   packet::SamplerSettings sampling_;  // As last given to the sealer.
   uint64_t generation_ = 0;
   Handover handover_;

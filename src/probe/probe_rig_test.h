@@ -118,6 +118,7 @@ class TestProbe {
       std::memcpy(&bytes[42], &packets_seen, sizeof packets_seen);
       frames.push_back({until - block_time + block_time * frames.size() / count, bytes, 50});
     }
+    if (other_frame) frames = {{until - block_time, *other_frame, static_cast<uint32_t>(other_frame->size())}};
     packet::CaptureBlock block{.frames = frames, .caught_up = true, .ended = ended};
     if (settings.capture == packet::CaptureKind::interface) block.read_through = until;
     probe->consume(block, {host->steady_now(), host->wall_now()});
@@ -132,6 +133,7 @@ class TestProbe {
   Nanos stamp_lag{};
   size_t packets_per_second = 200;
   uint8_t protocol = 17;
+  std::optional<Bytes> other_frame;  ///< If set, each block has this alone.
   uint64_t packets_seen = 0;
 
  private:

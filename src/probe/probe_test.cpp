@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "batch/roster.h"
+#include "packet/test_frames.h"
 #include "probe/metrics.h"
 #include "probe/probe_rig_test.h"
 
@@ -194,6 +195,23 @@ TEST_F(ProbeTest, AStopLeavesLaterTimeOpenAndTheNextRunDeclaresTheGap) {
   EXPECT_EQ(from(probe).resends, 0);
   ASSERT_EQ(from(probe).gaps.size(), 2);
   EXPECT_EQ(from(probe).gaps.back().slots.begin, stopped);
+}
+
+TEST_F(ProbeTest, OneThatAMirrorFedDoesNotVouchByHellosAfterARestart) {
+  using namespace packet::test;
+  const Bytes lanes = ethernet(ipv4(17, udp(counting(9))));
+  const Bytes hello = hex("01005e000012 020000000002 0800") + Ip{"10.1.9.254", "224.0.0.18"}(112, counting(20));
+  TestProbe& probe = add_probe();
+  for (const bool is_fed : {false, true}) {
+    probe.other_frame = is_fed ? ethernet(carrier(47, hex("0000 88be") + lanes)) : lanes;
+    for (int run = 0; run < 2; ++run) {
+      probe.boot();
+      world.run_for(8s);
+      probe.crash();
+      probe.other_frame = hello;
+    }
+    EXPECT_EQ(from(probe).batches.rbegin()->second.unhealthy.empty(), !is_fed);
+  }
 }
 
 TEST_F(ProbeTest, AStopWithNoCollectorKeepsAllForTheNextRun) {

@@ -40,13 +40,15 @@ def test_a_bursty_tap_that_is_briefly_blind_makes_no_loss(tmp_path, period, blin
     assert totals(analyze(world, tmp_path))["lost"] == 2
 
 
-def test_one_packet_a_second_the_other_way_does_not_vouch_for_a_bursty_tap(tmp_path):
-    world = World({"a": "h1", "b": "h1"})
+@pytest.mark.parametrize("to, gap", [("a", S), ("c", 300 * MS)])
+def test_little_traffic_back_or_any_to_a_third_site_does_not_vouch_for_a_bursty_tap(tmp_path, to, gap):
+    world = World({"a": "h1", "b": "h1", "c": "h1"})
     for start in range(0, 18_000, 300):
         for n in range(50):
             world.send(T0 + (start + n) * MS, "a", "b", reach=1 if (start, n) == (15_000, 0) else 2)
-    for second in range(18):
-        world.send(T0 + second * S + 920 * MS, "b", "a", world.packet("b", "a", src_port=7000))
+    for start in range(T0 + 20 * MS + (900 * MS if to == "a" else 0), T0 + 18 * S, gap):
+        for n in range(1 if to == "a" else 50):
+            world.send(start + n * MS, "b", to, world.packet("b", to, src_port=7000))
     world.taps["b-h1"].blind = lambda time: 0 <= time - T0 - 9 * S < 800 * MS
     assert totals(analyze(world, tmp_path))["lost"] == 1
 
@@ -286,6 +288,30 @@ def test_flows_that_only_a_mirror_brings_beside_a_plain_port_are_not_lost(tmp_pa
         world.send(T0 + n * 10 * MS, "a", "b", packet, reach=1 if n % 50 == 25 and n < 1000 else 2)
     world.chatter(T0 - S, T0 + 17 * S)
     assert found.items() <= totals(analyze(world, tmp_path)).items()
+
+
+@pytest.mark.parametrize("edges", ["e1", "e1 e2"])
+@pytest.mark.parametrize("takes", [50 * US, 3 * MS])
+def test_a_mirror_that_passes_the_edge_delivers_nothing_in_an_outage_before_it(tmp_path, edges, takes):
+    world = World({"a": "h1", "b": f"{edges} h1"})
+    mirror, edge = wrapped("erspan 2", ("10.2.254.1", "10.2.254.2")), world.taps["b-e1"]
+    for n in range(6000):
+        packet, time = world.packet("a", "b", src_port=7000), T0 + n * 2 * MS
+        world.send(time, "a", "b", packet, reach=2)
+        edge.hear(time + 20_300 * US, mirror(packet))
+        edge.hear(time + 20 * MS + takes, plain(packet) if not 2000 <= n < 5000 else [])
+    world.chatter(T0 - S, T0 + 16 * S)
+    found = totals(analyze(world, tmp_path), "ingress")
+    assert found["lost"] + found["unknown"] == 3000
+
+
+def test_an_outage_of_one_way_esp_within_the_far_site_is_loss(tmp_path):
+    world = World({"a": "h1", "b": "e1 h1"})
+    for n in range(700):
+        packet = Packet(world.host("a"), world.host("b"), 50, payload=struct.pack("!II", 7, n) + bytes(40))
+        world.send(T0 + n * 20 * MS, "a", "b", packet, reach=2 if 200 <= n < 650 else 3)
+    steady(world, 14)
+    assert totals(analyze(world, tmp_path), "ingress") == {"sent": 2100, "lost": 450, "unknown": 0}
 
 
 def beside(world, disguise, one_way):

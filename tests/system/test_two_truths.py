@@ -41,7 +41,19 @@ def lasting_delay(lost):
     return world
 
 
+def strays_among_lone_flows(lost):
+    """The WAN loses a few packets, and a few of b's take another door. Or b's tap misses both kinds."""
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(1000):
+        world.send(T0 + n * 4 * MS, "a", "b", wan=21 * MS, reach=1 if lost and n % 50 == 25 else 2)
+        world.send(T0 + n * 4 * MS, "b", "a")
+    missed = {T0 + n * 4 * MS + later for n in range(25, 1000, 50) for later in (0, 21 * MS)}
+    world.taps["b-h1"].blind = missed.__contains__
+    return world
+
+
 CASES = {
+    "strays among lone flows": strays_among_lone_flows,
     "an idle standby": idle_standby,
     "a blink of a one-way tap": lambda lost: one_way(lost, 1000, 1020),
     "an outage of all that a tap sees": lambda lost: one_way(lost, 500, 1500),

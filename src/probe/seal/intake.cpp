@@ -184,7 +184,13 @@ void Intake::count_directions(std::span<Tick> ticks) {
   auto sample = std::ranges::lower_bound(samples, ticks.front().stamp, {}, &packet::Sample::stamp);
   for (Tick& tick : ticks) {
     for (; sample != samples.end() && sample->stamp <= tick.last; ++sample) {
-      tick.by_direction[static_cast<size_t>(sample->direction)] += uint32_t{1} << sample->one_in_log2;
+      const uint32_t frames = uint32_t{1} << sample->one_in_log2;
+      tick.by_direction[static_cast<size_t>(sample->direction)] += frames;
+      if (sample->direction == packet::Direction::outbound) {
+        tick.answers += sample->peer == last_sender_ ? frames : 0;
+      } else {
+        tick.new_senders += std::exchange(last_sender_, sample->peer).value_or(sample->peer) != sample->peer ? 1 : 0;
+      }
     }
   }
 }

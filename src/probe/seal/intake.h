@@ -64,6 +64,7 @@ class Intake {
 
   Samplers samplers_;
   SilenceWatch silence_;
+  std::optional<config::SiteId> last_sender_;  // Of the samples that it has been told of.
   Health health_;
   Foreigners foreigners_;
   StampQueue<packet::Sample> samples_;

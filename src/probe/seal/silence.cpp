@@ -91,20 +91,22 @@ std::optional<Nanos> SilenceWatch::tolerance() const {
   const Nanos by_rate = tolerance_at(*spacing);
   const Nanos usual = pauses_.usual_pause();
   // Traffic both ways may be a connection that waits for a timeout. If the tap is blind instead, what it misses on the
-  // way out shows that, as long as it misses enough.
-  const bool is_known = pauses_.is_settled() && !lacks_both_ways(2 * usual);
+  // way out shows that, but only on its own lane, and if it misses enough.
+  const bool would_show = recent_new_senders_ == 0 && would_miss_many(recent_answers_, 2 * usual);
+  const bool is_known = pauses_.is_settled() && !would_show;
   const Nanos if_timeout = is_known ? 0ns : std::min(short_pause_factor * usual, longest_short_pause);
   return std::clamp(std::max(2 * usual, if_timeout), by_rate, most_tolerance);
 }
 
-bool SilenceWatch::lacks_both_ways(Nanos silence) const {
-  return std::ranges::min(recent_by_direction_) * silence >= frames_missing_each_way * recent_time();
+bool SilenceWatch::would_miss_many(int64_t recent, Nanos silence) const {
+  return recent * silence >= frames_missing_each_way * recent_time();
 }
 
 bool SilenceWatch::is_blink(Nanos silence) const {
   if (silence < least_blink || recent_time() < least_busy_time) return false;
   const int64_t missing = silence / std::max(recent_spacing(), 1ns);
-  return missing >= (lacks_both_ways(silence) ? frames_missing_in_long : frames_missing_in_short) &&
+  const bool both_ways = would_miss_many(std::ranges::min(recent_by_direction_), silence);
+  return missing >= (both_ways ? frames_missing_in_long : frames_missing_in_short) &&
          silence > short_pause_factor * brief_pauses_.usual_pause() && clumps_in(silence) >= frames_missing_in_long;
 }
 
@@ -182,6 +184,8 @@ void SilenceWatch::add(const Tick& tick, std::vector<packet::Impairment>& out) {
   const auto count = [this](const Tick& counted, int64_t sign) {
     recent_frames_ += sign * counted.frames;
     for (size_t way = 0; way < 2; ++way) recent_by_direction_[way] += sign * counted.by_direction[way];
+    recent_answers_ += sign * counted.answers;
+    recent_new_senders_ += sign * counted.new_senders;
   };
   // The end of a block of frames may cut a millisecond in two.
   const auto are_apart = [](const Tick& one, const Tick& other) { return one.stamp / 1ms != other.stamp / 1ms; };

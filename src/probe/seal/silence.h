@@ -15,6 +15,8 @@ struct Tick {
   Nanos last{};
   uint32_t frames = 0;  ///< A SilenceWatch is given none that are hollow (packet/hollow.h), so this may be 0.
   std::array<uint32_t, 2> by_direction{};  ///< Those on lanes, as estimated from the samples.
+  uint32_t answers = 0;                    ///< Of the outbound ones, those to the site that the last sample came from.
+  uint32_t new_senders = 0;                ///< How often an inbound sample came from another site than the last.
 };
 
 struct TapKind {
@@ -83,8 +85,8 @@ class SilenceWatch {
   [[nodiscard]] std::optional<Nanos> resumed_spacing() const;
   /// How long the present silence may last before it is suspect. Unset if the tap was not busy.
   [[nodiscard]] std::optional<Nanos> tolerance() const;
-  /// Whether a silence of this length would take many frames of each direction.
-  [[nodiscard]] bool lacks_both_ways(Nanos silence) const;
+  /// Whether a silence of this length would take many frames, of a kind of which so many came lately.
+  [[nodiscard]] bool would_miss_many(int64_t recent, Nanos silence) const;
   [[nodiscard]] bool is_blink(Nanos silence) const;
   /// Copies, fragments and bursts come together, so a hole is as unlikely as the clumps that it lacks, not the frames.
   /// Their rate follows from the share of milliseconds that have none.
@@ -104,6 +106,8 @@ class SilenceWatch {
   uint64_t recent_frames_ = 0;
   int64_t recent_millis_ = 0;  // Those that had frames.
   std::array<int64_t, 2> recent_by_direction_{};
+  int64_t recent_answers_ = 0;
+  int64_t recent_new_senders_ = 0;
   Habit pauses_;
   Habit brief_pauses_;
   Habit sparse_gaps_;

@@ -149,6 +149,11 @@ void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth,
     }
     return ends;
   };
+  std::optional<std::unique_ptr<Ledger>> earlier;
+  const auto crossed_earlier = [&](FlowId flow) {
+    if (!earlier) earlier = forth().far_back();
+    return *earlier && !(*earlier)->account_of(flow).trail.matched.empty();
+  };
   const auto leaving = tunnels_at(*route.reverse, opposite(window.to));
   const auto coming_back = tunnels_at(*route.reverse, opposite(window.from));
   for (Packet& packet : packets) {
@@ -158,7 +163,8 @@ void excuse_ended_tunnels(Window& window, const std::function<Ledger&()>& forth,
     // Ordinary loss takes the odd packet of a quiet tunnel.
     const bool has_arrived =
         tunnel.trail.missing >= more_than_strays && !packet.group->within(window.to - 1, window.slots).empty();
-    if (tunnel.trail.matched.empty() && !leaving.contains(back) && (has_arrived || coming_back.contains(back)))
+    if (!tunnel.trail.matched.empty() || leaving.contains(back)) continue;
+    if (coming_back.contains(back) || (has_arrived && !crossed_earlier(packet.group->flow)))
       packet.give_up(Reason::inconclusive, route.stages[window.to]);
   }
 }

@@ -1,0 +1,11 @@
+# lanes-13: An `ingress` outage of one-way ESP was unknown after its first seconds
+
+State: fixed.
+
+Found by a model tester. The rule for tunnels that end before the edge asked only the verdict's own window whether the tunnel ever passed it.
+
+**Fix.** For a tunnel with no other direction it reads 8 s further back.
+
+**Left.** A longer outage is still `inconclusive` after about 10 s. The input that a verdict may read is then that of a tunnel which ends there.
+
+**Test.** `test_an_outage_of_one_way_esp_within_the_far_site_is_loss`.
