@@ -13,5 +13,5 @@ Batches over 10 minutes old are taken for a replay, which bears nothing out.
 
 **Test.** `FastClock.ClosesNoTimeThatIsYetToComeForARetiredProbe`.
 
-A probe that gets a new folder while the old one has a backlog also loses that backlog. To the collectors it is a disk that was destroyed, so no fix was tried.
-`tests/known/test_closed_time.py` shows it.
+A probe that gets a new folder while the old one has a backlog also loses that backlog, and this has no fix. Leaving the old folder's time open was tried: every replaced disk then holds
+its outage's rows for 6 hours, and no order can end that for a live probe. `TwoTruths.AProbesOldFolderWasDestroyedOrIsOnlyUnmountedWithItsBacklog` builds both.

@@ -15,22 +15,23 @@ Skipping whenever no collector has stayed up was considered and dropped. That is
 nothing is gone. Each skip leaves two pages a shard that are never sealed, and with no probe heard it would name all open time as lost, for
 good.
 
-If etcd is put back along with the disks, nothing looks lost to it and nobody runs `recover`. So collectors also give each probe a **milestone** once a second, the sum of all heights, and
-probes return the furthest. An etcd with fewer blocks was rolled back: commits stop, and `recover` skips heights if no collector has that many. It is sealed with the cluster's id, so that a probe cannot stop a
-cluster by lying. Holding commits after a start until a probe is heard was not needed, since only input from a probe can take a chain far.
+If etcd is put back along with the disks, nothing looks lost to it and nobody runs `recover`. So collectors also give each probe a **milestone** once a second, the sum of all heights. Probes
+keep the furthest in their spools, and return it. An etcd with fewer blocks was rolled back: commits stop, and `recover` skips heights if no collector has that many. It is sealed with the cluster's id, so that a probe cannot stop a
+cluster by lying.
 
-**What is left.** If every probe has restarted too, or none is heard before the cluster has passed its old heights, no trace of the newer
-blocks is in reach. A follower's cursor is then named while it lies beyond a head. Replays that were made
-after the last backup go unnamed.
+- A collector that starts takes etcd for current only once it has heard a peer that is up to date, or milestones from half of the probes that were at work, or for 10 s.
+  It was thought that only input from a probe can take a chain far, but a reader or one block is enough (`restore` seed 62044083, and see [K6](K6.md)).
+- When heights are skipped, `recover` also closes the seconds whose input the old disks had. A probe with an older backlog cannot show that those were final, and they were judged again.
+  Seconds that are named and still open have no provisional rows.
+- A cursor carries 16 bits of each block's hash, so a follower on another chain is told on every page, and is not moved on.
 
-The same is left after a restore beside older disks, if a probe is unheard or its backlog reaches back past seconds that were final. Those
-are named but stay open, and one whose input is still on a disk or in a spool is judged again. A trial of such restores in the simulation
-([tools-8](tools-8.md)) streamed a second twice in 1 of 123 runs, so it was not kept. A status that lists every slot which the probe owes
-would close the case of the backlog.
+**What is left.** If the probes' folders go back too, or all the newer blocks were made in the last second, nothing but a follower knows: the two truths are the same to the byte.
+If a witness is heard only after the wait, heights have been used again by then. `recover` keeps those blocks and skips on, and a follower whose cursor lies in the skipped heights misses them untold ([second-7](second-7.md)).
+Waiting for every probe would let a dead one hold up each restart.
 
-**Cost.** Such a `recover` takes up to 10 s longer while some probe is not heard. Milestones take about 35 bytes a second on a probe's link.
+**Cost.** After all collectors have restarted with most probes away, the cluster is ready 10 s later. `recover` takes up to 10 s longer while some probe is not heard. Milestones take about 35 bytes a second on a probe's link.
+A cursor grows by about 12 characters a shard.
 
-**Tests.** `Recovery.DisksThatGoBackWhileEtcdIsLostChangeNoRowAndRepeatNone`, `Recovery.DisksThatGoBackTogetherWithEtcdChangeNoRowAndRepeatNone`, `Forks.AMilestoneThatTheClusterDidNotMakeStopsNothing`.
-
-`restore` seed 62044083, 1 of 2,100, shows one more case: a collector that restarted committed a block before it had heard a probe again, and after a power loss
-that row was provisional and then written off. It was not traced further. `tests/known/test_closed_time.py` shows the case with no probe running.
+**Tests.** `Rollback.*`, `Recovery.DisksThatGoBack*`, `SpoolTest.TheMilestoneOutlastsRunsThatWereGivenNone`, `Follower.IsToldOfAPlaceOnAnotherChainAndStaysThere`,
+`test_a_follower_is_told_when_everything_was_put_back_with_no_witness_left`, and the simulation's `restore` mode, which now has faults before the loss, probes that restart and readers at any collector.
+`tests/known/test_recovery_limits.py` shows what is left.

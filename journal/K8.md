@@ -11,4 +11,7 @@ If all of a shard's probes are heard, the hole now ends with that report, and la
 probe. Judging it again was tried earlier, and changed final rows ([recovery](recovery.md)). etcd keeps only the seconds in which anything
 was final, not which parts.
 
-**Test.** `Recovery.TheHoleEndsWithTheLostReportsIfEveryProbeIsHeard`.
+**Tried.** With the span left open, the rows come back, and a follower gets them twice (`AfterTheNewestBlocks` fails both ways). No disk can tell whether they equal the old ones, since etcd has only the head's hash.
+For seconds that still waited, etcd could keep each waiting lane's final segments beside the head. That was designed and not built: lost slots would have to be worked out by site too, and it helps only if the other site's input survives as well.
+
+**Tests.** `Recovery.TheHoleEndsWithTheLostReportsIfEveryProbeIsHeard`. `tests/known/test_recovery_limits.py` shows what is left.

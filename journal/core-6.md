@@ -1,10 +1,10 @@
 # core-6: A disk that was put back forked the chains, and packets counted twice
 
-State: open.
+State: fixed.
 
 A model tester found it, on real processes. Machine 2 was down, machine 1's disk was put back, and machine 3 was out of reach as both
 started. Their etcd members made a majority with an old log, and their collectors committed a second chain. After `recover` all three served
-the blocks of both. That case is fixed, and a narrower one is left.
+the blocks of both.
 
 **Causes.** A collector that knew its disk to be old committed with one peer. And a replica put the winning head on top of its forked
 blocks, and kept those.
@@ -13,13 +13,11 @@ blocks, and kept those.
 generation until then, so a restart changes nothing. If chains fork all the same, every collector prefers the same head, and takes out the
 blocks and roll-ups that this head disowns.
 
-A copy that was made after machine 2 went down does not show as old, since machine 2's etcd member remembers no more. But any probe that has stayed up does
-([K4](K4.md)), and its first status stops the second chain.
+A copy that was made after machine 2 went down does not show as old, since machine 2's etcd member remembers no more. But any probe's folder does
+([K4](K4.md)), the pair waits for the probes, and the first status stops the second chain.
 
-**What is left.** If every probe in reach has restarted too, the
-chains fork until machine 3 is heard. No packet counts twice afterwards, but rows of the losing chain are replaced, and followers can
-get rows twice or miss some. Holding every restarted pair until the third is heard would prevent it, and stop a cluster after any blackout
-that kills one machine.
+With no such probe in reach for 10 s it is the case that K4 leaves: the chains fork until machine 3 is heard, and the losing one's followers are told.
+Holding every restarted pair until the third is heard would prevent it, and stop a cluster after any blackout that kills one machine.
 
 **Cost.** With one disk put back and another replica down, their shards turn nothing final until that one is started or replaced. The same
 holds for a collector that has reached neither etcd nor that replica since its start.

@@ -11,7 +11,8 @@ needs no telling of streams from files: yesterday's file still closes the time u
 reported, a probe that goes live out of reach after a replay under its name.
 
 With that alone, the last seconds of a measurement would wait for ever once all its streams had ended. So when no probe has reported newer time for 2 s, endings
-within 10 s of the newest batch also close what the last seconds read.
+within 10 s of the newest batch also close what the last seconds read. The seconds after the last batch have no rows, and stay open like any idle ones until a reader asks for roll-ups.
+So streams that all end and restart out of reach keep their spools.
 
 A run that has ended but is still heard, as it delivers its backlog, also speaks for that time. The simulation showed rows 10.6 s late without this. Its check now excuses a batch behind an ending only if all probes had fallen quiet.
 
@@ -19,8 +20,9 @@ A run that has ended but is still heard, as it delivers its backlog, also speaks
 restart by a loss wait, and does not cover streams that end a few seconds apart.
 
 **Cost.** The interface changes: when one stream ends and others go on, its rows wait for its return or for `retire`, as after SIGTERM. So does the roll-up of the last minute.
-What remains: if every probe's stream ends within 10 s, and the probes restart at once with no collector in reach, that tail is unknown.
 
-**Tests.** `Closing.TheEndOfAStreamLeavesLaterTimeToARunThatIsOutOfReach`, `Closing.WhenAllStreamsEndTheirLastSecondsTurnFinal`.
+**Tests.** `Closing.TheEndOfAStreamLeavesLaterTimeToARunThatIsOutOfReach`, `Closing.WhenAllStreamsEndTheirLastSecondsTurnFinal`, `Closing.StreamsThatAllEndAndRestartOutOfReachKeepTheirSpools`.
+`Coverage.ALiveProbeThatComesBack…` now ends a replay, since a stream's end no longer reaches its assertion.
 
-`tests/known/test_closed_time.py` shows what remains. To the collectors it is a measurement that is over, so no fix was tried.
+**No fix** for the rest: a stream that ends under 10 s before all the others, and restarts out of reach, is unknown until their end. To the collectors it is a measurement that is over.
+`TwoTruths.AStreamThatEndedShortlyBeforeTheRestIsOverOrBackOutOfReach` builds both.

@@ -56,9 +56,10 @@ class Node final : public Collector {
         answerer_(loop, *agreement_, peers_, chains_, duty_, *store_, *archive_),
         gatherer_(loop, *agreement_, peers_, answerer_),
         recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_},
-                  opened.recalled.memory.generation > 0),
+                  opened.recalled.memory.generation),
         steward_(loop, *agreement_, peers_, intake_, chains_, recovery_),
-        overview_({loop, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, proposer_, duty_, keeper_}),
+        overview_({loop, *store_, *archive_, *agreement_, peers_, intake_, chains_, ledger_, roll_, proposer_, duty_,
+                   keeper_}),
         porter_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop,
                 {std::bind_front(&Node::save_batch, this), std::bind_front(&Node::save_gap, this),
                  std::bind_front(&Node::hear, this)}) {

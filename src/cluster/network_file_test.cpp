@@ -43,6 +43,24 @@ TEST(LargeFiles, AreAppliedAgainAndAgainAndLeaveNothingBehindInEtcd) {
   EXPECT_TRUE(rig.servers["c1"].collector->network()->text == large_file(8)) << "from etcd alone";
 }
 
+TEST(LargeFiles, AreRefusedBeforeAVersionGoesThatRowsWaitUnder) {
+  Rig rig(1, 1, 2);
+  rig.all_go_live();
+  rig.world.run_for(3s);
+  const Second begin = rig.now();
+  rig.probes["s1-h"].cut = true;
+  Result<std::string> applied;
+  for (uint64_t version = 2; version < 12 && applied; ++version) {
+    rig.world.run_for(4s);
+    applied = rig.order(order::Apply{"large.toml", large_file(version)});
+  }
+  ASSERT_FALSE(applied);
+  EXPECT_THAT(applied.error().message, testing::HasSubstr("rows still wait"));
+  rig.probes["s1-h"].cut = false;
+  EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 30s), "");
+  EXPECT_TRUE(rig.order(order::Apply{"large.toml", large_file(12)}));
+}
+
 TEST(LargeFiles, ThatRepeatEachOtherAreAllKept) {
   Charter charter;
   for (uint64_t version = 1; version < 12; ++version)

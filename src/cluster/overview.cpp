@@ -176,6 +176,12 @@ std::optional<Second> Overview::oldest_unfinished(ShardSet shards, std::optional
     RangeSet slots;
     for (const config::ProbeId probe : probes) slots |= the_.intake.known_slots(probe);
     reported[site] = atlas.readers(slots, Reach::usual) & older;
+    const auto has_ended = [this](config::ProbeId probe) {
+      return the_.ledger.page(probe) != nullptr && ends_a_stream(the_.ledger.page(probe)->runs);
+    };
+    // What follows a stream's last batch is left idle.
+    if (!slots.empty() && std::ranges::any_of(probes, has_ended))
+      reported[site] -= SlotRange{second_of(slots.hull().end) + 1, latest_slot};
   }
   RangeSet open;
   for (const Shard shard : each(shards)) {

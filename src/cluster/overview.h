@@ -15,6 +15,7 @@ class Overview {
     Peers& peers;
     const Intake& intake;
     const Chains& chains;
+    const Ledger& ledger;
     Roll& roll;
     const Proposer& proposer;
     Duty& duty;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Format directory_format{"the saved directory", 2};
 const std::string directory_file = "directory";
+constexpr Nanos retry_period = 5s;
 
 Result<config::NetworkPtr> network_for(const std::string& probe, const config::Revision& revision) {
   auto network = config::parse_network(revision.text, "the cluster's file");
@@ -88,12 +89,16 @@ bool Orders::advance(Slot by) {
 void Orders::save() {
   if (saving_ || !unsaved_) return;
   saving_ = true;
+  const SharedBytes bytes = *std::exchange(unsaved_, {});
   loop_.compute(
-      Pool::disk, [this, bytes = *std::exchange(unsaved_, {})] { return save_whole(disk_, directory_file, bytes); },
-      [this](const Result<>& saved) {
-        if (!saved) spdlog::warn("cannot save the cluster's directory: {}", saved.error().message);
+      Pool::disk, [this, bytes] { return save_whole(disk_, directory_file, bytes.view()); },
+      [this, bytes](const Result<>& saved) {
         saving_ = false;
-        save();
+        if (!saved && !retry_) spdlog::warn("cannot save the cluster's directory: {}", saved.error().message);
+        retry_ = nullptr;
+        if (saved || unsaved_) return save();
+        unsaved_ = bytes;
+        retry_ = loop_.after(retry_period, [this] { save(); });
       });
 }
 

@@ -51,8 +51,9 @@ class Orders {
   Order current_;
   std::deque<Order> coming_;
   std::pair<uint64_t, uint64_t> newest_received_;  // The versions of its newest network file, and of its charter.
-  std::optional<Bytes> unsaved_;
+  std::optional<SharedBytes> unsaved_;
   bool saving_ = false;
+  Timer retry_;
 };
 
 }  // namespace sojourn::probe

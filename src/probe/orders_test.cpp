@@ -52,6 +52,20 @@ TEST_F(OrdersTest, ANewAddressOfACollectorIsUsedUnlessOneIsGiven) {
   host.crash(false);
 }
 
+TEST_F(OrdersTest, ADirectoryThatFailedToSaveIsSavedLater) {
+  const config::NetworkPtr network = or_throw(config::parse_network(network_text(), "test"));
+  fakes::Host& host = world.boot({Role::probe, "p0"});
+  fakes::FakeDisk disk;
+  Orders orders(host, disk, "p0", network, {});
+  disk.set_capacity(0);
+  orders.receive({{{7, 0, network_text()}}, {}, 1});
+  world.run_for(12s);
+  disk.set_capacity(1 << 30);
+  world.run_for(6s);
+  EXPECT_EQ(Orders(host, disk, "p0", network, {}).current().version, 7U);
+  host.crash(false);
+}
+
 TEST_F(OrdersTest, ALargeFileReachesAProbeOnAThinLinkAndHoldsUpNoReport) {
   link_mbps = 16;
   const auto text = [this](int one_in, uint64_t seed) {

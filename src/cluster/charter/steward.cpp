@@ -30,6 +30,19 @@ constexpr Second replay_age_seconds = 24 * 3600;
 /// A restart is quicker than this, and copying a shard is slower.
 constexpr Nanos absent_after = 60s;
 
+/// Seconds before the first version that is kept are never judged, and nothing names them.
+Result<> check_kept(const Charter& charter, Second kept_before, const RangeSet& needed, const Atlas& atlas) {
+  const auto kept = decode_charter(encode_charter(charter));
+  SOJOURN_TRY(kept);
+  const Second from = kept->revisions.front().in_force_from;
+  if (from == kept_before || needed.empty() ||
+      atlas.era_at(from).reach(from, Reach::widest).begin <= needed.hull().begin)
+    return {};
+  return fail(
+      "no more versions can be kept, and rows still wait under the oldest; bring back or retire the probes that "
+      "`sojourn status` names");
+}
+
 template <typename Reply>
 Outcome outcome_of(const Reply& reply) {
   return {Kind::done, std::string(text_of(pack(admin_format, reply)))};
@@ -129,7 +142,7 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
   if (2 * present < peers_.all().size() + 1)
     return reply({Kind::try_another, agreement_.self() + " reaches too few collectors to date a new version"});
   const auto changed = std::make_shared<bool>(false);
-  const auto edit = [this, changed, network = *parsed, text = order.text](Charter& charter) {
+  const auto edit = [this, changed, network = *parsed, text = order.text](Charter& charter) -> Result<bool> {
     auto& revisions = charter.revisions;
     *changed = revisions.back().text != text;
     if (!*changed) return false;
@@ -142,10 +155,12 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
     }
     const RangeSet needed = work_out_needs(*agreement_.atlas(), intake_, chains_).any;
     const Slot unfinished = std::min(needed.empty() ? latest_slot : needed.hull().begin, intake_.known_through());
+    const Second kept_from = revisions.empty() ? next.in_force_from : revisions.front().in_force_from;
     while (revisions.size() >= most_unfinished_revisions ||
            (revisions.size() >= most_revisions && first_slot_of(revisions[1].in_force_from) <= unfinished))
       revisions.erase(revisions.begin());
     revisions.push_back(next);
+    SOJOURN_TRY(check_kept(charter, kept_from, needed, *agreement_.atlas()));
     return true;
   };
   const auto outcome = [this, changed] {

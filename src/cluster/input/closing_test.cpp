@@ -132,7 +132,7 @@ TEST_F(Closing, TheGapsOfManyRunsThatWereNeverHeardAllCount) {
 }
 
 class ClockAheadBy : public Closing, public testing::WithParamInterface<Nanos> {};
-INSTANTIATE_TEST_SUITE_P(Closing, ClockAheadBy, testing::Values(0min, 5min));
+INSTANTIATE_TEST_SUITE_P(Closing, ClockAheadBy, testing::Values(-5min, 0min, 5min));
 
 TEST_P(ClockAheadBy, AReplacementThatRestartedOutOfReachIsNoReplay) {
   const Second died = rig.now();
@@ -164,6 +164,21 @@ TEST_F(Closing, WhenAllStreamsEndTheirLastSecondsTurnFinal) {
   }
   rig.world.run_for(15s);
   EXPECT_EQ(rig.status("c1").oldest_unfinished, std::nullopt);
+}
+
+TEST_F(Closing, StreamsThatAllEndAndRestartOutOfReachKeepTheirSpools) {
+  std::map<std::string, Slot> ends;
+  for (const auto& [each, state] : rig.probes) ends[each] = end_stream(each);
+  rig.world.run_for(500ms);
+  for (auto& [each, state] : rig.probes) {
+    state.live = state.cut = true;
+    rig.offer(each, batch::Gap{config::id_of(each), {ends[each], slot_at(rig.world.now())}, ++state.incarnation});
+  }
+  const Second begin = rig.now() + 2;
+  rig.world.run_for(30s);
+  EXPECT_EQ(rig.status("c1").oldest_unfinished, std::nullopt);
+  for (auto& [each, state] : rig.probes) state.cut = false;
+  EXPECT_EQ(rig.await_final("c2", begin, rig.now(), 20s), "");
 }
 
 TEST_F(Closing, AReplayUnderALiveProbesNameLeavesItsLaterBacklogs) {

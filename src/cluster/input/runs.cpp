@@ -127,6 +127,10 @@ bool ends_a_replay(const Runs& runs) {
   return !gaps.contains(earliest_slot) || gaps.begin()->end < folder_began(runs, run.origin) - slots_per_second;
 }
 
+bool ends_a_stream(const Runs& runs) {
+  return !runs.empty() && !current_run(runs)->second.endings.empty() && !ends_a_replay(runs);
+}
+
 RangeSet left_to_live_run(const Runs& runs, Slot margin) {
   const auto current = current_run(runs);
   Slot spooled_from = latest_slot;

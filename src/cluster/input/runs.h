@@ -53,6 +53,8 @@ using Book = std::map<config::ProbeId, Runs>;
 [[nodiscard]] Slot folder_began_by(const Runs& runs, uint64_t origin);
 /// Whether the current run has ended, and had read a file or old stamps.
 [[nodiscard]] bool ends_a_replay(const Runs& runs);
+/// Whether the current run has ended, and had read a live stream.
+[[nodiscard]] bool ends_a_stream(const Runs& runs);
 /// If the current run replays the past, the time that any live run with another folder may be spooling out of reach. It
 /// leaves out the replay, and `margin` slots on each side.
 [[nodiscard]] RangeSet left_to_live_run(const Runs& runs, Slot margin);

@@ -195,6 +195,7 @@ Usable Coverage::usable(const Vantage& vantage, config::ProbeId probe) const {
     // A retirement closes all the time until its return, and not just a measurement's last seconds.
     const bool is_over = !roll_.retired_since(probe) && std::ranges::any_of(run.endings, is_last);
     usable.term = term_of(page->runs, usable.known, is_over);
+    usable.may_resume = is_over && ends_a_stream(page->runs);
   }
   return usable;
 }

@@ -19,8 +19,9 @@ struct Usable {
   RangeSet known;                ///< Batches on any disk, which is what opens a second.
   /// No later slot has ever counted as covered, at any replica. An earlier one may have, even if it does not now.
   Slot claimed_through = earliest_slot;
-  bool fleeting = false;  ///< It changes with time alone.
-  SlotRange term;         ///< See term.h.
+  bool fleeting = false;    ///< It changes with time alone.
+  bool may_resume = false;  ///< Its term has ended with all live streams, and its next run may be out of reach.
+  SlotRange term;           ///< See term.h.
 
   bool operator==(const Usable&) const = default;
 };

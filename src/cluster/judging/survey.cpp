@@ -90,6 +90,9 @@ void Survey::make_news(Site& site) const {
     if (usable.batches.range_count() > 1) holes |= RangeSet(usable.batches.hull()) - usable.covered;
   }
   site.near = atlas_.readers(known, Reach::usual);
+  // Seconds after the last batch have no rows. They are left idle, since streams that have all ended may be back.
+  if (std::ranges::any_of(site.input->probes, [](const auto& probe) { return probe.second.may_resume; }))
+    site.near -= SlotRange{second_of(end_of(known)) + 1, latest_slot};
   site.complete = site.nearly_complete = site.holed = {};
   for (const Era& era : atlas_.eras()) {
     const config::Site* then = era.network->site(site.id);

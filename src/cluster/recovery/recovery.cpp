@@ -22,6 +22,7 @@ constexpr Nanos status_lasts = 3s;
 /// A status that lists no unacknowledged batch says nothing of those that were sealed while it travelled.
 constexpr Nanos status_travels = 1s;
 constexpr Nanos second_look_after = 4s;
+constexpr Nanos generation_lags = 2s;
 
 /// The staged blocks are listed first, so that one which is committed meanwhile is not missed.
 TakeStock::Reply with_archive(TakeStock::Reply stocks, const store::Archive& archive) {
@@ -67,8 +68,14 @@ std::string describe(std::span<const Bridge> bridges, const Atlas& atlas) {
 
 }  // namespace
 
-Recovery::Recovery(const Parts& parts, bool is_veteran)
-    : the_(parts), started_(parts.loop.steady_now()), is_veteran_(is_veteran) {
+Recovery::Recovery(const Parts& parts, uint64_t generation)
+    : the_(parts), started_(parts.loop.steady_now()), is_veteran_(generation > 0) {
+  const SlotRange before{earliest_slot, slot_at(generation * 1ms + generation_lags)};
+  for (const auto& [probe, holdings] : the_.intake.inventory().probes()) {
+    for (const store::Holding& held : holdings) inherited_.slots[probe] |= held.slots & before;
+  }
+  the_.peers.serve<ListInherited>(
+      [this](ListInherited, const Peers::Respond<ListInherited>& respond) { respond(inherited_); });
   const auto note_heights = [this] {
     for (Shard shard = 0; shard < shard_count; ++shard)
       own_heights_[shard] = the_.agreement.records()[shard].head.height;
@@ -217,7 +224,13 @@ void Recovery::look_for_losses(const AttemptPtr& attempt) {
   the_.agreement.read_spans([this, attempt](Result<Spans> spans) {
     if (!spans) return attempt->reply({Kind::try_another, spans.error().message});
     attempt->spans = std::move(*spans);
-    take_stock(attempt, [this, attempt] { write_off(attempt); });
+    ask_all(attempt, ListInherited{}, {}, [this, attempt](std::vector<ListInherited::Reply> replies) {
+      replies.push_back(inherited_);
+      for (const ListInherited::Reply& reply : replies) {
+        for (const auto& [probe, slots] : reply.slots) attempt->inherited[probe] |= slots;
+      }
+      take_stock(attempt, [this, attempt] { write_off(attempt); });
+    });
   });
 }
 
@@ -376,6 +389,9 @@ Result<std::vector<Bridge>> Recovery::plan_bridges(const Attempt& attempt, const
     Aftermath found = aftermath(attempt, shard);
     if (attempt.spans.contains(shard)) found.span = attempt.spans.at(shard);
     found.unlisted = unlisted;
+    for (const auto& [probe, slots] : attempt.inherited) {
+      if (const config::Probe* known = the_.agreement.atlas()->probe(probe)) found.inherited[known->site] |= slots;
+    }
     auto bridge = plan_bridge(shard, attempt.records[shard].head, attempt.stocks[shard], has(searched(), shard),
                               *the_.agreement.atlas(), found);
     SOJOURN_TRY(bridge);

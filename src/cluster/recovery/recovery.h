@@ -24,8 +24,8 @@ class Recovery {
     const Roll& roll;
   };
 
-  /// `is_veteran` if this disk's collector has ever been up to date.
-  Recovery(const Parts& parts, bool is_veteran);
+  /// `generation` is the disk's: the Unix milliseconds at which its collector was last up to date, or 0 if never.
+  Recovery(const Parts& parts, uint64_t generation);
 
   void carry_out(const order::Recover& order, const Reply& reply);
 
@@ -47,6 +47,7 @@ class Recovery {
     ShardRecords records;
     std::array<std::vector<Stock>, shard_count> stocks;
     Spans spans;
+    std::map<config::ProbeId, RangeSet> inherited;  ///< On any disk. See ListInherited.
   };
   struct Look {
     Nanos at{};
@@ -94,6 +95,7 @@ class Recovery {
   Parts the_;
   Nanos started_;
   bool is_veteran_;
+  ListInherited::Reply inherited_;
   std::array<uint64_t, shard_count> own_heights_{};  // See Stock.
   std::optional<Look> first_look_;
   std::vector<std::string> deeds_;  // What it has done and not yet told, since an order may take several attempts.

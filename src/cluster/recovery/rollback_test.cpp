@@ -135,5 +135,85 @@ TEST(Rollback, RecoverKeepsTheOneOfSeveralBlocksThatWasServed) {
   }
 }
 
+/// Every probe has an older backlog, so none can say that later slots are lost.
+TEST(Rollback, SecondsWhoseInputIsOnTheOldDisksAreNotJudgedAgain) {
+  Rig rig(1, 3, 2);
+  for (auto& [name, probe] : rig.probes) probe.milestone.emplace();
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  const Second owed = rig.now() - 100;
+  for (auto& [name, probe] : rig.probes)
+    probe.unacknowledged[{first_slot_of(owed), 0}] = {rig.batch_of(name, first_slot_of(owed)), Nanos::max()};
+  rig.world.etcd().available = false;
+  rig.world.run_for(5s);
+  const Second copied_at = rig.now();
+  const Snapshot snapshot(rig);
+  rig.world.etcd().available = true;
+  rig.world.run_for(15s);
+  results::Query rest = stream_after(rig.ask("c1", stream_after({})).heights);
+  rest.end = copied_at + 5;
+  snapshot.put_back(rig);
+  rig.world.run_for(2s);
+  EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+  rig.world.run_for(10s);
+  EXPECT_THAT(rig.ask("c1", rest).rows, IsEmpty());
+}
+
+TEST(Rollback, OfOneDiskByAMomentLosesNothing) {
+  for (const Nanos moment : {100ms, 400ms, 900ms, 1900ms}) {
+    Rig rig(1, 3, 3);
+    rig.all_go_live();
+    rig.keep_reading();
+    rig.world.run_for(6s);
+    auto copy = rig.servers["c1"].disk->clone();
+    rig.world.run_for(moment);
+    rig.crash("c1", false);
+    rig.servers["c1"].disk = std::move(copy);
+    rig.start("c1");
+    EXPECT_EQ(rig.await_final("c1", rig_start + 2, rig.now() + 3, 15s), "") << moment / 1ms;
+  }
+}
+
+// tests/known runs these.
+
+TEST(KnownIssue, DISABLED_K4AFollowerGetsWhatWasCommittedBeforeALateWitness) {
+  Rig rig(1, 3, 3);
+  rig.probes["s2-h"].milestone.emplace();
+  rig.all_go_live();
+  rig.world.run_for(8s);
+  const Snapshot snapshot(rig);
+  rig.world.run_for(30s);
+  results::Query rest = stream_after(rig.ask("c1", stream_after({})).heights);
+  rig.probes["s2-h"].cut = true;
+  snapshot.put_back(rig);
+  rest.start = rig.now() + 4;
+  rest.end = rest.start + 2;
+  rig.world.run_for(10s);
+  rig.probes["s2-h"].cut = false;
+  rig.world.run_for(2s);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  ASSERT_EQ(rig.await_final("c1", rest.start, rest.end, 30s), "");
+  results::Query all = rest;
+  all.after->clear();
+  const results::Answer followed = rig.ask("c1", rest);
+  EXPECT_TRUE(followed.rows.size() == rig.ask("c1", all).rows.size() || !followed.unavailable.empty());
+}
+
+TEST(KnownIssue, DISABLED_K8SecondsThatWaitedAreJudgedFromTheInputThatSurvives) {
+  Rig rig(1, 3, 2);
+  rig.all_go_live();
+  rig.world.run_for(8s);
+  const Second cut_at = rig.now();
+  rig.probes["s1-h"].cut = true;
+  rig.world.run_for(30s);
+  Snapshot disks(rig);
+  rig.world.run_for(5s);
+  disks.entries = rig.world.etcd().entries;
+  disks.put_back(rig);
+  rig.probes["s1-h"].cut = false;
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  EXPECT_EQ(rig.await_final("c1", cut_at + 2, cut_at + 10, 30s), "");
+}
+
 }  // namespace
 }  // namespace sojourn::cluster

@@ -107,6 +107,17 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
   return {std::move(hole), closing.empty() ? earliest_slot : closing.hull().end};
 }
 
+RangeSet close_inherited(std::span<const LaneLife> lanes, const Aftermath& aftermath, FinalRanges& final) {
+  RangeSet closed;
+  for (const LaneLife& life : lanes) {
+    for (const config::SiteId site : {life.lane.low, life.lane.high}) {
+      if (aftermath.inherited.contains(site))
+        closed |= close(seconds_of(aftermath.inherited.at(site)), {&life, 1}, final);
+    }
+  }
+  return closed;
+}
+
 /// Probes that were not heard at the write-off can show only now which of their slots went with it.
 RangeSet close_the_rest(std::span<const LaneLife> lanes, const Atlas& atlas, const Aftermath& aftermath,
                         FinalRanges& final) {
@@ -178,8 +189,9 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
     const store::Hole hole{heights, {}, kept != nullptr ? results::hash_of(*kept) : results::Hash{}};
     store::WriteOff write_off =
         write_off_head(hole, first_second(*final, stocks, atlas), atlas.lanes(shard), atlas, aftermath, *final);
-    if (const bool was_skipped = head.hash == results::Hash{};
-        was_skipped && write_off.hole.seconds.empty() && !aftermath.unlisted.empty()) {
+    const bool was_skipped = head.hash == results::Hash{};
+    if (was_skipped) write_off.hole.seconds |= close_inherited(atlas.lanes(shard), aftermath, *final);
+    if (was_skipped && write_off.hole.seconds.empty() && !aftermath.unlisted.empty()) {
       write_off = {{heights, aftermath.unlisted, hole.parent}, aftermath.unlisted.hull().end};
     }
     named = write_off.hole.seconds;

@@ -22,6 +22,9 @@ struct Aftermath {
   RangeSet unlisted;
   /// A probe of the site has a folder that began only then. Its gap would give blind rows to seconds that were final.
   std::map<config::SiteId, Slot> untold_before;
+  /// The slots that were on the disks before the loss. If heights were skipped, their seconds may have turned final
+  /// since, whatever a probe still owes.
+  std::map<config::SiteId, RangeSet> inherited;
 };
 
 /// Those that any of `slots` lies in.

@@ -222,6 +222,7 @@ const Standing& Plan::standing(uint32_t direction) {
   standing.part = std::min(index, parts_.size() - 1);
   if (owner == histories_.end()) return standing;
   standing.doubtful = doubtful_[index];
+  standing.lost = (*owner)->lost_seconds();
   // The tip does not say what is final in blocks that were written off and have turned up.
   RangeSet turned_up;
   for (const auto& [hole, closed_before] : (*owner)->write_offs()) {
@@ -273,6 +274,7 @@ void Plan::add_verdict(const std::shared_ptr<const match::Verdict>& verdict, boo
   if (!wants_direction(query_, verdict->src_site, verdict->dst_site)) return;
   const Standing& known = standing(
       directions_.number_of(id_of(verdict->src_site, verdict->dst_site), {verdict->src_site, verdict->dst_site}));
+  if (known.lost.contains(verdict->time)) return;
   uint8_t segments = 0;
   for (const match::SegmentVerdict& one : verdict->segments) {
     const bool wanted = (segments_of(query_) & results::only(one.segment)) != 0;

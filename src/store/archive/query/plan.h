@@ -64,6 +64,7 @@ class ProvisionalSheets {
 struct Standing {
   std::array<RangeSet, match::segment_count> final_seconds;
   RangeSet doubtful;  ///< Rows of these seconds may be missing here.
+  RangeSet lost;      ///< Named as lost. Some are still open, and a provisional row could take back a final loss.
   size_t part = 0;    ///< The index of its shard's sources.
 };
 

@@ -1,0 +1,102 @@
+// Time is closed on the probes' word, and input for it comes all the same. Until then the collectors have had the very
+// same input as when none will come, and must not leave rows waiting for that.
+#include <gmock/gmock.h>
+
+#include "cluster/rig_test.h"
+
+namespace sojourn::cluster {
+namespace {
+
+using results::State;
+using testing::Each;
+using testing::Field;
+using testing::IsEmpty;
+using testing::Not;
+
+using Contents = std::map<std::string, Bytes>;
+
+/// All that the cluster knows.
+Contents contents_of(Rig& rig) {
+  Contents contents;
+  for (const auto& [name, server] : rig.servers) {
+    for (const FileInfo& file : or_throw(server.disk->list("")))
+      contents[name + file.name] = or_throw(or_throw(server.disk->open(file.name))->read(0, file.size));
+  }
+  return contents;
+}
+
+/// `story` is told whether more input is on its way, and returns the query for the rows that it would add to.
+void expect_the_same_and_final(const std::function<results::Query(Rig&, bool)>& story) {
+  std::array<Contents, 2> contents;
+  for (const bool more_comes : {false, true}) {
+    Rig rig(1, 3, 2);
+    const results::Query query = story(rig, more_comes);
+    contents.at(more_comes ? 1 : 0) = contents_of(rig);
+    EXPECT_THAT(rig.ask("c1", query).rows,
+                testing::AllOf(Not(IsEmpty()), Each(Field(&results::Row::state, State::final))));
+  }
+  EXPECT_TRUE(contents[0] == contents[1]);
+}
+
+void go_live_on_new_folder(Rig& rig, const std::string& name) {
+  Rig::Probe& probe = rig.probes[name];
+  probe.origin = (probe.incarnation = rig.world.now() / 1ms) + 1;
+  rig.go_live(name);
+}
+
+TEST(TwoTruths, AProbesOldFolderWasDestroyedOrIsOnlyUnmountedWithItsBacklog) {
+  expect_the_same_and_final([](Rig& rig, bool has_backlog) {
+    for (const auto& [name, probe] : rig.probes) go_live_on_new_folder(rig, name);
+    rig.world.run_for(8s);
+    const Second away = rig.now();
+    Rig::Probe& probe = rig.probes["s1-h"];
+    probe.cut = true;
+    probe.live = has_backlog;
+    rig.world.run_for(20s);
+    EXPECT_EQ(probe.unacknowledged.size() > 40, has_backlog);
+    probe.cut = false;
+    go_live_on_new_folder(rig, "s1-h");
+    rig.world.run_for(10s);
+    return results::Query{.start = away + 2, .end = away + 15};
+  });
+}
+
+TEST(TwoTruths, AStreamThatEndedShortlyBeforeTheRestIsOverOrBackOutOfReach) {
+  expect_the_same_and_final([](Rig& rig, bool is_back) {
+    const auto end_stream = [&rig](const std::string& name) {
+      rig.probes[name].live = false;
+      rig.offer(name,
+                batch::Gap{config::id_of(name), {slot_at(rig.world.now()), latest_slot}, rig.probes[name].incarnation});
+    };
+    for (const auto& [name, probe] : rig.probes) go_live_on_new_folder(rig, name);
+    rig.world.run_for(8s + slot_length / 2 - rig.world.now() % slot_length);
+    const Second ended = rig.now();
+    end_stream("s1-h");
+    rig.world.run_for(1s);
+    rig.probes["s1-h"].cut = true;
+    if (is_back) rig.go_live("s1-h");
+    rig.world.run_for(6s);
+    for (const char* name : {"s0-e", "s0-h", "s1-e"}) end_stream(name);
+    rig.world.run_for(10s);
+    return results::Query{.start = ended + 2, .end = ended + 6};
+  });
+}
+
+TEST(TwoTruths, AMinuteThatIsAskedForHasOneCaptureOrASecondToCome) {
+  expect_the_same_and_final([](Rig& rig, bool has_second) {
+    constexpr Second minute = 1'400'000'040;
+    for (const auto& [name, probe] : rig.probes) rig.replay(name, minute + 2, minute + 6);
+    rig.world.run_for(5s);
+    const results::Query query{.start = minute, .end = minute + 60, .step = 60};
+    std::ignore = rig.ask("c1", query);
+    rig.world.run_for(5s);
+    for (auto& [name, probe] : rig.probes) {
+      probe.cut = true;
+      if (has_second) rig.replay(name, minute + 40, minute + 44);
+    }
+    return query;
+  });
+}
+
+}  // namespace
+}  // namespace sojourn::cluster
