@@ -18,9 +18,9 @@ each path and watch that is beyond a threshold. The rules take its maximum, so n
 | Collectors tell each other what was scraped | A scrape can be served and not stored, and two Prometheus servers scrape at different times |
 | Counters are saved with each commit | It helps only once the machine is back, and Prometheus takes the returning series for a new one, so old loss would fire |
 
-**Cost.** In those minutes, each scraped collector makes one query for paths and one for each watch, at most every 15 s. The alert comes a scrape later. The conditions stand in the code as well as in the rules.
+**Cost.** In those minutes, each scraped collector makes three queries for paths and one for each watch, at most every 15 s. The alert comes a scrape later. The conditions stand in the code as well as in the rules.
 
-**Left.** The counters still lack those packets: they promise only to count none twice. Not recounted are suspected outages, a backlog over five minutes old, and the delay of a watch with under 300 samples.
+**Left.** The counters still lack those packets: they promise only to count none twice. Not recounted are a backlog over five minutes old, and the delay of a watch with under 300 samples.
 
 **Tests.** `test_loss_that_a_collector_counted_and_took_with_it_is_still_alerted_on`, `Routes.RecountTheRowsForFiveMinutesAfterACollectorHasGone`, and a case in `rules_test.yml`. They replace an expected failure
 that asked the survivors' counters for packets which it had itself just scraped, and so for a double count.

@@ -4,7 +4,7 @@ State: fixed.
 
 A model tester found it, with a real Prometheus. The cause is [office-10](office-10.md)'s: the seconds in which nothing arrived made a series of their own, at 100% loss.
 
-**Fix.** Such a second takes the carriers of the path's last second with a delivery. It costs one entry for each path that crosses two.
+**Fix.** Such a second takes the carriers that most of the path's last seconds had ([paper-5](paper-5.md)).
 
 **Left.** A collector that takes a path over in the midst of an outage has seen no such second.
 

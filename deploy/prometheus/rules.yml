@@ -181,7 +181,8 @@ groups:
       # A thin path can be dead and lose no sample.
       - alert: SojournPathOutageSuspected
         expr: >
-          (path:sojourn_suspected_outage_seconds:increase5m >= 5) / 300 > path:sojourn_max_loss:ratio
+          ((path:sojourn_suspected_outage_seconds:increase5m >= 5) / 300 > path:sojourn_max_loss:ratio
+            or max without (kind) (path:sojourn_recounted:bool{kind="suspected"}))
           unless path:sojourn_lossy:bool
         for: 1m
         labels: {severity: warning}

@@ -64,6 +64,19 @@ TEST_F(Pooling, ASecondInWhichNothingArrivedStaysWithTheCarriersThatThePathCross
   EXPECT_THAT(counters.series(), ElementsAre(testing::Field(&Series::carrier, "Blue + Red")));
 }
 
+TEST_F(Pooling, ButOneSecondOnAnotherCarrierDoesNotTakeIt) {
+  for (Second time = 0; time < 5; ++time) {
+    const uint32_t lost = time == 4 ? 10 : 0;
+    match::Entry entry{.from = "p0", .path = {.counts = {.delivered = 10 - lost, .lost = lost}}, .circumstances = {{}}};
+    entry.carrier = "Blue";
+    if (time == 3) entry.other_carriers = {"Red"};
+    counters.add(
+        {.time = time, .src_site = "s0", .dst_site = "s1", .segments = {{.settled = true, .entries = {entry}}}},
+        *network);
+  }
+  for (const Series& one : counters.series()) EXPECT_EQ(one.totals.lost, one.carrier == "Blue" ? 10 : 0);
+}
+
 TEST_F(Pooling, LossThatOnlyItsOwnThresholdAllowsIsNotChargedToThePool) {
   add(0, "s9", 30);
   EXPECT_THAT(sent_to(), ElementsAre(Pair("s9", 1000)));

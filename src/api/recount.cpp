@@ -4,7 +4,7 @@
 #include <map>
 
 #include "api/export/sla_report.h"
-#include "api/packet_totals.h"
+#include "api/json_values.h"
 
 namespace sojourn::api {
 namespace {
@@ -24,33 +24,56 @@ constexpr uint64_t least_on_a_watch = 3;
 constexpr uint64_t least_timed_on_a_path = 100;
 constexpr uint64_t least_unavailable = 5;
 
+/// The fewest of a row's timed packets that are beyond the limit, in hundredths.
+uint64_t fewest_beyond(const auto& figures, double error_bound, std::optional<Nanos> limit, uint64_t packets) {
+  if (!limit) return 0;
+  const double bar = in_micros(*limit) + error_bound + figures.percentile_error.value_or(0);
+  return packets * (figures.p50 > bar ? 50 : figures.p99 > bar ? 1 : 0);
+}
+
 /// The rows of one series, which has all of a carrier's probes.
 struct Sum {
+  config::Sla sla;
   results::Estimates packets;
   uint64_t lost = 0;
   uint64_t timed = 0;
+  uint64_t timed_packets = 0;
+  uint64_t slow = 0;  ///< This and the next are in hundredths of a packet.
+  uint64_t varying = 0;
   uint64_t unavailable = 0;
-  /// The least among its probes, so that the percentile of all their packets is surely no lower.
-  std::optional<double> p99_delay_us;
-  std::optional<double> p99_variation_us;
+  uint64_t suspected = 0;
 
   void add(const Row& row) {
     packets += row.estimates();
     lost += row.lost;
     unavailable += row.availability && row.segment == Segment::wan ? row.availability->unavailable : 0;
+    for (const results::Episode& episode : row.episodes) {
+      if (episode.trouble == results::Trouble::outage && episode.suspected) suspected += episode.end - episode.start;
+    }
     if (!row.delay || !row.variation) return;
+    const uint64_t own = row.delay->error_bound ? row.estimates().timed : row.delay->count * row.one_in;
     timed += row.delay->count;
-    const auto take_in = [](std::optional<double>& least, const auto& figures, double error) {
-      const double own = figures.p99 - figures.percentile_error.value_or(0) - error;
-      least = std::min(least.value_or(own), own);
-    };
-    if (row.delay->error_bound) take_in(p99_delay_us, *row.delay, *row.delay->error_bound);
-    take_in(p99_variation_us, *row.variation, row.variation->error_bound);
+    timed_packets += own;
+    if (row.delay->error_bound) slow += fewest_beyond(*row.delay, *row.delay->error_bound, sla.max_p99_delay, own);
+    varying += fewest_beyond(*row.variation, row.variation->error_bound, sla.max_p99_variation, own);
   }
 };
 
-bool exceeds(std::optional<double> figure_us, std::optional<Nanos> limit) {
-  return figure_us && limit && *figure_us > std::chrono::duration<double, std::micro>(*limit).count();
+/// The counters may have had a shared sum's packets in either of two series, so it takes the laxer of their thresholds.
+config::Sla sla_for(const Row& row, const config::Network& network, const std::string& watch) {
+  const auto under = [&](const std::string& carrier) {
+    const config::Sla* sla = network.sla(config::id_of(row.src_site), config::id_of(row.dst_site), carrier, watch);
+    return sla != nullptr ? *sla : config::Sla();
+  };
+  config::Sla sla = under(carrier_label_of(row.carrier, row.other_carriers));
+  if (row.other_carriers.empty()) return sla;
+  const config::Sla own = under(row.carrier);
+  if (own.max_loss_percent > sla.max_loss_percent.value_or(usual_max_loss_percent))
+    sla.max_loss_percent = own.max_loss_percent;
+  for (const auto limit : {&config::Sla::max_p99_delay, &config::Sla::max_p99_variation}) {
+    if (sla.*limit) sla.*limit = std::max(sla.*limit, own.*limit);
+  }
+  return sla;
 }
 
 }  // namespace
@@ -58,15 +81,11 @@ bool exceeds(std::optional<double> figure_us, std::optional<Nanos> limit) {
 std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network& network, const std::string& watch) {
   std::map<Breach, Sum> sums;
   for (const Row& row : rows) {
-    if (watch.empty() || row.segment == Segment::wan || row.segment == Segment::end_to_end)
-      sums[{"", watch, row.src_site, row.dst_site, row.segment, carrier_label_of(row.carrier, row.other_carriers)}].add(
-          row);
+    if (!watch.empty() && row.segment != Segment::wan && row.segment != Segment::end_to_end) continue;
+    const Breach series{"",           watch,       row.src_site,
+                        row.dst_site, row.segment, carrier_label_of(row.carrier, row.other_carriers)};
+    sums.try_emplace(series, Sum{sla_for(row, network, watch)}).first->second.add(row);
   }
-  const auto sla_of = [&](const Breach& series) {
-    const config::Sla* sla =
-        network.sla(config::id_of(series.src_site), config::id_of(series.dst_site), series.carrier, watch);
-    return sla != nullptr ? *sla : config::Sla();
-  };
   // `end_to_end` takes its carriers' highest threshold, and on a path answers only for what no other segment shows.
   struct Parts {
     uint64_t lost = 0;
@@ -76,8 +95,7 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
   for (const auto& [series, sum] : sums) {
     if (series.segment == Segment::end_to_end) continue;
     Parts& own = parts[{series.src_site, series.dst_site}];
-    own = {own.lost + (watch.empty() ? sum.packets.lost : 0),
-           std::max(own.max_loss_percent, sla_of(series).max_loss_percent)};
+    own = {own.lost + (watch.empty() ? sum.packets.lost : 0), std::max(own.max_loss_percent, sum.sla.max_loss_percent)};
   }
 
   std::vector<Breach> breaches;
@@ -85,7 +103,7 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
     const auto add_if = [&, &series = series](bool is_so, std::string_view kind) {
       if (is_so) breaches.emplace_back(series).kind = kind;
     };
-    const config::Sla sla = sla_of(series);
+    const config::Sla& sla = sum.sla;
     const Parts others = series.segment == Segment::end_to_end ? parts[{series.src_site, series.dst_site}] : Parts();
     // A path's own thresholds are exported for `wan` alone.
     const bool has_own = !watch.empty() || series.segment == Segment::wan;
@@ -96,10 +114,13 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
             lost > max_loss * static_cast<double>(sum.packets.lost + sum.packets.delivered)) ||
                (sum.unavailable >= least_unavailable && static_cast<double>(sum.unavailable) > max_loss * window),
            "loss");
+    add_if(sum.suspected >= least_unavailable && static_cast<double>(sum.suspected) > max_loss * window, "suspected");
     // Beyond the 99th percentile of fewer lie under three packets.
-    if (!has_own || sum.timed < (watch.empty() ? least_timed_on_a_path : 100 * least_on_a_watch)) continue;
-    add_if(exceeds(sum.p99_delay_us, sla.max_p99_delay), "delay");
-    add_if(exceeds(sum.p99_variation_us, sla.max_p99_variation), "variation");
+    if (!has_own || sum.timed_packets == 0 ||
+        sum.timed < (watch.empty() ? least_timed_on_a_path : 100 * least_on_a_watch))
+      continue;
+    add_if(sum.slow >= sum.timed_packets, "delay");
+    add_if(sum.varying >= sum.timed_packets, "variation");
   }
   return breaches;
 }
@@ -125,31 +146,58 @@ std::vector<Breach> Recount::breaches(const Overview& overview) {
                              .by_carrier = true};
   if (age >= longest_use || paths.end <= paths.start) found_.clear();
   if (paths.start < paths.end && age >= between_readings && !std::exchange(reading_, true)) {
-    std::set<std::string> watches{""};
-    for (const config::Watch& watch : overview.network->watches) watches.insert(watch.name);
-    read(overview.network, paths, {watches.rbegin(), watches.rend()}, {});
+    read_ways(overview.network, paths);
   }
   return found_;
 }
 
-void Recount::read(const config::NetworkPtr& network, const results::Query& paths, std::vector<std::string> watches,
-                   std::vector<Breach> so_far) {
-  if (watches.empty()) {
-    found_ = std::move(so_far);
+/// A sum names every carrier that any of its packets crossed, where the counters go second by second.
+void Recount::read_ways(const config::NetworkPtr& network, const results::Query& paths) {
+  results::Query minutes = paths;
+  minutes.step = 60;
+  minutes.segment = Segment::wan;
+  cluster_.query_all_pages(minutes, std::nullopt, cluster_.deadline(), [=, this](const results::Answer& answer) {
+    ways_.clear();
+    for (const Row& row : answer.rows) {
+      if (row.delivered > 0) ways_[crossing_key(row)].note(row.other_carriers);
+    }
+    results::Query outages = paths;
+    outages.segment = Segment::wan;
+    outages.episodes = true;
+    std::vector<Reading> readings{{"", outages}, {"", paths}};
+    std::set<std::string> watches;
+    for (const config::Watch& watch : network->watches) {
+      if (watches.insert(watch.name).second) readings.push_back({watch.name, for_watch(paths, *network, watch.name)});
+    }
+    read(network, std::make_shared<std::vector<Reading>>(std::move(readings)), {});
+  });
+}
+
+void Recount::read(const config::NetworkPtr& network, const std::shared_ptr<std::vector<Reading>>& readings,
+                   std::set<Breach> so_far) {
+  if (readings->empty()) {
+    found_.assign(so_far.begin(), so_far.end());
     read_at_ = loop_.steady_now();
     reading_ = false;
     return;
   }
-  const std::string watch = std::move(watches.back());
-  watches.pop_back();
-  const results::Query query = watch.empty() ? paths : for_watch(paths, *network, watch);
-  cluster_.query_all_pages(query, std::nullopt, cluster_.deadline(), [=, this](results::Answer answer) mutable {
-    // It would answer for the loss of the segments that are missing.
-    if (watch.empty() && !answer.unavailable.empty())
-      std::erase_if(answer.rows, [](const Row& row) { return row.segment == Segment::end_to_end; });
-    std::ranges::move(breaches_in(answer.rows, *network, watch), std::back_inserter(so_far));
-    read(network, paths, std::move(watches), std::move(so_far));
-  });
+  cluster_.query_all_pages(
+      readings->back().query, std::nullopt, cluster_.deadline(), [=, this](results::Answer answer) mutable {
+        const Reading reading = std::move(readings->back());
+        readings->pop_back();
+        // It would answer for the loss of the segments that are missing.
+        if (reading.watch.empty() && !answer.unavailable.empty())
+          std::erase_if(answer.rows, [](const Row& row) { return row.segment == Segment::end_to_end; });
+        for (Row& row : answer.rows) {
+          const auto way = ways_.find(crossing_key(row));
+          if (way != ways_.end() && way->second.other_carriers().empty()) row.other_carriers.clear();
+        }
+        for (Breach& breach : breaches_in(answer.rows, *network, reading.watch)) {
+          // That query leaves out a carrier's other probes.
+          if (reading.query.episodes == (breach.kind == "suspected")) so_far.insert(std::move(breach));
+        }
+        read(network, readings, std::move(so_far));
+      });
 }
 
 }  // namespace sojourn::api

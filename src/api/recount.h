@@ -3,15 +3,17 @@
 // The counters are left alone, so they still count no packet twice (docs/monitoring.md).
 #pragma once
 
+#include <map>
 #include <set>
 
+#include "api/carrier_labels.h"
 #include "api/cluster_reader.h"
 
 namespace sojourn::api {
 
 /// The rows of the last five minutes meet the condition of an alert in deploy/prometheus/rules.yml.
 struct Breach {
-  std::string_view kind;  ///< "loss", "delay" or "variation".
+  std::string_view kind;  ///< "loss", "suspected", "delay" or "variation".
   std::string watch;      ///< Empty for a path.
   std::string src_site;
   std::string dst_site;
@@ -34,13 +36,20 @@ class Recount {
   [[nodiscard]] std::vector<Breach> breaches(const Overview& overview);
 
  private:
-  void read(const config::NetworkPtr& network, const results::Query& paths, std::vector<std::string> watches,
-            std::vector<Breach> so_far);
+  struct Reading {
+    std::string watch;
+    results::Query query;
+  };
+
+  void read_ways(const config::NetworkPtr& network, const results::Query& paths);
+  void read(const config::NetworkPtr& network, const std::shared_ptr<std::vector<Reading>>& readings,
+            std::set<Breach> so_far);
 
   Loop& loop_;
   ClusterReader& cluster_;
   Nanos needed_until_;
   std::set<std::string> reachable_;
+  std::map<std::array<std::string, 4>, UsualWay> ways_;
   std::vector<Breach> found_;
   Nanos read_at_;
   bool reading_ = false;

@@ -81,6 +81,7 @@ class Timeline::Reckoner {
       run_ = {.begin = time, .lead = lead, .first_place = place_};
     }
     ++place_;
+    run_->has_a_proven_second |= proven;
     run_->proof += proven ? least_proof : 1;
     ailing_ = true;
     reached_ = time + 1;
@@ -116,6 +117,7 @@ class Timeline::Reckoner {
     Second lead = 0;  ///< The silence since the last good second.
     uint64_t proof = 0;
     uint64_t first_place = 0;
+    bool has_a_proven_second = false;
   };
 
   /// Of an outage. A place counts the seconds with samples before it.
@@ -123,16 +125,24 @@ class Timeline::Reckoner {
     uint64_t first_place = 0;
     uint64_t last_place = 0;
     uint64_t losses = 0;
+    bool has_a_proven_second = false;
   };
 
   [[nodiscard]] bool may_be_chance(const Proof& proof) const {
-    const auto is_likely_among = [&](uint64_t first, uint64_t last) {
-      const auto lone = std::ranges::upper_bound(lone_places_, last) - std::ranges::lower_bound(lone_places_, first);
-      const auto tries = static_cast<double>(last - first - (proof.last_place - proof.first_place));
+    const auto lone_in = [&](std::pair<uint64_t, uint64_t> places) {
+      return std::ranges::upper_bound(lone_places_, places.second) -
+             std::ranges::lower_bound(lone_places_, places.first);
+    };
+    const auto is_likely_among = [&](std::pair<uint64_t, uint64_t> places) {
+      const auto lone = lone_in(places);
+      const auto tries = static_cast<double>(places.second - places.first - (proof.last_place - proof.first_place));
       return lone > 1 && tries * std::pow(static_cast<double>(lone) / tries, proof.losses) > least_chance_of_a_run;
     };
-    return is_likely_among(0, place_) || is_likely_among(proof.first_place - std::min(proof.first_place, neighbours),
-                                                         std::min(proof.last_place + neighbours, place_));
+    const std::pair near(proof.first_place - std::min(proof.first_place, neighbours),
+                         std::min(proof.last_place + neighbours, place_));
+    // A second that is proof by itself may have lost far more than three, unless the path was thin and lossy just then.
+    if (proof.has_a_proven_second && lone_in(near) == 0) return false;
+    return is_likely_among({0, place_}) || is_likely_among(near);
   }
 
   /// Seconds whose packets vanished, with no sample between them.
@@ -172,7 +182,9 @@ class Timeline::Reckoner {
         lone_places_.resize(recovered_from_);
       }
       if (is_proven) outages_.back().unavailable += reached_.value_or(run->begin) - run->begin;
-      if (counted_) proofs_.back() = {proofs_.back().first_place, place_, proofs_.back().losses + run->proof};
+      if (counted_)
+        proofs_.back() = {proofs_.back().first_place, place_, proofs_.back().losses + run->proof,
+                          proofs_.back().has_a_proven_second || run->has_a_proven_second};
       if (!counted_) lone_places_.insert(lone_places_.end(), run->proof, place_);
       if (counted_) outages_.back().end = outages_.back().quiet_until = reached_.value_or(run->begin);
     }

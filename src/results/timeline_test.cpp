@@ -54,6 +54,8 @@ TEST(Timeline, NorSurelyIsARunThatScatteredLossWouldGiveASampledPath) {
   EXPECT_EQ(sure_outages("g.g.1.g.g.", "g1.1.1.1g", 1), 1);
   EXPECT_EQ(sure_outages("g.g.1.g.g.", "g1.1.1.1.1.1.1.1.1.1g", 16), 1);
   EXPECT_EQ(sure_outages("g.g.g.g.g.", "g1.1.1g", 16), 1);
+  const std::string busy(70, 'g');
+  EXPECT_EQ(sure_outages("g.g.1.g.g.", busy + "9" + busy, 16), 1);
   const std::string pause(130, '.');
   EXPECT_EQ(sure_outages(".", "1" + pause + "1" + pause + "1.1.1", 16), 1) << "a dead path, seldom sampled";
 }

@@ -92,3 +92,21 @@ def test_an_outage_on_a_path_from_blue_to_red_is_not_blues_alone(start_cluster):
     whole = {"start": first, "end": first + 300, "src_site": "a"}
     (line,) = wait_for(lambda: (report := cluster.get("report", **whole))["maintenance"] and report["lines"])
     assert (line["other_carriers"], line["sent"], line["lost"]) == (["Blue", "Red"], 1150, 0)
+
+
+def test_one_late_packet_on_red_neither_excuses_nor_shares_an_outage_on_blue(start_cluster):
+    world, first = World({"a": "h1", "b": "h1 h2"}), T0 // S
+    for second in range(2400):
+        world.send(T0 + second * S, "a", "b", reach=1 if 300 <= second < 900 else 2, via=second == 2300)
+    world.chatter(T0 - S, T0 + 2404 * S, S // 2)
+    start, end = (f"{datetime.fromtimestamp(first + at, timezone.utc):%FT%TZ}" for at in (290, 910))
+    network = world.network() + f'\n[[maintenance]]\nstart = {start}\nend = {end}\ncarrier = "Red"\n'
+    for probe, carrier in (("a-h1", "Blue"), ("b-h1", "Blue"), ("b-h2", "Red")):
+        network = network.replace(f'name = "{probe}"', f'name = "{probe}"\ncarrier = "{carrier}"')
+    cluster = start_cluster(network, 1)
+    replay(cluster, world)
+    final_rows(cluster, T0 + 2390 * S, T0 + 2400 * S)
+    (whole,) = cluster.get("report", start=first, end=first + 2400, src_site="a")["lines"]
+    assert whole["lost"] == 600
+    (dead,) = cluster.get("report", start=first + 550, end=first + 650, src_site="a")["lines"]
+    assert (dead["carrier"], dead["lost"]) == ("Blue", 100)

@@ -47,54 +47,76 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
  private:
-  void find_crossings() {
-    std::set<results::SitePair> dark;
-    for (const results::Row& row : input_.paths.rows) {
-      if (row.carrier.empty()) continue;
-      // Each costs an exclusion for each window, and only seconds in which nothing arrived need one.
-      const results::Availability time = row.availability.value_or(results::Availability());
-      if (row.delivered > 0 && !row.other_carriers.empty() && time.available < time.seconds())
-        request_.crossings[crossing_key(row)] = row.other_carriers;
-      if (row.delivered == 0 && row.lost > 0) dark.emplace(config::id_of(row.src_site), config::id_of(row.dst_site));
-    }
-    look_around(std::move(dark), 60);
-  }
+  using Paths = std::set<std::array<std::string, 4>>;
+  using Found = std::function<void(const results::Row&)>;
 
-  /// Nothing arrived on the `dark` paths in the period, so only the time around shows their way.
-  void look_around(std::set<results::SitePair> dark, Second unit) {
-    if (dark.empty() || unit > 3600) {
-      // The first answer may have kept time that a window takes after all.
-      const bool lacks_windows = rows_for(request_).exclusions.size() != windows_without_crossings();
-      return lacks_windows ? ask_for_paths() : ask_for_incidents();
-    }
-    const SlotRange around = time_around({request_.query.start, std::min(request_.query.end, request_.now)}, unit);
+  /// Gives each path's sum over `seconds` and the least time around them in which any of its packets arrived.
+  void look_around(SlotRange seconds, Paths paths, Found found, Task done, Second reach = results::longest_silence) {
+    constexpr Second hour = 3600;
+    if (paths.empty() || reach > 48 * hour) return done();
+    std::set<results::SitePair> directions;
+    for (const auto& [from, carrier, src_site, dst_site] : paths)
+      directions.emplace(config::id_of(src_site), config::id_of(dst_site));
+    const Second more = reach - results::longest_silence;
+    const SlotRange around = time_around({seconds.begin - more, seconds.end + more}, reach > hour ? hour : 60);
     const results::Query query{.start = around.begin,
                                .end = around.end,
                                .step = 0,
                                .segment = request_.query.segment,
                                .limit = results::no_limit,
-                               .directions = std::vector(dark.begin(), dark.end()),
+                               .directions = std::vector(directions.begin(), directions.end()),
                                .by_carrier = true};
-    cluster_.query_all_pages(query, reader_, deadline_, [=, self = shared_from_this()](const results::Answer& answer) {
-      std::set<results::SitePair> still_dark;
-      for (const results::Row& row : self->input_.paths.rows) {
-        const results::SitePair path(config::id_of(row.src_site), config::id_of(row.dst_site));
-        if (row.delivered > 0 || row.carrier.empty() || !dark.contains(path)) continue;
-        const auto then = std::ranges::find(answer.rows, crossing_key(row), crossing_key);
-        if (then == answer.rows.end() || then->delivered == 0) {
-          still_dark.insert(path);
-        } else if (!then->other_carriers.empty()) {
-          self->request_.crossings.try_emplace(crossing_key(row), then->other_carriers);
-        }
-      }
-      self->look_around(std::move(still_dark), unit * 60);
-    });
+    cluster_.query_all_pages(query, reader_, deadline_,
+                             [=, self = shared_from_this()](const results::Answer& answer) mutable {
+                               for (const results::Row& row : answer.rows) {
+                                 if (row.delivered > 0 && paths.erase(crossing_key(row)) > 0) found(row);
+                               }
+                               self->look_around(seconds, std::move(paths), found, done, 4 * reach);
+                             });
   }
 
-  [[nodiscard]] size_t windows_without_crossings() const {
-    ReportRequest plain = request_;
-    plain.crossings.clear();
-    return rows_for(plain).exclusions.size();
+  void find_crossings() {
+    Paths dark;
+    for (const results::Row& row : input_.paths.rows) {
+      if (!row.carrier.empty() && row.delivered == 0 && row.lost > 0) dark.insert(crossing_key(row));
+    }
+    const auto note = [this](const results::Row& row) {
+      if (!row.other_carriers.empty()) request_.crossings[crossing_key(row)] = row.other_carriers;
+    };
+    look_around({request_.query.start, std::min(request_.query.end, request_.now)}, std::move(dark), note,
+                [self = shared_from_this()] { self->find_crossed_windows(0); });
+  }
+
+  /// The paths that cross the window's carrier, and have seconds in which nothing may have arrived.
+  [[nodiscard]] Paths doubtful_in(const config::Maintenance& window) const {
+    Paths doubtful;
+    for (const results::Row& row : input_.paths.rows) {
+      const auto crossing = request_.crossings.find(crossing_key(row));
+      const auto& others = crossing != request_.crossings.end() ? crossing->second : row.other_carriers;
+      const results::Availability time = row.availability.value_or(results::Availability());
+      if (std::ranges::count(others, window.carrier) > 0 && time.available < time.seconds() &&
+          results::Exclusion{.site = window.site}.covers_path(row.src_site, row.dst_site))
+        doubtful.insert(crossing_key(row));
+    }
+    return doubtful;
+  }
+
+  /// A window takes a path's dead seconds only if all that arrived around it came by the window's carrier.
+  void find_crossed_windows(size_t index) {
+    const std::vector<config::Maintenance>& windows = request_.maintenance;
+    while (index < windows.size() && doubtful_in(windows[index]).empty()) ++index;
+    if (index == windows.size()) return request_.crossed_windows.empty() ? ask_for_incidents() : ask_for_paths();
+    const config::Maintenance& window = windows[index];
+    const auto note = [this, window](const results::Row& row) {
+      const config::Network& then =
+          *config::versions_during(request_.history, window.start, window.end).front().network;
+      if (std::ranges::all_of(row.to,
+                              [&](const std::string& probe) { return then.carrier_of(probe) == window.carrier; }))
+        request_.crossed_windows.push_back(
+            {window.start, window.end, row.src_site, window.carrier, {row.from}, row.dst_site});
+    };
+    look_around({window.start, window.end}, doubtful_in(window), note,
+                [self = shared_from_this(), index] { self->find_crossed_windows(index + 1); });
   }
 
   /// Where the seconds or minutes at a window's end are gone, it must end where coarser rows do.

@@ -1,6 +1,7 @@
 #include "api/export/report_line.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "api/json_values.h"
 
@@ -76,12 +77,16 @@ void take_in(std::optional<double>& worst_ms, std::optional<Bounds>& range_ms, c
 /// With few samples a second, only the spread of all its delays shows how much: a lone sample's variation is always 0.
 results::Variation variation_of_all(const results::Row& row, results::Variation variation) {
   constexpr double fewest_samples = 8;
+  constexpr double most_unsampled = 0.002;
   if (row.one_in <= 1 || !variation.p99_range) return variation;
   double& high = variation.p99_range->high;
   const results::Delay delay = row.delay.value_or(results::Delay());
   const auto seconds = static_cast<double>(row.active_seconds - row.blind_seconds);
   const auto samples = static_cast<double>(delay.count + delay.unbounded);
-  if (seconds > 0 && samples >= fewest_samples * seconds) {
+  // A busy spell lifts the mean, but the seconds with no sample still show how much of the time was thin.
+  const double unsampled =
+      static_cast<double>(row.availability.value_or(results::Availability()).seconds()) - row.active_seconds;
+  if (seconds > 0 && samples >= fewest_samples * seconds && unsampled <= most_unsampled * samples) {
     high *= samples / (samples - seconds);
   } else if (delay.p99_range && delay.error_bound && delay.unbounded == 0) {
     // The clocks' offset is in both ends of the spread.
@@ -90,6 +95,12 @@ results::Variation variation_of_all(const results::Row& row, results::Variation 
     high = std::max(high, row.loss_wait_ms * 1000.0);
   }
   return variation;
+}
+
+/// A row that has a tenth of a line's packets has far over 1% of them at or above its median.
+double least_p99_ms(const ReportLine& line, const results::Row& row, const auto& figures, double error_bound) {
+  const bool is_telling = row.delay && row.delay->count >= 100 && 10 * row.estimates().timed >= line.sum.packets.sent();
+  return is_telling ? (figures.p50 - error_bound - figures.percentile_error.value_or(0)) / 1000 : -INFINITY;
 }
 
 void add_delays(ReportLine& line, Rows rows) {
@@ -111,6 +122,12 @@ void add_delays(ReportLine& line, Rows rows) {
     sum_ms += delay.mean / 1000 * static_cast<double>(row->estimates().timed);
     line.delay_error_ms = std::max(line.delay_error_ms.value_or(0), *delay.error_bound / 1000);
     take_in(line.p99_delay_ms, line.p99_delay_range_ms, delay, *delay.error_bound);
+  }
+  for (const results::Row* row : rows.size() > 1 ? rows : Rows()) {
+    if (auto& range = line.p99_delay_range_ms; range && row->delay && row->delay->error_bound)
+      range->low = std::max(range->low, least_p99_ms(line, *row, *row->delay, *row->delay->error_bound));
+    if (auto& range = line.p99_variation_range_ms; range && row->variation)
+      range->low = std::max(range->low, least_p99_ms(line, *row, *row->variation, row->variation->error_bound));
   }
   const uint64_t timed = line.sum.packets.timed;
   if (timed > 0 && percent(line.sum.overweight.timed, timed) <= slow_percent)

@@ -110,7 +110,7 @@ std::set<std::string> sites_served_only_by(const std::string& carrier, const con
 }
 
 std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
-  std::vector<results::Exclusion> exclusions;
+  std::vector<results::Exclusion> exclusions = request.crossed_windows;
   for (const config::Maintenance& window : request.maintenance) {
     results::Exclusion exclusion{window.start, window.end, window.site, window.carrier};
     std::set<std::string> unnamed;
@@ -129,12 +129,6 @@ std::vector<results::Exclusion> exclusions_of(const ReportRequest& request) {
     if (unnamed.contains(window.site)) unnamed = {window.site};
     for (const std::string& site : unnamed)
       exclusions.push_back({.start = window.start, .end = window.end, .site = site, .far_site = window.site});
-    // The seconds in which nothing arrived do not name the carrier that the path ends on.
-    for (const auto& [path, others] : request.crossings) {
-      const auto& [from, own, src_site, dst_site] = path;
-      if (has(others, window.carrier) && exclusion.covers_path(src_site, dst_site) && !exclusion.covers_probe(from))
-        exclusions.push_back({window.start, window.end, src_site, window.carrier, {from}, dst_site});
-    }
     exclusions.push_back(std::move(exclusion));
   }
   return exclusions;

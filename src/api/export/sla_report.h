@@ -75,8 +75,11 @@ struct ReportRequest {
   config::History history;
   std::vector<config::Maintenance> maintenance;  ///< To be left out.
   Second now = INT64_MAX;
-  /// By `from`, its carrier and the two sites: the other carriers that a path crossed, in the period or else around it.
+  /// By crossing_key(), for paths on which nothing arrived in the period: the other carriers that they crossed around
+  /// it.
   std::map<std::array<std::string, 4>, std::vector<std::string>> crossings;
+  /// Windows again, each for one path that ended on its carrier. Seconds in which nothing arrived do not say so.
+  std::vector<results::Exclusion> crossed_windows;
 };
 
 struct ReportInput {

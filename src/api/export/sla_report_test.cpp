@@ -327,6 +327,22 @@ TEST(SlaReport, LoneSamplesDoNotShowThatVariationIsLow) {
   EXPECT_LT(highest_ms(100'000, 16, 50'000), 1) << "a busy path whose route changed";
 }
 
+TEST(SlaReport, NorDoesABusySpellShowItForTheThinTime) {
+  const ReportLine line = line_of([](results::Row& row) {
+    row.delay = {.count = 14'000, .min = 20'000, .error_bound = 50, .p99_range = Bounds{0, 50'050}};
+    row.variation = {.p99_range = Bounds{0, 20}};
+    row.active_seconds = 560;
+    row.availability = {.available = 1520};
+  });
+  EXPECT_GE(line.p99_variation_range_ms.value().high, 30);
+}
+
+TEST(SlaReport, ASmallFastPartDoesNotExcuseALargeSlowOne) {
+  results::Answer answer{{good_row("north-h2"), good_row("north-h3")}};
+  answer.rows[0].delay->p50 = answer.rows[0].delay->p99 = 80'000;
+  EXPECT_EQ(report_of(answer).lines.back().delay, Outcome::breached);
+}
+
 TEST(SlaReport, TimeThatIsYetToComeExcusesNoDeadProbe) {
   results::Row blind = path_row(0, "ops-h1");
   blind.delivered = 0;

@@ -1,0 +1,52 @@
+#include "api/recount.h"
+
+#include <gmock/gmock.h>
+
+#include "api/fake_service_test.h"
+
+namespace sojourn::api {
+namespace {
+
+using testing::ElementsAre;
+
+std::vector<std::string_view> kinds_in(const std::vector<results::Row>& rows) {
+  std::string text = test_network()->text;
+  text.replace(text.find("sla = ["), std::string::npos,
+               "sla = [{carrier = 'Blue', max_loss_percent = 5, max_p99_delay_ms = 50}]");
+  std::vector<std::string_view> kinds;
+  for (const Breach& breach : breaches_in(rows, *or_throw(config::parse_network(text, "test")), ""))
+    kinds.push_back(breach.kind);
+  return kinds;
+}
+
+results::Row blue_row(uint64_t lost, double delay_us = 20'000) {
+  results::Row row = path_row(0);
+  row.carrier = "Blue";
+  row.lost = lost;
+  row.delivered = 1000 - lost;
+  row.delay = {.count = row.delivered, .p50 = delay_us, .p99 = delay_us, .error_bound = 50};
+  row.variation.emplace();
+  return row;
+}
+
+TEST(Recount, ASumThatCrossedAnotherCarrierKeepsItsOwnCarriersLaxerLimit) {
+  for (const uint64_t lost : {25, 60}) {
+    results::Row row = blue_row(lost);
+    row.other_carriers = {"Red"};
+    EXPECT_EQ(kinds_in({row}).size(), lost > 50 ? 1 : 0);
+  }
+}
+
+TEST(Recount, OneOfTwoTapsCanBeSlowEnoughForBoth) {
+  EXPECT_THAT(kinds_in({blue_row(0), blue_row(0, 80'000)}), ElementsAre("delay"));
+  EXPECT_THAT(kinds_in({blue_row(0), blue_row(0)}), testing::IsEmpty());
+}
+
+TEST(Recount, FindsASuspectedOutage) {
+  results::Row row = blue_row(0);
+  row.episodes = {{.trouble = results::Trouble::outage, .start = 40, .end = 80, .suspected = true}};
+  EXPECT_THAT(kinds_in({row}), ElementsAre("suspected"));
+}
+
+}  // namespace
+}  // namespace sojourn::api
