@@ -99,6 +99,7 @@ void RouteChecker::expect(const Passage& passage, std::vector<Cells>& cells, Tot
   if (total_flows_) totals.flows[passage.flow].truth.count(passage, !passage.may_be_absent);
   if (!passage.watch_only) totals.path.truth.count(passage, !passage.may_be_absent);
   if (passage.expired) return;
+  if (passage.measurable && passage.is_beside_strays) ++totals.losses_beside_strays;
   if (with_flows && !passage.identical) ++score_.distinct;
   if (passage.watch_only) return;
   ++score_.packets;
@@ -215,8 +216,9 @@ Score RouteChecker::finish() {
       dues += total.truth.dues(total.claim);
     }
     if (!total_flows_ || totals.shed) dues = totals.dues;
-    // Each stray may excuse one loss. That need not count as undecided, since its flow's decided twins make up for it.
-    const uint64_t losses = crosses_wan(ends) ? std::min(truth_.strays(), dues.hidden_losses) : 0;
+    // Each stray may excuse one loss of its time. That need not count as undecided, since its flow's decided twins make
+    // up for it.
+    const uint64_t losses = std::min({truth_.strays(), totals.losses_beside_strays, dues.hidden_losses});
     const uint64_t packets = std::min(losses, dues.undecided);
     for (uint64_t* count : {&dues.losses, &dues.hidden_losses}) *count -= losses;
     for (uint64_t* count : {&dues.packets, &dues.undecided}) *count -= packets;

@@ -38,6 +38,7 @@ class RouteChecker {
     boost::unordered_flat_map<FlowKey, Total> flows;
     Dues dues;  ///< From each second's flow rows. The flows' totals replace it where they are kept.
     bool may_fall_short = false;
+    uint64_t losses_beside_strays = 0;
     bool shed = false;
   };
 

@@ -201,6 +201,16 @@ TEST_F(Checking, LossThatIsCalledUnknownUnderHealthyTapsFallsShort) {
   EXPECT_FALSE(hedged.outcome());
 }
 
+TEST_F(Checking, StraysExcuseOnlyTheLossOfTheirOwnTime) {
+  for (const int stray_until_s : {1, 14}) {
+    const std::string strays =
+        fmt::format("\nstream = [{{ per_second = 100, stray = true, until_s = {} }}]", stray_until_s);
+    start(or_throw(parse_scenario(std::string(blind_tap) + strays, "strays")));
+    hedge(emulation->start() + 7, {Reason::capture_drops, "ops-h1"}, SIZE_MAX);
+    EXPECT_EQ(score().shortfalls.empty(), stray_until_s > 7);
+  }
+}
+
 TEST_F(Checking, ARowMayLeavePacketsOutOnlyIfItsProbeTrulyWithheldThem) {
   start("plain");
   Row& row = lossy_row(false);

@@ -132,6 +132,11 @@ bool Troubles::has_strays(const SegmentEnds& ends, Span span) const {
          });
 }
 
+bool Troubles::has_strays_around(Nanos entered, const SegmentEnds& ends) const {
+  const double reach_s = loss_wait_s_ + 1 + axis_error_s_;
+  return has_strays(ends, {in_seconds(entered) - reach_s, in_seconds(entered) + reach_s});
+}
+
 /// Other packets show that a stage missed some, but not always which of its taps did. So a healthy tap may be named
 /// beside its guilty partner, though never alone.
 bool Troubles::was_caught(int stage, const results::Row& row, Span span) const {

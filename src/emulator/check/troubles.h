@@ -54,6 +54,8 @@ class Troubles {
   /// Both stages' taps are healthy around that time, and nothing between them rewrites the flow.
   /// Far taps that merely miss frames are no hindrance if one of them `saw_it`.
   [[nodiscard]] bool leave_measurable(const FlowKey& flow, Nanos entered, const SegmentEnds& ends, bool saw_it) const;
+  /// Within the loss wait of that time's second.
+  [[nodiscard]] bool has_strays_around(Nanos entered, const SegmentEnds& ends) const;
   /// Whether twins that left so far apart count in one row, and neither can pass for a copy of the other.
   [[nodiscard]] bool leave_twins_apart(Nanos entered, Nanos gap) const;
   /// How nearly a packet may take the loss wait before the stages' clocks cannot tell whether it was in time.

@@ -161,6 +161,7 @@ void RouteTruth::file(std::span<const Packet> copies, const SegmentEnds& ends) {
   passage.measurable = is_distinct && !passage.borderline && !passage.bypassed &&
                        (passage.delivered || !passage.short_lived) &&
                        troubles_.leave_measurable(packet.sent.flow, entered, ends, passage.delay && !packet.identical);
+  passage.is_beside_strays = !passage.delivered && troubles_.has_strays_around(entered, ends);
   passage.witnessed = !has_absences_ || is_witnessed(packet);
   for (Second second = passage.first; second <= passage.last; ++second) {
     seconds_[second][static_cast<size_t>(ends.segment)].push_back(passage);

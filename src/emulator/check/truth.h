@@ -28,10 +28,11 @@ struct Passage {
   bool same_hash = false;        ///< It differs from others only beyond the hashed bytes.
   bool copies_are_moot = false;  ///< Its copies may as well be other packets (second_truth_test.cpp).
   bool watch_only = false;
-  bool may_be_absent = false;  ///< It was seen only inside a merged frame.
-  bool measurable = false;     ///< Nothing keeps a right answer from deciding it.
-  bool borderline = false;     ///< The clocks cannot tell whether it was in time.
-  bool witnessed = true;       ///< A probe that was not absent saw it, at any stage.
+  bool may_be_absent = false;     ///< It was seen only inside a merged frame.
+  bool measurable = false;        ///< Nothing keeps a right answer from deciding it.
+  bool borderline = false;        ///< The clocks cannot tell whether it was in time.
+  bool is_beside_strays = false;  ///< It was lost, while strays came that it may have been taken for.
+  bool witnessed = true;          ///< A probe that was not absent saw it, at any stage.
   /// A right answer may put it in any one of these seconds. There are several only where the clock is not declared.
   Second first = 0;
   Second last = 0;
