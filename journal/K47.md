@@ -1,10 +1,16 @@
-# K47: One variation beyond its bound, at a probe placed 3 s off among identical packets, could not be replayed or explained
+# K47: A bound was broken at a probe with no clock source, among identical packets
 
-State: open.
+State: fixed.
 
-**Found** in the project's own runs and reading, up to 0.5.0.
+**Found** in the project's own runs, up to 0.5.0: one variation beyond its bound, at a probe placed 3 s off. That run was never kept, so we cannot show that it had this cause.
 
-**What we tried.** The run was never kept, so we rebuilt its conditions. The simulation's `split` mode places probes 3 s off. We ran 100 seeds with 30 or 90% of packets identical. No delay or variation was outside its bound.
-Five seeds had false duplicates, a missing row or an untrue `tap_missed_packets`, which we did not trace.
+**How it showed again.** With 90% of packets identical, seed 21 of the simulation's `split` mode had delays outside their bound. So had 5 of 80 emulated networks with free clocks, many twins and a tap that drops half its frames.
 
-Since [K43](K43.md), such a probe marks its axis as assumed, and twins are paired with more doubt. That may have removed the cause, but we cannot show it. There is no test, because nothing that we ran shows the bug.
+**Cause.** A packet that left once and arrived twice gave the solver its first arrival, as for a copy. But where the tap had missed an earlier twin, that arrival was the twin's, and a limit that no packet had set.
+Early limits were dropped only up to a fifth of them.
+
+**Fix.** Such a packet is no witness if its stage was blind within the gap between the two arrivals. None of the 80 is wrong now.
+
+**Wrong guess.** We first spared far taps that repeat on their other lanes. Many twins make every tap look so, and nothing changed.
+
+**Test.** `k47-a-blind-tap-among-twins` in `tests/system/mended_mixes`.

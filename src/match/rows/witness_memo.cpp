@@ -1,6 +1,7 @@
 #include "match/rows/witness_memo.h"
 
 #include "match/fate/loss/clock_agreement.h"
+#include "match/fate/spells.h"
 #include "match/fate/twins/habits.h"
 
 namespace sojourn::match {
@@ -15,6 +16,15 @@ bool may_lack_its_head(const Window& window, const Stretch& stretch, const Sight
     troubled |= batch.empty() || batch.front().troubled;
   });
   return troubled && (arrival.copies > 2 * sent.copies + 1 || !doubles_other_lanes(window, arrival.node));
+}
+
+/// Of two arrivals, the first may be that of a twin which the stage missed. It would be a limit that no packet set.
+bool may_be_a_missed_twins(const Stretch& stretch, const Group& group, const Spells& blind) {
+  const auto near = group.within(stretch.from, stretch.slots);
+  const auto far = group.within(stretch.to, stretch.slots);
+  if (far.size() <= near.size()) return false;
+  const Time apart = std::abs(far.back().at() - far.front().at());
+  return apart > side_by_side && blind.find(near[0].at() - apart - copy_spacing, near[0].at()) != nullptr;
 }
 
 }  // namespace
@@ -49,6 +59,7 @@ std::span<const clock::Crossing> WitnessMemo::witnesses(Window& window, const St
   const SlotRange slots = window.witness_slots();
   // A bound holds between witnesses, so they are drawn from a little before the second and after it too.
   const Slot first = slots_to_sample(window, stretch.track, stretch.from, most).begin;
+  const Spells blind(window.blindness(window.stage_of(stretch.track, stretch.from), stretch.slots));
   std::optional<bool> is_order_lost;
   const auto may_be_the_later_copy = [&](const Group& group) {
     if (group.within(stretch.from, stretch.slots).size() < 2) return false;
@@ -61,7 +72,8 @@ std::span<const clock::Crossing> WitnessMemo::witnesses(Window& window, const St
                       [&](const Group& group, const Sighting& sent, const Sighting& arrival) {
                         const Time delay = arrival.at() - sent.at();
                         if (arrival.slot < slots.begin || delay > window.loss_wait ||
-                            may_lack_its_head(window, stretch, sent, arrival) || may_be_the_later_copy(group))
+                            may_lack_its_head(window, stretch, sent, arrival) || may_be_the_later_copy(group) ||
+                            (!blind.empty() && may_be_a_missed_twins(stretch, group, blind)))
                           return;
                         answer.reads_deep |= delay < -stretch.slack;
                         if (delay >= -stretch.slack || !has_an_earlier_twin(window, stretch, group))
