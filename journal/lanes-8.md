@@ -8,6 +8,8 @@ A model tester found it, in flows too short to show a pattern of their own: 38 o
 
 **Fix.** Loss and one retransmission take a quarter of the packets at most, so pairs that are two in five are copies. Lone packets measure the trip. Where a third of the prompt repeats beat it, the rest are unknown.
 
+**Failed attempt.** Sparing every pair with one lone neighbour in its flow left 2% of packets unknown. It now takes four, and most of the flow.
+
 **Cost.** With 15 or 40% of packets repeated, the copies count in `sent` as unknown. Before, they gave 5% false loss.
 
 **Test.** `BusyTrailingTap.ThatRepeatsOnlySomePacketsOfShortFlowsGivesNoFalseLoss`.

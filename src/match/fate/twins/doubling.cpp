@@ -229,8 +229,11 @@ void Doubling::take_votes(Window& window, Survey& survey, std::span<const Repeat
         voters[group.flow].push_back({frames.first, frames.last, frames.count >= usual * arrivals});
     });
   }
-  for (auto& [flow, its] : voters)
+  for (auto& [flow, its] : voters) {
     std::ranges::sort(its, {}, [](const Voter& one) { return std::tuple(one.first, one.last, one.is_doubled); });
+    const size_t once = std::ranges::count(its, false, &Voter::is_doubled);
+    flows_.at(flow).passes_once = once >= convincing_votes && 2 * once > its.size();
+  }
   for (const Repeat& repeat : repeats) {
     const std::vector<Voter>& its = voters[repeat.group->flow];
     Votes& votes = (findings_[repeat.group->key] = {.arrivals = repeat.arrivals}).votes;
@@ -385,7 +388,7 @@ void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, s
     if (votes.ayes > votes.noes || fits) merge(usual_, senders);
   }
   if (senders.size() < 2 || senders.size() > most_records || arrived > 1) return;
-  const bool is_common = gap <= common_gap_ && frames == 2 && (votes.ayes > 0 || votes.noes == 0);
+  const bool is_common = gap <= common_gap_ && frames == 2 && !flow.passes_once;
   if (gap <= quick_gap_ || is_common) return merge({frames, {0, gap}}, senders);
   const bool is_like_its_flow =
       is_plausible && frames == flow.pattern.frames && (gap < quickest_timeout || votes.ayes > 1);

@@ -49,6 +49,7 @@ class Doubling {
     Pattern pattern;  ///< Of those that arrive once.
     Votes votes;
     std::array<size_t, 3> arrived{};  ///< Its repeats that did so never, once and more often.
+    bool passes_once = false;         ///< Several of its packets do, and most.
 
     [[nodiscard]] bool may_be_doubled() const;
   };

@@ -91,6 +91,16 @@ TEST_F(BusyTrailingTap, IsNotFeignedByRetransmissionsInAnOutage) {
   EXPECT_EQ(lab.sum().counts, (Counts{.lost = packets}));
 }
 
+TEST_F(BusyTrailingTap, IsNotFeignedByPairsWhoseGapsVaryAndSurviveTheWay) {
+  for (uint64_t n = 0; n < packets; ++n) {
+    Bytes bytes = packet(n);
+    bytes.backwards = n % 3 == 0;
+    for (const Nanos again : {0ms, 30ms + static_cast<int>(n * 37 % 150) * 1ms})
+      lab.cross(n * 5ms + again, 20ms, bytes);
+  }
+  EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 2 * (packets * 2 / 3)}));
+}
+
 TEST_F(BusyTrailingTap, AtEachEndOfOneWayTrafficCountsOnceAndKeepsTheLoss) {
   for (uint64_t n = 0; n < packets; ++n) {
     see("ah", n * 5ms, packet(n), 1);
