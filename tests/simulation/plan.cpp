@@ -156,6 +156,20 @@ Plan draw_upkeep(Dice& dice) {
   return plan;
 }
 
+/// Shortages begin only once some history has been packed and rolled up, and so could expire.
+Plan draw_aged(Dice& dice) {
+  using enum Trouble;
+  Plan plan{.mode = Mode::aged, .founders = dice.choose({1, 3, 3, 3, 4})};
+  plan.armed =
+      draw_some(dice, {etcd_outage, collector_crash, blackout, empty_disk, old_disk, failing_reads, member_change});
+  plan.armed.push_back(full_disk);
+  plan.mean_gap = 2s;
+  plan.longest_spell = 20s;
+  plan.faults_begin = fakes::World::start + 300s;
+  plan.faults_end = plan.faults_begin + dice.between(20s, 40s);
+  return plan;
+}
+
 /// Enough probes and records that they, and not the collectors' beats, are most of the work.
 void make_busy(emulator::Scenario& scenario) {
   scenario.sites.count = 6;
@@ -173,6 +187,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::disaster ? draw_disaster(dice)
               : mode == Mode::restore  ? draw_restore(dice)
               : mode == Mode::upkeep   ? draw_upkeep(dice)
+              : mode == Mode::aged     ? draw_aged(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)
               : mode == Mode::split    ? draw_split_time(dice)
                                        : draw_overloading_faults(dice);
@@ -183,6 +198,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
   const double seconds = in_seconds(plan.faults_end + time_to_calm + calm_traffic - traffic_begin);
   emulator::Scenario scenario = draw_scenario(dice, seconds, plan.skewed_clocks);
   if (mode == Mode::overload) make_busy(scenario);
+  if (mode == Mode::aged) scenario.sites.count = 2;
   // Between two sources, of which one disputes its collector's time, delays rightly have no bound.
   if (mode == Mode::split) scenario.clock.front().probe = dice.choose({"*", "!(north-*)"});
   plan.emulation_seed = dice.below(UINT64_MAX);

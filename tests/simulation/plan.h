@@ -24,7 +24,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `split`: one of two collectors has a wrong clock. North's probes reach only the first, and the rest only the second.
 /// `restore`: the same, and etcd is emptied or put back too. Some disks may come from a backup.
 /// `upkeep`: ordinary mishaps and operators' steps, which last long enough for patience to run out.
-BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep)
+/// `aged`: disks fill up, and collectors copy history, once some of it is packed and rolled up.
+BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.

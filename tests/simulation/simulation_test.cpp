@@ -70,6 +70,8 @@ TEST_F(Simulation, GoesOnAfterEtcdIsLostWithEveryDisk) { expect_promises_kept(se
 
 TEST_F(Simulation, KeepsEveryPromiseThroughUpkeep) { expect_promises_kept(seeds / 8, {}, Mode::upkeep); }
 
+TEST_F(Simulation, ExpiresNothingForAShortage) { expect_promises_kept(seeds / 50 + 1, {}, Mode::aged); }
+
 TEST_F(Simulation, ASeedReplaysARunAndItsFailure) {
   for (const Bug bug : {Bug::none, Bug::count_a_resend}) {
     const Options options{bug, {Trouble::blackout, Trouble::isolation, Trouble::probe_crash, Trouble::late_swaps}};

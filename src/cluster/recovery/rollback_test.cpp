@@ -71,6 +71,20 @@ TEST(Rollback, NothingTurnsFinalOrPassesForCurrentBeforeAWitnessIsHeard) {
   }
 }
 
+TEST(Rollback, StreamsThatHadEndedAreWaitedForToo) {
+  Rig rig(1, 3, 2);
+  rig.all_go_live();
+  rig.world.run_for(8s + slot_length / 2 - rig.world.now() % slot_length);
+  for (auto& [name, probe] : rig.probes) {
+    probe.live = false;
+    rig.offer(name, batch::Gap{config::id_of(name), {slot_at(rig.world.now()), latest_slot}, probe.incarnation});
+  }
+  rig.world.run_for(8s);
+  Snapshot(rig).put_back(rig);
+  rig.world.run_for(5s);
+  EXPECT_THAT(rig.paths("c1", rig.now(), rig.now() + 5).unavailable, Contains(HasSubstr("waits a moment")));
+}
+
 TEST(Rollback, APlainRestartWaitsForHalfOfTheProbesAndForNoneBeyondTenSeconds) {
   for (const int heard : {3, 0}) {
     Rig rig(1, 3, 3);
