@@ -19,7 +19,7 @@ If etcd is put back along with the disks, nothing looks lost to it and nobody ru
 keep the furthest in their spools, and return it. An etcd with fewer blocks was rolled back: commits stop, and `recover` skips heights if no collector has that many. It is sealed with the cluster's id, so that a probe cannot stop a
 cluster by lying.
 
-- A collector that starts takes etcd for current only once it has heard a peer that is up to date, or milestones from half of the probes that were at work, or for 10 s.
+- A collector that starts takes etcd for current only once it has heard a peer that is up to date, or milestones from half of the probes that were at work, or for 8 s.
   It was thought that only input from a probe can take a chain far, but a reader or one block is enough (`restore` seed 62044083, and see [K6](K6.md)).
 - When heights are skipped, `recover` also closes the seconds whose input the old disks had. A probe with an older backlog cannot show that those were final, and they were judged again.
   Seconds that are named and still open have no provisional rows.
@@ -29,7 +29,7 @@ cluster by lying.
 If a witness is heard only after the wait, heights have been used again by then. `recover` keeps those blocks and skips on, and a follower whose cursor lies in the skipped heights misses them untold ([second-7](second-7.md)).
 Waiting for every probe would let a dead one hold up each restart.
 
-**Cost.** After all collectors have restarted with most probes away, the cluster is ready 10 s later. `recover` takes up to 10 s longer while some probe is not heard. Milestones take about 35 bytes a second on a probe's link.
+**Cost.** After all collectors have restarted with most probes away, the cluster is ready 8 s later. `recover` takes up to 10 s longer while some probe is not heard. Milestones take about 35 bytes a second on a probe's link.
 A cursor grows by about 12 characters a shard.
 
 **Tests.** `Rollback.*`, `Recovery.DisksThatGoBack*`, `SpoolTest.TheMilestoneOutlastsRunsThatWereGivenNone`, `Follower.IsToldOfAPlaceOnAnotherChainAndStaysThere`,

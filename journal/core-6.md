@@ -16,7 +16,7 @@ blocks and roll-ups that this head disowns.
 A copy that was made after machine 2 went down does not show as old, since machine 2's etcd member remembers no more. But any probe's folder does
 ([K4](K4.md)), the pair waits for the probes, and the first status stops the second chain.
 
-With no such probe in reach for 10 s it is the case that K4 leaves: the chains fork until machine 3 is heard, and the losing one's followers are told.
+With no such probe in reach for 8 s it is the case that K4 leaves: the chains fork until machine 3 is heard, and the losing one's followers are told.
 Holding every restarted pair until the third is heard would prevent it, and stop a cluster after any blackout that kills one machine.
 
 **Cost.** With one disk put back and another replica down, their shards turn nothing final until that one is started or replaced. The same

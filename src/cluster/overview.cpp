@@ -95,6 +95,7 @@ Digest Overview::digest() const {
   digest.unlisted_degraded += keep_every_fault(digest.degraded, most_in_a_digest);
   std::vector<std::string>& problems = digest.problems;
   if (!the_.agreement.reaches_etcd()) problems.emplace_back("cannot reach etcd");
+  if (the_.agreement.awaits_witnesses()) problems.emplace_back(results::has_just_started);
   if (the_.agreement.rolled_back())
     problems.emplace_back("finds etcd rolled back or lost, so nothing turns final; run `sojourn recover`");
   if (the_.agreement.charter().seat(the_.agreement.self()) == nullptr)

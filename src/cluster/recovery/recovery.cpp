@@ -18,6 +18,8 @@ using Kind = Outcome::Kind;
 
 constexpr Nanos echo_wait = 1s;
 constexpr Nanos call_limit = 2s;
+/// Probes tell which of their reports are gone, and dial a collector that has come back within this time.
+constexpr Nanos probes_awaited = 10s;
 constexpr Nanos status_lasts = 3s;
 /// A status that lists no unacknowledged batch says nothing of those that were sealed while it travelled.
 constexpr Nanos status_travels = 1s;
@@ -87,7 +89,7 @@ Recovery::Recovery(const Parts& parts, uint64_t generation)
     });
   }
   the_.agreement.has_witnesses = [this] {
-    return the_.loop.steady_now() - started_ >= probes_awaited ||
+    return the_.loop.steady_now() - started_ >= witnesses_awaited ||
            has_heard_witnesses(the_.agreement, the_.peers, the_.ledger, the_.roll, is_veteran_);
   };
   the_.peers.serve<TakeStock>([this](TakeStock, const Peers::Respond<TakeStock>& respond) { take_own_stock(respond); });

@@ -60,8 +60,9 @@ TEST(Rollback, NothingTurnsFinalOrPassesForCurrentBeforeAWitnessIsHeard) {
       rig.probes[name].milestone.emplace();
       rig.go_live(name);
     }
-    rig.world.run_for(8s);
+    rig.world.run_for(7s);
     EXPECT_EQ(blocks_committed(rig), 0U);
+    EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("waits a moment")));
     EXPECT_THAT(rig.paths("c1", copied_at, copied_at + 5).unavailable, Contains(HasSubstr("waits a moment")));
     cut_probes(rig, false);
     rig.world.run_for(10s);
@@ -85,14 +86,14 @@ TEST(Rollback, StreamsThatHadEndedAreWaitedForToo) {
   EXPECT_THAT(rig.paths("c1", rig.now(), rig.now() + 5).unavailable, Contains(HasSubstr("waits a moment")));
 }
 
-TEST(Rollback, APlainRestartWaitsForHalfOfTheProbesAndForNoneBeyondTenSeconds) {
+TEST(Rollback, APlainRestartWaitsForHalfOfTheProbesAndIsOverWithinTenSeconds) {
   for (const int heard : {3, 0}) {
     Rig rig(1, 3, 3);
     rig.all_go_live();
     rig.world.run_for(8s);
     for (int place = 0; auto& [name, probe] : rig.probes) probe.cut = place++ >= heard;
     Snapshot(rig).put_back(rig);
-    rig.world.run_for(heard > 0 ? 1s : 11s);
+    rig.world.run_for(heard > 0 ? 1s : 9s);
     EXPECT_EQ(rig.fault_in("c1", rig_start + 2, rig_start + 4), "");
     EXPECT_THAT(rig.paths("c1", rig_start + 2, rig_start + 4).unavailable, IsEmpty());
   }

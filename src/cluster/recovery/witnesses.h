@@ -6,8 +6,8 @@
 
 namespace sojourn::cluster {
 
-/// Probes dial a collector that has come back within this time.
-inline constexpr Nanos probes_awaited = 10s;
+/// The rows of the probes that are up must still be final within 10 s of the start.
+inline constexpr Nanos witnesses_awaited = 8s;
 
 /// Whether a peer in reach is up to date, or half of the probes that were at work have shown a milestone. Any one
 /// may have been away since before the copy was made, and waiting for all would let a dead one hold up every restart.
