@@ -27,6 +27,8 @@ endif()
 include(cmake/libraries.cmake)
 include(cmake/modules.cmake)
 enable_testing()
+file(WRITE ${CMAKE_BINARY_DIR}/CTestCustom.cmake
+     "set(CTEST_CUSTOM_POST_TEST [[\"${PROJECT_SOURCE_DIR}/scripts/list-skipped\" \"${CMAKE_BINARY_DIR}\"]])\n")
 
 file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
 foreach(list_file ${folders})

@@ -1,7 +1,15 @@
-# K97: Tests skip silently without root, namespaces, `/dev/net/tun` or the sample captures
+# K97: Tests skipped silently without root, namespaces, `/dev/net/tun` or the sample captures
 
-State: open.
+State: fixed.
 
-Recorded from the project's own runs and reading, up to 0.5.0. Tests skip silently without root, namespaces, `/dev/net/tun` or the sample captures: src/packet/live_capture_test.cpp, src/packet/sample_captures_test.cpp, tests/system/{conftest,namespaces,test_faults}.py. Fuzzers are not in .ci/run. The fixes 1cdddff (`recover` took back final rows) and 35077b7 have no unit test.
+Recorded from the project's own runs and reading, up to 0.5.0.
 
-No fix has been tried since.
+**Cause.** Each of ctest's tests is a quarter of a test program, which passes whatever it skips, and ctest shows no output of one that passes.
+
+**Fix.** ctest ends by running `scripts/list-skipped`, which names each skipped test and its reason. The Makefile's pytest already did so.
+
+**Rejected.** ctest's `SKIP_REGULAR_EXPRESSION` marks the whole quarter as skipped, even if another test in it has failed.
+
+**Checked** by running `ctest -R packet` on a kernel that lacks one kind of interface. It has no standing test.
+
+**Left,** of the same note: the fuzzers are not in `.ci/run`, and the fixes 1cdddff and 35077b7 were given no unit test.
