@@ -1,10 +1,14 @@
-# tools-5: `plan` passes a thin link on which the probe sheds at half the planned load
+# tools-5: `plan` passed a thin link on which the probe shed at half the planned load
 
-State: open.
+State: fixed.
 
-Found by a model tester, who read the cause in the code of 0.5.0. No fix has been tried.
+Found by a model tester, with 40 sites, one probe on 20 Mb/s and 390 steady flows. `plan` passed up to 24,650 packets/s, and the probe shed in every second at half of that.
 
-- **Severity:** other broken promise. **Promise:** P157 ("exits 1 with a remedy if reports would be shed").
-- **Trigger:** 40 sites, a link of 20 Mb/s, one probe, 390 steady UDP flows to and from the 39 others. `plan` exits 0 up to 24,650 packets/s; the probe gets 12,325.
-- **Got:** it sheds in every second, by up to 5 halvings, and sends 513 of 770 records a second.
-- **Cause:** `plan_link` (`src/probe/plan.cpp:16`) counts one header for each batch and nothing for each lane, so its answer is the same for 2 sites as for 40. With 39 lanes 77 records/s already cost 7 KB/s.
+**Cause.** It counted one header for each batch and nothing for each lane. It also took a thin link's heavy headers off the size of a record, though the budget had already paid for them.
+
+**Fix.** It counts slices, runs, places and witnesses, for traffic that is spread evenly over all other sites. It now passes 6,768 packets/s there.
+
+**Cost.** It errs on the safe side. In simulated time, on 80 and 400 Mb/s with 2 to 201 sites, shedding began at 1.1 to 1.5 times the most that it passes, and on 30 Mb/s at twice or more.
+The default record's size already holds the reference load's lanes, so there it reads 7% high and advises 1 in 16, where it said 1 in 8.
+
+**Test.** `PlannedLoad.IsNotShedThoughItIsSpreadOverManyLanes`.

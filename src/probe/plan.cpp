@@ -1,7 +1,9 @@
 #include "probe/plan.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "batch/witnesses.h"
 #include "probe/spool/spool.h"
 
 namespace sojourn::probe {
@@ -11,14 +13,43 @@ namespace {
 constexpr double least_header_bytes = 300;
 constexpr double most_header_bytes = 620;
 
+/// The least that headers leave of a record's size on the wire. A thin link's heavier ones are in its budget already.
+constexpr double least_report_part = 0.88;
+constexpr double slice_bytes = 24;
+/// A direction's first records are mostly of different flows, and each flow's run of them has a head.
+constexpr double run_bytes = 2;
+constexpr double flows_per_direction = 8;
+constexpr double place_bytes_per_direction = 8;
+/// Witnesses, places and slices with no record each take no more than this part of a batch.
+constexpr double evidence_part = 1.0 / 16;
+/// A direction with more packets in a slot has no witnesses, and a batch has about this many at most.
+constexpr double witnessed_packets = 1024;
+
+/// What a batch spends on its lanes, beside its records. Traffic that is spread evenly over all of them costs most.
+double lane_bytes(double directions, double packets, double records, double batch_bytes) {
+  const auto reached_by = [directions](double count) { return directions * -std::expm1(-count / directions); };
+  const double most = batch_bytes * evidence_part;
+  const double witnesses =
+      packets <= witnessed_packets * directions ? std::clamp(packets - records, 0.0, witnessed_packets) : 0;
+  const double without_records = std::max(reached_by(packets) - reached_by(records), 0.0);
+  return reached_by(records) * slice_bytes + std::min(records, directions * flows_per_direction) * run_bytes +
+         std::min(most, without_records * slice_bytes) +
+         std::min(most, reached_by(packets) * place_bytes_per_direction) +
+         std::min(most, witnesses * batch::witness_bytes);
+}
+
 LinkPlan plan_link(const config::Network& network, const config::Site& site, const Load& load) {
   const Budget budget = budget_of(network, site);
-  const double record_bytes = load.wire_bytes_per_record * budget.report_rate / budget.paced_rate;
+  const double record_bytes =
+      load.wire_bytes_per_record * std::max(budget.report_rate / budget.paced_rate, least_report_part);
+  const double directions = 2 * static_cast<double>(std::max<size_t>(network.sites.size(), 2) - 1);
   const double batch_header_bytes =
       std::clamp(static_cast<double>(budget.batch_bytes) / 10, least_header_bytes, most_header_bytes);
   const auto rate_at = [&](uint32_t one_in) {
     const double records = load.packets_per_second / one_in + load.watched_per_second;
-    return records * record_bytes + batch_header_bytes * slots_per_second;
+    const double lanes = lane_bytes(directions, load.packets_per_second / slots_per_second, records / slots_per_second,
+                                    static_cast<double>(budget.batch_bytes));
+    return records * record_bytes + (batch_header_bytes + lanes) * slots_per_second;
   };
   const auto live_limit = static_cast<double>(budget.batch_bytes * slots_per_second);
   const auto probes = static_cast<double>(site.probes.size());

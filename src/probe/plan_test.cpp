@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "probe/probe_rig_test.h"
+
 namespace sojourn::probe {
 namespace {
 
@@ -56,6 +58,64 @@ TEST(Plan, RefusesALinkTooThinForEmptyBatches) {
   EXPECT_THAT(check_budgets(*network_of(2, 1)).error().message, HasSubstr("raise its link_mbps"));
   EXPECT_TRUE(check_budgets(*network_of(2, 20)));
 }
+
+/// The parameters are the link's speed in Mb/s, and the number of other sites.
+class PlannedLoad : public ProbeRig, public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  /// One block of packets, in ten flows for each other site, half of them inbound.
+  void feed(TestProbe& probe, size_t count, int peers) {
+    constexpr uint16_t raw_ip = 101;
+    const Nanos now = probe.host->wall_now();
+    std::vector<std::array<uint8_t, 36>> packets(
+        count, {0x45, 0, 0, 36, 0, 0, 0, 0, 64, 17, 0, 0, 10, 1, 0, 1, 10, 2, 0, 1, 0, 9, 0, 9, 0, 16, 0, 0});
+    std::vector<packet::Frame> frames;
+    for (auto& bytes : packets) {
+      const size_t flow = ++probe.packets_seen % (10 * peers);
+      bytes[15] = 1 + flow % 5;
+      bytes[17] = 2 + flow / 10;
+      if (flow % 10 >= 5) std::swap_ranges(&bytes[12], &bytes[16], &bytes[16]);
+      std::memcpy(&bytes[28], &probe.packets_seen, sizeof probe.packets_seen);
+      frames.push_back({now - TestProbe::block_time * (count - frames.size()) / count, bytes, 36, raw_ip});
+    }
+    probe.probe->consume({.frames = frames}, {probe.host->steady_now(), now});
+  }
+};
+
+TEST_P(PlannedLoad, IsNotShedThoughItIsSpreadOverManyLanes) {
+  const auto [mbps, peers] = GetParam();
+  std::string text = network_text(16, declared_clock, mbps);
+  for (int site = 3; site < peers + 2; ++site)
+    text += fmt::format("[[site]]\nname = 's{0}'\nprefixes = ['10.{0}.0.0/16']\n", site);
+  TestProbe& probe = add_probe(text);
+  constexpr size_t blocks_per_second = 1s / TestProbe::block_time;
+  const auto fits = [&](size_t block) {
+    return plan_links(*probe.settings.network, {.packets_per_second = static_cast<double>(block * blocks_per_second)})
+        .front()
+        .fits;
+  };
+  size_t block = 0;
+  while (fits(block + 1)) ++block;
+  ASSERT_GT(block, 0);
+  probe.packets_per_second = 0;
+  probe.stamp_lag = 2 * TestProbe::block_time;
+  probe.boot();
+  const auto run_for = [&](Nanos time) {
+    for (; time > 0ns; time -= TestProbe::block_time) {
+      world.run_for(TestProbe::block_time);
+      feed(probe, block, peers);
+    }
+  };
+  run_for(20s);  // Until the collector knows the flows' keys.
+  for (int second = 0; second < 10; ++second) {
+    run_for(1s);
+    EXPECT_EQ(from(probe).status.shed_bits, 0);
+    EXPECT_THAT(from(probe).batches.rbegin()->second.unhealthy, testing::IsEmpty());
+  }
+  EXPECT_GT(from(probe).records(), probe.packets_seen / 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, PlannedLoad,
+                         testing::Combine(testing::Values(30, 80, 400), testing::Values(1, 39, 200)));
 
 }  // namespace
 }  // namespace sojourn::probe
