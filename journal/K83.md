@@ -1,7 +1,19 @@
 # K83: 1% of the link
 
-State: open.
+State: open. Handshakes and directories are fixed. Copies between collectors are not paced.
 
-Recorded from the project's own runs and reading, up to 0.5.0. 1% of the link: the collector's half of a handshake is not paced, nor are copies between collectors behind a measured link. With no `link_mbps`, each probe may send 50 kb/s whatever the link. The bench's relay reads 1.00 to 1.01%, put down to its own stalls.
+Recorded from the project's own runs and reading, up to 0.5.0.
 
-No fix has been tried since.
+| Part | Outcome |
+|---|---|
+| The collector's half of a handshake left whole, 1 kB at once | Fixed. A probe that sends its own in pieces names their size as the TLS server name, and the collector answers in kind. An older collector ignores the name. A dial on such a link takes 0.2 to 0.5 s longer, by the count of pieces. |
+| A directory came in pieces of 250 ms of the share, and the kernel does not pace a connection's first ten segments | Fixed. Under 2 Mb/s each piece has a window of its own, and a thin link dials no standby meanwhile. |
+| With no `link_mbps`, a probe may send 50 kb/s | No broken promise: 1% of a link is unknown until its speed is given. |
+| The bench's relay reads 1.00 to 1.06% | Not looked into again. Captures of a real uplink at 100 Mb/s stay under 1% ([probes-10](probes-10.md)). |
+| Copies between collectors, where one is behind a measured link | Open. One that returns with an empty disk took 1.9 to 2.8% of a 200 Mb/s link in 100 ms, with ten seconds of results to fetch. |
+
+**Why the last is open.** No fix was built. The probes' shares leave room for copies of input only. That link also carries blocks, repairs, queries and etcd, over several connections
+to each peer, and pacing them all within 1% needs a budget that they share and that says which goes first.
+
+**Tests.** `test_the_collector_answers_a_handshake_in_pieces` and `UplinkTest.ALargeDirectoryComesWithinAThinLinksShare`.
+Open: `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent`.

@@ -1,20 +1,42 @@
-# probes-10: On thin links, resends take reports to 2.5% of the link
+# probes-10: On thin links, resends take reports over 1% of the link
 
-State: open.
+State: open. The case that was found is fixed. Heavy loss, or a probe's share of under 100 kb/s, still reaches 1.3%.
 
-Found by a model tester, who read the cause in the code of 0.5.0. A study of packet captures gave no fix. TCP resends a chunk when a later ping shows its loss, 89 ms after it in one capture, and after a cut joins several into one segment of 1,300 bytes, which is over the window by itself.
-The kernel's pacing halves its gap after an idle spell. One chunk in flight would starve a long link, and chunks of half the size would halve a thin link's samples.
+Found by a model tester, with `link_mbps = 10` and 5% loss or brief cuts on the uplink: up to 2.5% of the link in 100 ms.
 
-- **Severity:** other broken promise. **Promise:** P82 ("with headers, handshakes and resends").
-- **Trigger:** `link_mbps = 10`, and 5% loss or brief cuts on the uplink.
-- **Got:** the busiest 100 ms, captured on the uplink, is below. K83 has none of this.
+**Cause.** A thin link's chunks fill each window, and TCP's resends left beside them. A ping behind a lost chunk brought its resend within 50 ms, and after
+a cut TCP joined several chunks into one segment. The kernel's pacing halves its gap after an idle spell, and its timers ignore it.
+On faster links the estimate of a message's cost was 14 bytes a segment above what the kernel counted. That credit added up, and hid resends from the pacer.
 
-  | Link | Calm | 5% loss | Brief cuts | Other |
-  |---|---|---|---|---|
-  | 10 Mb/s, 3 runs | 0.90% | 1.16 to 1.54% | 2.05 to 2.53% | 1.43% as a 10 s cut begins (one run) |
-  | 30 Mb/s | 0.78% | 1.13% | 1.20% | 1.08% as a cut begins |
-  | 100 Mb/s | 0.73% | 0.92% | 0.89% | 1.04% at 20% loss |
-  | 2,000 Mb/s | | 0.09% | 0.90% | 0.92% in catch-up |
+**Fix.** A resend gives warning, since its segment is overdue first. `io::ResendGuard` reports such bytes as queued until a turn after they have left again, and meanwhile
+the probe sends no chunk and makes no dial. Pings ride with chunks, writes are marked so that TCP does not join them, and the collector acknowledges a thin probe at once.
+On every link the pacer now takes the kernel's count before each chunk, and keeps no credit.
 
-- **Cause:** a thin link's chunks fill each window (src/probe/uplink/budget.cpp:64), and TCP's resends leave beside them. They are counted only at the next tick (src/probe/uplink/failover.cpp:85). The kernel's pacing is for each socket, so an old and a new connection add up.
-- **Fix:** on a thin link, send no chunk while one is unacknowledged or a resend is recent.
+The busiest 100 ms in percent of the link, from a capture on one probe's uplink in namespaces, on a busy machine. Loss is both ways, and a relay adds the round trip.
+Each cell is one run of about 20 s, or the worse of two. The first row's old figures are the tester's.
+
+| Link, round trip | 5% loss: before, after | Brief cuts: before, after | 20% loss: after |
+|---|---|---|---|
+| 10 Mb/s, none | 1.54, 0.94 | 2.53, 0.99 | **1.06** |
+| 10 Mb/s, 40 ms | 1.43, 0.86 | 1.97, 0.91 | 0.93 |
+| 10 Mb/s, 300 ms | 1.12, 0.89 | 1.95, 0.85 | 0.92 |
+| 30 Mb/s, 120 ms | 1.11, 0.79 | 1.12, 0.79 | 0.77 |
+| 5 Mb/s, none | 1.69, 0.92 | 2.22, **1.07** | **1.15** |
+| 5 Mb/s, 300 ms | Not run, 0.87 | Not run, **1.09** | **1.15**, and **1.20** in replies |
+
+At 100 Mb/s a slightly earlier build read 0.83, 0.90 and 0.97%. The test below read 1.30% on 4 Mb/s.
+
+**Cost.** Each loss stalls a thin link for about a round trip and 100 ms. At 30 Mb/s, 300 ms and 5% loss both ways, a probe that filled its share fell 2 to 7 s behind in 15 s of it, where it had kept up.
+At 120 ms it fell up to 2.5 s behind, and at 40 ms it kept up.
+
+**Failed attempts.**
+
+- Waiting for TCP's own timer after a loss left a probe 4 s behind even on a short way. One ping, a turn after the chunk, brings the resend sooner.
+- Slowing the kernel to a third at every loss made it worse on long ways. That rate stays until the next acknowledgement, so new chunks were held up and then left too close together.
+  It is slowed only for a run of losses now, and a turn counts from when a chunk really left.
+- Telling a resend only by its late departure missed one that came 2 ms behind a ping.
+
+**Left.** Pings, their resends and bare acknowledgements, on two connections, are not in any turn. At 5 Mb/s three of them fill what a chunk leaves. Smaller chunks
+there would not carry a batch's header.
+
+**Tests.** `test_thin_link.py` and `ResendGuard`. What is left: `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent`.

@@ -13,8 +13,9 @@ constexpr size_t watch_share = 16;
 /// A probe that sheds would otherwise always fill its link, and leave next to nothing for an outage's backlog. With
 /// this part of the budget a backlog is sent in under twice the time that it took to build up.
 constexpr double part_when_shedding = 0.68;
-/// A budget of less is that of a very thin link, which has left that room already.
+/// A budget of less is that of a very thin link, which has left most of that room already.
 constexpr size_t least_reduced_bits = 8 * 850;
+constexpr double part_when_very_thin = 0.8;
 
 /// Costs are in bits, and a little above what the encoding usually takes.
 constexpr size_t slice_bits = 8 * 24;
@@ -123,8 +124,9 @@ bool shed_to_fit(std::span<Draft> drafts, int spill_bytes, size_t budget_bytes) 
   }
   if (8 * budget_bytes < fixed_bits) return false;
   const size_t room = 8 * budget_bytes - fixed_bits;
+  const auto part_of_room = [room](double part) { return static_cast<size_t>(static_cast<double>(room) * part); };
   const size_t budget =
-      std::max(static_cast<size_t>(static_cast<double>(room) * part_when_shedding), std::min(room, least_reduced_bits));
+      std::clamp(least_reduced_bits, part_of_room(part_when_shedding), part_of_room(part_when_very_thin));
   std::vector<Load> base(drafts.size());
   std::vector<Load> watch(drafts.size());
   for (size_t i = 0; i < drafts.size(); ++i) weigh(drafts[i], spill_bytes, base[i], watch[i]);

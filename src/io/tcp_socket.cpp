@@ -7,12 +7,21 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+
 namespace sojourn::io {
 namespace {
 
 template <typename T>
 void set_option(int socket, int level, int name, const T& value) {
   ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+/// Zeros if the socket cannot say.
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info : tcp_info{};
 }
 
 }  // namespace
@@ -44,11 +53,21 @@ size_t unsent_bytes(int socket) {
   return ::ioctl(socket, SIOCOUTQNSD, &bytes) == 0 ? bytes : 0;
 }
 
+void acknowledge_now(int socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 1); }
+
+Flight flight_of(int socket) {
+  int bytes = 0;
+  if (::ioctl(socket, SIOCOUTQ, &bytes) != 0) return {};
+  const tcp_info info = info_of(socket);
+  const uint32_t round_trip =
+      std::clamp(info.tcpi_min_rtt, info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_rttvar), info.tcpi_rtt);
+  return {static_cast<size_t>(bytes), info.tcpi_total_retrans, info.tcpi_sacked > 0 || info.tcpi_retrans > 0,
+          std::chrono::microseconds(round_trip), std::chrono::milliseconds(info.tcpi_last_data_sent)};
+}
+
 uint64_t wire_bytes_sent(int socket, bool ipv6) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0;
-  const uint64_t header_bytes = (ipv6 ? 40 : 20) + ((info.tcpi_options & TCPI_OPT_TIMESTAMPS) != 0 ? 32 : 20);
+  const tcp_info info = info_of(socket);
+  const uint64_t header_bytes = 14 + (ipv6 ? 40 : 20) + ((info.tcpi_options & TCPI_OPT_TIMESTAMPS) != 0 ? 32 : 20);
   return info.tcpi_bytes_sent + header_bytes * info.tcpi_segs_out;
 }
 

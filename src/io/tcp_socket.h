@@ -1,6 +1,7 @@
 // What Linux offers on a TCP socket beyond Asio's options. Private to this module.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 
@@ -15,7 +16,19 @@ void watch_for_silence(int socket);
 /// `bytes_per_second` counts payload only.
 void set_pacing_rate(int socket, uint64_t bytes_per_second);
 [[nodiscard]] size_t unsent_bytes(int socket);
-/// With TCP and IP headers and retransmissions.
+/// Sends the acknowledgement that the kernel would otherwise delay.
+void acknowledge_now(int socket);
+
+struct Flight {
+  size_t unacknowledged_bytes = 0;         ///< With those not yet sent.
+  uint32_t resends = 0;                    ///< Segments, so far.
+  bool is_repairing = false;               ///< The peer has named a hole, or a resend is on its way.
+  std::chrono::microseconds round_trip{};  ///< Of late, and on the short side.
+  std::chrono::milliseconds since_last_sent{};
+};
+[[nodiscard]] Flight flight_of(int socket);
+
+/// With Ethernet, TCP and IP headers and retransmissions.
 [[nodiscard]] uint64_t wire_bytes_sent(int socket, bool ipv6);
 
 }  // namespace sojourn::io

@@ -55,6 +55,13 @@ TlsEngine::TlsEngine(SSL_CTX* context, bool client) : tls_(SSL_new(context), &SS
   client ? SSL_set_connect_state(tls_.get()) : SSL_set_accept_state(tls_.get());
 }
 
+void TlsEngine::set_server_name(const std::string& name) { SSL_set_tlsext_host_name(tls_.get(), name.c_str()); }
+
+std::string_view TlsEngine::server_name() const {
+  const char* name = SSL_get_servername(tls_.get(), TLSEXT_NAMETYPE_host_name);
+  return name != nullptr ? name : "";
+}
+
 bool TlsEngine::attempt(const auto& call) {
   // SSL_get_error() needs an empty queue, and clearing one costs more than a short record does.
   if (ERR_peek_error() != 0) ERR_clear_error();

@@ -26,6 +26,11 @@ class TlsEngine {
   TlsEngine(SSL_CTX* context, bool client);
   TlsEngine(const TlsEngine&) = delete;
 
+  /// The client's, before the handshake. It travels in the clear and proves nothing.
+  void set_server_name(const std::string& name);
+  /// Empty if the client gave none.
+  [[nodiscard]] std::string_view server_name() const;
+
   /// Bytes from the wire, which must stay valid until a call below has asked for more.
   void feed(ByteView wire_bytes) { input_ = wire_bytes; }
   /// False if it needs more bytes, or has failed.

@@ -4,8 +4,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
+#include <charconv>
 
 #include "base/codec.h"
+#include "base/thin_link.h"
 #include "base/time.h"
 #include "io/lookup.h"
 #include "io/tcp_socket.h"
@@ -22,13 +24,18 @@ constexpr const char* key_was_replaced = "its key has been replaced by a newer o
 /// The kernel does not pace a connection's first segments. Where a handshake is over what the rate limit allows in this
 /// time, it goes in pieces this far apart.
 constexpr Nanos trickle_gap = 110ms;
+constexpr Nanos look_period = 20ms;
 constexpr uint64_t handshake_bytes = 2100;
 constexpr uint64_t least_piece_bytes = 64;
 constexpr uint64_t piece_header_bytes = 2 * 66;  // Its own, and those of an acknowledgement.
+/// A probe names its pieces' size in its hello, as a server name with this ending, and the collector answers in kind.
+constexpr std::string_view piece_name_ending = ".invalid";
 constexpr size_t record_bytes = 16 << 10;
 /// The most that one system call carries. A connection's buffer grows towards it only as it needs to.
 constexpr size_t largest_transfer_bytes = 256 << 10;
 constexpr size_t first_buffer_bytes = 4 << 10;
+
+Nanos steady_now() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
 }  // namespace
 
@@ -128,28 +135,46 @@ void TlsStream::begin_handshake() {
   std::ignore = socket_.non_blocking(true, already_gone);
   ipv6_ = socket_.local_endpoint(already_gone).address().is_v6();
   received_.resize(first_buffer_bytes);
+  if (const auto piece = handshake_piece_bytes()) tls_->set_server_name(fmt::format("{}{}", *piece, piece_name_ending));
   continue_handshake();
 }
 
 void TlsStream::continue_handshake() {
   const bool done = tls_->shake_hands();
   if (end_if_tls_failed()) return;
-  const uint64_t allowed = paced_ && rate_limit_ ? *rate_limit_ * trickle_gap / 1s : UINT64_MAX;
-  if (allowed < handshake_bytes && !tls_->output().empty())
-    return trickle(std::max(allowed, least_piece_bytes + piece_header_bytes) - piece_header_bytes, done);
+  if (const auto piece = handshake_piece_bytes(); piece && !tls_->output().empty())
+    return trickle(*piece, done, trickle_gap);
   flush();
   done ? identify_peer() : receive();
 }
 
-void TlsStream::trickle(size_t piece_bytes, bool last_flight) {
-  auto pause = std::make_shared<asio::steady_timer>(socket_.get_executor(), trickle_gap);
+/// Nothing if the handshake may go whole.
+std::optional<size_t> TlsStream::handshake_piece_bytes() const {
+  if (!target_) {
+    const std::string_view name = tls_->server_name();
+    uint64_t asked = 0;
+    if (!name.ends_with(piece_name_ending) || std::from_chars(name.begin(), name.end(), asked).ec != std::errc())
+      return std::nullopt;
+    return std::max(asked, least_piece_bytes);
+  }
+  const uint64_t allowed = paced_ && rate_limit_ ? *rate_limit_ * trickle_gap / 1s : UINT64_MAX;
+  if (allowed >= handshake_bytes) return std::nullopt;
+  return std::max(allowed, least_piece_bytes + piece_header_bytes) - piece_header_bytes;
+}
+
+void TlsStream::trickle(size_t piece_bytes, bool last_flight, Nanos wait) {
+  auto pause = std::make_shared<asio::steady_timer>(socket_.get_executor(), wait);
   pause->async_wait(then([this, pause, piece_bytes, last_flight] {
     Bytes& flight = tls_->output();
     if (flight.empty()) return identify_peer();
+    if (resend_guard_.look(flight_of(socket_.native_handle()), piece_bytes * 1s / trickle_gap, steady_now()) > 0)
+      return trickle(piece_bytes, last_flight, look_period);
     error_code error;  // A handshake is far too small to fill the socket's buffer.
-    flight.erase(flight.begin(), flight.begin() + socket_.write_some(asio::buffer(flight, piece_bytes), error));
+    const size_t sent = socket_.send(asio::buffer(flight, piece_bytes), Tcp::socket::message_end_of_record, error);
     if (error) return end_with(error);
-    flight.empty() && !last_flight ? receive() : trickle(piece_bytes, last_flight);
+    resend_guard_.note_write(sent, steady_now());
+    flight.erase(flight.begin(), flight.begin() + sent);
+    flight.empty() && !last_flight ? receive() : trickle(piece_bytes, last_flight, trickle_gap);
   }));
 }
 
@@ -198,6 +223,8 @@ void TlsStream::receive() {
 
 void TlsStream::take_received(size_t size) {
   last_received_ = size;
+  // A delayed acknowledgement would look like a loss to the probe's guard.
+  if (!target_ && is_thin()) acknowledge_now(socket_.native_handle());
   tls_->feed(ByteView(received_).first(size));
   open_ ? deliver_messages() : continue_handshake();
 }
@@ -228,6 +255,7 @@ void TlsStream::send(SharedBytes message) {
   queue_bytes_ += message.size();
   queue_.push_back(std::move(message));
   if (flushing_ || !open_) return;
+  if (paced_) queued_at_ = steady_now();
   // Not at once, so that the messages of one turn of the loop share a record.
   flushing_ = true;
   asio::post(socket_.get_executor(), [self = shared_from_this()] {
@@ -264,7 +292,15 @@ void TlsStream::flush() {
   if (tls_->output().empty()) return;
   flushing_ = true;
   std::swap(sending_, tls_->output());
-  asio::async_write(socket_, asio::buffer(sending_), [self = shared_from_this()](const error_code& error, size_t) {
+  asio::const_buffer unsent = asio::buffer(sending_);
+  if (paced_ && is_thin()) {
+    resend_guard_.note_write(unsent.size(), std::exchange(queued_at_, {}).value_or(steady_now()));
+    watch_flight();
+    // The mark keeps TCP from joining several writes into one resend.
+    error_code left_to_the_next;
+    unsent += socket_.send(unsent, Tcp::socket::message_end_of_record, left_to_the_next);
+  }
+  asio::async_write(socket_, unsent, [self = shared_from_this()](const error_code& error, size_t) {
     // The next read fails too, and may first find an alert that names the cause.
     if (error) return;
     self->sending_.clear();
@@ -300,17 +336,42 @@ void TlsStream::close() {
   events_.reset();
   on_handshake_ = nullptr;
   timer_.cancel();
+  flight_timer_.cancel();
   error_code ignored;
   std::ignore = socket_.close(ignored);
 }
 
 void TlsStream::limit_rate(uint64_t bytes_per_second) {
   rate_limit_ = bytes_per_second;
-  if (socket_.is_open()) set_pacing_rate(socket_.native_handle(), bytes_per_second);
+  const bool slowed = is_thin() && resend_guard_.expects_several_resends();
+  if (socket_.is_open())
+    set_pacing_rate(socket_.native_handle(), bytes_per_second / (slowed ? ResendGuard::slowdown : 1));
 }
 
+size_t TlsStream::look_at_flight() {
+  const uint64_t rate = rate_limit_.value_or(0);
+  const size_t overdue = resend_guard_.look(flight_of(socket_.native_handle()), rate, steady_now());
+  limit_rate(rate);
+  return overdue;
+}
+
+/// The kernel must be slowed before the first of several resends, even if the sender has nothing more to ask about.
+void TlsStream::watch_flight() {
+  flight_timer_.expires_after(look_period);
+  flight_timer_.async_wait([self = shared_from_this()](const error_code& cancelled) {
+    if (cancelled || self->closed_) return;
+    self->look_at_flight();
+    if (self->resend_guard_.awaits_acknowledgement()) self->watch_flight();
+  });
+}
+
+bool TlsStream::is_thin() const { return rate_limit_.value_or(UINT64_MAX) < thin_bytes_per_second; }
+
 size_t TlsStream::queued_bytes() {
-  return closed_ ? 0 : queue_bytes_ + sending_.size() + (open_ ? unsent_bytes(socket_.native_handle()) : 0);
+  if (closed_) return 0;
+  size_t in_kernel = open_ ? unsent_bytes(socket_.native_handle()) : 0;
+  if (open_ && paced_ && is_thin()) in_kernel = std::max(in_kernel, look_at_flight());
+  return queue_bytes_ + sending_.size() + in_kernel;
 }
 
 uint64_t TlsStream::wire_bytes_sent() {

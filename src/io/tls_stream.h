@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "io/issued_keys.h"
+#include "io/resend_guard.h"
 #include "io/tls_context.h"
 #include "io/tls_engine.h"
 
@@ -38,6 +39,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   [[nodiscard]] uint64_t encrypted_bytes() const { return encrypted_bytes_; }
 
   void limit_rate(uint64_t bytes_per_second);
+  /// On a probe's thin link, it includes what TCP may have to send again.
   [[nodiscard]] size_t queued_bytes();
   [[nodiscard]] uint64_t wire_bytes_sent();
   [[nodiscard]] const Identity& peer() const { return peer_; }
@@ -53,7 +55,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void connect(std::vector<Tcp::endpoint> addresses);
   void begin_handshake();
   void continue_handshake();
-  void trickle(size_t piece_bytes, bool last_flight);
+  [[nodiscard]] std::optional<size_t> handshake_piece_bytes() const;
+  void trickle(size_t piece_bytes, bool last_flight, Nanos wait);
   void identify_peer();
   void begin_messages();
   void watch_peers_key();
@@ -63,6 +66,9 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void deliver_messages();
   void encrypt_queue();
   void flush();
+  [[nodiscard]] bool is_thin() const;
+  size_t look_at_flight();
+  void watch_flight();
 
   /// True if the stream has ended.
   bool end_if_tls_failed();
@@ -84,6 +90,9 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   bool closed_ = false;
   bool distrusted_ = false;
   std::optional<uint64_t> rate_limit_;
+  ResendGuard resend_guard_;
+  std::optional<Nanos> queued_at_;  // The sender counts its turn from then, though a busy loop may write much later.
+  boost::asio::steady_timer flight_timer_{socket_.get_executor()};
   uint64_t wire_bytes_ = 0;
 
   Bytes received_;

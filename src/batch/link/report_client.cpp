@@ -7,8 +7,9 @@
 namespace sojourn::batch {
 namespace {
 
-constexpr size_t framing_bytes = 4 + 22;  // The transport's length, and a TLS record's header, type and tag.
-constexpr size_t chunk_field_bytes = 7;
+constexpr size_t length_bytes = 4;
+constexpr size_t framing_bytes = length_bytes + 22;  // With a TLS record's header, type and tag.
+constexpr size_t chunk_field_bytes = chunk_framing_bytes - length_bytes;
 constexpr size_t segment_bytes = 1428;  // What fits under IPv6 too.
 constexpr size_t segment_header_bytes = 14 + 20 + 32;
 /// By channel: how long a collector may take over a report before the probe sends less.
@@ -186,7 +187,12 @@ std::optional<Nanos> ReportClient::holding_since(Channel channel) const {
   return oldest && channel == Channel::backlog ? std::max(*oldest, backlog_answered_at_) : oldest;
 }
 
-void ReportClient::count_actual_cost() { cost_ = std::max(cost_, connection_->wire_bytes_sent()); }
+void ReportClient::count_actual_cost() {
+  const uint64_t actual = connection_->wire_bytes_sent() + overestimate_;
+  // What estimates were too high by would otherwise add up, and hide later resends.
+  if (cost_ > actual && connection_->queued_bytes() == 0) overestimate_ += cost_ - actual;
+  cost_ = std::max(cost_, actual);
+}
 
 uint64_t ReportClient::take_cost() { return cost_ - std::exchange(cost_taken_, cost_); }
 

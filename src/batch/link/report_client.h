@@ -94,8 +94,11 @@ class ReportClient {
   uint64_t pongs_ = 0;
   uint64_t cost_ = 0;
   uint64_t cost_taken_ = 0;
+  uint64_t overestimate_ = 0;
 };
 
+/// What a chunk takes beside its bytes when it shares a TLS record: the transport's length, and its own fields.
+inline constexpr size_t chunk_framing_bytes = 4 + 7;
 /// What a chunk takes on the wire, with its framing and its TLS, TCP, IP and Ethernet headers.
 [[nodiscard]] size_t chunk_cost(size_t chunk_bytes);
 /// The largest chunk that costs no more than `wire_bytes`, and that fills its last segment if it has several.

@@ -18,6 +18,11 @@ constexpr size_t most_unanswered_reports = window_reports + channel_count;
 constexpr size_t most_unanswered_bytes = window_bytes + channel_count * largest_report_bytes;
 constexpr size_t most_unread_reply_bytes = largest_directory_bytes + (1 << 20);
 constexpr uint64_t least_reply_rate = 1000;
+/// The kernel does not pace a connection's first ten segments. Under this rate they could overfill a budget's window,
+/// so each piece of a directory gets a window of its own.
+constexpr uint64_t kernel_paced_rate = 250'000;
+constexpr Nanos spaced_piece_time = 100ms;
+constexpr Nanos piece_spacing = 110ms;
 
 /// The sink's directory, encoded once for all probes that hold the same network file.
 class PublishedDirectory {
@@ -124,7 +129,9 @@ class Session : public std::enable_shared_from_this<Session> {
     incarnation_ = hello.incarnation;
     const uint64_t rate = std::max(hello.bytes_per_second, least_reply_rate);
     connection_->limit_rate(rate);
-    piece_bytes_ = std::min<uint64_t>(rate / (1s / directory_piece_time), largest_directory_bytes / 2);
+    spaces_pieces_ = rate < kernel_paced_rate;
+    const Nanos time = spaces_pieces_ ? spaced_piece_time : directory_piece_time;
+    piece_bytes_ = std::min<uint64_t>(rate / (1s / time), largest_directory_bytes / 2);
   }
 
   void handle(const Ping& ping) {
@@ -154,6 +161,14 @@ class Session : public std::enable_shared_from_this<Session> {
     if (!shared_.sink.lists(probe_)) return expel("it is not in the network file");
     if (shared_.directory.digest == 0) return;
     if (request.held) unsent_directory_ = shared_.directory.for_holder_of(*request.held);
+    const Nanos wait = piece_sent_at_ + piece_spacing - shared_.loop.steady_now();
+    if (!spaces_pieces_ || wait <= 0ns) return send_piece();
+    piece_timer_ = shared_.loop.after(wait, [this] { send_piece(); });
+  }
+
+  void send_piece() {
+    if (!connection_) return;
+    piece_sent_at_ = shared_.loop.steady_now();
     SharedBytes& rest = unsent_directory_.bytes;
     const size_t size = std::min(rest.size(), piece_bytes_);
     const DirectoryPiece piece{unsent_directory_.builds_on_held, size == rest.size(),
@@ -231,6 +246,9 @@ class Session : public std::enable_shared_from_this<Session> {
   bool wants_lateness_ = false;
   bool owes_milestone_ = false;
   size_t unanswered_pings_ = 0;
+  bool spaces_pieces_ = false;
+  Nanos piece_sent_at_{};
+  Timer piece_timer_;
   Timer pong_timer_;
   size_t unanswered_reports_ = 0;
   size_t unanswered_bytes_ = 0;

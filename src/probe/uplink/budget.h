@@ -22,7 +22,7 @@ struct Budget {
   double hurried_rate = 0;
   /// The link is so thin that a handshake fits only if reports pause for it.
   bool pauses_to_dial = false;
-  /// On a thinner one still the transport sends a handshake in pieces, which takes up to this long.
+  /// On a thinner one still both ends send a handshake in pieces, which earns a dial this much more time.
   Nanos handshake_time{};
   /// On a thin link, the least time between two chunks, so that a window holds a whole number of them.
   Nanos chunk_spacing{};

@@ -64,13 +64,6 @@ void Uplink::tick() {
   tick_timer_ = loop_.after(tick_interval, [this] { tick(); });
   // If this process was itself held up, the silence is its own.
   const bool was_paused = now - std::exchange(ticked_at_, now) > 3 * tick_interval;
-  const auto ping_is_due = [&](const Contact& contact) {
-    const Nanos interval = in_use(contact) ? active_ping_interval : standby_ping_interval;
-    // A machine that has lost power resets the connection only once it is sent something.
-    const bool is_open = contact.ready() || contact.is_open_but_mute(now, budget_.handshake_time);
-    return is_open && now - contact.pinged_at > interval - tick_interval / 2;
-  };
-  const bool active_pings = active_ != nullptr && ping_is_due(*active_);
   for (Contact& contact : contacts_) {
     if (!contact.client) continue;
     if (was_paused) contact.excused_until = std::max(contact.excused_until, now);
@@ -81,9 +74,10 @@ void Uplink::tick() {
       give_up(contact, "it does not answer");
       continue;
     }
-    // The thinnest links have room for one ping beside a chunk.
-    const bool gives_way = budget_.handshake_time > 0ns && &contact != active_ && active_pings;
-    if (ping_is_due(contact) && !gives_way) ping(contact);
+    // A ping close behind a lost chunk would bring its resend into the same window. It goes with the next chunk
+    // instead.
+    const bool follows_chunk = &contact == active_ && now - chunk_sent_at_ < budget_.chunk_spacing;
+    if (ping_is_due(contact) && has_room_to_ping() && !follows_chunk && !may_resend(contact)) ping(contact);
     contact.client->count_actual_cost();
     pay(contact);
     if (!was_paused) judge(contact);
@@ -104,6 +98,7 @@ void Uplink::judge(Contact& contact) {
     // Time in which it was not heard says nothing of how quickly it saves.
     return since ? std::min(now, *contact.heard_at + active_ping_interval) - *since : 0ns;
   };
+  if (&contact == active_ && held_on(Channel::live) > least_receipt_patience) prompt_since_.reset();
   // A collector that answers other reports is given longer for a live one, and may keep the backlog waiting its turn.
   const bool answers = now - contact.acknowledged_at <= receipt_patience_;
   const Nanos held = std::max(held_on(Channel::live), answers ? 0ns : held_on(Channel::backlog));
@@ -124,6 +119,7 @@ void Uplink::judge(Contact& contact) {
   for (const SlotRange slots : released) outbox_.put_back(slots);
   receipt_patience_ = std::min(2 * receipt_patience_, most_receipt_patience);
   impatient_at_ = now;
+  prompt_since_.reset();
   shun(contact, "it is slow to acknowledge reports");
 }
 
@@ -221,11 +217,14 @@ void Uplink::keep_two_connected() {
   // Reports that are refused lose nothing by a pause.
   const bool stranded = now < std::ranges::max(paused_until_) + least_time_away && standby() == nullptr;
   if (must_pause && now < next_pause_ && !stranded) next = nullptr;
+  // The collector's half of a handshake has no room beside a directory.
+  if (must_pause && active_->downloading) next = nullptr;
   const bool no_handshake =
       next == nullptr && now - shook_hands_at_ >= budget_window && std::ranges::none_of(contacts_, &Contact::dialling);
   if (hurried_ != (hurry && no_handshake)) set_pace(!hurried_);
   if (!std::exchange(pausing_to_dial_, must_pause && !no_handshake) && pausing_to_dial_) slowed_at_ = now;
-  if (next != nullptr && dials_left > 0 && window_is_free && now - slowed_at_ >= budget_window) dial(*next);
+  if (next != nullptr && dials_left > 0 && window_is_free && !any_may_resend() && now - slowed_at_ >= budget_window)
+    dial(*next);
 }
 
 void Uplink::dial(Contact& contact) {
@@ -262,6 +261,8 @@ void Uplink::dial(Contact& contact) {
 void Uplink::hang_up(Contact& contact) {
   if (!contact.client) return;
   if (contact.dialling()) shook_hands_at_ = loop_.steady_now();
+  // Its last resend may have only just left.
+  if (in_use(contact) && may_resend(contact)) slowed_at_ = chunk_sent_at_ = loop_.steady_now();
   contact.client->count_actual_cost();
   pay(contact);
   for (const SlotRange slots : contact.client->release_unanswered()) outbox_.put_back(slots);
@@ -315,6 +316,20 @@ void Uplink::check_trust() {
   if (blamed == contacts_.end()) return;
   hooks_.on_distrust({fmt::format("cannot report to collector {} at {}: {}; give both their secrets from one folder",
                                   blamed->member.name, format_endpoint(blamed->member.address), *blamed->distrust)});
+}
+
+bool Uplink::ping_is_due(const Contact& contact) const {
+  const Nanos now = loop_.steady_now();
+  const Nanos interval = in_use(contact) ? active_ping_interval : standby_ping_interval;
+  // A machine that has lost power resets the connection only once it is sent something.
+  const bool is_open = contact.ready() || contact.is_open_but_mute(now, budget_.handshake_time);
+  return is_open && now - contact.pinged_at > interval - tick_interval / 2;
+}
+
+/// The thinnest links have room for one ping beside a chunk.
+bool Uplink::has_room_to_ping() const {
+  const auto is_recent = [now = loop_.steady_now()](const Contact& one) { return now - one.pinged_at < budget_window; };
+  return budget_.handshake_time == 0ns || std::ranges::none_of(contacts_, is_recent);
 }
 
 void Uplink::ping(Contact& contact) {

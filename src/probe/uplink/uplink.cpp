@@ -56,6 +56,10 @@ void Uplink::receive_receipt(Contact& contact, const batch::Receipt& receipt, Ch
     pardon_all_after_an_outage();
     contact.acknowledged_at = now;
     if (now > contact.shunned_until + patience_memory) contact.disappointments = 0;
+    if (&contact == active_ && channel == Channel::live) {
+      if (!prompt_since_) prompt_since_ = now;
+      if (now - *prompt_since_ >= time_to_prove_prompt) receipt_patience_ = least_receipt_patience;
+    }
     outbox_.acknowledge(receipt.slots);
     pump();
     return hooks_.on_acknowledged();
@@ -113,6 +117,7 @@ bool Uplink::finish_stray_report() {
       if (&contact == active_ || !contact.client || !contact.client->has_chunk(channel) || is_queued_up(contact))
         continue;
       contact.client->send_chunk(channel, budget_.chunk_bytes);
+      if (budget_.chunk_spacing > 0ns) chunk_sent_at_ = loop_.steady_now();
       pay(contact);
       return true;
     }
@@ -124,6 +129,15 @@ bool Uplink::is_queued_up(const Contact& contact) const {
   return static_cast<double>(contact.client->connection().queued_bytes()) > budget_.paced_rate * longest_queue_seconds;
 }
 
+/// On a thin link a resend needs a window to itself, and the transport counts what is overdue as queued.
+bool Uplink::may_resend(const Contact& contact) const {
+  return budget_.chunk_spacing > 0ns && contact.ready() && contact.client->connection().queued_bytes() > 0;
+}
+
+bool Uplink::any_may_resend() const {
+  return std::ranges::any_of(contacts_, [this](const Contact& one) { return in_use(one) && may_resend(one); });
+}
+
 void Uplink::pump() {
   if (pump_timer_) return;
   const auto resume_after = [this](Nanos wait) {
@@ -133,15 +147,20 @@ void Uplink::pump() {
     });
   };
   while (active_ != nullptr && !pausing_to_dial_) {
+    // Resends are paid for before the next chunk, or they would come on top of a whole window.
+    active_->client->count_actual_cost();
+    pay(*active_);
     if (const Nanos wait =
             std::max(pacer_.wait(loop_.steady_now()), chunk_sent_at_ + budget_.chunk_spacing - loop_.steady_now());
         wait > 0ns)
       return resume_after(wait);
     if (const Contact* other = standby(); other != nullptr && other->rank < active_->rank) choose_active();
-    if (finish_stray_report()) continue;
+    if (!any_may_resend() && finish_stray_report()) continue;
     const auto channel = next_channel();
     if (!channel) return;
     if (is_queued_up(*active_)) {
+      // Its acknowledgement shows TCP what is lost, sooner than a timer would.
+      if (may_resend(*active_) && active_->pinged_at <= chunk_sent_at_ && has_room_to_ping()) ping(*active_);
       // A sprint that a cut holds up would leave in one burst, with the backlog right behind it.
       if (std::exchange(sprinting_, false)) set_pace(hurried_);
       hold_up_ = {hold_up_ ? hold_up_->since : loop_.steady_now(), active_->client->connection().queued_bytes()};
@@ -149,25 +168,32 @@ void Uplink::pump() {
     }
     // What a cut held up was paid for in another window, but has only just left.
     if (const auto ended = std::exchange(hold_up_, {}); ended && loop_.steady_now() - ended->since > budget_window) {
-      pacer_.spend(ended->bytes, loop_.steady_now());
+      if (budget_.chunk_spacing == 0ns) pacer_.spend(ended->bytes, loop_.steady_now());
       chunk_sent_at_ = loop_.steady_now();  // So the link has not rested for a sprint either.
       continue;
     }
+    if (any_may_resend()) return resume_after(wait_for_socket);
     send_chunk(*channel);
   }
 }
 
 /// Finality waits for a batch's last byte, so a small one that has the link to itself is not spread out.
 void Uplink::send_chunk(Channel channel) {
+  if (budget_.chunk_spacing > 0ns && ping_is_due(*active_) && has_room_to_ping()) ping(*active_);
   const Nanos now = loop_.steady_now();
   const bool rested = now - std::exchange(chunk_sent_at_, now) >= rest_before_sprint;
   const bool sprint = rested && channel == Channel::live && active_->client->unanswered_bytes() <= budget_.sprint_bytes;
   if (std::exchange(sprinting_, sprint) != sprint) set_pace(hurried_);
   size_t room = sprint ? budget_.sprint_bytes : budget_.chunk_bytes;
   // On a thin link a report's short last chunk would otherwise use up a whole turn.
+  // The next report follows in the same segment, and needs only its framing. Any further one pays in full, which keeps
+  // a run of tiny reports from filling the pacer.
+  size_t overhead = batch::chunk_framing_bytes;
   for (std::optional next = channel; next;
-       next = room > 0 && budget_.chunk_spacing > 0ns ? next_channel() : std::nullopt)
-    room -= std::min(room, batch::chunk_cost(active_->client->send_chunk(*next, room)));
+       next = room > 0 && budget_.chunk_spacing > 0ns ? next_channel() : std::nullopt) {
+    const size_t sent = active_->client->send_chunk(*next, room);
+    room -= std::min(room, sent + std::exchange(overhead, batch::chunk_cost(0)));
+  }
   pay(*active_);
 }
 

@@ -53,6 +53,8 @@ class Uplink {
   /// when all collectors are slow.
   static constexpr Nanos least_receipt_patience = 1s;
   static constexpr Nanos patience_memory = 60s;
+  /// Live reports that are acknowledged promptly for this long show that the slow spell is over.
+  static constexpr Nanos time_to_prove_prompt = 3s;
   /// When all collectors refuse, the probe goes round them no faster than this.
   static constexpr Nanos least_time_away = 2s;
   /// The kernel paces payload, and the budget counts headers too.
@@ -74,6 +76,8 @@ class Uplink {
   void check_trust();
   [[nodiscard]] Contact* standby();
 
+  [[nodiscard]] bool ping_is_due(const Contact& contact) const;
+  [[nodiscard]] bool has_room_to_ping() const;
   void ping(Contact& contact);
   void presume_welcome(Contact& contact);
   void begin_using(Contact& contact, Nanos shook_hands_at);
@@ -85,6 +89,8 @@ class Uplink {
   [[nodiscard]] std::optional<batch::Channel> next_channel();
   [[nodiscard]] bool finish_stray_report();
   [[nodiscard]] bool is_queued_up(const Contact& contact) const;
+  [[nodiscard]] bool may_resend(const Contact& contact) const;
+  [[nodiscard]] bool any_may_resend() const;
   void send_chunk(batch::Channel channel);
   void pay(Contact& contact);
   void warn(const std::string& message);
@@ -115,8 +121,9 @@ class Uplink {
   Nanos slowed_at_{};  // When it last stopped hurrying, or paused.
   Nanos next_pause_{};
   Nanos receipt_patience_;
-  Nanos impatient_at_{};    // When patience last ran out.
-  Nanos shook_hands_at_{};  // The last handshake left no later than this.
+  std::optional<Nanos> prompt_since_;  // The first live receipt since the active collector last sat on a live report.
+  Nanos impatient_at_{};               // When patience last ran out.
+  Nanos shook_hands_at_{};             // The last handshake left no later than this.
   std::array<Nanos, batch::channel_count> paused_until_{};
   RangeSet too_late_;  // Since the last warning of them.
   Nanos late_warning_due_{};

@@ -152,6 +152,28 @@ TEST_F(UplinkTest, ACollectorThatDiesJustAfterItsHandshakeDoesNotKeepAThinLinksO
   EXPECT_TRUE(await_connection(3s));
 }
 
+TEST_F(UplinkTest, ALargeDirectoryComesWithinAThinLinksShare) {
+  constexpr size_t window_bytes = 1250;
+  const std::string text = network_text(1, declared_clock, 40);
+  std::string longer = text;
+  for (int line = 0; line < 1000; ++line) longer += fmt::format("# {:x}\n", world.random()());
+  for (const auto& [name, collector] : collectors)
+    collector->published = std::make_shared<batch::Directory>(std::vector<config::Revision>{{5, 0, longer}});
+  TestProbe& probe = add_probe(text);
+  std::map<Nanos, size_t> replies;
+  world.watch_wire([&](const std::string& sender, const std::string&, size_t bytes) {
+    // A handshake is left out: the simulated transport does not send it in pieces.
+    if (sender == probe.probe->view().collector) replies[world.now()] += bytes;
+  });
+  probe.boot();
+  ASSERT_TRUE(world.run_until([&] { return from(probe).status.network_version == 5; }, 10s));
+  for (const auto& [begin, unused] : replies) {
+    size_t total = 0;
+    for (auto one = replies.find(begin); one != replies.lower_bound(begin + budget_window); ++one) total += one->second;
+    ASSERT_LE(total, window_bytes);
+  }
+}
+
 TEST_F(UplinkTest, FindsTheOneCollectorThatWorks) {
   TestProbe& probe = settled_probe();
   for (const auto& [working, unused] : collectors) {
@@ -194,6 +216,19 @@ TEST_F(UplinkTest, SettlesWhenAllCollectorsAreSlow) {
   EXPECT_LE(probe.probe->view().uplink.failovers, 3);
   EXPECT_LE(probe.probe->view().status.unacknowledged_batches, 22);
   for (const auto& [name, collector] : collectors) EXPECT_EQ(collector->connections, 1) << name;
+}
+
+TEST_F(UplinkTest, LeavesAStalledCollectorPromptlySoonAfterASlowSpell) {
+  TestProbe& probe = settled_probe();
+  for (const auto& [name, collector] : collectors) collector->save_time = 25s;
+  world.run_for(50s);
+  for (const auto& [name, collector] : collectors) collector->save_time = 5ms;
+  world.run_for(28s);
+  ASSERT_TRUE(current(probe));
+  collector_of(probe).mood = Mood::hanging;
+  const Nanos stalled = world.now();
+  world.run_for(40s);
+  EXPECT_LT(worst_lag(probe, stalled - 1s, stalled + 2s), 2s);
 }
 
 TEST_F(UplinkTest, OneReportThatIsAlwaysRefusedHoldsUpNoOther) {
@@ -388,6 +423,7 @@ TEST_P(SheddingTest, TheBacklogOfHalfAMinuteIsSentWithinAMinute) {
 
 INSTANTIATE_TEST_SUITE_P(Links, SheddingTest,
                          testing::Combine(testing::Values(40, 120, 400), testing::Values(35, 42, 50, 60)));
+INSTANTIATE_TEST_SUITE_P(ThinnestLinks, SheddingTest, testing::Combine(testing::Values(24), testing::Values(10, 50)));
 
 }  // namespace
 }  // namespace sojourn::probe
