@@ -4,10 +4,10 @@ State: fixed.
 
 A model tester read it in [ledger-4](ledger-4.md), which admitted it. Two probes that had never reached a collector could give false loss for a subnet that had moved.
 
-**Fix.** Such a batch carries a digest of its file's addresses, in a field that was idle then. If the file in force has others, the batch vouches for nothing.
+**Fix.** Such a batch carries a digest of its file's addresses. If the file in force has others, the batch vouches for nothing.
 
 Reading that code showed a second fault. A batch was labelled with the version that the probe had last taken up, which is some seconds ahead of its use. With [tally-8](tally-8.md)
-mended, the slots before an `apply` would have been doubted. The label now changes at the version's first slot.
+mended, the slots before an `apply` would have been doubted. [again-2](again-2.md) has the fix that held.
 
 **Cost.** One differing prefix makes such a probe's loss unknown on all its lanes, until it first reaches a collector. Spools of 0.5.0 have no digest, and are trusted as before.
 

@@ -189,8 +189,10 @@ TEST_F(MovedSubnet, NorBetweenProbesWhoseVersionIsForgotten) {
 
 TEST_F(MovedSubnet, NorBetweenProbesThatHaveOnlyTheirOwnFile) {
   for (auto& [name, probe] : rig.probes) probe.roster = batch::addresses_of(*rig.servers["c1"].collector->network());
+  rig.probes["s3-h"].roster = batch::roster_of(*rig.servers["c1"].collector->network(), config::id_of("s3"));
   rig.all_go_live();
   rig.world.run_for(15s);
+  rig.probes["s3-h"].roster = rig.probes["s3-e"].roster;
   const Second moved = move();
   rig.world.run_for(20s);
   expect_ten_seconds_unknown_only_at({}, moved - 14);

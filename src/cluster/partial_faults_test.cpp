@@ -27,6 +27,20 @@ TEST(PartialFaults, AJobThatHangsHoldsUpNoBacklog) {
   EXPECT_THAT(problems, testing::ElementsAre(testing::HasSubstr("has been matching")));
 }
 
+TEST(PartialFaults, JobsThatAreSlowEverywhereStillFinish) {
+  Rig rig(1, 3, 2);
+  for (const auto& [name, probe] : rig.probes) rig.replay(name, rig_start - 100, rig_start - 20);
+  auto& reports = rig.probes["s0-h"].unacknowledged;
+  const auto late = reports;
+  std::erase_if(reports, [](const auto& report) { return second_of(report.first.first) == rig_start - 80; });
+  rig.world.run_for(10s);
+  const auto stuck_at = rig.status("c1").oldest_unfinished;
+  for (const auto& [name, server] : rig.servers) server.host->set_slowness({.jobs = 10'000}, *server.disk);
+  reports = late;
+  rig.world.run_for(600s);
+  EXPECT_NE(rig.status("c1").oldest_unfinished, stuck_at);
+}
+
 TEST(PartialFaults, OneLinkThatIsDownMovesNoShard) {
   Rig rig(1, 4, 3);
   rig.all_go_live();

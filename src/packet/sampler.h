@@ -62,7 +62,8 @@ struct SamplerSettings {
   /// Hash no more than this many bytes from the start of the transport header. Lower it only for captures cut short.
   uint16_t hashed_transport_bytes = UINT16_MAX;
   Vectors vectors = widest_vectors();
-  bool was_fed = false;  ///< Sampler::is_fed(), as the probe's last run ended.
+  bool was_fed = false;          ///< Sampler::is_fed(), as the probe's last run ended.
+  uint64_t network_version = 0;  ///< In the cluster, or 0 for a probe's own file.
 };
 
 /// Each frame on a lane is counted in a LaneFrame whose stamp is closer to its own than this.

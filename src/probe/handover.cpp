@@ -46,10 +46,7 @@ bool Handover::start_over(const SealerSettings& settings) {
 bool Handover::take_sealed() {
   const size_t before = waiting_.size();
   for (Sealed& sealed : sealer_.take()) {
-    if (auto* whole = std::get_if<batch::Batch>(&sealed.report)) {
-      const Label& label = std::prev(labels_.upper_bound(whole->header.slot))->second;
-      whole->header.network_version = label.network_version;
-      whole->header.roster = label.roster;
+    if (const auto* whole = std::get_if<batch::Batch>(&sealed.report)) {
       newest_batch_ = *whole;
       if (!is_file_ && waiting_bytes_ > most_waiting_bytes) continue;
     }
@@ -63,12 +60,6 @@ std::vector<Sealed> Handover::collect() {
   const std::scoped_lock lock(mutex_);
   waiting_bytes_ = 0;
   return std::exchange(waiting_, {});
-}
-
-void Handover::follow(Label label, Slot from) {
-  const std::scoped_lock lock(mutex_);
-  labels_.erase(labels_.lower_bound(from), labels_.end());
-  labels_[from] = label;
 }
 
 bool Handover::has_room() const {

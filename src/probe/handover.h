@@ -20,13 +20,6 @@ class Handover {
   /// Drops the sealer and all that it made, for a new one. False if the capture has ended.
   bool start_over(const SealerSettings& settings);
   [[nodiscard]] std::vector<Sealed> collect();
-  /// What batches say of the network file that the probe follows.
-  struct Label {
-    uint64_t network_version = 0;
-    uint16_t roster = 0;
-  };
-  /// The sealer is given a file ahead of its time, so earlier slots keep their label.
-  void follow(Label label, Slot from);
 
   /// Runs `use` on the sealer, with every other thread kept out.
   auto with_sealer(const auto& use) {
@@ -50,7 +43,6 @@ class Handover {
   std::optional<batch::Batch> newest_batch_;
   std::optional<batch::Gap> frameless_gap_;
   std::optional<HostTime> consumed_at_;
-  std::map<Slot, Label> labels_{{earliest_slot, {}}};  // By first slot.
   bool ended_ = false;
 };
 

@@ -4,7 +4,6 @@
 
 #include <atomic>
 
-#include "batch/roster.h"
 #include "probe/feed_memory.h"
 #include "probe/handover.h"
 #include "probe/orders.h"
@@ -121,7 +120,10 @@ class Probe::State {
     return settings_.capture == CaptureKind::file ? file_batch_bytes : budget().batch_bytes;
   }
   [[nodiscard]] packet::SamplerSettings sampler_settings() {
-    return {orders_.current().network, self().site, settings_.secret, own_traffic_.addresses_of(orders_.own_traffic())};
+    packet::SamplerSettings sampling{orders_.current().network, self().site, settings_.secret,
+                                     own_traffic_.addresses_of(orders_.own_traffic())};
+    sampling.network_version = orders_.current().version;
+    return sampling;
   }
 
   [[nodiscard]] SealerSettings sealer_settings(Slot resume_at) const {
@@ -168,23 +170,22 @@ class Probe::State {
                 }};
   }
 
+  void hand_on_order() {
+    packet::SamplerSettings sampling = sampler_settings();
+    if (sampling.network == sampling_.network && sampling.network_version == sampling_.network_version &&
+        sampling.collectors == sampling_.collectors)
+      return;
+    sampling_ = std::move(sampling);
+    handover_.with_sealer(
+        [&](Sealer& sealer) { sealer.reconfigure(sampling_, batch_bytes(), orders_.current().from); });
+  }
+
   void follow_orders() {
     const auto newest = handover_.newest_batch();
     const Slot now = newest ? newest->header.slot + 1 : slot_at(loop_.wall_now());
-    while (orders_.current().from <= now) {
-      if (!orders_.advance(now + order_lead_slots)) break;
-    }
-    if (auto sampling = sampler_settings();
-        sampling.network != sampling_.network || sampling.collectors != sampling_.collectors) {
-      sampling_ = std::move(sampling);
-      handover_.with_sealer(
-          [&](Sealer& sealer) { sealer.reconfigure(sampling_, batch_bytes(), orders_.current().from); });
-    }
-    if (const Order& order = orders_.current(); std::exchange(labelled_, order.version) != order.version) {
-      const uint16_t digest =
-          order.version == 0 ? batch::addresses_of(network()) : batch::roster_of(network(), self().site);
-      handover_.follow({order.version, digest}, order.from);
-    }
+    // A file may be from the time of any of them.
+    while (orders_.current().from <= now && orders_.advance(now + order_lead_slots)) hand_on_order();
+    hand_on_order();
     uplink_.configure(orders_.collectors(), budget());
   }
 
@@ -381,7 +382,6 @@ class Probe::State {
   packet::SamplerSettings sampling_;  // As last given to the sealer.
   uint64_t generation_ = 0;
   Handover handover_;
-  std::optional<uint64_t> labelled_;  // The version that `handover_` was last told.
   Outbox outbox_;
   Uplink uplink_;
 

@@ -336,6 +336,16 @@ TEST_F(ProbeTest, FollowsEachRevisionFromItsSecondAndPassesOverABadOne) {
   EXPECT_EQ(from(probe).status.network_version, 4);
 }
 
+TEST_F(ProbeTest, ReadsAnOlderFileUnderTheVersionOfItsTime) {
+  TestProbe& probe = add_probe();
+  publish({{1, 0, network_text(2)}, {2, fakes::World::start / 1s - 60, network_text(4)}});
+  read_file(probe, world.now() - 24h, 5s);
+  world.run_for(1s);
+  ASSERT_GE(from(probe).batches.size(), 19);
+  for (const auto& [slot, header] : from(probe).batches) EXPECT_EQ(header.network_version, header.one_in_log2) << slot;
+  EXPECT_EQ(from(probe).batches.begin()->second.network_version, 1);
+}
+
 TEST_F(ProbeTest, SaysWhichAddressesItsOwnFileHas) {
   TestProbe& probe = add_probe();
   publish({});

@@ -197,8 +197,10 @@ void Judge::note_version(const batch::Header& header) {
 
 /// Of a network file that the cluster does not have, a batch gives only a digest.
 bool Judge::follows_another_file(const batch::Header& header) const {
+  // Stored batches may have the digest of the site's probes there instead, or none.
   if (header.network_version == 0)
-    return header.roster != 0 && header.roster != atlas_->era_at(second_of(header.slot)).addresses;
+    return header.roster != 0 && header.roster != atlas_->era_at(second_of(header.slot)).addresses &&
+           header.roster != batch::roster_of(*network_, header.site);
   // A restore may have lost it. If the site had other probes then, packets may have passed a tap that is unknown here.
   return header.network_version > version_ && header.roster != batch::roster_of(*network_, header.site) &&
          std::ranges::count(atlas_->eras(), header.network_version, &Era::version) == 0;

@@ -84,7 +84,7 @@ bool Worker::is_late() const {
 }
 
 bool Worker::is_hung() const {
-  return !running_.empty() && shop_.loop.steady_now() - running_.begin()->second > hung_after;
+  return !running_.empty() && shop_.loop.steady_now() - running_.begin()->second > hung_after * patience_;
 }
 
 bool Worker::has_old_seconds_in_view() const {
@@ -176,7 +176,10 @@ void Worker::run(Bench& bench, Docket taken, std::function<Findings(Judge&, cons
       },
       [this, &bench, docket, job = jobs_](Findings findings) {
         --shop_.jobs;
-        running_.erase(job);
+        // One that comes back late was only slow, and the next must be let finish.
+        const Nanos took = shop_.loop.steady_now() - running_.extract(job).mapped();
+        if (took > hung_after * patience_) patience_ *= 2;
+        if (took < hung_after && &bench == &backlog_) patience_ = 1;
         shop_.intake.forget(findings.missing, findings.damaged);
         shop_.on_room();
         if (job < first_valid_job_) return;

@@ -122,6 +122,7 @@ class Worker {
   uint64_t jobs_ = 0;
   uint64_t first_valid_job_ = 0;       // Earlier ones belong to an agenda that is gone.
   std::map<uint64_t, Nanos> running_;  // When each job began.
+  int patience_ = 1;                   // With a job, in multiples of the usual.
   std::optional<Agenda> agenda_;
   Board board_;
   Tray tray_;

@@ -228,6 +228,8 @@ std::span<const packet::Sample> Intake::take(batch::Header& header) {
   if (first > start) health_.add({start, first - 1ns, Reason::settings_differ});
   if (last < end) health_.add({last, end - 1ns, Reason::settings_differ});
   header.site = regime.settings.site;
+  header.network_version = regime.settings.network_version;
+  header.roster = regime.roster;
   header.fingerprint = regime.sampler.fingerprint();
   header.one_in_log2 = static_cast<uint8_t>(std::countr_zero(regime.settings.network->one_in));
   header.unhealthy = health_.within(start, header.clock.length);

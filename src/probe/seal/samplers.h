@@ -7,6 +7,8 @@
 
 namespace sojourn::probe {
 
+[[nodiscard]] uint16_t roster_for(const packet::SamplerSettings& settings);
+
 class Samplers {
  public:
   struct Regime {
@@ -14,7 +16,8 @@ class Samplers {
     packet::Sampler sampler;
     size_t wire_budget_bytes = 0;
     Slot wanted_from = earliest_slot;
-    Nanos from = Nanos::min();  ///< On the probe's own clock.
+    Nanos from = Nanos::min();               ///< On the probe's own clock.
+    uint16_t roster = roster_for(settings);  ///< For its batches' headers.
   };
 
   Samplers(const packet::SamplerSettings& settings, size_t wire_budget_bytes);
