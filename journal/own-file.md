@@ -11,4 +11,6 @@ mended, the slots before an `apply` would have been doubted. [again-2](again-2.m
 
 **Cost.** One differing prefix makes such a probe's loss unknown on all its lanes, until it first reaches a collector. Spools of 0.5.0 have no digest, and are trusted as before.
 
+The simulation's reference lacked this rule, so about 1 seed in 150 differed from it by that reason. It now has the rule, and still demands equal rows.
+
 **Tests.** `MovedSubnet.NorBetweenProbesThatHaveOnlyTheirOwnFile`, `ProbeTest.SaysWhichAddressesItsOwnFileHas`, `ProbeTest.FollowsEachRevisionFromItsSecondAndPassesOverABadOne`.

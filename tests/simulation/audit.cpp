@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "batch/roster.h"
 #include "emulator/check/checker.h"
 #include "match/matcher.h"
 
@@ -75,7 +76,7 @@ class Reference {
     for (const config::Probe& probe : network_->probes) {
       const Receipts::Account& account = stage.receipts.of(probe.id);
       for (const auto& [slot, batch] : account.offered) {
-        if (account.acknowledged.contains(slot)) matcher_.add(batch);
+        if (account.acknowledged.contains(slot)) matcher_.add(as_due(batch));
         axis_error_ = std::max(axis_error_, batch.header.clock.axis_error);
       }
       for (const SlotRange gap : RangeSet({earliest_slot, latest_slot}) - account.acknowledged)
@@ -96,6 +97,16 @@ class Reference {
   }
 
  private:
+  /// One that was sampled under the probe's own file vouches for nothing, unless that has this version's addresses.
+  [[nodiscard]] batch::Batch as_due(batch::Batch batch) const {
+    batch::Header& header = batch.header;
+    if (header.network_version == 0 && header.roster != batch::addresses_of(*network_)) {
+      const auto length_us = static_cast<uint32_t>(std::max(header.clock.length, slot_length) / 1us);
+      header.unhealthy.insert(header.unhealthy.begin(), {0, length_us, Reason::settings_differ});
+    }
+    return batch;
+  }
+
   void add_choices(config::Lane lane, Second second, std::span<const config::ProbeId> probes,
                    std::vector<Groups>& choices) {
     if (probes.empty()) return choices.push_back(judge(lane, second));

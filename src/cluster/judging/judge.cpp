@@ -71,6 +71,7 @@ void Bin::empty_out() {
 
 void Judge::prepare(const Docket& docket) {
   const bool is_same_era = std::exchange(version_, docket.era.version) == docket.era.version;
+  addresses_ = docket.era.addresses;
   era_slots_ = {first_slot_of(docket.era.seconds.begin), first_slot_of(docket.era.seconds.end)};
   if (!docket.input.empty()) atlas_ = docket.input.begin()->second->atlas;
   if (!is_same_era || network_ != docket.era.network)
@@ -199,7 +200,7 @@ void Judge::note_version(const batch::Header& header) {
 bool Judge::follows_another_file(const batch::Header& header) const {
   // Stored batches may have the digest of the site's probes there instead, or none.
   if (header.network_version == 0)
-    return header.roster != 0 && header.roster != atlas_->era_at(second_of(header.slot)).addresses &&
+    return header.roster != 0 && header.roster != addresses_ &&
            header.roster != batch::roster_of(*network_, header.site);
   // A restore may have lost it. If the site had other probes then, packets may have passed a tap that is unknown here.
   return header.network_version > version_ && header.roster != batch::roster_of(*network_, header.site) &&

@@ -90,6 +90,7 @@ class Judge {
   config::NetworkPtr network_;
   uint64_t version_ = 0;  // Of that file.
   SlotRange era_slots_;
+  uint16_t addresses_ = 0;
   std::set<uint64_t> superseded_;  // The earlier versions that the matcher has been told of.
   AtlasPtr atlas_;
   std::optional<match::Matcher> matcher_;
