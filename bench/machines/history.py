@@ -48,7 +48,7 @@ class Gap:
         pairs = {frozenset(pair) for pair in SITE_PAIR.findall(text)}
         asked = {query[end] for end in ("src_site", "dst_site") if end in query}
         # A list that is cut short starts with the pairs that were asked about, so any other pair shows it has them all.
-        is_open = "more site pairs" in text and all(asked <= pair for pair in pairs)
+        is_open = text.startswith("shard ") or ("more site pairs" in text and all(asked <= pair for pair in pairs))
         return cls(None if is_open else pairs, text.startswith("some provisional rows"))
 
 

@@ -52,7 +52,7 @@ MINUTE = answer(1, row(time=0, seconds=60, sent=20, delivered=16, lost=4), step=
     [
         (None, [answer(1, EARLY), answer(2, row()), answer(3, row())]),
         (None, [answer(1, row()), answer(1.2, EARLY), answer(1.3)]),
-        ("final_vanished", [answer(1, row()), answer(2, unavailable=["shard 7 lacks results"])]),
+        (None, [answer(1, row()), answer(2, unavailable=["shard 7 lacks results"])]),
         (None, [answer(1, row()), answer(2, unavailable=unreached("a <-> c, b <-> a"))]),
         (None, [answer(1, row()), answer(2, unavailable=unreached("a <-> c, and 2 more site pairs"))]),
         (None, [answer(1, EARLY), answer(2, unavailable=["some provisional rows of a <-> b"]), answer(3, row())]),
