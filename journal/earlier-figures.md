@@ -215,3 +215,18 @@ Three pairs with `--duration 30 --seed 71` put a development build of 0.5.0 (b2f
 
 Mending causes took the count from 803 to about 40. Mending the rest one by one hardly moved it, since each fresh sweep draws on a long tail of
 unlike causes. [The checker changed too](checker-changes.md). On 0.4.0, 2 of 2,920 runs of the named cases were wrong, and 3 of 20,500 simulation seeds failed.
+
+## Not measured since
+
+| Measure | Last result | Release | Machine | Goal |
+|---|---|---|---|---|
+| 250 sites, 1,000 probes and 25 M records/s, with one collector killed | Twelve collectors; p99 3.3 s. The comparison with the truth did not finish. | 0.2.0 | Separate | Six; p99 3 s |
+| Collectors' cores for 250 sites at 400,000 records/s | 5.0 | 0.3.0 | Busy | 1.5 |
+| Bytes a record between collectors; written to all disks; at 1 to 2 M records/s | 41 to 51; 68 to 85 | 0.3.0 | Busy | 20; 30 |
+| Matcher, slices to rows | 6.05 to 6.45 times DuckDB | 0.3.0 | Idle | 10 times |
+| `analyze` at 1 in 16 | 3.0 times softflowd | 0.3.0 | Not recorded | 6 times |
+| A probe, live at 400,000 frames/s | No drops. 8.7 to 9.4% of a core, and 32% in the kernel. | 0.3.0 | Idle | |
+| The matrix of 10 s, with no cache, on one thread | 53 ms | 0.3.0 | Idle | 50 ms |
+| One flow's day, by second, with a warm cache | 620 ms | 0.2.0 | Busy | 1 s |
+
+The goal of 25 M records/s from 1,250 sites was not tried.

@@ -4,43 +4,33 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weaknesses of the checks.
+The tests are in `tests/known`. 5 of these 36 have none yet. K91 to K97 are weaknesses of the checks.
 
 | Bug | What | Test |
 |---|---|---|
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
-| [core-6](core-6.md) | A disk that was put back forked the chains, and packets counted twice |  |
-| [field-4](field-4.md) | Coarse stamps in a pcap file put variation far outside its bound | `field-4.py` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
-| [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 |  |
-| [probes-10](probes-10.md) | On thin links, resends take reports to 2.5% of the link | `probes-10.py` |
-| [tools-5](tools-5.md) | `plan` passes a thin link on which the probe sheds at half the planned load | `tools-5.py` |
+| [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
+| [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
+| [thin-catch-up](thin-catch-up.md) | on the thinnest links, the backlog of a 30 s cut takes over a minute |  |
 | [untraced-seeds](untraced-seeds.md) | Some seeds of the simulation give an untrue reason, or hide a loss | `test_seeds.py` |
-| [K4](K4.md) | etcd was lost along with every copy of the newest blocks | `test_k4_a_follower_misses_nothing_when_everything_is_put_back_with_no_probe_running` |
-| [K6](K6.md) | `recover` may pick the loser of two blocks |  |
+| [K4](K4.md) | etcd was lost along with every copy of the newest blocks |  |
 | [K8](K8.md) | `recover` closed more seconds than it had to |  |
-| [K13](K13.md) | a capture that is replayed after its time was closed adds nothing | `test_k13_a_second_capture_counts_after_its_minute_was_read` |
 | [K16](K16.md) | Some fresh mixes have a wrong row | `k16-*.toml` |
 | [K17](K17.md) | False loss when a tap leaks and only another lane shows it | `test_k17_a_leaky_mirror_gives_a_thin_lane_no_false_loss` |
 | [K18](K18.md) | False loss from a leaky tap on thin traffic | `k18-*.toml` |
-| [K19](K19.md) | false loss where rewriting takes about 1% of a busy probe's lane | `test_k19_a_few_rewritten_packets_on_a_busy_lane_are_not_loss` |
+| [K19](K19.md) | false loss where rewriting takes about 1% of a busy probe's lane | `test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss` |
 | [K21](K21.md) | false loss when one host moves and no answer is sampled | `test_k21_one_host_that_moves_away_is_not_loss` |
 | [K25](K25.md) | A copy that trails by many seconds counts twice in ingress | `test_k25_a_copy_that_trails_by_20_s_counts_once` |
 | [K26](K26.md) | Copies count in sent as unknown packets | `k26-*.toml` |
-| [K27](K27.md) | Two carriers with a second fault in a tap or clock give a few wrong mixes | `k27-*.toml` |
 | [K29](K29.md) | An untrue `tap_silent` behind IPsec, in 485 rows | `k29-*.toml` |
 | [K30](K30.md) | real loss is hidden as unknown | `k30-*.toml` |
-| [K32](K32.md) | An idle stream whose writer first stalls as a packet passes gives false loss | `test_k32_an_idle_standbys_first_stall_makes_no_loss` |
-| [K34](K34.md) | In a file or stream, merged frames within 1,500 bytes, and UDP merged at the first tap, can read as loss | `test_k34_segments_that_the_far_tap_sees_merged_are_not_lost` |
+| [K34](K34.md) | In a file or stream, merged frames within 1,500 bytes, and UDP merged at the first tap, can read as loss | `test_k34_a_merge_that_sampling_passes_over_is_not_loss` |
 | [K41](K41.md) | False loss beside a step, where a doubling tap steps back or a tap leaks | `k41-*.toml` |
-| [K42](K42.md) | Slews still break bounds slightly | `test_k42_a_slews_bend_on_a_short_hop_is_within_the_bound` |
 | [K44](K44.md) | `analyze` places a site with one-way traffic by a guess of 20 ms, which may fall on its slower carrier | `k44-*.toml` |
 | [K45](K45.md) | `analyze` keeps the wrong stamps of an encrypted capture that is under a second off, with a warning | `k45-*.toml` |
-| [K47](K47.md) | One variation beyond its bound, at a probe placed 3 s off among identical packets, could not be replayed or explained |  |
-| [K56](K56.md) | Metrics miss what a collector counted between its last scrape and a crash | `test_k56_loss_that_a_collector_counted_outlives_its_crash` |
 | [K61](K61.md) | A hub's hand-off warns that a subnet has moved for traffic that only passes through | `test_k61_a_hub_does_not_call_transit_a_moved_subnet` |
 | [K62](K62.md) | A flow whose first 72 bytes never change is sampled wholly or not at all | `test_k62_a_flow_whose_packets_begin_alike_is_sampled_like_any` |
-| [K63](K63.md) | Once a backlog fills two thirds of a disk, only late input is taken and live seconds stall | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K75](K75.md) | 10 s, case `blackout` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K76](K76.md) | 10 s, case `overload` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K77](K77.md) | 10 s, case `ten-sites`, the brief's own 30 s outage | `test_k75_to_k82_…`, only with `REHEARSE=1` |
@@ -49,17 +39,22 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K81](K81.md) | 10 s, streams | `test_k81_a_tap_with_no_first_frame_holds_no_row_for_10_s` |
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [K83](K83.md) | 1% of the link | `probes-10.py`, in part |
-| [K91](K91.md) | The checker owes no fate to many twins, or to packets near a blind or stepping tap |  |
+| [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
+| [K84](K84.md) | A small probe's record takes far over 10 bytes to send | `test_k84_a_small_probes_record_takes_under_10_bytes` |
 | [K92](K92.md) | The named cases ran few seeds, and the emulator mis-hashed mix 3224767 | `test_k17_a_leaky_mirror_…` |
 | [K93](K93.md) | `served_late` lets an outage's second trail by 1 s, and an `unavailable` with only a shard's number excuses every path |  |
 | [K94](K94.md) | the simulation lacked the events behind most finds |  |
-| [K97](K97.md) | Tests skip silently without root, namespaces, `/dev/net/tun` or the sample captures |  |
 
 ## Fixed
 
 | Bug | What |
 |---|---|
+| [again-1](again-1.md) | jobs that took over 10 s on every replica were all thrown away |
+| [again-2](again-2.md) | captures from before an `apply`, replayed through a pipe, still gave false loss |
+| [again-3](again-3.md) | after a change of prefixes, a replay of older captures hid real loss on every lane |
+| [again-4](again-4.md) | no witness was awaited if the probes' streams had ended when the copy was made |
+| [again-5](again-5.md) | batches that 7510b10 spooled under a probe's own file were doubted |
+| [again-7](again-7.md) | with most probes down, a cold start held the others' rows for over 10 s |
 | [alerts-1](alerts-1.md) | A dead probe cleared a true loss alert, and raised a false one |
 | [alerts-2](alerts-2.md) | over 50 sites, alerts ignored an `[[sla]]` that names only `dst_site` |
 | [alerts-3](alerts-3.md) | A blip of a tap silenced `SojournPathUnknown` |
@@ -108,6 +103,7 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [core-3](core-3.md) | the stream passed over expired rows without a word |
 | [core-4](core-4.md) | one hung disk made healthy collectors answer without their rows |
 | [core-5](core-5.md) | A probe that sheds sampling needed 97 s for the backlog of a 30 s outage |
+| [core-6](core-6.md) | A disk that was put back forked the chains, and packets counted twice |
 | [core-7](core-7.md) | One failed sync of a page lost rows that the log still had |
 | [core-8](core-8.md) | With default retention, results filled a small disk |
 | [core-9](core-9.md) | a long outage of one probe, or of etcd, hung the cluster for good |
@@ -129,11 +125,14 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [desk-15](desk-15.md) | A mirror to a site that gets nothing else read as 100% loss |
 | [doubled-tap-and-repeated-acks](doubled-tap-and-repeated-acks.md) | A twin was folded into its sibling's copy, and timed from it |
 | [doubled-tap-counts-twice](doubled-tap-counts-twice.md) | A tap whose copies trail by up to 3 ms counted a heartbeat twice |
+| [empty-export](empty-export.md) | `export` of sums over a replay wrote no row, and said nothing |
 | [empty-keys](empty-keys.md) | An empty `keys.txt` let replaced keys in |
 | [evidence-any-site](evidence-any-site.md) | the evidence route took a site that never existed |
+| [far-carriers-watch](far-carriers-watch.md) | A watch on a shared path had no line if only the far carrier had thresholds for it |
 | [field-1](field-1.md) | A tap that sees only connections' first packets read as an outage |
 | [field-2](field-2.md) | A file stamped by two clocks read as 100% loss |
 | [field-3](field-3.md) | `analyze A B` left out QUIC hosts |
+| [field-4](field-4.md) | Coarse stamps in a pcap file put variation far outside its bound |
 | [field-6](field-6.md) | A few frames with wrong stamps were timed, a second outside the bound |
 | [filtered-mirror](filtered-mirror.md) | A port filter that kept only the first fragments of a mirror's wrapping gave false loss |
 | [firewall-shifts-sequences](firewall-shifts-sequences.md) | a SYN that matched cleared its rewritten flow |
@@ -144,6 +143,26 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [history-5](history-5.md) | a machine whose disk is put back has an etcd member that panics at every start |
 | [history-6](history-6.md) | Metrics counted packets twice when a collector briefly lost etcd |
 | [history-7](history-7.md) | the end of a stream closed time that the next run had spooled |
+| [lanes-1](lanes-1.md) | A tap that lacked some flows for a while was not caught, if anything the other way never arrived |
+| [lanes-2](lanes-2.md) | A mirror that overlapped a plain port was left out whole, and its other flows were lost |
+| [lanes-3](lanes-3.md) | Local clients of the same servers hid half of a black hole |
+| [lanes-4](lanes-4.md) | One DNS answer to port 37008 blinded a probe on a gateway for good |
+| [lanes-5](lanes-5.md) | An ERSPAN session that stopped beside a plain port was false loss |
+| [lanes-6](lanes-6.md) | At a tap whose copies trail, an outage counted its packets and losses twice |
+| [lanes-7](lanes-7.md) | Trailing taps at both ends of one-way traffic gave double counts, false loss and wrong delays |
+| [lanes-8](lanes-8.md) | A trailing tap that lacks one copy in twenty gave false loss |
+| [lanes-9](lanes-9.md) | At a trailing tap, a retransmission was timed from the lost original |
+| [lanes-10](lanes-10.md) | One-way flows through a full proxy, or a NAT to a high port, were 100% lost |
+| [lanes-11](lanes-11.md) | Heartbeats on routes of unequal length were taken for a routing loop, and lost |
+| [lanes-12](lanes-12.md) | Somebody's ERSPAN within a site turned an outage there into deliveries |
+| [lanes-13](lanes-13.md) | An `ingress` outage of one-way ESP was unknown after its first seconds |
+| [lanes-15](lanes-15.md) | A bursty tap that was briefly blind gave false loss if its outbound traffic went to a third site |
+| [lanes-16](lanes-16.md) | A true `--clock-error-us` turned one-way traffic round, and its loss vanished |
+| [lanes-17](lanes-17.md) | A probe that restarted while its mirror was down reported 100% loss |
+| [lanes-18](lanes-18.md) | A mirror in VXLAN or plain GRE that stopped read as loss |
+| [lanes-19](lanes-19.md) | Gaps in a feeding ERSPAN's numbers read as loss if its addresses lay in two sites |
+| [lanes-20](lanes-20.md) | With packet trains, a mirror that only passed the tap was taken for its feed |
+| [lanes-21](lanes-21.md) | A few video calls hid 40% of a cut-off subnet's loss |
 | [late-copy-counted](late-copy-counted.md) | Late copies counted as sent in ingress |
 | [late-copy-timed](late-copy-timed.md) | A late copy was timed in place of its packet |
 | [ledger-1](ledger-1.md) | over 64 restarts of a probe that was out of reach left rows waiting |
@@ -157,6 +176,23 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [ledger-9](ledger-9.md) | a replacement that was restarted before it reached a collector passed for a replay |
 | [ledger-10](ledger-10.md) | a collector that thawed made an ended stream close its next run's spool |
 | [lost-ping](lost-ping.md) | a lost echo reply was unknown |
+| [office-1](office-1.md) | 64 applies after a site was removed, its past breach turned `met` |
+| [office-2](office-2.md) | `report --start T` dropped the paths of a site whose probe was dead |
+| [office-3](office-3.md) | with a large network file, `apply` erased versions that rows still waited under |
+| [office-4](office-4.md) | A thin sampled path's p99 variation was 0 and `met`, where the truth was 30 ms |
+| [office-5](office-5.md) | An `end_to_end` report counted a window as a breach, if the window named the far site |
+| [office-6](office-6.md) | Taking a host off a watch rewrote past reports |
+| [office-7](office-7.md) | With two taps on one carrier, an outage of 100 s was printed as two, and 200 s |
+| [office-8](office-8.md) | Scattered loss on a thin sampled path was reported as outages, and availability was `breached` |
+| [office-9](office-9.md) | A blip on a path from Blue to Red raised the critical loss alert, on Blue |
+| [office-10](office-10.md) | An outage on a path from Blue to Red was put on Blue alone |
+| [office-11](office-11.md) | after a restore, all time since an old pause of the probes was named as lost |
+| [office-12](office-12.md) | A carrier's window counted as a breach on paths from a site with only an edge probe |
+| [office-13](office-13.md) | One packet on another carrier made a watch's line forget its path's blind time |
+| [office-14](office-14.md) | A follower on a slow link that fell a page behind never got another row |
+| [office-15](office-15.md) | After a site changed carrier, the old carrier's past breach on the way into it turned `met` |
+| [office-16](office-16.md) | Once flow minutes had expired, a carrier's report dropped a breached watch, and was `met` |
+| [office-17](office-17.md) | `verify` proved a sum whose period ran past what was final |
 | [one-to-one-nat](one-to-one-nat.md) | a 1:1 NAT between edge and hand-off read as loss |
 | [operator-1](operator-1.md) | Two empty collectors founded a rival cluster |
 | [operator-2](operator-2.md) | A disk from before a restore brought back its network file |
@@ -175,6 +211,15 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [operator-15](operator-15.md) | probes never learned a collector's new address |
 | [operator-16](operator-16.md) | An etcd member from before a rebuild is let in, with other contents than the rest |
 | [order-waits](order-waits.md) | an order never ended with one disk full and one collector down |
+| [own-file](own-file.md) | probes with only their own, outdated file vouched for each other |
+| [paper-1](paper-1.md) | One packet on another carrier let that carrier's window erase a real outage |
+| [paper-2](paper-2.md) | A final `breached` turned `inconclusive` when one packet arrived on another carrier half an hour later |
+| [paper-3](paper-3.md) | Adding a host to a watch turned its real breach `inconclusive` |
+| [paper-4](paper-4.md) | After a collector started, the recount raised the loss alert on a path within its limit |
+| [paper-5](paper-5.md) | A blip raised the loss alert if one packet of the second before came by another carrier |
+| [paper-7](paper-7.md) | A busy spell let a thin, jittery path's variation read as 0 and `met` |
+| [paper-8](paper-8.md) | Outages that each lost 50 samples of 50 were taken for chance |
+| [paper-9](paper-9.md) | Three alerts still died with the collector that counted them |
 | [probes-1](probes-1.md) | no restart applied a changed clock |
 | [probes-2](probes-2.md) | A mirror that flapped gave false loss |
 | [probes-3](probes-3.md) | Two unreadable spool files blocked the backlog for ever |
@@ -207,6 +252,7 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [rematch-2](rematch-2.md) | One bare ping shut the mirror that fed a tap, for good |
 | [rematch-3](rematch-3.md) | Taps disagreed on whether to open a mirror between sites |
 | [rematch-5](rematch-5.md) | A last tap that lacks a fifth of the short flows gave false loss at 1 in 16 |
+| [report-dates](report-dates.md) | The console's report for a month in local time began 23 hours early |
 | [reread-1](reread-1.md) | With scrapes a minute apart, any dead probe kept every loss alert from firing |
 | [reread-2](reread-2.md) | one restored disk made `recover` write off what the other disks held |
 | [reread-3](reread-3.md) | Reports asked for path by path lacked their incidents |
@@ -242,6 +288,20 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [rows-10](rows-10.md) | A tunnel or load balancer hid all of a carrier's loss, and a healthy tap was blamed |
 | [rows-11](rows-11.md) | loss from congestion by downloads was hidden |
 | [rows-12](rows-12.md) | rewriting of some packets within flows read as loss |
+| [second-1](second-1.md) | Beyond 100 episodes, one packet on another carrier took outages from the carrier |
+| [second-2](second-2.md) | One packet a second the other way brought back K35's false loss |
+| [second-3](second-3.md) | a rebuild of etcd hung if a founder was killed just before it saved its token |
+| [second-4](second-4.md) | the seconds around a written-off hole never rolled up or expired |
+| [second-5](second-5.md) | probes on new folders with slow clocks vouched that a restore had lost nothing |
+| [second-6](second-6.md) | 3% loss on a busy path hid a thin path's outage of 3 minutes |
+| [second-7](second-7.md) | after a rollback that a probe witnessed late, a follower skipped new rows |
+| [second-8](second-8.md) | `verify` called a sound chain broken if the export ended before the `recover` |
+| [second-9](second-9.md) | a late founder threw its seat away if the others had been restarted |
+| [second-10](second-10.md) | Once minutes had expired, one stray packet took an outage from its carrier again |
+| [second-11](second-11.md) | after a rollback, a backup or a restored disk kept the losing chain unnoticed |
+| [second-12](second-12.md) | Any loss on a busy path hid a thin path's suspected outage |
+| [second-13](second-13.md) | a replacement probe with a fast clock passed for a replay |
+| [second-14](second-14.md) | after a drill, a rebuild of etcd shut the real cluster out of its backup folder |
 | [seed-42](seed-42.md) | Reports took 1.00% of a link just after a cut |
 | [seed-32001498](seed-32001498.md) | a second kept waiting for an acknowledged batch |
 | [seed-61000365](seed-61000365.md) | a blind row was missing between two runs |
@@ -258,6 +318,7 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [settings-9](settings-9.md) | a removed probe was retired while it sent its backlog |
 | [settings-10](settings-10.md) | on a thin link a new network file came minutes late |
 | [stamp-of-zero](stamp-of-zero.md) | `analyze` refused a file with one stamp of 0 if its clock was declared |
+| [steady-loss](steady-loss.md) | Steady loss of 0.3 to 0.5% made thousands of incidents, and hid true ones |
 | [storage-1](storage-1.md) | a longer loss wait stranded seconds whose input was deleted |
 | [storage-2](storage-2.md) | One unreadable sector in a staged log kept a collector from starting |
 | [storage-3](storage-3.md) | one backlog took the room that the other needed |
@@ -266,10 +327,20 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [storage-6](storage-6.md) | renaming a site while a probe was away stranded seconds |
 | [storage-7](storage-7.md) | With short flows, results outgrew the cap until the disk was full |
 | [tag-left-in-cooked-frame](tag-left-in-cooked-frame.md) | A VLAN tag left in a cooked frame read as 100% loss |
+| [tally-1](tally-1.md) | after a site lost its edge probe, `end_to_end` passed a cut-off path for no traffic |
+| [tally-2](tally-2.md) | a collector that had been down undid a later `retire` |
+| [tally-3](tally-3.md) | a removed probe lost its backlog if one collector could not hear it |
+| [tally-4](tally-4.md) | one read that hung held a backlog without end, though two other copies were sound |
+| [tally-5](tally-5.md) | `/flows` passed a cut-off sender's traffic off as none |
+| [tally-6](tally-6.md) | probes that followed a withdrawn version gave final false loss |
+| [tally-7](tally-7.md) | with one link down, two of four collectors moved shards back and forth without end |
+| [tally-8](tally-8.md) | captures from before an `apply` were sampled under the new file, and gave final false loss |
+| [tally-9](tally-9.md) | a firewall's idle timeout stopped the whole cluster |
 | [tools-1](tools-1.md) | A backup that reaches only a stale collector takes the folder back to an older network file |
 | [tools-2](tools-2.md) | `backup --reread` destroys 255 good blocks for one flipped bit |
 | [tools-3](tools-3.md) | A probe that got a new authority before the collectors exited, and spooled nothing |
 | [tools-4](tools-4.md) | `up` on a restored folder ignored the file that it was given |
+| [tools-5](tools-5.md) | `plan` passed a thin link on which the probe shed at half the planned load |
 | [tools-6](tools-6.md) | One late backup marks all the older seconds in the folder as expired, though it holds them |
 | [tools-7](tools-7.md) | A drill's copy is accepted into the real backup folder, and no real backup works again |
 | [tools-8](tools-8.md) | After a restore, rows vanished unnamed if `recover` heard only a probe that had been away |
@@ -284,6 +355,7 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [trailing-copies](trailing-copies.md) | Late copies with an unchanged hop limit, on thin lanes or beside another fault |
 | [tunnel-beside-plain-site](tunnel-beside-plain-site.md) | One peer's tunnel hid another peer's loss |
 | [unreadable-start](unreadable-start.md) | a lone collector that started while its disk failed to read stayed stuck |
+| [unsaved-directory](unsaved-directory.md) | a probe never tried again to save a directory |
 | [wires-1](wires-1.md) | A mirror that stopped read as loss if the probe's LAN had hellos or ARP |
 | [wires-2](wires-2.md) | `apply` made a probe forget that a mirror's session was silent |
 | [wires-3](wires-3.md) | IPsec that carries whole subnets was 100% lost in `ingress` |
@@ -301,6 +373,7 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [K2](K2.md) | a lone collector kept waiting for a batch that it had acknowledged |
 | [K3](K3.md) | a retired probe was not heard for 7 s after the collectors were back |
 | [K5](K5.md) | `recover` adopted a block that only one disk held |
+| [K6](K6.md) | `recover` could pick the loser of two blocks |
 | [K7](K7.md) | A confirmed order was forgotten if etcd and all power went just after it |
 | [K10](K10.md) | bytes whose sync failed in a killed process passed for durable |
 | [K11](K11.md) | clocks that were ahead from the start closed time that was yet to come |
@@ -308,18 +381,25 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [K20](K20.md) | false loss for a quiet host behind a public NAT, whose server is public too |
 | [K22](K22.md) | A packet that takes 1.978 s beside its lost twin is reported lost |
 | [K23](K23.md) | False duplicates among twins behind IPsec, after silent taps |
+| [K27](K27.md) | Two carriers with a second fault in a tap or clock give a few wrong mixes |
 | [K28](K28.md) | A healthy tap was named after a change of the network file |
+| [K32](K32.md) | An idle stream whose writer first stalls as a packet passes gives false loss |
 | [K35](K35.md) | A bursty tap could be blind for about a second unnoticed, which read as loss |
 | [K36](K36.md) | A thin unknown tunnel among much off-lane UDP was missed, so the tap vouched for frames that it could not read |
 | [K38](K38.md) | `analyze` with no network file left out a flow that was wholly lost, and guessed the direction of one-way traffic |
 | [K39](K39.md) | A few mixes have a delay outside its bound, or flag good clocks as degraded |
 | [K40](K40.md) | In a file or stream, a free clock that steps where few packets are sampled gives wrong seconds or counts |
+| [K42](K42.md) | Slews still break bounds slightly |
 | [K43](K43.md) | A probe with no source that hears only a wrong collector clock follows it and can show false loss |
 | [K46](K46.md) | A leap-smearing source is not detected |
+| [K47](K47.md) | A bound was broken at a probe with no clock source, among identical packets |
 | [K48](K48.md) | an outage that loses no sample could be `met` |
+| [K50](K50.md) | Loss that is spread over a site's thin paths was no incident |
 | [K53](K53.md) | a provisional second that was named in `unavailable` could take a loss back |
 | [K54](K54.md) | The stream did not say what older `wan` rows lack |
+| [K56](K56.md) | Alerts missed what a collector counted between its last scrape and a crash |
 | [K57](K57.md) | with over three collectors, the status could call a replay finished too early |
+| [K63](K63.md) | a backlog that filled two thirds of a disk stalled live seconds |
 | [K65](K65.md) | a probe that was long out of reach passed for a replay |
 | [K66](K66.md) | Behind readers who never read, a large ranking or a new stream of flows could time out |
 | [K67](K67.md) | A request to etcd has 1 s in all, so a large network file needs a link of over 11 Mb/s |
@@ -332,19 +412,21 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | [K88](K88.md) | The checker's excuses carried part of the gain |
 | [K89](K89.md) | Excuses wider than their second truths |
 | [K90](K90.md) | The simulation's check of reasons had no unit test |
+| [K91](K91.md) | The checker owes no fate to many twins, or to packets near a blind or stepping tap |
+| [K97](K97.md) | Tests skipped silently without root, namespaces, `/dev/net/tun` or the sample captures |
 
 ## No fix is possible
 
 | Bug | What | Why |
 |---|---|---|
+| [lanes-14](lanes-14.md) | On a lane of one-packet flows, a few strays the other way hide real loss | Two truths give the same input. Its entry names the test. |
 | [rematch-4](rematch-4.md) | A flow that sends every packet twice, and loses one of each two, shows duplicates | Two truths give the same input. Its entry names the test. |
-| K9 | Two of a shard's disks are lost before the first has caught up, or in a cluster of two one is damaged and the other lost: acknowledged input and final rows are gone | Every copy is gone, or a disk lies about a sync. |
 | [K12](K12.md) | A stream's frames arrive and are thrown away | Two truths give the same input. Its entry names the test. |
+| [K13](K13.md) | a capture that is replayed after its time was closed adds nothing | Two truths give the same input. Its entry names the test. |
 | [K24](K24.md) | A first tap misses a twin and nothing else | Two truths give the same input. Its entry names the test. |
 | K31 | Drops that a capture's writer does not record read as loss: `tcpdump`, `dumpcap -b`, files through `editcap` or `mergecap`, streams that report only on exit | Drops that nobody records give the captures of K98. |
 | K33 | False loss from scattered drops on a NIC in another namespace, or beneath an unbound tunnel | Drops that nobody records give the captures of K98. |
 | [K37](K37.md) | One standby with no steady frames makes all loss into its site unknown | Two truths give the same input. Its entry names the test. |
-| [K49](K49.md) | A healthy path that works in bursts is never `met` unless sampled 1 in 1 | Two truths give the same input. Its entry names the test. |
 | K98 | A last tap misses arrivals, and what it missed on the way out was nothing, rewritten or lost: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | K99 | A first tap misses a packet that is then lost: it is in no row | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | K100 | A subnet moves, or a router takes a ping, and no answer gets back: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
@@ -359,8 +441,11 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 
 | Bug | What | Why |
 |---|---|---|
+| [drill-rows](drill-rows.md) | a drill that measured and wrote to the real backup folder keeps it | Its entry gives the reason. |
+| [paper-6](paper-6.md) | A sampled watch whose delay drifts by more than its limit on variation is not `met` | Its entry gives the reason. |
+| [K9](K9.md) | one folder is put back from under two seconds before its crash | Its entry gives the reason. |
 | K15 | Going back to an earlier release can lose spooled reports | Going back to an earlier release is not promised. |
-| [K50](K50.md) | Incidents are missed on thin paths | Its entry gives the reason. |
+| [K49](K49.md) | A healthy path that works in bursts is never `met` unless sampled 1 in 1 | Its entry gives the reason. |
 | [K51](K51.md) | Two causes on one carrier and site at once are one incident | Its entry gives the reason. |
 | [K52](K52.md) | A month's incidents or watch line cannot be had at the reference load | Its entry gives the reason. |
 | K55 | Roll-ups of 0.3.0 over a rate change have an unreliable mean and may have null loss | Those releases did not store the weights, and the rows say so. |
@@ -372,6 +457,5 @@ The tests are in `tests/known`. 9 of these 47 have none yet. K91 to K97 are weak
 | K69 | Collectors cannot be upgraded one at a time from 0.4.0: one upgraded alone never becomes ready | The changelog gives the upgrade step. |
 | [K71](K71.md) | A removed probe keeps the hash secret, from which every epoch's keys derive, so it can still tell which packets are sampled | Its entry gives the reason. |
 | K73 | Members trust each other, so one lying collector or etcd member can alter all results | The trust between members is as documented. |
-| K84 | README's "under 10 bytes" a record does not hold for small probes, whose witnesses add up to 37 KB/s | The figure is for the reference load, as the README now says. |
 | K95 | Never run: the units under systemd; a hardware NIC, its stamps or PTP; a VLAN or bond driver; 1,500-byte packets between machines; a really destroyed machine or 250 sites on this release; a day of the full load; 6 hours of spool at full rate; backup over a long link | It lists what was never run, and no fault. |
 | K96 | Incidents are scored on drawn rows by the rules' author, and were not viewed at 250 sites or over days | It lists what was never run, and no fault. |

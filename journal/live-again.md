@@ -21,4 +21,4 @@ Lanes with no loss in that second are as quick as before.
 
 In the run with violations, the checker's own follower of all sites spent 20 of 45 s digesting pages, and 2.1 s on one. So some of `served_late` is the reader's time ([K77](K77.md)).
 
-**Test.** `test_ten_sites_are_live_again_within_5_s`, only with `REHEARSE=1`.
+**Test.** `test_live_again_ten_sites_are_within_5_s`, only with `REHEARSE=1`.

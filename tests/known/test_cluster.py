@@ -69,3 +69,10 @@ def test_probes_15_long_packets_on_one_lane_hide_no_loss_on_another(start_cluste
 def test_k75_to_k82_faults_at_the_reference_load_keep_to_10_s_and_1_gib(case, tmp_path):
     command = [ROOT / "bench" / "machines" / "rehearse", tmp_path / "out", case]
     assert subprocess.run(command, env={**os.environ, "SOJOURN": SOJOURN}).returncode == 0
+
+
+@pytest.mark.skipif("REHEARSE" not in os.environ, reason="set REHEARSE=1: it takes 32 idle cores for minutes")
+def test_live_again_ten_sites_are_within_5_s(tmp_path):
+    command = [ROOT / "bench" / "machines" / "rehearse", tmp_path / "out", "ten-sites"]
+    said = subprocess.run(command, env={**os.environ, "SOJOURN": SOJOURN}, capture_output=True, text=True).stdout
+    assert float(said.split("live again in ")[1].split()[0]) <= 5
