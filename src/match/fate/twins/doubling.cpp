@@ -181,16 +181,19 @@ Doubling::Doubling(Window& window, Survey& survey) {
   std::erase_if(blind, std::not_fn(drops_frames));
   overruns_ = Spells(std::move(blind));
   std::vector<Repeat> repeats;
-  size_t groups = 0;
+  size_t groups = 0;  // But for those whose frames the tap's habit explains.
   for (const Block& block : blocks_to_survey(window)) {
     groups += block.groups.size();
     const auto is_repeated = [&](const Group& group) {
       return block.has_copies || (group.crowded >> window.from & 1) != 0;
     };
     for_each_short_group(window, block, is_repeated, [&](const Group& group, const Frames& frames) {
-      if (frames.count > 1 && overruns_.find(frames.first, frames.last) == nullptr &&
-          packets_at(window, survey, group, window.from) > 1)
+      if (frames.count == 1 || overruns_.find(frames.first, frames.last) != nullptr) return;
+      if (packets_at(window, survey, group, window.from) > 1) {
         repeats.push_back({&group, frames, arrivals_of(window, survey, group)});
+      } else {
+        --groups;
+      }
     });
   }
   if (std::ranges::count(repeats, 1, &Repeat::arrivals) == 0) return;
@@ -267,6 +270,15 @@ void Doubling::find_usual_pattern(std::span<const Repeat> repeats) {
     best = lead;
     usual_ = pattern;
   }
+  // Pairs under heavy loss win the vote too, but then the same flows' pairs often arrive whole, or not at all.
+  std::array<size_t, 3> arrived{};
+  for (const Repeat& repeat : repeats) {
+    const Votes& votes = flows_.at(repeat.group->flow).votes;
+    if (repeat.frames.count == usual_.frames && repeat.gap() <= usual_.gaps.most && votes.ayes > votes.noes)
+      ++arrived[std::min<size_t>(repeat.arrivals, 2)];
+  }
+  pairs_are_lossy_ = arrived[2] >= convincing_packets && !is_no_loss(arrived[1], arrived[2], arrived[0]);
+  if (pairs_are_lossy_) usual_ = {};
 }
 
 /// For flows that are too quiet to vote.
@@ -346,10 +358,14 @@ void Doubling::find_quick_gap(Window& window, std::span<const Repeat> repeats) {
 /// At any rate of loss, no more than a quarter of the packets get through at just their second try.
 void Doubling::find_common_gap(std::span<const Repeat> repeats, size_t groups) {
   std::vector<Time> gaps;
+  std::array<size_t, 3> arrived{};
   for (const Repeat& repeat : repeats) {
-    if (repeat.arrivals == 1 && repeat.frames.count == 2) gaps.push_back(repeat.gap());
+    if (repeat.frames.count != 2) continue;
+    ++arrived[std::min<size_t>(repeat.arrivals, 2)];
+    if (repeat.arrivals == 1) gaps.push_back(repeat.gap());
   }
-  if (gaps.size() >= 4 * convincing_packets && 5 * gaps.size() >= 2 * groups)
+  if (gaps.size() >= 4 * convincing_packets && 5 * gaps.size() >= 2 * groups &&
+      is_no_loss(arrived[1], arrived[2], arrived[0]))
     common_gap_ = gaps[gaps.size() * 7 / 8] * 5 / 4;
 }
 
@@ -377,7 +393,7 @@ void Doubling::sort_out(const Group& group, std::span<const Passage> arrivals, s
 
   const bool is_plausible =
       votes.ayes >= votes.noes && flow.votes.ayes >= flow.votes.noes && (flow.arrived[2] == 0 || flow.may_be_doubled());
-  if (is_plausible && flow.may_be_doubled() && flow.votes.ayes >= 2 * convincing_packets) {
+  if (is_plausible && !pairs_are_lossy_ && flow.may_be_doubled() && flow.votes.ayes >= 2 * convincing_packets) {
     Pattern pattern = flow.pattern;
     pattern.gaps = {std::min(pattern.gaps.least, usual_.gaps.least), std::max(pattern.gaps.most, usual_.gaps.most)};
     merge(pattern, senders);

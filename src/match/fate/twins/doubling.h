@@ -65,6 +65,8 @@ class Doubling {
   boost::unordered_flat_map<uint64_t, Finding> findings_;  // By the group's key.
   /// What the flows show together, for those with too few packets of their own.
   Pattern usual_;
+  /// Together they show pairs under heavy loss, among which one flow may seem doubled by chance.
+  bool pairs_are_lossy_ = false;
   /// Repeats this close arrive once as a rule, whatever their flows do. Negative if they do not.
   Time quick_gap_ = -1;
   /// So do those this close, but they may be retransmissions, and their flows do not say.

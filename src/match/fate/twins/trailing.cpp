@@ -79,6 +79,7 @@ class Testimony {
   size_t own_making = 0;  ///< A stage has fewer frames, or has them spaced otherwise than the way between could.
   size_t runs = 0;        ///< Others, which a stage has spaced just as here.
   size_t respaced = 0;    ///< Of the former, those with as many frames there.
+  size_t alike = 0;       ///< A stage has as many frames, spaced much as here.
   size_t seen = 0;        ///< By any other stage.
 
   Testimony(Window& window, Stage stage, std::span<const Voter> voters) : window_(window), stage_(stage) {
@@ -119,6 +120,7 @@ class Testimony {
     bool has_fewer = false;
     bool is_respaced = false;
     bool is_run = false;
+    bool is_alike = false;
     for_each_other_stage(voter, [&](Stage other, const Frames& there, std::span<const Sighting> sightings) {
       // Where a packet takes two carriers, each probe has its own copy.
       uint32_t most_at_one = 0;
@@ -127,9 +129,12 @@ class Testimony {
       is_seen = true;
       has_fewer |= (std::popcount(there.nodes) <= std::popcount(beside) ? most_at_one : there.count) < voter.all.count;
       is_respaced |= there.count == voter.all.count && is_spaced_otherwise(voter, other, there.span());
-      is_run |= there.count == voter.all.count && std::abs(there.span() - voter.all.span()) <= same_spacing;
+      if (there.count != voter.all.count) return;
+      is_run |= std::abs(there.span() - voter.all.span()) <= same_spacing;
+      is_alike |= 4 * std::abs(there.span() - voter.all.span()) <= voter.all.span();
     });
     seen += is_seen ? 1 : 0;
+    alike += is_alike && !has_fewer ? 1 : 0;
     own_making += has_fewer || is_respaced ? 1 : 0;
     respaced += is_respaced ? 1 : 0;
     runs += is_run && !has_fewer && !is_respaced ? 1 : 0;
@@ -171,8 +176,41 @@ bool keep_trying(std::span<const Voter> voters) {
   return 2 * std::ranges::count_if(voters, goes_on) > std::ssize(voters);
 }
 
+/// Senders try again on a timer, while a queue holds each packet for another time.
+bool keep_to_a_timer(std::span<const Voter> voters) {
+  std::vector<Time> spans(voters.size());
+  std::ranges::transform(voters, spans.begin(), [](const Voter& voter) { return voter.frames.span(); });
+  std::ranges::sort(spans);
+  const size_t third = spans.size() / 3;
+  for (size_t first = 0; first + third < spans.size(); ++first) {
+    if (8 * (spans[first + third] - spans[first]) <= spans[first]) return true;
+  }
+  return false;
+}
+
+/// Whether the probe had one frame of nearly every packet that arrived, as far back as a verdict reads.
+bool saw_arrivals_once(Window& window, Stage stage, Node node) {
+  const Track& track = *window.route.track;
+  const Time memory = window.longest_memory();
+  if (stage >= window.to || !window.require_deep(track, stage, memory) ||
+      !window.require_deep(track, window.to, memory))
+    return false;
+  const SlotRange deep = window.deep_slots(memory);
+  size_t arrived = 0;
+  size_t once = 0;
+  for_each_sample(track.blocks(stage, {deep.begin + 1, window.own_slots.end}), 4 * enough_voters,
+                  [&](const Group& group, const Block& block) {
+                    const auto seen = group.within(stage, deep);
+                    if (block.node != node || seen.size() > most_records || group.within(window.to, deep).empty())
+                      return;
+                    ++arrived;
+                    once += Frames(seen, only(node)).count == 1 ? 1 : 0;
+                  });
+  return arrived >= 2 * convincing_packets && 4 * once >= 3 * arrived;
+}
+
 /// `ayes` have as many frames each, and hardly any other packet has fewer.
-bool are_a_habit(Window& window, Stage stage, std::span<const Voter> ayes) {
+bool are_a_habit(Window& window, Stage stage, Node node, std::span<const Voter> ayes) {
   const size_t inbound = std::ranges::count_if(
       ayes, [&](const Voter& voter) { return window.stage_of(*voter.track, stage) >= stage_count / 2; });
   // One way alone, the frames may be lost packets and their retransmissions.
@@ -189,15 +227,20 @@ bool are_a_habit(Window& window, Stage stage, std::span<const Voter> ayes) {
   // An outage leaves no other stage a word to say.
   const auto is_quick = [](const Voter& voter) { return voter.frames.span() <= usual_longest_echo; };
   return others.seen < enough && others.own_making == others.seen && are_of_many_flows(ayes) && !keep_trying(ayes) &&
-         2 * std::ranges::count_if(ayes, is_quick) > std::ssize(ayes);
+         2 * std::ranges::count_if(ayes, is_quick) > std::ssize(ayes) && !keep_to_a_timer(ayes) &&
+         !saw_arrivals_once(window, stage, node);
 }
 
 /// For want of a habit: whether so many packets of so many flows repeat that the tap is still the likeliest cause.
 /// Loss with one retransmission takes a quarter of the packets at most.
-bool hint_at_a_habit(Window& window, Stage stage, std::span<const Voter> ayes, size_t voters) {
+bool hint_at_a_habit(Window& window, Stage stage, Node node, std::span<const Voter> ayes, size_t voters) {
   if (ayes.size() < 4 * convincing_packets || 5 * ayes.size() < 2 * voters || !are_of_many_flows(ayes)) return false;
   const Testimony others(window, stage, ayes);
-  return 2 * others.runs <= others.seen && !keep_trying(ayes);
+  // Runs keep their spacing, unless they lose a packet.
+  const size_t whole = others.seen - (others.own_making - others.respaced);
+  const bool are_runs = 2 * others.alike > whole && 8 * whole > others.seen;
+  const bool is_outage = 2 * others.seen < ayes.size();
+  return !are_runs && !keep_trying(ayes) && !(is_outage && saw_arrivals_once(window, stage, node));
 }
 
 Trailing trailing_among(Window& window, Stage stage, Node node, std::span<const Voter> voters, bool may_hint) {
@@ -224,13 +267,13 @@ Trailing trailing_among(Window& window, Stage stage, Node node, std::span<const 
     const bool is_thin = frames == 2 && noes == 0 && ayes.size() < 4 * convincing_packets;
     const bool is_late = late * ayes_for_a_no > ayes.size();
     if ((is_thin && (is_late || ayes.empty()) && repeats_on_other_lanes(window, node)) ||
-        (is_late && ayes.size() >= ayes_for_a_no * noes && are_a_habit(window, stage, ayes)))
+        (is_late && ayes.size() >= ayes_for_a_no * noes && are_a_habit(window, stage, node, ayes)))
       return {frames, reach};
     const auto other_flow = [&](const Voter& voter) {
       return voter.track != ayes[0].track || voter.group->flow != ayes[0].group->flow;
     };
     if (is_thin && is_late && std::ranges::any_of(ayes, other_flow)) return {.reach = reach};
-    if (may_hint && hint.reach == 0 && is_late && hint_at_a_habit(window, stage, ayes, voters.size()))
+    if (may_hint && hint.reach == 0 && is_late && hint_at_a_habit(window, stage, node, ayes, voters.size()))
       hint.reach = reach;
   }
   return hint;

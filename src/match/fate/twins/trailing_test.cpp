@@ -91,6 +91,21 @@ TEST_F(BusyTrailingTap, IsNotFeignedByRetransmissionsInAnOutage) {
   EXPECT_EQ(lab.sum().counts, (Counts{.lost = packets}));
 }
 
+TEST_F(BusyTrailingTap, IsNotFeignedByQuickRetriesInAnOutage) {
+  for (const bool worked_before : {false, true}) {
+    lab = Lab();
+    if (worked_before) {
+      for (uint64_t n = 0; n < 400; ++n) lab.cross(-5s + n * 10ms, 20ms, packet(packets + n));
+    }
+    for (uint64_t n = 0; n < packets / 2; ++n) {
+      for (const Nanos again : {0ms, 50ms, 100ms}) lab.see("ah", n * 5ms + again, packet(n));
+    }
+    const Counts counts = lab.sum(Segment::wan, {}, 0).counts;
+    EXPECT_EQ(counts.sent(), 3 * packets / 2);
+    EXPECT_GE(counts.lost, worked_before ? counts.sent() : packets / 2);
+  }
+}
+
 TEST_F(BusyTrailingTap, IsNotFeignedByPairsWhoseGapsVaryAndSurviveTheWay) {
   for (uint64_t n = 0; n < packets; ++n) {
     Bytes bytes = packet(n);
@@ -99,6 +114,23 @@ TEST_F(BusyTrailingTap, IsNotFeignedByPairsWhoseGapsVaryAndSurviveTheWay) {
       lab.cross(n * 5ms + again, 20ms, bytes);
   }
   EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 2 * (packets * 2 / 3)}));
+}
+
+TEST_F(BusyTrailingTap, IsNotFeignedByPairsThatLoseHalfTheirPackets) {
+  std::mt19937 random(2);
+  uint32_t lost = 0;
+  for (uint64_t n = 0; n < packets; ++n) {
+    for (const Nanos sent : {Nanos(n * 5ms), Nanos(n * 5ms + 30ms)}) {
+      lab.see("ah", sent, packet(n));
+      if (random() % 2 == 0)
+        lab.see("bh", sent + 20ms, packet(n));
+      else
+        ++lost;
+    }
+  }
+  const Counts counts = lab.sum().counts;
+  EXPECT_EQ(counts.sent(), 2 * packets);
+  EXPECT_THAT(counts.lost, testing::AllOf(testing::Ge(lost * 9 / 10), testing::Le(lost)));
 }
 
 TEST_F(BusyTrailingTap, AtEachEndOfOneWayTrafficCountsOnceAndKeepsTheLoss) {
