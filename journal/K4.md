@@ -27,6 +27,7 @@ cluster by lying.
 
 **What is left.** If the probes' folders go back too, or all the newer blocks were made in the last second, nothing but a follower knows: the two truths are the same to the byte.
 If a witness is heard only after the wait, heights have been used again by then. `recover` keeps those blocks and skips on, and a follower whose cursor lies in the skipped heights misses them untold ([second-7](second-7.md)).
+The last second is also a limit where older blocks are witnessed. `restore` seed 73000704 judged a second again whose batch was saved and never acknowledged, and in 73000921 staged blocks made up for all that the probes knew of, so no heights were skipped and the follower was told to start again.
 Waiting for every probe would let a dead one hold up each restart.
 
 **Cost.** After all collectors have restarted with most probes away, the cluster is ready 8 s later. `recover` takes up to 10 s longer while some probe is not heard. Milestones take about 35 bytes a second on a probe's link.

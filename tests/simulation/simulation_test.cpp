@@ -19,16 +19,19 @@ class Simulation : public testing::Test {
  protected:
   Simulation() { spdlog::set_level(spdlog::level::off); }
 
-  static void expect_promises_kept(uint64_t count, const std::vector<Trouble>& faults, Mode mode = Mode::mixed) {
+  void expect_promises_kept(uint64_t count, const std::vector<Trouble>& faults, Mode mode = Mode::mixed) {
     std::string option = fmt::format(" --mode {}", boost::describe::enum_to_string(mode, ""));
     for (const Trouble fault : faults)
       option += fmt::format(" --faults {}", boost::describe::enum_to_string(fault, ""));
     simulate_all(1, count, {.faults = faults, .mode = mode}, std::thread::hardware_concurrency(),
                  [&](uint64_t seed, const Outcome& outcome) {
                    EXPECT_EQ(describe(seed, outcome), "") << "replay it with: simulate -v --seeds " << seed << option;
+                   for (const auto& [name, times] : outcome.counts) totals[name] += times;
                    return true;
                  });
   }
+
+  std::map<std::string, uint64_t> totals;
 };
 
 TEST_F(Simulation, KeepsEveryPromise) { expect_promises_kept(seeds, {}); }
@@ -66,7 +69,10 @@ TEST_F(Simulation, KeepsEveryPromiseWhileSitesTakeDifferentTimesFromTwoCollector
 
 TEST_F(Simulation, GoesOnAfterEveryDiskIsLost) { expect_promises_kept(seeds / 10, {}, Mode::disaster); }
 
-TEST_F(Simulation, GoesOnAfterEtcdIsLostWithEveryDisk) { expect_promises_kept(seeds / 10, {}, Mode::restore); }
+TEST_F(Simulation, GoesOnAfterEtcdIsLostWithEveryDisk) {
+  expect_promises_kept(seeds / 10, {}, Mode::restore);
+  EXPECT_GE(totals["etcd lost with every disk"], seeds / 10 / 2) << "too many runs had no witness, and kept etcd";
+}
 
 TEST_F(Simulation, KeepsEveryPromiseThroughUpkeep) { expect_promises_kept(seeds / 8, {}, Mode::upkeep); }
 
