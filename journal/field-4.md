@@ -15,7 +15,7 @@ The script holds with ticks of 15.625 ms and of 1 ms.
 
 | Cause | Fix |
 |---|---|
-| With no network file, hosts were put on a side by their stamps, which such ticks swamp. A host on the wrong side has delays of -20 ms. | Within two ticks of the divide, hop limits tell. Failing those, the order of the shared packets at the two taps does, which needs no clock. |
+| With no network file, hosts were put on a side by their stamps, which such ticks swamp. A host on the wrong side has delays of -20 ms. | Within two ticks of the divide, the order of the shared packets at the two taps tells, which needs no clock. Failing that, hop limits do ([taps-8](taps-8.md)). |
 | `analyze` took each tick for a step, and the matcher took the stamps for exact places. | A tick's landmarks are spread over it, a step must exceed two ticks, and the tick is added to the axis error. |
 
 **Cost.** With ticks of 1 s and a loss wait of 2 s, about 2% of one direction's packets are `clock_uncertain`.

@@ -87,6 +87,7 @@ struct Crossings {
   /// By how many places, in all, they come later among the shared packets at b than at a. A packet from a falls behind
   /// those that it meets on the way, whatever the clocks say.
   int64_t places = 0;
+  int64_t surplus = 0;  ///< How many more only a holds than only b, while both captures ran.
 };
 using Leads = std::map<Hosts, Crossings>;
 
@@ -97,6 +98,17 @@ struct Comparison {
   std::set<Hosts> at_b;
   Nanos tick{};  ///< Of the coarser clock.
 };
+
+/// `shared` are those of `own` that the other capture holds too, in order.
+void add_surplus(const Sightings& own, const Sightings& other, std::span<const Sighting* const> shared, int64_t sign,
+                 Leads& leads) {
+  for (const auto& [hash, sighting] : own) {
+    const auto known = leads.find(sighting.hosts);
+    if (known != leads.end() && !other.contains(hash) && shared.front()->frame < sighting.frame &&
+        sighting.frame < shared.back()->frame)
+      known->second.surplus += sign;
+  }
+}
 
 Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
   Leads leads;
@@ -118,6 +130,11 @@ Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
   for (int64_t place = 0; place < std::ssize(shared[0]); ++place) {
     leads[shared[0][place]->hosts].places -= place;
     leads[shared[1][place]->hosts].places += place;
+  }
+  // A capture that was thinned out lacks packets for that reason.
+  if (4 * std::max(at_a.size(), at_b.size()) <= most_sightings) {
+    add_surplus(at_a, at_b, shared[0], 1, leads);
+    add_surplus(at_b, at_a, shared[1], -1, leads);
   }
   return leads;
 }
@@ -189,14 +206,17 @@ using Votes = std::map<Address, int64_t>;
 
 /// For leads that ticks or the clocks' errors have blurred. Positive if the hosts' packets run from a, and 0 if nothing
 /// shows their way.
-double way_without_stamps(const Leads& leads, const Hosts& hosts, bool is_two_way) {
+double way_without_stamps(const Leads& leads, const Hosts& hosts, bool is_two_way, bool stamps_say_from_a) {
   const Crossings& own = leads.at(hosts);
-  if (own.falls != 0 || !is_two_way) return static_cast<double>(own.falls);
   const auto mean_places = [](const Crossings& some) {
     return static_cast<double>(some.places) / static_cast<double>(some.leads.size());
   };
   const auto reverse = leads.find({hosts.second, hosts.first});
-  return mean_places(own) - (reverse != leads.end() ? mean_places(reverse->second) : 0);
+  if (reverse != leads.end() && mean_places(own) != mean_places(reverse->second))
+    return mean_places(own) - mean_places(reverse->second);
+  if (own.falls == 0) return is_two_way ? mean_places(own) : 0;
+  // A firewall may raise hop limits. Where they contradict the stamps, the tap that has more packets was first.
+  return static_cast<double>((own.falls > 0) != stamps_say_from_a && own.surplus != 0 ? own.surplus : own.falls);
 }
 
 Votes votes_of(const Leads& leads, Nanos tick, std::optional<double> clock_error_us) {
@@ -216,7 +236,7 @@ Votes votes_of(const Leads& leads, Nanos tick, std::optional<double> clock_error
   for (const auto& [hosts, crossings] : leads) {
     const Nanos beyond = median(crossings.leads) - divide.value_or(guess);
     const bool is_blurred = blur > 0ns && (!divide || abs(beyond) <= blur);
-    const double way = is_blurred ? way_without_stamps(leads, hosts, is_two_way)
+    const double way = is_blurred ? way_without_stamps(leads, hosts, is_two_way, beyond >= 0ns)
                        : divide   ? 0
                                   : static_cast<double>(crossings.falls);
     const bool is_from_a = way != 0 ? way > 0 : beyond >= 0ns;

@@ -170,9 +170,11 @@ def test_stamps_in_long_ticks_misplace_no_host_and_pass_for_no_step(tmp_path, ti
     assert variations and all(one["max"] <= one["error_bound"] for one in variations)
 
 
-def test_a_declared_error_that_exceeds_the_delay_does_not_turn_one_way_traffic_round(tmp_path):
+@pytest.mark.parametrize("slow_ms, raised_ttl", [(3, 0), (0, 2)])
+def test_a_declared_error_that_exceeds_the_delay_does_not_turn_one_way_traffic_round(tmp_path, slow_ms, raised_ttl):
     world = World({"a": "e1", "b": "e1"})
-    world.taps["b-e1"].stamp = lambda time: time - 3 * MS
+    world.taps["b-e1"].stamp = lambda time: time - slow_ms * MS
+    world.taps["b-e1"].rewrite = lambda packet: replace(packet, ttl=packet.ttl + raised_ttl)
     for n in range(400):
         world.send(T0 + n * 10 * MS, "a", "b", wan=MS, reach=1 if n in (50, 70) else 2)
     world.chatter(T0 - S, T0 + 8 * S)
