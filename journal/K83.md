@@ -12,7 +12,10 @@ Recorded from the project's own runs and reading, up to 0.5.0.
 | The bench's relay reads 1.00 to 1.06% | Not looked into again. Captures of a real uplink at 100 Mb/s stay under 1% ([probes-10](probes-10.md)). |
 | Copies between collectors, where one is behind a measured link | Open. One that returns with an empty disk took 1.9 to 2.8% of a 200 Mb/s link in 100 ms, with ten seconds of results to fetch. |
 
-**Why the last is open.** No fix was built. The probes' shares leave room for copies of input only. That link also carries blocks, repairs, queries and etcd, over several connections
+**Tried.** The kernel's pacing on each connection towards that collector, at its part of the 1%. The peak stayed at 2.8% in two runs, probably because the handshakes
+and first ten segments of all those connections leave unpaced and together.
+
+**Why the last is open.** The probes' shares leave room for copies of input only. That link also carries blocks, repairs, queries and etcd, over several connections
 to each peer, and pacing them all within 1% needs a budget that they share and that says which goes first.
 
 **Tests.** `test_the_collector_answers_a_handshake_in_pieces` and `UplinkTest.ALargeDirectoryComesWithinAThinLinksShare`.
