@@ -4,18 +4,32 @@ State: open.
 
 The project's own runs found it: 34 of 30,000 at 0.5.0. The checker has since lost excuses ([K89](K89.md), [K91](K91.md)), and the mixes have grown harder ([K87](K87.md)).
 
-| Mixes | Before | After [trailing-copies](trailing-copies.md) and the fixes beside it |
+| 2,500 full mixes | Wrong | Only an untrue reason | False loss | Other | Short |
+|---|---|---|---|---|---|
+| From 8000000, at 7510b10 | 37 | 26 | 9 | 2 | 116 |
+| The same, after the fixes that they led to | 24 | 19 | 4 | 1 | 111 |
+| From 9000000, at 87f2e13 | 25 | 13 | 6 | 6 | 99 |
+
+No fix was made for a mix of the last row, and none of them has a delay outside its bound. Its six others are three short counts, a false duplicate, and two hidden losses, one with a double count.
+Of 352 mixes from 5000000 with three faults and a trailing tap, 6 were wrong and 4 are.
+
+The untrue reasons are all `inconclusive`, and those traced are [background](background.md)'s. Most of the false loss is beside a leaky tap ([K17](K17.md), [K18](K18.md)).
+
+**Fixed.** [K27](K27.md), [K42](K42.md), and these:
+
+| Mix | Cause | Test |
 |---|---|---|
-| 3,000 from 6000000, `--three-faults --no-background` | 3 wrong and 60 short, by the old checker | 4 and 79, by the new one |
-| 600 from 5000000, the same with a tap's late copies added | 138 and 181 | 5 and 71 |
-| 2,500 from 8000000, in full | Not run | 41 and 140 |
+| 8001030 | A tap's copy had a lower hop limit than its packet, and passed for proof that so low a limit gets through. An expired packet was then lost. | `a-taps-copy-has-a-lower-limit-than-an-expired-packet` |
+| 5000259 | A twin at a trailing tap had left before its sighting, so its torn arrival was overlooked. | `torn-twins-at-a-trailing-tap` |
+| 59 | A later stage's torn arrival was sought within the segment's axis error, and not that stage's own. | `test_mixes.py` |
 
-The fourth of the 3,000 is a moved subnet that used to be excused ([K21](K21.md)). Of their 20 newly short ones, 16 have copies in `sent` ([K26](K26.md)), and 4 hide a loss or two.
+**Looked at, and not fixed.**
 
-Of the 41, 26 have only an untrue reason, which in those looked at was `inconclusive` beside a VPN ([background](background.md)). 11 have false loss,
-most of them beside a leaky tap ([K17](K17.md), [K18](K18.md)). Three have a delay outside its bound ([K39](K39.md)), and two false duplicates. Two of the 41 have been fixed since ([K27](K27.md)).
-
-**Traced, and not fixed.** In 8001217 a site's only samples are one pair of twins, so nothing shows that its tap repeats.
-In 7712496 a twin that took 12 s is taken for its sibling's copy.
+| Mix | What happens |
+|---|---|
+| 8001217 | A site's only samples are one pair of twins, so nothing shows that its tap repeats. |
+| 7712496 | A twin that took 12 s is taken for its sibling's copy. |
+| 9000921 | A heartbeat of 10 ms passes a tap whose copies trail by up to 50, and the run is one packet short. We think that two seconds sort its frames differently. |
+| 9000928 | At 2.5 samples a second, beside a stream of runs, two lost twins count as a packet and its copy. |
 
 **Tests.** `tests/known/mixes/k16-*`.
