@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
 #include <fstream>
@@ -11,6 +12,7 @@
 #include "cluster/backup/folder.h"
 #include "cluster/charter/atlas.h"
 #include "io/folder_disk.h"
+#include "io/replace_file.h"
 #include "results/evidence.h"
 #include "store/final_ranges.h"
 
@@ -154,9 +156,24 @@ Pages load_evidence(const std::filesystem::path& path) {
           is_old ? Audit::Source::names_its_periods : Audit::Source::may_have_hidden_some};
 }
 
+/// Evidence shows traffic, so it gets no more readers than the earlier file or the umask allows.
+mode_t mode_for(const std::filesystem::file_status& earlier) {
+  if (exists(earlier)) return static_cast<mode_t>(earlier.permissions());
+  const mode_t mask = ::umask(0);
+  ::umask(mask);
+  return 0666 & ~mask;
+}
+
 void save_evidence(const std::filesystem::path& path, const std::vector<SharedBytes>& pages) {
+  const auto bytes = pack(evidence_file_format, pages);
+  const std::filesystem::file_status earlier = std::filesystem::status(path);
+  if (!exists(earlier) || is_regular_file(earlier)) {
+    or_throw(io::replace_file(std::filesystem::weakly_canonical(path), text_of(bytes), mode_for(earlier)));
+    return;
+  }
+  // A pipe or a device holds no earlier evidence, and must not be replaced.
   std::ofstream file(path, std::ios::binary);
-  if (!(file << text_of(pack(evidence_file_format, pages))).flush()) {
+  if (!(file << text_of(bytes)).flush()) {
     throw std::runtime_error(fmt::format("{}: {}", path.string(), std::strerror(errno)));
   }
 }

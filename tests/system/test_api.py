@@ -179,6 +179,21 @@ def test_a_failed_check_leaves_the_evidence_of_an_earlier_one(cluster, tmp_path)
     assert f"All {SECONDS} rows match" in sojourn("verify", rows, "--evidence", evidence).stdout
 
 
+def test_a_failed_save_leaves_the_earlier_evidence(cluster, tmp_path):
+    rows, evidence, link = tmp_path / "rows.jsonl", tmp_path / "rows.evidence", tmp_path / "link"
+    rows.write_text(sojourn("paths", "--dir", cluster.dir, *SELECTION, "--format", "jsonl").stdout)
+    save = ["verify", "--dir", cluster.dir, rows, "--save-evidence"]
+    sojourn(*save, evidence, umask=0o077)
+    link.symlink_to(evidence)
+    sojourn(*save, link)
+    assert link.is_symlink() and evidence.stat().st_mode & 0o777 == 0o600
+
+    earlier = evidence.read_bytes()
+    assert subprocess.run(["prlimit", "--fsize=100", SOJOURN, *save, evidence], capture_output=True).returncode != 0
+    assert evidence.read_bytes() == earlier
+    assert subprocess.check_output([SOJOURN, *save, "/dev/stdout"]).startswith(earlier[:1])
+
+
 def test_a_follower_asks_for_less_where_large_pages_never_arrive(cluster):
     class Link(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
