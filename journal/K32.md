@@ -10,4 +10,4 @@ Found in the project's own runs. A stream whose frames are over 3 s apart was be
 
 **No fix.** If frames are over 4 s apart and the first stall is over 8 s, the pipe is that of a real loss until the row is due. Never vouching would hide every loss on such a tap.
 
-**Tests.** `Stream.AnIdleTapWaitsOutItsWritersFirstStall`, and for the two truths `Stream.SoDoAnIdleTapsStallAndALostPacket`.
+**Tests.** `Stream.AnIdleTapWaitsOutItsWritersFirstStall`, on real processes `test_an_idle_standbys_first_stall_makes_no_loss`, and for the two truths `Stream.SoDoAnIdleTapsStallAndALostPacket`.

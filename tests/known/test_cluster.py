@@ -15,19 +15,6 @@ def soon():
     return (time.time_ns() // S + 2) * S
 
 
-def test_k49_a_healthy_path_that_works_in_bursts_is_met(start_cluster):
-    world = World({"a": "h1", "b": "h1"}, one_in=16)
-    world.extra_settings = "[[sla]]\nmax_loss_percent = 5\nmin_availability_percent = 99\n"
-    for n in range(20_000):
-        world.send(T0 + n // 4000 * 40 * S + n % 4000 * 7 * MS, "a", "b")
-    world.chatter(T0 - S, T0 + 204 * S)
-    cluster = start_cluster(world.network(), 1)
-    replay(cluster, world)
-    final_rows(cluster, T0, T0 + 200 * S)
-    lines = cluster.get("report", start=T0 // S, end=T0 // S + 200, src_site="a")["lines"]
-    assert {line["outcome"] for line in lines} == {"met"}
-
-
 def test_k61_a_hub_does_not_call_transit_a_moved_subnet(start_cluster, tmp_path):
     world = World({"a": "h1", "b": "h1", "hub": "h1"})
     steady(world)

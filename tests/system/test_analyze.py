@@ -168,6 +168,8 @@ def test_stamps_in_long_ticks_misplace_no_host_and_pass_for_no_step(tmp_path, ti
     assert {cause["reason"] for row in rows for cause in row["unknown_because"]} <= {"clock_uncertain", "not_capturing"}
     variations = [row["variation_us"] for row in rows if row["variation_us"]]
     assert variations and all(one["max"] <= one["error_bound"] for one in variations)
+    delays = [row["delay_us"] for row in rows if row["delay_us"] and row["delay_us"]["error_bound"] is not None]
+    assert delays and all(abs(one[end] - 20_000) <= one["error_bound"] for one in delays for end in ("min", "max"))
 
 
 @pytest.mark.parametrize("slow_ms, raised_ttl", [(3, 0), (0, 2)])
