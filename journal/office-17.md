@@ -12,6 +12,6 @@ A model tester found it, after [readers-4](readers-4.md) was called fixed, by ch
 
 **Cost.** A true sum over the time before the probes began fails against a backup that was taken before a reader closed that time. A second backup mends it.
 
-**Left.** Read, and not shown: where a cluster withholds a period's provisional rows, the sum is not known to be unfinished.
+**Left.** Where a cluster withholds a period's provisional rows, the sum is not known to be unfinished: [verify-withheld](verify-withheld.md).
 
 **Test.** `test_a_sum_that_runs_past_what_is_final_is_not_proved`.

@@ -1,0 +1,32 @@
+"""Open bugs in `verify`. Each has a file in journal/."""
+
+import json
+
+from harness import sojourn
+from players import final_rows, replay
+from taps import MS, S, T0, World
+
+
+def traffic(seconds, gap):
+    world = World({"a": "h1", "b": "h1"})
+    for second in seconds:
+        for time in range(T0 + second * S, T0 + (second + 1) * S, gap):
+            world.send(time, "a", "b")
+    world.chatter(T0 + (seconds.start - 1) * S, T0 + (seconds.stop + 4) * S, 200 * MS)
+    return world
+
+
+def test_verify_withheld_a_sum_over_a_backlog_is_not_proved(start_cluster, tmp_path):
+    first, backlog = traffic(range(20), 100 * MS), traffic(range(30, 20_000), S)
+    cluster = start_cluster(first.network(), 1)
+    replay(cluster, first)
+    final_rows(cluster, T0, T0 + 20 * S)
+    path = {"start": T0 // S, "step": "all", "src_site": "a", "segment": "wan"}
+    (true,) = cluster.rows(**path, end=T0 // S + 20)
+    backlog.write(tmp_path)
+    assert cluster.run("a-h1", "--read", tmp_path / "a-h1.pcap").wait(60) == 0
+
+    rows = tmp_path / "rows.jsonl"
+    rows.write_text(json.dumps(true | {"seconds": 20_000}))
+    said = sojourn("verify", "--dir", cluster.dir, rows, check=False)
+    assert said.returncode == 1, said.stdout
