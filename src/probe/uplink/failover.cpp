@@ -64,6 +64,7 @@ void Uplink::tick() {
   tick_timer_ = loop_.after(tick_interval, [this] { tick(); });
   // If this process was itself held up, the silence is its own.
   const bool was_paused = now - std::exchange(ticked_at_, now) > 3 * tick_interval;
+  resend_was_due_ = any_may_resend();
   for (Contact& contact : contacts_) {
     if (!contact.client) continue;
     if (was_paused) contact.excused_until = std::max(contact.excused_until, now);
@@ -223,7 +224,7 @@ void Uplink::keep_two_connected() {
       next == nullptr && now - shook_hands_at_ >= budget_window && std::ranges::none_of(contacts_, &Contact::dialling);
   if (hurried_ != (hurry && no_handshake)) set_pace(!hurried_);
   if (!std::exchange(pausing_to_dial_, must_pause && !no_handshake) && pausing_to_dial_) slowed_at_ = now;
-  if (next != nullptr && dials_left > 0 && window_is_free && !any_may_resend() && now - slowed_at_ >= budget_window)
+  if (next != nullptr && dials_left > 0 && window_is_free && !resend_was_due_ && now - slowed_at_ >= budget_window)
     dial(*next);
 }
 

@@ -118,7 +118,8 @@ class Uplink {
   };
   std::optional<HoldUp> hold_up_;  // While the socket is queued up.
   bool pausing_to_dial_ = false;
-  Nanos slowed_at_{};  // When it last stopped hurrying, or paused.
+  bool resend_was_due_ = false;  // Before the last tick's pings, which would otherwise put off a dial at every tick.
+  Nanos slowed_at_{};            // When it last stopped hurrying, or paused.
   Nanos next_pause_{};
   Nanos receipt_patience_;
   std::optional<Nanos> prompt_since_;  // The first live receipt since the active collector last sat on a live report.

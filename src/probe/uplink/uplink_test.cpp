@@ -174,6 +174,17 @@ TEST_F(UplinkTest, ALargeDirectoryComesWithinAThinLinksShare) {
   }
 }
 
+TEST_F(UplinkTest, OnAThinLinkPingsToTwoCollectorsDoNotPutOffADialForGood) {
+  TestProbe& probe = add_probe(network_text(1, declared_clock, 40));
+  set_delay(probe, 5ms);
+  probe.boot();
+  world.run_for(10s);
+  collector_of(probe).mood = Mood::hanging;
+  const Nanos stalled = world.now();
+  world.run_for(20s);
+  EXPECT_LT(worst_lag(probe, stalled, stalled + 10s), 4s);
+}
+
 TEST_F(UplinkTest, FindsTheOneCollectorThatWorks) {
   TestProbe& probe = settled_probe();
   for (const auto& [working, unused] : collectors) {
