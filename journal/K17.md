@@ -15,8 +15,12 @@ The project's own mixes found it. Of 1,500 fresh mixes that each had a leak, 18 
 
 The first three mend 11 of 33 failing mixes, which include those 18. In 1,000 mixes of any kind they changed neither the wrong ones (14) nor the short ones (61).
 
-**Open.** The lane has no stranger, or only one or two: nothing of its way back passes the leaky probe, or all of that is rewritten. At a site with two stages, the probe also has too little outbound
-traffic for the hop samples. At a site with one, only a third site's records show the leak.
+**Exact counts: built, and not kept.** Each header gave its tap's packets by direction, after the slices. If a site's other stage counted more than the far one for a while, and the lane lost a like share just then, the tap was suspected.
+That mended 3 more of the 33, among them 3102070 and 7707665. At first it took the idle slots after the traffic for proof that a steady surplus was none, and 11 of 300 mixes got an untrue reason. With that mended, 316 other
+mixes with two stages showed no harm from it. It was left out because nobody else could try to break it in time. It cannot see a leak that is steady, smaller than the loss within the site, at both stages, or beside copies.
+
+**Open.** The lane has no stranger, or only one or two: nothing of its way back passes the leaky probe, or all of that is rewritten. At a site with two stages, the hop samples
+do not show it either. At a site with one, only a third site's records show the leak.
 
 **Failed attempts.**
 

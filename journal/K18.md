@@ -9,6 +9,6 @@ what goes missing the other way (`mended_mixes/a-leak-among-lone-flows.toml`). T
 
 **Cost.** Strays look the same. Of 700 thin mixes with 5,000 flows, 57 fall short of their goals where 56 did, and one more lost its false loss.
 
-**Open.** A leak that leaves one stranger on its lane, or none, as in [K17](K17.md).
+**Open.** A leak that leaves one stranger on its lane, or none, as in [K17](K17.md), whose fixes changed none of this test's rows. Suspecting a tap on one stranger would hide more of the loss beside strays ([lanes-14](lanes-14.md)).
 
 **Test.** `mixes/k18-*`.

@@ -12,4 +12,4 @@ A subnet that moves just before an outage is unchanged.
 
 **Test.** `LittleTraffic.AnAnswerSecondsEarlierShowsThatAHostIsElsewhere`.
 
-**The open case** is `test_k21_one_host_that_moves_away_is_not_loss`. Only the third site's tap tells it from a host route that drops everything, and reading that would make every lane wait for every site.
+**The open case** is `test_k21_one_host_that_moves_away_is_not_loss`. Only the third site's tap tells it from a host route that drops everything, and reading that would make every lane wait for every site. Waiting only when a host gets nothing is no better: most lanes always have a dead host that somebody polls. The [counts between matches](K19.md) cannot help, since the packets do fail to arrive.

@@ -8,6 +8,6 @@ State: open.
 
 - No doubling tap gave a false loss. One gave a variation of 301 ms, with a bound of 262, for a true 2 ms. Two searches had found one step back of 300 ms. The one with more
   evidence won, but it allows for only 100 ms of overlap, and had the size wrong. The larger size now stands. `k41-long-step-back` in `tests/system/mended_mixes` shows it.
-- Three leaks gave a false loss, all at a site with no edge. Each does so too with the step taken out, and with every clock declared. So this is [K17](K17.md), and we changed nothing in the clocks for it.
+- Three leaks gave a false loss, all at a site with no edge. Each does so too with the step taken out, and with every clock declared. So this is [K17](K17.md), and we changed nothing in the clocks for it. In the test's mix the lane has no stranger at all, so K17's fixes do not reach it.
 
 **Test.** `k41-leak-beside-a-step` in `tests/known/test_clocks.py`.

@@ -10,6 +10,6 @@ Found by a model tester. Only local frames to the very same address and port cou
 
 **Cost.** A table of 256 KiB, and about 6 bytes a batch for each such port.
 
-**Left.** Under six missing samples in 5 s are still lost, and so are flows whose destination port changes too.
+**Left.** Under six missing samples in 5 s are still lost, and so are flows whose destination port changes too (`test_lanes_10_a_thin_one_way_flow_through_a_full_proxy_is_not_loss`).
 
 **Test.** `test_disguised_flows_are_not_lost_and_hide_no_loss_of_others`.

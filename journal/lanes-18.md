@@ -4,8 +4,8 @@ State: fixed.
 
 Found by a model tester. The fix of [wires-1](wires-1.md) knew only ERSPAN and TZSP for feeds.
 
-**Fix.** Nobody answers a mirror. Any tunnel counts as one if it stays within the site or comes to the live interface, and nothing ever goes back in it.
+**Fix.** Nobody answers a mirror. Any tunnel counts as one if it comes to the live interface, and nothing ever goes back in it.
 
-**Left.** In a file or stream, such a mirror between addresses of no site is not known for one. One direction of a tunnel on the path looks the same.
+**Left.** In a file or stream, such a mirror is not known for one. One direction of a tunnel on the path looks the same.
 
-**Test.** `BlindSpots.VxlanWithinTheSiteIsAFeedUnlessAnythingGoesBackInIt`.
+**Test.** `BlindSpots.VxlanToTheHostIsAFeedUnlessAnythingGoesBackInIt`.

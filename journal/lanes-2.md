@@ -4,13 +4,14 @@ State: fixed.
 
 Found by a model tester. The fix of [wires-13](wires-13.md) caused it: it judged a mirror as a whole, and the tap vouched for what it threw away.
 
-**Fix.** Overlapping feeds differ in whole flows. A flow that has not come unmirrored for 250 ms is taken from the mirror. If the mirror's copies are from another point (they come first, or with
-another TTL), such a flow may as well be blocked between the two. It stays out, and the tap says `inconclusive`, with a warning.
+**Fix.** Overlapping feeds differ in whole flows. Such a flow may as well be blocked between the mirror's point and the tap, so it stays out, and the tap says `inconclusive`, with a warning.
+Taking it from the mirror hid real loss ([taps-5](taps-5.md)).
 
 **Wrong guess.** One vote on that point for both directions. A mirror of the WAN port leads on the way in and trails on the way out, and the votes cancelled.
 
 **Cost.** A table of 3 MiB at such a tap. A flow that is blocked between a passing mirror and a lone tap makes that tap's loss unknown.
 
-**Left.** Feeds that overlap from different points still give false loss at a site with partner taps, where the flow may have taken the partner, and in flows of under 8 packets or 250 ms.
+**Left.** Feeds that overlap from different points still give false loss at a site with partner taps, where the flow may have taken the partner, and in flows of under 8 packets or 250 ms
+(`test_lanes_2_feeds_that_overlap_from_two_points_give_no_loss_beside_a_partner`).
 
-**Test.** `test_flows_that_only_a_mirror_brings_beside_a_plain_port_are_not_lost`.
+**Test.** `test_flows_that_only_a_mirror_brings_beside_a_plain_port_are_unknown`.

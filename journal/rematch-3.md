@@ -10,6 +10,7 @@ Found by a model tester. Hand-offs that see the WAN's GRE opened someone else's 
 
 **Why not by the packet alone.** A feed from the site's switch to a probe listed elsewhere has the same bytes as a mirror that passes, and earlier releases document such feeds.
 
-**Left.** A tap whose only traffic is someone else's mirror of its own lanes, as a standby's may be, takes that for its feed.
+**Left.** A tap whose only traffic is someone else's mirror of its own lanes, as a standby's may be, takes that for its feed. The copies then hide the other carrier's loss (`test_rematch_3_a_standby_that_sees_only_anothers_mirror_does_not_take_it_for_its_feed`). Its own frames are those of a true feed,
+so only the matcher could tell, and records would have to say that they came in a mirror. That was not built.
 
 **Test.** `test_every_tap_takes_anothers_mirror_between_sites_for_a_flow`.

@@ -171,7 +171,7 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
   const FlowKey flow = packet.flow();
   if (is_local(route)) {
     if (is_to_a_server(flow)) out.outside_frames.push_back({stamp, local_end(end_of(flow, Side::destination)), true});
-    if (flow.dst_port != 0 && one_way_->note(flow))
+    if (flow.dst_port != 0 && one_way_->note(flow, true))
       out.outside_frames.push_back({stamp, one_way_end(flow.dst_port), true});
     return;
   }

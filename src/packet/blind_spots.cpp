@@ -31,6 +31,9 @@ constexpr int64_t remembered_lead = 16;
 constexpr int64_t telling_lead = 64;
 /// A plain port counts as a feed if it brings one in so many of the lanes' packets.
 constexpr int64_t most_alone = 1024;
+/// A mirror beside it counts as one if no more than so many plain packets come for each of its own.
+constexpr int64_t most_between = 8;
+constexpr int64_t packets_averaged = 64;
 /// A packet that is taken from a session makes up for so many that are left out.
 constexpr int supply_of_a_packet = 8;
 constexpr int most_supply = 64;
@@ -238,10 +241,9 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
 }
 
 bool BlindSpots::is_unanswered(const Frame& frame, const IpPacket& tunnel) {
-  const Route route = route_of(tunnel);
-  if (route.crosses() || !(frame.own || (route.src == home_ && route.dst == home_))) return false;
+  if (!frame.own || route_of(tunnel).crosses()) return false;
   if (!mirrors_->one_way.note({.src = tunnel.flow().src, .dst = tunnel.flow().dst})) return false;
-  if (frame.own && !mirrors_->host && mirrors_->feed.lead >= telling_lead) note_host(tunnel);
+  if (!mirrors_->host && mirrors_->feed.lead >= telling_lead) note_host(tunnel);
   return true;
 }
 
@@ -256,7 +258,10 @@ void BlindSpots::begin_chunk(std::span<const Frame> frames) {
 void BlindSpots::end_chunk(Sampled& out) {
   const Nanos stamp = std::exchange(chunk_, {}).back().stamp;
   // A mirror that fed the tap alone has given way to the plain port, and the tap is silent until that brings enough.
-  if (mirrors_->feed.alone < most_alone && is_due(stamp, sessions_checked_at_, session_check_period))
+  // One that brought next to nothing was somebody's look at a few flows.
+  const Share& feed = mirrors_->feed;
+  if (feed.alone < most_alone && feed.between <= most_between * packets_averaged &&
+      is_due(stamp, sessions_checked_at_, session_check_period))
     doubt_silent_sessions(stamp, out);
 }
 
@@ -277,6 +282,7 @@ void BlindSpots::doubt_silent_sessions(Nanos stamp, Sampled& out) {
 void BlindSpots::Share::note_mirrored() {
   const int64_t run = others - stale + std::min(stale, longest_run);
   others = stale = 0;
+  between += run - between / packets_averaged;
   alone = run == 0 ? alone + 1 : 0;
   lead = std::clamp(lead + 1 - unmirrored_weight * run, -most_lead, most_lead);
 }

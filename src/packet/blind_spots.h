@@ -62,7 +62,7 @@ class BlindSpots {
     mirrors_->crossing.note(mirrored.between_sites);
   }
   /// Call with each outermost tunnel that was opened. Brokers and clouds mirror in VXLAN or plain GRE. Such a tunnel is
-  /// taken for a mirror if it stays within the site or comes to the capturing host, and nothing ever goes back in it.
+  /// taken for a mirror if it comes to the capturing host, and nothing ever goes back in it.
   [[nodiscard]] bool is_unanswered(const Frame& frame, const IpPacket& tunnel);
   /// Call with each frame that holds a mirror which is shut.
   void note_shut_mirror(const Frame& frame);
@@ -123,10 +123,11 @@ class BlindSpots {
   /// Whether the lanes' packets come nearly all in some mirrors, which then feed the tap. One that only passes it holds
   /// copies of packets that the tap sees too.
   struct Share {
-    int64_t lead = 0;    ///< Positive if so. It moves only while such a mirror runs.
-    int64_t others = 0;  ///< Since the last mirrored packet.
-    int64_t stale = 0;   ///< Of those, the ones that are too old to be the train that it copies.
-    int64_t alone = 0;   ///< The mirrored packets that came in a row before those.
+    int64_t lead = 0;     ///< Positive if so. It moves only while such a mirror runs.
+    int64_t others = 0;   ///< Since the last mirrored packet.
+    int64_t stale = 0;    ///< Of those, the ones that are too old to be the train that it copies.
+    int64_t between = 0;  ///< The others, summed over the last few dozen mirrored packets.
+    int64_t alone = 0;    ///< The mirrored packets that came in a row before those.
 
     void note(bool is_mirrored) {
       if (is_mirrored) return note_mirrored();

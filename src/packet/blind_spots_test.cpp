@@ -201,6 +201,15 @@ TEST(BlindSpots, ASessionThatFallsSilentBesideAPlainPortBlindsTheTapUnlessItOnly
   }
 }
 
+TEST(BlindSpots, ASessionThatBroughtNextToNothingMayEnd) {
+  std::vector<Bytes> frames;
+  for (uint32_t n = 0; n < 4000; ++n) {
+    frames.push_back(ethernet(ipv4(17, udp(be32(n)))));
+    if (n < 2000 && n % 40 == 0) frames.push_back(numbered(n / 40, ipv4(17, udp(be32(~n)))));
+  }
+  EXPECT_THAT(sample(frames).impairments, IsEmpty());
+}
+
 TEST(BlindSpots, AnAnswerToThePortOfTzspIsNoMirror) {
   const Ip to_host{ipv4.dst, ipv4.src};
   const Bytes tunnelled = ethernet(to_host(50, counting(40)));
@@ -264,16 +273,20 @@ TEST(BlindSpots, TheMissingNumbersOfAFeedFromAnotherSitesAddressAreCaptureDrops)
   EXPECT_EQ(sample(frames).impairments.size(), 1);
 }
 
-TEST(BlindSpots, VxlanWithinTheSiteIsAFeedUnlessAnythingGoesBackInIt) {
+TEST(BlindSpots, VxlanToTheHostIsAFeedUnlessAnythingGoesBackInIt) {
   const Bytes hello = hex("01005e000012 020000000002 0800") + Ip{"10.1.9.254", "224.0.0.18"}(112, counting(20));
   const auto in = [](const Ip& outer) {
     return ethernet(outer(17, udp(hex("08000000 00000100") + ethernet(ipv4(17, udp(counting(9)))), 4789)));
   };
-  for (const bool is_answered : {false, true}) {
+  for (const auto& [is_own, is_answered] : {std::pair(true, false), {true, true}, {false, false}}) {
     std::vector<Bytes> frames(200, in({"10.1.9.1", "10.1.9.2"}));
     if (is_answered) frames[3] = in({"10.1.9.2", "10.1.9.1"});
     frames.push_back(hello);
-    EXPECT_EQ(sample(frames).hollow_frames.size(), is_answered ? 0 : 1);
+    std::vector<Frame> seen;
+    for (const Bytes& bytes : frames) seen.emplace_back(frame_of(bytes)).own = is_own && bytes != hello;
+    Sampled out;
+    Sampler(settings_at("a")).sample(seen, out);
+    EXPECT_EQ(out.hollow_frames.size(), is_own && !is_answered ? 1 : 0);
   }
 }
 

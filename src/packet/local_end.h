@@ -25,7 +25,8 @@ inline bool is_to_a_server(const FlowKey& flow) { return flow.dst_port != 0 && f
 class OneWayTraffic {
  public:
   /// Call with each packet of the kind in question. True if its hosts have long been sending this way only.
-  bool note(const FlowKey& flow);
+  /// With `forgets`, an answer counts only against the next few packets.
+  bool note(const FlowKey& flow, bool forgets = false);
 
  private:
   struct Pair {

@@ -91,19 +91,15 @@ PassingMirrors::Ruling PassingMirrors::rule_on_flow(const Mirror& mirror, Passag
   Flow& flow = flow_of(passage.packet);
   const Nanos stamp = passage.stamp;
   const bool is_distant = mirror.distance[passage.is_outbound ? 1 : 0] > 0;
-  const bool stays_out = is_distant || mirror.needless == most_needless;
   const bool may_take_partner = is_distant && has_partner && mirror.news < news_of_a_feed;
   const bool comes_unmirrored = flow.unmirrored_at && !is_due(stamp, *flow.unmirrored_at, flow_memory);
-  Ruling ruling{comes_unmirrored || stays_out};
-  const bool stays_away = stays_out ? !may_take_partner && flow.left_out >= more_than_dropped &&
-                                          is_due(stamp, flow.left_out_since, flow_memory)
-                                    : flow.left_out > 0;
-  if (!comes_unmirrored && stays_away) {
-    ruling.doubted_since = stays_out && flow.doubted_at ? *flow.doubted_at : flow.left_out_since;
-    flow.doubted_at = stamp;
-    if (!stays_out) flow.left_out = 0;
-  }
-  if (ruling.is_left_out && flow.left_out++ == 0) flow.left_out_since = stamp;
+  if (flow.left_out++ == 0) flow.left_out_since = stamp;
+  // A mirror that trails has no packet of a flow before the plain port has.
+  const bool stays_away = (!is_distant && !flow.unmirrored_at) ||
+                          (flow.left_out > more_than_dropped && is_due(stamp, flow.left_out_since, flow_memory));
+  Ruling ruling{true};
+  if (!comes_unmirrored && stays_away && !may_take_partner)
+    ruling.doubted_since = std::exchange(flow.doubted_at, stamp).value_or(flow.left_out_since);
   return ruling;
 }
 

@@ -273,8 +273,8 @@ def test_a_mirror_within_a_site_counts_only_if_it_feeds_the_tap(tmp_path, feeds)
     assert {round(row["delay_us"]["min"], -2) for row in later} == {3000}
 
 
-@pytest.mark.parametrize("hops, found", [(0, {"lost": 20, "unknown": 0}), (1, {"lost": 0})])
-def test_flows_that_only_a_mirror_brings_beside_a_plain_port_are_not_lost(tmp_path, hops, found):
+@pytest.mark.parametrize("hops", [0, 1])
+def test_flows_that_only_a_mirror_brings_beside_a_plain_port_are_unknown(tmp_path, hops):
     """The mirror has all flows, and the plain port half of them. With `hops`, a router lies between the two."""
     world = World({"a": "h1", "b": "e1"})
     mirror = wrapped("erspan 2", ("10.2.254.1", "10.2.254.2"))
@@ -287,7 +287,8 @@ def test_flows_that_only_a_mirror_brings_beside_a_plain_port_are_not_lost(tmp_pa
         packet = world.packet("a", "b", src_port=7000 + n % 4)
         world.send(T0 + n * 10 * MS, "a", "b", packet, reach=1 if n % 50 == 25 and n < 1000 else 2)
     world.chatter(T0 - S, T0 + 17 * S)
-    assert found.items() <= totals(analyze(world, tmp_path)).items()
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] == 0 and found["unknown"] > 690
 
 
 @pytest.mark.parametrize("edges", ["e1", "e1 e2"])
@@ -440,6 +441,30 @@ def test_local_clients_of_its_servers_hide_no_black_hole(tmp_path):
         world.taps["b-e1"].hear(time, plain(visit) + plain(answer))
     world.chatter(T0 - S, T0 + 23 * S)
     assert totals(analyze(world, tmp_path)) == {"sent": 4400, "lost": 900, "unknown": 0}
+
+
+def test_a_stream_behind_a_source_nat_that_is_answered_once_is_not_lost(tmp_path):
+    world = World({"a": "e1", "b": "e1"})
+    steady(world)
+    stream = Packet("10.2.98.1", "10.2.8.1", src_port=40_000, dst_port=514)
+    world.taps["b-e1"].hear(T0, plain(Packet(stream.dst, stream.src, src_port=514, dst_port=40_000)))
+    world.taps["b-e1"].rewrite = lambda packet: replace(packet, src=stream.src)
+    for n in range(1000):
+        packet = replace(world.packet("a", "b", src_port=40_000, dst_port=514), dst=stream.dst)
+        world.send(T0 + n * 10 * MS + MS, "a", "b", packet)
+    assert totals(analyze(world, tmp_path))["lost"] == 0
+
+
+def test_local_logging_to_the_same_port_hides_no_subnets_outage(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    for n in range(3200):
+        time, packet = T0 + n * 10 * MS, world.packet("a", "b", src_port=40_000, dst_port=514)
+        world.send(time, "a", "b", packet)
+        world.send(time + MS, "a", "b", replace(packet, dst="10.2.2.9"), reach=1 if 200 <= n < 3000 else 2)
+        world.send(time, "b", "a", world.packet("b", "a", src_port=7000))
+        world.taps["b-h1"].hear(time, plain(replace(packet, src="10.2.0.77", dst="10.2.7.9")))
+    world.chatter(T0 - S, T0 + 35 * S)
+    assert totals(analyze(world, tmp_path)) == {"sent": 6400, "lost": 2800, "unknown": 0}
 
 
 @pytest.mark.parametrize("far", ["e1", "e1 h1"])

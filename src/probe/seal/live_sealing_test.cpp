@@ -81,6 +81,21 @@ TEST(Stream, AStalledWriterAndADeadMirrorGiveTheSameInputAndReports) {
   EXPECT_EQ(lives[0].tap.health_at(t0 + 8s), "tap_silent");
 }
 
+TEST(Stream, SoDoALateWriterAndAnIdleStandby) {
+  std::array lives{Live(CaptureKind::stream, declared_clock, earliest_slot, true),
+                   Live(CaptureKind::stream, declared_clock, earliest_slot, true)};
+  lives[0].writer_paused = true;
+  lives[1].frame_gap = 0ns;
+  for (Live& live : lives) live.run(10s);
+  EXPECT_EQ(lives[0].truth, lives[1].truth);
+  EXPECT_TRUE(lives[0].tap.sealer.frameless_gap().value() == lives[1].tap.sealer.frameless_gap().value());
+  for (Live& live : lives) {
+    live.writer_paused = false;
+    live.run(1s);
+  }
+  EXPECT_GT(lives[0].truth.size(), lives[1].truth.size());
+}
+
 TEST(Stream, SoDoAnIdleTapsStallAndALostPacket) {
   std::array lives{Live(CaptureKind::stream, declared_clock), Live(CaptureKind::stream, declared_clock)};
   for (Live& live : lives) {

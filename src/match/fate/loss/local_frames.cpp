@@ -14,7 +14,8 @@ bool lacks_answers(const Window& window, size_t packets, const std::function<Led
   const Track& answers = *window.route.reverse;
   const bool is_cut = answers.blocks(opposite(window.from), window.own_slots).empty() &&
                       !answers.blocks(opposite(window.to), window.slots).empty();
-  return packets >= long_run && !is_cut && packets >= long_run + most_packets_to_an_answer * back().strangers().size();
+  return packets >= long_run && !is_cut && back().missing().size() <= back().matched() &&
+         packets >= long_run + most_packets_to_an_answer * back().strangers().size();
 }
 
 }  // namespace
@@ -29,11 +30,15 @@ void choose_local_frames(const Window& window, Outside& outside, const std::func
   if (std::ranges::none_of(packets, is_heard)) return;
   size_t heard = 0;
   boost::container::flat_map<uint16_t, uint64_t> samples_by_port;
+  const Trails services(forth(), by_destination_port);
   for (const Loose& one : forth().missing()) {
     const Account& flow = *one.account;
     if (flow.trail.matched_before(one.at) && flow.trail.matched_after(one.at)) continue;
-    heard += outside.at(Ends(flow), window.slots) ? 1 : 0;
-    if (!one.is_extra && flow.flow.dst_port != 0) ++samples_by_port[flow.flow.dst_port];
+    const bool has_heard = static_cast<bool>(outside.at(Ends(flow), window.slots));
+    heard += has_heard ? 1 : 0;
+    // A balancer that changes the server's address too is taken to have its whole service.
+    const bool is_tied = has_heard || !services.of(flow).matched_after(one.at);
+    if (!one.is_extra && flow.flow.dst_port != 0 && is_tied) ++samples_by_port[flow.flow.dst_port];
   }
   // A port ties frames to a packet only loosely, so they must be enough to be all that it loses, and
   // more than ordinary loss.

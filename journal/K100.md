@@ -1,0 +1,12 @@
+# K100: A subnet moves, or a router takes a ping, and no answer gets back: false loss
+
+State: open.
+
+Recorded from the project's own runs. A model tester found that only half of it has no fix.
+
+**No fix** for the ping. `SecondTruth.PingsThatARouterTakesAndDoesNotAnswerLookLostBehindIt` builds both truths.
+
+**Open** for the subnet. Its two truths give the same captures only at the path's two sites. The tap of the site that it moved to sees the packets, and names the subnet in the status.
+Nothing was built, for the reason in [K21](K21.md).
+
+**Test.** `test_k100_a_subnet_that_moves_and_sends_no_answer_is_not_loss`.

@@ -1,0 +1,12 @@
+# again-6: One-way local traffic to the same port hid a cut-off subnet's loss
+
+State: fixed.
+
+Found by a model tester. The fix of [lanes-10](lanes-10.md) caused it: any local syslog passed for the lane's missing syslog behind a balancer.
+
+**Fix.** The port alone ties local frames to missing packets only if none of the lane's packets to that port get through after them. Otherwise their own server must have local frames.
+
+**Left.** Where all of a port's flows are cut off, as much one-way local traffic to that port still makes them `inconclusive`: a balancer gives the same frames.
+A balancer that takes only some of a port's servers, and changes their addresses, gives false loss as it did before lanes-10.
+
+**Test.** `test_local_logging_to_the_same_port_hides_no_subnets_outage`.
