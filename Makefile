@@ -22,7 +22,7 @@ test: everything
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
 	SOJOURN=$(abspath $(BUILD))/bin/sojourn $(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) tests/system
 
-known-issues: build
+known-issues: everything
 	scripts/install-packages scripts/test-packages.txt
 	SOJOURN=$(abspath $(BUILD))/bin/sojourn $(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) tests/known
 

@@ -4,4 +4,9 @@ State: open.
 
 Recorded from the project's own runs and reading, up to 0.5.0. 10 s, case `second-fault`: the returning collector's stream takes 24 s to catch up, with 34,674 `served_late`. "Not mended".
 
-No fix has been tried since.
+**Traced.** On one busy machine the follower of all sites took 13.8 s to catch up after 35 s. Its own parsing and digesting were about 8 s of that. Queries took 2.6 s, and summing the unseen share 1.8 s.
+So `record.py` now digests in another process. Its limits are the same, and a model tester who had not written the change judged it as strict.
+
+**Failed attempt.** Ordering a page so that no shard runs ahead of the others saved about a tenth of the rows before the deadline, and no time that could be measured. It was dropped.
+
+It stays open until the case has passed three times on an idle machine.

@@ -4,18 +4,26 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`. 5 of these 36 have none yet. K91 to K97 are weaknesses of the checks.
+The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weaknesses of the checks.
 
 | Bug | What | Test |
 |---|---|---|
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
+| [own-file-seeds](own-file-seeds.md) | a few seeds disagree on where a probe's own file is outdated | `test_seeds.py` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
-| [thin-catch-up](thin-catch-up.md) | on the thinnest links, the backlog of a 30 s cut takes over a minute |  |
+| [repeated-incidents](repeated-incidents.md) | Carrier-wide loss on thin paths is listed as several incidents | `test_repeated_incidents_loss_on_a_carriers_thin_paths_is_listed_once` |
+| [row-availability](row-availability.md) | A row's availability counts chance runs of sampled loss as outages | `test_row_availability_counts_no_outage_where_no_second_lost_over_half` |
+| [row-variation](row-variation.md) | A row's variation on a thin sampled path is far below the truth, and outside its range | `test_row_variation_of_a_thin_sampled_path_has_the_truth_in_its_range` |
+| [stepped-sides](stepped-sides.md) | With no network file, a clock that steps can put hosts on the wrong side | `test_sides.py` |
+| [taps-4](taps-4.md) | When a plain port stops beside a mirror of the same point, the tap needs a restart | `test_taps_4_a_mirror_takes_over_from_a_plain_port_that_stops` |
+| [taps-7](taps-7.md) | A tunnel on a conferencing port gives false loss for one-way flows | `test_taps_7_a_tunnel_on_a_conferencing_port_is_not_loss` |
+| [taps-9](taps-9.md) | A few packets from a third site hide some loss of a tap's only connection | `test_taps_9_a_third_sites_few_packets_hide_no_loss_before_a_timeout` |
+| [thin-catch-up](thin-catch-up.md) | on the thinnest links, the backlog of a 30 s cut takes over a minute | `test_reports.py` |
 | [untraced-seeds](untraced-seeds.md) | Some seeds of the simulation give an untrue reason, or hide a loss | `test_seeds.py` |
-| [K4](K4.md) | etcd was lost along with every copy of the newest blocks |  |
-| [K8](K8.md) | `recover` closed more seconds than it had to |  |
+| [K4](K4.md) | etcd was lost along with every copy of the newest blocks | `test_recovery_limits.py` |
+| [K8](K8.md) | `recover` closed more seconds than it had to | `test_recovery_limits.py` |
 | [K16](K16.md) | Some fresh mixes have a wrong row | `k16-*.toml` |
 | [K17](K17.md) | False loss when a tap leaks and only another lane shows it | `test_k17_a_leaky_mirror_gives_a_thin_lane_no_false_loss` |
 | [K18](K18.md) | False loss from a leaky tap on thin traffic | `k18-*.toml` |
@@ -44,6 +52,7 @@ The tests are in `tests/known`. 5 of these 36 have none yet. K91 to K97 are weak
 | [K92](K92.md) | The named cases ran few seeds, and the emulator mis-hashed mix 3224767 | `test_k17_a_leaky_mirror_…` |
 | [K93](K93.md) | `served_late` lets an outage's second trail by 1 s, and an `unavailable` with only a shard's number excuses every path |  |
 | [K94](K94.md) | the simulation lacked the events behind most finds |  |
+| [K100](K100.md) | A subnet moves, or a router takes a ping, and no answer gets back: false loss | `test_k100_a_subnet_that_moves_and_sends_no_answer_is_not_loss` |
 
 ## Fixed
 
@@ -54,6 +63,7 @@ The tests are in `tests/known`. 5 of these 36 have none yet. K91 to K97 are weak
 | [again-3](again-3.md) | after a change of prefixes, a replay of older captures hid real loss on every lane |
 | [again-4](again-4.md) | no witness was awaited if the probes' streams had ended when the copy was made |
 | [again-5](again-5.md) | batches that 7510b10 spooled under a probe's own file were doubted |
+| [again-6](again-6.md) | One-way local traffic to the same port hid a cut-off subnet's loss |
 | [again-7](again-7.md) | with most probes down, a cold start held the others' rows for over 10 s |
 | [alerts-1](alerts-1.md) | A dead probe cleared a true loss alert, and raised a false one |
 | [alerts-2](alerts-2.md) | over 50 sites, alerts ignored an `[[sla]]` that names only `dst_site` |
@@ -128,6 +138,7 @@ The tests are in `tests/known`. 5 of these 36 have none yet. K91 to K97 are weak
 | [empty-export](empty-export.md) | `export` of sums over a replay wrote no row, and said nothing |
 | [empty-keys](empty-keys.md) | An empty `keys.txt` let replaced keys in |
 | [evidence-any-site](evidence-any-site.md) | the evidence route took a site that never existed |
+| [evidence-overwritten](evidence-overwritten.md) | A failed `verify --save-evidence` destroyed the earlier evidence |
 | [far-carriers-watch](far-carriers-watch.md) | A watch on a shared path had no line if only the far carrier had thresholds for it |
 | [field-1](field-1.md) | A tap that sees only connections' first packets read as an outage |
 | [field-2](field-2.md) | A file stamped by two clocks read as 100% loss |
@@ -307,6 +318,7 @@ The tests are in `tests/known`. 5 of these 36 have none yet. K91 to K97 are weak
 | [seed-61000365](seed-61000365.md) | a blind row was missing between two runs |
 | [seed-61015296](seed-61015296.md) | A restarted probe with no clock source gave one false loss |
 | [seed-62006270](seed-62006270.md) | full disks passed for the end of all input |
+| [seed-74001385](seed-74001385.md) | a probe on a thin link sent nothing while a collector that it had left held a report |
 | [settings-1](settings-1.md) | a renamed site's rows vanished 64 versions later |
 | [settings-2](settings-2.md) | a longer loss wait stranded seconds |
 | [settings-3](settings-3.md) | no restart applied a changed clock |
@@ -336,6 +348,12 @@ The tests are in `tests/known`. 5 of these 36 have none yet. K91 to K97 are weak
 | [tally-7](tally-7.md) | with one link down, two of four collectors moved shards back and forth without end |
 | [tally-8](tally-8.md) | captures from before an `apply` were sampled under the new file, and gave final false loss |
 | [tally-9](tally-9.md) | a firewall's idle timeout stopped the whole cluster |
+| [taps-1](taps-1.md) | Behind a source NAT, streams that are seldom answered were lost |
+| [taps-2](taps-2.md) | At a tap inside a VXLAN fabric, an outage of one-way traffic was unknown |
+| [taps-3](taps-3.md) | In an outage, senders' quick retries were taken for a tap's copies |
+| [taps-5](taps-5.md) | Beside a passing mirror, a flow that a firewall always drops was delivered |
+| [taps-6](taps-6.md) | A brief mirror of a few flows that passed the tap hid all later loss |
+| [taps-8](taps-8.md) | With coarse stamps, a firewall that raises the TTL turned the traffic round |
 | [tools-1](tools-1.md) | A backup that reaches only a stale collector takes the folder back to an older network file |
 | [tools-2](tools-2.md) | `backup --reread` destroys 255 good blocks for one flipped bit |
 | [tools-3](tools-3.md) | A probe that got a new authority before the collectors exited, and spooled nothing |
@@ -356,6 +374,7 @@ The tests are in `tests/known`. 5 of these 36 have none yet. K91 to K97 are weak
 | [tunnel-beside-plain-site](tunnel-beside-plain-site.md) | One peer's tunnel hid another peer's loss |
 | [unreadable-start](unreadable-start.md) | a lone collector that started while its disk failed to read stayed stuck |
 | [unsaved-directory](unsaved-directory.md) | a probe never tried again to save a directory |
+| [verify-withheld](verify-withheld.md) | `verify` proves a false sum where the cluster withholds the period's provisional rows |
 | [wires-1](wires-1.md) | A mirror that stopped read as loss if the probe's LAN had hellos or ARP |
 | [wires-2](wires-2.md) | `apply` made a probe forget that a mirror's session was silent |
 | [wires-3](wires-3.md) | IPsec that carries whole subnets was 100% lost in `ingress` |
@@ -429,7 +448,6 @@ The tests are in `tests/known`. 5 of these 36 have none yet. K91 to K97 are weak
 | [K37](K37.md) | One standby with no steady frames makes all loss into its site unknown | Two truths give the same input. Its entry names the test. |
 | K98 | A last tap misses arrivals, and what it missed on the way out was nothing, rewritten or lost: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | K99 | A first tap misses a packet that is then lost: it is in no row | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
-| K100 | A subnet moves, or a router takes a ping, and no answer gets back: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | [K101](K101.md) | A source or declared clock is wrong by less than the path's delay, a declared minimum delay is false, or the kernel stamps over 20 µs late | Two truths give the same input. Its entry names the test. |
 | K102 | A probe is further from the axis than it states, and a packet takes nearly the loss wait: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | K103 | A free clock moves just as the delay moves the other way, or two sites slew as one (180 of 400 such mixes): wrong bounds or seconds, and after a step false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |

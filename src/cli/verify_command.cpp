@@ -63,6 +63,13 @@ void read_export(std::istream& in, const std::string& name, Audit& audit) {
   if (audit.rows() == 0) throw std::runtime_error(name + " holds no rows");
 }
 
+bool hides_provisional_rows(const std::string& gap) {
+  const auto is_named = [&](std::string_view cause) { return gap.find(cause) != std::string::npos; };
+  return std::ranges::any_of(
+      std::array{results::open_rows, results::is_cut_off, results::has_just_started, results::none_can_answer},
+      is_named);
+}
+
 void fetch_unfinished(const ApiOptions& api, Audit& audit) {
   for (const results::Query& query : audit.unfinished_sums()) {
     Collectors collectors(api, false);
@@ -75,6 +82,10 @@ void fetch_unfinished(const ApiOptions& api, Audit& audit) {
     do {
       const api::Page page = collectors.get_page(target_of("/api/v1/paths", parameters), query.limit, false);
       for (const results::Row& row : page.rows) audit.note_unfinished(row);
+      for (const std::string& gap : page.unavailable) {
+        if (hides_provisional_rows(gap))
+          throw std::runtime_error(fmt::format("cannot tell whether the sums' periods are final, for lack of {}", gap));
+      }
       parameters["cursor"] = page.next.value_or("");
     } while (!parameters["cursor"].empty());
   }

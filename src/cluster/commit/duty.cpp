@@ -53,7 +53,8 @@ void Duty::review() {
   standing_.describe(own);
   crew_.describe(own);
   loss_mark_.describe(own);
-  if (own.strained || own.able != held) next_relief_ = now + calm_before_relief;
+  // Third copies wait while a peer is strained, so one that waited to have all old input would never relieve it.
+  if (own.strained) next_relief_ = now + calm_before_relief;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     Watch& watch = watches_[shard];
     if (has(own.live | ~held, shard)) watch.fit_at = now;

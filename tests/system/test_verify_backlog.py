@@ -1,4 +1,4 @@
-"""Open bugs in `verify`. Each has a file in journal/."""
+"""`verify` beside a backlog that is too long for provisional rows."""
 
 import json
 
@@ -16,7 +16,7 @@ def traffic(seconds, gap):
     return world
 
 
-def test_verify_withheld_a_sum_over_a_backlog_is_not_proved(start_cluster, tmp_path):
+def test_a_sum_over_a_backlog_is_not_proved(start_cluster, tmp_path):
     first, backlog = traffic(range(20), 100 * MS), traffic(range(30, 20_000), S)
     cluster = start_cluster(first.network(), 1)
     replay(cluster, first)
@@ -30,3 +30,5 @@ def test_verify_withheld_a_sum_over_a_backlog_is_not_proved(start_cluster, tmp_p
     rows.write_text(json.dumps(true | {"seconds": 20_000}))
     said = sojourn("verify", "--dir", cluster.dir, rows, check=False)
     assert said.returncode == 1, said.stdout
+    rows.write_text(json.dumps(true))
+    sojourn("verify", "--dir", cluster.dir, rows)
