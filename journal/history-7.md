@@ -11,7 +11,7 @@ needs no telling of streams from files: yesterday's file still closes the time u
 reported, a probe that goes live out of reach after a replay under its name.
 
 With that alone, the last seconds of a measurement would wait for ever once all its streams had ended. So when no probe has reported newer time for 2 s, endings
-within 10 s of the newest batch also close what the last seconds read. The seconds after the last batch have no rows, and stay open like any idle ones until a reader asks for roll-ups.
+within 10 s of the newest batch also close what the last seconds read. The seconds after the last batch have no rows, and stay open ([record-5](record-5.md)).
 So streams that all end and restart out of reach keep their spools.
 
 A run that has ended but is still heard, as it delivers its backlog, also speaks for that time. The simulation showed rows 10.6 s late without this. Its check now excuses a batch behind an ending only if all probes had fallen quiet.

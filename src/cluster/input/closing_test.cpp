@@ -166,6 +166,31 @@ TEST_F(Closing, WhenAllStreamsEndTheirLastSecondsTurnFinal) {
   EXPECT_EQ(rig.status("c1").oldest_unfinished, std::nullopt);
 }
 
+class StreamsEndingAt : public Closing, public testing::WithParamInterface<Slot> {};
+INSTANTIATE_TEST_SUITE_P(Closing, StreamsEndingAt, testing::Values(0, slots_per_second / 2));
+
+TEST_P(StreamsEndingAt, OneSlotKeepWhatTheySpoolNextThoughMinutesAreRead) {
+  const Slot end = first_slot_of(rig.now() / 60 * 60 + 70) + GetParam();
+  rig.world.run_for(start_of(end) + slot_length / 2 - rig.world.now());
+  for (auto& [each, state] : rig.probes) {
+    state.live = false;
+    rig.offer(each, batch::Gap{config::id_of(each), {end, latest_slot}, state.incarnation});
+  }
+  rig.world.run_for(slot_length / 4);
+  ASSERT_TRUE(rig.world.run_until([&] { return rig.unacknowledged() == 0; }, 1s));
+  for (auto& [each, state] : rig.probes) {
+    state.live = state.cut = true;
+    rig.offer(each, batch::Gap{config::id_of(each), {end, slot_at(rig.world.now())}, ++state.incarnation});
+  }
+  for (int turn = 0; turn < 6; ++turn) {
+    rig.world.run_for(5s);
+    std::ignore = rig.ask("c1", {.start = rig.now() - 300, .end = rig.now(), .step = 60});
+  }
+  for (auto& [each, state] : rig.probes) state.cut = false;
+  EXPECT_EQ(rig.await_final("c2", second_of(end) + 2, rig.now(), 20s), "");
+  EXPECT_FALSE(rig.paths("c2", second_of(end), second_of(end) + 1).rows.empty());
+}
+
 TEST_F(Closing, StreamsThatAllEndAndRestartOutOfReachKeepTheirSpools) {
   std::map<std::string, Slot> ends;
   for (const auto& [each, state] : rig.probes) ends[each] = end_stream(each);

@@ -124,7 +124,9 @@ RangeSet Agenda::review_idle(size_t index, RangeSet near, const RangeSet& unseen
   for (const SlotRange range : absent) near |= final & SlotRange{range.begin - 1, range.end + 1};
   const auto closable = [&](RollUps wanted) {
     const Second present = second_of(slot_at(climate_.wall_now));
-    return unseen & closable_seconds(near, climate_.now - states_[index].near_end_at, present, wanted);
+    const Second spooled_from =
+        std::min(survey_.site(index, 0).may_resume_from, survey_.site(index, 1).may_resume_from);
+    return unseen & closable_seconds(near, climate_.now - states_[index].near_end_at, present, wanted, spooled_from);
   };
   RangeSet idle = closable(RollUps::hours);
   if (!idle.empty()) {

@@ -23,7 +23,7 @@ RollUps roll_ups_for(Second step) {
 
 Second end_of_roll_ups(Second second) { return round_up(second + 1, hour); }
 
-RangeSet closable_seconds(const RangeSet& near, Nanos quiet_for, Second now, RollUps wanted) {
+RangeSet closable_seconds(const RangeSet& near, Nanos quiet_for, Second now, RollUps wanted, Second spooled_from) {
   const Second last = near.hull().end;
   // Probes that report the present will not be given files of the time that they missed.
   if (last > now || quiet_for > closed_unasked_after) wanted = RollUps::hours;
@@ -33,7 +33,7 @@ RangeSet closable_seconds(const RangeSet& near, Nanos quiet_for, Second now, Rol
   RangeSet closable;
   for (const SlotRange range : near)
     closable.add({round_down(range.begin, step), std::min(round_up(range.end, step), end)});
-  return closable;
+  return quiet_for > closed_unasked_after ? closable : closable - SlotRange{spooled_from, latest_slot};
 }
 
 }  // namespace sojourn::cluster

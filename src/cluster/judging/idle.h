@@ -16,7 +16,9 @@ enum class RollUps : uint8_t { none, minutes, hours };
 [[nodiscard]] Second end_of_roll_ups(Second second);
 
 /// The seconds that may turn final if they are idle. `near` are those with a batch in reach, whose end has not moved
-/// for `quiet_for`. `now` is the present second.
-[[nodiscard]] RangeSet closable_seconds(const RangeSet& near, Nanos quiet_for, Second now, RollUps wanted);
+/// for `quiet_for`. `now` is the present second. No reader closes those from `spooled_from` on, which live probes may
+/// yet report.
+[[nodiscard]] RangeSet closable_seconds(const RangeSet& near, Nanos quiet_for, Second now, RollUps wanted,
+                                        Second spooled_from = latest_slot);
 
 }  // namespace sojourn::cluster

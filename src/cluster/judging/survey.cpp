@@ -63,10 +63,12 @@ void Survey::take_in(Site& site, SiteInputPtr input, Nanos now) {
   static const Usable nothing;
   site.paces.resize(input->probes.size());
   bool got_batch = false;
+  bool has_ended = false;
   for (size_t place = 0; place < input->probes.size(); ++place) {
     const Usable& usable = input->probes[place].second;
     const Usable& before = site.input ? site.input->probes[place].second : nothing;
     got_batch |= usable.known != before.known;
+    has_ended |= usable.may_resume && !before.may_resume;
     site.added |= (usable.covered - before.covered) | (usable.batches - before.batches);
     const Slot through = end_of(usable.batches);
     if (through != site.paces[place].through) site.paces[place] = {through, now};
@@ -76,7 +78,8 @@ void Survey::take_in(Site& site, SiteInputPtr input, Nanos now) {
   site.input = std::move(input);
   // The first batch after a lull may open seconds of which the status knows nothing.
   const bool ends_lull = got_batch && now - std::exchange(site.got_batch_at, now) > lull;
-  site.news_by = ends_lull ? now : site.news_by.value_or(now + longest_silence);
+  // A second that is still open when the endings come to cover it would be judged, and turn final with no rows.
+  site.news_by = ends_lull || has_ended ? now : site.news_by.value_or(now + longest_silence);
 }
 
 void Survey::make_news(Site& site) const {
@@ -91,8 +94,10 @@ void Survey::make_news(Site& site) const {
   }
   site.near = atlas_.readers(known, Reach::usual);
   // Seconds after the last batch have no rows. They are left idle, since streams that have all ended may be back.
-  if (std::ranges::any_of(site.input->probes, [](const auto& probe) { return probe.second.may_resume; }))
-    site.near -= SlotRange{second_of(end_of(known)) + 1, latest_slot};
+  const bool may_resume =
+      std::ranges::any_of(site.input->probes, [](const auto& probe) { return probe.second.may_resume; });
+  site.may_resume_from = may_resume && !known.empty() ? second_of(end_of(known) - 1) + 1 : latest_slot;
+  site.near -= SlotRange{site.may_resume_from, latest_slot};
   site.complete = site.nearly_complete = site.holed = {};
   for (const Era& era : atlas_.eras()) {
     const config::Site* then = era.network->site(site.id);

@@ -25,6 +25,8 @@ class Survey {
     /// yet to account for them, or has a gap.
     std::array<RangeSet, 2> unheard;
     std::array<RangeSet, 2> absent;
+    /// Its streams have ended, with all others, and their next runs may be spooling the seconds from this one on.
+    Second may_resume_from = latest_slot;
     /// Its probes that keep up have reported through this. `latest_slot` if none does.
     Slot progress = earliest_slot;
 
