@@ -60,6 +60,7 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_
     grain.note(block.frames);
     tick = std::max(tick, block.stamp_unit);
     for (const packet::Frame& frame : block.frames) {
+      ++frames;
       if (layers.read_outermost(frame) != packet::Found::ip) continue;
       layers.open_tunnels([](const packet::IpPacket&) {});
       if (is_to_group(frame, layers)) continue;
@@ -67,7 +68,7 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_
       if (hash > largest_hash) continue;
       const FlowKey flow = layers.innermost().flow();
       const auto [first, is_new] = sightings.try_emplace(
-          hash, Sighting{{flow.src, flow.dst}, frame.stamp, layers.innermost().hop_limit(), frames++});
+          hash, Sighting{{flow.src, flow.dst}, frame.stamp, layers.innermost().hop_limit(), frames});
       first->second.repeated |= abs(frame.stamp - first->second.stamp) > copy_span;
     }
     while (sightings.size() > most_sightings) {
@@ -80,8 +81,12 @@ Result<Sightings> sight(const Capture& capture, uint32_t compared_bytes, uint32_
   return sightings;
 }
 
+/// Leads by the packets' frames at a, whose order no step of a clock upsets.
+using Course = std::vector<std::pair<uint64_t, Nanos>>;
+
 /// The packets of one sender and receiver that both captures hold.
 struct Crossings {
+  Course course;
   std::vector<Nanos> leads;  ///< By how much b's stamps are later than a's, in rising order.
   int64_t falls = 0;         ///< How many more have a lower hop limit at b than a higher one.
   /// By how many places, in all, they come later among the shared packets at b than at a. A packet from a falls behind
@@ -120,13 +125,16 @@ Leads leads_of(const Sightings& at_a, const Sightings& at_b) {
     shared[1].push_back(&other->second);
     Crossings& crossings = leads[sighting.hosts];
     crossings.leads.push_back(other->second.stamp - sighting.stamp);
+    crossings.course.emplace_back(sighting.frame, crossings.leads.back());
     // No path has more routers than this, so a firewall has set the limit anew.
     const int fall = sighting.hop_limit - other->second.hop_limit;
     crossings.falls += std::abs(fall) <= packet::low_hop_limit ? std::clamp(fall, -1, 1) : 0;
   }
-  for (auto& [hosts, crossings] : leads) std::ranges::sort(crossings.leads);
-  for (auto& order : shared)
-    std::ranges::sort(order, {}, [](const Sighting* one) { return std::pair(one->stamp, one->frame); });
+  for (auto& [hosts, crossings] : leads) {
+    std::ranges::sort(crossings.leads);
+    std::ranges::sort(crossings.course);
+  }
+  for (auto& order : shared) std::ranges::sort(order, {}, &Sighting::frame);
   for (int64_t place = 0; place < std::ssize(shared[0]); ++place) {
     leads[shared[0][place]->hosts].places -= place;
     leads[shared[1][place]->hosts].places += place;
@@ -181,10 +189,72 @@ Result<Comparison> compare_captures(const Capture& a, const Capture& b) {
 
 Nanos median(const std::vector<Nanos>& sorted) { return sorted[sorted.size() / 2]; }
 
-/// Packets from a to b have leads above this, and those from b to a have leads below it. Nothing unless two hosts
-/// send each other packets.
-std::optional<Nanos> dividing_lead(const Leads& leads) {
-  std::optional<Nanos> divide;
+/// The lead of `own` less that of `reverse`, by packets that passed one after the other. Its size is the round trip.
+Nanos lead_over(const Course& own, const Course& reverse) {
+  std::vector<Nanos> differences;
+  for (auto one = own.begin(), other = reverse.begin(); one != own.end() && other != reverse.end();) {
+    const bool is_first = one->first < other->first;
+    auto& earlier = is_first ? one : other;
+    const auto next = earlier + 1;
+    if (next == (is_first ? own : reverse).end() || next->first > (is_first ? other : one)->first)
+      differences.push_back(one->second - other->second);
+    ++earlier;
+  }
+  std::ranges::sort(differences);
+  // With no majority, a step lies between the few that there are.
+  const Nanos low = differences[(differences.size() - 1) / 2];
+  return low > 0ns ? low : std::min(median(differences), 0ns);
+}
+
+/// Hosts that send each other packets show which way each runs, and so what the clocks' offset is just then.
+class Gauge {
+ public:
+  /// Leads that differ by no more than `blur` may be equal.
+  Gauge(const Leads& leads, Nanos blur) {
+    for (const auto& [hosts, crossings] : leads) {
+      const auto reverse = leads.find({hosts.second, hosts.first});
+      const Nanos trip = reverse == leads.end() ? 0ns : lead_over(crossings.course, reverse->second.course);
+      if (abs(trip) <= 2 * blur) continue;
+      for (const auto& [frame, lead] : crossings.course)
+        (trip > 0ns ? at_most_ : at_least_).emplace_back(frame, lead - trip / 2);
+    }
+    std::ranges::sort(at_most_);
+    std::ranges::sort(at_least_);
+  }
+
+  /// How many more of these packets surely run from a than from b.
+  [[nodiscard]] int64_t way_of(const Course& course) const {
+    int64_t way = 0;
+    for (const auto& [frame, lead] : course) {
+      const auto most = around(at_most_, frame);
+      const auto least = around(at_least_, frame);
+      way += (most && lead > most->second ? 1 : 0) - (least && lead < least->first ? 1 : 0);
+    }
+    return way;
+  }
+
+ private:
+  /// The limits just before a frame and just after, the lower first. One holds, wherever a clock stepped.
+  static std::optional<std::pair<Nanos, Nanos>> around(const Course& limits, uint64_t frame) {
+    const auto next = std::ranges::lower_bound(limits, frame, {}, &Course::value_type::first);
+    if (next == limits.end() || (next == limits.begin() && next->first != frame)) return std::nullopt;
+    return std::minmax((next->first == frame ? next : next - 1)->second, next->second);
+  }
+
+  // Limits on the lead that divides the two directions.
+  Course at_most_;
+  Course at_least_;
+};
+
+/// Unless a clock steps, packets from a to b have leads above `lead`, and those from b to a have leads below it.
+struct Divide {
+  Nanos lead{};
+  Nanos round_trip = Nanos::max() / 2;  ///< Declared clocks divide leads of any size.
+};
+
+/// Nothing unless two hosts send each other packets.
+std::optional<Divide> divide_of(const Leads& leads) {
+  std::optional<Divide> divide;
   size_t most_evidence = 0;
   for (const auto& [hosts, crossings] : leads) {
     const auto reverse = leads.find({hosts.second, hosts.first});
@@ -192,11 +262,12 @@ std::optional<Nanos> dividing_lead(const Leads& leads) {
     const std::vector<Nanos>& forth = crossings.leads;
     const std::vector<Nanos>& back = reverse->second.leads;
     const size_t evidence = std::min(forth.size(), back.size());
-    if (median(forth) <= median(back) || evidence <= most_evidence) continue;
+    const Nanos round_trip = lead_over(crossings.course, reverse->second.course);
+    if (round_trip <= 0ns || evidence <= most_evidence) continue;
     most_evidence = evidence;
     // The fast end of each direction, since queues would pull the middle towards the slower one.
     const Nanos below = back[back.size() * 9 / 10];
-    divide = below + (forth[forth.size() / 10] - below) / 2;
+    divide = {below + (forth[forth.size() / 10] - below) / 2, round_trip};
   }
   return divide;
 }
@@ -220,25 +291,32 @@ double way_without_stamps(const Leads& leads, const Hosts& hosts, bool is_two_wa
 }
 
 Votes votes_of(const Leads& leads, Nanos tick, std::optional<double> clock_error_us) {
-  std::optional<Nanos> divide = dividing_lead(leads);
+  constexpr Nanos longest_delay = 1s;
+  std::optional<Divide> divide = divide_of(leads);
   const bool is_two_way = std::ranges::any_of(leads, [&](const auto& entry) {
     return leads.contains({entry.first.second, entry.first.first});
   });
   Nanos blur = tick > 1us ? 2 * tick : 0ns;
+  const Gauge gauge(leads, blur);
   if (!divide && clock_error_us) {
-    divide = 0ns;
+    divide = Divide();
     blur += std::chrono::ceil<Nanos>(std::chrono::duration<double, std::micro>(2 * *clock_error_us));
   }
   // With traffic one way only and no router between, clocks far apart say nothing: take it to run from a to b.
   const Nanos any_lead = median(leads.begin()->second.leads);
-  const Nanos guess = (abs(any_lead) < 1s ? 0ns : any_lead - 1s) - tick;
   Votes votes;
   for (const auto& [hosts, crossings] : leads) {
-    const Nanos beyond = median(crossings.leads) - divide.value_or(guess);
-    const bool is_blurred = blur > 0ns && (!divide || abs(beyond) <= blur);
-    const double way = is_blurred ? way_without_stamps(leads, hosts, is_two_way, beyond >= 0ns)
-                       : divide   ? 0
-                                  : static_cast<double>(crossings.falls);
+    const Nanos lead = median(crossings.leads);
+    // A lead far from those that gave the divide may lie beyond a step.
+    const Nanos excess = divide ? abs(lead - divide->lead) - blur - divide->round_trip : 0ns;
+    const bool is_divided = divide && excess <= (crossings.falls != 0 || blur > 0ns ? 0ns : longest_delay);
+    const Nanos like = divide ? lead : any_lead;
+    const Nanos guess = (abs(like) < longest_delay ? 0ns : like - longest_delay) - tick;
+    const Nanos beyond = lead - (divide && excess <= longest_delay ? divide->lead : guess);
+    const bool is_blurred = blur > 0ns && (!is_divided || abs(beyond) <= blur || divide->round_trip <= blur);
+    auto way = static_cast<double>(gauge.way_of(crossings.course));
+    if (way == 0 && is_blurred) way = way_without_stamps(leads, hosts, is_two_way, beyond >= 0ns);
+    if (way == 0 && !is_divided) way = static_cast<double>(crossings.falls);
     const bool is_from_a = way != 0 ? way > 0 : beyond >= 0ns;
     const int64_t weight = (is_from_a ? 1 : -1) * std::ssize(crossings.leads);
     votes[hosts.first] += weight;

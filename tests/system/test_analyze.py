@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from frames import CaptureFormat
 from harness import sojourn
-from taps import MS, S, T0, World
+from taps import MS, S, T0, US, World
 
 MPTCP = ("mptcp-client_1_tcp_only-snap160.pcapng", "mptcp-server_1_tcp_only-snap160.pcapng")
 SIMTCP = ("simtcp-trace_node_left.pcap", "simtcp-trace_node_right.pcap")
@@ -183,3 +183,41 @@ def test_a_declared_error_that_exceeds_the_delay_does_not_turn_one_way_traffic_r
     world.write(tmp_path)
     rows = analyze(tmp_path / "a-e1.pcap", tmp_path / "b-e1.pcap", "--clock-error-us", 5000)
     assert counts(rows, "a") == (400, 398, 2, 0)
+
+
+@pytest.mark.parametrize("step_ms, tick_us", [(2000, 1), (-300, 1), (50, 1), (-2000, 10_000)])
+def test_a_step_turns_no_hosts_round(tmp_path, step_ms, tick_us):
+    world = World({"a": "e1", "b": "e1"})
+
+    def stamp(time):
+        return time - time % (tick_us * US) + (step_ms * MS if time > T0 + 4 * S else 0)
+
+    world.taps["b-e1"].stamp = stamp
+    for n in range(800):
+        # Each half of the capture has hosts of its own, and only the later ones are answered.
+        for src, dst in [("a", "b"), ("b", "a")][: 1 + n // 400]:
+            hosts = {"src": world.host(src, number=1 + n // 400), "dst": world.host(dst, number=1 + n // 400)}
+            time = T0 + n * 10 * MS + world.random.randrange(10 * MS)
+            world.send(time, src, dst, replace(world.packet(src, dst), **hosts), wan=5 * MS)
+    world.chatter(T0 - S, T0 + 12 * S)
+    world.write(tmp_path)
+    rows = analyze("--rows=flow", tmp_path / "a-e1.pcap", tmp_path / "b-e1.pcap")
+    assert {row["flow"]["src"] for row in rows if row["src_site"] == "a"} == {"10.1.0.1", "10.1.0.2"}
+
+
+def test_hosts_that_talk_one_way_are_placed_by_those_that_answer_just_then(tmp_path):
+    world = World({"a": "e1", "b": "e1"})
+    world.taps["b-e1"].stamp = lambda time: time - (300 * MS if time > T0 + 6 * S else 0)
+    world.taps["b-e1"].rewrite = lambda packet: replace(packet, ttl=packet.ttl + 1)
+    world.taps["a-e1"].rewrite = world.taps["b-e1"].rewrite
+    for n in range(800):
+        time = T0 + n * 10 * MS
+        world.send(time, "a", "b")
+        world.send(time + 3 * MS, "b", "a")
+        if n > 650:
+            hosts = {"src": world.host("a", number=1), "dst": world.host("b", number=1)}
+            world.send(time + 6 * MS, "a", "b", replace(world.packet("a", "b"), **hosts))
+    world.chatter(T0 - S, T0 + 12 * S)
+    world.write(tmp_path)
+    rows = analyze("--rows=flow", tmp_path / "a-e1.pcap", tmp_path / "b-e1.pcap")
+    assert {row["flow"]["src"] for row in rows if row["src_site"] == "a"} == {"10.1.0.1", "10.1.0.9"}

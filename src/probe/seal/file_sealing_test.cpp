@@ -137,6 +137,16 @@ TEST_F(FileSealing, AllowsForTheTicksOfACoarseClock) {
   }
 }
 
+TEST_F(FileSealing, FindsTheTickOfFramesThatShareNoStamp) {
+  tap = TestTap(packet::CaptureKind::file, no_source);
+  std::mt19937 random(1);
+  std::vector<Nanos> stamps;
+  for (Nanos time = t0; time < t0 + 5s; time += (1 + random() % 60) * 1ms) stamps.push_back(time);
+  tap.consume(stamps);
+  end();
+  for (const batch::Header* header : tap.headers()) EXPECT_EQ(header->clock.stamp_lateness, 1ms);
+}
+
 TEST_F(FileSealing, AFrameOffTheLanesThatIsCutShortensNoHash) {
   TestTap other{packet::CaptureKind::file, no_source};
   other.cut_bytes = 100;

@@ -10,7 +10,7 @@
 namespace sojourn::probe {
 
 /// Frames cannot pass at one instant, so many that share stamps were rounded. Copies and made-up traffic share theirs
-/// too, but in runs of one or two lengths.
+/// too, but in runs of one or two lengths. Sparse frames seldom share one, and show a tick by gaps of many lengths.
 class StampGrain {
  public:
   void note(std::span<const packet::Frame> frames) {
@@ -24,24 +24,29 @@ class StampGrain {
         continue;
       }
       // Every step is a whole number of ticks, and the first to be seen may be several.
-      grain_ = std::gcd(grain_, (step + 500ns) / 1us);
+      const int64_t gap = (step + 500ns) / 1us;
+      grain_ = std::gcd(grain_, gap);
+      gaps_.set(gap % gaps_.size());
       run_lengths_.set(std::exchange(run_, 0) % run_lengths_.size());
     }
   }
 
   /// 0 unless the stamps show one.
   [[nodiscard]] Nanos tick() const {
-    return shared_ >= least_shared && run_lengths_.count() >= 3 && grain_ > 1 ? grain_ * 1us : 0ns;
+    const bool is_shown = (shared_ >= least_shared && run_lengths_.count() >= 3) || gaps_.count() >= least_gaps;
+    return is_shown && grain_ > 1 ? grain_ * 1us : 0ns;
   }
 
  private:
   static constexpr size_t least_shared = 8;
+  static constexpr size_t least_gaps = 12;
 
   std::optional<Nanos> previous_;
   int64_t grain_ = 0;  // In microseconds, for one of which every bound allows.
   size_t run_ = 0;
   size_t shared_ = 0;
   std::bitset<64> run_lengths_;
+  std::bitset<61> gaps_;  // A prime, so that the multiples of any usual tick reach every bit.
 };
 
 }  // namespace sojourn::probe
