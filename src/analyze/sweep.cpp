@@ -35,7 +35,8 @@ class Sweep {
       for (Slot fed = earliest_slot; fed < reach(second).end;) SOJOURN_TRY(feed_before(fed = reach(second).end));
       if (second >= first_unjudged) SOJOURN_TRY(judge(second));
       first_unjudged = std::max(first_unjudged, second + 1);
-      panel_.forget({earliest_slot, std::min(reach(second).begin, match::earliest_read(network_, second))});
+      // A later second's reach may grow backwards too.
+      panel_.forget({earliest_slot, match::reach(network_, second, 24h).begin});
       lanes_by_second_.erase(lanes_by_second_.begin(), lanes_by_second_.lower_bound(second_of(reach(second).begin)));
       if (listener_.on_progress) listener_.on_progress("matching", frames_);
     }

@@ -5,7 +5,7 @@
 #include <boost/container/small_vector.hpp>
 #include <utility>
 
-#include "clock/jumps.h"
+#include "clock/excursions.h"
 
 namespace sojourn::clock {
 namespace {
@@ -100,6 +100,7 @@ Graph::Graph(const config::Network& network, std::span<const Timeline> timelines
     if (doubts.rates[pair.first] || doubts.rates[pair.second]) continue;
     limits.emplace_back(pair, limits_of(pair, crossed));
   }
+  clear_of_excursions(traffic, limits);
   std::vector<std::optional<Step>> steps = sift_and_find_steps(limits);
   share_within_sites(steps, limits);
   const std::vector<std::optional<Step>> nearer = nearer_steps(steps, traffic, limits);
@@ -299,6 +300,40 @@ void Graph::allow_for(const Slews& slews, Node node, size_t other) {
     hidden_steps_[moved] = std::max(hidden_steps_[moved], slews.size);
     blurs_[moved] = std::max(blurs_[moved], slews.blur);
     if (slews.is_sure) surely_moved_.set(moved);
+  }
+}
+
+void Graph::clear_of_excursions(const Traffic& traffic, Limits& limits) {
+  std::vector<std::tuple<Node, size_t, Excursion>> found;
+  for (size_t node = 0; node < timelines_.size(); ++node) {
+    if (!may_slew(node)) continue;
+    const std::vector<std::pair<size_t, Leg>> legs = legs_of(node, limits);
+    for (const auto& leg : legs) {
+      for (const Excursion& excursion : find_excursions(leg.second, freedom_between(node, leg.first).drift)) {
+        const auto is_said = [&](Testimony word) {
+          // A third free clock may be the same machine's, and have stepped too.
+          return std::ranges::any_of(legs, [&](const auto& other) {
+            const bool may_speak = word == Testimony::confirms
+                                       ? other.first == leg.first && other.second.outward != leg.second.outward
+                                       : other.first == leg.first || other.first == true_time();
+            return may_speak && &other != &leg && testimony_on(excursion, other.second) == word;
+          });
+        };
+        if (!is_said(Testimony::refutes) && (excursion.is_plain || is_said(Testimony::confirms)))
+          found.emplace_back(node, leg.first, excursion);
+      }
+    }
+  }
+  for (const auto& [node, other, excursion] : found) {
+    const Span when = excursion.when;
+    const Span used = span_at_site(span_in_use, node, traffic, limits);
+    if (when.low <= used.high && when.high >= used.low)
+      allow_for({.size = excursion.size, .blur = excursion.size}, node, other);
+    for (auto& [pair, held] : limits) {
+      if (pair.first != node && pair.second != node) continue;
+      Us Limit::*const clock = pair.first == node ? &Limit::sent : &Limit::received;
+      std::erase_if(held, [&](const Limit& limit) { return limit.*clock > when.low && limit.*clock < when.high; });
+    }
   }
 }
 

@@ -82,6 +82,8 @@ class Graph {
   [[nodiscard]] std::vector<std::pair<size_t, Leg>> legs_of(Node node, const Limits& limits) const;
   [[nodiscard]] std::optional<Step> step_of(Node node, const Limits& limits) const;
   [[nodiscard]] std::optional<Step> jump_of(Node node, const Limits& limits) const;
+  /// Comes first, so that the other searches meet a clock that made none.
+  void clear_of_excursions(const Traffic& traffic, Limits& limits);
   void sift(Pair pair, std::vector<Limit>& limits) const;
   [[nodiscard]] std::vector<std::optional<Step>> sift_and_find_steps(Limits& limits) const;
   /// A clock whose hop shows no step has made any that its neighbour made, though its own packets may not show it.

@@ -5,9 +5,7 @@
 namespace sojourn::clock {
 namespace {
 
-constexpr Us least_jump = 500;
-/// A jump must be this many times the usual variation, or else `plain_jump`. It takes a few limits to know the usual.
-constexpr double standing_clear = 4;
+/// So large a jump need not stand clear. It takes a few limits to know the usual variation.
 constexpr Us plain_jump = 20'000;
 constexpr size_t enough_to_know_variation = 4;
 /// With this many limits on each side, the fastest of each met an empty queue.
@@ -45,13 +43,18 @@ std::pair<size_t, Us> largest_drop(Iterator first, Iterator last) {
 
 }  // namespace
 
+std::vector<Limit> Leg::in_order() const {
+  std::vector<Limit> sorted(limits.begin(), limits.end());
+  const auto place = [&](const Limit& limit) { return std::pair(limit.*other_clock(), limit.lead()); };
+  if (!std::ranges::is_sorted(sorted, {}, place)) std::ranges::sort(sorted, {}, place);
+  return sorted;
+}
+
 std::optional<Step> find_jump(const Leg& leg, double drift) {
   Span leads;
   for (const Limit& limit : leg.limits) leads.include(limit.lead());
   if (leads.width() < least_jump) return std::nullopt;
-  // By the other clock, since one that steps back reads the same twice.
-  std::vector<Limit> limits(leg.limits.begin(), leg.limits.end());
-  std::ranges::sort(limits, {}, [&](const Limit& limit) { return std::pair(limit.*leg.other_clock(), limit.lead()); });
+  const std::vector<Limit> limits = leg.in_order();
   const auto [before_fall, fall] = largest_drop(limits.begin(), limits.end());
   const auto [after_rise, rise] = largest_drop(limits.rbegin(), limits.rend());
   if (std::max(rise, fall) < least_jump) return std::nullopt;

@@ -16,7 +16,13 @@ struct Leg {
 
   [[nodiscard]] Us Limit::*own_clock() const { return outward ? &Limit::sent : &Limit::received; }
   [[nodiscard]] Us Limit::*other_clock() const { return outward ? &Limit::received : &Limit::sent; }
+  /// By the other clock, since one that steps back reads the same twice.
+  [[nodiscard]] std::vector<Limit> in_order() const;
 };
+
+/// A jump that only one direction shows must be this large, and so many times its usual variation.
+inline constexpr Us least_jump = 500;
+inline constexpr double standing_clear = 4;
 
 /// The step that would explain the leg's largest jump, if that stands well clear of its usual variation.
 [[nodiscard]] std::optional<Step> find_jump(const Leg& leg, double drift);

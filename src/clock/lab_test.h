@@ -22,6 +22,7 @@ class Lab {
     bool software_stamps = false;  ///< Up to 20 us late, and twice a second stalled for up to 2 ms.
     double step_at = 0;
     double step = 0;
+    double step_for = INFINITY;  ///< It then steps back.
     bool step_noticed = false;
     double slew = 0;  ///< A fraction, by which it runs fast for `slew_for` from `step_at` on.
     double slew_for = 0;
@@ -38,6 +39,7 @@ class Lab {
     double later_by = 0;  ///< Added to the delay from `changes_at` on.
     double changes_at = 5e5;
     double changes_over = 1e-3;  ///< It is added evenly over this time.
+    double changed_for = INFINITY;
   };
 
   struct Score {
@@ -144,7 +146,8 @@ class Lab {
     double stall_phase;
 
     [[nodiscard]] double reading(double time) const {
-      return time + offset + skew * time + bend * time * time + (time >= tap.step_at ? tap.step : 0) +
+      return time + offset + skew * time + bend * time * time +
+             (time >= tap.step_at && time < tap.step_at + tap.step_for ? tap.step : 0) +
              tap.slew * std::clamp(time - tap.step_at, 0.0, tap.slew_for);
     }
     [[nodiscard]] double time_of(double value) const {
@@ -213,8 +216,8 @@ class Lab {
     const double end = 250'000.0 * static_cast<double>(slots_.end - first_slot_of(second)) + 5e5;
     double time = 250'000.0 * static_cast<double>(slots_.begin - first_slot_of(second)) - 5e5;
     while ((time += exponential(1e6 / link.per_second)) < end) {
-      const double delay = link.delay +
-                           link.later_by * std::clamp((time - link.changes_at) / link.changes_over, 0.0, 1.0) +
+      const double changed = time - link.changes_at < link.changed_for ? time - link.changes_at : 0;
+      const double delay = link.delay + link.later_by * std::clamp(changed / link.changes_over, 0.0, 1.0) +
                            (uniform(0, 1) < link.queued_share ? exponential(link.mean_queue) : 0);
       const auto sent = see(link.from, time);
       const auto received = see(link.to, time + delay);

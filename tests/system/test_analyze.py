@@ -221,3 +221,17 @@ def test_hosts_that_talk_one_way_are_placed_by_those_that_answer_just_then(tmp_p
     world.write(tmp_path)
     rows = analyze("--rows=flow", tmp_path / "a-e1.pcap", tmp_path / "b-e1.pcap")
     assert {row["flow"]["src"] for row in rows if row["src_site"] == "a"} == {"10.1.0.1", "10.1.0.9"}
+
+
+def test_a_clock_that_jumps_seconds_ahead_for_a_moment_stops_no_analysis(tmp_path):
+    world = World({"a": "e1", "b": "e1 h1"})
+    for tap in world.taps["b-e1"], world.taps["b-h1"]:
+        tap.clock = ""
+        tap.stamp = lambda time: time + (5 * S if 20_200 * MS < time - T0 < 20_240 * MS else 0)
+    for n in range(1500):
+        # A copy makes a verdict read far back.
+        world.send(T0 + n * 20 * MS, "a", "b", copies=[(1, 0, 9 * MS), (2, 0, 9 * MS)] * (n % 50 == 0))
+        world.send(T0 + n * 20 * MS + 7 * MS, "b", "a")
+    world.chatter(T0 - S, T0 + 34 * S, 5 * MS)
+    sent, delivered, lost, _ = counts(analyze(*world.write(tmp_path)), "a")
+    assert (sent, lost) == (1500, 0) and delivered > 1200

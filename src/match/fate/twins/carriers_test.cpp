@@ -92,6 +92,28 @@ TEST(Carriers, TwinsAreToldApartOnEach) {
   EXPECT_THAT(wan_from(lab, "ahB").delays_us, all_near(802, 10'000));
 }
 
+TEST(Carriers, AHeartbeatOverBothCountsOnceInIngress) {
+  for (const Nanos beat : {30ms, 100ms, 500ms, 1000ms}) {
+    for (const Nanos slow : {50ms, 170ms}) {
+      SCOPED_TRACE(fmt::format("{} {}", beat / 1ms, slow / 1ms));
+      Lab lab = with_carriers();
+      for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {.id = 9 + n, .src_port = 9}, slow, 10ms);
+      Counts truth;
+      for (uint32_t n = 0; n < 7s / beat; ++n) {
+        const Nanos sent = 500ms + n * beat;
+        const bool is_lost = n % 7 == 1;
+        replicate(lab, sent, {1}, unless(is_lost || n % 7 == 3, slow), unless(is_lost || n % 7 == 5, 10ms));
+        if (is_lost) lab.see("bhB", sent + 10ms, {1}), lab.see("bhR", sent + slow, {1});
+        ++(is_lost ? truth.lost : truth.delivered);
+      }
+      const Sum sum = lab.sum(Segment::ingress, Bytes().src_port);
+      truth.duplicates = sum.counts.duplicates;
+      EXPECT_EQ(sum.counts, truth);
+      EXPECT_THAT(sum.delays_us, testing::Each(50));
+    }
+  }
+}
+
 TEST(Carriers, ACopyThatIsHeldUpForSecondsDoesNotEnterTheNextSegmentAgain) {
   Lab lab = with_carriers();
   for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, n % 50 == 1 && n < 400 ? 3500ms : 25ms, 10ms);

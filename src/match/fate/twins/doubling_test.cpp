@@ -63,6 +63,17 @@ TEST(Laps, HeartbeatsThatTakeRoutesOfUnequalLengthInTurnAreNoLoop) {
   }
 }
 
+TEST(Laps, NorAreTheirCopiesOverALongerCarrierHalfABeatLater) {
+  Lab lab;
+  lab.add_background();
+  for (size_t n = 0; n < 14; ++n) {
+    lab.cross(500ms + n * 500ms, 20500us, {1});
+    lab.see("bh", 780ms + n * 500ms, {.id = 1, .hop_limit = 55});
+  }
+  EXPECT_EQ(lab.flow().counts.sent(), 14);
+  EXPECT_EQ(lab.flow().counts.lost, 0);
+}
+
 TEST(Laps, TwinsThatEachHaveOneOnABeatAreNoLoop) {
   Lab lab;
   lab.add_background();

@@ -103,6 +103,25 @@ Leg::Leg(Window& window, Survey& survey, Stage from, Stage to)
   };
   trailing_ = {if_trailing(from), if_trailing(to)};
   if (trailing_[0] != nullptr || trailing_[1] != nullptr) add_witnesses_with_copies(survey);
+  if (from == stage_count / 2 && neighbours_.spread_between(Neighbours::all_nodes).packets < Spread::ample)
+    add_witnesses_by_two_carriers();
+}
+
+/// Nor is one that each carrier brings. Its copies keep their distance on the hop.
+void Leg::add_witnesses_by_two_carriers() {
+  const Track& track = *window_.route.track;
+  if (std::has_single_bit(window_.route.stages[from_])) return;
+  const SlotRange sent_in = slots_to_sample(window_, track, from_, most_witnesses);
+  for_each_sample(track.blocks(from_, sent_in), most_witnesses, [&](const Group& group, const Block& block) {
+    const auto near = group.within(from_, window_.slots);
+    const auto far = group.within(to_, window_.slots);
+    if (near.size() != 2 || far.size() != 2 || near[0].node == near[1].node || is_flood(near)) return;
+    const auto [sent, resent] = std::ranges::minmax(near, {}, &Sighting::at);
+    const auto [first, second] = std::ranges::minmax(far, {}, &Sighting::at);
+    const Time apart = resent.at() - sent.at();
+    if (apart > side_by_side && std::abs(second.at() - first.at() - apart) <= in_micros(batch::fold_window))
+      sent.node == block.node ? neighbours_.add(group, sent, first) : neighbours_.add(group, resent, second);
+  });
 }
 
 /// At a tap whose copies trail, no packet is alone.

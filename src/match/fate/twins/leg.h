@@ -34,6 +34,7 @@ class Leg {
 
  private:
   void add_witnesses_with_copies(Survey& survey);
+  void add_witnesses_by_two_carriers();
   [[nodiscard]] bool crosses_carriers() const;
   [[nodiscard]] bool went_another_way(const Group& group, std::span<const Passage> senders,
                                       std::span<const Passage> arrivals, const PairingRules& rules,

@@ -142,6 +142,11 @@ bool Origins::are_images(const Group& group, Stage stage, std::span<const Sighti
 /// would have to pass unseen, and just then.
 bool Origins::came_by_each_carrier(Time left, std::span<const Sighting> near) {
   if (window_.from != stage_count / 2 || !has_one_each(window_.from, near)) return false;
+  return std::ranges::all_of(near,
+                             [&](const Sighting& seen) { return delays_to(seen.node).oddness(seen.at() - left) == 0; });
+}
+
+const Custom& Origins::delays_to(Node node) {
   if (carriers_delays_.empty()) {
     std::array<std::vector<Witness>, node_count> witnesses;
     const Track& track = *window_.route.track;
@@ -156,8 +161,47 @@ bool Origins::came_by_each_carrier(Time left, std::span<const Sighting> near) {
     for (std::vector<Witness>& each : witnesses)
       carriers_delays_.emplace_back(each.size() >= Spread::fewest ? std::move(each) : std::vector<Witness>());
   }
-  return std::ranges::all_of(
-      near, [&](const Sighting& seen) { return carriers_delays_[seen.node].oddness(seen.at() - left) == 0; });
+  return carriers_delays_[node];
+}
+
+std::vector<Passage> Origins::departures(const Group& group, const Sighting& kind) {
+  const Stage handoffs = window_.from - 1;
+  std::vector<Passage> copies;
+  if (!is_flood(group.within(handoffs, window_.slots))) find_passages(group, handoffs, kind, copies);
+  const Time at_once = side_by_side + 2 * window_.axis_error(handoffs).largest;
+  std::vector<Passage> left;
+  for (const Passage& copy : copies) {
+    if (left.empty() || copy.at - left.back().at > at_once) {
+      left.push_back({.at = copy.at, .sighting = copy.sighting, .blur = copy.blur});
+    }
+    left.back().unclear |= (left.back().seen_by & copy.seen_by) != 0;
+    left.back().seen_by |= copy.seen_by;
+  }
+  return left;
+}
+
+std::vector<std::optional<size_t>> Origins::first_copies(const Group& group, const Sighting& kind,
+                                                         std::span<const Passage> passages) {
+  const std::vector<Passage> left = departures(group, kind);
+  // For each that left, its first passage, and the probes that have one.
+  std::vector<std::pair<size_t, NodeSet>> traced(left.size());
+  std::vector<std::optional<size_t>> firsts(passages.size());
+  for (size_t index = 0; index < passages.size(); ++index) {
+    const Passage& passage = passages[index];
+    const Custom& delays = delays_to(passage.sighting->node);
+    if (delays.empty()) continue;
+    const std::span senders(std::ranges::lower_bound(left, passage.at - delays.hull().most, {}, &Passage::at),
+                            std::ranges::upper_bound(left, passage.at - delays.hull().least, {}, &Passage::at));
+    if (senders.size() != 1 || senders[0].unclear || senders[0].blur + passage.blur > 0 ||
+        checks_differ(*senders[0].sighting, *passage.sighting))
+      continue;
+    auto& [first, nodes] = traced[senders.data() - left.data()];
+    if (nodes == 0) first = index;
+    if ((nodes & passage.seen_by) == 0 && std::popcount(nodes) < std::popcount(senders[0].seen_by))
+      firsts[index] = first;
+    nodes |= passage.seen_by;
+  }
+  return firsts;
 }
 
 bool Origins::may_be_missed_twins(const Group& group) {

@@ -28,6 +28,10 @@ class Origins {
   [[nodiscard]] bool may_be_missed_twins(const Group& group);
   /// For a segment behind the WAN: whether the bytes left by several carriers at once.
   [[nodiscard]] bool took_several_carriers(const Group& group);
+  /// For such bytes, and each of their near `passages`: the index of the first that the carriers' usual delays trace to
+  /// the same departure. Unset if they trace it to none.
+  [[nodiscard]] std::vector<std::optional<size_t>> first_copies(const Group& group, const Sighting& kind,
+                                                                std::span<const Passage> passages);
   /// Whether the stage's probes each get a copy of their own, and twins left too close together to tell whose.
   [[nodiscard]] bool twins_mingle(const Group& group, Stage stage);
   /// Replaces `passages` with the packets of one kind that passed a stage.
@@ -52,6 +56,10 @@ class Origins {
   [[nodiscard]] Word word_of(Stage stage, Time from, Time to);
   [[nodiscard]] bool are_images(const Group& group, Stage stage, std::span<const Sighting> sightings);
   [[nodiscard]] bool came_by_each_carrier(Time left, std::span<const Sighting> near);
+  /// The packets that left the stage before the WAN, each with its copies on all carriers.
+  [[nodiscard]] std::vector<Passage> departures(const Group& group, const Sighting& kind);
+  /// From that stage.
+  [[nodiscard]] const Custom& delays_to(Node node);
   [[nodiscard]] bool has_separate_ways(Stage stage);
 
   Window& window_;

@@ -55,15 +55,18 @@ void mark_loops(Node node, Records& records, const std::function<size_t()>& pack
   };
   for (size_t first = 0, end = 1; first < own.size(); first = end++) {
     bool is_loop = false;
+    bool falls_again = false;
     for (size_t falls = 0; descends(end) || is_forgotten(end); ++end) {
       falls = descends(end) ? falls + 1 : 0;
+      falls_again |= falls > 1;
       // One that has fallen far has had its laps before the window.
       is_loop |=
           falls >= fewest_laps || (falls > 0 && (own[end]->low_limit > 0 || own[end]->fall.hops > 2 * fewest_laps));
     }
     if (!is_loop || end - first <= fewest_laps) continue;
     // Twins that take routes of unequal length in turn fall too, but each of them left.
-    if (packets_sent && 2 * packets_sent() > own.size()) return;
+    // So does each packet's copy over a longer carrier, though only once.
+    if (packets_sent && (falls_again ? 2 : fewest_laps + 1) * packets_sent() > own.size()) return;
     for (size_t index = first + 1; index < end; ++index) own[index]->is_in_a_loop = true;
   }
 }

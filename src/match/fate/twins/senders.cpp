@@ -105,6 +105,59 @@ Time sort_out_carriers_copies(const Pairing& upstream, std::span<const Sighting>
   return echo;
 }
 
+/// Makes one packet of the senders that left as one, and of their arrivals. Returns how far the other arrivals may
+/// trail a copy, or nothing if some sender that matters cannot be traced. Both lists are then as they were.
+std::optional<Time> gather_carriers_copies(Window& window, Survey& survey, const Group& group, const Sighting& kind,
+                                           std::span<const std::optional<size_t>> firsts, std::vector<Passage>& senders,
+                                           std::vector<Passage>& arrivals) {
+  const auto matters = [&](size_t index) {
+    return window.own_slots.contains(senders[firsts[index].value_or(index)].sighting->slot);
+  };
+  bool has_copies = false;
+  for (size_t index = 0; index < senders.size(); ++index) {
+    if (!firsts[index] && matters(index)) return std::nullopt;
+    has_copies |= firsts[index].value_or(index) != index;
+  }
+  if (!has_copies) return std::nullopt;
+  // Where most packets come twice, the far tap seems to make late copies of its own.
+  Habits habits = survey.habits(window.to);
+  for_each_node(std::exchange(habits.trailing, 0), [&](Node node) { habits.copies[node] = 0; });
+  habits.trails = {};
+  find_passages(window, group, window.to, kind, habits, false, arrivals);
+  std::vector<Passage> marked = arrivals;
+  const std::vector<Pairing::Sender> fates = survey.segment().pair(group, senders, marked, window.slots).senders;
+  const auto absorb = [](Passage& original, Passage& copy) {
+    original.copies += 1 + copy.copies;
+    original.seen_by |= copy.seen_by;
+    copy.sighting = nullptr;
+  };
+  // Its arrival could then pass for the other's.
+  const auto meets_another = [&](size_t index) {
+    return senders[index].at - senders[index - 1].at <= side_by_side ||
+           (index + 1 < senders.size() && senders[index + 1].at - senders[index].at <= side_by_side);
+  };
+  Time echo = 0;
+  for (size_t index = 0; index < senders.size(); ++index) {
+    const size_t first = firsts[index].value_or(index);
+    if (fates[index].arrival != Pairing::none) arrivals[fates[index].arrival].doubtful = false;
+    if (first == index) {
+      senders[index].doubtful &= !firsts[index];
+      senders[index].unclear &= !firsts[index];
+      continue;
+    }
+    const auto [earlier, later] = std::minmax(fates[first].arrival, fates[index].arrival);
+    if (later != Pairing::none) {
+      absorb(arrivals[earlier], arrivals[later]);
+    } else if (matters(index) && fates[index].fate != Fate::missing && meets_another(index)) {
+      echo = std::max(echo, senders[index].at - senders[first].at + copy_spacing);
+    }
+    absorb(senders[first], senders[index]);
+  }
+  for (std::vector<Passage>* passages : {&senders, &arrivals})
+    std::erase_if(*passages, [](const Passage& one) { return one.sighting == nullptr; });
+  return echo;
+}
+
 /// Copies keep no beat, so a fast heartbeat's packets are not in doubt for following each other closely.
 void trust_a_rhythm(std::span<Passage> senders) {
   if (senders.size() < fewest_in_a_rhythm) return;
@@ -130,17 +183,22 @@ std::optional<Stage> stage_upstream(Window& window, const Group& group, const Si
 }  // namespace
 
 Time find_senders(Window& window, Survey& survey, Origins& origins, const Group& group, const Sighting& kind,
-                  std::span<const Passage> arrivals, std::vector<Passage>& senders) {
+                  std::vector<Passage>& arrivals, std::vector<Passage>& senders) {
   origins.find_passages(group, window.from, kind, senders);
   if (senders.size() < 2) return 0;
   if (origins.left_once(group)) return keep_the_first(senders);
+  const bool took_several = origins.took_several_carriers(group);
+  if (took_several) {
+    const auto firsts = origins.first_copies(group, kind, senders);
+    if (const auto echo = gather_carriers_copies(window, survey, group, kind, firsts, senders, arrivals)) return *echo;
+  }
   const auto& stages = window.route.stages;
   Time echo = 0;
   std::vector<Passage> earlier;
   if (const auto stage = stage_upstream(window, group, kind)) {
     origins.find_passages(group, *stage, kind, earlier);
     const Pairing& upstream = survey.leg(*stage, window.from).pair(group, earlier, senders, window.slots);
-    if (origins.took_several_carriers(group)) {
+    if (took_several) {
       echo = sort_out_carriers_copies(upstream, group.within(window.from, window.slots), survey.habits(window.from),
                                       senders);
     } else {
