@@ -23,6 +23,12 @@ TEST(Entry, AGapInAProbesTermIsBlindThoughNoTrafficShows) {
   EXPECT_THAT(path_rows(matcher, 4, Segment::wan).causes, IsEmpty());
 }
 
+TEST(Entry, AProbeThatShedEverythingDoesNotVouchForSilence) {
+  Lab lab;
+  for (const char* probe : {"ah", "bh"}) lab.blind(probe, 0s, 5s, Reason::over_budget);
+  EXPECT_THAT(lab.sum(Segment::wan, {}, 1, 2).causes, ElementsAre(Cause{Reason::over_budget, "ah"}));
+}
+
 TEST(Entry, AProbeWithAnOutdatedFileDoesNotVouchForSilence) {
   const auto causes = [](const std::string& updated) {
     Lab lab;

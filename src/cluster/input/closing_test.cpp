@@ -191,6 +191,27 @@ TEST_P(StreamsEndingAt, OneSlotKeepWhatTheySpoolNextThoughMinutesAreRead) {
   EXPECT_FALSE(rig.paths("c2", second_of(end), second_of(end) + 1).rows.empty());
 }
 
+TEST_F(Closing, AStartThatGetsNoFrameIsNoReplay) {
+  rig.world.run_for(std::chrono::seconds(rig.now() / 60 * 60 + 65) - rig.world.now());
+  std::map<std::string, Slot> ends;
+  for (const auto& [each, state] : rig.probes) ends[each] = end_stream(each);
+  rig.world.run_for(1s);
+  for (auto& [each, state] : rig.probes)
+    rig.offer(each, batch::Gap{config::id_of(each), {ends[each], latest_slot}, ++state.incarnation});
+  rig.world.run_for(1s);
+  for (auto& [each, state] : rig.probes) {
+    state.live = state.cut = true;
+    rig.offer(each, batch::Gap{config::id_of(each), {ends[each], slot_at(rig.world.now())}, ++state.incarnation});
+  }
+  const Second begin = rig.now() + 1;
+  for (int turn = 0; turn < 8; ++turn) {
+    rig.world.run_for(5s);
+    std::ignore = rig.ask("c1", {.start = rig.now() - 300, .end = rig.now(), .step = 60});
+  }
+  for (auto& [each, state] : rig.probes) state.cut = false;
+  EXPECT_EQ(rig.await_final("c2", begin, rig.now(), 20s), "");
+}
+
 TEST_F(Closing, StreamsThatAllEndAndRestartOutOfReachKeepTheirSpools) {
   std::map<std::string, Slot> ends;
   for (const auto& [each, state] : rig.probes) ends[each] = end_stream(each);

@@ -285,7 +285,7 @@ Slot Coverage::end_of_ending(const Vantage& vantage, config::ProbeId probe, cons
     const Slot newest = std::max(newest_known_, from - 1);
     RangeSet last_seconds = atlas_->readers(SlotRange{newest, newest + 1}, Reach::usual);
     // So would a replay's last roll-ups. The idle seconds in them still stay open until a reader asks.
-    if (from < slot_at(run.began) + slots_per_second && !last_seconds.empty())
+    if (ends_a_replay(ledger_.page(probe)->runs) && !last_seconds.empty())
       last_seconds.add(end_of_roll_ups(last_seconds.hull().end - 1) - 1);
     end = std::max(end, atlas_->reach(last_seconds, Reach::widest).hull().end);
   }
