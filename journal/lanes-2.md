@@ -9,9 +9,9 @@ Taking it from the mirror hid real loss ([taps-5](taps-5.md)).
 
 **Wrong guess.** One vote on that point for both directions. A mirror of the WAN port leads on the way in and trails on the way out, and the votes cancelled.
 
-**Cost.** A table of 3 MiB at such a tap. A flow that is blocked between a passing mirror and a lone tap makes that tap's loss unknown.
+**Cost.** A table of 3 MiB at such a tap. A flow that is blocked between the tap and a passing mirror with the same hop limits makes that tap's loss unknown.
 
-**Left.** Feeds that overlap from different points still give false loss at a site with partner taps, where the flow may have taken the partner, and in flows of under 8 packets or 250 ms
-(`test_lanes_2_feeds_that_overlap_from_two_points_give_no_loss_beside_a_partner`).
+**Mended later.** Feeds that overlap from different points gave false loss beside a partner tap, and in flows of under 8 packets. The batch now names each sampled packet of a flow that only the mirror has, and just those are `inconclusive`
+(`test_feeds_that_overlap_from_two_points_give_no_loss_and_hide_none`). That takes about 6 bytes for each.
 
 **Test.** `test_flows_that_only_a_mirror_brings_beside_a_plain_port_are_unknown`.

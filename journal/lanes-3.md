@@ -9,6 +9,7 @@ are missing without such strangers. At a site with hand-offs they count only if 
 
 **Cost.** Batches that were made before this fix do not mark one-way traffic, so wires-4's false loss is back for them.
 
-**Left.** Fewer than 20 missing samples in 5 s, to servers with local clients and in flows that do not get through, are still `inconclusive`. A thin translated flow looks the same.
+**No fix** for fewer than 20 missing samples in 5 s, to servers with local clients and in flows that do not get through. They stay `inconclusive`, since a thin translated flow whose answers are lost gives the same captures
+(`test_a_thin_cut_flow_and_a_translated_one_give_the_same_captures`).
 
 **Test.** `test_local_clients_of_its_servers_hide_no_black_hole`.

@@ -6,6 +6,7 @@ Found by a model tester. The fix of [lanes-5](lanes-5.md) held any silent sessio
 
 **Fix.** Beside a plain port, a session counts only if it brought about a ninth of the lanes' packets. A smaller feed that stops reads as loss again.
 
-**Left.** A lasting mirror of the WAN port has the router's own flows, which never pass the tap. They keep it `inconclusive`, with a warning (`test_taps_6_a_routers_own_flow_in_a_passing_mirror_hides_no_loss`).
+**Mended later.** A lasting mirror of the WAN port has the router's own flows, which never pass the tap, and they kept it `inconclusive`. Now only their own packets are, as in [lanes-2](lanes-2.md)
+(`test_a_routers_own_flow_in_a_passing_mirror_hides_no_loss`).
 
 **Test.** `BlindSpots.ASessionThatBroughtNextToNothingMayEnd`.

@@ -1,7 +1,11 @@
-# taps-7: A tunnel on a conferencing port gives false loss for one-way flows
+# taps-7: A tunnel on a conferencing port gave false loss for one-way flows
 
-State: open.
+State: fixed.
 
-Found by a model tester. The fix of [lanes-21](lanes-21.md) caused it. That stays, since calls are at nearly every site and such tunnels at few. Nothing else was tried.
+Found by a model tester. The fix of [lanes-21](lanes-21.md) caused it: it went by the port alone.
 
-**Test.** `test_taps_7_a_tunnel_on_a_conferencing_port_is_not_loss`.
+**Fix.** A call runs both ways, and so does a tunnel whose flows are answered, which then leaves strangers. So frames on those ports count as a tunnel's unless one came the other way within 1.5 s before or 150 ms after.
+
+**Cost.** A table of 1 MiB at a tap that sees such frames. A tap that sees one direction of a call takes it for a tunnel, as before lanes-21.
+
+**Test.** `test_a_tunnel_on_a_conferencing_port_is_not_loss`, `BlindSpots.WhatNothingAnswersOnAConferencingPortIsATunnel`.

@@ -24,8 +24,7 @@ void impair(std::vector<Impairment>& impairments, Nanos stamp, Reason reason) {
 bool may_be_private_tunnel(const IpPacket& packet) {
   constexpr uint16_t well_known_ports = 1024;
   return packet.proto == protocol::udp && std::min(packet.src_port(), packet.dst_port()) >= well_known_ports &&
-         !is_greeting(packet) && !port::is_for_calls(packet.src_port()) && !port::is_for_calls(packet.dst_port()) &&
-         !port::is_tunnel(packet.transport + 2);
+         !is_greeting(packet) && !port::is_tunnel(packet.transport + 2);
 }
 
 bool skip(uint64_t& count) {
@@ -56,11 +55,11 @@ bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   const IpPacket& outermost = layers_.outermost();
   const bool is_mirrored =
       (outermost.proto == protocol::gre && blind_spots_.follow_mirror(outermost, packet, frame.stamp, out)) ||
-      is_mirror_protocol(outermost) || (layers_.is_tunnel() && blind_spots_.is_unanswered(frame, outermost));
+      is_mirror_protocol(outermost) || (layers_.is_tunnel() && blind_spots_.is_unanswered(frame, outermost, packet));
   if (!is_readable) return refuse(frame, Found::cut_short, out);
-  if (route.is_lane_of(home_) && blind_spots_.is_passing_copy(layers_, frame.stamp, out)) {
-    out.hollow_frames.push_back(frame.stamp);
-    return skip(counts_.off_lane);
+  if (route.is_lane_of(home_)) {
+    const PassingMirrors::Ruling ruling = blind_spots_.rule_on_copy(layers_, frame.stamp, out);
+    if (ruling.is_left_out) return leave_out(frame, sighting, ruling.is_only_mirrored, out);
   }
 
   sighting.is_fragment = note_if_fragment(frame, sighting, out);
@@ -97,6 +96,15 @@ bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   // A mirror may cut what it wraps. Otherwise a frame that the capture holds whole was sliced or damaged.
   const bool cut = layers_.is_tunnel() || frame.bytes.size() < frame.wire_length;
   return refuse(frame, cut ? Found::cut_short : Found::ends_early, out);
+}
+
+bool Admission::leave_out(const Frame& frame, const Sighting& sighting, bool is_only_mirrored, Sampled& out) {
+  const IpPacket& packet = *sighting.packet;
+  if (is_only_mirrored && packet.fragment != Fragment::later && packet.held >= std::min(packet.length, hashed_limit_) &&
+      rates_.one_in_log2(*sighting.carrier))
+    only_mirrored_.push_back(&frame);
+  out.hollow_frames.push_back(frame.stamp);
+  return skip(counts_.off_lane);
 }
 
 Sighting Admission::recall(const Frame& frame) {
@@ -171,12 +179,24 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
   const FlowKey flow = packet.flow();
   if (is_local(route)) {
     if (is_to_a_server(flow)) out.outside_frames.push_back({stamp, local_end(end_of(flow, Side::destination)), true});
-    if (flow.dst_port != 0 && one_way_->note(flow, true))
-      out.outside_frames.push_back({stamp, one_way_end(flow.dst_port), true});
-    return;
+    if (flow.dst_port == 0) return;
+    // A NAT's short flows may each go to another server.
+    const Conversation client = of_client(flow);
+    const bool is_to_any =
+        flow.src_port != flow.dst_port && !unanswered_locals_->is_answered(client, stamp) && one_way_->note(client);
+    const bool is_stream = one_way_->note(between_hosts(flow)) || is_to_any;
+    if (is_stream) out.outside_frames.push_back({stamp, one_way_end(flow), true});
+    const OutsideFrame first{stamp, unanswered_end(flow.dst_port), true};
+    return unanswered_locals_->note(client, stamp, is_stream ? std::nullopt : std::optional(first));
   }
-  if (is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet)))
-    out.outside_frames.push_back({stamp, hidden_end});
+  if (is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet))) {
+    // A call runs both ways. So does a tunnel whose packets are answered, and then the answers are strangers.
+    if (!is_encrypted(flow) && (port::is_for_calls(flow.src_port) || port::is_for_calls(flow.dst_port))) {
+      unanswered_calls_->note(between_hosts(flow), stamp, OutsideFrame{stamp, hidden_end});
+    } else {
+      out.outside_frames.push_back({stamp, hidden_end});
+    }
+  }
   // What the site itself sends to the outside is no other site's packet in disguise.
   if (route.src == route.dst || route.src == home_) return;
   const bool is_from_outside = route.src == SiteTable::no_site;

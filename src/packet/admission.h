@@ -12,6 +12,7 @@
 #include "packet/layers.h"
 #include "packet/local_end.h"
 #include "packet/sampler.h"
+#include "packet/unanswered.h"
 
 namespace sojourn::packet {
 
@@ -109,7 +110,17 @@ class Admission {
     blind_spots_.go_on_from(earlier.blind_spots_);
     fragments_ = earlier.fragments_;
     one_way_ = earlier.one_way_;
+    unanswered_locals_ = earlier.unanswered_locals_;
+    unanswered_calls_ = earlier.unanswered_calls_;
   }
+  /// Call after each chunk, with its last stamp.
+  void end_chunk(Nanos stamp, Sampled& out) {
+    blind_spots_.end_chunk(out);
+    unanswered_locals_->release(stamp, out.outside_frames);
+    unanswered_calls_->release(stamp, out.outside_frames);
+  }
+  /// The frames that admit() left out though only a mirror may have brought their packets. The caller clears it.
+  [[nodiscard]] std::vector<const Frame*>& only_mirrored() { return only_mirrored_; }
 
   [[nodiscard]] const FlowRates& rates() const { return rates_; }
   [[nodiscard]] uint32_t hashed_limit() const { return hashed_limit_; }
@@ -121,6 +132,7 @@ class Admission {
   /// After Layers::read_outermost(). False if a packet in a tunnel is cut off unseen.
   bool open_tunnels(const Frame& frame, Sighting& sighting);
   bool note_if_fragment(const Frame& frame, const Sighting& sighting, Sampled& out);
+  bool leave_out(const Frame& frame, const Sighting& sighting, bool is_only_mirrored, Sampled& out);
   bool refuse(const Frame& frame, Found found, Sampled& out);
   bool refuse_off_lane(const Frame& frame, const IpPacket& carrier, Route route, Sampled& out);
   bool refuse_unreadable(const Frame& frame, Sampled& out);
@@ -152,6 +164,11 @@ class Admission {
   std::shared_ptr<FragmentFinder> fragments_ = std::make_shared<FragmentFinder>();
   HollowFrames hollow_;
   std::shared_ptr<OneWayTraffic> one_way_ = std::make_shared<OneWayTraffic>();
+  // For a client's first frames, before one_way_ can tell.
+  std::shared_ptr<Unanswered> unanswered_locals_ = std::make_shared<Unanswered>(10min, 1s);
+  // Even the silent end of a call reports back more often.
+  std::shared_ptr<Unanswered> unanswered_calls_ = std::make_shared<Unanswered>(1500ms, 150ms);
+  std::vector<const Frame*> only_mirrored_;
   uint64_t last_foreign_ = 0;
   Census census_{network_};
 };

@@ -15,6 +15,9 @@ constexpr uint32_t deepest_in_tunnel = 96;
 /// Ethernet's least frame, with no check sequence. No switch forwards a shorter one.
 constexpr size_t least_frame_bytes = 60;
 constexpr size_t most_sessions = 4096;
+constexpr size_t most_ways = 1 << 16;
+/// No tunnel's end sends so many before its peer does.
+constexpr uint8_t unanswered_frames = 8;
 /// A number that is this little behind belongs to a copy or a straggler. Any other step back is a restart.
 constexpr uint32_t most_overtaken = 4096;
 constexpr Nanos longest_overtaking = 10ms;
@@ -240,10 +243,25 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   return session.is_mirror;
 }
 
-bool BlindSpots::is_unanswered(const Frame& frame, const IpPacket& tunnel) {
-  if (!frame.own || route_of(tunnel).crosses()) return false;
-  if (!mirrors_->one_way.note({.src = tunnel.flow().src, .dst = tunnel.flow().dst})) return false;
-  if (!mirrors_->host && mirrors_->feed.lead >= telling_lead) note_host(tunnel);
+bool BlindSpots::is_unanswered(const Frame& frame, const IpPacket& tunnel, const IpPacket& inner) {
+  if (route_of(tunnel).crosses()) return false;
+  auto& ways = mirrors_->ways;
+  if (ways.size() == most_ways) ways.clear();
+  const auto [known, is_new] = ways.try_emplace(hash_of_ends(tunnel.src, tunnel.dst, tunnel.ipv6));
+  Way& way = known->second;
+  if (const auto back = is_new ? ways.find(hash_of_ends(tunnel.dst, tunnel.src, tunnel.ipv6)) : ways.end();
+      back != ways.end())
+    way.is_answered = back->second.is_answered = true;
+  if (way.is_answered) return false;
+  way.frames = std::min<uint8_t>(way.frames + 1, unanswered_frames);
+  if (!frame.own && !(way.has_outbound && way.has_inbound) && !inner.is_multicast()) {
+    const Route route = route_of(inner);
+    // What a lane sends out would show a stopped feed anyway, as strangers at its other end.
+    way.has_outbound |= route.src == home_ && route.dst == SiteTable::no_site;
+    way.has_inbound |= route.dst == home_ && route.src != home_;
+  }
+  if (way.frames < unanswered_frames || !(frame.own || (way.has_outbound && way.has_inbound))) return false;
+  if (frame.own && !mirrors_->host && mirrors_->feed.lead >= telling_lead) note_host(tunnel);
   return true;
 }
 
@@ -307,20 +325,21 @@ void BlindSpots::note_shut_mirror(const Frame& frame) {
   if (const std::optional<Mirrored> mirrored = lanes_packet_in(frame)) note_lane_packet(*mirrored);
 }
 
-bool BlindSpots::is_passing_copy(const Layers& layers, Nanos stamp, Sampled& out) {
-  if (!has_mirror_beside()) return false;
+PassingMirrors::Ruling BlindSpots::rule_on_copy(const Layers& layers, Nanos stamp, Sampled& out) {
+  if (!has_mirror_beside()) return {};
   const PassingMirrors::Passage passage{layers.innermost(), stamp, route_of(layers.innermost()).src == home_};
   if (!is_mirror_protocol(layers.outermost())) {
     mirrors_->passing.note_unmirrored(passage);
-    return false;
+    return {};
   }
-  if (!layers.is_tunnel()) return false;
-  const auto [is_left_out, doubted_since] = mirrors_->passing.rule_on(layers.outermost(), passage, may_have_partner_);
+  if (!layers.is_tunnel()) return {};
+  const PassingMirrors::Ruling ruling = mirrors_->passing.rule_on(layers.outermost(), passage, may_have_partner_);
+  const auto& [is_left_out, is_only_mirrored, doubted_since] = ruling;
   if (is_left_out && layers.outermost().proto == protocol::gre && session_ != nullptr)
     session_->supply = std::max(session_->supply - supply_of_a_packet - 1, 0);
   // It runs, but has no say in what feeds the tap.
   if (is_left_out) mirrors_->feed.others = mirrors_->feed.stale = 0;
-  if (!doubted_since) return is_left_out;
+  if (!doubted_since) return ruling;
   out.impairments.push_back({std::min(*doubted_since, stamp), stamp, Reason::inconclusive});
   if (may_warn(mirror_apart, stamp)) {
     out.warnings.push_back(
@@ -328,7 +347,7 @@ bool BlindSpots::is_passing_copy(const Layers& layers, Nanos stamp, Sampled& out
                     "unknown; feed the tap in one way, filter out other mirrors, and restart the probe",
                     format_address(layers.outermost().flow().src)));
   }
-  return is_left_out;
+  return ruling;
 }
 
 void BlindSpots::note_host(const IpPacket& mirror) {

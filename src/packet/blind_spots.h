@@ -9,7 +9,6 @@
 
 #include "packet/ip_header.h"
 #include "packet/layers.h"
-#include "packet/local_end.h"
 #include "packet/passing_mirrors.h"
 #include "packet/sampler.h"
 #include "packet/site_table.h"
@@ -62,8 +61,9 @@ class BlindSpots {
     mirrors_->crossing.note(mirrored.between_sites);
   }
   /// Call with each outermost tunnel that was opened. Brokers and clouds mirror in VXLAN or plain GRE. Such a tunnel is
-  /// taken for a mirror if it comes to the capturing host, and nothing ever goes back in it.
-  [[nodiscard]] bool is_unanswered(const Frame& frame, const IpPacket& tunnel);
+  /// taken for a mirror if nothing ever goes back in it, and it comes to the capturing host or carries both what enters
+  /// the site and what that sends to the outside.
+  [[nodiscard]] bool is_unanswered(const Frame& frame, const IpPacket& tunnel, const IpPacket& inner);
   /// Call with each frame that holds a mirror which is shut.
   void note_shut_mirror(const Frame& frame);
   [[nodiscard]] bool is_mirror_between_sites(const IpPacket& tunnel) const {
@@ -86,12 +86,12 @@ class BlindSpots {
     const Share& feed = mirrors_->feed;
     return is_fed() || (frame.own && mirrors_->host && feed.lead >= 0 && feed.others < others_of_a_router);
   }
-  /// Whether a mirror runs beside unmirrored packets of the lanes, so that all must be given to is_passing_copy().
+  /// Whether a mirror runs beside unmirrored packets of the lanes, so that all must be given to rule_on_copy().
   [[nodiscard]] bool has_mirror_beside() const {
     return mirrors_->feed.lead < 0 && mirrors_->feed.others < others_that_end_a_mirror;
   }
-  /// Whether the frame, which holds a lane's packet, is of a mirror that only passes the tap.
-  [[nodiscard]] bool is_passing_copy(const Layers& layers, Nanos stamp, Sampled& out);
+  /// For a frame that holds a lane's packet. It is left out if it is of a mirror that only passes the tap.
+  [[nodiscard]] PassingMirrors::Ruling rule_on_copy(const Layers& layers, Nanos stamp, Sampled& out);
   /// Whether the tap has its frames from a mirror, so that those in no tunnel would have come without it.
   [[nodiscard]] bool is_fed() const {
     const Share& feed = mirrors_->feed;
@@ -120,6 +120,13 @@ class BlindSpots {
     int supply = 0;        ///< Positive if the tap takes lanes' packets from it, and does not leave them all out.
   };
 
+  /// One direction of a tunnel.
+  struct Way {
+    uint8_t frames = 0;  ///< Up to `unanswered_frames`.
+    bool is_answered = false;
+    bool has_outbound = false;
+    bool has_inbound = false;
+  };
   /// Whether the lanes' packets come nearly all in some mirrors, which then feed the tap. One that only passes it holds
   /// copies of packets that the tap sees too.
   struct Share {
@@ -142,7 +149,7 @@ class BlindSpots {
     Share feed;                   ///< Of the mirrors that are outermost.
     Share crossing;               ///< Of those between two sites.
     PassingMirrors passing;
-    OneWayTraffic one_way;                                  ///< Of tunnels.
+    boost::unordered_flat_map<uint64_t, Way> ways;  ///< Of the tunnels that join no two sites, by their addresses.
     boost::unordered_flat_map<uint64_t, Session> sessions;  ///< By a hash of addresses, GRE key and ERSPAN session.
     boost::unordered_flat_set<uint64_t> tunnels;            ///< The addresses of GRE that has carried a packet.
   };

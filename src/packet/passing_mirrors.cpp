@@ -55,8 +55,7 @@ bool PassingMirrors::note(Passage passage, uint8_t mirror) {
   return true;
 }
 
-PassingMirrors::Flow& PassingMirrors::flow_of(const IpPacket& packet) {
-  FlowKey key = packet.flow();
+PassingMirrors::Flow& PassingMirrors::flow_of(FlowKey key) {
   key.dscp = 0;
   const uint64_t hash = hash_value(key);
   flows_.resize(recent_flows);
@@ -65,10 +64,31 @@ PassingMirrors::Flow& PassingMirrors::flow_of(const IpPacket& packet) {
   return flow;
 }
 
+PassingMirrors::Flow& PassingMirrors::host_of(Passage passage) {
+  const FlowKey flow = passage.packet.flow();
+  return flow_of({.src = passage.is_outbound ? flow.src : flow.dst});
+}
+
 void PassingMirrors::note_unmirrored(Passage passage) {
   note(passage, unmirrored);
-  Flow& flow = flow_of(passage.packet);
+  Flow& flow = flow_of(passage.packet.flow());
   flow = {flow.tag, passage.stamp};
+  host_of(passage).unmirrored_at = unmirrored_at_ = passage.stamp;
+  orphans_ = {};
+}
+
+/// An outage between a mirror's point and the tap keeps one direction from the tap, and the other from the mirror. So
+/// if the tap's hosts go on both ways in the mirror alone, it is the plain port that has stopped.
+bool PassingMirrors::shows_plain_port_down(const Mirror& mirror, Passage passage) {
+  const IpPacket& packet = passage.packet;
+  constexpr uint8_t rst = 0x04;
+  const bool may_be_a_firewalls =
+      packet.proto == protocol::tcp && packet.held > 13 && (packet.transport[13] & rst) != 0;
+  if (std::ranges::max(mirror.distance) > 0 || !is_due(passage.stamp, unmirrored_at_, 2 * flow_memory) ||
+      passage.stamp < unmirrored_at_)
+    return false;
+  if (!may_be_a_firewalls && host_of(passage).unmirrored_at) ++orphans_[passage.is_outbound ? 1 : 0];
+  return std::ranges::min(orphans_) > more_than_dropped;
 }
 
 PassingMirrors::Ruling PassingMirrors::rule_on(const IpPacket& mirror, Passage passage, bool has_partner) {
@@ -81,6 +101,11 @@ PassingMirrors::Ruling PassingMirrors::rule_on(const IpPacket& mirror, Passage p
   its.news = std::min(its.news + 1, most_news);
   const bool is_copy = note(passage, index);
   const bool passes = its.news < news_of_a_feed || its.needless == most_needless;
+  // With a partner, they may all have moved to that.
+  if (passes && !has_partner && shows_plain_port_down(its, passage)) {
+    its.news = its.needless = 0;
+    return {.doubted_since = unmirrored_at_};
+  }
   const Ruling ruling = passes && !is_copy ? rule_on_flow(its, passage, has_partner) : Ruling{passes};
   if (its.needless < most_needless)
     its.needless = std::max(its.needless + (ruling.is_left_out ? 1 : -weight_of_a_needed_packet), 0);
@@ -88,16 +113,19 @@ PassingMirrors::Ruling PassingMirrors::rule_on(const IpPacket& mirror, Passage p
 }
 
 PassingMirrors::Ruling PassingMirrors::rule_on_flow(const Mirror& mirror, Passage passage, bool has_partner) {
-  Flow& flow = flow_of(passage.packet);
+  Flow& flow = flow_of(passage.packet.flow());
   const Nanos stamp = passage.stamp;
   const bool is_distant = mirror.distance[passage.is_outbound ? 1 : 0] > 0;
   const bool may_take_partner = is_distant && has_partner && mirror.news < news_of_a_feed;
   const bool comes_unmirrored = flow.unmirrored_at && !is_due(stamp, *flow.unmirrored_at, flow_memory);
   if (flow.left_out++ == 0) flow.left_out_since = stamp;
   // A mirror that trails has no packet of a flow before the plain port has.
-  const bool stays_away = (!is_distant && !flow.unmirrored_at) ||
-                          (flow.left_out > more_than_dropped && is_due(stamp, flow.left_out_since, flow_memory));
-  Ruling ruling{true};
+  const bool stays_away = flow.unmirrored_at
+                              ? flow.left_out > more_than_dropped && is_due(stamp, flow.left_out_since, flow_memory)
+                              : !is_distant;
+  // In an outage, the partner's flows are no likelier to have passed than the tap's own.
+  const bool is_in_outage = may_take_partner && is_due(stamp, unmirrored_at_, flow_memory);
+  Ruling ruling{true, !flow.unmirrored_at && !is_in_outage};
   if (!comes_unmirrored && stays_away && !may_take_partner)
     ruling.doubted_since = std::exchange(flow.doubted_at, stamp).value_or(flow.left_out_since);
   return ruling;

@@ -7,23 +7,19 @@
 #include <optional>
 #include <vector>
 
-#include "base/time.h"
 #include "packet/dissect.h"
+#include "packet/unanswered.h"
 
 namespace sojourn::packet {
-
-/// Whether `period` has passed. A stamp that runs backwards wraps round, and so is due too.
-inline bool is_due(Nanos stamp, Nanos since, Nanos period) {
-  return static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(since.count()) >=
-         static_cast<uint64_t>(period.count());
-}
 
 /// For one tap. Give it the packets of the lanes.
 class PassingMirrors {
  public:
   struct Ruling {
     bool is_left_out = false;
-    /// Since then packets of its flow were left out that never came unmirrored. The mirror may be their only feed.
+    /// Its flow has never come unmirrored. It may be blocked before the tap, or the mirror may be its only feed.
+    bool is_only_mirrored = false;
+    /// Since then the plain port may have lacked packets that passed the tap's own point.
     std::optional<Nanos> doubted_since;
   };
 
@@ -66,9 +62,14 @@ class PassingMirrors {
   /// True if it has just come the other way too.
   bool note(Passage passage, uint8_t mirror);
   [[nodiscard]] Ruling rule_on_flow(const Mirror& mirror, Passage passage, bool has_partner);
-  Flow& flow_of(const IpPacket& packet);
+  [[nodiscard]] bool shows_plain_port_down(const Mirror& mirror, Passage passage);
+  Flow& flow_of(FlowKey key);
+  /// The record of its host at this site.
+  Flow& host_of(Passage passage);
 
   std::vector<Mirror> mirrors_;
+  Nanos unmirrored_at_{};
+  std::array<uint32_t, 2> orphans_{};  // Known hosts' packets that have come only mirrored since then, each way.
   // Both by hash.
   std::vector<Seen> recent_;
   std::vector<Flow> flows_;

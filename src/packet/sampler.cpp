@@ -1,6 +1,7 @@
 #include "packet/sampler.h"
 
 #include "packet/admission.h"
+#include "packet/mirrored_end.h"
 #include "packet/shortcut.h"
 
 namespace sojourn::packet {
@@ -37,6 +38,7 @@ struct Sampler::State {
     const std::span<const HashBlock> hashes = selection.finish(rows);
     if (!admission.census().singled_out().empty()) describe_unsampled(hashes, out);
     keep_selected(hashes, out);
+    if (!admission.only_mirrored().empty()) name_only_mirrored(out);
     admission.counts().seen += frames.size();
   }
 
@@ -134,7 +136,7 @@ struct Sampler::State {
     BlindSpots& blind_spots = admission.blind_spots();
     const bool is_mirrored =
         (tunnel.proto == protocol::gre && blind_spots.follow_mirror(tunnel, packet, frame.stamp, out)) ||
-        is_mirror_protocol(tunnel) || blind_spots.is_unanswered(frame, tunnel);
+        is_mirror_protocol(tunnel) || blind_spots.is_unanswered(frame, tunnel, packet);
     if (fate == Fate::hashed) blind_spots.note_lane_packet({is_mirrored, blind_spots.is_mirror_between_sites(tunnel)});
     if (fate == Fate::hashed) [[likely]]
       Shortcut::set(selection, row, plain_packet<Ipv6>(start), recipe);
@@ -168,6 +170,20 @@ struct Sampler::State {
       admission.describe(sighting, sample);
     }
     frames.clear();
+  }
+
+  /// Those that sampling would have kept. There are few, so each is hashed on its own.
+  [[gnu::noinline]] void name_only_mirrored(Sampled& out) {
+    for (const Frame* frame : std::exchange(admission.only_mirrored(), {})) {
+      const Sighting sighting = admission.recall(*frame);
+      selection.set(0, invariant_of(*sighting.packet, std::min(sighting.packet->length, admission.hashed_limit())));
+      if (!passes(selection.finish(1)[0], 1U << sighting.one_in_log2)) continue;
+      Sample sample;
+      keep_any(*frame, 0, sample);
+      const auto its_digest = static_cast<uint64_t>(digest.finish(1)[0]);
+      out.outside_frames.push_back({frame->stamp, any_mirrored_end});
+      out.outside_frames.push_back({frame->stamp, mirrored_end(sample.flow, std::countl_zero(its_digest), its_digest)});
+    }
   }
 
   void keep_selected(std::span<const HashBlock> hashes, Sampled& out) {
@@ -261,7 +277,7 @@ void Sampler::sample(std::span<const Frame> frames, Sampled& out) {
     const std::span<const Frame> chunk = frames.subspan(done, std::min(KeyedHash::most_rows, frames.size() - done));
     state_->admission.blind_spots().begin_chunk(chunk);
     state_->sample_chunk(chunk, out);
-    state_->admission.blind_spots().end_chunk(out);
+    state_->admission.end_chunk(chunk.back().stamp, out);
   }
 }
 

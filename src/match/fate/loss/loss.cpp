@@ -10,7 +10,9 @@
 #include "match/fate/loss/cut_off.h"
 #include "match/fate/loss/detour.h"
 #include "match/fate/loss/expired.h"
+#include "match/fate/loss/only_mirrored.h"
 #include "match/fate/loss/outside.h"
+#include "match/fate/loss/pauses.h"
 #include "match/fate/loss/rewriting.h"
 #include "match/fate/loss/unproven.h"
 #include "match/fate/spells.h"
@@ -180,6 +182,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   excuse_gone_outside(window, forward, backward, packets);
   excuse_detoured(window, packets);
   excuse_ended_tunnels(window, forward, packets);
+  excuse_only_mirrored(window, forward, packets);
   if (!suspects.any()) return;
   // A tap that is only suspected comes last, since the same strangers may show that a host has moved.
   std::vector<Blindness> suspected;
@@ -224,6 +227,7 @@ void decide_losses(Window& window, std::span<Packet> packets) {
   std::vector<Blindness> blind = window.blindness(window.to, window.slots);
   const NodeSet merging = merging_probes(window, blind);
   const NodeSet merging_datagrams = datagram_merging_probes(window);
+  if (agreement.doubted == 0) discount_pauses(window, std::max(window.slack, agreement.back_lead), blind);
   discount_shared_silences(window, agreement, blind);
   suspects.excuse(std::move(blind));
   suspects.excuse_other_settings();

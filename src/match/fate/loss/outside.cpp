@@ -161,7 +161,7 @@ class Inquiry {
     // A server's own visitors from outside are not about as many as its missing packets.
     uint64_t frames = 0;
     for (const auto& [server, peak] : frames_by_server) frames += peak;
-    is_proved_ = hearings.named() >= long_run && 2 * crossing_heard_ <= crossing_ &&
+    is_proved_ = !outside_.counts_by_port() && hearings.named() >= long_run && 2 * crossing_heard_ <= crossing_ &&
                  static_cast<double>(hearings.heard()) >= share_that_proves * static_cast<double>(open) &&
                  frames * slots_per_second <= like_numbers * open * window_.route.network->one_in;
   }
@@ -364,7 +364,8 @@ bool may_answer_the_outside(const Window& window, Stage stage, std::span<const L
 void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger, const std::function<Ledger&()>& back,
                          std::span<Packet> packets) {
   Outside outside = Outside::at_far_stage(window, packets);
-  if (outside.counts_local()) choose_local_frames(window, outside, ledger, back, packets);
+  const bool may_be_local = outside.counts_local();
+  if (may_be_local) choose_local_frames(window, outside, ledger, back, packets);
   const auto is_suspect = [&](const Packet& packet) {
     if (packet.fate != Fate::missing) return false;
     const SlotRange since{slot_holding(packet.sent->at() - window.slack), window.slots.end};
@@ -372,6 +373,7 @@ void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger,
   };
   if (outside.nodes() != 0 && std::ranges::any_of(packets, is_suspect))
     Inquiry(window, outside, ledger(), packets).excuse();
+  if (may_be_local) excuse_thin_services(window, outside, ledger, packets);
 }
 
 }  // namespace sojourn::match

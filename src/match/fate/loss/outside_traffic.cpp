@@ -54,7 +54,7 @@ bool may_be_local(Window& window, std::span<const Packet> packets) {
 Ends::Ends(const FlowKey& flow)
     : server(end_of(flow, packet::Side::destination)),
       client(end_of(flow, packet::Side::source)),
-      port(flow.dst_port),
+      service(flow.dst_port == 0 ? 0 : packet::one_way_end(flow)),
       may_answer(flow.src_port < flow.dst_port) {}
 
 Ends::Ends(const Account& account) : Ends(account.flow) {
@@ -109,13 +109,13 @@ Heard Outside::at(const Ends& ends, SlotRange slots) const {
            (ends.is_tag ? 0 : frames_with(header.outside, ends.client, false, is_named)) +
            (ends.may_answer ? frames_with(header.outside_answers, ends.server, ends.is_tag, is_named) : 0) +
            std::max(counts_local_ ? local(packet::local_end(ends.server)) : 0,
-                    one_way_ports_.contains(ends.port) ? local(packet::one_way_end(ends.port)) : 0);
+                    one_way_services_.contains(ends.service) ? local(ends.service) : 0);
   });
 }
 
-uint64_t Outside::one_way_frames(uint16_t port) const {
+uint64_t Outside::local_frames(uint32_t end) const {
   const auto frames_in = [&](const batch::Header& header, bool& is_named) {
-    return frames_with(header.outside_answers, packet::one_way_end(port), false, is_named);
+    return frames_with(header.outside_answers, end, false, is_named);
   };
   const Heard heard = gather(range_, frames_in);
   return heard.is_named ? heard.frames : 0;

@@ -14,7 +14,7 @@ namespace sojourn::match {
 struct Ends {
   uint32_t server = 0;
   uint32_t client = 0;
-  uint16_t port = 0;       ///< The destination's, if it is known.
+  uint32_t service = 0;    ///< Its packet::one_way_end(), if its port is known.
   bool may_answer = true;  ///< In disguise, its packets may be among a batch's `outside_answers`.
   bool is_tag = false;     ///< Only a witness's 16 bits of the server are known.
 
@@ -44,13 +44,15 @@ class Outside {
   /// Its at() also counts local frames to the server, where those may be the lane's (packet/local_end.h).
   [[nodiscard]] static Outside at_far_stage(Window& window, std::span<const Packet> packets);
   [[nodiscard]] bool counts_local() const { return counts_local_; }
-  /// Says anew which local frames at() counts: those to the server, and those that run one way to one of `ports`. Call
-  /// it before chance().
-  void count_local(bool to_servers, boost::container::flat_set<uint16_t> ports) {
+  [[nodiscard]] bool counts_by_port() const { return !one_way_services_.empty(); }
+  /// Says anew which local frames at() counts: those to the server, and those that run one way to one of `services`.
+  /// Call it before chance().
+  void count_local(bool to_servers, boost::container::flat_set<uint32_t> services) {
     counts_local_ = to_servers;
-    one_way_ports_ = std::move(ports);
+    one_way_services_ = std::move(services);
   }
-  [[nodiscard]] uint64_t one_way_frames(uint16_t port) const;
+  /// Of an end from packet/local_end.h, if a batch names it.
+  [[nodiscard]] uint64_t local_frames(uint32_t end) const;
 
   [[nodiscard]] Heard at(const Ends& ends, SlotRange slots) const;
   [[nodiscard]] Heard encrypted(SlotRange slots) const;
@@ -66,7 +68,7 @@ class Outside {
   boost::container::small_vector<boost::container::small_vector<std::pair<Node, const batch::Header*>, 2>, 32> slots_;
   NodeSet nodes_ = 0;
   bool counts_local_ = false;
-  boost::container::flat_set<uint16_t> one_way_ports_;
+  boost::container::flat_set<uint32_t> one_way_services_;
   mutable boost::unordered_flat_map<std::tuple<Slot, Slot, bool, bool>, double> chances_;
 };
 

@@ -1,0 +1,49 @@
+#include "packet/unanswered.h"
+
+namespace sojourn::packet {
+namespace {
+
+constexpr size_t places = 1 << 16;
+constexpr size_t most_waiting = 1 << 16;
+
+}  // namespace
+
+Conversation between_hosts(const FlowKey& flow) {
+  const bool is_upward = flow.src < flow.dst;
+  return {hash_value(FlowKey{.src = is_upward ? flow.src : flow.dst,
+                             .dst = is_upward ? flow.dst : flow.src,
+                             .dst_port = std::min(flow.src_port, flow.dst_port),
+                             .proto = flow.proto}),
+          is_upward};
+}
+
+Conversation of_client(const FlowKey& flow) {
+  if (flow.src_port == flow.dst_port) return between_hosts(flow);
+  const bool asks = flow.src_port > flow.dst_port;
+  return {
+      hash_value(FlowKey{
+          .src = asks ? flow.src : flow.dst, .dst_port = std::min(flow.src_port, flow.dst_port), .proto = flow.proto}),
+      asks};
+}
+
+void Unanswered::note(Conversation conversation, Nanos stamp, std::optional<OutsideFrame> frame) {
+  last_.resize(places, {Nanos::min(), Nanos::min()});
+  last_[conversation.hash % places][conversation.is_upward ? 1 : 0] = stamp;
+  if (frame && waiting_.size() < most_waiting && !is_answered(conversation, stamp))
+    waiting_.push_back({conversation, *frame});
+}
+
+bool Unanswered::is_answered(Conversation conversation, Nanos stamp) const {
+  if (last_.empty()) return false;
+  const Nanos answer = last_[conversation.hash % places][conversation.is_upward ? 0 : 1];
+  return answer >= stamp || !is_due(stamp, answer, memory_);
+}
+
+void Unanswered::release(Nanos now, std::vector<OutsideFrame>& out) {
+  const auto has_waited = [&](Nanos since) { return is_due(now, since, patience_) && is_due(since, now, patience_); };
+  for (; !waiting_.empty() && has_waited(waiting_.front().frame.stamp); waiting_.pop_front()) {
+    if (!is_answered(waiting_.front(), waiting_.front().frame.stamp)) out.push_back(waiting_.front().frame);
+  }
+}
+
+}  // namespace sojourn::packet

@@ -1,0 +1,54 @@
+// Whether a frame's hosts talk both ways shows only once an answer has had time to come. So such frames wait here.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "packet/outside.h"
+
+namespace sojourn::packet {
+
+/// Whether `period` has passed. A stamp that runs backwards wraps round, and so is due too.
+inline bool is_due(Nanos stamp, Nanos since, Nanos period) {
+  return static_cast<uint64_t>(stamp.count()) - static_cast<uint64_t>(since.count()) >=
+         static_cast<uint64_t>(period.count());
+}
+
+/// The same hash for a packet and its answer, which differ in their way.
+struct Conversation {
+  uint64_t hash;
+  bool is_upward;
+};
+/// Of two hosts and their service. A client's port changes too often to wait for.
+[[nodiscard]] Conversation between_hosts(const FlowKey& flow);
+/// Of one client with all servers of its service.
+[[nodiscard]] Conversation of_client(const FlowKey& flow);
+
+class Unanswered {
+ public:
+  /// An answer speaks for the frames that follow it within `memory`, and for those before it within `patience`.
+  Unanswered(Nanos memory, Nanos patience) : memory_(memory), patience_(patience) {}
+
+  /// Call with each packet of the kind in question. If nothing comes the other way just before or after it, release()
+  /// gives `frame`.
+  void note(Conversation conversation, Nanos stamp, std::optional<OutsideFrame> frame);
+  [[nodiscard]] bool is_answered(Conversation conversation, Nanos stamp) const;
+  /// Appends those that have waited long enough by `now`. If their own batch is sealed by then, a later one has them.
+  void release(Nanos now, std::vector<OutsideFrame>& out);
+
+ private:
+  struct Waiting : Conversation {
+    OutsideFrame frame;
+  };
+
+  Nanos memory_;
+  Nanos patience_;
+  /// By hash, then way. Conversations that share a place answer each other.
+  std::vector<std::array<Nanos, 2>> last_;
+  std::deque<Waiting> waiting_;
+};
+
+}  // namespace sojourn::packet

@@ -1,0 +1,89 @@
+"""Flows that nothing answers, behind a middlebox that leaves no stranger. And loss that only looks like that."""
+
+from dataclasses import replace
+
+import pytest
+from frames import plain
+from players import analyze
+from taps import MS, S, T0, World
+from test_odd_captures import beside, into_sd_wan, steady, totals
+
+
+def lost_by_port(rows, segment):
+    lost = {}
+    for row in rows:
+        if row["flow"] and row["lost"] and row["segment"] == segment and row["time"] < T0 // S + 13:
+            lost[row["flow"]["dst_port"]] = lost.get(row["flow"]["dst_port"], 0) + row["lost"]
+    return lost
+
+
+def test_a_tunnel_on_a_conferencing_port_is_not_loss(tmp_path):
+    world = World({"a": "e1 h1", "b": "e1 h1"})
+    beside(world, lambda tap, one: one if tap == "a-e1" else replace(into_sd_wan(tap, one), dst_port=3478), True)
+    rows = analyze(world, tmp_path)
+    assert lost_by_port(rows, "egress") == {} and lost_by_port(rows, "end_to_end") == {9000: 24}
+
+
+def test_flows_that_take_a_public_tunnel_for_a_while_hide_no_loss_of_others(tmp_path):
+    world = World({"a": "e1 h1", "b": "e1 h1"})
+    beside(world, lambda tap, one: into_sd_wan(tap, one) if "-h" in tap and 2000 < world.serial < 3500 else one, False)
+    assert lost_by_port(analyze(world, tmp_path), "wan") == {9000: 24}
+
+
+@pytest.mark.parametrize("is_proxied", [True, False])
+def test_a_thin_flow_through_a_full_proxy_is_not_loss_but_one_that_is_dropped_is(tmp_path, is_proxied):
+    """If it is dropped, a local client of the same port gets its answers."""
+    world = World({"a": "h1", "b": "e1 h1"})
+    steady(world, 20)
+    for n in range(6):
+        time, packet = T0 + n * 2 * S + MS, world.packet("a", "b", src_port=40_000, dst_port=514)
+        world.send(time, "a", "b", packet, reach=2)
+        local = replace(packet, src="10.2.98.1", dst="10.2.97.1")
+        answer = replace(local, src=local.dst, dst=local.src, src_port=514, dst_port=40_000)
+        world.taps["b-e1"].hear(time + 21 * MS, plain(local) + ([] if is_proxied else plain(answer)))
+    assert lost_by_port(analyze(world, tmp_path), "ingress") == ({} if is_proxied else {514: 6})
+
+
+@pytest.mark.parametrize("is_blind", [False, True])
+def test_a_third_sites_few_packets_hide_no_loss_before_a_timeout(tmp_path, is_blind):
+    """Or the connection goes on, and the tap is blind for as long."""
+    world, sent = World({"a": "h1", "b": "h1", "c": "h1"}), T0
+    world.taps["b-h1"].blind = lambda time: is_blind and 3 * S < (time - T0) % (6 * S) < 3450 * MS
+    for burst in range(200):
+        times_out = burst % 60 == 20 and not is_blind
+        for n in range(40):
+            world.send(sent + n * 200_000, "a", "b", wan=50 * MS, reach=2 - (times_out and n >= 37))
+            world.send(sent + n * 200_000 + 51 * MS, "b", "a", wan=50 * MS)
+        if burst % 3 == 0:
+            world.send(sent + 30 * MS, "c", "b")
+        sent += (450 if times_out else 100) * MS
+    assert totals(analyze(world, tmp_path))["lost"] == (0 if is_blind else 9)
+
+
+@pytest.mark.parametrize("one_in", [1, 16])
+def test_local_clients_of_its_servers_hide_no_outage_of_most_flows_in_both_directions(tmp_path, one_in):
+    world = World({"a": "e1", "b": "e1"}, one_in)
+    for n in range(5000):
+        time, port, client = T0 + n * 5 * MS, 500 + n % 8, 40_000 + n // 200
+        packet, reach = world.packet("a", "b", src_port=client, dst_port=port), 2 - (600 <= n < 4400 and n % 8 < 6)
+        world.send(time, "a", "b", packet, reach=reach)
+        world.send(time + MS, "b", "a", world.packet("b", "a", src_port=port, dst_port=client), reach=reach)
+        visit = replace(packet, src=world.host("b", number=77), src_port=50_000)
+        answer = replace(visit, src=visit.dst, dst=visit.src, src_port=port, dst_port=visit.src_port)
+        world.taps["b-e1"].hear(time, plain(visit) + plain(answer))
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] > 2000 / one_in and found["unknown"] == 0
+
+
+@pytest.mark.parametrize("one_in, proto", [(1, 6), (16, 6), (1, 17)])
+def test_a_local_upload_with_few_acknowledgements_hides_no_blocked_port(tmp_path, one_in, proto):
+    world = World({"a": "e1", "b": "e1"}, one_in)
+    steady(world, 25)
+    for n in range(2500):
+        packet = world.packet("a", "b", proto=proto, src_port=40_000 + n // 100, dst_port=445)
+        world.send(T0 + n * 10 * MS + MS, "a", "b", packet, reach=2 - (300 <= n < 2200))
+        data = replace(packet, proto=6, src="10.2.0.77", dst="10.2.7.7", src_port=50_000)
+        answer = replace(data, src=data.dst, dst=data.src, src_port=445, dst_port=50_000)
+        world.taps["b-e1"].hear(T0 + n * 10 * MS, plain(data) * 2 + plain(answer) * (n % 10 == 0))
+    found = totals(analyze(world, tmp_path))
+    assert found["lost"] > 1400 / one_in and found["unknown"] == 0
