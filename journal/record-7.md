@@ -8,6 +8,8 @@ A model tester found it, on real processes, with two sites whose links were too 
 
 **Fix.** Such a batch says nothing about its paths, like a probe that is off ([history-4](history-4.md)), so its second gets a blind row.
 
+A first attempt changed only `blindness_at_entry`. A lane with no slice never gets that far.
+
 **Cost.** Idle paths of such a site get blind rows too.
 
 **Test.** `Entry.AProbeThatShedEverythingDoesNotVouchForSilence`.

@@ -43,7 +43,13 @@ struct SiteInput {
     for (const Holdings& probe : holdings) largest = std::max(largest, probe.axis_error(slots).largest);
     return largest;
   }
+  /// Whether it was off, or shed even the slices that say which paths are in use.
   [[nodiscard]] bool is_absent(size_t position, Second second) const {
+    for (const Held& held : holdings[position].batches({first_slot_of(second), first_slot_of(second + 1)})) {
+      if (std::ranges::any_of(held.header->unhealthy,
+                              [](const auto& span) { return span.reason == Reason::over_budget; }))
+        return true;
+    }
     const SlotRange slots{std::max(first_slot_of(second), terms[position].begin),
                           std::min(first_slot_of(second + 1), terms[position].end)};
     if (std::ssize(holdings[position].batches(slots)) == slots.end - slots.begin) return false;

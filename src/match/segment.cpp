@@ -58,9 +58,9 @@ std::vector<Blindness> blindness_at_entry(Window& window, NodeSet absent) {
     // Any stage can show that the path is in use, so only all of them together can show that it is not.
     if (has_traffic(window) && is_capturing(window)) return blind;
     for (Stage stage = 0; stage < stage_count; ++stage) window.require(stage);
-    // A probe that was off, ran another site's settings or shed every slice does not say which paths are in use.
+    // A probe that was off or ran another site's settings has no memory of the paths in use.
     std::erase_if(blind, [&](const Blindness& span) {
-      return (span.nodes & absent) == 0 && span.reason != Reason::settings_differ && span.reason != Reason::over_budget;
+      return (span.nodes & absent) == 0 && span.reason != Reason::settings_differ;
     });
     return blind;
   }
