@@ -10,6 +10,6 @@ A model tester found it, with 5 packets a second at 1 in 16.
 
 **Cost.** A thin sampled path whose delay drifts by more than the limit during the period is `inconclusive`. So is such a watch.
 
-**Left.** Rows are as they were, since they are final and exported copies must verify. Their variation, and so the alert's, is among their samples, and the manual now says so. See [row-variation](row-variation.md).
+Rows were mended later: [row-variation](row-variation.md).
 
-**Test.** `SlaReport.LoneSamplesDoNotShowThatVariationIsLow`.
+**Test.** `Variation.LoneSamplesDoNotShowThatItIsLow`.

@@ -10,6 +10,6 @@ A model tester found it, with 20% loss of 8 packets a second at 1 in 16.
 
 **Cost.** A true outage of a few samples on such a path is `inconclusive`.
 
-**Left.** A row's `availability` and the metric keep the plain count, which the manual defines, since rows are final and exported copies must verify. See [row-availability](row-availability.md).
+Rows and the metric were mended later: [row-availability](row-availability.md).
 
 **Test.** `Timeline.NorSurelyIsARunThatScatteredLossWouldGiveASampledPath`.

@@ -6,4 +6,4 @@ A model tester found it, after [office-4](office-4.md) was called fixed. That fi
 
 **Fix.** The spread of delays also bounds the range if the path had over one second with no sample for each 500 samples. The cost is office-4's, on more paths.
 
-**Test.** `SlaReport.NorDoesABusySpellShowItForTheThinTime`.
+**Test.** `Variation.NorDoesABusySpellShowItForTheThinTime`.

@@ -1,13 +1,16 @@
-# row-availability: A row's availability counts chance runs of sampled loss as outages
+# row-availability: A row's availability counted chance runs of sampled loss as outages
 
-State: open.
+State: fixed.
 
-It is what is left of [office-8](office-8.md), which a model tester found. A path loses 2 of its 8 packets in every second, and is sampled 1 in 16. One run of 10,000 s gave a summed row with 23 outages and 144 unavailable seconds. `path_unavailable_seconds_total` counts such time too.
+It is what was left of [office-8](office-8.md), which a model tester found. A path loses 2 of its 8 packets in every second, and is sampled 1 in 16. One run of 10,000 s gave a summed row with 23 outages and 144 unavailable seconds, where the report had none.
 
-The manual defines a failed second by its samples, and the row follows that. It is still a wrong answer about the path, which never lost over a quarter of a second's packets, and it disagrees with the report.
+**Cause.** Three lost samples in a row made an outage, however often the path lost one.
 
-**Cause.** Three lost samples in a row make an outage, however often the path loses one.
+**Fix.** Rows take the report's test, on their own seconds. A short row has too few to show that loss is rare, so the test now starts from one failed second in three, and lets the row's seconds outweigh that.
+The counter holds a run's time back until the seconds before it rule chance out. Sums that were final before stay as they were, as for [row-variation](row-variation.md).
 
-**Tried.** Reports and incidents were fixed, by weighing a run against the lone failed seconds around it. Nothing was tried for rows: they are final, exported copies must verify, and a row would then depend on seconds outside it.
+**Wrong guess.** Starting from one in two doubted a dead path's five lost samples.
 
-**Test.** `test_row_availability_counts_no_outage_where_no_second_lost_over_half`, expected to fail.
+**Cost.** In a row with few other samples, a true outage that lost three or four is suspect time. It is a test at 1%, so among many short rows a few still count a chance run, as may the counter when scattered loss begins.
+
+**Tests.** `test_availability_counts_no_outage_where_no_second_lost_over_half`, `Timeline.AFewSecondsDoNotShowThatASampledPathSeldomLosesASample` and `Pooling.ARunThatScatteredLossWouldGiveIsNoUnavailableTime`.

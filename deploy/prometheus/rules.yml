@@ -72,6 +72,15 @@ groups:
             (sojourn_path_timed_packets_total unless sojourn_path_timed_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_path_timed_packets_total[5m]))
+      - record: path:sojourn_compared_packets:increase5m
+        expr: >
+          sum by (src_site, dst_site, segment, carrier) (
+            (sojourn_path_compared_packets_total unless sojourn_path_compared_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_path_compared_packets_total[5m]))
+      # How many packets a sample stands for.
+      - record: path:sojourn_weight:ratio5m
+        expr: path:sojourn_estimated_delivered_packets:increase5m / (path:sojourn_delivered_packets:increase5m > 0)
       - record: path:sojourn_decided_packets:increase5m
         expr: path:sojourn_lost_packets:increase5m + path:sojourn_delivered_packets:increase5m
       - record: path:sojourn_sent_packets:increase5m
@@ -191,12 +200,15 @@ groups:
             Packets from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }}{{ with $labels.carrier }}
             on {{ . }}{{ end }} went in and did not come out
 
-      # The 99th percentile is above the threshold exactly when over 1% of packets are.
+      # The 99th percentile is above the threshold exactly when over 1% of packets are. Of under 100 samples, three
+      # must be.
       - alert: SojournPathDelay
         expr: >
           sum without (segment) (
             path:sojourn_slow_packets:increase5m / (path:sojourn_bounded_packets:increase5m >= 100) > 0.01
-            unless path:sojourn_delivered_packets:increase5m < 100)
+            unless path:sojourn_delivered_packets:increase5m < 100
+            or (path:sojourn_slow_packets:increase5m > 2.5 * path:sojourn_weight:ratio5m)
+              / path:sojourn_bounded_packets:increase5m > 0.01)
           or max without (kind, segment) (path:sojourn_recounted:bool{kind="delay"})
         for: 1m
         labels: {severity: warning}
@@ -205,11 +217,14 @@ groups:
             Delay from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }}{{ with $labels.carrier }}
             on {{ . }}{{ end }} is above its threshold
 
+      # A second's lone sample cannot vary, so it does not count as steady.
       - alert: SojournPathVariation
         expr: >
           sum without (segment) (
             path:sojourn_varying_packets:increase5m / path:sojourn_timed_packets:increase5m > 0.01
-            unless path:sojourn_delivered_packets:increase5m < 100)
+            unless path:sojourn_delivered_packets:increase5m < 100
+            or (path:sojourn_varying_packets:increase5m > 2.5 * path:sojourn_weight:ratio5m)
+              / path:sojourn_compared_packets:increase5m > 0.01)
           or max without (kind, segment) (path:sojourn_recounted:bool{kind="variation"})
         for: 1m
         labels: {severity: warning}
@@ -268,6 +283,12 @@ groups:
             (sojourn_watch_timed_packets_total unless sojourn_watch_timed_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_timed_packets_total[5m]))
+      - record: watch:sojourn_compared_packets:increase5m
+        expr: >
+          sum by (watch, src_site, dst_site, segment, carrier) (
+            (sojourn_watch_compared_packets_total unless sojourn_watch_compared_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_watch_compared_packets_total[5m]))
       # A watched flow may be thin, so three samples are enough. end_to_end names no carrier, and borrows a threshold.
       - record: watch:sojourn_lossy:bool
         expr: >
@@ -284,7 +305,8 @@ groups:
       - record: watch:sojourn_late:bool
         expr: >
           watch:sojourn_slow_packets:increase5m >= 3 > watch:sojourn_timed_packets:increase5m / 100
-          or watch:sojourn_varying_packets:increase5m >= 3 > watch:sojourn_timed_packets:increase5m / 100
+          or watch:sojourn_varying_packets:increase5m >= 3
+            > (watch:sojourn_compared_packets:increase5m or watch:sojourn_timed_packets:increase5m) / 100
           or max by (watch, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch!="",kind!="loss"})
 
       # Only wan names a carrier, so end_to_end speaks only where wan does not.

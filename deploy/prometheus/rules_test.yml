@@ -419,3 +419,27 @@ tests:
       - expr: ALERTS{src_site!=""}
         eval_time: 13m
         exp_samples: []
+
+  - name: three samples of a thin path are enough for delay and variation, and lone ones do not dilute them
+    interval: 1m
+    input_series:
+      # To b 10 samples a minute, to c 100 of which 30 are not alone, and to d 10 with one slow in 5 minutes.
+      - {series: 'sojourn_path_delivered_packets_total{dst_site="b",segment="wan"}', values: 0+10x10}
+      - {series: 'sojourn_path_estimated_delivered_packets_total{dst_site="b",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_path_bounded_packets_total{dst_site="b",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_path_slow_packets_total{dst_site="b",segment="wan"}', values: 0+80x10}
+      - {series: 'sojourn_path_delivered_packets_total{dst_site="c",segment="wan"}', values: 0+100x10}
+      - {series: 'sojourn_path_estimated_delivered_packets_total{dst_site="c",segment="wan"}', values: 0+1600x10}
+      - {series: 'sojourn_path_timed_packets_total{dst_site="c",segment="wan"}', values: 0+1600x10}
+      - {series: 'sojourn_path_compared_packets_total{dst_site="c",segment="wan"}', values: 0+480x10}
+      - {series: 'sojourn_path_varying_packets_total{dst_site="c",segment="wan"}', values: 0+12x10}
+      - {series: 'sojourn_path_delivered_packets_total{dst_site="d",segment="wan"}', values: 0+10x10}
+      - {series: 'sojourn_path_estimated_delivered_packets_total{dst_site="d",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_path_bounded_packets_total{dst_site="d",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_path_slow_packets_total{dst_site="d",segment="wan"}', values: 0x6 16x3}
+    promql_expr_test:
+      - expr: count by (alertname, dst_site) (ALERTS{alertstate="firing", dst_site!=""})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="SojournPathDelay",dst_site="b"}', value: 1}
+          - {labels: '{alertname="SojournPathVariation",dst_site="c"}', value: 1}

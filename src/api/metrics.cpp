@@ -128,7 +128,9 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
         totals.suspected_outage_seconds);
   }
   add("timed_packets_total", "Packets with a measured delay, weighed by their rate.", totals.timed);
-  add("variation_seconds_total", "Timed packets' delay above their second's minimum.", totals.variation_us / 1e6);
+  add("compared_packets_total", "Timed packets but for a second's lone sample, which shows no variation.",
+      totals.compared);
+  add("variation_seconds_total", "Compared packets' delay above their second's minimum.", totals.variation_us / 1e6);
   add("degraded_packets_total", "Timed packets whose error bound exceeds 200 microseconds.", totals.degraded);
   add("bounded_packets_total", "Timed packets with a finite error bound.", totals.bounded);
   add("delay_seconds_total", "The sum of bounded packets' delays.", totals.delay_us / 1e6);

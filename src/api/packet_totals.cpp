@@ -55,6 +55,7 @@ void add_delays(PacketTotals& totals, const match::Entry& entry, const match::Ta
   };
   const uint64_t timed = delays.size() * given.one_in;
   totals.timed += timed;
+  if (delays.size() > 1 || given.one_in == 1) totals.compared += timed;
   totals.variation_us += static_cast<double>(sum - std::ssize(delays) * least) * given.one_in;
   if (sla != nullptr && sla->max_p99_variation)
     totals.varying += count_above(least * 1us + *sla->max_p99_variation + given.variation_error);

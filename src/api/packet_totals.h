@@ -26,6 +26,7 @@ struct PacketTotals {
   uint64_t unseen = 0;    ///< In `egress`: packets that left the site, and passed no hand-off's tap.
   uint64_t vanished = 0;  ///< As in match::Entry.
   uint64_t suspected_outage_seconds = 0;
+  uint64_t compared = 0;  ///< The timed packets but for lone samples, which show nothing of variation.
 
   PacketTotals& operator+=(const PacketTotals& more);
 };

@@ -1,6 +1,7 @@
 #include "api/path_counters.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace sojourn::api {
 namespace {
@@ -27,6 +28,33 @@ results::Timeline within_own_seconds(results::Timeline timeline, const match::Ve
 
 }  // namespace
 
+void PathCounters::Run::remember(bool is_lone) {
+  constexpr uint64_t longest_memory = 1 << 14;
+  near_ = near_ << 1 | uint64_t{is_lone};
+  all_ = {all_.seconds + 1, all_.lone + uint64_t{is_lone}};
+  if (all_.seconds == longest_memory) all_ = {all_.seconds / 2, all_.lone / 2};
+}
+
+void PathCounters::Run::add(const match::Counts& counts) {
+  if (results::is_outage(counts.lost, counts.sent())) {
+    has_a_proven_second_ |= counts.lost >= results::least_proof;
+    losses_ += counts.lost >= results::least_proof ? results::least_proof : 1;
+  } else if (counts.delivered > 0 && !results::is_outage(counts.sent() - counts.delivered, counts.sent())) {
+    for (uint64_t left = losses_ < results::least_proof ? losses_ : 0; left > 0; --left) remember(true);
+    remember(false);
+    losses_ = held_ = 0;
+    has_a_proven_second_ = false;
+  }
+}
+
+uint64_t PathCounters::Run::confirm(uint64_t seconds, uint32_t one_in) {
+  const results::Scatter near{std::min(all_.seconds, results::Scatter::neighbours),
+                              static_cast<uint64_t>(std::popcount(near_))};
+  held_ += seconds;
+  return one_in == 1 || !results::may_be_chance(losses_, has_a_proven_second_, near, all_) ? std::exchange(held_, 0)
+                                                                                           : 0;
+}
+
 bool PathCounters::is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
                                double max_loss) {
   const auto debt = [](uint64_t bad, uint64_t all, double alerting_share) {
@@ -36,7 +64,7 @@ bool PathCounters::is_troubled(const Key& key, Second time, const PacketTotals& 
   const Debts more{added.unavailable_seconds + added.suspected_outage_seconds > 0 ? troubling_debt
                                                                                   : debt(added.lost, decided, max_loss),
                    debt(added.unknown, decided + added.unknown, 0.2), debt(added.slow, added.bounded, 0.01) / one_in,
-                   debt(added.varying, added.timed, 0.01) / one_in};
+                   debt(added.varying, added.compared, 0.01) / one_in};
   if (std::ranges::max(more) > 0 || debts_.contains(key)) {
     Debts& debts = debts_[key];
     for (size_t i = 0; i < debts.size(); ++i) debts[i] = std::clamp(debts[i] + more[i], 0.0, troubling_debt);
@@ -69,6 +97,7 @@ void PathCounters::add_outage_time(PacketTotals& added, Recent& recent, const ma
     recent.counted = recent.suspected = 0;
   }
   recent.timeline.add(time, {counts.sent(), counts.delivered, counts.lost, false, entry.vanished});
+  recent.run.add(counts);
   if (!results::is_outage(counts.lost, counts.sent()) && entry.vanished == 0) return;
   recent.last_failed = time;
   const results::Timeline timeline = within_own_seconds(recent.timeline, verdict, streak);
@@ -76,13 +105,14 @@ void PathCounters::add_outage_time(PacketTotals& added, Recent& recent, const ma
     const uint64_t before = std::exchange(counted, std::max(counted, total));
     return counted - before;
   };
-  added.unavailable_seconds = rise(recent.counted, timeline.availability(time + 1, 1).unavailable);
+  added.unavailable_seconds = recent.run.confirm(rise(recent.counted, timeline.availability(time + 1, 1).unavailable),
+                                                 entry.circumstances.at(entry.path.circumstances).one_in);
   uint64_t suspected = 0;
   for (const SlotRange& spell : timeline.vanishings()) suspected += spell.end - spell.begin;
   added.suspected_outage_seconds = rise(recent.suspected, suspected);
   // Stray packets may vanish for ever on a thin path, and each would have all before it read again.
   if (entry.vanished > 0 && time - recent.begun > calm_after)
-    recent = {.last_failed = time, .begun = time, .streak = recent.streak};
+    recent = {.last_failed = time, .begun = time, .streak = recent.streak, .run = recent.run};
 }
 
 void PathCounters::add(const match::Verdict& verdict, const config::Network& network, const cluster::Streak& streak) {

@@ -9,6 +9,7 @@
 
 #include "api/carrier_labels.h"
 #include "cluster/service.h"
+#include "results/scatter.h"
 #include "results/timeline.h"
 
 namespace sojourn::api {
@@ -29,6 +30,24 @@ class PathCounters {
   /// Lost, unknown, slow and varying packets beyond half of what would raise an alert. Good packets pay them off.
   using Debts = std::array<double, 4>;
 
+  /// The failed seconds since a path's last good one, and the scattered loss before them. A counter cannot wait for
+  /// what comes after, as a row does.
+  class Run {
+   public:
+    void add(const match::Counts& counts);
+    /// Takes more unavailable seconds. Gives all those so far once chance no longer explains the run.
+    [[nodiscard]] uint64_t confirm(uint64_t seconds, uint32_t one_in);
+
+   private:
+    void remember(bool is_lone);
+
+    results::Scatter all_;
+    uint64_t near_ = 0;  ///< A bit for each of the last seconds with samples, set if it failed.
+    uint64_t losses_ = 0;
+    uint64_t held_ = 0;
+    bool has_a_proven_second_ = false;
+  };
+
   /// One probe's latest seconds on one path.
   struct Recent {
     results::Timeline timeline;
@@ -37,6 +56,7 @@ class PathCounters {
     uint64_t streak = 0;
     uint64_t counted = 0;    ///< Its unavailable seconds so far.
     uint64_t suspected = 0;  ///< The same for those of suspected outages.
+    Run run;
   };
 
   void add(const match::Verdict& verdict, match::Segment segment, const match::Entry& entry,

@@ -108,6 +108,35 @@ TEST_F(Pooling, AnOutageCountsByItsTimeAndTakesItsPathOutOfThePool) {
   EXPECT_EQ(own.estimated_delivered, 1600);
 }
 
+TEST_F(Pooling, ARunThatScatteredLossWouldGiveIsNoUnavailableTime) {
+  Second time = 1000;
+  const auto unavailable_after = [&](std::string_view seconds, int times) {
+    for (; times > 0; --times) {
+      for (const char letter : seconds) {
+        const match::Counts counts{.delivered = letter == 'g' ? 1U : 0U, .lost = letter == '1' ? 1U : 0U};
+        const match::Entry entry{.from = "p0", .path = {.counts = counts}, .circumstances = {{.one_in = 16}}};
+        counters.add({time += 2, "s0", "s1", 0, {}, {{.settled = true, .entries = {entry}}}}, *network);
+      }
+    }
+    return counters.series().at(0).totals.unavailable_seconds;
+  };
+  EXPECT_EQ(unavailable_after("g", 1000), 0);
+  EXPECT_EQ(unavailable_after("111g", 1), 5) << "a path that loses nothing else";
+  EXPECT_EQ(unavailable_after("g1gg", 10), 5);
+  EXPECT_EQ(unavailable_after("g1gg1gggg111g", 100), 5);
+  EXPECT_EQ(unavailable_after("1", 15), 5 + 29) << "all of a run that is too long for chance";
+}
+
+TEST_F(Pooling, ALoneSampleDoesNotCountAsSteady) {
+  for (const uint32_t samples : {1, 1, 2}) {
+    match::Entry entry{.from = "p0", .path = {.counts = {.delivered = samples}}, .circumstances = {{.one_in = 16}}};
+    entry.path.timed = samples;
+    entry.delays_us.assign(samples, 1000);
+    counters.add({0, "s0", "s1", 0, {}, {{.settled = true, .entries = {entry}}}}, *network);
+  }
+  EXPECT_EQ(counters.series().at(0).totals.compared, 32);
+}
+
 TEST_F(Pooling, NoOutageLastsThroughSecondsThatThisCollectorDidNotCount) {
   const auto unavailable_after = [&](std::initializer_list<Second> times, uint64_t first_height, const RangeSet& own) {
     const match::Entry entry{.from = "p0", .path = {.counts = {.lost = 10}}, .circumstances = {{}}};

@@ -22,6 +22,7 @@ constexpr double usual_max_loss_percent = 1;
 constexpr uint64_t least_lost_on_a_path = 10;
 constexpr uint64_t least_on_a_watch = 3;
 constexpr uint64_t least_timed_on_a_path = 100;
+constexpr uint64_t least_beyond = 3;
 constexpr uint64_t least_unavailable = 5;
 
 /// The fewest of a row's timed packets that are beyond the limit, in hundredths.
@@ -115,12 +116,14 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
                (sum.unavailable >= least_unavailable && static_cast<double>(sum.unavailable) > max_loss * window),
            "loss");
     add_if(sum.suspected >= least_unavailable && static_cast<double>(sum.suspected) > max_loss * window, "suspected");
-    // Beyond the 99th percentile of fewer lie under three packets.
-    if (!has_own || sum.timed_packets == 0 ||
-        sum.timed < (watch.empty() ? least_timed_on_a_path : 100 * least_on_a_watch))
-      continue;
-    add_if(sum.slow >= sum.timed_packets, "delay");
-    add_if(sum.varying >= sum.timed_packets, "variation");
+    if (!has_own || sum.timed_packets == 0) continue;
+    const auto is_too_many = [&, &sum = sum](uint64_t hundredths) {
+      const double percent = static_cast<double>(hundredths) / static_cast<double>(sum.timed_packets);
+      return percent >= 1 && ((watch.empty() && sum.timed >= least_timed_on_a_path) ||
+                              percent * static_cast<double>(sum.timed) >= 100 * least_beyond);
+    };
+    add_if(is_too_many(sum.slow), "delay");
+    add_if(is_too_many(sum.varying), "variation");
   }
   return breaches;
 }

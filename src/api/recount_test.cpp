@@ -42,6 +42,14 @@ TEST(Recount, OneOfTwoTapsCanBeSlowEnoughForBoth) {
   EXPECT_THAT(kinds_in({blue_row(0), blue_row(0)}), testing::IsEmpty());
 }
 
+TEST(Recount, AThinPathIsSlowOnceThreeSamplesAre) {
+  for (const uint64_t samples : {4, 6}) {
+    results::Row row = blue_row(0, 80'000);
+    row.delivered = row.delay->count = samples;
+    EXPECT_EQ(kinds_in({row}).size(), samples == 6 ? 1 : 0);
+  }
+}
+
 TEST(Recount, FindsASuspectedOutage) {
   results::Row row = blue_row(0);
   row.episodes = {{.trouble = results::Trouble::outage, .start = 40, .end = 80, .suspected = true}};

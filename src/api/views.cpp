@@ -7,6 +7,7 @@
 
 #include "api/json_values.h"
 #include "results/row_sum.h"
+#include "results/variation.h"
 
 namespace sojourn::api {
 namespace {
@@ -94,6 +95,7 @@ struct Cell {
   static constexpr unsigned provisional = 1;
   static constexpr unsigned partly_unknown = 2;
   static constexpr unsigned degraded = 4;
+  static constexpr unsigned understates_variation = 8;
 
   results::RowSum sum;
   std::optional<double> delay_p50;
@@ -112,6 +114,7 @@ struct Cell {
     sum.add(row);
     if (row.state == results::State::provisional) flags |= provisional;
     if (!row.unknown_because.empty()) flags |= partly_unknown;
+    if (results::understates_variation(row)) flags |= understates_variation;
     if (row.variation) {
       raise(variation_p99, row.variation->p99);
       raise(variation_error, row.variation->error_bound + row.variation->percentile_error.value_or(0));

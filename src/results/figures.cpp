@@ -4,6 +4,8 @@
 #include <cmath>
 #include <tuple>
 
+#include "results/variation.h"
+
 namespace sojourn::results {
 namespace {
 
@@ -155,6 +157,31 @@ Variation variation_of(const Figures& figures, Percentiles of_delay) {
   return variation;
 }
 
+void fill_all_but_time(Row& row, const Figures& figures) {
+  row.one_in = figures.terms.one_in;
+  row.loss_wait_ms = figures.terms.loss_wait_ms;
+  row.delivered = figures.delivered;
+  row.lost = figures.lost;
+  row.unknown = figures.unknown;
+  row.pending = figures.pending;
+  row.duplicates = figures.duplicates;
+  row.active_seconds = figures.rolled_up ? figures.active_seconds : 0;
+  row.blind_seconds = figures.rolled_up ? figures.blind_seconds : 0;
+  row.availability.reset();
+  row.overweight = figures.overweight;
+  row.estimated = figures.mixture ? std::optional(figures.mixture->packets) : std::nullopt;
+
+  const bool timed = figures.timed_samples() > 0;
+  const Percentiles percentiles = percentiles_of(figures);
+  row.delay = timed ? std::optional(delay_of(figures, percentiles)) : std::nullopt;
+  row.variation = timed ? std::optional(variation_of(figures, percentiles)) : std::nullopt;
+  row.worst_second = figures.rolled_up && figures.lost > 0 ? std::optional(figures.worst_second) : std::nullopt;
+}
+
+bool has_time(const Figures& figures) {
+  return (figures.rolled_up && figures.active_seconds > 0) || figures.vanished > 0;
+}
+
 }  // namespace
 
 void Figures::start_roll_up(LabelId label) {
@@ -168,7 +195,7 @@ void Figures::start_roll_up(LabelId label) {
   active_seconds = blind_seconds = 0;
   timeline.clear();
   trace.clear();
-  pooled = has_watched = false;
+  pooled = has_watched = allows_for_sampling = false;
   mixture.reset();
   overweight = {};
 }
@@ -221,6 +248,7 @@ void Figures::add(const Figures& part, Second time, Labels& labels) {
 
 void Figures::add_time(const Figures& part, Second time, const Labels& labels) {
   vanished += part.vanished;
+  allows_for_sampling |= part.allows_for_sampling;
   if (part.is_rowless() && !part.rolled_up) return timeline.add(time, {.vanished = part.vanished});
   const bool blind = labels.is_blind(part.terms.label);
   active_seconds += part.rolled_up ? part.active_seconds : 1;
@@ -330,26 +358,16 @@ void fill_names(Row& row, LabelId id, const Labels& labels) {
 }
 
 void fill_numbers(Row& row, const Figures& figures) {
-  row.one_in = figures.terms.one_in;
-  row.loss_wait_ms = figures.terms.loss_wait_ms;
-  row.delivered = figures.delivered;
-  row.lost = figures.lost;
-  row.unknown = figures.unknown;
-  row.pending = figures.pending;
-  row.duplicates = figures.duplicates;
-  row.active_seconds = figures.rolled_up ? figures.active_seconds : 0;
-  row.blind_seconds = figures.rolled_up ? figures.blind_seconds : 0;
-  row.availability.reset();
-  if (row.active_seconds > 0 || figures.vanished > 0)
-    row.availability = figures.timeline.availability(row.time + row.seconds, row.one_in);
-  row.overweight = figures.overweight;
-  row.estimated = figures.mixture ? std::optional(figures.mixture->packets) : std::nullopt;
+  if (figures.allows_for_sampling) return fill_report_numbers(row, figures, {});
+  fill_all_but_time(row, figures);
+  if (has_time(figures)) row.availability = figures.timeline.availability(row.time + row.seconds, row.one_in);
+}
 
-  const bool timed = figures.timed_samples() > 0;
-  const Percentiles percentiles = percentiles_of(figures);
-  row.delay = timed ? std::optional(delay_of(figures, percentiles)) : std::nullopt;
-  row.variation = timed ? std::optional(variation_of(figures, percentiles)) : std::nullopt;
-  row.worst_second = figures.rolled_up && figures.lost > 0 ? std::optional(figures.worst_second) : std::nullopt;
+void fill_report_numbers(Row& row, const Figures& figures, const RangeSet& left_out) {
+  fill_all_but_time(row, figures);
+  if (has_time(figures))
+    row.availability = figures.timeline.sure_availability(row.time + row.seconds, row.one_in, left_out);
+  widen_variation(row);
 }
 
 }  // namespace sojourn::results

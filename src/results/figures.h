@@ -38,6 +38,9 @@ struct Figures {
   uint64_t duplicates = 0;
   uint64_t vanished = 0;     ///< As in match::Entry, or lost by watches in a second with no other sample.
   bool has_watched = false;  ///< It is such a second, and has its row.
+  /// Of a path: its sums' availability and range of variation allow for the packets that were not sampled. Those that
+  /// were wholly final under an older release do not, since they must not change.
+  bool allows_for_sampling = false;
   Sketch delay;
 
   // A single second's percentiles are exact. These hold them where its sketch is not.
@@ -114,6 +117,8 @@ class Summariser {
 void fill_names(Row& row, LabelId label, const Labels& labels);
 /// Sets the counts, the figures and the settings. The row's time and seconds must be set already.
 void fill_numbers(Row& row, const Figures& figures);
+/// The same for a report's sum, which lacks the seconds in `left_out`, and allows for sampling whoever stored it.
+void fill_report_numbers(Row& row, const Figures& figures, const RangeSet& left_out);
 /// Sets all of `row` but its time, seconds, state, sites, flow and waiting_for.
 void fill_row(Row& row, const Figures& figures, const Labels& labels);
 

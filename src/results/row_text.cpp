@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "results/variation.h"
+
 namespace sojourn::results {
 namespace {
 
@@ -119,7 +121,8 @@ void append_table(std::string& out, const Row& row) {
                  name_of(row.state), fmt::format("{} > {}", row.src_site, row.dst_site), name_of(row.segment), row.from,
                  row.sent(), row.lost, loss_percent_of(row), row.unknown, bounded ? milliseconds(row.delay->p50) : "-",
                  bounded ? milliseconds(row.delay->p99) : "-", bound,
-                 row.variation ? milliseconds(row.variation->p99) : "-", notes_of(row));
+                 row.variation ? (understates_variation(row) ? ">=" : "") + milliseconds(row.variation->p99) : "-",
+                 notes_of(row));
   out.erase(out.find_last_not_of(' ') + 1);
 }
 

@@ -5,19 +5,13 @@
 #include <deque>
 
 #include "base/bits.h"
+#include "results/scatter.h"
 
 namespace sojourn::results {
 namespace {
 
 constexpr Second minute = 60;
 constexpr uint64_t whole_minute = low_bits(minute);
-
-/// Chance seldom loses this many samples in a row.
-constexpr uint64_t least_proof = 3;
-
-/// Lone losses are counted in the whole time, and among this many seconds with samples to either side of a run.
-constexpr uint64_t neighbours = 64;
-constexpr double least_chance_of_a_run = 0.01;
 
 /// A path is busy if at least half of its last 64 seconds, and this many, had samples.
 constexpr int least_busy_seconds = 5;
@@ -129,20 +123,14 @@ class Timeline::Reckoner {
   };
 
   [[nodiscard]] bool may_be_chance(const Proof& proof) const {
-    const auto lone_in = [&](std::pair<uint64_t, uint64_t> places) {
-      return std::ranges::upper_bound(lone_places_, places.second) -
-             std::ranges::lower_bound(lone_places_, places.first);
+    const auto among = [&](uint64_t first, uint64_t last) {
+      return Scatter{last - first - (proof.last_place - proof.first_place),
+                     static_cast<uint64_t>(std::ranges::upper_bound(lone_places_, last) -
+                                           std::ranges::lower_bound(lone_places_, first))};
     };
-    const auto is_likely_among = [&](std::pair<uint64_t, uint64_t> places) {
-      const auto lone = lone_in(places);
-      const auto tries = static_cast<double>(places.second - places.first - (proof.last_place - proof.first_place));
-      return lone > 1 && tries * std::pow(static_cast<double>(lone) / tries, proof.losses) > least_chance_of_a_run;
-    };
-    const std::pair near(proof.first_place - std::min(proof.first_place, neighbours),
-                         std::min(proof.last_place + neighbours, place_));
-    // A second that is proof by itself may have lost far more than three, unless the path was thin and lossy just then.
-    if (proof.has_a_proven_second && lone_in(near) == 0) return false;
-    return is_likely_among({0, place_}) || is_likely_among(near);
+    const Scatter near = among(proof.first_place - std::min(proof.first_place, Scatter::neighbours),
+                               std::min(proof.last_place + Scatter::neighbours, place_));
+    return results::may_be_chance(proof.losses, proof.has_a_proven_second, near, among(0, place_));
   }
 
   /// Seconds whose packets vanished, with no sample between them.

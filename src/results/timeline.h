@@ -72,7 +72,7 @@ class Timeline {
   /// `end` is that of the row's interval. Unless `one_in` is 1, a silence may hide packets that were sent and lost.
   /// The silent seconds in `left_out` are cut out of time, so what comes after them follows straight on.
   [[nodiscard]] Availability availability(Second end, uint32_t one_in, const RangeSet& left_out = {}) const;
-  /// The same, but outages that may be chance are suspect time. Final rows keep the plain count.
+  /// The same, but outages that may be chance are suspect time. This is what rows give.
   [[nodiscard]] Availability sure_availability(Second end, uint32_t one_in, const RangeSet& left_out) const;
   [[nodiscard]] std::vector<Outage> outages() const;
   /// The stretches in which so many packets vanished, with no sample delivered, that stray losses are no likely cause.

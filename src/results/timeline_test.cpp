@@ -60,6 +60,19 @@ TEST(Timeline, NorSurelyIsARunThatScatteredLossWouldGiveASampledPath) {
   EXPECT_EQ(sure_outages(".", "1" + pause + "1" + pause + "1.1.1", 16), 1) << "a dead path, seldom sampled";
 }
 
+TEST(Timeline, AFewSecondsDoNotShowThatASampledPathSeldomLosesASample) {
+  const auto sure_outages = [](std::string_view seconds) {
+    Timeline timeline;
+    Second time = start;
+    for (const char letter : seconds) timeline.add(time++, fates_of(letter));
+    return timeline.sure_availability(time, 16, {}).outages;
+  };
+  EXPECT_EQ(sure_outages("g.1.1..1.g"), 0);
+  EXPECT_EQ(sure_outages("ggggg.1.1..1.ggggg"), 1);
+  EXPECT_EQ(sure_outages("1.11.1.111"), 1);
+  EXPECT_EQ(sure_outages("9"), 1);
+}
+
 TEST(Timeline, WhatTheTapsCouldNotTellIsNeitherUpNorDown) {
   EXPECT_EQ(availability_of("g??.bg"), (Availability{.available = 2, .unknown = 4}));
   EXPECT_EQ(availability_of("9??9g"), (Availability{.available = 1, .unavailable = 2, .unknown = 2, .outages = 1}));

@@ -73,30 +73,6 @@ void take_in(std::optional<double>& worst_ms, std::optional<Bounds>& range_ms, c
   worst_ms = std::max(worst_ms.value_or(figures.p99 / 1000), figures.p99 / 1000);
 }
 
-/// A row's variation is above the least of its second's samples, and the least of all that second's packets is lower.
-/// With few samples a second, only the spread of all its delays shows how much: a lone sample's variation is always 0.
-results::Variation variation_of_all(const results::Row& row, results::Variation variation) {
-  constexpr double fewest_samples = 8;
-  constexpr double most_unsampled = 0.002;
-  if (row.one_in <= 1 || !variation.p99_range) return variation;
-  double& high = variation.p99_range->high;
-  const results::Delay delay = row.delay.value_or(results::Delay());
-  const auto seconds = static_cast<double>(row.active_seconds - row.blind_seconds);
-  const auto samples = static_cast<double>(delay.count + delay.unbounded);
-  // A busy spell lifts the mean, but the seconds with no sample still show how much of the time was thin.
-  const double unsampled =
-      static_cast<double>(row.availability.value_or(results::Availability()).seconds()) - row.active_seconds;
-  if (seconds > 0 && samples >= fewest_samples * seconds && unsampled <= most_unsampled * samples) {
-    high *= samples / (samples - seconds);
-  } else if (delay.p99_range && delay.error_bound && delay.unbounded == 0) {
-    // The clocks' offset is in both ends of the spread.
-    high = std::max(high, delay.p99_range->high - *delay.error_bound - delay.min + variation.error_bound);
-  } else {
-    high = std::max(high, row.loss_wait_ms * 1000.0);
-  }
-  return variation;
-}
-
 /// A row that has a tenth of a line's packets has far over 1% of them at or above its median.
 double least_p99_ms(const ReportLine& line, const results::Row& row, const auto& figures, double error_bound) {
   const bool is_telling = row.delay && row.delay->count >= 100 && 10 * row.estimates().timed >= line.sum.packets.sent();
@@ -112,8 +88,7 @@ void add_delays(ReportLine& line, Rows rows) {
     longest_ms = std::max<double>(longest_ms, row->loss_wait_ms);
     if (!row->delay || !row->delay->p99_range) unplaced += row->estimates().open();
     if (const auto& variation = row->variation)
-      take_in(line.p99_variation_ms, line.p99_variation_range_ms, variation_of_all(*row, *variation),
-              variation->error_bound);
+      take_in(line.p99_variation_ms, line.p99_variation_range_ms, *variation, variation->error_bound);
     if (!row->delay) continue;
     const results::Delay& delay = *row->delay;
     line.degraded |= delay.degraded();

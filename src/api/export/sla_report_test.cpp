@@ -310,33 +310,6 @@ TEST(SlaReport, AnOutageThatTwoTapsOfOneCircuitSawIsOne) {
               HasSubstr(R"("unavailable_seconds":200,"suspect_seconds":0,"outages":2)"));
 }
 
-TEST(SlaReport, LoneSamplesDoNotShowThatVariationIsLow) {
-  const auto highest_ms = [](uint64_t samples, uint32_t one_in, double slowest_us) {
-    return line_of([=](results::Row& row) {
-             row.one_in = one_in;
-             row.delivered = samples;
-             row.delay = {.count = samples, .min = 20'000, .error_bound = 50, .p99_range = Bounds{0, slowest_us + 50}};
-             row.variation = {.p99_range = Bounds{0, 20}};
-           })
-        .p99_variation_range_ms.value()
-        .high;
-  };
-  EXPECT_GE(highest_ms(1100, 16, 50'000), 30);
-  EXPECT_LT(highest_ms(1100, 16, 21'000), 2) << "a steady path";
-  EXPECT_LT(highest_ms(1100, 1, 50'000), 1) << "no packet was missed";
-  EXPECT_LT(highest_ms(100'000, 16, 50'000), 1) << "a busy path whose route changed";
-}
-
-TEST(SlaReport, NorDoesABusySpellShowItForTheThinTime) {
-  const ReportLine line = line_of([](results::Row& row) {
-    row.delay = {.count = 14'000, .min = 20'000, .error_bound = 50, .p99_range = Bounds{0, 50'050}};
-    row.variation = {.p99_range = Bounds{0, 20}};
-    row.active_seconds = 560;
-    row.availability = {.available = 1520};
-  });
-  EXPECT_GE(line.p99_variation_range_ms.value().high, 30);
-}
-
 TEST(SlaReport, ASmallFastPartDoesNotExcuseALargeSlowOne) {
   results::Answer answer{{good_row("north-h2"), good_row("north-h3")}};
   answer.rows[0].delay->p50 = answer.rows[0].delay->p99 = 80'000;

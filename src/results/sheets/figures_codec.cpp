@@ -9,7 +9,8 @@ enum Extra : uint16_t {
   has_timeline = 1 << Counts().size(),
   has_mixture = has_timeline << 1,
   has_vanished = has_mixture << 1,
-  has_watched = has_vanished << 1
+  has_watched = has_vanished << 1,
+  allows_for_sampling = has_watched << 1
 };
 
 void write_counts(ByteWriter& out, const Figures& figures, Second time) {
@@ -24,7 +25,8 @@ void write_counts(ByteWriter& out, const Figures& figures, Second time) {
   for (size_t i = 0; i < counts.size(); ++i) present |= (counts[i] != 0 ? 1U : 0U) << i;
   const bool is_timed = figures.active_seconds > 0 || (figures.rolled_up && figures.vanished > 0);
   out.varint(present | (is_timed ? has_timeline : 0) | (figures.mixture ? has_mixture : 0) |
-             (figures.vanished > 0 ? has_vanished : 0) | (figures.has_watched ? has_watched : 0));
+             (figures.vanished > 0 ? has_vanished : 0) | (figures.has_watched ? has_watched : 0) |
+             (figures.allows_for_sampling ? allows_for_sampling : 0));
   for (; present != 0; present &= present - 1) out.varint(counts[std::countr_zero(present)]);
   if (figures.vanished > 0) out.varint(figures.vanished);
   if (is_timed) {
@@ -103,6 +105,7 @@ void read_figures(ByteReader& in, Figures& figures, Form form, int64_t base, Sec
     counts[std::countr_zero(present)] = in.varint();
   }
   figures.has_watched = (contents & has_watched) != 0;
+  figures.allows_for_sampling |= (contents & allows_for_sampling) != 0;
   if ((contents & has_vanished) != 0) figures.vanished = in.varint();
   (contents & has_timeline) != 0 ? figures.timeline.read(in, time, figures.vanished > 0)
                                  : figures.timeline.clear(counts[5]);

@@ -167,7 +167,10 @@ ByteView SheetBuilder::pack_flows() {
 void SheetBuilder::finish() {
   if (flows_.empty()) return;
   if (!legend_.shapes.empty()) choose_scales();
-  const ByteView packed = pack_flows();
+  ByteView packed = pack_flows();
+  // Paths are never plain, so their bits have room for Figures::allows_for_sampling. A roll-up has it row by row.
+  static constexpr std::array<uint8_t, 1> mark{1};
+  if (name_.table == Table::paths && !legend_.rolled_up) packed = mark;
   ByteWriter sheet;
   sheet.reserve(packed.size() + heads_.view().size() + keys_.view().size() + rows_.view().size() +
                 legend_.kinds.size() * 32);

@@ -83,6 +83,7 @@ bool SheetReader::next_row(Figures& figures, PlainFlow& scratch) {
     } else {
       figures.terms = legend_.kinds[number].terms;
       figures.rolled_up = legend_.rolled_up;
+      figures.allows_for_sampling = legend_.shapes.empty() && !packed_.empty();
       read_figures(in, figures, form, version_ == 1 ? legend_.kinds[number].scale.base : 0, time_);
     }
     if (in.failed()) return reject();

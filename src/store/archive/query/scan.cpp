@@ -226,11 +226,10 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
           row.episodes.push_back({results::Trouble::outage, outage.begin, outage.end});
       }
     }
-    results::fill_row(row, figures, labels_);
-    if (row.availability && ((asked.by_carrier && !asked.episodes) || !asked.exclusions.empty())) {
-      row.availability =
-          figures.timeline.sure_availability(interval.end, row.one_in, excluded_seconds(asked.exclusions, row));
-    }
+    results::fill_names(row, figures.terms.label, labels_);
+    asked.by_carrier || !asked.exclusions.empty()
+        ? results::fill_report_numbers(row, figures, excluded_seconds(asked.exclusions, row))
+        : results::fill_numbers(row, figures);
     row.state = states[index_of(row.segment)];
     if (asked.kind == RowKind::flow) row.flow = flow;
     if (const auto& probes = waits[index_of(row.segment)]) row.waiting_for.assign(probes->begin(), probes->end());

@@ -58,9 +58,11 @@ export interface Row extends Losses {
   other_carriers?: string[];
   flow: Flow | null;
   one_in: number;
-  delay_us: (Spread & { degraded: boolean; basis: string }) | null;
+  delay_us: (Spread & { count: number; unbounded?: number; degraded: boolean; basis: string }) | null;
   variation_us: Spread | null;
-  availability?: { unavailable_seconds: number; suspect_seconds: number };
+  active_seconds?: number;
+  blind_seconds?: number;
+  availability?: Record<`${"available" | "unavailable" | "suspect" | "unknown"}_seconds`, number>;
   worst_second?: { time: number; sent: number; lost: number };
   unknown_because: { reason: string; probe: string }[];
   waiting_for: string[];

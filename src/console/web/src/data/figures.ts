@@ -22,6 +22,8 @@ export function duration(us: number | null | undefined): string {
 export interface Measure {
   us: number;
   error: number;
+  /** The samples are so few that the figure of all packets may be far higher. */
+  understated?: boolean;
 }
 
 export function measureOf(spread: Spread | null | undefined, figure: "p50" | "p99" | "max"): Measure | null {
@@ -30,8 +32,28 @@ export function measureOf(spread: Spread | null | undefined, figure: "p50" | "p9
   return { us, error: error_bound + (figure === "max" ? 0 : (percentile_error ?? 0)) };
 }
 
+/** By the rule of results/variation.h. */
+function hasFewSamples({ one_in, seconds, delay_us, availability, active_seconds = 0, blind_seconds = 0 }: Row) {
+  const samples = (delay_us?.count ?? 0) + (delay_us?.unbounded ?? 0);
+  const sighted = seconds === 1 ? 1 : active_seconds - blind_seconds;
+  const {
+    available_seconds = 0,
+    unavailable_seconds = 0,
+    suspect_seconds = 0,
+    unknown_seconds = 0,
+  } = availability ?? {};
+  const unsampled = available_seconds + unavailable_seconds + suspect_seconds + unknown_seconds - active_seconds;
+  return one_in > 1 && (sighted === 0 || samples < 8 * sighted || unsampled > 0.002 * samples);
+}
+
+export function variationOf(row: Row | undefined, figure: "p99" | "max"): Measure | null {
+  const measure = measureOf(row?.variation_us, figure);
+  return measure && row ? { ...measure, understated: hasFewSamples(row) } : null;
+}
+
 /** Takes in what printing the time rounds away, and is itself rounded up. */
-export function errorText({ us, error }: Measure): string {
+export function errorText({ us, error, understated }: Measure): string {
+  if (understated) return "or more";
   const whole = error + grainOf(us) / 2;
   return `± ${duration(Math.ceil(whole / grainOf(whole)) * grainOf(whole))}`;
 }

@@ -31,7 +31,8 @@ export function pathsOf({ sites, columns, cells }: Matrix): Path[] {
   return cells.map((cell) => {
     const figure = (column: string) => cell[places.get(column) ?? -1] ?? null;
     const whole = (column: string) => figure(column) ?? 0;
-    const measure = (column: string, error: number) => (figure(column) === null ? null : { us: whole(column), error });
+    const measure = (column: string, error: number, understated = false) =>
+      figure(column) === null ? null : { us: whole(column), error, understated };
     const flags = whole("flags");
     return {
       src: sites[whole("src")] ?? "",
@@ -43,7 +44,7 @@ export function pathsOf({ sites, columns, cells }: Matrix): Path[] {
       loss: figure("loss"),
       loss_interval: figure("loss_low") === null ? null : [whole("loss_low"), whole("loss_high")],
       median: measure("delay_p50_us", whole("error_bound_us") + whole("percentile_error_us")),
-      variation: measure("variation_p99_us", whole("variation_error_us")),
+      variation: measure("variation_p99_us", whole("variation_error_us"), (flags & 8) !== 0),
       unseen: whole("unseen"),
       marks: { provisional: (flags & 1) !== 0, unknown: (flags & 2) !== 0, degraded: (flags & 4) !== 0 },
     };
@@ -89,10 +90,12 @@ const delay: Metric = {
   sortedBy: "Median delay",
 };
 
+const calmVariation = 2e3;
+
 const variation: Metric = {
-  of: (path) => path.variation?.us ?? null,
+  of: ({ variation }) => (!variation || (variation.understated && variation.us <= calmVariation) ? null : variation.us),
   text: shortDuration,
-  levels: [2e3, 5e3, 20e3, 50e3],
+  levels: [calmVariation, 5e3, 20e3, 50e3],
   colours: "heat",
   rank: (path) => path.variation?.us ?? -1,
   rankedBy: "p99 variation",

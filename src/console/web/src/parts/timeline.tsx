@@ -2,7 +2,7 @@
 import { useMemo, useState } from "preact/hooks";
 import type { Absence } from "../data/absence";
 import type { Row } from "../data/api";
-import { dateTime, duration, lengthText, lossShare, measureOf, percent, words } from "../data/figures";
+import { dateTime, duration, lengthText, lossShare, measureOf, percent, variationOf, words } from "../data/figures";
 import { marksOf } from "../data/paths";
 import { type Period, holding, zoomed } from "../data/period";
 import { type ViewProps, go, linkWith } from "../data/place";
@@ -67,7 +67,8 @@ function layOut(tracks: Track[], { start, end, step }: Period) {
     states: tracks.map(statesOf),
     delay: slots.flatMap(delayLines),
     bands: slots.map((_, i) => ({ series: [4 * i + 1, 4 * i + 2] as [number, number], fill: `${trackColour(i)}26` })),
-    variation: plain((row) => row.variation_us?.p99),
+    // Lone samples would draw a line at 0.
+    variation: plain((row) => row.variation_us?.p99 || (variationOf(row, "p99")?.understated === false ? 0 : null)),
     loss: plain(lossShare),
   };
 }
@@ -113,7 +114,7 @@ function Readings({ tracks, rows, time }: { tracks: Track[]; rows: Slots; time: 
     Loss: ({ track, row }) => (row ? <Loss of={row} /> : <span class="quiet">{track.absenceAt(time).text}</span>),
     Median: ({ row }) => <Time of={measureOf(row?.delay_us, "p50")} />,
     p99: ({ row }) => <Time of={measureOf(row?.delay_us, "p99")} />,
-    "p99 variation": ({ row }) => <Time of={measureOf(row?.variation_us, "p99")} />,
+    "p99 variation": ({ row }) => <Time of={variationOf(row, "p99")} />,
     State: ({ row }) =>
       row && (
         <>
@@ -151,7 +152,7 @@ export function Timeline(props: { title: string; view: ViewProps; period: Period
         <Choice place={place} name="chart" chosen={chart} options={{ delay: "Delay", variation: "Variation" }} />
         <span class="quiet">
           {chart === "variation"
-            ? "p99 above each second's minimum, which needs no common clock"
+            ? "p99 above each second's minimum, which needs no common clock; few samples understate it"
             : "solid: median · dashed: p99 · band: the median's error"}
         </span>
       </div>

@@ -16,6 +16,7 @@ import {
   segmentNames,
   shareText,
   some,
+  variationOf,
 } from "../data/figures";
 import { dscpName, flowFilters, flowName } from "../data/flows";
 import { useLive } from "../data/live";
@@ -149,7 +150,7 @@ function columnsOf(view: ViewProps, order: string, { start, end }: Period): Colu
       ? { "Samples lost": (row) => count(row.lost) }
       : {
           [rankedColumns.get(order) ?? ""]: (row) => (
-            <Time of={measureOf(order === "delay" ? row.delay_us : row.variation_us, "max")} />
+            <Time of={order === "delay" ? measureOf(row.delay_us, "max") : variationOf(row, "max")} />
           ),
         };
   const loss: Columns<Row> = { Loss: (row) => <Loss of={row} /> };
