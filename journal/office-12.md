@@ -6,6 +6,6 @@ A model tester found it. Rows name no carrier if the near probe has none, and wi
 
 **Fix.** In a network with such a probe, a window takes every path of a site that only its carrier serves. No cost.
 
-**Left.** Into a site with two carriers, nothing shows which one such a path's lost packets took, so they count.
+Into a site with two carriers, the minutes around the window now tell which one the path took: see [record-2](record-2.md).
 
 **Test.** `SlaReport.AWindowTakesThePathFromAnEdgeIntoASiteThatOnlyItsCarrierServes`.

@@ -8,6 +8,6 @@ A model tester found it, after [retry-8](retry-8.md) was called fixed: `breached
 
 **Fix.** Each part of the period is read with the definition of its time. This replaces retry-8's second reading. Only a watch that did not exist in the period takes its newest.
 
-**Cost.** One query for each definition. Once seconds have expired, the parts meet at a whole minute or hour, and the new definition has all of that one.
+**Cost.** One query for each definition. Once seconds have expired, the parts meet at a whole minute or hour, which [watch-minute](watch-minute.md) deals with.
 
 **Test.** `SlaReport.AWatchHasTheFlowsThatItHadAtTheTime`.

@@ -1,11 +1,25 @@
-# repeated-incidents: Carrier-wide loss on thin paths is listed as several incidents
+# repeated-incidents: Carrier-wide loss on thin paths was listed as several incidents
 
-State: open.
+State: fixed.
 
-Found by the project's own runs. `incidents_bench 25 12 10 0.004` has 12 sites, paths of 10 samples a second and 0.4% steady loss. Three bursts of 4 to 7.5% loss, each 5 to 8 s long, are listed 7 times too often. One cause is promised to give one incident. No incident is invented.
+Found by the project's own runs. `incidents_bench 25 12 10 0.004` listed three bursts of 4 to 7.5% loss 7 times too often.
 
-**Likely cause.** Only some paths lose enough samples to stand out, too few to pass for the whole carrier. They are then grouped by the sites that they share. This is read from the list, and was not traced.
+**Cause.** Trouble was the carrier's only if over two paths at each of the worst path's sites showed it, and three elsewhere. On thin paths few stand out. A network of three or four sites has no three elsewhere, so there every fault of a carrier was listed twice or more.
 
-**Tried.** Nothing, for lack of time. A looser grouping could join separate faults, so it needs scoring on many days. It has been shown on made-up rows only, and not on a cluster.
+**Fix.** It is also the carrier's if three pairs of sites are alike in their times and share lost, and no site has over two thirds of them. Pairs that share no site at all count only for loss, since an outage would show on the paths between.
 
-**Test.** `test_repeated_incidents_loss_on_a_carriers_thin_paths_is_listed_once`, expected to fail. It needs `incidents_bench`, which `make everything` builds.
+| Seed, sites, samples, background | Repeats before | After |
+|---|---|---|
+| `25 12 10 0.004` | 7 | 0 |
+| `28 12 3 0.001` | 5 | 1 |
+| `29 6 10 0.001` | 3 | 1 |
+| `30 4 50 0.001` | 37 | 0 |
+| `31 3 50 0.001` | 20 | 0 |
+| `33 20 10 0.002`, `22 40 320 0.001` | 1 each | 1 each |
+| Seven other days | 0 | 0 |
+
+As many were found as before, and none was invented. Of the four in 2,002 that remain, three are a few samples taken for the wrong kind, outage or loss. In one, the paths that stood out were just those that two sites' faults would have hit.
+
+**Cost.** Three unrelated losses in the same seconds, of about the same share and on one carrier, are one incident.
+
+**Test.** `Incidents.ACarriersLossIsOneThoughFewPathsShowItOrItHasFewSites`.

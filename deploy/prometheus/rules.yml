@@ -117,11 +117,14 @@ groups:
           or min by (site) (min_over_time(sojourn_cluster_probe_capture_healthy[5m])) == 0
 
       # Its counters stand still while results are late, so 5 minutes cover an ever shorter tail of the time before.
+      # So they do once a probe has been retired, which takes its series away.
       # Not by increase(), which has no value where its range holds only one scrape.
       - record: path:sojourn_held_up:bool
         expr: >
           path:sojourn_decided_packets:increase5m
-          and on () (max(sojourn_cluster_finality_lag_seconds) > 20 or min(sojourn_cluster_probe_reporting) == 0)
+          and on () (max(sojourn_cluster_finality_lag_seconds) > 20 or min(sojourn_cluster_probe_reporting) == 0
+            or count(max by (probe) (max_over_time(sojourn_cluster_probe_reporting[6m]))
+              unless max by (probe) (sojourn_cluster_probe_reporting)))
           unless on (src_site, dst_site, segment, carrier) (
             sojourn_path_delivered_packets_total > 0
               unless sojourn_path_delivered_packets_total == sojourn_path_delivered_packets_total offset 1m)
@@ -187,11 +190,17 @@ groups:
             Loss from {{ $labels.src_site }} to {{ or $labels.dst_site `other sites` }} in the {{ $labels.segment }}
             segment{{ with $labels.carrier }}, on {{ . }}{{ end }}
 
-      # A thin path can be dead and lose no sample.
+      # A thin path can be dead and lose no sample. Senders soon back off too far to raise it, but each try keeps it up.
       - alert: SojournPathOutageSuspected
         expr: >
           ((path:sojourn_suspected_outage_seconds:increase5m >= 5) / 300 > path:sojourn_max_loss:ratio
-            or max without (kind) (path:sojourn_recounted:bool{kind="suspected"}))
+            or max without (kind) (path:sojourn_recounted:bool{kind="suspected"})
+            or (
+              max by (src_site, dst_site, segment, carrier) (
+                ALERTS{alertname="SojournPathOutageSuspected", alertstate="firing"})
+              and sum by (src_site, dst_site, segment, carrier) (increase(sojourn_path_vanished_packets_total[5m]))
+                + path:sojourn_lost_packets:increase5m > 0
+              unless sum by (src_site, dst_site, segment, carrier) (increase(sojourn_path_delivered_packets_total[3m])) > 0))
           unless path:sojourn_lossy:bool
         for: 1m
         labels: {severity: warning}
@@ -379,10 +388,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No collector reaches etcd, so nothing becomes final
-      # Backlogs that grow at every probe are not the probes' doing.
+      # Backlogs that grow at every probe are not the probes' doing. A collector that is cut off may know of no lag.
       - alert: SojournFinalityLate
         expr: >
-          min(sojourn_cluster_finality_lag_seconds) > 60
+          min(sojourn_cluster_finality_lag_seconds unless on (instance) sojourn_collector_reaches_etcd == 0) > 60
           unless on () max by (probe) (sojourn_cluster_probe_reporting) == 0
           unless on () (
             sojourn_cluster_probe_backlog_seconds > 30

@@ -443,3 +443,39 @@ tests:
         exp_samples:
           - {labels: '{alertname="SojournPathDelay",dst_site="b"}', value: 1}
           - {labels: '{alertname="SojournPathVariation",dst_site="c"}', value: 1}
+
+  - name: a suspected outage lasts while a sender that has backed off still tries in vain
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_suspected_outage_seconds_total{dst_site="b",segment="wan"}', values: 0x9 13x30}
+      - {series: 'sojourn_path_vanished_packets_total{dst_site="b",segment="wan"}', values: 0x9 8 9 9 10 10 11 11 12 12 13 13 14x20}
+      - {series: 'sojourn_path_lost_packets_total{dst_site="b",segment="wan"}', values: 0x40}
+      - {series: 'sojourn_path_delivered_packets_total{dst_site="b",segment="wan"}', values: 0+5x9 45x12 50+5x17}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="SojournPathOutageSuspected",alertstate="firing"})', eval_time: 22m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="SojournPathOutageSuspected"})', eval_time: 24m, exp_samples: []}
+
+  - name: nor does the tail of the time before a probe was retired raise or clear a loss alert
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{dst_site="b",segment="wan"}', values: 0+50x8 400x21}
+      - {series: 'sojourn_path_delivered_packets_total{dst_site="b",segment="wan"}', values: 0+950x10 9500x19}
+      - {series: 'sojourn_path_unknown_packets_total{dst_site="b",segment="wan"}', values: 0x30}
+      - {series: 'sojourn_path_lost_packets_total{dst_site="c",segment="wan"}', values: 0x9 30x20}
+      - {series: 'sojourn_path_delivered_packets_total{dst_site="c",segment="wan"}', values: 0+1000x10 10000x19}
+      - {series: 'sojourn_path_unknown_packets_total{dst_site="c",segment="wan"}', values: 0x30}
+      - {series: 'sojourn_cluster_probe_reporting{probe="a1",site="a"}', values: 1x10 0 stale}
+    promql_expr_test:
+      - expr: count by (dst_site) (ALERTS{alertname="SojournPathLoss",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{dst_site="b"}', value: 1}]
+
+  - name: a collector that is cut off, and knows of no lag, does not hide late results
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_cluster_finality_lag_seconds{instance="c1"}', values: 0+60x10}
+      - {series: 'sojourn_collector_reaches_etcd{instance="c1"}', values: 1x10}
+      - {series: 'sojourn_cluster_finality_lag_seconds{instance="c4"}', values: 0x10}
+      - {series: 'sojourn_collector_reaches_etcd{instance="c4"}', values: 0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="SojournFinalityLate",alertstate="firing"})', eval_time: 10m, exp_samples: [{labels: '{}', value: 1}]}

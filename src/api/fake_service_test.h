@@ -46,16 +46,22 @@ class FakeService final : public cluster::Service {
 
   void query(results::Query query, std::function<void(results::Answer)> done) override {
     queries.push_back(query);
-    loop_.schedule(latency, [this, query, done] { done(query.after ? follow(query) : answer); });
+    loop_.schedule(latency, [this, query, done] {
+      done(query.after ? follow(query) : answer_to ? answer_to(query) : answer);
+    });
   }
   void status(std::function<void(cluster::Status)> done) override { done(state); }
   [[nodiscard]] cluster::CollectorView self() const override { return view; }
   [[nodiscard]] config::NetworkPtr network() const override { return network_; }
-  [[nodiscard]] config::History history() const override { return {{0, network_}}; }
+  [[nodiscard]] config::History history() const override {
+    return versions.empty() ? config::History{{0, network_}} : versions;
+  }
   void watch_commits(cluster::CommitEvents given) override { events = std::move(given); }
 
   Nanos latency = 2ms;
-  results::Answer answer;  ///< For any query without `after`.
+  results::Answer answer;                                           ///< For any query without `after`.
+  std::function<results::Answer(const results::Query&)> answer_to;  ///< If set, in place of that.
+  config::History versions;
   std::array<std::vector<std::vector<results::Row>>, 4> chains;
   std::optional<results::Shard> unreachable;
   uint64_t expired_blocks = 0;  ///< Of the first shard.

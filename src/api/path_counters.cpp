@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 namespace sojourn::api {
 namespace {
@@ -73,6 +74,13 @@ bool PathCounters::is_troubled(const Key& key, Second time, const PacketTotals& 
     if (worst == troubling_debt && (troubled_at_.size() < most_troubled_paths || troubled_at_.contains(key)))
       troubled_at_[key] = time;
   }
+  // `end_to_end` answers only for the loss that the path's other series lack, and takes their threshold.
+  const Key whole{std::get<0>(key), std::get<1>(key), match::Segment::end_to_end, config::id_of("")};
+  if (const auto found = troubled_at_.find(whole); found != troubled_at_.end()) {
+    const Second since = found->second;
+    Second& own = troubled_at_[key];
+    own = std::max(own, since);
+  }
   return troubled_at_.contains(key);
 }
 
@@ -118,7 +126,8 @@ void PathCounters::add_outage_time(PacketTotals& added, Recent& recent, const ma
 void PathCounters::add(const match::Verdict& verdict, const config::Network& network, const cluster::Streak& streak) {
   newest_ = std::max(newest_, verdict.time);
   if (verdict.time >= next_sweep_) pool_calm_paths(verdict.time);
-  for (const match::SegmentVerdict& segment : verdict.segments) {
+  // `end_to_end` first, since it takes the others out of the pool with it.
+  for (const match::SegmentVerdict& segment : std::views::reverse(verdict.segments)) {
     if (!segment.settled) continue;
     for (const match::Entry& entry : segment.entries) add(verdict, segment.segment, entry, network, streak);
   }
@@ -128,7 +137,7 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
                        const config::Network& network, const cluster::Streak& streak) {
   const config::SiteId src = config::id_of(verdict.src_site);
   const config::SiteId dst = config::id_of(verdict.dst_site);
-  const std::string carrier = carriers_.of(verdict, segment, entry);
+  const std::string carrier = carriers_.of(verdict, segment, entry, network);
   const config::Sla* sla = network.sla(src, dst, carrier);
   const uint32_t one_in = entry.circumstances.at(entry.path.circumstances).one_in;
   PacketTotals added = counts_of(entry, entry.path);

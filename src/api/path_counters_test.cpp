@@ -77,6 +77,40 @@ TEST_F(Pooling, ButOneSecondOnAnotherCarrierDoesNotTakeIt) {
   for (const Series& one : counters.series()) EXPECT_EQ(one.totals.lost, one.carrier == "Blue" ? 10 : 0);
 }
 
+TEST_F(Pooling, AndAPathThatHasMovedLeavesNoOutageOnItsFormerWay) {
+  for (Second time = 0; time < 211; ++time) {
+    const uint32_t lost = time == 210 ? 10 : 0;
+    match::Entry entry{.from = "p0", .path = {.counts = {.delivered = 10 - lost, .lost = lost}}, .circumstances = {{}}};
+    entry.carrier = "Blue";
+    if (time >= 200 && lost == 0) entry.other_carriers = {"Red"};
+    counters.add(
+        {.time = time, .src_site = "s0", .dst_site = "s1", .segments = {{.settled = true, .entries = {entry}}}},
+        *network);
+  }
+  for (const Series& one : counters.series()) EXPECT_EQ(one.totals.lost, one.carrier == "Blue" ? 0 : 10);
+}
+
+TEST_F(Pooling, APathsSegmentsLeaveThePoolWithItsEndToEnd) {
+  std::string text = network->text;
+  text.replace(0, text.find("[[site]]"), "sla = [{carrier = 'Blue', max_loss_percent = 10}]\n");
+  text += "carrier = 'Blue'\n";
+  network = or_throw(config::parse_network(text, "test"));
+  for (Second time = 0; time < 10; ++time) {
+    const match::Entry whole{.from = "e0", .path = {.counts = {.delivered = 970, .lost = 30}}, .circumstances = {{}}};
+    match::Entry wan = whole;
+    wan.carrier = "Blue";
+    counters.add({.time = time,
+                  .src_site = "s0",
+                  .dst_site = "s2",
+                  .segments = {{.segment = match::Segment::wan, .settled = true, .entries = {wan}},
+                               {.segment = match::Segment::end_to_end, .settled = true, .entries = {whole}}}},
+                 *network);
+  }
+  std::map<match::Segment, uint64_t> lost;
+  for (const Series& one : counters.series()) lost[one.segment] += one.dst_site == "s2" ? one.totals.lost : 0;
+  EXPECT_THAT(lost, ElementsAre(Pair(match::Segment::wan, 300), Pair(match::Segment::end_to_end, 300)));
+}
+
 TEST_F(Pooling, LossThatOnlyItsOwnThresholdAllowsIsNotChargedToThePool) {
   add(0, "s9", 30);
   EXPECT_THAT(sent_to(), ElementsAre(Pair("s9", 1000)));

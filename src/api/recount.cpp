@@ -5,6 +5,7 @@
 
 #include "api/export/sla_report.h"
 #include "api/json_values.h"
+#include "api/packet_totals.h"
 
 namespace sojourn::api {
 namespace {
@@ -77,7 +78,47 @@ config::Sla sla_for(const Row& row, const config::Network& network, const std::s
   return sla;
 }
 
+Row without_trouble(Row row) {
+  row.delivered += std::exchange(row.lost, 0);
+  if (row.estimated) row.estimated->delivered += std::exchange(row.estimated->lost, 0);
+  if (row.delay) row.delay->p50 = row.delay->p99 = 0;
+  if (row.variation) row.variation = results::Variation();
+  row.availability.reset();
+  return row;
+}
+
+bool is_shared(const Row& row) { return !row.other_carriers.empty(); }
+
+/// One sum at a time, since a query with a step has the cluster close idle time, which a scrape must not.
+void read_minutes(ClusterReader& cluster, results::Query rest, results::Answer so_far,
+                  const ClusterReader::Answered& done) {
+  if (rest.start >= rest.end) return done(std::move(so_far));
+  results::Query minute = rest;
+  rest.start = minute.end = std::min<Second>(rest.start + 60, rest.end);
+  cluster.query_all_pages(
+      minute, std::nullopt, cluster.deadline(),
+      [&cluster, rest, done](results::Answer all) { read_minutes(cluster, rest, std::move(all), done); },
+      std::move(so_far));
+}
+
 }  // namespace
+
+std::vector<Row> by_way(std::vector<Row> minutes) {
+  std::vector<std::string> crossed;
+  for (std::vector<std::string> last; Row & minute : minutes) {
+    if (is_shared(minute)) crossed = minute.other_carriers;
+    // Nothing arrives in an outage to show the way.
+    const std::vector<std::string> before = minute.delivered > 0 ? std::exchange(last, minute.other_carriers) : last;
+    const bool had_an_outage = minute.availability && minute.availability->unavailable > 0;
+    if (!is_shared(minute) && (minute.delivered == 0 || had_an_outage)) minute.other_carriers = before;
+  }
+  if (std::ranges::all_of(minutes, is_shared) || crossed.empty()) return minutes;
+  std::vector<Row> rows = minutes;
+  for (const Row& minute : minutes)
+    rows.emplace_back(without_trouble(minute)).other_carriers =
+        is_shared(minute) ? std::vector<std::string>() : crossed;
+  return rows;
+}
 
 std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network& network, const std::string& watch) {
   std::map<Breach, Sum> sums;
@@ -149,58 +190,78 @@ std::vector<Breach> Recount::breaches(const Overview& overview) {
                              .by_carrier = true};
   if (age >= longest_use || paths.end <= paths.start) found_.clear();
   if (paths.start < paths.end && age >= between_readings && !std::exchange(reading_, true)) {
-    read_ways(overview.network, paths);
+    read_all(overview.network, paths);
   }
   return found_;
 }
 
-/// A sum names every carrier that any of its packets crossed, where the counters go second by second.
-void Recount::read_ways(const config::NetworkPtr& network, const results::Query& paths) {
-  results::Query minutes = paths;
-  minutes.step = 60;
-  minutes.segment = Segment::wan;
-  cluster_.query_all_pages(minutes, std::nullopt, cluster_.deadline(), [=, this](const results::Answer& answer) {
-    ways_.clear();
-    for (const Row& row : answer.rows) {
-      if (row.delivered > 0) ways_[crossing_key(row)].note(row.other_carriers);
+void Recount::read_all(const config::NetworkPtr& network, const results::Query& paths) {
+  results::Query outages = paths;
+  outages.segment = Segment::wan;
+  outages.episodes = true;
+  std::vector<Reading> readings{{"", outages}, {"", paths}};
+  std::set<std::string> watches;
+  for (const config::Watch& watch : network->watches) {
+    if (watches.insert(watch.name).second) readings.push_back({watch.name, for_watch(paths, *network, watch.name)});
+  }
+  seldom_crossing_.clear();
+  read(network, std::make_shared<std::vector<Reading>>(std::move(readings)), {});
+}
+
+void Recount::split_crossings(const Reading& reading, results::Answer sums, ClusterReader::Answered done) {
+  std::set<results::SitePair> directions;
+  for (Row& row : sums.rows) {
+    // Episodes do not come by the minute.
+    if (reading.query.episodes && seldom_crossing_.contains(crossing_key(row))) row.other_carriers.clear();
+    if (is_shared(row)) directions.emplace(config::id_of(row.src_site), config::id_of(row.dst_site));
+  }
+  if (directions.empty() || reading.query.episodes) return done(std::move(sums));
+  results::Query query = reading.query;
+  query.directions.emplace(directions.begin(), directions.end());
+  const bool is_of_paths = reading.watch.empty();
+  read_minutes(cluster_, query, {}, [=, this](const results::Answer& answer) mutable {
+    std::map<std::pair<std::array<std::string, 4>, Segment>, std::vector<Row>> by_path;
+    for (const Row& minute : answer.rows) by_path[{crossing_key(minute), minute.segment}].push_back(minute);
+    for (Row& sum : std::exchange(sums.rows, {})) {
+      const std::vector<Row>& minutes = by_path[{crossing_key(sum), sum.segment}];
+      const auto shared = std::ranges::count_if(minutes, is_shared);
+      if (!is_shared(sum) || shared == std::ssize(minutes)) {
+        sums.rows.push_back(std::move(sum));
+        continue;
+      }
+      if (is_of_paths && 2 * shared < std::ranges::count_if(minutes, &Row::delivered))
+        seldom_crossing_.insert(crossing_key(sum));
+      std::ranges::move(by_way(minutes), std::back_inserter(sums.rows));
     }
-    results::Query outages = paths;
-    outages.segment = Segment::wan;
-    outages.episodes = true;
-    std::vector<Reading> readings{{"", outages}, {"", paths}};
-    std::set<std::string> watches;
-    for (const config::Watch& watch : network->watches) {
-      if (watches.insert(watch.name).second) readings.push_back({watch.name, for_watch(paths, *network, watch.name)});
-    }
-    read(network, std::make_shared<std::vector<Reading>>(std::move(readings)), {});
+    done(std::move(sums));
   });
 }
 
-void Recount::read(const config::NetworkPtr& network, const std::shared_ptr<std::vector<Reading>>& readings,
-                   std::set<Breach> so_far) {
+void Recount::read(const config::NetworkPtr& network, const Readings& readings, std::set<Breach> so_far) {
   if (readings->empty()) {
     found_.assign(so_far.begin(), so_far.end());
     read_at_ = loop_.steady_now();
     reading_ = false;
     return;
   }
-  cluster_.query_all_pages(
-      readings->back().query, std::nullopt, cluster_.deadline(), [=, this](results::Answer answer) mutable {
-        const Reading reading = std::move(readings->back());
-        readings->pop_back();
-        // It would answer for the loss of the segments that are missing.
-        if (reading.watch.empty() && !answer.unavailable.empty())
-          std::erase_if(answer.rows, [](const Row& row) { return row.segment == Segment::end_to_end; });
-        for (Row& row : answer.rows) {
-          const auto way = ways_.find(crossing_key(row));
-          if (way != ways_.end() && way->second.other_carriers().empty()) row.other_carriers.clear();
-        }
-        for (Breach& breach : breaches_in(answer.rows, *network, reading.watch)) {
-          // That query leaves out a carrier's other probes.
-          if (reading.query.episodes == (breach.kind == "suspected")) so_far.insert(std::move(breach));
-        }
-        read(network, readings, std::move(so_far));
-      });
+  const Reading reading = std::move(readings->back());
+  readings->pop_back();
+  auto judge = [=, this](results::Answer answer) mutable {
+    // It would answer for the loss of the segments that are missing.
+    const bool may_lack_any = !std::ranges::all_of(
+        answer.unavailable, [](const std::string& note) { return note.starts_with(results::silent_seconds); });
+    std::erase_if(answer.rows, [&](const Row& row) {
+      return reading.watch.empty() && row.segment == Segment::end_to_end &&
+             (may_lack_any || answer.silences.contains({config::id_of(row.src_site), config::id_of(row.dst_site)}));
+    });
+    for (Breach& breach : breaches_in(answer.rows, *network, reading.watch)) {
+      // That query leaves out a carrier's other probes.
+      if (reading.query.episodes == (breach.kind == "suspected")) so_far.insert(std::move(breach));
+    }
+    read(network, readings, std::move(so_far));
+  };
+  cluster_.query_all_pages(reading.query, std::nullopt, cluster_.deadline(),
+                           [=, this](results::Answer sums) { split_crossings(reading, std::move(sums), judge); });
 }
 
 }  // namespace sojourn::api

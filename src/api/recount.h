@@ -3,10 +3,8 @@
 // The counters are left alone, so they still count no packet twice (docs/monitoring.md).
 #pragma once
 
-#include <map>
 #include <set>
 
-#include "api/carrier_labels.h"
 #include "api/cluster_reader.h"
 
 namespace sojourn::api {
@@ -27,6 +25,11 @@ struct Breach {
 [[nodiscard]] std::vector<Breach> breaches_in(std::span<const results::Row> rows, const config::Network& network,
                                               const std::string& watch);
 
+/// A sum names every carrier that any of its packets crossed, where the counters go second by second. This gives rows
+/// for each way that one path's `minutes` took. A minute may have had packets of both, so it counts as clean in the
+/// other.
+[[nodiscard]] std::vector<results::Row> by_way(std::vector<results::Row> minutes);
+
 /// Use only on the loop's thread.
 class Recount {
  public:
@@ -41,15 +44,17 @@ class Recount {
     results::Query query;
   };
 
-  void read_ways(const config::NetworkPtr& network, const results::Query& paths);
-  void read(const config::NetworkPtr& network, const std::shared_ptr<std::vector<Reading>>& readings,
-            std::set<Breach> so_far);
+  using Readings = std::shared_ptr<std::vector<Reading>>;
+
+  void read_all(const config::NetworkPtr& network, const results::Query& paths);
+  void read(const config::NetworkPtr& network, const Readings& readings, std::set<Breach> so_far);
+  void split_crossings(const Reading& reading, results::Answer sums, ClusterReader::Answered done);
 
   Loop& loop_;
   ClusterReader& cluster_;
   Nanos needed_until_;
   std::set<std::string> reachable_;
-  std::map<std::array<std::string, 4>, UsualWay> ways_;
+  std::set<std::array<std::string, 4>> seldom_crossing_;  ///< By crossing_key(), at the last reading of paths.
   std::vector<Breach> found_;
   Nanos read_at_;
   bool reading_ = false;

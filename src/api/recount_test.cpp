@@ -9,13 +9,16 @@ namespace {
 
 using testing::ElementsAre;
 
-std::vector<std::string_view> kinds_in(const std::vector<results::Row>& rows) {
+std::vector<Breach> breaches_of(const std::vector<results::Row>& rows) {
   std::string text = test_network()->text;
   text.replace(text.find("sla = ["), std::string::npos,
                "sla = [{carrier = 'Blue', max_loss_percent = 5, max_p99_delay_ms = 50}]");
+  return breaches_in(rows, *or_throw(config::parse_network(text, "test")), "");
+}
+
+std::vector<std::string_view> kinds_in(const std::vector<results::Row>& rows) {
   std::vector<std::string_view> kinds;
-  for (const Breach& breach : breaches_in(rows, *or_throw(config::parse_network(text, "test")), ""))
-    kinds.push_back(breach.kind);
+  for (const Breach& breach : breaches_of(rows)) kinds.push_back(breach.kind);
   return kinds;
 }
 
@@ -35,6 +38,19 @@ TEST(Recount, ASumThatCrossedAnotherCarrierKeepsItsOwnCarriersLaxerLimit) {
     row.other_carriers = {"Red"};
     EXPECT_EQ(kinds_in({row}).size(), lost > 50 ? 1 : 0);
   }
+}
+
+TEST(Recount, AMinuteOnAnotherCarrierIsNotHeldAgainstItsOwn) {
+  const auto carriers_with = [](uint64_t usual_loss, const results::Row& odd_minute, const results::Row& next) {
+    std::vector minutes{blue_row(usual_loss), odd_minute, next, blue_row(usual_loss)};
+    minutes[1].other_carriers = {"Red"};
+    std::set<std::string> carriers;
+    for (const Breach& breach : breaches_of(by_way(minutes))) carriers.insert(breach.carrier);
+    return carriers;
+  };
+  EXPECT_THAT(carriers_with(0, blue_row(150, 300'000), blue_row(0)), testing::IsEmpty());
+  EXPECT_THAT(carriers_with(0, blue_row(0), blue_row(1000)), ElementsAre("Blue + Red"));
+  EXPECT_THAT(carriers_with(80, blue_row(80), blue_row(80)), ElementsAre("Blue"));
 }
 
 TEST(Recount, OneOfTwoTapsCanBeSlowEnoughForBoth) {

@@ -74,6 +74,60 @@ TEST(Routes, RecountTheRowsForFiveMinutesAfterACollectorHasGone) {
   EXPECT_FALSE(recounts_after(300s));
 }
 
+TEST(Routes, ReportNoWatchAsMetIfAHostThatLeftItLostPacketsInAMinuteWhoseSecondsAreGone) {
+  for (const uint64_t lost : {0, 100}) {
+    Rig rig;
+    for (const auto& [since, hosts] : {std::pair(0, "10.2.0.0/24"), {270, "10.2.0.1/32"}}) {
+      std::string text = test_network()->text;
+      text.replace(
+          text.find("watch = ["), std::string::npos,
+          fmt::format("watch = [{{name = 'w', src = '{}'}}]\nsla = [{{watch = 'w', max_loss_percent = 1}}]", hosts));
+      rig.service.versions.push_back({since, or_throw(config::parse_network(text, "test"))});
+    }
+    rig.service.answer_to = [&](const results::Query& query) {
+      results::Answer answer;
+      if (query.start % 60 != 0 || query.end % 60 != 0) {
+        answer.expired.seconds = SlotRange{0, 300};
+        return answer;
+      }
+      const bool has_the_host = query.flows.empty() || query.flows.front().matches({.src = *parse_address("10.2.0.9")});
+      results::Row& row = answer.rows.emplace_back(path_row(query.start));
+      row.delivered = 10 * (query.end - query.start);
+      row.lost = has_the_host && query.end > 240 ? lost : 0;
+      return answer;
+    };
+    const auto report = boost::json::parse(*rig.get("/api/v1/report?start=0&end=300&src_site=north").body);
+    const boost::json::value& line = report.at("lines").as_array().back();
+    EXPECT_EQ(line.at("watch"), "w");
+    EXPECT_EQ(line.at("outcome"), lost > 0 ? "inconclusive" : "met");
+    EXPECT_EQ(line.at("sent"), 3000 + lost);
+  }
+}
+
+TEST(Routes, AScrapeAsksForNoStepSinceThatClosesIdleTime) {
+  Rig rig;
+  rig.service.state.now = 1005s;
+  rig.service.answer = {{path_row(705)}};
+  rig.service.answer.rows.front().other_carriers = {"Red"};
+  std::ignore = rig.get("/metrics");
+  std::ignore = rig.world.run_until([] { return false; }, 2s);
+  EXPECT_GT(rig.service.queries.size(), 5);
+  EXPECT_THAT(rig.service.queries, testing::Each(testing::Field(&results::Query::step, 0)));
+}
+
+TEST(Routes, RecountEndToEndThoughAnotherPathIsSilent) {
+  Rig rig;
+  rig.service.state.now = 1005s;
+  results::Row row = path_row(705);
+  row.segment = results::Segment::end_to_end;
+  row.lost = 10;
+  rig.service.answer = {.rows = {row}, .unavailable = {fmt::format("{} ops > north", results::silent_seconds)}};
+  rig.service.answer.silences[{config::id_of("ops"), config::id_of("north")}].awaited = SlotRange{800, 810};
+  std::ignore = rig.get("/metrics");
+  std::ignore = rig.world.run_until([] { return false; }, 2s);
+  EXPECT_THAT(*rig.get("/metrics").body, HasSubstr(R"(recounted_breach{kind="loss",watch="",src_site="north")"));
+}
+
 TEST(Routes, TellAnOutagesCarrierByItsHourOnceItsMinutesHaveExpired) {
   Rig rig;
   results::Row own = path_row(0);

@@ -25,7 +25,7 @@ void WatchCounters::add(const match::Verdict& verdict, const config::Network& ne
     if (!segment.settled || segment.segment == match::Segment::egress || segment.segment == match::Segment::ingress)
       continue;
     for (const match::Entry& entry : segment.entries) {
-      const std::string carrier = carriers_.of(verdict, segment.segment, entry);
+      const std::string carrier = carriers_.of(verdict, segment.segment, entry, network);
       const config::Sla* sla =
           network.sla(config::id_of(verdict.src_site), config::id_of(verdict.dst_site), carrier, watch);
       const std::tuple key(watch, verdict.src_site, verdict.dst_site, segment.segment, carrier);

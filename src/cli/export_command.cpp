@@ -41,6 +41,7 @@ void run(Options& options) {
   const bool reconnects = options.rows.follow && options.ipfix.destination.starts_with("tcp://");
   // Opened at the first answer, so that a mistaken request does not empty the file.
   std::unique_ptr<api::IpfixExporter> exporter;
+  bool is_half_closed = false;  // The receiver only shut its own side, and reads on.
   const auto take = [&](std::span<const results::Row> rows) {
     std::vector<results::Row> final;
     if (has_sums) {
@@ -50,9 +51,10 @@ void run(Options& options) {
     }
     if (!exporter) exporter = or_throw(api::IpfixExporter::open(options.ipfix));
     for (;;) {
-      const bool had_read_all = exporter->is_closed_by_receiver();
+      const bool had_read_all = !is_half_closed && exporter->is_closed_by_receiver();
       const Result<> sent = exporter->send(rows);
       if (!reconnects) or_throw(sent);
+      is_half_closed = sent && (is_half_closed || (had_read_all && !rows.empty()));
       if (sent) return true;
       spdlog::warn("{}; waiting for the receiver", sent.error().message);
       exporter = reconnect(options.ipfix);

@@ -166,7 +166,8 @@ class Timeline::Reckoner {
       (is_proven ? sum_.suspect : sum_.available) += run->lead;
       if (is_proven && !std::exchange(counted_, true)) {
         outages_.push_back({run->begin});
-        proofs_.push_back({run->first_place});
+        const uint64_t earlier = lone_places_.size() - recovered_from_;
+        proofs_.push_back({.first_place = run->first_place - earlier, .losses = earlier});
         lone_places_.resize(recovered_from_);
       }
       if (is_proven) outages_.back().unavailable += reached_.value_or(run->begin) - run->begin;

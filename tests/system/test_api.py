@@ -4,6 +4,7 @@ import csv
 import http.server
 import json
 import os
+import queue
 import re
 import select
 import socket
@@ -299,6 +300,42 @@ def test_ipfix_over_tcp_sends_again_what_a_receiver_did_not_read(cluster, tmp_pa
         finally:
             exporter.kill()
     assert len(decode_ipfix(tmp_path / "flows.ipfix")) == 2 * SECONDS
+
+
+def test_so_it_does_for_one_that_shut_its_own_side_at_once(cluster):
+    row, asked, has_shut = cluster.rows("flows", **WINDOW)[0], queue.Queue(), threading.Event()
+
+    class Pages(http.server.BaseHTTPRequestHandler):
+        """No row, one that the receiver leaves unread, and more than it has room for."""
+
+        def do_GET(self):
+            place = int(dict(urllib.parse.parse_qsl(self.path.partition("?")[2])).get("cursor") or 0)
+            asked.put(place)
+            assert place == 0 or has_shut.wait(60)
+            rows = [row] * {1: 1, 2: 5000}.get(place, 0)
+            body = json.dumps({"rows": rows, "next": str(place + 1), "unavailable": []}).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Pages) as api, socket.create_server(("127.0.0.1", 0)) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+        server.settimeout(60)
+        threading.Thread(target=lambda: [api.handle_request() for _ in range(4)], daemon=True).start()
+        ends = ["--api", f"http://127.0.0.1:{api.server_port}", "--to", f"tcp://127.0.0.1:{server.getsockname()[1]}"]
+        exporter = subprocess.Popen([SOJOURN, "export", *ends, "--start", "0", "--follow"])
+        try:
+            with server.accept()[0] as link:
+                link.shutdown(socket.SHUT_WR)
+                has_shut.set()
+                assert [asked.get(timeout=60) for _ in range(3)] == [0, 1, 2]
+                wait_for(lambda: len(link.recv(8192, socket.MSG_PEEK)) == 8192)
+            with server.accept()[0] as link:
+                threading.Thread(target=lambda: link.recv(1 << 24, socket.MSG_WAITALL), daemon=True).start()
+                assert asked.get(timeout=60) <= 1
+        finally:
+            exporter.kill()
 
 
 def test_a_command_moves_on_from_a_collector_that_is_cut_off(cluster):

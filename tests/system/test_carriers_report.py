@@ -110,3 +110,23 @@ def test_one_late_packet_on_red_neither_excuses_nor_shares_an_outage_on_blue(sta
     assert whole["lost"] == 600
     (dead,) = cluster.get("report", start=first + 550, end=first + 650, src_site="a")["lines"]
     assert (dead["carrier"], dead["lost"]) == ("Blue", 100)
+
+
+def test_a_window_takes_the_paths_that_ended_on_its_carrier_whatever_came_after(start_cluster):
+    """All are down for 30 s in Red's window. Blue carries a stray of a, and b once it is back. c begins at an edge, and
+    so does d, which never took Red."""
+    world, first = World({"a": "h1", "b": "h1", "c": "e1", "d": "e1", "z": "h1 h2"}), T0 // S
+    for tick in range(1600):
+        on_blue = {"a": tick == 920, "b": 520 <= tick < 800, "c": False, "d": True}
+        for site in "abcd":
+            world.send(T0 + tick * S // 4, site, "z", reach=1 if 400 <= tick < 520 else 2, via=not on_blue[site])
+    world.chatter(T0 - S, T0 + 404 * S)
+    start, end = (f"{datetime.fromtimestamp(first + at, timezone.utc):%FT%TZ}" for at in (90, 210))
+    network = world.network() + f'\n[[maintenance]]\nstart = {start}\nend = {end}\ncarrier = "Red"\n'
+    for probe, carrier in (("a-h1", "Blue"), ("b-h1", "Blue"), ("z-h1", "Blue"), ("z-h2", "Red")):
+        network = network.replace(f'name = "{probe}"', f'name = "{probe}"\ncarrier = "{carrier}"')
+    cluster = start_cluster(network, 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 400 * S)
+    lines = cluster.get("report", start=first, end=first + 400, dst_site="z")["lines"]
+    assert {line["src_site"]: line["lost"] for line in lines} == {"a": 0, "b": 0, "c": 0, "d": 120}

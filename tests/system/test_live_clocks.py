@@ -195,6 +195,14 @@ def test_chrony_is_trusted_between_its_opening_burst_and_its_next_poll(start_clu
     assert "us of true time" in report, report
 
 
+def test_doctor_gives_a_fix_for_a_clock_that_it_cannot_read(tmp_path):
+    (tmp_path / "network.toml").write_text(
+        network({"a1": f'{{ source = "file", path = "{tmp_path}/gone" }}', "b1": '{ source = "none" }'})
+    )
+    done = sojourn("doctor", "--config", tmp_path / "network.toml", "--name", "a1", check=False)
+    assert done.returncode == 1 and f"start the program that writes {tmp_path}/gone" in done.stdout
+
+
 def test_old_declared_stamps_replayed_at_full_speed_after_a_late_start(start_cluster):
     cluster = start_cluster(network({name: '{ source = "declared", max_error_us = 25 }' for name in ("a1", "b1")}))
     a, b = Tap(cluster, "a1"), Tap(cluster, "b1")

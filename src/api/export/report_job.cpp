@@ -9,6 +9,57 @@
 namespace sojourn::api {
 namespace {
 
+/// Whether a path usually ended at one of `probes` as the window began, or before some trouble in it. One stray packet
+/// makes no way usual, and where traffic goes after a failure says nothing of what failed. `parts` are in order of
+/// time.
+bool crossed_in(const config::Maintenance& window, std::span<const results::Row> parts, const auto& is_its_probe) {
+  constexpr ptrdiff_t votes = 3;
+  std::vector<bool> ways;
+  std::vector<ptrdiff_t> moments;  // How many of the ways came before each.
+  for (bool was_troubled = false; const results::Row& part : parts) {
+    const results::Availability time = part.availability.value_or(results::Availability());
+    const bool is_troubled = time.unavailable + time.suspect > 0;
+    if (part.time + part.seconds > window.start &&
+        (moments.empty() || (part.time < window.end && is_troubled && !was_troubled)))
+      moments.push_back(std::ssize(ways));
+    if (part.delivered > 0) ways.push_back(std::ranges::any_of(part.to, is_its_probe));
+    was_troubled = is_troubled;
+  }
+  if (moments.empty()) moments.push_back(std::ssize(ways));
+  return std::ranges::any_of(moments, [&](ptrdiff_t before) {
+    const auto last = ways.begin() + (before > 0 ? before : std::min(votes, std::ssize(ways)));
+    const auto first = last - std::min(votes, last - ways.begin());
+    return 2 * std::count(first, last, true) > last - first;
+  });
+}
+
+/// A watch's rows of one minute, read under each definition that it had then. Unless they agree, it is not known which
+/// of the packets were its own.
+results::Answer in_doubt(std::vector<results::Answer> readings) {
+  const bool agree = std::ranges::all_of(readings, [&](const auto& one) { return one.rows == readings.front().rows; });
+  std::map<std::pair<results::Position, std::string>, results::Row> largest;
+  results::Answer all;
+  for (results::Answer& reading : readings) {
+    for (results::Row& row : std::exchange(reading.rows, {})) {
+      results::Row& kept = largest.try_emplace({position_of(row), row.carrier}, row).first->second;
+      if (row.estimates().sent() > kept.estimates().sent()) kept = std::move(row);
+    }
+    append_page(all, std::move(reading));
+  }
+  for (auto& [key, row] : largest) {
+    if (!agree) {
+      const uint64_t packets = row.estimates().sent();
+      row.estimated = {.unknown = packets, .squares = packets * row.one_in};
+      row.unknown += std::exchange(row.delivered, 0) + std::exchange(row.lost, 0);
+      row.delay.reset();
+      row.variation.reset();
+      row.worst_second.reset();
+    }
+    all.rows.push_back(std::move(row));
+  }
+  return all;
+}
+
 class Job : public std::enable_shared_from_this<Job> {
  public:
   Job(ClusterReader& cluster, IncidentFinder& finder, ReportRequest request, Reply reader,
@@ -48,30 +99,36 @@ class Job : public std::enable_shared_from_this<Job> {
 
  private:
   using Paths = std::set<std::array<std::string, 4>>;
-  using Found = std::function<void(const results::Row&)>;
+  using Found = std::function<void(std::span<const results::Row>)>;
+  enum class Parts : uint8_t { one, minutes_or_hours };
 
-  /// Gives each path's sum over `seconds` and the least time around them in which any of its packets arrived.
-  void look_around(SlotRange seconds, Paths paths, Found found, Task done, Second reach = results::longest_silence) {
+  /// Gives each path's rows over `seconds` and the least time around them in which any of its packets arrived.
+  void look_around(SlotRange seconds, Parts parts, Paths paths, Found found, Task done,
+                   Second reach = results::longest_silence) {
     constexpr Second hour = 3600;
     if (paths.empty() || reach > 48 * hour) return done();
     std::set<results::SitePair> directions;
     for (const auto& [from, carrier, src_site, dst_site] : paths)
       directions.emplace(config::id_of(src_site), config::id_of(dst_site));
     const Second more = reach - results::longest_silence;
-    const SlotRange around = time_around({seconds.begin - more, seconds.end + more}, reach > hour ? hour : 60);
+    const uint32_t unit = reach > hour ? hour : 60;
+    const SlotRange around = time_around({seconds.begin - more, seconds.end + more}, unit);
     const results::Query query{.start = around.begin,
                                .end = around.end,
-                               .step = 0,
+                               .step = parts == Parts::one ? 0 : unit,
                                .segment = request_.query.segment,
                                .limit = results::no_limit,
                                .directions = std::vector(directions.begin(), directions.end()),
                                .by_carrier = true};
     cluster_.query_all_pages(query, reader_, deadline_,
                              [=, self = shared_from_this()](const results::Answer& answer) mutable {
-                               for (const results::Row& row : answer.rows) {
-                                 if (row.delivered > 0 && paths.erase(crossing_key(row)) > 0) found(row);
+                               std::map<Paths::key_type, std::vector<results::Row>> by_path;
+                               for (const results::Row& row : answer.rows) by_path[crossing_key(row)].push_back(row);
+                               for (const auto& [path, rows] : by_path) {
+                                 if (std::ranges::any_of(rows, &results::Row::delivered) && paths.erase(path) > 0)
+                                   found(rows);
                                }
-                               self->look_around(seconds, std::move(paths), found, done, 4 * reach);
+                               self->look_around(seconds, parts, std::move(paths), found, done, 4 * reach);
                              });
   }
 
@@ -80,43 +137,60 @@ class Job : public std::enable_shared_from_this<Job> {
     for (const results::Row& row : input_.paths.rows) {
       if (!row.carrier.empty() && row.delivered == 0 && row.lost > 0) dark.insert(crossing_key(row));
     }
-    const auto note = [this](const results::Row& row) {
+    const auto note = [this](std::span<const results::Row> sum) {
+      const results::Row& row = sum.front();
       if (!row.other_carriers.empty()) request_.crossings[crossing_key(row)] = row.other_carriers;
     };
-    look_around({request_.query.start, std::min(request_.query.end, request_.now)}, std::move(dark), note,
+    look_around({request_.query.start, std::min(request_.query.end, request_.now)}, Parts::one, std::move(dark), note,
                 [self = shared_from_this()] { self->find_crossed_windows(0); });
   }
 
-  /// The paths that cross the window's carrier, and have seconds in which nothing may have arrived.
+  [[nodiscard]] auto finder_of_probes(const config::Maintenance& window) const {
+    return [then = config::versions_during(request_.history, window.start, window.end).front().network,
+            carrier = window.carrier](const std::string& probe) { return then->carrier_of(probe) == carrier; };
+  }
+
+  /// The paths that cross the window's carrier, and have seconds that do not say so: nothing may have arrived in them,
+  /// or they began at a probe with no carrier.
   [[nodiscard]] Paths doubtful_in(const config::Maintenance& window) const {
     Paths doubtful;
+    const auto is_its_probe = finder_of_probes(window);
     for (const results::Row& row : input_.paths.rows) {
       const auto crossing = request_.crossings.find(crossing_key(row));
       const auto& others = crossing != request_.crossings.end() ? crossing->second : row.other_carriers;
       const results::Availability time = row.availability.value_or(results::Availability());
-      if (std::ranges::count(others, window.carrier) > 0 && time.available < time.seconds() &&
+      const bool is_unnamed = row.carrier.empty() && row.segment == results::Segment::wan && !window.carrier.empty() &&
+                              (row.delivered == 0 ? row.lost > 0 : std::ranges::any_of(row.to, is_its_probe));
+      if ((is_unnamed || (std::ranges::count(others, window.carrier) > 0 && time.available < time.seconds())) &&
           results::Exclusion{.site = window.site}.covers_path(row.src_site, row.dst_site))
         doubtful.insert(crossing_key(row));
     }
     return doubtful;
   }
 
-  /// A window takes a path's dead seconds only if all that arrived around it came by the window's carrier.
   void find_crossed_windows(size_t index) {
     const std::vector<config::Maintenance>& windows = request_.maintenance;
     while (index < windows.size() && doubtful_in(windows[index]).empty()) ++index;
     if (index == windows.size()) return request_.crossed_windows.empty() ? ask_for_incidents() : ask_for_paths();
     const config::Maintenance& window = windows[index];
-    const auto note = [this, window](const results::Row& row) {
-      const config::Network& then =
-          *config::versions_during(request_.history, window.start, window.end).front().network;
-      if (std::ranges::all_of(row.to,
-                              [&](const std::string& probe) { return then.carrier_of(probe) == window.carrier; }))
-        request_.crossed_windows.push_back(
-            {window.start, window.end, row.src_site, window.carrier, {row.from}, row.dst_site});
+    const auto take = [this, window](const results::Row& row) {
+      request_.crossed_windows.push_back(
+          {window.start, window.end, row.src_site, window.carrier, {row.from}, row.dst_site});
     };
-    look_around({window.start, window.end}, doubtful_in(window), note,
-                [self = shared_from_this(), index] { self->find_crossed_windows(index + 1); });
+    const auto is_its_probe = finder_of_probes(window);
+    const auto mixed = std::make_shared<Paths>();
+    const auto note_sum = [=](std::span<const results::Row> sum) {
+      const results::Row& row = sum.front();
+      if (std::ranges::all_of(row.to, is_its_probe)) return take(row);
+      if (std::ranges::any_of(row.to, is_its_probe)) mixed->insert(crossing_key(row));
+    };
+    const auto note_parts = [=](std::span<const results::Row> parts) {
+      if (crossed_in(window, parts, is_its_probe)) take(parts.front());
+    };
+    look_around({window.start, window.end}, Parts::one, doubtful_in(window), note_sum, [=, self = shared_from_this()] {
+      self->look_around({window.start, window.end}, Parts::minutes_or_hours, *mixed, note_parts,
+                        [self, index] { self->find_crossed_windows(index + 1); });
+    });
   }
 
   /// Where the seconds or minutes at a window's end are gone, it must end where coarser rows do.
@@ -142,6 +216,7 @@ class Job : public std::enable_shared_from_this<Job> {
     if (watch == input_.watches.end()) return done_(std::move(request_), std::move(input_));
     const std::vector<results::Query> parts = rows_for(request_, watch->first, unit);
     if (part == parts.size()) return ask_for_watch(std::next(watch));
+    const bool is_last_reading = part + 1 == parts.size() || parts[part + 1].start != parts[part].start;
     cluster_.query_all_pages(parts[part], reader_, deadline_,
                              [=, self = shared_from_this(), is_split = parts.size() > 1](results::Answer answer) {
                                // Where a definition changed, the seconds or minutes may be gone.
@@ -149,9 +224,12 @@ class Job : public std::enable_shared_from_this<Job> {
                                    !answer.expired.seconds.empty() || !answer.expired.minutes.empty();
                                if (is_split && lacks_some && unit < 3600) {
                                  watch->second = {};
+                                 self->readings_.clear();
                                  return self->ask_for_watch(watch, unit * 60);
                                }
-                               append_page(watch->second, std::move(answer));
+                               self->readings_.push_back(std::move(answer));
+                               if (is_last_reading)
+                                 append_page(watch->second, in_doubt(std::exchange(self->readings_, {})));
                                self->ask_for_watch(watch, unit, part + 1);
                              });
   }
@@ -183,6 +261,7 @@ class Job : public std::enable_shared_from_this<Job> {
   Reply reader_;
   std::function<void(ReportRequest, ReportInput)> done_;
   ReportInput input_;
+  std::vector<results::Answer> readings_;  ///< Of one part of the period, for the watch that is being read.
   bool knows_crossings_ = false;
   Nanos deadline_ = cluster_.deadline();
 };

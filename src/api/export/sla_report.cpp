@@ -414,22 +414,30 @@ class Reporter {
 
   /// How much of the rows' outages is one of another row again, as where two taps watch one circuit.
   [[nodiscard]] results::Availability repeated_outages(const Rows& rows) const {
-    results::Availability repeated;
+    if (rows.size() < 2) return {};
+    std::vector<SlotRange> outages;
     RangeSet down;
-    for (const results::Row* row : rows.size() > 1 ? rows : Rows()) {
-      const RangeSet left_out = excluded_seconds(exclusions_, *row);
+    uint64_t seconds = 0;
+    results::Availability all;
+    uint64_t longest = 0;
+    for (const results::Row* row : rows) {
       RangeSet own;
-      uint64_t outages = 0;
-      for (const results::Episode& outage : row->episodes) {
-        own |= SlotRange{outage.start, outage.end};
-        outages += down.overlaps(SlotRange{outage.start, outage.end}) ? 1 : 0;
-      }
-      own -= left_out;
-      const results::Availability time = row->availability.value_or(results::Availability());
-      repeated += {.unavailable = std::min<uint64_t>((own & down).size(), time.unavailable),
-                   .outages = std::min(outages, time.outages)};
+      for (const results::Episode& outage : row->episodes)
+        own |= outages.emplace_back(SlotRange{outage.start, outage.end});
+      own -= excluded_seconds(exclusions_, *row);
+      seconds += own.size();
       down |= own;
+      const results::Availability time = row->availability.value_or(results::Availability());
+      all += time;
+      longest = std::max(longest, time.unavailable);
     }
+    results::Availability repeated{.unavailable = std::min(seconds - down.size(), all.unavailable - longest)};
+    std::ranges::sort(outages, {}, &SlotRange::begin);
+    for (Second reached = earliest_slot; const SlotRange& outage : outages) {
+      repeated.outages += outage.begin < reached ? 1 : 0;
+      reached = std::max(reached, outage.end);
+    }
+    repeated.outages = std::min(repeated.outages, all.outages - std::min<uint64_t>(all.outages, 1));
     return repeated;
   }
 
@@ -567,11 +575,27 @@ std::vector<results::Query> rows_for(const ReportRequest& request, const std::st
   for (const config::Version& version : versions) {
     results::Query query = for_watch(whole, *version.network, watch);
     if (const Bytes own = pack({"a query", 1}, query); std::exchange(last, own) == own) continue;
-    if (!queries.empty()) queries.back().end = query.start = std::max(version.since / unit * unit, whole.start);
+    if (!queries.empty()) queries.back().end = query.start = std::max(version.since, whole.start);
     queries.push_back(std::move(query));
   }
   if (queries.size() > 1) std::erase_if(queries, [](const results::Query& query) { return query.start >= query.end; });
-  return queries;
+  if (queries.size() < 2) return queries;
+
+  std::set<Second> cuts{whole.start, whole.end};
+  for (const results::Query& query : std::span(queries).subspan(1)) {
+    for (const Second up : {Second{0}, unit - 1})
+      cuts.insert(std::clamp((query.start + up) / unit * unit, whole.start, whole.end));
+  }
+  std::vector<results::Query> parts;
+  for (auto start = cuts.begin(), end = std::next(start); end != cuts.end(); ++start, ++end) {
+    for (const results::Query& query : queries) {
+      if (query.start >= *end || query.end <= *start) continue;
+      parts.push_back(query);
+      parts.back().start = *start;
+      parts.back().end = *end;
+    }
+  }
+  return parts;
 }
 
 SlaReport make_report(const ReportRequest& request, const ReportInput& input) { return Reporter(request, input).run(); }

@@ -98,7 +98,7 @@ struct ReportInput {
 /// For the rows of paths that the report is made from.
 [[nodiscard]] results::Query rows_for(const ReportRequest& request);
 /// For those of a watch: one for each definition that it had in the period, or else for its newest. They meet at
-/// multiples of `unit`.
+/// multiples of `unit`, so one in which it changed is asked for under each.
 [[nodiscard]] std::vector<results::Query> rows_for(const ReportRequest& request, const std::string& watch, Second unit);
 /// The site under each of its names in the period. Empty for any site.
 [[nodiscard]] std::vector<std::string> names_of(const std::optional<std::string>& site, const ReportRequest& request);

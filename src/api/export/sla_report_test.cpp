@@ -310,6 +310,18 @@ TEST(SlaReport, AnOutageThatTwoTapsOfOneCircuitSawIsOne) {
               HasSubstr(R"("unavailable_seconds":200,"suspect_seconds":0,"outages":2)"));
 }
 
+TEST(SlaReport, ItIsOneWhicheverTapSawItInTwoParts) {
+  for (const size_t torn : {0, 1}) {
+    results::Answer answer{{good_row("north-h2"), good_row("north-h3")}};
+    answer.rows[torn].availability = {.available = 920, .unavailable = 80, .outages = 2};
+    answer.rows[torn].episodes = {outage(100, 140), outage(160, 200)};
+    answer.rows[1 - torn].availability = {.available = 900, .unavailable = 100, .outages = 1};
+    answer.rows[1 - torn].episodes = {outage(100, 200)};
+    EXPECT_THAT(report_json(report_of(answer)),
+                HasSubstr(R"("unavailable_seconds":100,"suspect_seconds":0,"outages":1)"));
+  }
+}
+
 TEST(SlaReport, ASmallFastPartDoesNotExcuseALargeSlowOne) {
   results::Answer answer{{good_row("north-h2"), good_row("north-h3")}};
   answer.rows[0].delay->p50 = answer.rows[0].delay->p99 = 80'000;
@@ -353,7 +365,7 @@ TEST(SlaReport, AWatchHasTheFlowsThatItHadAtTheTime) {
     return found;
   };
   EXPECT_EQ(parts(1), (std::vector<std::array<Second, 3>>{{0, 430, 1}, {430, 1000, 2}}));
-  EXPECT_EQ(parts(60), (std::vector<std::array<Second, 3>>{{0, 420, 1}, {420, 1000, 2}}));
+  EXPECT_EQ(parts(60), (std::vector<std::array<Second, 3>>{{0, 420, 1}, {420, 480, 1}, {420, 480, 2}, {480, 1000, 2}}));
 }
 
 TEST(SlaReport, AWindowAtOneSiteTakesEndToEndFromASiteWhoseEdgeNamesNoCarrier) {

@@ -77,6 +77,70 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
          (crosses(seed.row->carrier) || std::ranges::any_of(seed.row->other_carriers, crosses));
 }
 
+/// Whether they begin and end together, and lose about the same share. Two causes seldom do.
+bool are_alike(const Item& one, const Item& other) {
+  constexpr double widest_ratio = 3;
+  const Episode& a = *one.episode;
+  const Episode& b = *other.episode;
+  const auto [first_start, last_start] = std::minmax(a.start, b.start);
+  const auto [first_end, last_end] = std::minmax({std::max(a.end, a.quiet_until), std::max(b.end, b.quiet_until)});
+  const auto share = [](const Episode& episode) {
+    return episode.lost == 0 ? 1 : static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
+  };
+  return 2 * (first_end - last_start + slack) >= last_end - first_start &&
+         std::max(share(a), share(b)) <= widest_ratio * std::min(share(a), share(b));
+}
+
+/// How many pairs of sites have such items, and the most of those pairs that share one site.
+std::pair<size_t, size_t> count_lanes(const Items& items, const auto& wanted) {
+  std::set<std::pair<std::string_view, std::string_view>> lanes;
+  for (const Item* item : items) {
+    if (wanted(*item)) lanes.insert(std::minmax(item->row->src_site, item->row->dst_site));
+  }
+  size_t most = 0;
+  for (std::map<std::string_view, size_t> at; const auto& [one, other] : lanes)
+    most = std::max({most, ++at[one], ++at[other]});
+  return {lanes.size(), most};
+}
+
+ptrdiff_t count_at(const std::string& site, const Items& items) {
+  return std::ranges::count_if(items, [&](const Item* item) { return item->touches(site); });
+}
+
+bool is_elsewhere(const Item& item, const Row& seed) {
+  return !item.touches(seed.src_site) && !item.touches(seed.dst_site);
+}
+
+/// On thin paths only a few show it, but those at the same time. Where it lasts, many show parts of it.
+bool is_all_over(const Item& seed, const Items& items) {
+  const auto [alike, at_one_site] = count_lanes(items, [&](const Item& item) { return are_alike(seed, item); });
+  // Only loss can hide on the paths between.
+  const bool may_be_joined = at_one_site > 1 || seed.episode->trouble == Trouble::loss;
+  if (alike >= least_paths_elsewhere && 3 * at_one_site <= 2 * alike && may_be_joined) return true;
+  const Row& row = *seed.row;
+  std::set<const Row*> elsewhere;
+  for (const Item* item : items) {
+    if (is_elsewhere(*item, row)) elsewhere.insert(item->row);
+  }
+  const auto [fewer, more] = std::minmax({count_at(row.src_site, items), count_at(row.dst_site, items)});
+  const auto [lanes, at_a_third_site] = count_lanes(items, [&](const Item& item) { return is_elsewhere(item, row); });
+  return !row.carrier.empty() && elsewhere.size() >= least_paths_elsewhere && 2 * std::ssize(elsewhere) > more &&
+         fewer > 2 && at_a_third_site < lanes;
+}
+
+/// A third site's trouble also hits its paths to the seed's sites.
+void drop_a_third_sites(const Item& seed, Items& items) {
+  Items elsewhere;
+  std::ranges::copy_if(items, std::back_inserter(elsewhere),
+                       [&](Item* item) { return is_elsewhere(*item, *seed.row); });
+  std::erase_if(items, [&](const Item* item) {
+    const auto is_its_fellow = [&](const Item* other) {
+      return !is_elsewhere(*other, *item->row) && are_alike(*item, *other);
+    };
+    return !are_alike(seed, *item) && !is_elsewhere(*item, *seed.row) && std::ranges::any_of(elsewhere, is_its_fellow);
+  });
+}
+
 /// Keeps those that share the seed's likelier site, and returns it. Empty if the trouble is the whole carrier's.
 std::string narrow_to_a_site(const Item& seed, Items& items) {
   const Row& row = *seed.row;
@@ -85,21 +149,10 @@ std::string narrow_to_a_site(const Item& seed, Items& items) {
     std::erase_if(items, [&](const Item* item) { return item->row->*site != row.*site; });
     return row.*site;
   }
-  const auto count_at = [&](const std::string& site) {
-    return std::ranges::count_if(items, [&](const Item* item) { return item->touches(site); });
-  };
-  const auto at_source = count_at(row.src_site);
-  const auto at_destination = count_at(row.dst_site);
-  const std::string& site = at_source >= at_destination ? row.src_site : row.dst_site;
-  std::set<const Row*> elsewhere;
-  for (const Item* item : items) {
-    if (!item->touches(row.src_site) && !item->touches(row.dst_site)) elsewhere.insert(item->row);
-  }
-  const auto at_neither = static_cast<ptrdiff_t>(elsewhere.size());
-  if (!row.carrier.empty() && elsewhere.size() >= least_paths_elsewhere && 2 * at_neither > count_at(site) &&
-      std::min(at_source, at_destination) > 2) {
-    return "";
-  }
+  if (is_all_over(seed, items)) return "";
+  drop_a_third_sites(seed, items);
+  const std::string& site =
+      count_at(row.src_site, items) >= count_at(row.dst_site, items) ? row.src_site : row.dst_site;
   std::erase_if(items, [&](const Item* item) { return !item->touches(site); });
   const bool one_lane = std::ranges::all_of(
       items, [&](const Item* item) { return item->touches(row.src_site) && item->touches(row.dst_site); });

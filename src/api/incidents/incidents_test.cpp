@@ -90,6 +90,41 @@ TEST(Incidents, MildLossHidesNoSuspectedOutageOfAThinPath) {
   EXPECT_EQ(group_incidents(rows, {}).size(), 2);
 }
 
+struct Hit {
+  std::string path;  ///< A letter for each site.
+  Second start = 100;
+  Second end = 108;
+  uint64_t percent = 10;
+};
+
+std::vector<std::string> summaries_of(const std::vector<Hit>& hits) {
+  std::vector<results::Row> rows;
+  for (const auto& [path, start, end, percent] : hits) {
+    const auto seconds = static_cast<uint64_t>(end - start);
+    rows.push_back({.src_site = path.substr(0, 1), .dst_site = path.substr(1), .carrier = "Blue"});
+    rows.back().episodes = {{.start = start, .end = end, .sent = 100 * seconds, .lost = percent * seconds}};
+  }
+  std::vector<std::string> summaries;
+  for (const Incident& incident : group_incidents(rows, {})) summaries.push_back(summary_of(incident));
+  return summaries;
+}
+
+TEST(Incidents, ACarriersLossIsOneThoughFewPathsShowItOrItHasFewSites) {
+  using testing::ElementsAre;
+  EXPECT_THAT(summaries_of({{"ab"}, {"cd", 101, 107}, {"ef", 100, 104}}), ElementsAre("Loss on 3 paths, on Blue"));
+  EXPECT_THAT(summaries_of({{"ab"}, {"bc"}, {"ca"}}), ElementsAre("Loss on 3 paths, on Blue"));
+  EXPECT_EQ(summaries_of({{"ab", 0, 600}, {"cd", 90, 170}, {"ef"}}).size(), 3) << "at times of their own";
+}
+
+TEST(Incidents, OnePathsLossTakesInNoneOfAnotherSites) {
+  for (const Hit& heavy : {Hit{"cd", 80, 130, 50}, Hit{"cd", 100, 108, 50}}) {
+    std::vector hits{heavy};
+    for (const char site : std::string_view("bcdefgh")) hits.insert(hits.end(), {{{'a', site}}, {{site, 'a'}}});
+    EXPECT_THAT(summaries_of(hits),
+                testing::UnorderedElementsAre("Loss from c to d, on Blue", "Loss on 14 paths to and from a, on Blue"));
+  }
+}
+
 TEST(Incidents, BurstsThatRecurStayApart) {
   for (size_t bursts = 1; bursts <= 8; ++bursts) {
     results::Trace trace;

@@ -115,7 +115,12 @@ Finding check_clock(const config::ClockSettings& clock) {
   Nanos error = clock.max_error;
   if (clock.source != config::ClockSource::declared) {
     const auto reading = read_clock_source(clock);
-    if (!reading) return {Grade::failure, "clock", reading.error().message};
+    if (!reading) {
+      return {Grade::failure, "clock", reading.error().message,
+              clock.source == config::ClockSource::chrony
+                  ? "start chronyd, and give it a GNSS, PTP or NTP source that `chronyc sources` shows as selected"
+                  : fmt::format("start the program that writes {}, and let this user read it", clock.path)};
+    }
     error += reading->error;
   }
   const std::string text = fmt::format("within {} us of true time{}", std::chrono::ceil<Micros>(error).count(),
