@@ -13,11 +13,11 @@ WHOLE = {"start": T0 // S, "end": T0 // S + SECONDS, "segment": "wan"}
 
 
 def story():
-    """From a, 4% of packets are 30 ms later than the others of their second. From b, most seconds lose half, and each
+    """From a, 3% of packets are 30 ms later than the fastest of their second. From b, most seconds lose half, and each
     sixth is busy and clean, so that no sampling key gives a run that is too long for chance."""
     world = World({"a": "h1", "b": "h1"}, one_in=16)
     for n in range(SECONDS * 4):
-        world.send(T0 + 100 * MS + n * 250 * MS, "a", "b", wan=(50 if n % 24 == 2 else 20) * MS)
+        world.send(T0 + 100 * MS + n * 250 * MS, "a", "b", wan=(50 if n % 96 < 3 else 20) * MS)
     for second in range(SECONDS):
         for n in range(4 if second % 6 else 48):
             world.send(T0 + second * S + (10 + n * 20) * MS, "b", "a", reach=1 if second % 6 and n % 2 else 2)
