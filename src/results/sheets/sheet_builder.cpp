@@ -170,7 +170,9 @@ void SheetBuilder::finish() {
   ByteView packed = pack_flows();
   // Paths are never plain, so their bits have room for Figures::allows_for_sampling. A roll-up has it row by row.
   static constexpr std::array<uint8_t, 1> mark{1};
-  if (name_.table == Table::paths && !legend_.rolled_up) packed = mark;
+  const auto is_sampled = [](const Kind& kind) { return kind.terms.one_in > 1; };
+  if (name_.table == Table::paths && !legend_.rolled_up && std::ranges::any_of(legend_.kinds, is_sampled))
+    packed = mark;
   ByteWriter sheet;
   sheet.reserve(packed.size() + heads_.view().size() + keys_.view().size() + rows_.view().size() +
                 legend_.kinds.size() * 32);
