@@ -1,11 +1,15 @@
-# own-file-seeds: a few seeds disagree on where a probe's own file is outdated
+# own-file-seeds: a few seeds disagreed on where a probe's own file is outdated
 
-State: open.
+State: fixed.
 
-The simulation found them, after [own-file](own-file.md): `mixed` seeds 72001406, 72002135, 72002477 and 72004241, of about 4,500. Each has an `apply` that adds a site while some probe has only its own file.
+The simulation found them, after [own-file](own-file.md): four of about 4,500 `mixed` seeds. They had three causes.
 
-In three, the first difference is that one side gives the reason `settings_differ`, or a blind row for it, and the other does not. In 72002477 the reason is true, and the truth's checker does not know of the rule. No count differs in those rows.
+| Seed | Cause | Fix |
+|---|---|---|
+| 72001406 | A lane with no slice in memory was taken for idle, even if a batch said `settings_differ`. So a probe with an outdated file passed for no traffic, and the row depended on what else was loaded. | Such a batch ends that shortcut. |
+| 72002135, 72004241 | Only four withdrawn versions were kept. A probe that followed an older one was doubted on all lanes. | 64 are kept, within the charter's size. |
+| 72002477 | The checker did not know that an outdated own file makes the reason true. | It is told of those slots. |
 
-**Tried.** Leaving such seconds without a reference whenever a version had landed late mended none of the three. Whether the reference or the product is wrong there was not traced.
+**Wrong guess.** That a version had landed late: leaving such seconds without a reference mended none.
 
-**Test.** `tests/known/test_seeds.py`.
+**Tests.** `Entry.NorDoesOneThatIsKnownToHaveOtherSettingsOnALaneWithNoSlice`, `MovedSubnet.NorBetweenProbesThatFollowAVersionWhichItWithdrew`.

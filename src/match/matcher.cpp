@@ -168,6 +168,10 @@ NodeSet absent_probes(config::Lane lane, std::span<SiteInput* const> sites, Seco
   return absent;
 }
 
+bool has_other_settings(const batch::Header& header) {
+  return std::ranges::count(header.unhealthy, Reason::settings_differ, &batch::Unhealthy::reason) > 0;
+}
+
 /// Otherwise a probe may have filed the lane's packets under another.
 bool run_one_file(std::span<SiteInput* const> sites, Second second) {
   std::optional<uint64_t> fingerprint;
@@ -175,7 +179,7 @@ bool run_one_file(std::span<SiteInput* const> sites, Second second) {
     for (const Holdings& probe : site->holdings) {
       for (const Held& held : probe.batches({first_slot_of(second), first_slot_of(second + 1)})) {
         if (fingerprint.value_or(held.fingerprint) != held.fingerprint) return false;
-        if (held.troubled && held.header->site != site->site->id) return false;
+        if (held.troubled && (held.header->site != site->site->id || has_other_settings(*held.header))) return false;
         fingerprint = held.fingerprint;
       }
     }

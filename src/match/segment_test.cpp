@@ -39,5 +39,11 @@ TEST(Entry, AProbeWithAnOutdatedFileDoesNotVouchForSilence) {
   EXPECT_THAT(causes("ah"), IsEmpty());
 }
 
+TEST(Entry, NorDoesOneThatIsKnownToHaveOtherSettingsOnALaneWithNoSlice) {
+  Lab lab;
+  lab.tamper("ah", [](batch::Batch& batch) { batch.header.unhealthy = {{0, 250'000, Reason::settings_differ}}; });
+  EXPECT_THAT(lab.sum().causes, ElementsAre(Cause{Reason::settings_differ, "ah"}));
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

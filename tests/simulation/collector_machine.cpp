@@ -16,10 +16,10 @@ std::string describe(const config::Network& network, const batch::Report& report
                        run_time(start_of(gap->slots.begin)), run_time(start_of(gap->slots.end)), name_of(gap->reason));
   }
   const batch::Header& header = std::get<batch::Batch>(report).header;
-  return fmt::format("{}'s batch of {}: {} records, 1 in {}, settings {:04x}, axis error {} us, {} unhealthy ranges",
-                     network.probe(header.probe)->name, run_time(start_of(header.slot)), header.records,
-                     1 << header.one_in_log2, header.fingerprint & 0xffff, header.clock.axis_error / 1us,
-                     header.unhealthy.size());
+  return fmt::format(
+      "{}'s batch of {}: {} records, 1 in {}, version {}, settings {:04x}, axis error {} us, {} unhealthy ranges",
+      network.probe(header.probe)->name, run_time(start_of(header.slot)), header.records, 1 << header.one_in_log2,
+      header.network_version, header.fingerprint & 0xffff, header.clock.axis_error / 1us, header.unhealthy.size());
 }
 
 }  // namespace

@@ -1,6 +1,10 @@
 #include "simulation/receipts.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "batch/roster.h"
 
 namespace sojourn::simulation {
 
@@ -52,7 +56,11 @@ void Receipts::allow_for_fast_clocks(Nanos lead) {
 void Receipts::note(const batch::Directory& directory, Second now) {
   for (const config::Revision& revision : directory.revisions) {
     const bool is_new = revisions_.try_emplace(revision.version, revision).second;
-    if (is_new && revision.in_force_from > ordered_in_) landed_in_[revision.version] = now;
+    if (!is_new) continue;
+    spdlog::trace("version {} is in force from Unix time {}:\n{}", revision.version, revision.in_force_from,
+                  revision.text);
+    addresses_[revision.version] = batch::addresses_of(*or_throw(config::parse_network(revision.text, "a revision")));
+    if (revision.in_force_from > ordered_in_) landed_in_[revision.version] = now;
   }
 }
 
@@ -64,6 +72,11 @@ std::vector<const config::Revision*> Receipts::revisions_for(Second second) cons
     choices.push_back(&revision);
   }
   return choices;
+}
+
+bool Receipts::follows_an_outdated_file(const batch::Header& header) const {
+  const auto differs = [&](const config::Revision* one) { return addresses_.at(one->version) != header.roster; };
+  return header.network_version == 0 && std::ranges::any_of(revisions_for(second_of(header.slot)), differs);
 }
 
 bool Receipts::vouches(config::ProbeId probe, SlotRange slots) {

@@ -48,11 +48,14 @@ class Receipts {
   [[nodiscard]] const RangeSet& sampled_sparsely() const { return sampled_sparsely_; }
   /// The one in force. If that was dated ahead, but its swap landed after the second, the one before it is right too.
   [[nodiscard]] std::vector<const config::Revision*> revisions_for(Second second) const;
+  /// It was sampled under the probe's own file, and the one in force has other addresses.
+  [[nodiscard]] bool follows_an_outdated_file(const batch::Header& header) const;
 
  private:
   std::map<config::ProbeId, Account> accounts_;
   std::map<config::ProbeId, Slot> retired_until_;
   std::map<uint64_t, config::Revision> revisions_;
+  std::map<uint64_t, uint16_t> addresses_;  // By version.
   Second ordered_in_ = latest_slot;
   std::map<uint64_t, Second> landed_in_;  // By version, for those that were not dated before their order.
   RangeSet sampled_sparsely_;
