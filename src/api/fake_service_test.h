@@ -78,12 +78,16 @@ class FakeService final : public cluster::Service {
         found.unavailable.emplace_back("a shard");
         continue;
       }
+      if (found.heights[shard] > chains[shard].size()) {
+        found.unavailable.emplace_back(results::foreign_cursor);
+        continue;
+      }
       if (shard == 0 && found.heights[0] < expired_blocks) {
         found.heights[0] = expired_blocks;
         if (query.start < query.end) found.unavailable.emplace_back("expired");
       }
       const bool capped = query.through && query.through->contains(shard);
-      const uint64_t last = capped ? query.through->at(shard) : chains[shard].size();
+      const uint64_t last = std::min<uint64_t>(capped ? query.through->at(shard) : UINT64_MAX, chains[shard].size());
       for (uint64_t& height = found.heights[shard]; height < last && found.rows.size() < query.limit; ++height) {
         std::ranges::copy_if(chains[shard][height], std::back_inserter(found.rows), [&](const results::Row& row) {
           if (query.src_sites && std::ranges::count(*query.src_sites, config::id_of(row.src_site)) == 0) return false;

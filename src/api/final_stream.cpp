@@ -164,14 +164,16 @@ std::optional<std::vector<config::SiteId>> FinalStream::wanted_sites() {
   return sites;
 }
 
+void FinalStream::forget() {
+  place_.reset();
+  pieces_.clear();
+  json_bytes_ = 0;
+  following_ = false;
+}
+
 void FinalStream::follow() {
   poll_.reset();
-  if (loop_.steady_now() > wanted_until_) {
-    place_.reset();
-    pieces_.clear();
-    json_bytes_ = 0;
-    return;
-  }
+  if (loop_.steady_now() > wanted_until_) return forget();
   following_ = true;
   woken_ = false;
   results::Query query;
@@ -199,6 +201,11 @@ void FinalStream::follow() {
 }
 
 void FinalStream::on_followed(Piece piece, results::Answer answer) {
+  // The cluster has disowned blocks that were followed here. This place would bound every reader for good.
+  if (std::ranges::count(answer.unavailable, results::foreign_cursor) > 0) {
+    forget();
+    return follow();
+  }
   const Nanos now = loop_.steady_now();
   const bool moved = !place_ || *place_ != answer.heights;
   woken_ = woken_ || piece.items.size() >= piece_rows;

@@ -78,6 +78,7 @@ class FinalStream {
   void park(const ReaderPtr& reader);
 
   [[nodiscard]] std::optional<std::vector<config::SiteId>> wanted_sites();
+  void forget();
   void follow();
   void on_followed(Piece piece, results::Answer answer);
 

@@ -591,6 +591,26 @@ TEST(Stream, CostsOneQueryACommitForAllReadersAndDoesNotWaitForAPoll) {
   EXPECT_EQ(rig.service.queries.size(), 20);
 }
 
+TEST(Stream, ServesThoseWhoStartAgainAfterTheClusterHasDisownedWhatItFollowed) {
+  Rig rig;
+  for (Second time = 0; time < 5; ++time) rig.service.commit(0, {path_row(time)});
+  const std::string old_cursor = rig.page("/api/v1/stream?start=0").next.value();
+  rig.world.run_for(1s);
+  rig.service.chains[0].resize(1);
+  rig.service.commit(0, {path_row(10)});
+  rig.world.run_for(1s);
+  const std::string foreign(results::foreign_cursor);
+  EXPECT_THAT(rig.page("/api/v1/stream?start=0&wait=1&cursor=" + old_cursor).unavailable, ElementsAre(foreign));
+  const Follower follower(rig, "start=0", 1ms);
+  for (Second time = 11; time < 13; ++time) {
+    rig.world.run_for(1s);
+    rig.service.commit(0, {path_row(time)});
+  }
+  rig.world.run_for(1s);
+  EXPECT_THAT(follower.times, ElementsAre(0, 10, 11, 12));
+  EXPECT_EQ(rig.service.queries.back().after->at(0), 4U) << "and wakes them at each commit";
+}
+
 TEST(Stream, StopsAskingOnceNobodyReads) {
   Rig rig;
   rig.service.unreachable = 2;
