@@ -37,7 +37,11 @@ Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own
     if (given_.empty()) filed_.push_back(collector.member);
   }
   const auto loaded = load_whole(disk_, directory_file).and_then([&](const std::optional<SharedBytes>& bytes) {
-    return bytes ? unpack_directory(*bytes).map([&](const auto& saved) { adopt(saved); }) : Result<>();
+    if (!bytes) return Result<>();
+    return unpack_directory(*bytes).map([&](const batch::Directory& saved) {
+      saved_charter_ = saved.charter_version;
+      adopt(saved);
+    });
   });
   if (!loaded) spdlog::warn("starting from the network file given: {}", loaded.error().message);
   while (coming_.size() > 1 && coming_[1].from <= first) coming_.pop_front();
@@ -46,6 +50,8 @@ Orders::Orders(Loop& loop, Disk& disk, std::string probe, config::NetworkPtr own
 
 void Orders::receive(const batch::Directory& directory) {
   if (directory.revisions.empty()) return;
+  doubted_ = directory.charter_version < saved_charter_ ? std::optional(directory) : std::nullopt;
+  if (doubted_) return;
   // A collector that lags must not undo what another has said.
   const std::pair versions(directory.revisions.back().version, directory.charter_version);
   if (versions < newest_received_) return;
@@ -53,6 +59,13 @@ void Orders::receive(const batch::Directory& directory) {
   adopt(directory);
   unsaved_ = pack(directory_format, directory);
   save();
+}
+
+bool Orders::trust() {
+  saved_charter_ = 0;
+  const auto doubted = std::exchange(doubted_, std::nullopt);
+  if (doubted) receive(*doubted);
+  return doubted.has_value();
 }
 
 void Orders::adopt(const batch::Directory& directory) {
@@ -102,7 +115,7 @@ void Orders::save() {
       });
 }
 
-std::vector<Member> Orders::collectors() const {
+std::vector<Member> Orders::collectors(bool stranded) const {
   std::vector<Member> members = given_;
   for (const Member& member : listed_) {
     if (std::ranges::find(members, member.name, &Member::name) == members.end()) members.push_back(member);
@@ -110,7 +123,12 @@ std::vector<Member> Orders::collectors() const {
   for (const Member& member : filed_) {
     if (std::ranges::find(members, member) == members.end()) members.push_back(member);
   }
+  if (!stranded) std::erase_if(members, [this](const Member& member) { return !lists(member.name); });
   return members;
+}
+
+bool Orders::lists(const std::string& collector) const {
+  return listed_.empty() || std::ranges::find(listed_, collector, &Member::name) != listed_.end();
 }
 
 std::vector<Endpoint> Orders::own_traffic() const {

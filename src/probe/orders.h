@@ -26,6 +26,9 @@ class Orders {
 
   /// Saves the directory. A revision that is faulty, or lacks this probe, is passed over.
   void receive(const batch::Directory& directory);
+  /// One that is older than the saved one may be from a collector that is cut off, or from a cluster that was founded
+  /// anew. It is followed only after this call, which says that a collector is at work. True if there was one.
+  bool trust();
 
   /// The order last handed out. The first is there from the start.
   [[nodiscard]] const Order& current() const { return current_; }
@@ -34,7 +37,11 @@ class Orders {
 
   /// The directory's collectors and those given. A given address wins, since only the operator knows the way there.
   /// Where the probe's own file has another address than the directory, either may be outdated, so both are there.
-  [[nodiscard]] std::vector<Member> collectors() const;
+  /// One that the directory lacks is there only if the probe is `stranded`: it may be a copy of the cluster, such as a
+  /// drill on a machine that was replaced, and would take reports that the cluster itself waits for.
+  [[nodiscard]] std::vector<Member> collectors(bool stranded = true) const;
+  /// True of any, until there is a directory.
+  [[nodiscard]] bool lists(const std::string& collector) const;
   /// The collectors' addresses as all probes know them.
   [[nodiscard]] std::vector<Endpoint> own_traffic() const;
 
@@ -51,6 +58,8 @@ class Orders {
   Order current_;
   std::deque<Order> coming_;
   std::pair<uint64_t, uint64_t> newest_received_;  // The versions of its newest network file, and of its charter.
+  uint64_t saved_charter_ = 0;                     // Its version, until trust().
+  std::optional<batch::Directory> doubted_;
   std::optional<SharedBytes> unsaved_;
   bool saving_ = false;
   Timer retry_;

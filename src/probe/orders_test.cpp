@@ -52,6 +52,41 @@ TEST_F(OrdersTest, ANewAddressOfACollectorIsUsedUnlessOneIsGiven) {
   host.crash(false);
 }
 
+TEST_F(OrdersTest, ARestartFollowsAnOlderDirectoryOnlyFromACollectorThatIsAtWork) {
+  TestProbe& probe = add_probe();
+  publish({{{4, 0, network_text(2)}}, {}, 9});
+  probe.boot();
+  world.run_for(3s);
+  probe.crash();
+  publish({{{3, 0, network_text(4)}}, {}, 8});
+  for (auto& [name, collector] : collectors) collector->mood = TestCollector::Mood::refusing;
+  probe.boot();
+  world.run_for(5s);
+  EXPECT_EQ(from(probe).status.network_version, 4U);
+  for (auto& [name, collector] : collectors) collector->mood = TestCollector::Mood::saving;
+  world.run_for(5s);
+  EXPECT_EQ(from(probe).status.network_version, 3U);
+}
+
+TEST_F(OrdersTest, ACollectorThatWasRemovedIsDialledOnlyOnceTheClusterIsGone) {
+  for (const std::string listed : {"c1", "c2", "c3"}) {
+    TestProbe& probe = add_probe();
+    publish({{{1, 0, network_text()}}, {{listed, {"h", 1}}}, 1});
+    for (int run = 0; run < 2; ++run) {
+      probe.boot();
+      world.run_for(10s);
+      EXPECT_EQ(probe.probe->view().collector, listed);
+      if (run == 0) probe.crash();
+    }
+    world.set_cut(probe.settings.name, listed, true);
+    world.run_for(50s);
+    EXPECT_THAT(probe.probe->view().collector, testing::AnyOf("", listed));
+    world.run_for(50s);
+    EXPECT_THAT(probe.probe->view().collector, testing::Not(testing::AnyOf("", listed)));
+    probe.crash();
+  }
+}
+
 TEST_F(OrdersTest, ADirectoryThatFailedToSaveIsSavedLater) {
   const config::NetworkPtr network = or_throw(config::parse_network(network_text(), "test"));
   fakes::Host& host = world.boot({Role::probe, "p0"});

@@ -25,6 +25,9 @@ constexpr Nanos longest_disk_job = 5s;
 constexpr Slot order_lead_slots = 2 * slots_per_second;
 /// A file could be read to its end under outdated settings before the cluster's come, so it waits this long for them.
 constexpr Nanos directory_patience = 5s;
+/// Before a collector that the cluster does not list is dialled. A restart may be for the sake of one.
+constexpr Nanos patience_with_the_cluster = 60s;
+constexpr Nanos first_patience_with_the_cluster = 2s;
 /// A file is read no further while this much is spooled, or waits for a disk that takes no more.
 constexpr uint64_t file_spool_bytes = 256 << 20;
 constexpr size_t file_unsaved_bytes = 8 << 20;
@@ -158,10 +161,15 @@ class Probe::State {
             .on_directory =
                 [this](const batch::Directory& directory) {
                   orders_.receive(directory);
+                  if (settings_.capture == CaptureKind::file) orders_.trust();  // It has no report until it has orders.
                   follow_orders();
                   awaits_directory_ = false;
                 },
-            .on_acknowledged = [this] { notice_progress(); },
+            .on_acknowledged =
+                [this] {
+                  if (orders_.trust()) follow_orders();
+                  notice_progress();
+                },
             .on_distrust =
                 [this](Error why) {
                   // A tap's traffic cannot be had again, and a folder that has had orders was set up rightly once.
@@ -186,7 +194,9 @@ class Probe::State {
     // A file may be from the time of any of them.
     while (orders_.current().from <= now && orders_.advance(now + order_lead_slots)) hand_on_order();
     hand_on_order();
-    uplink_.configure(orders_.collectors(), budget());
+    if (const Member* active = uplink_.collector(); active != nullptr && orders_.lists(active->name))
+      stranded_at_ = loop_.steady_now() + patience_with_the_cluster;
+    uplink_.configure(orders_.collectors(loop_.steady_now() >= stranded_at_), budget());
   }
 
   void do_chores() {
@@ -376,6 +386,7 @@ class Probe::State {
   uint64_t incarnation_;
   uint64_t origin_;
   Nanos started_;
+  Nanos stranded_at_ = started_ + first_patience_with_the_cluster;
   Orders orders_;
   OwnTraffic own_traffic_;
   FeedMemory feed_;

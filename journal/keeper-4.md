@@ -1,0 +1,15 @@
+# keeper-4: a drill on a replaced collector's machine took the real probes' reports
+
+State: fixed.
+
+A model tester found it. Two of four probes moved to the drill, and its milestones then stopped the real cluster.
+
+**Cause.** A probe kept dialling every collector of its own file or command line, even one that its cluster had removed.
+
+**Fix.** It dials one that the directory lacks only when no listed collector has answered for a minute, or for 2 s from its start. By then a drill cannot be told from a real restore under that name.
+
+**Cost.** After a restore onto other names, a restarted probe is heard up to 3 s later.
+
+**Left.** A real probe that is pointed at a drill brings back its milestone, and the real cluster stops until `recover`. Collectors that have stayed up could tell, but the probe would keep the milestone for their next start. The runbook warns of it.
+
+**Test.** `OrdersTest.ACollectorThatWasRemovedIsDialledOnlyOnceTheClusterIsGone`.
