@@ -59,8 +59,10 @@ void attend_after_exec(const etcd::MemberSettings& settings, etcd::CheckedKey& k
     if (etcd::await_vote(settings)) spdlog::info("{} has its vote", settings.name);
   });
   const std::jthread seat_watch([&] {
-    do std::this_thread::sleep_for(5s);
-    while (!etcd::has_lost_its_seat(settings));
+    for (int round = 1; std::this_thread::sleep_for(5s), !etcd::has_lost_its_seat(settings); ++round) {
+      // Once a minute.
+      if (round % 12 == 2) etcd::check_members(settings).or_else([](const Error& why) { spdlog::warn(why.message); });
+    }
     stop_to_start_again(parent, settings, "has an outdated folder");
   });
   for (;; std::this_thread::sleep_for(500ms)) {

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/endian/arithmetic.hpp>
 #include <boost/endian/conversion.hpp>
 #include <boost/json/value.hpp>
 #include <fstream>
@@ -192,12 +193,23 @@ Result<> note_promise(const MemberSettings& settings, const std::string& token) 
       .or_else([](const Error& error) { spdlog::warn("{}", error.message); });
 }
 
-/// As etcd derives it.
-uint64_t founders_id(const std::string& peer_url, const std::string& token) {
-  const std::string text = peer_url + token;
+/// As etcd derives those of members and clusters.
+uint64_t id_from(const std::string& text) {
   std::array<uint8_t, SHA_DIGEST_LENGTH> hash{};
   SHA1(bytes_of(text).data(), text.size(), hash.data());
   return boost::endian::load_big_u64(hash.data());
+}
+
+uint64_t founders_id(const std::string& peer_url, const std::string& token) { return id_from(peer_url + token); }
+
+/// Whether the running cluster was founded by just these members.
+bool are_the_founders(const std::vector<Member>& members, const std::string& token, const Roster& roster) {
+  std::set<uint64_t> ids;
+  for (const Member& member : members) ids.insert(founders_id(url_of(peer_address(member.address)), token));
+  std::string text;
+  for (const boost::endian::big_uint64_t id : ids) text.append(id.data(), id.data() + sizeof id);
+  const json::value list = roster.call("list", {}).value_or(json::value());
+  return text_field(object_field(list, "header"), "cluster_id") == std::to_string(id_from(text));
 }
 
 /// The one of `tokens` with which another member has started etcd.
@@ -314,9 +326,14 @@ Result<std::vector<std::string>> first_options(const MemberSettings& settings, c
   if (std::ranges::any_of(*seats, is_founder_yet_to_run)) {
     if (const auto option = roster.founding_option()) {
       const std::string word(option->as_string());
-      return io::replace_file(founded_file(settings), word.substr(token_option.size()) + "\n").map([&] {
-        return options_with(word);
-      });
+      const std::string founding_token = word.substr(token_option.size());
+      SOJOURN_TRY(io::replace_file(founded_file(settings), founding_token + "\n"));
+      if (are_the_founders(settings.members, founding_token, roster)) return options_with(word);
+      // Its own list would give it another cluster's id.
+      cluster.clear();
+      for (const Seat& seat : *seats)
+        cluster.push_back((seat.peer_url == peer_url ? settings.name : seat.name) + "=" + seat.peer_url);
+      return options_with("--initial-cluster-state=existing");
     }
   }
   spdlog::info("{} has no data, so it joins the running etcd cluster as a learner", settings.name);
@@ -367,6 +384,27 @@ bool has_lost_its_seat(const MemberSettings& settings) {
   if (!address || !id) return false;
   const auto seats = others_of(settings).seats();
   return seats && is_anothers(*seats, url_of(peer_address(*address)), *id);
+}
+
+Result<> check_members(const MemberSettings& settings) {
+  const auto address = own_address(settings);
+  SOJOURN_TRY(address);
+  const auto list =
+      Roster({*address}, io::credentials_of(settings.secrets, {Role::etcd, settings.name})).call("list", {});
+  if (!list) return {};
+  std::set<std::string> given;
+  for (const Member& member : settings.members) given.insert(url_of(peer_address(member.address)));
+  std::set<std::string> seated;
+  std::vector<std::string> names;
+  for (const Seat& seat : seats_in(*list)) {
+    seated.insert(seat.peer_url);
+    names.push_back(seat.name.empty() ? seat.peer_url : seat.name);
+  }
+  if (given == seated) return {};
+  return fail(
+      "{}'s --member list is out of date, since etcd's members are {}; restart it with those, or it cannot found or "
+      "join etcd once it has no data",
+      settings.name, fmt::join(names, ", "));
 }
 
 Result<> await_vote(const MemberSettings& settings) {

@@ -30,6 +30,9 @@ void forget_founding(const MemberSettings& settings);
 /// True if the others have a majority, and know this member under another identity than the one in its folder.
 [[nodiscard]] bool has_lost_its_seat(const MemberSettings& settings);
 
+/// Fails if the running cluster has other members than this one was given, which would matter once it has no data.
+[[nodiscard]] Result<> check_members(const MemberSettings& settings);
+
 /// Returns once the running member has a vote, promoting it if it is a learner, however long that takes.
 [[nodiscard]] Result<> await_vote(const MemberSettings& settings);
 

@@ -173,7 +173,10 @@ Result<std::optional<std::string>> hold_roll_call(const Member& listen, const st
   for (int round = 1; !roll.most_agree(); ++round) {
     if (has_begun()) return std::optional<std::string>();
     if (round == rounds_before_warning)
-      spdlog::warn("{} has no data, and waits until most members are running", listen.name);
+      spdlog::warn(
+          "{} has no data, and waits until most members are running; if they are, give all of them the same --member "
+          "list",
+          listen.name);
     for (const Member& other : others) {
       if (other.name > listen.name) asio::co_spawn(context, roll.call(other), asio::detached);
     }

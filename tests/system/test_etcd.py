@@ -280,6 +280,22 @@ def test_a_late_founder_keeps_its_seat_after_the_others_have_restarted(start_clu
     assert set(voters(cluster).values()) == seats
 
 
+def test_a_late_founder_joins_though_its_list_of_members_has_changed(start_cluster):
+    cluster = start_cluster(NETWORK)
+    found_anew_without_e3(cluster)
+    cluster.run("e3", f"--member=e4={cluster.process('c1')['address']}")
+    assert wait_for(lambda: ask(cluster, "e3", "kv/range", ENTRY), 30)["count"] == "1"
+
+
+def test_a_member_says_that_its_list_is_out_of_date(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK, collectors=1)
+    cluster.stop_and_keep_ports()
+    log = tmp_path / "e1.log"
+    with log.open("w") as out:
+        cluster.run("e1", f"--member=e4={cluster.process('c1')['address']}", stdout=out, stderr=out)
+    wait_for(lambda: "list is out of date, since etcd's members are e1;" in log.read_text(), 90)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="it gives the collector a hosts file of its own, which takes root")
 def test_a_collector_finds_etcd_at_the_second_address_of_its_name(start_cluster, tmp_path):
     try:
