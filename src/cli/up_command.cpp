@@ -40,8 +40,9 @@ void run(const Options& options) {
   fmt::print("Ready. {} has the command for each probe. Ctrl-C stops the cluster.\n",
              (options.dir / "cluster.json").string());
   std::fflush(stdout);
-  for (const timespec pause{.tv_nsec = 200'000'000}; sigtimedwait(&stop_signals, nullptr, &pause) < 0;) {
+  for (const timespec pause{.tv_nsec = 200'000'000}; !stopped && sigtimedwait(&stop_signals, nullptr, &pause) < 0;) {
     if (const Result<> listed = cluster->restart_those_that_ask(); !listed) spdlog::warn(listed.error().message);
+    if (const Result<> heeded = cluster->heed_late_witnesses(); !heeded) spdlog::warn(heeded.error().message);
   }
 }
 

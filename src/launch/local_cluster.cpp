@@ -9,6 +9,7 @@
 #include <cstring>
 #include <fstream>
 #include <map>
+#include <ranges>
 #include <thread>
 
 #include "api/client.h"
@@ -124,6 +125,8 @@ struct LocalCluster::State {
   Layout layout;
   std::function<bool()> must_stop;
   std::map<std::string, Child> children;
+  bool may_be_put_back = false;
+  std::chrono::steady_clock::time_point next_look{};
 };
 
 Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem::path& network_file,
@@ -159,7 +162,8 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const std::filesystem:
     SOJOURN_TRY(state.await(member.name, has_started));
   }
   // The cluster keeps its own copy of the network file, which the file may have moved on from since the last run.
-  if (!founding || etcd_lost) SOJOURN_TRY(state.order("apply"));
+  state.may_be_put_back = !founding || etcd_lost;
+  if (state.may_be_put_back) SOJOURN_TRY(state.order("apply"));
   return cluster;
 }
 
@@ -202,6 +206,17 @@ Result<> LocalCluster::restart(const std::string& name) {
 }
 
 Result<> LocalCluster::restart_those_that_ask() { return state_->restart_those_that_ask() ? publish() : Result<>(); }
+
+Result<> LocalCluster::heed_late_witnesses() {
+  State& state = *state_;
+  const auto all_run = [&] { return std::ranges::all_of(state.children | std::views::values, &Child::running); };
+  const auto now = std::chrono::steady_clock::now();
+  if (!state.may_be_put_back || now < state.next_look) return {};
+  state.next_look = now + 2s;
+  const bool is_rolled_back = status_of(collectors().front()).find("finds etcd rolled back") != std::string::npos;
+  state.may_be_put_back = all_run();
+  return is_rolled_back && state.may_be_put_back ? state.order("recover") : Result<>();
+}
 
 Result<> LocalCluster::publish() const { return write_cluster_file(state_->layout); }
 

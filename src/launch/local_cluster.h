@@ -36,6 +36,9 @@ class LocalCluster {
   [[nodiscard]] Result<> restart(const std::string& name);
   /// Starts the etcd members that have stopped in order to be started again.
   [[nodiscard]] Result<> restart_those_that_ask();
+  /// A probe may show only after the start that the folder was put back in time. Runs `recover` then, unless some
+  /// process has been stopped since, and so the folder is not to blame.
+  [[nodiscard]] Result<> heed_late_witnesses();
   /// Writes cluster.json, which tells scripts that everything is ready. It goes when the cluster stops.
   [[nodiscard]] Result<> publish() const;
 

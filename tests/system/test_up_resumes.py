@@ -2,9 +2,11 @@
 
 import shutil
 import signal
+from pathlib import Path
 
 from harness import sojourn, wait_for
 from known_traffic import NETWORK, play
+from test_probe import free_address, metric, start_stream
 
 
 def test_up_finishes_a_rebuilding_of_etcd_that_was_interrupted(start_cluster):
@@ -53,3 +55,26 @@ def test_up_resumes_after_etcd_was_stopped_before_it_had_logged_its_members(star
         log.truncate(size)
     cluster.start()
     assert not cluster.get("status")["problems"]
+
+
+def test_up_recovers_when_a_probe_shows_only_later_that_the_folder_was_put_back(start_cluster, tmp_path):
+    cluster = start_cluster(NETWORK, collectors=1)
+    cluster.stop()
+    folders = {name: Path(cluster.process(name)["data_dir"]) for name in ("c1", "e1")}
+    for name, folder in folders.items():
+        shutil.copytree(folder, tmp_path / name)
+    cluster.start()
+    play(cluster)
+    address = free_address()
+    start_stream(cluster, "north-h1", "--metrics", address)
+    # A milestone comes once a second, and is saved with the next batch.
+    wait_for(lambda: metric(address, "reports_acknowledged_total") > 20)
+    cluster.stop()
+    for name, folder in folders.items():
+        shutil.rmtree(folder)
+        shutil.copytree(tmp_path / name, folder)
+    cluster.start()
+    start_stream(cluster, "north-h1")
+    log = cluster.dir / "logs" / "recover.log"
+    wait_for(lambda: log.exists() and "etcd is restored" in log.read_text())
+    wait_for(lambda: not any("rolled back" in problem for problem in cluster.get("status")["problems"]))
