@@ -1,9 +1,9 @@
 # K4: etcd was lost along with every copy of the newest blocks
 
-State: open.
+State: no fix.
 
 The project's own runs found it. Final seconds were judged again, heights were reused, and followers got rows twice or missed some. It is
-fixed in part.
+fixed wherever a witness is heard in time, and a follower is always told. For the rest two truths give the same input.
 
 **Cause.** Nothing in the cluster remembered that it had gone further.
 
@@ -25,14 +25,17 @@ cluster by lying.
   Seconds that are named and still open have no provisional rows.
 - A cursor carries 16 bits of each block's hash, so a follower on another chain is told on every page, and is not moved on.
 
-**What is left.** If the probes' folders go back too, or all the newer blocks were made in the last second, nothing but a follower knows: the two truths are the same to the byte.
-If a witness is heard only after the wait, heights have been used again by then. `recover` keeps those blocks and skips on, and a follower whose cursor lies in the skipped heights misses them untold ([second-7](second-7.md)).
-The last second is also a limit where older blocks are witnessed. `restore` seed 73000704 judged a second again whose batch was saved and never acknowledged, and in 73000921 staged blocks made up for all that the probes knew of, so no heights were skipped and the follower was told to start again.
-Waiting for every probe would let a dead one hold up each restart.
+- If a witness is heard only after the wait, heights have been used again by then. `recover` keeps those blocks and skips on, and a follower whose cursor lay in the skipped heights missed them untold.
+  The block after the skip now says that this happened, by the parent that it names, and such a follower is told to start again. `recover` knows it from the blocks that etcd has gained since the collector
+  started, or, after another restart, from etcd having been trusted later than the newest lost report. Going by the trust alone told followers so where half of the probes had been heard and nothing committed.
+
+**Why the rest has no fix.** Seconds are judged again if no witness is heard in time. If the probes' folders go back too, or all the newer blocks were made in the last second, the two truths are the same to the byte.
+A witness that is away looks like a probe that has died, and beside a dead probe the other sites' rows are due in 10 s. A model tester's probes that were held back for 6 to 8 s are that case: waiting longer only moves its edge.
+A backup of the first chain is then refused ([second-11](second-11.md)), so no second counts twice.
 
 **Cost.** After all collectors have restarted with most probes away, the cluster is ready 8 s later. `recover` takes up to 10 s longer while some probe is not heard. Milestones take about 35 bytes a second on a probe's link.
 A cursor grows by about 12 characters a shard.
 
 **Tests.** `Rollback.*`, `Recovery.DisksThatGoBack*`, `SpoolTest.TheMilestoneOutlastsRunsThatWereGivenNone`, `Follower.IsToldOfAPlaceOnAnotherChainAndStaysThere`,
 `test_a_follower_is_told_when_everything_was_put_back_with_no_witness_left`, and the simulation's `restore` mode, which now has faults before the loss, probes that restart and readers at any collector.
-`tests/known/test_recovery_limits.py` shows what is left.
+The two truths are in `Rollback.WithNoWitnessOnlyAFollowerCanTellAndItIsTold` and `TwoTruths.AWitnessThatIsAwayLooksLikeADeadProbe`.

@@ -1,17 +1,21 @@
 # K8: `recover` closed more seconds than it had to
 
-State: open.
+State: fixed.
 
-The project's own runs found it. It is fixed in part.
+The project's own runs found it, in two parts.
 
-**Fixed.** The hole ran on for 21 s after the last lost report, through every second that could read it. No such second can have been final.
+**The hole ran on** for 21 s after the last lost report, through every second that could read it. No such second can have been final.
 If all of a shard's probes are heard, the hole now ends with that report, and later seconds are judged with the lost input as a gap.
 
-**Left.** A second that may have been final is closed and named although its input is still on disk, and so is one that still waited for one
-probe. Judging it again was tried earlier, and changed final rows ([recovery](recovery.md)). etcd keeps only the seconds in which anything
-was final, not which parts.
+**Seconds that still waited were closed,** in all lanes of the shard, though their input was on the disks or in a spool. etcd knew only the seconds in which anything was final.
+A swap now also writes which segments of those have been open for over 10 s, and `recover` leaves them open. It names the head that it is for, so a record that is outdated, or that an older collector passed over, counts for nothing.
+Where etcd has the span, seconds outside it are closed only if their own input is gone.
 
-**Tried.** With the span left open, the rows come back, and a follower gets them twice (`AfterTheNewestBlocks` fails both ways). No disk can tell whether they equal the old ones, since etcd has only the head's hash.
-For seconds that still waited, etcd could keep each waiting lane's final segments beside the head. That was designed and not built: lost slots would have to be worked out by site too, and it helps only if the other site's input survives as well.
+**Cost.** While a shard has such seconds, each swap has one more write, of about 25 bytes for each lane that waits. A healthy shard has none.
 
-**Tests.** `Recovery.TheHoleEndsWithTheLostReportsIfEveryProbeIsHeard`. `tests/known/test_recovery_limits.py` shows what is left.
+**What stays closed,** as promised: what may have been final. That takes in the span's last 10 s, anything beyond 128 entries of 16 ranges, and all that the old disks had if etcd is lost too.
+
+**Failed attempts.** Judging final seconds again changed rows ([recovery](recovery.md)), and gave a follower them twice. No disk can tell whether they equal the old ones, since etcd has only the head's hash.
+Working out lost slots by site was thought to be needed. It is not: an open second whose input is gone already turns final as unknown.
+
+**Tests.** `Recovery.TheHoleEndsWithTheLostReportsIfEveryProbeIsHeard`, `Rollback.SecondsThatWaitedAreJudgedFromTheInputThatSurvives`.

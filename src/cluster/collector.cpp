@@ -57,7 +57,7 @@ class Node final : public Collector {
         gatherer_(loop, *agreement_, peers_, answerer_),
         recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_},
                   opened.recalled.memory.generation),
-        steward_(loop, *agreement_, peers_, intake_, chains_, recovery_),
+        steward_(loop, *agreement_, peers_, intake_, ledger_, chains_, recovery_),
         overview_({loop, *store_, *archive_, *agreement_, peers_, intake_, chains_, ledger_, roll_, proposer_, duty_,
                    keeper_}),
         porter_(settings.probe_loop != nullptr ? *settings.probe_loop : loop, loop,

@@ -43,12 +43,15 @@ TEST(LargeFiles, AreAppliedAgainAndAgainAndLeaveNothingBehindInEtcd) {
   EXPECT_TRUE(rig.servers["c1"].collector->network()->text == large_file(8)) << "from etcd alone";
 }
 
-TEST(LargeFiles, AreRefusedBeforeAVersionGoesThatRowsWaitUnder) {
+class LargeFilesWhileAway : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(OneProbeOrAll, LargeFilesWhileAway, testing::Bool());
+
+TEST_P(LargeFilesWhileAway, AreRefusedBeforeAVersionGoesThatRowsWaitUnder) {
   Rig rig(1, 1, 2);
   rig.all_go_live();
   rig.world.run_for(3s);
   const Second begin = rig.now();
-  rig.probes["s1-h"].cut = true;
+  for (auto& [name, probe] : rig.probes) probe.cut = GetParam() || name == "s1-h";
   Result<std::string> applied;
   for (uint64_t version = 2; version < 12 && applied; ++version) {
     rig.world.run_for(4s);
@@ -56,7 +59,7 @@ TEST(LargeFiles, AreRefusedBeforeAVersionGoesThatRowsWaitUnder) {
   }
   ASSERT_FALSE(applied);
   EXPECT_THAT(applied.error().message, testing::HasSubstr("rows still wait"));
-  rig.probes["s1-h"].cut = false;
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
   EXPECT_EQ(rig.await_final("c1", begin, rig.now(), 30s), "");
   EXPECT_TRUE(rig.order(order::Apply{"large.toml", large_file(12)}));
 }
@@ -80,8 +83,12 @@ TEST(LongerLossWait, FindsTheInputThatItsFirstSecondsReadBack) {
   EXPECT_EQ(rig.await_final("c1", begin, changed + 10, 130s), "");
 }
 
-TEST(ManyVersions, AreKeptWhileAProbeOwesInputForThem) {
-  Rig rig(1, 1, 2);
+class ManyVersions : public testing::TestWithParam<int> {};
+/// Of many collectors, the one that takes the orders does not hold the lane's shard.
+INSTANTIATE_TEST_SUITE_P(Collectors, ManyVersions, testing::Values(1, 6));
+
+TEST_P(ManyVersions, AreKeptWhileAProbeOwesInputForThem) {
+  Rig rig(1, GetParam(), 2);
   rig.all_go_live();
   rig.world.run_for(3s);
   const Second begin = rig.now();
@@ -166,7 +173,10 @@ TEST_F(MovedSubnet, NorBetweenProbesThatFollowAVersionWhichItWithdrew) {
   follow(1);
   rig.all_go_live();
   rig.world.run_for(5s);
-  ASSERT_TRUE(rig.order(order::Apply{"slow.toml", "[matching]\nloss_wait_ms = 45000\n" + network_text(4)}));
+  for (int seconds = 45; seconds > 35; --seconds) {
+    const std::string slow = fmt::format("[matching]\nloss_wait_ms = {}000\n", seconds);
+    ASSERT_TRUE(rig.order(order::Apply{"slow.toml", slow + network_text(4)}));
+  }
   const Second moved = move();
   rig.world.run_for(start_of(first_slot_of(moved)) - rig.world.now());
   follow(2);

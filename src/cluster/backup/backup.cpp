@@ -274,7 +274,7 @@ class ShardCopier {
       return false;
     }
     bytes_ += (*piece)->bytes.size();
-    saved_ = archive_->take(shard_, **piece);
+    saved_ = archive_->take(shard_, **piece, 0);  // Retention counts from a restore.
     return true;
   }
 

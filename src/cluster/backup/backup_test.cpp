@@ -269,8 +269,13 @@ TEST(Restore, ASiteThatTheBackupLacksIsNamedAndFollowedAndNoOldDiskTakesItAway) 
   rig.sites = 3;
   rig.lose_all(3, true);
   ASSERT_TRUE(rig.order(order::Recover{}));
+  rig.world.run_for(40s);
+  results::Query until_applied{.start = rig.now() - 5, .end = rig.now(), .src_site = "s3", .dst_site = "s0"};
   add_site();
   rig.expect_to_measure();
+  EXPECT_THAT(rig.ask("c1", until_applied).unavailable, Contains(HasSubstr("has lost the results")));
+  until_applied.src_site = "s1";
+  EXPECT_THAT(rig.ask("c1", until_applied).unavailable, IsEmpty());
   EXPECT_THAT(rig.ask("c1", path).unavailable, Contains(HasSubstr("has lost the results")));
   EXPECT_THAT(rig.ask("c1", follower).rows, Contains(testing::Field(&results::Row::src_site, "s3")));
 
@@ -590,6 +595,43 @@ TEST(Backup, OfAChainWhoseHeightsWereUsedAgainIsNeitherAddedToNorServed) {
   rig.start("c1");
   rig.world.run_for(20s);
   EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+}
+
+TEST(Backup, OfAClusterThatWasPutBackAndAwaitsItsWitnessesKeepsTheNewerRows) {
+  Saved rig;
+  std::map<std::string, std::unique_ptr<fakes::FakeDisk>> disks;
+  for (const auto& [name, server] : rig.servers) disks[name] = server.disk->clone();
+  const Registry::Entries entries = rig.world.etcd().entries;
+  rig.world.run_for(30s);
+  const Second end = rig.now() - 4;
+  const auto rows = rig.final_rows(results::RowKind::path, end);
+  const BackupSummary before = or_throw(rig.save());
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  for (const auto& [name, server] : rig.servers) rig.crash(name, false);
+  rig.world.etcd().entries = entries;
+  for (auto& [name, server] : rig.servers) {
+    server.disk = std::move(disks[name]);
+    rig.start(name);
+  }
+  EXPECT_EQ(or_throw(rig.save()).newest_row, before.newest_row);
+  ASSERT_THAT(rig.status("c1").problems, Contains(HasSubstr("waits a moment")));
+  rig.lose_all(3, true);
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end) == rows);
+}
+
+TEST(Restore, RetentionCountsFromItForRollUpsThatWereOldWhenCopied) {
+  Saved rig(2);
+  const Second end = rig.now() + 50;
+  rig.world.run_for(600s);
+  rig.expire_seconds();
+  const auto minutes = rig.final_rows(results::RowKind::path, end, 60);
+  ASSERT_THAT(minutes, testing::Not(IsEmpty()));
+  ASSERT_TRUE(rig.save());
+  rig.lose_all(2, false);
+  for (const char* name : {"c1", "c2"}) rig.expire_at(name, {.flow_seconds = 1s, .flow_minutes = 60s});
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  EXPECT_TRUE(rig.final_rows(results::RowKind::path, end, 60) == minutes);
 }
 
 /// It has rows on both sides of a write-off.

@@ -22,9 +22,12 @@ constexpr size_t most_ranges_in_a_span = 256;
 const std::string state_prefix = "state/";
 const std::string stamp_key = "state/stamp";
 std::string record_key(Shard shard) { return fmt::format("state/shard/{:02}", shard); }
-std::string generation_key(const std::string& collector) { return "state/disk/" + collector; }
+const std::string generation_prefix = "state/disk/";
+std::string generation_key(const std::string& collector) { return generation_prefix + collector; }
 const std::string span_prefix = "span/";
 std::string span_key(Shard shard) { return fmt::format("{}{:02}", span_prefix, shard); }
+const std::string unfinished_prefix = "unfinished/";
+std::string unfinished_key(Shard shard) { return fmt::format("{}{:02}", unfinished_prefix, shard); }
 std::string win_prefix(const std::string& collector) { return fmt::format("won/{}/", collector); }
 std::string win_key(const std::string& collector, Shard shard) {
   return fmt::format("{}{:02}", win_prefix(collector), shard);
@@ -48,6 +51,14 @@ template <typename T>
 T find_value(const Registry::Entries& entries, const std::string& key) {
   const auto found = entries.find(key);
   return found == entries.end() ? T{} : unpack<T>(format, bytes_of(found->second)).value_or(T{});
+}
+
+uint64_t newest_generation(const Registry::Entries& entries) {
+  uint64_t newest = 0;
+  for (const auto& [key, value] : entries) {
+    if (key.starts_with(generation_prefix)) newest = std::max(newest, find_value<uint64_t>(entries, key));
+  }
+  return newest;
 }
 
 }  // namespace
@@ -167,6 +178,7 @@ void Agreement::digest(const Registry::Entries& entries, const Known& known, Don
         record.head < known.records[shard].head || record.placement.version < known.records[shard].placement.version;
   }
   older |= blocks < known.blocks;
+  if (!synced_) as_found_ = {blocks, newest_generation(entries) * 1ms};
   if (older != std::exchange(rolled_back_, older)) {
     older ? spdlog::error("etcd was rolled back or lost, so nothing more turns final; run `sojourn recover`")
           : spdlog::info("etcd is whole again");
@@ -213,6 +225,9 @@ void Agreement::swap(std::vector<Change> changes, uint64_t charter_version,
       swaps.back().writes[win_key(self_, change.shard)] = value_of(change.next.head);
     if (change.span && *change.span != spans_written_[change.shard])
       swaps.back().writes[span_key(change.shard)] = value_of_span(*change.span);
+    // It names its head, so one that is outdated needs no write to take it back.
+    if (!change.unfinished.empty())
+      swaps.back().writes[unfinished_key(change.shard)] = value_of(std::pair(change.next.head, change.unfinished));
   }
   registry_.swap(std::move(swaps), [this, charter_version, changes = std::move(changes),
                                     done = std::move(done)](Result<std::vector<bool>> took) {
@@ -305,6 +320,18 @@ void Agreement::read_spans(std::function<void(Result<Spans>)> done) {
       if (auto span = find_value<RangeSet>(*entries, span_key(shard)); !span.empty()) spans[shard] = std::move(span);
     }
     done(std::move(spans));
+  });
+}
+
+void Agreement::read_unfinished(const ShardRecords& records, std::function<void(Result<UnfinishedByShard>)> done) {
+  registry_.read(unfinished_prefix, [records, done = std::move(done)](const Result<Registry::Entries>& entries) {
+    if (!entries) return done(fail("cannot reach etcd: {}", entries.error().message));
+    UnfinishedByShard found;
+    for (Shard shard = 0; shard < shard_count; ++shard) {
+      auto [head, unfinished] = find_value<std::pair<Head, std::vector<Unfinished>>>(*entries, unfinished_key(shard));
+      if (head == records[shard].head) found[shard] = std::move(unfinished);
+    }
+    done(std::move(found));
   });
 }
 

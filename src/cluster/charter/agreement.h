@@ -5,6 +5,7 @@
 #include "base/registry.h"
 #include "cluster/charter/atlas.h"
 #include "cluster/charter/milestone.h"
+#include "cluster/charter/unfinished.h"
 #include "cluster/events.h"
 
 namespace sojourn::cluster {
@@ -57,6 +58,12 @@ class Agreement {
   [[nodiscard]] bool vacant() const { return vacant_; }
   /// What the registry held for this collector's disk when first read.
   [[nodiscard]] std::optional<uint64_t> recorded_generation() const { return recorded_generation_; }
+  /// What the registry held until this process took it for current.
+  struct Found {
+    uint64_t blocks = 0;
+    Nanos trusted_at{};  ///< When another last did, as Unix time.
+  };
+  [[nodiscard]] const Found& as_found() const { return as_found_; }
 
   [[nodiscard]] Result<> learn_charter(const SharedBytes& encoded);
   void learn(const std::map<Shard, ShardRecord>& records);
@@ -75,7 +82,8 @@ class Agreement {
     Shard shard = 0;
     ShardRecord base;
     ShardRecord next;
-    std::optional<RangeSet> span;  ///< Of the next head, if that is a new one.
+    std::optional<RangeSet> span;        ///< Of the next head, if that is a new one.
+    std::vector<Unfinished> unfinished;  ///< In that span.
   };
   void swap(std::vector<Change> changes, uint64_t charter_version, std::function<void(Result<ShardSet>)> done);
   /// What an edit rests on, and so must not change before it lands.
@@ -87,6 +95,9 @@ class Agreement {
   /// Writes all of these, and no other spans, over a registry that was rolled back or lost.
   void restore(const Charter& charter, const ShardRecords& records, const Spans& spans, Done done);
   void read_spans(std::function<void(Result<Spans>)> done);
+  /// For the shards whose heads in `records` came with any.
+  using UnfinishedByShard = std::map<Shard, std::vector<Unfinished>>;
+  void read_unfinished(const ShardRecords& records, std::function<void(Result<UnfinishedByShard>)> done);
   /// For each shard, the newest head that a swap of this collector has made.
   using Wins = std::map<Shard, Head>;
   void read_wins(std::function<void(Result<Wins>)> done);
@@ -129,6 +140,7 @@ class Agreement {
   ShardSet held_ = 0;
   ShardSet lone_ = 0;
   Nanos placed_at_{};
+  Found as_found_;
   uint64_t changes_ = 0;
   uint64_t saved_charter_ = 0;
   uint64_t witnessed_blocks_ = 0;

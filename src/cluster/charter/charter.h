@@ -29,7 +29,7 @@ struct Charter {
   std::vector<Seat> seats;
   std::vector<config::Revision> revisions;
   std::map<config::ProbeId, uint64_t> retired;  ///< With the first version that has this retirement.
-  /// The last few that a later one replaced before their time. A probe that was cut off may follow one all the same.
+  /// The last ones that a later one replaced before their time. A probe that was cut off may follow one all the same.
   std::vector<config::Revision> withdrawn;
 
   [[nodiscard]] const Seat* seat(const std::string& name) const;

@@ -19,25 +19,23 @@ constexpr Nanos backup_rest = 1s;
 /// Well within the time that an administrator waits for a reply.
 constexpr Nanos saving_patience = 2s;
 constexpr Nanos saving_poll = 10ms;
+constexpr Nanos needs_patience = 1s;
 /// Long enough for every connected probe to hear of a revision before it counts.
 constexpr Second revision_lead_seconds = 3;
 /// Until etcd has taken a revision, input goes on being deleted by the old one's reach.
 constexpr Second slow_etcd_seconds = 10;
 /// Versions whose seconds are not yet final are kept beyond the usual number, up to this.
 constexpr size_t most_unfinished_revisions = 4 * most_revisions;
-constexpr size_t most_withdrawn = 4;
 constexpr Second replay_age_seconds = 24 * 3600;
 /// A restart is quicker than this, and copying a shard is slower.
 constexpr Nanos absent_after = 60s;
 
 /// Seconds before the first version that is kept are never judged, and nothing names them.
-Result<> check_kept(const Charter& charter, Second kept_before, const RangeSet& needed, const Atlas& atlas) {
+Result<> check_kept(const Charter& charter, Second kept_before, Slot first_needed, const Atlas& atlas) {
   const auto kept = decode_charter(encode_charter(charter));
   SOJOURN_TRY(kept);
   const Second from = kept->revisions.front().in_force_from;
-  if (from == kept_before || needed.empty() ||
-      atlas.era_at(from).reach(from, Reach::widest).begin <= needed.hull().begin)
-    return {};
+  if (from == kept_before || atlas.era_at(from).reach(from, Reach::widest).begin <= first_needed) return {};
   return fail(
       "no more versions can be kept, and rows still wait under the oldest; bring back or retire the probes that "
       "`sojourn status` names");
@@ -50,9 +48,15 @@ Outcome outcome_of(const Reply& reply) {
 
 }  // namespace
 
-Steward::Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Chains& chains,
-                 Recovery& recovery)
-    : loop_(loop), agreement_(agreement), peers_(peers), intake_(intake), chains_(chains), recovery_(recovery) {
+Steward::Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Ledger& ledger,
+                 const Chains& chains, Recovery& recovery)
+    : loop_(loop),
+      agreement_(agreement),
+      peers_(peers),
+      intake_(intake),
+      ledger_(ledger),
+      chains_(chains),
+      recovery_(recovery) {
   agreement.on_reach.listen([this] { found_if_vacant(); });
   repeat(loop, 250ms, [this] { balance(); });
 }
@@ -141,8 +145,48 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
   const size_t present = std::ranges::count_if(peers_.all(), &Peer::reachable) + 1;
   if (2 * present < peers_.all().size() + 1)
     return reply({Kind::try_another, agreement_.self() + " reaches too few collectors to date a new version"});
+  find_first_needed([this, network = *parsed, reply](Slot first_needed) { apply(network, first_needed, reply); });
+}
+
+void Steward::find_first_needed(std::function<void(Slot)> done) {
+  struct Answers {
+    ShardSet unheard = 0;
+    Slot first = latest_slot;
+    size_t awaited = 1;
+    std::function<void(Slot)> done;
+
+    void need(const RangeSet& slots) { first = slots.empty() ? first : std::min(first, slots.hull().begin); }
+    void count() {
+      if ((--awaited == 0 || unheard == 0) && done) std::exchange(done, nullptr)(unheard == 0 ? first : earliest_slot);
+    }
+  };
+  const auto answers =
+      std::make_shared<Answers>(Answers{.unheard = all_shards & ~agreement_.held(), .done = std::move(done)});
+  answers->need(work_out_needs(*agreement_.atlas(), intake_, chains_).any);
+  for (const config::Probe& probe : agreement_.atlas()->newest()->probes) {
+    const Ledger::Page* page = ledger_.page(probe.id);
+    if (page != nullptr && !page->runs.empty() && current_run(page->runs)->second.endings.empty() &&
+        !agreement_.charter().retired.contains(probe.id))
+      answers->first = std::min(answers->first, intake_.known_through());
+  }
+  for (Peer* peer : peers_.all()) {
+    if (!peer->reachable || (peer->shards & answers->unheard) == 0) continue;
+    ++answers->awaited;
+    peers_.call(*peer, TakeStock{}, needs_patience, [answers, peer](std::optional<TakeStock::Reply> stocks) {
+      for (const Shard shard : each(stocks ? peer->shards : 0)) {
+        for (const auto& [site, slots] : (*stocks)[shard].needed) answers->need(slots);
+        answers->unheard &= ~only(shard);
+      }
+      answers->count();
+    });
+  }
+  answers->count();
+}
+
+void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const Reply& reply) {
   const auto changed = std::make_shared<bool>(false);
-  const auto edit = [this, changed, network = *parsed, text = order.text](Charter& charter) -> Result<bool> {
+  const auto edit = [this, changed, network, first_needed](Charter& charter) -> Result<bool> {
+    const std::string& text = network->text;
     auto& revisions = charter.revisions;
     *changed = revisions.back().text != text;
     if (!*changed) return false;
@@ -150,17 +194,16 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
                                 first_second_of_revision(*network), text};
     // One that a fast clock dated far ahead must not hold up its successors.
     for (; !revisions.empty() && revisions.back().in_force_from >= next.in_force_from; revisions.pop_back()) {
-      if (charter.withdrawn.size() >= most_withdrawn) charter.withdrawn.erase(charter.withdrawn.begin());
+      if (charter.withdrawn.size() >= most_revisions) charter.withdrawn.erase(charter.withdrawn.begin());
       charter.withdrawn.push_back(revisions.back());
     }
-    const RangeSet needed = work_out_needs(*agreement_.atlas(), intake_, chains_).any;
-    const Slot unfinished = std::min(needed.empty() ? latest_slot : needed.hull().begin, intake_.known_through());
+    const Slot unfinished = std::min(first_needed, intake_.known_through());
     const Second kept_from = revisions.empty() ? next.in_force_from : revisions.front().in_force_from;
     while (revisions.size() >= most_unfinished_revisions ||
            (revisions.size() >= most_revisions && first_slot_of(revisions[1].in_force_from) <= unfinished))
       revisions.erase(revisions.begin());
     revisions.push_back(next);
-    SOJOURN_TRY(check_kept(charter, kept_from, needed, *agreement_.atlas()));
+    SOJOURN_TRY(check_kept(charter, kept_from, first_needed, *agreement_.atlas()));
     return true;
   };
   const auto outcome = [this, changed] {
@@ -172,7 +215,7 @@ void Steward::carry_out(const order::Apply& order, const Reply& reply) {
                                            wait > 0 ? fmt::format(" in {} s", wait) : "")};
   };
   // A version for time that has passed must not land after some of that time has turned final under the old one.
-  const bool backdated = first_second_of_revision(**parsed) <= second_of(slot_at(peers_.wall_now()));
+  const bool backdated = first_second_of_revision(*network) <= second_of(slot_at(peers_.wall_now()));
   amend(edit, outcome, reply, backdated ? Agreement::Premise::charter_and_heads : Agreement::Premise::charter);
 }
 

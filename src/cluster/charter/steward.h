@@ -13,8 +13,8 @@ namespace sojourn::cluster {
 
 class Steward {
  public:
-  Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Chains& chains,
-          Recovery& recovery);
+  Steward(Loop& loop, Agreement& agreement, Peers& peers, const Intake& intake, const Ledger& ledger,
+          const Chains& chains, Recovery& recovery);
 
   /// `connection` has not been started, and its peer is an administrator.
   void serve(std::unique_ptr<Connection> connection);
@@ -32,6 +32,9 @@ class Steward {
   void amend(std::function<Result<bool>(Charter&)> edit, std::function<Outcome()> outcome, const Reply& reply,
              Agreement::Premise premise = Agreement::Premise::charter);
   void reply_once_saved(uint64_t version, const Outcome& outcome, const Reply& reply, Nanos deadline);
+  /// Gives the first slot that an open second of any shard reads, or that a probe at work may yet send.
+  void find_first_needed(std::function<void(Slot)> done);
+  void apply(const config::NetworkPtr& network, Slot first_needed, const Reply& reply);
   [[nodiscard]] Second first_second_of_revision(const config::Network& network) const;
   [[nodiscard]] Result<bool> change_seats(Charter& charter, const order::ChangeMembers& order) const;
   [[nodiscard]] Outcome progress_of(const order::ChangeMembers& order) const;
@@ -45,6 +48,7 @@ class Steward {
   Agreement& agreement_;
   Peers& peers_;
   const Intake& intake_;
+  const Ledger& ledger_;
   const Chains& chains_;
   Recovery& recovery_;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;

@@ -58,10 +58,13 @@ Proposer::Proposer(Loop& loop, Agreement& agreement, Peers& peers, Chains& chain
 
 void Proposer::propose(Proposal proposal, const ShardRecord& base, uint64_t charter_version,
                        std::function<void(bool)> done) {
-  const Agreement::Change change{proposal.block.header.shard,
+  const Shard shard = proposal.block.header.shard;
+  auto unfinished = unfinished_in(*proposal.final_after, proposal.span, agreement_.atlas()->lanes(shard));
+  const Agreement::Change change{shard,
                                  base,
                                  {{proposal.block.header.height, proposal.hash}, base.placement},
-                                 std::move(proposal.span)};
+                                 std::move(proposal.span),
+                                 std::move(unfinished)};
   unstaged_.push_back(
       std::make_shared<Attempt>(Attempt{std::move(proposal), change, charter_version, std::move(done)}));
   if (--expected_ == 0) return stage();

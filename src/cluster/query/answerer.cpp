@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "cluster/query/lost_lanes.h"
+#include "store/archive/history.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -327,6 +330,11 @@ Answerer::Found Answerer::read(ShardQuery request, ShardSet shards, Provisional 
       archive_.answer(request.query, {listed.data(), listed.size()}, provisional.verdicts, provisional.losses_before);
   if (!found.answer.unavailable.empty() && std::ranges::any_of(listed, others_may_know_better))
     return {.declined = shards};
+  for (const Shard shard : listed) {
+    if (request.query.after && request.query.after->contains(shard)) continue;  // A follower was told as it began.
+    if (const RangeSet seconds = seconds_of_lost_lanes(atlas, archive_, shard, request.query); !seconds.empty())
+      found.answer.unavailable.push_back(store::lost_results(shard, seconds));
+  }
   found.answer.silences = silences_left(provisional, request.query);
   name_silences(found.answer, atlas);
   const std::set<config::Lane>& incomplete = provisional.incomplete;

@@ -9,6 +9,7 @@
 #include "cluster/input/needs.h"
 #include "cluster/recovery/salvage.h"
 #include "cluster/recovery/witnesses.h"
+#include "store/archive/forks.h"
 #include "store/archive/history.h"
 
 namespace sojourn::cluster {
@@ -178,8 +179,10 @@ void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
   Restored restored = Restored::spare;
   for (Shard shard = 0; shard < shard_count; ++shard)
     restored = std::max(restored, weigh_backup(attempt->stocks[shard], attempt->records[shard]));
-  if (restored == Restored::furthest || blocks_in(attempt->records) < the_.agreement.witnessed_blocks())
-    return write_heads(attempt, Memory::outdated);
+  const bool is_witnessed = blocks_in(attempt->records) < the_.agreement.witnessed_blocks();
+  if (is_witnessed && awaits_probes(*attempt))
+    return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
+  if (restored == Restored::furthest || is_witnessed) return write_heads(attempt, Memory::outdated);
   const auto stayed_up = static_cast<size_t>(
       std::ranges::count_if(attempt->heard, [](const Peer* peer) { return peer->condition.synced; }) +
       (the_.agreement.synced() ? 1 : 0));
@@ -202,6 +205,7 @@ void Recovery::write_heads(const AttemptPtr& attempt, Memory memory) {
   // A probe may have come back since, and its spool must be waited for.
   if (memory == Memory::outdated) charter.retired.clear();
   const ShardRecords first = first_placement(charter.seats);
+  const results::Hash skip = has_used_heights_again(*attempt) ? store::skip_after_a_fork : results::Hash{};
   Spans spans;
   for (Shard shard = 0; shard < shard_count; ++shard) {
     auto& [head, placement] = attempt->records[shard];
@@ -209,7 +213,7 @@ void Recovery::write_heads(const AttemptPtr& attempt, Memory memory) {
     if (placement.replicas.empty()) placement = first[shard].placement;
     if (memory == Memory::outdated) {
       // Also where it has no lane, since the network file may have had more sites.
-      head = {height_after_loss(std::max(head.height, the_.agreement.witnessed_blocks() / shard_count), now)};
+      head = {height_after_loss(std::max(head.height, the_.agreement.witnessed_blocks() / shard_count), now), skip};
       placement.version = version_after_loss(placement.version, now);
     }
     spans[shard] = span_at(head, attempt->stocks[shard]);
@@ -226,13 +230,21 @@ void Recovery::look_for_losses(const AttemptPtr& attempt) {
   the_.agreement.read_spans([this, attempt](Result<Spans> spans) {
     if (!spans) return attempt->reply({Kind::try_another, spans.error().message});
     attempt->spans = std::move(*spans);
-    ask_all(attempt, ListInherited{}, {}, [this, attempt](std::vector<ListInherited::Reply> replies) {
-      replies.push_back(inherited_);
-      for (const ListInherited::Reply& reply : replies) {
-        for (const auto& [probe, slots] : reply.slots) attempt->inherited[probe] |= slots;
-      }
-      take_stock(attempt, [this, attempt] { write_off(attempt); });
+    the_.agreement.read_unfinished(attempt->records, [this, attempt](Result<Agreement::UnfinishedByShard> unfinished) {
+      if (!unfinished) return attempt->reply({Kind::try_another, unfinished.error().message});
+      attempt->unfinished = std::move(*unfinished);
+      list_inherited(attempt);
     });
+  });
+}
+
+void Recovery::list_inherited(const AttemptPtr& attempt) {
+  ask_all(attempt, ListInherited{}, {}, [this, attempt](std::vector<ListInherited::Reply> replies) {
+    replies.push_back(inherited_);
+    for (const ListInherited::Reply& reply : replies) {
+      for (const auto& [probe, slots] : reply.slots) attempt->inherited[probe] |= slots;
+    }
+    take_stock(attempt, [this, attempt] { write_off(attempt); });
   });
 }
 
@@ -361,6 +373,20 @@ std::optional<Recovery::Look> Recovery::look_twice(Look look) {
   return look;
 }
 
+/// Whether the cluster worked on after it was put back, until a witness came. If that was before this collector
+/// started, etcd was last trusted after the newest reports that are lost, by the word of probes that have gone on
+/// since.
+bool Recovery::has_used_heights_again(const Attempt& attempt) const {
+  const Agreement& agreement = the_.agreement;
+  if (blocks_in(attempt.records) >= agreement.witnessed_blocks()) return false;
+  if (agreement.synced() && blocks_in(agreement.records()) > agreement.as_found().blocks) return true;
+  const Slot trusted = slot_at(agreement.as_found().trusted_at);
+  const Look look = look_for_input(attempt);
+  const Slot lost_until = look.awaited.hull().end;
+  const auto has_gone_on = [&](const auto& lost) { return attempt.owed.at(lost.first).from > lost_until; };
+  return !look.lost.empty() && std::ranges::all_of(look.lost, has_gone_on) && trusted > lost_until;
+}
+
 bool Recovery::hears_all_at_work(const Attempt& attempt) const {
   RangeSet final;
   for (Shard shard = 0; shard < shard_count; ++shard)
@@ -390,6 +416,7 @@ Result<std::vector<Bridge>> Recovery::plan_bridges(const Attempt& attempt, const
   for (Shard shard = 0; shard < shard_count; ++shard) {
     Aftermath found = aftermath(attempt, shard);
     if (attempt.spans.contains(shard)) found.span = attempt.spans.at(shard);
+    if (attempt.unfinished.contains(shard)) found.unfinished = attempt.unfinished.at(shard);
     found.unlisted = unlisted;
     for (const auto& [probe, slots] : attempt.inherited) {
       if (const config::Probe* known = the_.agreement.atlas()->probe(probe)) found.inherited[known->site] |= slots;

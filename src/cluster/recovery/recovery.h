@@ -47,6 +47,7 @@ class Recovery {
     ShardRecords records;
     std::array<std::vector<Stock>, shard_count> stocks;
     Spans spans;
+    Agreement::UnfinishedByShard unfinished;
     std::map<config::ProbeId, RangeSet> inherited;  ///< On any disk. See ListInherited.
   };
   struct Look {
@@ -67,6 +68,7 @@ class Recovery {
   void weigh_the_disks(const AttemptPtr& attempt);
   void write_heads(const AttemptPtr& attempt, Memory memory);
   void look_for_losses(const AttemptPtr& attempt);
+  void list_inherited(const AttemptPtr& attempt);
   void take_stock(const AttemptPtr& attempt, const Task& done);
   void take_own_stock(const Peers::Respond<TakeStock>& respond) const;
   [[nodiscard]] Result<std::vector<Bridge>> plan_bridges(const Attempt& attempt, const RangeSet& unlisted) const;
@@ -87,6 +89,7 @@ class Recovery {
   [[nodiscard]] Look look_for_input(const Attempt& attempt) const;
   /// What was lost at an earlier look too. Nothing until enough time has passed since that.
   [[nodiscard]] std::optional<Look> look_twice(Look look);
+  [[nodiscard]] bool has_used_heights_again(const Attempt& attempt) const;
   [[nodiscard]] bool hears_all_at_work(const Attempt& attempt) const;
   [[nodiscard]] bool awaits_probes(const Attempt& attempt) const;
   /// The shards whose replicas have all looked everywhere for what they lack.

@@ -189,45 +189,94 @@ TEST(Rollback, OfOneDiskByAMomentLosesNothing) {
   }
 }
 
-// tests/known runs these.
+enum class Witness : uint8_t { prompt, late, late_and_then_a_restart, late_and_after_a_restart };
 
-TEST(KnownIssue, DISABLED_K4AFollowerGetsWhatWasCommittedBeforeALateWitness) {
-  Rig rig(1, 3, 3);
-  rig.probes["s2-h"].milestone.emplace();
-  rig.all_go_live();
-  rig.world.run_for(8s);
-  const Snapshot snapshot(rig);
-  rig.world.run_for(30s);
-  results::Query rest = stream_after(rig.ask("c1", stream_after({})).heights);
-  rig.probes["s2-h"].cut = true;
-  snapshot.put_back(rig);
-  rest.start = rig.now() + 4;
-  rest.end = rest.start + 2;
-  rig.world.run_for(10s);
-  rig.probes["s2-h"].cut = false;
-  rig.world.run_for(2s);
-  ASSERT_TRUE(rig.order(order::Recover{}));
-  ASSERT_EQ(rig.await_final("c1", rest.start, rest.end, 30s), "");
-  results::Query all = rest;
-  all.after->clear();
-  const results::Answer followed = rig.ask("c1", rest);
-  EXPECT_TRUE(followed.rows.size() == rig.ask("c1", all).rows.size() || !followed.unavailable.empty());
+/// Blocks that turn final before the witness is heard take heights below the follower's, so it must be told.
+TEST(Rollback, AFollowerIsToldOfHeightsThatWereUsedAgainBeforeALateWitness) {
+  using enum Witness;
+  for (const Witness witness : {prompt, late, late_and_then_a_restart, late_and_after_a_restart}) {
+    SCOPED_TRACE(static_cast<int>(witness));
+    Rig rig(1, 3, 3);
+    rig.probes["s2-h"].milestone.emplace();
+    rig.all_go_live();
+    rig.world.run_for(8s);
+    const Snapshot snapshot(rig);
+    rig.world.run_for(30s);
+    results::Query rest = stream_after(rig.ask("c1", stream_after({})).heights);
+    rig.probes["s2-h"].cut = witness != prompt;
+    snapshot.put_back(rig);
+    rest.start = rig.now() + 4;
+    rest.end = rest.start + 2;
+    rig.world.run_for(10s);
+    if (witness == late_and_after_a_restart) Snapshot(rig).put_back(rig);
+    rig.probes["s2-h"].cut = false;
+    rig.world.run_for(2s);
+    if (witness == late_and_then_a_restart) Snapshot(rig).put_back(rig);
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    rig.world.run_for(10s);
+    results::Query all = rest;
+    all.after->clear();
+    const results::Answer followed = rig.ask("c1", rest);
+    EXPECT_EQ(followed.rows.size() == rig.ask("c1", all).rows.size(), witness == prompt);
+    EXPECT_EQ(std::ranges::count(followed.unavailable, results::foreign_cursor), witness == prompt ? 0 : 1);
+  }
 }
 
-TEST(KnownIssue, DISABLED_K8SecondsThatWaitedAreJudgedFromTheInputThatSurvives) {
-  Rig rig(1, 3, 2);
-  rig.all_go_live();
-  rig.world.run_for(8s);
-  const Second cut_at = rig.now();
-  rig.probes["s1-h"].cut = true;
-  rig.world.run_for(30s);
-  Snapshot disks(rig);
-  rig.world.run_for(5s);
-  disks.entries = rig.world.etcd().entries;
-  disks.put_back(rig);
-  rig.probes["s1-h"].cut = false;
-  ASSERT_TRUE(rig.order(order::Recover{}));
-  EXPECT_EQ(rig.await_final("c1", cut_at + 2, cut_at + 10, 30s), "");
+/// A witness that is away and a probe that has died give the collectors the same input. Beside the dead one the other
+/// sites' rows are due in 10 s, so they turn final beside the witness too.
+TEST(TwoTruths, AWitnessThatIsAwayLooksLikeADeadProbe) {
+  const auto rows_after_a_restart = [](bool has_run_since_the_copy) {
+    Rig rig(1, 3, 3);
+    rig.probes["s2-h"].milestone.emplace();
+    rig.all_go_live();
+    rig.world.run_for(8s);
+    const Snapshot snapshot(rig);
+    if (!has_run_since_the_copy) {
+      for (const auto& [name, server] : rig.servers) server.host->crash(false);
+    }
+    rig.world.run_for(30s);
+    rig.probes["s2-h"].cut = true;
+    snapshot.put_back(rig);
+    rig.all_go_live();  // The others have lost their folders.
+    const Second begin = rig.now() + 2;
+    rig.world.run_for(13s);
+    return rig.ask("c1", {.start = begin, .end = begin + 1, .state = results::State::final}).rows;
+  };
+  const std::vector<results::Row> beside_a_dead_probe = rows_after_a_restart(false);
+  EXPECT_FALSE(beside_a_dead_probe.empty());
+  EXPECT_TRUE(beside_a_dead_probe == rows_after_a_restart(true));
+}
+
+/// The disks go back by 15 s, and etcd does not. With both sites away nothing has turned final meanwhile.
+TEST(Rollback, SecondsThatWaitedAreJudgedFromTheInputThatSurvives) {
+  for (const std::vector<std::string>& away : {std::vector<std::string>{"s1-h"}, {"s0-h", "s1-h"}}) {
+    SCOPED_TRACE(away.size());
+    Rig rig(1, 3, 2);
+    rig.all_go_live();
+    rig.world.run_for(8s);
+    std::optional<Snapshot> disks;
+    if (away.size() > 1) disks.emplace(rig);
+    rig.world.run_for(2s);
+    const Second cut_at = rig.now();
+    for (const std::string& name : away) rig.probes[name].cut = true;
+    rig.world.run_for(30s);
+    if (!disks) disks.emplace(rig);
+    rig.world.run_for(15s);
+    const results::Answer streamed = rig.ask("c1", stream_after({}));
+    disks->entries = rig.world.etcd().entries;
+    disks->put_back(rig);
+    cut_probes(rig, false);
+    ASSERT_TRUE(rig.order(order::Recover{}));
+    rig.world.run_for(20s);
+    if (away.size() == 1) {
+      EXPECT_EQ(rig.fault_in("c1", cut_at + 2, cut_at + 20), "");
+    }
+    EXPECT_THAT(rig.status("c1").holdups, IsEmpty());
+    std::vector<results::Row> rows = rig.ask("c1", stream_after(streamed.heights)).rows;
+    std::ranges::copy(streamed.rows, std::back_inserter(rows));
+    std::set<std::tuple<Second, std::string, results::Segment>> seen;
+    for (const results::Row& row : rows) EXPECT_TRUE(seen.emplace(row.time, row.src_site, row.segment).second);
+  }
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "store/archive/forks.h"
+
 namespace sojourn::cluster {
 namespace {
 
@@ -62,10 +64,11 @@ RangeSet open_among(const RangeSet& seconds, std::span<const LaneLife> lanes, co
 }
 
 /// Makes them final with no rows, and returns those that were open.
-RangeSet close(const RangeSet& seconds, std::span<const LaneLife> lanes, FinalRanges& final) {
-  RangeSet open = open_among(seconds, lanes, final);
-  for (const auto& [lane, life] : lanes) final.add(lane, open & life);
-  return open;
+RangeSet close(const RangeSet& seconds, std::span<const LaneLife> lanes, FinalRanges& final,
+               std::span<const Unfinished> spared = {}) {
+  RangeSet closed;
+  for (const auto& [lane, life] : lanes) closed |= close_all_but(spared, lane, seconds & life, final);
+  return closed;
 }
 
 /// When the shard began, by its first final second or by input that still waits. With no block left, nobody knows.
@@ -92,11 +95,12 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
     const RangeSet open = open_among(seconds, lanes, final);
     return open.empty() || open.hull().end <= first ? RangeSet() : SlotRange{first, open.hull().end};
   };
+  const RangeSet gone = seconds_gone_with(aftermath.lost_slots, atlas, aftermath);
   const RangeSet closing =
-      aftermath.span | through_last_open(seconds_gone_with(aftermath.lost_slots, atlas, aftermath));
+      aftermath.span | (aftermath.span.empty() ? through_last_open(gone) : through_last_open(gone) & gone);
   if (aftermath.span.empty())
     hole.seconds = open_among(through_last_open(seconds_of(aftermath.forgotten_slots)), lanes, final);
-  hole.seconds |= close(closing, lanes, final);
+  hole.seconds |= close(closing, lanes, final, aftermath.unfinished);
   for (const LaneLife& life : aftermath.span.empty() ? lanes : std::span<const LaneLife>()) {
     for (const config::SiteId site : {life.lane.low, life.lane.high}) {
       if (const auto untold = aftermath.untold_before.find(site);
@@ -189,7 +193,7 @@ Result<std::optional<Bridge>> plan_bridge(Shard shard, const Head& head, std::sp
     const store::Hole hole{heights, {}, kept != nullptr ? results::hash_of(*kept) : results::Hash{}};
     store::WriteOff write_off =
         write_off_head(hole, first_second(*final, stocks, atlas), atlas.lanes(shard), atlas, aftermath, *final);
-    const bool was_skipped = head.hash == results::Hash{};
+    const bool was_skipped = head.hash == results::Hash{} || head.hash == store::skip_after_a_fork;
     if (was_skipped) write_off.hole.seconds |= close_inherited(atlas.lanes(shard), aftermath, *final);
     if (was_skipped && write_off.hole.seconds.empty() && !aftermath.unlisted.empty()) {
       write_off = {{heights, aftermath.unlisted, hole.parent}, aftermath.unlisted.hull().end};

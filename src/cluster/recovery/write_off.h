@@ -4,7 +4,7 @@
 // So the chain moves on instead, by a block with no rows whose final ranges record what is gone.
 #pragma once
 
-#include "cluster/charter/atlas.h"
+#include "cluster/charter/unfinished.h"
 #include "cluster/peers/messages.h"
 
 namespace sojourn::cluster {
@@ -17,7 +17,8 @@ struct Aftermath {
   RangeSet forgotten_slots;
   /// The seconds that had anything final at the head. Empty if etcd went with the blocks.
   RangeSet span;
-  bool all_heard = false;  ///< Each of the shard's probes has shown where its lost slots end.
+  std::vector<Unfinished> unfinished;  ///< In the span.
+  bool all_heard = false;              ///< Each of the shard's probes has shown where its lost slots end.
   /// The seconds that lanes may have had which only a lost network file knew.
   RangeSet unlisted;
   /// A probe of the site has a folder that began only then. Its gap would give blind rows to seconds that were final.

@@ -406,9 +406,9 @@ Result<Backfill> Archive::give(Shard shard, ByteView lacking, size_t about_bytes
   });
 }
 
-Result<> Archive::take(Shard shard, const Backfill& backfill) {
+Result<> Archive::take(Shard shard, const Backfill& backfill, Second oldest) {
   const std::lock_guard lock(state_->upkeep);
-  SOJOURN_TRY(state_->backfiller.take(shard, backfill.bytes, state_->clock));
+  SOJOURN_TRY(state_->backfiller.take(shard, backfill.bytes, state_->clock, oldest));
   return state_->fill_from_staged(shard);
 }
 

@@ -102,8 +102,9 @@ class Archive {
   /// Whether the last verify() has finished, and the damage that it met shows in lacking(). Does not block.
   [[nodiscard]] bool verified(Shard shard) const;
   [[nodiscard]] Result<Backfill> give(Shard shard, ByteView lacking, size_t about_bytes) const;
-  /// Waits for a maintain() that is under way. What it has taken whole is durable on return.
-  [[nodiscard]] Result<> take(Shard shard, const Backfill& backfill);
+  /// Waits for a maintain() that is under way. What it has taken whole is durable on return. A roll-up keeps its age,
+  /// up to `oldest`.
+  [[nodiscard]] Result<> take(Shard shard, const Backfill& backfill, Second oldest = latest_slot);
   /// Deletes a shard that has moved away. A crash may bring parts of it back.
   [[nodiscard]] Result<> drop(Shard shard);
 

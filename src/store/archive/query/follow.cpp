@@ -1,6 +1,7 @@
 // Reads by height, not by time: a reader who keeps its heights gets every final row once, however late it became final.
 #include <numeric>
 
+#include "store/archive/forks.h"
 #include "store/archive/query/scan.h"
 
 namespace sojourn::store {
@@ -202,11 +203,21 @@ int64_t end_of_evidence(Reader& reader, const History& history, Range heights) {
   return sound;
 }
 
+/// Whoever had reached a height that was skipped has not had the blocks that took the place of its own below it.
+bool is_beyond_a_fork(Reader& reader, const History& history, int64_t height) {
+  return std::ranges::any_of(history.write_offs(), [&](const WriteOff& write_off) {
+    const Range heights = write_off.hole.heights;
+    if (!heights.contains(height) || !history.blocks().contains(heights.end)) return false;
+    const auto bridge = reader.block_at(history, heights.end);
+    return bridge && bridge->header.parent == skip_after_a_fork;
+  });
+}
+
 bool is_of_another_chain(Reader& reader, const History& history, uint64_t place) {
   const uint64_t height = results::height_at(place);
   if (place == height) return false;
   const uint64_t own = place_at(reader, history, static_cast<int64_t>(height));
-  return own != height && own != place;
+  return own != height ? own != place : is_beyond_a_fork(reader, history, static_cast<int64_t>(height));
 }
 
 }  // namespace

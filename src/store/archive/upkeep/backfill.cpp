@@ -223,7 +223,7 @@ Result<Bytes> Backfiller::give(Shard shard, ByteView lacking, size_t about_bytes
   return expiry ? encode(*expiry) : Bytes();
 }
 
-Result<> Backfiller::take_piece(Shard shard, const Piece& piece, Second now) {
+Result<> Backfiller::take_piece(Shard shard, const Piece& piece, Second stamp) {
   if (!is_sound(piece, library_.layout())) return fail("{} are damaged", gift_format.name);
   if (piece.start.heights.end > library_.history(shard)->height() + 1) return {};
   std::unique_lock lock(mutex_);
@@ -234,8 +234,8 @@ Result<> Backfiller::take_piece(Shard shard, const Piece& piece, Second now) {
 
   std::unique_ptr<PackWriter> writer = std::move(writers_.extract(writers_.try_emplace(shard).first).mapped());
   if (piece.start.sheets == 0) {
-    writer = library_.start_pack(
-        {.shard = shard, .tier = piece.start.tier, .heights = piece.start.heights, .stamp = now - piece.age});
+    writer =
+        library_.start_pack({.shard = shard, .tier = piece.start.tier, .heights = piece.start.heights, .stamp = stamp});
   }
   SOJOURN_TRY(writer->add(piece.sheets));
   if (piece.is_last) return writer->finish().and_then([&](const PackPtr& pack) { return library_.install(pack); });
@@ -246,12 +246,13 @@ Result<> Backfiller::take_piece(Shard shard, const Piece& piece, Second now) {
   return {};
 }
 
-Result<> Backfiller::take(Shard shard, const SharedBytes& gift, Second now) {
+Result<> Backfiller::take(Shard shard, const SharedBytes& gift, Second now, Second oldest) {
   if (gift.empty()) return {};
   const auto decoded = unpack<Gift>(gift_format, gift);
   SOJOURN_TRY(decoded);
   if (const auto* blocks = std::get_if<std::vector<Block>>(&*decoded)) return take_blocks(library_, shard, *blocks);
-  if (const auto* piece = std::get_if<Piece>(&*decoded)) return take_piece(shard, *piece, now);
+  if (const auto* piece = std::get_if<Piece>(&*decoded))
+    return take_piece(shard, *piece, now - std::min<Second>(piece->age, oldest));
   return take_expiry(library_, shard, std::get<ByTier<Expired>>(*decoded));
 }
 

@@ -23,7 +23,7 @@ class Backfiller {
   [[nodiscard]] Result<Bytes> give(Shard shard, ByteView lacking, size_t about_bytes, Second now) const;
 
   /// These two change finished files, so the library's rule of one thread at a time applies.
-  [[nodiscard]] Result<> take(Shard shard, const SharedBytes& gift, Second now);
+  [[nodiscard]] Result<> take(Shard shard, const SharedBytes& gift, Second now, Second oldest);
   /// Gives up a roll-up that is on its way.
   void abandon(Shard shard);
 
@@ -39,7 +39,7 @@ class Backfiller {
   struct Piece;
 
  private:
-  Result<> take_piece(Shard shard, const Piece& piece, Second now);
+  Result<> take_piece(Shard shard, const Piece& piece, Second stamp);
 
   Library& library_;
   std::map<Shard, std::unique_ptr<PackWriter>> writers_;

@@ -1,0 +1,56 @@
+#include "cluster/charter/unfinished.h"
+
+#include <algorithm>
+
+namespace sojourn::cluster {
+namespace {
+
+constexpr Second newest_seconds = 10;
+// Every swap carries them.
+constexpr size_t most_entries = 128;
+constexpr size_t most_ranges = 16;
+
+}  // namespace
+
+std::vector<Unfinished> unfinished_in(const store::FinalRanges& final, const RangeSet& span,
+                                      std::span<const LaneLife> lanes) {
+  std::vector<Unfinished> found;
+  const RangeSet older = span & SlotRange{earliest_slot, span.hull().end - newest_seconds};
+  for (const auto& [lane, life] : lanes) {
+    RangeSet open = (older - final.seconds(lane)) & life;
+    if (open.empty()) continue;
+    if (found.size() >= most_entries) break;
+    if (open.range_count() > most_ranges) open &= SlotRange{(open.end() - most_ranges)->begin, latest_slot};
+    const auto first = static_cast<ptrdiff_t>(found.size());
+    for (unsigned bit = 1; bit <= match::all_segments; bit <<= 1) {
+      const auto segment = static_cast<match::SegmentSet>(bit);
+      RangeSet seconds = open - final.seconds(lane, segment);
+      if (seconds.empty() || seconds.range_count() > most_ranges) continue;
+      const auto same = std::ranges::find(found.begin() + first, found.end(), seconds, &Unfinished::seconds);
+      same != found.end() ? void(same->segments |= segment) : found.push_back({lane, segment, std::move(seconds)});
+    }
+  }
+  return found;
+}
+
+RangeSet close_all_but(std::span<const Unfinished> unfinished, config::Lane lane, const RangeSet& seconds,
+                       store::FinalRanges& final) {
+  RangeSet closed = seconds - final.seconds(lane);
+  std::vector<Unfinished> own;
+  std::ranges::copy_if(unfinished, std::back_inserter(own), [lane](const Unfinished& one) { return one.lane == lane; });
+  RangeSet spared;
+  for (const Unfinished& one : own) spared |= one.seconds & closed;
+  final.add(lane, closed -= spared);
+  for (const SlotRange range : spared) {
+    for (Second second = range.begin; second < range.end; ++second) {
+      auto segments = static_cast<match::SegmentSet>(match::all_segments & ~final.at(lane, second));
+      for (const Unfinished& one : own) segments &= one.seconds.contains(second) ? ~one.segments : match::all_segments;
+      if (segments == 0) continue;
+      final.add(lane, second, segments);
+      closed.add(second);
+    }
+  }
+  return closed;
+}
+
+}  // namespace sojourn::cluster

@@ -1,0 +1,24 @@
+// What a shard's span holds that is not final. etcd has both, so that if every copy of the newest blocks is lost,
+// rows that still waited can be judged from the input that survives (docs/cluster.md).
+#pragma once
+
+#include "cluster/charter/atlas.h"
+#include "store/final_ranges.h"
+
+namespace sojourn::cluster {
+
+struct Unfinished {
+  config::Lane lane;
+  match::SegmentSet segments = 0;  ///< These are open in all of `seconds`.
+  RangeSet seconds;
+};
+
+/// It may leave some out, and always those of the newest seconds: a healthy shard then has nothing to write.
+[[nodiscard]] std::vector<Unfinished> unfinished_in(const store::FinalRanges& final, const RangeSet& span,
+                                                    std::span<const LaneLife> lanes);
+
+/// Makes all else in `seconds` of the lane final, and returns the seconds in which any of that was open.
+RangeSet close_all_but(std::span<const Unfinished> unfinished, config::Lane lane, const RangeSet& seconds,
+                       store::FinalRanges& final);
+
+}  // namespace sojourn::cluster
