@@ -10,8 +10,11 @@ that saw one packet now settles it. The test is `tests/system/mended_mixes/decid
 **Fixed: a trailing tap upstream.** Its late copies made a packet seem to have left twice, so two carriers' copies were unknown in `ingress`: 1,674 of 1,675 in mix 8001986.
 They are now set aside first. The test is `a-trailing-hand-off-before-two-carriers`, in the same folder.
 
-**Open.** In mix 279 the same happens with a copy by the WAN and no stage in between. A run of two that loses a frame each gives the same records.
-In mix 5000115 the WAN copies packets behind a rewrite, so `ingress` has no earlier record of their bytes. Taking such repeats for copies would
-make false duplicates of every twin, which sampling hides at the source. The checker excused that until [K89](K89.md).
+**Fixed: copies behind a rewrite.** `ingress` has no earlier record of their bytes. Taking every such repeat for a copy would make false duplicates of twins, so the source's other samples now speak for them:
+eight pairs at one distance are copies if no twins leave at a distance that would give it. Of eight mixes with this cause, two are mended, three have under half as many copies in `sent`, and three are much as they were,
+since they have few copies, close twins or a free clock. The tests are `RewrittenCopies.*`, and `the-wan-copies-packets-behind-a-nat` in the same folder.
 
-**Tests.** `tests/known/mixes/k26-*`.
+**Open.** Of 2,500 mixes before that fix, 27 left copies in `sent`, each marked unknown. The largest other groups are a doubling tap that overruns beside close runs (mix 279), and a source that says it drops frames while the WAN copies packets.
+A run of two that loses a frame each, or a twin that the source missed, gives the same records there, and a row has no way to say that a packet may not exist.
+
+**Test.** `tests/known/mixes/k26-*`.

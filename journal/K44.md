@@ -18,6 +18,8 @@ State: open.
 **Two more causes.** A packet that took both carriers was compared with whichever arrival was charted first, and now it is the faster. And an edge that was tied to one hand-off took the other carrier's
 one-way packets for a step, so its hops alone now place it. Of 120 new mixes, 16 were wrong and 7 are.
 
+**Rows say so.** Every row from a capture whose place rests on the guess now has the reason `clock_uncertain`: `test_a_row_whose_second_is_a_guess_says_so`. The checker does not take that for an excuse, so the mixes below still fail.
+
 **Left.**
 
 | Mixes | Why |

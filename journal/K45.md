@@ -18,6 +18,8 @@ Now 18 are wrong, all among the 33, and 4 are refused. Tests: `Rhythm.*`, and `k
 
 **Thin captures.** It took 100 packets each way, and now takes 16: the peak must stand out as far as before, and 100 pairs of unrelated thin captures gave none. Of 90 new mixes, 31 were wrong and 15 are.
 
+**Rows say so.** Every row from a capture that nothing places now has the reason `clock_uncertain`: `test_so_does_one_from_a_capture_that_nothing_places`. The checker does not take that for an excuse.
+
 **Left.** Those 15 have 20 or 80 ms of jitter on every packet. Trying bins of 8 and 32 ms as well, with a lower bar, mended 3 of them, which is not worth the risk of moving right stamps.
 One-way and periodic traffic are not placed either. A forward step before the first shared packet was not tried.
 

@@ -4,4 +4,9 @@ State: open.
 
 Recorded from the project's own runs and reading, up to 0.5.0. A hub's hand-off warns that a subnet has moved for traffic that only passes through.
 
-The hub's tap has the same frames in both cases, unless it sees each packet come in and go out again. Only one foreign frame a millisecond is read, so it would miss the second. No fix was tried.
+**Fixed where it runs both ways.** Each end's packets have passed as many routers as those that the WAN brings from its site, and more than any of the hub's own. Such ends are not named.
+The probe reads hop limits from 16 samples of each block, and only while it sees such traffic. The test is `EvidenceTest.TrafficThatComesFromAfarBothWaysOnlyPassesThrough`.
+
+**Left.** With one-way traffic, a WAN that hides its routers, or no traffic of the hub's own, its tap has the same frames as if the subnet had moved. Only the other sites' probes could tell, and the probe logs the warning by itself.
+
+**Test.** `test_k61_a_hub_does_not_call_transit_a_moved_subnet`.

@@ -12,4 +12,7 @@ A model tester saw both, as leads.
 **What failed.** Merging the sightings alone gave the right count, but left nearly every beat unknown, since each second arrival might then be a copy. Pairing first did little better: where most packets come twice,
 the far tap seems to trail, and that habit mixed up the beats' arrivals. A beat whose copy arrives within 5 ms of another beat can still be unknown.
 
-**Tests.** `Carriers.AHeartbeatOverBothCountsOnceInIngress` and `Laps.NorAreTheirCopiesOverALongerCarrierHalfABeatLater`.
+The first version took any sightings at two source hand-offs within the axis error for one departure. Under a free clock, twins that failed over became duplicates in one of 1,600 mixes. The source's edge must now have one packet for it.
+It also took pairs of twins, and beside the WAN's own late copies two seconds then counted one of them. Now it takes only streams, and only if every sighting from a second before is traced.
+
+**Tests.** `Carriers.AHeartbeatOverBothCountsOnceInIngress`, `.CloseTwinsThatEachTakeOneAreTwoPacketsInIngress` and `Laps.NorAreTheirCopiesOverALongerCarrierHalfABeatLater`.

@@ -405,6 +405,11 @@ bool need_no_guess(std::span<const Meeting> meetings) {
   });
 }
 
+/// A hand-off has one carrier's delays.
+int fitness_for_a_guess(const Timeline& timeline, std::span<const Meeting> meetings) {
+  return meetings.empty() ? 0 : timeline.landmarks.front().stage % 3 == 0 ? 1 : 2;
+}
+
 /// The least delays, by a guess's placing, of the packets that come from the captures placed before it and that go to
 /// them. The guess may have fallen on a slow carrier, and then another's packets arrive before they leave.
 class GuessCheck {
@@ -477,12 +482,14 @@ class Chart {
 
 }  // namespace
 
-std::vector<Alignment> align(std::span<const Timeline> timelines, const std::function<void(size_t)>& on_adrift) {
+std::vector<Alignment> align(std::span<const Timeline> timelines, const std::function<void(size_t)>& on_adrift,
+                             const std::function<void(size_t)>& on_guess) {
   std::vector<Alignment> alignments(timelines.size());
   std::vector<std::optional<Hole>> holes(timelines.size());
   std::vector<size_t> waiting;
   Chart chart;
   bool is_adrift = false;       // All that are tied to the first have been placed.
+  bool has_guessed = false;     // All that need no guess have been.
   bool chart_may_step = false;  // One that stands for true time passes its steps on to all that follow it.
   const auto settle = [&](size_t index, Alignment alignment) {
     chart.add(timelines[index].landmarks, alignment);
@@ -511,6 +518,7 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
     for (Stretch& stretch : alignment) stretch.shift += correction;
     settle(index, std::move(alignment));
     if (is_adrift) on_adrift(index);
+    if (has_guessed) on_guess(index);
   };
   const auto place_if_tied = [&](size_t index) {
     const std::vector<Meeting> meetings = chart.meet(timelines[index].landmarks);
@@ -521,10 +529,8 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
   const auto place_by_a_guess = [&] {
     std::map<size_t, std::vector<Meeting>> met;
     for (const size_t index : waiting) met[index] = chart.meet(timelines[index].landmarks);
-    // A hand-off has one carrier's delays.
-    const size_t guessed = std::ranges::max(waiting, {}, [&](size_t index) {
-      return met[index].empty() ? 0 : timelines[index].landmarks.front().stage % 3 == 0 ? 1 : 2;
-    });
+    const size_t guessed =
+        std::ranges::max(waiting, {}, [&](size_t index) { return fitness_for_a_guess(timelines[index], met[index]); });
     if (met[guessed].empty()) return false;
     std::erase(waiting, guessed);
     GuessCheck check;
@@ -541,6 +547,7 @@ std::vector<Alignment> align(std::span<const Timeline> timelines, const std::fun
       return need_no_guess(meetings);
     };
     for (std::vector<size_t> left = waiting; std::erase_if(left, try_out_if_tied) > 0;) continue;
+    has_guessed = true;
     place(guessed, met[guessed], check.correction());
     return true;
   };

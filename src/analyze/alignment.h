@@ -33,7 +33,9 @@ struct Timeline {
 
 /// With no declared clock in reach, the first timeline stands for true time. `on_adrift` gets the index of any other
 /// that has landmarks, and that nothing ties to those placed first. It keeps its stamps, or follows another such.
+/// `on_guess` gets the index of any whose place rests on a guess at a WAN's delay.
 [[nodiscard]] std::vector<Alignment> align(
-    std::span<const Timeline> timelines, const std::function<void(size_t)>& on_adrift = [](size_t) {});
+    std::span<const Timeline> timelines, const std::function<void(size_t)>& on_adrift = [](size_t) {},
+    const std::function<void(size_t)>& on_guess = [](size_t) {});
 
 }  // namespace sojourn::analyze

@@ -9,6 +9,20 @@
 namespace sojourn::analyze {
 namespace {
 
+/// A row whose second is a guess must not look like one whose second is known.
+void mark_guessed_seconds(match::Verdict& verdict, const std::set<std::string>& guessed) {
+  for (match::SegmentVerdict& segment : verdict.segments) {
+    for (match::Entry& entry : segment.entries) {
+      if (!guessed.contains(entry.from)) continue;
+      const match::Cause cause{Reason::clock_uncertain, entry.from};
+      for (match::Circumstances& circumstances : entry.circumstances) {
+        std::vector<match::Cause>& causes = circumstances.unknown_because;
+        if (!std::ranges::binary_search(causes, cause)) causes.insert(std::ranges::lower_bound(causes, cause), cause);
+      }
+    }
+  }
+}
+
 /// Hashes as much as it can until some frame proves too short, and then starts again with less. Seconds that were
 /// judged by then stand, since no frame in their reach was short.
 class Analysis {
@@ -45,6 +59,10 @@ class Analysis {
     Placement placement(captures_, sampling_, once, lookout);
     const auto alignments = placement.align_captures();
     SOJOURN_TRY(alignments);
+    once.on_verdict = [&](match::Verdict verdict) {
+      mark_guessed_seconds(verdict, placement.guessed());
+      listener_.on_verdict(std::move(verdict));
+    };
     std::deque<Feed> feeds;
     for (size_t i = 0; i < captures_.size(); ++i) {
       auto source = captures_[i].open();

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <future>
-#include <set>
 
 #include "analyze/rhythm.h"
 #include "analyze/swaps.h"
@@ -64,6 +63,7 @@ Result<std::vector<Alignment>> Placement::align_captures() {
   SOJOURN_TRY(survey_unsampled_if_thin());
   for (const std::string& warning : lookout_.take_warnings()) listener_.on_warning(warning);
   std::vector<size_t> adrift;
+  std::set<size_t> guessed;
   const auto align_all = [&](const std::vector<Timeline>& all) {
     adrift.clear();
     // One with no landmark still has rows to place, or a time for which it vouches. With none declared, the first
@@ -71,10 +71,13 @@ Result<std::vector<Alignment>> Placement::align_captures() {
     for (size_t i = std::ranges::any_of(captures_, is_declared) ? 0 : 1; i < all.size(); ++i) {
       if (!all[i].declared && all[i].landmarks.empty()) adrift.push_back(i);
     }
-    return align(all, [&](size_t index) { adrift.push_back(index); });
+    return align(
+        all, [&](size_t index) { adrift.push_back(index); }, [&](size_t index) { guessed.insert(index); });
   };
   std::vector<Alignment> alignments = align_all(timelines());
   if (!adrift.empty()) {
+    // Whatever places these may be one of those.
+    if (!guessed.empty()) guessed.insert(adrift.begin(), adrift.end());
     std::vector<Timeline> again = timelines();
     for (size_t i = 0; i < again.size(); ++i) {
       if (std::ranges::count(adrift, i) == 0 && !again[i].landmarks.empty()) again[i].placed = alignments[i];
@@ -85,6 +88,12 @@ Result<std::vector<Alignment>> Placement::align_captures() {
     std::set<std::pair<size_t, size_t>> tried;
     while (place_by_rhythm(again, adrift, alignments, tried)) alignments = align_all(again);
     SOJOURN_TRY(judge_adrift(adrift, alignments));
+  }
+  guessed.insert(adrift.begin(), adrift.end());
+  for (const size_t i : guessed) {
+    // With no true time to go by, its own stamps are as good as the first capture's.
+    if (std::ranges::any_of(captures_, is_declared) || alignments[i] != Alignment{Stretch{}})
+      guessed_.insert(probe_of(captures_[i]).name);
   }
   for (size_t i = 0; i < captures_.size(); ++i) warn_of_moves(captures_[i], alignments[i]);
   return alignments;

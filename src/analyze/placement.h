@@ -1,6 +1,8 @@
 // Where each capture lies in time, and whether it can be its probe's at all.
 #pragma once
 
+#include <set>
+
 #include "analyze/alignment.h"
 
 namespace sojourn::analyze {
@@ -16,6 +18,8 @@ class Placement {
 
   /// Reads nothing if every clock is declared.
   [[nodiscard]] Result<std::vector<Alignment>> align_captures();
+  /// The probes whose packets align_captures() may have left in other seconds than they passed in.
+  [[nodiscard]] const std::set<std::string>& guessed() const { return guessed_; }
   /// Fails if two captures are each other's. It surveys them, unless that has been done.
   [[nodiscard]] Result<> refuse_swaps();
 
@@ -38,6 +42,7 @@ class Placement {
   const Listener& listener_;
   Lookout& lookout_;
   std::vector<Survey> surveys_;
+  std::set<std::string> guessed_;
 };
 
 }  // namespace sojourn::analyze

@@ -235,3 +235,31 @@ def test_a_clock_that_jumps_seconds_ahead_for_a_moment_stops_no_analysis(tmp_pat
     world.chatter(T0 - S, T0 + 34 * S, 5 * MS)
     sent, delivered, lost, _ = counts(analyze(*world.write(tmp_path)), "a")
     assert (sent, lost) == (1500, 0) and delivered > 1200
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_a_row_whose_second_is_a_guess_says_so(tmp_path, is_answered):
+    world = World({"a": "e1 h1", "b": "e1"})
+    for tap in world.taps["a-e1"], world.taps["a-h1"]:
+        tap.clock, tap.stamp = "", lambda time: time + 4 * S
+    for n in range(400):
+        world.send(T0 + n * 10 * MS, "a", "b", wan=300 * MS)
+        if is_answered:
+            world.send(T0 + n * 10 * MS + 3 * MS, "b", "a", wan=300 * MS)
+    world.chatter(T0 - S, T0 + 8 * S)
+    rows = [row for row in analyze("--rows=all", *world.write(tmp_path)) if row["sent"]]
+    assert sum(row["delivered"] for row in rows if row["src_site"] == "a" and not row["flow"]) == 400
+    for row in rows:
+        is_marked = {"reason": "clock_uncertain", "probe": row["from"]} in row["unknown_because"]
+        assert is_marked != is_answered
+
+
+def test_so_does_one_from_a_capture_that_nothing_places(tmp_path):
+    world = World({"a": "e1", "b": "e1"})
+    world.taps["a-e1"].clock, world.taps["a-e1"].stamp = "", lambda time: time + 400 * MS
+    world.taps["b-e1"].rewrite = lambda packet: replace(packet, src_port=1, payload=world.random.randbytes(60))
+    for n in range(400):
+        world.send(T0 + n * 10 * MS, "a", "b")
+    world.chatter(T0 - S, T0 + 8 * S)
+    rows = [row for row in analyze(*world.write(tmp_path)) if row["sent"]]
+    assert rows and all({"reason": "clock_uncertain", "probe": "a-e1"} in row["unknown_because"] for row in rows)

@@ -143,6 +143,21 @@ TEST_F(EvidenceTest, ASubnetThatHasMovedIsNamedWhereItNowAppearsUntilItLeaves) {
   EXPECT_THAT(sealer->misplaced_subnets(), testing::IsEmpty());
 }
 
+TEST_F(EvidenceTest, TrafficThatComesFromAfarBothWaysOnlyPassesThrough) {
+  for (const bool has_moved : {false, true}) {
+    frames.clear();
+    for (int n = 0; n < 1000; ++n) {
+      send(n * 10ms, {"10.2.9.7", "10.1.0.1"}, 0, has_moved ? 63 : 59);
+      send(n * 10ms + 2ms, {"10.1.0.1", "10.2.9.7"}, 0, 58);
+      send(n * 10ms + 4ms, {"10.1.0.1", "10.3.0.1"}, 0, 58);
+      send(n * 10ms + 6ms, {"10.2.0.1", "10.3.0.1"}, 0, 59);
+      send(n * 10ms + 8ms, {"10.3.0.1", "10.1.0.1"}, 0, 62);
+    }
+    seal("c");
+    EXPECT_THAT(sealer->misplaced_subnets(), testing::SizeIs(has_moved ? 1 : 0));
+  }
+}
+
 TEST_F(EvidenceTest, BothEndsAreNamedIfNothingShowsWhichHasMoved) {
   for (int n = 0; n < 100; ++n) send(n * 10ms, {"10.1.0.1", "10.2.9.7"});
   seal("c");

@@ -9,6 +9,8 @@ namespace {
 constexpr Nanos memory = 30s;
 constexpr size_t most_pairs = 256;
 constexpr size_t most_described = 3;
+/// Of each block of frames.
+constexpr size_t most_samples = 16;
 /// A switch floods the odd frame to the wrong port.
 constexpr uint64_t least_frames = 5;
 
@@ -58,18 +60,38 @@ int64_t nearness(const End& a, const End& b) {
 
 }  // namespace
 
-void Foreigners::note(std::span<const packet::ForeignFrame> frames) {
+void Foreigners::note(std::span<const packet::ForeignFrame> frames, std::span<const packet::Sample> samples) {
   for (const packet::ForeignFrame& frame : frames) {
     const auto is_older = [&](Nanos time, Nanos age) { return std::chrono::abs(frame.stamp - time) > age; };
     if (is_older(tidied_at_, 1s)) {
       std::erase_if(by_subnets_, [&](const auto& entry) { return is_older(entry.second.last.stamp, memory); });
       tidied_at_ = frame.stamp;
+      if (by_subnets_.empty()) {
+        fewest_hops_in_.clear();
+        most_hops_out_.reset();
+      }
     }
     const std::pair subnets(subnet_of(frame.src), subnet_of(frame.dst));
     if (by_subnets_.size() == most_pairs && !by_subnets_.contains(subnets)) continue;
     Seen& seen = by_subnets_[subnets];
     seen = {frame, seen.frames + 1};
   }
+  if (by_subnets_.empty() || samples.empty() || samples[0].stamp - tidied_at_ > memory) return;
+  for (const packet::Sample& sample : samples.first(std::min(samples.size(), most_samples))) {
+    const std::optional<uint8_t> hops = packet::hops_taken(sample.hop_limit);
+    if (!hops) continue;
+    if (sample.direction == packet::Direction::outbound) {
+      most_hops_out_ = std::max(most_hops_out_, hops);
+    } else {
+      uint8_t& fewest = fewest_hops_in_.try_emplace(sample.peer, *hops).first->second;
+      fewest = std::min(fewest, *hops);
+    }
+  }
+}
+
+bool Foreigners::has_crossed(config::SiteId from, std::optional<uint8_t> hops) const {
+  const auto fewest = fewest_hops_in_.find(from);
+  return most_hops_out_ && hops > most_hops_out_ && fewest != fewest_hops_in_.end() && hops >= fewest->second;
 }
 
 std::vector<std::string> Foreigners::describe(const packet::SamplerSettings& settings, Nanos now) const {
@@ -86,17 +108,22 @@ std::vector<std::string> Foreigners::describe(const packet::SamplerSettings& set
     source.partners.insert(subnets.second);
     destination.partners.insert(subnets.first);
   }
+  const config::Network& network = *settings.network;
+  const auto is_elsewhere = [&](const End& end) {
+    const config::Site* site = listing_of(network, end.address).site;
+    return site != nullptr && has_crossed(site->id, end.hops);
+  };
   std::vector<std::pair<uint64_t, Prefix>> candidates;
   for (const auto& [subnet, end] : ends) {
     const Prefix& partner = *end.partners.begin();
     const int64_t lead = nearness(end, ends.at(partner));
-    if (end.frames >= least_frames && (lead > 0 || (lead == 0 && subnet <= partner)))
+    if (end.frames >= least_frames && (lead > 0 || (lead == 0 && subnet <= partner)) &&
+        !(is_elsewhere(end) && is_elsewhere(ends.at(partner))))
       candidates.emplace_back(end.frames, subnet);
   }
   std::ranges::sort(candidates, std::greater());
   candidates.resize(std::min(candidates.size(), most_described));
 
-  const config::Network& network = *settings.network;
   std::vector<std::string> sentences;
   for (const auto& [frames, subnet] : candidates) {
     const End& end = ends.at(subnet);

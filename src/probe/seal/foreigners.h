@@ -10,7 +10,8 @@ namespace sojourn::probe {
 
 class Foreigners {
  public:
-  void note(std::span<const packet::ForeignFrame> frames);
+  /// `samples` are the lanes' packets of the same time.
+  void note(std::span<const packet::ForeignFrame> frames, std::span<const packet::Sample> samples);
   /// A sentence for each of the few subnets that were seen most in the time up to `now`.
   [[nodiscard]] std::vector<std::string> describe(const packet::SamplerSettings& settings, Nanos now) const;
 
@@ -20,8 +21,15 @@ class Foreigners {
     uint64_t frames = 0;
   };
 
+  /// Whether a packet from this site has passed as many routers as those that the WAN brings from it, and more than
+  /// any of this site's own.
+  [[nodiscard]] bool has_crossed(config::SiteId from, std::optional<uint8_t> hops) const;
+
   std::map<std::pair<Prefix, Prefix>, Seen> by_subnets_;  // Source, then destination.
   Nanos tidied_at_{};
+  // Of the lanes' packets, while there are foreigners.
+  std::map<config::SiteId, uint8_t> fewest_hops_in_;
+  std::optional<uint8_t> most_hops_out_;
 };
 
 }  // namespace sojourn::probe

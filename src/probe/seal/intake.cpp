@@ -132,7 +132,7 @@ void Intake::sample(std::span<const packet::Frame> frames, std::span<const Tick>
   move_shifted(sampled_.fragments, shift, fragments_.tail());
   move_shifted(sampled_.outside_frames, shift, outside_frames_);
   for (packet::ForeignFrame& frame : sampled_.foreign_frames) frame.stamp = tamed(frame.stamp) + shift;
-  foreigners_.note(std::exchange(sampled_.foreign_frames, {}));
+  foreigners_.note(std::exchange(sampled_.foreign_frames, {}), std::span(held).subspan(known));
 }
 
 void Intake::keep_ticks(std::span<const Tick> ticks, Nanos shift) {

@@ -114,6 +114,18 @@ TEST(Carriers, AHeartbeatOverBothCountsOnceInIngress) {
   }
 }
 
+TEST(Carriers, CloseTwinsThatEachTakeOneAreTwoPacketsInIngress) {
+  Lab lab = with_carriers();
+  for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {.id = 9 + n, .src_port = 9}, 50ms, 10ms);
+  for (const auto& [carrier, sent, delay] : {std::tuple("R", 3500ms, 50ms), {"B", 3502ms, 10ms}}) {
+    lab.see("ae", sent - 50us, {1});
+    lab.see(std::string("ah") + carrier, sent, {1});
+    lab.see(std::string("bh") + carrier, sent + delay, {1});
+    lab.see("be", sent + delay + 50us, {1});
+  }
+  EXPECT_EQ(lab.sum(Segment::ingress, Bytes().src_port).counts.sent(), 2);
+}
+
 TEST(Carriers, ACopyThatIsHeldUpForSecondsDoesNotEnterTheNextSegmentAgain) {
   Lab lab = with_carriers();
   for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {n}, n % 50 == 1 && n < 400 ? 3500ms : 25ms, 10ms);

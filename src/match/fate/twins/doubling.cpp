@@ -272,12 +272,17 @@ void Doubling::find_usual_pattern(std::span<const Repeat> repeats) {
   }
   // Pairs under heavy loss win the vote too, but then the same flows' pairs often arrive whole, or not at all.
   std::array<size_t, 3> arrived{};
+  std::array<size_t, 3> of_all{};
   for (const Repeat& repeat : repeats) {
+    if (repeat.frames.count != usual_.frames || repeat.gap() > usual_.gaps.most) continue;
     const Votes& votes = flows_.at(repeat.group->flow).votes;
-    if (repeat.frames.count == usual_.frames && repeat.gap() <= usual_.gaps.most && votes.ayes > votes.noes)
-      ++arrived[std::min<size_t>(repeat.arrivals, 2)];
+    ++of_all[std::min<size_t>(repeat.arrivals, 2)];
+    if (votes.ayes > votes.noes) ++arrived[std::min<size_t>(repeat.arrivals, 2)];
   }
-  pairs_are_lossy_ = arrived[2] >= convincing_packets && !is_no_loss(arrived[1], arrived[2], arrived[0]);
+  // Among many flows, some win it by chance. Then all the pairs together fare just as one rate of loss would have it.
+  const auto [never, once, twice] = of_all;
+  pairs_are_lossy_ = (arrived[2] >= convincing_packets && !is_no_loss(arrived[1], arrived[2], arrived[0])) ||
+                     (twice >= convincing_packets && once < 4 * twice && once * once <= 8 * twice * never);
   if (pairs_are_lossy_) usual_ = {};
 }
 

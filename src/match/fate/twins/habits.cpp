@@ -230,6 +230,7 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
   const bool is_first = std::countr_zero(window.route.track->stages()) == stage;
   habits.copy_gap = in_micros(batch::fold_window);
   habits.laps_once = !is_first && stage >= stage_count / 2;
+  NodeSet stamped_apart = 0;
   for_each_node(all, [&](Node node) {
     const auto laps =
         std::ranges::count_if(votes, [&](const FrameVote& vote) { return vote.node == node && vote.laps; });
@@ -242,6 +243,7 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
         (!trails || is_first)) {
       habits.copies[node] = 1;
       if (trails) habits.copy_gap = copy_spacing;
+      if (trails) stamped_apart |= only(node);
     }
     for (uint32_t frames = 3;
          frames <= most_frames && std::ranges::any_of(votes, [](auto& vote) { return vote.frames > 2; }); ++frames) {
@@ -253,6 +255,7 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
   });
   for_each_node(may_trail(window, stage), [&](Node node) {
     const Trailing trail = habits.trails[node] = trailing_of(window, stage, node);
+    if (trail.are_runs && (stamped_apart & ~habits.falling & only(node)) != 0) habits.copies[node] = 0;
     if (trail.frames == 0) return;
     habits.trailing |= only(node);
     if ((habits.falling & only(node)) == 0) habits.copies[node] = trail.frames - 1;

@@ -177,6 +177,18 @@ std::vector<Passage> Origins::departures(const Group& group, const Sighting& kin
     left.back().unclear |= (left.back().seen_by & copy.seen_by) != 0;
     left.back().seen_by |= copy.seen_by;
   }
+  // Close twins that each take a carrier look the same there, and on a loose axis so do twins that are far apart.
+  const Stage first = first_stage(window_);
+  std::vector<Passage> packets;
+  if (first < handoffs && window_.require(first) && !is_flood(group.within(first, window_.slots)))
+    find_passages(group, first, kind, packets);
+  const Time doubt = at_once + window_.axis_error(first).largest;
+  const bool are_usual = packets.empty() && survey_.habits(handoffs).at_once &&
+                         (survey_.habits(handoffs).mirrored || is_mirrored(handoffs, group.flow));
+  for (Passage& one : left) {
+    const auto begin = std::ranges::lower_bound(packets, one.at - doubt, {}, &Passage::at);
+    one.unclear |= !are_usual && std::ranges::upper_bound(packets, one.at + doubt, {}, &Passage::at) - begin != 1;
+  }
   return left;
 }
 

@@ -106,19 +106,22 @@ Time sort_out_carriers_copies(const Pairing& upstream, std::span<const Sighting>
 }
 
 /// Makes one packet of the senders that left as one, and of their arrivals. Returns how far the other arrivals may
-/// trail a copy, or nothing if some sender that matters cannot be traced. Both lists are then as they were.
+/// trail a copy, or nothing if they are no stream, or one cannot be traced. Both lists are then as they were.
 std::optional<Time> gather_carriers_copies(Window& window, Survey& survey, const Group& group, const Sighting& kind,
                                            std::span<const std::optional<size_t>> firsts, std::vector<Passage>& senders,
                                            std::vector<Passage>& arrivals) {
   const auto matters = [&](size_t index) {
     return window.own_slots.contains(senders[firsts[index].value_or(index)].sighting->slot);
   };
-  bool has_copies = false;
+  size_t copies = 0;
   for (size_t index = 0; index < senders.size(); ++index) {
-    if (!firsts[index] && matters(index)) return std::nullopt;
-    has_copies |= firsts[index].value_or(index) != index;
+    // The seconds beside this one must take the same way. What passes early may have left before the window.
+    if (!firsts[index] && senders[index].sighting->slot >= window.own_slots.begin - slots_per_second)
+      return std::nullopt;
+    copies += firsts[index].value_or(index) != index ? 1 : 0;
   }
-  if (!has_copies) return std::nullopt;
+  // The pairing sees to a few twins, whose arrivals too many are plain.
+  if (copies == 0 || senders.size() - copies < fewest_in_a_stream) return std::nullopt;
   // Where most packets come twice, the far tap seems to make late copies of its own.
   Habits habits = survey.habits(window.to);
   for_each_node(std::exchange(habits.trailing, 0), [&](Node node) { habits.copies[node] = 0; });
@@ -205,6 +208,9 @@ Time find_senders(Window& window, Survey& survey, Origins& origins, const Group&
       echo = drop_copies_made_upstream(upstream, *stage == 0 && origins.may_be_missed_twins(group), senders);
     }
   } else if (std::any_of(stages.begin(), stages.begin() + window.from, std::identity())) {
+    if (window.from == stage_count / 2 && senders.size() == 2 &&
+        survey.rewritten_copies().include(*senders[0].sighting, *senders[1].sighting))
+      return keep_the_first(senders);
     doubt_repeats(senders);
   } else {
     drop_copies_at_first_stage(window, survey, origins, group, arrivals, senders);

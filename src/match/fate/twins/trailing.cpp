@@ -153,21 +153,29 @@ bool are_of_many_flows(std::span<const Voter> voters) {
   return flows.size() == convincing_flows;
 }
 
-/// Whether the gaps differ from packet to packet, and yet the segment's other end has the same ones. No tap made those.
+/// Whether the gaps differ from packet to packet or are all long, and yet the segment's other end has the same ones. No
+/// tap made those.
 bool bring_their_gaps(const Window& window, Stage stage, std::span<const Voter> voters) {
   constexpr Time precision = 16;
   if (voters.empty()) return false;
   const auto [least, most] = std::ranges::minmax(voters, {}, [](const Voter& one) { return one.frames.span(); });
   // A few cannot show how they differ, but two taps would hardly agree on a long one.
-  const Time range = voters.size() < convincing_packets ? least.frames.span() - copy_spacing
-                                                        : most.frames.span() - least.frames.span();
+  const Time range = voters.size() < convincing_packets
+                         ? least.frames.span() - copy_spacing
+                         : std::max(most.frames.span() - least.frames.span(), least.frames.span() - copy_spacing / 2);
   const Time room = std::min(range / precision, at_once);
-  const size_t alike = std::ranges::count_if(voters, [&](const Voter& voter) {
+  size_t whole = 0;
+  size_t alike = 0;
+  for (const Voter& voter : voters) {
     const Stage other = window.stage_of(*voter.track, stage == window.from ? window.to : window.from);
     const Frames there(voter.group->within(other, window.slots), ~NodeSet{0});
-    return there.count == voter.all.count && std::abs(there.span() - voter.all.span()) <= room;
-  });
-  return room >= same_spacing && 3 * alike > 2 * voters.size();
+    whole += there.count == voter.all.count ? 1 : 0;
+    alike += there.count == voter.all.count && std::abs(there.span() - voter.all.span()) <= room ? 1 : 0;
+  }
+  // Under heavy loss few runs arrive whole.
+  const bool are_most = 3 * alike > 2 * voters.size() ||
+                        (3 * alike > 2 * whole && alike >= std::max(2 * convincing_packets, voters.size() / 8));
+  return room >= same_spacing && are_most;
 }
 
 /// Senders that get no answer try again, and again, each time later.
@@ -260,7 +268,8 @@ Trailing trailing_among(Window& window, Stage stage, Node node, std::span<const 
       widest = std::max(widest, voter.frames.span());
       late += voter.frames.span() > at_once ? 1 : 0;
     }
-    if (bring_their_gaps(window, stage, ayes)) break;
+    hint.are_runs = bring_their_gaps(window, stage, ayes);
+    if (hint.are_runs) break;
     // The fewer the examples, the more of the range they miss.
     const Time room = ayes.empty() ? longest_reach : (widest + at_once) * 12 / std::ssize(ayes) + at_once;
     const Time reach = std::min(widest + room, longest_reach);

@@ -14,6 +14,7 @@ struct Trailing {
   /// far.
   Time reach = 0;
   bool overruns = false;  ///< It dropped frames in the window, so a packet's first one may be missing.
+  bool are_runs = false;  ///< Its repeats were on the wire, and are none of its making.
 };
 
 /// By the samples of all its lanes that a probe puts in its headers.

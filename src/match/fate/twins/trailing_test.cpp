@@ -133,6 +133,29 @@ TEST_F(BusyTrailingTap, IsNotFeignedByPairsThatLoseHalfTheirPackets) {
   EXPECT_THAT(counts.lost, testing::AllOf(testing::Ge(lost * 9 / 10), testing::Le(lost)));
 }
 
+TEST_F(BusyTrailingTap, IsNotFeignedByThoseOfManyQuietFlows) {
+  std::mt19937 random(2);
+  for (uint64_t n = 0; n < 600; ++n) {
+    const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(random() % 100)};
+    for (const Nanos sent : {Nanos(n * 13ms), Nanos(n * 13ms + 30ms)}) {
+      lab.see("ah", sent, bytes);
+      if (random() % 2 == 0) lab.see("bh", sent + 20ms, bytes);
+    }
+  }
+  EXPECT_EQ(lab.sum().counts.sent(), 1200);
+}
+
+TEST(Pairs, OnOneLongTimerThatSurviveTheWayFeignNoTrailingTaps) {
+  for (const Nanos timer : {18ms, 30ms, 100ms}) {
+    Lab lab;
+    for (uint64_t n = 0; n < 1500; ++n) {
+      const Bytes bytes{.id = n, .src_port = static_cast<uint16_t>(n % 50), .backwards = n % 3 == 0};
+      for (const Nanos again : {0ns, timer}) lab.cross(n * 5ms + again, 20ms, bytes);
+    }
+    EXPECT_EQ(lab.sum().counts, (Counts{.delivered = 2000})) << timer.count();
+  }
+}
+
 TEST_F(BusyTrailingTap, AtEachEndOfOneWayTrafficCountsOnceAndKeepsTheLoss) {
   for (uint64_t n = 0; n < packets; ++n) {
     see("ah", n * 5ms, packet(n), 1);
