@@ -1,8 +1,10 @@
 // Network files at the size limit, which no single request to etcd can carry, and files that drop a probe.
 #include <gmock/gmock.h>
+#include <zstd.h>
 
 #include <random>
 
+#include "base/record_file.h"
 #include "batch/roster.h"
 #include "cluster/charter/charter.h"
 #include "cluster/charter/charter_keys.h"
@@ -207,6 +209,38 @@ TEST_F(MovedSubnet, NorBetweenProbesThatHaveOnlyTheirOwnFile) {
   rig.world.run_for(20s);
   expect_ten_seconds_unknown_only_at({}, moved - 14);
   expect_ten_seconds_unknown_only_at({"s0", "s1", "s2", "s3"}, moved);
+}
+
+struct CharterOfFormat1 {
+  uint64_t cluster = 0;
+  uint64_t version = 0;
+  std::vector<Seat> seats;
+  std::vector<config::Revision> revisions;
+  std::vector<config::ProbeId> retired;
+};
+
+TEST_F(MovedSubnet, NorInSpoolsThatWereMadeDuringAnUpgrade) {
+  rig.all_go_live();
+  rig.world.run_for(5s);
+  for (const auto& [name, server] : rig.servers) rig.crash(name, false);
+  const SharedBytes saved = *or_throw(load_whole(*rig.servers["c1"].disk, "charter"));
+  const Charter now = or_throw(decode_charter(saved.view()));
+  const Bytes plain =
+      pack(Format{"the cluster's charter", 1}, CharterOfFormat1{now.cluster, now.version, now.seats, now.revisions});
+  Bytes old(ZSTD_compressBound(plain.size()));
+  old.resize(ZSTD_compress(old.data(), old.size(), plain.data(), plain.size(), 1));
+  for (auto& [key, entry] : rig.world.etcd().entries) {
+    if (key.ends_with("charter")) entry.assign(old.begin(), old.end());
+  }
+  for (const auto& [name, server] : rig.servers) {
+    or_throw(save_whole(*server.disk, "charter", old));
+    rig.start(name);
+  }
+  rig.world.run_for(25s);
+  const Second moved = move();
+  rig.world.run_for(20s);
+  expect_ten_seconds_unknown_only_at({}, moved - 14);
+  expect_ten_seconds_unknown_only_at({"s1", "s2"}, moved);
 }
 
 TEST_F(MovedSubnet, NorInOlderCapturesThatAreSampledByIt) {

@@ -88,7 +88,7 @@ Result<> Agreement::take_charter(const SharedBytes& encoded, bool even_if_no_new
     return a.version == b.version && a.in_force_from == b.in_force_from && a.text == b.text;
   };
   if (!std::ranges::equal(charter->revisions, charter_.revisions, same)) {
-    const auto atlas = Atlas::draw(charter->revisions, atlas_.get(), charter->withdrawn);
+    const auto atlas = Atlas::draw(charter->revisions, atlas_.get(), charter->withdrawn, charter->last_unnamed_version);
     SOJOURN_TRY(atlas);
     atlas_ = *atlas;
   }

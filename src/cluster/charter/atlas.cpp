@@ -53,9 +53,10 @@ RangeSet Era::seconds_within(const RangeSet& slots, SlotRange offsets) const {
 }
 
 Result<AtlasPtr> Atlas::draw(std::span<const config::Revision> revisions, const Atlas* previous,
-                             std::span<const config::Revision> withdrawn) {
+                             std::span<const config::Revision> withdrawn, uint64_t last_unnamed_version) {
   if (revisions.empty()) return fail("the cluster has no network file");
   auto atlas = std::make_shared<Atlas>();
+  atlas->last_unnamed_version_ = last_unnamed_version;
   for (const config::Revision& revision : revisions) {
     const auto network = network_of(revision, previous);
     SOJOURN_TRY(network);

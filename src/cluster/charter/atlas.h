@@ -35,13 +35,16 @@ class Atlas {
   /// Takes what it can from `previous` rather than parse it again.
   [[nodiscard]] static Result<std::shared_ptr<const Atlas>> draw(std::span<const config::Revision> revisions,
                                                                  const Atlas* previous,
-                                                                 std::span<const config::Revision> withdrawn = {});
+                                                                 std::span<const config::Revision> withdrawn = {},
+                                                                 uint64_t last_unnamed_version = 0);
 
   [[nodiscard]] const std::vector<Era>& eras() const { return eras_; }
   [[nodiscard]] const Era& era_at(Second second) const;
   [[nodiscard]] const config::NetworkPtr& newest() const { return eras_.back().network; }
   /// That version's, even if it was withdrawn. Null if it is not known.
   [[nodiscard]] config::NetworkPtr network(uint64_t version) const;
+  /// See Charter.
+  [[nodiscard]] uint64_t last_unnamed_version() const { return last_unnamed_version_; }
   [[nodiscard]] const std::vector<LaneLife>& lanes(Shard shard) const { return lanes_[shard]; }
   /// For each site, every probe that it has in any era.
   [[nodiscard]] const std::map<config::SiteId, std::vector<config::ProbeId>>& sites() const { return sites_; }
@@ -59,6 +62,7 @@ class Atlas {
 
   std::vector<Era> eras_;
   std::map<uint64_t, config::NetworkPtr> networks_;  // By version.
+  uint64_t last_unnamed_version_ = 0;
   std::array<std::vector<LaneLife>, shard_count> lanes_;
   std::map<config::SiteId, std::vector<config::ProbeId>> sites_;
 };

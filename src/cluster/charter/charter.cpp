@@ -6,7 +6,7 @@
 
 namespace sojourn::cluster {
 namespace {
-constexpr Format format{"the cluster's charter", 2};
+constexpr Format format{"the cluster's charter", 3};
 /// Every collector holds each revision parsed, and etcd must hand over the whole charter within a second.
 constexpr size_t most_plain_bytes = 16 * config::largest_file_bytes;
 constexpr size_t most_encoded_bytes = 3 * config::largest_file_bytes;
@@ -34,7 +34,22 @@ struct FirstCharter {
 Charter upgraded(FirstCharter first) {
   Charter charter{first.cluster, first.version, std::move(first.seats), std::move(first.revisions)};
   for (const config::ProbeId probe : first.retired) charter.retired[probe] = first.version;
+  if (!charter.revisions.empty()) charter.last_unnamed_version = charter.revisions.back().version;
   return charter;
+}
+
+/// Format 2, which lacked the last field.
+struct SecondCharter {
+  uint64_t cluster = 0;
+  uint64_t version = 0;
+  std::vector<Seat> seats;
+  std::vector<config::Revision> revisions;
+  std::map<config::ProbeId, uint64_t> retired;
+  std::vector<config::Revision> withdrawn;
+};
+
+Charter upgraded(const SecondCharter& second) {
+  return {second.cluster, second.version, second.seats, second.revisions, second.retired, second.withdrawn};
 }
 
 }  // namespace
@@ -64,6 +79,7 @@ Result<Charter> decode_charter(ByteView bytes) {
   if (ZSTD_decompress(plain.data(), size, bytes.data(), bytes.size()) != size)
     return fail("{} is damaged", format.name);
   if (auto first = unpack<FirstCharter>({format.name, 1}, plain)) return upgraded(std::move(*first));
+  if (const auto second = unpack<SecondCharter>({format.name, 2}, plain)) return upgraded(*second);
   return unpack<Charter>(format, plain);
 }
 

@@ -31,6 +31,9 @@ struct Charter {
   std::map<config::ProbeId, uint64_t> retired;  ///< With the first version that has this retirement.
   /// The last ones that a later one replaced before their time. A probe that was cut off may follow one all the same.
   std::vector<config::Revision> withdrawn;
+  /// The last version of the network file from before batches named theirs, or 0. A probe of that time heard no later
+  /// one.
+  uint64_t last_unnamed_version = 0;
 
   [[nodiscard]] const Seat* seat(const std::string& name) const;
 };

@@ -172,8 +172,9 @@ bool Judge::feed(config::ProbeId probe, const Usable& usable, SlotRange slots, F
           continue;
         }
         findings.bytes_read += part->bytes();
-        note_version(*part->header);
-        matcher_->add(as_judged(part->header), part->slices);
+        const std::shared_ptr<const batch::Header> header = as_judged(part->header);
+        note_version(*header);
+        matcher_->add(header, part->slices);
         loaded.add(slot);
         fed = true;
       }
@@ -208,6 +209,13 @@ bool Judge::follows_another_file(const batch::Header& header) const {
 }
 
 std::shared_ptr<const batch::Header> Judge::as_judged(std::shared_ptr<const batch::Header> header) const {
+  // A probe from before batches named their version cannot have heard of a later one.
+  const uint64_t last_unnamed = atlas_ ? atlas_->last_unnamed_version() : 0;
+  if (header->network_version == 0 && header->roster == 0 && last_unnamed != 0 && last_unnamed < version_) {
+    auto named = std::make_shared<batch::Header>(*header);
+    named->network_version = last_unnamed;
+    return named;
+  }
   if (!follows_another_file(*header)) return header;
   auto doubted = std::make_shared<batch::Header>(*header);
   const auto length_us = static_cast<uint32_t>(std::max(header->clock.length, slot_length) / 1us);
