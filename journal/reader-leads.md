@@ -12,3 +12,4 @@ Model testers read these in the code. Each does what they say.
 | One sample with no clock bound makes a thin path's range of variation reach the loss wait | The range holds the truth, and `met` is never promised. |
 | A series of two carriers takes neither's threshold | Nor can such a path breach either's in a report. |
 | `SojournCollectorDiskLow` can come after a small disk refuses input | It fires as listed, and `SojournFinalityLate` tells of the rest. |
+| `doctor` passes a hash secret that differs from other probes' | It promises to check that the secret is usable, and no collector has it to compare. Those paths' rows say `settings_differ`. |

@@ -104,6 +104,21 @@ TEST(Routes, ReportNoWatchAsMetIfAHostThatLeftItLostPacketsInAMinuteWhoseSeconds
   }
 }
 
+TEST(Routes, ReportNoBreachOfADeadPathWhoseWayCannotBeRead) {
+  for (const bool can_be_read : {true, false}) {
+    Rig rig;
+    results::Row dead = path_row(600, "ops-h1");
+    dead.carrier = "Blue";
+    dead.lost = std::exchange(dead.delivered, 0) * 100;
+    rig.service.answer_to = [&](const results::Query& query) {
+      if (query.start == 600 || can_be_read) return results::Answer{{dead}};
+      return results::Answer{.unavailable = {fmt::format("ops <-> north: {}", results::none_can_answer)}};
+    };
+    const auto report = boost::json::parse(*rig.get("/api/v1/report?start=600&end=900&src_site=ops").body);
+    EXPECT_EQ(report.at("lines").at(0).at("outcome"), can_be_read ? "breached" : "inconclusive");
+  }
+}
+
 TEST(Routes, AScrapeAsksForNoStepSinceThatClosesIdleTime) {
   Rig rig;
   rig.service.state.now = 1005s;

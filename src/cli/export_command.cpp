@@ -1,7 +1,6 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
-#include <algorithm>
 #include <thread>
 
 #include "api/export/ipfix_exporter.h"
@@ -34,21 +33,25 @@ std::unique_ptr<api::IpfixExporter> reconnect(const api::IpfixSettings& settings
 }
 
 void run(Options& options) {
-  // A sum is provisional for good if no probe ran in some of its time, so leaving it out must not pass unnoticed.
-  const bool has_sums = options.rows.parameters.contains("step") && options.rows.parameters["step"] != "1";
-  if (!options.rows.follow && !has_sums) options.rows.parameters["state"] = "final";
+  // Provisional rows are fetched too, or a late probe's paths would pass for idle.
   size_t left_out = 0;
+  bool some_are_awaited = false;
   const bool reconnects = options.rows.follow && options.ipfix.destination.starts_with("tcp://");
   // Opened at the first answer, so that a mistaken request does not empty the file.
   std::unique_ptr<api::IpfixExporter> exporter;
   bool is_half_closed = false;  // The receiver only shut its own side, and reads on.
   const auto take = [&](std::span<const results::Row> rows) {
     std::vector<results::Row> final;
-    if (has_sums) {
-      std::ranges::copy_if(rows, std::back_inserter(final),
-                           [](const auto& row) { return row.state == results::State::final; });
-      left_out += std::exchange(rows, final).size() - final.size();
+    for (const results::Row& row : options.rows.follow ? rows.first(0) : rows) {
+      if (row.state == results::State::final) {
+        final.push_back(row);
+      } else {
+        ++left_out;
+        // A sum is provisional for good if no probe ran in some of its time.
+        some_are_awaited |= row.seconds == 1 || row.pending > 0 || !row.waiting_for.empty();
+      }
     }
+    if (!options.rows.follow) rows = final;
     if (!exporter) exporter = or_throw(api::IpfixExporter::open(options.ipfix));
     for (;;) {
       const bool had_read_all = !is_half_closed && exporter->is_closed_by_receiver();
@@ -63,6 +66,11 @@ void run(Options& options) {
   };
   read_rows(options.rows, options.kind == "flow" ? results::RowKind::flow : results::RowKind::path,
             {take, reconnects ? time_to_read : 0s});
+  // A window up to the present always has some.
+  if (some_are_awaited && options.rows.parameters.contains("end"))
+    throw std::runtime_error(fmt::format(
+        "{} rows are left out, since they are not final yet; `sojourn status` says what they wait for", left_out));
+  if (some_are_awaited) return spdlog::warn("{} rows are left out, since they are not final yet", left_out);
   if (left_out > 0)
     spdlog::warn("{} sums are left out, since some of their seconds are not final; use a smaller --step or period",
                  left_out);

@@ -39,7 +39,8 @@ void WanSight::add_time(Segment segment, uint32_t active_seconds, uint32_t blind
 WanSight& WanSight::operator+=(const WanSight& interval) {
   const Missed missed = interval.missed();
   const uint64_t explained = missed.all - missed.bypassing;
-  untimed_ += interval.untimed_ - explained;
+  // A hand-off that was blind for a part of it leaves more untimed than `wan` lacks, and that is no sign of anything.
+  untimed_ += interval.blind_seconds_ > 0 ? missed.bypassing : interval.untimed_;
   left_the_edge_ += interval.left_the_edge_ - explained;
   entered_the_wan_ += interval.entered_the_wan_;
   coarsest_ = std::max(coarsest_, interval.coarsest_);

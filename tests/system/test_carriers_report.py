@@ -130,3 +130,17 @@ def test_a_window_takes_the_paths_that_ended_on_its_carrier_whatever_came_after(
     final_rows(cluster, T0, T0 + 400 * S)
     lines = cluster.get("report", start=first, end=first + 400, dst_site="z")["lines"]
     assert {line["src_site"]: line["lost"] for line in lines} == {"a": 0, "b": 0, "c": 0, "d": 120}
+
+
+def test_a_healthy_path_that_works_in_bursts_is_never_breached_and_has_no_incident(start_cluster):
+    world, period = World({"a": "h1", "b": "h1"}, one_in=16), {"start": T0 // S, "end": T0 // S + 200}
+    world.extra_settings = "[[sla]]\nmax_loss_percent = 5\nmin_availability_percent = 99\n"
+    for n in range(20_000):
+        world.send(T0 + n // 4000 * 40 * S + n % 4000 * 7 * S // 1000, "a", "b")
+    world.chatter(T0 - S, T0 + 204 * S)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 200 * S)
+    (line,) = cluster.get("report", **period, src_site="a")["lines"]
+    assert (line["loss_outcome"], line["unavailable_seconds"]) == ("met", 0) and line["outcome"] != "breached"
+    assert cluster.get("incidents", **period)["incidents"] == []

@@ -1,4 +1,4 @@
-"""`verify` beside a backlog that is too long for provisional rows."""
+"""`verify` and `export` beside a backlog."""
 
 import json
 
@@ -32,3 +32,31 @@ def test_a_sum_over_a_backlog_is_not_proved(start_cluster, tmp_path):
     assert said.returncode == 1, said.stdout
     rows.write_text(json.dumps(true))
     sojourn("verify", "--dir", cluster.dir, rows)
+
+
+def test_an_export_fails_if_some_of_its_period_waits_for_a_probe(start_cluster, tmp_path):
+    first, backlog = traffic(range(20), 100 * MS), traffic(range(30, 50), 100 * MS)
+    cluster = start_cluster(first.network(), 1)
+    replay(cluster, first)
+    final_rows(cluster, T0, T0 + 20 * S)
+    backlog.write(tmp_path)
+    command = (
+        "export",
+        "--dir",
+        cluster.dir,
+        "--to",
+        tmp_path / "rows.ipfix",
+        "--start",
+        T0 // S,
+        "--end",
+        T0 // S + 50,
+    )
+    assert cluster.run("a-h1", "--read", tmp_path / "a-h1.pcap").wait(60) == 0
+    said = sojourn(*command, check=False)
+    assert said.returncode == 1 and ("not final yet" in said.stderr or "incomplete" in said.stderr)
+    early = (tmp_path / "rows.ipfix").stat().st_size
+
+    assert cluster.run("b-h1", "--read", tmp_path / "b-h1.pcap").wait(60) == 0
+    final_rows(cluster, T0, T0 + 50 * S)
+    assert sojourn(*command).stderr == ""
+    assert (tmp_path / "rows.ipfix").stat().st_size > early

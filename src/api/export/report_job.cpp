@@ -60,6 +60,14 @@ results::Answer in_doubt(std::vector<results::Answer> readings) {
   return all;
 }
 
+/// As against rows that are gone for good, or never were.
+bool is_out_of_reach(const results::Answer& answer) {
+  return std::ranges::any_of(answer.unavailable, [](const std::string& note) {
+    const auto says = [&](std::string_view cause) { return note.find(cause) != std::string::npos; };
+    return !note.starts_with(results::silent_seconds) && !says("have expired") && !says(" has lost the results ");
+  });
+}
+
 class Job : public std::enable_shared_from_this<Job> {
  public:
   Job(ClusterReader& cluster, IncidentFinder& finder, ReportRequest request, Reply reader,
@@ -128,8 +136,20 @@ class Job : public std::enable_shared_from_this<Job> {
                                  if (std::ranges::any_of(rows, &results::Row::delivered) && paths.erase(path) > 0)
                                    found(rows);
                                }
+                               if (!paths.empty() && is_out_of_reach(answer)) self->note_unknown_ways(paths);
                                self->look_around(seconds, parts, std::move(paths), found, done, 4 * reach);
                              });
+  }
+
+  void note_unknown_ways(const Paths& paths) {
+    for (const auto& [from, carrier, src_site, dst_site] : paths) {
+      const auto is_another_way = [&, &own = carrier, far = config::id_of(dst_site)](const config::Probe& probe) {
+        return probe.site == far && !probe.carrier.empty() && probe.carrier != own;
+      };
+      for (const config::Version& version :
+           config::versions_during(request_.history, request_.query.start, request_.query.end))
+        lacks_ways_ |= std::ranges::any_of(version.network->probes, is_another_way);
+    }
   }
 
   void find_crossings() {
@@ -235,6 +255,9 @@ class Job : public std::enable_shared_from_this<Job> {
   }
 
   void ask_for_incidents() {
+    if (lacks_ways_)
+      input_.paths.unavailable.emplace_back(
+          "the carriers that some dead paths crossed: the time around was out of reach");
     if (!request_.carrier) return ask_for_watch(input_.watches.begin());
     if (cluster_.is_past(deadline_)) {
       input_.incidents_unavailable = {"there was no time left to read them; ask for a shorter period"};
@@ -263,6 +286,7 @@ class Job : public std::enable_shared_from_this<Job> {
   ReportInput input_;
   std::vector<results::Answer> readings_;  ///< Of one part of the period, for the watch that is being read.
   bool knows_crossings_ = false;
+  bool lacks_ways_ = false;
   Nanos deadline_ = cluster_.deadline();
 };
 

@@ -468,8 +468,12 @@ class Reporter {
     const results::Answer& answer = key.watch.empty() ? input_.paths : input_.watches.at(key.watch);
     // Being provisional is not enough: so is any period with seconds in which no probe ran.
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
-    const bool is_whole = !lacks_rows(answer) && silence.awaited.empty() && std::ranges::none_of(rows, is_awaited) &&
-                          !has_forgotten(line);
+    // The newest seconds have no row yet, and are not named either.
+    constexpr Second youngest = 3;
+    const bool has_just_ended =
+        line.provisional && query_.end - 1 <= request_.now && query_.end > request_.now - youngest;
+    const bool is_whole = !has_just_ended && !lacks_rows(answer) && silence.awaited.empty() &&
+                          std::ranges::none_of(rows, is_awaited) && !has_forgotten(line);
     judge(line, is_whole ? Outcome::met : Outcome::inconclusive,
           is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
     if (has_forgotten(line)) line.outcome = Outcome::inconclusive;

@@ -68,6 +68,15 @@ TEST(SlaReport, JudgesNothingWhileRecordsAreAwaited) {
   }
 }
 
+TEST(SlaReport, NorWhileItsLastSecondsMayHaveNoRowYet) {
+  results::Row row = good_row();
+  row.state = results::State::provisional;
+  for (const Second now : {1000, 1010}) {
+    ReportRequest request{{.end = 1000, .segment = results::Segment::wan}, {}, {{0, test_network()}}, {}, now};
+    EXPECT_EQ(make_report(request, {{{row}}}).lines.back().outcome, now == 1000 ? Outcome::inconclusive : Outcome::met);
+  }
+}
+
 TEST(SlaReport, JoinsACarriersProbesWithoutInventingAPercentile) {
   results::Answer answer{{good_row("north-h1"), good_row("north-h2"), good_row("north-h3")}};
   answer.rows[2].delay->p99 = 30'000;

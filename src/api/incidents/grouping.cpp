@@ -2,13 +2,13 @@
 // of the same time, segment and carrier that share one of its sites, and gives the incident its times, since a busy
 // path shows them best.
 #include <algorithm>
-#include <cmath>
 #include <map>
 #include <set>
 
 #include "api/incidents/incident.h"
 #include "api/incidents/spates.h"
 #include "config/history.h"
+#include "results/episodes/find.h"
 
 namespace sojourn::api {
 namespace {
@@ -27,8 +27,6 @@ constexpr size_t least_paths_elsewhere = 3;
 /// With no more, a few stray losses can stretch an episode by minutes.
 constexpr uint64_t most_vague_losses = 40;
 constexpr Second longest_stretching = 600;
-/// Loss passes for an outage on a thin path if it takes so many samples in a row, on any path, more often than this.
-constexpr double least_chance_of_a_run = 1e-4;
 
 bool overlap(const auto& one, const auto& other) {
   return one.start < other.end + slack && other.start < one.end + slack;
@@ -42,25 +40,6 @@ bool is_stronger(const Item* a, const Item* b) {
                       episode.end - episode.start);
   };
   return key(a) > key(b);
-}
-
-/// By Chernoff's bound, since an outage's seconds may have delivered a quarter of their samples. A run can begin in
-/// each second that has a sample, on each of `paths` that are as thin.
-double chance_of_a_run(const Episode& loss, Episode outage, size_t paths) {
-  // It has no samples, but at least so many packets vanished.
-  if (outage.suspected) {
-    outage.sent = outage.lost =
-        results::least_vanished * std::max<Second>((outage.end - outage.start) / results::vanishing_span, 1);
-  }
-  const double share = loss.loss_share.value_or(static_cast<double>(loss.lost) / static_cast<double>(loss.sent));
-  const auto all = static_cast<double>(outage.sent);
-  const auto log_chance = [all](uint64_t some, double each) {
-    const auto count = static_cast<double>(some);
-    return some == 0 ? 0 : count * std::log(each * all / count);
-  };
-  const double tries = static_cast<double>(paths) * static_cast<double>(loss.end - loss.start) *
-                       std::min(all / static_cast<double>(outage.end - outage.start), 1.0);
-  return tries * std::exp(log_chance(outage.lost, share) + log_chance(outage.sent - outage.lost, 1 - share));
 }
 
 bool could_share_a_cause(const Item& seed, const Item& item) {
@@ -183,8 +162,10 @@ void add_paths(Incident& incident, Items items) {
 void set_times_of_an_outage(Incident& incident, const Items& items) {
   std::optional<Second> resumed;
   for (const Item* item : items) {
-    if (item->episode->trouble == Trouble::outage && item->episode->suspected == incident.suspected)
-      incident.end = std::max(incident.end, item->episode->end);
+    const Episode& own = *item->episode;
+    if (own.trouble != Trouble::outage || own.suspected != incident.suspected) continue;
+    incident.end = std::max(incident.end, own.end);
+    if (own.lost > most_vague_losses && own.start < incident.start - slack) incident.start = own.start;
   }
   for (const Item* item : items) {
     const Second until = item->episode->quiet_until;
@@ -229,7 +210,7 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
     }
     std::erase_if(fellows, [&, paths = fellows.size()](const Item* item) {
       return item->episode->trouble == Trouble::outage && seed->episode->trouble == Trouble::loss &&
-             chance_of_a_run(*seed->episode, *item->episode, paths) < least_chance_of_a_run;
+             !results::could_explain(*seed->episode, *item->episode, paths);
     });
     incidents.push_back(incident_of(*seed, std::move(fellows)));
   }

@@ -125,6 +125,32 @@ TEST(Incidents, OnePathsLossTakesInNoneOfAnotherSites) {
   }
 }
 
+TEST(Incidents, AnOutageBeginsWithTheFirstPathThatWasSurelyDown) {
+  std::array<results::Row, 2> rows{
+      {{.src_site = "north", .dst_site = "ops"}, {.src_site = "south", .dst_site = "ops"}}};
+  rows[0].episodes = {{Trouble::outage, 1200, 1260, 1260, 6000, 6000}};
+  rows[1].episodes = {{Trouble::outage, 1150, 1260, 1260, 550, 550}};
+  EXPECT_THAT(group_incidents(rows, {}), testing::ElementsAre(testing::Field(&Incident::start, 1150)));
+}
+
+TEST(Incidents, HeavyLossOnOneThinPathIsOneThoughSomeSecondsLoseAll) {
+  std::mt19937_64 random(1);
+  int whole = 0;
+  for (int round = 0; round < 200; ++round) {
+    results::Trace trace;
+    results::Timeline timeline;
+    for (Second time = 0; time < 1800; ++time) {
+      const uint64_t lost = time >= 880 && time < 930 ? std::popcount(random() % 32) : 0;
+      trace.add_counts(time, 5, lost, 1);
+      timeline.add(time, {5, 5 - lost, lost});
+    }
+    results::Row row{.src_site = "north", .dst_site = "ops", .active_seconds = 1800};
+    row.episodes = results::find_episodes(trace, timeline);
+    whole += group_incidents({&row, 1}, {}).size() == 1 ? 1 : 0;
+  }
+  EXPECT_GE(whole, 195);
+}
+
 TEST(Incidents, BurstsThatRecurStayApart) {
   for (size_t bursts = 1; bursts <= 8; ++bursts) {
     results::Trace trace;

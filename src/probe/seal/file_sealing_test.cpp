@@ -207,6 +207,18 @@ TEST_F(FileSealing, SettingsChangeExactlyWhereTheirSlotBegins) {
   }
 }
 
+TEST_F(FileSealing, ThoseThatComeLateWaitForAWholeSecond) {
+  tap.consume(every(10ms, t0, t0 + 1100ms));
+  tap.sealer.reconfigure(TestTap::sampler_for(no_source, "key_epoch = 1"), SIZE_MAX, slot_at(t0));
+  for (Nanos time = t0 + 1100ms; time < t0 + 3s; time += 100ms) tap.consume(every(10ms, time, time + 100ms));
+  end();
+  EXPECT_TRUE(tap.vouches(t0, t0 + 2990ms));
+  const auto headers = tap.headers();
+  for (const batch::Header* header : headers) {
+    EXPECT_EQ(header->fingerprint == headers.front()->fingerprint, header->slot < slot_at(t0 + 2s));
+  }
+}
+
 TEST_F(FileSealing, AShortSnapLengthShortensTheHashUnderAnotherFingerprint) {
   TestTap late{packet::CaptureKind::file, no_source};
   late.consume(every(10ms, t0, t0 + 1100ms), {.snap_length = 64});

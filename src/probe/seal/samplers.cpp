@@ -56,8 +56,13 @@ void Samplers::shorten_hashes(uint16_t transport_bytes) {
 void Samplers::plan(Nanos to_axis, Nanos sealed_until) {
   const Nanos decided = std::max(tamed(sampled_until_.value_or(Nanos::min())), tamed(sealed_until) - 1ns);
   Slot earliest = slot_at(tamed(decided + to_axis)) + 1;
-  for (Regime& regime : regimes_) {
+  for (const Regime* last = &regimes_.front(); Regime & regime : regimes_) {
+    const Regime& before = *std::exchange(last, &regime);
     if (regime.from <= decided) continue;
+    // A row has one rate, so a version that comes late waits for a whole second.
+    if (earliest > regime.wanted_from && regime.settings.network != before.settings.network &&
+        regime.sampler.fingerprint() != before.sampler.fingerprint())
+      earliest = first_slot_of(second_of(earliest - 1) + 1);
     earliest = std::max(earliest, regime.wanted_from);
     regime.from = std::chrono::ceil<Micros>(tamed(start_of(earliest)) - to_axis);
   }

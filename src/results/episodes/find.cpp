@@ -34,6 +34,31 @@ std::vector<Trace::Loss> losses_outside(std::span<const Episode> outages, const 
   return losses;
 }
 
+/// Heavy loss takes all of a thin path's packets in some seconds. As outages, those would cut it into pieces.
+void drop_outages_of_bursts(const Trace& trace, const Volumes& volumes, std::vector<Episode>& outages) {
+  constexpr uint64_t least_lost_between = 10;
+  if (outages.empty()) return;
+  const std::vector<Trace::Loss> outside = losses_outside(outages, trace);
+  const auto sum_of = [](std::span<const Trace::Loss> losses, const Episode& burst) {
+    Episode sum;
+    for (auto loss = std::ranges::lower_bound(losses, burst.start, {}, &Trace::Loss::time);
+         loss != losses.end() && loss->time < burst.end; ++loss) {
+      sum.sent += loss->sent;
+      sum.lost += loss->lost;
+    }
+    return sum;
+  };
+  for (Episode burst : find_loss_bursts(trace.losses, volumes, trace)) {
+    const Episode between = sum_of(outside, burst);
+    if (burst.suspected || between.lost < least_lost_between) continue;
+    burst.sent = between.sent + burst.sent - std::min(burst.sent, sum_of(trace.losses, burst).sent);
+    burst.lost = between.lost;
+    std::erase_if(outages, [&](const Episode& outage) {
+      return outage.start >= burst.start && outage.end <= burst.end && could_explain(burst, outage, 1);
+    });
+  }
+}
+
 /// A second with no loss has no count of its own, so it is taken to have had as many packets as the rest of its minute.
 std::optional<double> weighed_loss(const Episode& episode, const Trace& trace) {
   if (episode.lost == episode.sent) return 1;
@@ -136,10 +161,31 @@ double Volumes::before(Second time) const {
                      static_cast<double>(minute->end - minute->begin);
 }
 
+// By Chernoff's bound, since an outage's seconds may have delivered a quarter of their samples. A run can begin in
+// each second that has a sample.
+bool could_explain(const Episode& loss, Episode outage, size_t paths) {
+  constexpr double least_chance = 1e-4;
+  // It has no samples, but at least so many packets vanished.
+  if (outage.suspected) {
+    outage.sent = outage.lost = least_vanished * std::max<Second>((outage.end - outage.start) / vanishing_span, 1);
+  }
+  const double share = loss.loss_share.value_or(static_cast<double>(loss.lost) / static_cast<double>(loss.sent));
+  const auto all = static_cast<double>(outage.sent);
+  const auto log_chance = [all](uint64_t some, double each) {
+    const auto count = static_cast<double>(some);
+    return some == 0 ? 0 : count * std::log(each * all / count);
+  };
+  const double tries = static_cast<double>(paths) * static_cast<double>(loss.end - loss.start) *
+                       std::min(all / static_cast<double>(outage.end - outage.start), 1.0);
+  return tries * std::exp(log_chance(outage.lost, share) + log_chance(outage.sent - outage.lost, 1 - share)) >=
+         least_chance;
+}
+
 std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline) {
   const Volumes volumes(trace.volumes);
   std::vector<Episode> episodes;
   add_outages(trace, timeline, episodes);
+  drop_outages_of_bursts(trace, volumes, episodes);
   const std::vector<Episode> bursts = find_loss_bursts(losses_outside(episodes, trace), volumes, trace);
   std::ranges::remove_copy_if(bursts, std::back_inserter(episodes), &Episode::suspected);
   for (Episode& episode : episodes) episode.loss_share = weighed_loss(episode, trace);

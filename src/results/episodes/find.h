@@ -9,6 +9,9 @@ namespace sojourn::results {
 
 [[nodiscard]] std::vector<Episode> find_episodes(const Trace& trace, const Timeline& timeline);
 
+/// Whether chance would let that loss take the outage's samples in a row, on one of `paths` that are as thin.
+[[nodiscard]] bool could_explain(const Episode& loss, Episode outage, size_t paths);
+
 // The parts of that.
 
 /// About how many samples a path had in any stretch of time.
