@@ -331,8 +331,7 @@ def test_so_it_does_for_one_that_shut_its_own_side_at_once(cluster):
                 has_shut.set()
                 assert [asked.get(timeout=60) for _ in range(3)] == [0, 1, 2]
                 wait_for(lambda: len(link.recv(8192, socket.MSG_PEEK)) == 8192)
-            with server.accept()[0] as link:
-                threading.Thread(target=lambda: link.recv(1 << 24, socket.MSG_WAITALL), daemon=True).start()
+            with server.accept()[0]:
                 assert asked.get(timeout=60) <= 1
         finally:
             exporter.kill()
