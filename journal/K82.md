@@ -4,7 +4,7 @@ State: open.
 
 Recorded from the project's own runs and reading, up to 0.5.0. Memory: no budget is built. Every fault case but `dead-probe` passes 1 GiB, up to 1,737 MiB in `second-fault`. Catch-up takes 1.39 times the steady level against 1.25.
 
-**Outage length.** `sojourn bench --fraction 0.25 --cut-sites 10` at 7510b10, one run each on a busy machine: the largest collector took 508 MiB with a cut of 30 s, and 618 MiB with one of 300 s.
-It stayed under 490 MiB during the long cut, and peaked in the catch-up. No run of that length without a fault was made, so how much of the growth is the outage's is not known.
+**Outage length.** It does not show in the peak. `sojourn bench --sites 12 --fraction 0.5 --duration 650 --cut-sites 3 --cut-at 20` at 1f826ecb, one run each, side by side on a busy machine:
+the largest collector took 293 MiB with no cut, 232 MiB with one of 30 s, and 280 MiB with one of 300 s. An earlier pair at 40 sites gave 508 and 618 MiB, but those runs differed in length, and had no control.
 
-With one collector down, the peak at the reference load was 1,062 to 1,121 MiB. No fix has been tried.
+With one collector down, the peak at the reference load was 1,062 to 1,121 MiB. At 277cb644 the peaks of `second-fault`, `ten-sites` and `blackout` were 963 to 1,086 MiB. No fix has been tried.
