@@ -21,6 +21,8 @@ The untrue reasons are all `inconclusive`, and those traced are [background](bac
 |---|---|---|
 | 8001030 | A tap's copy had a lower hop limit than its packet, and passed for proof that so low a limit gets through. An expired packet was then lost. | `a-taps-copy-has-a-lower-limit-than-an-expired-packet` |
 | 5000259 | A twin at a trailing tap had left before its sighting, so its torn arrival was overlooked. | `torn-twins-at-a-trailing-tap` |
+| 11001623 | A failover showed a hand-off's leak by its missed copies, and the strangers that showed it 2 s earlier were then not asked. Missed twins counted as duplicates. | `a-leak-begins-before-a-failover-shows-it` |
+| 11002253 | A run lost its last packet, and the one before was slow. Its arrival was timed for the lost one, 0.6 ms faster than any neighbour, which was not odd enough to be doubted. | `a-run-loses-its-last-packet-after-a-slow-one` |
 | 59 | A later stage's torn arrival was sought within the segment's axis error, and not that stage's own. | `test_mixes.py` |
 
 **Looked at, and not fixed.**
@@ -29,7 +31,8 @@ The untrue reasons are all `inconclusive`, and those traced are [background](bac
 |---|---|
 | 8001217 | A site's only samples are one pair of twins, so nothing shows that its tap repeats. |
 | 7712496 | A twin that took 12 s is taken for its sibling's copy. |
-| 9000921 | A heartbeat of 10 ms passes a tap whose copies trail by up to 50, and the run is one packet short. We think that two seconds sort its frames differently. |
-| 9000928 | At 2.5 samples a second, beside a stream of runs, two lost twins count as a packet and its copy. |
+| 9000921 | A heartbeat of 10 ms passes a tap whose copies trail by up to 50, and the run is one packet short. Its frames never pause, so which are copies depends on where a window begins, and two seconds need not agree. |
+| 9000928 | At 2.5 samples a second, beside a stream of runs, two lost twins count as a packet and its copy. Mixes 11001074, 11001761 and 12000805 are as thin, and alike. |
+| 12003671 | Both ends of a hop leak, and each misses another packet of one run. The rest pair up, and one is 2 ms slow. |
 
 **Tests.** `tests/known/mixes/k16-*`.

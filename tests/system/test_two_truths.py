@@ -74,3 +74,18 @@ def test_a_feed_of_arrivals_alone_that_stops_and_an_outage_give_the_same_capture
     for world in worlds:
         world.chatter(T0 - S, T0 + 14 * S)
     assert result_of_both(*worlds, tmp_path)["lost"] == 300
+
+
+def test_a_copy_that_trails_by_20_s_is_a_retransmission_that_the_first_tap_misses():
+    copied, resent = worlds = [World({"a": "h1", "b": "e1 h1"}) for _ in range(2)]
+    for world in worlds:
+        for n in range(3000):
+            world.send(T0 + n * 10 * MS, "a", "b")
+        world.taps["a-h1"].blind = lambda time: time == T0 + 22 * S + MS
+        world.random.randrange = lambda low, high: low
+    packet = copied.packet("a", "b")
+    copied.send(T0 + 2 * S + MS, "a", "b", packet, copies=[(1, 0, 20 * S), (2, 0, 20 * S)])
+    for time in T0 + 2 * S + MS, T0 + 22 * S + MS:
+        resent.send(time, "a", "b", packet)
+    assert [sum(len(world.truth[key]) for key in world.truth if "ingress" in key) for world in worlds] == [3001, 3002]
+    assert [tap.pcap() for tap in copied.taps.values()] == [tap.pcap() for tap in resent.taps.values()]

@@ -82,11 +82,15 @@ Nanos Axis::collectors_miss(const batch::Anchor& anchor, const Progress& progres
   const auto miss = [&](Nanos from_steady) {
     return std::chrono::abs(theirs->offset - from_steady) - theirs->error - progress.to_steady_error - anchor.error;
   };
-  const Nanos by_capture = miss(anchor.offset_at_start - progress.to_steady);
+  const Nanos by_stamps = anchor.offset_at_start - progress.to_steady;
+  const Nanos by_capture = miss(by_stamps);
   if (!declared()) return by_capture;
   // Declared stamps on an interface are the machine's time. A stream's may be another clock's, or only late.
   const Nanos by_machine = miss(now_.wall - now_.steady);
-  return capture_ == packet::CaptureKind::interface ? by_machine : std::min(by_machine, by_capture);
+  if (capture_ == packet::CaptureKind::interface) return by_machine;
+  // But no writer hands a frame over before it has passed.
+  const bool is_ahead = by_stamps > theirs->offset && by_capture > tolerated_miss;
+  return is_ahead ? by_capture : std::min(by_machine, by_capture);
 }
 
 void Axis::describe(batch::ClockEvidence& clock, const Progress& progress) {

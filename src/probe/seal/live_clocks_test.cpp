@@ -114,6 +114,16 @@ TEST(Collectors, AProbeWithASourceDisputesThemIfAllAreFarOff) {
   }
 }
 
+TEST(Collectors, DeclaredStampsFromTheFutureDisputeThemThoughTheMachineAgrees) {
+  for (const Nanos offset : {5s, 0s, -3s}) {
+    Live live(CaptureKind::stream, declared_clock);
+    live.machine_lie = 0ns;
+    live.offset = offset;
+    live.run(6s);
+    EXPECT_EQ(live.tap.headers().back()->clock.disputes_collectors(), offset > 0ns) << offset / 1s;
+  }
+}
+
 TEST(Collectors, TwoWrongTimesInTurnDoNotBlindAProbeWithASource) {
   Live live(CaptureKind::interface, declared_clock);
   live.collectors_lie = 4700ms;

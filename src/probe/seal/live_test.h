@@ -70,12 +70,13 @@ class Live {
   std::optional<packet::Uncounted> uncounted;
   std::optional<Nanos> round_trip = 2ms;
   Nanos collectors_lie{};
+  Nanos machine_lie = 40s;
   std::optional<Nanos> source_lie;  ///< Set while a source, good to 5 us, answers.
 
  private:
   [[nodiscard]] HostTime host_time() const {
     // A stream's writer may have a clock of its own. The machine's is then wrong in another way.
-    return {now - t0 + 100s, capture_ == CaptureKind::interface ? stamp_at(now) : now + 40s,
+    return {now - t0 + 100s, capture_ == CaptureKind::interface ? stamp_at(now) : now + machine_lie,
             std::chrono::round<Nanos>((now - t0) * (1 - 60e-6))};
   }
 

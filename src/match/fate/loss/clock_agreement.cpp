@@ -68,6 +68,32 @@ bool matched_before_a_blackout(Window& window) {
   return false;
 }
 
+/// For a window in which traffic runs both ways and none matches. A clock that is seconds off makes one direction's
+/// packets seem late, and puts the other's arrivals before the window.
+bool lies_by_more_than_the_window(Window& window) {
+  std::array stretches{forward_stretch(window, window.from, window.to),
+                       reverse_stretch(window, window.from, window.to)};
+  for (const Stretch& stretch : stretches) {
+    if (stretch.track.blocks(stretch.from, window.slots).empty() ||
+        records_in(stretch.track.blocks(stretch.to, window.slots)) == 0)
+      return false;
+  }
+  return std::ranges::any_of(stretches, [&](Stretch& stretch) {
+    if (!window.require_deep(stretch.track, stretch.from, window.memory) ||
+        !window.require_deep(stretch.track, stretch.to, window.memory))
+      return false;
+    stretch.slots = window.deep_slots(window.memory);
+    size_t all = 0;
+    size_t early = 0;
+    for_each_lone_crossing(stretch, window.slots, ClockAgreement::most_witnesses,
+                           [&](const Sighting& sent, const Sighting& seen) {
+                             ++all;
+                             early += seen.at() - sent.at() < -window.slack - lie_tolerance ? 1 : 0;
+                           });
+    return early > 2 && 2 * early > all;
+  });
+}
+
 /// Whether a probe restarted within the window. Each run is placed on the axis by itself, so packets of one say nothing
 /// of another's error.
 bool was_placed_anew(const Window& window) {
@@ -124,7 +150,7 @@ ClockAgreement agreement_of(Window& window) {
   }
   if (reverse.fastest < -window.slack) agreement.back_lead = copy_spacing - reverse.fastest;
   const bool unwitnessed = forward.timely + reverse.timely == 0;
-  const bool differ = axes_differ(window, !unwitnessed);
+  const bool differ = axes_differ(window, !unwitnessed) || (unwitnessed && lies_by_more_than_the_window(window));
   agreement.may_lie = std::max(forward.early_in_a_row, reverse.early_in_a_row) > 2 ||
                       (window.assumed && forward.fastest < -window.slack) || differ ||
                       (window.assumed && agreement.crossed == 0);

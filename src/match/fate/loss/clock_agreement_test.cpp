@@ -36,5 +36,33 @@ TEST(Sources, AtOddsGiveNoDelayButTimelyTrafficStillShowsLoss) {
   }
 }
 
+TEST(Sources, OneThatIsSecondsOffMakesNoLossFromItsFirstSecondOn) {
+  for (const Nanos off : {3s, 4s, 5s, 7s, -3s, -5s, -7s}) {
+    Lab lab;
+    for (uint64_t n = 0; n < 240; ++n) {
+      lab.see("ah", n * 50ms, {n});
+      lab.see("bh", n * 50ms + 20ms + off, {n});
+      lab.see("bh", n * 50ms + off, {.id = 1000 + n, .backwards = true});
+      lab.see("ah", n * 50ms + 20ms, {.id = 1000 + n, .backwards = true});
+    }
+    lab.blind("ah", -30s, 0s, Reason::not_capturing);
+    lab.blind("bh", -30s, off, Reason::not_capturing);
+    for (Second second = 0; second < 8; ++second) {
+      const Sum sum = lab.sum(Segment::wan, {}, second, second + 1);
+      EXPECT_EQ(sum.counts, Counts{.unknown = 20}) << off / 1s << " at " << second;
+      EXPECT_THAT(sum.causes, testing::Not(testing::Contains(testing::Field(&Cause::reason, Reason::address_moved))));
+    }
+  }
+}
+
+TEST(Sources, AreNotDoubtedWherePacketsAreSecondsLateBothWays) {
+  Lab lab;
+  for (uint64_t n = 0; n < 240; ++n) {
+    for (const bool backwards : {false, true})
+      lab.cross(n * 50ms, 3s, {.id = 2 * n + backwards, .backwards = backwards});
+  }
+  EXPECT_EQ(lab.sum().counts, Counts{.lost = 240});
+}
+
 }  // namespace
 }  // namespace sojourn::match::lab

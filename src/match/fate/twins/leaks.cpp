@@ -90,6 +90,19 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
   return leaks;
 }
 
+Leaks shown_by_any_strangers(Window& window, const Stretch& stretch) {
+  const Strangers strangers(window, stretch, window.witness_slots(), stretch.slack);
+  if (strangers.seem_none() || all_follow_blindness(window, stretch)) return {};
+  const size_t seeming = strangers.confirmed(window.memory).size();
+  if (seeming == 0) return {};
+  size_t signs = 0;
+  const Leaks leaks = shown_by_strangers(window, stretch, window.memory, signs);
+  if (!leaks.possible || signs > most_late_packets) return leaks;
+  // If most were late, the rest are later still.
+  if (strangers.confirmed(window.longest_memory()).size() * like_numbers <= seeming) return {};
+  return shown_by_strangers(window, stretch, window.longest_memory(), signs);
+}
+
 }  // namespace
 
 bool surplus_may_be_twins(const Window& window, Stage from, const Habits& near, Stage to, const Habits& far) {
@@ -133,17 +146,13 @@ Leaks leaks_between(Window& window, Stage from, Stage to) {
   if ((from != window.from || to != window.to) && !window.run_alike(stages[from] | stages[to], window.slots)) return {};
   Stretch stretch = forward_stretch(window, from, to);
   stretch.slack = window.axis_error(from).largest + window.axis_error(to).largest;
-  if (const auto misses = missed_copies(window, stretch); !misses.empty()) return leaks_of(misses);
-  const Strangers strangers(window, stretch, window.witness_slots(), stretch.slack);
-  if (strangers.seem_none() || all_follow_blindness(window, stretch)) return {};
-  const size_t seeming = strangers.confirmed(window.memory).size();
-  if (seeming == 0) return {};
-  size_t signs = 0;
-  const Leaks leaks = shown_by_strangers(window, stretch, window.memory, signs);
-  if (!leaks.possible || signs > most_late_packets) return leaks;
-  // If most were late, the rest are later still.
-  if (strangers.confirmed(window.longest_memory()).size() * like_numbers <= seeming) return {};
-  return shown_by_strangers(window, stretch, window.longest_memory(), signs);
+  // Missed copies show a leak only while packets take two carriers, and it may have begun before.
+  Leaks leaks = shown_by_any_strangers(window, stretch);
+  for (const Blindness& miss : missed_copies(window, stretch)) {
+    include(leaks.likely, miss);
+    include(leaks.possible, miss);
+  }
+  return leaks;
 }
 
 }  // namespace sojourn::match

@@ -47,7 +47,7 @@ void untime_the_too_fast(std::span<const Passage> senders, std::span<const Passa
     uint32_t& arrival = pairing.senders[index].arrival;
     if (arrival == Pairing::none) {
       unanswered = &senders[index];
-    } else if (unanswered != nullptr && arrivals[arrival].odd && arrivals[arrival].at - unanswered->at <= slowest &&
+    } else if (unanswered != nullptr && arrivals[arrival].at - unanswered->at <= slowest &&
                arrivals[arrival].at - senders[index].at < fastest - Spread::least_margin) {
       arrival = Pairing::none;
     }
