@@ -6,6 +6,11 @@
 #include "base/thin_link.h"
 
 namespace sojourn::io {
+namespace {
+
+constexpr Nanos jitter = 5ms;
+
+}  // namespace
 
 void ResendGuard::note_write(size_t bytes, Nanos now) {
   writes_.push_back({bytes, now});
@@ -18,22 +23,44 @@ size_t ResendGuard::look(const Flight& flight, uint64_t bytes_per_second, Nanos 
     written_bytes_ -= writes_.front().bytes;
     writes_.pop_front();
   }
-  constexpr Nanos jitter = 5ms;
   const Nanos turn = bytes_per_second > two_chunks_bytes_per_second ? gap / 2 : gap;
   // The turn after a resend counts from when it left, and so does that after a write which the kernel held up.
   const Nanos sent_at = now - flight.since_last_sent;
-  if (std::exchange(resends_, flight.resends) != flight.resends || sent_at - written_at_ > jitter)
-    quiet_until_ = std::max(quiet_until_, sent_at + turn * (several_ ? slowdown : 1));
+  const uint32_t new_resends = flight.resends - std::exchange(resends_, flight.resends);
+  resent_at_.insert(resent_at_.end(), std::min(new_resends, flight.resent), sent_at);
+  while (resent_at_.size() > flight.resent) resent_at_.pop_front();
+  if (new_resends > 0 || sent_at - written_at_ > jitter)
+    quiet_until_ = std::max({quiet_until_, sent_at + turn * (several_ ? slowdown : 1), written_at_ + gap});
 
   // With two segments out, TCP repeats the last after two round trips. On a short way only one may be out.
   const Nanos allowed = 2 * flight.round_trip < gap ? 0ns : flight.round_trip + jitter;
   const bool overdue = !writes_.empty() && now - writes_.front().at >= allowed;
   // Lone losses are repaired a turn apart, each when the next chunk arrives. A run of them would be repaired at once.
-  const bool lost_a_run =
-      overdue && !flight.is_repairing && now - writes_.front().at > flight.round_trip + turn * 5 / 4;
+  const bool is_repairing = flight.arrived > 0 || flight.resent > 0;
+  const bool lost_a_run = overdue && !is_repairing && now - writes_.front().at > flight.round_trip + turn * 5 / 4;
   several_ = overdue && (several_ || (lost_a_run && flight.unacknowledged_bytes > bytes_per_second * gap / 1s));
-  if (overdue) return flight.unacknowledged_bytes;
+  if (overdue) {
+    const size_t in_doubt = allowed == 0ns || several_ ? SIZE_MAX : segments_in_doubt(flight, now);
+    // Where a window holds two chunks, one resend can take the place of either.
+    if (in_doubt > (turn < gap ? 1 : 0)) return flight.unacknowledged_bytes;
+    if (in_doubt == 1 && now < std::max(written_at_, sent_at) + gap) return 1;
+  }
   return now < quiet_until_ ? 1 : 0;
+}
+
+/// Those that may be resent before long. What arrived behind a hole will not be, and a resend gives warning in its
+/// turn. Waiting for the hole to close instead would cost a round trip for each loss.
+size_t ResendGuard::segments_in_doubt(const Flight& flight, Nanos now) const {
+  // The news of an arrival may come a little early, and must not stand for another segment.
+  const Nanos due = now - flight.round_trip + (flight.arrived > 0 ? jitter : -jitter);
+  size_t segments = 0;
+  for (const Write& write : writes_) {
+    if (write.at <= due) segments += (write.bytes + flight.segment_bytes - 1) / flight.segment_bytes;
+  }
+  const auto is_recent = [&](Nanos at) { return now - at < flight.round_trip + jitter; };
+  const auto on_their_way = static_cast<size_t>(std::ranges::count_if(resent_at_, is_recent));
+  const size_t unanswered = std::max<size_t>(segments - std::min<size_t>(segments, flight.arrived), flight.lost);
+  return unanswered - std::min(unanswered, on_their_way);
 }
 
 }  // namespace sojourn::io

@@ -21,7 +21,7 @@ class ResendGuard {
   static constexpr int slowdown = 3;
 
   void note_write(size_t bytes, Nanos now);
-  /// The bytes that may soon leave again, or 1 just after some left late. Write nothing new unless it is 0.
+  /// The bytes that may soon leave again, or 1 while their turn is kept free. Write nothing new unless it is 0.
   [[nodiscard]] size_t look(const Flight& flight, uint64_t bytes_per_second, Nanos now);
   /// More is overdue than a window holds, so the kernel's rate should be divided by `slowdown`.
   [[nodiscard]] bool expects_several_resends() const { return several_; }
@@ -34,8 +34,11 @@ class ResendGuard {
     Nanos at{};
   };
 
-  std::deque<Write> writes_;  // Not yet wholly acknowledged.
-  size_t written_bytes_ = 0;  // Their sum.
+  [[nodiscard]] size_t segments_in_doubt(const Flight& flight, Nanos now) const;
+
+  std::deque<Nanos> resent_at_;  // Of the resends that are on their way.
+  std::deque<Write> writes_;     // Not yet wholly acknowledged.
+  size_t written_bytes_ = 0;     // Their sum.
   Nanos written_at_{};
   uint32_t resends_ = 0;
   bool several_ = false;

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <optional>
+#include <vector>
+
 namespace sojourn::io {
 namespace {
 
@@ -29,6 +33,58 @@ TEST(ResendGuard, OnALongWayChunksFlowUntilOneIsOverdue) {
   EXPECT_FALSE(guard.expects_several_resends());
   EXPECT_EQ(guard.look(flight(3, 300ms, 238ms), rate, 1450ms), 3 * chunk);
   EXPECT_TRUE(guard.expects_several_resends());
+}
+
+/// Sends whenever the guard allows over a way of 400 ms that loses one chunk, and gives the times of all that left.
+std::vector<Nanos> departures_around_a_loss(uint64_t bytes_per_second, Nanos turn) {
+  constexpr auto round_trip = 400ms;
+  constexpr size_t lost = 10;
+  ResendGuard guard;
+  std::vector<Nanos> written;
+  std::vector<Nanos> left;
+  std::optional<Nanos> resent;
+  for (Nanos now = 1s; now < 5s; now += 1ms) {
+    const auto answered = static_cast<size_t>(std::ranges::upper_bound(written, now - round_trip) - written.begin());
+    // TCP allows a quarter of a round trip for reordering.
+    if (!resent && written.size() > lost + 1 && now >= written[lost + 1] + round_trip * 5 / 4) {
+      resent = now;
+      left.push_back(now);
+    }
+    const bool has_hole = answered > lost && !(resent && now >= *resent + round_trip);
+    Flight state = flight(written.size() - (has_hole ? lost : answered), round_trip,
+                          std::chrono::floor<std::chrono::milliseconds>(now - (left.empty() ? 0s : left.back())));
+    state.resends = resent ? 1 : 0;
+    state.arrived = has_hole ? answered - lost - 1 : 0;
+    state.lost = state.resent = has_hole && resent ? 1 : 0;
+    if (guard.look(state, bytes_per_second, now) > 0 || (!written.empty() && now < written.back() + turn)) continue;
+    guard.note_write(chunk, now);
+    written.push_back(now);
+    left.push_back(now);
+  }
+  EXPECT_TRUE(resent);
+  return left;
+}
+
+TEST(ResendGuard, ALossOnALongWayCostsAFewTurnsAndOverfillsNoWindow) {
+  for (const size_t chunks : {1, 2}) {
+    const Nanos turn = 106ms / chunks;
+    const std::vector<Nanos> left = departures_around_a_loss(chunks * 12'000, turn);
+    EXPECT_GE(left.size(), 4s / turn - 2);
+    for (size_t index = chunks; index < left.size(); ++index) EXPECT_GT(left[index] - left[index - chunks], 100ms);
+  }
+}
+
+TEST(ResendGuard, AResendThatIsLostGivesWarningToo) {
+  ResendGuard guard;
+  guard.note_write(chunk, 1s);
+  const auto repairing = [](std::chrono::milliseconds since_last_sent) {
+    Flight state = flight(1, 300ms, since_last_sent);
+    state.resends = state.lost = state.resent = 1;
+    return state;
+  };
+  EXPECT_GT(guard.look(repairing(0ms), rate, 1400ms), 0);
+  EXPECT_EQ(guard.look(repairing(200ms), rate, 1600ms), 0);
+  EXPECT_EQ(guard.look(repairing(310ms), rate, 1710ms), chunk);
 }
 
 TEST(ResendGuard, AResendHasAWindowToItself) {

@@ -61,8 +61,14 @@ Flight flight_of(int socket) {
   const tcp_info info = info_of(socket);
   const uint32_t round_trip =
       std::clamp(info.tcpi_min_rtt, info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_rttvar), info.tcpi_rtt);
-  return {static_cast<size_t>(bytes), info.tcpi_total_retrans, info.tcpi_sacked > 0 || info.tcpi_retrans > 0,
-          std::chrono::microseconds(round_trip), std::chrono::milliseconds(info.tcpi_last_data_sent)};
+  return {.unacknowledged_bytes = static_cast<size_t>(bytes),
+          .resends = info.tcpi_total_retrans,
+          .round_trip = std::chrono::microseconds(round_trip),
+          .since_last_sent = std::chrono::milliseconds(info.tcpi_last_data_sent),
+          .segment_bytes = std::max(info.tcpi_snd_mss, 1U),
+          .arrived = info.tcpi_sacked,
+          .lost = info.tcpi_lost,
+          .resent = info.tcpi_retrans};
 }
 
 uint64_t wire_bytes_sent(int socket, bool ipv6) {

@@ -22,9 +22,13 @@ void acknowledge_now(int socket);
 struct Flight {
   size_t unacknowledged_bytes = 0;         ///< With those not yet sent.
   uint32_t resends = 0;                    ///< Segments, so far.
-  bool is_repairing = false;               ///< The peer has named a hole, or a resend is on its way.
   std::chrono::microseconds round_trip{};  ///< Of late, and on the short side.
   std::chrono::milliseconds since_last_sent{};
+  size_t segment_bytes = 1448;
+  /// Of the unacknowledged segments: those that arrived behind a hole, are taken for lost, and are on their way again.
+  uint32_t arrived = 0;
+  uint32_t lost = 0;
+  uint32_t resent = 0;
 };
 [[nodiscard]] Flight flight_of(int socket);
 

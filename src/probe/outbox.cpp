@@ -68,9 +68,7 @@ void Outbox::forget_from(Slot slot) {
 std::optional<Report> Outbox::take(batch::Channel channel, Slot horizon) {
   std::optional<Report> next;
   if (channel == batch::Channel::live) {
-    const auto found = std::ranges::find_if(newest_, [&](const Report& report) {
-      return owed_.contains(slots_of(report)) && !out_.overlaps(slots_of(report));
-    });
+    const auto found = std::ranges::find_if(newest_, [&](const Report& report) { return is_unsent(report); });
     if (found != newest_.end() && batch::due_slot(slots_of(*found)) <= horizon) next = *found;
     if (next && (in_outage_ || !has_sent_live_)) plan_lead_in();
     if (!next && announcement_ && !announced_ && !(owed_ | out_).overlaps(announcement_->slots) &&
@@ -247,6 +245,14 @@ uint64_t Outbox::unacknowledged_batches() const {
   uint64_t slots = 0;
   for (const SlotRange range : owed_ - owed_gaps_) slots += range.end - range.begin;
   return slots;
+}
+
+bool Outbox::is_unsent(const Report& report) const {
+  return owed_.contains(slots_of(report)) && !out_.overlaps(slots_of(report));
+}
+
+int64_t Outbox::unsent_live_reports() const {
+  return std::ranges::count_if(newest_, [&](const Report& report) { return is_unsent(report); });
 }
 
 std::optional<Slot> Outbox::oldest_unacknowledged() const {

@@ -54,6 +54,7 @@ class Outbox {
   [[nodiscard]] bool owes_lead_in() const { return owed_.overlaps(lead_in()); }
   [[nodiscard]] const SpoolUsage& usage() const { return usage_; }
   [[nodiscard]] uint64_t unacknowledged_batches() const;
+  [[nodiscard]] int64_t unsent_live_reports() const;
   [[nodiscard]] std::optional<Slot> oldest_unacknowledged() const;
   [[nodiscard]] bool has_unsaved_acknowledgements() const { return !unsaved_acknowledgements_.empty(); }
   /// No write is running or asked for.
@@ -78,6 +79,7 @@ class Outbox {
 
   /// Whether `slots` are those of the announcement that is out, which is then over.
   bool ends_announcement(SlotRange slots);
+  [[nodiscard]] bool is_unsent(const batch::Report& report) const;
   void forget_from(Slot slot);
   void add_live(batch::Report report);
   void plan_lead_in();

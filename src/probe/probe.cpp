@@ -39,7 +39,7 @@ constexpr uint64_t generation_stride = 1000;
 constexpr Nanos least_skipped = 2s;
 /// The sampler repeats a warning each minute while its cause lasts.
 constexpr Nanos frame_warning_life = 90s;
-/// They go out with every status, on the budget.
+/// They go out on the budget.
 constexpr size_t most_warnings = 6;
 
 uint8_t most_shed_bits_in(const batch::Batch& whole) {
@@ -334,13 +334,16 @@ class Probe::State {
       return end(fail("stopped before the whole file was acknowledged; the same command carries on from there"));
     }
     if (end_timer_) return;
+    gather_warnings();
+    if (!uplink_.send_last_status(!out_of_time_)) {
+      last_status_timer_ = loop_.after(budget_window, [this] { notice_progress(); });
+      return;
+    }
     if (!handover_.newest_batch() && status().frames.seen > 0) {
       spdlog::warn("no frame was new: this data folder has already reported their time, or later time");
     }
     warn_of_cut_frames();
-    gather_warnings();
     warn_of_late_frames();
-    uplink_.send_status();
     end_timer_ = loop_.after(0ns, [this] { end({}); });  // By then the status has been written.
   }
 
@@ -415,6 +418,7 @@ class Probe::State {
   Timer chore_timer_;
   Timer clock_timer_;
   Timer stop_timer_;
+  Timer last_status_timer_;
   Timer end_timer_;
 };
 

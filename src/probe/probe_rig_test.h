@@ -115,6 +115,11 @@ class TestProbe {
     for (auto& bytes : packets) {
       ++packets_seen;
       bytes[23] = protocol;
+      if (transit_subnets > 0 && packets_seen % 2 == 0) {
+        bytes[27] = 2;
+        bytes[28] = bytes[32] = packets_seen / 2 % transit_subnets;
+        bytes[29] = 2;
+      }
       std::memcpy(&bytes[42], &packets_seen, sizeof packets_seen);
       frames.push_back({until - block_time + block_time * frames.size() / count, bytes, 50});
     }
@@ -134,6 +139,7 @@ class TestProbe {
   size_t packets_per_second = 200;
   uint8_t protocol = 17;
   std::optional<Bytes> other_frame;  ///< If set, each block has this alone.
+  uint8_t transit_subnets = 0;       ///< If any, every other packet is between such subnets of the other site.
   uint64_t packets_seen = 0;
 
  private:

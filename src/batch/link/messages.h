@@ -45,7 +45,27 @@ struct DirectoryRequest {
 /// Asks to be told of each batch that comes too late.
 struct LatenessRequest {};
 
-using ProbeMessage = std::variant<Hello, Ping, Chunk, DirectoryRequest, LatenessRequest>;
+/// Replaces the hello's rate, after the network file has changed the probe's share.
+struct NewRate {
+  uint64_t bytes_per_second = 0;
+};
+
+/// The texts of a status. Where they are too long for a ping, they go in pieces whenever they change, and then stand
+/// for those of every status that has none.
+struct Remarks {
+  std::string clock_problem;
+  std::vector<std::string> warnings;
+
+  bool operator==(const Remarks&) const = default;
+};
+inline constexpr size_t largest_remarks_bytes = 64 << 10;
+
+struct RemarksPiece {
+  bool last = false;
+  SharedBytes bytes;
+};
+
+using ProbeMessage = std::variant<Hello, Ping, Chunk, DirectoryRequest, LatenessRequest, NewRate, RemarksPiece>;
 
 /// Answers the oldest unanswered ping.
 struct Pong {

@@ -40,7 +40,7 @@ ReportClient::ReportClient(Loop& loop, std::unique_ptr<Connection> connection, H
   connection_->start({.on_open =
                           [this, hello, status = std::move(status)] {
                             open_ = true;
-                            send(hello);
+                            send(Hello{hello.incarnation, bytes_per_second_});
                             send(LatenessRequest{});
                             ping(status);
                             const auto events = events_;
@@ -60,6 +60,24 @@ void ReportClient::send(const ProbeMessage& message) {
 void ReportClient::ping(std::optional<ProbeStatus> status) {
   pings_.push_back(loop_.steady_now());
   send(Ping{std::move(status)});
+}
+
+void ReportClient::set_rate(uint64_t bytes_per_second) {
+  if (std::exchange(bytes_per_second_, bytes_per_second) != bytes_per_second && open_) send(NewRate{bytes_per_second});
+}
+
+size_t ReportClient::begin_remarks(const Remarks& remarks) {
+  remarks_ = remarks;
+  unsent_remarks_ = pack(link_format, remarks);
+  if (unsent_remarks_.size() > largest_remarks_bytes) unsent_remarks_ = pack(link_format, Remarks{});
+  return unsent_remarks_.size();
+}
+
+void ReportClient::send_remarks(size_t most_bytes) {
+  const ByteView unsent = unsent_remarks_.view();
+  const size_t size = std::min(most_bytes, unsent.size());
+  send(RemarksPiece{size == unsent.size(), unsent_remarks_.share(unsent.first(size))});
+  unsent_remarks_ = unsent_remarks_.share(unsent.subspan(size));
 }
 
 void ReportClient::request_directory(config::NetworkPtr held) {

@@ -24,6 +24,14 @@ class ReportClient {
   ReportClient(Loop& loop, std::unique_ptr<Connection> connection, Hello hello, ProbeStatus status, Events events);
 
   void ping(std::optional<ProbeStatus> status);
+  /// Tells the collector, if it is not the rate of the hello or of the last call.
+  void set_rate(uint64_t bytes_per_second);
+  /// Only while none are unsent. Returns their size.
+  size_t begin_remarks(const Remarks& remarks);
+  /// The last that were begun.
+  [[nodiscard]] const Remarks& remarks() const { return remarks_; }
+  [[nodiscard]] bool has_unsent_remarks() const { return !unsent_remarks_.empty(); }
+  void send_remarks(size_t most_bytes);
   /// `held` is the network file that the probe has. One request at a time.
   void request_directory(config::NetworkPtr held);
 
@@ -91,6 +99,8 @@ class ReportClient {
   std::deque<Nanos> pings_;  // When each unanswered one was sent.
   config::NetworkPtr held_;  // While a directory is on its way.
   Bytes directory_;
+  Remarks remarks_;
+  SharedBytes unsent_remarks_;
   uint64_t pongs_ = 0;
   uint64_t cost_ = 0;
   uint64_t cost_taken_ = 0;

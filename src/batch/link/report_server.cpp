@@ -127,15 +127,35 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void handle(const Hello& hello) {
     incarnation_ = hello.incarnation;
-    const uint64_t rate = std::max(hello.bytes_per_second, least_reply_rate);
+    handle(NewRate{hello.bytes_per_second});
+  }
+
+  void handle(const NewRate& wanted) {
+    const uint64_t rate = std::max(wanted.bytes_per_second, least_reply_rate);
     connection_->limit_rate(rate);
     spaces_pieces_ = rate < kernel_paced_rate;
     const Nanos time = spaces_pieces_ ? spaced_piece_time : directory_piece_time;
     piece_bytes_ = std::min<uint64_t>(rate / (1s / time), largest_directory_bytes / 2);
   }
 
+  void handle(const RemarksPiece& piece) {
+    if (partial_remarks_.size() + piece.bytes.size() > largest_remarks_bytes) return expel("its remarks are too long");
+    partial_remarks_.insert(partial_remarks_.end(), piece.bytes.view().begin(), piece.bytes.view().end());
+    if (!piece.last) return;
+    auto remarks = unpack<Remarks>(link_format, std::exchange(partial_remarks_, {}));
+    if (!remarks) return expel(remarks.error().message);
+    remarks_ = std::move(*remarks);
+  }
+
+  [[nodiscard]] ProbeStatus with_remarks(ProbeStatus status) const {
+    if (!status.clock_problem.empty() || !status.warnings.empty()) return status;
+    status.clock_problem = remarks_.clock_problem;
+    status.warnings = remarks_.warnings;
+    return status;
+  }
+
   void handle(const Ping& ping) {
-    if (ping.status) shared_.sink.hear(probe_, *incarnation_, *ping.status);
+    if (ping.status) shared_.sink.hear(probe_, *incarnation_, with_remarks(*ping.status));
     owes_milestone_ |= ping.status.has_value();
     ++unanswered_pings_;
     answer_pings();
@@ -241,6 +261,8 @@ class Session : public std::enable_shared_from_this<Session> {
   Nanos last_heard_;
   std::optional<uint64_t> incarnation_;
   std::array<Inflow, channel_count> inflows_;
+  Remarks remarks_;
+  Bytes partial_remarks_;
   DirectoryPiece unsent_directory_;
   size_t piece_bytes_ = 0;
   bool wants_lateness_ = false;

@@ -109,6 +109,7 @@ Budget budget_of(const config::Network& network, const config::Site& site, std::
   budget.batch_bytes = static_cast<size_t>(budget.report_rate * live_part / slots_per_second);
   budget.sprint_bytes =
       batch::chunk_bytes_within(static_cast<size_t>(budget.paced_rate * Seconds(budget_window).count() / 2));
+  budget.status_text_bytes = budget.sprint_bytes / 8;
   return budget;
 }
 

@@ -29,7 +29,8 @@ struct Budget {
   size_t chunk_bytes = 0;
   /// After a window with no report, this much may go at once. It fits even if all of it is then sent again.
   size_t sprint_bytes = 0;
-  size_t batch_bytes = 0;  ///< A larger live batch sheds sampling, so that there is always room to catch up.
+  size_t status_text_bytes = 0;  ///< The most text that a ping may carry.
+  size_t batch_bytes = 0;        ///< A larger live batch sheds sampling, so that there is always room to catch up.
 };
 
 /// The same for each probe of the site. It depends on the network file alone, so it holds with no collector in reach.

@@ -24,6 +24,7 @@ struct Contact {
   Nanos excused_until{};      ///< Silence before this is not its fault.
   Nanos active_since{};
   Nanos acknowledged_at{};
+  Nanos next_remarks{};  ///< Changed ones wait until then.
 
   unsigned failed_dials = 0;  ///< In a row.
   Nanos next_dial{};

@@ -25,6 +25,9 @@ constexpr Nanos redial_spacing = 1000ms / most_dials_at_once;
 /// Where reports pause for a dial, they do so for this long beyond its round trips, and then have a turn.
 constexpr Nanos longest_pause_to_dial = 1s;
 constexpr Nanos time_between_pauses = 5s;
+/// Live reports may leave only 8% of the rate, so a pause for a dial that failed is repeated this many times as seldom
+/// as it was long.
+constexpr int rest_per_vain_pause = 15;
 constexpr Nanos most_receipt_patience = 32s;
 constexpr Nanos first_shunning = 5s;
 /// Longer than it takes to leave one bad collector for a good one.
@@ -54,6 +57,9 @@ void Uplink::configure(const std::vector<Member>& collectors, const Budget& budg
   }
   contacts_.sort([](const Contact& a, const Contact& b) { return a.rank < b.rank; });
   set_pace(hurried_);
+  for (Contact& contact : contacts_) {
+    if (contact.client) contact.client->set_rate(static_cast<uint64_t>(budget.report_rate));
+  }
   // On a thin link the last run's handshake may have filled this window.
   if (!tick_timer_ && budget.share * budget_window / 1s < 4 * handshake_bytes) shook_hands_at_ = loop_.steady_now();
   if (!tick_timer_) tick_timer_ = loop_.after(0ns, [this] { tick(); });
@@ -185,6 +191,10 @@ void Uplink::keep_two_connected() {
   size_t promising = 0;
   size_t proven = 0;
   Contact* next = nullptr;
+  if (active_ == nullptr) next_vain_pause_ = {};
+  // Reports that are not being saved lose nothing by a pause.
+  const bool is_saving = active_ != nullptr && now - active_->acknowledged_at < time_between_pauses;
+  const bool rests = is_saving && now < next_vain_pause_;
   for (Contact& contact : contacts_) {
     // A warm connection is kept until a better one has answered.
     const bool takes_a_dial = contact.dialling() && !contact.is_open_but_mute(now, budget_.handshake_time);
@@ -196,7 +206,7 @@ void Uplink::keep_two_connected() {
     if (surplus && !in_use(contact)) hang_up(contact);
     if (takes_a_dial && contact.client) --dials_left;
     // In turn, so that a collector that never answers does not take every dial.
-    if (!surplus && !contact.client && now >= contact.next_dial &&
+    if (!surplus && !contact.client && now >= contact.next_dial && !(rests && contact.failed_dials > 0) &&
         (next == nullptr || contact.dialled_at < next->dialled_at)) {
       next = &contact;
     }
@@ -210,14 +220,17 @@ void Uplink::keep_two_connected() {
   };
   if (std::ranges::any_of(contacts_, is_fresh_redial)) dials_left = 0;
   const bool window_is_free = now - shook_hands_at_ >= budget_window && pacer_.wait(now) < budget_window;
-  // With a good standby, a dial could only find a preferred collector, which is not worth a thin link's hurry.
+  // With a good standby, a dial could only find a preferred collector, which is not worth a backlog's time.
   const bool hurry = has_reason_to_hurry();
-  if (const Contact* other = standby(); hurry && other != nullptr && other->shunned_until <= now) next = nullptr;
   const bool must_pause = budget_.pauses_to_dial && active_ != nullptr;
+  const bool costs_time = hurry || (must_pause && outbox_.unacknowledged_batches() > most_batches_when_calm);
+  if (const Contact* other = standby(); costs_time && other != nullptr && other->shunned_until <= now) next = nullptr;
   if (pausing_to_dial_ && shook_hands_at_ > slowed_at_) next_pause_ = now + time_between_pauses;
   // Reports that are refused lose nothing by a pause.
   const bool stranded = now < std::ranges::max(paused_until_) + least_time_away && standby() == nullptr;
-  if (must_pause && now < next_pause_ && !stranded) next = nullptr;
+  // A pause on top of what the last one, or a loss, has held up would leave a hole in live time.
+  const bool is_late = is_saving && outbox_.unsent_live_reports() > slots_per_second;
+  if (must_pause && (now < next_pause_ || is_late) && !stranded) next = nullptr;
   // The collector's half of a handshake has no room beside a directory.
   if (must_pause && active_->downloading) next = nullptr;
   const bool no_handshake =
@@ -270,7 +283,7 @@ void Uplink::hang_up(Contact& contact) {
   if (std::exchange(contact.downloading, false)) directory_digest_ = 0;
   contact.client.reset();
   contact.heard_at.reset();
-  contact.excused_until = {};
+  contact.excused_until = contact.next_remarks = {};
   if (active_ == &contact) active_ = nullptr;
 }
 
@@ -298,6 +311,8 @@ void Uplink::pardon_all_after_an_outage() {
 }
 
 void Uplink::give_up(Contact& contact, const std::string& why) {
+  if (const Nanos now = loop_.steady_now(); pausing_to_dial_ && contact.dialling())
+    next_vain_pause_ = now + rest_per_vain_pause * (now - contact.dialled_at);
   if (in_use(contact)) {
     shun(contact, why);
   } else if (!contact.ready() && contact.failed_dials++ == 0) {
@@ -339,16 +354,6 @@ void Uplink::ping(Contact& contact) {
   if (with_status) status_sent_at_ = contact.pinged_at;
   contact.client->ping(with_status ? std::optional(status()) : std::nullopt);
   pay(contact);
-}
-
-batch::ProbeStatus Uplink::status() const {
-  batch::ProbeStatus status = hooks_.status();
-  status.milestone = outbox_.milestone();
-  return status;
-}
-
-void Uplink::send_status() {
-  if (active_ != nullptr) active_->client->ping(status());
 }
 
 /// With nowhere else to report, waiting for the first pong of a collector that let this run in before would waste a

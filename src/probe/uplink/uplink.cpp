@@ -11,7 +11,8 @@ namespace {
 
 using batch::Channel;
 
-constexpr uint64_t most_batches_when_calm = 8;
+/// Of the reports' rate, however often they change.
+constexpr double most_remarks_part = 0.05;
 constexpr Nanos pause_after_refusal = 500ms;
 /// The most that may wait in the socket, where a live batch cannot overtake it.
 constexpr double longest_queue_seconds = 0.015;
@@ -157,7 +158,7 @@ void Uplink::pump() {
     if (const Contact* other = standby(); other != nullptr && other->rank < active_->rank) choose_active();
     if (!any_may_resend() && finish_stray_report()) continue;
     const auto channel = next_channel();
-    if (!channel) return;
+    if (!has_remarks_to_send() && !channel) return;
     if (is_queued_up(*active_)) {
       // Its acknowledgement shows TCP what is lost, sooner than a timer would.
       if (may_resend(*active_) && active_->pinged_at <= chunk_sent_at_ && has_room_to_ping()) ping(*active_);
@@ -173,8 +174,49 @@ void Uplink::pump() {
       continue;
     }
     if (any_may_resend()) return resume_after(wait_for_socket);
-    send_chunk(*channel);
+    active_->client->has_unsent_remarks() ? send_remarks() : send_chunk(*channel);
   }
+}
+
+/// A ping does not wait for the pacer, so texts that are long for the link go apart from it, in turns of their own.
+batch::ProbeStatus Uplink::status() {
+  batch::ProbeStatus status = hooks_.status();
+  status.milestone = outbox_.milestone();
+  size_t text_bytes = status.clock_problem.size();
+  for (const std::string& warning : status.warnings) text_bytes += warning.size();
+  remarks_ = {};
+  if (text_bytes > budget_.status_text_bytes)
+    remarks_ = {std::exchange(status.clock_problem, {}), std::exchange(status.warnings, {})};
+  return status;
+}
+
+bool Uplink::has_remarks_to_send() {
+  batch::ReportClient& client = *active_->client;
+  const Nanos now = loop_.steady_now();
+  if (!client.has_unsent_remarks() && client.remarks() != remarks_ && now >= active_->next_remarks) {
+    const auto bytes = static_cast<double>(std::max(client.begin_remarks(remarks_), budget_.chunk_bytes));
+    active_->next_remarks = now + std::chrono::ceil<Nanos>(1s * bytes / (budget_.report_rate * most_remarks_part));
+  }
+  return client.has_unsent_remarks();
+}
+
+void Uplink::send_remarks() {
+  remarks_sent_at_ = chunk_sent_at_ = loop_.steady_now();
+  if (std::exchange(sprinting_, false)) set_pace(hurried_);
+  active_->client->send_remarks(budget_.chunk_bytes);
+  pay(*active_);
+}
+
+bool Uplink::send_last_status(bool can_wait) {
+  if (active_ == nullptr) return true;
+  batch::ProbeStatus last = status();
+  batch::ReportClient& client = *active_->client;
+  // Close behind a piece the kernel would hold it back, and closing drops what has not left.
+  if (can_wait && (client.has_unsent_remarks() || client.remarks().warnings != remarks_.warnings ||
+                   loop_.steady_now() < remarks_sent_at_ + 2 * budget_window))
+    return false;
+  client.ping(std::move(last));
+  return true;
 }
 
 /// Finality waits for a batch's last byte, so a small one that has the link to itself is not spread out.

@@ -41,8 +41,8 @@ class Uplink {
   void configure(const std::vector<Member>& collectors, const Budget& budget);
   /// Sends whatever may be sent now.
   void pump();
-  /// Ahead of its turn, for the last one of a run.
-  void send_status();
+  /// Ahead of its turn, for the last one of a run. False, with none sent, while its warnings are still on their way.
+  [[nodiscard]] bool send_last_status(bool can_wait);
 
   [[nodiscard]] const UplinkCounts& counts() const { return counts_; }
   /// The collector in use, or null.
@@ -59,6 +59,9 @@ class Uplink {
   static constexpr Nanos least_time_away = 2s;
   /// The kernel paces payload, and the budget counts headers too.
   static constexpr double kernel_rate_part = 0.98;
+
+  /// A backlog begins above this.
+  static constexpr uint64_t most_batches_when_calm = 8;
 
   void tick();
   void judge(Contact& contact);
@@ -81,7 +84,8 @@ class Uplink {
   void ping(Contact& contact);
   void presume_welcome(Contact& contact);
   void begin_using(Contact& contact, Nanos shook_hands_at);
-  [[nodiscard]] batch::ProbeStatus status() const;
+  [[nodiscard]] batch::ProbeStatus status();
+  [[nodiscard]] bool has_remarks_to_send();
   void receive_pong(Contact& contact, Nanos ping_sent, const batch::Pong& pong);
   void receive_receipt(Contact& contact, const batch::Receipt& receipt, batch::Channel channel);
   void warn_of_late_batches();
@@ -92,6 +96,7 @@ class Uplink {
   [[nodiscard]] bool may_resend(const Contact& contact) const;
   [[nodiscard]] bool any_may_resend() const;
   void send_chunk(batch::Channel channel);
+  void send_remarks();
   void pay(Contact& contact);
   void warn(const std::string& message);
 
@@ -121,6 +126,7 @@ class Uplink {
   bool resend_was_due_ = false;  // Before the last tick's pings, which would otherwise put off a dial at every tick.
   Nanos slowed_at_{};            // When it last stopped hurrying, or paused.
   Nanos next_pause_{};
+  Nanos next_vain_pause_{};  // For a collector whose last dial failed.
   Nanos receipt_patience_;
   std::optional<Nanos> prompt_since_;  // The first live receipt since the active collector last sat on a live report.
   Nanos impatient_at_{};               // When patience last ran out.
@@ -130,6 +136,8 @@ class Uplink {
   Nanos late_warning_due_{};
   Nanos ticked_at_{};
   Nanos status_sent_at_{};
+  batch::Remarks remarks_;  // What the last status left out.
+  Nanos remarks_sent_at_{};
   Nanos quiet_until_{};
   Timer tick_timer_;
   Timer pump_timer_;

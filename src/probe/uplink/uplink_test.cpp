@@ -185,6 +185,104 @@ TEST_F(UplinkTest, OnAThinLinkPingsToTwoCollectorsDoNotPutOffADialForGood) {
   EXPECT_LT(worst_lag(probe, stalled, stalled + 10s), 4s);
 }
 
+TEST_F(UplinkTest, AThinLinkKeepsUpWhileCollectorsThatItPrefersAreFrozen) {
+  TestProbe& probe = add_probe(network_text(1, declared_clock, 120));
+  probe.packets_per_second = 2000;
+  set_delay(probe, 200ms);
+  probe.boot();
+  world.run_for(20s);
+  // The second leaves it no standby.
+  for (int frozen = 0; frozen < 2; ++frozen) {
+    collector_of(probe).host.pause(1h);
+    world.run_for(120s);
+    EXPECT_LT(worst_lag(probe, world.now() - 60s, world.now() - 6s), 5s);
+  }
+  EXPECT_EQ(from(probe).status.shed_bits, 0);
+}
+
+TEST_F(UplinkTest, AThinLinkSoonFindsACollectorThatHasThawedOnceItsOwnHangs) {
+  TestProbe& probe = add_probe(network_text(1, declared_clock, 120));
+  set_delay(probe, 200ms);
+  probe.boot();
+  world.run_for(20s);
+  for (const auto& [name, collector] : collectors) {
+    if (name != probe.probe->view().collector) collector->host.pause(60s);
+  }
+  world.run_for(60s);
+  collector_of(probe).mood = Mood::hanging;
+  const Nanos stalled = world.now();
+  world.run_for(40s);
+  EXPECT_LT(worst_lag(probe, stalled, stalled + 20s), 10s);
+}
+
+TEST_F(UplinkTest, RepliesFollowAShareThatTheNetworkFileHasLowered) {
+  TestProbe& probe = add_probe(network_text(1, declared_clock, 4000));
+  const auto publish = [&](uint64_t version, const std::string& text) {
+    for (const auto& [name, collector] : collectors)
+      collector->published = std::make_shared<batch::Directory>(std::vector<config::Revision>{{version, 0, text}});
+    ASSERT_TRUE(world.run_until([&] { return from(probe).status.network_version == version; }, 20s));
+  };
+  probe.boot();
+  world.run_for(3s);
+  std::string text = network_text(1, declared_clock, 40);
+  publish(1, text);
+  for (int line = 0; line < 1000; ++line) text += fmt::format("# {:x}\n", world.random()());
+  size_t largest = 0;
+  world.watch_wire([&](const std::string& sender, const std::string&, size_t bytes) {
+    if (sender != "p0") largest = std::max(largest, bytes);
+  });
+  publish(2, text);
+  EXPECT_LT(largest, 1250);
+  EXPECT_EQ(probe.probe->view().uplink.failovers, 0);
+}
+
+class WarningsTest : public ProbeRig, public testing::WithParamInterface<int> {
+ protected:
+  WarningsTest() : probe(add_probe(network_text(1, declared_clock, GetParam()))) {
+    link_mbps = GetParam() / 4.0;  // One probe of four has the whole of this.
+    probe.packets_per_second = 10 * GetParam();
+  }
+
+  void expect_all_warnings() {
+    EXPECT_THAT(from(probe).status.warnings,
+                testing::AllOf(testing::SizeIs(3), testing::Each(testing::EndsWith("in the network file"))));
+  }
+
+  TestProbe& probe;
+};
+
+TEST_P(WarningsTest, ArriveWithinTheBudgetOutliveAFailoverAndEnd) {
+  probe.boot();
+  world.run_for(15s);
+  peak_percent = 0;  // The simulated transport does not send a handshake in pieces.
+  probe.transit_subnets = 3;
+  world.run_for(20s);
+  EXPECT_LT(peak_percent, 1);
+  expect_all_warnings();
+  collector_of(probe).host.crash(true);
+  world.run_for(10s);
+  expect_all_warnings();
+  probe.transit_subnets = 0;
+  world.run_for(95s);
+  EXPECT_THAT(from(probe).status.warnings, testing::IsEmpty());
+  EXPECT_TRUE(current(probe, 2s));
+}
+
+TEST_P(WarningsTest, ThoseOfAFilesLastFramesArriveBeforeTheProbeExits) {
+  probe.settings.capture = packet::CaptureKind::file;
+  probe.settings.file_begins = world.now() - 1min;
+  probe.packets_per_second = 2000;
+  probe.boot();
+  world.run_for(10s);
+  probe.transit_subnets = 3;
+  probe.feed(world.now() - 1min, true);
+  ASSERT_TRUE(world.run_until([&] { return probe.ending.has_value(); }, 10s));
+  world.run_for(1s);
+  expect_all_warnings();
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, WarningsTest, testing::Values(24, 40, 120, 240));
+
 TEST_F(UplinkTest, FindsTheOneCollectorThatWorks) {
   TestProbe& probe = settled_probe();
   for (const auto& [working, unused] : collectors) {
