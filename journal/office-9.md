@@ -6,6 +6,6 @@ A model tester found it, with a real Prometheus. The cause is [office-10](office
 
 **Fix.** Such a second takes the carriers that most of the path's last seconds had ([paper-5](paper-5.md)).
 
-**Left.** A collector that takes a path over in the midst of an outage has seen no such second.
+A collector that takes a path over in the midst of an outage has seen no such second, so it reads the rows before. That costs a query or two, for which the direction's counters wait.
 
-**Test.** `Pooling.ASecondInWhichNothingArrivedStaysWithTheCarriersThatThePathCrossed`.
+**Tests.** `Pooling.ASecondInWhichNothingArrivedStaysWithTheCarriersThatThePathCrossed` and `Routes.CountAnOutageThatTheyTakeOverOnTheCarriersThatItsPathCrossedBefore`.

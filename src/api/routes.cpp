@@ -130,8 +130,10 @@ Routes::Routes(Loop& loop, Loop& service_loop, cluster::Service& service, Cluste
                                loop_.post([this, verdicts = std::move(verdicts), streak = std::move(streak),
                                            network = service.network()] {
                                  for (const auto& verdict : verdicts) {
-                                   counters_.add(*verdict, *network, streak);
-                                   watch_counters_.add(*verdict, *network);
+                                   ways_.pass(verdict, network, [this, network, streak](const match::Verdict& named) {
+                                     counters_.add(named, *network, streak);
+                                     watch_counters_.add(named, *network);
+                                   });
                                  }
                                });
                              }});

@@ -3,6 +3,7 @@
 
 #include "api/final_stream.h"
 #include "api/incidents/incident_finder.h"
+#include "api/inherited_ways.h"
 #include "api/metrics.h"
 #include "api/parameters.h"
 #include "api/unseen.h"
@@ -59,6 +60,7 @@ class Routes {
   IncidentFinder finder_;
   PathCounters counters_;
   WatchCounters watch_counters_;
+  InheritedWays ways_{cluster_};
   Recount recount_;
   std::vector<Reply> status_readers_;
   cluster::Paced status_;

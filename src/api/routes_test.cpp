@@ -119,6 +119,30 @@ TEST(Routes, ReportNoBreachOfADeadPathWhoseWayCannotBeRead) {
   }
 }
 
+TEST(Routes, CountAnOutageThatTheyTakeOverOnTheCarriersThatItsPathCrossedBefore) {
+  for (const std::string far : {"north-h1", "north-h2"}) {
+    Rig rig;
+    results::Row before = path_row(0, "ops-h1");
+    before.carrier = "Blue";
+    before.to = {far};
+    if (far == "north-h2") before.other_carriers = {"Red"};
+    rig.service.answer = {{before}};
+    for (Second time = 900; time < 903; ++time) {
+      match::Entry entry{.from = "ops-h1", .path = {.counts = {.lost = 10}}, .circumstances = {{}}};
+      entry.carrier = "Blue";
+      const match::Verdict verdict{time, "ops", "north", 0, {}, {{.settled = true, .entries = {entry}}}};
+      rig.service.events.on_own_commit({std::make_shared<match::Verdict>(verdict)}, {});
+      rig.world.run_for(1ms);
+    }
+    rig.world.run_for(1s);
+    EXPECT_EQ(rig.service.queries.size(), 1);
+    EXPECT_THAT(
+        *rig.get("/metrics").body,
+        HasSubstr(fmt::format(R"(lost_packets_total{{src_site="ops",dst_site="north",segment="wan",carrier="{}"}} 30)",
+                              far == "north-h2" ? "Blue + Red" : "Blue")));
+  }
+}
+
 TEST(Routes, AScrapeAsksForNoStepSinceThatClosesIdleTime) {
   Rig rig;
   rig.service.state.now = 1005s;

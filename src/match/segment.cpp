@@ -121,7 +121,7 @@ class SegmentJudge {
     for_each_node(window.lacking(), [&](Node node) {
       judgement.awaited.emplace_back(route_.taps[node].probe->id, window.first_lacking(node));
       const bool is_entry = (route_.stages[ends_.from] & only(node)) != 0;
-      if (is_entry && window.first_lacking(node) < window.own_slots.end && has_traffic(window)) entries |= only(node);
+      if (is_entry && window.first_lacking(node) < window.own_slots.end && may_be_in_use(window)) entries |= only(node);
     });
     if (is_pointless()) return judgement;
     if (!judgement.verdict.settled) judgement.verdict.waiting_for = late_probes(window);
@@ -153,6 +153,12 @@ class SegmentJudge {
     const bool may_matter = gives({tap_missed_packets}) ||
                             (window_->strangers_may_be_late && gives({packets_rewritten, address_moved, inconclusive}));
     return !may_matter || std::exchange(looks_far_back_, true);
+  }
+
+  /// A sender that is absent cannot show that the path was idle.
+  [[nodiscard]] bool may_be_in_use(const Window& window) const {
+    return has_traffic(window) ||
+           (segment_ == Segment::ingress && (absent_ & (route_.stages[0] | route_.stages[1])) != 0);
   }
 
   [[nodiscard]] bool gives(std::initializer_list<Reason> reasons) const {

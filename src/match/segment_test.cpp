@@ -23,6 +23,22 @@ TEST(Entry, AGapInAProbesTermIsBlindThoughNoTrafficShows) {
   EXPECT_THAT(path_rows(matcher, 4, Segment::wan).causes, IsEmpty());
 }
 
+TEST(Entry, ALateReceiverHasARowOfIngressIfItsSenderWasOff) {
+  const Lab lab({"ae", "ah", "bh", "be"});
+  const SlotRange gap{first_slot_of(start + 1), first_slot_of(start + 5)};
+  Matcher matcher(lab.network);
+  for (const char* probe : {"ae", "ah"}) {
+    matcher.add(batch::Gap{config::id_of(probe), gap});
+    matcher.expect(config::id_of(probe), gap);
+  }
+  const Judgement judgement =
+      matcher.judge(config::Lane::between(config::id_of("a"), config::id_of("b")), start + 2, all_segments);
+  const Verdict& verdict = *std::ranges::find(judgement.verdicts, "a", &Verdict::src_site);
+  const auto ingress = std::ranges::find(verdict.segments, Segment::ingress, &SegmentVerdict::segment);
+  ASSERT_NE(ingress, verdict.segments.end());
+  EXPECT_THAT(ingress->entries, ElementsAre(testing::Field(&Entry::from, "bh")));
+}
+
 TEST(Entry, AProbeThatShedEverythingDoesNotVouchForSilence) {
   Lab lab;
   for (const char* probe : {"ah", "bh"}) lab.blind(probe, 0s, 5s, Reason::over_budget);

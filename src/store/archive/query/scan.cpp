@@ -68,7 +68,9 @@ Waits waits_in(std::span<const Walk::Ref> refs) {
 bool are_comparable(std::span<const State> states, const Waits& waits, const Query& query) {
   return std::ranges::all_of(std::array{match::Segment::egress, match::Segment::wan}, [&](match::Segment segment) {
     const auto& awaited = waits[index_of(segment)];
-    return states[index_of(segment)] == State::final || (!query.state && (!awaited || awaited->empty()));
+    // A second that is open and has no verdict has yet to show its rows. A sum may only have idle seconds open.
+    return states[index_of(segment)] == State::final ||
+           (!query.state && (awaited ? awaited->empty() : query.step != 1));
   });
 }
 
