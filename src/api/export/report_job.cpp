@@ -174,13 +174,15 @@ class Job : public std::enable_shared_from_this<Job> {
   /// or they began at a probe with no carrier.
   [[nodiscard]] Paths doubtful_in(const config::Maintenance& window) const {
     Paths doubtful;
+    const std::vector<results::Exclusion> exclusions = rows_for(request_).exclusions;
     const auto is_its_probe = finder_of_probes(window);
     for (const results::Row& row : input_.paths.rows) {
       const auto crossing = request_.crossings.find(crossing_key(row));
       const auto& others = crossing != request_.crossings.end() ? crossing->second : row.other_carriers;
       const results::Availability time = row.availability.value_or(results::Availability());
       const bool is_unnamed = row.carrier.empty() && row.segment == results::Segment::wan && !window.carrier.empty() &&
-                              (row.delivered == 0 ? row.lost > 0 : std::ranges::any_of(row.to, is_its_probe));
+                              (row.delivered == 0 ? row.lost > 0 : std::ranges::any_of(row.to, is_its_probe)) &&
+                              !excluded_seconds(exclusions, row).contains(SlotRange{window.start, window.end});
       if ((is_unnamed || (std::ranges::count(others, window.carrier) > 0 && time.available < time.seconds())) &&
           results::Exclusion{.site = window.site}.covers_path(row.src_site, row.dst_site))
         doubtful.insert(crossing_key(row));
