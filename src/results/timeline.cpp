@@ -15,6 +15,8 @@ constexpr uint64_t whole_minute = low_bits(minute);
 
 /// A path is busy if at least half of its last 64 seconds, and this many, had samples.
 constexpr int least_busy_seconds = 5;
+/// A thin path's first seconds can have fewer by luck.
+constexpr int surely_busy_seconds = 16;
 /// How seldom chance may leave a gap that is taken for a fall to nothing. No gap under 4 s is so rare.
 constexpr double chance_of_a_gap = 1e-6;
 
@@ -47,6 +49,8 @@ class Timeline::Reckoner {
 
   [[nodiscard]] const Availability& sum() const { return sum_; }
   [[nodiscard]] const std::vector<Outage>& outages() const { return outages_; }
+  /// The gaps after a few busy seconds, if the rest of the time shows that the path is thin.
+  [[nodiscard]] uint64_t chance_gaps() const { return 3 * place_ < sum_.available ? early_gaps_ : 0; }
 
   /// `seconds` has a bit for each of the first 64 that had samples. Later ones all had.
   void good(Second begin, Second end, uint64_t seconds) {
@@ -180,6 +184,7 @@ class Timeline::Reckoner {
     // A gap is not remembered, or it would excuse the next.
     if (const Second gap = gap_before(until); gap > 0) {
       sum_.suspect += gap;
+      if (std::popcount(recent_) < surely_busy_seconds && gap <= longest_silence) early_gaps_ += gap;
       return;
     }
     if (!ailing_ && !after_unclear_) remember(0, silence_before(until));
@@ -201,6 +206,7 @@ class Timeline::Reckoner {
   std::optional<Run> run_;
   std::optional<Doubt> doubt_;
   uint64_t lone_doubts_ = 0;
+  uint64_t early_gaps_ = 0;
   // Since the last good second:
   bool ailing_ = false;
   bool after_unclear_ = false;
@@ -319,6 +325,8 @@ Availability Timeline::sure_availability(Second end, uint32_t one_in, const Rang
   const Reckoner reckoner = reckon(end, one_in, left_out);
   Availability sum = reckoner.sum();
   sum.unrecorded = unrecorded_;
+  sum.suspect -= reckoner.chance_gaps();
+  sum.available += reckoner.chance_gaps();
   for (const Outage& outage : reckoner.outages()) {
     if (one_in == 1 || !outage.may_be_chance) continue;
     sum.unavailable -= outage.unavailable;

@@ -125,6 +125,20 @@ TEST(Timeline, TheGapsThatChanceLeavesOnAThinPathAreSeldomDoubted) {
   }
 }
 
+TEST(Timeline, NorThoseAfterALuckyStart) {
+  std::mt19937_64 random(1);
+  const auto suspect_in = [](const auto& has_a_sample) {
+    Timeline timeline;
+    for (Second time = 0; time < 180; ++time) timeline.add(start + time, fates_of(has_a_sample(time) ? 'g' : '.'));
+    return timeline.sure_availability(start + 180, 256, {}).suspect;
+  };
+  int doubted = 0;
+  for (int round = 0; round < 20'000; ++round)
+    doubted += suspect_in([&](Second) { return random() % 9 == 0; }) > 0 ? 1 : 0;
+  EXPECT_EQ(doubted, 0);
+  EXPECT_EQ(suspect_in([](Second time) { return time < 6 || time >= 30; }), 24) << "a busy path";
+}
+
 TEST(Timeline, ReadsTheSameHoweverItsSecondsWereSplitAndStored) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 200; ++round) {
