@@ -9,8 +9,8 @@ It is what was left of [office-8](office-8.md), which a model tester found. A pa
 **Fix.** Rows take the report's test, on their own seconds. A short row has too few to show that loss is rare, so the test now starts from one failed second in three, and lets the row's seconds outweigh that.
 The counter holds a run's time back until the seconds before it rule chance out. Sums that were final before stay as they were, as for [row-variation](row-variation.md).
 
-**Wrong guess.** Starting from one in two doubted a dead path's five lost samples.
+**Wrong guesses.** Starting from one in two doubted a dead path's five lost samples. And taking a short row's own rate as exact left 269 false outages in 10,000 minutes of 30% loss; letting the run raise that rate leaves 100.
 
 **Cost.** In a row with few other samples, a true outage that lost three or four is suspect time. It is a test at 1%, so among many short rows a few still count a chance run, as may the counter when scattered loss begins.
 
-**Tests.** `test_availability_counts_no_outage_where_no_second_lost_over_half`, `Timeline.AFewSecondsDoNotShowThatASampledPathSeldomLosesASample` and `Pooling.ARunThatScatteredLossWouldGiveIsNoUnavailableTime`.
+**Tests.** `test_availability_counts_no_outage_where_no_second_lost_over_half`, `Timeline.FewMinutesOfHeavyScatteredLossHaveAnOutage`, `Timeline.AFewSecondsDoNotShowThatASampledPathSeldomLosesASample` and `Pooling.ARunThatScatteredLossWouldGiveIsNoUnavailableTime`.

@@ -20,14 +20,20 @@ struct Scatter {
 [[nodiscard]] inline bool may_be_chance(uint64_t losses, bool has_a_proven_second, Scatter near, Scatter all) {
   // A second that is proof by itself may have lost far more than three, unless the path was thin and lossy just then.
   if (has_a_proven_second && near.lone == 0) return false;
-  const auto is_likely = [losses](uint64_t tries, uint64_t failed, uint64_t among) {
-    constexpr double least_chance = 0.01;
-    const double rate = static_cast<double>(failed) / static_cast<double>(among);
-    return static_cast<double>(tries) * std::pow(rate, losses) > least_chance;
+  constexpr double least_chance = 0.01;
+  const auto share = [](uint64_t part, uint64_t whole) {
+    return static_cast<double>(part) / static_cast<double>(whole);
   };
-  // A short row's few clean seconds do not show that the path seldom loses a sample, so it starts from one in three.
-  return is_likely(all.seconds + 1, all.lone + 1, all.seconds + 3) ||
-         (near.lone > 1 && is_likely(near.seconds, near.lone, near.seconds));
+  // A short row says little of the path's rate of loss. So that starts from one in three, and where the row has lone
+  // losses, each of the run's raises it.
+  auto chance = static_cast<double>(all.seconds + 1);
+  for (uint64_t loss = 0; loss < losses && chance > least_chance; ++loss) {
+    const uint64_t before = all.lone > 0 ? loss : 0;
+    chance *= share(all.lone + 1 + before, all.seconds + 3 + before);
+  }
+  return chance > least_chance ||
+         (near.lone > 1 &&
+          static_cast<double>(near.seconds) * std::pow(share(near.lone, near.seconds), losses) > least_chance);
 }
 
 }  // namespace sojourn::results

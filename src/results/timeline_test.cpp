@@ -73,6 +73,18 @@ TEST(Timeline, AFewSecondsDoNotShowThatASampledPathSeldomLosesASample) {
   EXPECT_EQ(sure_outages("9"), 1);
 }
 
+TEST(Timeline, FewMinutesOfHeavyScatteredLossHaveAnOutage) {
+  std::mt19937_64 random(1);
+  uint64_t outages = 0;
+  for (int round = 0; round < 10'000; ++round) {
+    Timeline timeline;
+    for (Second time = start; time < start + 60; ++time)
+      timeline.add(time, fates_of(random() % 10 >= 4 ? '.' : random() % 10 < 3 ? '1' : 'g'));
+    outages += timeline.sure_availability(start + 60, 16, {}).outages;
+  }
+  EXPECT_LT(outages, 150);
+}
+
 TEST(Timeline, WhatTheTapsCouldNotTellIsNeitherUpNorDown) {
   EXPECT_EQ(availability_of("g??.bg"), (Availability{.available = 2, .unknown = 4}));
   EXPECT_EQ(availability_of("9??9g"), (Availability{.available = 1, .unavailable = 2, .unknown = 2, .outages = 1}));
