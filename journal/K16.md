@@ -23,16 +23,21 @@ The untrue reasons are all `inconclusive`, and those traced are [background](bac
 | 5000259 | A twin at a trailing tap had left before its sighting, so its torn arrival was overlooked. | `torn-twins-at-a-trailing-tap` |
 | 11001623 | A failover showed a hand-off's leak by its missed copies, and the strangers that showed it 2 s earlier were then not asked. Missed twins counted as duplicates. | `a-leak-begins-before-a-failover-shows-it` |
 | 11002253 | A run lost its last packet, and the one before was slow. Its arrival was timed for the lost one, 0.6 ms faster than any neighbour, which was not odd enough to be doubted. | `a-run-loses-its-last-packet-after-a-slow-one` |
+| 8001217 | A site's only samples were one pair of twins, so nothing showed that its tap repeats. But a quiet direction lists each unsampled packet once and counts every frame, and the two now show it. | `witnesses-show-that-a-thin-tap-trails` |
+| 9000928 | A stream of close runs made a probe seem to double, and one pair of twins 11 ms apart then made that a habit of late copies. | `a-stream-of-runs-feigns-no-late-copies` |
+| 12000805 | Twins at a doubling tap were four frames there and two at the next stage, which passed for proof that the tap makes four. They were as far apart at both. | `twins-at-a-doubling-tap-are-no-four-frames` |
 | 59 | A later stage's torn arrival was sought within the segment's axis error, and not that stage's own. | `test_mixes.py` |
+
+The last three came from 3,051 mixes chosen for 40 packets a second with twins or copies, from 13000000. They took those with a wrong row from 33 to 26, and the short ones from 146 to 118, and made none worse.
+In most of the 26 a thin tap leaks, and misses a twin or an arrival.
 
 **Looked at, and not fixed.**
 
 | Mix | What happens |
 |---|---|
-| 8001217 | A site's only samples are one pair of twins, so nothing shows that its tap repeats. |
 | 7712496 | A twin that took 12 s is taken for its sibling's copy. |
 | 9000921 | A heartbeat of 10 ms passes a tap whose copies trail by up to 50, and the run is one packet short. Its frames never pause, so which are copies depends on where a window begins, and two seconds need not agree. |
-| 9000928 | At 2.5 samples a second, beside a stream of runs, two lost twins count as a packet and its copy. Mixes 11001074, 11001761 and 12000805 are as thin, and alike. |
+| 11001074 | An edge gets two carriers' copies of all that comes in, and so seems to repeat. Its only sample going out is a pair of twins, which counts once. |
 | 12003671 | Both ends of a hop leak, and each misses another packet of one run. The rest pair up, and one is 2 ms slow. |
 
 **Tests.** `tests/known/mixes/k16-*`.

@@ -14,5 +14,6 @@ the far tap seems to trail, and that habit mixed up the beats' arrivals. A beat 
 
 The first version took any sightings at two source hand-offs within the axis error for one departure. Under a free clock, twins that failed over became duplicates in one of 1,600 mixes. The source's edge must now have one packet for it.
 It also took pairs of twins, and beside the WAN's own late copies two seconds then counted one of them. Now it takes only streams, and only if every sighting from a second before is traced.
+And where the edge took most second copies for laps, a beat that came only by the longer carrier was lost (`.ABeatThatComesOnlyByTheLongerOneIsNoLapOfAnother`).
 
 **Tests.** `Carriers.AHeartbeatOverBothCountsOnceInIngress`, `.CloseTwinsThatEachTakeOneAreTwoPacketsInIngress` and `Laps.NorAreTheirCopiesOverALongerCarrierHalfABeatLater`.

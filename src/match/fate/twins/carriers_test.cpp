@@ -114,6 +114,22 @@ TEST(Carriers, AHeartbeatOverBothCountsOnceInIngress) {
   }
 }
 
+TEST(Carriers, ABeatThatComesOnlyByTheLongerOneIsNoLapOfAnother) {
+  Lab lab = with_carriers();
+  const auto send = [&](Nanos sent, Bytes bytes, bool takes_blue) {
+    replicate(lab, sent, bytes, {}, unless(!takes_blue, 10ms));
+    bytes.hop_limit = 55;
+    lab.see("bhR", sent + 270ms, bytes);
+    lab.see("be", sent + 270050us, bytes);
+  };
+  for (uint64_t n = 0; n < 800; ++n) {
+    send(n * 10ms + 1ms, {.id = 9 + n, .src_port = 9}, true);
+    if (n % 4 == 0) replicate(lab, n * 10ms + 2ms, {.id = 999 + n, .src_port = 9}, 270ms, {});
+  }
+  for (uint32_t n = 0; n < 70; ++n) send(500ms + n * 100ms, {1}, n % 9 != 4);
+  EXPECT_EQ(lab.sum(Segment::ingress, Bytes().src_port).counts.lost, 0);
+}
+
 TEST(Carriers, CloseTwinsThatEachTakeOneAreTwoPacketsInIngress) {
   Lab lab = with_carriers();
   for (uint64_t n = 0; n < 800; ++n) replicate(lab, n * 10ms + 1ms, {.id = 9 + n, .src_port = 9}, 50ms, 10ms);

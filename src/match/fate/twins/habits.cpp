@@ -239,7 +239,7 @@ void learn_copying(Window& window, Stage stage, Habits& habits) {
     // Copies that are stamped apart may be the network's, which are not always there. An earlier stage tells those
     // better.
     const bool trails = 2 * twice.apart > twice.ayes;
-    if (twice.ayes >= 2 * twice.noes + (doubles_other_lanes(window, node) ? 0 : convincing_votes) &&
+    if (twice.ayes >= 2 * twice.noes + (!trails && doubles_other_lanes(window, node) ? 0 : convincing_votes) &&
         (!trails || is_first)) {
       habits.copies[node] = 1;
       if (trails) habits.copy_gap = copy_spacing;

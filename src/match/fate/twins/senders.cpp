@@ -122,10 +122,11 @@ std::optional<Time> gather_carriers_copies(Window& window, Survey& survey, const
   }
   // The pairing sees to a few twins, whose arrivals too many are plain.
   if (copies == 0 || senders.size() - copies < fewest_in_a_stream) return std::nullopt;
-  // Where most packets come twice, the far tap seems to make late copies of its own.
+  // Where most packets come twice, the far tap seems to make late copies of its own, or laps.
   Habits habits = survey.habits(window.to);
   for_each_node(std::exchange(habits.trailing, 0), [&](Node node) { habits.copies[node] = 0; });
   habits.trails = {};
+  habits.falling = habits.lapping = 0;
   find_passages(window, group, window.to, kind, habits, false, arrivals);
   std::vector<Passage> marked = arrivals;
   const std::vector<Pairing::Sender> fates = survey.segment().pair(group, senders, marked, window.slots).senders;

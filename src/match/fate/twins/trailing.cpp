@@ -118,6 +118,7 @@ class Testimony {
         Frames(voter.group->within(window_.stage_of(*voter.track, stage_), window_.slots), ~NodeSet{0}).nodes;
     bool is_seen = false;
     bool has_fewer = false;
+    bool are_twins = false;
     bool is_respaced = false;
     bool is_run = false;
     bool is_alike = false;
@@ -127,12 +128,18 @@ class Testimony {
       for_each_node(there.nodes,
                     [&](Node node) { most_at_one = std::max(most_at_one, Frames(sightings, only(node)).count); });
       is_seen = true;
-      has_fewer |= (std::popcount(there.nodes) <= std::popcount(beside) ? most_at_one : there.count) < voter.all.count;
+      const bool is_fewer =
+          (std::popcount(there.nodes) <= std::popcount(beside) ? most_at_one : there.count) < voter.all.count;
+      has_fewer |= is_fewer;
+      // Twins that each have a close copy here are fewer frames there, but just as far apart.
+      are_twins |= is_fewer && most_at_one > 1 && there.span() > side_by_side &&
+                   std::abs(there.span() - voter.all.span()) <= at_once;
       is_respaced |= there.count == voter.all.count && is_spaced_otherwise(voter, other, there.span());
       if (there.count != voter.all.count) return;
       is_run |= std::abs(there.span() - voter.all.span()) <= same_spacing;
       is_alike |= 4 * std::abs(there.span() - voter.all.span()) <= voter.all.span();
     });
+    has_fewer &= !are_twins;
     seen += is_seen ? 1 : 0;
     alike += is_alike && !has_fewer ? 1 : 0;
     own_making += has_fewer || is_respaced ? 1 : 0;
@@ -160,9 +167,8 @@ bool bring_their_gaps(const Window& window, Stage stage, std::span<const Voter> 
   if (voters.empty()) return false;
   const auto [least, most] = std::ranges::minmax(voters, {}, [](const Voter& one) { return one.frames.span(); });
   // A few cannot show how they differ, but two taps would hardly agree on a long one.
-  const Time range = voters.size() < convincing_packets
-                         ? least.frames.span() - copy_spacing
-                         : std::max(most.frames.span() - least.frames.span(), least.frames.span() - copy_spacing / 2);
+  const Time range = std::max(voters.size() < convincing_packets ? 0 : most.frames.span() - least.frames.span(),
+                              least.frames.span() - copy_spacing / 2);
   const Time room = std::min(range / precision, at_once);
   size_t whole = 0;
   size_t alike = 0;
@@ -251,6 +257,32 @@ bool hint_at_a_habit(Window& window, Stage stage, Node node, std::span<const Vot
   return !are_runs && !keep_trying(ayes) && !(is_outage && saw_arrivals_once(window, stage, node));
 }
 
+/// How many frames a probe has of each packet that sampling passed over, on average. A quiet direction lists all those
+/// once, and counts every frame. Unset if they are too few, or mostly one flow's.
+std::optional<double> frames_of_a_witness(const Window& window, Stage stage, Node node) {
+  boost::unordered_flat_map<uint32_t, uint16_t> flows_by_id;
+  int64_t frames = 0;
+  for (const Block& block : window.route.track->blocks(stage, window.slots)) {
+    if (block.node != node || block.evidence.witness_zero_bits != 0 || !block.evidence.traffic) continue;
+    frames += static_cast<int64_t>(block.evidence.traffic->packets);
+    for (const Group* group : block.groups)
+      frames -= Frames(group->within(stage, {block.slot, block.slot + 1}), only(node)).count;
+    for (const batch::Witness& witness : block.evidence.witnesses) flows_by_id.emplace(witness.id, witness.flow);
+  }
+  boost::unordered_flat_map<uint16_t, size_t> by_flow;
+  size_t most = 0;
+  for (const auto& [id, flow] : flows_by_id) most = std::max(most, ++by_flow[flow]);
+  if (flows_by_id.size() < 2 * convincing_packets || 4 * most > 3 * flows_by_id.size()) return std::nullopt;
+  return static_cast<double>(frames) / static_cast<double>(flows_by_id.size());
+}
+
+/// For a probe with few samples here, none of which passed once. Twins add to the frames, but a fifth at most.
+bool repeats_other_packets(const Window& window, Stage stage, Node node, bool has_late_frames) {
+  const std::optional<double> frames = frames_of_a_witness(window, stage, node);
+  if (frames && *frames < 1.5) return false;
+  return (has_late_frames && frames && *frames > 1.8 && *frames < 2.6) || repeats_on_other_lanes(window, node);
+}
+
 Trailing trailing_among(Window& window, Stage stage, Node node, std::span<const Voter> voters, bool may_hint) {
   Trailing hint;
   for (uint32_t frames = 2; frames <= most_frames; ++frames) {
@@ -275,7 +307,7 @@ Trailing trailing_among(Window& window, Stage stage, Node node, std::span<const 
     const Time reach = std::min(widest + room, longest_reach);
     const bool is_thin = frames == 2 && noes == 0 && ayes.size() < 4 * convincing_packets;
     const bool is_late = late * ayes_for_a_no > ayes.size();
-    if ((is_thin && (is_late || ayes.empty()) && repeats_on_other_lanes(window, node)) ||
+    if ((is_thin && (is_late || ayes.empty()) && repeats_other_packets(window, stage, node, is_late)) ||
         (is_late && ayes.size() >= ayes_for_a_no * noes && are_a_habit(window, stage, node, ayes)))
       return {frames, reach};
     const auto other_flow = [&](const Voter& voter) {
