@@ -416,7 +416,9 @@ RangeSet Agenda::overdue_to_show(size_t lane_index, SlotRange seconds) const {
 RangeSet Agenda::unheard(size_t lane_index, int direction, match::Segment segment, SlotRange seconds) const {
   const Survey::Site& source = survey_.site(lane_index, direction);
   // A path in use has rows that wait for longer than this, and an idle one need not be named for every slow batch.
-  const SlotRange overdue{seconds.begin, std::min(seconds.end, shown_before_ - 1)};
+  // One that is late already gets no such grace for its newest second.
+  const bool is_late = source.unheard[0].contains(shown_before_ - 2) || source.unheard[1].contains(shown_before_ - 2);
+  const SlotRange overdue{seconds.begin, std::min(seconds.end, shown_before_ - (is_late ? 0 : 1))};
   if (!source.unheard[0].overlaps(overdue) && !source.unheard[1].overlaps(overdue)) return {};
   return source.unheard.at(entry_of(segment)) & overdue & lanes()[lane_index].seconds;
 }

@@ -160,6 +160,16 @@ TEST_F(Silences, APathIsNamedWhileBothOfItsEndsAreLate) {
   EXPECT_THAT(from_s0(cut, cut + 30).unavailable, IsEmpty());
 }
 
+TEST_F(Silences, ItsNewestSecondIsNamedAsSoonAsRowsAreDue) {
+  for (const char* name : both_sites) rig.probes[name].cut = true;
+  for (int turn = 0; turn < 80; ++turn) {
+    rig.world.run_for(100ms);
+    const Second second = (rig.world.now() - 1200ms) / 1s - 1;
+    const results::Answer answer = from_s0(second, second + 1);
+    EXPECT_NE(answer.rows.empty(), answer.unavailable.empty()) << turn;
+  }
+}
+
 TEST_F(Silences, ALateSendersFlowsAreNamed) {
   const Second cut = rig.now();
   rig.probes["s0-h"].cut = true;
