@@ -15,4 +15,4 @@ The metrics count the samples that have another in their second, and the alert t
 
 **Cost.** One byte a sampled direction and second, and one series a path. With few samples the alert still sees only part of the variation, since the fastest packet is seldom among them.
 
-**Tests.** `tests/system/test_thin_paths.py`, `Variation.*`, `Pooling.ALoneSampleDoesNotCountAsSteady`, `Recount.AThinPathIsSlowOnceThreeSamplesAre`, and a case in `rules_test.yml`.
+**Tests.** `tests/system/test_thin_paths.py`, `Variation.*`, `Pooling.ALoneSampleDoesNotCountAsSteady`, `Recount.AThinPathIsSlowOnceThreeSamplesAre`, a case in `rules_test.yml`, and against a real Prometheus `test_under_100_samples_raise_the_alerts_for_delay_and_variation`.

@@ -11,6 +11,8 @@ import urllib.request
 
 from harness import ROOT, SOJOURN, wait_for
 from known_traffic import NETWORK, play
+from players import final_rows, replay
+from taps import MS, S, T0, World
 
 RULES = ROOT / "deploy" / "prometheus"
 
@@ -103,6 +105,27 @@ def test_loss_that_a_collector_counted_and_took_with_it_is_still_alerted_on(star
         ["loss", "wan"],
     ]
     subprocess.run(["promtool", "check", "metrics"], input=scrape(others[0]), text=True, check=True)
+
+
+def test_under_100_samples_raise_the_alerts_for_delay_and_variation(start_cluster, tmp_path):
+    world = World({"a": "h1", "b": "h1"}, one_in=16)
+    world.extra_settings = "[[sla]]\nmax_p99_delay_ms = 30\nmax_p99_variation_ms = 10\n"
+    for n in range(800):
+        world.send(T0 + n * 10 * MS, "a", "b", wan=(50 if n % 2 else 20) * MS)
+        world.send(T0 + n * 10 * MS, "b", "a")
+    world.chatter(T0 - S, T0 + 12 * S)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 8 * S)
+    prometheus, api = start_prometheus(tmp_path, cluster.collectors)
+    cluster.started.append(prometheus)
+
+    def raised():
+        alerts = ask(f"{api}/query", query='ALERTS{src_site!=""}')["result"]
+        return sorted((alert["metric"]["alertname"], alert["metric"]["src_site"]) for alert in alerts)
+
+    wait_for(lambda: len(raised()) >= 2)
+    assert raised() == [("SojournPathDelay", "a"), ("SojournPathVariation", "a")]
 
 
 def dashboard_queries():
