@@ -71,8 +71,8 @@ std::optional<Report> Outbox::take(batch::Channel channel, Slot horizon) {
     const auto found = std::ranges::find_if(newest_, [&](const Report& report) { return is_unsent(report); });
     if (found != newest_.end() && batch::due_slot(slots_of(*found)) <= horizon) next = *found;
     if (next && (in_outage_ || !has_sent_live_)) plan_lead_in();
-    if (!next && announcement_ && !announced_ && !(owed_ | out_).overlaps(announcement_->slots) &&
-        batch::due_slot(announcement_->slots) <= horizon) {
+    if (!next && announcement_ && !announced_ && !usage_.end_is_unread &&
+        !(owed_ | out_).overlaps(announcement_->slots) && batch::due_slot(announcement_->slots) <= horizon) {
       announced_ = announcement_->slots;
       next = *std::exchange(announcement_, std::nullopt);
     }
@@ -212,7 +212,7 @@ void Outbox::finish_work(Outcome outcome, SlotRange wanted) {
   if (outcome.taken_back_from) forget_from(*outcome.taken_back_from);
   failing_since_ = usage_.problem.empty() ? std::nullopt : std::optional(failing_since_.value_or(loop_.steady_now()));
   giving_up_ &= failing_since_.has_value();
-  if ((may_place_ && usage_.holds_unplaced) || usage_.holds_unsaved) {
+  if ((may_place_ && usage_.holds_unplaced) || usage_.holds_unsaved || usage_.end_is_unread) {
     flush_timer_ = loop_.after(outcome.fresh.empty() ? slot_length : 0ns, [this] { flush(); });
   }
   for (Report& report : outcome.fresh) {

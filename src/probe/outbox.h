@@ -60,7 +60,7 @@ class Outbox {
   /// No write is running or asked for.
   [[nodiscard]] bool idle() const { return !writing_ && !woken_ && !flush_due_; }
   [[nodiscard]] bool all_acknowledged() const {
-    return idle() && owed_.empty() && !usage_.holds_unplaced && !usage_.holds_unsaved;
+    return idle() && owed_.empty() && !usage_.holds_unplaced && !usage_.holds_unsaved && !usage_.end_is_unread;
   }
   /// How long the disk has refused every write.
   [[nodiscard]] Nanos failing_for() const { return failing_since_ ? loop_.steady_now() - *failing_since_ : 0ns; }

@@ -455,6 +455,46 @@ TEST_F(ProbeTest, SendsTheFilesBehindOnesThatFailToRead) {
   EXPECT_EQ(probe.probe->view().spool.slots_lost, 0);
 }
 
+TEST_F(ProbeTest, ARunWithNoFrameDeclaresNothingOverANewestFileThatFailsToRead) {
+  for (const bool ends : {true, false}) {
+    TestProbe& probe = add_probe();
+    probe.settings.capture = CaptureKind::stream;
+    probe.boot();
+    world.run_for(2s);
+    set_cut(probe, true);
+    world.run_for(20s);
+    const SlotRange spooled{slot_at(world.now() - 8s), slot_at(world.now() - 1s)};
+    probe.crash();
+    const std::string newest = or_throw(probe.disk->list("spool/")).back().name;
+    probe.disk->set_unreadable(newest);
+    probe.packets_per_second = 0;
+    set_cut(probe, false);
+    probe.boot();
+    if (ends) probe.feed(world.now(), true);
+    world.run_for(20s);
+    EXPECT_FALSE(from(probe).covered.overlaps(spooled)) << ends;
+    probe.disk->set_unreadable(newest, 0, 0);
+    world.run_for(10s);
+    for (Slot slot = spooled.begin; slot < spooled.end; ++slot) ASSERT_TRUE(from(probe).batches.contains(slot)) << ends;
+    EXPECT_TRUE(current(probe, 3s)) << ends;
+    EXPECT_EQ(probe.ending.has_value(), ends);
+  }
+}
+
+TEST_F(ProbeTest, NorDoesItWaitForThatFileForGood) {
+  TestProbe& probe = add_probe();
+  probe.settings.capture = CaptureKind::stream;
+  probe.boot();
+  world.run_for(5s);
+  probe.crash();
+  probe.disk->set_unreadable(or_throw(probe.disk->list("spool/")).back().name);
+  probe.packets_per_second = 0;
+  probe.boot();
+  probe.feed(world.now(), true);
+  ASSERT_TRUE(world.run_until([&] { return probe.ending.has_value(); }, disk_patience + 5s));
+  EXPECT_TRUE(current(probe));
+}
+
 TEST_F(ProbeTest, SaysThatItsDiskHangs) {
   TestProbe& probe = add_probe();
   probe.boot();

@@ -113,6 +113,7 @@ SpoolUsage Spool::usage() const {
                    .reported_until = ledger_.resume_at,
                    .holds_unplaced = admitted_segments() < unplaced_.all().size() || !unsaved_unplaced_.empty(),
                    .holds_unsaved = !unsaved_.empty(),
+                   .end_is_unread = end_is_unread_,
                    .slots_lost = slots_lost_,
                    .problem = problem_};
   for (const Report& report : unsaved_) usage.unsaved_bytes += batch::bytes_held_by(report);
@@ -127,6 +128,7 @@ std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& ac
     unsaved_unplaced_.push_back(std::move(one));
   }
 
+  if (end_is_unread_) look_for_end();
   const bool placed_some = admitted_segments() < unplaced_.all().size() && unsaved_.empty() && place_oldest(place);
   const bool none_ahead = admitted_segments() == unplaced_.all().size();
   for (; none_ahead && !unsaved_unplaced_.empty(); unsaved_unplaced_.pop_front()) {
@@ -189,15 +191,36 @@ Report Spool::give_up_oldest() {
   return batch::Gap{settings_.probe, slots_of(oldest), ledger_.incarnation, Reason::spool_lost};
 }
 
+/// A run with no frame has no first slot to bound the unread file, and its gaps would cover all that the file holds.
+void Spool::look_for_end() {
+  Slot end = ledger_.resume_at;
+  const auto scan = [&](const File& file) {
+    return scan_spool_file(file, [&](Extent, const SpoolRecord& record) {
+      if (const auto* stored = std::get_if<StoredReport>(&record)) end = std::max(end, stored->slots.end);
+    });
+  };
+  if (!placed_.all().empty() && !read_patiently(placed_, placed_.all().back(), scan)) return;
+  inherit_until(end);
+  if (held_ending_) admit(*std::exchange(held_ending_, std::nullopt));
+}
+
+void Spool::inherit_until(Slot end) {
+  end_is_unread_ = false;
+  inherited_ = {ledger_.resume_at, std::max(ledger_.resume_at, end)};
+  ledger_.owed.add(inherited_);
+  saved_until_ = ledger_.resume_at = inherited_.end;
+}
+
 void Spool::admit(Report report) {
   const SlotRange slots = slots_of(report);
   if (slots.empty() || slots.end <= ledger_.resume_at) return;
   auto* gap = std::get_if<batch::Gap>(&report);
-  if (std::exchange(end_is_unread_, false)) {
-    const Slot first = gap != nullptr && !is_open_ended(report) ? slots.end : slots.begin;
-    inherited_ = {ledger_.resume_at, std::max(ledger_.resume_at, first)};
-    ledger_.owed.add(inherited_);
-    ledger_.resume_at = inherited_.end;
+  if (end_is_unread_ && is_open_ended(report)) {
+    held_ending_ = std::move(report);
+    return;
+  }
+  if (end_is_unread_) {
+    inherit_until(gap != nullptr ? slots.end : slots.begin);
     return admit(std::move(report));
   }
   if (slots.begin > ledger_.resume_at && (gap == nullptr || is_open_ended(report))) {
@@ -300,7 +323,8 @@ SlotRange Spool::slots_of_segment(size_t position) const {
 
 bool Spool::remove_acknowledged(size_t kept) {
   const size_t before = placed_.all().size();
-  const RangeSet needed = ledger_.owed & SlotRange{earliest_slot, saved_until_};
+  RangeSet needed = ledger_.owed & SlotRange{earliest_slot, saved_until_};
+  if (end_is_unread_) needed.add({ledger_.resume_at, latest_slot});
   for (size_t position = 0; position + kept < placed_.all().size();) {
     if (needed.overlaps(slots_of_segment(position))) {
       ++position;

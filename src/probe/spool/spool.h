@@ -31,8 +31,9 @@ struct SpoolUsage {
   Slot reported_until = earliest_slot;
   bool holds_unplaced = false;
   bool holds_unsaved = false;
-  uint64_t slots_lost = 0;  ///< Given as gaps by this run.
-  std::string problem;      ///< Why the last write failed, if it did.
+  bool end_is_unread = false;  ///< It may hold batches that are not yet known to be owed. Each append() looks again.
+  uint64_t slots_lost = 0;     ///< Given as gaps by this run.
+  std::string problem;         ///< Why the last write failed, if it did.
 };
 
 /// Moves a report onto the axis, as Sealer::place() does.
@@ -81,6 +82,8 @@ class Spool {
   [[nodiscard]] Result<> recover();
   [[nodiscard]] Result<> make_way_for_file();
 
+  void look_for_end();
+  void inherit_until(Slot end);
   void admit(batch::Report report);
   /// True if the reports of the oldest unplaced segment that still waits have been admitted.
   bool place_oldest(const Placer& place);
@@ -119,6 +122,7 @@ class Spool {
   Slot saved_until_ = earliest_slot;
   bool sealer_has_placed_ = false;
   bool end_is_unread_ = false;  // The newest file could not be read, so it may hold any slot before this run's first.
+  std::optional<batch::Report> held_ending_;  // This run's, while that is so.
   SlotRange inherited_;
   ReadPatience patience_;
   uint64_t slots_lost_ = 0;

@@ -311,6 +311,25 @@ TEST_F(SpoolTest, StartsBesideAnUnreadableNewestFileAndSendsItOnceItReads) {
   EXPECT_EQ(owed(), "10-300 300..310:spool_lost 310-311");
 }
 
+TEST_F(SpoolTest, WritesThatFailDoNotTakeTheRoomOfAnUnreadNewestFile) {
+  for (const bool placed : {true, false}) {
+    spool.reset();
+    disk = std::make_unique<fakes::FakeDisk>();
+    restart();
+    begin_at(0);
+    fill({0, 300});
+    const std::string newest = files().back().name;
+    disk->set_unreadable(newest);
+    restart();
+    disk->set_failing(true);
+    for (const Slot slot : {310, 311}) append({batch_at(slot, 100, placed)});
+    disk->set_failing(false);
+    disk->set_unreadable(newest, 0, 0);
+    append({}, moved_by(0));
+    EXPECT_EQ(owed(), "0-300 300..310:spool_lost 310-312") << placed;
+  }
+}
+
 TEST_F(SpoolTest, UnplacedReportsStayUntilTheirPlacingIsSaved) {
   std::mt19937_64 random(1);
   append({gap(earliest_slot, 0, false), batch_at(0, 100, false), batch_at(1, 100, false)});
