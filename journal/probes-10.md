@@ -1,6 +1,6 @@
 # probes-10: On thin links, resends take reports over 1% of the link
 
-State: open. The case that was found is fixed. Heavy loss, or a probe's share of under 100 kb/s, still reaches 1.3%.
+State: open. The case that was found is fixed. Loss on a thin link can still take a rare window to 1.3%.
 
 Found by a model tester, with `link_mbps = 10` and 5% loss or brief cuts on the uplink: up to 2.5% of the link in 100 ms.
 
@@ -26,8 +26,7 @@ Each cell is one run of about 20 s, or the worse of two. The first row's old fig
 
 At 100 Mb/s a slightly earlier build read 0.83, 0.90 and 0.97%. The test below read 1.30% on 4 Mb/s.
 
-**Cost.** Each loss stalls a thin link for about a round trip and 100 ms. At 30 Mb/s, 300 ms and 5% loss both ways, a probe that filled its share fell 2 to 7 s behind in 15 s of it, where it had kept up.
-At 120 ms it fell up to 2.5 s behind, and at 40 ms it kept up.
+**Cost.** At first each loss stalled a thin link for a round trip and 100 ms, which was [thin-2](thin-2.md). The table is from before that fix and [thin-8](thin-8.md)'s, after which the test read 1.14% in three runs.
 
 **Failed attempts.**
 
@@ -36,7 +35,7 @@ At 120 ms it fell up to 2.5 s behind, and at 40 ms it kept up.
   It is slowed only for a run of losses now, and a turn counts from when a chunk really left.
 - Telling a resend only by its late departure missed one that came 2 ms behind a ping.
 
-**Left.** Pings, their resends and bare acknowledgements, on two connections, are not in any turn. At 5 Mb/s three of them fill what a chunk leaves. Smaller chunks
-there would not carry a batch's header.
+**Left.** Bare acknowledgements, resets and the pings that TCP sends again are in no turn, and at 4 Mb/s they fill what a chunk leaves. Smaller chunks would not carry a batch's header.
+And two chunks, probably both resends, once left 39 ms apart: 1.28% of 10 Mb/s, in one of 36 runs of 100 s at 1 to 10% loss on links of 5 to 30 Mb/s.
 
 **Tests.** `test_thin_link.py` and `ResendGuard`. What is left: `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent`.

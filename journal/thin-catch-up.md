@@ -1,6 +1,6 @@
 # thin-catch-up: on the thinnest links, the backlog of a 30 s cut takes over a minute
 
-State: open. It is about twice as quick as it was.
+State: fixed.
 
 A model tester saw it in the control of [settings-9](settings-9.md): two probes on 12 Mb/s had not sent the backlog of 45 s after 230 s.
 
@@ -17,6 +17,15 @@ Seconds until the backlog of a 30 s cut was sent, over real TCP in namespaces, b
 | 6 Mb/s | 109 | 71 | 63 |
 | 4 Mb/s | Over 240 | 110 | 92 |
 
-**Left.** At 4 Mb/s headers are most of a batch, so shedding more gains little. A probe that does not shed may also use up to 92% of its rate ([core-5](core-5.md)).
+That left 4 Mb/s at 92 s, where headers are most of a batch and shedding more gains little.
 
-**Tests.** `ThinnestLinks/SheddingTest`. What is left: `test_the_thinnest_link_sends_the_backlog_of_30_s_within_60_s`.
+**Second fix.** A chunk there was half a window, so that pings would fit beside it. Pings now take their room from the chunk ([thin-8](thin-8.md)), and a backlog on a link that loses nothing goes in chunks of 60%.
+The same case at 4 Mb/s then took 42 and 44 s.
+
+**Failed attempt.** Larger chunks at all times. After a brief cut a resent chunk comes with a ping's resends and their acknowledgements, which took 10 Mb/s to 1.17%.
+
+**Cost.** A cut during a catch-up, on a share under 100 kb/s, may by reading take one window a tenth further than before.
+
+**Left.** A probe that does not shed may use up to 92% of its rate, and `plan` prints its time ([core-5](core-5.md)).
+
+**Test.** `ThinnestLinks/SheddingTest`, now down to a share of 40 kb/s.

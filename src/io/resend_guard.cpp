@@ -39,12 +39,7 @@ size_t ResendGuard::look(const Flight& flight, uint64_t bytes_per_second, Nanos 
   const bool is_repairing = flight.arrived > 0 || flight.resent > 0;
   const bool lost_a_run = overdue && !is_repairing && now - writes_.front().at > flight.round_trip + turn * 5 / 4;
   several_ = overdue && (several_ || (lost_a_run && flight.unacknowledged_bytes > bytes_per_second * gap / 1s));
-  if (overdue) {
-    const size_t in_doubt = allowed == 0ns || several_ ? SIZE_MAX : segments_in_doubt(flight, now);
-    // Where a window holds two chunks, one resend can take the place of either.
-    if (in_doubt > (turn < gap ? 1 : 0)) return flight.unacknowledged_bytes;
-    if (in_doubt == 1 && now < std::max(written_at_, sent_at) + gap) return 1;
-  }
+  if (overdue && (allowed == 0ns || several_ || segments_in_doubt(flight, now) > 0)) return flight.unacknowledged_bytes;
   return now < quiet_until_ ? 1 : 0;
 }
 

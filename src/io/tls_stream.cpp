@@ -166,9 +166,9 @@ void TlsStream::trickle(size_t piece_bytes, bool last_flight, Nanos wait) {
   auto pause = std::make_shared<asio::steady_timer>(socket_.get_executor(), wait);
   pause->async_wait(then([this, pause, piece_bytes, last_flight] {
     Bytes& flight = tls_->output();
-    if (flight.empty()) return identify_peer();
     if (resend_guard_.look(flight_of(socket_.native_handle()), piece_bytes * 1s / trickle_gap, steady_now()) > 0)
       return trickle(piece_bytes, last_flight, look_period);
+    if (flight.empty()) return identify_peer();
     error_code error;  // A handshake is far too small to fill the socket's buffer.
     const size_t sent = socket_.send(asio::buffer(flight, piece_bytes), Tcp::socket::message_end_of_record, error);
     if (error) return end_with(error);

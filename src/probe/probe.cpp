@@ -208,8 +208,11 @@ class Probe::State {
       warn_of_cut_frames();
       gather_warnings();
       note_skipping();
-      if (settings_.capture != CaptureKind::file)
+      if (settings_.capture != CaptureKind::file) {
         feed_.note(handover_.with_sealer([](const Sealer& sealer) { return sealer.is_fed(); }));
+        const size_t most_bytes = uplink_.is_strained() ? budget().strained_batch_bytes : SIZE_MAX;
+        handover_.with_sealer([&](Sealer& sealer) { sealer.limit_batches(most_bytes); });
+      }
       if (loop_.steady_now() >= late_warning_due_) warn_of_late_frames();
       do_chores();
     });

@@ -3,7 +3,9 @@
 import re
 import subprocess
 import time
+from pathlib import Path
 
+import pytest
 from harness import wait_for
 from known_traffic import TWO_EDGES
 from test_faults import drop, kill, own_namespace, port_of  # noqa: F401
@@ -59,11 +61,27 @@ def test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent(
     assert busiest_window(segments(tmp_path / "reports.pcap")) <= window_bytes(4)
 
 
-def test_the_thinnest_link_sends_the_backlog_of_30_s_within_60_s(own_namespace, start_cluster):  # noqa: F811
-    cluster = start_cluster(TWO_EDGES.replace("prefixes", "link_mbps = 4\nprefixes"), collectors=1)
-    address = free_address()
-    drop(f"tcp dport {port_of(cluster, 'c1')}")
-    start_stream(cluster, cluster.probes[0]["name"], "--metrics", address)
-    time.sleep(30)
-    drop()
-    wait_for(lambda: 0 < metric(address, "unacknowledged_batches") <= 4, 60)
+@pytest.mark.parametrize("link_mbps", [5, 10])
+def test_thin_8_brief_cuts_keep_every_segment_within_1_percent(
+    own_namespace, start_cluster, tmp_path, link_mbps  # noqa: F811
+):
+    """At 10 Mb/s this mostly passes, with room for one more acknowledgement."""
+    cluster = start_cluster(TWO_EDGES.replace("prefixes", f"link_mbps = {link_mbps}\nprefixes"))
+    ports = [port_of(cluster, one["name"]) for one in cluster.collectors]
+    # The probe alone dials from this range, since the collectors are connected already.
+    wait_for(lambda: all(one["reachable"] for one in cluster.get("status")["collectors"]))
+    Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("61000 65000")
+    capture = tmp_path / "reports.pcap"
+    wanted = f"src portrange 61000-65000 and dst port ({' or '.join(ports)})"
+    cluster.spawn(["tcpdump", "-Z", "root", "-Uilo", "-s64", "-w", capture, wanted])
+    wait_for(capture.exists)
+    start_stream(cluster, cluster.probes[0]["name"], burst=5)
+    time.sleep(6)
+    for length in (0.1, 0.3, 0.5, 0.7, 0.9, 1.5, 2.5):
+        for end in ("sport", "dport"):
+            drop_one_in(1, f"{end} 61000-65000", least_bytes=0)
+        time.sleep(length)
+        drop()
+        time.sleep(0.7)
+    time.sleep(3)
+    assert busiest_window(segments(capture)) <= window_bytes(link_mbps)

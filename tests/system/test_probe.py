@@ -31,13 +31,14 @@ def write_capture(path, delay=0.0):
     return path
 
 
-def start_stream(cluster, name, *arguments):
+def start_stream(cluster, name, *arguments, burst=1):
+    """`burst` packets every 10 ms."""
     probe = cluster.run(name, "--read", "-", *arguments, stdin=subprocess.PIPE, bufsize=0)
 
     def feed():
         try:
             probe.stdin.write(PCAP_HEADER)
-            while probe.stdin.write(record(time.time(), time.time_ns())):
+            while probe.stdin.write(b"".join(record(time.time(), time.time_ns()) for _ in range(burst))):
                 time.sleep(0.01)
         except BrokenPipeError:
             probe.stdin.close()

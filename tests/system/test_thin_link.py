@@ -6,8 +6,8 @@ import time
 
 from harness import wait_for
 from known_traffic import TWO_EDGES
-from test_faults import own_namespace  # noqa: F401
-from test_probe import write_capture
+from test_faults import own_namespace, port_of  # noqa: F401
+from test_probe import free_address, metric, start_stream, write_capture
 
 # Acknowledgements and pings are left out, since they bunch up when a busy machine holds up either end.
 LEAST_BYTES = 250
@@ -63,3 +63,13 @@ def test_the_collector_answers_a_handshake_in_pieces(own_namespace, start_cluste
     cluster.run(cluster.probes[0]["name"], "--read", write_capture(tmp_path / "input.pcap"))
     wait_for(lambda: sum(length for _, length, _ in segments(tmp_path / "replies.pcap")) > 1200)
     assert busiest_window(segments(tmp_path / "replies.pcap")) <= window_bytes(5)
+
+
+def test_a_link_that_losses_keep_behind_sheds_and_catches_up(own_namespace, start_cluster):  # noqa: F811
+    cluster = start_cluster(TWO_EDGES.replace("prefixes", "link_mbps = 30\nprefixes"), collectors=1)
+    address = free_address()
+    start_stream(cluster, cluster.probes[0]["name"], "--metrics", address, burst=18)
+    wait_for(lambda: metric(address, "records_sent_total") > 3000)
+    drop_one_in(3, f"dport {port_of(cluster, 'c1')}")
+    wait_for(lambda: metric(address, "unacknowledged_batches") > 8, 60)
+    wait_for(lambda: metric(address, "sampling_halvings") > 0 and metric(address, "unacknowledged_batches") <= 4, 60)

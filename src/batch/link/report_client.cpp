@@ -51,15 +51,17 @@ ReportClient::ReportClient(Loop& loop, std::unique_ptr<Connection> connection, H
                       .largest_message = largest_directory_bytes});
 }
 
-void ReportClient::send(const ProbeMessage& message) {
+size_t ReportClient::send(const ProbeMessage& message) {
   Bytes bytes = pack(link_format, message);
-  cost_ += wire_cost(bytes.size());
+  const size_t size = bytes.size();
+  cost_ += wire_cost(size);
   connection_->send(std::move(bytes));
+  return length_bytes + size;
 }
 
-void ReportClient::ping(std::optional<ProbeStatus> status) {
+size_t ReportClient::ping(std::optional<ProbeStatus> status) {
   pings_.push_back(loop_.steady_now());
-  send(Ping{std::move(status)});
+  return send(Ping{std::move(status)});
 }
 
 void ReportClient::set_rate(uint64_t bytes_per_second) {
@@ -142,7 +144,10 @@ void ReportClient::receive_piece(const DirectoryPiece& piece) {
   if (!held_ || directory_.size() + piece.bytes.size() > largest_directory_bytes)
     return close({"it sent a directory that was not asked for, or is too long"}, false);
   directory_.insert(directory_.end(), piece.bytes.view().begin(), piece.bytes.view().end());
-  if (!piece.last) return send(DirectoryRequest{});
+  if (!piece.last) {
+    send(DirectoryRequest{});
+    return;
+  }
   const config::NetworkPtr held = std::exchange(held_, nullptr);
   auto directory =
       decode_directory(std::exchange(directory_, {}), piece.builds_on_held ? std::string_view(held->text) : "");

@@ -23,7 +23,8 @@ class ReportClient {
   /// Says hello and pings as soon as the connection opens.
   ReportClient(Loop& loop, std::unique_ptr<Connection> connection, Hello hello, ProbeStatus status, Events events);
 
-  void ping(std::optional<ProbeStatus> status);
+  /// Returns its size with the transport's length.
+  size_t ping(std::optional<ProbeStatus> status);
   /// Tells the collector, if it is not the rate of the hello or of the last call.
   void set_rate(uint64_t bytes_per_second);
   /// Only while none are unsent. Returns their size.
@@ -79,7 +80,7 @@ class ReportClient {
     bool released = false;
   };
 
-  void send(const ProbeMessage& message);
+  size_t send(const ProbeMessage& message);
   void receive(const SharedBytes& bytes);
   void receive_pong(const Pong& pong);
   void receive_receipt(const Receipt& receipt);

@@ -96,6 +96,30 @@ TEST(Stream, SoDoALateWriterAndAnIdleStandby) {
   EXPECT_GT(lives[0].truth.size(), lives[1].truth.size());
 }
 
+TEST(Stream, SoDoALoneTapsLateWriterAndItsDeadMirrorAtTheStartOrAfterAStall) {
+  for (const bool has_stalled : {false, true}) {
+    std::array lives{Live(CaptureKind::stream, declared_clock), Live(CaptureKind::stream, declared_clock)};
+    for (Live& live : lives) {
+      if (!has_stalled) break;
+      for (const bool paused : {false, true, false}) {
+        live.writer_paused = paused;
+        live.run(15s);
+      }
+    }
+    const Nanos parted = lives[0].now;
+    lives[0].writer_paused = true;
+    lives[1].frame_gap = 0ns;
+    for (Live& live : lives) live.run(20s);
+    EXPECT_EQ(lives[0].truth, lives[1].truth);
+    EXPECT_TRUE(lives[0].tap.reports == lives[1].tap.reports);
+    // Rows that were final after 10 s would have none of these.
+    lives[0].writer_paused = false;
+    lives[0].run(5s);
+    EXPECT_EQ(lives[0].truth.size() - lives[1].truth.size(), 25s / lives[0].frame_gap);
+    EXPECT_EQ(lives[0].missing(parted, parted + 20s), 0) << has_stalled;
+  }
+}
+
 TEST(Stream, SoDoAnIdleTapsStallAndALostPacket) {
   std::array lives{Live(CaptureKind::stream, declared_clock), Live(CaptureKind::stream, declared_clock)};
   for (Live& live : lives) {

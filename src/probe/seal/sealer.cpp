@@ -266,7 +266,8 @@ struct Sealer::State {
     const Nanos strayed = intake.take_strays(samples);
     batch.header.clock.timed &= strayed == 0ns;
     batch.header.clock.axis_error += std::max(stepped ? clock_gap : 0ns, strayed);
-    slicer.fill(batch, samples, regime.wire_budget_bytes, regime.settings.network->loss_wait, intake.take_sidelights());
+    slicer.fill(batch, samples, std::min(regime.wire_budget_bytes, most_batch_bytes),
+                regime.settings.network->loss_wait, intake.take_sidelights());
     cursor = {cursor->slot + 1, cursor->start + length};
     if (batch.header.frames > 0) last_frame = cursor->start;
     finished.push_back({std::move(batch), renumbering.has_value()});
@@ -316,6 +317,7 @@ struct Sealer::State {
   Axis axis;
   Intake intake;
   batch::Slicer slicer;
+  size_t most_batch_bytes = SIZE_MAX;
   uint64_t epoch;
   std::optional<Nanos> started;
   std::optional<Nanos> newest;  ///< The own clock in the last block that showed it.
@@ -362,6 +364,8 @@ config::ClockSettings Sealer::clock_source() const { return state_->axis.source(
 void Sealer::reconfigure(const packet::SamplerSettings& sampler, size_t wire_budget_bytes, Slot from) {
   state_->intake.samplers().schedule(sampler, wire_budget_bytes, from);
 }
+
+void Sealer::limit_batches(size_t wire_bytes) { state_->most_batch_bytes = wire_bytes; }
 
 std::optional<batch::Report> Sealer::place(batch::Report report) const {
   if (!state_->renumbering) return std::nullopt;

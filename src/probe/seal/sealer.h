@@ -51,6 +51,8 @@ class Sealer {
   void observe(const Result<SourceReading>& reading);
   /// Takes effect from `from`, or from the next slot if that has passed.
   void reconfigure(const packet::SamplerSettings& sampler, size_t wire_budget_bytes, Slot from);
+  /// From the next batch on, whatever the budget.
+  void limit_batches(size_t wire_bytes);
 
   /// An unplaced report moved onto the axis, or nothing while no collector has been heard. One that would land before
   /// `resume_at` becomes an empty gap.

@@ -22,10 +22,15 @@ constexpr size_t least_batch_bytes = 160;
 constexpr double upkeep_bytes_per_second = 1200;
 /// A hello, pings and a dial do not wait for the pacer, and may leave beside a handshake.
 constexpr double unpaced_bytes = 400;
+/// A thin link's pings take their room from its chunks, so with no loss only bare acknowledgements come on top.
+constexpr double hurried_part_of_thin_window = 0.6;
 constexpr double segment_bytes = 1500;
 /// No more than the token bucket gives the thinnest link that it serves.
 constexpr double most_thin_window_bytes = 2700;
 constexpr double live_part = 0.92;
+constexpr double strained_part = 0.6;
+/// With less, a batch's header and evidence would leave next to no record.
+constexpr size_t least_strained_batch_bytes = 700;
 /// On a fast link a handshake's room is small, and worth more as a margin than as speed.
 constexpr double most_hurried_part = 0.8;
 /// Collectors at different sites pass each other two copies of a report, each about twice its size on the report link.
@@ -77,6 +82,11 @@ Budget thin_budget(double share) {
   budget.report_rate = chunks_per_second * static_cast<double>(budget.chunk_bytes);
   // A batch's last chunk is half empty on average.
   budget.batch_bytes = static_cast<size_t>(budget.report_rate * live_part / slots_per_second) - budget.chunk_bytes / 2;
+  budget.strained_batch_bytes = std::max(static_cast<size_t>(static_cast<double>(budget.batch_bytes) * strained_part),
+                                         least_strained_batch_bytes);
+  const double hurried_room = std::min(window_bytes * hurried_part_of_thin_window, most_thin_window_bytes) / chunks;
+  budget.hurried_chunk_bytes =
+      batch::chunk_bytes_within(std::max(static_cast<size_t>(hurried_room), batch::chunk_cost(budget.chunk_bytes)));
   return budget;
 }
 

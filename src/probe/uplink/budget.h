@@ -27,10 +27,13 @@ struct Budget {
   /// On a thin link, the least time between two chunks, so that a window holds a whole number of them.
   Nanos chunk_spacing{};
   size_t chunk_bytes = 0;
+  /// On a thin link, for a backlog while nothing is lost. Larger only on the thinnest, where headers weigh most.
+  size_t hurried_chunk_bytes = 0;
   /// After a window with no report, this much may go at once. It fits even if all of it is then sent again.
   size_t sprint_bytes = 0;
   size_t status_text_bytes = 0;  ///< The most text that a ping may carry.
   size_t batch_bytes = 0;        ///< A larger live batch sheds sampling, so that there is always room to catch up.
+  size_t strained_batch_bytes = SIZE_MAX;  ///< The same, while a thin link that loses segments is behind.
 };
 
 /// The same for each probe of the site. It depends on the network file alone, so it holds with no collector in reach.

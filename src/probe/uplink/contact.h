@@ -15,6 +15,7 @@ struct Contact {
   std::unique_ptr<batch::ReportClient> client;  ///< Null between connections.
   Nanos dialled_at{};
   Nanos pinged_at{};
+  size_t ping_bytes = 0;          ///< Of the last one, with its framing, until a turn has made room for it.
   std::optional<Nanos> heard_at;  ///< On this connection.
   Nanos round_trip{};             ///< The shortest on this connection, or else on the last.
   Nanos wall_offset{};            ///< Its wall clock is at least the steady clock plus this.

@@ -70,6 +70,7 @@ void Uplink::tick() {
   tick_timer_ = loop_.after(tick_interval, [this] { tick(); });
   // If this process was itself held up, the silence is its own.
   const bool was_paused = now - std::exchange(ticked_at_, now) > 3 * tick_interval;
+  note_strain(tick_interval);
   resend_was_due_ = any_may_resend();
   for (Contact& contact : contacts_) {
     if (!contact.client) continue;
@@ -81,12 +82,8 @@ void Uplink::tick() {
       give_up(contact, "it does not answer");
       continue;
     }
-    // A ping close behind a lost chunk would bring its resend into the same window. It goes with the next chunk
-    // instead.
-    const bool follows_chunk = &contact == active_ && now - chunk_sent_at_ < budget_.chunk_spacing;
-    if (ping_is_due(contact) && has_room_to_ping() && !follows_chunk && !may_resend(contact)) ping(contact);
-    contact.client->count_actual_cost();
-    pay(contact);
+    if (ping_is_due(contact) && has_room_to_ping(contact) && !follows_chunk() && !may_resend(contact)) ping(contact);
+    pay_for_resends(contact);
     if (!was_paused) judge(contact);
   }
   if (now >= late_warning_due_) warn_of_late_batches();
@@ -116,7 +113,9 @@ void Uplink::judge(Contact& contact) {
                                                            *oldest + slots_per_second <= standby()->horizon(now)) {
     return give_up(contact, "its clock is behind, so it would refuse reports that another collector takes");
   }
-  if (has_other && !contact.responsive(now, active_ping_interval)) return give_up(contact, "it fell silent");
+  // Two losses in a row take TCP this much longer, and moving costs a thin link more: a slow start, and a dial.
+  const Nanos repair = loses_segments() ? active_ping_interval + 2 * contact.round_trip : 0ns;
+  if (has_other && !contact.responsive(now, active_ping_interval + repair)) return give_up(contact, "it fell silent");
   if (std::max(held, held_on(Channel::backlog)) > most_receipt_patience)
     return give_up(contact, "it does not acknowledge reports");
   if (!has_other || !stuck) return;
@@ -179,7 +178,8 @@ void Uplink::report_to(Contact& contact) {
   active_->excused_until = std::max(active_->excused_until, now + active_->round_trip);  // It was pinged less often.
   paused_until_ = {};
   spdlog::info("reporting to collector {} at {}", active_->member.name, format_endpoint(active_->member.address));
-  ping(*active_);
+  active_->pinged_at = std::min(active_->pinged_at, now - active_ping_interval);
+  if (!follows_chunk() && !may_resend(contact)) ping(*active_);
   fetch_directory();
 }
 
@@ -342,17 +342,27 @@ bool Uplink::ping_is_due(const Contact& contact) const {
   return is_open && now - contact.pinged_at > interval - tick_interval / 2;
 }
 
-/// The thinnest links have room for one ping beside a chunk.
-bool Uplink::has_room_to_ping() const {
-  const auto is_recent = [now = loop_.steady_now()](const Contact& one) { return now - one.pinged_at < budget_window; };
-  return budget_.handshake_time == 0ns || std::ranges::none_of(contacts_, is_recent);
+/// The thinnest links have room for one ping beside a chunk. A standby's is rarer, and goes first or it might never.
+bool Uplink::has_room_to_ping(const Contact& contact) const {
+  const auto takes_room = [&, now = loop_.steady_now()](const Contact& one) {
+    return now - one.pinged_at < budget_window ||
+           (in_use(contact) && !in_use(one) && ping_is_due(one) && !may_resend(one));
+  };
+  return budget_.handshake_time == 0ns || std::ranges::none_of(contacts_, takes_room);
+}
+
+/// That turn has left a ping no room, and one close behind a lost chunk would bring its resend into the same window. It
+/// goes with the next chunk instead.
+bool Uplink::follows_chunk() const {
+  return loop_.steady_now() - std::max(chunk_sent_at_, resent_at_) < budget_.chunk_spacing;
 }
 
 void Uplink::ping(Contact& contact) {
   contact.pinged_at = loop_.steady_now();
-  const bool with_status = &contact == active_ && contact.pinged_at - status_sent_at_ >= status_interval;
+  const bool with_status =
+      &contact == active_ && contact.pinged_at - status_sent_at_ >= status_interval && !may_resend(contact);
   if (with_status) status_sent_at_ = contact.pinged_at;
-  contact.client->ping(with_status ? std::optional(status()) : std::nullopt);
+  contact.ping_bytes = contact.client->ping(with_status ? std::optional(status()) : std::nullopt);
   pay(contact);
 }
 
@@ -372,6 +382,8 @@ void Uplink::begin_using(Contact& contact, Nanos shook_hands_at) {
   shook_hands_at_ = shook_hands_at;
   contact.failed_dials = 0;
   contact.pinged_at = loop_.steady_now();
+  // Its hello may have only just left.
+  if (budget_.chunk_spacing > 0ns) chunk_sent_at_ = std::max(chunk_sent_at_, shook_hands_at);
   contact.client->count_actual_cost();
   pay(contact);
   choose_active();

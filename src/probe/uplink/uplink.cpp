@@ -20,6 +20,10 @@ constexpr Nanos wait_for_socket = 5ms;
 /// A site's probes sprint together, and then take a seventh of their link for a few milliseconds.
 constexpr double sprint_factor = 16;
 constexpr Nanos rest_before_sprint = 150ms;
+/// A link that resends have held up more often within about this time loses segments. An outage counts once.
+constexpr double most_chance_losses = 3;
+constexpr std::chrono::duration<double> loss_memory = 30s;
+constexpr Nanos least_strain = 5s;
 constexpr Nanos least_time_between_warnings = 10s;
 
 }  // namespace
@@ -117,7 +121,7 @@ bool Uplink::finish_stray_report() {
     for (const Channel channel : {Channel::live, Channel::backlog}) {
       if (&contact == active_ || !contact.client || !contact.client->has_chunk(channel) || is_queued_up(contact))
         continue;
-      contact.client->send_chunk(channel, budget_.chunk_bytes);
+      if (const size_t room = begin_turn(contact); room > 0) contact.client->send_chunk(channel, room);
       if (budget_.chunk_spacing > 0ns) chunk_sent_at_ = loop_.steady_now();
       pay(contact);
       return true;
@@ -149,8 +153,7 @@ void Uplink::pump() {
   };
   while (active_ != nullptr && !pausing_to_dial_) {
     // Resends are paid for before the next chunk, or they would come on top of a whole window.
-    active_->client->count_actual_cost();
-    pay(*active_);
+    pay_for_resends(*active_);
     if (const Nanos wait =
             std::max(pacer_.wait(loop_.steady_now()), chunk_sent_at_ + budget_.chunk_spacing - loop_.steady_now());
         wait > 0ns)
@@ -161,12 +164,15 @@ void Uplink::pump() {
     if (!has_remarks_to_send() && !channel) return;
     if (is_queued_up(*active_)) {
       // Its acknowledgement shows TCP what is lost, sooner than a timer would.
-      if (may_resend(*active_) && active_->pinged_at <= chunk_sent_at_ && has_room_to_ping()) ping(*active_);
+      if (may_resend(*active_) && active_->pinged_at <= chunk_sent_at_ && !follows_chunk() &&
+          has_room_to_ping(*active_))
+        ping(*active_);
       // A sprint that a cut holds up would leave in one burst, with the backlog right behind it.
       if (std::exchange(sprinting_, false)) set_pace(hurried_);
       hold_up_ = {hold_up_ ? hold_up_->since : loop_.steady_now(), active_->client->connection().queued_bytes()};
       return resume_after(wait_for_socket);
     }
+    if (hold_up_ && resent_at_ >= hold_up_->since) ++recent_losses_;
     // What a cut held up was paid for in another window, but has only just left.
     if (const auto ended = std::exchange(hold_up_, {}); ended && loop_.steady_now() - ended->since > budget_window) {
       if (budget_.chunk_spacing == 0ns) pacer_.spend(ended->bytes, loop_.steady_now());
@@ -201,9 +207,10 @@ bool Uplink::has_remarks_to_send() {
 }
 
 void Uplink::send_remarks() {
+  const size_t room = begin_turn(*active_);
   remarks_sent_at_ = chunk_sent_at_ = loop_.steady_now();
   if (std::exchange(sprinting_, false)) set_pace(hurried_);
-  active_->client->send_remarks(budget_.chunk_bytes);
+  if (room > 0) active_->client->send_remarks(room);
   pay(*active_);
 }
 
@@ -219,24 +226,57 @@ bool Uplink::send_last_status(bool can_wait) {
   return true;
 }
 
+bool Uplink::loses_segments() const { return recent_losses_ > most_chance_losses; }
+
+/// Each loss costs a thin link some turns, which its budget does not allow for. An outage alone changes no result.
+void Uplink::note_strain(Nanos elapsed) {
+  recent_losses_ *= 1 - elapsed / loss_memory;
+  if (loses_segments() && active_ != nullptr && outbox_.unacknowledged_batches() > most_batches_when_calm)
+    strained_until_ = loop_.steady_now() + least_strain;
+}
+
+/// Sends the pings that are due on a thin link, and returns the room that this turn has left for a chunk.
+size_t Uplink::begin_turn(const Contact& sender) {
+  if (budget_.chunk_spacing == 0ns) return budget_.chunk_bytes;
+  const bool hurries = outbox_.unacknowledged_batches() > most_batches_when_calm && !loses_segments();
+  size_t room = hurries ? budget_.hurried_chunk_bytes : budget_.chunk_bytes;
+  for (Contact& contact : contacts_) {
+    const bool goes_now = contact.client && ping_is_due(contact) && has_room_to_ping(contact) && !may_resend(contact);
+    if (goes_now) ping(contact);
+    const size_t headers = goes_now && &contact == &sender ? 0 : batch::chunk_cost(0) - batch::chunk_framing_bytes;
+    const size_t bytes = std::exchange(contact.ping_bytes, 0);
+    if (bytes > 0 && loop_.steady_now() - contact.pinged_at < budget_.chunk_spacing)
+      room -= std::min(room, bytes + headers);
+  }
+  return room;
+}
+
 /// Finality waits for a batch's last byte, so a small one that has the link to itself is not spread out.
 void Uplink::send_chunk(Channel channel) {
-  if (budget_.chunk_spacing > 0ns && ping_is_due(*active_) && has_room_to_ping()) ping(*active_);
+  const size_t turn_bytes = begin_turn(*active_);
   const Nanos now = loop_.steady_now();
   const bool rested = now - std::exchange(chunk_sent_at_, now) >= rest_before_sprint;
   const bool sprint = rested && channel == Channel::live && active_->client->unanswered_bytes() <= budget_.sprint_bytes;
   if (std::exchange(sprinting_, sprint) != sprint) set_pace(hurried_);
-  size_t room = sprint ? budget_.sprint_bytes : budget_.chunk_bytes;
+  size_t room = sprint ? budget_.sprint_bytes : turn_bytes;
   // On a thin link a report's short last chunk would otherwise use up a whole turn.
   // The next report follows in the same segment, and needs only its framing. Any further one pays in full, which keeps
   // a run of tiny reports from filling the pacer.
   size_t overhead = batch::chunk_framing_bytes;
-  for (std::optional next = channel; next;
+  for (std::optional next = channel; next && room > 0;
        next = room > 0 && budget_.chunk_spacing > 0ns ? next_channel() : std::nullopt) {
     const size_t sent = active_->client->send_chunk(*next, room);
     room -= std::min(room, sent + std::exchange(overhead, batch::chunk_cost(0)));
   }
   pay(*active_);
+}
+
+void Uplink::pay_for_resends(Contact& contact) {
+  const uint64_t before = counts_.wire_bytes_sent;
+  contact.client->count_actual_cost();
+  pay(contact);
+  if (counts_.wire_bytes_sent - before > batch::chunk_cost(budget_.chunk_bytes) / 2 && may_resend(contact))
+    resent_at_ = loop_.steady_now();
 }
 
 void Uplink::pay(Contact& contact) {

@@ -45,6 +45,8 @@ class Uplink {
   [[nodiscard]] bool send_last_status(bool can_wait);
 
   [[nodiscard]] const UplinkCounts& counts() const { return counts_; }
+  /// Whether losses have put a thin link behind, so that it cannot carry what its budget allows.
+  [[nodiscard]] bool is_strained() const { return loop_.steady_now() < strained_until_; }
   /// The collector in use, or null.
   [[nodiscard]] const Member* collector() const { return active_ != nullptr ? &active_->member : nullptr; }
 
@@ -80,7 +82,8 @@ class Uplink {
   [[nodiscard]] Contact* standby();
 
   [[nodiscard]] bool ping_is_due(const Contact& contact) const;
-  [[nodiscard]] bool has_room_to_ping() const;
+  [[nodiscard]] bool has_room_to_ping(const Contact& contact) const;
+  [[nodiscard]] bool follows_chunk() const;
   void ping(Contact& contact);
   void presume_welcome(Contact& contact);
   void begin_using(Contact& contact, Nanos shook_hands_at);
@@ -95,8 +98,12 @@ class Uplink {
   [[nodiscard]] bool is_queued_up(const Contact& contact) const;
   [[nodiscard]] bool may_resend(const Contact& contact) const;
   [[nodiscard]] bool any_may_resend() const;
+  [[nodiscard]] bool loses_segments() const;
+  void note_strain(Nanos elapsed);
+  [[nodiscard]] size_t begin_turn(const Contact& sender);
   void send_chunk(batch::Channel channel);
   void send_remarks();
+  void pay_for_resends(Contact& contact);
   void pay(Contact& contact);
   void warn(const std::string& message);
 
@@ -117,11 +124,14 @@ class Uplink {
   bool hurried_ = false;
   bool sprinting_ = false;  // The kernel may send fast, since all that it could send fits in a window twice.
   Nanos chunk_sent_at_{};
+  Nanos resent_at_{};  // When a thin link's chunk was last seen to have left again.
   struct HoldUp {
     Nanos since{};
     size_t bytes = 0;
   };
   std::optional<HoldUp> hold_up_;  // While the socket is queued up.
+  double recent_losses_ = 0;
+  Nanos strained_until_{};
   bool pausing_to_dial_ = false;
   bool resend_was_due_ = false;  // Before the last tick's pings, which would otherwise put off a dial at every tick.
   Nanos slowed_at_{};            // When it last stopped hurrying, or paused.

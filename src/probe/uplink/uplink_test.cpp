@@ -532,7 +532,8 @@ TEST_P(SheddingTest, TheBacklogOfHalfAMinuteIsSentWithinAMinute) {
 
 INSTANTIATE_TEST_SUITE_P(Links, SheddingTest,
                          testing::Combine(testing::Values(40, 120, 400), testing::Values(35, 42, 50, 60)));
-INSTANTIATE_TEST_SUITE_P(ThinnestLinks, SheddingTest, testing::Combine(testing::Values(24), testing::Values(10, 50)));
+INSTANTIATE_TEST_SUITE_P(ThinnestLinks, SheddingTest,
+                         testing::Combine(testing::Values(16, 24), testing::Values(10, 50)));
 
 }  // namespace
 }  // namespace sojourn::probe
