@@ -2,9 +2,17 @@
 
 State: open.
 
-The project's own runs found it ([copies](copies.md)).
+The project's own runs found it ([copies](copies.md)). It is two cases.
 
-A verdict reads at most 14 s back, and within that the copy is just a stray, which `ingress` rightly counts. Any bound on that memory leaves the same case beyond it.
-The far probe often still knows that the digest passed before, but not when, and a slow heartbeat looks the same to it. So marking such records would not settle it, and nothing was changed.
+**Over 14 s: no fix.** A retransmission that the first tap misses gives the same captures, as in [K24](K24.md), and is then a packet of its own in `ingress`. An unknown packet counts in `sent` too, so no row is right for both.
+Within 14 s we take the copy, and beyond it the retransmission, since no network holds a packet for so long. `test_a_copy_that_trails_by_20_s_is_a_retransmission_that_the_first_tap_misses` builds both.
 
-**Test.** `test_k25_a_copy_that_trails_by_20_s_counts_once`.
+**From 2 to 14 s, on a busy lane with no other copies: open.** Nothing at the far site prompts the verdict to read back.
+
+**Tried.** We let every `ingress` verdict ask the source's hand-offs, and read back for any arrival that they lack. That mends it, and the matcher's and the simulation's tests pass.
+One run each of `matcher_bench live` took 5.3 and 5.5 CPU seconds. We left it out for its cost: it passes over every record, and no `ingress` row would be final while its source's probes are out of reach,
+for up to 6 hours if one is dead. The gain is one packet in a row.
+
+**Not built.** The far probe often still knows that the digest passed before, and could mark the record. That takes a new field, and only marked records would need the source.
+
+**Test.** `test_k25_a_lone_copy_that_trails_by_5_s_on_a_busy_lane_counts_once`.
