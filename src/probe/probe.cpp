@@ -190,7 +190,10 @@ class Probe::State {
 
   void follow_orders() {
     const auto newest = handover_.newest_batch();
-    const Slot now = newest ? newest->header.slot + 1 : slot_at(loop_.wall_now());
+    Slot now = newest ? newest->header.slot + 1 : slot_at(loop_.wall_now());
+    // Frames are sampled as they come, which may be seconds ahead of sealing. An order that is early waits for its
+    // time.
+    if (settings_.capture != CaptureKind::file) now = std::max(now, slot_at(loop_.wall_now()));
     // A file may be from the time of any of them.
     while (orders_.current().from <= now && orders_.advance(now + order_lead_slots)) hand_on_order();
     hand_on_order();

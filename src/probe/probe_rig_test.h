@@ -125,7 +125,7 @@ class TestProbe {
     }
     if (other_frame) frames = {{until - block_time, *other_frame, static_cast<uint32_t>(other_frame->size())}};
     packet::CaptureBlock block{.frames = frames, .caught_up = true, .ended = ended};
-    if (settings.capture == packet::CaptureKind::interface) block.read_through = until;
+    if (settings.capture == packet::CaptureKind::interface) block.read_through = until - reading_lag;
     probe->consume(block, {host->steady_now(), host->wall_now()});
   }
 
@@ -136,6 +136,7 @@ class TestProbe {
   std::optional<Result<>> ending;
   Nanos clock_offset{};
   Nanos stamp_lag{};
+  Nanos reading_lag{};  ///< How long an interface may still hold back frames, beside those that it gives.
   size_t packets_per_second = 200;
   uint8_t protocol = 17;
   std::optional<Bytes> other_frame;  ///< If set, each block has this alone.

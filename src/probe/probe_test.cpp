@@ -336,6 +336,20 @@ TEST_F(ProbeTest, FollowsEachRevisionFromItsSecondAndPassesOverABadOne) {
   EXPECT_EQ(from(probe).status.network_version, 4);
 }
 
+TEST_F(ProbeTest, FollowsARevisionFromItsSecondThoughSealingTrailsTheFrames) {
+  for (const Nanos lag : {1000ms, 1500ms, 3000ms}) {
+    TestProbe& probe = add_probe();
+    probe.reading_lag = lag;
+    const Second change = world.now() / 1s + 10;
+    publish({{1, 0, network_text(1)}, {2, change, network_text(2)}});
+    world.run_for(200ms);
+    probe.boot();
+    world.run_for(20s);
+    for (const Slot slot : {first_slot_of(change) - 1, first_slot_of(change)})
+      EXPECT_EQ(from(probe).batches.at(slot).one_in_log2, second_of(slot) == change ? 1 : 0) << lag / 1ms;
+  }
+}
+
 TEST_F(ProbeTest, ReadsAnOlderFileUnderTheVersionOfItsTime) {
   TestProbe& probe = add_probe();
   publish({{1, 0, network_text(2)}, {2, fakes::World::start / 1s - 60, network_text(4)}});
