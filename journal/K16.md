@@ -9,8 +9,10 @@ The project's own runs found it: 34 of 30,000 at 0.5.0. The checker has since lo
 | From 8000000, at 7510b10 | 37 | 26 | 9 | 2 | 116 |
 | The same, after the fixes that they led to | 24 | 19 | 4 | 1 | 111 |
 | From 9000000, at 87f2e13 | 25 | 13 | 6 | 6 | 99 |
+| From 14000000, at f0ae018 | 30 | 21 | 4 | 5 | 115 |
 
-No fix was made for a mix of the last row, and none of them has a delay outside its bound. Its six others are three short counts, a false duplicate, and two hidden losses, one with a double count.
+No fix was made for a mix of the last row, and none of them has a delay outside its bound. Its five others are a double count, a short count with false duplicates, a hidden loss,
+and two with good clocks degraded. We ran 29 of the 30 at 1f826ec too, and all were wrong there. So the rate is no lower than it was: each fix mends one mix in a thousand or fewer.
 Of 352 mixes from 5000000 with three faults and a trailing tap, 6 were wrong and 4 are.
 
 The untrue reasons are all `inconclusive`, and those traced are [background](background.md)'s. Most of the false loss is beside a leaky tap ([K17](K17.md), [K18](K18.md)).
@@ -35,6 +37,8 @@ In most of the 26 a thin tap leaks, and misses a twin or an arrival.
 
 | Mix | What happens |
 |---|---|
+| 14000397 | A tap makes three frames, a stream sends runs of three, and the WAN rewrites TCP. Not traced. |
+| 14000467 | A second carrier's copy counts in `ingress`, beside packets that take 2.3 s and a slewing edge. Not traced. |
 | 7712496 | A twin that took 12 s is taken for its sibling's copy. |
 | 9000921 | A heartbeat of 10 ms passes a tap whose copies trail by up to 50, and the run is one packet short. Its frames never pause, so which are copies depends on where a window begins, and two seconds need not agree. |
 | 11001074 | An edge gets two carriers' copies of all that comes in, and so seems to repeat. Its only sample going out is a pair of twins, which counts once. |
