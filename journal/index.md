@@ -4,32 +4,23 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weaknesses of the checks.
+The tests are in `tests/known`. 2 of these 34 have none yet. K92 to K94 are weaknesses of the checks.
 
 | Bug | What | Test |
 |---|---|---|
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
-| [own-file-seeds](own-file-seeds.md) | a few seeds disagree on where a probe's own file is outdated | `test_seeds.py` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
-| [repeated-incidents](repeated-incidents.md) | Carrier-wide loss on thin paths is listed as several incidents | `test_repeated_incidents_loss_on_a_carriers_thin_paths_is_listed_once` |
-| [row-availability](row-availability.md) | A row's availability counts chance runs of sampled loss as outages | `test_row_availability_counts_no_outage_where_no_second_lost_over_half` |
-| [row-variation](row-variation.md) | A row's variation on a thin sampled path is far below the truth, and outside its range | `test_row_variation_of_a_thin_sampled_path_has_the_truth_in_its_range` |
-| [stepped-sides](stepped-sides.md) | With no network file, a clock that steps can put hosts on the wrong side | `test_sides.py` |
-| [taps-4](taps-4.md) | When a plain port stops beside a mirror of the same point, the tap needs a restart | `test_taps_4_a_mirror_takes_over_from_a_plain_port_that_stops` |
-| [taps-7](taps-7.md) | A tunnel on a conferencing port gives false loss for one-way flows | `test_taps_7_a_tunnel_on_a_conferencing_port_is_not_loss` |
-| [taps-9](taps-9.md) | A few packets from a third site hide some loss of a tap's only connection | `test_taps_9_a_third_sites_few_packets_hide_no_loss_before_a_timeout` |
-| [thin-catch-up](thin-catch-up.md) | on the thinnest links, the backlog of a 30 s cut takes over a minute | `test_reports.py` |
+| [taps-9](taps-9.md) | A few packets from a third site hid some loss of a tap's only connection | `test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss` |
+| [thin-8](thin-8.md) | brief cuts still took reports to 1.05% of 10 Mb/s | `test_thin_8_brief_cuts_keep_every_segment_within_1_percent` |
 | [untraced-seeds](untraced-seeds.md) | Some seeds of the simulation give an untrue reason, or hide a loss | `test_seeds.py` |
-| [K4](K4.md) | etcd was lost along with every copy of the newest blocks | `test_recovery_limits.py` |
-| [K8](K8.md) | `recover` closed more seconds than it had to | `test_recovery_limits.py` |
 | [K16](K16.md) | Some fresh mixes have a wrong row | `k16-*.toml` |
 | [K17](K17.md) | False loss when a tap leaks and only another lane shows it | `test_k17_a_leaky_mirror_gives_a_thin_lane_no_false_loss` |
 | [K18](K18.md) | False loss from a leaky tap on thin traffic | `k18-*.toml` |
 | [K19](K19.md) | false loss where rewriting takes about 1% of a busy probe's lane | `test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss` |
 | [K21](K21.md) | false loss when one host moves and no answer is sampled | `test_k21_one_host_that_moves_away_is_not_loss` |
-| [K25](K25.md) | A copy that trails by many seconds counts twice in ingress | `test_k25_a_copy_that_trails_by_20_s_counts_once` |
+| [K25](K25.md) | A copy that trails by many seconds counts twice in ingress | `test_k25_a_lone_copy_that_trails_by_5_s_on_a_busy_lane_counts_once` |
 | [K26](K26.md) | Copies count in sent as unknown packets | `k26-*.toml` |
 | [K29](K29.md) | An untrue `tap_silent` behind IPsec, in 485 rows | `k29-*.toml` |
 | [K30](K30.md) | real loss is hidden as unknown | `k30-*.toml` |
@@ -45,10 +36,8 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [K78](K78.md) | 10 s, case `second-fault` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K79](K79.md) | 10 s, case `no-etcd` | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
-| [K81](K81.md) | 10 s, streams | `test_k81_a_tap_with_no_first_frame_holds_no_row_for_10_s` |
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
-| [K84](K84.md) | A small probe's record takes far over 10 bytes to send | `test_k84_a_small_probes_record_takes_under_10_bytes` |
 | [K92](K92.md) | The named cases ran few seeds, and the emulator mis-hashed mix 3224767 | `test_k17_a_leaky_mirror_…` |
 | [K93](K93.md) | `served_late` lets an outage's second trail by 1 s, and an `unavailable` with only a shard's number excuses every path |  |
 | [K94](K94.md) | the simulation lacked the events behind most finds |  |
@@ -65,6 +54,7 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [again-5](again-5.md) | batches that 7510b10 spooled under a probe's own file were doubted |
 | [again-6](again-6.md) | One-way local traffic to the same port hid a cut-off subnet's loss |
 | [again-7](again-7.md) | with most probes down, a cold start held the others' rows for over 10 s |
+| [alert-leads](alert-leads.md) | Five smaller faults of the alerts |
 | [alerts-1](alerts-1.md) | A dead probe cleared a true loss alert, and raised a false one |
 | [alerts-2](alerts-2.md) | over 50 sites, alerts ignored an `[[sla]]` that names only `dst_site` |
 | [alerts-3](alerts-3.md) | A blip of a tap silenced `SojournPathUnknown` |
@@ -73,6 +63,7 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [alerts-6](alerts-6.md) | A source that jumped behind one loose reading was not distrusted |
 | [alerts-7](alerts-7.md) | A new, good clock source was distrusted for a minute |
 | [alerts-8](alerts-8.md) | The status said that a clock stepped where only queues moved |
+| [answer-leads](answer-leads.md) | Three smaller faults of answers |
 | [audit-1](audit-1.md) | a collector that had been cut off outvoted two lost disks |
 | [audit-2](audit-2.md) | Collectors never reached an etcd member whose name's first address drops packets |
 | [audit-3](audit-3.md) | the second `recover` changed final rows inside the hole that the first had named |
@@ -133,6 +124,7 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [desk-13](desk-13.md) | `SojournWatchLoss` fired for 2% loss under a limit of 5% |
 | [desk-14](desk-14.md) | Traffic that went round a carrier in its window counted as unseen |
 | [desk-15](desk-15.md) | A mirror to a site that gets nothing else read as 100% loss |
+| [doctor-clock](doctor-clock.md) | `doctor` gave no fix for a clock that it could not read |
 | [doubled-tap-and-repeated-acks](doubled-tap-and-repeated-acks.md) | A twin was folded into its sibling's copy, and timed from it |
 | [doubled-tap-counts-twice](doubled-tap-counts-twice.md) | A tap whose copies trail by up to 3 ms counted a heartbeat twice |
 | [empty-export](empty-export.md) | `export` of sums over a replay wrote no row, and said nothing |
@@ -147,6 +139,8 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [field-6](field-6.md) | A few frames with wrong stamps were timed, a second outside the bound |
 | [filtered-mirror](filtered-mirror.md) | A port filter that kept only the first fragments of a mirror's wrapping gave false loss |
 | [firewall-shifts-sequences](firewall-shifts-sequences.md) | a SYN that matched cleared its rewritten flow |
+| [founders-list](founders-list.md) | a late founder of etcd whose list of members had changed never got in |
+| [half-closed](half-closed.md) | IPFIX skipped rows for a receiver that shut its own side at once |
 | [history-1](history-1.md) | a path with both ends late passed for no traffic |
 | [history-2](history-2.md) | recent seconds were left out around a collector's fault |
 | [history-3](history-3.md) | a late or blind hand-off was called a tunnel |
@@ -154,6 +148,12 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [history-5](history-5.md) | a machine whose disk is put back has an etcd member that panics at every start |
 | [history-6](history-6.md) | Metrics counted packets twice when a collector briefly lost etcd |
 | [history-7](history-7.md) | the end of a stream closed time that the next run had spooled |
+| [keeper-1](keeper-1.md) | after a restore, the spool of a site that the backup lacks was thrown away, unnamed |
+| [keeper-2](keeper-2.md) | the upgrade steps left etcd members that never took a new authority |
+| [keeper-3](keeper-3.md) | after machines were replaced, the runbook's steps for a lost etcd hung, or left no spare member |
+| [keeper-4](keeper-4.md) | a drill on a replaced collector's machine took the real probes' reports |
+| [keeper-7](keeper-7.md) | `export` left out a late probe's paths, said nothing and exited 0 |
+| [keeper-8](keeper-8.md) | a subnet that moved during the upgrade was false loss in the old probes' spools |
 | [lanes-1](lanes-1.md) | A tap that lacked some flows for a while was not caught, if anything the other way never arrived |
 | [lanes-2](lanes-2.md) | A mirror that overlapped a plain port was left out whole, and its other flows were lost |
 | [lanes-3](lanes-3.md) | Local clients of the same servers hid half of a black hole |
@@ -176,6 +176,7 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [lanes-21](lanes-21.md) | A few video calls hid 40% of a cut-off subnet's loss |
 | [late-copy-counted](late-copy-counted.md) | Late copies counted as sent in ingress |
 | [late-copy-timed](late-copy-timed.md) | A late copy was timed in place of its packet |
+| [late-order](late-order.md) | a probe whose sealing trails its frames took up a new network file late |
 | [ledger-1](ledger-1.md) | over 64 restarts of a probe that was out of reach left rows waiting |
 | [ledger-2](ledger-2.md) | probes that spooled out of reach after their streams had ended passed for no traffic |
 | [ledger-3](ledger-3.md) | time in which two streams had ended and were retired turned final as no traffic |
@@ -187,6 +188,8 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [ledger-9](ledger-9.md) | a replacement that was restarted before it reached a collector passed for a replay |
 | [ledger-10](ledger-10.md) | a collector that thawed made an ended stream close its next run's spool |
 | [lost-ping](lost-ping.md) | a lost echo reply was unknown |
+| [lucky-start](lucky-start.md) | A healthy thin path had suspect time if its first seconds had samples by luck |
+| [merged-incidents](merged-incidents.md) | One path's loss took in another site's |
 | [office-1](office-1.md) | 64 applies after a site was removed, its past breach turned `met` |
 | [office-2](office-2.md) | `report --start T` dropped the paths of a site whose probe was dead |
 | [office-3](office-3.md) | with a large network file, `apply` erased versions that rows still waited under |
@@ -204,7 +207,9 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [office-15](office-15.md) | After a site changed carrier, the old carrier's past breach on the way into it turned `met` |
 | [office-16](office-16.md) | Once flow minutes had expired, a carrier's report dropped a breached watch, and was `met` |
 | [office-17](office-17.md) | `verify` proved a sum whose period ran past what was final |
+| [older-directory](older-directory.md) | after a restart, a collector that was cut off took a probe back to an older network file |
 | [one-to-one-nat](one-to-one-nat.md) | a 1:1 NAT between edge and hand-off read as loss |
+| [open-seconds](open-seconds.md) | Two answers about seconds that were not final said too much |
 | [operator-1](operator-1.md) | Two empty collectors founded a rival cluster |
 | [operator-2](operator-2.md) | A disk from before a restore brought back its network file |
 | [operator-3](operator-3.md) | A site that was added after the backup vanished unnamed |
@@ -222,7 +227,9 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [operator-15](operator-15.md) | probes never learned a collector's new address |
 | [operator-16](operator-16.md) | An etcd member from before a rebuild is let in, with other contents than the rest |
 | [order-waits](order-waits.md) | an order never ended with one disk full and one collector down |
+| [outage-order](outage-order.md) | A report's count of outages depended on the order of its taps |
 | [own-file](own-file.md) | probes with only their own, outdated file vouched for each other |
+| [own-file-seeds](own-file-seeds.md) | a few seeds disagreed on where a probe's own file is outdated |
 | [paper-1](paper-1.md) | One packet on another carrier let that carrier's window erase a real outage |
 | [paper-2](paper-2.md) | A final `breached` turned `inconclusive` when one packet arrived on another carrier half an hour later |
 | [paper-3](paper-3.md) | Adding a host to a watch turned its real breach `inconclusive` |
@@ -259,10 +266,21 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [readers-9](readers-9.md) | a carrier's report left out a path that is wholly in a tunnel |
 | [readers-10](readers-10.md) | An incident that began late in a period was missing from its list |
 | [recheck-1](recheck-1.md) | `verify` failed true sums in evidence that 0.5.0 saved |
+| [record-1](record-1.md) | with four or more collectors, `apply` erased a version that rows waited under |
+| [record-2](record-2.md) | A stray packet or a failover made a carrier's window count as a breach |
+| [record-3](record-3.md) | The recount held a backup carrier's loss and delay against the main one |
+| [record-4](record-4.md) | After a path had moved, its outages were counted on the carrier that it left |
+| [record-5](record-5.md) | a reader of minutes closed the time that restarted streams were spooling |
+| [record-6](record-6.md) | A scrape closed the minute between two replays |
+| [record-7](record-7.md) | seconds in which both ends were over their budget passed for no traffic |
+| [record-8](record-8.md) | a start that got no frame was taken for a replay, and closed time to the end of the hour |
+| [record-9](record-9.md) | A probe that learnt of a new rate late changed it in mid-second |
+| [record-10](record-10.md) | A declared clock that was a few seconds off began with a final second of 100% false loss |
 | [rematch-1](rematch-1.md) | Real loss read as duplicates where the way back is quicker than the way there |
 | [rematch-2](rematch-2.md) | One bare ping shut the mirror that fed a tap, for good |
 | [rematch-3](rematch-3.md) | Taps disagreed on whether to open a mirror between sites |
 | [rematch-5](rematch-5.md) | A last tap that lacks a fifth of the short flows gave false loss at 1 in 16 |
+| [repeated-incidents](repeated-incidents.md) | Carrier-wide loss on thin paths was listed as several incidents |
 | [report-dates](report-dates.md) | The console's report for a month in local time began 23 hours early |
 | [reread-1](reread-1.md) | With scrapes a minute apart, any dead probe kept every loss alert from firing |
 | [reread-2](reread-2.md) | one restored disk made `recover` write off what the other disks held |
@@ -270,6 +288,7 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [reread-4](reread-4.md) | the last minute of a replay of fresh files stayed provisional |
 | [reread-5](reread-5.md) | `verify` rejected true sums over a written-off hole |
 | [reread-6](reread-6.md) | as cut-off probes returned, a busy second had no row and was not named |
+| [restored-age](restored-age.md) | roll-ups expired soon after a restore |
 | [retry-1](retry-1.md) | True frames between two stray stamps passed for strays |
 | [retry-2](retry-2.md) | In `analyze a b`, one unanswered datagram made a host's answered traffic lost |
 | [retry-3](retry-3.md) | A tunnel's middle piece that came 5 ms after its last was loss |
@@ -287,6 +306,8 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [retry-15](retry-15.md) | A carrier's own report named another carrier |
 | [retry-16](retry-16.md) | Stray stamps in a live stream were timed |
 | [retry-17](retry-17.md) | WAN loss was lost again in `ingress` if a tunnel's pieces came last first |
+| [row-availability](row-availability.md) | A row's availability counted chance runs of sampled loss as outages |
+| [row-variation](row-variation.md) | A row's variation on a thin sampled path was far below the truth, and outside its range |
 | [rows-1](rows-1.md) | A second sighting over 1 ms later gave false loss, double counts and wrong delays |
 | [rows-2](rows-2.md) | A routing loop past the first tap read as loss, once for each lap |
 | [rows-3](rows-3.md) | internet traffic at a site hid a WAN outage, and named a NAT |
@@ -329,8 +350,13 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [settings-8](settings-8.md) | the expiry warning clears while the expiring certificate is still in use |
 | [settings-9](settings-9.md) | a removed probe was retired while it sent its backlog |
 | [settings-10](settings-10.md) | on a thin link a new network file came minutes late |
+| [short-flows](short-flows.md) | Short one-way flows behind a source NAT gave false loss |
+| [sparse-ticks](sparse-ticks.md) | A coarse clock went unnoticed in a sparse capture, and delays left their bound |
 | [stamp-of-zero](stamp-of-zero.md) | `analyze` refused a file with one stamp of 0 if its clock was declared |
+| [stayed-open](stayed-open.md) | `analyze` gave up with "stayed open" after a clock jumped seconds ahead for a moment |
 | [steady-loss](steady-loss.md) | Steady loss of 0.3 to 0.5% made thousands of incidents, and hid true ones |
+| [step-and-back](step-and-back.md) | A free clock that steps and soon steps back put delays outside their bound |
+| [stepped-sides](stepped-sides.md) | With no network file, a clock that steps can put hosts on the wrong side |
 | [storage-1](storage-1.md) | a longer loss wait stranded seconds whose input was deleted |
 | [storage-2](storage-2.md) | One unreadable sector in a staged log kept a collector from starting |
 | [storage-3](storage-3.md) | one backlog took the room that the other needed |
@@ -338,6 +364,7 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [storage-5](storage-5.md) | A disk that was full for seconds expired young results, and the expiry spread |
 | [storage-6](storage-6.md) | renaming a site while a probe was away stranded seconds |
 | [storage-7](storage-7.md) | With short flows, results outgrew the cap until the disk was full |
+| [stream-place](stream-place.md) | a collector's stream stayed on blocks that the cluster had disowned |
 | [tag-left-in-cooked-frame](tag-left-in-cooked-frame.md) | A VLAN tag left in a cooked frame read as 100% loss |
 | [tally-1](tally-1.md) | after a site lost its edge probe, `end_to_end` passed a cut-off path for no traffic |
 | [tally-2](tally-2.md) | a collector that had been down undid a later `retire` |
@@ -351,9 +378,20 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [taps-1](taps-1.md) | Behind a source NAT, streams that are seldom answered were lost |
 | [taps-2](taps-2.md) | At a tap inside a VXLAN fabric, an outage of one-way traffic was unknown |
 | [taps-3](taps-3.md) | In an outage, senders' quick retries were taken for a tap's copies |
+| [taps-4](taps-4.md) | When a plain port stopped beside a mirror of the same point, the tap needed a restart |
 | [taps-5](taps-5.md) | Beside a passing mirror, a flow that a firewall always drops was delivered |
 | [taps-6](taps-6.md) | A brief mirror of a few flows that passed the tap hid all later loss |
+| [taps-7](taps-7.md) | A tunnel on a conferencing port gave false loss for one-way flows |
 | [taps-8](taps-8.md) | With coarse stamps, a firewall that raises the TTL turned the traffic round |
+| [thin-1](thin-1.md) | while one collector was frozen, thin sites fell behind without limit |
+| [thin-2](thin-2.md) | 1 to 3% loss on a thin, long uplink held rows for 20 to 80 s |
+| [thin-3](thin-3.md) | a probe's warnings took its reports to twice the 1% |
+| [thin-4](thin-4.md) | An outage in both directions was 72% unknown if its servers had local clients |
+| [thin-5](thin-5.md) | A local TCP upload hid a blocked port's loss, as `packets_rewritten` |
+| [thin-6](thin-6.md) | after `apply` lowered `link_mbps`, the next file came at the old rate |
+| [thin-7](thin-7.md) | after `apply` lowered `link_mbps`, a thin site fell behind without limit |
+| [thin-catch-up](thin-catch-up.md) | on the thinnest links, the backlog of a 30 s cut takes over a minute |
+| [timed-pairs](timed-pairs.md) | Senders that send every packet twice on a timer were counted once |
 | [tools-1](tools-1.md) | A backup that reaches only a stale collector takes the folder back to an older network file |
 | [tools-2](tools-2.md) | `backup --reread` destroys 255 good blocks for one flipped bit |
 | [tools-3](tools-3.md) | A probe that got a new authority before the collectors exited, and spooled nothing |
@@ -370,11 +408,16 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [tools-14](tools-14.md) | A lost disk cannot be brought back into a cluster that was restored at other addresses |
 | [tools-15](tools-15.md) | After a restore with one damaged roll-up, no backup ever finishes again |
 | [tools-16](tools-16.md) | One flipped bit in a backup's record of expiry cost a shard's roll-ups |
+| [torn-incidents](torn-incidents.md) | Heavy loss on one thin path was listed in pieces, and an outage from too late |
 | [trailing-copies](trailing-copies.md) | Late copies with an unchanged hop limit, on thin lanes or beside another fault |
 | [tunnel-beside-plain-site](tunnel-beside-plain-site.md) | One peer's tunnel hid another peer's loss |
+| [two-carrier-beats](two-carrier-beats.md) | A heartbeat that is sent over two carriers counted twice in ingress, or was lost |
+| [unread-end](unread-end.md) | a passing read fault at a probe's start could cost its newest spool file |
 | [unreadable-start](unreadable-start.md) | a lone collector that started while its disk failed to read stayed stuck |
 | [unsaved-directory](unsaved-directory.md) | a probe never tried again to save a directory |
+| [up-late-witness](up-late-witness.md) | `up` on a folder that was put back did not run `recover` if the probes came after it was ready |
 | [verify-withheld](verify-withheld.md) | `verify` proves a false sum where the cluster withholds the period's provisional rows |
+| [watch-minute](watch-minute.md) | Once seconds had expired, a host that left a watch took its last minute's loss along |
 | [wires-1](wires-1.md) | A mirror that stopped read as loss if the probe's LAN had hellos or ARP |
 | [wires-2](wires-2.md) | `apply` made a probe forget that a mirror's session was silent |
 | [wires-3](wires-3.md) | IPsec that carries whole subnets was 100% lost in `ingress` |
@@ -394,6 +437,7 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 | [K5](K5.md) | `recover` adopted a block that only one disk held |
 | [K6](K6.md) | `recover` could pick the loser of two blocks |
 | [K7](K7.md) | A confirmed order was forgotten if etcd and all power went just after it |
+| [K8](K8.md) | `recover` closed more seconds than it had to |
 | [K10](K10.md) | bytes whose sync failed in a killed process passed for durable |
 | [K11](K11.md) | clocks that were ahead from the start closed time that was yet to come |
 | [K14](K14.md) | late input was dropped after 64 versions of the network file |
@@ -440,12 +484,15 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 |---|---|---|
 | [lanes-14](lanes-14.md) | On a lane of one-packet flows, a few strays the other way hide real loss | Two truths give the same input. Its entry names the test. |
 | [rematch-4](rematch-4.md) | A flow that sends every packet twice, and loses one of each two, shows duplicates | Two truths give the same input. Its entry names the test. |
+| [K4](K4.md) | etcd was lost along with every copy of the newest blocks | Two truths give the same input. Its entry names the test. |
 | [K12](K12.md) | A stream's frames arrive and are thrown away | Two truths give the same input. Its entry names the test. |
 | [K13](K13.md) | a capture that is replayed after its time was closed adds nothing | Two truths give the same input. Its entry names the test. |
 | [K24](K24.md) | A first tap misses a twin and nothing else | Two truths give the same input. Its entry names the test. |
 | K31 | Drops that a capture's writer does not record read as loss: `tcpdump`, `dumpcap -b`, files through `editcap` or `mergecap`, streams that report only on exit | Drops that nobody records give the captures of K98. |
 | K33 | False loss from scattered drops on a NIC in another namespace, or beneath an unbound tunnel | Drops that nobody records give the captures of K98. |
 | [K37](K37.md) | One standby with no steady frames makes all loss into its site unknown | Two truths give the same input. Its entry names the test. |
+| [K81](K81.md) | 10 s, streams | Two truths give the same input. Its entry names the test. |
+| [K84](K84.md) | A small probe's record takes far over 10 bytes to send | Two truths give the same input. Its entry names the test. |
 | K98 | A last tap misses arrivals, and what it missed on the way out was nothing, rewritten or lost: false loss | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | K99 | A first tap misses a packet that is then lost: it is in no row | Two truths give the same captures: `src/emulator/check/second_truth_test.cpp`. |
 | [K101](K101.md) | A source or declared clock is wrong by less than the path's delay, a declared minimum delay is false, or the kernel stamps over 20 µs late | Two truths give the same input. Its entry names the test. |
@@ -459,8 +506,11 @@ The tests are in `tests/known`. 2 of these 45 have none yet. K92 to K94 are weak
 
 | Bug | What | Why |
 |---|---|---|
+| [crowded-rehearsal](crowded-rehearsal.md) | two cases of `rehearse` had rows over a minute late, which looked like a regression | Its entry gives the reason. |
 | [drill-rows](drill-rows.md) | a drill that measured and wrote to the real backup folder keeps it | Its entry gives the reason. |
+| [early-backup](early-backup.md) | `backup` succeeds while collectors still wait for their witnesses | Its entry gives the reason. |
 | [paper-6](paper-6.md) | A sampled watch whose delay drifts by more than its limit on variation is not `met` | Its entry gives the reason. |
+| [reader-leads](reader-leads.md) | Leads about answers that break no promise | Its entry gives the reason. |
 | [K9](K9.md) | one folder is put back from under two seconds before its crash | Its entry gives the reason. |
 | K15 | Going back to an earlier release can lose spooled reports | Going back to an earlier release is not promised. |
 | [K49](K49.md) | A healthy path that works in bursts is never `met` unless sampled 1 in 1 | Its entry gives the reason. |

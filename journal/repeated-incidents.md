@@ -22,4 +22,4 @@ As many were found as before, and none was invented. Of the four in 2,002 that r
 
 **Cost.** Three unrelated losses in the same seconds, of about the same share and on one carrier, are one incident.
 
-**Test.** `Incidents.ACarriersLossIsOneThoughFewPathsShowItOrItHasFewSites`.
+**Tests.** `Incidents.ACarriersLossIsOneThoughFewPathsShowItOrItHasFewSites`, `test_loss_on_a_carriers_thin_paths_is_listed_once`. What is left is an expected failure, `test_repeated_incidents_loss_on_the_thinnest_paths_is_listed_once`.

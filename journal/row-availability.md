@@ -12,5 +12,6 @@ The counter holds a run's time back until the seconds before it rule chance out.
 **Wrong guesses.** Starting from one in two doubted a dead path's five lost samples. And taking a short row's own rate as exact left 269 false outages in 10,000 minutes of 30% loss; letting the run raise that rate leaves 100.
 
 **Cost.** In a row with few other samples, a true outage that lost three or four is suspect time. It is a test at 1%, so among many short rows a few still count a chance run, as may the counter when scattered loss begins.
+`test_row_availability_counts_no_outage_in_any_minute_of_steady_loss` shows that, as an expected failure.
 
 **Tests.** `test_availability_counts_no_outage_where_no_second_lost_over_half`, `Timeline.FewMinutesOfHeavyScatteredLossHaveAnOutage`, `Timeline.AFewSecondsDoNotShowThatASampledPathSeldomLosesASample` and `Pooling.ARunThatScatteredLossWouldGiveIsNoUnavailableTime`.

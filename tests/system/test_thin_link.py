@@ -6,7 +6,7 @@ import time
 
 from harness import wait_for
 from known_traffic import TWO_EDGES
-from test_faults import own_namespace, port_of  # noqa: F401
+from test_faults import drop, own_namespace, port_of  # noqa: F401
 from test_probe import free_address, metric, start_stream, write_capture
 
 # Acknowledgements and pings are left out, since they bunch up when a busy machine holds up either end.
@@ -73,3 +73,13 @@ def test_a_link_that_losses_keep_behind_sheds_and_catches_up(own_namespace, star
     drop_one_in(3, f"dport {port_of(cluster, 'c1')}")
     wait_for(lambda: metric(address, "unacknowledged_batches") > 8, 60)
     wait_for(lambda: metric(address, "sampling_halvings") > 0 and metric(address, "unacknowledged_batches") <= 4, 60)
+
+
+def test_the_thinnest_link_sends_the_backlog_of_30_s_within_60_s(own_namespace, start_cluster):  # noqa: F811
+    cluster = start_cluster(TWO_EDGES.replace("prefixes", "link_mbps = 4\nprefixes"), collectors=1)
+    address = free_address()
+    drop(f"tcp dport {port_of(cluster, 'c1')}")
+    start_stream(cluster, cluster.probes[0]["name"], "--metrics", address)
+    time.sleep(30)
+    drop()
+    wait_for(lambda: 0 < metric(address, "unacknowledged_batches") <= 4, 60)

@@ -1,10 +1,13 @@
 """Sums of sampled paths with few samples a second, in the API, the commands and the console."""
 
+import re
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 from browser import Page, chromium
-from harness import Cluster, sojourn
+from harness import SOJOURN, Cluster, sojourn
 from players import final_rows, replay
 from taps import MS, S, T0, World
 
@@ -67,3 +70,12 @@ def test_the_console_gives_variation_as_a_lower_bound(cluster):
         assert [text.endswith("or more") for text in page.column("#worst", "p99 variation")] == [True, True]
         page.open(api, "flows", order="variation", **period)
         assert all(text.endswith("or more") for text in page.column("#flows", "Most variation"))
+
+
+def repeated_incidents(*day):
+    said = subprocess.check_output([Path(SOJOURN).with_name("incidents_bench"), *day], text=True)
+    return int(re.search(r"(\d+) repeats", said)[1])
+
+
+def test_loss_on_a_carriers_thin_paths_is_listed_once():
+    assert repeated_incidents("25", "12", "10", "0.004") == 0
