@@ -4,7 +4,7 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`. 2 of these 34 have none yet. K92 to K94 are weaknesses of the checks.
+The tests are in `tests/known`. 2 of these 33 have none yet. K92 to K94 are weaknesses of the checks.
 
 | Bug | What | Test |
 |---|---|---|
@@ -38,7 +38,6 @@ The tests are in `tests/known`. 2 of these 34 have none yet. K92 to K94 are weak
 | [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
-| [K92](K92.md) | The named cases ran few seeds, and the emulator mis-hashed mix 3224767 | `test_k17_a_leaky_mirror_…` |
 | [K93](K93.md) | `served_late` lets an outage's second trail by 1 s, and an `unavailable` with only a shard's number excuses every path |  |
 | [K94](K94.md) | the simulation lacked the events behind most finds |  |
 | [K100](K100.md) | A subnet moves, or a router takes a ping, and no answer gets back: false loss | `test_k100_a_subnet_that_moves_and_sends_no_answer_is_not_loss` |
@@ -476,6 +475,7 @@ The tests are in `tests/known`. 2 of these 34 have none yet. K92 to K94 are weak
 | [K89](K89.md) | Excuses wider than their second truths |
 | [K90](K90.md) | The simulation's check of reasons had no unit test |
 | [K91](K91.md) | The checker owes no fate to many twins, or to packets near a blind or stepping tap |
+| [K92](K92.md) | The named cases ran few seeds, and the emulator mis-hashed mix 3224767 |
 | [K97](K97.md) | Tests skipped silently without root, namespaces, `/dev/net/tun` or the sample captures |
 
 ## No fix is possible
