@@ -21,16 +21,18 @@ const std::string late_probe = "s2-h";
 /// Three sites have reported, but for one probe. So there are final rows, and saved input that still waits.
 TEST(CollectorFormat, DISABLED_WriteFixture) {
   Rig rig(1, 1, 3);
+  ASSERT_TRUE(rig.order(order::Apply{"next.toml", network_text(3) + "# It withdraws the first.\n"}));
   for (const auto& [name, probe] : rig.probes) {
     if (name != late_probe) rig.replay(name, begin, capture_end);
   }
-  rig.world.run_for(written_after - 10s);
+  rig.world.run_for(written_after - 15s);
+  ASSERT_TRUE(rig.order(order::Retire{"s0-e"}));
   ASSERT_EQ(rig.unacknowledged(), 0);
   rig.crash("c1", false);
-  fakes::save_fixture("collector-v5", *rig.servers["c1"].disk);
+  fakes::save_fixture("collector-v5b", *rig.servers["c1"].disk);
   fakes::FakeDisk registry;
   or_throw(save_whole(registry, "entries", pack(registry_format, rig.world.etcd().entries)));
-  fakes::save_fixture("etcd-v5", registry);
+  fakes::save_fixture("etcd-v5b", registry);
 }
 
 class ReleasedCollector : public testing::TestWithParam<std::string> {
@@ -73,12 +75,14 @@ class ReleasedCollector : public testing::TestWithParam<std::string> {
     EXPECT_NE(rig.fault_in("c1", begin, end), "");
     rig.replay(late_probe, begin, capture_end);
     EXPECT_EQ(rig.await_final("c1", begin, end, 20s), "");
-    EXPECT_THAT(rig.status("c1").problems, testing::IsEmpty());
+    const Status status = rig.status("c1");
+    EXPECT_THAT(status.problems, testing::IsEmpty());
+    EXPECT_EQ(status.probes.front().retired, GetParam() == "v5b");
   }
 
   Rig rig{2, 1, 3};
 };
-INSTANTIATE_TEST_SUITE_P(, ReleasedCollector, testing::Values("v1", "v2", "v3", "v4", "v5"));
+INSTANTIATE_TEST_SUITE_P(, ReleasedCollector, testing::Values("v1", "v2", "v3", "v4", "v5", "v5b"));
 
 TEST_P(ReleasedCollector, OpensBesideItsEtcd) {
   fakes::FakeDisk registry;

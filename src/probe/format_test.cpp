@@ -17,14 +17,16 @@ class ProbeFormat : public ProbeRig {
 };
 
 class ReleasedSpool : public ProbeFormat, public testing::WithParamInterface<std::string> {};
-INSTANTIATE_TEST_SUITE_P(, ReleasedSpool, testing::Values("spool-v1", "spool-v2", "spool-v3", "spool-v4", "spool-v5"));
+INSTANTIATE_TEST_SUITE_P(, ReleasedSpool,
+                         testing::Values("spool-v1", "spool-v2", "spool-v3", "spool-v4", "spool-v5", "spool-v5b"));
 
 /// A first run is cut off after 2 s, so it owes 3 s of batches. A second never hears a collector, so it cannot place
 /// its own.
 TEST_F(ProbeFormat, DISABLED_WriteFixture) {
   for (auto& [name, collector] : collectors) {
-    collector->published =
-        std::make_shared<batch::Directory>(batch::Directory{{{7, 0, sourceless()}}, {{"c4", {"192.0.2.4", 7441}}}});
+    collector->reached = batch::Milestone{1, 2, 3};
+    collector->published = std::make_shared<batch::Directory>(
+        batch::Directory{{{7, 0, sourceless()}}, {{"c4", {"192.0.2.4", 7441}}, {"c1", {"h", 1}}}, 9});
   }
   TestProbe& probe = add_probe(sourceless());
   probe.boot();
@@ -35,7 +37,7 @@ TEST_F(ProbeFormat, DISABLED_WriteFixture) {
   probe.boot();
   world.run_for(5s);
   probe.host->crash(false);
-  fakes::save_fixture("spool-v5", *probe.disk);
+  fakes::save_fixture("spool-v5b", *probe.disk);
 }
 
 TEST_P(ReleasedSpool, GivesEveryBatchThatItOwes) {
