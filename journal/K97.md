@@ -10,6 +10,6 @@ Recorded from the project's own runs and reading, up to 0.5.0.
 
 **Rejected.** ctest's `SKIP_REGULAR_EXPRESSION` marks the whole quarter as skipped, even if another test in it has failed.
 
-**Checked** by running `ctest -R packet` on a kernel that lacks one kind of interface. It has no standing test.
+**Test.** `test_ctest_names_a_skipped_test_and_its_reason`.
 
 **Left,** of the same note: the fuzzers are not in `.ci/run`, and the fixes 1cdddff and 35077b7 were given no unit test.

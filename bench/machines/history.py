@@ -2,6 +2,7 @@
 """Judges a record made by record.py against the promises, using nothing but what readers were told."""
 
 import argparse
+import ctypes
 import gc
 import json
 import math
@@ -9,7 +10,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cache, cached_property
 from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -24,6 +25,18 @@ MINUTE_S = 60
 REACH_BEFORE_S, REACH_AFTER_S = 1, 4
 FIRST = "the first"
 SITE_PAIR = re.compile(r"([\w.-]+) <-> ([\w.-]+)")
+SHARD = re.compile(r"shard (\d+) ")
+SHARDS = 48
+
+
+@cache
+def shard_of(site: str, other_site: str) -> int:
+    """As store/inventory.cpp has it."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t), ctypes.c_uint64
+    low, high = sorted(xxh3(name, len(name)) % 2**32 for name in (site.encode(), other_site.encode()))
+    mixed = (low << 32 | high) * 0x9E3779B97F4A7C15 % 2**64
+    return int((mixed >> 32) * SHARDS >> 32)
 
 
 class Group(NamedTuple):
@@ -42,14 +55,23 @@ class Gap:
 
     pairs: set[frozenset[str]] | None  # None if a reader cannot tell which, so that it may be any.
     only_provisional: bool
+    shard: int | None
 
     @classmethod
     def parse(cls, text: str, query: Json) -> "Gap":
         pairs = {frozenset(pair) for pair in SITE_PAIR.findall(text)}
         asked = {query[end] for end in ("src_site", "dst_site") if end in query}
         # A list that is cut short starts with the pairs that were asked about, so any other pair shows it has them all.
-        is_open = text.startswith("shard ") or ("more site pairs" in text and all(asked <= pair for pair in pairs))
-        return cls(None if is_open else pairs, text.startswith("some provisional rows"))
+        is_open = "more site pairs" in text and all(asked <= pair for pair in pairs)
+        shard = SHARD.match(text)
+        return cls(
+            None if is_open else pairs, text.startswith("some provisional rows"), int(shard[1]) if shard else None
+        )
+
+    def has(self, group: Group) -> bool:
+        if self.shard is not None:
+            return self.shard == shard_of(group.src_site, group.dst_site)
+        return self.pairs is None or {group.src_site, group.dst_site} in self.pairs
 
 
 @dataclass
@@ -82,11 +104,7 @@ class Answer:
 
     def names(self, group: Group, final: bool) -> bool:
         """Whether `unavailable` told the reader that these rows may be missing."""
-        return any(
-            (gap.pairs is None or {group.src_site, group.dst_site} in gap.pairs)
-            and not (final and gap.only_provisional)
-            for gap in self.gaps
-        )
+        return any(gap.has(group) and not (final and gap.only_provisional) for gap in self.gaps)
 
 
 @dataclass

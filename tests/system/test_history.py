@@ -44,6 +44,7 @@ def unreached(pairs):
 
 EARLY = row(state="provisional")
 LATER = row(time=6)
+SOUTH = row(src_site="south", dst_site="ops")  # A cluster has it in shard 7.
 MINUTE = answer(1, row(time=0, seconds=60, sent=20, delivered=16, lost=4), step=60)
 
 
@@ -52,7 +53,11 @@ MINUTE = answer(1, row(time=0, seconds=60, sent=20, delivered=16, lost=4), step=
     [
         (None, [answer(1, EARLY), answer(2, row()), answer(3, row())]),
         (None, [answer(1, row()), answer(1.2, EARLY), answer(1.3)]),
-        (None, [answer(1, row()), answer(2, unavailable=["shard 7 lacks results"])]),
+        (
+            None,
+            [answer(1, SOUTH, src_site="south"), answer(2, unavailable=["shard 7 lacks results"], src_site="south")],
+        ),
+        ("final_vanished", [answer(1, row()), answer(2, unavailable=["shard 7 lacks results"])]),
         (None, [answer(1, row()), answer(2, unavailable=unreached("a <-> c, b <-> a"))]),
         (None, [answer(1, row()), answer(2, unavailable=unreached("a <-> c, and 2 more site pairs"))]),
         (None, [answer(1, EARLY), answer(2, unavailable=["some provisional rows of a <-> b"]), answer(3, row())]),
