@@ -65,6 +65,9 @@ TEST_F(OrdersTest, ARestartFollowsAnOlderDirectoryOnlyFromACollectorThatIsAtWork
   EXPECT_EQ(from(probe).status.network_version, 4U);
   for (auto& [name, collector] : collectors) collector->mood = TestCollector::Mood::saving;
   world.run_for(5s);
+  EXPECT_EQ(from(probe).status.network_version, 4U) << "they may be waiting for `recover`";
+  for (auto& [name, collector] : collectors) collector->reached = batch::Milestone{1, 1, 1};
+  world.run_for(5s);
   EXPECT_EQ(from(probe).status.network_version, 3U);
 }
 

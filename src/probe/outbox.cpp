@@ -255,6 +255,16 @@ int64_t Outbox::unsent_live_reports() const {
   return std::ranges::count_if(newest_, [&](const Report& report) { return is_unsent(report); });
 }
 
+RangeSet Outbox::unaccounted(Slot now, bool has_sealed, Slot folder_began) const {
+  RangeSet slots = owed_;
+  for (const SlotRange gap : owed_gaps_) {
+    if (gap.begin == earliest_slot || gap.end >= latest_slot) slots -= gap;
+  }
+  if (!has_sealed || usage_.holds_unplaced)
+    slots.add({usage_.reported_until == earliest_slot ? folder_began : usage_.reported_until, now});
+  return slots;
+}
+
 std::optional<Slot> Outbox::oldest_unacknowledged() const {
   const RangeSet batches = owed_ - owed_gaps_;
   return batches.empty() ? std::nullopt : std::optional(batches.hull().begin);

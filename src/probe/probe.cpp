@@ -25,6 +25,7 @@ constexpr Nanos longest_disk_job = 5s;
 constexpr Slot order_lead_slots = 2 * slots_per_second;
 /// A file could be read to its end under outdated settings before the cluster's come, so it waits this long for them.
 constexpr Nanos directory_patience = 5s;
+constexpr Nanos time_to_seal = 5s;
 /// Before a collector that the cluster does not list is dialled. A restart may be for the sake of one.
 constexpr Nanos patience_with_the_cluster = 60s;
 constexpr Nanos first_patience_with_the_cluster = 2s;
@@ -149,7 +150,7 @@ class Probe::State {
   }
 
   Uplink::Hooks uplink_hooks() {
-    return {.status = [this] { return status(); },
+    return {.status = [this] { return status_for_collectors(); },
             .network = [this] { return orders_.current().network; },
             .on_round_trip =
                 [this](const RoundTrip& trip) {
@@ -167,7 +168,9 @@ class Probe::State {
                 },
             .on_acknowledged =
                 [this] {
-                  if (orders_.trust()) follow_orders();
+                  // A cluster that was put back gives none before `recover`, which learns from the probes of lost
+                  // files.
+                  if (outbox_.milestone().seal != first_seal_ && orders_.trust()) follow_orders();
                   notice_progress();
                 },
             .on_distrust =
@@ -357,6 +360,19 @@ class Probe::State {
     if (on_end_) std::exchange(on_end_, nullptr)(std::move(outcome));
   }
 
+  /// Its backlog takes in the pauses between runs, and what has no place on the axis yet.
+  batch::ProbeStatus status_for_collectors() {
+    batch::ProbeStatus told = status();
+    if (settings_.capture == CaptureKind::file) return told;
+    // A stream that has no frame never seals.
+    const bool has_sealed = handover_.newest_batch() || loop_.steady_now() - started_ > time_to_seal;
+    const Slot now = slot_at(loop_.wall_now());
+    const RangeSet slots = outbox_.unaccounted(now, has_sealed, origin_ != 0 ? slot_at(origin_ * 1ms) : now);
+    told.unacknowledged_batches = slots.size();
+    told.oldest_unacknowledged = slots.empty() ? std::nullopt : std::optional(slots.hull().begin);
+    return told;
+  }
+
   batch::ProbeStatus status() {
     batch::ProbeStatus status{.network_version = orders_.current().version,
                               .spool_bytes = outbox_.usage().bytes,
@@ -403,6 +419,7 @@ class Probe::State {
   uint64_t generation_ = 0;
   Handover handover_;
   Outbox outbox_;
+  uint64_t first_seal_ = outbox_.milestone().seal;
   Uplink uplink_;
 
   std::atomic<bool> awaits_directory_ = true;

@@ -62,6 +62,7 @@ class TestCollector final : public batch::ReportSink {
     received_[probe].status = status;
   }
   [[nodiscard]] std::shared_ptr<const batch::Directory> directory() const override { return published; }
+  [[nodiscard]] std::optional<batch::Milestone> milestone() const override { return reached; }
   [[nodiscard]] bool knows_time() const override { return gives_pongs; }
 
   fakes::Host& host;
@@ -73,6 +74,7 @@ class TestCollector final : public batch::ReportSink {
   size_t saved = 0;
   size_t connections = 0;
   std::shared_ptr<const batch::Directory> published;
+  std::optional<batch::Milestone> reached;
 
  private:
   fakes::World& world_;

@@ -127,5 +127,35 @@ TEST_F(SourcelessProbe, ReturnsFromWhereItsCollectorsLedIt) {
   EXPECT_NEAR(from(probe).batches.at(slot_at(world.now() - 2s)).records, 50, 2);
 }
 
+/// `recover` closes whatever no collector holds and no probe owes.
+TEST_F(SourcelessProbe, OwesAllTimeSinceItsLastReceiptFromItsFirstStatusOn) {
+  for (const Nanos spooling : {0s, 20s}) {
+    TestProbe& probe = add_probe(network_text(1, "{ source = 'none' }"));
+    const auto set_mood = [&](TestCollector::Mood mood, bool cut) {
+      for (const auto& [name, collector] : collectors) {
+        collector->mood = mood;
+        world.set_cut(probe.settings.name, name, cut);
+      }
+    };
+    set_mood(TestCollector::Mood::saving, false);
+    probe.boot();
+    world.run_for(5s + 200ms);
+    probe.crash();
+    const Slot first_owed = from(probe).covered.hull().end;
+    world.run_for(30s);
+    set_mood(TestCollector::Mood::refusing, true);
+    probe.boot();
+    world.run_for(spooling);
+    set_mood(TestCollector::Mood::refusing, false);
+    from(probe).status = {};
+    ASSERT_TRUE(world.run_until([&] { return from(probe).status.origin != 0; }, 10s));
+    for (int step = 0; step < 80; ++step, world.run_for(100ms)) {
+      const batch::ProbeStatus& status = from(probe).status;
+      ASSERT_LE(status.oldest_unacknowledged.value_or(latest_slot), first_owed) << step;
+      ASSERT_GE(first_owed + static_cast<Slot>(status.unacknowledged_batches), slot_at(world.now() - 3s)) << step;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sojourn::probe
