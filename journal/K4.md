@@ -30,6 +30,7 @@ cluster by lying.
   started, or, after another restart, from etcd having been trusted later than the newest lost report. Going by the trust alone told followers so where half of the probes had been heard and nothing committed.
 
 **Why the rest has no fix.** Seconds are judged again if no witness is heard in time. If the probes' folders go back too, or all the newer blocks were made in the last second, the two truths are the same to the byte.
+So is a batch that was saved and judged but whose receipt never came: its probe owes it, like any that it has spooled (`restore` seed 73000704).
 A witness that is away looks like a probe that has died, and beside a dead probe the other sites' rows are due in 10 s. A model tester's probes that were held back for 6 to 8 s are that case: waiting longer only moves its edge.
 A backup of the first chain is then refused ([second-11](second-11.md)), so no second counts twice.
 

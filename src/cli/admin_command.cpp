@@ -1,7 +1,10 @@
 // The commands that change a running cluster. They differ only in the order that they give.
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/administrator.h"
+#include "launch/layout.h"
 #include "probe/uplink/budget.h"
 
 namespace sojourn::cli {
@@ -46,7 +49,18 @@ void change_members(const Options& options) {
   give(options, change);
 }
 
-void recover(const Options& options) { give(options, order::Recover{options.without_one}); }
+void recover(const Options& options) {
+  const Administrator& administrator = options.administrator;
+  order::RecoverWithFile order{{options.without_one}};
+  if (!administrator.config.empty() || !administrator.dir.empty()) {
+    const auto network = config::load_network(
+        administrator.config.empty() ? launch::Layout{administrator.dir}.network_file() : administrator.config);
+    const Result<> sound = network.and_then([](const auto& loaded) { return probe::check_budgets(*loaded); });
+    // It is seldom needed, and must not stand in the way otherwise.
+    sound ? void(order.network = (*network)->text) : spdlog::warn(sound.error().message);
+  }
+  give(options, order);
+}
 
 }  // namespace
 

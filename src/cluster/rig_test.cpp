@@ -158,7 +158,9 @@ void Rig::send(const std::string& name, Probe& probe) {
   Collector* collector = server.collector.get();
   size_t sent = 0;
   bool timed_out = false;
-  batch::ProbeStatus status{.origin = probe.origin, .milestone = {.seal = 1}};  // One that proves nothing.
+  batch::ProbeStatus status{.network_version = probe.network_version,
+                            .origin = probe.origin,
+                            .milestone = {.seal = 1}};  // One that proves nothing.
   if (probe.milestone) {
     status.milestone = *probe.milestone;
     if (const auto given = collector->milestone(); given && given->blocks >= probe.milestone->blocks)

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
+#include "batch/roster.h"
 #include "cluster/rig_test.h"
 #include "fakes/fixture.h"
 
@@ -286,6 +289,64 @@ TEST(Restore, ASiteThatTheBackupLacksIsNamedAndFollowedAndNoOldDiskTakesItAway) 
   rig.expect_to_measure();
   EXPECT_EQ(rig.status("c3").network_version, version);
   EXPECT_TRUE(rig.ask("c1", path).rows == rows);
+}
+
+/// The later file has another site, and names the carriers.
+TEST(Restore, WhatWasSpooledUnderALaterFileIsJudgedByIt) {
+  for (const bool are_heard : {true, false}) {
+    SCOPED_TRACE(are_heard);
+    Saved rig;
+    ASSERT_TRUE(rig.save());
+    const std::string text =
+        boost::replace_all_copy(network_text(4), "\"handoff\"\n", "\"handoff\"\ncarrier = \"Red\"\n");
+    ASSERT_TRUE(rig.order(order::Apply{"four.toml", text}));
+    rig.world.run_for(3s);
+    rig.sites = 4;
+    rig.probes["s3-e"] = {3, true};
+    rig.probes["s3-h"] = {3, false};
+    for (const char* name : {"s3-e", "s3-h"}) rig.go_live(name);
+    for (auto& [name, probe] : rig.probes) probe.network_version = 2;
+    for (auto& [name, probe] : rig.probes)
+      probe.roster = batch::roster_of(*rig.servers["c1"].collector->network(), config::id_of(name.substr(0, 2)));
+    rig.world.run_for(20s);
+    for (auto& [name, probe] : rig.probes) probe.cut = true;
+    const Second cut_at = rig.now();
+    rig.world.run_for(30s);
+    rig.lose_all(3, true);
+    for (auto& [name, probe] : rig.probes) probe.cut = !are_heard;
+    if (are_heard) {
+      EXPECT_THAT(rig.order(order::Recover{}).error().message, HasSubstr("--config"));
+    }
+    EXPECT_THAT(or_throw(rig.order(order::RecoverWithFile{.network = text})), HasSubstr("the one given is in force"));
+    for (auto& [name, probe] : rig.probes) probe.cut = false;
+    rig.world.run_for(20s);
+    if (!are_heard) {
+      ASSERT_TRUE(rig.order(order::RecoverWithFile{.network = text}));
+    }
+    const std::vector<results::Row> rows = rig.paths("c1", cut_at + 25, cut_at + 30).rows;
+    EXPECT_EQ(rows.size(), 5U * 12);
+    for (const results::Row& row : rows)
+      EXPECT_EQ(std::tuple(row.state, row.carrier, row.unknown), std::tuple(results::State::final, "Red", 0U));
+    if (are_heard) {
+      EXPECT_EQ(rig.fault_in("c1", cut_at + 5, cut_at + 40), "");
+    }
+    EXPECT_GT(rig.status("c1").network_version, 2U);
+  }
+}
+
+TEST(Restore, AnUnchangedFileGetsANewVersionForProbesThatFollowALostOne) {
+  Saved rig;
+  ASSERT_TRUE(rig.save());
+  for (auto& [name, probe] : rig.probes) probe.cut = true;
+  rig.lose_all(3, true);
+  ASSERT_TRUE(rig.order(order::RecoverWithFile{.network = network_text(3)}));
+  const order::Apply unchanged{"same.toml", network_text(3)};
+  EXPECT_THAT(or_throw(rig.order(unchanged)), HasSubstr("unchanged"));
+  for (auto& [name, probe] : rig.probes) std::tie(probe.cut, probe.network_version) = std::pair(false, 3);
+  rig.world.run_for(2s);
+  ASSERT_TRUE(rig.order(unchanged));
+  EXPECT_GT(rig.status("c1").network_version, 3U);
+  EXPECT_THAT(or_throw(rig.order(unchanged)), HasSubstr("unchanged"));
 }
 
 TEST(Restore, ARetirementInTheBackupDoesNotCostTheProbesNextSpool) {
@@ -643,11 +704,12 @@ TEST(BackupFormat, DISABLED_WriteFixture) {
   ASSERT_TRUE(rig.order(order::Recover{}));
   rig.expect_to_measure();
   ASSERT_TRUE(rig.save());
-  fakes::save_fixture("backup-v5", rig.folder);
+  fakes::save_fixture("backup-v5b", rig.folder);
 }
 
 class ReleasedBackup : public testing::TestWithParam<const char*> {};
-INSTANTIATE_TEST_SUITE_P(Fixtures, ReleasedBackup, testing::Values("backup-v1", "backup-v4", "backup-v5"));
+INSTANTIATE_TEST_SUITE_P(Fixtures, ReleasedBackup,
+                         testing::Values("backup-v1", "backup-v4", "backup-v5", "backup-v5b"));
 
 TEST_P(ReleasedBackup, IsRestoredAndServesOn) {
   Saved rig(2, 2);

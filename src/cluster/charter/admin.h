@@ -30,6 +30,12 @@ struct ChangeMembers {
 struct Recover {
   bool without_one = false;  ///< Even if one collector is out of reach.
 };
+/// The same, with the administrator's network file. That is used only in place of versions which are lost.
+struct RecoverWithFile {
+  Recover recover;
+  std::string network;
+};
+
 /// For a backup, which then fetches blocks and history as a replica does.
 struct ReadState {
   struct Reply {
@@ -42,7 +48,7 @@ struct ReadState {
 
 /// Every order may be repeated without harm.
 using Order = std::variant<order::Apply, order::Retire, order::ChangeMembers, order::Recover, order::ReadState,
-                           FetchBlock, FetchHistory>;
+                           FetchBlock, FetchHistory, order::RecoverWithFile>;
 
 struct Outcome {
   enum class Kind : uint8_t {

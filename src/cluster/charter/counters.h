@@ -7,6 +7,9 @@
 
 namespace sojourn::cluster {
 
+/// Long enough for every connected probe to hear of a version of the network file before it counts.
+inline constexpr Second revision_lead_seconds = 3;
+
 [[nodiscard]] uint64_t height_after_loss(uint64_t known, Nanos wall_now);
 /// For the charter, or a placement.
 [[nodiscard]] uint64_t version_after_loss(uint64_t known, Nanos wall_now);

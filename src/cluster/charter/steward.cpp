@@ -20,8 +20,6 @@ constexpr Nanos backup_rest = 1s;
 constexpr Nanos saving_patience = 2s;
 constexpr Nanos saving_poll = 10ms;
 constexpr Nanos needs_patience = 1s;
-/// Long enough for every connected probe to hear of a revision before it counts.
-constexpr Second revision_lead_seconds = 3;
 /// Until etcd has taken a revision, input goes on being deleted by the old one's reach.
 constexpr Second slow_etcd_seconds = 10;
 /// Versions whose seconds are not yet final are kept beyond the usual number, up to this.
@@ -188,7 +186,10 @@ void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const 
   const auto edit = [this, changed, network, first_needed](Charter& charter) -> Result<bool> {
     const std::string& text = network->text;
     auto& revisions = charter.revisions;
-    *changed = revisions.back().text != text;
+    // Probes that follow a version which was lost take only a newer one.
+    *changed = revisions.back().text != text ||
+               (recovery_.hears_of_a_lost_file() &&
+                next_file_version(revisions.back().version, charter.version) > revisions.back().version + 1);
     if (!*changed) return false;
     const config::Revision next{next_file_version(revisions.back().version, charter.version),
                                 first_second_of_revision(*network), text};
@@ -294,7 +295,9 @@ void Steward::carry_out(const order::ChangeMembers& order, const Reply& reply) {
         [this, order] { return progress_of(order); }, reply);
 }
 
-void Steward::carry_out(const order::Recover& order, const Reply& reply) { recovery_.carry_out(order, reply); }
+void Steward::carry_out(const order::Recover& order, const Reply& reply) { recovery_.carry_out({order}, reply); }
+
+void Steward::carry_out(const order::RecoverWithFile& order, const Reply& reply) { recovery_.carry_out(order, reply); }
 
 void Steward::carry_out(const order::ReadState& /*order*/, const Reply& reply) {
   // Without etcd, the newest heads are among what the collectors know.

@@ -7,6 +7,7 @@
 #include "cluster/charter/balance.h"
 #include "cluster/charter/counters.h"
 #include "cluster/input/needs.h"
+#include "cluster/recovery/lost_file.h"
 #include "cluster/recovery/salvage.h"
 #include "cluster/recovery/witnesses.h"
 #include "store/archive/forks.h"
@@ -111,12 +112,12 @@ void Recovery::take_own_stock(const Peers::Respond<TakeStock>& respond) const {
       Pool::disk, [this, stocks = std::move(stocks)] { return with_archive(stocks, the_.archive); }, respond);
 }
 
-void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
-  const auto attempt = std::make_shared<Attempt>(Attempt{reply, owed()});
+void Recovery::carry_out(const order::RecoverWithFile& order, const Reply& reply) {
+  const auto attempt = std::make_shared<Attempt>(Attempt{reply, order.network, owed()});
   const Nanos sounded_at = the_.peers.sound();
   // Every head that was ever served is known to some collector, and an echo brings all that its sender knows.
-  the_.loop.schedule(echo_wait, [this, order, attempt, sounded_at] {
-    the_.agreement.refresh([this, order, attempt, sounded_at](const Result<>& current) {
+  the_.loop.schedule(echo_wait, [this, without_one = order.recover.without_one, attempt, sounded_at] {
+    the_.agreement.refresh([this, without_one, attempt, sounded_at](const Result<>& current) {
       if (!current && the_.agreement.awaits_witnesses())
         return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
       if (!current && (!the_.agreement.reaches_etcd() || !the_.agreement.rolled_back()))
@@ -124,7 +125,7 @@ void Recovery::carry_out(const order::Recover& order, const Reply& reply) {
       std::vector<std::string> silent;
       for (Peer* peer : the_.peers.all())
         peer->heard_through < sounded_at ? silent.push_back(describe(*peer)) : attempt->heard.push_back(peer);
-      if (silent.size() > (order.without_one ? 1 : 0)) {
+      if (silent.size() > (without_one ? 1 : 0)) {
         return attempt->reply(
             {Kind::try_another, fmt::format("{} cannot be reached, and may know of newer results. Start every "
                                             "collector; if one is gone for good, add --without-one",
@@ -179,10 +180,10 @@ void Recovery::weigh_the_disks(const AttemptPtr& attempt) {
   Restored restored = Restored::spare;
   for (Shard shard = 0; shard < shard_count; ++shard)
     restored = std::max(restored, weigh_backup(attempt->stocks[shard], attempt->records[shard]));
-  const bool is_witnessed = blocks_in(attempt->records) < the_.agreement.witnessed_blocks();
-  if (is_witnessed && awaits_probes(*attempt))
-    return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
-  if (restored == Restored::furthest || is_witnessed) return write_heads(attempt, Memory::outdated);
+  if (restored == Restored::furthest || blocks_in(attempt->records) < the_.agreement.witnessed_blocks()) {
+    return awaits_probes(*attempt) ? attempt->reply({Kind::under_way, "Waiting a moment for the probes."})
+                                   : write_heads(attempt, Memory::outdated);
+  }
   const auto stayed_up = static_cast<size_t>(
       std::ranges::count_if(attempt->heard, [](const Peer* peer) { return peer->condition.synced; }) +
       (the_.agreement.synced() ? 1 : 0));
@@ -204,6 +205,14 @@ void Recovery::write_heads(const AttemptPtr& attempt, Memory memory) {
   charter.version = memory == Memory::living ? charter.version + 1 : version_after_loss(charter.version, now);
   // A probe may have come back since, and its spool must be waited for.
   if (memory == Memory::outdated) charter.retired.clear();
+  const bool takes_file = memory == Memory::outdated && must_make_up_for_a_file(*attempt);
+  if (takes_file) {
+    const RangeSet final = final_seconds(*attempt);
+    const Second first_open = final.empty() ? second_of(earliest_slot) : final.hull().end;
+    if (const Result<> made = make_up_for_lost_file(charter, attempt->network, first_open, second_of(slot_at(now)));
+        !made)
+      return attempt->reply({Kind::refused, made.error().message});
+  }
   const ShardRecords first = first_placement(charter.seats);
   const results::Hash skip = has_used_heights_again(*attempt) ? store::skip_after_a_fork : results::Hash{};
   Spans spans;
@@ -218,9 +227,14 @@ void Recovery::write_heads(const AttemptPtr& attempt, Memory memory) {
     }
     spans[shard] = span_at(head, attempt->stocks[shard]);
   }
-  the_.agreement.restore(charter, attempt->records, spans, [this, attempt](const Result<>& restored) {
+  the_.agreement.restore(charter, attempt->records, spans, [this, attempt, takes_file](const Result<>& restored) {
     if (!restored) return attempt->reply({Kind::try_another, restored.error().message});
     deeds_.emplace_back("etcd is restored from the collectors.");
+    if (takes_file) {
+      deeds_.emplace_back(
+          "They lacked the newest network file, so the one given is in force for all that was spooled.");
+      probes_awaited_since_ = the_.loop.steady_now();  // It may have more of them.
+    }
     look_for_losses(attempt);
   });
 }
@@ -387,10 +401,34 @@ bool Recovery::has_used_heights_again(const Attempt& attempt) const {
   return !look.lost.empty() && std::ranges::all_of(look.lost, has_gone_on) && trusted > lost_until;
 }
 
-bool Recovery::hears_all_at_work(const Attempt& attempt) const {
+bool Recovery::hears_of_a_lost_file() const {
+  return std::ranges::any_of(the_.agreement.atlas()->newest()->probes, [this](const config::Probe& probe) {
+    const Roll::Heard* heard = the_.roll.heard(probe.id);
+    return heard != nullptr && heard->status.network_version > the_.agreement.charter().revisions.back().version;
+  });
+}
+
+bool Recovery::must_make_up_for_a_file(const Attempt& attempt) const {
+  // Whoever has been at work has deleted the input of lanes that it did not know, which would read as loss.
+  if (the_.agreement.synced() ||
+      std::ranges::any_of(attempt.heard, [](const Peer* peer) { return peer->condition.synced; }) ||
+      has_used_heights_again(attempt))
+    return false;
+  const auto& revisions = the_.agreement.charter().revisions;
+  const bool is_unknown =
+      !attempt.network.empty() && std::ranges::count(revisions, attempt.network, &config::Revision::text) == 0;
+  return hears_of_a_lost_file() || (attempt.owed.empty() && is_unknown);
+}
+
+RangeSet Recovery::final_seconds(const Attempt& attempt) {
   RangeSet final;
   for (Shard shard = 0; shard < shard_count; ++shard)
     final |= span_at(attempt.records[shard].head, attempt.stocks[shard]);
+  return final;
+}
+
+bool Recovery::hears_all_at_work(const Attempt& attempt) const {
+  const RangeSet final = final_seconds(attempt);
   const auto is_heard_or_retired = [&](const config::Probe& probe) {
     const auto owed = attempt.owed.find(probe.id);
     if (owed == attempt.owed.end()) return the_.agreement.charter().retired.contains(probe.id);
@@ -401,7 +439,7 @@ bool Recovery::hears_all_at_work(const Attempt& attempt) const {
 
 bool Recovery::awaits_probes(const Attempt& attempt) const {
   const auto is_heard = [&](const config::Probe& probe) { return attempt.owed.contains(probe.id); };
-  return the_.loop.steady_now() - started_ < probes_awaited &&
+  return the_.loop.steady_now() - probes_awaited_since_ < probes_awaited &&
          !std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard);
 }
 

@@ -27,7 +27,9 @@ class Recovery {
   /// `generation` is the disk's: the Unix milliseconds at which its collector was last up to date, or 0 if never.
   Recovery(const Parts& parts, uint64_t generation);
 
-  void carry_out(const order::Recover& order, const Reply& reply);
+  void carry_out(const order::RecoverWithFile& order, const Reply& reply);
+  /// Some probe follows a version of the network file that is newer than the charter's.
+  [[nodiscard]] bool hears_of_a_lost_file() const;
 
  private:
   /// What a probe's status says of its reports.
@@ -40,6 +42,7 @@ class Recovery {
   /// One order, as far as it has got.
   struct Attempt {
     Reply reply;
+    std::string network;  ///< As in the order.
     /// For each probe that has been heard. It is noted before the other collectors are sounded, so that every earlier
     /// batch which any of them holds is known here when it is looked for.
     std::map<config::ProbeId, Owed> owed;
@@ -89,7 +92,9 @@ class Recovery {
   [[nodiscard]] Look look_for_input(const Attempt& attempt) const;
   /// What was lost at an earlier look too. Nothing until enough time has passed since that.
   [[nodiscard]] std::optional<Look> look_twice(Look look);
+  [[nodiscard]] bool must_make_up_for_a_file(const Attempt& attempt) const;
   [[nodiscard]] bool has_used_heights_again(const Attempt& attempt) const;
+  [[nodiscard]] static RangeSet final_seconds(const Attempt& attempt);
   [[nodiscard]] bool hears_all_at_work(const Attempt& attempt) const;
   [[nodiscard]] bool awaits_probes(const Attempt& attempt) const;
   /// The shards whose replicas have all looked everywhere for what they lack.
@@ -97,6 +102,7 @@ class Recovery {
 
   Parts the_;
   Nanos started_;
+  Nanos probes_awaited_since_ = started_;
   bool is_veteran_;
   ListInherited::Reply inherited_;
   std::array<uint64_t, shard_count> own_heights_{};  // See Stock.
