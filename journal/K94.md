@@ -15,3 +15,5 @@ The mode `aged` brings faults only after 300 s, when some history is packed and 
 
 **Left.** It times only calm seconds in `mixed`, and keeps collectors' clocks within 20 ms there if probes have no source. No run reaches expiry by age, shedding or the 6-hour limits.
 No site is renamed, since the truth knows sites by name. TSan skips it.
+
+**Test.** `test_k94_the_longest_mode_reaches_expiry_by_age` shows one of these gaps.

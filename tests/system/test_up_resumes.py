@@ -4,7 +4,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import sojourn, wait_for
+from harness import ROOT, sojourn, wait_for
 from known_traffic import NETWORK, play
 from test_probe import free_address, metric, start_stream
 
@@ -78,3 +78,16 @@ def test_up_recovers_when_a_probe_shows_only_later_that_the_folder_was_put_back(
     log = cluster.dir / "logs" / "recover.log"
     wait_for(lambda: log.exists() and "etcd is restored" in log.read_text())
     wait_for(lambda: not any("rolled back" in problem for problem in cluster.get("status")["problems"]))
+
+
+def test_a_backup_and_evidence_whose_charter_is_of_format_2_open_whole(start_cluster, tmp_path):
+    fixtures = ROOT / "tests" / "fixtures"
+    rows = fixtures / "evidence-v5a.rows"
+    sojourn("verify", rows, "--evidence", fixtures / "evidence-v5a.blocks")
+    shutil.copytree(fixtures / "backup-v5a", tmp_path / "backup")
+    cluster = start_cluster(NETWORK, collectors=1)
+    cluster.stop()
+    shutil.rmtree(cluster.dir)
+    sojourn("restore", "--from", tmp_path / "backup", "--dir", cluster.dir, "--collectors", 1)
+    cluster.start()
+    sojourn("verify", rows, "--dir", cluster.dir)
