@@ -17,7 +17,9 @@ The first three mend 11 of 33 failing mixes, which include those 18. In 1,000 mi
 
 **Exact counts: built, and not kept.** Each header gave its tap's packets by direction, after the slices. If a site's other stage counted more than the far one for a while, and the lane lost a like share just then, the tap was suspected.
 That mended 3 more of the 33, among them 3102070 and 7707665. At first it took the idle slots after the traffic for proof that a steady surplus was none, and 11 of 300 mixes got an untrue reason. With that mended, 316 other
-mixes with two stages showed no harm from it. It was left out because nobody else could try to break it in time. It cannot see a leak that is steady, smaller than the loss within the site, at both stages, or beside copies.
+mixes with two stages showed no harm from it. In 833 fresh mixes with a leak it mended 1 of the 4 with false loss. It was left out because the build that had it hid half of the loss beside flows that take a tunnel for a while ([wires-8](wires-8.md)). It cannot see a leak that is steady, smaller than the loss within the site, at both stages, or beside copies.
+
+**A leak beside heavy loss** passed for a gateway that edits packets, since TCP and UDP lost far more than a few other packets that chance had spared. The others' loss is now taken at its upper limit (`k17-a-leak-beside-heavy-loss`).
 
 **Open.** The lane has no stranger, or only one or two: nothing of its way back passes the leaky probe, or all of that is rewritten. At a site with two stages, the hop samples
 do not show it either. At a site with one, only a third site's records show the leak.

@@ -11,4 +11,6 @@ what goes missing the other way (`mended_mixes/a-leak-among-lone-flows.toml`). T
 
 **Open.** A leak that leaves one stranger on its lane, or none, as in [K17](K17.md), whose fixes changed none of this test's rows. Suspecting a tap on one stranger would hide more of the loss beside strays ([lanes-14](lanes-14.md)).
 
+A tap that loses whole trains of packets on a thin lane is the same case: one train's strangers speak for a second around them, and the next lost train may come later.
+
 **Test.** `mixes/k18-*`.

@@ -19,6 +19,9 @@ rate and any middlebox that keeps the packet on its lane, and reads no further b
 **Why it stays open.** The counts say nothing where packets overtake each other, where others are lost within about a second, or where one near tap feeds several far ones. Asking less than an exact agreement would hide
 lone real losses. Only selection on bytes that rewriting spares would close it, and [that has its own faults](alibis.md#a-few-rewritten-flows-on-a-busier-lane).
 
+**Failed attempt.** On a lane that reorders, a match's own delay tells how many packets overtook it, so the counts can be corrected and averaged. In a model of the known case (5,000 packets a second, 5 ms of jitter) that cut their noise
+from 4.1 packets to 0.41, with 2 s of matches on each side. It would still hide 12% of lone real losses and keep 11% of the false ones, so it was not built.
+
 **Tests.** `EvidenceTest.ABusierDirectionIsWitnessedHoweverBusyAnotherIs`, `Witnesses.ABusyDirectionTakesNoRoomFromAQuietOne`,
 `LittleTraffic.AStrangerTenSecondsEarlierSpeaksForAHostThatNeverMatches`, `test_a_few_rewritten_packets_on_a_busy_lane_are_not_loss`.
 

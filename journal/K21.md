@@ -13,3 +13,11 @@ A subnet that moves just before an outage is unchanged.
 **Test.** `LittleTraffic.AnAnswerSecondsEarlierShowsThatAHostIsElsewhere`.
 
 **The open case** is `test_k21_one_host_that_moves_away_is_not_loss`. Only the third site's tap tells it from a host route that drops everything, and reading that would make every lane wait for every site. Waiting only when a host gets nothing is no better: most lanes always have a dead host that somebody polls. The [counts between matches](K19.md) cannot help, since the packets do fail to arrive.
+
+**Designs that were dropped,** none of them built:
+
+| Design | Why not |
+|---|---|
+| Read the third site where it has reported, and wait for none | Replicas would give different final rows |
+| Have the third site's probe tell the far one, through the collectors | Rows would depend on who is cut off, and it comes too late for the first seconds and for files |
+| Read all captures in `analyze` | A hub's hand-off sees the same frames while its link to a spoke is down, so that outage would be hidden |

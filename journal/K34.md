@@ -11,6 +11,9 @@ That is exact at 1 in 1, whatever else the lane carries (`test_small_segments_th
 
 **Failed attempt.** Each slice's largest kept segment. It gave an untrue `offload` where a clock was wrong, since the two stages' windows then hold different packets.
 
+**Failed attempt.** Running counts of bytes beside those of packets: a segment was `offload` if too few bytes went missing around it to include its data. That mended the known test,
+but gave an untrue `offload` in 35 of 640 mixes. There was no time to trace why.
+
 **Open.** A merge shows only if its first segment is sampled, so a few merges a second at 1 in 16 still give false loss. So do any at a busier probe, segments with under 52 bytes of data, and UDP.
 
 **Test.** `test_k34_a_merge_that_sampling_passes_over_is_not_loss`.

@@ -10,7 +10,7 @@ Found by a model tester. Only local frames to the very same address and port cou
 
 **Cost.** A table of 256 KiB, and about 6 bytes a batch for each such port.
 
-**Mended later.** Under six missing samples in 5 s were still lost. A probe now also counts a client's first frames if it has no answer within 1 s. They excuse so few packets to a port of which nothing gets through
+**Mended later.** Under six missing samples in 5 s were still lost. A probe now also counts a client's first frames if it has no answer within 150 ms. They excuse so few packets to a port of which nothing gets through, if one came when each was due ([fresh1-1](fresh1-1.md))
 (`test_a_thin_flow_through_a_full_proxy_is_not_loss_but_one_that_is_dropped_is`).
 
 **No fix** if the proxy changes the destination port too: nothing then ties its frames to the lane, and any local sender gives the same (`test_a_proxy_that_changes_everything_and_a_cut_give_the_same_captures`).

@@ -6,6 +6,7 @@ Found by a model tester. The rule for tunnels that end before the edge asked onl
 
 **Fix.** For a tunnel with no other direction it reads 8 s further back.
 
-**Left.** A longer outage is still `inconclusive` after about 10 s. The input that a verdict may read is then that of a tunnel which ends there.
+**Left.** A longer outage is still `inconclusive` after about 10 s. The input that a verdict may read is then that of a tunnel which ends there (`test_lanes_13_a_long_outage_of_one_way_esp_within_the_far_site_is_loss`).
+A probe could remember the tunnel for longer, but one whose end is moved to the firewall would then be lost for as long.
 
 **Test.** `test_an_outage_of_one_way_esp_within_the_far_site_is_loss`.

@@ -12,5 +12,6 @@ Found by a model tester. Hand-offs that see the WAN's GRE opened someone else's 
 
 **Left.** A tap whose only traffic is someone else's mirror of its own lanes, as a standby's may be, takes that for its feed. The copies then hide the other carrier's loss (`test_rematch_3_a_standby_that_sees_only_anothers_mirror_does_not_take_it_for_its_feed`). Its own frames are those of a true feed,
 so only the matcher could tell, and records would have to say that they came in a mirror. That was not built.
+Shutting such a mirror at a standby of its destination alone would be worse: the source's standby cannot tell it from a documented feed, and its copies would then be lost.
 
 **Test.** `test_every_tap_takes_anothers_mirror_between_sites_for_a_flow`.

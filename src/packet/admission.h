@@ -165,7 +165,7 @@ class Admission {
   HollowFrames hollow_;
   std::shared_ptr<OneWayTraffic> one_way_ = std::make_shared<OneWayTraffic>();
   // For a client's first frames, before one_way_ can tell.
-  std::shared_ptr<Unanswered> unanswered_locals_ = std::make_shared<Unanswered>(10min, 1s);
+  std::shared_ptr<Unanswered> unanswered_locals_ = std::make_shared<Unanswered>(10min, 150ms);
   // Even the silent end of a call reports back more often.
   std::shared_ptr<Unanswered> unanswered_calls_ = std::make_shared<Unanswered>(1500ms, 150ms);
   std::vector<const Frame*> only_mirrored_;

@@ -19,13 +19,6 @@ def test_k21_one_host_that_moves_away_is_not_loss(tmp_path):
     assert totals(analyze(world, tmp_path))["lost"] == 0
 
 
-def test_k25_a_copy_that_trails_by_20_s_counts_once(tmp_path):
-    world = World({"a": "h1", "b": "e1 h1"})
-    steady(world, 30)
-    world.send(T0 + 2 * S, "a", "b", copies=[(1, 0, 20 * S), (2, 0, 20 * S)])
-    assert totals(analyze(world, tmp_path), "ingress")["sent"] == 3001
-
-
 def test_k34_a_merge_that_sampling_passes_over_is_not_loss(tmp_path):
     world = World({"a": "h1", "b": "h1"}, one_in=16)
     with_merges(world, 40_000, lambda n: n % 400 == 0, gap=MS)

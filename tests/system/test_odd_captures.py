@@ -288,7 +288,7 @@ def test_flows_that_only_a_mirror_brings_beside_a_plain_port_are_unknown(tmp_pat
         world.send(T0 + n * 10 * MS, "a", "b", packet, reach=1 if n % 50 == 25 and n < 1000 else 2)
     world.chatter(T0 - S, T0 + 17 * S)
     found = totals(analyze(world, tmp_path))
-    assert found["lost"] == 20 * hops and found["unknown"] > 690
+    assert found["lost"] == 20 * hops and 690 < found["unknown"] <= 720
 
 
 @pytest.mark.parametrize("edges", ["e1", "e1 e2"])

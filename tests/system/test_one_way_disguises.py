@@ -35,13 +35,13 @@ def test_a_thin_flow_through_a_full_proxy_is_not_loss_but_one_that_is_dropped_is
     """If it is dropped, a local client of the same port gets its answers."""
     world = World({"a": "h1", "b": "e1 h1"})
     steady(world, 20)
-    for n in range(6):
+    for n in range(10):
         time, packet = T0 + n * 2 * S + MS, world.packet("a", "b", src_port=40_000, dst_port=514)
         world.send(time, "a", "b", packet, reach=2)
         local = replace(packet, src="10.2.98.1", dst="10.2.97.1")
         answer = replace(local, src=local.dst, dst=local.src, src_port=514, dst_port=40_000)
         world.taps["b-e1"].hear(time + 21 * MS, plain(local) + ([] if is_proxied else plain(answer)))
-    assert lost_by_port(analyze(world, tmp_path), "ingress") == ({} if is_proxied else {514: 6})
+    assert totals(analyze(world, tmp_path), "ingress")["lost"] == (0 if is_proxied else 10)
 
 
 @pytest.mark.parametrize("is_blind", [False, True])
@@ -87,3 +87,13 @@ def test_a_local_upload_with_few_acknowledgements_hides_no_blocked_port(tmp_path
         world.taps["b-e1"].hear(T0 + n * 10 * MS, plain(data) * 2 + plain(answer) * (n % 10 == 0))
     found = totals(analyze(world, tmp_path))
     assert found["lost"] > 1400 / one_in and found["unknown"] == 0
+
+
+def test_local_logging_at_other_times_hides_no_thin_flows_loss(tmp_path):
+    world = World({"a": "h1", "b": "e1"})
+    steady(world, 25)
+    for n in range(10):
+        packet = world.packet("a", "b", src_port=40_000, dst_port=514)
+        world.send(T0 + n * 2 * S + MS, "a", "b", packet, reach=1)
+        world.taps["b-e1"].hear(T0 + 700 * MS + n * 2900 * MS, plain(replace(packet, src="10.2.0.77", dst="10.2.7.7")))
+    assert totals(analyze(world, tmp_path))["lost"] == 10

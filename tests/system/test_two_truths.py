@@ -89,3 +89,14 @@ def test_a_copy_that_trails_by_20_s_is_a_retransmission_that_the_first_tap_misse
         resent.send(time, "a", "b", packet)
     assert [sum(len(world.truth[key]) for key in world.truth if "ingress" in key) for world in worlds] == [3001, 3002]
     assert [tap.pcap() for tap in copied.taps.values()] == [tap.pcap() for tap in resent.taps.values()]
+
+
+def test_a_feed_that_is_down_from_the_start_and_an_outage_give_the_same_captures(tmp_path):
+    down, outage = worlds = [World({"a": "h1", "b": "h1"}) for _ in range(2)]
+    down.taps["b-h1"].wire = lambda packet: []
+    for n in range(1000):
+        down.send(T0 + n * 10 * MS, "a", "b")
+        outage.send(T0 + n * 10 * MS, "a", "b", reach=1)
+    for world in worlds:
+        world.chatter(T0 - S, T0 + 14 * S)
+    assert result_of_both(*worlds, tmp_path)["lost"] == 1000

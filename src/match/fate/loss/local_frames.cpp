@@ -109,17 +109,28 @@ void excuse_thin_services(const Window& window, const Outside& outside, const st
                           std::span<Packet> packets) {
   std::optional<Trails> services;
   for (Packet& packet : packets) {
-    if (packet.fate != Fate::missing) continue;
     const FlowKey& flow = window.route.track->flow(packet.group->flow);
-    const uint64_t frames = flow.dst_port == 0 ? 0
-                                               : outside.local_frames(packet::one_way_end(flow)) +
-                                                     outside.local_frames(packet::unanswered_end(flow.dst_port));
+    if (packet.fate != Fate::missing || flow.dst_port == 0) continue;
+    const auto frames_in = [&](SlotRange slots) {
+      return outside.local_frames(packet::one_way_end(flow), slots) +
+             outside.local_frames(packet::unanswered_end(flow.dst_port), slots);
+    };
+    const uint64_t frames = frames_in(window.slots);
     if (frames == 0) continue;
     if (!services) services.emplace(forth(), by_destination_port);
-    const Trail& service = services->of(forth().account_of(packet.group->flow));
-    if (service.matched.empty() && service.missing < more_than_strays && 2 * frames >= service.missing &&
-        frames <= like_numbers * service.missing * window.route.network->one_in)
-      packet.give_up(Reason::inconclusive, outside.nodes());
+    const Account& account = forth().account_of(packet.group->flow);
+    const Trail& service = services->of(account);
+    if (!service.matched.empty() || service.missing >= more_than_strays ||
+        frames > like_numbers * service.missing * window.route.network->one_in)
+      continue;
+    // A frame that waited for its answer may be in the next batch.
+    const auto lacks_a_frame = [&](const Loose& one) {
+      const Time latest = one.at + forth().delays().most + window.slack;
+      const SlotRange due{slot_holding(one.at - window.slack), slot_holding(latest) + 2};
+      return by_destination_port(*one.account) == by_destination_port(account) && due.end <= window.slots.end &&
+             frames_in(due) == 0;
+    };
+    if (std::ranges::none_of(forth().missing(), lacks_a_frame)) packet.give_up(Reason::inconclusive, outside.nodes());
   }
 }
 

@@ -11,7 +11,7 @@ void choose_local_frames(const Window& window, Outside& outside, const std::func
                          const std::function<Ledger&()>& back, std::span<const Packet> packets);
 
 /// Makes unknown the few missing packets to a port of which nothing gets through, if about as few local frames to that
-/// port got no answer. Such a flow is too thin for the signs that choose_local_frames() asks.
+/// port got no answer, one when each was due. Such a flow is too thin for the signs that choose_local_frames() asks.
 void excuse_thin_services(const Window& window, const Outside& outside, const std::function<Ledger&()>& forth,
                           std::span<Packet> packets);
 

@@ -113,11 +113,11 @@ Heard Outside::at(const Ends& ends, SlotRange slots) const {
   });
 }
 
-uint64_t Outside::local_frames(uint32_t end) const {
+uint64_t Outside::local_frames(uint32_t end, SlotRange slots) const {
   const auto frames_in = [&](const batch::Header& header, bool& is_named) {
     return frames_with(header.outside_answers, end, false, is_named);
   };
-  const Heard heard = gather(range_, frames_in);
+  const Heard heard = gather(slots, frames_in);
   return heard.is_named ? heard.frames : 0;
 }
 

@@ -52,7 +52,7 @@ class Outside {
     one_way_services_ = std::move(services);
   }
   /// Of an end from packet/local_end.h, if a batch names it.
-  [[nodiscard]] uint64_t local_frames(uint32_t end) const;
+  [[nodiscard]] uint64_t local_frames(uint32_t end, SlotRange slots = {earliest_slot, latest_slot}) const;
 
   [[nodiscard]] Heard at(const Ends& ends, SlotRange slots) const;
   [[nodiscard]] Heard encrypted(SlotRange slots) const;

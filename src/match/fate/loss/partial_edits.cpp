@@ -94,7 +94,8 @@ bool keep_to_lossy_flows(const Ledger& ledger, std::span<const Loose* const> str
     missing[has_strangers] += static_cast<double>(flow.trail.missing);
     matched[has_strangers] += static_cast<double>(flow.trail.matched.size());
   }
-  const double expected = (missing[0] + 1) / (matched[0] + 1) * matched[1];
+  // The others may be a few pings, which ordinary loss has spared by chance.
+  const double expected = (missing[0] + 1 + 2 * std::sqrt(missing[0] + 1)) / (matched[0] + 1) * matched[1];
   return is_beyond_chance(static_cast<size_t>(missing[1]), 2 * expected, 1e-2) &&
          static_cast<double>(strangers.size()) <= missing[1] + 4 * std::sqrt(2 * missing[1]);
 }
