@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <future>
 #include <list>
 #include <thread>
 
@@ -139,9 +140,12 @@ TEST_F(ListenerTest, DropsReadersThatStallButNotAnEarlierOneThatIsSlow) {
   start({.unsent_bytes = 1, .stall = 2s});
   const RawReader slow(port, "GET /large HTTP/1.0\r\n\r\n");
   slow.await_answer();
+  // It reads while the next answer is made, which on a busy machine can take longer than a stall.
+  auto read_slowly = std::async(std::launch::async, [&] { return slow.read_all(6ms).size(); });
   const RawReader stalled(port, "GET /large HTTP/1.0\r\n\r\n");
   stalled.await_answer();
-  EXPECT_GT(slow.read_all(6ms).size(), large_answer);
+  std::this_thread::sleep_for(3s);
+  EXPECT_GT(read_slowly.get(), large_answer);
   EXPECT_LT(stalled.read_all().size(), large_answer);
 }
 

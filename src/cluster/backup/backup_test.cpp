@@ -291,6 +291,37 @@ TEST(Restore, ASiteThatTheBackupLacksIsNamedAndFollowedAndNoOldDiskTakesItAway) 
   EXPECT_TRUE(rig.ask("c1", path).rows == rows);
 }
 
+/// What is named for seconds that were measured after a restore, once `later` has run.
+std::vector<std::string> named_after_a_restore(const std::function<void(Saved&)>& later) {
+  Saved rig;
+  EXPECT_TRUE(rig.save());
+  rig.world.run_for(10s);
+  rig.lose_all(3, true);
+  EXPECT_TRUE(rig.order(order::Recover{}));
+  rig.world.run_for(60s);
+  const results::Query measured{.start = rig.now() - 10, .end = rig.now() - 5};
+  later(rig);
+  rig.world.run_for(20s);
+  const results::Answer answer = rig.ask("c1", measured);
+  EXPECT_FALSE(answer.rows.empty());
+  return answer.unavailable;
+}
+
+TEST(Restore, NamesNoMeasuredTimeOnceItsVersionIsForgotten) {
+  const auto apply_many = [](Saved& rig) {
+    for (size_t number = 0; number < most_revisions + 2; ++number) {
+      EXPECT_TRUE(rig.order(order::Apply{"next.toml", network_text(3) + fmt::format("# {}\n", number)}));
+      rig.world.run_for(1s);
+    }
+  };
+  EXPECT_THAT(named_after_a_restore(apply_many), IsEmpty());
+}
+
+TEST(KnownIssue, DISABLED_ANewSiteAfterARestoreHasLostNothing) {
+  const auto add_site = [](Saved& rig) { EXPECT_TRUE(rig.order(order::Apply{"four.toml", network_text(4)})); };
+  EXPECT_THAT(named_after_a_restore(add_site), IsEmpty());
+}
+
 /// The later file has another site, and names the carriers.
 TEST(Restore, WhatWasSpooledUnderALaterFileIsJudgedByIt) {
   for (const bool are_heard : {true, false}) {

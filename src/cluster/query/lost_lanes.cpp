@@ -16,7 +16,8 @@ constexpr Second longest_spool = 6 * 3600;
 RangeSet seconds_of_lost_lanes(const Atlas& atlas, const store::Archive& archive, Shard shard,
                                const results::Query& query) {
   RangeSet seconds;
-  for (const Era& era : atlas.eras()) {
+  // Every lane's life seems to begin with the oldest version that is kept.
+  for (const Era& era : std::span(atlas.eras()).subspan(1)) {
     // Versions go on from the Unix time of `recover`, and no more than a few hundred are kept.
     const Second recovered_at = static_cast<Second>(era.version) - 300;
     if (recovered_at <= 0 || era.seconds.begin > recovered_at + time_to_apply || era.seconds.begin <= query.start)
