@@ -4,14 +4,16 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`. 2 of these 33 have none yet. K92 to K94 are weaknesses of the checks.
+The tests are in `tests/known`. 1 of these 34 have none yet. K92 to K94 are weaknesses of the checks.
 
 | Bug | What | Test |
 |---|---|---|
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
+| [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing | `test_fresh5_1_a_new_site_after_a_restore_has_lost_nothing` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
+| [slow-folder](slow-folder.md) | a probe's folder that was made under a slow clock may vouch for time before it existed |  |
 | [taps-9](taps-9.md) | A few packets from a third site hid some loss of a tap's only connection | `test_taps_9_a_timeout_as_a_wait_ends_hides_no_loss` |
 | [thin-8](thin-8.md) | brief cuts still took reports to 1.05% of 10 Mb/s | `test_thin_8_brief_cuts_keep_every_segment_within_1_percent` |
 | [untraced-seeds](untraced-seeds.md) | Some seeds of the simulation give an untrue reason, or hide a loss | `test_seeds.py` |
@@ -38,8 +40,7 @@ The tests are in `tests/known`. 2 of these 33 have none yet. K92 to K94 are weak
 | [K80](K80.md) | 10 s, unexplained | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K82](K82.md) | Memory | `test_k75_to_k82_…`, only with `REHEARSE=1` |
 | [K83](K83.md) | 1% of the link | `test_k83_a_collector_behind_a_measured_link_catches_up_within_1_percent` |
-| [K93](K93.md) | `served_late` lets an outage's second trail by 1 s, and an `unavailable` with only a shard's number excuses every path |  |
-| [K94](K94.md) | the simulation lacked the events behind most finds |  |
+| [K94](K94.md) | the simulation lacked the events behind most finds | `test_k94_the_longest_mode_reaches_expiry_by_age` |
 | [K100](K100.md) | A subnet moves, or a router takes a ping, and no answer gets back: false loss | `test_k100_a_subnet_that_moves_and_sends_no_answer_is_not_loss` |
 
 ## Fixed
@@ -139,6 +140,7 @@ The tests are in `tests/known`. 2 of these 33 have none yet. K92 to K94 are weak
 | [filtered-mirror](filtered-mirror.md) | A port filter that kept only the first fragments of a mirror's wrapping gave false loss |
 | [firewall-shifts-sequences](firewall-shifts-sequences.md) | a SYN that matched cleared its rewritten flow |
 | [founders-list](founders-list.md) | a late founder of etcd whose list of members had changed never got in |
+| [fresh1-1](fresh1-1.md) | A few local datagrams to the same port hid a thin flow's real loss |
 | [half-closed](half-closed.md) | IPFIX skipped rows for a receiver that shut its own side at once |
 | [history-1](history-1.md) | a path with both ends late passed for no traffic |
 | [history-2](history-2.md) | recent seconds were left out around a collector's fault |
@@ -151,6 +153,8 @@ The tests are in `tests/known`. 2 of these 33 have none yet. K92 to K94 are weak
 | [keeper-2](keeper-2.md) | the upgrade steps left etcd members that never took a new authority |
 | [keeper-3](keeper-3.md) | after machines were replaced, the runbook's steps for a lost etcd hung, or left no spare member |
 | [keeper-4](keeper-4.md) | a drill on a replaced collector's machine took the real probes' reports |
+| [keeper-5](keeper-5.md) | after a restore, spooled time was judged under the backup's carriers |
+| [keeper-6](keeper-6.md) | after a restore, probes ignored the cluster if a change had been made and taken back since the backup |
 | [keeper-7](keeper-7.md) | `export` left out a late probe's paths, said nothing and exited 0 |
 | [keeper-8](keeper-8.md) | a subnet that moved during the upgrade was false loss in the old probes' spools |
 | [lanes-1](lanes-1.md) | A tap that lacked some flows for a while was not caught, if anything the other way never arrived |
@@ -411,6 +415,7 @@ The tests are in `tests/known`. 2 of these 33 have none yet. K92 to K94 are weak
 | [trailing-copies](trailing-copies.md) | Late copies with an unchanged hop limit, on thin lanes or beside another fault |
 | [tunnel-beside-plain-site](tunnel-beside-plain-site.md) | One peer's tunnel hid another peer's loss |
 | [two-carrier-beats](two-carrier-beats.md) | A heartbeat that is sent over two carriers counted twice in ingress, or was lost |
+| [unplaced-owed](unplaced-owed.md) | `recover` closed time that restarted probes had spooled |
 | [unread-end](unread-end.md) | a passing read fault at a probe's start could cost its newest spool file |
 | [unreadable-start](unreadable-start.md) | a lone collector that started while its disk failed to read stayed stuck |
 | [unsaved-directory](unsaved-directory.md) | a probe never tried again to save a directory |
@@ -476,6 +481,7 @@ The tests are in `tests/known`. 2 of these 33 have none yet. K92 to K94 are weak
 | [K90](K90.md) | The simulation's check of reasons had no unit test |
 | [K91](K91.md) | The checker owes no fate to many twins, or to packets near a blind or stepping tap |
 | [K92](K92.md) | The named cases ran few seeds, and the emulator mis-hashed mix 3224767 |
+| [K93](K93.md) | `served_late` let an outage's second trail by 1 s, and an `unavailable` with only a shard's number excused every path |
 | [K97](K97.md) | Tests skipped silently without root, namespaces, `/dev/net/tun` or the sample captures |
 
 ## No fix is possible
@@ -511,6 +517,7 @@ The tests are in `tests/known`. 2 of these 33 have none yet. K92 to K94 are weak
 | [early-backup](early-backup.md) | `backup` succeeds while collectors still wait for their witnesses | Its entry gives the reason. |
 | [paper-6](paper-6.md) | A sampled watch whose delay drifts by more than its limit on variation is not `met` | Its entry gives the reason. |
 | [reader-leads](reader-leads.md) | Leads about answers that break no promise | Its entry gives the reason. |
+| [stalled-slow-reader](stalled-slow-reader.md) | a test of the listener failed by chance | Its entry gives the reason. |
 | [K9](K9.md) | one folder is put back from under two seconds before its crash | Its entry gives the reason. |
 | K15 | Going back to an earlier release can lose spooled reports | Going back to an earlier release is not promised. |
 | [K49](K49.md) | A healthy path that works in bursts is never `met` unless sampled 1 in 1 | Its entry gives the reason. |
