@@ -215,8 +215,8 @@ class Gauge {
       const auto reverse = leads.find({hosts.second, hosts.first});
       const Nanos trip = reverse == leads.end() ? 0ns : lead_over(crossings.course, reverse->second.course);
       if (abs(trip) <= 2 * blur) continue;
-      for (const auto& [frame, lead] : crossings.course)
-        (trip > 0ns ? at_most_ : at_least_).emplace_back(frame, lead - trip / 2);
+      // Only the leads themselves are limits: any share of the round trip may be one direction's queue.
+      std::ranges::copy(crossings.course, std::back_inserter(trip > 0ns ? at_most_ : at_least_));
     }
     std::ranges::sort(at_most_);
     std::ranges::sort(at_least_);
@@ -228,7 +228,7 @@ class Gauge {
     for (const auto& [frame, lead] : course) {
       const auto most = around(at_most_, frame);
       const auto least = around(at_least_, frame);
-      way += (most && lead > most->second ? 1 : 0) - (least && lead < least->first ? 1 : 0);
+      way += (most && lead >= most->second ? 1 : 0) - (least && lead <= least->first ? 1 : 0);
     }
     return way;
   }

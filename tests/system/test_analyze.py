@@ -205,6 +205,20 @@ def test_a_step_turns_no_hosts_round(tmp_path, step_ms, tick_us):
     assert {row["flow"]["src"] for row in rows if row["src_site"] == "a"} == {"10.1.0.1", "10.1.0.2"}
 
 
+def test_one_pairs_queue_turns_no_other_hosts_round(tmp_path):
+    world = World({"a": "e1", "b": "e1"})
+    other = {"src": world.host("a", number=2), "dst": world.host("b", number=2)}
+    for n in range(800):
+        time = T0 + n * 10 * MS + world.random.randrange(MS)
+        world.send(time, "a", "b", wan=(5 + min(300, max(0, n - 200))) * MS)
+        world.send(time + 3 * MS, "b", "a", wan=5 * MS)
+        world.send(time + 6 * MS, "a", "b", replace(world.packet("a", "b"), **other), wan=5 * MS)
+    world.chatter(T0 - S, T0 + 12 * S)
+    world.write(tmp_path)
+    rows = analyze("--rows=flow", tmp_path / "a-e1.pcap", tmp_path / "b-e1.pcap")
+    assert {row["flow"]["src"] for row in rows if row["src_site"] == "a"} == {"10.1.0.9", "10.1.0.2"}
+
+
 def test_hosts_that_talk_one_way_are_placed_by_those_that_answer_just_then(tmp_path):
     world = World({"a": "e1", "b": "e1"})
     world.taps["b-e1"].stamp = lambda time: time - (300 * MS if time > T0 + 6 * S else 0)

@@ -1,4 +1,6 @@
 // Packets that are sent over two named carriers, and taps that only seem to show that.
+#include <random>
+
 #include "match/fate/twins/delays_test.h"
 
 namespace sojourn::match::lab {
@@ -111,6 +113,28 @@ TEST(Carriers, AHeartbeatOverBothCountsOnceInIngress) {
       EXPECT_EQ(sum.counts, truth);
       EXPECT_THAT(sum.delays_us, testing::Each(50));
     }
+  }
+}
+
+TEST(KnownIssue, DISABLED_BeatsOverBothThatAreLostInAnOutageAreNotDeliveredLate) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    std::mt19937_64 random(seed);
+    Lab lab = with_carriers();
+    // The far router passes on the first copy, but none for 3 s.
+    const auto send = [&](Nanos sent, const Bytes& bytes) {
+      lab.see("ae", sent - 50us, bytes);
+      bool is_passed = false;
+      for (const auto& [carrier, delay] : {std::pair("B", 20ms), {"R", 70ms}}) {
+        const Nanos at = sent + delay + random() % 100 * 1us;
+        lab.see(std::string("ah") + carrier, sent, bytes);
+        if (random() % 100 < 3) continue;
+        lab.see(std::string("bh") + carrier, at, bytes);
+        if ((at < 3s || at > 6s) && !std::exchange(is_passed, true)) lab.see("be", at + 50us, bytes);
+      }
+    };
+    for (uint64_t n = 0; n < 120; ++n) send(n * 100ms + random() % 90 * 1ms, {.id = 9 + n, .src_port = 9});
+    for (Nanos sent = random() % 1000 * 1ms; sent < 12s; sent += 100ms) send(sent, {1});
+    ASSERT_THAT(lab.sum(Segment::ingress, Bytes().src_port).delays_us, testing::Each(testing::Lt(100'000))) << seed;
   }
 }
 

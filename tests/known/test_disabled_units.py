@@ -1,0 +1,19 @@
+"""Open bugs whose cases are disabled unit tests, named KnownIssue."""
+
+import subprocess
+from pathlib import Path
+
+from harness import SOJOURN
+
+
+def passes(program, name):
+    options = ["--gtest_also_run_disabled_tests", f"--gtest_filter=KnownIssue.DISABLED_{name}*"]
+    return subprocess.run([Path(SOJOURN).parents[1] / "tests" / program, *options], timeout=100).returncode == 0
+
+
+def test_fresh5_1_a_new_site_after_a_restore_has_lost_nothing():
+    assert passes("cluster_test", "ANewSite")
+
+
+def test_fresh4_6_beats_that_are_lost_in_an_outage_are_not_delivered_late():
+    assert passes("match_test", "BeatsOverBoth")
