@@ -4,12 +4,16 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`. 1 of these 34 have none yet. K92 to K94 are weaknesses of the checks.
+The tests are in `tests/known`. 2 of these 38 have none yet. K92 to K94 are weaknesses of the checks.
 
 | Bug | What | Test |
 |---|---|---|
 | [background](background.md) | A VPN user at the far site makes some real loss `inconclusive` | `background-*.toml` |
 | [field-5](field-5.md) | Checksum offload at the sender hides the loss of a flow with constant first bytes | `test_field_5_unfinished_checksums_hide_no_loss` |
+| [fresh4-1](fresh4-1.md) | one frame that the probe's host sends into its VXLAN mirror makes a later stop of the mirror false loss |  |
+| [fresh4-3](fresh4-3.md) | listeners of a webinar hide the loss of a subnet that is cut off | `test_fresh4_3_a_webinar_hides_no_loss_of_a_subnet_that_is_cut_off` |
+| [fresh4-6](fresh4-6.md) | heartbeats over two carriers that are lost in an `ingress` outage can read as delivered late | `test_fresh4_6_beats_that_are_lost_in_an_outage_are_not_delivered_late` |
+| [fresh4-7](fresh4-7.md) | one real loss makes a thin proxied flow's neighbours false loss | `test_fresh4_7_a_real_loss_makes_no_false_loss_of_a_thin_proxied_flow` |
 | [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing | `test_fresh5_1_a_new_site_after_a_restore_has_lost_nothing` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
@@ -141,6 +145,12 @@ The tests are in `tests/known`. 1 of these 34 have none yet. K92 to K94 are weak
 | [firewall-shifts-sequences](firewall-shifts-sequences.md) | a SYN that matched cleared its rewritten flow |
 | [founders-list](founders-list.md) | a late founder of etcd whose list of members had changed never got in |
 | [fresh1-1](fresh1-1.md) | A few local datagrams to the same port hid a thin flow's real loss |
+| [fresh4-2](fresh4-2.md) | TCP through a balancer was false loss where the taps see one direction |
+| [fresh4-4](fresh4-4.md) | a burst of unrelated VPN traffic turned a tap's leak into false loss |
+| [fresh4-5](fresh4-5.md) | in `analyze a.pcap b.pcap`, one connection's queue turned other flows round |
+| [fresh4-8](fresh4-8.md) | a UDP tunnel whose first byte looks like RTP's gave false loss |
+| [fresh6-1](fresh6-1.md) | one packet a minute on another carrier let that carrier's window erase an outage |
+| [fresh6-2](fresh6-2.md) | a path that was moved off a carrier for its window lost an outage on the other |
 | [half-closed](half-closed.md) | IPFIX skipped rows for a receiver that shut its own side at once |
 | [history-1](history-1.md) | a path with both ends late passed for no traffic |
 | [history-2](history-2.md) | recent seconds were left out around a collector's fault |

@@ -6,8 +6,6 @@ Found by a model tester. The fix of [wires-10](wires-10.md) caused it: any UDP b
 
 **Fix.** The ports of the usual conferencing services do not.
 
-**Mended later.** Nor does RTP on any port, if it is answered (`BlindSpots.NorIsRtpThatIsAnsweredOnAnyPort`).
-
-**Left.** Games on other ports still do, as a VPN does ([K30](K30.md)). Counting only equal ports would give false loss for an SD-WAN behind a NAT.
+**Left.** Calls and games on other ports still do, as a VPN does ([K30](K30.md)). Counting only equal ports would give false loss for an SD-WAN behind a NAT.
 
 **Test.** `BlindSpots.ACallBetweenOutsideAddressesIsNoTunnel`.

@@ -11,7 +11,7 @@ are missing, none is suspected. The script now hides 0 losses. 500 mixes with a 
 
 **Wrong guess.** Asking only the hop samples and the signs left 126 hidden, at the spell's edges. The lane's own strangers show it sooner.
 
-**Mended later.** With public addresses the tunnel left no missing packets, and other loss was `inconclusive` for the spell. Encrypted frames that come just then now count as the disguised packets
-(`test_flows_that_take_a_public_tunnel_for_a_while_hide_no_loss_of_others`).
+**Left.** With public addresses the tunnel leaves no missing packets, and other loss is `inconclusive` for the spell (`test_wires_8_flows_that_take_a_public_tunnel_for_a_while_hide_no_loss_of_others`).
+Counting encrypted frames as the disguised packets mended that, but gave false loss ([fresh4-4](fresh4-4.md)), and was undone.
 
 **Test.** `test_flows_that_take_a_tunnel_for_a_while_get_no_tap_blamed`.

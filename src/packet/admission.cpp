@@ -27,13 +27,6 @@ bool may_be_private_tunnel(const IpPacket& packet) {
          !is_greeting(packet) && !port::is_tunnel(packet.transport + 2);
 }
 
-/// By its port, or since it begins like RTP or RTCP with at most one contributor or report, as 3% of random bytes do.
-bool may_be_a_call(const IpPacket& datagram) {
-  constexpr uint32_t udp_header_bytes = 8;
-  return port::is_for_calls(datagram.src_port()) || port::is_for_calls(datagram.dst_port()) ||
-         (datagram.held > udp_header_bytes && (datagram.transport[udp_header_bytes] & 0xce) == 0x80);
-}
-
 bool skip(uint64_t& count) {
   ++count;
   return false;
@@ -198,7 +191,7 @@ void Admission::note_outside(const IpPacket& packet, Route route, Nanos stamp, S
   }
   if (is_encrypted(flow) || (route.src == route.dst && may_be_private_tunnel(packet))) {
     // A call runs both ways. So does a tunnel whose packets are answered, and then the answers are strangers.
-    if (!is_encrypted(flow) && may_be_a_call(packet)) {
+    if (!is_encrypted(flow) && (port::is_for_calls(flow.src_port) || port::is_for_calls(flow.dst_port))) {
       unanswered_calls_->note(between_hosts(flow), stamp, OutsideFrame{stamp, hidden_end});
     } else {
       out.outside_frames.push_back({stamp, hidden_end});

@@ -296,13 +296,11 @@ TEST(BlindSpots, ACallBetweenOutsideAddressesIsNoTunnel) {
     EXPECT_EQ(sample({ethernet(carrier(17, udp(noise(200), port)))}).outside_frames.size(), port == 8801 ? 0 : 1);
 }
 
-TEST(BlindSpots, NorIsRtpThatIsAnsweredOnAnyPort) {
-  for (const char* first : {"90", "04"}) {
-    const Bytes datagram = be16(50000) + be16(50000) + be16(209) + be16(0) + hex(first) + noise(200);
-    std::vector<Bytes> frames(1000, ethernet(Ip{"192.0.2.1", "192.0.2.2"}(17, datagram)));
-    frames[100] = ethernet(Ip{"192.0.2.2", "192.0.2.1"}(17, datagram));
-    EXPECT_EQ(sample(frames).outside_frames.size(), first == std::string_view("90") ? 0 : 1000);
-  }
+TEST(BlindSpots, AnAnsweredTunnelThatBeginsLikeRtpIsStillATunnel) {
+  const Bytes datagram = be16(50000) + be16(50000) + be16(209) + be16(0) + hex("80") + noise(200);
+  std::vector<Bytes> frames(1000, ethernet(Ip{"192.0.2.1", "192.0.2.2"}(17, datagram)));
+  frames[100] = ethernet(Ip{"192.0.2.2", "192.0.2.1"}(17, datagram));
+  EXPECT_EQ(sample(frames).outside_frames.size(), 1000U);
 }
 
 TEST(BlindSpots, AClientThatNothingAnswersRunsOneWayOverAllItsServers) {

@@ -132,6 +132,24 @@ def test_a_window_takes_the_paths_that_ended_on_its_carrier_whatever_came_after(
     assert {line["src_site"]: line["lost"] for line in lines} == {"a": 0, "b": 0, "c": 0, "d": 120}
 
 
+def test_a_window_takes_no_outage_of_a_path_that_was_on_another_carrier(start_cluster):
+    """Both are down for 30 s in Red's window. Red carries a packet a minute of a, and b until the window begins."""
+    world, first = World({"a": "h1", "b": "h1", "z": "h1 h2"}), T0 // S
+    for tick in range(3200):
+        for site, on_red in {"a": tick % 240 == 100, "b": tick < 960}.items():
+            world.send(T0 + tick * S // 4, site, "z", reach=1 if 2200 <= tick < 2320 else 2, via=on_red)
+    world.chatter(T0 - S, T0 + 804 * S)
+    start, end = (f"{datetime.fromtimestamp(first + at, timezone.utc):%FT%TZ}" for at in (245, 700))
+    network = world.network() + f'\n[[maintenance]]\nstart = {start}\nend = {end}\ncarrier = "Red"\n'
+    for probe, carrier in (("a-h1", "Blue"), ("b-h1", "Blue"), ("z-h1", "Blue"), ("z-h2", "Red")):
+        network = network.replace(f'name = "{probe}"', f'name = "{probe}"\ncarrier = "{carrier}"')
+    cluster = start_cluster(network, 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 800 * S)
+    lines = cluster.get("report", start=first, end=first + 800, dst_site="z")["lines"]
+    assert [sum(line["lost"] for line in lines if line["src_site"] == site) for site in "ab"] == [120, 120]
+
+
 def test_a_healthy_path_that_works_in_bursts_is_never_breached_and_has_no_incident(start_cluster):
     world, period = World({"a": "h1", "b": "h1"}, one_in=16), {"start": T0 // S, "end": T0 // S + 200}
     world.extra_settings = "[[sla]]\nmax_loss_percent = 5\nmin_availability_percent = 99\n"

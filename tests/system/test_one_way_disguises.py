@@ -24,12 +24,6 @@ def test_a_tunnel_on_a_conferencing_port_is_not_loss(tmp_path):
     assert lost_by_port(rows, "egress") == {} and lost_by_port(rows, "end_to_end") == {9000: 24}
 
 
-def test_flows_that_take_a_public_tunnel_for_a_while_hide_no_loss_of_others(tmp_path):
-    world = World({"a": "e1 h1", "b": "e1 h1"})
-    beside(world, lambda tap, one: into_sd_wan(tap, one) if "-h" in tap and 2000 < world.serial < 3500 else one, False)
-    assert lost_by_port(analyze(world, tmp_path), "wan") == {9000: 24}
-
-
 @pytest.mark.parametrize("is_proxied", [True, False])
 def test_a_thin_flow_through_a_full_proxy_is_not_loss_but_one_that_is_dropped_is(tmp_path, is_proxied):
     """If it is dropped, a local client of the same port gets its answers."""
@@ -97,3 +91,14 @@ def test_local_logging_at_other_times_hides_no_thin_flows_loss(tmp_path):
         world.send(T0 + n * 2 * S + MS, "a", "b", packet, reach=1)
         world.taps["b-e1"].hear(T0 + 700 * MS + n * 2900 * MS, plain(replace(packet, src="10.2.0.77", dst="10.2.7.7")))
     assert totals(analyze(world, tmp_path))["lost"] == 10
+
+
+def test_tcp_through_a_proxy_is_not_loss_where_the_taps_see_one_direction(tmp_path):
+    world = World({"a": "h1", "b": "e1"})
+    for n in range(2000):
+        time, packet = T0 + n * 10 * MS, world.packet("a", "b", src_port=40_000, dst_port=443, proto=6)
+        world.send(time + MS, "a", "b")
+        world.send(time, "a", "b", packet, reach=1)
+        world.taps["b-e1"].hear(time + 21 * MS, plain(replace(packet, src="10.2.98.1", dst="10.2.97.1")))
+    world.chatter(T0 - S, T0 + 24 * S)
+    assert totals(analyze(world, tmp_path))["lost"] == 0

@@ -9,7 +9,7 @@
 namespace sojourn::api {
 namespace {
 
-/// Whether a path usually ended at one of `probes` as the window began, or before some trouble in it. One stray packet
+/// Whether a path usually ended at one of `probes` as the window began, and before each trouble in it. One stray packet
 /// makes no way usual, and where traffic goes after a failure says nothing of what failed. `parts` are in order of
 /// time.
 bool crossed_in(const config::Maintenance& window, std::span<const results::Row> parts, const auto& is_its_probe) {
@@ -22,11 +22,11 @@ bool crossed_in(const config::Maintenance& window, std::span<const results::Row>
     if (part.time + part.seconds > window.start &&
         (moments.empty() || (part.time < window.end && is_troubled && !was_troubled)))
       moments.push_back(std::ssize(ways));
-    if (part.delivered > 0) ways.push_back(std::ranges::any_of(part.to, is_its_probe));
+    if (part.delivered > 0) ways.push_back(std::ranges::all_of(part.to, is_its_probe));
     was_troubled = is_troubled;
   }
   if (moments.empty()) moments.push_back(std::ssize(ways));
-  return std::ranges::any_of(moments, [&](ptrdiff_t before) {
+  return std::ranges::all_of(moments, [&](ptrdiff_t before) {
     const auto last = ways.begin() + (before > 0 ? before : std::min(votes, std::ssize(ways)));
     const auto first = last - std::min(votes, last - ways.begin());
     return 2 * std::count(first, last, true) > last - first;

@@ -6,7 +6,6 @@
 #include "match/fate/loss/caught_signs.h"
 #include "match/fate/loss/clock_agreement.h"
 #include "match/fate/loss/outside.h"
-#include "match/fate/loss/outside_traffic.h"
 #include "match/fate/loss/partial_edits.h"
 #include "match/fate/strangers.h"
 #include "match/fate/twins/wildcards.h"
@@ -142,21 +141,9 @@ std::optional<Time> shown_sound_at(const Ledger& ledger, NodeSet leaky, std::spa
 
 enum class Detour : uint8_t { none, unseen, disguised };
 
-/// Whether a stage had encrypted frames in `spell` for about so many packets, and few at other times.
-bool has_tunnel_in(const Window& window, Stage stage, SlotRange spell, uint64_t packets) {
-  constexpr uint64_t contrast = 3;
-  const Outside outside(window, stage);
-  const uint64_t meanwhile = outside.encrypted(spell).frames;
-  const uint64_t otherwise = outside.encrypted(window.slots).frames - meanwhile;
-  const Slot slots = std::min(spell.end, window.slots.end) - std::max(spell.begin, window.slots.begin);
-  const Slot others = window.slots.end - window.slots.begin - slots;
-  return others > 0 && 2 * meanwhile >= packets && contrast * otherwise * slots <= meanwhile * others;
-}
-
 /// Whether the flows of `strangers`, which are in order, went round the first stage for a while. They were disguised
-/// there if about as many packets went missing just then, in flows that never cross, or came encrypted.
-Detour detour_of(const Window& window, const Stretch& stretch, const Ledger& ledger,
-                 std::span<const Loose* const> strangers) {
+/// there if about as many packets went missing just then, in flows that never cross.
+Detour detour_of(const Ledger& ledger, std::span<const Loose* const> strangers) {
   if (strangers.empty()) return Detour::none;
   const Time first = strangers.front()->at - ledger.median_delay();
   const Time last = strangers.back()->at - ledger.median_delay();
@@ -171,15 +158,7 @@ Detour detour_of(const Window& window, const Stretch& stretch, const Ledger& led
     if (one.account->trail.matched.empty()) absence.add_missing(one.at);
   }
   if (absence.is_disguised(strangers.size())) return Detour::disguised;
-  if (!absence.is_of_whole_flows()) return Detour::none;
-  const uint64_t samples = std::ranges::count(strangers, false, &Loose::is_extra);
-  // What enters a segment so has no row, and the rows must go on saying that they may be short.
-  const bool is_entry = &stretch.track == window.route.track && stretch.from == window.from;
-  return !is_entry && has_tunnel_in(window, window.stage_of(stretch.track, stretch.from),
-                                    {slot_holding(first), slot_holding(last) + 1},
-                                    std::max(samples * window.route.network->one_in, strangers.size()))
-             ? Detour::disguised
-             : Detour::unseen;
+  return absence.is_of_whole_flows() ? Detour::unseen : Detour::none;
 }
 
 /// How many records the far stage has of each flow.
@@ -351,7 +330,7 @@ std::vector<Blindness> misses_in(const Window& window, const Stretch& stretch, c
   if (signs.all().empty())
     return opposite != nullptr ? misses_among_lone_flows(ledger, strangers, stage, *opposite)
                                : std::vector<Blindness>();
-  const Detour detour = detour_of(window, stretch, ledger, strangers);
+  const Detour detour = detour_of(ledger, strangers);
   if (detour == Detour::disguised) return {};
   const auto share = static_cast<double>(signs.all().size()) / static_cast<double>(ledger.matched() + 1);
   if (signs.nodes_of_flows() == 0 && !could_explain(share, share_missing)) return {};
@@ -446,7 +425,7 @@ std::vector<Blindness> misses_within_site(Window& window, const std::function<do
                                                        : !shows_a_lie(window, hop))) {
     const Ledger ledger(window, hop, hop.slack);
     // The lane's records tell a detour from a leak far sooner than the few hop samples do.
-    if (detour_of(window, hop, ledger, unexplained_strangers(hop, ledger)) == Detour::disguised) return misses;
+    if (detour_of(ledger, unexplained_strangers(hop, ledger)) == Detour::disguised) return misses;
     const std::vector<Blindness> own = misses_in(window, hop, ledger, share_missing());
     std::ranges::copy(own, std::back_inserter(misses));
     is_cleared = own.empty() && !audit.suspected.empty() &&

@@ -54,7 +54,8 @@ struct Service {
 /// TCP never runs one way, so a run of local segments is just a bulk transfer. It may be the lane's only if the lane
 /// gets answers, or is too thin to show them and lacks about as many packets.
 bool is_a_local_transfer(const Window& window, Service service, uint64_t frames, const std::function<Ledger&()>& back) {
-  if (!service.is_tcp) return false;
+  // Taps that see nothing come back show no lack of answers.
+  if (!service.is_tcp || back().matched() == 0) return false;
   const auto is_answer = [&](const Loose& one) {
     return one.account->is_tcp() && (!one.account->has_addresses || one.account->flow.src_port == service.port);
   };
