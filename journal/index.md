@@ -4,7 +4,7 @@ K numbers were known at 0.5.0, and model testers found the rest. A fixed bug's e
 
 ## Open
 
-The tests are in `tests/known`. 2 of these 38 have none yet. K92 to K94 are weaknesses of the checks.
+The tests are in `tests/known`. 2 of these 41 have none yet. K92 to K94 are weaknesses of the checks.
 
 | Bug | What | Test |
 |---|---|---|
@@ -15,6 +15,9 @@ The tests are in `tests/known`. 2 of these 38 have none yet. K92 to K94 are weak
 | [fresh4-6](fresh4-6.md) | heartbeats over two carriers that are lost in an `ingress` outage can read as delivered late | `test_fresh4_6_beats_that_are_lost_in_an_outage_are_not_delivered_late` |
 | [fresh4-7](fresh4-7.md) | one real loss makes a thin proxied flow's neighbours false loss | `test_fresh4_7_a_real_loss_makes_no_false_loss_of_a_thin_proxied_flow` |
 | [fresh5-1](fresh5-1.md) | after a restore, time was named as lost for lanes that had lost nothing | `test_fresh5_1_a_new_site_after_a_restore_has_lost_nothing` |
+| [fresh5-2](fresh5-2.md) | after a restore onto other names, one surviving old collector keeps every probe from the new cluster | `test_fresh5_2_a_probe_leaves_an_old_collector_that_refuses_everything` |
+| [fresh6-3](fresh6-3.md) | after one stray packet on another carrier, the delay alert dies with its collector | `test_fresh6_3_a_stray_packet_hides_no_delay_from_the_recount` |
+| [fresh6-4](fresh6-4.md) | the delay alert of a path with under 100 samples dies with its collector | `test_fresh6_4_the_recount_finds_a_thin_path_slow` |
 | [live-again](live-again.md) | After ten sites return, live seconds take 5.6 s to be final again, against a promise of 5 | `test_live_again_ten_sites_are_within_5_s` |
 | [probes-10](probes-10.md) | On thin links, resends take reports over 1% of the link | `test_probes_10_heavy_loss_keeps_the_thinnest_link_within_1_percent` |
 | [slow-folder](slow-folder.md) | a probe's folder that was made under a slow clock may vouch for time before it existed |  |

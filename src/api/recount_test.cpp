@@ -66,6 +66,21 @@ TEST(Recount, AThinPathIsSlowOnceThreeSamplesAre) {
   }
 }
 
+TEST(KnownIssue, DISABLED_AStrayPacketHidesNoSlowPercentile) {
+  results::Row slow = blue_row(0);
+  slow.delay->p99 = 80'000;
+  std::vector minutes(4, slow);
+  minutes[1].other_carriers = {"Red"};
+  EXPECT_THAT(kinds_in(by_way(minutes)), testing::Contains("delay"));
+}
+
+TEST(KnownIssue, DISABLED_AThinPathIsSlowThoughItsMedianIsNot) {
+  results::Row row = blue_row(0);
+  row.delivered = row.delay->count = 80;
+  row.delay->p99 = 80'000;
+  EXPECT_THAT(kinds_in({row}), ElementsAre("delay"));
+}
+
 TEST(Recount, FindsASuspectedOutage) {
   results::Row row = blue_row(0);
   row.episodes = {{.trouble = results::Trouble::outage, .start = 40, .end = 80, .suspected = true}};

@@ -71,6 +71,18 @@ TEST_F(OrdersTest, ARestartFollowsAnOlderDirectoryOnlyFromACollectorThatIsAtWork
   EXPECT_EQ(from(probe).status.network_version, 3U);
 }
 
+TEST_F(OrdersTest, DISABLED_AListedCollectorThatRefusesEverythingIsLeftForAGivenOne) {
+  TestProbe& probe = add_probe();
+  publish({{{1, 0, network_text()}}, {{"c1", {"h", 1}}}, 1});
+  probe.boot();
+  world.run_for(10s);
+  probe.crash();
+  collectors.at("c1")->mood = TestCollector::Mood::refusing;
+  probe.boot();
+  world.run_for(150s);
+  EXPECT_THAT(probe.probe->view().collector, testing::Not(testing::AnyOf("", "c1")));
+}
+
 TEST_F(OrdersTest, ACollectorThatWasRemovedIsDialledOnlyOnceTheClusterIsGone) {
   for (const std::string listed : {"c1", "c2", "c3"}) {
     TestProbe& probe = add_probe();

@@ -1,4 +1,4 @@
-"""Open bugs whose cases are disabled unit tests, named KnownIssue."""
+"""Open bugs whose cases are disabled unit tests."""
 
 import subprocess
 from pathlib import Path
@@ -7,7 +7,7 @@ from harness import SOJOURN
 
 
 def passes(program, name):
-    options = ["--gtest_also_run_disabled_tests", f"--gtest_filter=KnownIssue.DISABLED_{name}*"]
+    options = ["--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}*"]
     return subprocess.run([Path(SOJOURN).parents[1] / "tests" / program, *options], timeout=100).returncode == 0
 
 
@@ -17,3 +17,15 @@ def test_fresh5_1_a_new_site_after_a_restore_has_lost_nothing():
 
 def test_fresh4_6_beats_that_are_lost_in_an_outage_are_not_delivered_late():
     assert passes("match_test", "BeatsOverBoth")
+
+
+def test_fresh6_3_a_stray_packet_hides_no_delay_from_the_recount():
+    assert passes("api_test", "AStrayPacket")
+
+
+def test_fresh6_4_the_recount_finds_a_thin_path_slow():
+    assert passes("api_test", "AThinPathIsSlow")
+
+
+def test_fresh5_2_a_probe_leaves_an_old_collector_that_refuses_everything():
+    assert passes("probe_test", "AListedCollectorThatRefuses")
