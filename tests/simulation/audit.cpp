@@ -190,12 +190,12 @@ emulator::Mishaps mishaps_of(Stage& stage) {
   emulator::Mishaps mishaps{.thinned = windows_of(stage.receipts.sampled_sparsely()),
                             .wrong_time_given = plan.largest_skew() > 0ns};
   std::map<Slot, std::set<uint64_t>> fingerprints;
-  RangeSet unsettled;
   for (size_t tap = 0; tap < plan.emulation->taps().size(); ++tap) {
     const Receipts::Account& account = stage.receipts.of(config::id_of(plan.emulation->taps()[tap].name));
     RangeSet absent = (RangeSet(run) - account.acknowledged) | account.contested;
     // Any input from before a disaster may have gone with the disks.
     if (plan.has_disaster()) absent.add({run.begin, first_slot_of(plan.whole_from)});
+    RangeSet outdated;
     // A run begins and ends partway through a batch.
     for (const auto& [slot, batch] : account.offered) {
       const auto is_same_run = [&, &batch = batch](Slot other) {
@@ -206,10 +206,12 @@ emulator::Mishaps mishaps_of(Stage& stage) {
       double& stated = mishaps.stated_errors_s[tap][second_of(slot) - plan.emulation->start()];
       stated = std::max(stated, emulator::in_seconds(batch.header.clock.axis_error));
       for (const Slot near : {slot, slot + 1}) fingerprints[near].insert(batch.header.fingerprint);
-      if (stage.receipts.follows_an_outdated_file(batch.header)) unsettled.add(slot);
+      if (stage.receipts.follows_an_outdated_file(batch.header)) outdated.add(slot);
     }
     mishaps.absences[tap] = windows_of(absent);
+    mishaps.outdated[tap] = windows_of(outdated);
   }
+  RangeSet unsettled;
   for (const auto& [slot, in_use] : fingerprints) {
     if (in_use.size() > 1) unsettled.add(slot);
   }

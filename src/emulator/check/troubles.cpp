@@ -75,6 +75,9 @@ Troubles::Troubles(const Emulation& emulation, const Route& route, const Mishaps
         for (const Window& window : mishaps.absences.at(tap)) spells.push_back({Kind::absence, window});
       }
       for (const Window& window : mishaps.unsettled) spells.push_back({Kind::other_settings, window});
+      if (mishaps.outdated.contains(tap)) {
+        for (const Window& window : mishaps.outdated.at(tap)) spells.push_back({Kind::other_settings, window});
+      }
       if (mishaps.wrong_time_given && emulation.taps()[tap].clock.rule.source == Source::none)
         spells.push_back({Kind::false_clock, {}});
       any_spell_ = any_spell_ || !spells.empty();

@@ -25,6 +25,8 @@ struct Mishaps {
   std::vector<Window> thinned;
   /// When the probes did not all run the same settings.
   std::vector<Window> unsettled;
+  /// For each tap by its index, when its probe went by a network file that was no longer in force.
+  std::map<size_t, std::vector<Window>> outdated;
   /// For each tap by its index, the error that its probe stated for its place on the axis, by the second of the run.
   std::map<size_t, std::map<Second, double>> stated_errors_s;
   /// The collectors, from which a probe with no clock source takes its time, had wrong clocks.
