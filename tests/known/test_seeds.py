@@ -13,10 +13,3 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
 @pytest.mark.parametrize("mode, seed", [("single", "61026081"), ("skewed", "71000234"), ("restore", "73000704")])
 def test_the_seed_keeps_every_promise(mode, seed):
     assert subprocess.run([SIMULATE, "--mode", mode, "--seeds", seed], timeout=300).returncode == 0
-
-
-@pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
-def test_k94_the_longest_mode_reaches_expiry_by_age():
-    command = [SIMULATE, "--mode", "aged", "--seeds", "1", "--faults", "collector_crash", "-vv"]
-    log = subprocess.run(command, capture_output=True, text=True, timeout=110).stdout
-    assert log.count("have expired") > 0

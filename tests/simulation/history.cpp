@@ -1,5 +1,7 @@
 #include "simulation/history.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "results/row_text.h"
@@ -29,12 +31,20 @@ bool is_named(const results::Answer& answer, const GroupKey& key) {
   });
 }
 
+uint64_t packets_in(std::span<const Row> rows) {
+  uint64_t packets = 0;
+  for (const Row& row : rows) packets += row.delivered + row.lost + row.unknown;
+  return packets;
+}
+
 bool asks_for(const results::Query& query, const GroupKey& key) {
   return query.start <= key.time && key.time < query.end && query.src_site.value_or(key.src_site) == key.src_site &&
          query.dst_site.value_or(key.dst_site) == key.dst_site && query.segment.value_or(key.segment) == key.segment;
 }
 
 }  // namespace
+
+bool names_expiry(const std::string& lack) { return lack.starts_with("seconds past their retention have expired"); }
 
 Groups group(std::vector<Row> rows) {
   Groups groups;
@@ -67,6 +77,9 @@ void History::observe(const std::string& collector, const results::Query& query,
   ++stage_.outcome.counts[answer.unavailable.empty() ? "whole answers" : "answers that name a lack"];
   for (auto entry = known.lower_bound({query.start}); !query.after && entry != known.end(); ++entry) {
     const GroupKey& key = entry->first;
+    if (stage_.plan.may_have_expired(key.time, stage_.world.now()) &&
+        std::ranges::any_of(answer.unavailable, names_expiry))
+      continue;
     if (asks_for(query, key) && !groups.contains(key) && !is_named(answer, key)) {
       if (const auto promise = broken_by_absence(entry->second, query, asked_at))
         stage_.report(*promise, where(key) + ": the rows are gone");
@@ -141,6 +154,24 @@ void History::observe_roll_up(const std::string& collector, const results::Answe
   for (const Row& row : answer.rows) {
     if (row.state == State::final)
       roll_ups_.emplace_back(fmt::format("{} at {}", collector, run_time(stage_.world.now())), row);
+  }
+}
+
+std::vector<Row> History::final_rows() const {
+  std::vector<Row> rows;
+  for (const auto& groups : known_) {
+    for (const auto& [key, known] : groups) std::ranges::copy(known.final_rows, std::back_inserter(rows));
+  }
+  return rows;
+}
+
+void History::check_total(const std::string& collector, const results::Answer& minutes) {
+  uint64_t due = 0;
+  for (const auto& [key, known] : known_.at(static_cast<size_t>(results::RowKind::path)))
+    due += packets_in(known.final_rows);
+  if (const uint64_t given = packets_in(minutes.rows); given != due) {
+    stage_.report(Promise::final_stays, fmt::format("{}'s minutes have {} of {} packets, and lack [{}]", collector,
+                                                    given, due, fmt::join(minutes.unavailable, "; ")));
   }
 }
 

@@ -19,6 +19,7 @@ struct GroupKey {
 /// Each group is in order of position.
 using Groups = std::map<GroupKey, std::vector<results::Row>>;
 
+[[nodiscard]] bool names_expiry(const std::string& lack);
 [[nodiscard]] Groups group(std::vector<results::Row> rows);
 [[nodiscard]] std::string describe(const GroupKey& key);
 /// The first row that one has and the other lacks, of each.
@@ -33,9 +34,12 @@ class History {
                const results::Answer& answer);
   /// For a query with a step. Its final rows are checked once all seconds are known.
   void observe_roll_up(const std::string& collector, const results::Answer& answer);
+  /// `minutes` covers the whole run, once all is final. They must outlive their seconds.
+  void check_total(const std::string& collector, const results::Answer& minutes);
   /// Call after observing the last reading.
   void check_roll_ups();
 
+  [[nodiscard]] std::vector<results::Row> final_rows() const;
   /// When a reader first had each group as final.
   [[nodiscard]] const std::map<GroupKey, Nanos>& final_at() const { return final_at_; }
 

@@ -170,6 +170,18 @@ Plan draw_aged(Dice& dice) {
   return plan;
 }
 
+Plan draw_expiring(Dice& dice) {
+  using enum Trouble;
+  Plan plan{.mode = Mode::expiring, .founders = dice.choose({1, 3, 3, 3, 4, 5})};
+  plan.armed = draw_some(dice, {collector_crash, blackout, isolation, etcd_outage, empty_disk, old_disk, damaged_disk,
+                                failing_reads, full_disk, member_change, member_destroyed, probe_cut});
+  plan.mean_gap = dice.choose<Nanos>({5s, 15s});
+  plan.longest_spell = 20s;
+  plan.faults_begin = fakes::World::start + dice.between(100s, 300s);
+  plan.faults_end = fakes::World::start + dice.between(380s, 440s);
+  return plan;
+}
+
 /// Enough probes and records that they, and not the collectors' beats, are most of the work.
 void make_busy(emulator::Scenario& scenario) {
   scenario.sites.count = 6;
@@ -188,6 +200,7 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
               : mode == Mode::restore  ? draw_restore(dice)
               : mode == Mode::upkeep   ? draw_upkeep(dice)
               : mode == Mode::aged     ? draw_aged(dice)
+              : mode == Mode::expiring ? draw_expiring(dice)
               : mode == Mode::skewed   ? draw_skewed_collectors(dice)
               : mode == Mode::split    ? draw_split_time(dice)
                                        : draw_overloading_faults(dice);
@@ -198,12 +211,15 @@ Plan draw_plan(Dice dice, Mode mode, const std::vector<Trouble>& chosen) {
   const double seconds = in_seconds(plan.faults_end + time_to_calm + calm_traffic - traffic_begin);
   emulator::Scenario scenario = draw_scenario(dice, seconds, plan.skewed_clocks);
   if (mode == Mode::overload) make_busy(scenario);
-  if (mode == Mode::aged) scenario.sites.count = 2;
+  if (mode == Mode::aged || mode == Mode::expiring) scenario.sites.count = 2;
   // Between two sources, of which one disputes its collector's time, delays rightly have no bound.
   if (mode == Mode::split) scenario.clock.front().probe = dice.choose({"*", "!(north-*)"});
   plan.emulation_seed = dice.below(UINT64_MAX);
   plan.emulation = or_throw(emulator::Emulation::create(std::move(scenario), plan.emulation_seed, traffic_begin / 1s));
   plan.network = or_throw(plan.emulation->network());
+  if (mode == Mode::expiring)
+    plan.network =
+        or_throw(config::parse_network(plan.network->text + "\n[retention]\nflow_seconds_days = 0.001\n", "a plan"));
   return plan;
 }
 

@@ -25,7 +25,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Trouble, uint8_t,
 /// `restore`: the same, and etcd is emptied or put back too. Some disks may come from a backup.
 /// `upkeep`: ordinary mishaps and operators' steps, which last long enough for patience to run out.
 /// `aged`: disks fill up, and collectors copy history, once some of it is packed and rolled up.
-BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged)
+/// `expiring`: seconds are kept only briefly, so shards move and disks are refilled while history expires.
+BOOST_DEFINE_FIXED_ENUM_CLASS(Mode, uint8_t, mixed, single, overload, skewed, disaster, split, restore, upkeep, aged,
+                              expiring)
 
 /// Unlike the standard distributions, it draws alike in every library. Each part of a run has dice of its own, so that
 /// a seed keeps most of its faults when the product changes.
@@ -82,6 +84,9 @@ struct Plan {
   Nanos deadline{};         ///< For everything to be repaired, carried out and final.
 
   [[nodiscard]] bool has_disaster() const { return mode == Mode::disaster || mode == Mode::restore; }
+  [[nodiscard]] bool may_have_expired(Second second, Nanos now) const {
+    return now - std::chrono::seconds(second + 1) > network->retention.flow_seconds;
+  }
   [[nodiscard]] Nanos traffic_begin() const { return std::chrono::seconds(emulation->start()); }
   [[nodiscard]] Nanos largest_skew() const;
   /// All seconds that can have a row with packets, even under a poor estimate of the axis.

@@ -15,6 +15,7 @@ Readers::Readers(Stage& stage, Collectors& collectors, History& history)
   // Requests come in bursts, since a stale answer shows only right after a fresh one.
   stage.repeat([this] { return dice_.between(1ms, dice_.one_in(2) ? 30ms : 700ms); }, [this] { browse(); });
   stage.repeat([] { return 400ms; }, [this] { follow(); });
+  if (stage.plan.mode == Mode::expiring) stage.repeat([] { return 3s; }, [this] { save_flows(); });
 }
 
 void Readers::ask(CollectorMachine& machine, results::Query query, Done done) {
@@ -26,8 +27,8 @@ void Readers::ask(CollectorMachine& machine, results::Query query, Done done) {
                   query.end % 1000, answer.rows.size(), fmt::join(answer.unavailable, "; "));
     bend_answer(stage_.bug, answer);
     if (!answer.next.empty()) throw std::runtime_error("an answer that is far below its limit has a next page");
-    query.step == 1 ? history_.observe(machine.name(), query, asked_at, answer)
-                    : history_.observe_roll_up(machine.name(), answer);
+    if (query.step == 1) history_.observe(machine.name(), query, asked_at, answer);
+    if (query.step > 1 && query.kind == results::RowKind::path) history_.observe_roll_up(machine.name(), answer);
     done(std::move(answer));
   };
   machine.host()->post([collector = machine.collector(), query = std::move(query), on_answer = std::move(on_answer)] {
@@ -63,6 +64,16 @@ results::Query Readers::draw_query() {
 void Readers::browse() {
   CollectorMachine& machine = dice_.pick(collectors_);
   ask(machine, draw_query(), [](const results::Answer&) {});
+}
+
+/// The follower takes only paths, and the audit needs the flows too.
+void Readers::save_flows() {
+  const Second now = stage_.world.now() / 1s;
+  const Second start = std::max(now - stage_.plan.network->retention.flow_seconds / 1s, stage_.plan.seconds().begin);
+  const Second end = std::min(now, stage_.plan.seconds().end);
+  if (start < end)
+    ask(dice_.pick(collectors_), {.kind = results::RowKind::flow, .start = start, .end = end},
+        [](const results::Answer&) {});
 }
 
 void Readers::follow() {

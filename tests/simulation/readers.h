@@ -20,6 +20,7 @@ class Readers {
  private:
   [[nodiscard]] results::Query draw_query();
   void browse();
+  void save_flows();
   void follow();
 
   Stage& stage_;

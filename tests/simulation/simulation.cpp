@@ -112,20 +112,26 @@ class Run {
     return {};
   }
 
+  std::optional<results::Answer> ask(CollectorMachine& machine, results::Query query) {
+    const auto answer = std::make_shared<std::optional<results::Answer>>();
+    readers_.ask(machine, std::move(query), [answer](results::Answer given) { *answer = std::move(given); });
+    run_until([&] { return answer->has_value(); }, time_to_answer);
+    return *answer;
+  }
+
   std::string read_everything(CollectorMachine& machine) {
     const SlotRange seconds = stage_.plan.seconds();
     rows_.clear();
     for (const auto kind : {results::RowKind::path, results::RowKind::flow}) {
-      const auto answer = std::make_shared<std::optional<results::Answer>>();
-      readers_.ask(machine, {.kind = kind, .start = seconds.begin, .end = seconds.end},
-                   [answer](results::Answer given) { *answer = std::move(given); });
-      if (!run_until([&] { return answer->has_value(); }, time_to_answer)) return "does not answer";
+      std::optional<results::Answer> answer = ask(machine, {.kind = kind, .start = seconds.begin, .end = seconds.end});
+      if (!answer) return "does not answer";
+      if (stage_.plan.mode == Mode::expiring) std::erase_if(answer->unavailable, names_expiry);
       if (stage_.plan.has_disaster()) {
-        std::erase_if((*answer)->unavailable,
+        std::erase_if(answer->unavailable,
                       [](const std::string& lack) { return lack.find("has lost") != std::string::npos; });
       }
-      if (!(*answer)->unavailable.empty()) return "lacks " + (*answer)->unavailable.front();
-      for (results::Row& row : (*answer)->rows) {
+      if (!answer->unavailable.empty()) return "lacks " + answer->unavailable.front();
+      for (results::Row& row : answer->rows) {
         if (row.state == results::State::provisional) {
           awaits_what_was_acknowledged_ = !row.waiting_for.empty();
           return fmt::format("has {} waiting for [{}]",
@@ -138,7 +144,24 @@ class Run {
     return {};
   }
 
+  /// The last reading lacks expired seconds, so what readers had of them takes its place.
+  void audit_minutes() {
+    const SlotRange seconds = stage_.plan.seconds();
+    for (CollectorMachine& machine : collectors_) {
+      if (machine.switched_off) continue;
+      for (const auto kind : {results::RowKind::path, results::RowKind::flow}) {
+        results::Query query{.kind = kind, .start = seconds.begin / 60 * 60, .end = (seconds.end + 59) / 60 * 60};
+        query.step = 60;
+        history_.check_total(machine.name(), ask(machine, query).value_or(results::Answer()));
+      }
+    }
+    stage_.outcome.counts["runs in which seconds expired"] +=
+        std::ranges::min(rows_, {}, &results::Row::time).time > seconds.begin + 60 ? 1 : 0;
+    rows_ = history_.final_rows();
+  }
+
   void audit() {
+    if (stage_.plan.mode == Mode::expiring) audit_minutes();
     stage_.plan.is_audited = true;
     const auto is_early = [this](const results::Row& row) { return row.time < stage_.plan.whole_from; };
     std::erase_if(rows_, [&](const results::Row& row) { return is_early(row) && row.state != results::State::final; });

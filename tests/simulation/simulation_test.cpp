@@ -78,6 +78,11 @@ TEST_F(Simulation, KeepsEveryPromiseThroughUpkeep) { expect_promises_kept(seeds 
 
 TEST_F(Simulation, ExpiresNothingForAShortage) { expect_promises_kept(seeds / 50 + 1, {}, Mode::aged); }
 
+TEST_F(Simulation, MinutesOutliveTheirSeconds) {
+  expect_promises_kept(seeds / 50 + 1, {}, Mode::expiring);
+  EXPECT_GT(totals["runs in which seconds expired"], 0);
+}
+
 TEST_F(Simulation, ASeedReplaysARunAndItsFailure) {
   for (const Bug bug : {Bug::none, Bug::count_a_resend}) {
     const Options options{bug, {Trouble::blackout, Trouble::isolation, Trouble::probe_crash, Trouble::late_swaps}};
