@@ -20,7 +20,7 @@ each path and watch that is beyond a threshold. The rules take its maximum, so n
 
 **Cost.** In those minutes, each scraped collector makes three queries for paths and one for each watch, at most every 15 s. The alert comes a scrape later. The conditions stand in the code as well as in the rules.
 
-**Left.** The counters still lack those packets: they promise only to count none twice. Not recounted are a backlog over five minutes old, and the delay of a watch with under 300 samples.
+**Left.** The counters still lack those packets: they promise only to count none twice. A backlog over five minutes old is not recounted.
 
 **Tests.** `test_loss_that_a_collector_counted_and_took_with_it_is_still_alerted_on`, `Routes.RecountTheRowsForFiveMinutesAfterACollectorHasGone`, and a case in `rules_test.yml`. They replace an expected failure
 that asked the survivors' counters for packets which it had itself just scraped, and so for a double count.

@@ -1,9 +1,13 @@
-# fresh6-4: the delay alert of a path with under 100 samples dies with its collector
+# fresh6-4: the delay alert of a path with under 100 samples died with its collector
 
-State: open.
+State: fixed.
 
-A model tester found it, on real processes. 27 of 80 samples are slow, and the collector that counted is killed before its scrape. No alert fires.
+A model tester found it, on real processes. 27 of 80 samples are slow, and the collector that counted is killed before its scrape. No alert fired.
 
-**Cause,** by reading. The recount takes a slow p99 for 0.8 samples, and wants 3. No fix has been tried.
+**Cause.** The recount took a slow p99 for 0.8 samples, and wants 3.
 
-**Test.** `test_fresh6_4_the_recount_finds_a_thin_path_slow`.
+**Fix.** Such a path is read second by second, as for [fresh6-3](fresh6-3.md). A second counts the fewest slow samples that its minimum, median, mean, p99 and maximum allow.
+
+**Left.** That is a lower bound. If all of a thin path's slow samples fall in one or two seconds, are under half of those seconds' samples and are not far over the limit, it can be under three.
+
+**Tests.** `test_the_recount_finds_the_slow_paths_that_the_counters_do`, `Recount.ASecondShowsNoMoreSlowSamplesThanItMustHaveHad`.

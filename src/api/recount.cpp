@@ -1,11 +1,13 @@
 #include "api/recount.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "api/export/sla_report.h"
 #include "api/json_values.h"
 #include "api/packet_totals.h"
+#include "results/sketch.h"
 
 namespace sojourn::api {
 namespace {
@@ -17,6 +19,8 @@ constexpr Second window = 300;
 constexpr Nanos between_readings = 15s;
 /// Scrapes may be a minute apart.
 constexpr Nanos longest_use = 150s;
+/// What the sums show waits for this.
+constexpr Nanos longest_looking = 10s;
 
 // These are the rules' own.
 constexpr double usual_max_loss_percent = 1;
@@ -26,11 +30,26 @@ constexpr uint64_t least_timed_on_a_path = 100;
 constexpr uint64_t least_beyond = 3;
 constexpr uint64_t least_unavailable = 5;
 
-/// The fewest of a row's timed packets that are beyond the limit, in hundredths.
+/// The fewest of a sum's timed packets that are beyond the limit, in hundredths.
 uint64_t fewest_beyond(const auto& figures, double error_bound, std::optional<Nanos> limit, uint64_t packets) {
   if (!limit) return 0;
   const double bar = in_micros(*limit) + error_bound + figures.percentile_error.value_or(0);
   return packets * (figures.p50 > bar ? 50 : figures.p99 > bar ? 1 : 0);
+}
+
+/// The fewest of one second's samples that its exact figures allow to lie above `bar`.
+uint64_t fewest_above(const results::Delay& delay, double bar) {
+  if (delay.max <= bar) return 0;
+  if (delay.min > bar) return delay.count;
+  const uint64_t middle = results::rank_of(50, delay.count);
+  const uint64_t by_rank = delay.p50 > bar   ? delay.count - middle
+                           : delay.p99 > bar ? delay.count - results::rank_of(99, delay.count)
+                                             : 1;
+  if (delay.p50 > bar) return by_rank;
+  // What the mean has beyond the most that samples at or under the bar could give it. It is rounded to a tenth.
+  const auto all = static_cast<double>(delay.count);
+  const double excess = all * (delay.mean - 0.1 - bar) + static_cast<double>(middle + 1) * (bar - delay.p50);
+  return std::max(by_rank, static_cast<uint64_t>(std::ceil(std::max(excess, 0.0) / (delay.max - bar))));
 }
 
 /// The rows of one series, which has all of a carrier's probes.
@@ -40,8 +59,10 @@ struct Sum {
   uint64_t lost = 0;
   uint64_t timed = 0;
   uint64_t timed_packets = 0;
-  uint64_t slow = 0;  ///< This and the next are in hundredths of a packet.
+  uint64_t slow = 0;  ///< This and the next three are in hundredths of a packet.
   uint64_t varying = 0;
+  uint64_t slow_by_second = 0;
+  uint64_t varying_by_second = 0;
   uint64_t unavailable = 0;
   uint64_t suspected = 0;
 
@@ -59,17 +80,33 @@ struct Sum {
     if (row.delay->error_bound) slow += fewest_beyond(*row.delay, *row.delay->error_bound, sla.max_p99_delay, own);
     varying += fewest_beyond(*row.variation, row.variation->error_bound, sla.max_p99_variation, own);
   }
+
+  /// One that add() has had in a sum.
+  void add_second(const Row& row) {
+    if (!row.delay || !row.delay->error_bound || !row.variation) return;
+    const auto above = [&](double base, std::optional<Nanos> limit) {
+      return limit ? 100 * fewest_above(*row.delay, base + in_micros(*limit)) * row.one_in : 0;
+    };
+    slow_by_second += above(*row.delay->error_bound, sla.max_p99_delay);
+    varying_by_second += above(row.delay->min + row.variation->error_bound, sla.max_p99_variation);
+  }
 };
+
+Breach series_of(const Row& row, const std::string& watch, std::string_view kind = "") {
+  return {kind, watch, row.src_site, row.dst_site, row.segment, carrier_label_of(row.carrier, row.other_carriers)};
+}
+
+config::Sla sla_under(const std::string& carrier, const Row& row, const config::Network& network,
+                      const std::string& watch) {
+  const config::Sla* sla = network.sla(config::id_of(row.src_site), config::id_of(row.dst_site), carrier, watch);
+  return sla != nullptr ? *sla : config::Sla();
+}
 
 /// The counters may have had a shared sum's packets in either of two series, so it takes the laxer of their thresholds.
 config::Sla sla_for(const Row& row, const config::Network& network, const std::string& watch) {
-  const auto under = [&](const std::string& carrier) {
-    const config::Sla* sla = network.sla(config::id_of(row.src_site), config::id_of(row.dst_site), carrier, watch);
-    return sla != nullptr ? *sla : config::Sla();
-  };
-  config::Sla sla = under(carrier_label_of(row.carrier, row.other_carriers));
+  config::Sla sla = sla_under(carrier_label_of(row.carrier, row.other_carriers), row, network, watch);
   if (row.other_carriers.empty()) return sla;
-  const config::Sla own = under(row.carrier);
+  const config::Sla own = sla_under(row.carrier, row, network, watch);
   if (own.max_loss_percent > sla.max_loss_percent.value_or(usual_max_loss_percent))
     sla.max_loss_percent = own.max_loss_percent;
   for (const auto limit : {&config::Sla::max_p99_delay, &config::Sla::max_p99_variation}) {
@@ -81,7 +118,7 @@ config::Sla sla_for(const Row& row, const config::Network& network, const std::s
 Row without_trouble(Row row) {
   row.delivered += std::exchange(row.lost, 0);
   if (row.estimated) row.estimated->delivered += std::exchange(row.estimated->lost, 0);
-  if (row.delay) row.delay->p50 = row.delay->p99 = 0;
+  if (row.delay) row.delay->p50 = row.delay->p99 = row.delay->max = 0;
   if (row.variation) row.variation = results::Variation();
   row.availability.reset();
   return row;
@@ -89,7 +126,7 @@ Row without_trouble(Row row) {
 
 bool is_shared(const Row& row) { return !row.other_carriers.empty(); }
 
-/// One sum at a time, since a query with a step has the cluster close idle time, which a scrape must not.
+/// One sum at a time, since a query with a step of minutes has the cluster close idle time, which a scrape must not.
 void read_minutes(ClusterReader& cluster, results::Query rest, results::Answer so_far,
                   const ClusterReader::Answered& done) {
   if (rest.start >= rest.end) return done(std::move(so_far));
@@ -100,6 +137,97 @@ void read_minutes(ClusterReader& cluster, results::Query rest, results::Answer s
       [&cluster, rest, done](results::Answer all) { read_minutes(cluster, rest, std::move(all), done); },
       std::move(so_far));
 }
+
+/// The paths whose sums have packets beyond a limit, and cannot show whether they are too many: a percentile tells only
+/// of 1% of them, and a shared sum not of which way they took. The likeliest come first.
+std::vector<results::Query> doubts_in(std::span<const Row> sums, const std::set<Breach>& found, results::Query query,
+                                      const config::Network& network, const std::string& watch) {
+  std::map<std::pair<results::SitePair, Segment>, bool> is_likely;
+  for (const Row& row : sums) {
+    if (!row.delay || !row.variation) continue;
+    if (row.segment != Segment::wan && (watch.empty() || row.segment != Segment::end_to_end)) continue;
+    const auto consider = [&](std::string_view kind, const auto& figures, std::optional<Nanos> limit) {
+      if (!limit || figures.max <= in_micros(*limit) || found.contains(series_of(row, watch, kind))) return;
+      const bool is_high = figures.p99 + figures.percentile_error.value_or(0) > in_micros(*limit);
+      if (is_high || is_shared(row))
+        is_likely[{{config::id_of(row.src_site), config::id_of(row.dst_site)}, row.segment}] |= is_high;
+    };
+    for (const std::string& carrier : {row.carrier, carrier_label_of(row.carrier, row.other_carriers)}) {
+      const config::Sla sla = sla_under(carrier, row, network, watch);
+      consider("delay", *row.delay, sla.max_p99_delay);
+      consider("variation", *row.variation, sla.max_p99_variation);
+    }
+  }
+  std::vector<results::Query> doubts;
+  for (const bool wanted : {true, false}) {
+    for (const auto& [path, likely] : is_likely) {
+      query.directions = std::vector{path.first};
+      query.segment = path.second;
+      if (likely == wanted) doubts.push_back(query);
+    }
+  }
+  return doubts;
+}
+
+/// Reads doubtful paths as the counters do: second by second, with a sum for each way that their seconds took.
+class CloserLook : public std::enable_shared_from_this<CloserLook> {
+ public:
+  using Done = std::function<void(std::set<Breach>)>;
+
+  CloserLook(ClusterReader& cluster, config::NetworkPtr network, std::string watch, std::vector<results::Query> paths,
+             std::set<Breach> found, Done done)
+      : cluster_(cluster),
+        network_(std::move(network)),
+        watch_(std::move(watch)),
+        paths_(std::move(paths)),
+        found_(std::move(found)),
+        done_(std::move(done)) {}
+
+  void read_path(size_t index, Nanos deadline) {
+    if (index == paths_.size() || cluster_.is_past(deadline)) return done_(std::move(found_));
+    results::Query query = paths_[index];
+    query.step = 1;
+    query.limit = results::Query().limit;
+    query.by_carrier = false;
+    cluster_.query(query, [=, self = shared_from_this()](results::Answer answer) {
+      // A part of the time would give shares that the whole does not have.
+      self->seconds_ = answer.next.empty() ? std::move(answer.rows) : std::vector<Row>();
+      for (const Row& row : self->seconds_) {
+        if (row.delay) self->ways_[{row.from, row.carrier, row.other_carriers}].add(row.time);
+      }
+      self->read_ways(index, deadline, {});
+    });
+  }
+
+ private:
+  void read_ways(size_t index, Nanos deadline, results::Answer sums) {
+    if (ways_.empty()) {
+      for (Breach& breach : breaches_in(sums.rows, *network_, watch_, seconds_)) {
+        if (breach.kind == "delay" || breach.kind == "variation") found_.insert(std::move(breach));
+      }
+      return read_path(index + 1, deadline);
+    }
+    const auto way = ways_.extract(ways_.begin());
+    results::Query query = paths_[index];
+    query.from = std::get<0>(way.key());
+    for (const SlotRange& others : RangeSet({query.start, query.end}) - way.mapped())
+      query.exclusions.push_back({others.begin, others.end});
+    cluster_.query_all_pages(
+        query, std::nullopt, cluster_.deadline(),
+        [=, self = shared_from_this()](results::Answer all) { self->read_ways(index, deadline, std::move(all)); },
+        std::move(sums));
+  }
+
+  ClusterReader& cluster_;
+  config::NetworkPtr network_;
+  std::string watch_;
+  std::vector<results::Query> paths_;
+  std::set<Breach> found_;
+  Done done_;
+  std::vector<Row> seconds_;
+  /// Those still to be summed, by `from`, its carrier and the others.
+  std::map<std::tuple<std::string, std::string, std::vector<std::string>>, RangeSet> ways_;
+};
 
 }  // namespace
 
@@ -120,13 +248,15 @@ std::vector<Row> by_way(std::vector<Row> minutes) {
   return rows;
 }
 
-std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network& network, const std::string& watch) {
+std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network& network, const std::string& watch,
+                                std::span<const Row> seconds) {
   std::map<Breach, Sum> sums;
   for (const Row& row : rows) {
     if (!watch.empty() && row.segment != Segment::wan && row.segment != Segment::end_to_end) continue;
-    const Breach series{"",           watch,       row.src_site,
-                        row.dst_site, row.segment, carrier_label_of(row.carrier, row.other_carriers)};
-    sums.try_emplace(series, Sum{sla_for(row, network, watch)}).first->second.add(row);
+    sums.try_emplace(series_of(row, watch), Sum{sla_for(row, network, watch)}).first->second.add(row);
+  }
+  for (const Row& second : seconds) {
+    if (const auto sum = sums.find(series_of(second, watch)); sum != sums.end()) sum->second.add_second(second);
   }
   // `end_to_end` takes its carriers' highest threshold, and on a path answers only for what no other segment shows.
   struct Parts {
@@ -163,8 +293,8 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
       return percent >= 1 && ((watch.empty() && sum.timed >= least_timed_on_a_path) ||
                               percent * static_cast<double>(sum.timed) >= 100 * least_beyond);
     };
-    add_if(is_too_many(sum.slow), "delay");
-    add_if(is_too_many(sum.varying), "variation");
+    add_if(is_too_many(std::max(sum.slow, sum.slow_by_second)), "delay");
+    add_if(is_too_many(std::max(sum.varying, sum.varying_by_second)), "variation");
   }
   return breaches;
 }
@@ -205,6 +335,7 @@ void Recount::read_all(const config::NetworkPtr& network, const results::Query& 
     if (watches.insert(watch.name).second) readings.push_back({watch.name, for_watch(paths, *network, watch.name)});
   }
   seldom_crossing_.clear();
+  looking_left_ = longest_looking;
   read(network, std::make_shared<std::vector<Reading>>(std::move(readings)), {});
 }
 
@@ -258,7 +389,15 @@ void Recount::read(const config::NetworkPtr& network, const Readings& readings, 
       // That query leaves out a carrier's other probes.
       if (reading.query.episodes == (breach.kind == "suspected")) so_far.insert(std::move(breach));
     }
-    read(network, readings, std::move(so_far));
+    if (reading.query.episodes) return read(network, readings, std::move(so_far));
+    auto doubts = doubts_in(answer.rows, so_far, reading.query, *network, reading.watch);
+    const Nanos deadline = cluster_.deadline(looking_left_);
+    const auto go_on = [=, this](std::set<Breach> found) {
+      looking_left_ = deadline - loop_.steady_now();
+      read(network, readings, std::move(found));
+    };
+    std::make_shared<CloserLook>(cluster_, network, reading.watch, std::move(doubts), std::move(so_far), go_on)
+        ->read_path(0, deadline);
   };
   cluster_.query_all_pages(reading.query, std::nullopt, cluster_.deadline(),
                            [=, this](results::Answer sums) { split_crossings(reading, std::move(sums), judge); });

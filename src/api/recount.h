@@ -21,9 +21,10 @@ struct Breach {
   auto operator<=>(const Breach&) const = default;
 };
 
-/// `rows` each sum those minutes, for paths or for one watch.
+/// `rows` each sum those minutes, for paths or for one watch. `seconds` are parts of them, which may show more packets
+/// to be beyond a limit than the sums' percentiles do.
 [[nodiscard]] std::vector<Breach> breaches_in(std::span<const results::Row> rows, const config::Network& network,
-                                              const std::string& watch);
+                                              const std::string& watch, std::span<const results::Row> seconds = {});
 
 /// A sum names every carrier that any of its packets crossed, where the counters go second by second. This gives rows
 /// for each way that one path's `minutes` took. A minute may have had packets of both, so it counts as clean in the
@@ -57,6 +58,7 @@ class Recount {
   std::set<std::array<std::string, 4>> seldom_crossing_;  ///< By crossing_key(), at the last reading of paths.
   std::vector<Breach> found_;
   Nanos read_at_;
+  Nanos looking_left_{};  ///< Of this round of readings, for paths that are read second by second.
   bool reading_ = false;
 };
 

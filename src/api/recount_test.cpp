@@ -9,11 +9,11 @@ namespace {
 
 using testing::ElementsAre;
 
-std::vector<Breach> breaches_of(const std::vector<results::Row>& rows) {
+std::vector<Breach> breaches_of(const std::vector<results::Row>& rows, const std::vector<results::Row>& seconds = {}) {
   std::string text = test_network()->text;
   text.replace(text.find("sla = ["), std::string::npos,
                "sla = [{carrier = 'Blue', max_loss_percent = 5, max_p99_delay_ms = 50}]");
-  return breaches_in(rows, *or_throw(config::parse_network(text, "test")), "");
+  return breaches_in(rows, *or_throw(config::parse_network(text, "test")), "", seconds);
 }
 
 std::vector<std::string_view> kinds_in(const std::vector<results::Row>& rows) {
@@ -66,19 +66,15 @@ TEST(Recount, AThinPathIsSlowOnceThreeSamplesAre) {
   }
 }
 
-TEST(KnownIssue, DISABLED_AStrayPacketHidesNoSlowPercentile) {
-  results::Row slow = blue_row(0);
-  slow.delay->p99 = 80'000;
-  std::vector minutes(4, slow);
-  minutes[1].other_carriers = {"Red"};
-  EXPECT_THAT(kinds_in(by_way(minutes)), testing::Contains("delay"));
-}
-
-TEST(KnownIssue, DISABLED_AThinPathIsSlowThoughItsMedianIsNot) {
-  results::Row row = blue_row(0);
-  row.delivered = row.delay->count = 80;
-  row.delay->p99 = 80'000;
-  EXPECT_THAT(kinds_in({row}), ElementsAre("delay"));
+TEST(Recount, ASecondShowsNoMoreSlowSamplesThanItMustHaveHad) {
+  for (uint64_t slow = 1; slow < 40; ++slow) {
+    results::Row row = blue_row(0);
+    row.delivered = row.delay->count = 80;
+    row.delay->min = 20'000;
+    row.delay->p99 = row.delay->max = 2'000'000;
+    row.delay->mean = 20'000 + 1'980'000 * static_cast<double>(slow) / 80;
+    EXPECT_EQ(breaches_of({row}, {row}).size(), slow >= 3 ? 1 : 0) << slow;
+  }
 }
 
 TEST(Recount, FindsASuspectedOutage) {

@@ -19,13 +19,5 @@ def test_fresh4_6_beats_that_are_lost_in_an_outage_are_not_delivered_late():
     assert passes("match_test", "BeatsOverBoth")
 
 
-def test_fresh6_3_a_stray_packet_hides_no_delay_from_the_recount():
-    assert passes("api_test", "AStrayPacket")
-
-
-def test_fresh6_4_the_recount_finds_a_thin_path_slow():
-    assert passes("api_test", "AThinPathIsSlow")
-
-
 def test_fresh5_2_a_probe_leaves_an_old_collector_that_refuses_everything():
     assert passes("probe_test", "AListedCollectorThatRefuses")

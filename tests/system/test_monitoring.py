@@ -107,6 +107,39 @@ def test_loss_that_a_collector_counted_and_took_with_it_is_still_alerted_on(star
     subprocess.run(["promtool", "check", "metrics"], input=scrape(others[0]), text=True, check=True)
 
 
+def test_the_recount_finds_the_slow_paths_that_the_counters_do(start_cluster):
+    """Each site's packets to z are slow, or take Red, as its line says. The last four paths are within their limits."""
+    stories = {
+        "stray": lambda n: (n % 5 == 0, n == 1300),
+        "brief": lambda n: (1250 <= n < 1500 and n % 5 == 0, n == 1301),
+        "thin": lambda n: n % 40 == 0 and (n % 120 == 0, False),
+        "two": lambda n: n % 40 == 0 and (n in (400, 2000), False),
+        "rare": lambda n: (n % 125 == 0, n == 1301),
+        "backup": lambda n: (1250 <= n < 1500, 1250 <= n < 1500),
+        "well": lambda n: (False, n == 1300),
+    }
+    world, start = World(dict.fromkeys(stories, "h1") | {"z": "h1 h2"}), (int(time.time()) - 150) * S
+    for n in range(3200):
+        for site, story in stories.items():
+            if told := story(n):
+                packet = world.packet(site, "z", src_port=5000)
+                world.send(start + n * 40 * MS + MS, site, "z", packet, wan=(80 if told[0] else 20) * MS, via=told[1])
+    world.chatter(start - S, start + 132 * S, 200 * MS)
+    network = world.network() + '[[watch]]\nname = "w"\ndst_port = 9000\n'
+    for own in ("", 'watch = "w"\n'):
+        network += f'[[sla]]\n{own}carrier = "Blue"\nmax_p99_delay_ms = 50\nmax_p99_variation_ms = 30\n'
+    for probe in world.taps:
+        carrier = "Red" if probe == "z-h2" else "Blue"
+        network = network.replace(f'name = "{probe}"', f'name = "{probe}"\ncarrier = "{carrier}"')
+    cluster = start_cluster(network, 1)
+    replay(cluster, world)
+    final_rows(cluster, start, start + 128 * S)
+    text = wait_for(lambda: "recounted_breach{" in (text := scrape(cluster.collectors[0])) and text)
+    found = set(re.findall(r'breach{kind="(\w+)",watch="(\w*)",src_site="(\w+)".*segment="wan",carrier="Blue"', text))
+    slow = [("delay", "stray"), ("delay", "brief"), ("delay", "thin"), ("variation", "stray"), ("variation", "brief")]
+    assert found == {(kind, watch, site) for kind, site in slow for watch in ("", "w")}
+
+
 def test_under_100_samples_raise_the_alerts_for_delay_and_variation(start_cluster, tmp_path):
     world = World({"a": "h1", "b": "h1"}, one_in=16)
     world.extra_settings = "[[sla]]\nmax_p99_delay_ms = 30\nmax_p99_variation_ms = 10\n"
