@@ -162,3 +162,39 @@ def test_a_healthy_path_that_works_in_bursts_is_never_breached_and_has_no_incide
     (line,) = cluster.get("report", **period, src_site="a")["lines"]
     assert (line["loss_outcome"], line["unavailable_seconds"]) == ("met", 0) and line["outcome"] != "breached"
     assert cluster.get("incidents", **period)["incidents"] == []
+
+
+def lost_outside_reds_window(start_cluster, stories, far="h1 h2"):
+    """Red's window runs from 220 to 760, which are whole minutes. A story gives, for each second, the hand-off of z
+    that a site's packets take, and how many of four are lost."""
+    world, first = World(dict.fromkeys(stories, "h1") | {"z": far}), T0 // S
+    for tick in range(3600):
+        for site, story in stories.items():
+            via, lost = story(tick / 4)
+            world.send(T0 + tick * S // 4, site, "z", reach=1 if tick % 4 < lost else 2, via=via)
+    world.chatter(T0 - S, T0 + 904 * S)
+    start, end = (f"{datetime.fromtimestamp(first + at, timezone.utc):%FT%TZ}" for at in (220, 760))
+    network = world.network() + f'\n[[maintenance]]\nstart = {start}\nend = {end}\ncarrier = "Red"\n'
+    for probe in world.taps:
+        carrier = {"z-h2": "Red", "z-h3": "Green"}.get(probe, "Blue")
+        network = network.replace(f'name = "{probe}"', f'name = "{probe}"\ncarrier = "{carrier}"')
+    cluster = start_cluster(network, 1)
+    replay(cluster, world)
+    final_rows(cluster, T0 + 890 * S, T0 + 900 * S)
+    lines = cluster.get("report", start=first, end=first + 900, dst_site="z")["lines"]
+    return {site: sum(line["lost"] for line in lines if line["src_site"] == site) for site in stories}
+
+
+def test_a_window_takes_the_minutes_in_which_a_path_was_on_its_carrier(start_cluster):
+    stories = {
+        "leaves": lambda at: (at < 230, 4 if 20 <= at < 25 else 500 <= at < 600),
+        "joins": lambda at: (at >= 300, 4 * (550 <= at < 580)),
+        "visits": lambda at: (230 <= at < 700, 4 * (550 <= at < 580)),
+        "both": lambda at: (at < 340, 4 * (290 <= at < 300 or 600 <= at < 630)),
+    }
+    assert lost_outside_reds_window(start_cluster, stories) == {"leaves": 120, "joins": 0, "visits": 0, "both": 120}
+
+
+def test_a_window_takes_no_outage_on_the_other_carrier_of_a_site_that_lacks_the_senders(start_cluster):
+    stories = {"red": lambda at: (0, 4 * (550 <= at < 580)), "green": lambda at: (1, 4 * (550 <= at < 580))}
+    assert lost_outside_reds_window(start_cluster, stories, far="h2 h3") == {"red": 0, "green": 120}

@@ -9,28 +9,36 @@
 namespace sojourn::api {
 namespace {
 
-/// Whether a path usually ended at one of `probes` as the window began, and before each trouble in it. One stray packet
-/// makes no way usual, and where traffic goes after a failure says nothing of what failed. `parts` are in order of
-/// time.
-bool crossed_in(const config::Maintenance& window, std::span<const results::Row> parts, const auto& is_its_probe) {
+/// Whether all that arrived came by the window's carrier.
+bool kept_to(const config::Maintenance& window, const results::Row& row, const auto& is_its_probe) {
+  return row.to.empty() ? row.other_carriers == std::vector{window.carrier} : std::ranges::all_of(row.to, is_its_probe);
+}
+
+/// The time in the window for which a path was on its carrier. A part with trouble, or with both ways, goes by the
+/// parts before it: one stray packet makes no way usual, and where traffic goes after a failure says nothing of what
+/// failed. `parts` are in order of time.
+RangeSet crossed_in(const config::Maintenance& window, std::span<const results::Row> parts, const auto& is_its_probe) {
   constexpr ptrdiff_t votes = 3;
   std::vector<bool> ways;
-  std::vector<ptrdiff_t> moments;  // How many of the ways came before each.
-  for (bool was_troubled = false; const results::Row& part : parts) {
-    const results::Availability time = part.availability.value_or(results::Availability());
-    const bool is_troubled = time.unavailable + time.suspect > 0;
-    if (part.time + part.seconds > window.start &&
-        (moments.empty() || (part.time < window.end && is_troubled && !was_troubled)))
-      moments.push_back(std::ssize(ways));
-    if (part.delivered > 0) ways.push_back(std::ranges::all_of(part.to, is_its_probe));
-    was_troubled = is_troubled;
+  for (const results::Row& part : parts) {
+    if (part.delivered > 0) ways.push_back(kept_to(window, part, is_its_probe));
   }
-  if (moments.empty()) moments.push_back(std::ssize(ways));
-  return std::ranges::all_of(moments, [&](ptrdiff_t before) {
+  RangeSet seconds;
+  for (ptrdiff_t before = 0; const results::Row& part : parts) {
     const auto last = ways.begin() + (before > 0 ? before : std::min(votes, std::ssize(ways)));
     const auto first = last - std::min(votes, last - ways.begin());
-    return 2 * std::count(first, last, true) > last - first;
-  });
+    bool crossed = 2 * std::count(first, last, true) > last - first;
+    if (part.delivered > 0) {
+      const results::Availability time = part.availability.value_or(results::Availability());
+      const bool own = ways[before++];
+      if (time.unavailable + time.suspect == 0 && (own || std::ranges::none_of(part.to, is_its_probe))) crossed = own;
+    }
+    // A silence goes with the part before it.
+    const Second begin = &part == &parts.front() ? window.start : std::max(part.time, window.start);
+    const Second end = &part == &parts.back() ? window.end : std::min(std::next(&part)->time, window.end);
+    if (crossed && begin < end) seconds.add({begin, end});
+  }
+  return seconds;
 }
 
 /// A watch's rows of one minute, read under each definition that it had then. Unless they agree, it is not known which
@@ -170,12 +178,17 @@ class Job : public std::enable_shared_from_this<Job> {
             carrier = window.carrier](const std::string& probe) { return then->carrier_of(probe) == carrier; };
   }
 
-  /// The paths that cross the window's carrier, and have seconds that do not say so: nothing may have arrived in them,
-  /// or they began at a probe with no carrier.
+  /// The paths that may cross the window's carrier, and have seconds that do not say so: nothing may have arrived in
+  /// them, or they began at a probe with no carrier. Their sums lack the seconds that did say so.
   [[nodiscard]] Paths doubtful_in(const config::Maintenance& window) const {
     Paths doubtful;
     const std::vector<results::Exclusion> exclusions = rows_for(request_).exclusions;
     const auto is_its_probe = finder_of_probes(window);
+    std::set<config::SiteId> served;
+    for (const config::Probe& probe :
+         config::versions_during(request_.history, window.start, window.end).front().network->probes) {
+      if (!window.carrier.empty() && probe.carrier == window.carrier) served.insert(probe.site);
+    }
     for (const results::Row& row : input_.paths.rows) {
       const auto crossing = request_.crossings.find(crossing_key(row));
       const auto& others = crossing != request_.crossings.end() ? crossing->second : row.other_carriers;
@@ -183,7 +196,10 @@ class Job : public std::enable_shared_from_this<Job> {
       const bool is_unnamed = row.carrier.empty() && row.segment == results::Segment::wan && !window.carrier.empty() &&
                               (row.delivered == 0 ? row.lost > 0 : std::ranges::any_of(row.to, is_its_probe)) &&
                               !excluded_seconds(exclusions, row).contains(SlotRange{window.start, window.end});
-      if ((is_unnamed || (std::ranges::count(others, window.carrier) > 0 && time.available < time.seconds())) &&
+      const bool may_cross =
+          std::ranges::count(others, window.carrier) > 0 ||
+          (!row.carrier.empty() && row.carrier != window.carrier && served.contains(config::id_of(row.dst_site)));
+      if ((is_unnamed || (may_cross && time.available < time.seconds())) &&
           results::Exclusion{.site = window.site}.covers_path(row.src_site, row.dst_site))
         doubtful.insert(crossing_key(row));
     }
@@ -195,19 +211,19 @@ class Job : public std::enable_shared_from_this<Job> {
     while (index < windows.size() && doubtful_in(windows[index]).empty()) ++index;
     if (index == windows.size()) return request_.crossed_windows.empty() ? ask_for_incidents() : ask_for_paths();
     const config::Maintenance& window = windows[index];
-    const auto take = [this, window](const results::Row& row) {
+    const auto take = [this, window](const results::Row& row, SlotRange seconds) {
       request_.crossed_windows.push_back(
-          {window.start, window.end, row.src_site, window.carrier, {row.from}, row.dst_site});
+          {seconds.begin, seconds.end, row.src_site, window.carrier, {row.from}, row.dst_site});
     };
     const auto is_its_probe = finder_of_probes(window);
     const auto mixed = std::make_shared<Paths>();
     const auto note_sum = [=](std::span<const results::Row> sum) {
       const results::Row& row = sum.front();
-      if (std::ranges::all_of(row.to, is_its_probe)) return take(row);
+      if (kept_to(window, row, is_its_probe)) return take(row, {window.start, window.end});
       if (std::ranges::any_of(row.to, is_its_probe)) mixed->insert(crossing_key(row));
     };
     const auto note_parts = [=](std::span<const results::Row> parts) {
-      if (crossed_in(window, parts, is_its_probe)) take(parts.front());
+      for (const SlotRange& seconds : crossed_in(window, parts, is_its_probe)) take(parts.front(), seconds);
     };
     look_around({window.start, window.end}, Parts::one, doubtful_in(window), note_sum, [=, self = shared_from_this()] {
       self->look_around({window.start, window.end}, Parts::minutes_or_hours, *mixed, note_parts,

@@ -124,7 +124,7 @@ void SheetMerger::take_rows(SheetReader& reader, const LazySheet& sheet, const M
     return;
   }
   for (Figures* row = nullptr; reader.next_row(*(row = rules.roll_up ? &read_ : &spare_row()), plain_);) {
-    if (rules.skips && rules.skips(labels_[row->terms.label], sheet.time)) continue;
+    if (rules.skips && rules.skips(*row, sheet)) continue;
     if (sheet.losses_pending) row->pending += std::exchange(row->lost, 0);
     if (row->is_rowless()) {
       if (rules.roll_up) total_for(row->terms.label, rules).add_time(*row, sheet.time, labels_);

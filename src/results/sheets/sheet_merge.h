@@ -22,8 +22,8 @@ struct MergeRules {
   bool by_carrier = false;  ///< A roll-up keeps apart the seconds in which `from` had different carriers.
   bool traces = false;      ///< A roll-up of paths has its trace.
   bool pools = false;       ///< A roll-up adds up all flows, under a flow of zeros.
-  /// Whether to leave out a label's rows in a sheet of that time. Empty to take all.
-  std::function<bool(const Label&, Second)> skips;
+  /// Whether to leave out a row of that sheet. Empty to take all.
+  std::function<bool(const Figures&, const LazySheet&)> skips;
   /// Off, seconds of every rate count alike, which is wrong. It is for checking rows that 0.3.0 exported.
   bool weighs = true;
   /// For a roll-up that 0.3.0 made and says has `one_in`: the finest rate that it may have had. Empty to believe it.

@@ -21,11 +21,12 @@ Result<Answer> Inquiry::attempt(std::span<const HistoryPtr> histories, Verdicts 
     answers.push_back(std::move(*answer));
     return results::merge(query_, std::move(answers));
   }
-  // What 0.3.0 rolled up over a change of rate is read again from finer rows, while those last.
+  // What 0.3.0 rolled up over a change of rate is read again from finer rows, while those last. So is a roll-up of
+  // which an exclusion may take only a part.
   for (ByTier<RangeSet> avoided;;) {
     Plan plan(library_.reader(), query_, histories, provisional, provisional_sheets_, shard_by_shard, avoided);
     auto answer = read(plan);
-    if (!answer || !plan.avoid_unweighed(avoided)) return answer;
+    if (!answer || !plan.avoid_doubted(avoided)) return answer;
   }
 }
 

@@ -246,18 +246,22 @@ uint32_t Plan::finest_rate(const FlowKey& flow, const results::LazySheet& sheet,
     const bool matches = (!rate.flows || rate.flows->matches(flow)) && rate.dscp.value_or(flow.dscp) == flow.dscp;
     if (matches && overlap(times, {rate.start, rate.end})) finest = std::min(finest, rate.one_in);
   }
-  const Tier tier = sheet.length == resolution_of(Tier::hours) ? Tier::hours : Tier::minutes;
-  if (finest < one_in) unweighed_[index_of(tier)].add(times);
+  if (finest < one_in) doubt(sheet);
   return finest;
 }
 
-bool Plan::avoid_unweighed(ByTier<RangeSet>& avoided) const {
+void Plan::doubt(const results::LazySheet& sheet) {
+  const Tier tier = sheet.length == resolution_of(Tier::hours) ? Tier::hours : Tier::minutes;
+  doubted_[index_of(tier)].add({sheet.time, sheet.time + sheet.length});
+}
+
+bool Plan::avoid_doubted(ByTier<RangeSet>& avoided) const {
   // A probe may have shed all day, and a day of seconds would not be read in time.
   constexpr int64_t most_avoided = 60;
   bool any = false;
   for (const Tier tier : {Tier::minutes, Tier::hours}) {
     const size_t index = index_of(tier);
-    RangeSet times = unweighed_[index] - avoided[index];
+    RangeSet times = doubted_[index] - avoided[index];
     for (const HistoryPtr& history : histories_)
       times -= widened(history->shelves->expired[index - 1].times, resolution_of(tier));
     if (times.empty() || static_cast<int64_t>((times | avoided[index]).size()) > most_avoided * resolution_of(tier))

@@ -87,8 +87,10 @@ class Plan {
 
   /// As MergeRules::finest_rate. It notes the sheets whose weights are in doubt.
   [[nodiscard]] uint32_t finest_rate(const FlowKey& flow, const results::LazySheet& sheet, uint32_t one_in);
+  /// Notes a roll-up that cannot answer as its parts would.
+  void doubt(const results::LazySheet& sheet);
   /// Adds the times of those sheets that a finer tier still holds. False if there are none.
-  [[nodiscard]] bool avoid_unweighed(ByTier<RangeSet>& avoided) const;
+  [[nodiscard]] bool avoid_doubted(ByTier<RangeSet>& avoided) const;
 
  private:
   void add_files(const History& history, std::vector<Source>& sources) const;
@@ -101,7 +103,7 @@ class Plan {
   const results::Query& query_;
   Grid grid_;
   ByTier<RangeSet> served_;
-  ByTier<RangeSet> unweighed_;
+  ByTier<RangeSet> doubted_;
   std::span<const HistoryPtr> histories_;
   std::vector<RangeSet> doubtful_;  ///< Beside the histories.
   std::vector<std::vector<Source>> parts_;

@@ -153,6 +153,43 @@ TEST_F(Queries, EpisodesPoolsAndExclusionsAreTheSameFromSecondsAndFromRollUps) {
   EXPECT_EQ(lost_in(rolled.read(pooled).rows), lost_in(kept));
 }
 
+/// Four packets a second go from Blue to Blue for five minutes, but for a stray beside an outage, and one in loss.
+std::vector<Block> blocks_with_a_stray() {
+  std::vector<Block> blocks;
+  ChainMaker maker(0);
+  for (Second at = 0; at < 300; ++at) {
+    match::Entry entry{.from = "ops-blue", .circumstances = {{}}, .carrier = "Blue"};
+    const uint32_t lost = at >= 80 && at < 110 ? 4 : at / 60 == 2 ? 1 : 0;
+    entry.path.counts = {.delivered = 4 - lost, .lost = lost};
+    if (lost < 4) entry.circumstances[0].to = {"north-blue"};
+    if (at == 79 || at == 130) {
+      entry.circumstances[0].to.emplace_back("north-red");
+      entry.other_carriers = {"Red"};
+    }
+    const match::Verdict verdict{
+        .time = midnight + at, .src_site = "ops", .dst_site = "north", .segments = {{Segment::wan, true, {}, {entry}}}};
+    blocks.push_back(maker.next({&verdict, 1}));
+  }
+  return blocks;
+}
+
+TEST(Exclusions, AStrayOnTheirCarrierTakesNoMoreOfAMinuteThanItsOwnSecond) {
+  Replica replica;
+  replica.commit(blocks_with_a_stray());
+  Query query{.start = midnight,
+              .end = midnight + 300,
+              .step = 0,
+              .by_carrier = true,
+              .exclusions = {{midnight, midnight + 300, "", "Red", {"north-red"}}}};
+  const auto lost = [&] { return replica.read(query).rows.at(0).lost; };
+  EXPECT_EQ(lost(), 120 + 59);
+  replica.maintain(2h);
+  EXPECT_EQ(lost(), 120 + 59);
+  replica.maintain(48h);
+  query.end = midnight + 120;
+  EXPECT_EQ(lost(), 120) << "the outage stays once seconds have expired";
+}
+
 TEST_F(Queries, RolledUpRowsKeepExactCountsTheWorstSecondAndTheirStatedErrors) {
   for (const RowKind kind : both_kinds) {
     std::map<Position, std::vector<Row>> seconds;

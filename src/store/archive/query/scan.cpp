@@ -1,6 +1,7 @@
 #include "store/archive/query/scan.h"
 
 #include "results/episodes/find.h"
+#include "results/scatter.h"
 
 namespace sojourn::store {
 namespace {
@@ -84,23 +85,41 @@ std::span<const Figures* const> without_plain_egress(std::span<const Figures* co
   return rows.subspan(plain);
 }
 
-/// No sheet lies only partly in an exclusion, since the plan then reads finer ones.
-std::function<bool(const results::Label&, Second)> skipper_of(const Query& query, const Direction& direction,
-                                                              const results::Labels& labels) {
+enum class Cover : uint8_t { none, some, all };
+
+/// How many of the seconds in a row the exclusion takes, if their time is its own.
+Cover cover_of(const results::Exclusion& exclusion, const Figures& row, const results::Labels& labels) {
+  const results::Label& label = labels[row.terms.label];
+  const auto is_its_carrier = [&](results::ProbeNumber number) {
+    return exclusion.covers_carrier(number == results::no_carrier ? std::string_view() : labels.probe(number));
+  };
+  const auto is_its_probe = [&](results::ProbeNumber number) { return exclusion.covers_probe(labels.probe(number)); };
+  if (is_its_carrier(label.carrier) || is_its_probe(label.from)) return Cover::all;
+  if (std::ranges::none_of(label.other_carriers, is_its_carrier)) return Cover::none;
+  // Where nothing arrived, a row names each carrier that it could have crossed.
+  if (label.to.empty()) return label.other_carriers.size() == 1 ? Cover::all : Cover::none;
+  return row.rolled_up && !std::ranges::all_of(label.to, is_its_probe) ? Cover::some : Cover::all;
+}
+
+/// No sheet lies only partly in an exclusion's time, since the plan then reads finer ones.
+decltype(results::MergeRules::skips) skipper_of(const Query& query, const Direction& direction,
+                                                const results::Labels& labels, Plan& plan) {
   std::vector<const results::Exclusion*> exclusions;
   for (const results::Exclusion& one : query.exclusions) {
     if (one.covers_path(direction.first, direction.second)) exclusions.push_back(&one);
   }
   if (exclusions.empty()) return {};
-  return [exclusions, &labels](const results::Label& label, Second time) {
-    return std::ranges::any_of(exclusions, [&](const results::Exclusion* one) {
-      const auto is_its_carrier = [&](results::ProbeNumber number) {
-        return one->covers_carrier(number == results::no_carrier ? std::string_view() : labels.probe(number));
-      };
-      return time >= one->start && time < one->end &&
-             (is_its_carrier(label.carrier) || std::ranges::any_of(label.other_carriers, is_its_carrier) ||
-              one->covers_probe(labels.probe(label.from)));
-    });
+  return [exclusions, &labels, &plan](const Figures& row, const results::LazySheet& sheet) {
+    Cover cover = Cover::none;
+    for (const results::Exclusion* one : exclusions) {
+      if (sheet.time >= one->start && sheet.time < one->end) cover = std::max(cover, cover_of(*one, row, labels));
+    }
+    if (cover != Cover::some) return cover == Cover::all;
+    plan.doubt(sheet);
+    // Failing finer rows: nothing crossed the carrier in an outage, so its seconds would have stayed.
+    const results::WorstSecond& worst = row.worst_second;
+    return row.timeline.outages().empty() &&
+           !(row.lost > 0 && worst.lost >= results::least_proof && results::is_outage(worst.lost, worst.sent));
   };
 }
 
@@ -153,7 +172,7 @@ results::MergeRules Scanner::rules_for(const Direction& direction, const Selecti
                             .by_carrier = asked.by_carrier,
                             .traces = asked.episodes && rolls_up,
                             .pools = asked.pools && rolls_up,
-                            .skips = skipper_of(asked, direction, labels_),
+                            .skips = skipper_of(asked, direction, labels_, plan_),
                             .first_flow = selection.first_flow,
                             .only_flows = selection.only_flows,
                             .most_open_bytes = most_open_bytes};
