@@ -191,6 +191,23 @@ TEST_P(StreamsEndingAt, OneSlotKeepWhatTheySpoolNextThoughMinutesAreRead) {
   EXPECT_FALSE(rig.paths("c2", second_of(end), second_of(end) + 1).rows.empty());
 }
 
+TEST_F(Closing, NoRowWaitsForGoodInTheSecondAfterAllStreamsEnded) {
+  const Slot end = first_slot_of(rig.now() + 2);
+  rig.world.run_for(start_of(end) + slot_length / 2 - rig.world.now());
+  for (auto& [each, state] : rig.probes) state.live = false;
+  // Streams on long links deliver their ends late, and a reader has that second judged meanwhile.
+  rig.world.run_for(2s);
+  for (auto& [each, state] : rig.probes)
+    rig.offer(each, batch::Gap{config::id_of(each), {end, latest_slot}, state.incarnation});
+  for (int turn = 0; turn < 100; ++turn) {
+    std::ignore = rig.paths("c1", rig.now() - 10, rig.now());
+    rig.world.run_for(200ms);
+  }
+  const results::Answer answer = rig.paths("c1", second_of(end) - 1, rig.now());
+  EXPECT_THAT(answer.rows, testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(answer.rows, testing::Each(testing::Field(&results::Row::state, State::final)));
+}
+
 TEST_F(Closing, AStartThatGetsNoFrameIsNoReplay) {
   rig.world.run_for(std::chrono::seconds(rig.now() / 60 * 60 + 65) - rig.world.now());
   std::map<std::string, Slot> ends;

@@ -312,8 +312,10 @@ void Worker::collect(const results::Query& query, Provisional& provisional) {
   // A ranked query has no pages, so it would judge all that waits. Nor may readers take what live seconds need.
   const bool judges = !unshown.empty() && query.order == results::Order::time && !shop_.strained && !shop_.any_late;
   // A second can count as unshown and still have a draft, as when it was withdrawn with a job under way.
+  // One that has gone back to being idle will never be judged again, so its draft says nothing.
   const auto takes_draft = [&](const Question& question) {
-    return concerns(question.lane) && !(judges && unshown[question.lane_index].contains(question.second));
+    return concerns(question.lane) && agenda_->open(question.lane_index).contains(question.second) &&
+           !(judges && unshown[question.lane_index].contains(question.second));
   };
   board_.collect(seconds, query.kind, takes_draft, provisional.verdicts);
   const auto leave_out = [&](SlotRange some) {
