@@ -19,6 +19,8 @@ constexpr int least_busy_seconds = 5;
 constexpr int surely_busy_seconds = 16;
 /// How seldom chance may leave a gap that is taken for a fall to nothing. No gap under 4 s is so rare.
 constexpr double chance_of_a_gap = 1e-6;
+/// Chance leaves a dead path unsampled for so many of its usual intervals once in 20,000.
+constexpr Second most_missed_tries = 10;
 
 int64_t minute_of(Second time) { return time / minute - (time % minute < 0 ? 1 : 0); }
 
@@ -49,6 +51,17 @@ class Timeline::Reckoner {
 
   [[nodiscard]] const Availability& sum() const { return sum_; }
   [[nodiscard]] const std::vector<Outage>& outages() const { return outages_; }
+  [[nodiscard]] std::vector<Outage> shown_outages() const {
+    std::vector<Outage> shown;
+    for (const Part& part : parts_) {
+      const Outage& whole = outages_[part.outage];
+      shown.push_back({.begin = part.begin,
+                       .end = part.end,
+                       .quiet_until = part.end == whole.end ? whole.quiet_until : part.end,
+                       .may_be_chance = whole.may_be_chance});
+    }
+    return shown;
+  }
   /// The gaps after a few busy seconds, if the rest of the time shows that the path is thin.
   [[nodiscard]] uint64_t chance_gaps() const { return 3 * place_ < sum_.available ? early_gaps_ : 0; }
 
@@ -118,6 +131,24 @@ class Timeline::Reckoner {
     bool has_a_proven_second = false;
   };
 
+  /// Runs of one outage that are not much further apart than their own failed seconds.
+  struct Part {
+    size_t outage = 0;
+    Second begin = 0;
+    Second end = 0;
+    Second failed = 0;
+  };
+
+  void add_part(const Run& run, bool is_proven) {
+    const Part part{outages_.size() - 1, run.begin, outages_.back().end, static_cast<Second>(place_ - run.first_place)};
+    Part* const last = !parts_.empty() && parts_.back().outage == part.outage ? &parts_.back() : nullptr;
+    if (last != nullptr && (part.begin - last->end) * last->failed <= most_missed_tries * (last->end - last->begin)) {
+      *last = {part.outage, last->begin, part.end, last->failed + part.failed};
+    } else if (is_proven) {
+      parts_.push_back(part);
+    }
+  }
+
   /// Of an outage. A place counts the seconds with samples before it.
   struct Proof {
     uint64_t first_place = 0;
@@ -180,6 +211,7 @@ class Timeline::Reckoner {
                           proofs_.back().has_a_proven_second || run->has_a_proven_second};
       if (!counted_) lone_places_.insert(lone_places_.end(), run->proof, place_);
       if (counted_) outages_.back().end = outages_.back().quiet_until = reached_.value_or(run->begin);
+      if (counted_) add_part(*run, is_proven);
     }
     // A gap is not remembered, or it would excuse the next.
     if (const Second gap = gap_before(until); gap > 0) {
@@ -199,6 +231,7 @@ class Timeline::Reckoner {
   Availability sum_;
   std::vector<Outage> outages_;
   std::vector<Proof> proofs_;
+  std::vector<Part> parts_;
   uint64_t place_ = 0;
   std::vector<uint64_t> lone_places_;  ///< Of the failed seconds that are in no outage.
   size_t recovered_from_ = 0;          ///< How many of those a delivery has followed. The rest may begin an outage.
@@ -337,6 +370,8 @@ Availability Timeline::sure_availability(Second end, uint32_t one_in, const Rang
 }
 
 std::vector<Outage> Timeline::outages() const { return reckon(0, 1, {}).outages(); }
+
+std::vector<Outage> Timeline::shown_outages() const { return reckon(0, 1, {}).shown_outages(); }
 
 std::vector<SlotRange> Timeline::vanishings() const {
   std::vector<SlotRange> spells;

@@ -75,6 +75,8 @@ class Timeline {
   /// The same, but outages that may be chance are suspect time. This is what rows give.
   [[nodiscard]] Availability sure_availability(Second end, uint32_t one_in, const RangeSet& left_out) const;
   [[nodiscard]] std::vector<Outage> outages() const;
+  /// Their parts that failed seconds bear out. Only a delivery ends an outage, so one may span hours that nobody saw.
+  [[nodiscard]] std::vector<Outage> shown_outages() const;
   /// The stretches in which so many packets vanished, with no sample delivered, that stray losses are no likely cause.
   [[nodiscard]] std::vector<SlotRange> vanishings() const;
 

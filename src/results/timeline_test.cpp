@@ -34,6 +34,25 @@ TEST(Timeline, AnOutageLastsThroughTheSilenceOfSendersThatBackOff) {
   EXPECT_EQ(availability_of("g..9g9..."), (Availability{.available = 2, .unavailable = 2, .suspect = 5, .outages = 2}));
 }
 
+TEST(Timeline, AnOutageIsNotShownForLongTimeThatNobodySaw) {
+  const auto lengths_in = [](std::string_view seconds) {
+    Timeline timeline;
+    for (Second time = start; const char letter : seconds) timeline.add(time++, fates_of(letter));
+    EXPECT_EQ(timeline.outages().size(), 1);
+    std::vector<Second> lengths;
+    for (const Outage& part : timeline.shown_outages()) lengths.push_back(part.quiet_until - part.begin);
+    return lengths;
+  };
+  using Lengths = std::vector<Second>;
+  for (const char unseen : {'.', '?', 'b'})
+    EXPECT_EQ(lengths_in("g999" + std::string(3000, unseen) + "99..g"), (Lengths{3, 4})) << unseen;
+  EXPECT_EQ(lengths_in("g999" + std::string(60, '?') + "1g"), Lengths{3});
+  EXPECT_EQ(lengths_in("g999???99g"), Lengths{8});
+  const std::string usual = "1" + std::string(39, '.');
+  EXPECT_EQ(lengths_in("g" + usual + usual + usual + std::string(200, '.') + usual + "1g"), Lengths{361})
+      << "seldom sampled";
+}
+
 TEST(Timeline, LoneLossesOnAThinPathAreNoOutage) {
   EXPECT_EQ(availability_of("g..1.g.1.1g"), (Availability{.available = 6, .suspect = 5}));
 }

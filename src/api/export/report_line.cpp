@@ -39,7 +39,9 @@ void add_counts(ReportLine& line, Rows rows, results::Missed missed) {
     line.loss_range_percent = {percent(packets.lost, packets.sent()),
                                percent(packets.sent() - packets.delivered, packets.sent())};
   // Packets that passed a blind probe were never counted, so the share that was decided cannot show them.
-  const double sighted = line.active_seconds == 0 ? 1 : 1 - percent(line.blind_seconds, line.active_seconds) / 100;
+  // Every blind second has a row, but a thin path's other seconds have one only if they had a sample.
+  const uint64_t in_use = std::max(line.active_seconds, line.time.seconds());
+  const double sighted = in_use == 0 ? 1 : 1 - percent(line.blind_seconds, in_use) / 100;
   line.coverage_percent = percent(decided, packets.sent()) * sighted;
 }
 
@@ -145,8 +147,8 @@ void add_unwatched(ReportLine& line, uint64_t seconds) {
 }
 
 void add_figures(ReportLine& line, Rows rows, results::Missed missed) {
-  add_counts(line, rows, missed);
   add_time(line, rows);
+  add_counts(line, rows, missed);
   add_delays(line, rows);
 }
 

@@ -53,6 +53,14 @@ TEST(SlaReport, CountsUnknownPacketsAndBlindSecondsAgainstCoverage) {
   EXPECT_EQ(blind.outcome, Outcome::inconclusive);
 }
 
+TEST(SlaReport, WeighsAThinPathsBlindSecondsAgainstAllOfItsTime) {
+  const ReportLine line = line_of([](auto& row) {
+    row.active_seconds = 70, row.blind_seconds = 10;
+    row.availability = {.available = 990, .unknown = 10};
+  });
+  EXPECT_DOUBLE_EQ(line.coverage_percent, 99);
+}
+
 TEST(SlaReport, NeedsCoverageThoughTheFileAsksForNone) {
   results::Row row = good_row();
   row.src_site = "=<b>";

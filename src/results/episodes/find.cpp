@@ -12,7 +12,7 @@ constexpr uint64_t least_lost_in_an_outage = 4;
 constexpr Second longest_lull = 10;
 
 void add_outages(const Trace& trace, const Timeline& timeline, std::vector<Episode>& episodes) {
-  for (const Outage& outage : timeline.outages()) {
+  for (const Outage& outage : timeline.shown_outages()) {
     Episode episode{Trouble::outage, outage.begin, outage.end, outage.quiet_until};
     auto loss = std::ranges::lower_bound(trace.losses, outage.begin, {}, &Trace::Loss::time);
     if (outage.may_be_chance && loss != trace.losses.end() && loss->one_in != 1) continue;
