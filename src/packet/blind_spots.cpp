@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "packet/hollow.h"
 #include "packet/invariant.h"
 #include "packet/ip_header.h"
 
@@ -18,6 +19,10 @@ constexpr size_t most_sessions = 4096;
 constexpr size_t most_ways = 1 << 16;
 /// No tunnel's end sends so many before its peer does.
 constexpr uint8_t unanswered_frames = 8;
+/// A host that takes a mirror may send a few stray packets into it.
+constexpr uint8_t telling_answers = 8;
+/// Longer than a routing protocol stays quiet.
+constexpr Nanos answer_memory = 10min;
 /// A number that is this little behind belongs to a copy or a straggler. Any other step back is a restart.
 constexpr uint32_t most_overtaken = 4096;
 constexpr Nanos longest_overtaking = 10ms;
@@ -80,6 +85,13 @@ uint64_t hash_of_ends(const uint8_t* src, const uint8_t* dst, bool ipv6, uint64_
   for (size_t at = 0; at < (ipv6 ? sizeof(Address) : 4); at += 4)
     hash = std::rotl(hash * odd, 32) ^ (uint64_t{load<uint32_t>(src + at)} << 32 | load<uint32_t>(dst + at));
   return hash;
+}
+
+bool enters(Route route, SiteTable::Index site) { return route.dst == site && route.src != site; }
+
+/// Stamps may be a little out of order.
+bool has_lapsed(Nanos answered_at, Nanos stamp) {
+  return stamp > answered_at && is_due(stamp, answered_at, answer_memory);
 }
 
 bool has_partners(const config::Network& network, const config::Site& site) {
@@ -243,24 +255,45 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   return session.is_mirror;
 }
 
-bool BlindSpots::is_unanswered(const Frame& frame, const IpPacket& tunnel, const IpPacket& inner) {
+void BlindSpots::note_answer(Way& way, const IpPacket& inner, Nanos stamp) const {
+  // Any host says such things on every interface that is up, the one at which it takes a mirror included.
+  if (inner.is_multicast() && !is_greeting(inner)) return;
+  if (way.answers < telling_answers) {
+    if (has_lapsed(way.answered_at, stamp)) way.answers = 0;
+    const bool may_be_stray = way.is_mirror && !is_greeting(inner) && !route_of(inner).crosses();
+    way.answers = may_be_stray ? way.answers + 1 : telling_answers;
+  }
+  way.answered_at = stamp;
+  if (way.answers < telling_answers) return;
+  way.frames = 0;
+  way.is_mirror = false;
+}
+
+bool BlindSpots::is_unanswered(const Frame& frame, const IpPacket& tunnel, const IpPacket& inner, Sampled& out) {
   if (route_of(tunnel).crosses()) return false;
   auto& ways = mirrors_->ways;
   if (ways.size() == most_ways) ways.clear();
-  const auto [known, is_new] = ways.try_emplace(hash_of_ends(tunnel.src, tunnel.dst, tunnel.ipv6));
-  Way& way = known->second;
-  if (const auto back = is_new ? ways.find(hash_of_ends(tunnel.dst, tunnel.src, tunnel.ipv6)) : ways.end();
-      back != ways.end())
-    way.is_answered = back->second.is_answered = true;
-  if (way.is_answered) return false;
+  const uint64_t forth = hash_of_ends(tunnel.src, tunnel.dst, tunnel.ipv6);
+  const uint64_t reverse = hash_of_ends(tunnel.dst, tunnel.src, tunnel.ipv6);
+  std::array<Way, 2>& both = ways[std::min(forth, reverse)];
+  Way& way = both[forth < reverse ? 1 : 0];
+  Way& back = both[reverse < forth ? 1 : 0];
+  note_answer(back, inner, frame.stamp);
+  if (back.is_mirror && !way.is_mirror) out.hollow_frames.push_back(frame.stamp);
+  if (way.answers == telling_answers) {
+    // What leaves goes on through an outage, however long. Only arrivals show that the tunnel works unanswered.
+    if (!has_lapsed(way.answered_at, frame.stamp) || !enters(route_of(inner), home_)) return false;
+    way.answers = 0;
+  }
   way.frames = std::min<uint8_t>(way.frames + 1, unanswered_frames);
   if (!frame.own && !(way.has_outbound && way.has_inbound) && !inner.is_multicast()) {
     const Route route = route_of(inner);
     // What a lane sends out would show a stopped feed anyway, as strangers at its other end.
     way.has_outbound |= route.src == home_ && route.dst == SiteTable::no_site;
-    way.has_inbound |= route.dst == home_ && route.src != home_;
+    way.has_inbound |= enters(route, home_);
   }
-  if (way.frames < unanswered_frames || !(frame.own || (way.has_outbound && way.has_inbound))) return false;
+  way.is_mirror = way.frames == unanswered_frames && (frame.own || (way.has_outbound && way.has_inbound));
+  if (!way.is_mirror) return false;
   if (frame.own && !mirrors_->host && mirrors_->feed.lead >= telling_lead) note_host(tunnel);
   return true;
 }

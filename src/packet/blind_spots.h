@@ -61,9 +61,9 @@ class BlindSpots {
     mirrors_->crossing.note(mirrored.between_sites);
   }
   /// Call with each outermost tunnel that was opened. Brokers and clouds mirror in VXLAN or plain GRE. Such a tunnel is
-  /// taken for a mirror if nothing ever goes back in it, and it comes to the capturing host or carries both what enters
-  /// the site and what that sends to the outside.
-  [[nodiscard]] bool is_unanswered(const Frame& frame, const IpPacket& tunnel, const IpPacket& inner);
+  /// taken for a mirror if nothing answers it, and it comes to the capturing host or carries both what enters the site
+  /// and what that sends to the outside. What goes back in a mirror is hollow.
+  [[nodiscard]] bool is_unanswered(const Frame& frame, const IpPacket& tunnel, const IpPacket& inner, Sampled& out);
   /// Call with each frame that holds a mirror which is shut.
   void note_shut_mirror(const Frame& frame);
   [[nodiscard]] bool is_mirror_between_sites(const IpPacket& tunnel) const {
@@ -122,8 +122,10 @@ class BlindSpots {
 
   /// One direction of a tunnel.
   struct Way {
-    uint8_t frames = 0;  ///< Up to `unanswered_frames`.
-    bool is_answered = false;
+    Nanos answered_at{};
+    uint8_t answers = 0;  ///< Up to `telling_answers`.
+    uint8_t frames = 0;   ///< With too few answers. Up to `unanswered_frames`.
+    bool is_mirror = false;
     bool has_outbound = false;
     bool has_inbound = false;
   };
@@ -149,7 +151,8 @@ class BlindSpots {
     Share feed;                   ///< Of the mirrors that are outermost.
     Share crossing;               ///< Of those between two sites.
     PassingMirrors passing;
-    boost::unordered_flat_map<uint64_t, Way> ways;  ///< Of the tunnels that join no two sites, by their addresses.
+    /// Of the tunnels that join no two sites, by their addresses.
+    boost::unordered_flat_map<uint64_t, std::array<Way, 2>> ways;
     boost::unordered_flat_map<uint64_t, Session> sessions;  ///< By a hash of addresses, GRE key and ERSPAN session.
     boost::unordered_flat_set<uint64_t> tunnels;            ///< The addresses of GRE that has carried a packet.
   };
@@ -161,6 +164,8 @@ class BlindSpots {
   void doubt_silent_sessions(Nanos stamp, Sampled& out);
   /// With all tunnels opened. Nothing if the frame holds no packet of a lane but a mirror's wrapping.
   [[nodiscard]] std::optional<Mirrored> lanes_packet_in(const Frame& frame) const;
+  /// Call with each packet that goes against `way`.
+  void note_answer(Way& way, const IpPacket& inner, Nanos stamp) const;
   void note_host(const IpPacket& mirror);
   bool is_fed_in_chunk(const Frame& asking);
   bool may_warn(uint32_t topic, Nanos stamp);

@@ -291,6 +291,81 @@ TEST(BlindSpots, VxlanToTheHostIsAFeedUnlessAnythingGoesBackInIt) {
   }
 }
 
+/// A live interface at the end of a VXLAN tunnel.
+class TunnelsEnd {
+ public:
+  void take(size_t count, Nanos gap = 1ms) {
+    pass({"10.1.9.1", "10.1.9.2"}, Ip{ipv4.dst, ipv4.src}(17, udp(counting(9))), count, gap);
+  }
+  /// True if those frames are hollow.
+  bool send(const Bytes& ip, size_t count = 1, Nanos gap = 1ms) {
+    return pass({"10.1.9.2", "10.1.9.1"}, ip, count, gap) == count;
+  }
+  [[nodiscard]] bool is_fed() const { return sampler_.is_fed(); }
+
+ private:
+  size_t pass(const Ip& outer, const Bytes& ip, size_t count, Nanos gap) {
+    const Bytes bytes = ethernet(outer(17, udp(hex("08000000 00000100") + ethernet(ip), 4789)));
+    std::vector<Frame> frames(count, frame_of(bytes));
+    for (Frame& frame : frames) {
+      frame.own = true;
+      frame.stamp = now_ += gap;
+    }
+    Sampled out;
+    sampler_.sample(frames, out);
+    return out.hollow_frames.size();
+  }
+
+  Sampler sampler_{settings_at("a")};
+  Nanos now_ = 1s;
+};
+
+Bytes local_packet() { return Ip{.dst = "10.1.0.2"}(17, udp({})); }
+
+TEST(BlindSpots, WhatAHostSaysOnAnyLinkDoesNotAnswerItsMirror) {
+  for (const Bytes& chatter : {Ip{"fe80::1", "ff02::2"}(58, hex("8500 0000 00000000")),
+                               Ip{"0.0.0.0", "255.255.255.255"}(17, udp(Bytes(240), 67))}) {
+    TunnelsEnd host;
+    host.send(chatter);
+    host.take(20);
+    EXPECT_TRUE(host.send(chatter, 20));
+    host.take(2000);
+    EXPECT_TRUE(host.is_fed());
+  }
+}
+
+TEST(BlindSpots, AFewStrayPacketsDoNotAnswerAMirrorAndATunnelsOwnDo) {
+  const Bytes ospf = Ip{"10.1.255.1", "224.0.0.5"}(89, counting(44));
+  for (const auto& [back, count, is_fed] : {std::tuple(local_packet(), 3, true),
+                                            {local_packet(), 8, false},
+                                            {ospf, 1, false},
+                                            {ipv4(17, udp(counting(9))), 1, false}}) {
+    TunnelsEnd host;
+    host.take(20);
+    host.send(back, count);
+    host.take(2000);
+    EXPECT_EQ(host.is_fed(), is_fed);
+  }
+}
+
+TEST(BlindSpots, AnAnswerDoesNotHoldForGood) {
+  for (const bool goes_on : {false, true}) {
+    TunnelsEnd host;
+    for (int minute = 0; minute < 15; ++minute) {
+      if (goes_on || minute == 0) host.send(local_packet());
+      host.take(600, 100ms);
+    }
+    EXPECT_EQ(host.is_fed(), !goes_on);
+  }
+}
+
+TEST(BlindSpots, ALongOutageMakesNoMirrorOfWhatAHostSendsIntoItsTunnel) {
+  TunnelsEnd host;
+  host.take(1);
+  host.send(ipv4(17, udp(counting(9))), 2000, 1s);
+  EXPECT_FALSE(host.is_fed());
+}
+
 TEST(BlindSpots, ACallBetweenOutsideAddressesIsNoTunnel) {
   for (const uint16_t port : {8801, 12346})
     EXPECT_EQ(sample({ethernet(carrier(17, udp(noise(200), port)))}).outside_frames.size(), port == 8801 ? 0 : 1);

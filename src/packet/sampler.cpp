@@ -136,7 +136,7 @@ struct Sampler::State {
     BlindSpots& blind_spots = admission.blind_spots();
     const bool is_mirrored =
         (tunnel.proto == protocol::gre && blind_spots.follow_mirror(tunnel, packet, frame.stamp, out)) ||
-        is_mirror_protocol(tunnel) || blind_spots.is_unanswered(frame, tunnel, packet);
+        is_mirror_protocol(tunnel) || blind_spots.is_unanswered(frame, tunnel, packet, out);
     if (fate == Fate::hashed) blind_spots.note_lane_packet({is_mirrored, blind_spots.is_mirror_between_sites(tunnel)});
     if (fate == Fate::hashed) [[likely]]
       Shortcut::set(selection, row, plain_packet<Ipv6>(start), recipe);
