@@ -80,6 +80,7 @@ Obstacle as_obstacle(const IpPacket& tunnel) {
                                        : Obstacle{Obstacle::ip_protocol, false, tunnel.proto};
 }
 
+/// Sessions' keys are stored, so it must never change.
 uint64_t hash_of_ends(const uint8_t* src, const uint8_t* dst, bool ipv6, uint64_t hash = 0) {
   constexpr uint64_t odd = 0x9e3779b97f4a7c15;
   for (size_t at = 0; at < (ipv6 ? sizeof(Address) : 4); at += 4)
@@ -102,12 +103,26 @@ bool has_partners(const config::Network& network, const config::Site& site) {
 
 }  // namespace
 
-BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network, bool was_fed)
+BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network, const Feeds& feeds)
     : sites_(sites),
       home_(home),
       session_patience_(network.loss_wait / 2),
       may_have_partner_(home < network.sites.size() && has_partners(network, network.sites[home])) {
-  mirrors_->feed.lead = was_fed ? remembered_lead : 0;
+  mirrors_->feed.lead = feeds.is_fed ? remembered_lead : 0;
+  mirrors_->feed.alone = feeds.sessions.empty() || feeds.has_plain_port ? 0 : most_alone;
+  for (const uint64_t key : feeds.sessions)
+    mirrors_->sessions[key] = {.is_mirror = true, .is_remembered = true, .supply = supply_of_a_packet};
+}
+
+Feeds BlindSpots::feeds() const {
+  Feeds feeds{.is_fed = is_fed(), .has_plain_port = shares_with_plain_port()};
+  if (!feeds.is_fed && !feeds.has_plain_port) return feeds;
+  for (const auto& [key, session] : mirrors_->sessions) {
+    if (brings_lanes(session)) feeds.sessions.push_back(key);
+  }
+  // A tap's only feed may come back under another name, and while it is down the whole tap is silent.
+  if (!feeds.has_plain_port && feeds.sessions.size() == 1) feeds.sessions.clear();
+  return feeds;
 }
 
 bool may_end_with_packet(Rest payload) {
@@ -223,6 +238,10 @@ bool BlindSpots::follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Na
   if (sessions.size() == most_sessions && !sessions.contains(key)) sessions.clear();
   Session& session = sessions.try_emplace(key, Session{numbering->number, stamp}).first->second;
   session_ = &session;
+  if (std::exchange(session.is_remembered, false)) {
+    out.impairments.push_back({std::min(session.stamp, stamp), stamp, Reason::tap_silent});
+    session.number = numbering->number;
+  }
   session.crosses = route_of(tunnel).crosses();
   if (session.supply < most_supply && &inner != &tunnel && route_of(inner).is_lane_of(home_))
     session.supply += supply_of_a_packet;
@@ -301,6 +320,9 @@ bool BlindSpots::is_unanswered(const Frame& frame, const IpPacket& tunnel, const
 void BlindSpots::begin_chunk(std::span<const Frame> frames) {
   chunk_ = frames;
   is_fed_in_chunk_.reset();
+  if (!std::exchange(mirrors_->has_begun, true)) {
+    for (auto& [key, session] : mirrors_->sessions) session.stamp = frames.front().stamp;
+  }
   if (!is_due(frames.front().stamp, mirrors_->aged_at, longest_train)) return;
   mirrors_->aged_at = frames.front().stamp;
   for (Share* share : {&mirrors_->feed, &mirrors_->crossing}) share->stale = share->others;
@@ -308,24 +330,30 @@ void BlindSpots::begin_chunk(std::span<const Frame> frames) {
 
 void BlindSpots::end_chunk(Sampled& out) {
   const Nanos stamp = std::exchange(chunk_, {}).back().stamp;
+  if (shares_with_plain_port() && is_due(stamp, sessions_checked_at_, session_check_period))
+    doubt_silent_sessions(stamp, out);
+}
+
+bool BlindSpots::shares_with_plain_port() const {
   // A mirror that fed the tap alone has given way to the plain port, and the tap is silent until that brings enough.
   // One that brought next to nothing was somebody's look at a few flows.
   const Share& feed = mirrors_->feed;
-  if (feed.alone < most_alone && feed.between <= most_between * packets_averaged &&
-      is_due(stamp, sessions_checked_at_, session_check_period))
-    doubt_silent_sessions(stamp, out);
+  return feed.alone < most_alone && feed.between <= most_between * packets_averaged;
+}
+
+bool BlindSpots::brings_lanes(const Session& session) const {
+  return session.is_mirror && session.supply > 0 && (!session.crosses || mirrors_->feed.lead > 0);
 }
 
 void BlindSpots::doubt_silent_sessions(Nanos stamp, Sampled& out) {
   sessions_checked_at_ = stamp;
   for (const auto& [key, session] : mirrors_->sessions) {
-    const bool has_lanes = session.is_mirror && session.supply > 0 && (!session.crosses || mirrors_->feed.lead > 0);
-    if (!has_lanes || stamp < session.stamp || !is_due(stamp, session.stamp, session_patience_)) continue;
+    if (!brings_lanes(session) || stamp < session.stamp || !is_due(stamp, session.stamp, session_patience_)) continue;
     out.impairments.push_back({session.stamp + 1ns, stamp, Reason::tap_silent});
     if (may_warn(mirror_silent, stamp)) {
       out.warnings.emplace_back(
           "one of the mirror's sessions is silent, so missing packets are unknown; give it steady frames, or if it "
-          "is gone for good, restart the probe");
+          "is gone for good, stop the probe, delete mirror-sessions in its data folder, and start it");
     }
   }
 }

@@ -37,7 +37,7 @@ struct Mirrored {
 class BlindSpots {
  public:
   /// `sites` must outlive it.
-  BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network, bool was_fed);
+  BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network, const Feeds& feeds);
 
   /// Whether a frame that was read as far as `layers.obstacle()` may be a packet on a lane.
   [[nodiscard]] bool may_hide_packet(const Frame& frame, const Layers& layers, Sampled& out);
@@ -98,6 +98,8 @@ class BlindSpots {
     return feed.others < feed.lead * others_that_end_a_feed || (mirrors_->host && feed.lead == 0 && feed.others == 0);
   }
 
+  [[nodiscard]] Feeds feeds() const;
+
   /// Call with each outermost GRE packet, and the innermost packet in it. Impairs `out` where a mirror's numbers skip.
   /// True if its numbers are a mirror's.
   bool follow_mirror(const IpPacket& tunnel, const IpPacket& inner, Nanos stamp, Sampled& out);
@@ -116,6 +118,7 @@ class BlindSpots {
     bool has_outbound = false;
     bool has_inbound = false;
     bool has_local = false;
+    bool is_remembered = false;  ///< From an earlier run. It has had no frame in this one.
     bool crosses = false;  ///< From one site to another.
     int supply = 0;        ///< Positive if the tap takes lanes' packets from it, and does not leave them all out.
   };
@@ -147,6 +150,7 @@ class BlindSpots {
 
   struct Mirrors {
     std::optional<Address> host;  ///< Where the first mirror that came to a live interface was bound.
+    bool has_begun = false;
     Nanos aged_at{};              ///< When Share::stale was last set.
     Share feed;                   ///< Of the mirrors that are outermost.
     Share crossing;               ///< Of those between two sites.
@@ -160,6 +164,9 @@ class BlindSpots {
   [[nodiscard]] Route route_of(const IpPacket& packet) const {
     return {sites_.find(packet.src, packet.ipv6), sites_.find(packet.dst, packet.ipv6)};
   }
+  [[nodiscard]] bool brings_lanes(const Session& session) const;
+  /// Whether sessions and a plain port each bring the tap a part of the lanes' packets.
+  [[nodiscard]] bool shares_with_plain_port() const;
   /// A gap shows only with the session's next frame, and meanwhile other sessions keep the tap from seeming silent.
   void doubt_silent_sessions(Nanos stamp, Sampled& out);
   /// With all tunnels opened. Nothing if the frame holds no packet of a lane but a mirror's wrapping.

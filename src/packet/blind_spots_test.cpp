@@ -202,6 +202,28 @@ TEST(BlindSpots, ASessionThatFallsSilentBesideAPlainPortBlindsTheTapUnlessItOnly
   }
 }
 
+TEST(BlindSpots, OnlySessionsThatShareTheWorkAreToBeRemembered) {
+  const Bytes ip = ipv4(17, udp(counting(9)));
+  const Bytes plain = ethernet(ipv4(17, udp(counting(8))));
+  const auto remembered = [](const std::vector<std::pair<std::vector<Bytes>, int>>& spells, Feeds feeds = {}) {
+    SamplerSettings settings = settings_at("a");
+    settings.feeds = std::move(feeds);
+    Sampler sampler(settings);
+    Sampled out;
+    for (const auto& [cycle, count] : spells) {
+      for (size_t n = 0; n < count * cycle.size(); ++n) sampler.sample(std::array{frame_of(cycle[n % cycle.size()])}, out);
+    }
+    return sampler.feeds();
+  };
+  const Feeds two = remembered({{{numbered(1, ip), numbered(1, ip, "88be", 2)}, 1000}});
+  EXPECT_EQ(two.sessions.size(), 2);
+  EXPECT_THAT(remembered({{{plain}, 2000}}, two).sessions, IsEmpty()) << "the tap was rewired";
+  EXPECT_THAT(remembered({{{numbered(1, ip)}, 2000}}).sessions, IsEmpty()) << "it is the only feed";
+  const Bytes next = ipv4(17, udp(counting(10)));
+  EXPECT_THAT(remembered({{{ethernet(ip), numbered(1, ip), ethernet(next), numbered(1, next)}, 500}}).sessions, IsEmpty())
+      << "it only passes";
+}
+
 TEST(BlindSpots, ASessionThatBroughtNextToNothingMayEnd) {
   std::vector<Bytes> frames;
   for (uint32_t n = 0; n < 4000; ++n) {
@@ -301,7 +323,7 @@ class TunnelsEnd {
   bool send(const Bytes& ip, size_t count = 1, Nanos gap = 1ms) {
     return pass({"10.1.9.2", "10.1.9.1"}, ip, count, gap) == count;
   }
-  [[nodiscard]] bool is_fed() const { return sampler_.is_fed(); }
+  [[nodiscard]] bool is_fed() const { return sampler_.feeds().is_fed; }
 
  private:
   size_t pass(const Ip& outer, const Bytes& ip, size_t count, Nanos gap) {

@@ -295,7 +295,7 @@ bool Sampler::cuts_a_lanes_packet(std::span<const Frame> frames) const {
   return transport_bytes_held(on_lanes) != UINT16_MAX;
 }
 
-bool Sampler::is_fed() const { return state_->admission.blind_spots().is_fed(); }
+Feeds Sampler::feeds() const { return state_->admission.blind_spots().feeds(); }
 uint64_t Sampler::fingerprint() const { return state_->fingerprint; }
 const FrameCounts& Sampler::counts() const { return state_->admission.counts(); }
 

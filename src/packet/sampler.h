@@ -54,6 +54,13 @@ struct FrameCounts {
   uint64_t unreadable = 0;
 };
 
+/// What a tap has learned of the remote mirrors that bring it frames, and could not learn again while they are down.
+struct Feeds {
+  bool is_fed = false;             ///< By mirrors alone, so that no other frames show that it can see.
+  std::vector<uint64_t> sessions;  ///< The numbered ones whose silence another feed would hide. Stored keys.
+  bool has_plain_port = false;     ///< Beside those sessions.
+};
+
 struct SamplerSettings {
   config::NetworkPtr network;
   config::SiteId site = 0;
@@ -62,7 +69,7 @@ struct SamplerSettings {
   /// Hash no more than this many bytes from the start of the transport header. Lower it only for captures cut short.
   uint16_t hashed_transport_bytes = UINT16_MAX;
   Vectors vectors = widest_vectors();
-  bool was_fed = false;          ///< Sampler::is_fed(), as the probe's last run ended.
+  Feeds feeds{};                 ///< Sampler::feeds(), as the probe's last run ended.
   uint64_t network_version = 0;  ///< In the cluster, or 0 for a probe's own file.
 };
 
@@ -151,8 +158,7 @@ class Sampler {
   /// Whether the capture holds too little of some lane's packet for a full hash. Other frames are never hashed.
   [[nodiscard]] bool cuts_a_lanes_packet(std::span<const Frame> frames) const;
 
-  /// Whether a remote mirror brings the tap its frames, so that no others show that it can see.
-  [[nodiscard]] bool is_fed() const;
+  [[nodiscard]] Feeds feeds() const;
 
   /// Equal for two samplers exactly when they keep the same packets under the same digests.
   [[nodiscard]] uint64_t fingerprint() const;

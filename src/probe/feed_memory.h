@@ -1,9 +1,12 @@
-// A probe that starts while its remote mirror is down sees only its own LAN, whose hellos would vouch for the tap. So
-// the data folder remembers that a mirror feeds it (docs/capture-health.md#silence).
+// A probe that starts while a remote mirror is down sees only its own LAN and its other feeds, which would vouch for
+// the tap. So the data folder remembers the mirrors that feed it (docs/capture-health.md#silence).
 #pragma once
+
+#include <set>
 
 #include "base/disk.h"
 #include "base/loop.h"
+#include "packet/sampler.h"
 
 namespace sojourn::probe {
 
@@ -12,14 +15,14 @@ class FeedMemory {
  public:
   FeedMemory(Loop& loop, Disk& disk);
 
-  [[nodiscard]] bool is_fed() const { return is_saved_; }
+  [[nodiscard]] packet::Feeds feeds() const;
   /// Call often: what cannot be saved now is saved by a later call.
-  void note(bool is_fed);
+  void note(const packet::Feeds& feeds);
 
  private:
   Loop& loop_;
   Disk& disk_;
-  bool is_saved_;
+  std::set<std::string> saved_;  // Empty files, so that no crash can tear one.
   bool is_busy_ = false;
 };
 

@@ -132,7 +132,7 @@ class Probe::State {
 
   [[nodiscard]] SealerSettings sealer_settings(Slot resume_at) const {
     packet::SamplerSettings sampling = sampling_;
-    sampling.was_fed = feed_.is_fed() && settings_.capture != CaptureKind::file;
+    if (settings_.capture != CaptureKind::file) sampling.feeds = feed_.feeds();
     return {sampling, self().id, settings_.capture, incarnation_, resume_at, batch_bytes(), true, generation_};
   }
 
@@ -215,7 +215,7 @@ class Probe::State {
       gather_warnings();
       note_skipping();
       if (settings_.capture != CaptureKind::file) {
-        feed_.note(handover_.with_sealer([](const Sealer& sealer) { return sealer.is_fed(); }));
+        feed_.note(handover_.with_sealer([](const Sealer& sealer) { return sealer.feeds(); }));
         const size_t most_bytes = uplink_.is_strained() ? budget().strained_batch_bytes : SIZE_MAX;
         handover_.with_sealer([&](Sealer& sealer) { sealer.limit_batches(most_bytes); });
       }

@@ -214,6 +214,32 @@ TEST_F(ProbeTest, OneThatAMirrorFedDoesNotVouchByHellosAfterARestart) {
   }
 }
 
+TEST_F(ProbeTest, ARestartForgetsNoSessionWhoseSilenceAnotherFeedWouldHide) {
+  using namespace packet::test;
+  const auto session = [](uint16_t id) {
+    return ethernet(carrier(47, hex("1000 88be 00000001 1000") + be16(id) + be32(0) + ethernet(ipv4(17, udp(be16(id))))));
+  };
+  const Bytes plain = ethernet(ipv4(17, udp(counting(9))));
+  TestProbe& probe = add_probe();
+  const auto vouches_with = [&](const std::vector<Bytes>& feeds) {
+    probe.boot();
+    for (size_t block = 0; block < 160; ++block) {
+      probe.other_frame = feeds[block % feeds.size()];
+      world.run_for(TestProbe::block_time);
+    }
+    probe.crash();
+    return from(probe).batches.rbegin()->second.unhealthy.empty();
+  };
+  for (const Bytes& other : {plain, session(2)}) {
+    EXPECT_TRUE(vouches_with({other, session(1)}));
+    EXPECT_FALSE(vouches_with({other}));
+    EXPECT_FALSE(vouches_with({other}));
+    EXPECT_TRUE(vouches_with({other, session(1)}));
+    for (const FileInfo& file : or_throw(probe.disk->list("mirror-sessions/"))) or_throw(probe.disk->remove(file.name));
+    EXPECT_TRUE(vouches_with({other}));
+  }
+}
+
 TEST_F(ProbeTest, AStopWithNoCollectorKeepsAllForTheNextRun) {
   TestProbe& probe = add_probe();
   set_cut(probe, true);

@@ -6,9 +6,9 @@ from dataclasses import replace
 
 from frames import Packet, plain
 from harness import sojourn
-from players import Stream, analyze, final_rows
+from players import analyze, final_rows
 from taps import MS, S, T0, World
-from test_odd_captures import ACROSS, steady, totals, wrapped
+from test_odd_captures import ACROSS, steady, totals
 
 
 def test_k100_a_subnet_that_moves_and_sends_no_answer_is_not_loss(tmp_path):
@@ -67,19 +67,3 @@ def test_lanes_13_a_long_outage_of_one_way_esp_within_the_far_site_is_loss(tmp_p
         world.send(T0 + n * 20 * MS, "a", "b", packet, reach=2 if 200 <= n < 1450 else 3)
     steady(world, 30)
     assert totals(analyze(world, tmp_path), "ingress")["lost"] == 1250
-
-
-def test_lanes_17_a_restart_forgets_no_silent_session(start_cluster):
-    """Half of the flows come in a session that stops after 4 s, and the probe restarts 2 s later."""
-    world = World({"a": "h1", "b": "h1"})
-    cluster = start_cluster(world.network(), 1)
-    start, far = (time.time_ns() // S + 2) * S, world.taps["b-h1"]
-    mirror = wrapped("erspan 2", ("10.2.254.1", "10.2.254.2"))
-    for n in range(1800):
-        far.wire = plain if n % 2 else mirror if n < 400 else lambda packet: []
-        world.send(start + n * 10 * MS, "a", "b", world.packet("a", "b", src_port=7000 + n % 4))
-    near, records = Stream(cluster, world.taps["a-h1"], list(world.taps["a-h1"].records())), list(far.records())
-    Stream(cluster, far, [record for record in records if record[0] < start + 6 * S]).finish()
-    Stream(cluster, far, records, since=time.time_ns()).finish()
-    near.finish()
-    assert totals(final_rows(cluster, start, start + 17 * S))["lost"] == 0

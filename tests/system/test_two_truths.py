@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import pytest
 from frames import plain
 from players import analyze
 from taps import MS, S, T0, World
@@ -63,8 +64,9 @@ def test_a_thin_cut_flow_and_a_translated_one_give_the_same_captures(tmp_path):
     assert result_of_both(*worlds, tmp_path)["unknown"] == 8
 
 
-def test_a_feed_of_arrivals_alone_that_stops_and_an_outage_give_the_same_captures(tmp_path):
-    tunnel = wrapped("vxlan", ("10.2.254.1", "10.2.254.2"))
+@pytest.mark.parametrize("kind", ["vxlan", "gre", "gretap"])
+def test_a_feed_of_arrivals_alone_that_stops_and_an_outage_give_the_same_captures(tmp_path, kind):
+    tunnel = wrapped(kind, ("10.2.254.1", "10.2.254.2"))
     stops, outage = worlds = [World({"a": "h1", "b": "h1"}) for _ in range(2)]
     outage.taps["b-h1"].wire = tunnel
     for n in range(1000):

@@ -44,7 +44,7 @@ class Samplers {
   [[nodiscard]] Nanos next_real_change() const;
   [[nodiscard]] const packet::SamplerSettings& settings() const { return regimes_.front().settings; }
   [[nodiscard]] const config::Network& network() const { return *regimes_.front().settings.network; }
-  [[nodiscard]] bool is_fed() const { return regimes_.front().sampler.is_fed(); }
+  [[nodiscard]] packet::Feeds feeds() const { return regimes_.front().sampler.feeds(); }
   [[nodiscard]] packet::FrameCounts counts() const;
 
  private:

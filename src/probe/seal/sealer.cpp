@@ -390,7 +390,7 @@ std::optional<Nanos> Sealer::present() const {
   return *state_->newest + state_->offset_at(*state_->newest).offset;
 }
 
-bool Sealer::is_fed() const { return state_->intake.samplers().is_fed(); }
+packet::Feeds Sealer::feeds() const { return state_->intake.samplers().feeds(); }
 packet::FrameCounts Sealer::counts() const { return state_->intake.samplers().counts(); }
 uint64_t Sealer::frames_too_late() const { return state_->intake.frames_too_late(); }
 bool Sealer::has_two_clocks() const { return state_->clock_gap > 0ns; }

@@ -65,8 +65,7 @@ class Sealer {
   /// Where the capture's clock last stood on the axis. Unlike the reports, it follows a clock that steps back.
   [[nodiscard]] std::optional<Nanos> present() const;
 
-  /// packet::Sampler::is_fed()
-  [[nodiscard]] bool is_fed() const;
+  [[nodiscard]] packet::Feeds feeds() const;
   [[nodiscard]] packet::FrameCounts counts() const;
   /// Those that came after their batch was sealed.
   [[nodiscard]] uint64_t frames_too_late() const;
