@@ -55,7 +55,8 @@ bool Admission::admit(const Frame& frame, Sighting& sighting, Sampled& out) {
   const IpPacket& outermost = layers_.outermost();
   const bool is_mirrored =
       (outermost.proto == protocol::gre && blind_spots_.follow_mirror(outermost, packet, frame.stamp, out)) ||
-      is_mirror_protocol(outermost) || (layers_.is_tunnel() && blind_spots_.is_unanswered(frame, outermost, packet, out));
+      is_mirror_protocol(outermost) ||
+      (layers_.is_tunnel() && blind_spots_.is_unanswered(frame, outermost, packet, out));
   if (!is_readable) return refuse(frame, Found::cut_short, out);
   if (route.is_lane_of(home_)) {
     const PassingMirrors::Ruling ruling = blind_spots_.rule_on_copy(layers_, frame.stamp, out);

@@ -103,7 +103,8 @@ bool has_partners(const config::Network& network, const config::Site& site) {
 
 }  // namespace
 
-BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network, const Feeds& feeds)
+BlindSpots::BlindSpots(const SiteTable& sites, SiteTable::Index home, const config::Network& network,
+                       const Feeds& feeds)
     : sites_(sites),
       home_(home),
       session_patience_(network.loss_wait / 2),

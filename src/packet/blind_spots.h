@@ -119,8 +119,8 @@ class BlindSpots {
     bool has_inbound = false;
     bool has_local = false;
     bool is_remembered = false;  ///< From an earlier run. It has had no frame in this one.
-    bool crosses = false;  ///< From one site to another.
-    int supply = 0;        ///< Positive if the tap takes lanes' packets from it, and does not leave them all out.
+    bool crosses = false;        ///< From one site to another.
+    int supply = 0;              ///< Positive if the tap takes lanes' packets from it, and does not leave them all out.
   };
 
   /// One direction of a tunnel.
@@ -151,9 +151,9 @@ class BlindSpots {
   struct Mirrors {
     std::optional<Address> host;  ///< Where the first mirror that came to a live interface was bound.
     bool has_begun = false;
-    Nanos aged_at{};              ///< When Share::stale was last set.
-    Share feed;                   ///< Of the mirrors that are outermost.
-    Share crossing;               ///< Of those between two sites.
+    Nanos aged_at{};  ///< When Share::stale was last set.
+    Share feed;       ///< Of the mirrors that are outermost.
+    Share crossing;   ///< Of those between two sites.
     PassingMirrors passing;
     /// Of the tunnels that join no two sites, by their addresses.
     boost::unordered_flat_map<uint64_t, std::array<Way, 2>> ways;

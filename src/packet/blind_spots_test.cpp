@@ -211,7 +211,8 @@ TEST(BlindSpots, OnlySessionsThatShareTheWorkAreToBeRemembered) {
     Sampler sampler(settings);
     Sampled out;
     for (const auto& [cycle, count] : spells) {
-      for (size_t n = 0; n < count * cycle.size(); ++n) sampler.sample(std::array{frame_of(cycle[n % cycle.size()])}, out);
+      for (size_t n = 0; n < count * cycle.size(); ++n)
+        sampler.sample(std::array{frame_of(cycle[n % cycle.size()])}, out);
     }
     return sampler.feeds();
   };
@@ -220,7 +221,8 @@ TEST(BlindSpots, OnlySessionsThatShareTheWorkAreToBeRemembered) {
   EXPECT_THAT(remembered({{{plain}, 2000}}, two).sessions, IsEmpty()) << "the tap was rewired";
   EXPECT_THAT(remembered({{{numbered(1, ip)}, 2000}}).sessions, IsEmpty()) << "it is the only feed";
   const Bytes next = ipv4(17, udp(counting(10)));
-  EXPECT_THAT(remembered({{{ethernet(ip), numbered(1, ip), ethernet(next), numbered(1, next)}, 500}}).sessions, IsEmpty())
+  EXPECT_THAT(remembered({{{ethernet(ip), numbered(1, ip), ethernet(next), numbered(1, next)}, 500}}).sessions,
+              IsEmpty())
       << "it only passes";
 }
 

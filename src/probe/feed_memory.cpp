@@ -26,7 +26,8 @@ Names save(Disk& disk, Names saved, const Names& wanted) {
   for (const std::string& name : wanted) {
     if (!saved.contains(name) && disk.create(name).has_value()) saved.insert(name);
   }
-  std::erase_if(saved, [&](const std::string& name) { return !wanted.contains(name) && disk.remove(name).has_value(); });
+  std::erase_if(saved,
+                [&](const std::string& name) { return !wanted.contains(name) && disk.remove(name).has_value(); });
   return saved;
 }
 

@@ -217,7 +217,8 @@ TEST_F(ProbeTest, OneThatAMirrorFedDoesNotVouchByHellosAfterARestart) {
 TEST_F(ProbeTest, ARestartForgetsNoSessionWhoseSilenceAnotherFeedWouldHide) {
   using namespace packet::test;
   const auto session = [](uint16_t id) {
-    return ethernet(carrier(47, hex("1000 88be 00000001 1000") + be16(id) + be32(0) + ethernet(ipv4(17, udp(be16(id))))));
+    return ethernet(
+        carrier(47, hex("1000 88be 00000001 1000") + be16(id) + be32(0) + ethernet(ipv4(17, udp(be16(id))))));
   };
   const Bytes plain = ethernet(ipv4(17, udp(counting(9))));
   TestProbe& probe = add_probe();
