@@ -363,10 +363,17 @@ void fill_numbers(Row& row, const Figures& figures) {
   if (has_time(figures)) row.availability = figures.timeline.availability(row.time + row.seconds, row.one_in);
 }
 
-void fill_report_numbers(Row& row, const Figures& figures, const RangeSet& left_out) {
+void fill_report_numbers(Row& row, const Figures& figures, const RangeSet& left_out, const Timeline& there) {
   fill_all_but_time(row, figures);
-  if (has_time(figures))
-    row.availability = figures.timeline.sure_availability(row.time + row.seconds, row.one_in, left_out);
+  if (has_time(figures)) {
+    const Second end = row.time + row.seconds;
+    RangeSet ending_inside;
+    for (const SlotRange& range : left_out)
+      ending_inside |= range.end > row.time && range.end < end ? range : SlotRange();
+    row.availability = ending_inside.empty()
+                           ? figures.timeline.sure_availability(end, row.one_in, left_out)
+                           : figures.timeline.after(ending_inside, there).sure_availability(end, row.one_in, left_out);
+  }
   widen_variation(row);
 }
 

@@ -118,7 +118,8 @@ void fill_names(Row& row, LabelId label, const Labels& labels);
 /// Sets the counts, the figures and the settings. The row's time and seconds must be set already.
 void fill_numbers(Row& row, const Figures& figures);
 /// The same for a report's sum, which lacks the seconds in `left_out`, and allows for sampling whoever stored it.
-void fill_report_numbers(Row& row, const Figures& figures, const RangeSet& left_out);
+/// `there` has the states of those seconds.
+void fill_report_numbers(Row& row, const Figures& figures, const RangeSet& left_out, const Timeline& there = {});
 /// Sets all of `row` but its time, seconds, state, sites, flow and waiting_for.
 void fill_row(Row& row, const Figures& figures, const Labels& labels);
 

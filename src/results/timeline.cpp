@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
+#include <ranges>
 
 #include "base/bits.h"
 #include "results/scatter.h"
@@ -307,6 +308,28 @@ RangeSet Timeline::silent_among(RangeSet seconds) const {
       heard.add(all.begin + std::countr_zero(left));
   }
   return seconds -= heard;
+}
+
+bool Timeline::is_ailing_before(Second time) const {
+  for (const Minutes& run : std::views::reverse(minutes_)) {
+    const uint64_t earlier = low_bits(std::clamp<Second>(time - run.first * minute, 0, minute));
+    const uint64_t ailing = (run.failed | (run.vanished & run.proven)) & earlier;
+    if (const uint64_t good = run.good & earlier; (good | ailing) != 0) return ailing > good;
+  }
+  return false;
+}
+
+Timeline Timeline::after(const RangeSet& left_out, const Timeline& there) const {
+  Timeline all = *this;
+  all.add(there);
+  all.settle();
+  Timeline marked = *this;
+  for (const SlotRange& range : left_out) {
+    if (all.is_ailing_before(range.end) && !silent_among(SlotRange{range.end, range.end + 1}).empty())
+      marked.add(range.end, {.vanished = least_proof});
+  }
+  marked.settle();
+  return marked;
 }
 
 Timeline::Reckoner Timeline::reckon(Second end, uint32_t one_in, const RangeSet& left_out) const {

@@ -74,6 +74,8 @@ class Timeline {
   [[nodiscard]] Availability availability(Second end, uint32_t one_in, const RangeSet& left_out = {}) const;
   /// The same, but outages that may be chance are suspect time. This is what rows give.
   [[nodiscard]] Availability sure_availability(Second end, uint32_t one_in, const RangeSet& left_out) const;
+  /// A copy in which the silence after each range of `left_out` is suspect, if `there` shows the path down at its end.
+  [[nodiscard]] Timeline after(const RangeSet& left_out, const Timeline& there) const;
   [[nodiscard]] std::vector<Outage> outages() const;
   /// Their parts that failed seconds bear out. Only a delivery ends an outage, so one may span hours that nobody saw.
   [[nodiscard]] std::vector<Outage> shown_outages() const;
@@ -102,6 +104,7 @@ class Timeline {
 
   void append(const Minutes& more);
   [[nodiscard]] Reckoner reckon(Second end, uint32_t one_in, const RangeSet& left_out) const;
+  [[nodiscard]] bool is_ailing_before(Second time) const;
   [[nodiscard]] RangeSet silent_among(RangeSet seconds) const;
 
   std::vector<Minutes> minutes_;

@@ -198,3 +198,20 @@ def test_a_window_takes_the_minutes_in_which_a_path_was_on_its_carrier(start_clu
 def test_a_window_takes_no_outage_on_the_other_carrier_of_a_site_that_lacks_the_senders(start_cluster):
     stories = {"red": lambda at: (0, 4 * (550 <= at < 580)), "green": lambda at: (1, 4 * (550 <= at < 580))}
     assert lost_outside_reds_window(start_cluster, stories, far="h2 h3") == {"red": 0, "green": 120}
+
+
+def test_reds_window_leaves_blues_total_met_on_a_path_that_they_share(start_cluster):
+    world, first = World({"a": "h1", "b": "h1", "c": "h1"}), T0 // S
+    for tick in range(1200):
+        world.send(T0 + tick * S // 10, "a", "b")
+        world.send(T0 + tick * S // 10, "a", "c", reach=1 if 500 <= tick < 700 else 2)
+    world.chatter(T0 - S, T0 + 124 * S)
+    start, end = (f"{datetime.fromtimestamp(first + at, timezone.utc):%FT%TZ}" for at in (45, 75))
+    network = world.network() + f'\n[[maintenance]]\nstart = {start}\nend = {end}\ncarrier = "Red"\n'
+    for probe, carrier in {"a-h1": "Blue", "b-h1": "Blue", "c-h1": "Red"}.items():
+        network = network.replace(f'name = "{probe}"', f'name = "{probe}"\ncarrier = "{carrier}"')
+    cluster = start_cluster(network + "\n[[sla]]\nmax_loss_percent = 1\n", 1)
+    replay(cluster, world)
+    final_rows(cluster, T0, T0 + 120 * S)
+    report = cluster.get("report", start=first, end=first + 120, src_site="a", carrier="Blue")
+    assert (report["total"]["outcome"], report["total"]["delivered"]) == ("met", 1200)

@@ -297,3 +297,21 @@ def test_an_incident_leads_from_the_overview_to_its_path_flows_and_report(api, p
         page.click(f"#incidents tr:nth-child(2) {link}")
         assert "Red" not in page.text(selector, text)
         page.driver.back()
+
+
+def test_flows_are_ranked_by_packets_lost_though_one_is_watched(start_cluster):
+    world = World({"north": "h1", "ops": "h1"}, one_in=16)
+    world.chatter((START - 2) * S, (START + 35) * S)
+    for tick in range(6000):
+        for port, every in {7001: 10, 7002: 80}.items():
+            packet = world.packet("north", "ops", src_port=5000, dst_port=port)
+            world.send(START * S + tick * 5 * MS, "north", "ops", packet, reach=1 if tick % every == 3 else 2)
+    cluster = start_cluster(world.network() + '\n[[watch]]\nname = "w"\ndst_port = 7002\n', 1)
+    replay(cluster, world)
+    final_rows(cluster, START * S, (START + 30) * S)
+    with chromium() as driver:
+        page = Page(driver)
+        page.open(cluster.collectors[0]["api"], "flows", range=30, end=START + 30, segment="any")
+        sampled, watched = page.column("#flows", "Samples lost")
+        assert int(sampled) < int(watched) == 75
+        assert page.column("#flows", "Packets lost") == [f"about {16 * int(sampled)}", "75"]

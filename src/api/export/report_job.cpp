@@ -88,8 +88,8 @@ class Job : public std::enable_shared_from_this<Job> {
     const results::Query& query = request_.query;
     const config::Network& network = *request_.history.back().network;
     for (const config::Maintenance& window : network.maintenance) {
-      const bool concerns_it = window.carrier.empty() || (request_.carrier.value_or(window.carrier) == window.carrier &&
-                                                          query.segment != results::Segment::egress);
+      // Another carrier's window counts too, on the paths that the two share.
+      const bool concerns_it = window.carrier.empty() || query.segment != results::Segment::egress;
       if (concerns_it && window.start < query.end && window.end > query.start) request_.maintenance.push_back(window);
     }
     for (const config::Version& version : config::versions_during(request_.history, query.start, INT64_MAX)) {

@@ -190,6 +190,38 @@ TEST(Exclusions, AStrayOnTheirCarrierTakesNoMoreOfAMinuteThanItsOwnSecond) {
   EXPECT_EQ(lost(), 120) << "the outage stays once seconds have expired";
 }
 
+TEST(Exclusions, TheSilenceAfterOneIsSuspectIfThePathWasDownAtItsEnd) {
+  const auto suspect_seconds = [](Second delivers_in_window_at) {
+    std::vector<Block> blocks;
+    ChainMaker maker(0);
+    for (Second at = 0; at < 300; ++at) {
+      const bool delivers = at < 100 || at >= 200 || at == delivers_in_window_at;
+      if (!delivers && at >= 110) continue;
+      match::Entry entry{.from = "ops-blue", .circumstances = {{}}, .carrier = "Blue"};
+      (delivers ? entry.path.counts.delivered : entry.path.counts.lost) = 4;
+      const match::Verdict verdict{.time = midnight + at,
+                                   .src_site = "ops",
+                                   .dst_site = "north",
+                                   .segments = {{Segment::wan, true, {}, {entry}}}};
+      blocks.push_back(maker.next({&verdict, 1}));
+    }
+    Replica replica;
+    replica.commit(blocks);
+    const Query query{.start = midnight,
+                      .end = midnight + 300,
+                      .step = 0,
+                      .by_carrier = true,
+                      .exclusions = {{midnight + 60, midnight + 180}}};
+    const results::Availability time = replica.read(query).rows.at(0).availability.value();
+    EXPECT_EQ(time.seconds(), 180);
+    replica.maintain(2h);
+    EXPECT_EQ(replica.read(query).rows.at(0).availability, time);
+    return time.suspect;
+  };
+  EXPECT_EQ(suspect_seconds(0), 20);
+  EXPECT_EQ(suspect_seconds(170), 0);
+}
+
 TEST_F(Queries, RolledUpRowsKeepExactCountsTheWorstSecondAndTheirStatedErrors) {
   for (const RowKind kind : both_kinds) {
     std::map<Position, std::vector<Row>> seconds;

@@ -220,6 +220,15 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
 
   const Direction& direction = direction_of(refs.front());
   results::MergeRules rules = rules_for(direction, selection);
+  // A path that is down as an exclusion ends is not shown to be back until a packet gets through.
+  std::map<uint64_t, Figures> left_out;
+  if (rules.skips && rolls_up && asked.kind == RowKind::path) {
+    rules.skips = [&, skips = std::move(rules.skips)](const Figures& row, const results::LazySheet& sheet) {
+      if (!skips(row, sheet)) return false;
+      left_out[labels_.circuit(row.terms.label)].add_time(row, sheet.time, labels_);
+      return true;
+    };
+  }
   const auto is_listed = [&](const results::Label& label) {
     return wants_entrance(asked, label.segment, labels_.probe(label.from)) &&
            (!asked.state || asked.episodes || *asked.state == states[index_of(label.segment)]);
@@ -249,7 +258,8 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     }
     results::fill_names(row, figures.terms.label, labels_);
     asked.by_carrier || !asked.exclusions.empty()
-        ? results::fill_report_numbers(row, figures, excluded_seconds(asked.exclusions, row))
+        ? results::fill_report_numbers(row, figures, excluded_seconds(asked.exclusions, row),
+                                       left_out[labels_.circuit(figures.terms.label)].timeline)
         : results::fill_numbers(row, figures);
     row.state = states[index_of(row.segment)];
     if (asked.kind == RowKind::flow) row.flow = flow;

@@ -5,18 +5,21 @@ import { flowName } from "./flows";
 export const flowKey = ({ flow, src_site, dst_site }: Row): string =>
   JSON.stringify([flow && flowName(flow), src_site, dst_site]);
 
+/** With each sample weighed by its rate, as the API ranks them. */
+export const packetsLost = ({ lost, one_in, estimated }: Row): number => estimated?.lost ?? lost * one_in;
+
 /** Of ranked rows. End to end repeats what the stages lost, so a stage that lost most of it says more. */
 export function worstOfEachFlow(rows: Row[], byLoss: boolean): Row[] {
   const telling = ["wan", "egress", "ingress", "end_to_end"];
   const saysMore = (row: Row, known: Row) =>
     telling.indexOf(row.segment) < telling.indexOf(known.segment) &&
-    row.lost >= (known.segment === "end_to_end" ? 0.8 : 1) * known.lost;
+    packetsLost(row) >= (known.segment === "end_to_end" ? 0.8 : 1) * packetsLost(known);
   const worst = new Map<string, Row>();
   for (const row of rows) {
     const known = worst.get(flowKey(row));
     if (!known || (byLoss && saysMore(row, known))) worst.set(flowKey(row), row);
   }
-  return byLoss ? [...worst.values()].sort((a, b) => b.lost - a.lost) : [...worst.values()];
+  return byLoss ? [...worst.values()].sort((a, b) => packetsLost(b) - packetsLost(a)) : [...worst.values()];
 }
 
 /** The flows that match `common` and any one of `choices`, on `carrier` if that is given. */
@@ -29,9 +32,9 @@ export interface Search {
 export const mostRanked = 20_000;
 
 /** As the API ranks them. */
-function badnessOf({ lost, one_in, estimated, delay_us, variation_us }: Row, order: Parameters[string]): number {
-  if (order === "loss") return estimated?.lost ?? lost * one_in;
-  return (order === "delay" ? delay_us : variation_us)?.max ?? -Number.MAX_VALUE;
+function badnessOf(row: Row, order: Parameters[string]): number {
+  if (order === "loss") return packetsLost(row);
+  return (order === "delay" ? row.delay_us : row.variation_us)?.max ?? -Number.MAX_VALUE;
 }
 
 /** The API has no filter for a carrier, so it is asked for more until the others' flows no longer crowd the list. */

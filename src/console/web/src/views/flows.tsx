@@ -23,7 +23,7 @@ import { useLive } from "../data/live";
 import { marksOf } from "../data/paths";
 import { type Period, inKeptSteps, refreshMs, sameTime } from "../data/period";
 import { type Settings, type ViewProps, linkTo, linkWith } from "../data/place";
-import { type Search, flowKey, getWorst, mostRanked, worstOfEachFlow } from "../data/ranking";
+import { type Search, flowKey, getWorst, mostRanked, packetsLost, worstOfEachFlow } from "../data/ranking";
 import { Card, Caveats, Choice, Loss, Tags, Time, metricNames, noAnswer } from "../parts/common";
 import { ListField, TextField, namesOf } from "../parts/fields";
 import { Holdups } from "../parts/reasons";
@@ -70,7 +70,9 @@ async function worseElsewhere({ common, choices }: Search, rows: Row[], cancel: 
   if (!common.segment || common.order !== "loss" || !isForFlows) return;
   const all = await getWorst({ common: { ...common, segment: undefined, from: undefined }, choices }, 8, cancel);
   const [worst] = worstOfEachFlow(all.rows, true);
-  return worst && worst.segment !== common.segment && worst.lost > (rows[0]?.lost ?? 0) ? worst : undefined;
+  return worst && worst.segment !== common.segment && packetsLost(worst) > (rows[0] ? packetsLost(rows[0]) : 0)
+    ? worst
+    : undefined;
 }
 
 /** Why nothing matches. An entry probe that was blind has no flow rows, but says so in its path's. */
@@ -140,14 +142,14 @@ function Export({ search }: { search: Search }) {
 
 /** The API ranks by packets lost, or by the maximum. That figure comes first, so that a phone shows it too. */
 const rankedColumns = new Map(
-  Object.entries({ loss: "Samples lost", delay: "Most delay", variation: "Most variation" }),
+  Object.entries({ loss: "Packets lost", delay: "Most delay", variation: "Most variation" }),
 );
 
 function columnsOf(view: ViewProps, order: string, { start, end }: Period): Columns<Row> {
   const pathOf = ({ src_site, dst_site, segment }: Row) => ({ src_site, dst_site, segment, ...sameTime(view.period) });
   const ranked: Columns<Row> =
     order === "loss"
-      ? { "Samples lost": (row) => count(row.lost) }
+      ? { "Packets lost": (row) => (packetsLost(row) > row.lost ? "about " : "") + count(packetsLost(row)) }
       : {
           [rankedColumns.get(order) ?? ""]: (row) => (
             <Time of={order === "delay" ? measureOf(row.delay_us, "max") : variationOf(row, "max")} />
@@ -168,6 +170,7 @@ function columnsOf(view: ViewProps, order: string, { start, end }: Period): Colu
         </>
       ),
     ...(order === "loss" ? { ...loss, ...ranked } : { ...ranked, ...loss }),
+    ...(order === "loss" ? { "Samples lost": (row: Row) => count(row.lost) } : {}),
     "Loss range": rangeText,
     "p99 delay": (row) => <Time of={measureOf(row.delay_us, "p99")} />,
     State: (row) => (
