@@ -167,6 +167,22 @@ TEST(Routes, RecountEndToEndThoughAnotherPathIsSilent) {
   EXPECT_THAT(*rig.get("/metrics").body, HasSubstr(R"(recounted_breach{kind="loss",watch="",src_site="north")"));
 }
 
+TEST(Routes, CallNoIncidentOverWhileTheSecondsAfterItAreNotFinal) {
+  const auto is_ongoing = [](std::optional<Second> oldest, const std::vector<cluster::Holdup>& holdups) {
+    Rig rig;
+    rig.service.state.oldest_unfinished = oldest;
+    rig.service.state.holdups = holdups;
+    rig.service.answer = {{path_row(0)}};
+    rig.service.answer.rows[0].episodes = {{Trouble::outage, 1200, 1320, 1320, 240, 240}};
+    return rig.get("/api/v1/incidents?start=0&end=1900&flows=0").body->find(R"("ongoing":true)") != std::string::npos;
+  };
+  EXPECT_TRUE(is_ongoing(1320, {}));
+  EXPECT_TRUE(is_ongoing(900, {{"ops", "south", 900}, {"ops", "north", 1320}}));
+  EXPECT_FALSE(is_ongoing(1320, {{"ops", "south", 1320}}));
+  EXPECT_FALSE(is_ongoing(1500, {{"ops", "north", 1500}}));
+  EXPECT_FALSE(is_ongoing(std::nullopt, {}));
+}
+
 TEST(Routes, TellAnOutagesCarrierByItsHourOnceItsMinutesHaveExpired) {
   Rig rig;
   results::Row own = path_row(0);

@@ -64,6 +64,13 @@ def edit_answers(page, route, script):
     page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": source})
 
 
+def test_a_stages_blip_hides_no_far_greater_loss_from_end_to_end(api, page):
+    outage = 'row.segment === "end_to_end" && row.seconds === 1 && row.time %% 60 >= 5 && row.time < %d' % (START + 40)
+    edit_answers(page, "paths", f"for (const row of answer.rows) if ({outage}) [row.lost, row.delivered] = [40, 0]")
+    page.open(api, "path", src_site="north", dst_site="ops", **WHOLE)
+    page.text(".finding", "00:00:05 to 00:00:40")
+
+
 @pytest.mark.parametrize("length", [86400, 7 * 86400])
 def test_a_held_period_takes_in_nothing_after_its_end(api, page, length):
     page.open(api, "path", src_site="north", dst_site="ops", range=length, end=START + 30)

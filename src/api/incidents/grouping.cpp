@@ -27,6 +27,22 @@ constexpr size_t least_paths_elsewhere = 3;
 /// With no more, a few stray losses can stretch an episode by minutes.
 constexpr uint64_t most_vague_losses = 40;
 constexpr Second longest_stretching = 600;
+/// One cause's shares lost on two paths differ by no more.
+constexpr double widest_ratio = 3;
+
+bool is_vague(const Episode& episode) { return episode.trouble == Trouble::loss && episode.lost <= most_vague_losses; }
+
+double share_lost(const Episode& episode) {
+  return episode.lost == 0 ? 1 : static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
+}
+
+SlotRange time_of(const auto& one) { return {one.start - slack, one.end + slack}; }
+
+/// Whether `seconds` hold most of it. An outage was one throughout, where a burst's ends may be stray losses.
+bool is_mostly_in(const Episode& episode, const RangeSet& seconds) {
+  const auto inside = static_cast<Second>((seconds & SlotRange{episode.start, episode.end}).size());
+  return 4 * inside >= (episode.trouble == Trouble::outage ? 3 : 2) * (episode.end - episode.start);
+}
 
 bool overlap(const auto& one, const auto& other) {
   return one.start < other.end + slack && other.start < one.end + slack;
@@ -49,25 +65,21 @@ bool could_share_a_cause(const Item& seed, const Item& item) {
   const Episode& own = *item.episode;
   const Second inside = std::min(own.end, std::max(seed.episode->end, seed.episode->quiet_until) + slack) -
                         std::max(own.start, seed.episode->start - slack);
-  const bool is_vague = own.trouble == Trouble::loss && own.lost <= most_vague_losses;
   if (item.is_faint() && seed.episode->trouble != Trouble::loss) return false;
   return !item.taken && item.is_delay() == seed.is_delay() && item.row->segment == seed.row->segment &&
-         (2 * inside >= own.end - own.start || (inside > 0 && is_vague)) &&
+         (2 * inside >= own.end - own.start || (inside > 0 && is_vague(own))) &&
          (crosses(seed.row->carrier) || std::ranges::any_of(seed.row->other_carriers, crosses));
 }
 
 /// Whether they begin and end together, and lose about the same share. Two causes seldom do.
 bool are_alike(const Item& one, const Item& other) {
-  constexpr double widest_ratio = 3;
   const Episode& a = *one.episode;
   const Episode& b = *other.episode;
   const auto [first_start, last_start] = std::minmax(a.start, b.start);
   const auto [first_end, last_end] = std::minmax({std::max(a.end, a.quiet_until), std::max(b.end, b.quiet_until)});
-  const auto share = [](const Episode& episode) {
-    return episode.lost == 0 ? 1 : static_cast<double>(episode.lost) / static_cast<double>(episode.sent);
-  };
+  const auto [least, most] = std::minmax({share_lost(a), share_lost(b)});
   return 2 * (first_end - last_start + slack) >= last_end - first_start &&
-         std::max(share(a), share(b)) <= widest_ratio * std::min(share(a), share(b));
+         most <= widest_ratio * least;
 }
 
 /// How many pairs of sites have such items, and the most of those pairs that share one site.
@@ -90,6 +102,29 @@ bool is_elsewhere(const Item& item, const Row& seed) {
   return !item.touches(seed.src_site) && !item.touches(seed.dst_site);
 }
 
+/// Those that are like the seed, or may be the parts of its loss that stood out on thin paths. Such parts come at times
+/// of their own, and not together at one site.
+Items signs_of(const Item& seed, const Items& items) {
+  std::map<std::string_view, Items> by_site;
+  for (Item* item : items) {
+    by_site[item->row->src_site].push_back(item);
+    by_site[item->row->dst_site].push_back(item);
+  }
+  const auto is_a_sign = [&](const Item* item) {
+    const auto is_together_at = [&](const std::string& site) {
+      const Items& all = by_site.at(site);
+      const auto alike = std::ranges::count_if(all, [&](const Item* other) { return are_alike(*item, *other); });
+      return alike > std::ptrdiff_t{least_paths_elsewhere} && 3 * alike >= std::ssize(all);
+    };
+    return are_alike(seed, *item) ||
+           (seed.episode->trouble == Trouble::loss && item->episode->lost <= most_vague_losses &&
+            !is_together_at(item->row->src_site) && !is_together_at(item->row->dst_site));
+  };
+  Items signs;
+  std::ranges::copy_if(items, std::back_inserter(signs), is_a_sign);
+  return signs;
+}
+
 /// On thin paths only a few show it, but those at the same time. Where it lasts, many show parts of it.
 bool is_all_over(const Item& seed, const Items& items) {
   const auto [alike, at_one_site] = count_lanes(items, [&](const Item& item) { return are_alike(seed, item); });
@@ -98,11 +133,12 @@ bool is_all_over(const Item& seed, const Items& items) {
   if (alike >= least_paths_elsewhere && 3 * at_one_site <= 2 * alike && may_be_joined) return true;
   const Row& row = *seed.row;
   std::set<const Row*> elsewhere;
-  for (const Item* item : items) {
+  const Items signs = signs_of(seed, items);
+  for (const Item* item : signs) {
     if (is_elsewhere(*item, row)) elsewhere.insert(item->row);
   }
-  const auto [fewer, more] = std::minmax({count_at(row.src_site, items), count_at(row.dst_site, items)});
-  const auto [lanes, at_a_third_site] = count_lanes(items, [&](const Item& item) { return is_elsewhere(item, row); });
+  const auto [fewer, more] = std::minmax({count_at(row.src_site, signs), count_at(row.dst_site, signs)});
+  const auto [lanes, at_a_third_site] = count_lanes(signs, [&](const Item& item) { return is_elsewhere(item, row); });
   return !row.carrier.empty() && elsewhere.size() >= least_paths_elsewhere && 2 * std::ssize(elsewhere) > more &&
          fewer > 2 && at_a_third_site < lanes;
 }
@@ -216,16 +252,38 @@ void add_path_incidents(const Items& items, std::vector<Incident>& incidents) {
   }
 }
 
-/// end_to_end repeats what the other segments show.
-bool is_explained(const Item& item, std::span<const Incident> incidents) {
-  return std::ranges::any_of(incidents, [&](const Incident& incident) {
-    if (!overlap(incident, *item.episode) || incident.kind == Trouble::delay) return false;
+/// Whether `cause` is heavy enough to account for the episode, where their times are the same.
+bool could_account_for(const Episode& cause, const Episode& episode, size_t paths) {
+  if (cause.trouble == Trouble::outage) return true;
+  return (episode.trouble == Trouble::loss && share_lost(episode) <= widest_ratio * share_lost(cause)) ||
+         results::could_explain(cause, episode, paths);
+}
+
+/// end_to_end repeats what the other segments show: the incidents at its sites, and its own path's `parts`.
+bool is_explained(const Item& item, std::span<const Incident> incidents, const Items& parts = {}) {
+  const Episode& own = *item.episode;
+  RangeSet seconds;
+  for (const Incident& incident : incidents) {
+    if (!overlap(incident, own) || incident.kind == Trouble::delay) continue;
     const bool is_everywhere = incident.site.empty() && incident.paths.size() > least_paths_elsewhere;
-    return is_everywhere || item.touches(incident.site) ||
-           std::ranges::any_of(incident.paths, [&](const PathHit& path) {
-             return path.src_site == item.row->src_site && path.dst_site == item.row->dst_site;
-           });
-  });
+    const auto is_its_path = [&](const PathHit& path) {
+      return path.src_site == item.row->src_site && path.dst_site == item.row->dst_site;
+    };
+    if (!is_everywhere && !item.touches(incident.site) && std::ranges::none_of(incident.paths, is_its_path)) continue;
+    const Episode cause{
+        .trouble = incident.kind, .start = incident.start, .end = incident.end, .sent = incident.sent, .lost = incident.lost};
+    if (item.is_faint() || could_account_for(cause, own, incident.paths.size())) seconds |= time_of(incident);
+  }
+  uint64_t lost_in_parts = 0;
+  for (const Item* part : parts) {
+    const Episode& cause = *part->episode;
+    if (!part->taken || !overlap(cause, own)) continue;
+    if (could_account_for(cause, own, 1)) seconds |= time_of(cause);
+    if (cause.start >= own.start - slack && cause.end <= own.end + slack) lost_in_parts += cause.lost;
+  }
+  // Diluted by a second carrier's packets, brief trouble can run on into the background.
+  if (own.trouble == Trouble::loss && lost_in_parts > 0 && 2 * lost_in_parts >= own.lost) return true;
+  return item.is_faint() || is_vague(own) ? seconds.overlaps(SlotRange{own.start, own.end}) : is_mostly_in(own, seconds);
 }
 
 /// Each spate that no incident accounts for is one, with those that fell on other sites at the same time.
@@ -319,13 +377,20 @@ void add_probe_incidents(const Probes& probes, const Items& items, const config:
   }
 }
 
-/// A tap falls silent when its carrier does.
-bool is_silent_from_an_outage(const Item& item, std::span<const Incident> incidents) {
-  return item.episode->cause.reason == Reason::tap_silent &&
-         std::ranges::any_of(incidents, [&](const Incident& incident) {
-           return incident.kind == Trouble::outage && overlap(incident, *item.episode) &&
-                  (item.touches(incident.paths.front().src_site) || item.touches(incident.paths.front().dst_site));
-         });
+/// A tap falls silent when its carrier does, and for as long.
+bool is_silent_from_an_outage(const Item& item, std::span<const Incident> incidents, const config::History& history) {
+  const Episode& own = *item.episode;
+  if (own.cause.reason != Reason::tap_silent) return false;
+  const config::Probe* tap = probe_at(own.start, own.cause.probe, history);
+  RangeSet seconds;
+  for (const Incident& incident : incidents) {
+    if (incident.kind != Trouble::outage || !overlap(incident, own)) continue;
+    const bool is_anothers =
+        tap != nullptr && !tap->carrier.empty() && !incident.carrier.empty() && incident.carrier != tap->carrier;
+    if (!is_anothers && (item.touches(incident.paths.front().src_site) || item.touches(incident.paths.front().dst_site)))
+      seconds |= time_of(incident);
+  }
+  return is_mostly_in(own, seconds);
 }
 
 /// Packets that a blind tap missed are held against its partner too, since either might have carried them.
@@ -359,21 +424,23 @@ std::vector<Incident> group_incidents(std::span<const Row> rows, const config::H
   std::vector<Incident> incidents;
   const Items in_parts = those([&](const Item& item) { return on_a_path(item) && !is_end_to_end(item); });
   add_segments_incidents(in_parts, incidents);
-  std::map<std::array<std::string_view, 2>, RangeSet> lossy;
-  for (const Item* item : in_parts) {
-    if (!item->is_delay())
-      lossy[{item->row->src_site, item->row->dst_site}] |= SlotRange{item->episode->start, item->episode->end};
+  std::map<std::array<std::string_view, 2>, Items> lossy;
+  for (Item* item : in_parts) {
+    if (!item->is_delay()) lossy[{item->row->src_site, item->row->dst_site}].push_back(item);
   }
   const auto is_repeated = [&](const Item& item) {
-    if (!item.is_faint()) return is_explained(item, incidents);
-    return lossy[{item.row->src_site, item.row->dst_site}].overlaps(SlotRange{item.episode->start, item.episode->end});
+    const Items& parts = lossy[{item.row->src_site, item.row->dst_site}];
+    if (!item.is_faint()) return is_explained(item, incidents, parts);
+    return std::ranges::any_of(parts, [&](const Item* part) {
+      return part->episode->start < item.episode->end && item.episode->start < part->episode->end;
+    });
   };
   add_segments_incidents(
       those([&](const Item& item) { return on_a_path(item) && is_end_to_end(item) && !is_repeated(item); }), incidents);
   std::map<Probes, Items> blind;
   const Items unseen = those([](const Item& item) { return item.episode->trouble == Trouble::blind_tap; });
   for (Item* item : unseen) {
-    if (!is_silent_from_an_outage(*item, incidents) && !is_a_blind_partners_fault(*item, unseen))
+    if (!is_silent_from_an_outage(*item, incidents, history) && !is_a_blind_partners_fault(*item, unseen))
       blind[{item->episode->cause.probe}].push_back(item);
   }
   const Items degraded = those([](const Item& item) { return item.episode->trouble == Trouble::bad_clock; });

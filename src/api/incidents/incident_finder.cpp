@@ -46,6 +46,23 @@ bool is_wanted(const Incident& incident, const IncidentQuery& query) {
          std::ranges::any_of(incident.paths, is_hit);
 }
 
+/// Whether the final seconds of one of its paths end in it, so that it is not known to be over.
+bool is_cut_short(const Incident& incident, const cluster::Status& status) {
+  constexpr Second slack = 3;
+  const auto is_inside = [&](Second time) { return time >= incident.start - slack && time <= incident.end + slack; };
+  bool is_oldest_listed = false;
+  for (const cluster::Holdup& holdup : status.holdups) {
+    is_oldest_listed |= holdup.since == status.oldest_unfinished;
+    const auto is_held_up = [&](const PathHit& path) {
+      return std::minmax(path.src_site, path.dst_site) == std::minmax(holdup.site, holdup.other_site);
+    };
+    if (is_inside(holdup.since) && std::ranges::any_of(incident.paths, is_held_up)) return true;
+  }
+  // Lanes that are not yet overdue, or too many, are not listed.
+  return status.oldest_unfinished && (!is_oldest_listed || status.unlisted_holdups > 0) &&
+         is_inside(*status.oldest_unfinished);
+}
+
 /// Its start and end are multiples of `unit`. It takes in the seconds that the incident's counts do.
 results::Query flows_of(const Incident& incident, uint32_t flows, Second unit) {
   const PathHit& worst = incident.paths.front();
@@ -91,9 +108,11 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
     constexpr Nanos pause = 50ms;
     return loop_.schedule(pause, [=, this] { look(query, context, widenings, done, waited + pause); });
   }
-  auto& list =
-      lists_.try_emplace(context, loop_, 1s, 1s, std::bind_front(&IncidentFinder::fetch, this, context), busy_share)
-          .first->second;
+  // The status comes first, so that the rows have all that it calls final.
+  const auto fetch_anew = [this, context](std::function<void(Shared)> fetched) {
+    cluster_.overview([=, this](const OverviewPtr& overview) { fetch(context, overview, fetched); });
+  };
+  auto& list = lists_.try_emplace(context, loop_, 1s, 1s, fetch_anew, busy_share).first->second;
   list.get([this, query, context, widenings, began = loop_.steady_now(), done = std::move(done)](const Shared& all) {
     IncidentList wanted{.unavailable = all->unavailable};
     Context wider = context;
@@ -118,7 +137,7 @@ void IncidentFinder::look(const IncidentQuery& query, Context context, int widen
   });
 }
 
-void IncidentFinder::fetch(const Context& context, std::function<void(Shared)> done) {
+void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, std::function<void(Shared)> done) {
   const results::Query query{.start = context.start,
                              .end = context.end,
                              .step = 0,
@@ -131,29 +150,29 @@ void IncidentFinder::fetch(const Context& context, std::function<void(Shared)> d
                              .episodes = true};
   cluster_.query_all_pages(
       query, std::nullopt, cluster_.deadline(),
-      [this, only = context.only, done = std::move(done)](results::Answer answer) {
+      [this, overview, only = context.only, done = std::move(done)](results::Answer answer) {
         std::erase_if(answer.rows, [&](const results::Row& row) {
           return !is_among(only.src_site, row.src_site) || !is_among(only.dst_site, row.dst_site) ||
                  only.from.value_or(row.from) != row.from;
         });
         cluster_.history(
-            [this, done, rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
-              narrow_crossings(cluster_, *history, std::move(*rows), [this, done, history](results::Answer narrowed) {
-                make_list(std::make_shared<const results::Answer>(std::move(narrowed)), history, done);
+            [this, overview, done, rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
+              narrow_crossings(cluster_, *history, std::move(*rows), [=, this](results::Answer narrowed) {
+                make_list(std::make_shared<const results::Answer>(std::move(narrowed)), history, overview, done);
               });
             });
       });
 }
 
 void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history,
-                               const std::function<void(Shared)>& done) {
-  const Second lately = (loop_.wall_now() - history->back().network->loss_wait - usual_lag) / 1s;
-  const auto group = [rows, history, lately] {
+ const OverviewPtr& overview, const std::function<void(Shared)>& done) {
+  const Second lately = (overview->status.now - history->back().network->loss_wait - usual_lag) / 1s;
+  const auto group = [rows, history, overview, lately] {
     IncidentList list{group_incidents(rows->rows, *history), rows->unavailable};
     const auto is_old = [](const results::Row& row) { return row.availability && row.availability->unrecorded > 0; };
     if (std::ranges::any_of(rows->rows, is_old))
       list.unavailable.emplace_back("time that a release up to 0.3.0 rolled up, in or just before this period");
-    for (Incident& incident : list.incidents) incident.ongoing = incident.end >= lately;
+    for (Incident& incident : list.incidents) incident.ongoing = incident.end >= lately || is_cut_short(incident, overview->status);
     return std::make_shared<const IncidentList>(std::move(list));
   };
   loop_.compute(Pool::read, group, done);

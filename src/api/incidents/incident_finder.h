@@ -58,12 +58,13 @@ class IncidentFinder {
 
     auto operator<=>(const Context&) const = default;
   };
+  using OverviewPtr = std::shared_ptr<const Overview>;
   using Shared = std::shared_ptr<const IncidentList>;
 
   [[nodiscard]] bool make_room_for(const Context& context);
   void look(const IncidentQuery& query, Context context, int widenings, Done done, Nanos waited = {});
-  void fetch(const Context& context, std::function<void(Shared)> done);
-  void make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history,
+  void fetch(const Context& context, const OverviewPtr& overview, std::function<void(Shared)> done);
+  void make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history, const OverviewPtr& overview,
                  const std::function<void(Shared)>& done);
   void add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit = 1);
 

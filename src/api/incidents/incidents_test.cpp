@@ -125,6 +125,68 @@ TEST(Incidents, OnePathsLossTakesInNoneOfAnotherSites) {
   }
 }
 
+results::Row row_with(std::string_view path, results::Segment segment, const results::Episode& episode) {
+  return {.src_site = std::string(1, path[0]),
+          .dst_site = std::string(1, path[1]),
+          .segment = segment,
+          .carrier = segment == results::Segment::wan ? "Blue" : "",
+          .episodes = {episode}};
+}
+
+results::Episode outage(Second start, Second end, uint64_t rate = 10) {
+  return {Trouble::outage, start, end, end, rate * (end - start), rate * (end - start)};
+}
+
+TEST(Incidents, ATunnelsTroubleIsLeftOutOnlyIfAnotherSegmentsCouldBeAllOfIt) {
+  const auto count_beside = [](const results::Episode& tunnel, const char* path, const results::Episode& other) {
+    const std::array rows{row_with("ah", results::Segment::end_to_end, tunnel),
+                          row_with(path, results::Segment::ingress, other)};
+    return group_incidents(rows, {}).size();
+  };
+  const results::Episode heavy{.start = 100, .end = 700, .sent = 6000, .lost = 3000};
+  const results::Episode mild{.start = 50, .end = 900, .sent = 85'000, .lost = 850};
+  for (const char* path : {"ah", "ch"}) {
+    for (const results::Episode& tunnel : {outage(100, 700), heavy}) {
+      EXPECT_EQ(count_beside(tunnel, path, outage(400, 402)), 2);
+      EXPECT_EQ(count_beside(tunnel, path, mild), 2);
+      EXPECT_EQ(count_beside(tunnel, path, outage(101, 699)), 1);
+    }
+    EXPECT_EQ(count_beside(heavy, path, heavy), 1);
+  }
+}
+
+TEST(Incidents, ASilentTapIsLeftOutOnlyForAsLongAnOutage) {
+  const config::History history{{0, std::make_shared<config::Network>()}};
+  const results::Episode silence{
+      .trouble = Trouble::blind_tap, .start = 100, .end = 700, .cause = {Reason::tap_silent, "a-h1"}};
+  for (const auto& [down, listed] : {std::pair(outage(400, 403), 2), {outage(99, 700), 1}}) {
+    const std::array rows{row_with("ha", results::Segment::wan, silence), row_with("hc", results::Segment::wan, down)};
+    EXPECT_EQ(group_incidents(rows, history).size(), listed);
+  }
+}
+
+TEST(Incidents, OnePathsLongTroubleTakesInNoBriefOnesAtOtherSites) {
+  const auto loss = [](Second start, Second end, uint64_t sent, uint64_t lost) {
+    return results::Episode{.start = start, .end = end, .sent = sent, .lost = lost};
+  };
+  for (const auto& [lasting, at_c, at_e] :
+       {std::tuple(outage(100, 700), outage(200, 205), outage(500, 503)),
+        {loss(100, 700, 30'000, 1500), loss(200, 230, 300, 90), loss(500, 530, 300, 90)},
+        {loss(100, 700, 30'000, 1500), loss(200, 205, 50, 15), loss(500, 505, 50, 15)}}) {
+    std::vector rows{row_with("ab", results::Segment::wan, lasting)};
+    for (const auto& [site, episode] : {std::pair('c', at_c), {'e', at_e}}) {
+      for (const char other : std::string_view("abcdef")) {
+        if (other == site) continue;
+        for (const std::string& path : {std::string{site, other}, std::string{other, site}})
+          rows.push_back(row_with(path, results::Segment::wan, episode));
+      }
+    }
+    std::vector<std::string> sites;
+    for (const Incident& incident : group_incidents(rows, {})) sites.push_back(incident.site);
+    EXPECT_THAT(sites, testing::ElementsAre("e", "c", ""));
+  }
+}
+
 TEST(Incidents, AnOutageBeginsWithTheFirstPathThatWasSurelyDown) {
   std::array<results::Row, 2> rows{
       {{.src_site = "north", .dst_site = "ops"}, {.src_site = "south", .dst_site = "ops"}}};

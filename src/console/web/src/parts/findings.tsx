@@ -41,12 +41,18 @@ const mostSharpened = 3;
 
 const worstFirst = (a: Spell, b: Spell) => b.lost - a.lost;
 
-/** An end-to-end spell counts only where no stage has it, as when a tunnel hides the traffic from them. */
+/** An end-to-end spell counts only where the stages lack much of its loss, as when a tunnel hides the traffic from them. */
 function spellsOf(rows: Row[]): Spell[] {
   const entries = groupBy(rows, (row) => `${row.segment} ${row.from}`);
   const spells = entries.flatMap(([, entry]) => spellsIn(entry));
   const staged = spells.filter((spell) => spell.first.segment !== "end_to_end");
-  const isExplained = ({ start, end }: Spell) => staged.some((spell) => spell.start <= end && start <= spell.end);
+  const lostInStages = ({ start, end }: Spell) =>
+    rows
+      .filter((row) => row.segment !== "end_to_end" && row.time <= end && start <= row.time + row.seconds)
+      .reduce((lost, row) => lost + row.lost, 0);
+  const isExplained = (whole: Spell) =>
+    staged.some((spell) => spell.start <= whole.end && whole.start <= spell.end) &&
+    lostInStages(whole) >= 0.75 * whole.lost;
   const unexplained = spells.filter((spell) => spell.first.segment === "end_to_end" && !isExplained(spell));
   return [...staged, ...unexplained];
 }

@@ -1,0 +1,13 @@
+# auditor-5: One path's long trouble took in brief ones at two other sites
+
+State: fixed.
+
+A model tester found it. [merged-incidents](merged-incidents.md) had mended it for one other site.
+
+**Cause.** Any episodes elsewhere within its time passed for signs that the whole carrier had failed.
+
+**Fix.** A sign must be like the worst path's trouble, or be a small burst during its loss that its site's other paths do not share. No cost was measured.
+
+**Left.** Three small bursts on unrelated single paths, during a long loss on a path whose sites have others, still look like a carrier's loss on thin paths.
+
+**Test.** `Incidents.OnePathsLongTroubleTakesInNoBriefOnesAtOtherSites`.
