@@ -138,11 +138,17 @@ groups:
       - record: path:sojourn_recounted:bool
         expr: max by (kind, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch=""})
 
+      # end_to_end answers only for outages that no other segment shows. Two edge probes may each count one.
+      - record: path:sojourn_own_outage_seconds:increase5m
+        expr: >
+          path:sojourn_unavailable_seconds:increase5m{segment="end_to_end"} - on (src_site, dst_site) group_left
+            2 * sum by (src_site, dst_site) (path:sojourn_unavailable_seconds:increase5m{segment!="end_to_end"})
+          or path:sojourn_unavailable_seconds:increase5m
       # Senders back off in an outage and lose few packets, so its time counts too.
       - record: path:sojourn_lossy:bool
         expr: >
           (path:sojourn_loss:ratio5m > path:sojourn_max_loss:ratio and path:sojourn_lost_packets:increase5m >= 10)
-          or (path:sojourn_unavailable_seconds:increase5m >= 5) / 300 > path:sojourn_max_loss:ratio
+          or (path:sojourn_own_outage_seconds:increase5m >= 5) / 300 > path:sojourn_max_loss:ratio
           or max without (kind) (path:sojourn_recounted:bool{kind="loss"})
       # A blind tap turns just the lost packets into unknown ones, so those count as lost here.
       - record: path:sojourn_mended:bool

@@ -246,6 +246,28 @@ tests:
         exp_samples:
           - {labels: '{dst_site="c",segment="wan"}', value: 1}
 
+  - name: an outage in any segment is one alert, and a tunnel's is that of end_to_end
+    interval: 1m
+    input_series:
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="ingress"}', values: 0x7 7x3}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="ingress"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="b",segment="ingress"}', values: 0x7 13x3}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0x7 7x3}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="b",segment="end_to_end"}', values: 0x7 26x3}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="egress"}', values: 0x7 7x3}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="egress"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="c",segment="egress"}', values: 0x7 0x3}
+      - {series: 'sojourn_path_lost_packets_total{src_site="a",dst_site="c",segment="end_to_end"}', values: 0x7 7x3}
+      - {series: 'sojourn_path_delivered_packets_total{src_site="a",dst_site="c",segment="end_to_end"}', values: 0+1000x10}
+      - {series: 'sojourn_path_unavailable_seconds_total{src_site="a",dst_site="c",segment="end_to_end"}', values: 0x7 13x3}
+    promql_expr_test:
+      - expr: count by (dst_site, segment) (ALERTS{alertname="SojournPathLoss", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{dst_site="b",segment="ingress"}', value: 1}
+          - {labels: '{dst_site="c",segment="end_to_end"}', value: 1}
+
   - name: a thin watched flow that loses everything is one alert, and so is variation
     interval: 1m
     input_series:

@@ -120,9 +120,14 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
   if (path.watch.empty() && path.segment == results::Segment::egress)
     add("unseen_packets_total", "All packets that passed no hand-off's tap, and so are in no figure of wan.",
         totals.unseen);
+  if (path.watch.empty()) add("unavailable_seconds_total", "The time in outages.", totals.unavailable_seconds);
+  const config::Sla* sla =
+      network.sla(config::id_of(path.src_site), config::id_of(path.dst_site), path.carrier, path.watch);
+  // The rules give a path's `end_to_end` the highest of its other segments'.
+  if (sla != nullptr && sla->max_loss_percent && (!path.watch.empty() || path.segment != results::Segment::end_to_end))
+    add("max_loss_ratio", "Its max_loss_percent, as a ratio.", *sla->max_loss_percent / 100);
   if (path.watch.empty() && path.segment != results::Segment::wan) return;
   if (path.watch.empty()) {
-    add("unavailable_seconds_total", "The time in outages.", totals.unavailable_seconds);
     add("vanished_packets_total", "Unsampled packets of seconds in which none came out.", totals.vanished);
     add("suspected_outage_seconds_total", "The time in outages that only unsampled packets show.",
         totals.suspected_outage_seconds);
@@ -140,16 +145,11 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
     add("delay_p99_seconds", "The 99th percentile of the same.", recent->p99_us / 1e6);
     add("delay_percentile_error_seconds", "How far those two can be off.", recent->error_us / 1e6);
   }
-  const config::Sla* sla =
-      network.sla(config::id_of(path.src_site), config::id_of(path.dst_site), path.carrier, path.watch);
   if (sla != nullptr && sla->max_p99_delay) {
     add("slow_packets_total", "Packets certainly slower than its max_p99_delay_ms.", totals.slow);
   }
   if (sla != nullptr && sla->max_p99_variation) {
     add("varying_packets_total", "Packets that certainly vary by more than its max_p99_variation_ms.", totals.varying);
-  }
-  if (sla != nullptr && sla->max_loss_percent) {
-    add("max_loss_ratio", "Its max_loss_percent, as a ratio.", *sla->max_loss_percent / 100);
   }
 }
 

@@ -17,12 +17,13 @@ double max_loss_of(const config::Sla* sla) {
 
 /// Seconds that another collector counted, or that are still to come, are no silence that an outage could last through.
 /// A good second is put where each such stretch begins.
-results::Timeline within_own_seconds(results::Timeline timeline, const match::Verdict& verdict,
+results::Timeline within_own_seconds(results::Timeline timeline, const match::Verdict& verdict, match::Segment segment,
                                      const cluster::Streak& streak) {
   constexpr results::Timeline::Fates good{.sent = 1, .delivered = 1};
   timeline.add(verdict.time + 1, good);
   const results::SitePair path{config::id_of(verdict.src_site), config::id_of(verdict.dst_site)};
-  for (const SlotRange& own : streak.wan_seconds ? streak.wan_seconds(path) : RangeSet()) timeline.add(own.end, good);
+  for (const SlotRange& own : streak.own_seconds ? streak.own_seconds(path, segment) : RangeSet())
+    timeline.add(own.end, good);
   timeline.settle();
   return timeline;
 }
@@ -95,7 +96,7 @@ void PathCounters::pool_calm_paths(Second time) {
 }
 
 void PathCounters::add_outage_time(PacketTotals& added, Recent& recent, const match::Verdict& verdict,
-                                   const match::Entry& entry, const cluster::Streak& streak) {
+                                   match::Segment segment, const match::Entry& entry, const cluster::Streak& streak) {
   const Second time = verdict.time;
   const match::Counts& counts = entry.path.counts;
   if (std::abs(time - recent.last_failed) > results::longest_silence + 1 || recent.streak != streak.first_height) {
@@ -108,7 +109,7 @@ void PathCounters::add_outage_time(PacketTotals& added, Recent& recent, const ma
   recent.run.add(counts);
   if (!results::is_outage(counts.lost, counts.sent()) && entry.vanished == 0) return;
   recent.last_failed = time;
-  const results::Timeline timeline = within_own_seconds(recent.timeline, verdict, streak);
+  const results::Timeline timeline = within_own_seconds(recent.timeline, verdict, segment, streak);
   const auto rise = [](uint64_t& counted, uint64_t total) {
     const uint64_t before = std::exchange(counted, std::max(counted, total));
     return counted - before;
@@ -145,8 +146,8 @@ void PathCounters::add(const match::Verdict& verdict, match::Segment segment, co
   if (segment == match::Segment::wan) {
     add_delays(added, entry, entry.path, sla);
     added.vanished = entry.vanished;
-    add_outage_time(added, recent_[{src, dst, segment, config::id_of(entry.from)}], verdict, entry, streak);
   }
+  add_outage_time(added, recent_[{src, dst, segment, config::id_of(entry.from)}], verdict, segment, entry, streak);
 
   Key key{src, dst, segment, config::id_of(carrier)};
   // A pool is held to its own threshold, which may be the stricter.

@@ -19,7 +19,8 @@ class PathCounters {
   static constexpr size_t most_sites_unpooled = 50;
   static constexpr size_t most_troubled_paths = 5000;
 
-  /// Counts the settled segments, and for wan their delays. A block's verdicts must come in order of time.
+  /// Counts the settled segments and their outages, and for wan their delays. A block's verdicts must come in order of
+  /// time.
   void add(const match::Verdict& verdict, const config::Network& network, const cluster::Streak& streak = {});
   /// In no set order. Percentiles age by the cluster's `newest_final` second, since others may have taken over.
   [[nodiscard]] std::vector<Series> series(Second newest_final = 0) const;
@@ -63,7 +64,7 @@ class PathCounters {
            const config::Network& network, const cluster::Streak& streak);
   /// Adds the seconds that this one shows to have been in outages.
   static void add_outage_time(PacketTotals& added, Recent& recent, const match::Verdict& verdict,
-                              const match::Entry& entry, const cluster::Streak& streak);
+                              match::Segment segment, const match::Entry& entry, const cluster::Streak& streak);
   [[nodiscard]] bool is_troubled(const Key& key, Second time, const PacketTotals& added, uint32_t one_in,
                                  double max_loss);
   void pool_calm_paths(Second time);

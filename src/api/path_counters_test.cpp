@@ -176,7 +176,7 @@ TEST_F(Pooling, NoOutageLastsThroughSecondsThatThisCollectorDidNotCount) {
     const match::Entry entry{.from = "p0", .path = {.counts = {.lost = 10}}, .circumstances = {{}}};
     for (const Second time : times) {
       counters.add({time, "s0", "s1", 0, {}, {{.settled = true, .entries = {entry}}}}, *network,
-                   {first_height, [&](results::SitePair) { return own; }});
+                   {first_height, [&](results::SitePair, match::Segment) { return own; }});
     }
     return counters.series().at(0).totals.unavailable_seconds;
   };

@@ -69,7 +69,7 @@ struct Sum {
   void add(const Row& row) {
     packets += row.estimates();
     lost += row.lost;
-    unavailable += row.availability && row.segment == Segment::wan ? row.availability->unavailable : 0;
+    unavailable += row.availability ? row.availability->unavailable : 0;
     for (const results::Episode& episode : row.episodes) {
       if (episode.trouble == results::Trouble::outage && episode.suspected) suspected += episode.end - episode.start;
     }
@@ -258,16 +258,19 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
   for (const Row& second : seconds) {
     if (const auto sum = sums.find(series_of(second, watch)); sum != sums.end()) sum->second.add_second(second);
   }
-  // `end_to_end` takes its carriers' highest threshold, and on a path answers only for what no other segment shows.
+  // `end_to_end` takes the other segments' highest threshold, and on a path answers only for what no other segment
+  // shows.
   struct Parts {
     uint64_t lost = 0;
+    uint64_t unavailable = 0;
     std::optional<double> max_loss_percent;
   };
   std::map<std::pair<std::string_view, std::string_view>, Parts> parts;
   for (const auto& [series, sum] : sums) {
     if (series.segment == Segment::end_to_end) continue;
     Parts& own = parts[{series.src_site, series.dst_site}];
-    own = {own.lost + (watch.empty() ? sum.packets.lost : 0), std::max(own.max_loss_percent, sum.sla.max_loss_percent)};
+    own = {own.lost + (watch.empty() ? sum.packets.lost : 0), own.unavailable + sum.unavailable,
+           std::max(own.max_loss_percent, sum.sla.max_loss_percent)};
   }
 
   std::vector<Breach> breaches;
@@ -277,17 +280,17 @@ std::vector<Breach> breaches_in(std::span<const Row> rows, const config::Network
     };
     const config::Sla& sla = sum.sla;
     const Parts others = series.segment == Segment::end_to_end ? parts[{series.src_site, series.dst_site}] : Parts();
-    // A path's own thresholds are exported for `wan` alone.
-    const bool has_own = !watch.empty() || series.segment == Segment::wan;
+    const bool has_own = !watch.empty() || series.segment != Segment::end_to_end;
     const std::optional<double> own = has_own ? sla.max_loss_percent : std::nullopt;
+    const uint64_t unavailable = sum.unavailable - std::min(sum.unavailable, 2 * others.unavailable);
     const double max_loss = own.value_or(others.max_loss_percent.value_or(usual_max_loss_percent)) / 100;
     const auto lost = static_cast<double>(sum.packets.lost - std::min(sum.packets.lost, others.lost));
     add_if((sum.lost >= (watch.empty() ? least_lost_on_a_path : least_on_a_watch) &&
             lost > max_loss * static_cast<double>(sum.packets.lost + sum.packets.delivered)) ||
-               (sum.unavailable >= least_unavailable && static_cast<double>(sum.unavailable) > max_loss * window),
+               (unavailable >= least_unavailable && static_cast<double>(unavailable) > max_loss * window),
            "loss");
     add_if(sum.suspected >= least_unavailable && static_cast<double>(sum.suspected) > max_loss * window, "suspected");
-    if (!has_own || sum.timed_packets == 0) continue;
+    if ((watch.empty() && series.segment != Segment::wan) || sum.timed_packets == 0) continue;
     const auto is_too_many = [&, &sum = sum](uint64_t hundredths) {
       const double percent = static_cast<double>(hundredths) / static_cast<double>(sum.timed_packets);
       return percent >= 1 && ((watch.empty() && sum.timed >= least_timed_on_a_path) ||

@@ -80,8 +80,8 @@ struct Status {
 /// The blocks that this collector has committed in one shard since another last did.
 struct Streak {
   uint64_t first_height = 0;
-  /// The seconds of a path's `wan` that they made final, with rows or without. Any thread may call it.
-  std::function<RangeSet(results::SitePair)> wan_seconds;
+  /// The seconds of a path's segment that they made final, with rows or without. Any thread may call it.
+  std::function<RangeSet(results::SitePair, match::Segment)> own_seconds;
 };
 
 /// Called on the loop.

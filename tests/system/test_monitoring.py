@@ -9,10 +9,12 @@ import time
 import urllib.parse
 import urllib.request
 
+from frames import plain
 from harness import ROOT, SOJOURN, wait_for
 from known_traffic import NETWORK, play
 from players import final_rows, replay
 from taps import MS, S, T0, World
+from test_odd_captures import into_sd_wan
 
 RULES = ROOT / "deploy" / "prometheus"
 
@@ -105,6 +107,42 @@ def test_loss_that_a_collector_counted_and_took_with_it_is_still_alerted_on(star
         ["loss", "wan"],
     ]
     subprocess.run(["promtool", "check", "metrics"], input=scrape(others[0]), text=True, check=True)
+
+
+def test_the_loss_alert_has_its_threshold_and_its_outages_in_every_segment(start_cluster, tmp_path):
+    """Inside z, `strict` loses 0.7%, `lax` 3%, and `down` is dead for 20 s. So is `tunnel`, unseen by the hand-offs."""
+    world, start = World(dict.fromkeys(("strict", "lax", "down", "tunnel", "z"), "e1 h1")), (int(time.time()) - 70) * S
+    for site, percent in ("strict", 0.1), ("lax", 5):
+        world.extra_settings += f'[[sla]]\nsrc_site = "{site}"\nmax_loss_percent = {percent}\n'
+    for tap in "tunnel-h1", "z-h1":
+        world.taps[tap].wire = lambda packet: plain(into_sd_wan("", packet) if packet.src_port == 6000 else packet)
+    for n in range(5000):
+        dead = 2000 <= n < 4000
+        for site, lost in {"strict": n % 150 == 70, "lax": n % 30 == 7, "down": dead, "tunnel": dead}.items():
+            if site in ("strict", "lax") or not dead or n % 200 == 0:
+                packet = world.packet(site, "z", src_port=6000 if site == "tunnel" else 5000)
+                reach = 4 if not lost else 2 if site == "tunnel" else 3
+                world.send(start + n * 10 * MS + MS, site, "z", packet, reach=reach)
+    world.chatter(start - S, start + 54 * S)
+    cluster = start_cluster(world.network(), 1)
+    replay(cluster, world)
+    final_rows(cluster, start, start + 50 * S)
+    prometheus, api = start_prometheus(tmp_path, cluster.collectors)
+    cluster.started.append(prometheus)
+
+    def series(query):
+        return {
+            (one["metric"]["src_site"], one["metric"]["segment"]) for one in ask(f"{api}/query", query=query)["result"]
+        }
+
+    lossy = {("strict", "ingress"), ("down", "ingress"), ("tunnel", "end_to_end")}
+    assert wait_for(lambda: series("path:sojourn_recounted:bool")) == lossy
+    assert (
+        wait_for(lambda: series("path:sojourn_lossy:bool and count_over_time(path:sojourn_loss:ratio5m[1m]) > 1"))
+        == lossy
+    )
+    assert series("path:sojourn_own_outage_seconds:increase5m >= 5") == lossy - {("strict", "ingress")}
+    assert series("path:sojourn_loss:ratio5m > path:sojourn_max_loss:ratio") == {("strict", "ingress")}
 
 
 def test_the_recount_finds_the_slow_paths_that_the_counters_do(start_cluster):

@@ -78,8 +78,7 @@ bool are_alike(const Item& one, const Item& other) {
   const auto [first_start, last_start] = std::minmax(a.start, b.start);
   const auto [first_end, last_end] = std::minmax({std::max(a.end, a.quiet_until), std::max(b.end, b.quiet_until)});
   const auto [least, most] = std::minmax({share_lost(a), share_lost(b)});
-  return 2 * (first_end - last_start + slack) >= last_end - first_start &&
-         most <= widest_ratio * least;
+  return 2 * (first_end - last_start + slack) >= last_end - first_start && most <= widest_ratio * least;
 }
 
 /// How many pairs of sites have such items, and the most of those pairs that share one site.
@@ -270,8 +269,11 @@ bool is_explained(const Item& item, std::span<const Incident> incidents, const I
       return path.src_site == item.row->src_site && path.dst_site == item.row->dst_site;
     };
     if (!is_everywhere && !item.touches(incident.site) && std::ranges::none_of(incident.paths, is_its_path)) continue;
-    const Episode cause{
-        .trouble = incident.kind, .start = incident.start, .end = incident.end, .sent = incident.sent, .lost = incident.lost};
+    const Episode cause{.trouble = incident.kind,
+                        .start = incident.start,
+                        .end = incident.end,
+                        .sent = incident.sent,
+                        .lost = incident.lost};
     if (item.is_faint() || could_account_for(cause, own, incident.paths.size())) seconds |= time_of(incident);
   }
   uint64_t lost_in_parts = 0;
@@ -283,7 +285,8 @@ bool is_explained(const Item& item, std::span<const Incident> incidents, const I
   }
   // Diluted by a second carrier's packets, brief trouble can run on into the background.
   if (own.trouble == Trouble::loss && lost_in_parts > 0 && 2 * lost_in_parts >= own.lost) return true;
-  return item.is_faint() || is_vague(own) ? seconds.overlaps(SlotRange{own.start, own.end}) : is_mostly_in(own, seconds);
+  return item.is_faint() || is_vague(own) ? seconds.overlaps(SlotRange{own.start, own.end})
+                                          : is_mostly_in(own, seconds);
 }
 
 /// Each spate that no incident accounts for is one, with those that fell on other sites at the same time.
@@ -387,7 +390,8 @@ bool is_silent_from_an_outage(const Item& item, std::span<const Incident> incide
     if (incident.kind != Trouble::outage || !overlap(incident, own)) continue;
     const bool is_anothers =
         tap != nullptr && !tap->carrier.empty() && !incident.carrier.empty() && incident.carrier != tap->carrier;
-    if (!is_anothers && (item.touches(incident.paths.front().src_site) || item.touches(incident.paths.front().dst_site)))
+    if (!is_anothers &&
+        (item.touches(incident.paths.front().src_site) || item.touches(incident.paths.front().dst_site)))
       seconds |= time_of(incident);
   }
   return is_mostly_in(own, seconds);

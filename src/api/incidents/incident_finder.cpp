@@ -155,24 +155,25 @@ void IncidentFinder::fetch(const Context& context, const OverviewPtr& overview, 
           return !is_among(only.src_site, row.src_site) || !is_among(only.dst_site, row.dst_site) ||
                  only.from.value_or(row.from) != row.from;
         });
-        cluster_.history(
-            [this, overview, done, rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
-              narrow_crossings(cluster_, *history, std::move(*rows), [=, this](results::Answer narrowed) {
-                make_list(std::make_shared<const results::Answer>(std::move(narrowed)), history, overview, done);
-              });
-            });
+        cluster_.history([this, overview, done,
+                          rows = std::make_shared<results::Answer>(std::move(answer))](const HistoryPtr& history) {
+          narrow_crossings(cluster_, *history, std::move(*rows), [=, this](results::Answer narrowed) {
+            make_list(std::make_shared<const results::Answer>(std::move(narrowed)), history, overview, done);
+          });
+        });
       });
 }
 
 void IncidentFinder::make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history,
- const OverviewPtr& overview, const std::function<void(Shared)>& done) {
+                               const OverviewPtr& overview, const std::function<void(Shared)>& done) {
   const Second lately = (overview->status.now - history->back().network->loss_wait - usual_lag) / 1s;
   const auto group = [rows, history, overview, lately] {
     IncidentList list{group_incidents(rows->rows, *history), rows->unavailable};
     const auto is_old = [](const results::Row& row) { return row.availability && row.availability->unrecorded > 0; };
     if (std::ranges::any_of(rows->rows, is_old))
       list.unavailable.emplace_back("time that a release up to 0.3.0 rolled up, in or just before this period");
-    for (Incident& incident : list.incidents) incident.ongoing = incident.end >= lately || is_cut_short(incident, overview->status);
+    for (Incident& incident : list.incidents)
+      incident.ongoing = incident.end >= lately || is_cut_short(incident, overview->status);
     return std::make_shared<const IncidentList>(std::move(list));
   };
   loop_.compute(Pool::read, group, done);

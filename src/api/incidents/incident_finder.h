@@ -64,8 +64,8 @@ class IncidentFinder {
   [[nodiscard]] bool make_room_for(const Context& context);
   void look(const IncidentQuery& query, Context context, int widenings, Done done, Nanos waited = {});
   void fetch(const Context& context, const OverviewPtr& overview, std::function<void(Shared)> done);
-  void make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history, const OverviewPtr& overview,
-                 const std::function<void(Shared)>& done);
+  void make_list(const std::shared_ptr<const results::Answer>& rows, const HistoryPtr& history,
+                 const OverviewPtr& overview, const std::function<void(Shared)>& done);
   void add_flows(IncidentList list, size_t index, uint32_t flows, Done done, Second unit = 1);
 
   Loop& loop_;

@@ -188,12 +188,13 @@ void Proposer::note_commit(Proposal& proposal) {
   Wins& wins = wins_[proposal.block.header.shard];
   if (wins.heights.end != height) wins = {{height, height}, proposal.final_before};
   ++wins.heights.end;
-  const auto wan_seconds = [before = wins.final_before, after = proposal.final_after](results::SitePair path) {
+  const auto own_seconds = [before = wins.final_before, after = proposal.final_after](results::SitePair path,
+                                                                                      match::Segment segment) {
     const auto lane = config::Lane::between(path.first, path.second);
-    const match::SegmentSet wan = match::segment_bit(path.first == lane.low ? 0 : 1, match::Segment::wan);
-    return after->seconds(lane, wan) - before->seconds(lane, wan);
+    const match::SegmentSet bit = match::segment_bit(path.first == lane.low ? 0 : 1, segment);
+    return after->seconds(lane, bit) - before->seconds(lane, bit);
   };
-  on_commit(std::move(proposal.verdicts), {static_cast<uint64_t>(wins.heights.begin), wan_seconds});
+  on_commit(std::move(proposal.verdicts), {static_cast<uint64_t>(wins.heights.begin), own_seconds});
 }
 
 }  // namespace sojourn::cluster
