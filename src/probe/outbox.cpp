@@ -71,7 +71,7 @@ std::optional<Report> Outbox::take(batch::Channel channel, Slot horizon) {
     const auto found = std::ranges::find_if(newest_, [&](const Report& report) { return is_unsent(report); });
     if (found != newest_.end() && batch::due_slot(slots_of(*found)) <= horizon) next = *found;
     if (next && (in_outage_ || !has_sent_live_)) plan_lead_in();
-    if (!next && announcement_ && !announced_ && !usage_.end_is_unread &&
+    if (!next && announcement_ && !announced_ && !usage_.end_is_unread && !usage_.holds_unplaced &&
         !(owed_ | out_).overlaps(announcement_->slots) && batch::due_slot(announcement_->slots) <= horizon) {
       announced_ = announcement_->slots;
       next = *std::exchange(announcement_, std::nullopt);
@@ -181,10 +181,14 @@ void Outbox::work() {
   woken_ = flush_due_ = false;
   if (write) flush_timer_.reset();
   out_.add(wanted);
+  std::vector<Sealed> sealed = write ? hooks_.collect() : std::vector<Sealed>();
+  // The sealer has found the axis, perhaps by a clock source. A gap does not show that.
+  may_place_ |= std::ranges::any_of(
+      sealed, [](const Sealed& one) { return one.placed && std::holds_alternative<batch::Batch>(one.report); });
   loop_.compute(
       Pool::disk,
       [this, write, wanted, from = take_back_from_, give_up = giving_up_, now = loop_.steady_now(),
-       milestone = milestone_, sealed = write ? hooks_.collect() : std::vector<Sealed>(),
+       milestone = milestone_, sealed = std::move(sealed),
        acknowledged = write ? std::exchange(unsaved_acknowledgements_, {}) : RangeSet(),
        place = may_place_ ? hooks_.place : Placer()]() mutable {
         Outcome outcome;

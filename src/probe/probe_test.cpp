@@ -257,6 +257,49 @@ TEST_F(ProbeTest, AStopWithNoCollectorKeepsAllForTheNextRun) {
   EXPECT_GE(from(probe).records(), 5 * 200);
 }
 
+TEST_F(ProbeTest, ARunWithNoFrameKeepsWhatEarlierOnesCouldNotPlace) {
+  for (const bool is_restarted : {false, true}) {
+    SCOPED_TRACE(is_restarted);
+    TestProbe& probe = add_probe(network_text(1, "{ source = 'none' }"));
+    probe.settings.capture = packet::CaptureKind::stream;
+    set_cut(probe, true);
+    probe.boot();
+    const Slot begin = slot_at(world.now());
+    world.run_for(20s);
+    probe.crash();
+    probe.boot();
+    probe.probe->consume({.ended = true}, {probe.host->steady_now(), probe.host->wall_now()});
+    world.run_for(5s);
+    if (is_restarted) probe.crash();
+    if (is_restarted) probe.boot();
+    set_cut(probe, false);
+    world.run_for(20s);
+    for (Slot slot = begin + 2; slot < begin + 70; ++slot) ASSERT_TRUE(from(probe).batches.contains(slot));
+    EXPECT_EQ(probe.ending.has_value(), !is_restarted);
+  }
+}
+
+TEST_F(ProbeTest, AStreamWithNoFrameGivesUpNoTimeThatWaitsForItsPlace) {
+  TestProbe& probe = add_probe(network_text(1, "{ source = 'none' }"));
+  probe.settings.capture = packet::CaptureKind::stream;
+  set_cut(probe, true);
+  probe.boot();
+  const Slot begin = slot_at(world.now());
+  world.run_for(300s);
+  const RangeSet spooled({begin + 2, slot_at(world.now() - 3s)});
+  probe.crash();
+  probe.packets_per_second = 0;
+  probe.boot();
+  world.run_for(120s);
+  probe.host->set_pool_delay(Pool::disk, 1s);
+  set_cut(probe, false);
+  const auto has_given_up = [&] {
+    return std::ranges::any_of(from(probe).gaps, [&](const batch::Gap& gap) { return spooled.overlaps(gap.slots); });
+  };
+  ASSERT_TRUE(world.run_until(has_given_up, 600s));
+  EXPECT_GE(from(probe).batches.size(), spooled.size());
+}
+
 TEST_F(ProbeTest, AProbeWithAWrongClockPlacesWhatItSpooledBeforeItsFirstContact) {
   TestProbe& probe = add_probe(network_text(1, "{ source = 'none' }"));
   probe.clock_offset = 3h;

@@ -123,10 +123,7 @@ SpoolUsage Spool::usage() const {
 std::vector<Report> Spool::append(std::vector<Sealed> sealed, const RangeSet& acknowledged, const Placer& place) {
   ledger_.owed -= acknowledged;
   ledger_.owed_gaps -= acknowledged;
-  for (Sealed& one : sealed) {
-    sealer_has_placed_ |= one.placed;
-    unsaved_unplaced_.push_back(std::move(one));
-  }
+  std::ranges::move(sealed, std::back_inserter(unsaved_unplaced_));
 
   if (end_is_unread_) look_for_end();
   const bool placed_some = admitted_segments() < unplaced_.all().size() && unsaved_.empty() && place_oldest(place);
@@ -234,7 +231,7 @@ void Spool::admit(Report report) {
 }
 
 bool Spool::place_oldest(const Placer& place) {
-  if (!place && !sealer_has_placed_) return false;
+  if (!place) return false;
   const Segment oldest = unplaced_.all()[admitted_segments()];
   std::vector<Report> reports;
   bool placeable = true;
@@ -244,7 +241,7 @@ bool Spool::place_oldest(const Placer& place) {
     const auto report = batch::decode_report(stored->report);
     if (!report) return;
     if (is_open_ended(*report) && std::get<batch::Gap>(*report).incarnation != ledger_.incarnation) return;
-    auto moved = stored->placed ? *report : place ? place(*report) : std::optional<Report>();
+    auto moved = stored->placed ? *report : place(*report);
     placeable &= moved.has_value();
     if (moved) reports.push_back(std::move(*moved));
   };
@@ -252,9 +249,7 @@ bool Spool::place_oldest(const Placer& place) {
     reports.clear();
     return scan_spool_file(file, collect);
   });
-  if (!scanned) return false;
-  // What a sealer that places its own reports cannot place, nobody ever will.
-  if (!placeable && !sealer_has_placed_) return false;
+  if (!scanned || !placeable) return false;
 
   for (Report& report : reports) admit(std::move(report));
   // A later run would place them elsewhere. They are sent only once this is saved, and it then ignores the file.

@@ -120,7 +120,6 @@ class Spool {
   std::deque<batch::Report> unsaved_;  // Admitted, and not yet returned.
   std::deque<Sealed> unsaved_unplaced_;
   Slot saved_until_ = earliest_slot;
-  bool sealer_has_placed_ = false;
   bool end_is_unread_ = false;  // The newest file could not be read, so it may hold any slot before this run's first.
   std::optional<batch::Report> held_ending_;  // This run's, while that is so.
   SlotRange inherited_;

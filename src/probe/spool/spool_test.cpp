@@ -343,6 +343,15 @@ TEST_F(SpoolTest, UnplacedReportsStayUntilTheirPlacingIsSaved) {
   EXPECT_THAT(or_throw(disk->list("unplaced/")), testing::IsEmpty());
 }
 
+TEST_F(SpoolTest, UnplacedReportsOutlastAPlacedOneThatComesBeforeAnyPlacer) {
+  const Placer cannot_yet = [](const batch::Report&) { return std::optional<batch::Report>(); };
+  EXPECT_EQ(append({gap(earliest_slot, 10, false), batch_at(10, 100, false), batch_at(11, 100, false)}), "");
+  EXPECT_EQ(append({batch_at(12)}), "");
+  EXPECT_EQ(append({batch_at(13)}, cannot_yet), "");
+  append({}, moved_by(0));
+  EXPECT_EQ(spool->ledger().owed - spool->ledger().owed_gaps, RangeSet({10, 14}));
+}
+
 TEST_F(SpoolTest, UnplacedReportsWaitInMemoryAsLongAsAnyOthers) {
   disk->set_failing(true);
   append({gap(earliest_slot, 0, false)});
