@@ -1,12 +1,15 @@
 # fresh5-2: after a restore onto other names, one surviving old collector keeps every probe from the new cluster
 
-State: open.
+State: fixed.
 
-A model tester found it, on real processes. It is a regression of [keeper-4](keeper-4.md)'s fix. The probes stay on the old collector, which refuses every report, though they were restarted with only the new ones.
-Nothing turns final until 60 s after it is stopped. The probes spool meanwhile.
+A model tester found it, on real processes. It is a regression of [keeper-4](keeper-4.md)'s fix. The probes stayed on the old collector, which refused every report, though they were restarted with only the new ones.
 
-**Cause.** `follow_orders` puts off dialling unlisted collectors whenever the active one is in the saved directory. Only an acknowledgement should.
+**Cause.** `follow_orders` put off dialling unlisted collectors whenever the active one was in the saved directory.
 
-No fix has been tried.
+**Fix.** A listed collector holds a probe beyond its first minute only if the run's last acknowledgement came from a listed one.
 
-**Test.** `test_fresh5_2_a_probe_leaves_an_old_collector_that_refuses_everything`.
+**Rejected.** Counting only acknowledgements. A real cluster that has two collectors down or full disks for a minute would then lose its probes to a drill, and a restart beside a slow cluster would do so after 2 s.
+
+**Cost.** Beside such a survivor the probes reach the new cluster a minute after their restart. One that was never restarted stays until the survivor is stopped, and spools.
+
+**Tests.** `OrdersTest.AListedCollectorThatRefusesEverythingIsLeftForAGivenOne`, and `OrdersTest.AClusterThatHasSavedThisRunsReportsIsNotLeftWhileItAnswers` for the other side.

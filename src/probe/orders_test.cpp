@@ -71,7 +71,7 @@ TEST_F(OrdersTest, ARestartFollowsAnOlderDirectoryOnlyFromACollectorThatIsAtWork
   EXPECT_EQ(from(probe).status.network_version, 3U);
 }
 
-TEST_F(OrdersTest, DISABLED_AListedCollectorThatRefusesEverythingIsLeftForAGivenOne) {
+TEST_F(OrdersTest, AListedCollectorThatRefusesEverythingIsLeftForAGivenOne) {
   TestProbe& probe = add_probe();
   publish({{{1, 0, network_text()}}, {{"c1", {"h", 1}}}, 1});
   probe.boot();
@@ -79,8 +79,24 @@ TEST_F(OrdersTest, DISABLED_AListedCollectorThatRefusesEverythingIsLeftForAGiven
   probe.crash();
   collectors.at("c1")->mood = TestCollector::Mood::refusing;
   probe.boot();
+  const Slot restarted = slot_at(world.now());
+  world.run_for(55s);
+  EXPECT_FALSE(from(probe).covered.contains(restarted + 5)) << "its cluster may only be starting";
+  world.run_for(20s);
+  EXPECT_TRUE(current(probe));
+  world.run_for(100s);
+  EXPECT_TRUE(current(probe, 2s));
+}
+
+TEST_F(OrdersTest, AClusterThatHasSavedThisRunsReportsIsNotLeftWhileItAnswers) {
+  TestProbe& probe = add_probe();
+  publish({{{1, 0, network_text()}}, {{"c1", {"h", 1}}}, 1});
+  probe.boot();
+  world.run_for(10s);
+  collectors.at("c1")->mood = TestCollector::Mood::refusing;
+  const Slot refused = slot_at(world.now()) + 5;
   world.run_for(150s);
-  EXPECT_THAT(probe.probe->view().collector, testing::Not(testing::AnyOf("", "c1")));
+  EXPECT_FALSE(from(probe).covered.contains(refused));
 }
 
 TEST_F(OrdersTest, ACollectorThatWasRemovedIsDialledOnlyOnceTheClusterIsGone) {

@@ -167,7 +167,8 @@ class Probe::State {
                   awaits_directory_ = false;
                 },
             .on_acknowledged =
-                [this] {
+                [this](const Member& collector) {
+                  saved_by_ = collector.name;
                   // A cluster that was put back gives none before `recover`, which learns from the probes of lost
                   // files.
                   if (outbox_.milestone().seal != first_seal_ && orders_.trust()) follow_orders();
@@ -200,8 +201,11 @@ class Probe::State {
     // A file may be from the time of any of them.
     while (orders_.current().from <= now && orders_.advance(now + order_lead_slots)) hand_on_order();
     hand_on_order();
-    if (const Member* active = uplink_.collector(); active != nullptr && orders_.lists(active->name))
-      stranded_at_ = loop_.steady_now() + patience_with_the_cluster;
+    if (const Member* active = uplink_.collector(); active != nullptr && orders_.lists(active->name)) {
+      // One that merely answers may be all that is left of a cluster which has been restored under other names.
+      const bool has_worked = saved_by_ && orders_.lists(*saved_by_);
+      stranded_at_ = std::max(stranded_at_, (has_worked ? loop_.steady_now() : started_) + patience_with_the_cluster);
+    }
     uplink_.configure(orders_.collectors(loop_.steady_now() >= stranded_at_), budget());
   }
 
@@ -412,6 +416,7 @@ class Probe::State {
   uint64_t origin_;
   Nanos started_;
   Nanos stranded_at_ = started_ + first_patience_with_the_cluster;
+  std::optional<std::string> saved_by_;  // The collector that acknowledged last.
   Orders orders_;
   OwnTraffic own_traffic_;
   FeedMemory feed_;

@@ -67,7 +67,7 @@ void Uplink::receive_receipt(Contact& contact, const batch::Receipt& receipt, Ch
     }
     outbox_.acknowledge(receipt.slots);
     pump();
-    return hooks_.on_acknowledged();
+    return hooks_.on_acknowledged(contact.member);
   }
 
   ++counts_.reports_refused;

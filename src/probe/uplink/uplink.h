@@ -29,7 +29,7 @@ class Uplink {
     std::function<config::NetworkPtr()> network;  ///< The file that the probe follows.
     std::function<void(const RoundTrip&)> on_round_trip;
     std::function<void(const batch::Directory&)> on_directory;
-    Task on_acknowledged;
+    std::function<void(const Member&)> on_acknowledged;
     /// No collector has ever let this run in, each has been tried, and a certificate was to blame at least once.
     std::function<void(Error)> on_distrust;
   };
