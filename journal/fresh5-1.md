@@ -6,7 +6,10 @@ A model tester found it, on real processes. It is a regression of [keeper-1](kee
 
 **Mended in part.** After 64 further versions of the network file every lane seemed to begin with the oldest one kept, and was named. That version is now passed over (`Restore.NamesNoMeasuredTimeOnceItsVersionIsForgotten`).
 
-**Open.** A site that is really new, and is applied within a day of `recover`, is taken for one that the restore lost. Its lanes are named from the hole until that `apply`.
-The difference is whether its probes had reported before, which nothing keeps. The rule stays, since without it a lost site's time passes for no traffic.
+**Mended further.** A site that was really new, and was applied within a day of `recover`, was taken for one that the restore lost. The ledger can tell: a site whose probes' folders all began after that `recover` never reported to the lost cluster, and is no longer named.
+A lost site whose folders were all replaced after `recover` passes for a new one too. It has spooled nothing from before.
 
-**Test.** `test_fresh5_1_a_new_site_after_a_restore_has_lost_nothing`.
+**Open.** A new site is still named until one of its probes is heard, and for good if they were started before `recover`. Until then a lost site whose probes are away looks the same in the ledger.
+The other probes' versions at the time of `recover` would often tell, but nothing keeps them, and marking it in the version's number would use numbers twice.
+
+**Tests.** `Restore.ASiteWhoseProbesBeganAfterItHasLostNothing`. What is open: `test_fresh5_1_a_new_site_that_is_not_yet_heard_has_lost_nothing`.

@@ -53,7 +53,7 @@ class Node final : public Collector {
               *agreement_, peers_, chains_, ledger_, puller_),
         keeper_({loop, disk, *store_, *archive_, *agreement_, peers_, intake_, chains_, roll_, duty_},
                 opened.recalled.memory),
-        answerer_(loop, *agreement_, peers_, chains_, duty_, *store_, *archive_),
+        answerer_(loop, *agreement_, peers_, chains_, duty_, *store_, *archive_, ledger_),
         gatherer_(loop, *agreement_, peers_, answerer_),
         recovery_({loop, *agreement_, peers_, chains_, *archive_, intake_, ledger_, roll_},
                   opened.recalled.memory.generation),

@@ -11,13 +11,9 @@ def passes(program, name):
     return subprocess.run([Path(SOJOURN).parents[1] / "tests" / program, *options], timeout=100).returncode == 0
 
 
-def test_fresh5_1_a_new_site_after_a_restore_has_lost_nothing():
+def test_fresh5_1_a_new_site_that_is_not_yet_heard_has_lost_nothing():
     assert passes("cluster_test", "ANewSite")
 
 
 def test_fresh4_6_beats_that_are_lost_in_an_outage_are_not_delivered_late():
     assert passes("match_test", "BeatsOverBoth")
-
-
-def test_fresh5_2_a_probe_leaves_an_old_collector_that_refuses_everything():
-    assert passes("probe_test", "AListedCollectorThatRefuses")

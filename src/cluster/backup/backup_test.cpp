@@ -317,7 +317,25 @@ TEST(Restore, NamesNoMeasuredTimeOnceItsVersionIsForgotten) {
   EXPECT_THAT(named_after_a_restore(apply_many), IsEmpty());
 }
 
-TEST(KnownIssue, DISABLED_ANewSiteAfterARestoreHasLostNothing) {
+/// Adds a site whose probes' folders began so long ago.
+std::function<void(Saved&)> adding_a_site(Nanos edge_age, Nanos handoff_age) {
+  return [=](Saved& rig) {
+    EXPECT_TRUE(rig.order(order::Apply{"four.toml", network_text(4)}));
+    rig.sites = 4;
+    for (const auto& [name, age] : {std::pair("s3-e", edge_age), std::pair("s3-h", handoff_age)}) {
+      const uint64_t origin = (rig.world.now() - age) / 1ms;
+      rig.probes[name] = {3, name[3] == 'e', origin - 1, origin, rig.world.now() - age};
+      rig.go_live(name);
+    }
+  };
+}
+
+TEST(Restore, ASiteWhoseProbesBeganAfterItHasLostNothing) {
+  EXPECT_THAT(named_after_a_restore(adding_a_site(0s, 30s)), IsEmpty());
+  EXPECT_THAT(named_after_a_restore(adding_a_site(0s, 75s)), Contains(HasSubstr("has lost the results")));
+}
+
+TEST(KnownIssue, DISABLED_ANewSiteThatIsNotYetHeardHasLostNothing) {
   const auto add_site = [](Saved& rig) { EXPECT_TRUE(rig.order(order::Apply{"four.toml", network_text(4)})); };
   EXPECT_THAT(named_after_a_restore(add_site), IsEmpty());
 }

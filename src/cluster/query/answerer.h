@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/commit/duty.h"
+#include "cluster/query/lost_lanes.h"
 
 namespace sojourn::cluster {
 
@@ -16,7 +17,7 @@ class Answerer {
   using Respond = std::function<void(Found)>;
 
   Answerer(Loop& loop, const Agreement& agreement, Peers& peers, Chains& chains, Duty& duty, store::InputStore& store,
-           const store::Archive& archive);
+           const store::Archive& archive, const Ledger& ledger);
 
   /// The answer reaches at least the heads known now. A shard that cannot do so soon is declined.
   void answer(ShardQuery request, Respond respond) { accept({std::move(request), std::move(respond)}); }
@@ -69,7 +70,8 @@ class Answerer {
   /// Leaves `waiting` as it is and returns false if it must wait its turn to judge.
   bool start(Waiting& waiting, ShardSet shards);
   /// Runs off the loop.
-  [[nodiscard]] Found read(ShardQuery request, ShardSet shards, Provisional provisional, const Atlas& atlas) const;
+  [[nodiscard]] Found read(ShardQuery request, ShardSet shards, Provisional provisional, const Atlas& atlas,
+                           const LostSites& lost) const;
 
   Loop& loop_;
   const Agreement& agreement_;
@@ -78,6 +80,7 @@ class Answerer {
   Duty& duty_;
   store::InputStore& store_;
   const store::Archive& archive_;
+  const Ledger& ledger_;
   std::vector<Waiting> waiting_;
   /// Followers of paths, light queries, heavy ones and surveys. They have places of their own, so that no scan holds up
   /// the newest rows.
