@@ -31,10 +31,14 @@ void fold_oldest(Runs& runs) {
 
 Nanos time_of(uint64_t incarnation) { return std::min<uint64_t>(incarnation, Nanos::max() / 2ms) * 1ms; }
 
+Runs::const_iterator first_heard(const Runs& runs, uint64_t origin) {
+  return std::ranges::find_if(
+      runs, [origin](const auto& run) { return run.second.origin == origin && run.second.began != 0ns; });
+}
+
 /// How far the probe's clock was behind the collectors', in the folder's first run that was heard.
 Nanos clock_lag(const Runs& runs, uint64_t origin) {
-  const auto first = std::ranges::find_if(
-      runs, [origin](const auto& run) { return run.second.origin == origin && run.second.began != 0ns; });
+  const auto first = first_heard(runs, origin);
   return first == runs.end() ? 0ns : first->second.began - time_of(first->first);
 }
 
@@ -115,6 +119,12 @@ Slot folder_began(const Runs& runs, uint64_t origin) {
 
 Slot folder_began_by(const Runs& runs, uint64_t origin) {
   return slot_at(time_of(origin) + std::max(clock_lag(runs, origin), 0ns));
+}
+
+std::optional<Slot> end_of_unheard_runs(const Runs& runs, uint64_t origin) {
+  const auto first = first_heard(runs, origin);
+  if (first == runs.end() || first->first == origin) return std::nullopt;
+  return slot_at(first->second.began);
 }
 
 bool ends_a_replay(const Runs& runs) {

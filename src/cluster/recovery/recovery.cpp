@@ -302,8 +302,14 @@ std::map<config::ProbeId, Recovery::Owed> Recovery::owed() const {
     const auto& oldest = heard->status.oldest_unacknowledged;
     const Slot from = oldest.value_or(known.empty() ? sealed : std::min(known.hull().end, sealed));
     slots[probe.id] = {from, oldest ? sealed : from, heard->status.unacknowledged_batches};
-    if (const Ledger::Page* page = the_.ledger.page(probe.id); page != nullptr && heard->status.origin != 0)
-      slots[probe.id].folder_began = folder_began_by(page->runs, heard->status.origin);
+    const Ledger::Page* page = the_.ledger.page(probe.id);
+    const uint64_t origin = heard->status.origin;
+    if (page == nullptr || origin == 0) continue;
+    Owed& owed = slots[probe.id];
+    owed.folder_began = folder_began_by(page->runs, origin);
+    if (heard->status.milestone.seal == 0) owed.undated_until = end_of_unheard_runs(page->runs, origin);
+    if (const auto last = last_run_of(page->runs, origin); owed.undated_until && last != page->runs.end())
+      owed.undated_pauses = gaps_of_folder(page->runs, *last) & SlotRange{owed.folder_began, *owed.undated_until};
   }
   return slots;
 }
@@ -335,15 +341,15 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   std::set<config::SiteId> sites;
   for (const auto& [lane, life] : atlas.lanes(shard)) sites.insert({lane.low, lane.high});
   std::optional<Aftermath> all;
-  std::map<config::SiteId, Slot> untold_before;
+  std::map<config::SiteId, RangeSet> untold;
   bool all_heard = true;
   for (const config::Probe& probe : atlas.newest()->probes) {
     if (!sites.contains(probe.site)) continue;
     all_heard &= attempt.owed.contains(probe.id);
     if (!attempt.owed.contains(probe.id)) continue;
     const Owed& owed = attempt.owed.at(probe.id);
-    Slot& untold = untold_before.try_emplace(probe.site, earliest_slot).first->second;
-    untold = std::max(untold, std::min(owed.folder_began, owed.from));  // A replay owes older time.
+    // A replay owes older time.
+    untold[probe.site] |= owed.undated_pauses | SlotRange{earliest_slot, std::min(owed.folder_began, owed.from)};
     const bool has_span = attempt.spans.contains(shard);
     all_heard &= has_span || !has_lost_later_slots(probe.id, owed, shard);
     const Aftermath one = aftermath(probe.id, owed.from, shard);
@@ -353,7 +359,7 @@ Aftermath Recovery::aftermath(const Attempt& attempt, Shard shard) const {
   const SlotRange until_now{earliest_slot, slot_at(the_.peers.wall_now())};
   if (!all) return {{}, until_now};
   all->all_heard = all_heard;
-  all->untold_before = std::move(untold_before);
+  all->untold = std::move(untold);
   if (!all_heard) all->forgotten_slots |= until_now;
   return *all;
 }
@@ -432,13 +438,17 @@ bool Recovery::hears_all_at_work(const Attempt& attempt) const {
   const auto is_heard_or_retired = [&](const config::Probe& probe) {
     const auto owed = attempt.owed.find(probe.id);
     if (owed == attempt.owed.end()) return the_.agreement.charter().retired.contains(probe.id);
-    return final.empty() || second_of(owed->second.folder_began) < final.hull().end;
+    return final.empty() ||
+           second_of(owed->second.undated_until.value_or(owed->second.folder_began)) < final.hull().end;
   };
   return !attempt.owed.empty() && std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard_or_retired);
 }
 
 bool Recovery::awaits_probes(const Attempt& attempt) const {
-  const auto is_heard = [&](const config::Probe& probe) { return attempt.owed.contains(probe.id); };
+  const auto is_heard = [&](const config::Probe& probe) {
+    const auto owed = attempt.owed.find(probe.id);
+    return owed != attempt.owed.end() && owed->second.from >= owed->second.undated_until.value_or(earliest_slot);
+  };
   return the_.loop.steady_now() - probes_awaited_since_ < probes_awaited &&
          !std::ranges::all_of(the_.agreement.atlas()->newest()->probes, is_heard);
 }

@@ -38,6 +38,10 @@ class Recovery {
     Slot sealed_before = 0;
     uint64_t batches = 0;
     Slot folder_began = earliest_slot;  ///< It knows nothing of what was acknowledged before.
+    /// If its folder has never been in touch with a cluster at work, and had runs that nobody heard: when those ended.
+    /// Under a slow clock they date the folder too early, and their pauses cover time in which it did not exist.
+    std::optional<Slot> undated_until;
+    RangeSet undated_pauses;
   };
   /// One order, as far as it has got.
   struct Attempt {

@@ -151,6 +151,42 @@ TEST_P(ClocksSlowBy, IsNotOutvotedByProbesOnNewFolders) {
   EXPECT_EQ(rig.ask("c1", rest).rows.size(), 0U);
 }
 
+/// Each folder's first run had a slow clock and was never heard, so its pause seems to cover time that was final.
+TEST(RestoredDisk, NewFoldersThatWereMadeUnderASlowClockVouchForNoPause) {
+  for (const bool keeps_one_disk : {false, true}) {
+    SCOPED_TRACE(keeps_one_disk);
+    Restoring rig;
+    const auto backup = rig.backup();
+    rig.world.run_for(5s);
+    rig.crash("c1", false);
+    const Second left_at = rig.now();
+    rig.world.run_for(20s);
+    results::Query rest{.start = rig_start, .end = rig.now() - 5, .limit = 1'000'000, .after = results::Heights()};
+    rest.after = rig.ask("c2", rest).heights;
+    for (const char* name : {"c2", "c3"}) rig.crash(name, false);
+    for (auto& [name, server] : rig.servers) {
+      if (name != "c1" || !keeps_one_disk) server.disk = backup->clone();
+    }
+    rig.world.etcd().entries.clear();
+    const Nanos made_at = rig.world.now() - 5min;
+    for (auto& [name, probe] : rig.probes) {
+      probe.origin = made_at / 1ms;
+      probe.incarnation = rig.world.now() / 1ms;
+      probe.started = rig.world.now();
+      probe.milestone.emplace();
+      probe.unacknowledged.clear();
+      rig.offer(name, batch::Gap{config::id_of(name), {earliest_slot, slot_at(made_at)}, probe.origin});
+      rig.offer(name, batch::Gap{config::id_of(name), {slot_at(made_at), slot_at(rig.world.now())}, probe.incarnation});
+    }
+    const Second back = rig.now() + 1;
+    rig.start_all();
+    EXPECT_THAT(or_throw(rig.order(order::Recover{})), HasSubstr("are gone"));
+    EXPECT_EQ(rig.await_final("c1", back + 3, back + 8, 20s), "");
+    EXPECT_THAT(rig.paths("c1", left_at + 5, left_at + 10).unavailable, Contains(HasSubstr("has lost the results")));
+    EXPECT_EQ(rig.ask("c1", rest).rows.size(), 0U);
+  }
+}
+
 TEST(RestoredDisk, NamesNothingThatWasMeasuredBetweenAnOldPauseAndTheBackup) {
   const Second hour = rig_start / 3600 * 3600 - 10 * 3600;
   const Second after_pause = hour + 3 * 3600;

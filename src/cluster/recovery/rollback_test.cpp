@@ -217,7 +217,13 @@ TEST(Rollback, AFollowerIsToldOfHeightsThatWereUsedAgainBeforeALateWitness) {
     results::Query all = rest;
     all.after->clear();
     const results::Answer followed = rig.ask("c1", rest);
-    EXPECT_EQ(followed.rows.size() == rig.ask("c1", all).rows.size(), witness == prompt);
+    const std::vector<results::Row> rows = rig.ask("c1", all).rows;
+    EXPECT_EQ(followed.rows.size() == rows.size(), witness == prompt);
+    if (witness == prompt) {
+      EXPECT_EQ(rig.fault_in("c1", rest.start, rest.end), "");
+      EXPECT_EQ(rows.size(), 2U * 6 * match::segment_count);
+      EXPECT_TRUE(followed.rows == rows);
+    }
     EXPECT_EQ(std::ranges::count(followed.unavailable, results::foreign_cursor), witness == prompt ? 0 : 1);
   }
 }

@@ -103,9 +103,11 @@ store::WriteOff write_off_head(store::Hole hole, Second first, std::span<const L
   hole.seconds |= close(closing, lanes, final, aftermath.unfinished);
   for (const LaneLife& life : aftermath.span.empty() ? lanes : std::span<const LaneLife>()) {
     for (const config::SiteId site : {life.lane.low, life.lane.high}) {
-      if (const auto untold = aftermath.untold_before.find(site);
-          untold != aftermath.untold_before.end() && second_of(untold->second) > first)
-        hole.seconds |= close(SlotRange{first, second_of(untold->second)}, {&life, 1}, final);
+      if (!aftermath.untold.contains(site)) continue;
+      RangeSet seconds;  // A second of which the folder has a part is judged.
+      for (const SlotRange slots : aftermath.untold.at(site))
+        seconds.add({second_of(slots.begin + slots_per_second - 1), second_of(slots.end)});
+      hole.seconds |= close(seconds & SlotRange{first, latest_slot}, {&life, 1}, final);
     }
   }
   return {std::move(hole), closing.empty() ? earliest_slot : closing.hull().end};

@@ -21,8 +21,9 @@ struct Aftermath {
   bool all_heard = false;              ///< Each of the shard's probes has shown where its lost slots end.
   /// The seconds that lanes may have had which only a lost network file knew.
   RangeSet unlisted;
-  /// A probe of the site has a folder that began only then. Its gap would give blind rows to seconds that were final.
-  std::map<config::SiteId, Slot> untold_before;
+  /// A probe of the site has a folder that may have begun only after these slots. Its gap would give blind rows to
+  /// seconds that were final.
+  std::map<config::SiteId, RangeSet> untold;
   /// The slots that were on the disks before the loss. If heights were skipped, their seconds may have turned final
   /// since, whatever a probe still owes.
   std::map<config::SiteId, RangeSet> inherited;
