@@ -85,6 +85,27 @@ TEST(LongerLossWait, FindsTheInputThatItsFirstSecondsReadBack) {
   EXPECT_EQ(rig.await_final("c1", begin, changed + 10, 130s), "");
 }
 
+TEST(LongerLossWait, ThatReachesEtcdLateHoldsUpNoSecond) {
+  Rig rig(1, 3, 2);
+  rig.all_go_live();
+  rig.world.run_for(70s);
+  const Second begin = rig.now();
+  // The order is dated after a read. Only the write that follows is held up, and nobody repeats the order.
+  fakes::Host& admin = rig.world.boot({Role::admin, "admin"});
+  const Order order = order::Apply{"slow.toml", "[matching]\nloss_wait_ms = 45000\n" + network_text(2)};
+  rig.world.link(fakes::etcd_name, "c1").delay = 200ms;
+  give_order(
+      admin, admin, {{"c1", {"host", 1}}}, order, 1s, [](const std::string&) {}, [](const Result<std::string>&) {});
+  rig.world.run_for(150ms);
+  rig.world.link("c1", fakes::etcd_name).delay = 45s;
+  rig.world.run_for(1s);
+  admin.crash(false);
+  rig.world.link("c1", fakes::etcd_name).delay = rig.world.link(fakes::etcd_name, "c1").delay = 1ms;
+  rig.world.run_for(48s);
+  EXPECT_EQ(rig.await_final("c2", begin, rig.now() + 10, 130s), "");
+  EXPECT_EQ(rig.status("c2").network_version, 1U);
+}
+
 class ManyVersions : public testing::TestWithParam<int> {};
 /// Of many collectors, the one that takes the orders does not hold the lane's shard.
 INSTANTIATE_TEST_SUITE_P(Collectors, ManyVersions, testing::Values(1, 6));

@@ -27,6 +27,33 @@ TEST(PartialFaults, AJobThatHangsHoldsUpNoBacklog) {
   EXPECT_THAT(problems, testing::ElementsAre(testing::HasSubstr("has been matching")));
 }
 
+TEST(PartialFaults, ARelieverThatHangsHoldsUpNoSecond) {
+  Rig rig(1, 3, 2);
+  rig.all_go_live();
+  rig.world.run_for(10s);
+  const auto next_to_commit = [&] {
+    std::map<std::string, uint64_t> before;
+    for (const auto& [name, server] : rig.servers) before[name] = server.collector->self().blocks_committed;
+    for (int look = 0; look < 200; ++look) {
+      rig.world.run_for(100ms);
+      for (const auto& [name, server] : rig.servers) {
+        if (server.collector->self().blocks_committed > before[name]) return name;
+      }
+    }
+    return std::string();
+  };
+  const std::string first = next_to_commit();
+  rig.servers.at(first).host->set_pool_delay(Pool::compute, 8s);
+  rig.world.run_for(6s);
+  rig.servers.at(first).host->set_pool_delay(Pool::compute, 0s);
+  rig.world.run_for(8s);
+  const std::string reliever = next_to_commit();
+  ASSERT_NE(reliever, first);
+  rig.servers.at(reliever).host->set_pool_delay(Pool::compute, 10h);
+  const Second hung_at = rig.now();
+  EXPECT_EQ(rig.await_final(first, hung_at - 3, hung_at + 1, 7s), "");
+}
+
 TEST(PartialFaults, JobsThatAreSlowEverywhereStillFinish) {
   Rig rig(1, 3, 2);
   for (const auto& [name, probe] : rig.probes) rig.replay(name, rig_start - 100, rig_start - 20);

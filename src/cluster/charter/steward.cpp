@@ -22,6 +22,7 @@ constexpr Nanos saving_poll = 10ms;
 constexpr Nanos needs_patience = 1s;
 /// Until etcd has taken a revision, input goes on being deleted by the old one's reach.
 constexpr Second slow_etcd_seconds = 10;
+constexpr Nanos forestall_again_after = 500ms;
 /// Versions whose seconds are not yet final are kept beyond the usual number, up to this.
 constexpr size_t most_unfinished_revisions = 4 * most_revisions;
 constexpr Second replay_age_seconds = 24 * 3600;
@@ -183,7 +184,9 @@ void Steward::find_first_needed(std::function<void(Slot)> done) {
 
 void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const Reply& reply) {
   const auto changed = std::make_shared<bool>(false);
-  const auto edit = [this, changed, network, first_needed](Charter& charter) -> Result<bool> {
+  const auto edited = std::make_shared<uint64_t>(0);
+  const auto edit = [this, changed, edited, network, first_needed](Charter& charter) -> Result<bool> {
+    *edited = charter.version;
     const std::string& text = network->text;
     auto& revisions = charter.revisions;
     // Probes that follow a version which was lost take only a newer one.
@@ -217,7 +220,21 @@ void Steward::apply(const config::NetworkPtr& network, Slot first_needed, const 
   };
   // A version for time that has passed must not land after some of that time has turned final under the old one.
   const bool backdated = first_second_of_revision(*network) <= second_of(slot_at(peers_.wall_now()));
-  amend(edit, outcome, reply, backdated ? Agreement::Premise::charter_and_heads : Agreement::Premise::charter);
+  const Reply conclude = [this, changed, edited, reply](const Outcome& ended) {
+    if (ended.kind == Kind::try_another && *changed) forestall_change_of(*edited);
+    reply(ended);
+  };
+  amend(edit, outcome, conclude, backdated ? Agreement::Premise::charter_and_heads : Agreement::Premise::charter);
+}
+
+/// A write that timed out may yet land, when input that its first seconds read has been deleted. Any other change of
+/// the charter rules that out.
+void Steward::forestall_change_of(uint64_t version) {
+  if (agreement_.charter().version != version) return;
+  agreement_.amend([version](Charter& charter) { return charter.version == version; },
+                   [this, version](const Result<>& amended) {
+                     if (!amended) loop_.schedule(forestall_again_after, [=, this] { forestall_change_of(version); });
+                   });
 }
 
 void Steward::carry_out(const order::Retire& order, const Reply& reply) {

@@ -110,7 +110,8 @@ bool Duty::should_act(Shard shard, const Condition& own) {
   if (!others.in_reach && !has(agreement_.lone(), shard)) return acting;
   if (!has(own.live, shard)) return others.ahead == 0 && (acting || now - watch.fit_at > unfit_patience);
   if (now < watch.relieving_until && !(others.relieves && has(own.late, shard))) return true;
-  if (others.relieves) return false;
+  if (others.postpones) watch.ripe_since.reset();
+  if (others.relieves) return proposer_has_stalled(shard, others.ahead + 1);
   if (!others.is_late) watch.on_time_at = now;
   if (now - watch.on_time_at >= relief_after && !acting && own.commits && now >= next_relief_) {
     spdlog::info("taking shard {} off a collector that is late", shard);
@@ -118,7 +119,6 @@ bool Duty::should_act(Shard shard, const Condition& own) {
     watch.relieving_until = now + relief_lasts;
     return true;
   }
-  if (others.postpones) watch.ripe_since.reset();
   return others.ahead == 0 || proposer_has_stalled(shard, others.ahead);
 }
 
