@@ -23,3 +23,6 @@ As many were found as before, and none was invented. Of the four in 2,002 that r
 **Cost.** Three unrelated losses in the same seconds, of about the same share and on one carrier, are one incident.
 
 **Tests.** `Incidents.ACarriersLossIsOneThoughFewPathsShowItOrItHasFewSites`, `test_loss_on_a_carriers_thin_paths_is_listed_once`. What is left is an expected failure, `test_repeated_incidents_loss_on_the_thinnest_paths_is_listed_once`.
+
+**A later try failed.** On 18 made-up days with 2,574 incidents, 8 count as repeats. Three of those, and the expected failure's among them, are listed once, but as the wrong kind. For the other five, any three pairs of sites
+whose loss began and ended within 3 s were taken for the carrier's, unless all shared a site. It mended none on the three days that were tried, so it was dropped.

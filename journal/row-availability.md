@@ -15,3 +15,6 @@ The counter holds a run's time back until the seconds before it rule chance out.
 `test_row_availability_counts_no_outage_in_any_minute_of_steady_loss` shows that, as an expected failure.
 
 **Tests.** `test_availability_counts_no_outage_where_no_second_lost_over_half`, `Timeline.FewMinutesOfHeavyScatteredLossHaveAnOutage`, `Timeline.AFewSecondsDoNotShowThatASampledPathSeldomLosesASample` and `Pooling.ARunThatScatteredLossWouldGiveIsNoUnavailableTime`.
+
+**A stricter test was weighed, and not made.** In a model of that test's traffic, 110 of 10,000 minutes count an outage at 1%, 20 at 0.1% and 9 at 0.01%, where a dead path would need 9 lost samples in place of 5.
+So no level ends it. Any change would also alter sums that are final, unless a new stored flag told them apart.
