@@ -11,3 +11,6 @@ It was a lead left by [office-17](office-17.md), and a model developer showed it
 **Cost.** A true sum is refused too while another lane of the same file has such a backlog in its period.
 
 **Test.** `test_a_sum_over_a_backlog_is_not_proved`.
+
+**A lead that was dismissed.** `verify --backup` refuses the sum of a replay's first minute if the backup is older than the export. That is right: the idle seconds before the file turn final only when a reader asks, and until then another file could add to them.
+On real processes a backup taken after the export proved that sum, and for live probes one taken before it did too.

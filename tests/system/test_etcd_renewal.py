@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import shutil
 import socket
 import ssl
@@ -9,7 +10,7 @@ import time
 
 import pytest
 from etcd_gateway import ask
-from harness import sojourn, wait_for
+from harness import ROOT, sojourn, wait_for
 from known_traffic import NETWORK
 
 
@@ -123,3 +124,11 @@ def test_a_collector_warns_of_an_etcd_member_that_a_renewal_passed_by(start_clus
             return ""
 
     wait_for(lambda: f"of the etcd member at {cluster.process('e1')['address']} expires" in problems(), 90)
+
+
+def test_the_upgrade_restarts_etcds_members_before_it_replaces_their_authority():
+    """A member that 0.5.0 started never takes a new authority."""
+    release = (ROOT / "CHANGELOG.md").read_text().split("\n## 0.6.0")[1].split("\n## ")[0]
+    steps = re.findall(r"^\d+\. (.*)", release, re.MULTILINE)
+    (replacing,) = [number for number, step in enumerate(steps) if "replace it once more" in step]
+    assert any(re.search(r"Restart.* the etcd members", step) for step in steps[:replacing])

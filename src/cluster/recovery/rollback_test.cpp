@@ -1,6 +1,9 @@
 // etcd and every disk go back together, or lose the last moment.
 #include <gmock/gmock.h>
 
+#include "base/record_file.h"
+#include "cluster/charter/counters.h"
+#include "cluster/charter/milestone.h"
 #include "cluster/rig_test.h"
 
 namespace sojourn::cluster {
@@ -251,6 +254,32 @@ TEST(TwoTruths, AWitnessThatIsAwayLooksLikeADeadProbe) {
   const std::vector<results::Row> beside_a_dead_probe = rows_after_a_restart(false);
   EXPECT_FALSE(beside_a_dead_probe.empty());
   EXPECT_TRUE(beside_a_dead_probe == rows_after_a_restart(true));
+}
+
+/// A probe comes back with the milestone of a copy of the cluster, which `recover` has just taken past all heights.
+struct AfterADrill : Rig {
+  AfterADrill() : Rig(1, 3, 2) {
+    all_go_live();
+    world.run_for(12s);
+    const Charter charter = or_throw(decode_charter(or_throw(load_whole(*servers["c1"].disk, "charter"))->view()));
+    probes["s0-h"].milestone = milestone_of(charter.cluster, shard_count * (height_after_loss(0, world.now()) + 1));
+    world.run_for(2s);
+  }
+};
+
+TEST(KnownIssue, DISABLED_ADrillsMilestoneStopsNoClusterThatHasStayedUp) {
+  AfterADrill rig;
+  EXPECT_EQ(rig.await_final("c1", rig.now(), rig.now() + 2, 20s), "");
+}
+
+TEST(Rollback, ADrillsMilestoneIsToldOfAndChangesNoFinalRow) {
+  AfterADrill rig;
+  const std::vector<results::Row> rows = rig.paths("c1", rig_start + 2, rig_start + 8).rows;
+  ASSERT_EQ(rows.size(), 12U);
+  EXPECT_THAT(rig.status("c1").problems, Contains(HasSubstr("sojourn recover")));
+  ASSERT_TRUE(rig.order(order::Recover{}));
+  EXPECT_EQ(rig.await_final("c1", rig.now() + 1, rig.now() + 3, 20s), "");
+  EXPECT_TRUE(rig.paths("c1", rig_start + 2, rig_start + 8).rows == rows);
 }
 
 /// The disks go back by 15 s, and etcd does not. With both sites away nothing has turned final meanwhile.
