@@ -30,6 +30,10 @@ def test_keeper_4_a_drills_milestone_stops_no_cluster_that_has_stayed_up():
     assert passes("cluster_test", "ADrillsMilestone")
 
 
+def test_stale_founding_a_newer_sites_spool_is_kept():
+    assert passes("cluster_test", "AClusterFoundedOnAnOlderFile")
+
+
 def test_k81_a_tap_with_no_first_frame_holds_no_row_for_10_s(start_cluster):
     world = World({"a": "h1", "b": "h1"})
     cluster = start_cluster(world.network(), 1)

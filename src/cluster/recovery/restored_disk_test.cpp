@@ -187,6 +187,41 @@ TEST(RestoredDisk, NewFoldersThatWereMadeUnderASlowClockVouchForNoPause) {
   }
 }
 
+/// Every disk is lost with no backup, and the collectors start again on a file that lacks the newest site.
+size_t rows_spooled_for_a_newer_site(bool etcd_survives) {
+  Restoring rig;
+  const order::Apply four{"four.toml", network_text(4)};
+  or_throw(rig.order(four));
+  rig.sites = 4;
+  for (const char* name : {"s3-e", "s3-h"}) {
+    rig.probes[name] = {3, name[3] == 'e'};
+    rig.go_live(name);
+  }
+  rig.world.run_for(15s);
+  for (const auto& [name, server] : rig.servers) {
+    rig.crash(name, true);
+    rig.fit_new_disk(name);
+  }
+  if (!etcd_survives) rig.world.etcd().entries.clear();
+  const Second spooled = rig.now() + 10;
+  rig.world.run_for(20s);
+  rig.start_all();
+  rig.world.run_for(3s);
+  or_throw(rig.order(order::RecoverWithFile{.network = four.text}));
+  or_throw(rig.order(four));
+  rig.world.run_for(20s);
+  const auto is_measured = [](const results::Row& row) {
+    return row.state == results::State::final && row.src_site == "s3" && row.delivered > 0;
+  };
+  return std::ranges::count_if(rig.paths("c1", spooled, spooled + 5).rows, is_measured);
+}
+
+TEST(EmptyDisks, KeepANewerSitesSpoolIfEtcdSurvives) { EXPECT_EQ(rows_spooled_for_a_newer_site(true), 15U); }
+
+TEST(KnownIssue, DISABLED_AClusterFoundedOnAnOlderFileKeepsANewerSitesSpool) {
+  EXPECT_EQ(rows_spooled_for_a_newer_site(false), 15U);
+}
+
 TEST(RestoredDisk, NamesNothingThatWasMeasuredBetweenAnOldPauseAndTheBackup) {
   const Second hour = rig_start / 3600 * 3600 - 10 * 3600;
   const Second after_pause = hour + 3 * 3600;
