@@ -57,7 +57,7 @@ struct Progress {
   /// A stream has stopped, and `read_through` rests on its silence alone. If that silence is not to be trusted, frames
   /// from here on are still worth waiting for.
   std::optional<Nanos> awaited_from;
-  bool awaits_always = false;        ///< Then they are in any silence.
+  bool awaits_always = false;        ///< Its writer has been too late, so they are in any silence.
   std::optional<Nanos> reached;      ///< If the capture ended now, it would vouch up to here.
   std::optional<Stretch> frameless;  ///< A stream has had no frame yet, and has been seen empty for this long.
   Nanos shift{};
@@ -82,8 +82,7 @@ class CaptureClock {
 };
 
 [[nodiscard]] std::unique_ptr<CaptureClock> make_file_clock();
-[[nodiscard]] std::unique_ptr<CaptureClock> make_stream_clock(const config::ClockSettings& settings,
-                                                              bool may_be_standby);
+[[nodiscard]] std::unique_ptr<CaptureClock> make_stream_clock(const config::ClockSettings& settings);
 [[nodiscard]] std::unique_ptr<CaptureClock> make_interface_clock(const config::ClockSettings& settings);
 
 }  // namespace sojourn::probe

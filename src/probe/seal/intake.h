@@ -24,6 +24,7 @@ class Intake {
   [[nodiscard]] Nanos judge_silence(Nanos read_through, std::optional<Nanos> awaited_from = std::nullopt);
   /// The capture has run since then, with or without frames.
   void watch_from(Nanos time) { silence_.watch_from(time); }
+  void set_partnered(bool has_partner) { silence_.set_partnered(has_partner); }
   void impair(const packet::Impairment& impairment);
   void note_step(Stretch step) { steps_.push_back(step); }
   /// For the start of a batch that is about to be sealed, which after a step may overlap the last one.

@@ -200,6 +200,61 @@ TEST(Stream, SoIsThatOfAnIdleTapWithNoPartner) {
   EXPECT_EQ(live.missing(t0 + 61s, t0 + 115s), 0);
 }
 
+TEST(Stream, IsAStandbyOnlyWhileTheNetworkFileGivesItAPartner) {
+  for (const bool partner : {false, true}) {
+    std::array lives{Live(CaptureKind::stream, declared_clock, earliest_slot, partner),
+                     Live(CaptureKind::stream, declared_clock, earliest_slot, !partner)};
+    for (Live& live : lives) {
+      live.tap.sealer.reconfigure(TestTap::sampler_for(declared_clock, "", partner), SIZE_MAX, slot_at(t0));
+      const Nanos frame_gap = std::exchange(live.frame_gap, 0ns);
+      live.run(10s);
+      EXPECT_EQ(live.tap.sealer.frameless_gap().has_value(), partner);
+      live.frame_gap = frame_gap;
+      live.run(5s);
+      live.frame_gap = 0ns;
+      live.run(40s);
+      EXPECT_EQ(live.sealed_until() > live.now - 2s, partner);
+    }
+    EXPECT_EQ(lives[0].sealed_until(), lives[1].sealed_until());
+  }
+}
+
+TEST(Stream, AStandbyWhosePartnerIsRemovedWaitsForItsWriterAgain) {
+  Live live(CaptureKind::stream, declared_clock, earliest_slot, true);
+  live.run(5s);
+  const Nanos frame_gap = std::exchange(live.frame_gap, 0ns);
+  live.run(40s);
+  live.tap.sealer.reconfigure(TestTap::sampler_for(declared_clock, ""), SIZE_MAX, slot_at(live.now));
+  live.frame_gap = frame_gap;
+  live.writer_paused = true;
+  live.run(5s);
+  live.writer_paused = false;
+  live.run(5s);
+  EXPECT_EQ(live.missing(t0, live.now - 1s), 0);
+  EXPECT_EQ(live.tap.health_at(t0 + 44500ms), "tap_silent");
+  EXPECT_TRUE(live.tap.vouches(t0 + 45010ms, live.now - 1s));
+}
+
+TEST(Stream, AProbeThatIsPausedAsItReadsItsFirstBacklogPlacesItRightly) {
+  for (const auto& [pauses, pause] : {std::pair(1, 700ms), {3, 400ms}}) {
+    Live live(CaptureKind::stream, no_source);
+    live.frame_gap = 1ms;
+    const auto run = [&](bool paused, Nanos length) {
+      live.probe_paused = paused;
+      live.run(length);
+    };
+    run(true, 2960ms);
+    run(false, 50ms);
+    for (int turn = 0; turn < pauses; ++turn) {
+      run(true, pause);
+      run(false, 10ms);
+    }
+    run(false, 10s);
+    EXPECT_LT(live.misplacement(), 25ms) << pauses;
+    EXPECT_TRUE(live.tap.vouches(t0 + 100ms, live.now - 1s)) << pauses;
+  }
+}
+
 TEST(Stream, ATapThatFallsQuietIsSealedInTimeAndEarnsNoPatience) {
   Live live(CaptureKind::stream, declared_clock, earliest_slot, true);
   for (int spell = 0; spell < 2; ++spell) {

@@ -43,10 +43,9 @@ bool has_partner(const config::Network& network, config::ProbeId id) {
          });
 }
 
-std::unique_ptr<CaptureClock> make_clock(packet::CaptureKind capture, const config::ClockSettings& settings,
-                                         bool may_be_standby) {
+std::unique_ptr<CaptureClock> make_clock(packet::CaptureKind capture, const config::ClockSettings& settings) {
   if (capture == packet::CaptureKind::file) return make_file_clock();
-  return capture == packet::CaptureKind::stream ? make_stream_clock(settings, may_be_standby)
+  return capture == packet::CaptureKind::stream ? make_stream_clock(settings)
                                                 : make_interface_clock(settings);
 }
 
@@ -79,7 +78,7 @@ struct Sealer::State {
       : settings(settings),
         may_be_standby(has_partner(*settings.sampler.network, settings.probe)),
         drift_ppm(clock_of(*settings.sampler.network, settings.probe).max_drift_ppm),
-        clock(make_clock(settings.capture, clock_of(*settings.sampler.network, settings.probe), may_be_standby)),
+        clock(make_clock(settings.capture, clock_of(*settings.sampler.network, settings.probe))),
         axis(clock_of(*settings.sampler.network, settings.probe), settings.capture),
         intake(settings.sampler, settings.wire_budget_bytes,
                {may_be_standby, settings.capture == packet::CaptureKind::stream}),
@@ -117,7 +116,7 @@ struct Sealer::State {
     if (!progress.read_through) return;
     Nanos through =
         intake.judge_silence(short_of_uncounted_drops(block, *progress.read_through), progress.awaited_from);
-    if (progress.awaited_from && progress.awaits_always) through = std::min(through, *progress.awaited_from);
+    if (progress.awaited_from && (progress.awaits_always || !may_be_standby)) through = std::min(through, *progress.awaited_from);
     through = std::min(through, axis.checked_until(progress).value_or(through));
     const bool ready = progress.settled && (renumbering || now.steady - *started >= collector_patience);
     if (ready || intake.samples_held() > most_samples_held) seal_until(through, through);
@@ -363,6 +362,9 @@ config::ClockSettings Sealer::clock_source() const { return state_->axis.source(
 
 void Sealer::reconfigure(const packet::SamplerSettings& sampler, size_t wire_budget_bytes, Slot from) {
   state_->intake.samplers().schedule(sampler, wire_budget_bytes, from);
+  // It decides only how long frames are waited for, so it need not change where a batch begins.
+  state_->may_be_standby = has_partner(*sampler.network, state_->settings.probe);
+  state_->intake.set_partnered(state_->may_be_standby);
 }
 
 void Sealer::limit_batches(size_t wire_bytes) { state_->most_batch_bytes = wire_bytes; }

@@ -32,6 +32,7 @@ class SilenceWatch {
 
   /// Only the first call counts, and none after a tick.
   void watch_from(Nanos time);
+  void set_partnered(bool has_partner) { kind_.has_partner = has_partner; }
 
   /// `ticks` are the next ones, in order, and no more will come before `through`. Appends the suspect silences, and
   /// returns the time up to which all of them are known: a silence that may yet turn suspect holds it back. So

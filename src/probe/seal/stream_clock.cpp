@@ -16,6 +16,8 @@ constexpr Nanos unseen_lateness = 50ms;
 constexpr Nanos settling_gain = 10ms;
 constexpr Nanos settling_time = 600ms;
 constexpr Nanos longest_settling = 10s;
+/// A wait between two reads counts towards that only so far. A probe that was held up has had no chance to gain.
+constexpr Nanos longest_settling_read = 100ms;
 /// Fewer blocks than this may all have been held back by the writer.
 constexpr int telling_arrivals = 4;
 constexpr Nanos wait_for_arrivals = 4s;
@@ -54,9 +56,8 @@ constexpr Nanos replay_sprint = 5s;
 
 class StreamClock final : public CaptureClock {
  public:
-  StreamClock(const config::ClockSettings& settings, bool may_be_standby)
+  explicit StreamClock(const config::ClockSettings& settings)
       : declared_(settings.source == config::ClockSource::declared),
-        may_be_standby_(may_be_standby),
         drift_ppm_(settings.max_drift_ppm) {}
 
   void read(const packet::CaptureBlock& block, HostTime now, bool crowded, BlockTimes& times) override {
@@ -65,6 +66,7 @@ class StreamClock final : public CaptureClock {
       lead_ = now.wall - now.steady;
     }
     const Nanos elapsed = now.steady - std::exchange(now_, now.steady);
+    if (!progress().settled) rose_at_ += std::max(elapsed - longest_settling_read, 0ns);
     if (block.frames.empty()) {
       empty_for_ = block.caught_up && elapsed <= longest_read && !is_replay(now) ? empty_for_ + elapsed : 0ns;
     } else {
@@ -250,7 +252,7 @@ class StreamClock final : public CaptureClock {
       advance(progress.read_through, now_ + lead_ - idle_grace - least_lag_);
       advance(progress.reached, *progress.read_through);
       progress.awaited_from = now_ + lead_ - patience() - least_lag_;
-      progress.awaits_always = !may_be_standby_ || earned_patience() > 0ns;
+      progress.awaits_always = earned_patience() > 0ns;
     }
     progress.shift = shift_;
     progress.to_steady = -lead_;
@@ -264,7 +266,6 @@ class StreamClock final : public CaptureClock {
   }
 
   bool declared_;
-  bool may_be_standby_;
   double drift_ppm_;
   bool started_ = false;
   // Times of the machine's steady clock.
@@ -299,8 +300,8 @@ class StreamClock final : public CaptureClock {
 
 }  // namespace
 
-std::unique_ptr<CaptureClock> make_stream_clock(const config::ClockSettings& settings, bool may_be_standby) {
-  return std::make_unique<StreamClock>(settings, may_be_standby);
+std::unique_ptr<CaptureClock> make_stream_clock(const config::ClockSettings& settings) {
+  return std::make_unique<StreamClock>(settings);
 }
 
 }  // namespace sojourn::probe
