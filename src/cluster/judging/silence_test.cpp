@@ -43,6 +43,17 @@ class Silences : public testing::Test {
     return second_of(stopped) + 1;
   }
 
+  /// Returns the first second with no frame.
+  Second end_all_streams() {
+    rig.world.run_for(slot_length - rig.world.now() % slot_length + slot_length / 2);
+    const Slot ended = slot_at(rig.world.now());
+    for (auto& [name, probe] : rig.probes) {
+      probe.live = false;
+      rig.offer(name, batch::Gap{config::id_of(name), {ended, latest_slot}, probe.incarnation});
+    }
+    return second_of(ended) + 1;
+  }
+
   void remove_s2() {
     for (const char* name : {"s2-e", "s2-h"}) rig.probes[name].live = false;
     text = network_text(2);
@@ -103,17 +114,33 @@ TEST(Silence, IsNotWhatFollowsAFileThatBeganWhereTheLastOneEnded) {
   EXPECT_THAT(rig.paths("c1", then + 20, then + 30).unavailable, IsEmpty());
 }
 
-TEST_F(Silences, TimeInWhichAllStreamsHadEndedAndWereRetiredGetsBlindRows) {
-  rig.world.run_for(slot_length - rig.world.now() % slot_length + slot_length / 2);
-  const Slot ended = slot_at(rig.world.now());
+TEST_F(Silences, AMeasurementThatIsOverNamesNothingAfterItsEnd) {
+  const Second off = end_all_streams();
+  rig.world.run_for(30s);
+  EXPECT_THAT(from_s0(off - 5, off + 20).unavailable, IsEmpty());
+}
+
+// The collectors have heard the same as in the test above (journal/ledger4-4.md).
+TEST_F(Silences, DISABLED_TimeThatIsSpooledAfterAllStreamsHaveEndedIsNamed) {
+  const Second off = end_all_streams();
+  rig.world.run_for(1s);
   for (auto& [name, probe] : rig.probes) {
-    probe.live = false;
-    rig.offer(name, batch::Gap{config::id_of(name), {ended, latest_slot}, probe.incarnation});
+    probe.cut = true;
+    rig.go_live(name);
   }
+  rig.world.run_for(29s);
+  EXPECT_THAT(from_s0(off - 5, off + 20).unavailable, Contains(HasSubstr("s0 -> s1")));
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  rig.world.run_for(15s);
+  EXPECT_THAT(from_s0(off + 15, off + 20).rows,
+              AllOf(SizeIs(5), Each(Field(&results::Row::delivered, testing::Gt(0)))));
+}
+
+TEST_F(Silences, TimeInWhichAllStreamsHadEndedAndWereRetiredGetsBlindRows) {
+  const Second off = end_all_streams() + 9;
   rig.world.run_for(12s);
   for (const auto& [name, probe] : rig.probes) ASSERT_TRUE(rig.order(order::Retire{name}));
   rig.world.run_for(30s);
-  const Second off = second_of(ended) + 10;
   std::ignore = from_s0(off, off + 20, 60);
   rig.world.run_for(5s);
   EXPECT_THAT(from_s0(off, off + 20).rows, SizeIs(20));

@@ -45,8 +45,7 @@ bool has_partner(const config::Network& network, config::ProbeId id) {
 
 std::unique_ptr<CaptureClock> make_clock(packet::CaptureKind capture, const config::ClockSettings& settings) {
   if (capture == packet::CaptureKind::file) return make_file_clock();
-  return capture == packet::CaptureKind::stream ? make_stream_clock(settings)
-                                                : make_interface_clock(settings);
+  return capture == packet::CaptureKind::stream ? make_stream_clock(settings) : make_interface_clock(settings);
 }
 
 /// Every bound allows for a microsecond. A writer with a longer unit may round either way.
@@ -116,7 +115,8 @@ struct Sealer::State {
     if (!progress.read_through) return;
     Nanos through =
         intake.judge_silence(short_of_uncounted_drops(block, *progress.read_through), progress.awaited_from);
-    if (progress.awaited_from && (progress.awaits_always || !may_be_standby)) through = std::min(through, *progress.awaited_from);
+    if (progress.awaited_from && (progress.awaits_always || !may_be_standby))
+      through = std::min(through, *progress.awaited_from);
     through = std::min(through, axis.checked_until(progress).value_or(through));
     const bool ready = progress.settled && (renumbering || now.steady - *started >= collector_patience);
     if (ready || intake.samples_held() > most_samples_held) seal_until(through, through);

@@ -57,8 +57,7 @@ constexpr Nanos replay_sprint = 5s;
 class StreamClock final : public CaptureClock {
  public:
   explicit StreamClock(const config::ClockSettings& settings)
-      : declared_(settings.source == config::ClockSource::declared),
-        drift_ppm_(settings.max_drift_ppm) {}
+      : declared_(settings.source == config::ClockSource::declared), drift_ppm_(settings.max_drift_ppm) {}
 
   void read(const packet::CaptureBlock& block, HostTime now, bool crowded, BlockTimes& times) override {
     if (!std::exchange(started_, true)) {

@@ -185,6 +185,26 @@ results::MergeRules Scanner::rules_for(const Direction& direction, const Selecti
   return rules;
 }
 
+bool Scanner::wan_lags(std::span<const Walk::Ref> refs) {
+  const RangeSet& final = plan_.standing(refs.front().direction).final_seconds[index_of(match::Segment::wan)];
+  const auto is_ahead = [&](const Walk::Ref& ref) {
+    if ((ref.entry->segments & results::only(match::Segment::egress)) == 0 || final.contains(ref.entry->time))
+      return false;
+    // A verdict with no rows has no ref, and that is how a tunnel looks.
+    if (!provisional_wan_) {
+      provisional_wan_.emplace();
+      for (const Source& source : sources_) {
+        if (!source.provisional || (source.provisional->segments & results::only(match::Segment::wan)) == 0) continue;
+        const match::Verdict& verdict = *source.provisional->verdict;
+        provisional_wan_->emplace(id_of(verdict.src_site, verdict.dst_site), verdict.time);
+      }
+    }
+    const auto& [src_site, dst_site] = direction_of(ref);
+    return !provisional_wan_->contains({id_of(src_site, dst_site), ref.entry->time});
+  };
+  return std::ranges::any_of(refs, is_ahead);
+}
+
 void Scanner::note_sight(uint32_t direction, std::span<const Figures* const> rows) {
   sights_.resize(std::max<size_t>(sights_.size(), direction + 1));
   results::WanSight sight;
@@ -233,7 +253,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     return wants_entrance(asked, label.segment, labels_.probe(label.from)) &&
            (!asked.state || asked.episodes || *asked.state == states[index_of(label.segment)]);
   };
-  const bool compares = asked.notes_unseen && are_comparable(states, waits, asked);
+  const bool compares = asked.notes_unseen && are_comparable(states, waits, asked) && !wan_lags(refs);
   rules.wants_label = [&](const results::Label& label) {
     return (compares && label.segment <= match::Segment::wan) || is_listed(label);
   };

@@ -1,6 +1,8 @@
 // Turns the sheets of one direction and interval into the rows that a query asks for.
 #pragma once
 
+#include <set>
+
 #include "results/row_sum.h"
 #include "store/archive/query/plan.h"
 
@@ -42,6 +44,8 @@ class Scanner {
 
  private:
   [[nodiscard]] results::MergeRules rules_for(const Direction& direction, const Selection& selection);
+  /// Whether `egress` has rows for a second of which `wan` has no verdict yet.
+  [[nodiscard]] bool wan_lags(std::span<const Walk::Ref> refs);
   void note_sight(uint32_t direction, std::span<const results::Figures* const> rows);
 
   Reader& reader_;
@@ -49,7 +53,8 @@ class Scanner {
   std::span<const Source> sources_;
   results::Labels labels_;
   results::SheetMerger merger_{labels_};
-  std::vector<results::WanSight> sights_;  ///< By direction.
+  std::vector<results::WanSight> sights_;                                    ///< By direction.
+  std::optional<std::set<std::pair<DirectionId, Second>>> provisional_wan_;  ///< Made when first needed.
 };
 
 [[nodiscard]] bool wants_flow(const results::Query& query, const FlowKey& flow);
