@@ -6,7 +6,9 @@ A model tester found it. [merged-incidents](merged-incidents.md) had mended it f
 
 **Cause.** Any episodes elsewhere within its time passed for signs that the whole carrier had failed.
 
-**Fix.** A sign must be like the worst path's trouble, or be a small burst during its loss that its site's other paths do not share. No cost was measured.
+**Fix.** A sign must be like the worst path's trouble, or be a small burst during its loss that its site's other paths do not share.
+
+**Cost.** 18 made-up days have the same scores as before. On one with 2% background loss (`incidents_bench 28 12 10 0.02`), a false day-long incident no longer takes in a chance outage of 2 s and a burst, so those are listed too.
 
 **Left.** Three small bursts on unrelated single paths, during a long loss on a path whose sites have others, still look like a carrier's loss on thin paths.
 
