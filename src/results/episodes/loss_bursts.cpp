@@ -1,6 +1,7 @@
 // A burst is a stretch of seconds that is far likelier under a higher rate of loss than under the path's usual one. Any
 // fixed threshold would be too high for a busy path or too low for a thin one, and a ratio of likelihoods suits both.
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 
@@ -28,6 +29,29 @@ struct Step {
 };
 using Steps = std::span<const Step>;
 
+/// The most that can have been lost, as a share, in the calmest run of whole quarters of the minutes with samples.
+double calmest_by_time(std::span<const Trace::Loss> losses, const Volumes& volumes, Second begin, Second end) {
+  constexpr size_t parts = 4;
+  const std::span minutes(std::ranges::upper_bound(volumes.minutes(), begin, {}, &Trace::Volume::end),
+                          std::ranges::lower_bound(volumes.minutes(), end, {}, &Trace::Volume::begin));
+  if (minutes.size() < parts) return 1;
+  std::array<double, parts + 1> sent{};
+  std::array<double, parts + 1> lost{};
+  auto loss = std::ranges::lower_bound(losses, begin, {}, &Trace::Loss::time);
+  double least = 1;
+  for (size_t part = 1; part <= parts; ++part) {
+    const Second until = minutes[minutes.size() * part / parts - 1].end;
+    sent[part] = volumes.between(begin, until);
+    for (lost[part] = lost[part - 1]; loss != losses.end() && loss->time < until; ++loss) lost[part] += loss->lost;
+    for (size_t first = 0; first < part; ++first) {
+      // Few samples may be clean by chance.
+      const double some = lost[part] - lost[first];
+      least = std::min(least, (some + 2 * std::sqrt(some) + 3) / std::max(sent[part] - sent[first], 1.0));
+    }
+  }
+  return least;
+}
+
 /// Twice the share lost in one of the calmer cells of about a thousand samples, with the seconds that are not listed.
 /// Most of a busy path's steady loss is in those, and without them each second that is listed would stand out.
 double background_of(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace, Second hour) {
@@ -48,11 +72,13 @@ double background_of(std::span<const Trace::Loss> losses, const Volumes& volumes
   std::ranges::nth_element(cells, calm);
   // A lower quartile is this much under the mean by chance, which doubling makes up for only from three losses on.
   const double usual = *calm + (*calm < 3 ? 0.67 * std::sqrt(*calm) : 0);
+  // A surge can fill most of the cells in a few minutes, and its loss is no more usual for that.
+  const double share = std::min(usual / cell_samples, calmest_by_time(losses, volumes, begin, end));
   double slight = 0;
   for (auto one = trace.slight_losses.lower_bound(hour - usual_span); one != trace.slight_losses.upper_bound(hour);
        ++one)
     slight += static_cast<double>(one->second) / samples;
-  return std::clamp(2 * (usual / cell_samples + std::min(slight, most_slight_loss)), least_background, most_background);
+  return std::clamp(2 * (share + std::min(slight, most_slight_loss)), least_background, most_background);
 }
 
 std::vector<Step> steps_of(std::span<const Trace::Loss> losses, const Volumes& volumes, const Trace& trace) {

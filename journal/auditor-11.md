@@ -1,0 +1,15 @@
+# auditor-11: 10% loss for 10 minutes after a failover was no incident
+
+State: fixed.
+
+A model tester found it, on real processes. A standby carrier was clean for two hours at 2 packets a second, and then lost a tenth of 200 a second. Its line was `breached`, and no collector listed an incident.
+
+**Cause.** The background was the lower quartile of cells of equal samples. A surge with three quarters of the three hours' samples was its own background.
+
+**Fix.** The background is also held to what the calmest run of whole quarters of the minutes can have lost. That is an upper bound, since a thin path's quarter is often clean by chance.
+
+**Not chosen.** Weighing the cells by their time: one cell of a thousand samples would then decide, and it holds some of the surge.
+
+**Left.** A path with no samples, or a few dozen, in the hours around the surge has nothing to be compared with. Its loss reads as steady, which the report and the alerts show.
+
+**Tests.** `LossBursts.ASurgeIsNotItsOwnBackground`, and for the other side `LossBursts.NorIsSteadyLossABurstWhenAThinPathTurnsBusy`.
