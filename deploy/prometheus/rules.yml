@@ -280,6 +280,14 @@ groups:
             (sojourn_watch_estimated_delivered_packets_total unless sojourn_watch_estimated_delivered_packets_total offset 5m
               unless on (instance) instance:sojourn_newly_scraped:bool)
             or increase(sojourn_watch_estimated_delivered_packets_total[5m]))
+      - record: watch:sojourn_delivered_packets:increase5m
+        expr: >
+          sum by (watch, src_site, dst_site, segment, carrier) (
+            (sojourn_watch_delivered_packets_total unless sojourn_watch_delivered_packets_total offset 5m
+              unless on (instance) instance:sojourn_newly_scraped:bool)
+            or increase(sojourn_watch_delivered_packets_total[5m]))
+      - record: watch:sojourn_weight:ratio5m
+        expr: watch:sojourn_estimated_delivered_packets:increase5m / (watch:sojourn_delivered_packets:increase5m > 0)
       - record: watch:sojourn_slow_packets:increase5m
         expr: >
           sum by (watch, src_site, dst_site, segment, carrier) (
@@ -320,8 +328,10 @@ groups:
       - record: watch:sojourn_late:bool
         expr: >
           watch:sojourn_slow_packets:increase5m >= 3 > watch:sojourn_timed_packets:increase5m / 100
+            unless watch:sojourn_slow_packets:increase5m <= 2.5 * watch:sojourn_weight:ratio5m
           or watch:sojourn_varying_packets:increase5m >= 3
             > (watch:sojourn_compared_packets:increase5m or watch:sojourn_timed_packets:increase5m) / 100
+            unless watch:sojourn_varying_packets:increase5m <= 2.5 * watch:sojourn_weight:ratio5m
           or max by (watch, src_site, dst_site, segment, carrier) (sojourn_cluster_recounted_breach{watch!="",kind!="loss"})
 
       # Only wan names a carrier, so end_to_end speaks only where wan does not.

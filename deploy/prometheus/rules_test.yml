@@ -294,6 +294,33 @@ tests:
           - exp_labels: {severity: critical, watch: tc, src_site: a, dst_site: b, segment: wan, carrier: Blue}
             exp_annotations: {summary: tc loses packets from a to b on Blue}
 
+  - name: a sampled watch's delay takes three samples, whatever they weigh
+    interval: 1m
+    input_series:
+      # Each has 10 samples a minute, at 1 in 16.
+      - {series: 'sojourn_watch_delivered_packets_total{watch="one-slow",segment="wan"}', values: 0+10x10}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="one-slow",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_watch_timed_packets_total{watch="one-slow",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_watch_slow_packets_total{watch="one-slow",segment="wan"}', values: 0x6 16x3}
+      - {series: 'sojourn_watch_delivered_packets_total{watch="two-vary",segment="wan"}', values: 0+10x10}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="two-vary",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_watch_timed_packets_total{watch="two-vary",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_watch_varying_packets_total{watch="two-vary",segment="wan"}', values: 0x6 32x3}
+      - {series: 'sojourn_watch_delivered_packets_total{watch="three-slow",segment="wan"}', values: 0+10x10}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="three-slow",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_watch_timed_packets_total{watch="three-slow",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_watch_slow_packets_total{watch="three-slow",segment="wan"}', values: 0x6 48x3}
+      - {series: 'sojourn_watch_delivered_packets_total{watch="three-vary",segment="wan"}', values: 0+10x10}
+      - {series: 'sojourn_watch_estimated_delivered_packets_total{watch="three-vary",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_watch_timed_packets_total{watch="three-vary",segment="wan"}', values: 0+160x10}
+      - {series: 'sojourn_watch_varying_packets_total{watch="three-vary",segment="wan"}', values: 0x6 48x3}
+    promql_expr_test:
+      - expr: count by (watch) (ALERTS{alertname="SojournWatchDelay", alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{watch="three-slow"}', value: 1}
+          - {labels: '{watch="three-vary"}', value: 1}
+
   - name: a watch's end_to_end, which names no carrier, is held to its carrier's threshold
     interval: 1m
     input_series:

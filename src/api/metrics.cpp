@@ -145,10 +145,11 @@ void add_path(Exposition& out, const Series& path, const config::Network& networ
     add("delay_p99_seconds", "The 99th percentile of the same.", recent->p99_us / 1e6);
     add("delay_percentile_error_seconds", "How far those two can be off.", recent->error_us / 1e6);
   }
-  if (sla != nullptr && sla->max_p99_delay) {
+  // A counter outlasts its threshold, since the rules would take all of one that came back for new.
+  if (totals.slow > 0 || (sla != nullptr && sla->max_p99_delay)) {
     add("slow_packets_total", "Packets certainly slower than its max_p99_delay_ms.", totals.slow);
   }
-  if (sla != nullptr && sla->max_p99_variation) {
+  if (totals.varying > 0 || (sla != nullptr && sla->max_p99_variation)) {
     add("varying_packets_total", "Packets that certainly vary by more than its max_p99_variation_ms.", totals.varying);
   }
 }

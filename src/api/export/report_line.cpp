@@ -94,7 +94,8 @@ void add_delays(ReportLine& line, Rows rows) {
     if (!row->delay) continue;
     const results::Delay& delay = *row->delay;
     line.degraded |= delay.degraded();
-    all_bounded &= delay.error_bound && delay.unbounded == 0;
+    // A row's own range allows for those of its packets that have no bound.
+    all_bounded &= delay.error_bound && (delay.unbounded == 0 || delay.p99_range);
     if (!delay.error_bound) continue;
     sum_ms += delay.mean / 1000 * static_cast<double>(row->estimates().timed);
     line.delay_error_ms = std::max(line.delay_error_ms.value_or(0), *delay.error_bound / 1000);

@@ -460,6 +460,8 @@ class Reporter {
       line.active_seconds += row->active_seconds;
       line.blind_seconds += row->blind_seconds;
       line.time += row->availability.value_or(results::Availability());
+      // They were read before the watch's, and may lack seconds that have turned final since.
+      line.provisional |= row->state == results::State::provisional;
     }
     line.repeated = repeated_outages(path);
     const results::Silence silence = silence_of(key);
@@ -470,10 +472,12 @@ class Reporter {
     const auto is_awaited = [](const results::Row* row) { return row->pending > 0 || !row->waiting_for.empty(); };
     // The newest seconds have no row yet, and are not named either.
     constexpr Second youngest = 3;
-    const bool has_just_ended =
-        line.provisional && query_.end - 1 <= request_.now && query_.end > request_.now - youngest;
+    const bool is_young = query_.end - 1 <= request_.now && query_.end > request_.now - youngest;
+    line.provisional |= path.empty() && !rows.empty() && (is_young || !silence.awaited.empty());
+    const bool has_just_ended = line.provisional && is_young;
     const bool is_whole = !has_just_ended && !lacks_rows(answer) && silence.awaited.empty() &&
-                          std::ranges::none_of(rows, is_awaited) && !has_forgotten(line);
+                          std::ranges::none_of(rows, is_awaited) && std::ranges::none_of(path, is_awaited) &&
+                          !has_forgotten(line);
     judge(line, is_whole ? Outcome::met : Outcome::inconclusive,
           is_whole && !is_borrowed ? Outcome::breached : Outcome::inconclusive);
     if (has_forgotten(line)) line.outcome = Outcome::inconclusive;

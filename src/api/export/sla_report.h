@@ -38,7 +38,7 @@ struct ReportLine {
   std::optional<Bounds> availability_range_percent;
   std::optional<double> mean_delay_ms;
   std::optional<double> p99_delay_ms;        ///< The worst among the probes in `from`.
-  std::optional<Bounds> p99_delay_range_ms;  ///< Unset also if some delays had no bound.
+  std::optional<Bounds> p99_delay_range_ms;  ///< Unset also if none of a probe's delays had a bound.
   std::optional<double> delay_error_ms;
   std::optional<double> p99_variation_ms;
   std::optional<Bounds> p99_variation_range_ms;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "api/fake_service_test.h"
+#include "results/figures.h"
 
 namespace sojourn::api {
 namespace {
@@ -502,6 +503,49 @@ TEST(SlaReport, AWatchAddsNothingToItsCarriersTotal) {
   const SlaReport report = make_report(request, {tunnelled, {{"w", tunnelled}}});
   EXPECT_EQ(report.lines.size(), 2);
   EXPECT_EQ(report.total.value().sum.unseen, 50'000);
+}
+
+TEST(SlaReport, AWatchIsNoMoreFinalThanThePathThatGaveItsTime) {
+  ReportRequest request = request_for("Blue");
+  request.history = {{0, two_sites(on_blue, on_blue, watched)}};
+  results::Row watch = blue_row();
+  watch.state = results::State::final;
+  const auto line_beside = [&](std::vector<results::Row> paths) {
+    const ReportLine line = make_report(request, {{std::move(paths)}, {{"w", {{watch}}}}}).lines.back();
+    return std::pair(line.provisional, line.outcome);
+  };
+  results::Row path = watch;
+  EXPECT_EQ(line_beside({path}), std::pair(false, Outcome::met));
+  path.state = results::State::provisional;
+  EXPECT_EQ(line_beside({path}), std::pair(true, Outcome::met));
+  path.waiting_for = {"ops-h1"};
+  EXPECT_EQ(line_beside({path}), std::pair(true, Outcome::inconclusive));
+  request.now = request.query.end;
+  EXPECT_EQ(line_beside({}), std::pair(true, Outcome::inconclusive));
+}
+
+TEST(SlaReport, ASecondWithNoClockBoundHidesNoBreachOfDelay) {
+  const auto outcome = [](int seconds_with_no_bound, int64_t delay_us) {
+    results::Labels labels;
+    results::Figures sum;
+    results::Label label{.segment = results::Segment::wan, .from = labels.number_of("north-h1")};
+    sum.start_roll_up(labels.intern(label));
+    for (int second = 0; second < 1000; ++second) {
+      results::Figures part{.terms = sum.terms, .delivered = 10};
+      part.terms.one_in = 1;
+      part.terms.loss_wait_ms = 500;
+      part.terms.unbounded = second < seconds_with_no_bound;
+      part.delay.assign_list(std::vector<int64_t>(10, delay_us));
+      sum.add(part, second, labels);
+      sum.add_time(part, second, labels);
+    }
+    sum.settle(results::RowKind::path);
+    return line_of([&](auto& row) { results::fill_numbers(row, sum); }).delay;
+  };
+  EXPECT_EQ(outcome(1, 80'000), Outcome::breached);
+  EXPECT_EQ(outcome(1, 10'000), Outcome::met);
+  EXPECT_EQ(outcome(11, 10'000), Outcome::inconclusive);
+  EXPECT_EQ(outcome(995, 80'000), Outcome::inconclusive);
 }
 
 }  // namespace

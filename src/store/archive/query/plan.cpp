@@ -57,7 +57,10 @@ LooseSheets loose_sheets_of(const match::Verdict& verdict, RowKind kind, uint8_t
 }  // namespace
 
 Grid::Grid(const Query& query)
-    : step_(query.step), has_hours_(query.kind == RowKind::path), window_{on_axis(query.start), on_axis(query.end)} {
+    : step_(query.step),
+      has_hours_(query.kind == RowKind::path),
+      is_for_a_report_(query.step == 0 && query.by_carrier),
+      window_{on_axis(query.start), on_axis(query.end)} {
   for (const results::Exclusion& one : query.exclusions)
     cuts_.insert(cuts_.end(), {on_axis(one.start), on_axis(one.end)});
   if (step_ == 0 || window_.empty()) return;

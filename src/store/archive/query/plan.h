@@ -17,13 +17,15 @@ class Grid {
   [[nodiscard]] Range window() const { return window_; }
   [[nodiscard]] Range interval_at(Second time) const;
   [[nodiscard]] Second length() const { return step_ != 0 ? step_ : window_.end - window_.begin; }
-  [[nodiscard]] bool rolls_up() const { return length() > 1; }
+  /// A report needs what only a roll-up has, such as its outages, even of a single second.
+  [[nodiscard]] bool rolls_up() const { return length() > 1 || is_for_a_report_; }
   /// The times at which a sheet of that tier lies inside one interval.
   [[nodiscard]] RangeSet served_by(Tier tier) const;
 
  private:
   Second step_;
   bool has_hours_;
+  bool is_for_a_report_;
   Range window_;
   std::vector<Second> cuts_;  ///< The ends of the query's exclusions.
 };

@@ -190,6 +190,17 @@ TEST(Exclusions, AStrayOnTheirCarrierTakesNoMoreOfAMinuteThanItsOwnSecond) {
   EXPECT_EQ(lost(), 120) << "the outage stays once seconds have expired";
 }
 
+TEST(Reports, OfOneSecondHaveItsOutage) {
+  const match::Entry entry{.from = "ops-blue", .path = {.counts = {.lost = 8}}, .circumstances = {{}}};
+  const match::Verdict verdict{
+      .time = midnight, .src_site = "ops", .dst_site = "north", .segments = {{Segment::wan, true, {}, {entry}}}};
+  Replica replica;
+  replica.commit(std::vector{ChainMaker(0).next({&verdict, 1})});
+  const auto row = replica.read({.start = midnight, .end = midnight + 1, .step = 0, .by_carrier = true}).rows.at(0);
+  EXPECT_EQ(row.availability, (results::Availability{.unavailable = 1, .outages = 1}));
+  EXPECT_TRUE(row.worst_second);
+}
+
 TEST(Exclusions, TheSilenceAfterOneIsSuspectIfThePathWasDownAtItsEnd) {
   const auto suspect_seconds = [](Second delivers_in_window_at) {
     std::vector<Block> blocks;

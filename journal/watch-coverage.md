@@ -1,0 +1,12 @@
+# watch-coverage: a thin watch's coverage is too low where its path has hardly any samples
+
+State: open.
+
+A model developer found it, on real processes. A watch at 1 in 1 had a packet every 10 s, on a path sampled at 1 in 4,096. The sending probe was off for 40 s of 1,000.
+Coverage was 70.6% for a true 96%, so the line was `inconclusive`. It errs only on that side.
+
+**Cause.** It is what is left of [auditor-4](auditor-4.md). Blind seconds are weighed against the path's timeline, which bridges silences between the path's own samples. A second with only a watch's samples counts once, and the silence around it not at all.
+
+**No fix tried.** The timeline would need a new state for such seconds, which changes the format of roll-ups. Weighing against the whole period would overstate the coverage of a flow that ran for a part of it.
+
+**Test.** `tests/known/test_watch_coverage.py`.

@@ -1,0 +1,21 @@
+#include "api/metrics.h"
+
+#include <gmock/gmock.h>
+
+#include "api/fake_service_test.h"
+
+namespace sojourn::api {
+namespace {
+
+TEST(Metrics, ACounterOutlastsItsThresholdOnceItHasCounted) {
+  Series series{"north", "ops", match::Segment::wan, "Blue", "with-no-sla"};
+  const auto text = [&] { return metrics_text({.network = test_network()}, {series}, 1s); };
+  const auto has_slow = testing::HasSubstr("sojourn_watch_slow_packets_total{");
+  const auto has_varying = testing::HasSubstr("sojourn_watch_varying_packets_total{");
+  EXPECT_THAT(text(), testing::Not(testing::AnyOf(has_slow, has_varying)));
+  series.totals.slow = series.totals.varying = 5;
+  EXPECT_THAT(text(), testing::AllOf(has_slow, has_varying));
+}
+
+}  // namespace
+}  // namespace sojourn::api
