@@ -15,5 +15,5 @@ def test_fresh5_1_a_new_site_that_is_not_yet_heard_has_lost_nothing():
     assert passes("cluster_test", "ANewSite")
 
 
-def test_fresh4_6_beats_that_are_lost_in_an_outage_are_not_delivered_late():
-    assert passes("match_test", "BeatsOverBoth")
+def test_k26_a_heartbeat_over_two_carriers_with_no_other_traffic_counts_once():
+    assert passes("match_test", "ALoneHeartbeatOverBoth")

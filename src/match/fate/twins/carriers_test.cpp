@@ -116,15 +116,16 @@ TEST(Carriers, AHeartbeatOverBothCountsOnceInIngress) {
   }
 }
 
-TEST(KnownIssue, DISABLED_BeatsOverBothThatAreLostInAnOutageAreNotDeliveredLate) {
-  for (uint64_t seed = 0; seed < 60; ++seed) {
-    std::mt19937_64 random(seed);
+TEST(Carriers, BeatsOverBothThatAreLostInAnOutageAreNotDeliveredLate) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed / 2);
+    const auto slow = seed % 2 == 0 ? 70ms : 170ms;
     Lab lab = with_carriers();
     // The far router passes on the first copy, but none for 3 s.
     const auto send = [&](Nanos sent, const Bytes& bytes) {
       lab.see("ae", sent - 50us, bytes);
       bool is_passed = false;
-      for (const auto& [carrier, delay] : {std::pair("B", 20ms), {"R", 70ms}}) {
+      for (const auto& [carrier, delay] : {std::pair("B", 20ms), {"R", slow}}) {
         const Nanos at = sent + delay + random() % 100 * 1us;
         lab.see(std::string("ah") + carrier, sent, bytes);
         if (random() % 100 < 3) continue;
@@ -134,8 +135,22 @@ TEST(KnownIssue, DISABLED_BeatsOverBothThatAreLostInAnOutageAreNotDeliveredLate)
     };
     for (uint64_t n = 0; n < 120; ++n) send(n * 100ms + random() % 90 * 1ms, {.id = 9 + n, .src_port = 9});
     for (Nanos sent = random() % 1000 * 1ms; sent < 12s; sent += 100ms) send(sent, {1});
-    ASSERT_THAT(lab.sum(Segment::ingress, Bytes().src_port).delays_us, testing::Each(testing::Lt(100'000))) << seed;
+    const Sum sum = lab.sum(Segment::ingress, Bytes().src_port);
+    EXPECT_THAT(sum.delays_us, testing::Each(testing::Lt(slow / 1us))) << seed;
   }
+}
+
+TEST(KnownIssue, DISABLED_ALoneHeartbeatOverBothCountsOnceInIngress) {
+  Lab lab = with_carriers();
+  for (uint32_t n = 0; n < 70; ++n) {
+    const Nanos sent = 500ms + n * 100ms;
+    // The far router passes on the first copy alone.
+    replicate(lab, sent, {1}, {}, 20ms);
+    lab.see("bhR", sent + 170ms, {1});
+  }
+  const Counts counts = lab.sum(Segment::ingress).counts;
+  EXPECT_EQ(counts.sent(), 70);
+  EXPECT_EQ(counts.lost, 0);
 }
 
 TEST(Carriers, ABeatThatComesOnlyByTheLongerOneIsNoLapOfAnother) {

@@ -155,6 +155,7 @@ std::optional<Time> gather_carriers_copies(Window& window, Survey& survey, const
     } else if (matters(index) && fates[index].fate != Fate::missing && meets_another(index)) {
       echo = std::max(echo, senders[index].at - senders[first].at + copy_spacing);
     }
+    senders[first].again_after = senders[index].at - senders[first].at;
     absorb(senders[first], senders[index]);
   }
   for (std::vector<Passage>* passages : {&senders, &arrivals})
