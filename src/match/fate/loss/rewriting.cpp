@@ -64,6 +64,13 @@ Time unseen_spread(const Ledger& ledger) {
   return spread * static_cast<Time>(more_than_strays) / static_cast<Time>(ledger.matched() + more_than_strays);
 }
 
+/// A witness is missing if its own probe listed it, but is a stranger only if every near probe would have, in any slot.
+bool lists_witnesses_unevenly(const Window& window) {
+  const auto near = window.route.track->blocks(window.from, window.slots);
+  return std::ranges::any_of(
+      near, [&](const Block& block) { return block.evidence.witness_zero_bits != near[0].evidence.witness_zero_bits; });
+}
+
 class Weighing {
  public:
   Weighing(const Window& window, Ledger& ledger, const Ledger& back, std::span<Packet> packets)
@@ -217,6 +224,11 @@ class Weighing {
     return static_cast<size_t>((sampled_ ? 4 : 1) * std::sqrt(2 * count));
   }
 
+  /// Whether a packet like it would be as likely to show as a stranger, were it disguised.
+  [[nodiscard]] bool weighs_against_strangers(const Suspect& one) const {
+    return !one.in_outage && !(one.is_extra && one.packet == nullptr && are_witnesses_uneven_);
+  }
+
   /// With so few packets missing, the strangers are traffic that joined the path between the stages.
   [[nodiscard]] bool is_native(const Pool& pool) const {
     return pool.strays.size() > 2 * pool.suspects.size() + (sampled_ ? long_run : more_than_strays);
@@ -262,7 +274,8 @@ class Weighing {
     const bool are_alike = missing <= strangers + (strangers >= long_run ? noise_in(strangers) : 0) && !is_native(pool);
     if (!is_plain && !are_alike && !singles_out_flows(cut_off, pool.flows_with_one_match, odds_)) return false;
     const size_t each = is_plain || kin < Kin::protocol ? most_lost_for_each_disguised : like_numbers;
-    const bool are_enough = missing <= each * strangers + long_run;
+    const size_t owed = std::ranges::count_if(open, [&](const Suspect* one) { return weighs_against_strangers(*one); });
+    const bool are_enough = owed <= each * strangers + long_run;
     if (!are_enough && !come_in_a_burst(pool.strays, open)) return false;
     excuse_due(pool, open, kin, are_enough);
     return true;
@@ -342,7 +355,7 @@ class Weighing {
     size_t unexplained = 0;
     boost::unordered_flat_map<const Account*, size_t> runs;  // Of packets that left while strangers came.
     for (const Suspect& one : suspects_) {
-      if (one.alibi != Alibi::none || one.in_outage || by(one) != nullptr) continue;
+      if (one.alibi != Alibi::none || !weighs_against_strangers(one) || by(one) != nullptr) continue;
       ++unexplained;
       const Time due = one.at + ledger_.median_delay();
       runs[one.account] += between(strays_, due, due + usual_longest_delay).empty() ? 0 : 1;
@@ -410,6 +423,7 @@ class Weighing {
   const Window& window_;
   const Ledger& ledger_;
   const bool sampled_ = !ledger_.lists_all();
+  const bool are_witnesses_uneven_ = ledger_.has_witnesses() && lists_witnesses_unevenly(window_);
   // How long a disguised packet takes: as long as the others, by a slower way, and at the very most.
   const Time blur_ = jitter + unseen_spread(ledger_) + (ledger_.has_witnesses() ? batch::witness_step_us : 0);
   const DelayRange usual_{ledger_.delays().least - blur_, ledger_.delays().most + blur_};
