@@ -17,4 +17,7 @@ since they have few copies, close twins or a free clock. The tests are `Rewritte
 **Open.** Of 2,500 mixes before that fix, 27 left copies in `sent`, each marked unknown. The largest other groups are a doubling tap that overruns beside close runs (mix 279), and a source that says it drops frames while the WAN copies packets.
 A run of two that loses a frame each, or a twin that the source missed, gives the same records there, and a row has no way to say that a packet may not exist.
 
-**Test.** `tests/known/mixes/k26-*`.
+**Open: a lone heartbeat over two carriers.** With no other packet on the lane, nothing shows the carriers' delays, so `ingress` has both copies of each beat in `sent`, nearly all unknown. If the far router passes on only the first,
+and the carriers differ by over a beat, the stream's very last copy can be lost. We built no fix. Doubting every sighting that one carrier alone brings would hide real loss wherever two carriers are equally fast.
+
+**Tests.** `tests/known/mixes/k26-*`, and `test_k26_a_heartbeat_over_two_carriers_with_no_other_traffic_counts_once`.
