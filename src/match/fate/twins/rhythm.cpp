@@ -31,8 +31,9 @@ std::optional<Spread> fit(std::span<const Passage> senders, std::span<const Pass
       return one.again_after > 0 && std::abs(one.at + one.again_after - left) <= room;
     };
     // A few later copies say nothing of the delay, but must not rule out the true one.
-    if (!fits && std::any_of(std::ranges::lower_bound(senders.begin(), next, left - room - longest_lag, {}, &Passage::at),
-                             next, is_its_copy)) {
+    if (!fits &&
+        std::any_of(std::ranges::lower_bound(senders.begin(), next, left - room - longest_lag, {}, &Passage::at), next,
+                    is_its_copy)) {
       ++later_copies;
       continue;
     }
@@ -42,7 +43,8 @@ std::optional<Spread> fit(std::span<const Passage> senders, std::span<const Pass
     if (!arrival.contested) delays.include(arrival.at - next->at);
     ++next;
   }
-  if (delays.packets < 2 + later_copies || delays.width() > room || delays.range.most > rules.timely) return std::nullopt;
+  if (delays.packets < 2 + later_copies || delays.width() > room || delays.range.most > rules.timely)
+    return std::nullopt;
   skips |= skipped;
   return delays;
 }
