@@ -7,7 +7,7 @@ Fresh seeds found them.
 | Seed | Cause | Now |
 |---|---|---|
 | `skewed` 62004018 | Hand-offs lay 3 s from their edges on the axis, so packets that left after the window were strangers. The pairing of twins took them for a leak, and said `inconclusive`. | Fixed: where the clocks may lie it says `clock_uncertain`, as the loss rules do. `Simulation.SuspectsNoTapOfLeakingWhereAxesDiffer` |
-| `skewed` 71000234 | All probes share one axis, so it is not the clocks. While a hand-off is off, its edge is named `tap_missed_packets` beside the true reason. No count is wrong. | Open. The rule that does it was not traced. |
+| `skewed` 71000234 | While a hand-off was off, `egress` asked the far site, where packets seemed to arrive over 2 s before they left. Those that left after the window were strangers, and the edge was named `tap_missed_packets`. Only the segment's own clocks had been checked, which is why we first ruled the clocks out. | Fixed: the reason is `clock_uncertain` if most packets arrive early on that very leg. `Simulation.SuspectsNoTapOfLeakingWhereALaterStagesAxisDiffers` |
 | `single` 61026081 | The lost packet is a ping, on a lane of 8 flows, and the rule for pings that a router may have taken makes it `inconclusive`. | Open. Calling it lost would give false loss for every router that does not answer. |
 | `split`, with 30 or 90% of packets identical (a local edit) | At 30%, 1 of 70 seeds names a healthy tap. At 90%, 11 failed. One had a broken bound ([K47](K47.md)), and most had false duplicates, where pairs on nearly every flow pass for a trailing tap. | Open. Pairs whose gaps vary and survive the way are no longer a habit (`BusyTrailingTap.IsNotFeignedByPairsWhoseGapsVaryAndSurviveTheWay`), but 8 seeds still fail, most in rows of a few packets. Neither [timed-pairs](timed-pairs.md) nor the witnesses of [K16](K16.md) changed those counts. At 90% most of a tap's traffic is pairs, which is K105. |
 

@@ -10,6 +10,6 @@ SIMULATE = Path(SOJOURN).with_name("simulate")
 
 
 @pytest.mark.skipif(not SIMULATE.exists(), reason="`make everything` builds the simulation")
-@pytest.mark.parametrize("mode, seed", [("single", "61026081"), ("skewed", "71000234"), ("restore", "73000704")])
+@pytest.mark.parametrize("mode, seed", [("single", "61026081"), ("restore", "73000704")])
 def test_the_seed_keeps_every_promise(mode, seed):
     assert subprocess.run([SIMULATE, "--mode", mode, "--seeds", seed], timeout=300).returncode == 0

@@ -63,6 +63,11 @@ TEST_F(Simulation, SuspectsNoTapOfLeakingWhereAxesDiffer) {
   EXPECT_EQ(describe(62004018, simulate(62004018, {.mode = Mode::skewed})), "");
 }
 
+// A hand-off is off, so `egress` asks the far site, whose packets seem to arrive before they leave.
+TEST_F(Simulation, SuspectsNoTapOfLeakingWhereALaterStagesAxisDiffers) {
+  EXPECT_EQ(describe(71000234, simulate(71000234, {.mode = Mode::skewed})), "");
+}
+
 TEST_F(Simulation, KeepsEveryPromiseWhileSitesTakeDifferentTimesFromTwoCollectors) {
   expect_promises_kept(seeds / 10, {}, Mode::split);
 }

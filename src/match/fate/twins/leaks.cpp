@@ -56,6 +56,16 @@ bool all_follow_blindness(Window& window, const Stretch& stretch) {
   return true;
 }
 
+/// The segment's clocks may agree, while that of a stage beyond it lies.
+bool most_arrive_before_they_leave(const Stretch& stretch) {
+  ptrdiff_t votes = 0;
+  for_each_lone_crossing(stretch, stretch.slots, ClockAgreement::most_witnesses,
+                         [&](const Sighting& sent, const Sighting& seen) {
+                           votes += seen.at() < sent.at() - stretch.slack - copy_spacing ? 1 : -1;
+                         });
+  return votes > 1;
+}
+
 /// `signs` is set to the number of strangers on which the answer rests.
 Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, size_t& signs) {
   const Time usual_memory = std::exchange(window.memory, memory);
@@ -84,7 +94,8 @@ Leaks shown_by_strangers(Window& window, const Stretch& stretch, Time memory, si
   }
   // There, a stranger may also have left after the window.
   for (std::optional<Blindness>* leak : {&leaks.likely, &leaks.possible}) {
-    if (*leak && agreement.may_lie && (*leak)->reason == Reason::inconclusive)
+    if (*leak &&
+        ((agreement.may_lie && (*leak)->reason == Reason::inconclusive) || most_arrive_before_they_leave(stretch)))
       (*leak)->reason = Reason::clock_uncertain;
   }
   return leaks;
