@@ -30,12 +30,16 @@ The untrue reasons are all `inconclusive`, and those traced are [background](bac
 | 12000805 | Twins at a doubling tap were four frames there and two at the next stage, which passed for proof that the tap makes four. They were as far apart at both. | `twins-at-a-doubling-tap-are-no-four-frames` |
 | 59 | A later stage's torn arrival was sought within the segment's axis error, and not that stage's own. | `test_mixes.py` |
 
+**A late copy beside a fast clock** (14000467). A second carrier's copy took 2.5 s. The hand-offs saw it leave just before the window, but the edge's clock was 86 ms fast and put it inside. So it was no stranger, `ingress` did not
+read back, and it counted twice. A sighting within its stage's axis error of the window's start now counts as none there. Our first guess, that `Origins::overdue` trusted the edge's time, changed nothing.
+The test is `a-fast-edge-hides-that-a-late-copy-left-before-the-window`.
+
 **Witnesses that only one side counted** (14000397). A witness is missing if its own probe listed it, but a stranger only if every near probe would have. One of two hand-offs had just too
 many frames to list any in half of its slots. Behind a firewall that edits TCP the lane then had 1,571 missing packets for 255 strangers, and flows with so few strangers passed for dead. Where the near stage lists
 unevenly, only samples are now weighed against the strangers. Of 150 mixes made for it, 10 had false loss and none has. 99.785% of their owed losses are found, where 99.802% were.
 The tests are `a-sibling-lists-no-witnesses-*`.
 
-The last three of the table came from 3,051 mixes chosen for 40 packets a second with twins or copies, from 13000000. They took those with a wrong row from 33 to 26, and the short ones from 146 to 118, and made none worse.
+The last three of those in the table came from 3,051 mixes chosen for 40 packets a second with twins or copies, from 13000000. They took those with a wrong row from 33 to 26, and the short ones from 146 to 118, and made none worse.
 In most of the 26 a thin tap leaks, and misses a twin or an arrival.
 
 **Looked at, and not fixed.**
@@ -45,7 +49,6 @@ In most of the 26 a thin tap leaks, and misses a twin or an arrival.
 | 14000526, 21003147, 21004280, 14002375 | A tap leaks at 40 packets a second ([K18](K18.md)). Each is right once the leak is taken out. Taking out another fault mends only 14002375, without its pings. |
 | 21005098 | An edge begins to leak while its way back is in an outage ([K17](K17.md)). It takes both. |
 | 14001844, 9101685 | One of two taps leaks beside 10% loss, on a lane of 12 flows ([K17](K17.md)). Only taking out the leak mends them. |
-| 14000467 | A second carrier's copy counts in `ingress`. It takes both carriers, one of them slow, packets that take 2.3 s and a slewing edge. The rule was not traced. |
 | 7709760 | False loss. It takes two sites with clocks that are hours off, and packets over two carriers of which one is slow, as in [K44](K44.md). The rule was not traced. |
 | 7706938 | One heartbeat too many is delivered, beside packets that take up to 2.5 s. No fix was tried. |
 | 14001085 | Two rows with good clocks are degraded, at a hand-off whose copies trail beside two carriers. No fix was tried. |

@@ -53,7 +53,10 @@ bool Origins::look_back_for_copies(std::span<const Group* const> others) {
   const Shedding shedding(track, {upstream}, window_.slots);
   const auto is_stranger = [&](const Group* group) {
     const auto lacks_it = [&](Stage stage) {
-      return window_.require(stage) && group->within(stage, window_.slots).empty();
+      if (!window_.require(stage)) return false;
+      // On a loose axis, what left before the window may seem to have left in it.
+      const auto sent = group->within(stage, window_.slots);
+      return sent.empty() || times_of(sent).most < window_.begin() + window_.axis_error(stage).largest;
     };
     return lacks_it(upstream) && lacks_it(first_stage(window_)) &&
            shedding.keeps(*group, group->within(window_.from, window_.own_slots).front());
