@@ -15,17 +15,6 @@ def test_wires_8_flows_that_take_a_public_tunnel_for_a_while_hide_no_loss_of_oth
     assert lost_by_port(analyze(world, tmp_path), "wan") == {9000: 24}
 
 
-def test_fresh4_7_a_real_loss_makes_no_false_loss_of_a_thin_proxied_flow(tmp_path):
-    world = World({"a": "h1", "b": "e1"})
-    steady(world, 30)
-    for n in range(25):
-        time, packet = T0 + n * S + MS, world.packet("a", "b", src_port=40_000, dst_port=514)
-        world.send(time, "a", "b", packet, reach=1)
-        if n % 10 != 5:
-            world.taps["b-e1"].hear(time + 21 * MS, plain(replace(packet, src="10.2.98.1", dst="10.2.97.1")))
-    assert totals(analyze(world, tmp_path))["lost"] <= 2
-
-
 def test_fresh4_3_a_webinar_hides_no_loss_of_a_subnet_that_is_cut_off(tmp_path):
     world = World({"a": "h1", "b": "h1"})
     steady(world, 25)

@@ -93,6 +93,32 @@ def test_local_logging_at_other_times_hides_no_thin_flows_loss(tmp_path):
     assert totals(analyze(world, tmp_path))["lost"] == 10
 
 
+def syslog(world, count, gap, is_proxied):
+    """Datagrams that leave a, of which those that `is_proxied` picks reach b's edge as local ones."""
+    steady(world, count * gap // S + 5)
+    for n in range(count):
+        time, packet = T0 + n * gap + MS, world.packet("a", "b", src_port=40_000, dst_port=514)
+        world.send(time, "a", "b", packet, reach=1)
+        if is_proxied(n):
+            world.taps["b-e1"].hear(time + 21 * MS, plain(replace(packet, src="10.2.98.1", dst="10.2.97.1")))
+
+
+@pytest.mark.parametrize("period, lost", [(10, 2), (2, 10)])
+def test_real_loss_makes_no_false_loss_of_a_thin_proxied_flow(tmp_path, period, lost):
+    world = World({"a": "h1", "b": "e1"})
+    syslog(world, 20, 1250 * MS, lambda n: n % period != period // 2)
+    assert totals(analyze(world, tmp_path))["lost"] == lost
+
+
+@pytest.mark.parametrize("is_proxied", [True, False])
+def test_a_proxied_flow_with_many_witnesses_and_few_samples_is_not_loss(tmp_path, is_proxied):
+    """If it is dropped, a local host logs to the same port now and then."""
+    world = World({"a": "h1", "b": "e1"}, one_in=16)
+    syslog(world, 150, 200 * MS, lambda n: is_proxied or n % 20 == 0)
+    found = totals(analyze(world, tmp_path))
+    assert found["lost" if is_proxied else "unknown"] == 0 and found["lost"] + found["unknown"] > 0
+
+
 def test_tcp_through_a_proxy_is_not_loss_where_the_taps_see_one_direction(tmp_path):
     world = World({"a": "h1", "b": "e1"})
     for n in range(2000):

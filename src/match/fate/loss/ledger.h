@@ -83,6 +83,7 @@ class Ledger {
   /// The same over 8 s more. Null if the verdict must be tried again, with those slots joined.
   [[nodiscard]] std::unique_ptr<Ledger> far_back() const;
 
+  [[nodiscard]] SlotRange slots() const { return stretch_.slots; }
   [[nodiscard]] const std::deque<Account>& accounts() const { return accounts_; }
   [[nodiscard]] const Account& account_of(FlowId flow) { return open(flow); }
   [[nodiscard]] size_t matched() const { return matched_; }

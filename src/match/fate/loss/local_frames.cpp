@@ -1,6 +1,7 @@
 #include "match/fate/loss/local_frames.h"
 
 #include <boost/container/flat_map.hpp>
+#include <map>
 
 #include "match/fate/loss/suspects.h"
 #include "packet/local_end.h"
@@ -66,6 +67,77 @@ bool is_a_local_transfer(const Window& window, Service service, uint64_t frames,
          (answers == 0 && packets > 0 && frames > like_numbers * (service.samples + 1) * window.route.network->one_in);
 }
 
+uint64_t unanswered_frames(const Outside& outside, const FlowKey& flow, SlotRange slots) {
+  return outside.local_frames(packet::one_way_end(flow), slots) +
+         outside.local_frames(packet::unanswered_end(flow.dst_port), slots);
+}
+
+/// The missing packets to one flow's port, beside the local frames to that port which got no answer.
+class Timetable {
+ public:
+  Timetable(const Window& window, const Outside& outside, Ledger& ledger, FlowId flow)
+      : window_(window), outside_(outside), ledger_(ledger), flow_(ledger.account_of(flow)) {
+    for (const Account& other : ledger.accounts()) gets_through_ |= has_port(other) && !other.trail.matched.empty();
+    for (const Loose& one : ledger.missing()) {
+      if (!has_port(*one.account)) continue;
+      ++missing_;
+      samples_ += one.is_extra ? 0 : 1;
+      lacking_ += lacks_a_frame(one.at) ? 1 : 0;
+    }
+  }
+
+  [[nodiscard]] bool gets_through() const { return gets_through_; }
+  [[nodiscard]] size_t missing() const { return missing_; }
+  [[nodiscard]] size_t samples() const { return samples_; }
+  [[nodiscard]] uint64_t frames() const { return unanswered_frames(outside_, flow_.flow, ledger_.slots()); }
+  [[nodiscard]] bool none_lacks_a_frame() const { return lacking_ == 0; }
+  [[nodiscard]] bool lacks_a_frame(Time sent) const {
+    return when_due(sent).end <= ledger_.slots().end && unanswered_frames(outside_, flow_.flow, when_due(sent)) == 0;
+  }
+
+  /// Real loss takes a proxy's frames away, but adds none. Another sender adds frames, but takes none away. Frames that
+  /// have nothing to do with the packets show as both.
+  [[nodiscard]] bool frames_follow_packets() const {
+    if (like_numbers * frames() < missing_) return false;
+    return (!gets_through_ && lacking_ <= std::max<size_t>(missing_ / like_numbers, 1)) ||
+           (ledger_.lists_all() && !has_a_stray_frame());
+  }
+
+ private:
+  [[nodiscard]] bool has_port(const Account& other) const {
+    return by_destination_port(other) == by_destination_port(flow_);
+  }
+
+  /// A frame that waited for its answer may be in the next batch.
+  [[nodiscard]] SlotRange when_due(Time sent) const {
+    return {slot_holding(sent - window_.slack), slot_holding(sent + ledger_.delays().most + window_.slack) + 2};
+  }
+
+  [[nodiscard]] bool has_a_stray_frame() const {
+    // What comes earlier may have left before the ledger begins.
+    Slot idle_from = when_due(time_of(ledger_.slots().begin)).end;
+    const auto has_a_frame_before = [&](Time sent) {
+      return unanswered_frames(outside_, flow_.flow, {idle_from, when_due(sent).begin}) > 0;
+    };
+    for (const Loose& one : ledger_.missing()) {
+      // A witness names its server, and no port. Its time is rounded down.
+      if (!has_port(*one.account) && one.account->server != flow_.server) continue;
+      if (has_a_frame_before(one.at)) return true;
+      idle_from = std::max(idle_from, when_due(one.at + (one.is_extra ? batch::witness_step_us : 0)).end);
+    }
+    return has_a_frame_before(ledger_.missing_until());
+  }
+
+  const Window& window_;
+  const Outside& outside_;
+  const Ledger& ledger_;
+  const Account& flow_;
+  bool gets_through_ = false;
+  size_t missing_ = 0;  // Witnesses too.
+  size_t samples_ = 0;
+  size_t lacking_ = 0;
+};
+
 }  // namespace
 
 void choose_local_frames(const Window& window, Outside& outside, const std::function<Ledger&()>& forth,
@@ -107,31 +179,31 @@ void choose_local_frames(const Window& window, Outside& outside, const std::func
 }
 
 void excuse_thin_services(const Window& window, const Outside& outside, const std::function<Ledger&()>& forth,
-                          std::span<Packet> packets) {
-  std::optional<Trails> services;
+                          const std::function<Ledger&()>& back, std::span<Packet> packets) {
+  std::optional<std::unique_ptr<Ledger>> deep;
+  const auto follow_far_back = [&](FlowId flow) {
+    if (!deep) deep = forth().far_back();
+    if (!*deep) return false;
+    const Outside earlier(window, window.to, (*deep)->slots());
+    return Timetable(window, earlier, **deep, flow).frames_follow_packets();
+  };
+  std::map<uint32_t, Timetable> timetables;
+  boost::container::flat_map<uint32_t, bool> follow;
   for (Packet& packet : packets) {
     const FlowKey& flow = window.route.track->flow(packet.group->flow);
-    if (packet.fate != Fate::missing || flow.dst_port == 0) continue;
-    const auto frames_in = [&](SlotRange slots) {
-      return outside.local_frames(packet::one_way_end(flow), slots) +
-             outside.local_frames(packet::unanswered_end(flow.dst_port), slots);
-    };
-    const uint64_t frames = frames_in(window.slots);
-    if (frames == 0) continue;
-    if (!services) services.emplace(forth(), by_destination_port);
-    const Account& account = forth().account_of(packet.group->flow);
-    const Trail& service = services->of(account);
-    if (!service.matched.empty() || service.missing >= more_than_strays ||
-        frames > like_numbers * service.missing * window.route.network->one_in)
+    if (packet.fate != Fate::missing || flow.dst_port == 0 || unanswered_frames(outside, flow, window.slots) == 0)
       continue;
-    // A frame that waited for its answer may be in the next batch.
-    const auto lacks_a_frame = [&](const Loose& one) {
-      const Time latest = one.at + forth().delays().most + window.slack;
-      const SlotRange due{slot_holding(one.at - window.slack), slot_holding(latest) + 2};
-      return by_destination_port(*one.account) == by_destination_port(account) && due.end <= window.slots.end &&
-             frames_in(due) == 0;
-    };
-    if (std::ranges::none_of(forth().missing(), lacks_a_frame)) packet.give_up(Reason::inconclusive, outside.nodes());
+    const uint32_t port = packet::one_way_end(flow);
+    const Timetable& service = timetables.try_emplace(port, window, outside, forth(), packet.group->flow).first->second;
+    if (service.gets_through() || service.samples() >= long_run || service.lacks_a_frame(packet.sent->at()) ||
+        service.frames() > like_numbers * service.missing() * window.route.network->one_in)
+      continue;
+    const bool is_few = service.missing() < more_than_strays;
+    // Where the taps see both directions, many TCP segments with no answer are a local transfer.
+    if (!is_few && flow.proto == tcp && back().matched() > 0) continue;
+    const auto [known, is_new] = follow.try_emplace(port);
+    if (is_new) known->second = (is_few && service.none_lacks_a_frame()) || follow_far_back(packet.group->flow);
+    if (known->second) packet.give_up(Reason::inconclusive, outside.nodes());
   }
 }
 

@@ -10,9 +10,10 @@ namespace sojourn::match {
 void choose_local_frames(const Window& window, Outside& outside, const std::function<Ledger&()>& forth,
                          const std::function<Ledger&()>& back, std::span<const Packet> packets);
 
-/// Makes unknown the few missing packets to a port of which nothing gets through, if about as few local frames to that
-/// port got no answer, one when each was due. Such a flow is too thin for the signs that choose_local_frames() asks.
+/// Makes unknown a missing packet to a port of which nothing gets through, if a local frame to that port came when it
+/// was due and got no answer, and such frames keep time with the port's packets. It is for flows that have too few
+/// samples for the signs that choose_local_frames() asks.
 void excuse_thin_services(const Window& window, const Outside& outside, const std::function<Ledger&()>& forth,
-                          std::span<Packet> packets);
+                          const std::function<Ledger&()>& back, std::span<Packet> packets);
 
 }  // namespace sojourn::match

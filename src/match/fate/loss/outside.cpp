@@ -373,7 +373,7 @@ void excuse_gone_outside(Window& window, const std::function<Ledger&()>& ledger,
   };
   if (outside.nodes() != 0 && std::ranges::any_of(packets, is_suspect))
     Inquiry(window, outside, ledger(), packets).excuse();
-  if (may_be_local) excuse_thin_services(window, outside, ledger, packets);
+  if (may_be_local) excuse_thin_services(window, outside, ledger, back, packets);
 }
 
 }  // namespace sojourn::match
