@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from frames import plain
+from frames import Packet, plain
 from players import analyze
 from taps import MS, S, T0, World
 from test_odd_captures import beside, into_sd_wan, steady, totals
@@ -22,6 +22,37 @@ def test_a_tunnel_on_a_conferencing_port_is_not_loss(tmp_path):
     beside(world, lambda tap, one: one if tap == "a-e1" else replace(into_sd_wan(tap, one), dst_port=3478), True)
     rows = analyze(world, tmp_path)
     assert lost_by_port(rows, "egress") == {} and lost_by_port(rows, "end_to_end") == {9000: 24}
+
+
+def beside_a_stream(world, answer):
+    """A subnet gets none of its packets, while a stream from a conferencing port has `answer` every 5 s."""
+    steady(world, 25)
+    for n in range(2500):
+        time, call = T0 + n * 10 * MS, Packet("198.51.100.1", "203.0.113.9", src_port=8801, dst_port=50_000)
+        report = replace(call, src=call.dst, dst=call.src, src_port=50_000, dst_port=8801, payload=answer)
+        heard = plain(replace(call, payload=b"%200d" % n)) + plain(report) * (n % 500 == 0)
+        for tap in ("a-h1", "b-h1"):
+            world.taps[tap].hear(time, heard)
+        if n % 10 == 0:
+            world.send(time + MS, "a", "b", replace(world.packet("a", "b"), dst="10.2.8.1"), reach=1)
+
+
+RTCP_REPORT = bytes.fromhex("81c90007") + bytes(28)
+
+
+@pytest.mark.parametrize("channel", [b"", bytes.fromhex("40000020")], ids=["bare", "in a TURN channel"])
+def test_a_webinars_listener_hides_no_loss_of_a_subnet_that_is_cut_off(tmp_path, channel):
+    world = World({"a": "h1", "b": "h1"})
+    beside_a_stream(world, channel + RTCP_REPORT)
+    # Until then too little of the capture lies behind a verdict to show that the subnet gives no answer.
+    rows = [row for row in analyze(world, tmp_path) if row["time"] >= T0 // S + 6]
+    assert totals(rows) == {"sent": 2090, "lost": 190, "unknown": 0}
+
+
+def test_a_tunnel_on_a_conferencing_port_is_no_call_for_its_keepalives(tmp_path):
+    world = World({"a": "h1", "b": "h1"})
+    beside_a_stream(world, bytes.fromhex("04000000") + bytes(28))
+    assert totals(analyze(world, tmp_path))["lost"] == 0
 
 
 @pytest.mark.parametrize("is_proxied", [True, False])
