@@ -16,13 +16,25 @@ In 96 runs with one lane of some 30,000 packets a second, and NAT or sequence re
 If the difference between the two taps' counts is the same at the matches before a missing packet and at those after it, nothing was lost, and it is `inconclusive`. That holds for any
 rate and any middlebox that keeps the packet on its lane, and reads no further back. It takes about 8 bytes a slice (by estimate 1% of the reference load's reports), and one addition a frame.
 
-**Why it stays open.** The counts say nothing where packets overtake each other, where others are lost within about a second, or where one near tap feeds several far ones. Asking less than an exact agreement would hide
-lone real losses. Only selection on bytes that rewriting spares would close it, and [that has its own faults](alibis.md#a-few-rewritten-flows-on-a-busier-lane).
+**Lanes that reorder.** A match's own delay tells how many packets overtook it, so the counts are corrected by a line through the delays, and averaged over the window. The scatter about that line gives the error.
+A packet is `inconclusive` if nothing of its flow matches, the error is at most half a packet, and the counts rose by under twice that error. This was once modelled and dropped for what it hides. It is now built, since false loss is the worse fault.
 
-**Failed attempt.** On a lane that reorders, a match's own delay tells how many packets overtook it, so the counts can be corrected and averaged. In a model of the known case (5,000 packets a second, 5 ms of jitter) that cut their noise
-from 4.1 packets to 0.41, with 2 s of matches on each side. It would still hide 12% of lone real losses and keep 11% of the false ones, so it was not built.
+Samples that read as lost, in model-made captures of 5,000 packets a second at 1 in 16. Each is all that is seen of its flow.
+
+| Truth | Jitter | Samples | Before | After |
+|---|---|---|---|---|
+| Rewritten | 1 ms | 63 | 28 | 0 |
+| Rewritten | 5 ms | 54 | 25 | 2 |
+| The lane's only loss in 3 s | 1 ms | 57 | 57 | 56 |
+| The lane's only loss in 3 s | 5 ms | 57 | 57 | 38 |
+| Lost, and the lane loses 2 packets a second | Either | 114 | 114 | 114 |
+
+**Cost.** The third and fourth lines.
+
+**Why it stays open.** The counts say nothing where packets overtake each other by much more than that, where others are lost within about 2 s, or where one near tap feeds several far ones.
+Only selection on bytes that rewriting spares would close it, and [that has its own faults](alibis.md#a-few-rewritten-flows-on-a-busier-lane).
 
 **Tests.** `EvidenceTest.ABusierDirectionIsWitnessedHoweverBusyAnotherIs`, `Witnesses.ABusyDirectionTakesNoRoomFromAQuietOne`,
-`LittleTraffic.AStrangerTenSecondsEarlierSpeaksForAHostThatNeverMatches`, `test_a_few_rewritten_packets_on_a_busy_lane_are_not_loss`.
+`LittleTraffic.AStrangerTenSecondsEarlierSpeaksForAHostThatNeverMatches`, `test_a_few_rewritten_packets_on_a_busy_lane_are_not_loss`, `test_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss`.
 
-`test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss` shows what is open.
+`test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_heavily_are_not_loss` shows what is open.

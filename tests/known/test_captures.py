@@ -46,7 +46,7 @@ def test_field_5_unfinished_checksums_hide_no_loss(tmp_path):
     assert totals(analyze(world, tmp_path)) == {"sent": 1000, "lost": 20, "unknown": 0}
 
 
-def test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_are_not_loss(tmp_path):
+def test_k19_a_few_rewritten_packets_on_a_busy_lane_that_reorders_heavily_are_not_loss(tmp_path):
     world = World({"a": "h1", "b": "h1"}, one_in=16)
-    with_rare_rewriting(world, wan=lambda: world.random.randrange(20 * MS, 25 * MS))
+    with_rare_rewriting(world, wan=lambda: world.random.randrange(20 * MS, 60 * MS))
     assert totals(analyze(world, tmp_path))["lost"] == 0

@@ -2,9 +2,9 @@
 
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
 
 #include "batch/columns.h"
-#include "match/fate/loss/ledger.h"
 
 namespace sojourn::match {
 namespace {
@@ -16,6 +16,8 @@ constexpr ptrdiff_t most_beside = 6;
 constexpr Slot slots_beside = 3;
 /// Counts wrap round at 256, and a burst of so many lost packets leaves more samples than this.
 constexpr ptrdiff_t most_missing_together = 8;
+/// Counts that are blurred by more packets than this cannot tell one loss from none.
+constexpr double most_error = 0.5;
 
 /// The records that a column is about, and its value for each.
 struct Column {
@@ -72,7 +74,22 @@ void for_each_crossing(const Window& window, SlotRange sent_in, ColumnOf column_
 struct Mark {
   Time at = 0;
   uint8_t shortfall = 0;
+  Time delay = 0;
 };
+/// Counts agree only where all that passes one near probe comes to one far probe, and nothing else does.
+using MarksByProbes = boost::container::flat_map<std::pair<Node, Node>, std::vector<Mark>>;
+
+/// Each pair's are in order.
+MarksByProbes marks_in(const Window& window, SlotRange slots) {
+  MarksByProbes by_probes;
+  for_each_crossing(window, slots, ordinals_of,
+                    [&](const Sighting& sent, uint8_t near, const Sighting& arrival, uint8_t far) {
+                      by_probes[{static_cast<Node>(sent.node), static_cast<Node>(arrival.node)}].push_back(
+                          {sent.at(), static_cast<uint8_t>(near - far), arrival.at() - sent.at()});
+                    });
+  for (auto& [probes, marks] : by_probes) std::ranges::stable_sort(marks, {}, &Mark::at);
+  return by_probes;
+}
 
 std::optional<uint8_t> steady_shortfall(std::span<const Mark> marks) {
   if (std::ssize(marks) < least_beside) return std::nullopt;
@@ -94,6 +111,53 @@ bool is_counted(Time sent, std::span<const Mark> marks, std::span<const Time> mi
              most_missing_together;
 }
 
+/// How far the shortfall rose across a moment, and the standard error of that.
+struct Rise {
+  double packets = 0;
+  double error = INFINITY;
+};
+
+/// A slow packet is overtaken by as many others as its delay says, so a line through the delays takes out most of what
+/// reordering adds to the marks. It has one slope on both sides.
+Rise rise_across(Time sent, std::span<const Mark> marks) {
+  const auto next = std::ranges::upper_bound(marks, sent, {}, &Mark::at);
+  const std::array<std::span<const Mark>, 2> sides{{{marks.begin(), next}, {next, marks.end()}}};
+  if (std::ranges::any_of(sides, [](auto side) { return std::ssize(side) < most_beside; })) return {};
+  const auto shortfall = [&](const Mark& mark) -> double {
+    return static_cast<int8_t>(mark.shortfall - next->shortfall);
+  };
+  std::array<double, 2> mean_delay{};
+  std::array<double, 2> mean_shortfall{};
+  double delay_squares = 1;  // Never zero.
+  double shortfall_squares = 0;
+  double products = 0;
+  double weight = 0;
+  for (const size_t side : {0, 1}) {
+    const auto count = static_cast<double>(sides[side].size());
+    weight += 1 / count;
+    for (const Mark& mark : sides[side]) {
+      mean_delay[side] += static_cast<double>(mark.delay) / count;
+      mean_shortfall[side] += shortfall(mark) / count;
+    }
+    for (const Mark& mark : sides[side]) {
+      const double later = static_cast<double>(mark.delay) - mean_delay[side];
+      const double shorter = shortfall(mark) - mean_shortfall[side];
+      delay_squares += later * later;
+      shortfall_squares += shorter * shorter;
+      products += later * shorter;
+    }
+  }
+  const double slope = products / delay_squares;
+  const double slower = mean_delay[1] - mean_delay[0];
+  const double variance = std::max(shortfall_squares - slope * products, 0.0) / static_cast<double>(marks.size() - 3);
+  return {mean_shortfall[1] - mean_shortfall[0] - slope * slower,
+          std::sqrt(variance * (weight + slower * slower / delay_squares))};
+}
+
+/// Whether more marks could show that nothing was lost. Reading them is dear, and ordinary loss is far from that.
+bool may_be_level(Rise rise) { return rise.error <= 4 * most_error && std::abs(rise.packets) < 4 * rise.error; }
+bool is_level(Rise rise) { return rise.error <= most_error && std::abs(rise.packets) < std::max(2 * rise.error, 0.5); }
+
 }  // namespace
 
 NodeSet probes_that_lengthen_segments(const Window& window) {
@@ -105,7 +169,7 @@ NodeSet probes_that_lengthen_segments(const Window& window) {
   return merging;
 }
 
-void excuse_counted(const Window& window, std::span<Packet> packets) {
+void excuse_counted(const Window& window, const std::function<Ledger&()>& ledger, std::span<Packet> packets) {
   const auto is_suspect = [&](const Packet& packet) {
     return packet.fate == Fate::missing && packet.group->within(window.to, window.slots).empty();
   };
@@ -117,17 +181,19 @@ void excuse_counted(const Window& window, std::span<Packet> packets) {
   std::ranges::sort(missing);
   const SlotRange around{std::max(slot_holding(missing.front()) - slots_beside, window.slots.begin),
                          std::min(slot_holding(missing.back()) + slots_beside + 1, window.slots.end)};
-  // Counts agree only where all that passes one near probe comes to one far probe, and nothing else does.
-  boost::container::flat_map<std::pair<Node, Node>, std::vector<Mark>> by_probes;
-  for_each_crossing(window, around, ordinals_of,
-                    [&](const Sighting& sent, uint8_t near, const Sighting& arrival, uint8_t far) {
-                      by_probes[{static_cast<Node>(sent.node), static_cast<Node>(arrival.node)}].push_back(
-                          {sent.at(), static_cast<uint8_t>(near - far)});
-                    });
-  for (auto& [probes, marks] : by_probes) {
-    std::ranges::stable_sort(marks, {}, &Mark::at);
+  std::optional<MarksByProbes> whole_window;
+  for (const auto& [probes, marks] : marks_in(window, around)) {
+    // An average is weaker than exact counts, so it speaks only for a flow that may be rewritten as a whole.
+    const auto is_counted_on_average = [&](const Packet& packet) {
+      if (std::ssize(missing) > most_missing_together || !may_be_level(rise_across(packet.sent->at(), marks)))
+        return false;
+      if (!whole_window) whole_window = marks_in(window, window.slots);
+      return is_level(rise_across(packet.sent->at(), (*whole_window)[probes])) &&
+             ledger().account_of(packet.group->flow).trail.matched.empty();
+    };
     for (Packet& packet : packets) {
-      if (is_suspect(packet) && packet.sent->node == probes.first && is_counted(packet.sent->at(), marks, missing))
+      if (is_suspect(packet) && packet.sent->node == probes.first &&
+          (is_counted(packet.sent->at(), marks, missing) || is_counted_on_average(packet)))
         packet.give_up(Reason::inconclusive, only(probes.second));
     }
   }

@@ -212,7 +212,7 @@ void weigh_evidence(Window& window, const ClockAgreement& agreement, const Suspe
   suspects.excuse(std::move(suspected));
   if (agreement.doubted == 0 && suspects.any())
     excuse_unseen_flows(window, forward, has_strange_answers ? &backward() : nullptr, packets);
-  if (agreement.doubted == 0) excuse_counted(window, packets);
+  if (agreement.doubted == 0) excuse_counted(window, forward, packets);
 }
 
 }  // namespace
