@@ -14,6 +14,20 @@ A subnet that moves just before an outage is unchanged.
 
 **The open case** is `test_k21_one_host_that_moves_away_is_not_loss`. Only the third site's tap tells it from a host route that drops everything, and reading that would make every lane wait for every site. Waiting only when a host gets nothing is no better: most lanes always have a dead host that somebody polls. The [counts between matches](K19.md) cannot help, since the packets do fail to arrive.
 
+**Failed attempt.** It was built and run, and not kept. A probe named, among its `outside` ends, the destinations of frames between two other sites. When a host lost two packets and got
+no more while its path worked, the verdict waited for every other site's probes, and gave `address_moved` if one named that host.
+
+| Case | Lost before | Lost with it |
+|---|---|---|
+| The open case, in `analyze` | 500, all false | 1 |
+| [K100](K100.md)'s subnet, in `analyze` | 500, all false | 1 |
+| A dead host whose packets pass a hub's hand-off, in `analyze` | 1,500, all real | 1 |
+| A dead host, on a collector, with the third site's probe off | 15 of 15 seconds final | 5 of 15 final |
+| The open case, on a collector, with all three probes | Final, with false loss | Not final within 120 s |
+
+So it hides nearly all of a real loss behind a hub. By reading, the last line fails because a collector gives its matcher only the input of the lanes that it judges. Mending that would not help the line before it:
+one dead host would tie a lane to every probe of the network, against the promise that a missing probe delays only its own paths.
+
 **Designs that were dropped,** none of them built:
 
 | Design | Why not |
