@@ -20,4 +20,6 @@ heavy browsing is hit by chance, for a subnet with one flow. In 4, the VPN has a
 
 **Failed attempts.** Judging the ordinary loss by 4 s more mended 3. Asking that a bit be set as often as its flow asks mended 1. Each risks false loss, and neither was kept.
 
+The open mix 7001338 needs both its VPN and its traceroute, and not its browsing. No fix was tried for it.
+
 **Tests.** In `tests/system/mended_mixes/decided`: `a-vpn-too-thin-for-the-witnesses` and `an-outage-beside-a-nat-and-a-vpn`. Beside them: `one-vpn-frame-is-no-detour` and `a-traceroute-beside-a-vpn`. Open: `tests/known/mixes/background-*`.
