@@ -29,7 +29,7 @@ Samples that read as lost, in model-made captures of 5,000 packets a second at 1
 | The lane's only loss in 3 s | 5 ms | 57 | 57 | 38 |
 | Lost, and the lane loses 2 packets a second | Either | 114 | 114 | 114 |
 
-**Cost.** The third and fourth lines.
+**Cost.** The third and fourth lines (`test_k19_a_lone_loss_on_a_busy_lane_that_reorders_is_found`).
 
 **Why it stays open.** The counts say nothing where packets overtake each other by much more than that, where others are lost within about 2 s, or where one near tap feeds several far ones.
 Only selection on bytes that rewriting spares would close it, and [that has its own faults](alibis.md#a-few-rewritten-flows-on-a-busier-lane).
