@@ -7,11 +7,14 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/flow.h"
+#include "base/record_file.h"
 
 namespace sojourn::probe {
 namespace {
 
 constexpr Nanos look_up_interval = 10s;
+constexpr Format addresses_format{"the saved addresses", 1};
+const std::string addresses_file = "addresses";
 
 bool is_name(const Endpoint& collector) { return !parse_prefix(collector.host); }
 
@@ -28,11 +31,30 @@ Result<std::vector<std::string>> resolve_host(const std::string& host) {
   return addresses;
 }
 
-OwnTraffic::OwnTraffic(Loop& loop, Resolver resolve, const std::vector<Endpoint>& collectors)
-    : loop_(loop),
-      resolve_(std::move(resolve)),
-      by_name_(look_up(collectors, {})),
-      next_look_up_(loop.steady_now() + look_up_interval) {}
+OwnTraffic::OwnTraffic(Loop& loop, Disk& disk, Resolver resolve, const std::vector<Endpoint>& collectors)
+    : loop_(loop), disk_(disk), resolve_(std::move(resolve)) {
+  if (const auto bytes = load_whole(disk_, addresses_file); bytes && *bytes)
+    saved_ = unpack<Addresses>(addresses_format, **bytes).value_or(Addresses());
+  std::vector<Endpoint> unknown = collectors;
+  std::erase_if(unknown, [this](const Endpoint& collector) { return saved_.contains(collector.host); });
+  by_name_ = look_up(unknown, {});
+  by_name_.insert(saved_.begin(), saved_.end());
+  if (saved_.empty()) next_look_up_ = loop.steady_now() + look_up_interval;
+  save();
+}
+
+/// If it fails, the next look-up tries again.
+void OwnTraffic::save() {
+  Addresses resolved = by_name_;
+  std::erase_if(resolved, [](const auto& name) { return name.second.empty(); });
+  if (resolved == saved_ || std::exchange(saving_, true)) return;
+  loop_.compute(
+      Pool::disk, [this, bytes = pack(addresses_format, resolved)] { return save_whole(disk_, addresses_file, bytes); },
+      [this, resolved](const Result<>& saved) {
+        saving_ = false;
+        if (saved) saved_ = resolved;
+      });
+}
 
 OwnTraffic::Addresses OwnTraffic::look_up(const std::vector<Endpoint>& collectors, Addresses known) const {
   Addresses found;
@@ -64,6 +86,7 @@ std::vector<Endpoint> OwnTraffic::addresses_of(const std::vector<Endpoint>& coll
           by_name_ = std::move(found);
           next_look_up_ = loop_.steady_now() + look_up_interval;
           looking_up_ = false;
+          save();
         });
   }
   std::ranges::sort(addresses);

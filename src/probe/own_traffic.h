@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/disk.h"
 #include "base/loop.h"
 #include "base/transport.h"
 
@@ -15,8 +16,9 @@ using Resolver = std::function<Result<std::vector<std::string>>(const std::strin
 /// Looks up the collectors that go by name, and again now and then. Use only on the loop's thread.
 class OwnTraffic {
  public:
-  /// Waits for the first look-ups, so that sampling starts as it goes on. With no `resolve`, names are passed over.
-  OwnTraffic(Loop& loop, Resolver resolve, const std::vector<Endpoint>& collectors);
+  /// Starts from the last run's addresses, since the name server may be out of reach. It waits for any other look-up,
+  /// so that sampling starts as it goes on. With no `resolve`, names are passed over.
+  OwnTraffic(Loop& loop, Disk& disk, Resolver resolve, const std::vector<Endpoint>& collectors);
 
   /// What is known so far, in order. A name that stops resolving keeps its last addresses.
   [[nodiscard]] std::vector<Endpoint> addresses_of(const std::vector<Endpoint>& collectors);
@@ -25,11 +27,15 @@ class OwnTraffic {
   using Addresses = std::map<std::string, std::vector<std::string>>;
 
   [[nodiscard]] Addresses look_up(const std::vector<Endpoint>& collectors, Addresses known) const;
+  void save();
 
   Loop& loop_;
+  Disk& disk_;
   Resolver resolve_;
+  Addresses saved_;
   Addresses by_name_;
-  Nanos next_look_up_;
+  Nanos next_look_up_{};
+  bool saving_ = false;
   bool looking_up_ = false;
 };
 

@@ -66,7 +66,7 @@ class Probe::State {
         started_(loop.steady_now()),
         orders_(loop, disk, settings_.name, settings_.network, settings_.collectors,
                 settings_.capture == CaptureKind::file ? earliest_slot : slot_at(loop.wall_now())),
-        own_traffic_(loop, settings_.resolve, orders_.own_traffic()),
+        own_traffic_(loop, disk, settings_.resolve, orders_.own_traffic()),
         feed_(loop, disk),
         sampling_(sampler_settings()),
         handover_(sealer_settings(spool->ledger().resume_at)),
@@ -162,7 +162,8 @@ class Probe::State {
             .on_directory =
                 [this](const batch::Directory& directory) {
                   orders_.receive(directory);
-                  if (settings_.capture == CaptureKind::file) orders_.trust();  // It has no report until it has orders.
+                  if (settings_.capture == CaptureKind::file)
+                    orders_.trust(false);  // It has no report until it has orders.
                   follow_orders();
                   awaits_directory_ = false;
                 },
@@ -171,7 +172,10 @@ class Probe::State {
                   saved_by_ = collector.name;
                   // A cluster that was put back gives none before `recover`, which learns from the probes of lost
                   // files.
-                  if (outbox_.milestone().seal != first_seal_ && orders_.trust()) follow_orders();
+                  const batch::Milestone& given = outbox_.milestone();
+                  const batch::Milestone last = std::exchange(last_milestone_, given);
+                  if (given.seal != last.seal && orders_.trust(last.seal != 0 && given.cluster != last.cluster))
+                    follow_orders();
                   notice_progress();
                 },
             .on_distrust =
@@ -424,7 +428,7 @@ class Probe::State {
   uint64_t generation_ = 0;
   Handover handover_;
   Outbox outbox_;
-  uint64_t first_seal_ = outbox_.milestone().seal;
+  batch::Milestone last_milestone_ = outbox_.milestone();
   Uplink uplink_;
 
   std::atomic<bool> awaits_directory_ = true;

@@ -356,12 +356,20 @@ TEST_F(ProbeTest, LeavesOutTheTrafficOfACollectorThatGoesByName) {
   probe.protocol = 6;
   probe.settings.collectors[0].address = {"c1.example", 9};
   Result<std::vector<std::string>> addresses = std::vector<std::string>{"10.2.0.1"};
+  int look_ups = 0;
   probe.settings.resolve = [&](const std::string& host) {
+    look_ups += host == "c1.example" ? 1 : 0;
     return host == "c1.example" ? addresses : fail("no such host");
   };
   probe.boot();
   world.run_for(5s);
   addresses = fail("the server is down");
+  world.run_for(20s);
+  EXPECT_EQ(from(probe).records(), 0);
+  probe.crash();
+  const int before = look_ups;
+  probe.boot();
+  EXPECT_EQ(look_ups, before) << "a restart waits for no name server";
   world.run_for(20s);
   EXPECT_EQ(from(probe).records(), 0);
   addresses = std::vector<std::string>{"10.2.0.2"};
