@@ -277,7 +277,7 @@ Result<std::unique_ptr<Archive>> Archive::open(Disk& disk, ArchiveLayout layout)
       std::ignore = state->commit(shard, height, hash);
   }
   for (const HistoryPtr& history : state->library.histories()) {
-    // On a full disk the hole stays, and the collector must still start.
+    // On a full disk the hole is left to maintain().
     std::ignore = state->fill_from_staged(history->shard);
     for (const auto& shelf : history->shelves->packs) {
       for (const auto& [first, pack] : shelf) state->clock = std::max<Second>(state->clock, pack->stamp);
@@ -441,7 +441,15 @@ Result<> Archive::maintain(Nanos wall_now, const config::Retention& retention, s
   const auto over_cap = state.expire(retention, passing_bytes);
   state.over_cap = over_cap.value_or(true);
   state.library.try_those_aside(state.clock);
-  for (const HistoryPtr& history : state.library.histories()) state.library.note_rests_of_write_offs(history->shard);
+  for (const HistoryPtr& history : state.library.histories()) {
+    const RangeSet holes = history->lacking(Tier::seconds);
+    const auto may_fill = [&](const results::BlockHeader& header) {
+      return holes.contains(static_cast<int64_t>(header.height));
+    };
+    if (!holes.empty() && std::ranges::any_of(state.staging.headers(history->shard), may_fill))
+      std::ignore = state.fill_from_staged(history->shard);
+    state.library.note_rests_of_write_offs(history->shard);
+  }
   state.scrubber.work(state.clock, state.stored_bytes());
   for (const Result<>& outcome :
        {state.library.mark_version(), state.repair(), state.seal(), state.checkpoint_if_due(), state.roll_up(followed)})

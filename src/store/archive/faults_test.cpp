@@ -618,6 +618,19 @@ TEST_F(Faults, AStagedBlockFillsAHoleOnceItsChildIsCopied) {
   expect_same(replica, reference);
 }
 
+TEST_F(Faults, AStagedBlockFillsAHoleOnceTheDiskHasRoom) {
+  const auto first = next_blocks();
+  grow(replica, 1);
+  or_throw(replica.archive->stage(first));
+  replica.disk->set_capacity(0);
+  replica.archive = or_throw(Archive::open(*replica.disk));
+  EXPECT_FALSE(is_whole(replica));
+  replica.disk->set_capacity(1 << 30);
+  replica.maintain(1s);
+  EXPECT_TRUE(is_whole(replica));
+  expect_same(replica, reference);
+}
+
 TEST_F(Faults, ADroppedShardLeavesNothing) {
   grow(replica, 14);
   or_throw(replica.archive->drop(0));
