@@ -226,6 +226,8 @@ void run(const Options& options) {
     unavailable.insert(page.unavailable.begin(), page.unavailable.end());
   }
   for (const auto& [shard, last] : lasts) note_write_offs(audit, last);
+  if (std::ranges::any_of(unavailable, [](const std::string& cause) { return cause.ends_with("have expired"); }))
+    audit.note_expiry();
 
   using enum Audit::Source;
   if (!std::ranges::all_of(unavailable, is_written_off)) source = may_have_hidden_some;

@@ -361,13 +361,21 @@ class NetworkReader {
 /// toml++ recurses once for each part of a dotted key, with no limit of its own. Commas part the dots of a long list
 /// of prefixes. A key can hold a comma only in quotes, so dots that follow a quote are counted apart.
 void refuse_endless_keys(std::string_view text) {
+  // Past the start of a string of several lines, it takes a parser to tell a comment.
+  const size_t plain_until = std::min(text.find(R"(""")"), text.find("'''"));
   constexpr size_t most_dots = 1000;
   constexpr size_t most_quoted_parts = 8;
   size_t line = 1;
   size_t dots = 0;
   size_t dots_after_quotes = 0;
   bool after_quote = false;
-  for (const char c : text) {
+  char quote = 0;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] == '#' && quote == 0 && at < plain_until) at = text.find('\n', at);
+    if (at == std::string_view::npos) return;
+    const char c = text[at];
+    if (c == '\\' && quote == '"') ++at;
+    if (c == '"' || c == '\'') quote = quote == 0 ? c : quote == c ? '\0' : quote;
     if (c == '\n') ++line;
     if (c == '\n') dots_after_quotes = 0;
     if (c == '\n' || c == ',') dots = 0;

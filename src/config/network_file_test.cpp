@@ -179,6 +179,9 @@ TEST(NetworkFile, RefusesWhatIsPastALimit) {
   std::string deep = "a";
   while (deep.size() < 1'000'000) deep += ".a";
   EXPECT_THAT(parse_with(deep + " = 1").error().message, HasSubstr("net.toml:8: this key has too many parts"));
+  EXPECT_TRUE(parse_with("# " + deep + "\n"));
+  for (const std::string start : {R"("#".)", R"("\"#".)", R"('"#'.)"})
+    EXPECT_THAT(parse_with(start + deep + " = 1").error().message, HasSubstr("too many parts")) << start;
   std::string quoted = "a";
   while (quoted.size() < 1'000'000) quoted += ".',' ";
   EXPECT_THAT(parse_with(quoted + " = 1").error().message, HasSubstr("this key has too many parts"));

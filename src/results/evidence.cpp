@@ -255,6 +255,13 @@ Result<std::vector<Audit::Finding>> Audit::findings(Source source) const {
     for (auto parent = chain.begin(), child = std::next(parent); child != chain.end(); ++parent, ++child) {
       if (child->first > parent->first + 1 && is_bridged(shard, parent->first, parent->second.first, child->first))
         continue;
+      // Nothing in the chain vouches for an expiry, so it is no bridge.
+      if (child->first > parent->first + 1 && has_expired_) {
+        return fail(
+            "some seconds amid these rows have expired, and shard {} lacks blocks {} to {}; verify the rows before and "
+            "after them apart",
+            shard, parent->first + 1, child->first - 1);
+      }
       if (child->first != parent->first + 1 || child->second.second != parent->second.first) {
         return fail("the chain of shard {} is broken between blocks {} and {}", shard, parent->first, child->first);
       }

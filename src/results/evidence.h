@@ -54,6 +54,9 @@ class Audit {
     if (parent != Hash{}) vouched_[{shard, heights.begin - 1}] = parent;
   }
 
+  /// The source says that some seconds have expired, so blocks may be missing through nobody's fault.
+  void note_expiry() { has_expired_ = true; }
+
   /// A sum is proved only if the source has all of its period final. These ask for the sums that are not: note their
   /// rows.
   [[nodiscard]] std::vector<Query> unfinished_sums() const;
@@ -87,6 +90,7 @@ class Audit {
   [[nodiscard]] bool is_bridged(Shard shard, uint64_t height, const Hash& hash, uint64_t next) const;
 
   size_t rows_ = 0;
+  bool has_expired_ = false;
   std::map<Shard, RangeSet> written_off_;
   std::set<std::tuple<Second, uint32_t, std::string, std::string, Segment>> unfinished_;
   std::map<std::pair<Shard, uint64_t>, Hash> vouched_;  ///< The block below each write-off, by height.

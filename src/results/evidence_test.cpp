@@ -46,6 +46,7 @@ class Auditing : public testing::Test {
       if (tamper) tamper(page.blocks);
       for (const Evidence& block : page.blocks) SOJOURN_TRY(audit.add_evidence(block));
     }
+    if (has_expired) audit.note_expiry();
     return audit.findings(source);
   }
 
@@ -53,6 +54,7 @@ class Auditing : public testing::Test {
   samples::Replica replica;
   std::vector<std::string> lines;
   Audit::Source source = Audit::Source::gave_all;
+  bool has_expired = false;
 };
 
 TEST_F(Auditing, TrueRowsOfEveryKindPassHoweverTheirNumbersAreSpelt) {
@@ -94,6 +96,14 @@ TEST_F(Auditing, AlteredEvidenceIsRefused) {
   const auto problem = [&](const auto& tamper) { return audit(tamper).error().message; };
   EXPECT_THAT(problem([](auto& blocks) { blocks[4].sheets.pop_back(); }), HasSubstr("does not match its hash"));
   EXPECT_THAT(problem([](auto& blocks) { blocks.erase(blocks.begin() + 4); }), HasSubstr("broken"));
+  EXPECT_THAT(problem([](auto& blocks) { blocks[4].header.final_ranges = {}; }), HasSubstr("broken"));
+}
+
+TEST_F(Auditing, BlocksThatExpiredAmidTheRowsAreNamedAndBridgeNothing) {
+  export_rows(RowKind::path, 1);
+  has_expired = true;
+  const auto problem = [&](const auto& tamper) { return audit(tamper).error().message; };
+  EXPECT_THAT(problem([](auto& blocks) { blocks.erase(blocks.begin() + 4); }), HasSubstr("have expired"));
   EXPECT_THAT(problem([](auto& blocks) { blocks[4].header.final_ranges = {}; }), HasSubstr("broken"));
 }
 
