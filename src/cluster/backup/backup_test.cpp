@@ -340,6 +340,49 @@ TEST(KnownIssue, DISABLED_ANewSiteThatIsNotYetHeardHasLostNothing) {
   EXPECT_THAT(named_after_a_restore(add_site), IsEmpty());
 }
 
+TEST(Restore, SecondsThatWaitedForADeadProbeAreNotTakenForNoTraffic) {
+  for (const bool has_backup : {true, false}) {
+    Saved rig;
+    rig.probes["s1-h"].live = false;
+    const Second died = rig.now();
+    rig.world.run_for(45s);
+    ASSERT_TRUE(rig.save());
+    rig.lose_all(has_backup ? 3 : 0, false);
+    SCOPED_TRACE(or_throw(rig.order(order::Recover{})));
+    ASSERT_TRUE(rig.order(order::Retire{"s1-h"}));
+    rig.world.run_for(20s);
+    for (const auto& [near, far] : {std::pair("s0", "s1"), std::pair("s1", "s0")}) {
+      const results::Answer answer = rig.ask(
+          "c1",
+          {.start = died + 10, .end = died + 20, .src_site = near, .dst_site = far, .segment = match::Segment::wan});
+      EXPECT_TRUE(answer.rows.size() == 10 || !answer.unavailable.empty()) << near << has_backup;
+    }
+  }
+}
+
+/// Of seconds that were final before every disk and etcd were lost, with no backup.
+results::Answer after_losing_everything() {
+  Saved rig;
+  for (auto& [name, probe] : rig.probes) probe.origin = probe.incarnation = (probe.started = rig.world.now()) / 1ms;
+  rig.world.run_for(40s);
+  rig.lose_all(0, true);
+  rig.world.run_for(5s);
+  or_throw(rig.order(order::Recover{}));
+  rig.world.run_for(20s);
+  return rig.ask("c1", {.start = rig_start + 20, .end = rig_start + 30, .src_site = "s0", .dst_site = "s1"});
+}
+
+TEST(Restore, WithNoBackupEarlierTimeIsNotTakenForNoTraffic) {
+  const results::Answer answer = after_losing_everything();
+  EXPECT_TRUE(!answer.rows.empty() || !answer.unavailable.empty());
+}
+
+TEST(Restore, DISABLED_WithNoBackupEarlierTimeIsNamedAndGetsNoNewRows) {
+  const results::Answer answer = after_losing_everything();
+  EXPECT_THAT(answer.rows, IsEmpty());
+  EXPECT_THAT(answer.unavailable, testing::Not(IsEmpty()));
+}
+
 /// The later file has another site, and names the carriers.
 TEST(Restore, WhatWasSpooledUnderALaterFileIsJudgedByIt) {
   for (const bool are_heard : {true, false}) {
@@ -381,6 +424,40 @@ TEST(Restore, WhatWasSpooledUnderALaterFileIsJudgedByIt) {
     }
     EXPECT_GT(rig.status("c1").network_version, 2U);
   }
+}
+
+/// On the lane whose probes had come only to version 2 of 3, and so may have had other addresses.
+uint64_t lost_under_an_outdated_version(bool are_heard) {
+  Saved rig;
+  or_throw(rig.save());
+  for (auto& [name, probe] : rig.probes) {
+    probe.network_version = name.starts_with("s2") ? 3 : 2;
+    probe.roster = batch::roster_of(*rig.servers["c1"].collector->network(), config::id_of(name.substr(0, 2)));
+    probe.cut = true;
+  }
+  const Second cut_at = rig.now();
+  rig.world.run_for(30s);
+  rig.lose_all(3, true);
+  const order::RecoverWithFile recover{.network = network_text(3) + "# version 3\n"};
+  if (!are_heard) or_throw(rig.order(recover));
+  for (auto& [name, probe] : rig.probes) probe.cut = false;
+  or_throw(rig.order(recover));
+  rig.world.run_for(20s);
+  uint64_t lost = 0;
+  uint64_t delivered = 0;
+  for (const results::Row& row : rig.paths("c1", cut_at + 25, cut_at + 30).rows) {
+    if (row.src_site == "s2" || row.dst_site == "s2") continue;
+    lost += row.lost;
+    delivered += row.delivered;
+  }
+  EXPECT_GT(delivered, 0);
+  return lost;
+}
+
+TEST(Restore, NoOtherLostVersionPassesForTheGivenFile) { EXPECT_EQ(lost_under_an_outdated_version(true), 0); }
+
+TEST(Restore, DISABLED_NoOtherLostVersionPassesForTheGivenFileThoughNoProbeIsHeard) {
+  EXPECT_EQ(lost_under_an_outdated_version(false), 0);
 }
 
 TEST(Restore, AnUnchangedFileGetsANewVersionForProbesThatFollowALostOne) {

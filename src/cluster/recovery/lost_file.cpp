@@ -6,7 +6,8 @@
 
 namespace sojourn::cluster {
 
-Result<> make_up_for_lost_file(Charter& charter, const std::string& text, Second first_open, Second now) {
+Result<> make_up_for_lost_file(Charter& charter, const std::string& text, std::optional<uint64_t> followed,
+                               Second first_open, Second now) {
   if (text.empty())
     return fail("the probes follow a newer network file than the collectors have; give that file with --config");
   SOJOURN_TRY(config::parse_network(text, "the network file"));
@@ -14,9 +15,11 @@ Result<> make_up_for_lost_file(Charter& charter, const std::string& text, Second
   // theirs.
   const config::Revision last = charter.revisions.back();
   const Second from = std::max(first_open, last.in_force_from + 1);
-  charter.revisions.push_back({last.version + 1, from, text});
+  // Any other lost version may have had other addresses, so its batches must not pass for this one's.
+  const uint64_t version = followed.value_or(last.version + 1);
+  charter.revisions.push_back({version, from, text});
   charter.revisions.push_back(
-      {next_file_version(last.version + 1, charter.version), std::max(from, now) + revision_lead_seconds, text});
+      {next_file_version(version, charter.version), std::max(from, now) + revision_lead_seconds, text});
   return {};
 }
 

@@ -6,7 +6,9 @@
 
 namespace sojourn::cluster {
 
-/// Puts `text` in force from `first_open` on. `charter` has its version for after the loss.
-[[nodiscard]] Result<> make_up_for_lost_file(Charter& charter, const std::string& text, Second first_open, Second now);
+/// Puts `text` in force from `first_open` on. `charter` has its version for after the loss. `followed` is the
+/// newest lost version that a probe is heard to follow, which `text` is taken to be.
+[[nodiscard]] Result<> make_up_for_lost_file(Charter& charter, const std::string& text,
+                                             std::optional<uint64_t> followed, Second first_open, Second now);
 
 }  // namespace sojourn::cluster

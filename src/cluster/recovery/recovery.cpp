@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/charter/balance.h"
 #include "cluster/charter/counters.h"
@@ -209,7 +210,8 @@ void Recovery::write_heads(const AttemptPtr& attempt, Memory memory) {
   if (takes_file) {
     const RangeSet final = final_seconds(*attempt);
     const Second first_open = final.empty() ? second_of(earliest_slot) : final.hull().end;
-    if (const Result<> made = make_up_for_lost_file(charter, attempt->network, first_open, second_of(slot_at(now)));
+    if (const Result<> made = make_up_for_lost_file(charter, attempt->network, newest_lost_version(), first_open,
+                                                    second_of(slot_at(now)));
         !made)
       return attempt->reply({Kind::refused, made.error().message});
   }
@@ -407,12 +409,16 @@ bool Recovery::has_used_heights_again(const Attempt& attempt) const {
   return !look.lost.empty() && std::ranges::all_of(look.lost, has_gone_on) && trusted > lost_until;
 }
 
-bool Recovery::hears_of_a_lost_file() const {
-  return std::ranges::any_of(the_.agreement.atlas()->newest()->probes, [this](const config::Probe& probe) {
-    const Roll::Heard* heard = the_.roll.heard(probe.id);
-    return heard != nullptr && heard->status.network_version > the_.agreement.charter().revisions.back().version;
-  });
+std::optional<uint64_t> Recovery::newest_lost_version() const {
+  uint64_t newest = 0;
+  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes) {
+    if (const Roll::Heard* heard = the_.roll.heard(probe.id))
+      newest = std::max<uint64_t>(newest, heard->status.network_version);
+  }
+  return newest > the_.agreement.charter().revisions.back().version ? std::optional(newest) : std::nullopt;
 }
+
+bool Recovery::hears_of_a_lost_file() const { return newest_lost_version().has_value(); }
 
 bool Recovery::must_make_up_for_a_file(const Attempt& attempt) const {
   // Whoever has been at work has deleted the input of lanes that it did not know, which would read as loss.
@@ -483,6 +489,7 @@ void Recovery::write_off(const AttemptPtr& attempt) {
   });
   if (!planned) return attempt->reply({Kind::refused, planned.error().message});
   const std::vector<Bridge>& bridges = *planned;
+  if (!bridges.empty() || has_lost_the_ledger(*attempt)) recall_terms(*attempt);
   if (bridges.empty()) return give_up_input(attempt);
   if (awaits_probes(*attempt)) return attempt->reply({Kind::under_way, "Waiting a moment for the probes."});
   std::vector<results::Block> blocks;
@@ -498,6 +505,28 @@ void Recovery::write_off(const AttemptPtr& attempt) {
       commit(attempt, bridges, unstaged);
     });
   });
+}
+
+/// A folder's first report accounts for all earlier time.
+bool Recovery::has_lost_the_ledger(const Attempt& attempt) const {
+  const auto lacks_its_opening = [this](config::ProbeId probe) {
+    return aftermath(probe, earliest_slot + 1, 0).lost_slots.contains(earliest_slot);
+  };
+  return std::ranges::any_of(attempt.owed | std::views::keys, lacks_its_opening) ||
+         std::ranges::all_of(the_.agreement.atlas()->newest()->probes, lacks_its_opening, &config::Probe::id);
+}
+
+/// The ledger may have gone with the input, and seconds before a probe's term pass for no traffic. So each is given a
+/// gap of one slot as far back as it may have been at work.
+void Recovery::recall_terms(const Attempt& attempt) const {
+  RangeSet final = final_seconds(attempt);
+  for (const auto& [shard, span] : attempt.spans) final |= span;
+  Slot first = final.empty() ? latest_slot : first_slot_of(final.hull().begin);
+  for (const auto& [probe, owed] : attempt.owed)
+    first = std::min(first, owed.folder_began > earliest_slot ? owed.folder_began : first);
+  if (first == latest_slot || first <= earliest_slot) return;
+  for (const config::Probe& probe : the_.agreement.atlas()->newest()->probes)
+    the_.ledger.add({probe.id, {first, first + 1}, earlier_runs, Reason::spool_lost});
 }
 
 /// Where no block went with the input, its seconds were never final, and can turn so as unknown.

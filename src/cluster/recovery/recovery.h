@@ -80,6 +80,9 @@ class Recovery {
   void take_own_stock(const Peers::Respond<TakeStock>& respond) const;
   [[nodiscard]] Result<std::vector<Bridge>> plan_bridges(const Attempt& attempt, const RangeSet& unlisted) const;
   void write_off(const AttemptPtr& attempt);
+  [[nodiscard]] bool has_lost_the_ledger(const Attempt& attempt) const;
+  void recall_terms(const Attempt& attempt) const;
+  [[nodiscard]] std::optional<uint64_t> newest_lost_version() const;
   void give_up_input(const AttemptPtr& attempt);
   /// `unstaged` are the shards whose bridge some replica in reach has not saved.
   void commit(const AttemptPtr& attempt, const std::vector<Bridge>& bridges, ShardSet unstaged);
