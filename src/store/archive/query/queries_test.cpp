@@ -233,6 +233,24 @@ TEST(Exclusions, TheSilenceAfterOneIsSuspectIfThePathWasDownAtItsEnd) {
   EXPECT_EQ(suspect_seconds(170), 0);
 }
 
+TEST(Unseen, IsNothingWhoseRowOfWanMayBeInABlockThatTheReplicaLacks) {
+  ChainMaker maker(0);
+  const auto block_of = [&](Second time, Segment segment) {
+    const match::Entry entry{.from = "ops-e", .path = {.counts = {.delivered = 100}}, .circumstances = {{}}};
+    const match::Verdict verdict{
+        .time = time, .src_site = "ops", .dst_site = "north", .segments = {{segment, true, {}, {entry}}}};
+    return maker.next({&verdict, 1});
+  };
+  const std::array blocks{block_of(midnight, Segment::egress), block_of(midnight, Segment::wan),
+                          block_of(midnight + 1, Segment::wan)};
+  Replica replica;
+  replica.commit(std::array{blocks[0], blocks[2]});
+  const Query query{.start = midnight, .end = midnight + 1, .segment = Segment::wan, .notes_unseen = true};
+  const Answer answer = replica.archive->answer(query, both_shards, {});
+  EXPECT_THAT(answer.unavailable, testing::Not(IsEmpty()));
+  EXPECT_THAT(answer.unseen, IsEmpty());
+}
+
 TEST_F(Queries, RolledUpRowsKeepExactCountsTheWorstSecondAndTheirStatedErrors) {
   for (const RowKind kind : both_kinds) {
     std::map<Position, std::vector<Row>> seconds;

@@ -232,7 +232,8 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
   const bool rolls_up = plan_.grid().rolls_up();
   const Waits waits = waits_in(refs);
   // A sum with parts missing would be wrong, where an absent row is only incomplete, and named as such.
-  if (rolls_up && plan_.standing(refs.front().direction).doubtful.overlaps(interval)) return {};
+  const bool may_lack_rows = plan_.standing(refs.front().direction).doubtful.overlaps(interval);
+  if (rolls_up && may_lack_rows) return {};
   const unsigned final = selection.final_segments & final_segments(walk, refs.front().direction);
   std::array<State, match::segment_count> states{};
   for (size_t segment = 0; segment < states.size(); ++segment)
@@ -253,7 +254,7 @@ Result<> Scanner::scan(Walk& walk, std::span<const Walk::Ref> refs, const Select
     return wants_entrance(asked, label.segment, labels_.probe(label.from)) &&
            (!asked.state || asked.episodes || *asked.state == states[index_of(label.segment)]);
   };
-  const bool compares = asked.notes_unseen && are_comparable(states, waits, asked) && !wan_lags(refs);
+  const bool compares = asked.notes_unseen && !may_lack_rows && are_comparable(states, waits, asked) && !wan_lags(refs);
   rules.wants_label = [&](const results::Label& label) {
     return (compares && label.segment <= match::Segment::wan) || is_listed(label);
   };

@@ -1,0 +1,11 @@
+# unseen-in-a-hole: A replica that lacked a block said that traffic passed no hand-off
+
+State: fixed.
+
+A model tester's checker found it, under random faults. The answer named the shard as lacking results, and also gave one of its paths an `unseen` share of 100%.
+
+**Cause.** A second's `egress` and `wan` can be in different blocks. Sums were left out where a block may be missing, but single seconds were still compared.
+
+**Fix.** They are not. **Cost.** Such an answer names no tunnel in those seconds.
+
+**Test.** `Unseen.IsNothingWhoseRowOfWanMayBeInABlockThatTheReplicaLacks`.
