@@ -30,6 +30,9 @@ The untrue reasons are all `inconclusive`, and those traced are [background](bac
 | 12000805 | Twins at a doubling tap were four frames there and two at the next stage, which passed for proof that the tap makes four. They were as far apart at both. | `twins-at-a-doubling-tap-are-no-four-frames` |
 | 59 | A later stage's torn arrival was sought within the segment's axis error, and not that stage's own. | `test_mixes.py` |
 
+**Two carriers' copies passed for an edge's habit** (11001074). An edge that gets both copies of all that comes in seemed to repeat every packet. Twins going out then counted once, and a heartbeat's `sent` was halved:
+in 4 of 200 mixes with a heartbeat over two carriers. Frames that the site's hand-offs brought, one by each, now say nothing of what goes out. The tests are `two-carriers-copies-coming-in-*`.
+
 **A late copy beside a fast clock** (14000467). A second carrier's copy took 2.5 s. The hand-offs saw it leave just before the window, but the edge's clock was 86 ms fast and put it inside. So it was no stranger, `ingress` did not
 read back, and it counted twice. A sighting within its stage's axis error of the window's start now counts as none there. Our first guess, that `Origins::overdue` trusted the edge's time, changed nothing.
 The test is `a-fast-edge-hides-that-a-late-copy-left-before-the-window`.
@@ -55,7 +58,7 @@ In most of the 26 a thin tap leaks, and misses a twin or an arrival.
 | 31000378 | A twin that took 1.7 s is timed at the usual 54 ms, where 3% of packets take up to 4.5 s. We think that its sibling arrived just when it was due. No fix was tried. |
 | 7712496 | A twin that took 12 s is taken for its sibling's copy. |
 | 9000921 | A heartbeat of 10 ms passes a tap whose copies trail by up to 50, and the run is one packet short. Its frames never pause, so which are copies depends on where a window begins, and two seconds need not agree. |
-| 11001074 | An edge gets two carriers' copies of all that comes in, and so seems to repeat. Its only sample going out is a pair of twins, which counts once. |
+| `k16-*-of-a-beat-over-two-carriers` | A heartbeat of 10 ms goes over two carriers on a thin lane. One mix has a false loss of one beat, and the other a delay outside its bound. They are 2 of 200 mixes made of such heartbeats. No fix was tried. |
 | 12003671 | Both ends of a hop leak, and each misses another packet of one run. The rest pair up, and one is 2 ms slow. |
 
 **Tests.** `tests/known/mixes/k16-*`.

@@ -18,6 +18,7 @@ since they have few copies, close twins or a free clock. The tests are `Rewritte
 A run of two that loses a frame each, or a twin that the source missed, gives the same records there, and a row has no way to say that a packet may not exist.
 
 **Open: a lone heartbeat over two carriers.** With no other packet on the lane, nothing shows the carriers' delays, so `ingress` has both copies of each beat in `sent`, nearly all unknown. If the far router passes on only the first,
-and the carriers differ by over a beat, the stream's very last copy can be lost. We built no fix. Doubting every sighting that one carrier alone brings would hide real loss wherever two carriers are equally fast.
+the stream's very last copy could be lost. Where most of a stream's sightings may be copies, now all but the first may (`Carriers.TheLastCopiesOfALoneHeartbeatAreNotLost`). It is still lost if the carriers differ by just one beat,
+since copies then pass for mirror images of the next beat. Doubting every sighting that one carrier alone brings would mend that, but hide real loss wherever two carriers are equally fast. No fix was tried for the count.
 
 **Tests.** `tests/known/mixes/k26-*`, and `test_k26_a_heartbeat_over_two_carriers_with_no_other_traffic_counts_once`.

@@ -140,17 +140,25 @@ TEST(Carriers, BeatsOverBothThatAreLostInAnOutageAreNotDeliveredLate) {
   }
 }
 
-TEST(KnownIssue, DISABLED_ALoneHeartbeatOverBothCountsOnceInIngress) {
+Counts ingress_of_a_lone_heartbeat(Nanos slow) {
   Lab lab = with_carriers();
   for (uint32_t n = 0; n < 70; ++n) {
     const Nanos sent = 500ms + n * 100ms;
     // The far router passes on the first copy alone.
     replicate(lab, sent, {1}, {}, 20ms);
-    lab.see("bhR", sent + 170ms, {1});
+    lab.see("bhR", sent + slow, {1});
   }
-  const Counts counts = lab.sum(Segment::ingress).counts;
-  EXPECT_EQ(counts.sent(), 70);
-  EXPECT_EQ(counts.lost, 0);
+  return lab.sum(Segment::ingress).counts;
+}
+
+TEST(Carriers, TheLastCopiesOfALoneHeartbeatAreNotLost) {
+  for (const Nanos slow : {70ms, 170ms, 370ms})
+    EXPECT_EQ(ingress_of_a_lone_heartbeat(slow).lost, 0) << slow / 1ms;
+}
+
+TEST(KnownIssue, DISABLED_ALoneHeartbeatOverBothCountsOnceInIngress) {
+  EXPECT_EQ(ingress_of_a_lone_heartbeat(170ms).sent(), 70);
+  EXPECT_EQ(ingress_of_a_lone_heartbeat(120ms).lost, 0);
 }
 
 TEST(Carriers, ABeatThatComesOnlyByTheLongerOneIsNoLapOfAnother) {

@@ -82,7 +82,13 @@ void doubt_mirror_images(std::span<Passage> senders) {
 /// its copy of all those before.
 void doubt_other_carriers_copies(std::span<const Sighting> sightings, const Habits& habits,
                                  std::span<Passage> senders) {
-  if (senders.size() >= fewest_in_a_rhythm) return;
+  if (senders.size() >= fewest_in_a_rhythm) {
+    // A stream has no start to count from. Where its copies mingle, the slower carrier's last ones come by themselves.
+    if (2 * std::ranges::count(senders, true, &Passage::unclear) > std::ssize(senders)) {
+      for (Passage& sender : senders.subspan(1)) sender.unclear = true;
+    }
+    return;
+  }
   for (size_t packets = 0; Passage & sender : senders) {
     const Node node = sender.sighting->node;
     size_t frames = 0;

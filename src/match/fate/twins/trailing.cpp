@@ -283,6 +283,18 @@ bool repeats_other_packets(const Window& window, Stage stage, Node node, bool ha
   return (has_late_frames && frames && *frames > 1.8 && *frames < 2.6) || repeats_on_other_lanes(window, node);
 }
 
+/// Whether the site's hand-offs brought an edge all the frames that it has of most packets that come in, one by each.
+bool came_by_several_carriers(Window& window, std::span<const Voter> inbound) {
+  constexpr Stage handoffs = 1;
+  if (std::popcount(window.route.stages[handoffs]) < 2 || inbound.empty() || !window.require(handoffs)) return false;
+  const auto has_one_by_each = [&](const Voter& voter) {
+    const Frames there(voter.group->within(opposite(handoffs), window.slots), ~NodeSet{0});
+    return there.count > 1 && there.count == voter.all.count && std::cmp_equal(std::popcount(there.nodes), there.count) &&
+           std::abs(there.span() - voter.all.span()) <= at_once + 2 * window.axis_error(handoffs).largest;
+  };
+  return 2 * std::ranges::count_if(inbound, has_one_by_each) > std::ssize(inbound);
+}
+
 Trailing trailing_among(Window& window, Stage stage, Node node, std::span<const Voter> voters, bool may_hint) {
   Trailing hint;
   for (uint32_t frames = 2; frames <= most_frames; ++frames) {
@@ -377,6 +389,9 @@ Trailing trailing_of(Window& window, Stage stage, Node node) {
   // and earlier stages tell those better.
   const auto is_ours = [&](const Voter& voter) { return voter.track == window.route.track; };
   const std::span ours(voters.begin(), std::ranges::find_if_not(voters, is_ours));
+  // Such copies say nothing of what goes out.
+  if (trail.frames > 0 && stage == 0 && came_by_several_carriers(window, std::span(voters).subspan(ours.size())))
+    trail = {};
   if (trail.frames == 0 && ours.size() >= 4 * convincing_packets &&
       stage == std::countr_zero(window.route.track->stages()))
     trail = trailing_among(window, stage, node, ours, true);
