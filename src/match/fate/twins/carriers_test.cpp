@@ -152,8 +152,7 @@ Counts ingress_of_a_lone_heartbeat(Nanos slow) {
 }
 
 TEST(Carriers, TheLastCopiesOfALoneHeartbeatAreNotLost) {
-  for (const Nanos slow : {70ms, 170ms, 370ms})
-    EXPECT_EQ(ingress_of_a_lone_heartbeat(slow).lost, 0) << slow / 1ms;
+  for (const Nanos slow : {70ms, 170ms, 370ms}) EXPECT_EQ(ingress_of_a_lone_heartbeat(slow).lost, 0) << slow / 1ms;
 }
 
 TEST(KnownIssue, DISABLED_ALoneHeartbeatOverBothCountsOnceInIngress) {

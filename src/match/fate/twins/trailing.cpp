@@ -289,7 +289,8 @@ bool came_by_several_carriers(Window& window, std::span<const Voter> inbound) {
   if (std::popcount(window.route.stages[handoffs]) < 2 || inbound.empty() || !window.require(handoffs)) return false;
   const auto has_one_by_each = [&](const Voter& voter) {
     const Frames there(voter.group->within(opposite(handoffs), window.slots), ~NodeSet{0});
-    return there.count > 1 && there.count == voter.all.count && std::cmp_equal(std::popcount(there.nodes), there.count) &&
+    return there.count > 1 && there.count == voter.all.count &&
+           std::cmp_equal(std::popcount(there.nodes), there.count) &&
            std::abs(there.span() - voter.all.span()) <= at_once + 2 * window.axis_error(handoffs).largest;
   };
   return 2 * std::ranges::count_if(inbound, has_one_by_each) > std::ssize(inbound);
