@@ -59,6 +59,7 @@ In most of the 26 a thin tap leaks, and misses a twin or an arrival.
 | 7712496 | A twin that took 12 s is taken for its sibling's copy. |
 | 9000921 | A heartbeat of 10 ms passes a tap whose copies trail by up to 50, and the run is one packet short. Its frames never pause, so which are copies depends on where a window begins, and two seconds need not agree. |
 | `k16-*-of-a-beat-over-two-carriers` | A heartbeat of 10 ms goes over two carriers on a thin lane. One mix has a false loss of one beat, and the other a delay outside its bound. They are 2 of 200 mixes made of such heartbeats. No fix was tried. |
+| `k16-*-of-a-beat-at-a-*` | A heartbeat over two carriers also passes a tap whose copies trail. Of 120 such mixes, 20 are wrong, and as many were before this round's last fixes: 9 with a double count, 5 with false loss, 5 with a short count. Some are off by a beat in the whole run, like 9000921. In the thinnest, each beat counts twice. No fix was tried. |
 | 12003671 | Both ends of a hop leak, and each misses another packet of one run. The rest pair up, and one is 2 ms slow. |
 
 **Tests.** `tests/known/mixes/k16-*`.
